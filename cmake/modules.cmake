@@ -1,0 +1,25 @@
+# Builds every source file under src/<name> as the static library driftless_<name>.
+# src/<name>/module.cmake, if present, holds the module's own settings, such as per-file compiler flags.
+function(add_module name)
+  cmake_parse_arguments(PARSE_ARGV 1 module "" "" DEPENDS)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS src/${name}/*.cpp src/${name}/*.h)
+  file(GLOB settings CONFIGURE_DEPENDS src/${name}/module.cmake)
+  add_library(driftless_${name} STATIC ${sources} cmake/modules.cmake)
+  set_target_properties(driftless_${name} PROPERTIES LINKER_LANGUAGE CXX)
+  target_include_directories(driftless_${name} PUBLIC src)
+  target_link_libraries(driftless_${name} PUBLIC ${module_DEPENDS})
+  if(settings)
+    include(${settings})
+  endif()
+endfunction()
+
+# Compiles <name>/*.proto into driftless_<name>. Headers are included as "<name>/<file>.pb.h".
+function(add_protocol_module name)
+  file(GLOB schemas CONFIGURE_DEPENDS ${name}/*.proto)
+  set(output_directory ${PROJECT_BINARY_DIR}/generated)
+  file(MAKE_DIRECTORY ${output_directory})
+  add_library(driftless_${name} STATIC ${schemas})
+  protobuf_generate(TARGET driftless_${name} IMPORT_DIRS ${PROJECT_SOURCE_DIR} PROTOC_OUT_DIR ${output_directory})
+  target_include_directories(driftless_${name} SYSTEM PUBLIC ${output_directory})
+  target_link_libraries(driftless_${name} PUBLIC protobuf::libprotobuf)
+endfunction()

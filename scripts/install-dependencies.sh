@@ -1,0 +1,28 @@
+#!/usr/bin/env bash
+# Installs the missing Debian packages of one group: "build" (default) or "test" (includes "build").
+set -euo pipefail
+
+packages=(
+  ca-certificates ccache cmake curl etcd-server g++ jq mold ninja-build pkg-config protobuf-compiler
+  libabsl-dev libboost1.81-dev libboost-json1.81-dev libboost-url1.81-dev libcli11-dev libeigen3-dev
+  libexpected-dev libfmt-dev libjemalloc-dev libprotobuf-dev librocksdb-dev libspdlog-dev libssl-dev
+  libutf8proc-dev libxxhash-dev libzstd-dev prometheus-cpp-dev zlib1g-dev
+)
+if [[ "${1:-build}" == test ]]; then
+  packages+=(
+    clang-format clang-tidy-16 git libbenchmark-dev libgmock-dev libgtest-dev librapidcheck-dev mypy
+    python3-numpy python3-pytest python3-pytest-xdist python3-xxhash
+  )
+fi
+
+missing=()
+for package in "${packages[@]}"; do
+  [[ "$(dpkg-query -W -f '${db:Status-Status}' "$package" 2>/dev/null)" == installed ]] || missing+=("$package")
+done
+((${#missing[@]})) || exit 0
+
+privileged=(env DEBIAN_FRONTEND=noninteractive)
+((EUID == 0)) || privileged=(sudo "${privileged[@]}")
+echo "Installing ${missing[*]}"
+"${privileged[@]}" apt-get update -qq
+"${privileged[@]}" apt-get install -y -qq --no-install-recommends "${missing[@]}"

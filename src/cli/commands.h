@@ -1,0 +1,29 @@
+// The command line. Each file of this module registers one group of subcommands.
+#pragma once
+
+#include "common/result.h"
+
+namespace CLI {
+class App;
+}
+
+namespace driftless {
+
+// Returns the process's exit code.
+int run_command_line(int argc, char** argv);
+
+// Ends a subcommand's callback: prints the error, if any, and makes the process exit with code 1.
+void exit_on_error(const Status& status);
+
+void add_model_commands(CLI::App& app);
+void add_cluster_commands(CLI::App& app);
+void add_node_command(CLI::App& app);
+void add_gateway_command(CLI::App& app);
+void add_controller_command(CLI::App& app);
+void add_load_command(CLI::App& app);
+void add_search_command(CLI::App& app);
+void add_status_command(CLI::App& app);
+void add_fault_command(CLI::App& app);
+void add_bench_commands(CLI::App& app);
+
+}  // namespace driftless

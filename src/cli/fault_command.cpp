@@ -1,0 +1,7 @@
+#include "cli/commands.h"
+
+namespace driftless {
+
+void add_fault_command(CLI::App& /*app*/) {}
+
+}  // namespace driftless

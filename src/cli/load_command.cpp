@@ -1,0 +1,7 @@
+#include "cli/commands.h"
+
+namespace driftless {
+
+void add_load_command(CLI::App& /*app*/) {}
+
+}  // namespace driftless

@@ -1,0 +1,7 @@
+#include "cli/commands.h"
+
+namespace driftless {
+
+void add_search_command(CLI::App& /*app*/) {}
+
+}  // namespace driftless

@@ -1,0 +1,17 @@
+// Whole-file reads and durable writes.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+#include "common/result.h"
+
+namespace driftless {
+
+[[nodiscard]] Result<std::string> read_file(const std::filesystem::path& path);
+
+// Replaces path atomically and durably, with mode 0600. A crash leaves the old or the new content.
+[[nodiscard]] Status write_file_atomically(const std::filesystem::path& path, std::string_view content);
+
+}  // namespace driftless

@@ -1,0 +1,31 @@
+// Hash functions whose values are stored or sent, and therefore never change.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "common/types.h"
+
+namespace driftless {
+
+// XXH3-64.
+uint64_t hash_bytes(std::string_view bytes, uint64_t seed = 0);
+
+// Returns the 32 bytes of the SHA-256 digest.
+std::string compute_sha256(std::string_view bytes);
+
+std::string encode_hex(std::string_view bytes);
+
+// The digest that a witness reports for a code, and that the log records.
+inline uint64_t compute_code_digest(const Code& code) {
+  return hash_bytes(view_code_bytes(code));
+}
+
+// The jump consistent hash (Lamping and Veach, 2014) of the XXH3-64 of passage_id.
+ShardId compute_shard(std::string_view passage_id, uint32_t shard_count);
+
+// Returns byte_count bytes from the cryptographic random number generator.
+std::string generate_random_bytes(size_t byte_count);
+
+}  // namespace driftless

@@ -1,0 +1,16 @@
+// The input limits that docs/api.md states.
+#pragma once
+
+#include <cstddef>
+
+namespace driftless {
+
+inline constexpr size_t kMaxIdBytes = 512;
+inline constexpr size_t kMaxTextBytes = size_t{64} << 10;
+inline constexpr size_t kMaxQueryBytes = size_t{64} << 10;
+inline constexpr size_t kMaxMetadataBytes = size_t{16} << 10;
+inline constexpr size_t kMaxFilterValueCount = 10000;
+inline constexpr size_t kMaxResultCount = 1000;
+inline constexpr size_t kMaxRequestBodyBytes = size_t{64} << 20;
+
+}  // namespace driftless

@@ -1,0 +1,38 @@
+// Passages, and their validation. Files and HTTP bodies go through the same functions.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "common/result.h"
+
+namespace driftless {
+
+struct Passage {
+  std::string id;
+  std::string text;
+  std::string metadata;  // A compact JSON object of scalars and lists of scalars. Empty means {}.
+};
+
+// One line of JSON Lines input. A delete has only passage.id.
+struct PassageLine {
+  Passage passage;
+  bool is_delete = false;
+};
+
+// Checks that id is valid UTF-8 of 1 to kMaxIdBytes bytes.
+[[nodiscard]] Status validate_id(std::string_view id);
+
+// True if the UTF-8 text holds nothing but Unicode white space.
+bool is_blank(std::string_view text);
+
+// Parses {"id" or "_id", "text", "metadata"} or {"id", "delete": true}. An integer ID becomes its digits.
+[[nodiscard]] Result<PassageLine> parse_passage_line(std::string_view line);
+
+// Parses {"text", "metadata"}, the body of a PUT for id.
+[[nodiscard]] Result<Passage> parse_passage_body(std::string_view id, std::string_view body);
+
+// Returns the passage as one JSON line, without the line terminator.
+std::string format_passage_line(const Passage& passage);
+
+}  // namespace driftless

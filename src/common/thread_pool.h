@@ -1,0 +1,42 @@
+// Threads for tasks that block or compute.
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "common/types.h"
+
+namespace driftless {
+
+// Starts tasks in submission order. Thread-safe. Callers bound the work that they submit.
+class ThreadPool {
+ public:
+  ThreadPool(const std::string& thread_name, size_t thread_count);
+  ~ThreadPool();
+
+  void submit(Callback<void()> task);
+  size_t get_queue_length() const;
+  // Waits for running tasks and drops queued ones.
+  void stop();
+
+ private:
+  void run_tasks();
+
+  mutable std::mutex mutex_;
+  std::condition_variable task_available_;
+  std::deque<Callback<void()>> tasks_;
+  bool stopping_ = false;
+  std::vector<std::jthread> threads_;
+};
+
+// Returns the number of cores in this process's affinity mask.
+size_t get_core_count();
+
+// Names the calling thread for profilers. Linux keeps 15 characters.
+void set_thread_name(const std::string& name);
+
+}  // namespace driftless

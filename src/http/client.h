@@ -1,0 +1,35 @@
+// An HTTP/1.1 client for one server.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "common/event_loop.h"
+#include "http/message.h"
+#include "rpc/transport_security.h"
+
+namespace driftless {
+
+// Thread-safe. Each request in flight has its own connection, and idle connections are reused.
+// Nothing is retried. Any HTTP status is a response; only transport failures and timeouts are errors.
+class HttpClient {
+ public:
+  // url is "http://host:port" or "https://host:port". default_headers go with every request.
+  [[nodiscard]] static Result<std::unique_ptr<HttpClient>> create(EventLoop& loop, const std::string& url,
+                                                                  TlsContextPointer tls = nullptr,
+                                                                  HttpHeaders default_headers = {});
+  ~HttpClient();
+
+  // Runs on_response once, on the loop's thread.
+  void send(HttpRequest request, Duration timeout, Callback<void(Result<HttpResponse>)> on_response);
+
+  // Blocks the caller, which must not be the loop's thread.
+  [[nodiscard]] Result<HttpResponse> send_blocking(HttpRequest request, Duration timeout);
+
+ private:
+  struct Pool;
+  explicit HttpClient(std::shared_ptr<Pool> pool);
+  std::shared_ptr<Pool> pool_;
+};
+
+}  // namespace driftless

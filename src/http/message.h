@@ -1,0 +1,42 @@
+// HTTP requests and responses, independent of the library that parses them.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "common/result.h"
+
+namespace driftless {
+
+using HttpHeaders = std::vector<std::pair<std::string, std::string>>;
+
+// Returns the value of the header, ignoring the case of name, or an empty view.
+std::string_view find_header(const HttpHeaders& headers, std::string_view name);
+
+struct HttpRequest {
+  std::string method = "GET";
+  std::string target;  // Path and query, percent-encoded.
+  std::string body;
+  HttpHeaders headers;
+};
+
+struct HttpResponse {
+  int status = 200;
+  std::string body;
+  std::string content_type = "application/json";
+  HttpHeaders headers;
+};
+
+// Returns {"error": {"code", "message"}}. The status is 4xx only for errors that rule out an applied write.
+HttpResponse make_error_response(const Error& error);
+int get_http_status(ErrorCode code);
+
+// The inverse, for clients: the error that a response with a status of 400 or more carries.
+Error parse_error_response(const HttpResponse& response);
+
+std::string encode_percent(std::string_view text);
+[[nodiscard]] Result<std::string> decode_percent(std::string_view text);
+
+}  // namespace driftless

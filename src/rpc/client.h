@@ -1,0 +1,65 @@
+// Calls other processes over persistent, multiplexed connections.
+#pragma once
+
+#include <future>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "common/event_loop.h"
+#include "rpc/message.h"
+#include "rpc/transport_security.h"
+
+namespace driftless {
+
+// Thread-safe. Keeps one connection per address ("host:port"), opened on first use and reopened after a
+// failure. Requests to one address are sent in call order, and those of one loop iteration share a write.
+// Nothing is retried. A failed connection gives kUnavailable, a missed timeout kTimeout, and a full send
+// queue kOverloaded. Use a separate client for bulk transfers, which would delay small requests.
+class RpcClient {
+ public:
+  explicit RpcClient(EventLoop& loop, TlsContextPointer tls = nullptr);
+  ~RpcClient();
+
+  // Runs on_reply once, on the loop's thread, and never before call returns to a caller on that thread.
+  template <typename Response, typename Request>
+  void call(const std::string& address, const Request& request, Duration timeout,
+            Callback<void(Result<Response>)> on_reply) {
+    call_serialized(address, get_method_id<Request>(), request.SerializeAsString(), timeout,
+                    [on_reply = std::move(on_reply)](Result<std::string_view> payload) mutable {
+                      on_reply(payload.and_then(parse_message<Response>));
+                    });
+  }
+
+  // Blocks the caller, which must not be the loop's thread.
+  template <typename Response, typename Request>
+  [[nodiscard]] Result<Response> call_blocking(const std::string& address, const Request& request,
+                                               Duration timeout) {
+    auto promise = std::make_shared<std::promise<Result<Response>>>();
+    auto future = promise->get_future();
+    call<Response>(address, request, timeout,
+                   [promise](Result<Response> reply) { promise->set_value(std::move(reply)); });
+    // The margin matters only if the loop has stopped, and so cannot report the timeout.
+    if (future.wait_for(timeout + std::chrono::seconds(1)) != std::future_status::ready) {
+      return make_error(ErrorCode::kTimeout, "no reply from {}", address);
+    }
+    return future.get();
+  }
+
+  // Sends a message that has no reply. It is dropped if it cannot be delivered.
+  template <typename Request>
+  void send(const std::string& address, const Request& request) {
+    call_serialized(address, get_method_id<Request>(), request.SerializeAsString(), Duration::zero(),
+                    nullptr);
+  }
+
+  // The payload passed to on_reply is valid during that call. A null on_reply asks for no reply.
+  void call_serialized(const std::string& address, MethodId method, std::string payload, Duration timeout,
+                       Callback<void(Result<std::string_view>)> on_reply);
+
+ private:
+  class Channels;
+  std::shared_ptr<Channels> channels_;
+};
+
+}  // namespace driftless

@@ -1,0 +1,20 @@
+find_package(GTest REQUIRED)
+find_library(RAPIDCHECK_LIBRARY rapidcheck REQUIRED)
+
+# Each directory unit/<module> is one executable, <module>_test, linked to that module.
+file(GLOB module_directories CONFIGURE_DEPENDS LIST_DIRECTORIES true unit/*)
+foreach(directory ${module_directories})
+  cmake_path(GET directory FILENAME module)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${directory}/*.cpp)
+  add_executable(${module}_test ${sources})
+  target_include_directories(${module}_test PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
+  target_link_libraries(${module}_test PRIVATE driftless_${module} GTest::gmock_main ${RAPIDCHECK_LIBRARY})
+  add_test(NAME ${module}_test COMMAND ${module}_test)
+endforeach()
+
+# Test programs with their own build rules.
+file(GLOB build_files CONFIGURE_DEPENDS */CMakeLists.txt)
+foreach(build_file ${build_files})
+  cmake_path(GET build_file PARENT_PATH directory)
+  add_subdirectory(${directory})
+endforeach()
