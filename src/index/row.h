@@ -1,0 +1,27 @@
+// One indexed passage.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "common/types.h"
+
+namespace driftless {
+
+// The values of a row that repair and scrub compare with the log.
+struct RowValues {
+  Version version = 0;
+  uint64_t text_hash = 0;  // Equal for equal texts.
+  Code code{};
+
+  bool operator==(const RowValues&) const = default;
+};
+
+// A row to store. The index copies what it needs.
+struct IndexRow {
+  std::string_view id;
+  RowValues values;
+  std::string_view metadata;  // As in Passage::metadata.
+};
+
+}  // namespace driftless

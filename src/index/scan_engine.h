@@ -1,0 +1,51 @@
+// The threads that answer a node's searches.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "index/instruction_set.h"
+#include "index/query.h"
+#include "index/snapshot.h"
+
+namespace driftless {
+
+struct ScanEngineOptions {
+  size_t thread_count = 1;
+  InstructionSet instruction_set = get_supported_instruction_sets().back();
+  // A submission is refused when the work ahead of it is expected to take longer.
+  Duration max_queueing_delay = std::chrono::milliseconds(100);
+};
+
+// One entry per query, in the order of submission.
+using ScanResult = Result<std::vector<IndexHits>>;
+
+// Thread-safe. Concurrent submissions share their passes over memory.
+class ScanEngine {
+ public:
+  explicit ScanEngine(const ScanEngineOptions& options);
+  ~ScanEngine();
+
+  // Finds each query's exact top k over the union of snapshots, which must hold different IDs.
+  // Runs on_result once, on a scan thread or, for a refusal, on the calling thread; it must not block.
+  // Errors: kSpaceMismatch if the snapshots' spaces differ, kInvalidArgument for k = 0, kOverloaded,
+  // kTimeout if deadline passed before the scan began, and kUnavailable after stop().
+  void submit(std::vector<IndexSnapshotPointer> snapshots, std::vector<IndexQuery> queries,
+              TimePoint deadline, Callback<void(ScanResult)> on_result);
+
+  // Submits without a deadline, and waits for the result.
+  [[nodiscard]] ScanResult search(std::vector<IndexSnapshotPointer> snapshots,
+                                  std::vector<IndexQuery> queries);
+
+  // Returns how long a submission made now is expected to wait for its scan to begin. Zero when idle.
+  Duration get_queueing_delay() const;
+
+  // Fails the waiting submissions, completes the running ones, and joins the threads.
+  void stop();
+
+ private:
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace driftless

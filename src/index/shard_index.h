@@ -1,0 +1,48 @@
+// The in-memory vectors of one replica in one embedding space.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string_view>
+
+#include "index/row.h"
+#include "index/snapshot.h"
+
+namespace driftless {
+
+// Holds at most one row per ID. All methods are thread-safe, but changes must come from one writer at a
+// time, because publish() exposes every change made so far. Nothing is stored on disk.
+class ShardIndex {
+ public:
+  explicit ShardIndex(SpaceId space);
+  ~ShardIndex();
+
+  SpaceId get_space() const;
+
+  // Inserts row, or replaces the row with the same ID. Versions are not compared.
+  void put(const IndexRow& row);
+  // Returns false if id is unknown.
+  bool erase(std::string_view id);
+  // Changes only the code of a row. Returns false if id is unknown.
+  bool replace_code(std::string_view id, const Code& code);
+  // Makes all changes so far visible to get_snapshot(), atomically. Costs about a microsecond.
+  void publish();
+
+  // These two include unpublished changes.
+  std::optional<RowValues> find(std::string_view id) const;
+  size_t get_row_count() const;
+
+  // Returns the state at the last publish(). Never waits for a writer, and never returns null.
+  IndexSnapshotPointer get_snapshot() const;
+
+  // Does about a millisecond of compaction or layout building, which never changes a search result.
+  // Returns false if there is nothing to do for now; call it again some 100 ms later. Memory use and search
+  // speed depend on these calls. Several threads may call it at once, beside the writer.
+  bool run_maintenance_step();
+
+ private:
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace driftless
