@@ -1,0 +1,67 @@
+// The values that a shard stores for each passage, and the changes that applying the log makes to them.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/types.h"
+#include "proto/storage.pb.h"
+
+namespace driftless {
+
+struct LoggedDigest {
+  SpaceId space{};
+  uint64_t code_digest = 0;
+  bool operator==(const LoggedDigest&) const = default;
+};
+
+// Everything about one live passage except its text and vectors. Equal on all replicas.
+struct PassageRecord {
+  Version version = 0;
+  std::string id;
+  std::string metadata;
+  uint64_t text_hash = 0;                        // hash_bytes(text).
+  absl::InlinedVector<LoggedDigest, 2> digests;  // May still name retired spaces.
+
+  std::optional<uint64_t> find_digest(SpaceId space) const {
+    for (const LoggedDigest& digest : digests) {
+      if (digest.space == space) {
+        return digest.code_digest;
+      }
+    }
+    return std::nullopt;
+  }
+  bool operator==(const PassageRecord&) const = default;
+};
+
+// Local to one replica, and always recomputable from the text.
+struct StoredVector {
+  Version version = 0;
+  SpaceId measured_space{};  // The space that the embedder was measured to be in.
+  Code code{};
+  bool operator==(const StoredVector&) const = default;
+};
+
+// An insert has only `current`, a delete only `previous`, and an edit both. A digest update has both,
+// with equal versions and no text. A delete of an unknown ID makes no change.
+struct PassageChange {
+  std::optional<PassageRecord> previous;
+  std::optional<PassageRecord> current;
+  std::string text;  // Of `current`.
+};
+
+// The effect of one log entry.
+struct AppliedEntry {
+  uint64_t position = 0;
+  std::string request_id;  // Of a write, also if it was rejected or was a duplicate.
+  // A write's versions, one per mutation. Duplicates get those of the first attempt and make no changes.
+  Result<std::vector<Version>> versions;
+  std::vector<PassageChange> changes;  // In order. One ID may occur several times.
+  std::optional<proto::SpaceState> opened_space;
+  std::optional<SpaceId> retired_space;
+};
+
+}  // namespace driftless

@@ -1,0 +1,88 @@
+// The applied state of one shard replica: passages, logged digests, open spaces and stored vectors.
+//
+// Rows are keyed by version. Versions are equal on all replicas and never reused, so a version range is
+// cheap to read and names the same passages everywhere, and a late vector write cannot damage an edit.
+#pragma once
+
+#include <limits>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "common/result.h"
+#include "common/types.h"
+#include "proto/storage.pb.h"
+#include "storage/passage_record.h"
+
+namespace driftless {
+
+class Database;
+
+// The half-open interval [begin, end).
+struct VersionRange {
+  Version begin = 0;
+  Version end = std::numeric_limits<Version>::max();
+};
+
+// An immutable view at one log position, vectors included. Thread-safe and cheap to create. It keeps
+// deleted rows on disk, so release it within minutes. Visitors get ascending versions of live passages,
+// may move from the record, and return false to stop. Reads block on the disk.
+class ShardView {
+ public:
+  virtual ~ShardView() = default;
+
+  virtual const proto::ShardState& get_state() const = 0;
+
+  [[nodiscard]] virtual Result<std::optional<PassageRecord>> find_record(std::string_view id) const = 0;
+  // Returns nothing unless the version is live.
+  [[nodiscard]] virtual Result<std::optional<PassageRecord>> find_record(Version version) const = 0;
+  [[nodiscard]] virtual Result<std::optional<StoredVector>> find_vector(SpaceId space,
+                                                                        Version version) const = 0;
+
+  [[nodiscard]] virtual Status visit_records(VersionRange range,
+                                             Callback<bool(PassageRecord&)> visitor) const = 0;
+  // The vector is null if none is stored. Reads no text.
+  [[nodiscard]] virtual Status visit_vectors(
+      SpaceId space, VersionRange range,
+      Callback<bool(PassageRecord&, const StoredVector*)> visitor) const = 0;
+  // The text is valid during the visitor's call.
+  [[nodiscard]] virtual Status visit_texts(
+      VersionRange range, Callback<bool(PassageRecord&, std::string_view)> visitor) const = 0;
+};
+
+// A committed log entry. The payload is a serialized proto::LogRecord.
+struct CommittedEntry {
+  uint64_t position = 0;
+  uint64_t epoch = 0;
+  std::string_view payload;
+};
+
+// Thread-safe. Writes are atomic but not synced: a power loss rolls them back to an earlier log position,
+// from which the log replays them. Vectors may then be missing. Get one from Database::open_shard.
+class ShardStore {
+ public:
+  virtual ~ShardStore() = default;
+
+  virtual ShardId get_shard() const = 0;
+  virtual proto::ShardState get_state() const = 0;
+  virtual std::shared_ptr<const ShardView> create_view() const = 0;
+
+  // Reads a live version, or one superseded since the last but one purge_superseded_versions().
+  [[nodiscard]] virtual Result<std::optional<proto::StoredPassage>> fetch_passage(Version version) const = 0;
+  [[nodiscard]] virtual Result<std::optional<proto::StoredPassage>> find_passage(
+      std::string_view id) const = 0;
+
+  // Stores or replaces vectors under the open space that they are meant for. apply() deletes the vectors
+  // of superseded versions and of retired spaces.
+  [[nodiscard]] virtual Status write_vectors(SpaceId space, std::span<const StoredVector> vectors) = 0;
+
+  // Applies the entries that follow the applied position. One caller at a time.
+  [[nodiscard]] virtual Result<std::vector<AppliedEntry>> apply(std::span<const CommittedEntry> entries) = 0;
+
+  // Deletes the texts that were already superseded at the previous call.
+  [[nodiscard]] virtual Status purge_superseded_versions() = 0;
+};
+
+}  // namespace driftless
