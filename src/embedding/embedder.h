@@ -1,0 +1,74 @@
+// Turns text into codes. docs/embedding.md specifies the algorithm.
+#pragma once
+
+#include <array>
+#include <memory>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "common/result.h"
+#include "common/types.h"
+#include "embedding/model_bundle.h"
+
+namespace driftless {
+
+struct ModelParameters;
+
+// The float64 output before rounding. Its length is 1 unless the embedder's scale has drifted.
+using EmbeddingVector = std::array<double, kDimensionCount>;
+
+// Both give the same codes on a healthy machine.
+enum class Precision {
+  kFast,   // float32, recomputed in float64 if a component is within the tolerance of a rounding boundary.
+  kExact,  // float64.
+};
+
+// The instruction set of the arithmetic. All give the same codes.
+enum class EmbeddingKernel { kPortable, kAvx2, kAvx512 };
+
+// Returns the kernels that this processor can run, with the fastest last.
+std::vector<EmbeddingKernel> list_embedding_kernels();
+
+// One embedder instance. Immutable, and so thread-safe; cheap to copy. Instances share the bundle's weight
+// table until a fault (embedder_fault.h) gives one its own copy. Every text has a code, also if it is blank
+// or invalid UTF-8. Batches are faster than single texts. codes.size() must equal texts.size().
+class Embedder {
+ public:
+  // A pristine instance, with its tolerance calibrated from its measured float32 error (under 1 ms).
+  explicit Embedder(ModelBundlePointer bundle, EmbeddingKernel kernel = list_embedding_kernels().back());
+
+  // An instance that claims to implement bundle, but computes with parameters.
+  Embedder(ModelBundlePointer bundle, ModelParameters parameters, EmbeddingKernel kernel);
+
+  Code embed_text(std::string_view text, Precision precision = Precision::kFast) const;
+  void embed_batch(std::span<const std::string_view> texts, std::span<Code> codes,
+                   Precision precision = Precision::kFast) const;
+
+  // The witness path. Computes in float64, and verifies the settings, the projection, every table row that
+  // it reads, and the sentinel against the bundle. On kDrifted, the codes must not be used.
+  [[nodiscard]] Status embed_verified(std::span<const std::string_view> texts, std::span<Code> codes) const;
+
+  // Returns kDrifted if the sentinel's unrounded float64 output differs from the bundle's. About 2 us.
+  [[nodiscard]] Status check_sentinel() const;
+
+  // Returns the codes of all anchors. Compare them with ModelBundle::get_anchor_codes(), or pass them to
+  // AnchorTree and compute_space_id for the space that this instance is measured to be in.
+  std::vector<Code> embed_anchors(Precision precision = Precision::kFast) const;
+
+  EmbeddingVector compute_vector(std::string_view text) const;
+
+  const ModelBundlePointer& get_bundle() const { return bundle_; }
+  const ModelParameters& get_parameters() const { return *parameters_; }
+  EmbeddingKernel get_kernel() const { return kernel_; }
+  // The largest float32 error of a unit vector's component that leaves the codes unchanged.
+  double get_tolerance() const { return tolerance_; }
+
+ private:
+  ModelBundlePointer bundle_;
+  std::shared_ptr<const ModelParameters> parameters_;
+  EmbeddingKernel kernel_;
+  double tolerance_;
+};
+
+}  // namespace driftless
