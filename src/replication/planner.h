@@ -1,0 +1,49 @@
+// The controller's decisions for one shard, as pure functions.
+//
+// The driver stores each result by compare-and-swap against the configuration that it was planned from, and
+// reveals it to no one before etcd has committed it. It then sends it to list_hosting_nodes(), and to every
+// other node that still reports the shard, which thereby learns that it may delete its replica. Writes pause
+// from a new epoch until the replicas learn of its activation, which is the next result, so plan and send as
+// soon as a report changes. Reads do not pause.
+//
+// Safety needs nothing else: reports may be stale, failure detection may be wrong, and several controllers
+// may plan at once.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/types.h"
+#include "replication/types.h"
+
+namespace driftless {
+
+// The latest report on one shard from each node that is considered alive, by node name. A member without a
+// report is treated as failed. To avoid needless epochs, postpone planning for up to a failure timeout after
+// the controller takes over, and after the initial configuration is sent, until all members have reported.
+using ReplicaReports = std::map<std::string, proto::ReplicaReport, std::less<>>;
+
+struct ShardPlan {
+  // Unset if the configuration stays as it is.
+  std::optional<proto::ShardConfiguration> configuration;
+  // For the log: why the configuration changes, or why the shard cannot commit writes. Otherwise empty.
+  std::string reason;
+};
+
+// Returns epoch 1, which has no primary and makes the nodes create their replicas and report.
+proto::ShardConfiguration create_initial_configuration(ShardId shard, const std::vector<std::string>& nodes);
+
+// desired_nodes is the replica set to converge to, without duplicates, in order of preference for the primary
+// role. To rebuild or move a replica, replace its node there; it may change at any time. To spread primaries,
+// also after a failure, vary the order among shards.
+ShardPlan plan_configuration(const proto::ShardConfiguration& current, const ReplicaReports& reports,
+                             const std::vector<std::string>& desired_nodes);
+
+// Whether the epoch is activated, its members are exactly desired_nodes and all in sync, and the first is the
+// primary. Such a configuration changes only after a failure.
+bool is_converged(const proto::ShardConfiguration& configuration,
+                  const std::vector<std::string>& desired_nodes);
+
+}  // namespace driftless

@@ -1,0 +1,77 @@
+// One replica of one shard, as a state machine without I/O. docs/replication.md describes the protocol.
+#pragma once
+
+#include <chrono>
+#include <memory>
+#include <string>
+
+#include "common/result.h"
+#include "common/types.h"
+#include "replication/replica_actions.h"
+#include "replication/replica_options.h"
+#include "replication/types.h"
+
+namespace driftless {
+
+// The interval at which the driver calls Replica::tick().
+inline constexpr std::chrono::milliseconds kReplicaTickInterval{50};
+
+struct ReplicaStatus {
+  // propose() accepts writes.
+  bool is_primary = false;
+  // start_fence() accepts reads. Otherwise the replica's public state is "recovering".
+  bool is_serving = false;
+  // The shard has moved to other nodes: destroy the Replica and delete its data. Delete on no other ground,
+  // since a controller can be stale.
+  bool is_removed = false;
+  LogPosition last_position = 0;
+  LogPosition applied_position = 0;
+};
+
+// Not thread-safe. No method blocks or calls back. After any call or batch of calls, the driver calls
+// take_actions() and performs the result; batching more calls makes fewer messages and fsyncs.
+//
+// Only the log and the applied state are stored. The configuration and the epoch are not: a new
+// incarnation takes part only in epochs that name it.
+class Replica {
+ public:
+  // incarnation must be new for every object, and the previous object of this shard and node must be gone,
+  // with its storage actions finished or abandoned. stored_state must be durable.
+  Replica(ShardId shard, std::string node, Incarnation incarnation, const StoredReplicaState& stored_state,
+          const ReplicaOptions& options = {});
+  ~Replica();
+
+  // Takes a configuration that etcd has committed. Old and repeated ones are ignored.
+  void set_configuration(const proto::ShardConfiguration& configuration);
+  void receive_message(const std::string& sender_node, proto::ReplicationMessage message);
+  void tick();
+
+  // Appends a nonempty payload. Fails with kNotPrimary or kOverloaded, and then logs nothing. The caller
+  // drops a write whose deadline has passed instead of proposing it.
+  [[nodiscard]] Result<LogPoint> propose(std::string payload);
+
+  // Call it after a read has arrived. ReplicaActions later completes or fails the fence; once it is complete,
+  // the applied state holds every entry that any replica had applied before this call. All calls between two
+  // take_actions() share one fence. Fails with kUnavailable unless is_serving.
+  [[nodiscard]] Result<FenceId> start_fence();
+
+  // Completions of the storage actions.
+  void on_log_written();
+  void on_log_read(LogSlice slice);
+  void on_entries_applied();
+  void on_snapshot_finished(LogPoint installed);
+
+  [[nodiscard]] ReplicaActions take_actions();
+
+  // Send it to the controller with every heartbeat in which it differs from the last one delivered.
+  proto::ReplicaReport get_report() const;
+  ReplicaStatus get_status() const;
+  // The newest known configuration, which may have come from a peer. Its epoch is 0 if there is none.
+  const proto::ShardConfiguration& get_configuration() const;
+
+ private:
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace driftless

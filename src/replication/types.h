@@ -1,0 +1,56 @@
+// Value types of the replicated log.
+#pragma once
+
+#include <compare>
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "proto/replication.pb.h"
+
+namespace driftless {
+
+using Epoch = uint64_t;
+
+// The first entry of a log is at position 1.
+using LogPosition = uint64_t;
+
+// Identifies one Replica object. Random and nonzero.
+using Incarnation = uint64_t;
+
+// Identifies a log entry, and with it all earlier ones. {0, 0} is the point before the first entry.
+struct LogPoint {
+  Epoch epoch = 0;
+  LogPosition position = 0;
+
+  auto operator<=>(const LogPoint&) const = default;
+};
+
+// Entries are immutable, so any thread may read them.
+using LogEntryPointer = std::shared_ptr<const proto::LogEntry>;
+
+// Consecutive entries.
+struct LogSlice {
+  LogPosition first_position = 0;
+  std::vector<LogEntryPointer> entries;
+
+  LogPosition get_last_position() const { return first_position + entries.size() - 1; }
+};
+
+struct LogEntrySummary {
+  Epoch epoch = 0;
+  size_t payload_size_bytes = 0;
+};
+
+// What a replica finds on its disk. The default value is an empty disk.
+struct StoredReplicaState {
+  // The last entry that was trimmed, or that a snapshot covers.
+  LogPoint trimmed;
+  // The entries from trimmed.position + 1 to the end of the log.
+  std::vector<LogEntrySummary> entries;
+  // At least trimmed.position, and at most the end of the log.
+  LogPosition applied_position = 0;
+};
+
+}  // namespace driftless
