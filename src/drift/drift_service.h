@@ -1,0 +1,101 @@
+// The embedders of one process, their probes and repair, and the calls by which processes check each other.
+// Nodes, gateways and controllers each have one.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/result.h"
+#include "common/types.h"
+#include "drift/incident_log.h"
+#include "embedding/model_bundle.h"
+#include "proto/drift.pb.h"
+#include "rpc/server.h"
+
+namespace driftless {
+
+class MonitoredEmbedder;
+
+struct DriftServiceOptions {
+  std::string process_name;
+  // Holds the pristine bundles, such as <data directory>/models.
+  std::filesystem::path model_directory;
+  TlsContextPointer tls;
+  // The threads that witness large batches for other processes.
+  size_t witness_thread_count = 1;
+  // Runs when a model becomes usable, or a report or an incident changes. Any thread; must not block.
+  Callback<void() const> on_change;
+};
+
+using TextSpan = std::span<const std::string_view>;
+
+// Thread-safe. The embedding methods compute on the calling thread and never wait. They fail with
+// kUnavailable until the space's model has been loaded and has passed all its anchors. A drift of the live
+// embedder is invisible to callers: it is reported, a standby instance takes over, and it is reinstalled.
+class DriftService {
+ public:
+  explicit DriftService(DriftServiceOptions options);
+  ~DriftService();
+
+  // Serves WitnessRequest, ArbitrationRequest and BundleChunkRequest. Stop the server's loop before
+  // destroying this object.
+  void register_methods(RpcServer& server);
+
+  // Keeps a pristine copy, such as that of --model or of an uploaded bundle. Blocks on the disk.
+  [[nodiscard]] Result<proto::ModelReference> add_model(const ModelBundle& bundle);
+  // Reads the local copy anew, or fetches it from a peer if that is missing or damaged. Blocks.
+  [[nodiscard]] Result<ModelBundlePointer> load_model(const proto::ModelReference& model);
+
+  // Loads these spaces' models in the background, from the local copy or from a peer, and unloads others.
+  void set_spaces(const proto::SpaceSettings& settings);
+  // The RPC addresses of the other live nodes, gateways and controllers, or a sample of them.
+  void set_peers(std::vector<std::string> addresses);
+  bool is_ready(SpaceId space) const;
+
+  // The witness path, for writes and queries: float64, with every table row verified.
+  [[nodiscard]] Result<std::vector<Code>> embed_verified(SpaceId space, TextSpan texts);
+  // The fast path with the sentinel, for the winners of a search. Confirm a mismatch by embed_verified.
+  [[nodiscard]] Result<std::vector<Code>> embed_fast(SpaceId space, TextSpan texts);
+
+  // Has one other process, chosen afresh, confirm the codes, and hedges to another if it is slow. A
+  // disagreement is arbitrated. on_result runs once, on any thread, and must not block. It gets kDrifted if
+  // `codes` are wrong: embed again and retry. It gets kUnavailable if no process answers within timeout.
+  void confirm_codes(SpaceId space, std::vector<std::string> texts, std::span<const Code> codes,
+                     Duration timeout, Callback<void(Status)> on_result);
+
+  // Returns the digests of the texts' codes as another process computes them. Blocks.
+  [[nodiscard]] Result<std::vector<uint64_t>> fetch_witnessed_digests(SpaceId space, TextSpan texts,
+                                                                      std::span<const std::string> excluded);
+
+  // Returns the codes from a freshly loaded, hash-verified, anchor-checked bundle in a process that is not
+  // in excluded_addresses, or in this one if no other answers. Blocks, typically for 100 ms.
+  [[nodiscard]] Result<std::vector<Code>> arbitrate(SpaceId space, TextSpan texts,
+                                                    std::span<const std::string> excluded_addresses = {});
+
+  // Declares the live embedder drifted, after it has lost an arbitration.
+  void report_drift(SpaceId space, const DriftEvidence& evidence);
+
+  // Applies the body of POST /v1/faults to the live embedders of this process. Blocks for up to 100 ms.
+  [[nodiscard]] Status inject_fault(std::string_view body);
+
+  // Returns the live embedder, which a node's replicas share, or null if the model is not loaded.
+  std::shared_ptr<MonitoredEmbedder> find_embedder(SpaceId space) const;
+  // Probes another instance, for as long as it exists.
+  void monitor(const std::shared_ptr<MonitoredEmbedder>& embedder);
+
+  proto::EmbedderReport get_report() const;
+  IncidentLog& get_incidents();
+
+  // Joins the threads. Calls in progress fail. Call it before destroying what the callbacks use.
+  void stop();
+
+ private:
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace driftless

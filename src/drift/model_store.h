@@ -1,0 +1,35 @@
+// The pristine model bundles of one process, as files that are named by their digest.
+#pragma once
+
+#include <filesystem>
+#include <string_view>
+
+#include "common/result.h"
+#include "embedding/model_bundle.h"
+#include "proto/drift.pb.h"
+
+namespace driftless {
+
+proto::ModelReference make_model_reference(const ModelBundle& bundle);
+
+// Thread-safe. Every method blocks on the disk.
+class ModelStore {
+ public:
+  explicit ModelStore(std::filesystem::path directory) : directory_(std::move(directory)) {}
+
+  // Stores the bundle durably, replacing a damaged copy. Creates the directory if it is missing.
+  [[nodiscard]] Status add(const ModelBundle& bundle) const;
+
+  // Reads the file anew. Fails with kNotFound if it is missing, and kCorruption if its digest differs.
+  [[nodiscard]] Result<ModelBundlePointer> load(std::string_view bundle_digest) const;
+
+  // Returns part of the file, unverified: the receiver checks the digest of the whole.
+  [[nodiscard]] Result<proto::BundleChunkResponse> read_chunk(const proto::BundleChunkRequest& request) const;
+
+  std::filesystem::path get_path(std::string_view bundle_digest) const;
+
+ private:
+  std::filesystem::path directory_;
+};
+
+}  // namespace driftless

@@ -1,0 +1,56 @@
+// Runs the background work of all vector replicas of a node, and serves their RPC methods.
+#pragma once
+
+#include <memory>
+
+#include "common/background_budget.h"
+#include "drift/drift_service.h"
+#include "repair/vector_replica.h"
+#include "rpc/server.h"
+#include "storage/shard_store.h"
+
+namespace driftless {
+
+struct VectorManagerOptions {
+  // Threads for loading, scrub, repair and index maintenance: --node-threads.
+  size_t thread_count = 1;
+  // See BackgroundBudgetOptions::is_throttled.
+  bool is_throttled = true;
+  // The background scrub rereads every stored vector once in this period, unless the rate limit applies.
+  Duration scrub_period = std::chrono::seconds(60);
+  TlsContextPointer tls;
+  // ScanEngine::get_queueing_delay.
+  Callback<Duration() const> get_queueing_delay;
+  // Runs when some replica's state has changed. Any thread; must not block.
+  Callback<void() const> on_change;
+};
+
+// Thread-safe. `drift` must outlive it.
+class VectorManager {
+ public:
+  VectorManager(DriftService& drift, VectorManagerOptions options);
+  ~VectorManager();
+
+  // Serves FaultRequest, VectorCheckRequest and the calls between a shard's replicas. Stop the server's
+  // loop before destroying this object.
+  void register_methods(RpcServer& server);
+
+  // Also passes the settings to the DriftService. Primaries open and retire spaces to match them.
+  void set_spaces(const proto::SpaceSettings& settings);
+
+  // Returns at once, and loads and scrubs the stored vectors in the background. No ShardStore::apply may be
+  // in progress. The shard's previous replica, if any, must have been closed.
+  std::shared_ptr<VectorReplica> open_replica(std::shared_ptr<ShardStore> store, VectorReplicaHooks hooks);
+
+  // For the node's other background work, such as sending snapshots.
+  BackgroundBudget& get_budget();
+
+  // Joins the threads. Call it before DriftService::stop().
+  void stop();
+
+ private:
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace driftless
