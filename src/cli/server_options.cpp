@@ -1,0 +1,76 @@
+#include "cli/server_options.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include <CLI/CLI.hpp>
+
+#include "cli/directory_lock.h"
+#include "common/event_loop.h"
+#include "common/metrics.h"
+#include "http/server.h"
+
+namespace driftless {
+namespace {
+
+void serve_metrics(size_t /*loop_index*/, HttpRequest request, HttpResponder respond) {
+  if (request.target == "/metrics") {
+    respond({.body = format_metrics(), .content_type = "text/plain; version=0.0.4"});
+  } else {
+    respond(make_error_response({ErrorCode::kNotFound, "this address serves only /metrics"}));
+  }
+}
+
+}  // namespace
+
+void add_server_options(CLI::App& command, ServerOptions& options) {
+  command.add_option("--name", options.name, "Name that is unique in the cluster and kept across restarts")
+      ->required();
+  command.add_option("--listen", options.listen_address, "HOST:PORT to bind")->required();
+  command.add_option("--advertise", options.advertised_address,
+                     "HOST:PORT at which other processes reach this one (default: the bound RPC address)");
+  command.add_option("--metrics-listen", options.metrics_address, "HOST:PORT that serves GET /metrics");
+  command.add_option("--data-directory", options.data_directory, "Directory for this process's files")
+      ->required();
+  command.add_option("--model", options.model_path, "Model bundle to start with");
+}
+
+void add_member_options(CLI::App& command, ServerOptions& options) {
+  add_server_options(command, options);
+  command.add_option("--controllers", options.controller_addresses, "HOST:PORT of each controller")
+      ->delimiter(',')
+      ->required();
+}
+
+Status prepare_server(ServerOptions& options) {
+  block_termination_signals();
+  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%e %l %v");
+  spdlog::flush_on(spdlog::level::info);
+
+  rlimit open_files{};
+  getrlimit(RLIMIT_NOFILE, &open_files);
+  open_files.rlim_cur = open_files.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &open_files);
+
+  static const Result<DirectoryLock> lock = DirectoryLock::acquire(options.data_directory);
+  DRIFTLESS_RETURN_IF_ERROR(lock);
+  return {};
+}
+
+Status serve_until_terminated(const ServerOptions& options) {
+  EventLoop loop("metrics");
+  HttpServer server({&loop}, serve_metrics, options.tls);
+  Status status;
+  if (!options.metrics_address.empty()) {
+    status = server.listen(options.metrics_address).map([](const std::string& /*address*/) {});
+  }
+  if (status) {
+    spdlog::info("{} is running", options.name);
+    wait_for_termination_signal();
+    spdlog::info("{} is stopping", options.name);
+  }
+  loop.stop();
+  return status;
+}
+
+}  // namespace driftless

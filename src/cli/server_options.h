@@ -1,0 +1,43 @@
+// The flags and the life cycle that nodes, gateways and controllers share.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "common/result.h"
+#include "rpc/transport_security.h"
+
+namespace CLI {
+class App;
+}
+
+namespace driftless {
+
+struct ServerOptions {
+  std::string name;                      // --name: unique in the cluster, and constant across restarts.
+  std::string listen_address;            // --listen: RPC, except on a gateway, where it is HTTP.
+  std::string advertised_address;        // --advertise: the RPC address for peers. Empty means the bound one.
+  std::string metrics_address;           // --metrics-listen: empty means no separate metrics endpoint.
+  std::filesystem::path data_directory;  // --data-directory
+  std::filesystem::path model_path;      // --model: seeds the model store. May be empty.
+  // --controllers: comma-separated RPC addresses. Not a flag of the controller itself.
+  std::vector<std::string> controller_addresses;
+  // Set by prepare_server. Pass it to every RPC and HTTP client and server.
+  TlsContextPointer tls;
+};
+
+// Registers every flag above except --controllers. options must outlive command.
+void add_server_options(CLI::App& command, ServerOptions& options);
+
+// Registers the same, and --controllers. For nodes and gateways.
+void add_member_options(CLI::App& command, ServerOptions& options);
+
+// Call first, before any thread starts. Blocks the termination signals, configures logging, raises the limit
+// on open files, and creates the data directory and locks it until the process exits.
+[[nodiscard]] Status prepare_server(ServerOptions& options);
+
+// Serves /metrics on options.metrics_address, if set, and returns when SIGINT or SIGTERM arrives.
+[[nodiscard]] Status serve_until_terminated(const ServerOptions& options);
+
+}  // namespace driftless
