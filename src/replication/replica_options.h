@@ -18,8 +18,8 @@ struct ReplicaOptions {
   size_t max_admission_lag_bytes = size_t{4} << 20;
   // The log keeps between one and two times this much beyond what its members need.
   size_t min_retained_bytes = size_t{1} << 20;
-  // A member that lags by more than this gets a snapshot, unless it is installing one.
-  size_t max_retained_bytes = size_t{1} << 30;
+  // A stalled member that lags by more than this gets a snapshot when it returns.
+  size_t max_retained_bytes = size_t{256} << 20;
 
   uint32_t retransmission_ticks = 4;
   uint32_t fence_timeout_ticks = 20;

@@ -1,0 +1,45 @@
+// The role of every other member in one epoch: it makes its log equal to the primary's.
+#pragma once
+
+#include <optional>
+
+#include "replication/read_quorum.h"
+#include "replication/replica_log.h"
+
+namespace driftless {
+
+class Backup {
+ public:
+  // log and quorum must outlive the object.
+  Backup(ReplicaLog& log, ReadQuorum& quorum) : log_(log), quorum_(quorum) {}
+
+  // message must hold an AppendRequest from this epoch's primary. Returns false if the replica lacks an
+  // entry that the primary has trimmed, and therefore needs a snapshot.
+  [[nodiscard]] bool receive_request(proto::ReplicationMessage& message);
+
+  void request_response() { is_response_due_ = true; }
+  // Returns a response if one was requested, or if a position has advanced since the last one.
+  std::optional<proto::AppendResponse> take_response(LogPosition applied_position);
+
+  LogPosition get_trimmable_position() const { return trimmable_position_; }
+
+ private:
+  bool contains_point(LogPoint point) const;
+  void reject_request(const proto::AppendRequest& request);
+  void append_entries(proto::AppendRequest& request);
+
+  ReplicaLog& log_;
+  ReadQuorum& quorum_;
+  // The log equals the primary's up to here.
+  LogPosition matched_position_ = 0;
+  LogPosition trimmable_position_ = 0;
+
+  bool is_response_due_ = false;
+  std::optional<proto::AppendRejection> rejection_;
+  // The values in the last response.
+  LogPosition reported_durable_position_ = 0;
+  LogPosition reported_applied_position_ = 0;
+  LogPosition reported_committed_position_ = 0;
+};
+
+}  // namespace driftless

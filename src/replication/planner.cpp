@@ -1,0 +1,387 @@
+#include "replication/planner.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "replication/configuration.h"
+
+namespace driftless {
+namespace {
+
+using NodeList = std::vector<std::string>;
+
+// A recovery admits the replicas within this many entries of the longest log at once.
+constexpr LogPosition kRecoveryAdmissionLag = 64;
+
+template <typename Container>
+bool contains(const Container& nodes, const std::string& node) {
+  return std::find(nodes.begin(), nodes.end(), node) != nodes.end();
+}
+
+NodeList list_voters(const MemberList& members) {
+  NodeList nodes;
+  for (const auto& member : members) {
+    if (member.is_voter()) {
+      nodes.push_back(member.node());
+    }
+  }
+  return nodes;
+}
+
+LogPoint get_log_end(const proto::ReplicaReport& report) {
+  return {report.last_epoch(), report.last_position()};
+}
+
+// Safety rests on three rules:
+// 1. The primary holds every committed entry (list_safe_primaries).
+// 2. The in-sync set is a majority of the voters (build_configuration).
+// 3. The voters differ by at most one from those of the last activated epoch, and only once that activation
+// is
+//    published (list_voter_sets), so that a read quorum of any earlier epoch meets a member that knows
+//    better.
+// Everything else is preference.
+class Planner {
+ public:
+  Planner(const proto::ShardConfiguration& current, const ReplicaReports& reports,
+          const NodeList& desired_nodes)
+      : current_(current), activated_(current.activated()), reports_(reports), desired_nodes_(desired_nodes) {
+    if (is_named_incarnation_alive(current.primary()) &&
+        find_report(current.primary())->epoch() == current.epoch()) {
+      primary_report_ = *find_report(current.primary());
+    }
+    recovered_primary_ = find_recovered_primary();
+  }
+
+  ShardPlan plan() const {
+    if (!is_activated(current_) && !current_.primary().empty() && is_in_sync_set_healthy()) {
+      return primary_report_.prepared_position() != 0 ? activate_epoch() : ShardPlan{};
+    }
+    const NodeList primaries = list_safe_primaries();
+    if (primaries.empty()) {
+      return {.reason = describe_missing_primary()};
+    }
+    const auto voter_sets = list_voter_sets();
+    for (const auto& primary : primaries) {
+      for (const auto& voters : voter_sets) {
+        if (auto next = build_configuration(primary, voters)) {
+          return compare_with_current(std::move(*next));
+        }
+      }
+    }
+    return {.reason = fmt::format("no majority of the replica set [{}] is alive and making progress",
+                                  fmt::join(list_base_voters(), ", "))};
+  }
+
+ private:
+  const proto::ReplicaReport* find_report(const std::string& node) const {
+    const auto report = reports_.find(node);
+    return report == reports_.end() ? nullptr : &report->second;
+  }
+
+  bool is_named_incarnation_alive(const std::string& node) const {
+    const auto* member = find_member(current_.members(), node);
+    const auto* report = find_report(node);
+    return member != nullptr && report != nullptr && member->incarnation() == report->incarnation();
+  }
+
+  // Whether the node runs an in-sync incarnation of the last activated epoch. No entry committed without it.
+  bool is_serving(const std::string& node) const {
+    const auto* report = find_report(node);
+    return report != nullptr && is_in_sync(activated_.members(), node, report->incarnation());
+  }
+
+  bool is_stalled(const std::string& node) const {
+    return is_named_incarnation_alive(node) && contains(primary_report_.stalled_nodes(), node);
+  }
+
+  // Whether the node can be in sync without delaying writes, as far as the current primary can tell.
+  bool is_healthy(const std::string& node) const {
+    return is_named_incarnation_alive(node) && !is_stalled(node) &&
+           (find_member(current_.members(), node)->is_in_sync() ||
+            contains(primary_report_.caught_up_nodes(), node));
+  }
+
+  bool is_in_sync_set_healthy() const {
+    return std::all_of(current_.members().begin(), current_.members().end(),
+                       [&](const auto& member) { return !member.is_in_sync() || is_healthy(member.node()); });
+  }
+
+  ShardPlan activate_epoch() const {
+    proto::ShardConfiguration next = current_;
+    next.mutable_activated()->set_epoch(current_.epoch());
+    *next.mutable_activated()->mutable_members() = current_.members();
+    next.mutable_activated()->set_position(primary_report_.prepared_position());
+    return {std::move(next), fmt::format("activated epoch {}", current_.epoch())};
+  }
+
+  // Before the first activation nothing is committed, so any replica set will do.
+  NodeList list_base_voters() const {
+    return activated_.epoch() == 0 ? desired_nodes_ : list_voters(activated_.members());
+  }
+
+  // Returns the restarted node with the most complete log, once a majority of the voters has restarted and
+  // all of those were in sync. One of their disks is then intact, and the old epoch can commit nothing more.
+  std::optional<std::string> find_recovered_primary() const {
+    const NodeList nodes = activated_.epoch() == 0 ? desired_nodes_ : list_serving_nodes(current_);
+    std::optional<std::string> best_node;
+    size_t report_count = 0;
+    for (const auto& node : sort_by_preference(nodes)) {
+      const auto* report = find_report(node);
+      // A report that predates the activated epoch may be a delayed one of an earlier incarnation.
+      if (report == nullptr || is_serving(node) || report->epoch() < activated_.epoch()) {
+        continue;
+      }
+      ++report_count;
+      if (!best_node || get_log_end(*report) > get_log_end(*find_report(*best_node))) {
+        best_node = node;
+      }
+    }
+    if (report_count <= list_base_voters().size() / 2 ||
+        get_log_end(*find_report(*best_node)) < LogPoint{activated_.epoch(), activated_.position()}) {
+      return std::nullopt;
+    }
+    return best_node;
+  }
+
+  NodeList sort_by_preference(NodeList nodes) const {
+    std::stable_sort(nodes.begin(), nodes.end(), [&](const std::string& left, const std::string& right) {
+      return std::find(desired_nodes_.begin(), desired_nodes_.end(), left) <
+             std::find(desired_nodes_.begin(), desired_nodes_.end(), right);
+    });
+    return nodes;
+  }
+
+  // Returns the live nodes that hold every committed entry, the best choice first.
+  NodeList list_safe_primaries() const {
+    NodeList nodes;
+    const auto add_node = [&](const std::string& node) {
+      if (!contains(nodes, node)) {
+        nodes.push_back(node);
+      }
+    };
+    const NodeList serving_nodes = sort_by_preference(list_serving_nodes(current_));
+    const bool is_primary_alive = is_named_incarnation_alive(current_.primary());
+    // The role moves back to a preferred node only while nothing has failed.
+    if (is_primary_alive && !is_in_sync_set_healthy()) {
+      add_node(current_.primary());
+    }
+    // Starting after the current primary tries every node in turn while none can reach a majority.
+    NodeList candidates = serving_nodes;
+    if (const auto primary = std::find(candidates.begin(), candidates.end(), current_.primary());
+        !nodes.empty() && primary != candidates.end()) {
+      std::rotate(candidates.begin(), primary, candidates.end());
+    }
+    for (const auto& node : candidates) {
+      if (is_serving(node) && is_healthy(node)) {
+        add_node(node);
+      }
+    }
+    for (const auto& node : candidates) {
+      if (is_serving(node)) {
+        add_node(node);
+      }
+    }
+    if (recovered_primary_) {
+      add_node(*recovered_primary_);
+    }
+    return nodes;
+  }
+
+  // Returns the replica sets that the next epoch may have, the best choice first.
+  std::vector<NodeList> list_voter_sets() const {
+    const NodeList base = list_base_voters();
+    const bool is_published = std::any_of(reports_.begin(), reports_.end(), [&](const auto& entry) {
+      return entry.second.activated_epoch() == activated_.epoch() && entry.second.is_activation_published();
+    });
+    if (activated_.epoch() == 0 || !is_published) {
+      return {base};
+    }
+    std::vector<NodeList> voter_sets;
+    if (base.size() <= desired_nodes_.size()) {
+      for (const auto& node : desired_nodes_) {
+        if (!contains(base, node) && is_healthy(node)) {
+          voter_sets.push_back(base);
+          voter_sets.back().push_back(node);
+        }
+      }
+      voter_sets.push_back(base);
+      return voter_sets;
+    }
+    const auto add_removals = [&](auto is_removable) {
+      for (const auto& node : base) {
+        if (is_removable(node)) {
+          voter_sets.push_back(base);
+          std::erase(voter_sets.back(), node);
+        }
+      }
+    };
+    const bool are_all_healthy =
+        std::all_of(base.begin(), base.end(), [&](const auto& node) { return is_healthy(node); });
+    add_removals([&](const auto& node) {
+      return !contains(desired_nodes_, node) && (are_all_healthy || !is_healthy(node));
+    });
+    voter_sets.push_back(base);
+    // The last resort: dropping a failed voter from a set of even size lowers the majority.
+    add_removals([&](const auto& node) { return !is_healthy(node); });
+    return voter_sets;
+  }
+
+  bool is_near_recovered_log(const std::string& node) const {
+    const LogPoint end = get_log_end(*find_report(node));
+    const LogPoint best_end = get_log_end(*find_report(*recovered_primary_));
+    return end.epoch == best_end.epoch && end.position + kRecoveryAdmissionLag >= best_end.position;
+  }
+
+  // Returns the members that join primary in the in-sync set, or nothing if they would not be a majority.
+  std::optional<NodeList> choose_in_sync_nodes(const std::string& primary, const NodeList& voters) const {
+    // The current primary's view of the others says little about their links to another primary, unless its
+    // own disk is stalled too: then they are merely as slow as it is, and a new epoch would not help.
+    const bool can_use_stalled_nodes = primary != current_.primary() && !is_stalled(current_.primary());
+    if (!contains(voters, primary) || (is_stalled(primary) && !can_use_stalled_nodes)) {
+      return std::nullopt;
+    }
+    // A primary that is replaced while it is alive has failed to reach a majority.
+    const bool is_replacement = !is_in_sync_set_healthy() && primary != current_.primary();
+    const bool is_recovery = primary == recovered_primary_ && primary != current_.primary();
+    NodeList nodes{primary};
+    NodeList reserve_nodes;
+    for (const auto& node : voters) {
+      if (node == primary || find_report(node) == nullptr || (is_stalled(node) && !can_use_stalled_nodes)) {
+        continue;
+      }
+      const bool is_ready = is_healthy(node) || (is_replacement && is_serving(node)) ||
+                            (is_recovery && is_near_recovered_log(node));
+      const bool is_suspect =
+          is_replacement && node == current_.primary() && is_named_incarnation_alive(node);
+      (is_ready && !is_suspect ? nodes : reserve_nodes).push_back(node);
+    }
+    const auto rank_node = [&](const std::string& node) {
+      return std::pair(is_serving(node), get_log_end(*find_report(node)));
+    };
+    std::stable_sort(reserve_nodes.begin(), reserve_nodes.end(),
+                     [&](const auto& left, const auto& right) { return rank_node(left) > rank_node(right); });
+    const size_t majority = voters.size() / 2 + 1;
+    for (size_t index = 0; index < reserve_nodes.size() && nodes.size() < majority; ++index) {
+      nodes.push_back(reserve_nodes[index]);
+    }
+    return nodes.size() >= majority ? std::optional(nodes) : std::nullopt;
+  }
+
+  std::optional<proto::ShardConfiguration> build_configuration(const std::string& primary,
+                                                               const NodeList& voters) const {
+    const auto in_sync_nodes = choose_in_sync_nodes(primary, voters);
+    if (!in_sync_nodes) {
+      return std::nullopt;
+    }
+    NodeList nodes = voters;
+    nodes.insert(nodes.end(), desired_nodes_.begin(), desired_nodes_.end());
+    proto::ShardConfiguration next = current_;
+    next.set_primary(primary);
+    next.clear_members();
+    // Members keep their order, which users see.
+    NodeList ordered_nodes = list_hosting_nodes(current_);
+    ordered_nodes.insert(ordered_nodes.end(), nodes.begin(), nodes.end());
+    for (const auto& node : ordered_nodes) {
+      if (!contains(nodes, node) || find_member(next.members(), node) != nullptr) {
+        continue;
+      }
+      auto& member = *next.add_members();
+      member.set_node(node);
+      member.set_is_voter(contains(voters, node));
+      member.set_is_in_sync(contains(*in_sync_nodes, node));
+      if (const auto* report = find_report(node)) {
+        member.set_incarnation(report->incarnation());
+      } else if (const auto* previous = find_member(current_.members(), node)) {
+        member.set_incarnation(previous->incarnation());
+      }
+    }
+    return next;
+  }
+
+  ShardPlan compare_with_current(proto::ShardConfiguration next) const {
+    if (next.SerializeAsString() == current_.SerializeAsString()) {
+      return {};
+    }
+    // A log is ahead of the configuration only if etcd has lost its data.
+    Epoch last_epoch = current_.epoch();
+    for (const auto& [node, report] : reports_) {
+      last_epoch = std::max(last_epoch, report.last_epoch());
+    }
+    next.set_epoch(last_epoch + 1);
+    NodeList in_sync_nodes;
+    for (const auto& member : next.members()) {
+      if (member.is_in_sync()) {
+        in_sync_nodes.push_back(member.node());
+      }
+    }
+    std::string reason = fmt::format("epoch {}: primary={}, in_sync=[{}], voters=[{}], stalled=[{}]",
+                                     next.epoch(), next.primary(), fmt::join(in_sync_nodes, ", "),
+                                     fmt::join(list_voters(next.members()), ", "),
+                                     fmt::join(primary_report_.stalled_nodes(), ", "));
+    return {std::move(next), std::move(reason)};
+  }
+
+  std::string describe_missing_primary() const {
+    if (activated_.epoch() == 0) {
+      return fmt::format("waiting for reports from a majority of [{}]", fmt::join(desired_nodes_, ", "));
+    }
+    return fmt::format(
+        "no live replica is known to hold every acknowledged write: waiting for {} of [{}] to report, one of "
+        "them with a log that reaches epoch {}",
+        compute_majority(activated_.members()), fmt::join(list_serving_nodes(current_), ", "),
+        activated_.epoch());
+  }
+
+  const proto::ShardConfiguration& current_;
+  const proto::ActivatedEpoch& activated_;
+  const ReplicaReports& reports_;
+  const NodeList& desired_nodes_;
+  // Empty unless the current primary is alive and has reported in the current epoch.
+  proto::ReplicaReport primary_report_;
+  std::optional<std::string> recovered_primary_;
+};
+
+}  // namespace
+
+proto::ShardConfiguration create_initial_configuration(ShardId shard, const std::vector<std::string>& nodes) {
+  proto::ShardConfiguration configuration;
+  configuration.set_shard(to_underlying(shard));
+  configuration.set_epoch(1);
+  for (const auto& node : nodes) {
+    auto& member = *configuration.add_members();
+    member.set_node(node);
+    member.set_is_voter(true);
+  }
+  return configuration;
+}
+
+ShardPlan plan_configuration(const proto::ShardConfiguration& current, const ReplicaReports& reports,
+                             const std::vector<std::string>& desired_nodes) {
+  DRIFTLESS_CHECK(!desired_nodes.empty());
+  ShardPlan plan = Planner(current, reports, desired_nodes).plan();
+  // Without a primary no epoch lists new members, so nodes that replace the initial ones would never report.
+  const bool has_unlisted_node =
+      std::any_of(desired_nodes.begin(), desired_nodes.end(),
+                  [&](const auto& node) { return find_member(current.members(), node) == nullptr; });
+  if (!plan.configuration && current.activated().epoch() == 0 && has_unlisted_node) {
+    plan.configuration = create_initial_configuration(ShardId{current.shard()}, desired_nodes);
+    plan.configuration->set_epoch(current.epoch() + 1);
+    plan.reason =
+        fmt::format("epoch {}: initial replicas=[{}]", current.epoch() + 1, fmt::join(desired_nodes, ", "));
+  }
+  return plan;
+}
+
+bool is_converged(const proto::ShardConfiguration& configuration,
+                  const std::vector<std::string>& desired_nodes) {
+  const auto& members = configuration.members();
+  return is_activated(configuration) && configuration.primary() == desired_nodes.front() &&
+         static_cast<size_t>(members.size()) == desired_nodes.size() &&
+         std::all_of(members.begin(), members.end(), [&](const auto& member) {
+           return member.is_in_sync() && contains(desired_nodes, member.node());
+         });
+}
+
+}  // namespace driftless

@@ -1,0 +1,152 @@
+#include "replication/read_quorum.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/result.h"
+#include "replication/configuration.h"
+
+namespace driftless {
+
+ReadQuorum::ReadQuorum(LogPosition applied_position, const ReplicaOptions& options)
+    : fence_timeout_ticks_(options.fence_timeout_ticks),
+      committed_position_(applied_position),
+      published_position_(applied_position) {}
+
+void ReadQuorum::set_activated_epoch(const proto::ActivatedEpoch& activated, const std::string& node,
+                                     Incarnation incarnation) {
+  activated_epoch_ = activated.epoch();
+  is_member_ = is_in_sync(activated.members(), node, incarnation);
+  majority_ = compute_majority(activated.members());
+  peers_.clear();
+  if (!is_member_) {
+    fail_fences();
+    return;
+  }
+  for (const auto& member : activated.members()) {
+    if (member.is_in_sync() && member.node() != node) {
+      peers_.push_back({.node = member.node(), .incarnation = member.incarnation()});
+    }
+  }
+  raise_committed_position(activated.position());
+  is_retransmission_due_ = true;
+}
+
+uint64_t ReadQuorum::compute_majority_value(uint64_t Peer::*field, uint64_t own_value) const {
+  uint64_t best_value = majority_ == 1 ? own_value : 0;
+  for (const auto& candidate : peers_) {
+    const uint64_t value = std::min(candidate.*field, own_value);
+    const size_t peer_count =
+        std::count_if(peers_.begin(), peers_.end(), [&](const Peer& peer) { return peer.*field >= value; });
+    if (peer_count + 1 >= majority_) {
+      best_value = std::max(best_value, value);
+    }
+  }
+  return best_value;
+}
+
+void ReadQuorum::raise_committed_position(LogPosition position) {
+  committed_position_ = std::max(committed_position_, position);
+  if (is_member_) {
+    raise_published_position(compute_majority_value(&Peer::committed_position, committed_position_));
+  }
+}
+
+void ReadQuorum::raise_published_position(LogPosition position) {
+  published_position_ = std::max(published_position_, position);
+  committed_position_ = std::max(committed_position_, position);
+}
+
+void ReadQuorum::reset_positions(LogPosition position) {
+  DRIFTLESS_CHECK(!is_member_);
+  committed_position_ = position;
+  published_position_ = position;
+}
+
+void ReadQuorum::observe_message(const std::string& sender_node, const proto::ReplicationMessage& message) {
+  const auto peer = std::find_if(peers_.begin(), peers_.end(), [&](const Peer& candidate) {
+    return candidate.incarnation == message.sender_incarnation() && candidate.node == sender_node;
+  });
+  if (peer == peers_.end() || message.activated_epoch() != activated_epoch_) {
+    return;
+  }
+  // What is committed in this epoch is in the log of every member, so the positions apply here too.
+  peer->committed_position = std::max(peer->committed_position, message.committed_position());
+  raise_published_position(message.published_position());
+  raise_committed_position(message.committed_position());
+  if (message.has_fence_response()) {
+    peer->confirmed_fence = std::max(peer->confirmed_fence, message.fence_response().round());
+    confirm_fences();
+  }
+}
+
+FenceId ReadQuorum::start_fence() {
+  DRIFTLESS_CHECK(is_member_);
+  started_fence_ = sent_fence_ + 1;
+  return started_fence_;
+}
+
+void ReadQuorum::confirm_fences() {
+  const FenceId fence = compute_majority_value(&Peer::confirmed_fence, sent_fence_);
+  if (fence <= confirmed_fence_) {
+    return;
+  }
+  confirmed_fence_ = fence;
+  waiting_ticks_ = 0;
+  if (!confirmed_fences_.empty() && confirmed_fences_.back().position == committed_position_) {
+    confirmed_fences_.back().id = fence;
+  } else {
+    confirmed_fences_.push_back({fence, committed_position_});
+  }
+}
+
+void ReadQuorum::fail_fences() {
+  if (started_fence_ > confirmed_fence_ || !confirmed_fences_.empty()) {
+    unreported_failed_fence_ = started_fence_;
+  }
+  sent_fence_ = started_fence_;
+  confirmed_fence_ = started_fence_;
+  confirmed_fences_.clear();
+  waiting_ticks_ = 0;
+}
+
+bool ReadQuorum::is_waiting_for_peers() const {
+  return confirmed_fence_ < sent_fence_ ||
+         (!confirmed_fences_.empty() && confirmed_fences_.back().position > published_position_);
+}
+
+void ReadQuorum::tick() {
+  if (!is_waiting_for_peers()) {
+    waiting_ticks_ = 0;
+  } else if (++waiting_ticks_ > fence_timeout_ticks_) {
+    fail_fences();
+  } else if (waiting_ticks_ > 1) {
+    is_retransmission_due_ = true;
+  }
+}
+
+void ReadQuorum::collect_actions(LogPosition applied_position, ReplicaActions& actions) {
+  // With a majority of three or more, a position learned from one peer needs a second round to be published.
+  const bool has_position_to_publish =
+      committed_position_ > std::max(published_position_, sent_committed_position_);
+  if (started_fence_ > sent_fence_ ||
+      (is_waiting_for_peers() && (is_retransmission_due_ || has_position_to_publish))) {
+    sent_fence_ = started_fence_;
+    sent_committed_position_ = committed_position_;
+    for (const auto& peer : peers_) {
+      auto& outgoing = actions.messages.emplace_back(OutgoingMessage{.node = peer.node});
+      outgoing.message.set_receiver_incarnation(peer.incarnation);
+      outgoing.message.mutable_fence_request()->set_round(sent_fence_);
+    }
+    confirm_fences();
+  }
+  is_retransmission_due_ = false;
+
+  actions.failed_fence = std::exchange(unreported_failed_fence_, 0);
+  while (!confirmed_fences_.empty() && confirmed_fences_.front().position <= applied_position) {
+    actions.completed_fence = confirmed_fences_.front().id;
+    confirmed_fences_.pop_front();
+  }
+}
+
+}  // namespace driftless

@@ -1,0 +1,91 @@
+// The commit position as a register on the in-sync members of the last activated epoch, and the read fence
+// that queries it (after Attiya, Bar-Noy and Dolev, 1995).
+//
+// An entry is committed once it is durable on every in-sync member, and published once a majority of the
+// voters knows that. Only published entries are applied, so any majority knows of every entry that a client
+// has seen, and a fence needs neither the primary nor a timeout.
+#pragma once
+
+#include <deque>
+#include <string>
+#include <vector>
+
+#include "replication/replica_actions.h"
+#include "replication/replica_options.h"
+#include "replication/types.h"
+
+namespace driftless {
+
+class ReadQuorum {
+ public:
+  ReadQuorum(LogPosition applied_position, const ReplicaOptions& options);
+
+  // Call it for each newly known activation. node and incarnation identify this replica.
+  void set_activated_epoch(const proto::ActivatedEpoch& activated, const std::string& node,
+                           Incarnation incarnation);
+  // Whether this replica is an in-sync member of the activated epoch.
+  bool is_member() const { return is_member_; }
+  size_t get_majority() const { return majority_; }
+
+  LogPosition get_committed_position() const { return committed_position_; }
+  LogPosition get_published_position() const { return published_position_; }
+  // The replica's log must be final up to position.
+  void raise_committed_position(LogPosition position);
+  void raise_published_position(LogPosition position);
+  // Sets both positions after a snapshot has replaced the log.
+  void reset_positions(LogPosition position);
+
+  // Takes the positions and the fence response of any message. It ignores other epochs and non-members.
+  void observe_message(const std::string& sender_node, const proto::ReplicationMessage& message);
+
+  // Requires is_member().
+  FenceId start_fence();
+  void tick();
+  // Adds fence requests, with only their receiver and body set, and finished fences.
+  void collect_actions(LogPosition applied_position, ReplicaActions& actions);
+
+ private:
+  struct Peer {
+    std::string node;
+    Incarnation incarnation = 0;
+    LogPosition committed_position = 0;
+    FenceId confirmed_fence = 0;
+  };
+
+  // The fences up to id complete when position is applied.
+  struct ConfirmedFence {
+    FenceId id = 0;
+    LogPosition position = 0;
+  };
+
+  // Returns the highest value of field that a majority has reached, given that this replica has own_value.
+  uint64_t compute_majority_value(uint64_t Peer::*field, uint64_t own_value) const;
+  // Whether a fence lacks a majority, or its position is not published.
+  bool is_waiting_for_peers() const;
+  void confirm_fences();
+  void fail_fences();
+
+  uint32_t fence_timeout_ticks_;
+  Epoch activated_epoch_ = 0;
+  bool is_member_ = false;
+  size_t majority_ = 1;
+  std::vector<Peer> peers_;
+
+  // published_position_ <= committed_position_.
+  LogPosition committed_position_;
+  LogPosition published_position_;
+
+  // The fences up to confirmed_fence_ have a majority or have failed.
+  // confirmed_fence_ <= sent_fence_ <= started_fence_.
+  FenceId started_fence_ = 0;
+  FenceId sent_fence_ = 0;
+  FenceId confirmed_fence_ = 0;
+  FenceId unreported_failed_fence_ = 0;
+  std::deque<ConfirmedFence> confirmed_fences_;
+  // The committed position in the last requests.
+  LogPosition sent_committed_position_ = 0;
+  bool is_retransmission_due_ = false;
+  uint32_t waiting_ticks_ = 0;
+};
+
+}  // namespace driftless

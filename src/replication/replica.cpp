@@ -1,0 +1,375 @@
+#include "replication/replica.h"
+
+#include <algorithm>
+#include <map>
+#include <optional>
+#include <tuple>
+#include <utility>
+
+#include "replication/backup.h"
+#include "replication/configuration.h"
+#include "replication/primary.h"
+#include "replication/read_quorum.h"
+#include "replication/replica_log.h"
+
+namespace driftless {
+
+// Tracks the configuration, assigns the role that it gives this incarnation, and routes messages to it.
+class Replica::State {
+ public:
+  State(ShardId shard, std::string node, Incarnation incarnation, const StoredReplicaState& stored_state,
+        const ReplicaOptions& options)
+      : shard_(shard),
+        node_(std::move(node)),
+        incarnation_(incarnation),
+        options_(options),
+        log_(stored_state, options),
+        quorum_(stored_state.applied_position, options),
+        applied_position_(stored_state.applied_position) {
+    DRIFTLESS_CHECK(incarnation != 0);
+    DRIFTLESS_CHECK(applied_position_ >= stored_state.trimmed.position &&
+                    applied_position_ <= log_.get_last_position());
+  }
+
+  void set_configuration(const proto::ShardConfiguration& configuration) {
+    if (!is_newer(configuration, configuration_) || configuration.epoch() < log_.get_last_point().epoch) {
+      return;
+    }
+    const bool is_new_epoch = configuration.epoch() != configuration_.epoch();
+    const bool is_new_activation = configuration.activated().epoch() != configuration_.activated().epoch();
+    configuration_ = configuration;
+    informed_peers_.clear();
+    if (is_new_activation) {
+      quorum_.set_activated_epoch(configuration_.activated(), node_, incarnation_);
+    }
+    if (is_new_epoch) {
+      assign_role();
+    }
+  }
+
+  void receive_message(const std::string& sender_node, proto::ReplicationMessage& message) {
+    if (message.receiver_incarnation() != incarnation_) {
+      return;
+    }
+    if (message.has_configuration()) {
+      set_configuration(message.configuration());
+    }
+    if (message.epoch() == configuration_.epoch() &&
+        message.activated_epoch() == configuration_.activated().epoch()) {
+      informed_peers_[sender_node] = message.sender_incarnation();
+    }
+    quorum_.observe_message(sender_node, message);
+    if (message.has_fence_request()) {
+      add_reply(sender_node, message).mutable_fence_response()->set_round(message.fence_request().round());
+    } else if (message.has_append_request() && message.epoch() < configuration_.epoch()) {
+      add_reply(sender_node, message);  // The attached configuration deposes the sender.
+    } else if (message.epoch() == configuration_.epoch()) {
+      if (message.has_append_request() && backup_) {
+        receive_append_request(message);
+      } else if (message.has_append_response() && primary_) {
+        primary_->receive_response(sender_node, message);
+      }
+    }
+  }
+
+  void tick() {
+    quorum_.tick();
+    if (primary_) {
+      primary_->tick();
+    }
+  }
+
+  Result<LogPoint> propose(std::string payload) {
+    DRIFTLESS_CHECK(!payload.empty());
+    if (!primary_) {
+      return make_error(ErrorCode::kNotPrimary,
+                        "node {} is not the primary of shard {}: epoch={}, primary={}", node_,
+                        to_underlying(shard_), configuration_.epoch(), configuration_.primary());
+    }
+    if (const size_t pending_bytes = primary_->count_pending_bytes();
+        pending_bytes > options_.max_pending_bytes) {
+      return make_error(ErrorCode::kOverloaded, "shard {} has too many pending writes: bytes={}, limit={}",
+                        to_underlying(shard_), pending_bytes, options_.max_pending_bytes);
+    }
+    auto entry = std::make_shared<proto::LogEntry>();
+    entry->set_epoch(configuration_.epoch());
+    entry->set_payload(std::move(payload));
+    log_.append(std::move(entry));
+    return log_.get_last_point();
+  }
+
+  Result<FenceId> start_fence() {
+    if (!quorum_.is_member()) {
+      return make_error(ErrorCode::kUnavailable,
+                        "the replica of shard {} on node {} is not in sync: epoch={}", to_underlying(shard_),
+                        node_, configuration_.epoch());
+    }
+    return quorum_.start_fence();
+  }
+
+  void on_log_written() { log_.on_written(); }
+  void on_log_read(LogSlice slice) { log_.on_read(std::move(slice)); }
+
+  void on_entries_applied() {
+    DRIFTLESS_CHECK(applying_position_.has_value());
+    applied_position_ = *std::exchange(applying_position_, std::nullopt);
+  }
+
+  void on_snapshot_finished(LogPoint installed) {
+    DRIFTLESS_CHECK(snapshot_phase_ == SnapshotPhase::kInstalling);
+    snapshot_phase_ = SnapshotPhase::kNone;
+    reset_storage(installed);
+    if (backup_ && installed.position > 0) {
+      backup_->request_response();
+    }
+  }
+
+  ReplicaActions take_actions() {
+    ReplicaActions actions = std::exchange(actions_, {});
+    if (primary_) {
+      primary_->update_own_progress(applied_position_);
+      if (is_activated(configuration_)) {
+        quorum_.raise_committed_position(primary_->compute_replicated_position());
+      }
+    }
+    if (snapshot_phase_ == SnapshotPhase::kRequested && log_.is_storage_idle() && !applying_position_) {
+      snapshot_phase_ = SnapshotPhase::kInstalling;
+      reset_storage({});
+      actions.snapshot_source = configuration_.primary();
+    }
+    quorum_.collect_actions(applied_position_, actions);
+    if (primary_) {
+      primary_->collect_requests(actions);
+    } else if (backup_) {
+      collect_append_response(actions);
+    }
+    if (snapshot_phase_ == SnapshotPhase::kNone) {
+      collect_apply(actions);
+      log_.collect_actions(applied_position_, std::min(applied_position_, get_trimmable_position()), actions);
+    }
+    for (auto& outgoing : actions.messages) {
+      fill_header(outgoing);
+    }
+    const ReportSignature signature = compute_report_signature();
+    actions.has_report_changed = std::exchange(report_signature_, signature) != signature;
+    return actions;
+  }
+
+  proto::ReplicaReport get_report() const {
+    proto::ReplicaReport report;
+    report.set_shard(to_underlying(shard_));
+    report.set_incarnation(incarnation_);
+    report.set_epoch(configuration_.epoch());
+    report.set_activated_epoch(configuration_.activated().epoch());
+    report.set_is_activation_published(is_activation_published());
+    if (!quorum_.is_member()) {
+      report.set_last_epoch(log_.get_last_point().epoch);
+      report.set_last_position(log_.get_last_position());
+    }
+    if (primary_) {
+      primary_->fill_report(report);
+    }
+    return report;
+  }
+
+  ReplicaStatus get_status() const {
+    return {.is_primary = primary_.has_value(),
+            .is_serving = quorum_.is_member(),
+            .is_removed = configuration_.epoch() != 0 &&
+                          find_member(configuration_.members(), node_) == nullptr &&
+                          find_member(configuration_.activated().members(), node_) == nullptr,
+            .last_position = log_.get_last_position(),
+            .applied_position = applied_position_};
+  }
+
+  const proto::ShardConfiguration& get_configuration() const { return configuration_; }
+
+ private:
+  enum class SnapshotPhase : uint8_t { kNone, kRequested, kInstalling };
+  using ReportSignature = std::tuple<Epoch, Epoch, bool, uint64_t>;
+
+  void assign_role() {
+    const bool was_primary = primary_.has_value();
+    primary_.reset();
+    backup_.reset();
+    if (snapshot_phase_ == SnapshotPhase::kRequested) {
+      snapshot_phase_ = SnapshotPhase::kNone;
+    }
+    // An epoch that names this incarnation began after the earlier ones had stopped, so it is newer than
+    // every epoch that they accepted. That is why no epoch needs to be stored.
+    const auto* member = find_member(configuration_.members(), node_);
+    if (member != nullptr && member->incarnation() == incarnation_ && !configuration_.primary().empty()) {
+      if (configuration_.primary() != node_) {
+        backup_.emplace(log_, quorum_);
+      } else if (snapshot_phase_ == SnapshotPhase::kNone) {
+        primary_.emplace(configuration_, log_, quorum_, options_);
+      }
+    }
+    actions_.has_lost_primary_role |= was_primary && !primary_;
+  }
+
+  void receive_append_request(proto::ReplicationMessage& message) {
+    if (snapshot_phase_ == SnapshotPhase::kNone && !backup_->receive_request(message)) {
+      snapshot_phase_ = SnapshotPhase::kRequested;
+    }
+    if (snapshot_phase_ != SnapshotPhase::kNone && message.append_request().entries().empty()) {
+      backup_->request_response();
+    }
+  }
+
+  // Continues from a state that has applied everything up to point, and has no log entries.
+  void reset_storage(LogPoint point) {
+    log_ = ReplicaLog({.trimmed = point}, options_);
+    quorum_.reset_positions(point.position);
+    applied_position_ = point.position;
+    if (backup_) {
+      backup_.emplace(log_, quorum_);
+      if (snapshot_phase_ == SnapshotPhase::kInstalling) {
+        backup_->request_response();
+      }
+    }
+  }
+
+  proto::ReplicationMessage& add_reply(const std::string& node, const proto::ReplicationMessage& request) {
+    auto& reply = actions_.messages.emplace_back(OutgoingMessage{.node = node}).message;
+    reply.set_receiver_incarnation(request.sender_incarnation());
+    return reply;
+  }
+
+  void collect_append_response(ReplicaActions& actions) {
+    auto response = backup_->take_response(applied_position_);
+    if (!response) {
+      return;
+    }
+    response->set_is_installing_snapshot(snapshot_phase_ != SnapshotPhase::kNone);
+    const std::string& primary = configuration_.primary();
+    auto& message = actions.messages.emplace_back(OutgoingMessage{.node = primary}).message;
+    message.set_receiver_incarnation(find_member(configuration_.members(), primary)->incarnation());
+    *message.mutable_append_response() = std::move(*response);
+  }
+
+  void collect_apply(ReplicaActions& actions) {
+    const LogPosition position = std::min(quorum_.get_published_position(), log_.get_durable_position());
+    if (applying_position_ || position <= applied_position_) {
+      return;
+    }
+    if (LogSlice batch = log_.get_batch({applied_position_ + 1, position}); !batch.entries.empty()) {
+      applying_position_ = batch.get_last_position();
+      actions.apply = std::move(batch);
+    }
+  }
+
+  void fill_header(OutgoingMessage& outgoing) const {
+    auto& message = outgoing.message;
+    message.set_shard(to_underlying(shard_));
+    message.set_sender_incarnation(incarnation_);
+    message.set_epoch(configuration_.epoch());
+    message.set_activated_epoch(configuration_.activated().epoch());
+    message.set_committed_position(quorum_.get_committed_position());
+    message.set_published_position(quorum_.get_published_position());
+    const auto peer = informed_peers_.find(outgoing.node);
+    if (peer == informed_peers_.end() || peer->second != message.receiver_incarnation()) {
+      *message.mutable_configuration() = configuration_;
+    }
+  }
+
+  LogPosition get_trimmable_position() const {
+    if (primary_) {
+      return primary_->compute_trimmable_position();
+    }
+    return backup_ ? backup_->get_trimmable_position() : 0;
+  }
+
+  bool is_activation_published() const {
+    return quorum_.is_member() && quorum_.get_published_position() >= configuration_.activated().position();
+  }
+
+  ReportSignature compute_report_signature() const {
+    return {configuration_.epoch(), configuration_.activated().epoch(), is_activation_published(),
+            primary_ ? primary_->compute_report_signature() : 0};
+  }
+
+  const ShardId shard_;
+  const std::string node_;
+  const Incarnation incarnation_;
+  const ReplicaOptions options_;
+
+  proto::ShardConfiguration configuration_;
+  // The peers that are known to have configuration_.
+  std::map<std::string, Incarnation> informed_peers_;
+
+  ReplicaLog log_;
+  ReadQuorum quorum_;
+  // At most one is set.
+  std::optional<Primary> primary_;
+  std::optional<Backup> backup_;
+
+  LogPosition applied_position_;
+  // What applied_position_ becomes when the apply in progress completes.
+  std::optional<LogPosition> applying_position_;
+  SnapshotPhase snapshot_phase_ = SnapshotPhase::kNone;
+
+  // The actions that are known before take_actions().
+  ReplicaActions actions_;
+  ReportSignature report_signature_;
+};
+
+Replica::Replica(ShardId shard, std::string node, Incarnation incarnation,
+                 const StoredReplicaState& stored_state, const ReplicaOptions& options)
+    : state_(std::make_unique<State>(shard, std::move(node), incarnation, stored_state, options)) {}
+
+Replica::~Replica() = default;
+
+void Replica::set_configuration(const proto::ShardConfiguration& configuration) {
+  state_->set_configuration(configuration);
+}
+
+void Replica::receive_message(const std::string& sender_node, proto::ReplicationMessage message) {
+  state_->receive_message(sender_node, message);
+}
+
+void Replica::tick() {
+  state_->tick();
+}
+
+Result<LogPoint> Replica::propose(std::string payload) {
+  return state_->propose(std::move(payload));
+}
+
+Result<FenceId> Replica::start_fence() {
+  return state_->start_fence();
+}
+
+void Replica::on_log_written() {
+  state_->on_log_written();
+}
+
+void Replica::on_log_read(LogSlice slice) {
+  state_->on_log_read(std::move(slice));
+}
+
+void Replica::on_entries_applied() {
+  state_->on_entries_applied();
+}
+
+void Replica::on_snapshot_finished(LogPoint installed) {
+  state_->on_snapshot_finished(installed);
+}
+
+ReplicaActions Replica::take_actions() {
+  return state_->take_actions();
+}
+
+proto::ReplicaReport Replica::get_report() const {
+  return state_->get_report();
+}
+
+ReplicaStatus Replica::get_status() const {
+  return state_->get_status();
+}
+
+const proto::ShardConfiguration& Replica::get_configuration() const {
+  return state_->get_configuration();
+}
+
+}  // namespace driftless
