@@ -1,0 +1,36 @@
+#include "simulator/checker.h"
+
+namespace driftless::simulator {
+
+void Checker::check_prefix(const std::string& node, const AppliedState& state) const {
+  if (state.point.position == 0) {
+    return;
+  }
+  const HistoryEntry& expected = history_.at(state.point.position - 1);
+  require(state.history_hash == expected.history_hash && state.version == expected.version,
+          "lost write: {} applied epoch {} at position {}, where another replica applied epoch {}", node,
+          state.point.epoch, state.point.position, expected.point.epoch);
+}
+
+void Checker::check_applied_entry(const std::string& node, const AppliedState& state,
+                                  const std::string& request_id, Version version) {
+  if (state.point.position == history_.size() + 1) {
+    history_.push_back({state.point, state.history_hash, state.version});
+  }
+  check_prefix(node, state);
+  if (!request_id.empty()) {
+    const Version first_version = request_versions_.emplace(request_id, version).first->second;
+    require(version == first_version, "repeated write: {} applied request {} as version {}, after version {}",
+            node, request_id, version, first_version);
+  }
+}
+
+void Checker::check_read(const std::string& node, const AppliedState& state,
+                         LogPosition required_position) const {
+  require(state.point.position >= required_position,
+          "stale read: {} served position {}, but position {} was applied before the read began", node,
+          state.point.position, required_position);
+  check_prefix(node, state);
+}
+
+}  // namespace driftless::simulator

@@ -1,0 +1,52 @@
+// The safety properties, checked as the events happen. The checker sees only what drivers and clients see.
+#pragma once
+
+#include <fmt/core.h>
+
+#include <map>
+#include <stdexcept>
+#include <string>
+#include <vector>
+
+#include "replication/types.h"
+#include "simulator/disk.h"
+
+namespace driftless::simulator {
+
+class Violation : public std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+template <typename... Arguments>
+void require(bool condition, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  if (!condition) {
+    throw Violation(fmt::format(format, std::forward<Arguments>(arguments)...));
+  }
+}
+
+class Checker {
+ public:
+  // The highest position that any replica has applied. Every acknowledged write lies within it.
+  LogPosition get_applied_position() const { return history_.size(); }
+  LogPoint get_applied_point() const { return history_.empty() ? LogPoint{} : history_.back().point; }
+
+  // Every replica applies the same entries in the same order, and each request once.
+  void check_applied_entry(const std::string& node, const AppliedState& state, const std::string& request_id,
+                           Version version);
+  // A read sees a prefix of the history that reaches required_position.
+  void check_read(const std::string& node, const AppliedState& state, LogPosition required_position) const;
+
+ private:
+  struct HistoryEntry {
+    LogPoint point;
+    uint64_t history_hash = 0;
+    Version version = 0;
+  };
+
+  void check_prefix(const std::string& node, const AppliedState& state) const;
+
+  std::vector<HistoryEntry> history_;
+  std::map<std::string, Version> request_versions_;
+};
+
+}  // namespace driftless::simulator

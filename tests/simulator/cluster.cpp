@@ -1,0 +1,168 @@
+#include "simulator/cluster.h"
+
+#include <fmt/format.h>
+
+#include "replication/configuration.h"
+
+namespace driftless::simulator {
+namespace {
+
+size_t count_voters_missing_from(const MemberList& members, const MemberList& others) {
+  return std::count_if(members.begin(), members.end(), [&](const auto& member) {
+    const auto* other = find_member(others, member.node());
+    return member.is_voter() && (other == nullptr || !other->is_voter());
+  });
+}
+
+}  // namespace
+
+Statistics& Statistics::operator+=(const Statistics& other) {
+  write_count += other.write_count;
+  read_count += other.read_count;
+  message_count += other.message_count;
+  epoch_count += other.epoch_count;
+  truncation_count += other.truncation_count;
+  snapshot_count += other.snapshot_count;
+  lost_disk_count += other.lost_disk_count;
+  membership_change_count += other.membership_change_count;
+  return *this;
+}
+
+Cluster::Cluster(const ClusterOptions& options)
+    : options_(options),
+      scheduler_(options.is_tracing),
+      random_(options.seed),
+      network_(scheduler_, random_) {
+  for (size_t index = 0; index < options.node_count; ++index) {
+    const std::string& name = node_names_.emplace_back(1, static_cast<char>('a' + index));
+    nodes_.try_emplace(name, *this, name).first->second.start_process();
+    if (index < options.replica_count) {
+      desired_nodes_.push_back(name);
+    }
+  }
+  configuration_ = create_initial_configuration(ShardId{0}, desired_nodes_);
+  for (size_t index = 0; index < options.controller_count; ++index) {
+    controllers_.emplace_back(*this, fmt::format("controller-{}", index));
+  }
+}
+
+void Cluster::set_desired_nodes(std::vector<std::string> nodes) {
+  scheduler_.write_trace("desired nodes: {}", fmt::format("{}", fmt::join(nodes, ", ")));
+  desired_nodes_ = std::move(nodes);
+}
+
+bool Cluster::is_settled() {
+  const auto& members = configuration_.members();
+  return is_converged(configuration_, desired_nodes_) &&
+         std::all_of(members.begin(), members.end(), [&](const auto& member) {
+           const Replica* replica = get_node(member.node()).get_replica();
+           return replica != nullptr && replica->get_report().incarnation() == member.incarnation() &&
+                  !is_newer(configuration_, replica->get_configuration());
+         });
+}
+
+void Cluster::run_for(SimulatedTime duration) {
+  const SimulatedTime end_time = scheduler_.get_time() + duration;
+  while (scheduler_.run_next_task(end_time)) {
+  }
+}
+
+bool Cluster::run_until(const std::function<bool()>& condition, SimulatedTime timeout) {
+  const SimulatedTime end_time = scheduler_.get_time() + timeout;
+  while (!condition()) {
+    if (!scheduler_.run_next_task(end_time)) {
+      return false;
+    }
+  }
+  return true;
+}
+
+bool Cluster::can_lose_disk(const std::string& node) const {
+  return lost_disks_.contains(node) || lost_disks_.size() < options_.replica_count / 2;
+}
+
+void Cluster::replace_disk(const std::string& node, const DiskImage& image) {
+  get_node(node).kill_process();
+  scheduler_.write_trace("{} gets a disk whose log ends at {}", node, image.get_last_position());
+  get_node(node).get_disk().replace_image(image);
+  lost_disks_[node] = last_incarnation_;
+  ++statistics_.lost_disk_count;
+}
+
+void Cluster::cut_controller_links(const std::string& node) {
+  for (const auto& controller : controllers_) {
+    network_.cut_link(node, controller.get_name());
+    network_.cut_link(controller.get_name(), node);
+  }
+}
+
+void Cluster::isolate_nodes(const std::vector<std::string>& nodes) {
+  for (const auto& node : nodes) {
+    cut_controller_links(node);
+    for (const auto& other : node_names_) {
+      if (std::count(nodes.begin(), nodes.end(), other) == 0) {
+        network_.cut_link(node, other);
+        network_.cut_link(other, node);
+      }
+    }
+  }
+}
+
+void Cluster::send_heartbeat(const std::string& node, const std::optional<proto::ReplicaReport>& report) {
+  for (auto& controller : controllers_) {
+    network_.send_packet(node, controller.get_name(),
+                         [&controller, node, report] { controller.receive_heartbeat(node, report); });
+  }
+}
+
+void Cluster::compare_and_swap(const proto::ShardConfiguration& expected, const ShardPlan& plan) {
+  if (is_newer(configuration_, expected)) {
+    return;
+  }
+  scheduler_.write_trace("etcd: {}", plan.reason);
+  check_transition(*plan.configuration);
+  statistics_.epoch_count += is_activated(*plan.configuration) ? 0 : 1;
+  configuration_ = *plan.configuration;
+  if (!is_activated(configuration_)) {
+    return;
+  }
+  std::erase_if(lost_disks_, [&](const auto& entry) {
+    const auto* member = find_member(configuration_.members(), entry.first);
+    return member == nullptr || (member->is_in_sync() && member->incarnation() > entry.second);
+  });
+  // The new in-sync members hold everything that was ever applied.
+  for (const auto& node : list_serving_nodes(configuration_)) {
+    require(lost_disks_.contains(node) ||
+                get_node(node).get_disk().get_durable_image().contains_point(checker_.get_applied_point()),
+            "lost write: epoch {} is activated, but {} lacks the applied position {}", configuration_.epoch(),
+            node, checker_.get_applied_position());
+  }
+}
+
+void Cluster::check_transition(const proto::ShardConfiguration& next) {
+  require(is_newer(next, configuration_), "epoch {} does not supersede epoch {}", next.epoch(),
+          configuration_.epoch());
+  if (!is_activated(next)) {
+    return;
+  }
+  require(list_serving_nodes(next).size() >= compute_majority(next.members()),
+          "the in-sync set of epoch {} is not a majority", next.epoch());
+  if (configuration_.activated().epoch() != 0) {
+    const auto& previous = configuration_.activated().members();
+    const size_t change_count = count_voters_missing_from(previous, next.members()) +
+                                count_voters_missing_from(next.members(), previous);
+    require(change_count <= 1, "epoch {} changes {} voters", next.epoch(), change_count);
+    statistics_.membership_change_count += change_count;
+  }
+}
+
+void Cluster::check_durability(LogPoint point) {
+  const size_t copy_count = std::count_if(node_names_.begin(), node_names_.end(), [&](const auto& node) {
+    return lost_disks_.contains(node) || get_node(node).get_disk().get_durable_image().contains_point(point);
+  });
+  require(copy_count > options_.replica_count / 2,
+          "write not durable: position {} is applied while it is durable on {} of {} replicas",
+          point.position, copy_count, options_.replica_count);
+}
+
+}  // namespace driftless::simulator

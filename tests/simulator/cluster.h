@@ -1,0 +1,108 @@
+// One shard on simulated nodes, controllers and etcd. Any call that advances time may throw Violation.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "replication/planner.h"
+#include "simulator/checker.h"
+#include "simulator/controller.h"
+#include "simulator/network.h"
+#include "simulator/node.h"
+#include "simulator/scheduler.h"
+
+namespace driftless::simulator {
+
+inline constexpr const char* kEtcdName = "etcd";
+
+struct ClusterOptions {
+  uint64_t seed = 1;
+  // The nodes are named "a", "b" and so on. The first replica_count of them host the shard at the start.
+  size_t node_count = 3;
+  size_t replica_count = 3;
+  size_t controller_count = 1;
+  ReplicaOptions replica;
+  SimulatedTime failure_timeout = std::chrono::seconds(1);
+  SimulatedTime max_snapshot_duration = std::chrono::milliseconds(100);
+  bool is_tracing = false;
+  bool is_tracing_messages = false;
+};
+
+struct Statistics {
+  uint64_t write_count = 0;
+  uint64_t read_count = 0;
+  uint64_t message_count = 0;
+  uint64_t epoch_count = 0;
+  uint64_t truncation_count = 0;
+  uint64_t snapshot_count = 0;
+  uint64_t lost_disk_count = 0;
+  uint64_t membership_change_count = 0;
+
+  Statistics& operator+=(const Statistics& other);
+};
+
+class Cluster {
+ public:
+  explicit Cluster(const ClusterOptions& options);
+
+  const ClusterOptions& get_options() const { return options_; }
+  Scheduler& get_scheduler() { return scheduler_; }
+  Random& get_random() { return random_; }
+  Network& get_network() { return network_; }
+  Checker& get_checker() { return checker_; }
+  Statistics& get_statistics() { return statistics_; }
+  Node& get_node(const std::string& name) { return nodes_.at(name); }
+  const std::vector<std::string>& get_node_names() const { return node_names_; }
+  std::deque<Controller>& get_controllers() { return controllers_; }
+
+  // The configuration in etcd.
+  const proto::ShardConfiguration& get_configuration() const { return configuration_; }
+  const std::vector<std::string>& get_desired_nodes() const { return desired_nodes_; }
+  void set_desired_nodes(std::vector<std::string> nodes);
+  // Whether the configuration is converged and names the running incarnations, which all know it.
+  bool is_settled();
+
+  void run_for(SimulatedTime duration);
+  // Returns false if condition does not hold within timeout.
+  bool run_until(const std::function<bool()>& condition, SimulatedTime timeout);
+
+  // Whether losing this node's disk now stays within the fault model.
+  bool can_lose_disk(const std::string& node) const;
+  // Kills the node and gives it an old or empty disk.
+  void replace_disk(const std::string& node, const DiskImage& image);
+  // Cuts both directions between nodes and all other nodes and controllers.
+  void isolate_nodes(const std::vector<std::string>& nodes);
+  void cut_controller_links(const std::string& node);
+
+  // The remaining methods serve Node and Controller.
+  Incarnation allocate_incarnation() { return ++last_incarnation_; }
+  void send_heartbeat(const std::string& node, const std::optional<proto::ReplicaReport>& report);
+  void compare_and_swap(const proto::ShardConfiguration& expected, const ShardPlan& plan);
+  // Requires that the entry is durable on a majority, of which some disks may since have been lost.
+  void check_durability(LogPoint point);
+
+ private:
+  void check_transition(const proto::ShardConfiguration& next);
+
+  ClusterOptions options_;
+  Scheduler scheduler_;
+  Random random_;
+  Network network_;
+  Checker checker_;
+  Statistics statistics_;
+  std::vector<std::string> node_names_;
+  std::map<std::string, Node> nodes_;
+  std::deque<Controller> controllers_;
+
+  proto::ShardConfiguration configuration_;
+  std::vector<std::string> desired_nodes_;
+  Incarnation last_incarnation_ = 0;
+  // For each lost disk, last_incarnation_ at the loss. It is lost until a later incarnation is activated.
+  std::map<std::string, Incarnation> lost_disks_;
+};
+
+}  // namespace driftless::simulator

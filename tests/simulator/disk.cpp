@@ -1,0 +1,88 @@
+#include "simulator/disk.h"
+
+#include "common/hash.h"
+#include "simulator/checker.h"
+
+namespace driftless::simulator {
+
+Result<std::optional<proto::RequestRecord>> AppliedState::find_request(std::string_view request_id) {
+  const auto request = requests.find(request_id);
+  return request == requests.end() ? std::nullopt : std::optional(request->second);
+}
+
+void AppliedState::put_request(std::string_view request_id, const proto::RequestRecord& record) {
+  requests[std::string(request_id)] = record;
+}
+
+Version AppliedState::apply_entry(const proto::LogEntry& entry) {
+  point = {entry.epoch(), point.position + 1};
+  history_hash = hash_bytes(entry.payload(), history_hash + entry.epoch());
+  if (entry.payload().empty()) {
+    return 0;
+  }
+  const auto result = apply_once(*this, entry.payload(), point.position,
+                                 [&]() -> Result<std::string> { return std::to_string(++version); });
+  return std::stoull(result.value());
+}
+
+const LogEntryPointer& DiskImage::get_entry(LogPosition position) const {
+  require(position > trimmed.position && position <= get_last_position(),
+          "position {} is outside the stored log ({}, {}]", position, trimmed.position, get_last_position());
+  return entries[position - trimmed.position - 1];
+}
+
+bool DiskImage::contains_point(LogPoint point) const {
+  return point.position <= trimmed.position ||
+         (point.position <= get_last_position() && get_entry(point.position)->epoch() == point.epoch);
+}
+
+StoredReplicaState DiskImage::describe_state() const {
+  StoredReplicaState state{.trimmed = trimmed, .applied_position = applied.point.position};
+  for (const auto& entry : entries) {
+    state.entries.push_back({entry->epoch(), entry->payload().size()});
+  }
+  return state;
+}
+
+void DiskImage::write_log(const LogSlice& slice, bool is_truncated) {
+  require(slice.first_position > applied.point.position, "write at {} replaces entries applied up to {}",
+          slice.first_position, applied.point.position);
+  require(is_truncated ? slice.first_position <= get_last_position() + 1
+                       : slice.first_position == get_last_position() + 1,
+          "write at {} does not continue a log that ends at {}", slice.first_position, get_last_position());
+  entries.resize(slice.first_position - trimmed.position - 1);
+  entries.insert(entries.end(), slice.entries.begin(), slice.entries.end());
+}
+
+void DiskImage::trim_log(LogPoint point) {
+  require(point.position <= applied.point.position && get_entry(point.position)->epoch() == point.epoch,
+          "trim at {} does not name an entry applied up to {}", point.position, applied.point.position);
+  entries.erase(entries.begin(), entries.begin() + static_cast<ptrdiff_t>(point.position - trimmed.position));
+  trimmed = point;
+}
+
+void Disk::write_change(Change change) {
+  change(current_);
+  unsynced_changes_.push_back(std::move(change));
+}
+
+void Disk::sync_changes() {
+  for (const auto& change : unsynced_changes_) {
+    change(durable_);
+  }
+  unsynced_changes_.clear();
+}
+
+void Disk::lose_unsynced_changes(Random& random) {
+  unsynced_changes_.resize(random.draw_percent(50) ? 0 : random.draw_below(unsynced_changes_.size() + 1));
+  sync_changes();
+  current_ = durable_;
+}
+
+void Disk::replace_image(const DiskImage& image) {
+  current_ = image;
+  durable_ = image;
+  unsynced_changes_.clear();
+}
+
+}  // namespace driftless::simulator

@@ -1,0 +1,297 @@
+#include "simulator/node.h"
+
+#include "replication/configuration.h"
+#include "simulator/cluster.h"
+
+namespace driftless::simulator {
+namespace {
+
+constexpr uint64_t kTicksPerHeartbeat = 4;
+
+}  // namespace
+
+Node::Node(Cluster& cluster, std::string name) : cluster_(cluster), name_(std::move(name)) {}
+
+void Node::start_process() {
+  if (process_) {
+    return;
+  }
+  cluster_.get_scheduler().write_trace("start {}", name_);
+  process_ = std::make_unique<Process>();
+  disk_.sync_changes();
+  if (disk_.get_current_image().get_last_position() > 0) {
+    create_replica();
+  }
+  schedule_tick(++start_count_, 0);
+}
+
+void Node::kill_process() {
+  cluster_.get_scheduler().write_trace("kill {}", name_);
+  process_.reset();
+}
+
+void Node::cut_power() {
+  kill_process();
+  disk_.lose_unsynced_changes(cluster_.get_random());
+}
+
+void Node::pause_process() {
+  if (process_) {
+    cluster_.get_scheduler().write_trace("pause {}", name_);
+    process_->is_paused = true;
+  }
+}
+
+void Node::resume_process() {
+  if (process_ && process_->is_paused) {
+    cluster_.get_scheduler().write_trace("resume {}", name_);
+    process_->is_paused = false;
+    for (auto& task : std::exchange(process_->paused_tasks, {})) {
+      run_task(std::move(task));
+    }
+  }
+}
+
+void Node::run_task(std::function<void()> task) {
+  if (!process_) {
+    return;
+  }
+  if (process_->is_paused) {
+    process_->paused_tasks.push_back(std::move(task));
+    return;
+  }
+  task();
+  schedule_flush();
+}
+
+void Node::schedule_replica_task(SimulatedTime delay, std::function<void()> task) {
+  cluster_.get_scheduler().schedule_task(
+      delay, [this, incarnation = process_->incarnation, task = std::move(task)]() mutable {
+        run_task([this, incarnation, task = std::move(task)] {
+          if (process_->incarnation == incarnation) {
+            task();
+          }
+        });
+      });
+}
+
+void Node::schedule_tick(uint64_t start_count, uint64_t tick_count) {
+  const SimulatedTime jitter = cluster_.get_random().draw_duration(std::chrono::milliseconds(1));
+  cluster_.get_scheduler().schedule_task(kReplicaTickInterval + jitter, [=, this] {
+    if (start_count != start_count_) {
+      return;
+    }
+    run_task([=, this] {
+      if (process_->replica) {
+        process_->replica->tick();
+      }
+      if (tick_count % kTicksPerHeartbeat == 0) {
+        send_report();
+      }
+      schedule_tick(start_count, tick_count + 1);
+    });
+  });
+}
+
+void Node::schedule_flush() {
+  if (!process_->replica || process_->is_flush_scheduled) {
+    return;
+  }
+  if (cluster_.get_random().draw_percent(80)) {
+    perform_actions();
+    return;
+  }
+  // A later flush batches the inputs that arrive meanwhile.
+  process_->is_flush_scheduled = true;
+  schedule_replica_task(cluster_.get_random().draw_duration(std::chrono::microseconds(500)),
+                        [this] { process_->is_flush_scheduled = false; });
+}
+
+SimulatedTime Node::draw_disk_delay() {
+  return cluster_.get_random().draw_duration(max_disk_delay_);
+}
+
+void Node::create_replica() {
+  process_->incarnation = cluster_.allocate_incarnation();
+  cluster_.get_scheduler().write_trace("{} is incarnation {}, with a log up to {}", name_,
+                                       process_->incarnation, disk_.get_current_image().get_last_position());
+  process_->replica =
+      std::make_unique<Replica>(ShardId{0}, name_, process_->incarnation,
+                                disk_.get_current_image().describe_state(), cluster_.get_options().replica);
+}
+
+void Node::delete_replica() {
+  cluster_.get_scheduler().write_trace("{} deletes its replica", name_);
+  fail_writes();
+  finish_reads(UINT64_MAX, false);
+  process_->replica.reset();
+  process_->incarnation = 0;
+  disk_.replace_image({});
+}
+
+void Node::receive_configuration(const proto::ShardConfiguration& configuration) {
+  run_task([this, configuration] {
+    const auto nodes = list_hosting_nodes(configuration);
+    if (!process_->replica && std::count(nodes.begin(), nodes.end(), name_) > 0) {
+      create_replica();
+    }
+    if (process_->replica) {
+      process_->replica->set_configuration(configuration);
+    }
+  });
+}
+
+void Node::send_report() {
+  cluster_.send_heartbeat(name_,
+                          process_->replica ? std::optional(process_->replica->get_report()) : std::nullopt);
+}
+
+void Node::send_message(OutgoingMessage outgoing) {
+  if (cluster_.get_options().is_tracing_messages) {
+    cluster_.get_scheduler().write_trace("{} -> {}: {}", name_, outgoing.node,
+                                         outgoing.message.ShortDebugString());
+  }
+  ++cluster_.get_statistics().message_count;
+  Node& receiver = cluster_.get_node(outgoing.node);
+  auto message = std::make_shared<const proto::ReplicationMessage>(std::move(outgoing.message));
+  cluster_.get_network().send_packet(name_, outgoing.node, [this, &receiver, message] {
+    receiver.run_task([this, &receiver, message] {
+      if (receiver.process_->replica) {
+        receiver.process_->replica->receive_message(name_, *message);
+      }
+    });
+  });
+}
+
+void Node::submit_write(const std::string& request_id, CompletionCallback callback) {
+  run_task([this, request_id, callback = std::move(callback)] {
+    if (!process_->replica) {
+      callback(false);
+    } else if (const auto point = process_->replica->propose(request_id)) {
+      process_->writes.emplace(point->position, PendingWrite{point->epoch, callback});
+    } else {
+      callback(false);
+    }
+  });
+}
+
+void Node::submit_read(CompletionCallback callback) {
+  run_task([this, callback = std::move(callback)] {
+    if (!process_->replica) {
+      callback(false);
+    } else if (const auto fence = process_->replica->start_fence()) {
+      process_->reads.push_back({*fence, cluster_.get_checker().get_applied_position(), callback});
+    } else {
+      callback(false);
+    }
+  });
+}
+
+void Node::perform_actions() {
+  ReplicaActions actions = process_->replica->take_actions();
+  for (auto& outgoing : actions.messages) {
+    send_message(std::move(outgoing));
+  }
+  perform_storage_actions(actions);
+  finish_reads(actions.failed_fence, false);
+  finish_reads(actions.completed_fence, true);
+  if (actions.has_lost_primary_role) {
+    fail_writes();
+  }
+  if (process_->replica->get_status().is_removed) {
+    delete_replica();
+  }
+  if (actions.has_report_changed) {
+    send_report();
+  }
+}
+
+void Node::perform_storage_actions(ReplicaActions& actions) {
+  if (actions.log_trim) {
+    disk_.write_change([point = *actions.log_trim](DiskImage& image) { image.trim_log(point); });
+  }
+  if (actions.log_write) {
+    cluster_.get_statistics().truncation_count += actions.is_log_truncated ? 1 : 0;
+    const Disk::Change change = [slice = *actions.log_write, is_truncated = actions.is_log_truncated](
+                                    DiskImage& image) { image.write_log(slice, is_truncated); };
+    schedule_replica_task(draw_disk_delay() / 4, [this, change] {
+      disk_.write_change(change);
+      schedule_replica_task(draw_disk_delay(), [this] {
+        disk_.sync_changes();
+        process_->replica->on_log_written();
+      });
+    });
+  }
+  if (actions.log_read) {
+    schedule_replica_task(draw_disk_delay() / 4, [this, range = *actions.log_read] {
+      LogSlice slice{.first_position = range.first_position};
+      for (LogPosition position = range.first_position; position <= range.last_position; ++position) {
+        slice.entries.push_back(disk_.get_current_image().get_entry(position));
+      }
+      process_->replica->on_log_read(std::move(slice));
+    });
+  }
+  if (actions.apply) {
+    schedule_replica_task(draw_disk_delay() / 4, [this, slice = *actions.apply] { apply_entries(slice); });
+  }
+  if (actions.snapshot_source) {
+    install_snapshot(*actions.snapshot_source);
+  }
+}
+
+void Node::apply_entries(const LogSlice& slice) {
+  const AppliedState& state = disk_.get_current_image().applied;
+  require(slice.first_position == state.point.position + 1, "{} applies position {} after {}", name_,
+          slice.first_position, state.point.position);
+  for (const auto& entry : slice.entries) {
+    auto version = std::make_shared<Version>();
+    disk_.write_change([entry, version](DiskImage& image) { *version = image.applied.apply_entry(*entry); });
+    if (state.point.position > cluster_.get_checker().get_applied_position()) {
+      cluster_.check_durability(state.point);
+    }
+    cluster_.get_checker().check_applied_entry(name_, state, entry->payload(), *version);
+    while (auto write = process_->writes.extract(state.point.position)) {
+      write.mapped().callback(write.mapped().epoch == entry->epoch());
+    }
+  }
+  process_->replica->on_entries_applied();
+}
+
+void Node::install_snapshot(const std::string& source) {
+  cluster_.get_scheduler().write_trace("{} fetches a snapshot from {}", name_, source);
+  ++cluster_.get_statistics().snapshot_count;
+  disk_.write_change([](DiskImage& image) { image = {}; });
+  schedule_replica_task(draw_disk_delay(), [this, source] {
+    Node& peer = cluster_.get_node(source);
+    DiskImage image;
+    if (peer.is_running() && !cluster_.get_network().is_link_cut(source, name_)) {
+      image.applied = peer.disk_.get_current_image().applied;
+      image.trimmed = image.applied.point;
+    }
+    schedule_replica_task(cluster_.get_random().draw_duration(cluster_.get_options().max_snapshot_duration),
+                          [this, image] {
+                            disk_.replace_image(image);
+                            process_->replica->on_snapshot_finished(image.trimmed);
+                          });
+  });
+}
+
+void Node::finish_reads(FenceId fence, bool is_complete) {
+  while (!process_->reads.empty() && process_->reads.front().fence <= fence) {
+    const PendingRead read = std::move(process_->reads.front());
+    process_->reads.pop_front();
+    if (is_complete) {
+      cluster_.get_checker().check_read(name_, disk_.get_current_image().applied, read.required_position);
+      ++cluster_.get_statistics().read_count;
+    }
+    read.callback(is_complete);
+  }
+}
+
+void Node::fail_writes() {
+  for (auto& [position, write] : std::exchange(process_->writes, {})) {
+    write.callback(false);
+  }
+}
+
+}  // namespace driftless::simulator

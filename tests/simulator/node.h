@@ -1,0 +1,95 @@
+// A process that drives the production Replica, taking every liberty that ReplicaActions allows a driver.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "replication/replica.h"
+#include "simulator/disk.h"
+#include "simulator/scheduler.h"
+
+namespace driftless::simulator {
+
+class Cluster;
+
+// Called with true on success. It is never called if the process crashes first.
+using CompletionCallback = std::function<void(bool)>;
+
+class Node {
+ public:
+  Node(Cluster& cluster, std::string name);
+
+  const std::string& get_name() const { return name_; }
+  Disk& get_disk() { return disk_; }
+  bool is_running() const { return process_ != nullptr; }
+  // Null unless the process is running and hosts the shard.
+  const Replica* get_replica() const { return process_ ? process_->replica.get() : nullptr; }
+
+  void start_process();
+  void kill_process();
+  // Kills the process, and drops unsynced writes.
+  void cut_power();
+  void pause_process();
+  void resume_process();
+  void set_max_disk_delay(SimulatedTime delay) { max_disk_delay_ = delay; }
+
+  void submit_write(const std::string& request_id, CompletionCallback callback);
+  void submit_read(CompletionCallback callback);
+  void receive_configuration(const proto::ShardConfiguration& configuration);
+
+ private:
+  struct PendingWrite {
+    Epoch epoch = 0;
+    CompletionCallback callback;
+  };
+
+  struct PendingRead {
+    FenceId fence = 0;
+    LogPosition required_position = 0;
+    CompletionCallback callback;
+  };
+
+  struct Process {
+    std::unique_ptr<Replica> replica;
+    // Zero without a replica.
+    Incarnation incarnation = 0;
+    std::multimap<LogPosition, PendingWrite> writes;
+    std::deque<PendingRead> reads;
+    bool is_paused = false;
+    std::vector<std::function<void()>> paused_tasks;
+    bool is_flush_scheduled = false;
+  };
+
+  // Runs task in the current process, once it is not paused.
+  void run_task(std::function<void()> task);
+  // Runs task after delay, unless the replica has been destroyed.
+  void schedule_replica_task(SimulatedTime delay, std::function<void()> task);
+  void schedule_tick(uint64_t start_count, uint64_t tick_count);
+  void schedule_flush();
+  SimulatedTime draw_disk_delay();
+
+  void create_replica();
+  void delete_replica();
+  void send_report();
+  void send_message(OutgoingMessage outgoing);
+  void perform_actions();
+  void perform_storage_actions(ReplicaActions& actions);
+  void apply_entries(const LogSlice& slice);
+  void install_snapshot(const std::string& source);
+  void finish_reads(FenceId fence, bool is_complete);
+  void fail_writes();
+
+  Cluster& cluster_;
+  std::string name_;
+  Disk disk_;
+  SimulatedTime max_disk_delay_ = std::chrono::milliseconds(2);
+  std::unique_ptr<Process> process_;
+  uint64_t start_count_ = 0;
+};
+
+}  // namespace driftless::simulator

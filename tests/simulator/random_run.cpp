@@ -1,0 +1,320 @@
+#include "simulator/random_run.h"
+
+#include <set>
+
+#include "replication/configuration.h"
+
+namespace driftless::simulator {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+constexpr seconds kFaultDuration{15};
+constexpr seconds kRecoveryTimeout{30};
+
+ClusterOptions draw_options(uint64_t seed, int trace_level) {
+  Random random(~seed);
+  ClusterOptions options{
+      .seed = seed, .is_tracing = trace_level >= 1, .is_tracing_messages = trace_level >= 2};
+  options.replica_count = random.draw_element<size_t>({1, 2, 3, 3, 3, 3, 5, 5});
+  options.node_count = options.replica_count + random.draw_below(4);
+  options.controller_count = 1 + random.draw_below(2);
+  options.failure_timeout = milliseconds(random.draw_element<int>({250, 400, 1000}));
+  options.max_snapshot_duration = milliseconds(random.draw_element<int>({10, 300, 3000}));
+  // An entry counts as about 70 bytes, so small limits make trimming, snapshots and flow control common.
+  auto& replica = options.replica;
+  replica.max_batch_bytes = random.draw_element<size_t>({1, 300, 100000});
+  replica.max_in_flight_bytes = random.draw_element<size_t>({200, 1000, 100000});
+  replica.max_pending_bytes = random.draw_element<size_t>({500, 100000});
+  replica.max_admission_lag_bytes = random.draw_element<size_t>({200, 100000});
+  replica.min_retained_bytes = random.draw_element<size_t>({0, 300, 100000});
+  replica.max_retained_bytes = random.draw_element<size_t>({500, 100000});
+  replica.log_stall_ticks = random.draw_element<uint32_t>({6, 30});
+  return options;
+}
+
+class RandomRun {
+ public:
+  explicit RandomRun(Cluster& cluster)
+      : cluster_(cluster),
+        random_(cluster.get_random()),
+        request_interval_(milliseconds(random_.draw_element<int>({20, 60, 300}))) {}
+
+  void execute_run() {
+    schedule_request();
+    inject_faults();
+    heal_faults();
+    check_liveness();
+    check_idleness();
+  }
+
+ private:
+  using Fault = void (RandomRun::*)();
+
+  Node& draw_node() {
+    // Faults matter most on the nodes that host the shard.
+    const auto& configuration = cluster_.get_configuration();
+    if (!configuration.primary().empty() && random_.draw_percent(25)) {
+      return cluster_.get_node(configuration.primary());
+    }
+    return cluster_.get_node(random_.draw_element(random_.draw_percent(70) ? list_hosting_nodes(configuration)
+                                                                           : cluster_.get_node_names()));
+  }
+
+  void schedule_request() {
+    cluster_.get_scheduler().schedule_task(random_.draw_duration(request_interval_), [this] {
+      if (!is_workload_running_) {
+        return;
+      }
+      if (random_.draw_percent(50)) {
+        draw_node().submit_read([](bool) {});
+      } else {
+        submit_write();
+      }
+      schedule_request();
+    });
+  }
+
+  void submit_write() {
+    // A retry may follow an attempt that failed, is still pending, or succeeded.
+    const bool is_retry = request_count_ > 0 && random_.draw_percent(30);
+    const uint64_t request = is_retry
+                                 ? request_count_ - random_.draw_below(std::min<uint64_t>(request_count_, 8))
+                                 : ++request_count_;
+    // Every node that believes that it is the primary gets the write.
+    for (const auto& name : cluster_.get_node_names()) {
+      Node& node = cluster_.get_node(name);
+      if (node.get_replica() != nullptr && node.get_replica()->get_status().is_primary) {
+        node.submit_write(std::to_string(request), [this, request](bool is_acknowledged) {
+          if (is_acknowledged) {
+            acknowledged_requests_.insert(request);
+            ++cluster_.get_statistics().write_count;
+            schedule_immediate_read();
+          }
+        });
+      }
+    }
+  }
+
+  // A read right after an acknowledgement is the most likely to be stale.
+  void schedule_immediate_read() {
+    cluster_.get_scheduler().schedule_task({}, [this] { draw_node().submit_read([](bool) {}); });
+  }
+
+  void inject_faults() {
+    // Each run enables a random subset of the faults, which reaches deeper states than all of them at once.
+    std::vector<Fault> faults{&RandomRun::heal_links, &RandomRun::start_node};
+    for (const Fault fault :
+         {&RandomRun::stop_node, &RandomRun::restart_node, &RandomRun::cut_all_power, &RandomRun::pause_node,
+          &RandomRun::lose_disk, &RandomRun::slow_disk, &RandomRun::cut_one_link, &RandomRun::isolate_group,
+          &RandomRun::cut_peer_links, &RandomRun::degrade_network, &RandomRun::disturb_controller,
+          &RandomRun::move_replicas}) {
+      faults.insert(faults.end(), random_.draw_element<size_t>({0, 1, 1, 3}), fault);
+    }
+    const milliseconds max_interval(random_.draw_element<int>({200, 800, 2500}));
+    while (cluster_.get_scheduler().get_time() < kFaultDuration) {
+      if (random_.draw_percent(30)) {
+        // The windows around a configuration change are a few milliseconds wide.
+        const proto::ShardConfiguration previous = cluster_.get_configuration();
+        cluster_.run_until([&] { return is_newer(cluster_.get_configuration(), previous); }, max_interval);
+        cluster_.run_for(random_.draw_duration(milliseconds(4)));
+      } else {
+        cluster_.run_for(random_.draw_duration(max_interval));
+      }
+      if (Node& node = draw_node(); random_.draw_percent(50)) {
+        disk_copies_[node.get_name()].push_back(node.get_disk().get_durable_image());
+      }
+      (this->*random_.draw_element(faults))();
+    }
+  }
+
+  void schedule_start(Node& node) {
+    const milliseconds max_delay(random_.draw_element<int>({0, 100, 3000}));
+    cluster_.get_scheduler().schedule_task(random_.draw_duration(max_delay),
+                                           [&node] { node.start_process(); });
+  }
+
+  void heal_links() {
+    cluster_.get_scheduler().write_trace("restore links");
+    cluster_.get_network().restore_links();
+  }
+
+  void start_node() { draw_node().start_process(); }
+  void stop_node() { draw_node().cut_power(); }
+
+  void restart_node() {
+    Node& node = draw_node();
+    if (random_.draw_percent(50)) {
+      node.kill_process();
+    } else {
+      node.cut_power();
+    }
+    schedule_start(node);
+  }
+
+  void cut_all_power() {
+    for (const auto& name : cluster_.get_node_names()) {
+      cluster_.get_node(name).cut_power();
+      schedule_start(cluster_.get_node(name));
+    }
+  }
+
+  void pause_node() {
+    Node& node = draw_node();
+    node.pause_process();
+    cluster_.get_scheduler().schedule_task(random_.draw_duration(seconds(4)),
+                                           [&node] { node.resume_process(); });
+  }
+
+  void lose_disk() {
+    Node& node = draw_node();
+    if (!cluster_.can_lose_disk(node.get_name())) {
+      return;
+    }
+    const auto& copies = disk_copies_[node.get_name()];
+    const bool is_empty = copies.empty() || random_.draw_percent(30);
+    cluster_.replace_disk(node.get_name(), is_empty ? DiskImage{} : random_.draw_element(copies));
+    schedule_start(node);
+  }
+
+  void slow_disk() { draw_node().set_max_disk_delay(milliseconds(random_.draw_element<int>({2, 50, 3000}))); }
+
+  void cut_one_link() {
+    const std::string& sender = draw_node().get_name();
+    cluster_.get_network().cut_link(sender, draw_node().get_name());
+  }
+
+  void isolate_group() {
+    std::vector<std::string> nodes;
+    for (size_t count = 1 + random_.draw_below(3); count > 0; --count) {
+      nodes.push_back(draw_node().get_name());
+    }
+    cluster_.isolate_nodes(nodes);
+  }
+
+  void cut_peer_links() {
+    const std::string& node = draw_node().get_name();
+    const bool is_outgoing = random_.draw_percent(50);
+    for (const auto& peer : cluster_.get_node_names()) {
+      cluster_.get_network().cut_link(is_outgoing ? node : peer, is_outgoing ? peer : node);
+    }
+  }
+
+  void degrade_network() {
+    cluster_.get_network().set_conditions({.max_delay = milliseconds(random_.draw_element<int>({1, 10, 100})),
+                                           .loss_percent = random_.draw_element<uint64_t>({0, 2, 25}),
+                                           .duplication_percent = random_.draw_element<uint64_t>({0, 10}),
+                                           .long_delay_percent = random_.draw_element<uint64_t>({0, 2, 15})});
+  }
+
+  void disturb_controller() {
+    auto& controllers = cluster_.get_controllers();
+    Controller& controller = controllers[random_.draw_below(controllers.size())];
+    switch (random_.draw_below(4)) {
+      case 0:
+        controller.restart_process();
+        break;
+      case 1:
+        cluster_.get_network().cut_link(controller.get_name(), kEtcdName);
+        break;
+      case 2:
+        cluster_.get_network().cut_link(kEtcdName, controller.get_name());
+        break;
+      default:
+        cluster_.cut_controller_links(draw_node().get_name());
+    }
+  }
+
+  void move_replicas() {
+    std::vector<std::string> candidates = cluster_.get_node_names();
+    std::vector<std::string> nodes;
+    while (nodes.size() < cluster_.get_options().replica_count) {
+      nodes.push_back(random_.draw_element(candidates));
+      std::erase(candidates, nodes.back());
+    }
+    cluster_.set_desired_nodes(std::move(nodes));
+  }
+
+  void heal_faults() {
+    heal_links();
+    cluster_.get_network().set_conditions({});
+    for (const auto& name : cluster_.get_node_names()) {
+      Node& node = cluster_.get_node(name);
+      node.set_max_disk_delay(milliseconds(2));
+      node.resume_process();
+      node.start_process();
+    }
+  }
+
+  void wait_until_settled() {
+    require(cluster_.run_until([&] { return cluster_.is_settled(); }, kRecoveryTimeout),
+            "no progress: the shard did not converge after healing: {}",
+            cluster_.get_configuration().ShortDebugString());
+  }
+
+  // The shard converges under load. Then the primary takes a write, and each replica serves all writes.
+  void check_liveness() {
+    wait_until_settled();
+    is_workload_running_ = false;
+    // Delayed packets and slow disk operations can still cause epochs.
+    cluster_.run_for(seconds(7));
+    wait_until_settled();
+
+    const auto success_count = std::make_shared<size_t>(0);
+    const auto count_success = [success_count](bool is_success) { *success_count += is_success ? 1 : 0; };
+    cluster_.get_node(cluster_.get_configuration().primary()).submit_write("last", count_success);
+    require(cluster_.run_until([&] { return *success_count == 1; }, seconds(1)),
+            "no progress: a write failed after healing");
+    for (const auto& name : cluster_.get_desired_nodes()) {
+      *success_count = 0;
+      Node& node = cluster_.get_node(name);
+      node.submit_read(count_success);
+      require(cluster_.run_until([&] { return *success_count == 1; }, seconds(1)),
+              "no progress: a read on {} failed after healing", name);
+      for (const uint64_t request : acknowledged_requests_) {
+        require(node.get_disk().get_current_image().applied.requests.contains(std::to_string(request)),
+                "lost write: {} lacks the acknowledged request {}", name, request);
+      }
+    }
+  }
+
+  void check_idleness() {
+    cluster_.run_for(milliseconds(500));
+    const uint64_t message_count = cluster_.get_statistics().message_count;
+    cluster_.run_for(seconds(1));
+    require(cluster_.get_statistics().message_count == message_count, "an idle shard sends messages");
+    const auto& desired_nodes = cluster_.get_desired_nodes();
+    for (const auto& name : cluster_.get_node_names()) {
+      require(std::count(desired_nodes.begin(), desired_nodes.end(), name) > 0 ||
+                  cluster_.get_node(name).get_replica() == nullptr,
+              "{} keeps a replica that has moved", name);
+    }
+  }
+
+  Cluster& cluster_;
+  Random& random_;
+  SimulatedTime request_interval_;
+  bool is_workload_running_ = true;
+  uint64_t request_count_ = 0;
+  std::set<uint64_t> acknowledged_requests_;
+  std::map<std::string, std::vector<DiskImage>> disk_copies_;
+};
+
+}  // namespace
+
+RunResult run_seed(uint64_t seed, int trace_level) {
+  Cluster cluster(draw_options(seed, trace_level));
+  RandomRun run(cluster);
+  RunResult result;
+  try {
+    run.execute_run();
+  } catch (const Violation& violation) {
+    result.violation = violation.what();
+  }
+  result.statistics = cluster.get_statistics();
+  result.event_count = cluster.get_scheduler().get_event_count();
+  return result;
+}
+
+}  // namespace driftless::simulator

@@ -1,0 +1,21 @@
+// One run whose cluster shape, limits, workload and faults are all drawn from a seed.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "simulator/cluster.h"
+
+namespace driftless::simulator {
+
+struct RunResult {
+  // Empty if every property held.
+  std::string violation;
+  Statistics statistics;
+  uint64_t event_count = 0;
+};
+
+// trace_level 1 prints faults and configurations to standard error, and 2 prints every message too.
+RunResult run_seed(uint64_t seed, int trace_level = 0);
+
+}  // namespace driftless::simulator

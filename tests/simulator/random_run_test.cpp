@@ -1,0 +1,32 @@
+#include "simulator/random_run.h"
+
+#include <gtest/gtest.h>
+
+namespace driftless::simulator {
+namespace {
+
+TEST(RandomRun, keeps_all_properties_on_fixed_seeds) {
+  Statistics total;
+  for (uint64_t seed = 1; seed <= 300; ++seed) {
+    const RunResult result = run_seed(seed);
+    ASSERT_EQ(result.violation, "") << "replay with: simulate -v --seed " << seed;
+    total += result.statistics;
+  }
+  EXPECT_GT(total.write_count, 0);
+  EXPECT_GT(total.read_count, 0);
+  EXPECT_GT(total.truncation_count, 0);
+  EXPECT_GT(total.snapshot_count, 0);
+  EXPECT_GT(total.lost_disk_count, 0);
+  EXPECT_GT(total.membership_change_count, 0);
+}
+
+TEST(RandomRun, replays_identically_from_its_seed) {
+  const RunResult first = run_seed(7);
+  const RunResult second = run_seed(7);
+  EXPECT_EQ(first.event_count, second.event_count);
+  EXPECT_EQ(first.statistics.message_count, second.statistics.message_count);
+  EXPECT_NE(first.event_count, run_seed(8).event_count);
+}
+
+}  // namespace
+}  // namespace driftless::simulator
