@@ -12,13 +12,12 @@
 #include "common/result.h"
 #include "common/types.h"
 #include "drift/incident_log.h"
+#include "drift/monitored_embedder.h"
 #include "embedding/model_bundle.h"
 #include "proto/drift.pb.h"
 #include "rpc/server.h"
 
 namespace driftless {
-
-class MonitoredEmbedder;
 
 struct DriftServiceOptions {
   std::string process_name;
@@ -30,8 +29,6 @@ struct DriftServiceOptions {
   // Runs when a model becomes usable, or a report or an incident changes. Any thread; must not block.
   Callback<void() const> on_change;
 };
-
-using TextSpan = std::span<const std::string_view>;
 
 // Thread-safe. The embedding methods compute on the calling thread and never wait. They fail with
 // kUnavailable until the space's model has been loaded and has passed all its anchors. A drift of the live
@@ -57,7 +54,9 @@ class DriftService {
   bool is_ready(SpaceId space) const;
 
   // The witness path, for writes and queries: float64, with every table row verified.
-  [[nodiscard]] Result<std::vector<Code>> embed_verified(SpaceId space, TextSpan texts);
+  // `detector` labels the incident, if this call finds a drift.
+  [[nodiscard]] Result<std::vector<Code>> embed_verified(SpaceId space, TextSpan texts,
+                                                         Detector detector = Detector::kWriteWitness);
   // The fast path with the sentinel, for the winners of a search. Confirm a mismatch by embed_verified.
   [[nodiscard]] Result<std::vector<Code>> embed_fast(SpaceId space, TextSpan texts);
 
@@ -67,7 +66,8 @@ class DriftService {
   void confirm_codes(SpaceId space, std::vector<std::string> texts, std::span<const Code> codes,
                      Duration timeout, Callback<void(Status)> on_result);
 
-  // Returns the digests of the texts' codes as another process computes them. Blocks.
+  // Returns the digests of the texts' codes as another process computes them, preferably one that is not
+  // excluded. Blocks.
   [[nodiscard]] Result<std::vector<uint64_t>> fetch_witnessed_digests(SpaceId space, TextSpan texts,
                                                                       std::span<const std::string> excluded);
 
@@ -82,7 +82,7 @@ class DriftService {
   // Applies the body of POST /v1/faults to the live embedders of this process. Blocks for up to 100 ms.
   [[nodiscard]] Status inject_fault(std::string_view body);
 
-  // Returns the live embedder, which a node's replicas share, or null if the model is not loaded.
+  // Returns the live embedder, which a node's replicas share, or null while it is not loaded or has drifted.
   std::shared_ptr<MonitoredEmbedder> find_embedder(SpaceId space) const;
   // Probes another instance, for as long as it exists.
   void monitor(const std::shared_ptr<MonitoredEmbedder>& embedder);
@@ -90,11 +90,11 @@ class DriftService {
   proto::EmbedderReport get_report() const;
   IncidentLog& get_incidents();
 
-  // Joins the threads. Calls in progress fail. Call it before destroying what the callbacks use.
+  // Joins the threads. Callbacks of calls in progress never run.
   void stop();
 
  private:
-  class State;
+  struct State;
   std::unique_ptr<State> state_;
 };
 

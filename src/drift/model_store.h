@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <mutex>
 #include <string_view>
 
 #include "common/result.h"
@@ -30,6 +31,7 @@ class ModelStore {
 
  private:
   std::filesystem::path directory_;
+  mutable std::mutex write_mutex_;
 };
 
 }  // namespace driftless

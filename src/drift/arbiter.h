@@ -1,0 +1,34 @@
+// Settles a disagreement about a code. It shares no memory with the embedders that disagree.
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "drift/model_store.h"
+#include "drift/monitored_embedder.h"
+
+namespace driftless {
+
+// Thread-safe.
+class Arbiter {
+ public:
+  // One drift causes a burst of disputes, which share a bundle for this long after it was loaded.
+  static constexpr Duration kMaxBundleAge = std::chrono::seconds(2);
+
+  explicit Arbiter(const ModelStore& store) : store_(store) {}
+
+  // Loads the bundle from its file, checks its digest and all anchors, and embeds on the witness path.
+  [[nodiscard]] Result<std::vector<Code>> compute_codes(const proto::ModelReference& model, TextSpan texts);
+
+  // Frees the bundle if it is too old to be used.
+  void release_expired_bundle();
+
+ private:
+  const ModelStore& store_;
+  std::mutex mutex_;
+  std::unique_ptr<MonitoredEmbedder> embedder_;
+  TimePoint expiry_{};
+};
+
+}  // namespace driftless

@@ -1,0 +1,309 @@
+#include "drift/drift_service.h"
+
+#include <spdlog/spdlog.h>
+
+#include <map>
+
+#include "common/json.h"
+#include "common/thread_pool.h"
+#include "drift/arbiter.h"
+#include "drift/embedder_registry.h"
+#include "drift/model_store.h"
+#include "drift/peer_client.h"
+
+namespace driftless {
+namespace {
+
+// Embedding this much text takes about as long as a transfer to another thread and back.
+constexpr size_t kMaxInlineWitnessBytes = 8192;
+constexpr size_t kMaxQueuedRequestCount = 256;
+constexpr Duration kModelFileCheckInterval = std::chrono::seconds(1);
+
+tl::unexpected<Error> make_not_loaded_error(ErrorCode code, SpaceId space) {
+  return make_error(code, "the model of space {} is not loaded", format_space_id(space));
+}
+
+// Computes the reply on the pool, or refuses the request if the pool's queue is full.
+template <typename Response>
+void respond_from_pool(ThreadPool& pool, Responder<Response> respond, Callback<Result<Response>()> compute) {
+  if (pool.get_queue_length() >= kMaxQueuedRequestCount) {
+    respond(make_error(ErrorCode::kOverloaded, "{} requests are already queued", kMaxQueuedRequestCount));
+    return;
+  }
+  pool.submit([respond = std::move(respond), compute = std::move(compute)]() mutable { respond(compute()); });
+}
+
+}  // namespace
+
+struct DriftService::State {
+  explicit State(DriftServiceOptions service_options)
+      : options(std::move(service_options)),
+        incidents(options.process_name, [this] { notify_change(); }),
+        store(options.model_directory),
+        peers(options.tls),
+        witness_pool("drift-witness", options.witness_thread_count),
+        registry(
+            incidents, [this](const proto::ModelReference& model) { return load_model(model); },
+            [this] { notify_change(); }) {
+    registry.schedule(kModelFileCheckInterval, [this] {
+      arbiter.release_expired_bundle();
+      check_model_files();
+    });
+  }
+
+  void notify_change() const {
+    if (options.on_change) {
+      options.on_change();
+    }
+  }
+
+  Result<ModelBundlePointer> load_model(const proto::ModelReference& model) {
+    const auto local_bundle = store.load(model.bundle_digest());
+    if (local_bundle) {
+      return local_bundle;
+    }
+    // The copy in memory is hashed again by parse, so it is as good a source as a peer.
+    const auto loaded = registry.find(SpaceId{model.space()});
+    auto bundle = loaded ? ModelBundle::parse(std::string(loaded->standby.get_bundle()->get_bytes()))
+                         : tl::unexpected(local_bundle.error());
+    if (!bundle || (*bundle)->get_digest() != model.bundle_digest()) {
+      bundle = peers.fetch_bundle(model.bundle_digest());
+    }
+    DRIFTLESS_RETURN_IF_ERROR(bundle);
+    if (const Status stored = store.add(**bundle); !stored) {
+      spdlog::warn("cannot keep a copy of the model: {}", stored.error().message);
+    } else if (local_bundle.error().code == ErrorCode::kCorruption) {
+      proto::DriftIncident incident = incidents.open(std::nullopt, SpaceId{model.space()},
+                                                     {Detector::kModelFile, local_bundle.error().message});
+      incidents.close(incident);
+    }
+    return bundle;
+  }
+
+  // Restores a pristine copy that was modified or deleted, before an arbitration or a restart needs it.
+  void check_model_files() {
+    const proto::EmbedderReport report = registry.get_report();
+    for (const proto::SpaceReport& space_report : report.spaces()) {
+      const SpaceId space{space_report.space()};
+      if (const auto model = registry.find_model(space)) {
+        std::error_code error;  // A missing file has the minimum time.
+        const auto write_time =
+            std::filesystem::last_write_time(store.get_path(model->bundle_digest()), error);
+        if (checked_write_times[space] != write_time && load_model(*model)) {
+          checked_write_times[space] = write_time;
+        }
+      }
+    }
+  }
+
+  Result<std::vector<Code>> embed_verified(SpaceId space, TextSpan texts, Detector detector) {
+    const auto loaded = registry.find(space);
+    if (!loaded) {
+      return make_not_loaded_error(ErrorCode::kUnavailable, space);
+    }
+    if (auto codes = loaded->live->embed_verified(texts, detector)) {
+      return codes;
+    }
+    return compute_verified_codes(loaded->standby, texts).map_error([](Error error) {
+      return Error{ErrorCode::kUnavailable, "the embedder is being reinstalled: " + std::move(error.message)};
+    });
+  }
+
+  Result<proto::WitnessResponse> witness(const proto::WitnessRequest& request) {
+    const SpaceId space{request.space()};
+    if (!registry.find(space)) {
+      return make_not_loaded_error(ErrorCode::kSpaceMismatch, space);
+    }
+    const auto codes = embed_verified(space, view_request_texts(request), Detector::kQueryWitness);
+    DRIFTLESS_RETURN_IF_ERROR(codes);
+    const std::vector<uint64_t> digests = compute_code_digests(*codes);
+    proto::WitnessResponse response;
+    response.mutable_code_digests()->Add(digests.begin(), digests.end());
+    return response;
+  }
+
+  Result<proto::ArbitrationResponse> arbitrate_for_peer(const proto::ArbitrationRequest& request) {
+    const auto codes = arbiter.compute_codes(request.model(), view_request_texts(request));
+    DRIFTLESS_RETURN_IF_ERROR(codes);
+    proto::ArbitrationResponse response;
+    for (const Code& code : *codes) {
+      response.mutable_codes()->append(view_code_bytes(code));
+    }
+    return response;
+  }
+
+  const DriftServiceOptions options;
+  IncidentLog incidents;
+  ModelStore store;
+  Arbiter arbiter{store};
+  PeerClient peers;
+  std::map<SpaceId, std::filesystem::file_time_type> checked_write_times;  // Used by check_model_files only.
+  ThreadPool witness_pool;
+  // Tasks of this pool never wait for a peer, so processes cannot wait for each other in a cycle.
+  ThreadPool background_pool{"drift-serve", 2};
+  ThreadPool dispute_pool{"drift-dispute", 1};
+  EmbedderRegistry registry;
+};
+
+DriftService::DriftService(DriftServiceOptions options)
+    : state_(std::make_unique<State>(std::move(options))) {}
+
+DriftService::~DriftService() {
+  stop();
+}
+
+void DriftService::register_methods(RpcServer& server) {
+  State& state = *state_;
+  server.register_method<proto::WitnessRequest, proto::WitnessResponse>(
+      [&state](proto::WitnessRequest request, Responder<proto::WitnessResponse> respond) {
+        if (!request.is_background() && request.ByteSizeLong() <= kMaxInlineWitnessBytes) {
+          respond(state.witness(request));
+          return;
+        }
+        ThreadPool& pool = request.is_background() ? state.background_pool : state.witness_pool;
+        respond_from_pool<proto::WitnessResponse>(
+            pool, std::move(respond),
+            [&state, request = std::move(request)] { return state.witness(request); });
+      });
+  server.register_method<proto::ArbitrationRequest, proto::ArbitrationResponse>(
+      [&state](proto::ArbitrationRequest request, Responder<proto::ArbitrationResponse> respond) {
+        respond_from_pool<proto::ArbitrationResponse>(
+            state.background_pool, std::move(respond),
+            [&state, request = std::move(request)] { return state.arbitrate_for_peer(request); });
+      });
+  server.register_method<proto::BundleChunkRequest, proto::BundleChunkResponse>(
+      [&state](proto::BundleChunkRequest request, Responder<proto::BundleChunkResponse> respond) {
+        respond_from_pool<proto::BundleChunkResponse>(
+            state.background_pool, std::move(respond),
+            [&state, request = std::move(request)] { return state.store.read_chunk(request); });
+      });
+  server.register_notification<proto::DriftNotice>([this](const proto::DriftNotice& notice) {
+    report_drift(SpaceId{notice.space()},
+                 {Detector::kQueryWitness, "a witnessed digest differs from the arbiter's"});
+  });
+}
+
+Result<proto::ModelReference> DriftService::add_model(const ModelBundle& bundle) {
+  DRIFTLESS_RETURN_IF_ERROR(state_->store.add(bundle));
+  return make_model_reference(bundle);
+}
+
+Result<ModelBundlePointer> DriftService::load_model(const proto::ModelReference& model) {
+  return state_->load_model(model);
+}
+
+void DriftService::set_spaces(const proto::SpaceSettings& settings) {
+  state_->registry.set_models(list_models(settings));
+}
+
+void DriftService::set_peers(std::vector<std::string> addresses) {
+  state_->peers.set_peers(std::move(addresses));
+}
+
+bool DriftService::is_ready(SpaceId space) const {
+  return state_->registry.find(space) != nullptr;
+}
+
+Result<std::vector<Code>> DriftService::embed_verified(SpaceId space, TextSpan texts, Detector detector) {
+  return state_->embed_verified(space, texts, detector);
+}
+
+Result<std::vector<Code>> DriftService::embed_fast(SpaceId space, TextSpan texts) {
+  if (const auto live = find_embedder(space)) {
+    if (std::vector<Code> codes = live->embed(texts); !live->is_drifted()) {
+      return codes;
+    }
+  }
+  return embed_verified(space, texts, Detector::kQueryWitness);
+}
+
+void DriftService::confirm_codes(SpaceId space, std::vector<std::string> texts, std::span<const Code> codes,
+                                 Duration timeout, Callback<void(Status)> on_result) {
+  auto request = std::make_shared<proto::WitnessRequest>();
+  request->set_space(to_underlying(space));
+  for (std::string& text : texts) {
+    request->add_texts(std::move(text));
+  }
+  auto on_reply = [this, space, request, digests = compute_code_digests(codes),
+                   on_result = std::move(on_result)](Result<WitnessReply> reply) mutable {
+    if (!reply || reply->code_digests == digests) {
+      on_result(reply.map([](const WitnessReply&) {}));
+      return;
+    }
+    auto settle_dispute = [this, space, request, digests = std::move(digests),
+                           witness_address = std::move(reply->address)]() -> Status {
+      const auto arbiter_codes = arbitrate(space, view_request_texts(*request), {&witness_address, 1});
+      DRIFTLESS_RETURN_IF_ERROR(arbiter_codes);
+      if (compute_code_digests(*arbiter_codes) == digests) {
+        state_->peers.send_drift_notice(witness_address, space);
+        return {};
+      }
+      const DriftEvidence evidence{Detector::kQueryWitness, "a query's code differs from the arbiter's"};
+      report_drift(space, evidence);
+      return make_error(ErrorCode::kDrifted, "{}", evidence.detail);
+    };
+    respond_from_pool<void>(state_->dispute_pool, std::move(on_result), std::move(settle_dispute));
+  };
+  state_->peers.request_digests(request, timeout, std::move(on_reply));
+}
+
+Result<std::vector<uint64_t>> DriftService::fetch_witnessed_digests(SpaceId space, TextSpan texts,
+                                                                    std::span<const std::string> excluded) {
+  auto digests = state_->peers.fetch_digests(space, texts, excluded);
+  return digests || excluded.empty() ? digests : state_->peers.fetch_digests(space, texts, {});
+}
+
+Result<std::vector<Code>> DriftService::arbitrate(SpaceId space, TextSpan texts,
+                                                  std::span<const std::string> excluded_addresses) {
+  const auto model = state_->registry.find_model(space);
+  if (!model) {
+    return make_not_loaded_error(ErrorCode::kUnavailable, space);
+  }
+  proto::ArbitrationRequest request;
+  *request.mutable_model() = *model;
+  set_request_texts(request, texts);
+  auto codes = state_->peers.fetch_arbitration(request, excluded_addresses);
+  return codes ? codes : state_->arbiter.compute_codes(*model, texts);
+}
+
+void DriftService::report_drift(SpaceId space, const DriftEvidence& evidence) {
+  if (const auto live = find_embedder(space)) {
+    live->mark_drifted(evidence);
+  }
+}
+
+Status DriftService::inject_fault(std::string_view body) {
+  const auto fault = parse_json(body).and_then(parse_embedder_fault);
+  DRIFTLESS_RETURN_IF_ERROR(fault);
+  state_->registry.inject_fault(*fault);
+  return {};
+}
+
+std::shared_ptr<MonitoredEmbedder> DriftService::find_embedder(SpaceId space) const {
+  const auto loaded = state_->registry.find(space);
+  return loaded && !loaded->live->is_drifted() ? loaded->live : nullptr;
+}
+
+void DriftService::monitor(const std::shared_ptr<MonitoredEmbedder>& embedder) {
+  state_->registry.monitor(embedder);
+}
+
+proto::EmbedderReport DriftService::get_report() const {
+  return state_->registry.get_report();
+}
+
+IncidentLog& DriftService::get_incidents() {
+  return state_->incidents;
+}
+
+void DriftService::stop() {
+  // The peer client stops last, because the other threads wait for its replies.
+  state_->peers.cancel();
+  state_->registry.stop();
+  state_->dispute_pool.stop();
+  state_->witness_pool.stop();
+  state_->background_pool.stop();
+  state_->peers.stop();
+}
+
+}  // namespace driftless

@@ -1,0 +1,177 @@
+#include "drift/embedder_registry.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace driftless {
+namespace {
+
+constexpr Duration kInstallRetryInterval = std::chrono::milliseconds(200);
+
+}  // namespace
+
+std::vector<proto::ModelReference> list_models(const proto::SpaceSettings& settings) {
+  std::vector<proto::ModelReference> models = {settings.active(), settings.target(), settings.previous()};
+  std::erase_if(models, [](const proto::ModelReference& model) { return model.space() == 0; });
+  return models;
+}
+
+EmbedderRegistry::EmbedderRegistry(IncidentLog& incidents, ModelLoader load_model,
+                                   std::function<void()> on_change)
+    : incidents_(incidents), load_model_(std::move(load_model)), on_change_(std::move(on_change)) {
+  install_loop_.post_periodically(kInstallRetryInterval, [this] { install_models(); });
+  probe_loop_.post_periodically(MonitoredEmbedder::kProbeInterval, [this] { probe_embedders(); });
+}
+
+void EmbedderRegistry::set_models(const std::vector<proto::ModelReference>& models) {
+  std::map<SpaceId, Entry> entries;
+  const std::lock_guard lock(mutex_);
+  for (const proto::ModelReference& model : models) {
+    const SpaceId space{model.space()};
+    if (auto existing = entries_.extract(space)) {
+      entries.insert(std::move(existing));
+    } else if (entries.try_emplace(space, Entry{model}).second) {
+      install_loop_.post([this] { install_models(); });
+    }
+  }
+  entries_.swap(entries);
+}
+
+std::optional<proto::ModelReference> EmbedderRegistry::find_model(SpaceId space) const {
+  const std::lock_guard lock(mutex_);
+  const auto entry = entries_.find(space);
+  return entry == entries_.end() ? std::nullopt : std::optional(entry->second.model);
+}
+
+std::shared_ptr<const LoadedSpace> EmbedderRegistry::find(SpaceId space) const {
+  const std::lock_guard lock(mutex_);
+  const auto entry = entries_.find(space);
+  return entry == entries_.end() ? nullptr : entry->second.loaded;
+}
+
+void EmbedderRegistry::monitor(const std::shared_ptr<MonitoredEmbedder>& embedder) {
+  const std::lock_guard lock(mutex_);
+  monitored_.push_back(embedder);
+}
+
+void EmbedderRegistry::inject_fault(const EmbedderFault& fault) {
+  std::unique_lock lock(mutex_);
+  const std::map<SpaceId, Entry> entries = entries_;
+  lock.unlock();
+  for (const auto& [space, entry] : entries) {
+    if (!entry.loaded) {
+      continue;
+    }
+    const MonitoredEmbedder& live = *entry.loaded->live;
+    const auto faulty = live.derive(apply_fault(live.get_embedder(), fault), make_drift_handler(space));
+    lock.lock();
+    // An instance that is about to be reinstalled would lose the fault anyway.
+    if (const auto current = entries_.find(space); current != entries_.end() && !current->second.incident) {
+      current->second.loaded = std::make_shared<LoadedSpace>(LoadedSpace{faulty, entry.loaded->standby});
+      monitored_.push_back(faulty);
+    }
+    lock.unlock();
+  }
+}
+
+proto::EmbedderReport EmbedderRegistry::get_report() const {
+  const std::lock_guard lock(mutex_);
+  proto::EmbedderReport report;
+  for (const auto& [space, entry] : entries_) {
+    if (entry.loaded) {
+      proto::SpaceReport& space_report = *report.add_spaces();
+      space_report.set_space(to_underlying(space));
+      space_report.set_state(entry.incident ? proto::REPLICA_DRIFTED : proto::REPLICA_VERIFIED);
+      space_report.set_measured_space(
+          to_underlying(entry.incident ? entry.loaded->live->get_measured_space() : space));
+    }
+  }
+  return report;
+}
+
+void EmbedderRegistry::schedule(Duration interval, Callback<void()> task) {
+  install_loop_.post_periodically(interval, std::move(task));
+}
+
+void EmbedderRegistry::stop() {
+  probe_loop_.stop();
+  install_loop_.stop();
+}
+
+MonitoredEmbedder::DriftHandler EmbedderRegistry::make_drift_handler(SpaceId space) {
+  // The incident is opened on the install thread, so that the thread that found the drift does not wait.
+  return [this, space](const DriftEvidence& evidence) {
+    install_loop_.post([this, space, evidence] {
+      const auto loaded = find(space);
+      if (!loaded || !loaded->live->is_drifted()) {
+        return;
+      }
+      proto::DriftIncident incident = incidents_.open(std::nullopt, space, evidence);
+      {
+        const std::lock_guard lock(mutex_);
+        if (const auto entry = entries_.find(space); entry != entries_.end()) {
+          entry->second.incident = std::move(incident);
+        }
+      }
+      install_models();
+    });
+  };
+}
+
+void EmbedderRegistry::install_models() {
+  std::unique_lock lock(mutex_);
+  const std::map<SpaceId, Entry> entries = entries_;
+  lock.unlock();
+  for (const auto& [space, entry] : entries) {
+    if (entry.loaded && !entry.incident) {
+      continue;
+    }
+    const Status status = install_model(entry);
+    if (!status && std::exchange(last_install_error_, status.error().message) != status.error().message) {
+      spdlog::warn("cannot install the model of space {} yet: {}", format_space_id(space),
+                   last_install_error_);
+    }
+  }
+}
+
+Status EmbedderRegistry::install_model(const Entry& entry) {
+  const SpaceId space{entry.model.space()};
+  const auto bundle = load_model_(entry.model);
+  DRIFTLESS_RETURN_IF_ERROR(bundle);
+  const Embedder embedder(*bundle);
+  const auto live = std::make_shared<MonitoredEmbedder>(embedder, make_drift_handler(space));
+  if ((*bundle)->get_space() != space || !live->pass_all_anchors([] {})) {
+    return make_error(ErrorCode::kDrifted, "this machine computes the anchors of space {} instead",
+                      format_space_id(live->measure_space([] {})));
+  }
+  {
+    const std::lock_guard lock(mutex_);
+    if (const auto current = entries_.find(space); current != entries_.end()) {
+      current->second.loaded = std::make_shared<LoadedSpace>(LoadedSpace{live, embedder});
+      current->second.incident.reset();
+      monitored_.push_back(live);
+    }
+  }
+  spdlog::info("the model of space {} passed all {} anchors", format_space_id(space), kAnchorCount);
+  on_change_();
+  if (std::optional<proto::DriftIncident> incident = entry.incident) {
+    incident->set_measured_space(to_underlying(entry.loaded->live->measure_space([] {})));
+    incidents_.close(*incident);
+  }
+  return {};
+}
+
+void EmbedderRegistry::probe_embedders() {
+  std::unique_lock lock(mutex_);
+  std::erase_if(monitored_, [](const auto& embedder) { return embedder.expired(); });
+  const std::vector<std::weak_ptr<MonitoredEmbedder>> monitored = monitored_;
+  lock.unlock();
+  for (const auto& weak_embedder : monitored) {
+    if (const auto embedder = weak_embedder.lock()) {
+      embedder->probe();
+    }
+  }
+}
+
+}  // namespace driftless

@@ -1,0 +1,79 @@
+#include "drift/model_store.h"
+
+#include <fstream>
+
+#include "common/file.h"
+#include "common/hash.h"
+
+namespace driftless {
+namespace {
+
+constexpr uint64_t kChunkBytes = uint64_t{1} << 20;
+
+}  // namespace
+
+proto::ModelReference make_model_reference(const ModelBundle& bundle) {
+  proto::ModelReference model;
+  model.set_space(to_underlying(bundle.get_space()));
+  model.set_bundle_digest(bundle.get_digest());
+  return model;
+}
+
+Status ModelStore::add(const ModelBundle& bundle) const {
+  const std::lock_guard lock(write_mutex_);
+  const std::filesystem::path path = get_path(bundle.get_digest());
+  if (const auto content = read_file(path); content && *content == bundle.get_bytes()) {
+    return {};
+  }
+  std::error_code error;
+  std::filesystem::create_directories(directory_, error);
+  if (error) {
+    return make_error(ErrorCode::kIoError, "cannot create {}: {}", directory_.string(), error.message());
+  }
+  return write_file_atomically(path, bundle.get_bytes());
+}
+
+Result<ModelBundlePointer> ModelStore::load(std::string_view bundle_digest) const {
+  const std::filesystem::path path = get_path(bundle_digest);
+  if (std::error_code error; !std::filesystem::exists(path, error)) {
+    return make_error(ErrorCode::kNotFound, "model file {} does not exist", path.string());
+  }
+  auto bundle = ModelBundle::load(path);
+  if (!bundle) {
+    return make_error(ErrorCode::kCorruption, "model file {} is damaged: {}", path.string(),
+                      bundle.error().message);
+  }
+  if ((*bundle)->get_digest() != bundle_digest) {
+    return make_error(ErrorCode::kCorruption, "model file {} was replaced by the model of space {}",
+                      path.string(), format_space_id((*bundle)->get_space()));
+  }
+  return bundle;
+}
+
+Result<proto::BundleChunkResponse> ModelStore::read_chunk(const proto::BundleChunkRequest& request) const {
+  std::ifstream file(get_path(request.bundle_digest()), std::ios::binary | std::ios::ate);
+  if (!file) {
+    return make_error(ErrorCode::kNotFound, "no bundle with digest {}", encode_hex(request.bundle_digest()));
+  }
+  const auto total_size = static_cast<uint64_t>(file.tellg());
+  if (request.offset() >= total_size) {
+    return make_error(ErrorCode::kInvalidArgument, "offset {} is not below the bundle size {}",
+                      request.offset(), total_size);
+  }
+  proto::BundleChunkResponse response;
+  response.set_total_size(total_size);
+  std::string& data = *response.mutable_data();
+  data.resize(std::min(kChunkBytes, total_size - request.offset()));
+  file.seekg(static_cast<std::streamoff>(request.offset()));
+  if (!file.read(data.data(), static_cast<std::streamsize>(data.size()))) {
+    return make_error(ErrorCode::kIoError, "cannot read {} bundle bytes at offset {}", data.size(),
+                      request.offset());
+  }
+  return response;
+}
+
+std::filesystem::path ModelStore::get_path(std::string_view bundle_digest) const {
+  return directory_ / (encode_hex(bundle_digest) + ".model");
+}
+
+}  // namespace driftless

@@ -1,0 +1,181 @@
+#include "drift/peer_client.h"
+
+#include <algorithm>
+
+#include "common/hash.h"
+
+namespace driftless {
+namespace {
+
+constexpr size_t kMaxAttemptCount = 4;
+constexpr Duration kHedgeDelay = std::chrono::milliseconds(8);
+constexpr Duration kBlockingTimeout = std::chrono::seconds(2);
+
+Result<std::vector<uint64_t>> read_digests(const proto::WitnessRequest& request,
+                                           const Result<proto::WitnessResponse>& response) {
+  DRIFTLESS_RETURN_IF_ERROR(response);
+  if (response->code_digests_size() != request.texts_size()) {
+    return make_error(ErrorCode::kCorruption, "the witness returned {} digests for {} texts",
+                      response->code_digests_size(), request.texts_size());
+  }
+  return std::vector<uint64_t>(response->code_digests().begin(), response->code_digests().end());
+}
+
+}  // namespace
+
+// Used on the loop's thread only.
+class PeerClient::HedgedCall : public std::enable_shared_from_this<HedgedCall> {
+ public:
+  HedgedCall(PeerClient& client, std::shared_ptr<const proto::WitnessRequest> request, Duration timeout,
+             Callback<void(Result<WitnessReply>)> on_result)
+      : client_(client),
+        request_(std::move(request)),
+        deadline_(Clock::now() + timeout),
+        addresses_(client.selector_.select(kMaxAttemptCount)),
+        on_result_(std::move(on_result)) {}
+
+  void start_attempt() {
+    const Duration timeout = deadline_ - Clock::now();
+    if (started_count_ == addresses_.size() || timeout <= Duration::zero()) {
+      if (failed_count_ == started_count_) {
+        finish(make_error(ErrorCode::kUnavailable, "none of {} other processes confirmed the code: {}",
+                          started_count_, last_error_));
+      }
+      return;
+    }
+    const size_t attempt = started_count_++;
+    client_.query_client_.call<proto::WitnessResponse>(
+        addresses_[attempt], *request_, timeout,
+        [self = shared_from_this(), attempt](const Result<proto::WitnessResponse>& response) {
+          self->handle_response(attempt, response);
+        });
+    client_.loop_.post_after(kHedgeDelay, [weak_self = weak_from_this(), attempt] {
+      if (const auto self = weak_self.lock();
+          self && self->on_result_ && self->started_count_ == attempt + 1) {
+        self->client_.selector_.penalize(self->addresses_[attempt]);
+        self->start_attempt();
+      }
+    });
+  }
+
+ private:
+  void handle_response(size_t attempt, const Result<proto::WitnessResponse>& response) {
+    if (!on_result_) {
+      return;
+    }
+    auto digests = read_digests(*request_, response);
+    if (digests) {
+      finish(WitnessReply{addresses_[attempt], std::move(*digests)});
+      return;
+    }
+    ++failed_count_;
+    last_error_ = digests.error().message;
+    client_.selector_.penalize(addresses_[attempt]);
+    start_attempt();
+  }
+
+  void finish(Result<WitnessReply> result) { std::exchange(on_result_, nullptr)(std::move(result)); }
+
+  PeerClient& client_;
+  const std::shared_ptr<const proto::WitnessRequest> request_;
+  const TimePoint deadline_;
+  const std::vector<std::string> addresses_;
+  Callback<void(Result<WitnessReply>)> on_result_;  // Null once it has run.
+  size_t started_count_ = 0;
+  size_t failed_count_ = 0;
+  std::string last_error_ = "no peer was asked";
+};
+
+PeerClient::PeerClient(const TlsContextPointer& tls) : query_client_(loop_, tls), bulk_client_(loop_, tls) {}
+
+void PeerClient::request_digests(std::shared_ptr<const proto::WitnessRequest> request, Duration timeout,
+                                 Callback<void(Result<WitnessReply>)> on_result) {
+  loop_.post([call = std::make_shared<HedgedCall>(*this, std::move(request), timeout, std::move(on_result))] {
+    call->start_attempt();
+  });
+}
+
+void PeerClient::send_drift_notice(const std::string& address, SpaceId space) {
+  proto::DriftNotice notice;
+  notice.set_space(to_underlying(space));
+  query_client_.send(address, notice);
+  selector_.penalize(address);
+}
+
+template <typename Value>
+Result<Value> PeerClient::try_peers(std::span<const std::string> excluded,
+                                    absl::FunctionRef<Result<Value>(const std::string&)> call) {
+  std::string last_error = "no peer is known";
+  for (const std::string& address : selector_.select(kMaxAttemptCount, excluded)) {
+    if (is_cancelled_) {
+      return make_error(ErrorCode::kUnavailable, "the process is stopping");
+    }
+    Result<Value> result = call(address);
+    if (result) {
+      return result;
+    }
+    selector_.penalize(address);
+    last_error = fmt::format("{}: {}", address, result.error().message);
+  }
+  return make_error(ErrorCode::kUnavailable, "no other process answered: {}", last_error);
+}
+
+Result<std::vector<uint64_t>> PeerClient::fetch_digests(SpaceId space, TextSpan texts,
+                                                        std::span<const std::string> excluded) {
+  proto::WitnessRequest request;
+  request.set_space(to_underlying(space));
+  request.set_is_background(true);
+  set_request_texts(request, texts);
+  return try_peers<std::vector<uint64_t>>(excluded, [&](const std::string& address) {
+    return read_digests(
+        request, bulk_client_.call_blocking<proto::WitnessResponse>(address, request, kBlockingTimeout));
+  });
+}
+
+Result<std::vector<Code>> PeerClient::fetch_arbitration(const proto::ArbitrationRequest& request,
+                                                        std::span<const std::string> excluded) {
+  return try_peers<std::vector<Code>>(excluded, [&](const std::string& address) -> Result<std::vector<Code>> {
+    const auto response =
+        bulk_client_.call_blocking<proto::ArbitrationResponse>(address, request, kBlockingTimeout);
+    DRIFTLESS_RETURN_IF_ERROR(response);
+    std::vector<Code> codes(request.texts_size());
+    if (response->codes().size() != codes.size() * sizeof(Code)) {
+      return make_error(ErrorCode::kCorruption, "the arbiter returned {} bytes for {} texts",
+                        response->codes().size(), codes.size());
+    }
+    std::ranges::copy(response->codes(), reinterpret_cast<char*>(codes.data()));
+    return codes;
+  });
+}
+
+Result<ModelBundlePointer> PeerClient::fetch_bundle(const std::string& bundle_digest) {
+  return try_peers<ModelBundlePointer>(
+      {}, [&](const std::string& address) { return download_bundle(address, bundle_digest); });
+}
+
+Result<ModelBundlePointer> PeerClient::download_bundle(const std::string& address,
+                                                       const std::string& bundle_digest) {
+  proto::BundleChunkRequest request;
+  request.set_bundle_digest(bundle_digest);
+  std::string bytes;
+  for (uint64_t total_size = 1; bytes.size() < total_size;) {
+    request.set_offset(bytes.size());
+    const auto chunk =
+        bulk_client_.call_blocking<proto::BundleChunkResponse>(address, request, kBlockingTimeout);
+    DRIFTLESS_RETURN_IF_ERROR(chunk);
+    total_size = chunk->total_size();
+    if (total_size > kMaxBundleBytes || chunk->data().empty()) {
+      return make_error(ErrorCode::kCorruption, "received {} bytes of a bundle of {} bytes; the limit is {}",
+                        chunk->data().size(), total_size, kMaxBundleBytes);
+    }
+    bytes += chunk->data();
+  }
+  auto bundle = ModelBundle::parse(std::move(bytes));
+  if (bundle && (*bundle)->get_digest() != bundle_digest) {
+    return make_error(ErrorCode::kCorruption, "bundle digest mismatch: expected={}, actual={}",
+                      encode_hex(bundle_digest), encode_hex((*bundle)->get_digest()));
+  }
+  return bundle;
+}
+
+}  // namespace driftless

@@ -1,0 +1,76 @@
+// The calls by which one process has another check its codes, or obtains a bundle from it.
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "common/event_loop.h"
+#include "drift/monitored_embedder.h"
+#include "drift/peer_selector.h"
+#include "embedding/model_bundle.h"
+#include "proto/drift.pb.h"
+#include "rpc/client.h"
+
+namespace driftless {
+
+struct WitnessReply {
+  std::string address;
+  std::vector<uint64_t> code_digests;  // One per text of the request.
+};
+
+// Thread-safe. Every call tries a few randomly chosen peers, and fails with kUnavailable if none answers.
+class PeerClient {
+ public:
+  explicit PeerClient(const TlsContextPointer& tls);
+  ~PeerClient() { stop(); }
+
+  void set_peers(std::vector<std::string> addresses) { selector_.set_peers(std::move(addresses)); }
+
+  // Asks a further peer whenever one fails or is slow. on_result runs once, on this object's thread.
+  void request_digests(std::shared_ptr<const proto::WitnessRequest> request, Duration timeout,
+                       Callback<void(Result<WitnessReply>)> on_result);
+
+  // Tells a witness that it lost an arbitration.
+  void send_drift_notice(const std::string& address, SpaceId space);
+
+  // These three block.
+  [[nodiscard]] Result<std::vector<uint64_t>> fetch_digests(SpaceId space, TextSpan texts,
+                                                            std::span<const std::string> excluded);
+  [[nodiscard]] Result<std::vector<Code>> fetch_arbitration(const proto::ArbitrationRequest& request,
+                                                            std::span<const std::string> excluded);
+  [[nodiscard]] Result<ModelBundlePointer> fetch_bundle(const std::string& bundle_digest);
+
+  // Makes blocking calls fail after their current attempt.
+  void cancel() { is_cancelled_ = true; }
+  void stop() { loop_.stop(); }
+
+ private:
+  class HedgedCall;
+
+  template <typename Value>
+  Result<Value> try_peers(std::span<const std::string> excluded,
+                          absl::FunctionRef<Result<Value>(const std::string&)> call);
+  Result<ModelBundlePointer> download_bundle(const std::string& address, const std::string& bundle_digest);
+
+  EventLoop loop_{"drift-peers"};
+  RpcClient query_client_;
+  RpcClient bulk_client_;
+  PeerSelector selector_;
+  std::atomic<bool> is_cancelled_ = false;
+};
+
+// Fills the `texts` field of a request.
+template <typename Request>
+void set_request_texts(Request& request, TextSpan texts) {
+  for (const std::string_view text : texts) {
+    request.add_texts(text.data(), text.size());
+  }
+}
+
+template <typename Request>
+std::vector<std::string_view> view_request_texts(const Request& request) {
+  return {request.texts().begin(), request.texts().end()};
+}
+
+}  // namespace driftless
