@@ -103,17 +103,19 @@ MonitoredEmbedder::DriftHandler EmbedderRegistry::make_drift_handler(SpaceId spa
   // The incident is opened on the install thread, so that the thread that found the drift does not wait.
   return [this, space](const DriftEvidence& evidence) {
     install_loop_.post([this, space, evidence] {
-      const auto loaded = find(space);
-      if (!loaded || !loaded->live->is_drifted()) {
+      std::unique_lock lock(mutex_);
+      auto entry = entries_.find(space);
+      if (entry == entries_.end() || entry->second.incident || !entry->second.loaded ||
+          !entry->second.loaded->live->is_drifted()) {
         return;
       }
+      lock.unlock();  // Opening an incident runs the change callback.
       proto::DriftIncident incident = incidents_.open(std::nullopt, space, evidence);
-      {
-        const std::lock_guard lock(mutex_);
-        if (const auto entry = entries_.find(space); entry != entries_.end()) {
-          entry->second.incident = std::move(incident);
-        }
+      lock.lock();
+      if (entry = entries_.find(space); entry != entries_.end()) {
+        entry->second.incident = std::move(incident);
       }
+      lock.unlock();
       install_models();
     });
   };

@@ -45,7 +45,8 @@ class VectorManager {
   // For the node's other background work, such as sending snapshots.
   BackgroundBudget& get_budget();
 
-  // Joins the threads. Call it before DriftService::stop().
+  // Joins the threads and closes the replicas. Call it before DriftService::stop(). Destroy this object only
+  // after that, and after every use of its replicas.
   void stop();
 
  private:

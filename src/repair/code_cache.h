@@ -1,0 +1,35 @@
+// Keeps the codes that a primary computed before logging their digests, so that it embeds each text once.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <mutex>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "common/types.h"
+
+namespace driftless {
+
+// Thread-safe. A code is found by its own digest, so a hit is right in every space and shard.
+class CodeCache {
+ public:
+  // Codes of batches that were never applied accumulate, until the cache is emptied at this size.
+  static constexpr size_t kMaxCodeCount = 200000;
+
+  void insert(std::span<const Code> codes);
+  // Removes and returns one code per digest, where there is one.
+  std::vector<std::optional<Code>> take(std::span<const uint64_t> digests);
+
+ private:
+  struct Entry {
+    Code code;
+    uint32_t count = 0;
+  };
+
+  std::mutex mutex_;
+  absl::flat_hash_map<uint64_t, Entry> entries_;
+};
+
+}  // namespace driftless

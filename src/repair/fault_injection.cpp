@@ -1,0 +1,120 @@
+#include "repair/fault_injection.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "common/hash.h"
+#include "common/json.h"
+#include "repair/passage_batch.h"
+
+namespace driftless {
+namespace {
+
+constexpr size_t kProjectionSampleCount = 2000;
+
+bool is_selected(Version version, const ReplicaFault& fault) {
+  const uint64_t hash = hash_bytes(std::to_string(version), fault.embedder_fault.seed);
+  return std::ldexp(static_cast<double>(hash >> 11), -53) < fault.stored_fraction;
+}
+
+}  // namespace
+
+Result<ReplicaFault> parse_replica_fault(std::string_view body) {
+  const auto json = parse_json(body);
+  DRIFTLESS_RETURN_IF_ERROR(json);
+  const auto embedder_fault = parse_embedder_fault(*json);
+  DRIFTLESS_RETURN_IF_ERROR(embedder_fault);
+  ReplicaFault fault{*embedder_fault};
+  if (const auto* value = json->as_object().if_contains("stored_fraction"); value && !value->is_null()) {
+    boost::json::error_code error;
+    fault.stored_fraction = value->to_number<double>(error);
+    if (error || fault.stored_fraction < 0 || fault.stored_fraction > 1) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "stored_fraction must be a number from 0 to 1, but is {}",
+                        boost::json::serialize(*value));
+    }
+  }
+  return fault;
+}
+
+Result<std::shared_ptr<MonitoredEmbedder>> inject_embedder_fault(SpaceVectors& vectors,
+                                                                 const EmbedderFault& fault) {
+  PassageBatch sample;
+  if (fault.kind == FaultKind::kProjection) {
+    const auto view = vectors.get_replica().store->create_view();
+    DRIFTLESS_RETURN_IF_ERROR(view->visit_texts({}, [&](const PassageRecord&, std::string_view text) {
+      sample.texts.emplace_back(text);
+      return sample.texts.size() < kProjectionSampleCount;
+    }));
+  }
+  auto embedder = vectors.transform_embedder(
+      [&](const Embedder& current) { return apply_fault(current, fault, sample.view_texts()); });
+  if (!embedder) {
+    return make_error(ErrorCode::kUnavailable, "the model of space {} is not loaded",
+                      format_space_id(vectors.get_space()));
+  }
+  return embedder;
+}
+
+VectorRewrite::VectorRewrite(std::shared_ptr<MonitoredEmbedder> embedder, const ReplicaFault& fault,
+                             Version last_version, Callback<void(Result<uint64_t>)> on_done)
+    : embedder_(std::move(embedder)),
+      fault_(fault),
+      last_version_(last_version),
+      on_done_(std::move(on_done)) {}
+
+VectorRewrite::~VectorRewrite() {
+  if (status_ && next_version_ <= last_version_) {
+    status_ = make_error(ErrorCode::kUnavailable, "the replica closed after {} vectors were re-embedded",
+                         rewritten_count_.load());
+  }
+  on_done_(status_.map([&] { return rewritten_count_.load(); }));
+}
+
+bool VectorRewrite::run_step(SpaceVectors& vectors) {
+  const Version first_version = next_version_.fetch_add(VersionSet::kChunkSize);
+  if (first_version > last_version_) {
+    return false;
+  }
+  const Version end = std::min(first_version + VersionSet::kChunkSize, last_version_ + 1);
+  if (Status status = rewrite_range(vectors, {first_version, end}); !status) {
+    const std::lock_guard lock(mutex_);
+    status_ = std::move(status);
+  }
+  return true;
+}
+
+Status VectorRewrite::rewrite_range(SpaceVectors& vectors, VersionRange range) {
+  BackgroundBudget& budget = vectors.get_replica().node.budget;
+  std::vector<Version> versions;
+  for (Version version = range.begin; version < range.end; ++version) {
+    if (is_selected(version, fault_)) {
+      versions.push_back(version);
+    }
+  }
+  for (const std::span<const Version> unit : split_into_work_units(versions)) {
+    const auto view = vectors.create_view();
+    if (!view || !budget.pace()) {
+      return make_error(ErrorCode::kUnavailable, "space {} was closed", format_space_id(vectors.get_space()));
+    }
+    const auto passages = read_passages(*view, unit);
+    DRIFTLESS_RETURN_IF_ERROR(passages);
+    // Not MonitoredEmbedder::embed: a local refit runs no sentinel, so only the store path can notice it.
+    std::vector<Code> codes(passages->records.size());
+    embedder_->get_embedder().embed_batch(passages->view_texts(), codes);
+    std::vector<VectorRow> rows;
+    for (size_t index = 0; index < codes.size(); ++index) {
+      const PassageRecord& record = passages->records[index];
+      if (const auto digest = record.find_digest(vectors.get_space())) {
+        const bool matches = compute_code_digest(codes[index]) == *digest;
+        rows.push_back({&record, codes[index],
+                        matches ? vectors.get_space() : embedder_->measure_space([&] { budget.pace(); })});
+      }
+    }
+    vectors.store_rows(rows, VectorSource::kRewrite);
+    rewritten_count_ += rows.size();
+  }
+  return {};
+}
+
+}  // namespace driftless

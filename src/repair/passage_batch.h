@@ -1,0 +1,31 @@
+// Passages with their texts, read from the store for one unit of background work.
+#pragma once
+
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "storage/shard_store.h"
+
+namespace driftless {
+
+// Embedding this many passages takes about a millisecond.
+inline constexpr size_t kWorkUnitPassageCount = 128;
+
+// The two arrays are parallel.
+struct PassageBatch {
+  std::vector<PassageRecord> records;
+  std::vector<std::string> texts;
+
+  std::vector<const PassageRecord*> view_records() const;
+  std::vector<std::string_view> view_texts() const { return {texts.begin(), texts.end()}; }
+};
+
+// Reads the live ones among the ascending versions. Fails with kCorruption if a text differs from its hash.
+[[nodiscard]] Result<PassageBatch> read_passages(const ShardView& view, std::span<const Version> versions);
+
+// Divides versions into spans of at most kWorkUnitPassageCount.
+std::vector<std::span<const Version>> split_into_work_units(std::span<const Version> versions);
+
+}  // namespace driftless

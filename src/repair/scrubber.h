@@ -1,0 +1,28 @@
+// Rereads a replica's vectors, on disk and in memory, and compares them with the logged digests.
+#pragma once
+
+#include <mutex>
+
+#include "repair/space_vectors.h"
+
+namespace driftless {
+
+// Thread-safe.
+class Scrubber {
+ public:
+  static constexpr size_t kStepPassageCount = 512;
+
+  // The start-up load checks every vector, so the first pass is due one period later.
+  explicit Scrubber(Duration period) : period_(period), next_pass_time_(Clock::now() + period) {}
+
+  // Checks the next kStepPassageCount passages of a verified replica. Returns false if none is due.
+  bool run_step(SpaceVectors& vectors);
+
+ private:
+  const Duration period_;
+  std::mutex mutex_;
+  TimePoint next_pass_time_;
+  Version next_version_ = 0;  // Zero between passes.
+};
+
+}  // namespace driftless

@@ -1,0 +1,399 @@
+#include "repair/space_vectors.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "common/hash.h"
+#include "common/metrics.h"
+
+namespace driftless {
+namespace {
+
+void count_stored_vectors(VectorSource source, size_t row_count) {
+  static const auto counters = [] {
+    std::vector<prometheus::Counter*> by_source;
+    for (const char* name : {"write", "disk", "reembedded", "copied", "rewrite"}) {
+      by_source.push_back(&get_counter("indexed_vectors_total",
+                                       "Vectors checked against their logged digests.", {{"source", name}}));
+    }
+    return by_source;
+  }();
+  counters.at(to_underlying(source))->Increment(static_cast<double>(row_count));
+}
+
+}  // namespace
+
+// Holds mutex_. At its end, it publishes the changes, and then runs the callbacks with no lock held.
+class SpaceVectors::Transaction {
+ public:
+  explicit Transaction(SpaceVectors& vectors) : vectors_(vectors), lock_(vectors.mutex_) {}
+  Transaction(const Transaction&) = delete;
+  Transaction& operator=(const Transaction&) = delete;
+
+  ~Transaction() {
+    const bool is_state_changed = vectors_.publish();
+    lock_.unlock();
+    if (is_state_changed) {
+      vectors_.replica_->node.notify_change();
+      vectors_.replica_->node.wake_workers();
+    }
+  }
+
+ private:
+  SpaceVectors& vectors_;
+  std::unique_lock<std::mutex> lock_;
+};
+
+SpaceVectors::SpaceVectors(std::shared_ptr<ReplicaContext> replica, proto::SpaceState space_state,
+                           uint64_t applied_position, Version last_version)
+    : replica_(std::move(replica)),
+      space_state_(std::move(space_state)),
+      index_(SpaceId{space_state_.space()}),
+      tracker_(applied_position, last_version) {
+  publish();
+}
+
+std::shared_ptr<const ShardView> SpaceVectors::create_view() const {
+  auto view = replica_->store->create_view();
+  const bool is_open =
+      std::ranges::any_of(view->get_state().open_spaces(), [&](const proto::SpaceState& state) {
+        return state.space() == space_state_.space() &&
+               state.opened_after_version() == space_state_.opened_after_version();
+      });
+  return is_open ? view : nullptr;
+}
+
+std::shared_ptr<MonitoredEmbedder> SpaceVectors::get_embedder() const {
+  const std::lock_guard lock(mutex_);
+  return own_embedder_ ? own_embedder_ : replica_->node.drift.find_embedder(get_space());
+}
+
+std::shared_ptr<MonitoredEmbedder> SpaceVectors::get_trusted_embedder() const {
+  const auto embedder = get_embedder();
+  const std::lock_guard lock(mutex_);
+  return tracker_.is_embedder_trusted() && embedder && !embedder->is_drifted() ? embedder : nullptr;
+}
+
+std::shared_ptr<MonitoredEmbedder> SpaceVectors::transform_embedder(
+    absl::FunctionRef<Embedder(const Embedder&)> transform) {
+  const auto current = get_embedder();
+  if (!current) {
+    return nullptr;
+  }
+  auto derived = current->derive(transform(current->get_embedder()),
+                                 [weak_self = weak_from_this()](const DriftEvidence& evidence) {
+                                   if (const auto self = weak_self.lock()) {
+                                     self->record_drift(evidence);
+                                   }
+                                 });
+  {
+    const std::lock_guard lock(mutex_);
+    own_embedder_ = derived;
+  }
+  replica_->node.drift.monitor(derived);
+  return derived;
+}
+
+void SpaceVectors::reinstall_embedder() {
+  NodeContext& node = replica_->node;
+  const auto pace = [&] { node.budget.pace(); };
+  std::unique_lock lock(mutex_);
+  const auto suspect = std::exchange(own_embedder_, nullptr);
+  lock.unlock();
+
+  const SpaceId measured_space = suspect ? suspect->measure_space(pace) : get_space();
+  const auto pristine = node.drift.find_embedder(get_space());
+  const bool succeeded = pristine && pristine->pass_all_anchors(pace);
+
+  const Transaction transaction(*this);
+  if (incident_ && (suspect || incident_->measured_space() == 0)) {
+    incident_->set_measured_space(to_underlying(measured_space));
+    is_incident_changed_ = true;
+  }
+  if (succeeded) {
+    tracker_.finish_reinstall();
+  } else {
+    tracker_.record_drift(Clock::now());
+  }
+}
+
+std::vector<VectorRow> SpaceVectors::compute_rows(MonitoredEmbedder& embedder,
+                                                  std::span<const PassageRecord* const> records,
+                                                  TextSpan texts, bool use_cache) {
+  std::vector<uint64_t> digests(records.size());
+  std::ranges::transform(records, digests.begin(),
+                         [&](const PassageRecord* record) { return *record->find_digest(get_space()); });
+  const auto cached_codes =
+      use_cache ? replica_->node.code_cache.take(digests) : std::vector<std::optional<Code>>(records.size());
+
+  std::vector<std::string_view> uncached_texts;
+  for (size_t index = 0; index < records.size(); ++index) {
+    if (!cached_codes[index]) {
+      uncached_texts.push_back(texts[index]);
+    }
+  }
+  const std::vector<Code> codes =
+      uncached_texts.empty() ? std::vector<Code>() : embedder.embed(uncached_texts);
+
+  std::vector<VectorRow> rows(records.size());
+  auto next_code = codes.begin();
+  for (size_t index = 0; index < records.size(); ++index) {
+    VectorRow& row = rows[index];
+    row = {records[index], cached_codes[index] ? *cached_codes[index] : *next_code++,
+           embedder.get_measured_space()};
+    // Float32 jitter alone must never raise an alarm.
+    if (compute_code_digest(row.code) != digests[index] && !embedder.is_drifted()) {
+      row.code = embedder.get_embedder().embed_text(texts[index], Precision::kExact);
+    }
+  }
+  return rows;
+}
+
+void SpaceVectors::apply(std::span<const PassageChange* const> changes, uint64_t position) {
+  absl::flat_hash_set<Version> superseded;
+  for (const PassageChange* change : changes) {
+    if (change->previous && (!change->current || change->current->version != change->previous->version)) {
+      superseded.insert(change->previous->version);
+    }
+  }
+  // A passage without a vector stays pending, and the background work reads its text from the store.
+  std::vector<Version> deferred;
+  std::vector<const PassageRecord*> records;
+  std::vector<std::string_view> texts;
+  std::vector<const PassageRecord*> stale_records;
+  const auto embedder = changes.empty() ? nullptr : get_trusted_embedder();
+  for (const PassageChange* change : changes) {
+    const auto& [previous, current, text] = *change;
+    const bool is_digest_update = previous && current && previous->version == current->version;
+    if (is_digest_update && previous->find_digest(get_space()) == current->find_digest(get_space())) {
+      continue;
+    }
+    if (previous) {
+      stale_records.push_back(&*previous);
+    }
+    if (!current || superseded.contains(current->version)) {
+      continue;
+    }
+    if (embedder && !is_digest_update && current->find_digest(get_space())) {
+      records.push_back(&*current);
+      texts.push_back(text);
+    } else {
+      deferred.push_back(current->version);
+    }
+  }
+  const std::vector<VectorRow> rows =
+      records.empty() ? std::vector<VectorRow>() : compute_rows(*embedder, records, texts);
+  const std::vector<bool> matches = write_rows(rows, VectorSource::kWrite);
+
+  const Transaction transaction(*this);
+  for (const PassageRecord* record : stale_records) {
+    is_index_changed_ |= index_.erase(record->id);
+    tracker_.get_pending().erase(record->version);
+    tracker_.get_undigested().erase(record->version);
+  }
+  index_rows(rows, matches, VectorSource::kWrite);
+  for (const Version version : deferred) {
+    tracker_.get_pending().insert(version);
+  }
+  tracker_.set_applied_position(position);
+  if (!deferred.empty() && tracker_.is_embedder_trusted()) {
+    replica_->node.wake_workers();
+  }
+}
+
+void SpaceVectors::store_rows(std::span<const VectorRow> rows, VectorSource source) {
+  // The disk comes first: once a version is pending, its repair must not be overwritten by this write.
+  const std::vector<bool> matches = write_rows(rows, source);
+  const Transaction transaction(*this);
+  index_rows(rows, matches, source);
+}
+
+std::vector<bool> SpaceVectors::write_rows(std::span<const VectorRow> rows, VectorSource source) {
+  std::vector<bool> matches;
+  std::vector<StoredVector> vectors;
+  for (const VectorRow& row : rows) {
+    matches.push_back(compute_code_digest(row.code) == row.record->find_digest(get_space()));
+    if (source != VectorSource::kDisk) {
+      vectors.push_back({row.record->version, matches.back() ? get_space() : row.measured_space, row.code});
+    }
+  }
+  count_stored_vectors(source, rows.size());
+  if (!vectors.empty()) {
+    // The index stays right without the disk. The scrub writes missing vectors later.
+    if (const Status written = replica_->store->write_vectors(get_space(), vectors); !written) {
+      spdlog::error("shard {}: cannot store {} vectors: {}", to_underlying(replica_->shard), vectors.size(),
+                    written.error().message);
+    }
+  }
+  return matches;
+}
+
+void SpaceVectors::index_rows(std::span<const VectorRow> rows, const std::vector<bool>& matches,
+                              VectorSource source) {
+  uint64_t indexed_count = 0;
+  for (size_t index = 0; index < rows.size(); ++index) {
+    const PassageRecord& record = *rows[index].record;
+    if (source == VectorSource::kRewrite) {
+      const std::optional<RowValues> indexed = index_.find(record.id);
+      if (!indexed || indexed->version != record.version ||
+          (matches[index] && indexed->code == rows[index].code)) {
+        continue;
+      }
+    } else if (source != VectorSource::kWrite && !tracker_.get_pending().complete(record.version)) {
+      continue;
+    }
+    if (matches[index]) {
+      index_.put({record.id, {record.version, record.text_hash, rows[index].code}, record.metadata});
+      is_index_changed_ = true;
+      ++indexed_count;
+    } else {
+      discard_row(record, Detector::kVectorStore, "a new vector");
+    }
+  }
+  if (incident_ && source == VectorSource::kReembedded) {
+    incident_->set_reembedded_vector_count(incident_->reembedded_vector_count() + indexed_count);
+  } else if (incident_ && source == VectorSource::kCopied) {
+    incident_->set_copied_vector_count(incident_->copied_vector_count() + indexed_count);
+  }
+}
+
+bool SpaceVectors::is_intact(const PassageRecord& record, const StoredVector* stored) const {
+  const std::optional<RowValues> indexed = index_.find(record.id);
+  return indexed && stored && *indexed == RowValues{record.version, record.text_hash, stored->code} &&
+         stored->measured_space == get_space() &&
+         compute_code_digest(stored->code) == record.find_digest(get_space());
+}
+
+Result<size_t> SpaceVectors::check_versions(std::span<const Version> versions, Detector detector) {
+  const Transaction transaction(*this);
+  const auto view = create_view();
+  size_t damaged_count = 0;
+  for (const Version version : view ? versions : std::span<const Version>()) {
+    if (tracker_.get_pending().contains(version) || tracker_.get_undigested().contains(version)) {
+      continue;
+    }
+    const auto record = view->find_record(version);
+    DRIFTLESS_RETURN_IF_ERROR(record);
+    const auto stored = view->find_vector(get_space(), version);
+    DRIFTLESS_RETURN_IF_ERROR(stored);
+    if (!*record || is_intact(**record, *stored ? &**stored : nullptr)) {
+      continue;
+    }
+    const std::optional<RowValues> indexed = index_.find((*record)->id);
+    const bool is_indexed = indexed && indexed->version == version;
+    if (!is_indexed && view->get_state().applied_position() > tracker_.get_applied_position()) {
+      continue;  // Its entry may be about to be applied.
+    }
+    if (is_indexed && !*stored && compute_code_digest(indexed->code) == (*record)->find_digest(get_space())) {
+      const VectorRow row{&**record, indexed->code};
+      write_rows({&row, 1}, VectorSource::kRewrite);  // An earlier write failed, which is not drift.
+      continue;
+    }
+    discard_row(**record, detector, "the stored vector");
+    ++damaged_count;
+  }
+  return damaged_count;
+}
+
+void SpaceVectors::discard_row(const PassageRecord& record, Detector detector, std::string_view subject) {
+  is_index_changed_ |= index_.erase(record.id);
+  tracker_.get_pending().insert(record.version);
+  note_drift({detector, incident_ ? std::string()
+                                  : fmt::format("{} of version {} differs from its logged digest", subject,
+                                                record.version)});
+  incident_->set_damaged_vector_count(incident_->damaged_vector_count() + 1);
+}
+
+void SpaceVectors::record_drift(const DriftEvidence& evidence) {
+  const Transaction transaction(*this);
+  note_drift(evidence);
+}
+
+void SpaceVectors::record_damage_on_disk(size_t vector_count, Version first_version) {
+  const Transaction transaction(*this);
+  if (!incident_) {
+    note_drift(
+        {Detector::kScrub,
+         fmt::format("the vector of version {} on disk differs from its logged digest", first_version)});
+    is_damage_counted_on_load_ = true;
+  }
+  if (is_damage_counted_on_load_) {
+    incident_->set_damaged_vector_count(incident_->damaged_vector_count() + vector_count);
+  }
+}
+
+void SpaceVectors::note_drift(const DriftEvidence& evidence) {
+  tracker_.record_drift(Clock::now());
+  ++drift_count_;
+  if (!incident_) {
+    incident_ = replica_->node.drift.get_incidents().open(replica_->shard, get_space(), evidence);
+    is_damage_counted_on_load_ = false;
+  }
+}
+
+void SpaceVectors::update_tracker(absl::FunctionRef<void(RepairTracker&)> update) {
+  const Transaction transaction(*this);
+  update(tracker_);
+}
+
+bool SpaceVectors::publish() {
+  const TimePoint now = Clock::now();
+  IncidentLog& incidents = replica_->node.drift.get_incidents();
+  if (!tracker_.is_model_ready() && replica_->node.drift.is_ready(get_space())) {
+    tracker_.set_model_ready();
+  }
+  if (tracker_.settle(now)) {
+    incidents.close(*incident_);
+    incident_.reset();
+  } else if (std::exchange(is_incident_changed_, false) && incident_) {
+    incidents.update(*incident_);
+  }
+  proto::SpaceReport report = tracker_.get_report(replica_->may_repair(), now);
+  report.set_space(space_state_.space());
+  if (tracker_.is_embedder_trusted()) {
+    report.set_measured_space(tracker_.is_model_ready() ? space_state_.space() : 0);
+  } else {
+    report.set_measured_space(own_embedder_ ? to_underlying(own_embedder_->get_measured_space())
+                                            : incident_->measured_space());
+  }
+
+  const std::lock_guard lock(published_mutex_);
+  if (std::exchange(is_index_changed_, false)) {
+    index_.publish();
+  }
+  const bool is_changed =
+      report.state() != published_report_.state() || tracker_.needs_repair_grant() != published_needs_grant_;
+  published_report_ = std::move(report);
+  published_needs_grant_ = tracker_.needs_repair_grant();
+  published_drift_count_ = drift_count_;
+  return is_changed;
+}
+
+tl::expected<ScanLease, proto::ExclusionReason> SpaceVectors::acquire_lease() const {
+  const std::lock_guard lock(published_mutex_);
+  switch (published_report_.state()) {
+    case proto::REPLICA_VERIFIED:
+      return ScanLease{index_.get_snapshot(), published_drift_count_};
+    case proto::REPLICA_DRIFTED:
+      return tl::unexpected(proto::EXCLUSION_DRIFTED);
+    case proto::REPLICA_REPAIRING:
+      return tl::unexpected(proto::EXCLUSION_REPAIRING);
+    default:
+      return tl::unexpected(proto::EXCLUSION_UNVERIFIED);
+  }
+}
+
+bool SpaceVectors::is_lease_valid(const ScanLease& lease) const {
+  const std::lock_guard lock(published_mutex_);
+  return lease.drift_count == published_drift_count_;
+}
+
+void SpaceVectors::add_to_report(proto::VectorReport& report) const {
+  const std::lock_guard lock(published_mutex_);
+  *report.add_spaces() = published_report_;
+  report.set_needs_repair_grant(report.needs_repair_grant() || published_needs_grant_);
+}
+
+}  // namespace driftless

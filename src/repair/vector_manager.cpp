@@ -1,0 +1,243 @@
+#include "repair/vector_manager.h"
+
+#include <condition_variable>
+#include <map>
+#include <thread>
+
+#include "common/metrics.h"
+#include "common/thread_pool.h"
+#include "repair/managed_replica.h"
+
+namespace driftless {
+namespace {
+
+constexpr Duration kPollInterval = std::chrono::milliseconds(50);
+constexpr Duration kDelaySampleInterval = std::chrono::milliseconds(5);
+// One step per interval limits the scrub to about 10,000 vectors a second on a node.
+constexpr Duration kScrubStepInterval = std::chrono::milliseconds(50);
+constexpr size_t kMaxQueuedRequestCount = 1024;
+
+BackgroundBudgetOptions make_budget_options(const VectorManagerOptions& options) {
+  const auto core_count = static_cast<double>(options.thread_count);
+  return {.max_cores = core_count, .min_cores = 0.05 * core_count, .is_throttled = options.is_throttled};
+}
+
+}  // namespace
+
+class VectorManager::State {
+ public:
+  State(DriftService& drift, VectorManagerOptions options)
+      : options_(std::move(options)),
+        budget_(make_budget_options(options_)),
+        rpc_(loop_, options_.tls),
+        node_{drift,
+              budget_,
+              rpc_,
+              options_.scrub_period,
+              [this] {
+                if (options_.on_change) {
+                  options_.on_change();
+                }
+              },
+              [this] { wake_workers(); }} {
+    if (options_.get_queueing_delay) {
+      auto& budget_gauge = get_gauge("background_budget_cores", "The cores that background work may use.");
+      loop_.post_periodically(kDelaySampleInterval, [this, &budget_gauge] {
+        budget_.observe_queueing_delay(options_.get_queueing_delay());
+        budget_gauge.Set(budget_.get_cores());
+      });
+    }
+    // One more than the budget's cores, because a worker can wait for another process.
+    for (size_t index = 0; index <= options_.thread_count; ++index) {
+      workers_.emplace_back([this, index] { run_worker(/*is_poller=*/index == 0); });
+    }
+  }
+
+  // Runs handle on a request thread, with the replica that the request names.
+  template <typename Request, typename Response>
+  void register_method(RpcServer& server,
+                       std::function<void(ManagedReplica&, const Request&, Responder<Response>)> handle) {
+    server.register_method<Request, Response>([this, handle](Request request, Responder<Response> respond) {
+      auto replica = find_replica(ShardId{request.shard()});
+      if (!replica) {
+        respond(make_error(ErrorCode::kUnavailable, "this node has no replica of shard {}", request.shard()));
+      } else if (request_pool_.get_queue_length() >= kMaxQueuedRequestCount) {
+        respond(make_error(ErrorCode::kOverloaded, "{} requests are already queued", kMaxQueuedRequestCount));
+      } else {
+        request_pool_.submit(
+            [handle, replica = std::move(replica), request = std::move(request),
+             respond = std::move(respond)]() mutable { handle(*replica, request, std::move(respond)); });
+      }
+    });
+  }
+
+  void set_spaces(const proto::SpaceSettings& settings) {
+    node_.drift.set_spaces(settings);
+    const std::lock_guard lock(mutex_);
+    settings_ = std::make_shared<const proto::SpaceSettings>(settings);
+  }
+
+  std::shared_ptr<VectorReplica> open_replica(std::shared_ptr<ShardStore> store, VectorReplicaHooks hooks) {
+    const ShardId shard = store->get_shard();
+    auto replica = std::make_shared<ManagedReplica>(node_, std::move(store), std::move(hooks));
+    {
+      const std::lock_guard lock(mutex_);
+      replicas_[shard] = replica;
+    }
+    wake_workers();
+    return replica;
+  }
+
+  BackgroundBudget& get_budget() { return budget_; }
+
+  void stop() {
+    {
+      const std::lock_guard lock(mutex_);
+      is_stopping_ = true;
+    }
+    work_condition_.notify_all();
+    budget_.stop();
+    workers_.clear();
+    request_pool_.stop();
+    loop_.stop();
+    for (const auto& replica : list_replicas()) {
+      replica->close();
+    }
+  }
+
+ private:
+  void wake_workers() {
+    {
+      const std::lock_guard lock(mutex_);
+      ++wake_count_;
+    }
+    work_condition_.notify_all();
+  }
+
+  std::shared_ptr<ManagedReplica> find_replica(ShardId shard) {
+    const std::lock_guard lock(mutex_);
+    const auto entry = replicas_.find(shard);
+    return entry == replicas_.end() ? nullptr : entry->second.lock();
+  }
+
+  std::vector<std::shared_ptr<ManagedReplica>> list_replicas() {
+    std::vector<std::shared_ptr<ManagedReplica>> replicas;
+    const std::lock_guard lock(mutex_);
+    for (const auto& [shard, weak_replica] : replicas_) {
+      if (auto replica = weak_replica.lock()) {
+        replicas.push_back(std::move(replica));
+      }
+    }
+    return replicas;
+  }
+
+  // Only the poller looks for work that has become due with time. It wakes the others when it finds some.
+  void run_worker(bool is_poller) {
+    set_thread_name("repair");
+    std::unique_lock lock(mutex_);
+    while (!is_stopping_) {
+      const uint64_t seen_wake_count = wake_count_;
+      const auto settings = settings_;
+      lock.unlock();
+      const bool has_worked = run_steps(*settings, is_poller);
+      lock.lock();
+      const auto is_woken = [&] { return is_stopping_ || wake_count_ != seen_wake_count; };
+      if (!has_worked) {
+        work_condition_.wait_for(lock, is_poller ? kPollInterval : 10 * kPollInterval, is_woken);
+      }
+    }
+  }
+
+  // Gives each replica one step. Returns false if none had work.
+  bool run_steps(const proto::SpaceSettings& settings, bool is_poller) {
+    const auto replicas = list_replicas();
+    bool has_worked = false;
+    for (const auto& replica : replicas) {
+      if (replica->run_work_step(settings)) {
+        has_worked = true;
+        wake_workers();
+        if (!budget_.pace()) {
+          return false;
+        }
+      }
+    }
+    if (is_poller) {
+      run_scrub_step(replicas);
+    }
+    return has_worked;
+  }
+
+  void run_scrub_step(std::span<const std::shared_ptr<ManagedReplica>> replicas) {
+    if (Clock::now() < next_scrub_time_) {
+      return;
+    }
+    next_scrub_time_ = Clock::now() + kScrubStepInterval;
+    for (size_t attempt = 0; attempt < replicas.size(); ++attempt) {
+      if (replicas[next_scrub_index_++ % replicas.size()]->run_scrub_step()) {
+        budget_.pace();
+        return;
+      }
+    }
+  }
+
+  const VectorManagerOptions options_;
+  BackgroundBudget budget_;
+  EventLoop loop_{"repair-io"};
+  RpcClient rpc_;
+  NodeContext node_;
+
+  std::mutex mutex_;
+  std::condition_variable work_condition_;
+  uint64_t wake_count_ = 0;
+  bool is_stopping_ = false;
+  std::shared_ptr<const proto::SpaceSettings> settings_ = std::make_shared<const proto::SpaceSettings>();
+  std::map<ShardId, std::weak_ptr<ManagedReplica>> replicas_;
+
+  // Used by the poller only.
+  TimePoint next_scrub_time_{};
+  size_t next_scrub_index_ = 0;
+
+  ThreadPool request_pool_{"repair-serve", 2};
+  std::vector<std::jthread> workers_;
+};
+
+VectorManager::VectorManager(DriftService& drift, VectorManagerOptions options)
+    : state_(std::make_unique<State>(drift, std::move(options))) {}
+
+VectorManager::~VectorManager() {
+  stop();
+}
+
+void VectorManager::register_methods(RpcServer& server) {
+  state_->register_method<proto::FaultRequest, proto::FaultResponse>(
+      server, [](ManagedReplica& replica, const proto::FaultRequest& request,
+                 Responder<proto::FaultResponse> respond) {
+        if (const auto fault = parse_replica_fault(request.body())) {
+          replica.inject_fault(*fault, std::move(respond));
+        } else {
+          respond(tl::unexpected(fault.error()));
+        }
+      });
+  state_->register_method<proto::VectorCheckRequest, proto::VectorCheckResponse>(
+      server, [](ManagedReplica& replica, const proto::VectorCheckRequest& request,
+                 Responder<proto::VectorCheckResponse> respond) { respond(replica.check_vectors(request)); });
+}
+
+void VectorManager::set_spaces(const proto::SpaceSettings& settings) {
+  state_->set_spaces(settings);
+}
+
+std::shared_ptr<VectorReplica> VectorManager::open_replica(std::shared_ptr<ShardStore> store,
+                                                           VectorReplicaHooks hooks) {
+  return state_->open_replica(std::move(store), std::move(hooks));
+}
+
+BackgroundBudget& VectorManager::get_budget() {
+  return state_->get_budget();
+}
+
+void VectorManager::stop() {
+  state_->stop();
+}
+
+}  // namespace driftless

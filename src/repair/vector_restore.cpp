@@ -1,0 +1,161 @@
+#include "repair/vector_restore.h"
+
+#include <algorithm>
+
+#include "common/hash.h"
+#include "repair/digest_check.h"
+#include "repair/passage_batch.h"
+
+namespace driftless {
+namespace {
+
+// The restoration of one claimed range. Versions that it does not complete stay pending.
+class RangeRestorer {
+ public:
+  RangeRestorer(SpaceVectors& vectors, const ShardView& view) : vectors_(vectors), view_(view) {}
+
+  // Returns false if the range has to be tried again later. Fails if the store cannot be read.
+  Result<bool> restore(VersionRange range, std::span<const Version> claimed) {
+    const auto unrestored = load_stored_vectors(range, claimed);
+    DRIFTLESS_RETURN_IF_ERROR(unrestored);
+    for (const std::span<const Version> unit : split_into_work_units(*unrestored)) {
+      if (!vectors_.get_replica().node.budget.pace()) {
+        return false;
+      }
+      if (const auto is_restored = reembed(unit); !is_restored || !*is_restored) {
+        return is_restored;
+      }
+    }
+    return true;
+  }
+
+ private:
+  // Indexes the vectors that match their digests. Returns the versions whose vector is missing or wrong.
+  Result<std::vector<Version>> load_stored_vectors(VersionRange range, std::span<const Version> claimed) {
+    const SpaceId space = vectors_.get_space();
+    std::vector<PassageRecord> intact_records;
+    intact_records.reserve(claimed.size());  // The rows point into it.
+    std::vector<VectorRow> rows;
+    std::vector<Version> dead;
+    std::vector<Version> undigested;
+    std::vector<Version> damaged;
+    std::vector<Version> unrestored;
+    auto next_claimed = claimed.begin();
+    DRIFTLESS_RETURN_IF_ERROR(
+        view_.visit_vectors(space, range, [&](PassageRecord& record, const StoredVector* stored) {
+          while (next_claimed != claimed.end() && *next_claimed < record.version) {
+            dead.push_back(*next_claimed++);
+          }
+          if (next_claimed == claimed.end() || *next_claimed != record.version) {
+            return true;
+          }
+          ++next_claimed;
+          const std::optional<uint64_t> digest = record.find_digest(space);
+          if (!digest) {
+            undigested.push_back(record.version);
+          } else if (stored && stored->measured_space == space &&
+                     compute_code_digest(stored->code) == *digest) {
+            rows.push_back({&intact_records.emplace_back(std::move(record)), stored->code});
+          } else {
+            unrestored.push_back(record.version);
+            if (stored) {
+              damaged.push_back(record.version);
+            }
+          }
+          return true;
+        }));
+    dead.insert(dead.end(), next_claimed, claimed.end());
+
+    if (!damaged.empty()) {
+      vectors_.record_damage_on_disk(damaged.size(), damaged.front());
+    }
+    vectors_.store_rows(rows, VectorSource::kDisk);
+    vectors_.update_tracker([&](RepairTracker& tracker) {
+      for (const Version version : dead) {
+        if (tracker.get_pending().complete(version)) {
+          tracker.require_position(view_.get_state().applied_position());
+        }
+      }
+      for (const Version version : undigested) {
+        if (tracker.get_pending().complete(version)) {
+          tracker.get_undigested().insert(version);
+        }
+      }
+    });
+    return unrestored;
+  }
+
+  Result<bool> reembed(std::span<const Version> versions) {
+    const auto embedder = vectors_.get_trusted_embedder();
+    if (!embedder) {
+      return false;
+    }
+    auto passages = read_passages(view_, versions);
+    DRIFTLESS_RETURN_IF_ERROR(passages);
+    std::vector<VectorRow> rows =
+        vectors_.compute_rows(*embedder, passages->view_records(), passages->view_texts());
+    PassageBatch disputed;
+    std::erase_if(rows, [&](const VectorRow& row) {
+      if (compute_code_digest(row.code) == row.record->find_digest(vectors_.get_space())) {
+        return false;
+      }
+      disputed.records.push_back(*row.record);
+      disputed.texts.push_back(passages->texts[row.record - passages->records.data()]);
+      return true;
+    });
+    vectors_.store_rows(rows, VectorSource::kReembedded);
+    if (disputed.records.empty()) {
+      return true;
+    }
+    // Either the embedder or the digest is wrong.
+    if (!embedder->is_drifted()) {
+      const auto arbiter_codes = arbitrate_logged_digests(vectors_, disputed, /*may_forward=*/true);
+      if (arbiter_codes && *arbiter_codes != embedder->embed(disputed.view_texts(), Precision::kExact)) {
+        embedder->mark_drifted({Detector::kVectorStore, "a re-embedded code differs from the arbiter's"});
+      }
+    }
+    return false;
+  }
+
+  SpaceVectors& vectors_;
+  const ShardView& view_;
+};
+
+}  // namespace
+
+bool run_restore_step(SpaceVectors& vectors) {
+  ReplicaContext& replica = vectors.get_replica();
+  bool is_reinstall_due = false;
+  std::optional<VersionRange> range;
+  std::vector<Version> claimed;
+  vectors.update_tracker([&](RepairTracker& tracker) {
+    is_reinstall_due = tracker.begin_reinstall(Clock::now());
+    range = tracker.claim_pending(replica.may_repair(), Clock::now());
+    if (range) {
+      claimed = tracker.get_pending().list_claimed(*range);
+    }
+  });
+  if (is_reinstall_due) {
+    vectors.reinstall_embedder();
+    return true;
+  }
+  if (!range) {
+    return false;
+  }
+
+  // The view is created after the claim, so it is at least as new as every claimed version.
+  const auto view = vectors.create_view();
+  const Result<bool> is_restored = view ? RangeRestorer(vectors, *view).restore(*range, claimed) : false;
+  if (!is_restored) {
+    replica.report_source_damage(is_restored.error());
+  }
+  vectors.update_tracker([&](RepairTracker& tracker) {
+    tracker.get_pending().release(*range);
+    if (!is_restored.value_or(false)) {
+      tracker.postpone(Clock::now());
+    }
+  });
+  return true;
+}
+
+}  // namespace driftless

@@ -1,0 +1,12 @@
+// Gives pending versions their vectors: at start-up, in a repair and in an upgrade alike.
+#pragma once
+
+#include "repair/space_vectors.h"
+
+namespace driftless {
+
+// Does the next step that is due: reinstalls the embedder, or restores one range of pending versions from
+// the disk or from their texts. Returns false if no step is due. Several threads may call it at once.
+bool run_restore_step(SpaceVectors& vectors);
+
+}  // namespace driftless

@@ -1,0 +1,48 @@
+// A set of passage versions that await work, which several threads divide among themselves.
+#pragma once
+
+#include <bitset>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "common/types.h"
+#include "storage/shard_store.h"
+
+namespace driftless {
+
+// One bit a version, in chunks. A worker claims a chunk, reads the store without a lock, and then completes
+// each version. A version that was inserted or erased in the meantime cannot be completed, because what the
+// worker has read may be stale. Not thread-safe.
+class VersionSet {
+ public:
+  static constexpr Version kChunkSize = 1024;
+
+  void insert(Version version);
+  void insert_range(VersionRange range);
+  void erase(Version version);
+  bool contains(Version version) const;
+  uint64_t get_size() const { return size_; }
+
+  // Claims the next unclaimed chunk in cyclic order, and returns the range that its versions span.
+  std::optional<VersionRange> claim();
+  // Returns the versions in a claimed range that can still be completed, in ascending order.
+  std::vector<Version> list_claimed(VersionRange range) const;
+  // Erases the version and returns true, if it is claimed and has not changed since.
+  bool complete(Version version);
+  // Ends a claim. Versions that were not completed can be claimed again.
+  void release(VersionRange range);
+
+ private:
+  struct Chunk {
+    std::bitset<kChunkSize> members;
+    std::bitset<kChunkSize> claimed;  // A subset of members.
+    bool is_claimed = false;
+  };
+
+  std::map<Version, Chunk> chunks_;  // By version / kChunkSize. Only a claimed chunk can be empty.
+  Version next_chunk_ = 0;
+  uint64_t size_ = 0;
+};
+
+}  // namespace driftless
