@@ -1,5 +1,7 @@
 #include "metadata/cluster_view.h"
 
+#include <utility>
+
 namespace driftless {
 
 const proto::Member* ClusterView::find_member(std::string_view name) const {
@@ -19,6 +21,10 @@ std::vector<std::string> ClusterView::list_peer_addresses(std::string_view own_n
 
 void ClusterView::apply_update(const proto::ViewUpdate& update) {
   ++generation;
+  if (std::exchange(term, update.term()) != update.term()) {
+    members.clear();
+  }
+  view_version = update.view_version();
   if (update.has_settings()) {
     settings = update.settings();
   }

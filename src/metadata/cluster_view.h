@@ -16,6 +16,9 @@ namespace driftless {
 struct ClusterView {
   // Increases with every new view of this process. Use it to invalidate what is derived from a view.
   uint64_t generation = 0;
+  // Those of the last update.
+  uint64_t term = 0;
+  uint64_t view_version = 0;
   proto::ClusterSettings settings;
   // Nodes, gateways and controllers, including this process, by name.
   std::map<std::string, proto::Member, std::less<>> members;

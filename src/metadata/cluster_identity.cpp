@@ -1,0 +1,31 @@
+#include "metadata/cluster_identity.h"
+
+#include "common/file.h"
+
+namespace driftless {
+namespace {
+
+constexpr std::string_view kFileName = "cluster-id";
+constexpr std::string_view kHeader = "driftless cluster 1\n";
+
+}  // namespace
+
+Result<std::string> read_cluster_id(const std::filesystem::path& data_directory) {
+  const std::filesystem::path path = data_directory / kFileName;
+  if (!std::filesystem::exists(path)) {
+    return std::string();
+  }
+  const auto content = read_file(path);
+  DRIFTLESS_RETURN_IF_ERROR(content);
+  if (!content->starts_with(kHeader)) {
+    return make_error(ErrorCode::kCorruption, "{} does not start with the line \"{}\"", path.string(),
+                      kHeader.substr(0, kHeader.size() - 1));
+  }
+  return content->substr(kHeader.size(), content->find('\n', kHeader.size()) - kHeader.size());
+}
+
+Status write_cluster_id(const std::filesystem::path& data_directory, std::string_view cluster_id) {
+  return write_file_atomically(data_directory / kFileName, fmt::format("{}{}\n", kHeader, cluster_id));
+}
+
+}  // namespace driftless

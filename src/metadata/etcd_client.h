@@ -1,0 +1,83 @@
+// A client of the JSON gateway of etcd 3.4 and later.
+#pragma once
+
+#include <atomic>
+#include <boost/json/fwd.hpp>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "http/client.h"
+
+namespace driftless {
+
+// Zero stands for a key that does not exist.
+using EtcdRevision = int64_t;
+using EtcdLease = int64_t;
+
+// The default of --max-txn-ops, which bounds the conditions and the writes of a transaction separately.
+inline constexpr size_t kMaxEtcdOperationCount = 128;
+
+struct EtcdEntry {
+  std::string key;
+  std::string value;
+  EtcdRevision revision = 0;  // Of the last modification.
+};
+
+struct EtcdTransaction {
+  struct Condition {
+    std::string key;
+    EtcdRevision expected_revision = 0;
+  };
+  struct Write {
+    std::string key;
+    std::optional<std::string> value;  // Unset to delete the key.
+    EtcdLease lease = 0;
+  };
+  std::vector<Condition> conditions;
+  std::vector<Write> writes;  // At most one per key.
+};
+
+// Thread-safe. Every call blocks, reads are linearizable, and nothing is retried: a failure makes the next
+// call use the next endpoint.
+class EtcdClient {
+ public:
+  // urls are the members' client URLs. The client must not be used on the loop's thread.
+  [[nodiscard]] static Result<std::unique_ptr<EtcdClient>> create(EventLoop& loop,
+                                                                  const std::vector<std::string>& urls,
+                                                                  const TlsContextPointer& tls = nullptr);
+
+  [[nodiscard]] Result<std::optional<EtcdEntry>> get_entry(std::string_view key);
+
+  // Returns the entries under prefix as of one revision, in key order. It reads them in pages, because the
+  // gateway of some versions refuses a reply above 4 MiB. prefix must not be empty or end in 0xff.
+  [[nodiscard]] Result<std::vector<EtcdEntry>> list_entries(std::string_view prefix);
+
+  // Returns the revision of the written keys. kConflict means that a condition was false and nothing was
+  // written. After any other error the transaction may have been applied, or may yet be.
+  [[nodiscard]] Result<EtcdRevision> commit(const EtcdTransaction& transaction);
+
+  [[nodiscard]] Result<EtcdLease> grant_lease(std::chrono::seconds time_to_live);
+  // Fails with kNotFound if the lease has expired.
+  [[nodiscard]] Status renew_lease(EtcdLease lease);
+  // Also deletes the lease's keys.
+  [[nodiscard]] Status revoke_lease(EtcdLease lease);
+
+  // Discards the history before revision. Succeeds if that has been done already.
+  [[nodiscard]] Status compact_history(EtcdRevision revision);
+
+ private:
+  struct Endpoint {
+    std::string url;
+    std::unique_ptr<HttpClient> client;
+  };
+
+  EtcdClient() = default;
+  Result<boost::json::value> post(const std::string& path, const boost::json::value& body, Duration timeout);
+
+  std::vector<Endpoint> endpoints_;
+  std::atomic<size_t> endpoint_index_ = 0;
+};
+
+}  // namespace driftless
