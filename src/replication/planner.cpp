@@ -34,6 +34,8 @@ LogPoint get_log_end(const proto::ReplicaReport& report) {
   return {report.last_epoch(), report.last_position()};
 }
 
+enum class StallPolicy : uint8_t { kAvoid, kIgnore };
+
 // Safety rests on three rules:
 // 1. The primary holds every committed entry (list_safe_primaries).
 // 2. The in-sync set is a majority of the voters (build_configuration).
@@ -45,11 +47,14 @@ LogPoint get_log_end(const proto::ReplicaReport& report) {
 class Planner {
  public:
   Planner(const proto::ShardConfiguration& current, const ReplicaReports& reports,
-          const NodeList& desired_nodes)
+          const NodeList& desired_nodes, StallPolicy stall_policy)
       : current_(current), activated_(current.activated()), reports_(reports), desired_nodes_(desired_nodes) {
     if (is_named_incarnation_alive(current.primary()) &&
         find_report(current.primary())->epoch() == current.epoch()) {
       primary_report_ = *find_report(current.primary());
+    }
+    if (stall_policy == StallPolicy::kIgnore) {
+      primary_report_.clear_stalled_nodes();
     }
     recovered_primary_ = find_recovered_primary();
   }
@@ -245,24 +250,29 @@ class Planner {
     // A primary that is replaced while it is alive has failed to reach a majority.
     const bool is_replacement = !is_in_sync_set_healthy() && primary != current_.primary();
     const bool is_recovery = primary == recovered_primary_ && primary != current_.primary();
+    const size_t majority = voters.size() / 2 + 1;
     NodeList nodes{primary};
     NodeList reserve_nodes;
     for (const auto& node : voters) {
       if (node == primary || find_report(node) == nullptr || (is_stalled(node) && !can_use_stalled_nodes)) {
         continue;
       }
+      if (is_replacement && node == current_.primary() && is_named_incarnation_alive(node)) {
+        // Swapping the roles within a pair changes neither the link nor the disks that it depends on.
+        if (majority > 2) {
+          reserve_nodes.push_back(node);
+        }
+        continue;
+      }
       const bool is_ready = is_healthy(node) || (is_replacement && is_serving(node)) ||
                             (is_recovery && is_near_recovered_log(node));
-      const bool is_suspect =
-          is_replacement && node == current_.primary() && is_named_incarnation_alive(node);
-      (is_ready && !is_suspect ? nodes : reserve_nodes).push_back(node);
+      (is_ready ? nodes : reserve_nodes).push_back(node);
     }
     const auto rank_node = [&](const std::string& node) {
       return std::pair(is_serving(node), get_log_end(*find_report(node)));
     };
     std::stable_sort(reserve_nodes.begin(), reserve_nodes.end(),
                      [&](const auto& left, const auto& right) { return rank_node(left) > rank_node(right); });
-    const size_t majority = voters.size() / 2 + 1;
     for (size_t index = 0; index < reserve_nodes.size() && nodes.size() < majority; ++index) {
       nodes.push_back(reserve_nodes[index]);
     }
@@ -360,7 +370,14 @@ proto::ShardConfiguration create_initial_configuration(ShardId shard, const std:
 ShardPlan plan_configuration(const proto::ShardConfiguration& current, const ReplicaReports& reports,
                              const std::vector<std::string>& desired_nodes) {
   DRIFTLESS_CHECK(!desired_nodes.empty());
-  ShardPlan plan = Planner(current, reports, desired_nodes).plan();
+  ShardPlan plan = Planner(current, reports, desired_nodes, StallPolicy::kAvoid).plan();
+  if (!plan.configuration && !plan.reason.empty()) {
+    // If no majority is free of stalled members, a slow epoch is better than none.
+    if (auto fallback = Planner(current, reports, desired_nodes, StallPolicy::kIgnore).plan();
+        fallback.configuration) {
+      return fallback;
+    }
+  }
   // Without a primary no epoch lists new members, so nodes that replace the initial ones would never report.
   const bool has_unlisted_node =
       std::any_of(desired_nodes.begin(), desired_nodes.end(),

@@ -43,6 +43,8 @@ void Primary::record_progress(Member& member, LogPosition durable_position, LogP
 void Primary::restart_stream(Member& member, LogPosition position) {
   member.stream_start_position = position;
   member.sent_position = position;
+  member.is_probing = position > member.matched_position;
+  member.is_probe_due = member.is_probing;
   ++member.generation;
 }
 
@@ -62,13 +64,13 @@ void Primary::receive_response(const std::string& sender_node, const proto::Repl
   }
   if (member->is_installing_snapshot && !response.is_installing_snapshot()) {
     restart_stream(*member, log_.get_last_position());
-    member->is_probe_due = true;
   }
   member->is_installing_snapshot = response.is_installing_snapshot();
   if (response.has_rejection() && response.rejection().generation() == member->generation) {
     handle_rejection(*member, response.rejection());
   }
-  if (member->matched_position > member->sent_position) {
+  if (member->matched_position > member->sent_position ||
+      (member->is_probing && member->matched_position == member->sent_position)) {
     restart_stream(*member, member->matched_position);
   }
 }
@@ -76,9 +78,10 @@ void Primary::receive_response(const std::string& sender_node, const proto::Repl
 void Primary::handle_rejection(Member& member, const proto::AppendRejection& rejection) {
   const LogPosition position =
       std::max(member.matched_position, log_.find_match_candidate({rejection.epoch(), rejection.position()}));
-  member.is_paused = position == member.stream_start_position && position != member.matched_position;
-  member.is_probe_due = !member.is_paused;
-  restart_stream(member, position);
+  // Repeating a rejected probe at once would never end, so that is left to the retransmission timer.
+  if (!member.is_probing || position != member.sent_position) {
+    restart_stream(member, position);
+  }
 }
 
 void Primary::update_own_progress(LogPosition applied_position) {
@@ -92,27 +95,27 @@ void Primary::update_own_progress(LogPosition applied_position) {
 void Primary::tick() {
   for (auto& member : members_) {
     const bool is_log_due = member.durable_position < log_.get_last_position();
-    const bool is_apply_due = member.applied_position < quorum_.get_committed_position();
+    const bool is_apply_due = member.applied_position < quorum_.get_published_position();
+    const bool is_response_due = is_log_due || member.applied_position < quorum_.get_committed_position();
     member.log_wait_ticks = is_log_due ? member.log_wait_ticks + 1 : 0;
     member.apply_wait_ticks = is_apply_due ? member.apply_wait_ticks + 1 : 0;
-    member.silent_ticks = (is_log_due || is_apply_due) && !member.is_self ? member.silent_ticks + 1 : 0;
+    member.silent_ticks = is_response_due && !member.is_self ? member.silent_ticks + 1 : 0;
     // A probe resends no entries: a member that lacks some rejects it, and a slow one does not.
     if (member.silent_ticks > 0 && member.silent_ticks % options_.retransmission_ticks == 0) {
       member.is_probe_due = true;
-      member.is_paused = false;
     }
   }
 }
 
 void Primary::collect_requests(ReplicaActions& actions) {
   for (auto& member : members_) {
-    if (member.is_self || member.incarnation == 0 || member.is_paused) {
+    if (member.is_self || member.incarnation == 0) {
       continue;
     }
     if (member.sent_position < log_.get_trimmed_point().position) {
       restart_stream(member, log_.get_trimmed_point().position);
     }
-    if (!member.is_installing_snapshot) {
+    if (!member.is_installing_snapshot && !member.is_probing) {
       stream_entries(member, actions);
     }
     if (member.is_probe_due || needs_positions(member)) {
@@ -134,7 +137,7 @@ void Primary::stream_entries(Member& member, ReplicaActions& actions) {
 }
 
 bool Primary::needs_positions(const Member& member) const {
-  if (member.is_installing_snapshot || is_stalled(member)) {
+  if (member.is_installing_snapshot || member.is_probing || is_stalled(member)) {
     return false;
   }
   if (member.is_in_sync && member.sent_committed_position < quorum_.get_committed_position()) {

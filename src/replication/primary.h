@@ -54,8 +54,8 @@ class Primary {
     LogPosition sent_committed_position = 0;
     LogPosition sent_published_position = 0;
     bool is_probe_due = false;
-    // Sending waits for the next probe, because a rejection gave no new starting point.
-    bool is_paused = false;
+    // No entries are sent until the member confirms that it holds sent_position.
+    bool is_probing = false;
 
     // Ticks without a response, without durable progress and without applied progress, while one was due.
     uint32_t silent_ticks = 0;

@@ -1,0 +1,144 @@
+// What clients see of failures and moves, in simulated time.
+#include <tuple>
+
+#include "simulator/scenario.h"
+
+namespace driftless::simulator {
+namespace {
+
+enum class Failure : uint8_t { kKill, kPause, kPeerPartition };
+
+class SingleFailure : public Scenario,
+                      public testing::WithParamInterface<std::tuple<size_t, std::string, Failure>> {};
+
+TEST_P(SingleFailure, stops_no_read_and_writes_resume_within_three_seconds) {
+  const auto& [replica_count, failed_node, failure] = GetParam();
+  start_cluster({.node_count = replica_count, .replica_count = replica_count});
+  get_node("a").submit_write("pending", [](bool) {});
+  cluster->run_for(milliseconds(1));
+  if (failure == Failure::kKill) {
+    get_node(failed_node).kill_process();
+  } else if (failure == Failure::kPause) {
+    get_node(failed_node).pause_process();
+  } else {
+    cut_links_between(failed_node, cluster->get_node_names());
+  }
+
+  const SimulatedTime end_time = cluster->get_scheduler().get_time() + seconds(3);
+  const auto is_written = std::make_shared<bool>(false);
+  while (!*is_written && cluster->get_scheduler().get_time() < end_time) {
+    get_node(get_configuration().primary()).submit_write("x", [is_written](bool is_success) {
+      *is_written = *is_written || is_success;
+    });
+    ASSERT_TRUE(read_from("c", milliseconds(10)));
+  }
+  EXPECT_TRUE(*is_written);
+  expect_recovery_with({"x"});
+}
+
+INSTANTIATE_TEST_SUITE_P(PrimaryOrBackup, SingleFailure,
+                         testing::Combine(testing::Values(3, 5), testing::Values("a", "b"),
+                                          testing::Values(Failure::kKill, Failure::kPause,
+                                                          Failure::kPeerPartition)));
+
+class ReplicaCount : public Scenario, public testing::WithParamInterface<size_t> {};
+
+TEST_P(ReplicaCount, survives_power_loss_of_all_replicas) {
+  start_cluster({.node_count = GetParam(), .replica_count = GetParam()});
+  ASSERT_TRUE(write_to("a", "x"));
+  for (const auto& name : cluster->get_node_names()) {
+    get_node(name).cut_power();
+  }
+  expect_recovery_with({"initial", "x"});
+}
+
+TEST_P(ReplicaCount, moves_every_replica_by_snapshot_without_losing_writes) {
+  const size_t replica_count = GetParam();
+  start_cluster({.node_count = 2 * replica_count,
+                 .replica_count = replica_count,
+                 .replica = {.min_retained_bytes = 0}});
+  ASSERT_TRUE(write_to("a", "x"));
+  const NodeList& names = cluster->get_node_names();
+  cluster->set_desired_nodes({names.begin() + static_cast<ptrdiff_t>(replica_count), names.end()});
+  expect_recovery_with({"initial", "x"});
+  cluster->run_for(seconds(1));
+  EXPECT_EQ(get_node("a").get_replica(), nullptr);
+  EXPECT_GE(cluster->get_statistics().snapshot_count, replica_count);
+}
+
+INSTANTIATE_TEST_SUITE_P(Supported, ReplicaCount, testing::Values(1, 2, 3, 5));
+
+using Availability = Scenario;
+
+TEST_F(Availability, serves_reads_and_writes_without_controller) {
+  start_cluster();
+  for (const auto& name : cluster->get_node_names()) {
+    cluster->cut_controller_links(name);
+  }
+  cluster->run_for(seconds(30));
+  EXPECT_TRUE(write_to("a", "x"));
+  EXPECT_TRUE(read_from("b"));
+}
+
+TEST_F(Availability, rebuilds_dead_replica_on_another_node) {
+  start_cluster({.node_count = 4});
+  get_node("a").cut_power();
+  cluster->set_desired_nodes({"d", "b", "c"});
+  wait_until_settled();
+  ASSERT_TRUE(read_from("d"));
+  EXPECT_TRUE(get_image("d").applied.requests.contains("initial"));
+}
+
+TEST_F(Availability, catches_up_from_log_after_short_absence_and_trims_afterwards) {
+  start_cluster({.replica = {.min_retained_bytes = 200}});
+  get_node("c").cut_power();
+  wait_for_serving_nodes({"a", "b"});
+  for (int index = 0; index < 100; ++index) {
+    ASSERT_TRUE(write_to("a", std::to_string(index)));
+  }
+  expect_recovery_with({"0", "99"});
+  EXPECT_EQ(cluster->get_statistics().snapshot_count, 0);
+  for (const auto& name : cluster->get_node_names()) {
+    EXPECT_LT(get_image(name).entries.size(), 10) << name;
+  }
+}
+
+TEST_F(Availability, bounds_log_while_replica_is_dead) {
+  start_cluster({.replica = {.min_retained_bytes = 200, .max_retained_bytes = 1000}});
+  get_node("c").cut_power();
+  cluster->run_for(seconds(4));
+  for (int index = 0; index < 300; ++index) {
+    ASSERT_TRUE(write_to("a", std::to_string(index)));
+  }
+  EXPECT_LT(get_image("a").entries.size(), 30);
+  expect_recovery_with({"0", "299"});
+  EXPECT_EQ(cluster->get_statistics().snapshot_count, 1);
+}
+
+TEST_F(Availability, refuses_writes_beyond_pending_limit) {
+  start_cluster({.replica = {.max_pending_bytes = 1000}});
+  get_node("c").pause_process();
+  size_t refusal_count = 0;
+  for (int index = 0; index < 100; ++index) {
+    get_node("a").submit_write(std::to_string(index),
+                               [&](bool is_success) { refusal_count += is_success ? 0 : 1; });
+  }
+  EXPECT_GT(refusal_count, 80);
+  wait_until([&] { return get_image("a").applied.requests.size() == 101 - refusal_count; });
+  expect_recovery_with({"0"});
+}
+
+TEST_F(Availability, stays_unavailable_when_every_disk_is_lost) {
+  start_cluster();
+  for (const auto& name : cluster->get_node_names()) {
+    cluster->replace_disk(name, {});
+    get_node(name).start_process();
+  }
+  cluster->run_for(seconds(10));
+  for (const auto& name : cluster->get_node_names()) {
+    EXPECT_FALSE(read_from(name)) << name;
+  }
+}
+
+}  // namespace
+}  // namespace driftless::simulator
