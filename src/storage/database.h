@@ -2,22 +2,55 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
+#include <vector>
 
 #include "common/result.h"
+#include "storage/shard_log.h"
 #include "storage/shard_store.h"
+#include "storage/snapshot_reader.h"
 
 namespace driftless {
 
-// Thread-safe. It must outlive the stores and views that it returns.
+inline constexpr uint32_t kDatabaseFormatVersion = 1;
+
+// Thread-safe. The objects that it returns must not be used after its destruction. Writes of all shards form
+// one sequence: a crash leaves a prefix of it, which includes everything before the last sync().
 class Database {
  public:
-  // Creates the directory if it is missing.
-  [[nodiscard]] static Result<std::unique_ptr<Database>> open(const std::filesystem::path& directory);
+  // Runs on any thread, for each kCorruption or kIoError. Only reopening the database clears an error.
+  using FailureHandler = std::function<void(const Error&)>;
+
+  // Creates the directory if it is missing. Fails with kInvalidArgument for another format version.
+  [[nodiscard]] static Result<std::unique_ptr<Database>> open(
+      const std::filesystem::path& directory, FailureHandler on_failure = [](const Error&) {});
   ~Database();
 
-  // Returns the shard's store, which is empty if the database has none.
+  // Durably records whom the data belongs to. Fails with kConflict if it belongs to someone else.
+  [[nodiscard]] Status claim_identity(const std::string& cluster_id, const std::string& node_name);
+
+  [[nodiscard]] Result<std::vector<ShardId>> list_shards() const;
+  // Returns the shard's store, which is empty if the database has none. Keep one store per shard.
   [[nodiscard]] Result<std::shared_ptr<ShardStore>> open_shard(ShardId shard);
+  std::unique_ptr<ShardLog> open_log(ShardId shard) const;
+  // Deletes the log and the applied state. The shard's store and log must not be written again.
+  [[nodiscard]] Status remove_shard(ShardId shard);
+
+  [[nodiscard]] Status sync();
+
+  std::unique_ptr<SnapshotReader> create_snapshot_reader(ShardId shard) const;
+  // Replaces the shard by the chunks of another replica's SnapshotReader, durably. After an error or a
+  // crash, the shard is empty. Its earlier store and log must not be written again.
+  [[nodiscard]] Status install_snapshot(ShardId shard, Callback<Result<proto::SnapshotChunk>()> fetch_chunk);
+
+ private:
+  explicit Database(std::shared_ptr<Tables> tables);
+  [[nodiscard]] Status check_format();
+  [[nodiscard]] Status copy_chunks(ShardId shard, Callback<Result<proto::SnapshotChunk>()>& fetch_chunk);
+  [[nodiscard]] Result<std::vector<ShardId>> list_shards(std::string_view condition) const;
+
+  std::shared_ptr<Tables> tables_;
 };
 
 }  // namespace driftless

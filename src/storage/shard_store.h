@@ -18,8 +18,6 @@
 
 namespace driftless {
 
-class Database;
-
 // The half-open interval [begin, end).
 struct VersionRange {
   Version begin = 0;
@@ -74,14 +72,14 @@ class ShardStore {
   [[nodiscard]] virtual Result<std::optional<proto::StoredPassage>> find_passage(
       std::string_view id) const = 0;
 
-  // Stores or replaces vectors under the open space that they are meant for. apply() deletes the vectors
-  // of superseded versions and of retired spaces.
+  // Stores or replaces vectors under the open space that they are meant for. Those of superseded
+  // versions and of retired spaces are deleted automatically.
   [[nodiscard]] virtual Status write_vectors(SpaceId space, std::span<const StoredVector> vectors) = 0;
 
   // Applies the entries that follow the applied position. One caller at a time.
   [[nodiscard]] virtual Result<std::vector<AppliedEntry>> apply(std::span<const CommittedEntry> entries) = 0;
 
-  // Deletes the texts that were already superseded at the previous call.
+  // Deletes the texts and vectors that were already superseded at the previous call.
   [[nodiscard]] virtual Status purge_superseded_versions() = 0;
 };
 

@@ -1,0 +1,155 @@
+#include "storage/database.h"
+
+#include "storage/store_rows.h"
+#include "storage/table_shard_store.h"
+
+namespace driftless {
+namespace {
+
+Status write_node_row(const Tables& tables, const Key& key, std::string_view value) {
+  RowBatch batch(tables);
+  batch.put(Table::kNode, key, value);
+  return batch.write();
+}
+
+Result<std::optional<proto::DatabaseIdentity>> read_identity(const Tables& tables) {
+  return tables.read_message<proto::DatabaseIdentity>(Table::kNode, Key().append(kIdentityKey));
+}
+
+Status write_identity(const Tables& tables, const std::string& cluster_id, const std::string& node_name) {
+  proto::DatabaseIdentity identity;
+  identity.set_format_version(kDatabaseFormatVersion);
+  identity.set_cluster_id(cluster_id);
+  identity.set_node_name(node_name);
+  DRIFTLESS_RETURN_IF_ERROR(write_node_row(tables, Key().append(kIdentityKey), identity.SerializeAsString()));
+  return tables.sync();
+}
+
+}  // namespace
+
+Database::Database(std::shared_ptr<Tables> tables) : tables_(std::move(tables)) {}
+
+Database::~Database() = default;
+
+Result<std::unique_ptr<Database>> Database::open(const std::filesystem::path& directory,
+                                                 FailureHandler on_failure) {
+  Result<std::shared_ptr<Tables>> tables = Tables::open(directory, std::move(on_failure));
+  DRIFTLESS_RETURN_IF_ERROR(tables);
+  std::unique_ptr<Database> database(new Database(std::move(*tables)));
+  DRIFTLESS_RETURN_IF_ERROR(database->check_format());
+  const Result<std::vector<ShardId>> incomplete_shards = database->list_shards(kShardInstalling);
+  DRIFTLESS_RETURN_IF_ERROR(incomplete_shards);
+  for (const ShardId shard : *incomplete_shards) {
+    DRIFTLESS_RETURN_IF_ERROR(database->remove_shard(shard));
+  }
+  return database;
+}
+
+Status Database::check_format() {
+  const auto identity = read_identity(*tables_);
+  DRIFTLESS_RETURN_IF_ERROR(identity);
+  if (!*identity) {
+    return write_identity(*tables_, "", "");
+  }
+  if ((*identity)->format_version() != kDatabaseFormatVersion) {
+    return make_error(ErrorCode::kInvalidArgument, "database format version mismatch: expected={}, actual={}",
+                      kDatabaseFormatVersion, (*identity)->format_version());
+  }
+  return {};
+}
+
+Status Database::claim_identity(const std::string& cluster_id, const std::string& node_name) {
+  const auto stored = read_identity(*tables_);
+  DRIFTLESS_RETURN_IF_ERROR(stored);
+  const proto::DatabaseIdentity identity = stored->value_or(proto::DatabaseIdentity());
+  if (identity.cluster_id().empty()) {
+    return write_identity(*tables_, cluster_id, node_name);
+  }
+  // Another node's copy of the same cluster is no different from an old copy of this node's.
+  if (identity.cluster_id() != cluster_id) {
+    return make_error(ErrorCode::kConflict,
+                      "the data belongs to {} of cluster {}, but this is {} of cluster {}",
+                      identity.node_name(), identity.cluster_id(), node_name, cluster_id);
+  }
+  return {};
+}
+
+Result<std::vector<ShardId>> Database::list_shards() const {
+  return list_shards(kShardComplete);
+}
+
+Result<std::vector<ShardId>> Database::list_shards(std::string_view condition) const {
+  std::vector<ShardId> shards;
+  const Key prefix = Key().append(kShardListPrefix);
+  RowCursor rows = tables_->create_cursor(Table::kNode, prefix, prefix.get_prefix_end());
+  for (; rows.has_row(); rows.advance()) {
+    if (rows.get_value() == condition) {
+      shards.push_back(ShardId{static_cast<uint32_t>(decode_trailing_number(rows.get_key()))});
+    }
+  }
+  DRIFTLESS_RETURN_IF_ERROR(tables_->check_status(rows.get_status()));
+  return shards;
+}
+
+Result<std::shared_ptr<ShardStore>> Database::open_shard(ShardId shard) {
+  DRIFTLESS_RETURN_IF_ERROR(write_node_row(*tables_, make_shard_list_key(shard), kShardComplete));
+  return open_table_shard_store(*tables_, shard);
+}
+
+std::unique_ptr<ShardLog> Database::open_log(ShardId shard) const {
+  return std::make_unique<ShardLog>(*tables_, shard);
+}
+
+Status Database::remove_shard(ShardId shard) {
+  RowBatch batch(*tables_);
+  batch.remove(Table::kNode, make_shard_list_key(shard));
+  for (uint32_t table = to_underlying(Table::kLog); table < kTableCount; ++table) {
+    batch.remove_prefix(Table{table}, Key(shard));
+  }
+  return batch.write();
+}
+
+Status Database::sync() {
+  return tables_->sync();
+}
+
+std::unique_ptr<SnapshotReader> Database::create_snapshot_reader(ShardId shard) const {
+  return std::make_unique<SnapshotReader>(*tables_, shard);
+}
+
+Status Database::install_snapshot(ShardId shard, Callback<Result<proto::SnapshotChunk>()> fetch_chunk) {
+  DRIFTLESS_RETURN_IF_ERROR(remove_shard(shard));
+  DRIFTLESS_RETURN_IF_ERROR(write_node_row(*tables_, make_shard_list_key(shard), kShardInstalling));
+  const Status copied = copy_chunks(shard, fetch_chunk);
+  if (!copied) {
+    DRIFTLESS_RETURN_IF_ERROR(remove_shard(shard));
+  }
+  return sync().and_then([&] { return copied; });
+}
+
+Status Database::copy_chunks(ShardId shard, Callback<Result<proto::SnapshotChunk>()>& fetch_chunk) {
+  for (bool is_last = false; !is_last;) {
+    const Result<proto::SnapshotChunk> chunk = fetch_chunk();
+    DRIFTLESS_RETURN_IF_ERROR(chunk);
+    if (chunk->table() < to_underlying(Table::kState) || chunk->table() >= kTableCount ||
+        chunk->keys_size() != chunk->values_size()) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "invalid snapshot chunk: table={}, key_count={}, value_count={}", chunk->table(),
+                        chunk->keys_size(), chunk->values_size());
+    }
+    RowBatch batch(*tables_);
+    for (int index = 0; index < chunk->keys_size(); ++index) {
+      batch.put(Table{chunk->table()}, Key(shard).append(chunk->keys(index)), chunk->values(index));
+    }
+    DRIFTLESS_RETURN_IF_ERROR(batch.write());
+    is_last = chunk->is_last();
+  }
+  const Result<proto::ShardState> state = StoreReader(*tables_, shard).read_state();
+  DRIFTLESS_RETURN_IF_ERROR(state);
+  RowBatch batch(*tables_);
+  put_log_start(batch, shard, {state->applied_epoch(), state->applied_position()});
+  batch.put(Table::kNode, make_shard_list_key(shard), kShardComplete);
+  return batch.write();
+}
+
+}  // namespace driftless

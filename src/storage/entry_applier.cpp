@@ -1,0 +1,271 @@
+#include "storage/entry_applier.h"
+
+#include <algorithm>
+
+#include "common/hash.h"
+
+namespace driftless {
+namespace {
+
+// Leaves out the digests, because a retry may come after the open spaces have changed.
+uint64_t hash_content(const proto::WriteBatch& write, std::span<const uint64_t> text_hashes) {
+  uint64_t hash = 0;
+  for (int index = 0; index < write.mutations_size(); ++index) {
+    const proto::Mutation& mutation = write.mutations(index);
+    hash = hash_bytes(mutation.id(), hash + (mutation.is_delete() ? 0 : text_hashes[index]));
+    hash = hash_bytes(mutation.metadata(), hash);
+  }
+  return hash;
+}
+
+Status validate_write(const proto::WriteBatch& write, const proto::ShardState& state) {
+  bool has_put = false;
+  for (const proto::Mutation& mutation : write.mutations()) {
+    has_put |= !mutation.is_delete();
+    if (!mutation.is_delete() && mutation.code_digests_size() != write.spaces_size()) {
+      return make_error(ErrorCode::kInvalidArgument, "digest count mismatch: expected={}, actual={}",
+                        write.spaces_size(), mutation.code_digests_size());
+    }
+  }
+  if (has_put && state.open_spaces().empty()) {
+    return make_error(ErrorCode::kSpaceMismatch, "the shard has no open space yet");
+  }
+  for (const proto::SpaceState& space : state.open_spaces()) {
+    if (has_put && std::ranges::count(write.spaces(), space.space()) == 0) {
+      return make_error(ErrorCode::kSpaceMismatch, "the write has no digests in open space {}",
+                        format_space_id(SpaceId{space.space()}));
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+EntryApplier::EntryApplier(const Tables& tables, ShardId shard, proto::ShardState& state, RowBatch& batch)
+    : tables_(tables), shard_(shard), reader_(tables, shard), state_(state), batch_(batch) {}
+
+Result<AppliedEntry> EntryApplier::apply_entry(const CommittedEntry& entry) {
+  DRIFTLESS_CHECK(entry.position == state_.applied_position() + 1);
+  Result<proto::LogRecord> record = tables_.parse_row<proto::LogRecord>(entry.payload);
+  DRIFTLESS_RETURN_IF_ERROR(record);
+  applied_.position = entry.position;
+  DRIFTLESS_RETURN_IF_ERROR(remove_expired_request());
+  switch (record->kind_case()) {
+    case proto::LogRecord::kWrite:
+      DRIFTLESS_RETURN_IF_ERROR(apply_write(*record->mutable_write()));
+      break;
+    case proto::LogRecord::kOpenSpace:
+      open_space(record->open_space());
+      break;
+    case proto::LogRecord::kRetireSpace:
+      retire_space(SpaceId{record->retire_space().space()});
+      break;
+    case proto::LogRecord::kDigestUpdate:
+      DRIFTLESS_RETURN_IF_ERROR(update_digests(record->digest_update()));
+      break;
+    case proto::LogRecord::KIND_NOT_SET:
+      if (!entry.payload.empty()) {
+        return make_error(ErrorCode::kInternal, "log entry {} is of a kind that this release does not know",
+                          entry.position);
+      }
+      break;
+  }
+  state_.set_applied_position(entry.position);
+  state_.set_applied_epoch(entry.epoch);
+  batch_.put(Table::kState, Key(shard_, StateRow::kShardState), state_.SerializeAsString());
+  return std::move(applied_);
+}
+
+Status EntryApplier::apply_write(proto::WriteBatch& write) {
+  applied_.request_id = write.request_id();
+  std::vector<uint64_t> text_hashes;
+  text_hashes.reserve(write.mutations_size());
+  for (const proto::Mutation& mutation : write.mutations()) {
+    text_hashes.push_back(hash_bytes(mutation.text()));
+  }
+  const uint64_t content_hash = hash_content(write, text_hashes);
+
+  std::optional<Error> rejection;
+  const Result<std::string> result =
+      apply_once(*this, write.request_id(), applied_.position, [&]() -> Result<std::string> {
+        const Result<Filter> access_filter =
+            validate_write(write, state_).and_then([&] { return parse_filter_text(write.access_filter()); });
+        if (!access_filter) {
+          rejection = access_filter.error();
+          return tl::unexpected(*rejection);
+        }
+        DRIFTLESS_RETURN_IF_ERROR(apply_mutations(write, *access_filter, text_hashes));
+        write_changes();
+        proto::RequestOutcome outcome;
+        outcome.set_content_hash(content_hash);
+        outcome.mutable_versions()->Add(applied_.versions->begin(), applied_.versions->end());
+        return outcome.SerializeAsString();
+      });
+  if (rejection) {
+    applied_.versions = tl::unexpected(*rejection);
+    return {};
+  }
+  DRIFTLESS_RETURN_IF_ERROR(result);
+  const auto outcome = tables_.parse_row<proto::RequestOutcome>(*result);
+  DRIFTLESS_RETURN_IF_ERROR(outcome);
+  if (outcome->content_hash() == content_hash) {
+    applied_.versions->assign(outcome->versions().begin(), outcome->versions().end());
+  } else {
+    applied_.versions =
+        make_error(ErrorCode::kConflict, "the Idempotency-Key was already used for a different write");
+  }
+  return {};
+}
+
+Status EntryApplier::apply_mutations(proto::WriteBatch& write, const Filter& access_filter,
+                                     std::span<const uint64_t> text_hashes) {
+  applied_.changes.reserve(write.mutations_size());
+  last_changes_.reserve(write.mutations_size());
+  for (int index = 0; index < write.mutations_size(); ++index) {
+    proto::Mutation& mutation = *write.mutable_mutations(index);
+    Result<std::optional<PassageRecord>> previous = find_current_record(mutation.id());
+    DRIFTLESS_RETURN_IF_ERROR(previous);
+    if (*previous && !access_filter.conditions.empty() &&
+        !access_filter.matches(extract_terms((*previous)->metadata))) {
+      applied_.versions->push_back(0);
+      continue;
+    }
+    state_.set_last_version(state_.last_version() + 1);
+    applied_.versions->push_back(state_.last_version());
+    if (mutation.is_delete() && !*previous) {
+      continue;
+    }
+    last_changes_[mutation.id()] = applied_.changes.size();
+    PassageChange& change = applied_.changes.emplace_back(PassageChange{.previous = std::move(*previous)});
+    if (mutation.is_delete()) {
+      continue;
+    }
+    change.text = std::move(*mutation.mutable_text());
+    PassageRecord& record = change.current.emplace();
+    record.version = state_.last_version();
+    record.id = std::move(*mutation.mutable_id());
+    record.metadata = std::move(*mutation.mutable_metadata());
+    record.text_hash = text_hashes[index];
+    for (const proto::SpaceState& space : state_.open_spaces()) {
+      const auto space_index = std::ranges::find(write.spaces(), space.space()) - write.spaces().begin();
+      record.digests.push_back(
+          {SpaceId{space.space()}, mutation.code_digests(static_cast<int>(space_index))});
+    }
+  }
+  return {};
+}
+
+Result<std::optional<PassageRecord>> EntryApplier::find_current_record(const std::string& id) const {
+  const auto last_change = last_changes_.find(id);
+  return last_change == last_changes_.end() ? reader_.find_record(id)
+                                            : applied_.changes[last_change->second].current;
+}
+
+void EntryApplier::write_changes() {
+  proto::SupersededVersions superseded;
+  proto::StoredPassage passage;
+  std::string value;
+  for (const PassageChange& change : applied_.changes) {
+    if (const std::optional<PassageRecord>& record = change.previous) {
+      state_.set_passage_count(state_.passage_count() - 1);
+      superseded.add_versions(record->version);
+      batch_.remove(Table::kRecords, make_version_key(shard_, record->version));
+      if (!change.current) {
+        batch_.remove(Table::kIds, Key(shard_).append(record->id));
+      }
+    }
+    if (const std::optional<PassageRecord>& record = change.current) {
+      state_.set_passage_count(state_.passage_count() + 1);
+      passage.set_id(record->id);
+      passage.set_version(record->version);
+      passage.set_text(change.text);
+      passage.set_metadata(record->metadata);
+      passage.SerializeToString(&value);
+      const Key key = make_version_key(shard_, record->version);
+      batch_.put(Table::kTexts, key, value);
+      batch_.put(Table::kRecords, key, encode_record(*record));
+      batch_.put(Table::kIds, Key(shard_).append(record->id), Key().append(record->version).view());
+    }
+  }
+  if (!superseded.versions().empty()) {
+    batch_.put(Table::kState, Key(shard_, StateRow::kSuperseded).append(applied_.position),
+               superseded.SerializeAsString());
+  }
+}
+
+Result<std::optional<proto::RequestRecord>> EntryApplier::find_request(std::string_view request_id) {
+  return tables_.read_message<proto::RequestRecord>(Table::kState,
+                                                    Key(shard_, StateRow::kRequestRecord).append(request_id));
+}
+
+void EntryApplier::put_request(std::string_view request_id, const proto::RequestRecord& record) {
+  batch_.put(Table::kState, Key(shard_, StateRow::kRequestRecord).append(request_id),
+             record.SerializeAsString());
+  batch_.put(Table::kState, Key(shard_, StateRow::kRequestId).append(record.position()), request_id);
+}
+
+// Each entry expires the request of exactly one earlier position.
+Status EntryApplier::remove_expired_request() {
+  if (applied_.position <= kRequestRetentionEntryCount + 1) {
+    return {};
+  }
+  const Key key =
+      Key(shard_, StateRow::kRequestId).append(applied_.position - kRequestRetentionEntryCount - 1);
+  rocksdb::PinnableSlice request_id;
+  return tables_.read_row(Table::kState, key, request_id).map([&](bool exists) {
+    if (exists) {
+      batch_.remove(Table::kState, Key(shard_, StateRow::kRequestRecord).append(request_id.ToStringView()));
+      batch_.remove(Table::kState, key);
+    }
+  });
+}
+
+void EntryApplier::open_space(const proto::OpenSpace& request) {
+  if (find_open_space(state_, SpaceId{request.space()}) != nullptr) {
+    return;
+  }
+  proto::SpaceState& space = *state_.add_open_spaces();
+  space.set_space(request.space());
+  space.set_bundle_digest(request.bundle_digest());
+  space.set_opened_after_version(state_.last_version());
+  applied_.opened_space = space;
+}
+
+void EntryApplier::retire_space(SpaceId space) {
+  auto& spaces = *state_.mutable_open_spaces();
+  const auto retired = std::find_if(spaces.begin(), spaces.end(), [&](const proto::SpaceState& open_space) {
+    return SpaceId{open_space.space()} == space;
+  });
+  if (retired == spaces.end() || spaces.size() == 1) {
+    return;
+  }
+  spaces.erase(retired);
+  batch_.remove_prefix(Table::kVectors, Key(shard_).append(to_underlying(space)));
+  applied_.retired_space = space;
+}
+
+Status EntryApplier::update_digests(const proto::DigestUpdate& update) {
+  const SpaceId space{update.space()};
+  if (find_open_space(state_, space) == nullptr || update.versions_size() != update.code_digests_size()) {
+    return {};
+  }
+  for (int index = 0; index < update.versions_size(); ++index) {
+    Result<std::optional<PassageRecord>> previous = reader_.find_record(update.versions(index));
+    DRIFTLESS_RETURN_IF_ERROR(previous);
+    if (!*previous || (*previous)->find_digest(space) == update.code_digests(index) ||
+        !last_changes_.emplace((*previous)->id, applied_.changes.size()).second) {
+      continue;
+    }
+    PassageRecord current = **previous;
+    const auto obsolete = std::ranges::remove_if(current.digests, [&](const LoggedDigest& digest) {
+      return digest.space == space || find_open_space(state_, digest.space) == nullptr;
+    });
+    current.digests.erase(obsolete.begin(), obsolete.end());
+    current.digests.push_back({space, update.code_digests(index)});
+    batch_.put(Table::kRecords, make_version_key(shard_, current.version), encode_record(current));
+    applied_.changes.push_back({.previous = std::move(*previous), .current = std::move(current)});
+  }
+  return {};
+}
+
+}  // namespace driftless

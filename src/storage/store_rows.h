@@ -1,0 +1,41 @@
+// Reads and encodes the passage rows of one store. Private to this module.
+#pragma once
+
+#include "replication/types.h"
+#include "storage/passage_record.h"
+#include "storage/shard_store.h"
+#include "storage/tables.h"
+
+namespace driftless {
+
+std::string encode_record(const PassageRecord& record);
+std::string encode_vector(const StoredVector& vector);
+std::optional<StoredVector> decode_vector(Version version, std::string_view value);
+
+void put_log_start(RowBatch& batch, ShardId shard, LogPoint last_trimmed);
+
+const proto::SpaceState* find_open_space(const proto::ShardState& state, SpaceId space);
+
+// Reads at a RocksDB snapshot, or the latest state if that is null.
+class StoreReader {
+ public:
+  StoreReader(const Tables& tables, ShardId shard, const rocksdb::Snapshot* snapshot = nullptr)
+      : tables_(tables), shard_(shard), snapshot_(snapshot) {}
+
+  [[nodiscard]] Result<proto::ShardState> read_state() const;
+  [[nodiscard]] Result<std::optional<Version>> find_version(std::string_view id) const;
+  [[nodiscard]] Result<std::optional<PassageRecord>> find_record(std::string_view id) const;
+  [[nodiscard]] Result<std::optional<PassageRecord>> find_record(Version version) const;
+  [[nodiscard]] Result<PassageRecord> decode_record(Version version, std::string_view value) const;
+
+ private:
+  const Tables& tables_;
+  ShardId shard_;
+  const rocksdb::Snapshot* snapshot_;
+};
+
+// The caller guarantees that state is the store's, and that it does not change during the call.
+std::shared_ptr<const ShardView> create_store_view(const Tables& tables, ShardId shard,
+                                                   proto::ShardState state);
+
+}  // namespace driftless

@@ -1,0 +1,140 @@
+#include "storage/table_shard_store.h"
+
+#include <mutex>
+#include <shared_mutex>
+
+#include "storage/entry_applier.h"
+
+namespace driftless {
+namespace {
+
+constexpr size_t kPurgeBatchVersionCount = 4096;
+
+class TableShardStore final : public ShardStore {
+ public:
+  TableShardStore(const Tables& tables, ShardId shard, proto::ShardState state)
+      : tables_(tables), shard_(shard), state_(std::move(state)) {}
+
+  ShardId get_shard() const override { return shard_; }
+
+  proto::ShardState get_state() const override {
+    const std::lock_guard lock(state_mutex_);
+    return state_;
+  }
+
+  std::shared_ptr<const ShardView> create_view() const override {
+    const std::shared_lock lock(write_mutex_);
+    return create_store_view(tables_, shard_, get_state());
+  }
+
+  Result<std::optional<proto::StoredPassage>> fetch_passage(Version version) const override {
+    return tables_.read_message<proto::StoredPassage>(Table::kTexts, make_version_key(shard_, version));
+  }
+
+  Result<std::optional<proto::StoredPassage>> find_passage(std::string_view id) const override {
+    const Result<std::optional<Version>> version = StoreReader(tables_, shard_).find_version(id);
+    DRIFTLESS_RETURN_IF_ERROR(version);
+    if (!*version) {
+      return std::nullopt;
+    }
+    Result<std::optional<proto::StoredPassage>> passage = fetch_passage(**version);
+    if (passage && !*passage) {
+      return make_error(ErrorCode::kUnavailable, "version {} was purged during the read", **version);
+    }
+    return passage;
+  }
+
+  Status write_vectors(SpaceId space, std::span<const StoredVector> vectors) override {
+    RowBatch batch(tables_, vectors.size() * (sizeof(StoredVector) + 32));
+    for (const StoredVector& vector : vectors) {
+      batch.put(Table::kVectors, make_vector_key(shard_, space, vector.version), encode_vector(vector));
+    }
+    const std::shared_lock lock(retirement_mutex_);
+    return find_open_space(get_state(), space) == nullptr ? Status() : batch.write();
+  }
+
+  Result<std::vector<AppliedEntry>> apply(std::span<const CommittedEntry> entries) override {
+    std::vector<AppliedEntry> applied_entries;
+    applied_entries.reserve(entries.size());
+    for (const CommittedEntry& entry : entries) {
+      proto::ShardState state = get_state();
+      RowBatch batch(tables_, entry.payload.size() * 2);
+      Result<AppliedEntry> applied = EntryApplier(tables_, shard_, state, batch).apply_entry(entry);
+      DRIFTLESS_RETURN_IF_ERROR(applied);
+      std::unique_lock retirement_lock(retirement_mutex_, std::defer_lock);
+      if (applied->retired_space) {
+        retirement_lock.lock();
+      }
+      const std::lock_guard write_lock(write_mutex_);
+      DRIFTLESS_RETURN_IF_ERROR(batch.write());
+      const std::lock_guard state_lock(state_mutex_);
+      state_ = std::move(state);
+      applied_entries.push_back(std::move(*applied));
+    }
+    return applied_entries;
+  }
+
+  Status purge_superseded_versions() override {
+    const std::lock_guard lock(purge_mutex_);
+    const proto::ShardState state = get_state();
+    const uint64_t end_position = std::exchange(next_purge_end_position_, state.applied_position() + 1);
+    if (end_position <= purge_begin_position_) {
+      return {};
+    }
+    RowCursor rows = tables_.create_cursor(Table::kState, make_superseded_key(purge_begin_position_),
+                                           make_superseded_key(end_position));
+    while (rows.has_row()) {
+      DRIFTLESS_RETURN_IF_ERROR(purge_batch(rows, state));
+    }
+    purge_begin_position_ = end_position;
+    return tables_.check_status(rows.get_status());
+  }
+
+ private:
+  Key make_superseded_key(uint64_t position) const {
+    return Key(shard_, StateRow::kSuperseded).append(position);
+  }
+
+  Status purge_batch(RowCursor& rows, const proto::ShardState& state) const {
+    RowBatch batch(tables_);
+    for (size_t version_count = 0; rows.has_row() && version_count < kPurgeBatchVersionCount;
+         rows.advance()) {
+      const auto superseded = tables_.parse_row<proto::SupersededVersions>(rows.get_value());
+      DRIFTLESS_RETURN_IF_ERROR(superseded);
+      for (const Version version : superseded->versions()) {
+        batch.remove(Table::kTexts, make_version_key(shard_, version));
+        for (const proto::SpaceState& space : state.open_spaces()) {
+          batch.remove(Table::kVectors, make_vector_key(shard_, SpaceId{space.space()}, version));
+        }
+      }
+      version_count += superseded->versions_size();
+      batch.remove(Table::kState, Key().append(rows.get_key()));
+    }
+    return batch.write();
+  }
+
+  const Tables& tables_;
+  const ShardId shard_;
+  // Exclusive while a space is retired, so that no vector is written after the deletion of its range.
+  std::shared_mutex retirement_mutex_;
+  // Exclusive while the tables are ahead of state_.
+  mutable std::shared_mutex write_mutex_;
+  mutable std::mutex state_mutex_;
+  proto::ShardState state_;
+
+  std::mutex purge_mutex_;
+  uint64_t purge_begin_position_ = 0;
+  uint64_t next_purge_end_position_ = 0;
+};
+
+}  // namespace
+
+Result<std::shared_ptr<ShardStore>> open_table_shard_store(const Tables& tables, ShardId shard) {
+  return StoreReader(tables, shard)
+      .read_state()
+      .map([&](proto::ShardState state) -> std::shared_ptr<ShardStore> {
+        return std::make_shared<TableShardStore>(tables, shard, std::move(state));
+      });
+}
+
+}  // namespace driftless

@@ -1,0 +1,194 @@
+// The RocksDB column families and the layout of their keys. Private to this module.
+#pragma once
+
+#include <rocksdb/db.h>
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "common/result.h"
+#include "common/types.h"
+
+namespace driftless {
+
+// The numbers appear in snapshot chunks: append only. Except in kNode, every key starts with the shard.
+enum class Table : uint32_t {
+  kNode = 0,
+  kLog = 1,
+  kState = 2,
+  kIds = 3,
+  kRecords = 4,
+  kTexts = 5,
+  kVectors = 6,
+};
+inline constexpr size_t kTableCount = 7;
+
+// The byte after the shard in keys of Table::kState.
+enum class StateRow : char {
+  kShardState = 's',
+  kLogStart = 'l',
+  kRequestRecord = 'r',  // By request ID.
+  kRequestId = 'o',      // By log position.
+  kSuperseded = 'g',     // By log position.
+};
+
+// Builds a key. Numbers are big-endian, so that keys sort as the numbers do.
+class Key {
+ public:
+  Key() = default;
+  explicit Key(ShardId shard) { append(to_underlying(shard)); }
+  Key(ShardId shard, StateRow row) : Key(shard) { bytes_.push_back(to_underlying(row)); }
+
+  Key& append(uint64_t number);
+  Key& append(std::string_view bytes);
+  // Returns the least key that is greater than all keys starting with this one.
+  Key get_prefix_end() const;
+
+  std::string_view view() const { return bytes_; }
+  operator rocksdb::Slice() const { return bytes_; }
+
+ private:
+  std::string bytes_;
+};
+
+// Returns the big-endian number in the last eight bytes, or 0 if there are fewer.
+uint64_t decode_trailing_number(std::string_view bytes);
+
+inline Key make_version_key(ShardId shard, Version version) {
+  return std::move(Key(shard).append(version));
+}
+inline Key make_vector_key(ShardId shard, SpaceId space, Version version) {
+  return std::move(Key(shard).append(to_underlying(space)).append(version));
+}
+
+// The rows of Table::kNode: the identity, and for each stored shard one of the two values below.
+inline constexpr std::string_view kIdentityKey = "identity";
+inline constexpr std::string_view kShardListPrefix = "shard";
+inline constexpr std::string_view kShardComplete = "complete";
+inline constexpr std::string_view kShardInstalling = "installing";
+
+inline Key make_shard_list_key(ShardId shard) {
+  return std::move(Key().append(kShardListPrefix).append(to_underlying(shard)));
+}
+
+// Iterates over [begin, end) without filling the block cache.
+class RowCursor {
+ public:
+  RowCursor(rocksdb::DB& database, rocksdb::ColumnFamilyHandle* family, const rocksdb::Snapshot* snapshot,
+            const Key& begin, Key end);
+  RowCursor(const RowCursor&) = delete;
+  RowCursor& operator=(const RowCursor&) = delete;
+
+  bool has_row() const { return iterator_->Valid(); }
+  std::string_view get_key() const { return iterator_->key().ToStringView(); }
+  std::string_view get_value() const { return iterator_->value().ToStringView(); }
+  void advance() { iterator_->Next(); }
+  // For keys that end in a version: advances to it, and returns whether it has a row.
+  bool advance_to_version(Version version);
+  rocksdb::Status get_status() const { return iterator_->status(); }
+
+ private:
+  Key end_;
+  rocksdb::Slice end_slice_;
+  std::unique_ptr<rocksdb::Iterator> iterator_;
+};
+
+// The open database. Thread-safe. A null snapshot reads the latest state.
+class Tables : public std::enable_shared_from_this<Tables> {
+ public:
+  using FailureHandler = std::function<void(const Error&)>;
+
+  [[nodiscard]] static Result<std::shared_ptr<Tables>> open(const std::filesystem::path& directory,
+                                                            FailureHandler on_failure);
+  ~Tables();
+
+  rocksdb::DB& get_database() const { return *database_; }
+  rocksdb::ColumnFamilyHandle* get_family(Table table) const { return families_[to_underlying(table)]; }
+
+  // Converts a RocksDB status, and reports an error to the failure handler.
+  [[nodiscard]] Status check_status(const rocksdb::Status& status) const;
+  // Reports a row whose checksum holds, but whose content is invalid.
+  [[nodiscard]] tl::unexpected<Error> report_corruption(std::string_view description) const;
+
+  // Returns false if the row does not exist.
+  [[nodiscard]] Result<bool> read_row(Table table, const Key& key, rocksdb::PinnableSlice& value,
+                                      const rocksdb::Snapshot* snapshot = nullptr) const;
+
+  template <typename Message>
+  [[nodiscard]] Result<Message> parse_row(std::string_view value) const {
+    Message message;
+    if (!message.ParseFromArray(value.data(), static_cast<int>(value.size()))) {
+      return report_corruption(
+          fmt::format("a row of {} bytes is no {}", value.size(), message.GetTypeName()));
+    }
+    return message;
+  }
+
+  template <typename Message>
+  [[nodiscard]] Result<std::optional<Message>> read_message(
+      Table table, const Key& key, const rocksdb::Snapshot* snapshot = nullptr) const {
+    rocksdb::PinnableSlice value;
+    const Result<bool> exists = read_row(table, key, value, snapshot);
+    DRIFTLESS_RETURN_IF_ERROR(exists);
+    if (!*exists) {
+      return std::nullopt;
+    }
+    return parse_row<Message>(value.ToStringView());
+  }
+
+  RowCursor create_cursor(Table table, const Key& begin, Key end,
+                          const rocksdb::Snapshot* snapshot = nullptr) const {
+    return {*database_, get_family(table), snapshot, begin, std::move(end)};
+  }
+
+  // Atomic. It survives a crash of the process, and a power loss only after the next sync().
+  [[nodiscard]] Status write(rocksdb::WriteBatch& batch) const;
+  // Makes all earlier writes durable, without blocking other writers.
+  [[nodiscard]] Status sync() const;
+
+ private:
+  Tables() = default;
+
+  FailureHandler on_failure_;
+  std::unique_ptr<rocksdb::DB> database_;
+  std::vector<rocksdb::ColumnFamilyHandle*> families_;
+};
+
+// A RocksDB snapshot, which keeps the database open until it is released.
+class PinnedSnapshot {
+ public:
+  explicit PinnedSnapshot(const Tables& tables)
+      : tables_(tables.shared_from_this()), snapshot_(tables.get_database().GetSnapshot()) {}
+  PinnedSnapshot(const PinnedSnapshot&) = delete;
+  PinnedSnapshot& operator=(const PinnedSnapshot&) = delete;
+  ~PinnedSnapshot() { tables_->get_database().ReleaseSnapshot(snapshot_); }
+
+  const rocksdb::Snapshot* get() const { return snapshot_; }
+
+ private:
+  std::shared_ptr<const Tables> tables_;
+  const rocksdb::Snapshot* snapshot_;
+};
+
+// A batch of changes to the tables.
+class RowBatch {
+ public:
+  explicit RowBatch(const Tables& tables, size_t reserved_bytes = 0)
+      : tables_(tables), batch_(reserved_bytes) {}
+
+  void put(Table table, const Key& key, std::string_view value);
+  void remove(Table table, const Key& key);
+  void remove_range(Table table, const Key& begin, const Key& end);
+  void remove_prefix(Table table, const Key& prefix) { remove_range(table, prefix, prefix.get_prefix_end()); }
+  [[nodiscard]] Status write() { return tables_.write(batch_); }
+
+ private:
+  const Tables& tables_;
+  rocksdb::WriteBatch batch_;
+};
+
+}  // namespace driftless
