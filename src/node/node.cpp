@@ -1,0 +1,88 @@
+#include "node/node.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/metrics.h"
+#include "node/node_instance.h"
+
+namespace driftless {
+namespace {
+
+constexpr Duration kMinRestartDelay = std::chrono::milliseconds(250);
+constexpr Duration kMaxRestartDelay = std::chrono::seconds(4);
+// An instance that ran for this long resets the delay.
+constexpr Duration kStableDuration = std::chrono::seconds(30);
+
+}  // namespace
+
+Node::Node(NodeOptions options) : options_(std::move(options)) {}
+
+Result<std::unique_ptr<Node>> Node::start(NodeOptions options) {
+  std::unique_ptr<Node> node(new Node(std::move(options)));
+  const Result<std::string> address = node->start_instance(false);
+  DRIFTLESS_RETURN_IF_ERROR(address);
+  node->options_.listen_address = *address;
+  node->supervisor_ = std::thread(&Node::supervise_instances, node.get());
+  return node;
+}
+
+Node::~Node() {
+  {
+    const std::lock_guard lock(mutex_);
+    is_stopping_ = true;
+  }
+  state_changed_.notify_all();
+  if (supervisor_.joinable()) {
+    supervisor_.join();
+  }
+  instance_.reset();
+}
+
+Result<std::string> Node::start_instance(bool is_database_corrupt) {
+  instance_ = std::make_unique<NodeInstance>(options_, is_database_corrupt,
+                                             [this](const Error& error) { report_failure(error); });
+  return instance_->start();
+}
+
+void Node::report_failure(const Error& error) {
+  const std::lock_guard lock(mutex_);
+  if (!failure_) {
+    failure_ = error;
+    state_changed_.notify_all();
+  }
+}
+
+void Node::supervise_instances() {
+  set_thread_name("supervisor");
+  prometheus::Counter& failure_counter =
+      get_counter("node_storage_failures_total", "Storage failures that took this node's replicas out");
+  Duration delay = kMinRestartDelay;
+  std::unique_lock lock(mutex_);
+  while (true) {
+    const TimePoint start_time = Clock::now();
+    state_changed_.wait(lock, [this] { return is_stopping_ || failure_; });
+    if (is_stopping_) {
+      return;
+    }
+    const Error failure = *failure_;
+    delay = Clock::now() - start_time > kStableDuration ? kMinRestartDelay
+                                                        : std::min(delay * 2, kMaxRestartDelay);
+    failure_counter.Increment();
+    spdlog::error("taking all replicas out of service and retrying in {} ms: {}",
+                  std::chrono::duration_cast<std::chrono::milliseconds>(delay).count(), failure.message);
+    lock.unlock();
+    instance_.reset();
+    lock.lock();
+    if (state_changed_.wait_for(lock, delay, [this] { return is_stopping_; })) {
+      return;
+    }
+    failure_.reset();
+    lock.unlock();
+    if (const auto address = start_instance(failure.code == ErrorCode::kCorruption); !address) {
+      report_failure(address.error());
+    }
+    lock.lock();
+  }
+}
+
+}  // namespace driftless

@@ -1,0 +1,103 @@
+#include "node/node_instance.h"
+
+#include <spdlog/spdlog.h>
+
+#include "embedding/model_builder.h"
+#include "node/scan_service.h"
+
+namespace driftless {
+
+NodeInstance::NodeInstance(NodeOptions options, bool is_database_corrupt, Database::FailureHandler on_failure)
+    : options_(std::move(options)),
+      server_(loop_, options_.tls),
+      control_(make_control_options()),
+      scan_engine_(options_.scan),
+      drift_({.process_name = options_.name,
+              .model_directory = options_.data_directory / "models",
+              .tls = options_.tls,
+              .witness_thread_count = options_.scan.thread_count,
+              .on_change = [this] { control_.request_heartbeat(); }}),
+      vector_manager_(drift_, {.thread_count = options_.scan.thread_count,
+                               .is_throttled = options_.is_repair_throttled,
+                               .tls = options_.tls,
+                               .get_queueing_delay = [this] { return scan_engine_.get_queueing_delay(); },
+                               .on_change = [this] { control_.request_heartbeat(); }}),
+      host_(options_, loop_, vector_manager_, is_database_corrupt,
+            {.on_failure = std::move(on_failure),
+             .request_heartbeat = [this] { control_.request_heartbeat(); }}),
+      write_service_(host_, loop_, options_.scan.thread_count),
+      passage_service_(host_, options_.scan.thread_count) {}
+
+// The loop stops last, because the other threads may be waiting for its replies.
+NodeInstance::~NodeInstance() {
+  control_.stop();
+  host_.stop();
+  vector_manager_.stop();
+  drift_.stop();
+  write_service_.stop();
+  passage_service_.stop();
+  scan_engine_.stop();
+  loop_.stop();
+}
+
+Result<std::string> NodeInstance::start() {
+  if (!options_.model_path.empty()) {
+    DRIFTLESS_RETURN_IF_ERROR(
+        load_model_or_default(options_.model_path).and_then([this](const ModelBundlePointer& bundle) {
+          return drift_.add_model(*bundle);
+        }));
+  }
+  control_.register_methods(server_);
+  drift_.register_methods(server_);
+  vector_manager_.register_methods(server_);
+  host_.register_methods(server_);
+  write_service_.register_methods(server_);
+  passage_service_.register_methods(server_);
+  register_scan_method(server_, loop_, host_, scan_engine_);
+  Result<std::string> address = server_.listen(options_.listen_address);
+  DRIFTLESS_RETURN_IF_ERROR(address);
+  DRIFTLESS_RETURN_IF_ERROR(
+      control_.start(options_.advertised_address.empty() ? *address : options_.advertised_address));
+  spdlog::info("{} listens on {}, with {} scan threads on the {} kernel", options_.name, *address,
+               options_.scan.thread_count, get_instruction_set_name(options_.scan.instruction_set));
+  return address;
+}
+
+ControlClientOptions NodeInstance::make_control_options() {
+  return {
+      .name = options_.name,
+      .role = proto::ROLE_NODE,
+      .controller_addresses = options_.controller_addresses,
+      .data_directory = options_.data_directory,
+      .tls = options_.tls,
+      .collect_report = [this] { return collect_report(); },
+      .on_view = [this](const ClusterViewPointer& view,
+                        std::span<const ShardId> changed_shards) { apply_view(view, changed_shards); },
+      .on_incident_stored = [this](const std::string& id,
+                                   uint32_t revision) { drift_.get_incidents().acknowledge(id, revision); },
+      .on_connection_change =
+          [this](bool is_connected) {
+            loop_.post([this, is_connected] { host_.set_controller_connected(is_connected); });
+          },
+  };
+}
+
+proto::MemberReport NodeInstance::collect_report() {
+  proto::MemberReport report;
+  host_.collect_statuses(report);
+  *report.mutable_embedder() = drift_.get_report();
+  for (proto::DriftIncident& incident : drift_.get_incidents().list_unreported()) {
+    *report.add_incidents() = std::move(incident);
+  }
+  return report;
+}
+
+void NodeInstance::apply_view(const ClusterViewPointer& view, std::span<const ShardId> changed_shards) {
+  drift_.set_peers(view->list_peer_addresses(options_.name));
+  vector_manager_.set_spaces(view->settings.spaces());
+  loop_.post([this, view, shards = std::vector(changed_shards.begin(), changed_shards.end())] {
+    host_.set_view(view, shards);
+  });
+}
+
+}  // namespace driftless

@@ -1,0 +1,37 @@
+// The parts of a node, from one opening of its database to the next.
+#pragma once
+
+#include "drift/drift_service.h"
+#include "metadata/control_client.h"
+#include "node/passage_service.h"
+#include "node/write_service.h"
+
+namespace driftless {
+
+class NodeInstance {
+ public:
+  // on_failure runs on any thread, and must not block. See open_node_database for is_database_corrupt.
+  NodeInstance(NodeOptions options, bool is_database_corrupt, Database::FailureHandler on_failure);
+  ~NodeInstance();
+
+  // Returns the bound RPC address.
+  [[nodiscard]] Result<std::string> start();
+
+ private:
+  ControlClientOptions make_control_options();
+  proto::MemberReport collect_report();
+  void apply_view(const ClusterViewPointer& view, std::span<const ShardId> changed_shards);
+
+  const NodeOptions options_;
+  EventLoop loop_{"node-loop"};
+  RpcServer server_;
+  ControlClient control_;
+  ScanEngine scan_engine_;
+  DriftService drift_;
+  VectorManager vector_manager_;
+  ReplicaHost host_;
+  WriteService write_service_;
+  PassageService passage_service_;
+};
+
+}  // namespace driftless

@@ -1,0 +1,30 @@
+// The settings of a node process.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "index/scan_engine.h"
+#include "replication/replica_options.h"
+#include "rpc/transport_security.h"
+
+namespace driftless {
+
+struct NodeOptions {
+  std::string name;
+  std::string listen_address;
+  std::string advertised_address;  // Empty means the bound address.
+  std::vector<std::string> controller_addresses;
+  std::filesystem::path data_directory;
+  std::filesystem::path model_path;  // Seeds the model store. May be empty.
+  TlsContextPointer tls;
+
+  // scan.thread_count is also the size of the pools for writes and for background work.
+  ScanEngineOptions scan;
+  ReplicaOptions replication;
+  // See BackgroundBudgetOptions::is_throttled.
+  bool is_repair_throttled = true;
+};
+
+}  // namespace driftless

@@ -1,0 +1,224 @@
+#include "node/replica_host.h"
+
+#include <algorithm>
+#include <future>
+
+#include "common/metrics.h"
+#include "replication/configuration.h"
+
+namespace driftless {
+namespace {
+
+// A superseded text stays readable for one to two intervals, for the searches that scanned it.
+constexpr auto kPurgeInterval = std::chrono::seconds(10);
+
+void run_on_loop(EventLoop& loop, Callback<void()> task) {
+  std::promise<void> done;
+  loop.post([&] {
+    task();
+    done.set_value();
+  });
+  done.get_future().wait();
+}
+
+}  // namespace
+
+ReplicaHost::ReplicaHost(const NodeOptions& options, EventLoop& loop, VectorManager& vector_manager,
+                         bool is_database_corrupt, ReplicaHostCallbacks callbacks)
+    : is_database_corrupt_(is_database_corrupt),
+      request_heartbeat_(std::move(callbacks.request_heartbeat)),
+      environment_{.options = options,
+                   .loop = loop,
+                   .vector_manager = vector_manager,
+                   .on_failure = std::move(callbacks.on_failure),
+                   .on_actions_pending = [this](auto driver) { schedule_actions(std::move(driver)); },
+                   .on_report_changed =
+                       [this](const ReplicaDriver& driver) {
+                         publish_report(driver);
+                         request_heartbeat_();
+                       },
+                   .on_removed = [this](const ReplicaDriver& driver) { erase_replica(driver); }} {}
+
+void ReplicaHost::register_methods(RpcServer& server) {
+  server.register_notification<proto::ReplicationBatch>([this](proto::ReplicationBatch batch) {
+    for (proto::ReplicationMessage& message : *batch.mutable_messages()) {
+      if (ReplicaDriver* driver = find_replica(ShardId{message.shard()})) {
+        driver->receive_message(batch.sender_node(), std::move(message));
+      }
+    }
+  });
+  server.register_method<proto::SnapshotRequest, proto::SnapshotChunk>(
+      [this](proto::SnapshotRequest request, Responder<proto::SnapshotChunk> respond) {
+        if (environment_.storage) {
+          environment_.storage->snapshots.serve_chunk(std::move(request), std::move(respond));
+        } else {
+          respond(make_error(ErrorCode::kUnavailable, "the database is not open"));
+        }
+      });
+}
+
+void ReplicaHost::set_view(ClusterViewPointer view, std::span<const ShardId> changed_shards) {
+  const bool is_first_view = std::exchange(environment_.view, std::move(view)) == nullptr;
+  if (is_first_view) {
+    open_storage();
+  } else if (environment_.storage) {
+    for (const ShardId shard : changed_shards) {
+      apply_assignment(shard);
+    }
+  }
+}
+
+void ReplicaHost::open_storage() {
+  environment_.maintenance_pool.submit([this, settings = environment_.view->settings] {
+    auto database =
+        open_node_database(environment_.options, settings, is_database_corrupt_, environment_.on_failure);
+    auto stored_shards = database.and_then([](const auto& opened) { return opened->list_shards(); });
+    if (!stored_shards) {
+      environment_.on_failure(stored_shards.error());
+      return;
+    }
+    environment_.loop.post(
+        [this, database = std::move(*database), shards = std::move(*stored_shards)]() mutable {
+          environment_.storage = std::make_unique<NodeStorage>(
+              std::move(database), environment_.view->settings.cluster_id(),
+              environment_.vector_manager.get_budget(), environment_.loop, environment_.options.tls);
+          // A shard that has moved meanwhile is reported too, and learns from the reply that it may be
+          // deleted.
+          for (const ShardId shard : shards) {
+            open_replica(shard);
+          }
+          for (const auto& [shard, assignment] : environment_.view->assignments) {
+            apply_assignment(shard);
+          }
+          environment_.loop.post_periodically(kReplicaTickInterval, [this] { tick_replicas(); });
+          environment_.loop.post_periodically(kPurgeInterval, [this] { purge_replicas(); });
+        });
+  });
+}
+
+void ReplicaHost::open_replica(ShardId shard) {
+  if (!is_stopped_) {
+    drivers_.emplace(shard, std::make_shared<ReplicaDriver>(environment_, shard)).first->second->open();
+  }
+}
+
+void ReplicaHost::apply_assignment(ShardId shard) {
+  if (ReplicaDriver* driver = find_replica(shard)) {
+    driver->refresh_assignment();
+    return;
+  }
+  const auto assignment = environment_.view->assignments.find(shard);
+  if (assignment != environment_.view->assignments.end() &&
+      std::ranges::count(list_hosting_nodes(assignment->second.configuration()), environment_.options.name) !=
+          0) {
+    open_replica(shard);
+  }
+}
+
+ReplicaDriver* ReplicaHost::find_replica(ShardId shard) const {
+  const auto found = drivers_.find(shard);
+  return found == drivers_.end() ? nullptr : found->second.get();
+}
+
+// Waits for the rest of this loop iteration, so that its requests share fences, messages and log writes.
+void ReplicaHost::schedule_actions(std::shared_ptr<ReplicaDriver> driver) {
+  drivers_with_actions_.push_back(std::move(driver));
+  if (drivers_with_actions_.size() > 1) {
+    return;
+  }
+  environment_.loop.post([this] {
+    for (const std::shared_ptr<ReplicaDriver>& pending_driver : std::exchange(drivers_with_actions_, {})) {
+      pending_driver->perform_actions();
+    }
+    environment_.peers.flush(*environment_.view);
+  });
+}
+
+void ReplicaHost::tick_replicas() {
+  static constexpr const char* kHelp = "Replicas on this node, by their role in replication";
+  static prometheus::Gauge& primary_gauge = get_gauge("node_replicas", kHelp, {{"role", "primary"}});
+  static prometheus::Gauge& backup_gauge = get_gauge("node_replicas", kHelp, {{"role", "backup"}});
+  static prometheus::Gauge& recovering_gauge = get_gauge("node_replicas", kHelp, {{"role", "recovering"}});
+  static prometheus::Gauge& lag_gauge =
+      get_gauge("node_unapplied_entries", "Log entries that this node's replicas have not applied yet");
+  double primary_count = 0;
+  double backup_count = 0;
+  double unapplied_count = 0;
+  for (const auto& [shard, driver] : drivers_) {
+    driver->tick();
+    publish_report(*driver);
+    if (driver->is_running()) {
+      const ReplicaStatus status = driver->get_replica()->get_status();
+      primary_count += status.is_primary ? 1 : 0;
+      backup_count += status.is_serving && !status.is_primary ? 1 : 0;
+      unapplied_count += static_cast<double>(status.last_position - status.applied_position);
+    }
+  }
+  primary_gauge.Set(primary_count);
+  backup_gauge.Set(backup_count);
+  recovering_gauge.Set(static_cast<double>(drivers_.size()) - primary_count - backup_count);
+  lag_gauge.Set(unapplied_count);
+}
+
+void ReplicaHost::purge_replicas() {
+  environment_.storage->snapshots.expire_transfers();
+  for (const auto& [shard, driver] : drivers_) {
+    driver->purge_superseded_versions();
+  }
+}
+
+void ReplicaHost::publish_report(const ReplicaDriver& driver) {
+  const std::lock_guard lock(published_mutex_);
+  if (driver.is_running()) {
+    published_[driver.get_shard()] = {driver.get_replica()->get_report(), driver.get_data()};
+  } else {
+    published_.erase(driver.get_shard());
+  }
+}
+
+void ReplicaHost::collect_statuses(proto::MemberReport& report) const {
+  std::unique_lock lock(published_mutex_);
+  const std::map<ShardId, PublishedReplica> replicas = published_;
+  lock.unlock();
+  for (const auto& [shard, replica] : replicas) {
+    proto::ReplicaStatus& status = *report.add_replicas();
+    *status.mutable_log() = replica.report;
+    if (replica.data) {
+      *status.mutable_vectors() = replica.data->vectors->get_report();
+      status.set_passage_count(replica.data->store->get_state().passage_count());
+    }
+  }
+}
+
+void ReplicaHost::erase_replica(const ReplicaDriver& driver) {
+  const ShardId shard = driver.get_shard();
+  const auto assignment = environment_.view->assignments.find(shard);
+  // The view may be older than the configuration that removed the replica, or may have added it again.
+  const bool has_newer_assignment =
+      assignment != environment_.view->assignments.end() &&
+      is_newer(assignment->second.configuration(), driver.get_replica()->get_configuration());
+  drivers_.erase(shard);
+  if (has_newer_assignment) {
+    apply_assignment(shard);
+  }
+}
+
+void ReplicaHost::stop() {
+  run_on_loop(environment_.loop, [this] {
+    is_stopped_ = true;
+    for (const auto& [shard, driver] : drivers_) {
+      driver->stop();
+    }
+  });
+  environment_.maintenance_pool.stop();
+  environment_.apply_pool.stop();
+  // The loop may have been handed the database until now.
+  NodeStorage* storage = nullptr;
+  run_on_loop(environment_.loop, [&] { storage = environment_.storage.get(); });
+  if (storage != nullptr) {
+    storage->snapshots.stop();
+    storage->log_writer.stop();
+  }
+}
+
+}  // namespace driftless

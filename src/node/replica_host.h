@@ -1,0 +1,69 @@
+// The replicas of one node: creates and removes them as the cluster view says, and reports on them.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+#include <memory>
+#include <mutex>
+#include <span>
+
+#include "node/replica_driver.h"
+#include "rpc/server.h"
+
+namespace driftless {
+
+struct ReplicaHostCallbacks {
+  Database::FailureHandler on_failure;
+  Callback<void()> request_heartbeat;
+};
+
+// Used on the loop's thread, except where noted. It opens the database when the first view has arrived, so
+// that the logs of another cluster are never reported.
+class ReplicaHost {
+ public:
+  // See open_node_database for is_database_corrupt.
+  ReplicaHost(const NodeOptions& options, EventLoop& loop, VectorManager& vector_manager,
+              bool is_database_corrupt, ReplicaHostCallbacks callbacks);
+
+  // Serves ReplicationBatch and SnapshotRequest.
+  void register_methods(RpcServer& server);
+  void set_view(ClusterViewPointer view, std::span<const ShardId> changed_shards);
+  void set_controller_connected(bool is_connected) { environment_.is_controller_connected = is_connected; }
+
+  // Returns null unless this node hosts the shard.
+  ReplicaDriver* find_replica(ShardId shard) const;
+
+  // Thread-safe, and never blocks.
+  void collect_statuses(proto::MemberReport& report) const;
+
+  // Fails all requests and joins the worker threads. Call it from another thread, while the loop runs.
+  void stop();
+
+ private:
+  struct PublishedReplica {
+    proto::ReplicaReport report;
+    ReplicaDataPointer data;
+  };
+
+  void open_storage();
+  void open_replica(ShardId shard);
+  void apply_assignment(ShardId shard);
+  void schedule_actions(std::shared_ptr<ReplicaDriver> driver);
+  void tick_replicas();
+  void purge_replicas();
+  void publish_report(const ReplicaDriver& driver);
+  void erase_replica(const ReplicaDriver& driver);
+
+  const bool is_database_corrupt_;
+  Callback<void()> request_heartbeat_;
+  bool is_stopped_ = false;
+  ReplicaEnvironment environment_;
+  absl::flat_hash_map<ShardId, std::shared_ptr<ReplicaDriver>> drivers_;
+  std::vector<std::shared_ptr<ReplicaDriver>> drivers_with_actions_;
+
+  mutable std::mutex published_mutex_;
+  std::map<ShardId, PublishedReplica> published_;
+};
+
+}  // namespace driftless

@@ -1,0 +1,42 @@
+#include "node/scan_messages.h"
+
+namespace driftless {
+
+Result<std::vector<IndexQuery>> decode_scan_queries(const proto::ScanRequest& request) {
+  std::vector<std::shared_ptr<const Filter>> filters = {nullptr};
+  for (const std::string& text : request.filters()) {
+    Result<Filter> filter = parse_filter_text(text);
+    DRIFTLESS_RETURN_IF_ERROR(filter);
+    filters.push_back(std::make_shared<const Filter>(std::move(*filter)));
+  }
+  std::vector<IndexQuery> queries;
+  queries.reserve(request.queries_size());
+  for (const proto::ScanQuery& message : request.queries()) {
+    const Result<Code> code = parse_code(message.code());
+    DRIFTLESS_RETURN_IF_ERROR(code);
+    if (message.filter_number() >= filters.size()) {
+      return make_error(ErrorCode::kInvalidArgument, "filter_number is {}, but the request has {} filters",
+                        message.filter_number(), request.filters_size());
+    }
+    IndexQuery& query = queries.emplace_back(
+        IndexQuery{.code = *code, .k = message.k(), .filter = filters[message.filter_number()]});
+    if (message.has_max_distance()) {
+      query.max_distance = message.max_distance();
+    }
+  }
+  return queries;
+}
+
+void encode_scan_hits(std::span<const IndexHits> hits, proto::ScanResponse& response) {
+  for (const IndexHits& query_hits : hits) {
+    response.add_hit_counts(query_hits.size());
+    for (const IndexHit& hit : query_hits) {
+      response.add_distances(hit.distance);
+      response.add_versions(hit.version);
+      response.add_id_lengths(hit.id.size());
+      response.mutable_ids()->append(hit.id);
+    }
+  }
+}
+
+}  // namespace driftless
