@@ -1,0 +1,73 @@
+"""The expected answer of a search, by exhaustive scan."""
+
+import numpy as np
+import xxhash
+
+
+def compute_shard(passage_id, shard_count):
+    """Jump consistent hash (Lamping and Veach, 2014) of the ID's XXH3-64."""
+    key = xxhash.xxh3_64_intdigest(passage_id.encode())
+    shard, candidate = -1, 0
+    while candidate < shard_count:
+        shard = candidate
+        key = (key * 2862933555777941757 + 1) % 2**64
+        candidate = int((shard + 1) * (2**31 / ((key >> 33) + 1)))
+    return shard
+
+
+def matches_filter(metadata, search_filter):
+    return all(
+        metadata.get(field) in (condition if isinstance(condition, list) else [condition])
+        for field, condition in (search_filter or {}).items()
+    )
+
+
+class CodeMatrix:
+    """Exact squared distances to a set of codes: every sum is an integer below 2**24, so float32 holds it."""
+
+    def __init__(self, codes):
+        self._codes = codes.astype(np.float32)
+        self._squared_norms = np.square(self._codes).sum(axis=1)
+
+    def compute_distances(self, query_code):
+        query = query_code.astype(np.float32)
+        return (self._squared_norms + query @ query - 2 * (self._codes @ query)).astype(np.int32)
+
+
+class Oracle:
+    """Searches a fixed list of passages. embedder is any object with embed_texts()."""
+
+    def __init__(self, embedder, passages):
+        self._embedder = embedder
+        self.passages = sorted(passages, key=lambda passage: passage["id"].encode())
+        self._matrix = CodeMatrix(embedder.embed_texts([passage["text"] for passage in self.passages]))
+
+    def rank_passages(self, query, search_filter=None):
+        """Yield (passage, distance) for each passage that matches search_filter, in answer order."""
+        distances = self._matrix.compute_distances(self._embedder.embed_texts([query])[0])
+        for index in np.argsort(distances, kind="stable"):
+            if matches_filter(self.passages[index].get("metadata", {}), search_filter):
+                yield self.passages[index], int(distances[index])
+
+    def search(self, query, k=10, search_filter=None, predicate=None):
+        """Return the expected hits as (id, distance, text, metadata), among passages that pass predicate."""
+        hits = []
+        for passage, distance in self.rank_passages(query, search_filter):
+            if len(hits) == k:
+                break
+            if predicate is None or predicate(passage):
+                hits.append((passage["id"], distance, passage["text"], passage.get("metadata", {})))
+        return hits
+
+    def check_search(self, client, query, k=10, search_filter=None):
+        """Assert that client gets a full answer that equals the exhaustive scan, and return it."""
+        answer = client.search(query, k=k, **({"filter": search_filter} if search_filter else {}))
+        assert not answer["partial"], answer["shards"]
+        expected_hits = self.search(query, k, search_filter)
+        assert list_hits(answer) == expected_hits, f"query={query!r}, k={k}, filter={search_filter}"
+        return answer
+
+
+def list_hits(answer):
+    """Return the hits of a reply in the form of Oracle.search()."""
+    return [(hit["id"], hit["distance"], hit["text"], hit["metadata"]) for hit in answer["hits"]]
