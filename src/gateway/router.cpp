@@ -1,0 +1,80 @@
+#include "gateway/router.h"
+
+#include <optional>
+
+namespace driftless {
+namespace {
+
+constexpr size_t kMaxQuotedPathBytes = 200;
+
+// Returns the still encoded parameter, which is empty for a literal pattern, or nothing without a match.
+std::optional<std::string_view> match_path(std::string_view pattern, std::string_view path) {
+  const size_t parameter_start = pattern.find('{');
+  if (parameter_start == std::string_view::npos) {
+    return pattern == path ? std::optional(std::string_view()) : std::nullopt;
+  }
+  if (!path.starts_with(pattern.substr(0, parameter_start))) {
+    return std::nullopt;
+  }
+  return path.substr(parameter_start);
+}
+
+HttpResponse make_no_route_response(std::string_view method, std::string_view path,
+                                    const std::string& allowed_methods) {
+  // A path may hold any bytes, and an error message must be valid UTF-8.
+  std::string quoted_path(path.substr(0, kMaxQuotedPathBytes));
+  std::erase_if(quoted_path, [](char byte) { return static_cast<unsigned char>(byte) > 0x7e; });
+  if (allowed_methods.empty()) {
+    return make_error_response({ErrorCode::kNotFound, fmt::format("no endpoint has the path {}", quoted_path)});
+  }
+  HttpResponse response = make_error_response(
+      {ErrorCode::kInvalidArgument,
+       fmt::format("method {} is not allowed for {}: expected {}", method, quoted_path, allowed_methods)});
+  response.status = 405;
+  response.headers.emplace_back("Allow", allowed_methods);
+  return response;
+}
+
+}  // namespace
+
+void Router::add_route(Route route) {
+  routes_.push_back(std::move(route));
+}
+
+void Router::set_authorizer(Authorizer authorizer) {
+  authorizer_ = std::move(authorizer);
+}
+
+void Router::dispatch_request(size_t loop_index, HttpRequest request, HttpResponder respond) const {
+  const std::string_view target = request.target;
+  const std::string_view path = target.substr(0, target.find('?'));
+  std::string allowed_methods;
+  for (const Route& route : routes_) {
+    const auto encoded_parameter = match_path(route.path, path);
+    if (!encoded_parameter) {
+      continue;
+    }
+    if (route.method != request.method) {
+      allowed_methods += allowed_methods.empty() ? route.method : ", " + route.method;
+      continue;
+    }
+    Result<Caller> caller = authorizer_ ? authorizer_(request, route.role) : Caller{};
+    Result<std::string> parameter = decode_percent(*encoded_parameter);
+    if (!caller || !parameter) {
+      respond(make_error_response(caller ? parameter.error() : caller.error()));
+      return;
+    }
+    std::string query_string(target.substr(std::min(path.size() + 1, target.size())));
+    route.handler({loop_index, std::move(request), std::move(*parameter), std::move(query_string),
+                   std::move(*caller)},
+                  std::move(respond));
+    return;
+  }
+  respond(make_no_route_response(request.method, path, allowed_methods));
+}
+
+HttpResponse make_json_response(Result<std::string> body) {
+  return body ? HttpResponse{.body = std::move(*body)} : make_error_response(body.error());
+}
+
+}  // namespace driftless

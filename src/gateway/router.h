@@ -1,0 +1,63 @@
+// The HTTP route table, and the caller on whose behalf a handler runs.
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "common/result.h"
+#include "http/server.h"
+
+namespace driftless {
+
+// Each role includes the ones before it.
+enum class Role { kNone, kRead, kWrite, kAdmin };
+
+struct Caller {
+  std::string key_name;  // Empty without access control.
+  // A filter in JSON that every passage must match for this caller to see or change it. Empty accepts all.
+  std::string mandatory_filter;
+};
+
+struct ApiRequest {
+  size_t loop_index = 0;  // The event loop that runs the handler.
+  HttpRequest http;
+  // The decoded remainder of the path, for a route whose path ends in "{...}".
+  std::string path_parameter;
+  std::string query_string;  // The target after "?", still percent-encoded.
+  Caller caller;
+};
+
+// Runs on an event loop, and must not block.
+using ApiHandler = std::function<void(ApiRequest, HttpResponder)>;
+
+struct Route {
+  std::string method;
+  std::string path;  // Literal, or a prefix followed by one parameter: "/v1/passages/{id}".
+  Role role = Role::kAdmin;
+  ApiHandler handler;
+};
+
+// Identifies the sender of a request, or refuses it. Called for every route, also with Role::kNone.
+using Authorizer = std::function<Result<Caller>(const HttpRequest&, Role required_role)>;
+
+// Configure it before the server listens. After that, dispatch_request is thread-safe.
+class Router {
+ public:
+  void add_route(Route route);
+  // Without an authorizer, every request has an unrestricted caller.
+  void set_authorizer(Authorizer authorizer);
+
+  void dispatch_request(size_t loop_index, HttpRequest request, HttpResponder respond) const;
+
+  const std::vector<Route>& get_routes() const { return routes_; }
+
+ private:
+  std::vector<Route> routes_;
+  Authorizer authorizer_;
+};
+
+// Returns a 200 response with the JSON text, or the error response.
+HttpResponse make_json_response(Result<std::string> body);
+
+}  // namespace driftless

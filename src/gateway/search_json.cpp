@@ -1,0 +1,196 @@
+#include "gateway/search_json.h"
+
+#include <fmt/compile.h>
+
+#include <cmath>
+#include <iterator>
+
+#include "common/filter.h"
+#include "common/json.h"
+#include "common/limits.h"
+#include "common/passage.h"
+
+namespace driftless {
+namespace {
+
+namespace json = boost::json;
+
+// Holds the longest query with every byte escaped, and a large filter. It is parsed on an event loop.
+constexpr size_t kMaxSearchBodyBytes = size_t{2} << 20;
+constexpr uint32_t kMaxTimeoutMs = 60000;
+constexpr double kScoreDivisor = 2.0 * 127 * 127;
+
+std::string describe_value(const json::value& value) {
+  constexpr size_t kMaxQuotedBytes = 64;
+  std::string text = json::serialize(value);
+  return text.size() <= kMaxQuotedBytes ? text : std::string("a long ") + json::to_string(value.kind()).data();
+}
+
+Result<uint32_t> parse_positive_integer(std::string_view field, const json::value& value, uint32_t maximum) {
+  const double number = value.is_number() ? value.to_number<double>() : 0;
+  if (number < 1 || number > maximum || number != std::floor(number)) {
+    return make_error(ErrorCode::kInvalidArgument, "{} is {}: expected an integer from 1 to {}", field,
+                      describe_value(value), maximum);
+  }
+  return static_cast<uint32_t>(number);
+}
+
+Result<bool> parse_boolean(std::string_view field, const json::value& value) {
+  if (!value.is_bool()) {
+    return make_error(ErrorCode::kInvalidArgument, "{} is {}: expected true or false", field,
+                      describe_value(value));
+  }
+  return value.get_bool();
+}
+
+Result<std::string> parse_query(const json::value& value) {
+  if (!value.is_string()) {
+    return make_error(ErrorCode::kInvalidArgument, "query is {}: expected a string", describe_value(value));
+  }
+  const std::string_view query = value.get_string();
+  if (query.size() > kMaxQueryBytes) {
+    return make_error(ErrorCode::kTooLarge, "query has {} bytes: the limit is {}", query.size(),
+                      kMaxQueryBytes);
+  }
+  if (is_blank(query)) {
+    return make_error(ErrorCode::kInvalidArgument, "query is blank: expected text to search for");
+  }
+  return std::string(query);
+}
+
+Result<std::string> serialize_filter(const json::value& value) {
+  return parse_filter(value).map([&](const Filter& filter) {
+    return filter.conditions.empty() ? std::string() : json::serialize(value);
+  });
+}
+
+// Each argument is empty, a filter object, or a non-empty array of filter objects.
+std::string combine_filters(std::string_view first, std::string_view second) {
+  if (first.empty() || second.empty()) {
+    return std::string(first.empty() ? second : first);
+  }
+  json::array conjunction;
+  for (const std::string_view text : {first, second}) {
+    json::value filter = json::parse(text);
+    if (json::array* elements = filter.if_array()) {
+      conjunction.insert(conjunction.end(), elements->begin(), elements->end());
+    } else {
+      conjunction.push_back(std::move(filter));
+    }
+  }
+  return json::serialize(conjunction);
+}
+
+template <typename Target, typename Value>
+Status assign_result(Target& target, Result<Value> result) {
+  return result.map([&](Value& value) { target = Target(std::move(value)); });
+}
+
+Status parse_field(std::string_view field, const json::value& value, SearchRequest& request) {
+  if (field == "query") {
+    return assign_result(request.query, parse_query(value));
+  }
+  if (value.is_null()) {
+    return {};
+  }
+  if (field == "k") {
+    return assign_result(request.k, parse_positive_integer(field, value, kMaxResultCount));
+  }
+  if (field == "filter") {
+    return assign_result(request.filter, serialize_filter(value));
+  }
+  if (field == "allow_partial") {
+    return assign_result(request.allow_partial, parse_boolean(field, value));
+  }
+  if (field == "timeout_ms") {
+    return assign_result(request.timeout, parse_positive_integer(field, value, kMaxTimeoutMs));
+  }
+  // Ignoring a misspelled "filter" would give a wrong answer.
+  return make_error(ErrorCode::kInvalidArgument,
+                    "unknown field {}: expected query, k, filter, allow_partial or timeout_ms",
+                    describe_value(json::value(field)));
+}
+
+void append_hit(std::string& output, const SearchHit& hit) {
+  output += R"({"id":)";
+  append_json_string(output, hit.id);
+  fmt::format_to(std::back_inserter(output), FMT_COMPILE(R"(,"distance":{},"score":{},"version":{},)"),
+                 hit.distance, 1 - hit.distance / kScoreDivisor, hit.version);
+  append_passage_content(output, hit.text, hit.metadata);
+  output += '}';
+}
+
+}  // namespace
+
+Result<SearchRequest> parse_search_request(std::string_view body, std::string_view mandatory_filter) {
+  if (body.size() > kMaxSearchBodyBytes) {
+    return make_error(ErrorCode::kTooLarge, "the search body has {} bytes: the limit is {}, and {} for query",
+                      body.size(), kMaxSearchBodyBytes, kMaxQueryBytes);
+  }
+  const Result<json::value> document = parse_json(body);
+  DRIFTLESS_RETURN_IF_ERROR(document);
+  if (!document->is_object()) {
+    return make_error(ErrorCode::kInvalidArgument, "the body is {}: expected an object with the field query",
+                      describe_value(*document));
+  }
+  SearchRequest request;
+  for (const auto& [field, value] : document->get_object()) {
+    DRIFTLESS_RETURN_IF_ERROR(parse_field(field, value, request));
+  }
+  if (request.query.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "query is missing: expected text to search for");
+  }
+  request.filter = combine_filters(request.filter, mandatory_filter);
+  return request;
+}
+
+std::string_view get_exclusion_name(proto::ExclusionReason reason) {
+  switch (reason) {
+    case proto::EXCLUSION_UNVERIFIED:
+      return "unverified";
+    case proto::EXCLUSION_DRIFTED:
+      return "drifted";
+    case proto::EXCLUSION_REPAIRING:
+      return "repairing";
+    case proto::EXCLUSION_OVERLOADED:
+      return "overloaded";
+    default:
+      return "unreachable";
+  }
+}
+
+void append_passage_content(std::string& output, std::string_view text, std::string_view metadata) {
+  output += R"("text":)";
+  append_json_string(output, text);
+  output += R"(,"metadata":)";
+  output += metadata.empty() ? "{}" : metadata;
+}
+
+std::string format_search_answer(const SearchAnswer& answer, Duration elapsed) {
+  constexpr size_t kOverheadBytes = 160;
+  size_t expected_bytes = kOverheadBytes;
+  for (const SearchHit& hit : answer.hits) {
+    expected_bytes += kOverheadBytes + hit.id.size() + hit.text.size() + hit.metadata.size();
+  }
+  std::string output;
+  output.reserve(expected_bytes);
+  output += R"({"hits":[)";
+  for (const SearchHit& hit : answer.hits) {
+    output += &hit == answer.hits.data() ? "" : ",";
+    append_hit(output, hit);
+  }
+  const auto elapsed_us = std::chrono::duration_cast<std::chrono::microseconds>(elapsed).count();
+  fmt::format_to(std::back_inserter(output),
+                 R"(],"space":"{}","partial":{},"took_ms":{},"shards":{{"total":{},"searched":{},"excluded":[)",
+                 format_space_id(answer.space), !answer.excluded.empty(), static_cast<double>(elapsed_us) / 1000,
+                 answer.shard_count, answer.shard_count - answer.excluded.size());
+  for (const ShardExclusion& exclusion : answer.excluded) {
+    fmt::format_to(std::back_inserter(output), R"({}{{"shard":{},"reason":"{}"}})",
+                   &exclusion == answer.excluded.data() ? "" : ",", to_underlying(exclusion.shard),
+                   get_exclusion_name(exclusion.reason));
+  }
+  output += "]}}";
+  return output;
+}
+
+}  // namespace driftless

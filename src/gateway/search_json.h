@@ -1,0 +1,23 @@
+// The JSON forms of POST /v1/search.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "gateway/search_types.h"
+
+namespace driftless {
+
+// mandatory_filter is the caller's, and becomes part of the request's filter.
+[[nodiscard]] Result<SearchRequest> parse_search_request(std::string_view body,
+                                                         std::string_view mandatory_filter);
+
+std::string format_search_answer(const SearchAnswer& answer, Duration elapsed);
+
+// Returns the "reason" that the API reports.
+std::string_view get_exclusion_name(proto::ExclusionReason reason);
+
+// Appends `"text":...,"metadata":...`.
+void append_passage_content(std::string& output, std::string_view text, std::string_view metadata);
+
+}  // namespace driftless

@@ -1,0 +1,46 @@
+// A search as the API states it, and its answer.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "common/types.h"
+#include "proto/search.pb.h"
+
+namespace driftless {
+
+struct SearchRequest {
+  std::string query;
+  uint32_t k = 10;
+  // JSON text: the conjunction of the request's filter and the caller's. Empty accepts all passages.
+  std::string filter;
+  bool allow_partial = true;
+  std::chrono::milliseconds timeout{1000};
+};
+
+struct SearchHit {
+  std::string id;
+  uint32_t distance = 0;
+  Version version = 0;
+  std::string text;
+  std::string metadata;
+};
+
+struct ShardExclusion {
+  ShardId shard{};
+  proto::ExclusionReason reason = proto::EXCLUSION_UNREACHABLE;
+
+  bool operator==(const ShardExclusion&) const = default;
+};
+
+// Exact over all shards that are not excluded.
+struct SearchAnswer {
+  std::vector<SearchHit> hits;
+  SpaceId space{};
+  uint32_t shard_count = 0;
+  std::vector<ShardExclusion> excluded;  // Ordered by shard.
+};
+
+}  // namespace driftless
