@@ -24,6 +24,7 @@ struct SearchHit {
   std::string id;
   uint32_t distance = 0;
   Version version = 0;
+  uint32_t node = 0;  // The node that scanned it, as an index into the search's topology.
   std::string text;
   std::string metadata;
 };
