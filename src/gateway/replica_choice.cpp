@@ -20,17 +20,17 @@ std::vector<NodeAssignment> choose_replicas(const Topology& topology, std::span<
     }
     NodeAssignment& assignment = assignments.emplace_back();
     double lowest_cost = std::numeric_limits<double>::infinity();
-    const std::vector<ReplicaRoute>& replicas = topology.shards[shard].replicas;
-    for (uint32_t replica_index = 0; replica_index < replicas.size(); ++replica_index) {
+    const std::vector<uint32_t>& replica_nodes = topology.shards[shard].replica_nodes;
+    for (uint32_t replica_index = 0; replica_index < replica_nodes.size(); ++replica_index) {
       if (!is_candidate({shard, replica_index})) {
         continue;
       }
-      const NodeRoute& node = topology.nodes[replicas[replica_index].node];
+      const NodeRoute& node = topology.nodes[replica_nodes[replica_index]];
       const double cost = node.load->estimate_latency(now) /
                           static_cast<double>(std::ranges::count_if(node.replicas, is_candidate));
       if (cost < lowest_cost) {
         lowest_cost = cost;
-        assignment.node = replicas[replica_index].node;
+        assignment.node = replica_nodes[replica_index];
       }
     }
     for (const HostedReplica& replica : topology.nodes[assignment.node].replicas) {

@@ -12,7 +12,7 @@ namespace {
 using std::chrono::milliseconds;
 
 constexpr milliseconds kRetryBackoff{5};
-// How long a shard is waited for that, according to the controller, has no live majority.
+// The wait, beyond the hedge delay, for a shard that has no live majority according to the controller.
 constexpr milliseconds kUnreachableShardTimeout{20};
 
 prometheus::Counter& get_request_counter(const std::string& kind) {
@@ -28,10 +28,9 @@ ShardFanOut::ShardFanOut(FanOutContext context)
       shard_states_(context_.topology->shards.size()) {}
 
 void ShardFanOut::avoid_replica(const ReplicaName& replica) {
-  const std::vector<ReplicaRoute>& routes = context_.topology->shards[replica.shard].replicas;
-  for (const ReplicaRoute& route : routes) {
-    if (context_.topology->nodes[route.node].name == replica.node_name) {
-      shard_states_[replica.shard].used_replicas |= get_replica_bit(replica.shard, route.node);
+  for (const uint32_t node : context_.topology->shards[replica.shard].replica_nodes) {
+    if (context_.topology->nodes[node].name == replica.node_name) {
+      shard_states_[replica.shard].used_replicas |= get_replica_bit(replica.shard, node);
       shard_states_[replica.shard].reason = proto::EXCLUSION_DRIFTED;
     }
   }
@@ -78,13 +77,13 @@ void ShardFanOut::close_shard(uint32_t shard) {
 // The controller's view is a hint: replicas that it does not list as verified are asked too, but last.
 uint32_t ShardFanOut::get_candidate_mask(uint32_t shard) const {
   const ShardRoute& route = context_.topology->shards[shard];
-  const uint32_t unused = ((1U << route.replicas.size()) - 1) & ~shard_states_[shard].used_replicas;
+  const uint32_t unused = ((1U << route.replica_nodes.size()) - 1) & ~shard_states_[shard].used_replicas;
   return (unused & route.verified_replicas) != 0 ? unused & route.verified_replicas : unused;
 }
 
 uint32_t ShardFanOut::get_replica_bit(uint32_t shard, uint32_t node) const {
-  const std::vector<ReplicaRoute>& replicas = context_.topology->shards[shard].replicas;
-  return 1U << (std::ranges::find(replicas, node, &ReplicaRoute::node) - replicas.begin());
+  const std::vector<uint32_t>& nodes = context_.topology->shards[shard].replica_nodes;
+  return 1U << (std::ranges::find(nodes, node) - nodes.begin());
 }
 
 void ShardFanOut::dispatch_shards(std::span<const uint32_t> shards) {
@@ -108,7 +107,7 @@ void ShardFanOut::dispatch_shards(std::span<const uint32_t> shards) {
     }
   }
   dispatch_group(reachable, remaining);
-  dispatch_group(unreachable, std::min<Duration>(remaining, kUnreachableShardTimeout));
+  dispatch_group(unreachable, std::min(remaining, kUnreachableShardTimeout + context_.hedge_policy.get_delay()));
   if (!postponed.empty()) {
     retry_after_backoff(std::move(postponed));
   }

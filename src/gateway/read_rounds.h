@@ -1,0 +1,29 @@
+// The calls by which a gateway reads from shards. Call them on the context's loop; callbacks run there too.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "gateway/shard_fan_out.h"
+
+namespace driftless {
+
+struct ScanOutcome {
+  std::vector<std::vector<SearchHit>> hits;  // For each query, without text and metadata.
+  std::vector<ShardExclusion> excluded;
+  size_t request_count = 0;
+};
+
+// Runs the queries on every shard, and merges the replies. Sets the shards and the timeout of request.
+void scan_shards(FanOutContext context, proto::ScanRequest request, std::span<const ReplicaName> avoided,
+                 Callback<void(ScanOutcome)> on_outcome);
+
+// Fills in the text and metadata of the hits, at their versions. Those that no replica returns keep an empty
+// text. The hits must stay valid until on_done runs.
+void fetch_hits(FanOutContext context, std::span<SearchHit* const> hits, Callback<void()> on_done);
+
+// Reads the current version of one passage from any replica that can fence.
+void read_passage(FanOutContext context, std::string id, Callback<void(Result<proto::GetResponse>)> on_reply);
+
+}  // namespace driftless

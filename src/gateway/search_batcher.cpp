@@ -1,0 +1,183 @@
+#include "gateway/search_batcher.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+
+#include "gateway/read_rounds.h"
+#include "gateway/stage_metrics.h"
+
+namespace driftless {
+namespace {
+
+using std::chrono::microseconds;
+using std::chrono::milliseconds;
+
+constexpr microseconds kBaseTick{500};
+constexpr microseconds kTickPerRequest{50};
+// The part of a search's remaining time that a slow scan leaves to the fetch: a quarter, up to this much.
+constexpr milliseconds kMaxFetchReserve{100};
+// These bound the size of a batch's messages. One search always fits.
+constexpr size_t kMaxBatchHitCount = 2560;
+constexpr size_t kMaxBatchRequestBytes = size_t{1} << 20;
+
+// Returns how many of the searches, which are sorted by deadline, can share a batch with the first.
+size_t count_compatible_searches(std::span<const EmbeddedSearch> searches, TimePoint now) {
+  const EmbeddedSearch& first = searches.front();
+  const TimePoint latest_deadline = first.deadline + (first.deadline - now) / 4;
+  size_t hit_count = 0;
+  size_t request_bytes = 0;
+  for (size_t index = 0; index < searches.size(); ++index) {
+    const EmbeddedSearch& search = searches[index];
+    hit_count += search.request->k;
+    request_bytes += search.request->query.size() + search.request->filter.size();
+    if (index > 0 && (search.space != first.space || search.deadline > latest_deadline ||
+                      !search.avoided_replicas.empty() || !first.avoided_replicas.empty() ||
+                      hit_count > kMaxBatchHitCount || request_bytes > kMaxBatchRequestBytes)) {
+      return index;
+    }
+  }
+  return searches.size();
+}
+
+proto::ScanRequest build_scan_request(std::span<const EmbeddedSearch> searches) {
+  proto::ScanRequest request;
+  request.set_space(to_underlying(searches.front().space));
+  absl::flat_hash_map<std::string_view, uint32_t> filter_numbers;
+  for (const EmbeddedSearch& search : searches) {
+    proto::ScanQuery& query = *request.add_queries();
+    query.set_code(search.code.data(), search.code.size());
+    query.set_k(search.request->k);
+    if (const std::string& filter = search.request->filter; !filter.empty()) {
+      const auto [entry, is_new] = filter_numbers.try_emplace(filter, request.filters_size() + 1);
+      if (is_new) {
+        request.add_filters(filter);
+      }
+      query.set_filter_number(entry->second);
+    }
+  }
+  return request;
+}
+
+}  // namespace
+
+struct SearchBatcher::Batch {
+  std::vector<EmbeddedSearch> searches;  // Sorted by deadline.
+  TopologyPointer topology;
+  ScanOutcome scan;
+  Status confirmation;
+  int pending_stage_count = 2;  // The confirmation, and the scan with its fetch.
+
+  TimePoint get_deadline() const { return searches.front().deadline; }
+};
+
+SearchBatcher::SearchBatcher(const GatewayContext& context, const BatchingOptions& options)
+    : context_(context),
+      options_(options),
+      scan_hedge_policy_(options.hedge_budget_ratio),
+      fetch_hedge_policy_(options.hedge_budget_ratio) {}
+
+Duration SearchBatcher::get_tick() const {
+  return options_.tick.value_or(kBaseTick + kTickPerRequest * last_request_count_);
+}
+
+void SearchBatcher::submit(EmbeddedSearch search) {
+  if (pending_searches_.empty()) {
+    // After an idle tick, the batch starts at once.
+    context_.cluster_loop.post_after(last_flush_time_ + get_tick() - Clock::now(),
+                                     [this] { flush_pending_searches(); });
+  }
+  pending_searches_.push_back(std::move(search));
+}
+
+void SearchBatcher::flush_pending_searches() {
+  last_flush_time_ = Clock::now();
+  std::vector<EmbeddedSearch> searches = std::exchange(pending_searches_, {});
+  const TopologyPointer topology = context_.topology_source.get_topology().value();
+  std::ranges::sort(searches, {}, &EmbeddedSearch::deadline);
+  for (std::span remaining(searches); !remaining.empty();) {
+    const auto batch = remaining.first(count_compatible_searches(remaining, last_flush_time_));
+    start_batch({std::make_move_iterator(batch.begin()), std::make_move_iterator(batch.end())}, topology);
+    remaining = remaining.subspan(batch.size());
+  }
+}
+
+void SearchBatcher::start_batch(std::vector<EmbeddedSearch> searches, const TopologyPointer& topology) {
+  const auto batch = std::make_shared<Batch>(Batch{.searches = std::move(searches), .topology = topology});
+  const TimePoint start_time = Clock::now();
+  const Duration remaining = batch->get_deadline() - start_time;
+  if (remaining <= Duration::zero()) {
+    for (EmbeddedSearch& search : batch->searches) {
+      search.on_answer(make_error(ErrorCode::kTimeout, "the deadline passed before the scan"));
+    }
+    return;
+  }
+  count_search_batch(batch->searches.size());
+  for (const EmbeddedSearch& search : batch->searches) {
+    observe_stage(SearchStage::kTick, search.submission_time);
+  }
+  const TimePoint scan_deadline = batch->get_deadline() - std::min<Duration>(remaining / 4, kMaxFetchReserve);
+  scan_shards({context_.cluster_loop, context_.read_client, scan_hedge_policy_, topology, scan_deadline},
+              build_scan_request(batch->searches), batch->searches.front().avoided_replicas,
+              [this, batch, start_time](ScanOutcome outcome) {
+                observe_stage(SearchStage::kScan, start_time);
+                last_request_count_ = outcome.request_count;
+                batch->scan = std::move(outcome);
+                fetch_winners(batch);
+              });
+  confirm_codes(batch);
+}
+
+void SearchBatcher::confirm_codes(const std::shared_ptr<Batch>& batch) {
+  std::vector<std::string> texts;
+  std::vector<Code> codes;
+  for (const EmbeddedSearch& search : batch->searches) {
+    texts.push_back(search.request->query);
+    codes.push_back(search.code);
+  }
+  const TimePoint start_time = Clock::now();
+  context_.drift.confirm_codes(batch->searches.front().space, std::move(texts), codes,
+                               batch->get_deadline() - start_time, [this, batch, start_time](Status status) {
+                                 context_.cluster_loop.dispatch([batch, start_time, status = std::move(status)] {
+                                   observe_stage(SearchStage::kConfirm, start_time);
+                                   batch->confirmation = status;
+                                   complete_stage(*batch);
+                                 });
+                               });
+}
+
+void SearchBatcher::fetch_winners(const std::shared_ptr<Batch>& batch) {
+  std::vector<SearchHit*> winners;
+  for (std::vector<SearchHit>& hits : batch->scan.hits) {
+    for (SearchHit& hit : hits) {
+      winners.push_back(&hit);
+    }
+  }
+  fetch_hits(
+      {context_.cluster_loop, context_.read_client, fetch_hedge_policy_, batch->topology, batch->get_deadline()},
+      winners, [batch, start_time = Clock::now()] {
+        observe_stage(SearchStage::kFetch, start_time);
+        complete_stage(*batch);
+      });
+}
+
+void SearchBatcher::complete_stage(Batch& batch) {
+  if (--batch.pending_stage_count != 0) {
+    return;
+  }
+  for (size_t index = 0; index < batch.searches.size(); ++index) {
+    EmbeddedSearch& search = batch.searches[index];
+    std::vector<SearchHit>& hits = batch.scan.hits[index];
+    if (!batch.confirmation) {
+      search.on_answer(tl::unexpected(batch.confirmation.error()));
+    } else if (std::ranges::any_of(hits, &std::string::empty, &SearchHit::text)) {
+      search.on_answer(make_error(ErrorCode::kConflict, "no replica returned the text of a scanned version"));
+    } else {
+      const auto shard_count = static_cast<uint32_t>(batch.topology->shards.size());
+      search.on_answer(
+          UnverifiedAnswer{{std::move(hits), search.space, shard_count, batch.scan.excluded}, batch.topology});
+    }
+  }
+}
+
+}  // namespace driftless

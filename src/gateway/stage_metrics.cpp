@@ -1,0 +1,40 @@
+#include "gateway/stage_metrics.h"
+
+#include <vector>
+
+#include "common/metrics.h"
+
+namespace driftless {
+
+void observe_stage(SearchStage stage, TimePoint start_time) {
+  static const std::vector<prometheus::Histogram*> histograms = [] {
+    std::vector<prometheus::Histogram*> result;
+    for (const char* name : {"embed", "tick", "scan", "confirm", "fetch", "verify", "total"}) {
+      result.push_back(&get_latency_histogram("search_stage_seconds", "Duration of each stage of a search.",
+                                              {{"stage", name}}));
+    }
+    return result;
+  }();
+  histograms[to_underlying(stage)]->Observe(std::chrono::duration<double>(Clock::now() - start_time).count());
+}
+
+void count_search_batch(size_t search_count) {
+  static prometheus::Counter& batch_counter = get_counter("search_batches_total", "Batches sent to the nodes.");
+  static prometheus::Counter& query_counter =
+      get_counter("search_batched_queries_total", "Queries in those batches, including repeated ones.");
+  batch_counter.Increment();
+  query_counter.Increment(static_cast<double>(search_count));
+}
+
+void count_search(SearchOutcome outcome) {
+  static const std::vector<prometheus::Counter*> counters = [] {
+    std::vector<prometheus::Counter*> result;
+    for (const char* name : {"full", "partial", "refused", "failed"}) {
+      result.push_back(&get_counter("searches_total", "Searches by outcome.", {{"outcome", name}}));
+    }
+    return result;
+  }();
+  counters[to_underlying(outcome)]->Increment();
+}
+
+}  // namespace driftless

@@ -1,0 +1,80 @@
+// The cluster view in the form that routing needs: nodes and replicas by index.
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "gateway/node_load.h"
+#include "metadata/cluster_view.h"
+#include "proto/search.pb.h"
+
+namespace driftless {
+
+struct HostedReplica {
+  uint32_t shard = 0;
+  uint32_t replica_index = 0;
+};
+
+// Identifies a replica across topologies.
+struct ReplicaName {
+  uint32_t shard = 0;
+  std::string node_name;
+};
+
+struct NodeRoute {
+  std::string name;
+  std::string address;
+  std::vector<HostedReplica> replicas;
+  // Shared with earlier topologies. Use it on the cluster loop only.
+  std::shared_ptr<NodeLoad> load;
+};
+
+struct ShardRoute {
+  std::vector<uint32_t> replica_nodes;
+  uint32_t verified_replicas = 0;  // A bit mask over replica_nodes.
+  std::optional<uint32_t> primary_node;
+  // Set if the controller is connected and reports that no replica can answer a search.
+  std::optional<proto::ExclusionReason> expected_exclusion;
+};
+
+// Immutable. As in the view, everything but the shard count is a hint.
+struct Topology {
+  ClusterViewPointer view;
+  SpaceId search_space{};
+  // The search space first, then the other spaces that shards may have open.
+  std::vector<SpaceId> write_spaces;
+  std::vector<NodeRoute> nodes;
+  std::vector<ShardRoute> shards;
+
+  ShardId find_shard(std::string_view passage_id) const;
+};
+
+using TopologyPointer = std::shared_ptr<const Topology>;
+
+// Holds the current topology. Thread-safe.
+class TopologySource {
+ public:
+  // request_refresh asks for a newer view. It must be thread-safe, and cheap to call often.
+  explicit TopologySource(Callback<void() const> request_refresh);
+
+  void update(const ClusterViewPointer& view, bool is_controller_connected);
+  // Fails with kUnavailable until a view with shards has arrived.
+  [[nodiscard]] Result<TopologyPointer> get_topology() const;
+  void request_refresh() const { request_refresh_(); }
+
+ private:
+  const Callback<void() const> request_refresh_;
+  mutable std::mutex mutex_;
+  TopologyPointer topology_;
+};
+
+// Returns the reason that tells more about a shard whose replicas gave both.
+proto::ExclusionReason select_exclusion_reason(proto::ExclusionReason left, proto::ExclusionReason right);
+
+// Returns the reason that stands for a failed request.
+proto::ExclusionReason get_exclusion_reason(ErrorCode code);
+
+}  // namespace driftless
