@@ -1,7 +1,68 @@
+#include <CLI/CLI.hpp>
+#include <algorithm>
+
 #include "cli/commands.h"
+#include "cli/server_options.h"
+#include "gateway/gateway.h"
 
 namespace driftless {
+namespace {
 
-void add_gateway_command(CLI::App& /*app*/) {}
+struct GatewayArguments {
+  ServerOptions server;
+  std::string rpc_address;
+  size_t loop_count = std::min<size_t>(get_core_count(), 4);
+  size_t worker_count = std::min<size_t>(get_core_count(), 8);
+  std::optional<double> tick_ms;
+  BatchingOptions batching;
+};
+
+Status run_gateway(GatewayArguments& arguments) {
+  ServerOptions& server = arguments.server;
+  DRIFTLESS_RETURN_IF_ERROR(prepare_server(server));
+  if (arguments.tick_ms) {
+    arguments.batching.tick =
+        std::chrono::duration_cast<Duration>(std::chrono::duration<double, std::milli>(*arguments.tick_ms));
+  }
+  Gateway gateway({.name = server.name,
+                   .http_address = server.listen_address,
+                   .rpc_address = arguments.rpc_address,
+                   .advertised_address = server.advertised_address,
+                   .data_directory = server.data_directory,
+                   .model_path = server.model_path,
+                   .controller_addresses = server.controller_addresses,
+                   .tls = server.tls,
+                   .loop_count = arguments.loop_count,
+                   .worker_count = arguments.worker_count,
+                   .batching = arguments.batching});
+  DRIFTLESS_RETURN_IF_ERROR(gateway.start());
+  return serve_until_terminated(server);
+}
+
+}  // namespace
+
+void add_gateway_command(CLI::App& app) {
+  const auto arguments = std::make_shared<GatewayArguments>();
+  CLI::App& command = *app.add_subcommand("gateway", "Run a gateway, which serves the HTTP API on --listen");
+  add_member_options(command, arguments->server);
+  command
+      .add_option("--rpc-listen", arguments->rpc_address, "HOST:PORT to bind for calls from other processes")
+      ->required();
+  command.add_option("--threads", arguments->loop_count, "Event loop threads")
+      ->check(CLI::Range(1, 256))
+      ->capture_default_str();
+  command.add_option("--worker-threads", arguments->worker_count, "Threads that parse and embed bulk writes")
+      ->check(CLI::Range(1, 256))
+      ->capture_default_str();
+  command
+      .add_option("--tick-ms", arguments->tick_ms,
+                  "Least time between two batches of searches (default: grows with the number of nodes)")
+      ->check(CLI::Range(0.0, 1000.0));
+  command
+      .add_option("--hedge-budget", arguments->batching.hedge_budget_ratio, "Hedges per request to a node")
+      ->check(CLI::Range(0.0, 1.0))
+      ->capture_default_str();
+  command.callback([arguments] { exit_on_error(run_gateway(*arguments)); });
+}
 
 }  // namespace driftless

@@ -172,7 +172,8 @@ class GetRound : public ShardFanOut {
   void send_attempt(size_t attempt_index, const std::string& address, Duration timeout) override {
     request_.set_timeout_ms(convert_to_milliseconds(timeout));
     get_context().rpc_client.call<proto::GetResponse>(
-        address, request_, timeout, [self = share_as<GetRound>(), attempt_index](Result<proto::GetResponse> reply) {
+        address, request_, timeout,
+        [self = share_as<GetRound>(), attempt_index](Result<proto::GetResponse> reply) {
           self->reply_ = std::move(reply);
           self->complete_attempt(attempt_index, self->reply_.map([](const proto::GetResponse&) {
             return std::vector<ShardExclusion>();
@@ -193,7 +194,8 @@ class GetRound : public ShardFanOut {
 
 void scan_shards(FanOutContext context, proto::ScanRequest request, std::span<const ReplicaName> avoided,
                  Callback<void(ScanOutcome)> on_outcome) {
-  const auto round = std::make_shared<ScanRound>(std::move(context), std::move(request), std::move(on_outcome));
+  const auto round =
+      std::make_shared<ScanRound>(std::move(context), std::move(request), std::move(on_outcome));
   for (const ReplicaName& replica : avoided) {
     round->avoid_replica(replica);
   }
@@ -204,7 +206,8 @@ void fetch_hits(FanOutContext context, std::span<SearchHit* const> hits, Callbac
   std::make_shared<FetchRound>(std::move(context), std::move(on_done))->start_hits(hits);
 }
 
-void read_passage(FanOutContext context, std::string id, Callback<void(Result<proto::GetResponse>)> on_reply) {
+void read_passage(FanOutContext context, std::string id,
+                  Callback<void(Result<proto::GetResponse>)> on_reply) {
   std::make_shared<GetRound>(std::move(context), std::move(on_reply))->start_passage(std::move(id));
 }
 

@@ -25,7 +25,8 @@ HttpResponse make_no_route_response(std::string_view method, std::string_view pa
   std::string quoted_path(path.substr(0, kMaxQuotedPathBytes));
   std::erase_if(quoted_path, [](char byte) { return static_cast<unsigned char>(byte) > 0x7e; });
   if (allowed_methods.empty()) {
-    return make_error_response({ErrorCode::kNotFound, fmt::format("no endpoint has the path {}", quoted_path)});
+    return make_error_response(
+        {ErrorCode::kNotFound, fmt::format("no endpoint has the path {}", quoted_path)});
   }
   HttpResponse response = make_error_response(
       {ErrorCode::kInvalidArgument,
@@ -65,9 +66,9 @@ void Router::dispatch_request(size_t loop_index, HttpRequest request, HttpRespon
       return;
     }
     std::string query_string(target.substr(std::min(path.size() + 1, target.size())));
-    route.handler({loop_index, std::move(request), std::move(*parameter), std::move(query_string),
-                   std::move(*caller)},
-                  std::move(respond));
+    route.handler(
+        {loop_index, std::move(request), std::move(*parameter), std::move(query_string), std::move(*caller)},
+        std::move(respond));
     return;
   }
   respond(make_no_route_response(request.method, path, allowed_methods));

@@ -19,7 +19,9 @@ Status validate_scan_response(const proto::ScanResponse& response, SpaceId space
                       format_space_id(space), format_space_id(SpaceId{response.space()}));
   }
   const size_t hit_count = compute_sum(response.hit_counts());
-  const auto has_size = [](const auto& field, size_t size) { return static_cast<size_t>(field.size()) == size; };
+  const auto has_size = [](const auto& field, size_t size) {
+    return static_cast<size_t>(field.size()) == size;
+  };
   if (!has_size(response.hit_counts(), query_count) || !has_size(response.distances(), hit_count) ||
       !has_size(response.versions(), hit_count) || !has_size(response.id_lengths(), hit_count) ||
       response.ids().size() != compute_sum(response.id_lengths())) {
@@ -42,7 +44,8 @@ std::vector<SearchHit> ScanMerger::merge_next_query(uint32_t k) {
     const proto::ScanResponse& response = *cursor.scan.response;
     const int end_index = cursor.hit_index + static_cast<int>(response.hit_counts(query_index_));
     for (; cursor.hit_index < end_index; ++cursor.hit_index) {
-      const std::string_view id(response.ids().data() + cursor.id_offset, response.id_lengths(cursor.hit_index));
+      const std::string_view id(response.ids().data() + cursor.id_offset,
+                                response.id_lengths(cursor.hit_index));
       cursor.id_offset += id.size();
       candidates_.push_back({response.distances(cursor.hit_index), id, &cursor, cursor.hit_index});
     }

@@ -136,14 +136,15 @@ void SearchBatcher::confirm_codes(const std::shared_ptr<Batch>& batch) {
     codes.push_back(search.code);
   }
   const TimePoint start_time = Clock::now();
-  context_.drift.confirm_codes(batch->searches.front().space, std::move(texts), codes,
-                               batch->get_deadline() - start_time, [this, batch, start_time](Status status) {
-                                 context_.cluster_loop.dispatch([batch, start_time, status = std::move(status)] {
-                                   observe_stage(SearchStage::kConfirm, start_time);
-                                   batch->confirmation = status;
-                                   complete_stage(*batch);
-                                 });
-                               });
+  context_.drift.confirm_codes(
+      batch->searches.front().space, std::move(texts), codes, batch->get_deadline() - start_time,
+      [this, batch, start_time](Status status) {
+        context_.cluster_loop.dispatch([batch, start_time, status = std::move(status)] {
+          observe_stage(SearchStage::kConfirm, start_time);
+          batch->confirmation = status;
+          complete_stage(*batch);
+        });
+      });
 }
 
 void SearchBatcher::fetch_winners(const std::shared_ptr<Batch>& batch) {
@@ -153,12 +154,12 @@ void SearchBatcher::fetch_winners(const std::shared_ptr<Batch>& batch) {
       winners.push_back(&hit);
     }
   }
-  fetch_hits(
-      {context_.cluster_loop, context_.read_client, fetch_hedge_policy_, batch->topology, batch->get_deadline()},
-      winners, [batch, start_time = Clock::now()] {
-        observe_stage(SearchStage::kFetch, start_time);
-        complete_stage(*batch);
-      });
+  fetch_hits({context_.cluster_loop, context_.read_client, fetch_hedge_policy_, batch->topology,
+              batch->get_deadline()},
+             winners, [batch, start_time = Clock::now()] {
+               observe_stage(SearchStage::kFetch, start_time);
+               complete_stage(*batch);
+             });
 }
 
 void SearchBatcher::complete_stage(Batch& batch) {
@@ -174,8 +175,8 @@ void SearchBatcher::complete_stage(Batch& batch) {
       search.on_answer(make_error(ErrorCode::kConflict, "no replica returned the text of a scanned version"));
     } else {
       const auto shard_count = static_cast<uint32_t>(batch.topology->shards.size());
-      search.on_answer(
-          UnverifiedAnswer{{std::move(hits), search.space, shard_count, batch.scan.excluded}, batch.topology});
+      search.on_answer(UnverifiedAnswer{{std::move(hits), search.space, shard_count, batch.scan.excluded},
+                                        batch.topology});
     }
   }
 }

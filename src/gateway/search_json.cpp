@@ -2,13 +2,13 @@
 
 #include <fmt/compile.h>
 
-#include <cmath>
 #include <iterator>
 
 #include "common/filter.h"
 #include "common/json.h"
 #include "common/limits.h"
 #include "common/passage.h"
+#include "gateway/json_fields.h"
 
 namespace driftless {
 namespace {
@@ -20,32 +20,10 @@ constexpr size_t kMaxSearchBodyBytes = size_t{2} << 20;
 constexpr uint32_t kMaxTimeoutMs = 60000;
 constexpr double kScoreDivisor = 2.0 * 127 * 127;
 
-std::string describe_value(const json::value& value) {
-  constexpr size_t kMaxQuotedBytes = 64;
-  std::string text = json::serialize(value);
-  return text.size() <= kMaxQuotedBytes ? text : std::string("a long ") + json::to_string(value.kind()).data();
-}
-
-Result<uint32_t> parse_positive_integer(std::string_view field, const json::value& value, uint32_t maximum) {
-  const double number = value.is_number() ? value.to_number<double>() : 0;
-  if (number < 1 || number > maximum || number != std::floor(number)) {
-    return make_error(ErrorCode::kInvalidArgument, "{} is {}: expected an integer from 1 to {}", field,
-                      describe_value(value), maximum);
-  }
-  return static_cast<uint32_t>(number);
-}
-
-Result<bool> parse_boolean(std::string_view field, const json::value& value) {
-  if (!value.is_bool()) {
-    return make_error(ErrorCode::kInvalidArgument, "{} is {}: expected true or false", field,
-                      describe_value(value));
-  }
-  return value.get_bool();
-}
-
 Result<std::string> parse_query(const json::value& value) {
   if (!value.is_string()) {
-    return make_error(ErrorCode::kInvalidArgument, "query is {}: expected a string", describe_value(value));
+    return make_error(ErrorCode::kInvalidArgument, "query is {}: expected a string",
+                      describe_json_value(value));
   }
   const std::string_view query = value.get_string();
   if (query.size() > kMaxQueryBytes) {
@@ -94,21 +72,21 @@ Status parse_field(std::string_view field, const json::value& value, SearchReque
     return {};
   }
   if (field == "k") {
-    return assign_result(request.k, parse_positive_integer(field, value, kMaxResultCount));
+    return assign_result(request.k, parse_integer_field(field, value, 1, kMaxResultCount));
   }
   if (field == "filter") {
     return assign_result(request.filter, serialize_filter(value));
   }
   if (field == "allow_partial") {
-    return assign_result(request.allow_partial, parse_boolean(field, value));
+    return assign_result(request.allow_partial, parse_boolean_field(field, value));
   }
   if (field == "timeout_ms") {
-    return assign_result(request.timeout, parse_positive_integer(field, value, kMaxTimeoutMs));
+    return assign_result(request.timeout, parse_integer_field(field, value, 1, kMaxTimeoutMs));
   }
   // Ignoring a misspelled "filter" would give a wrong answer.
   return make_error(ErrorCode::kInvalidArgument,
                     "unknown field {}: expected query, k, filter, allow_partial or timeout_ms",
-                    describe_value(json::value(field)));
+                    describe_json_value(json::value(field)));
 }
 
 void append_hit(std::string& output, const SearchHit& hit) {
@@ -131,7 +109,7 @@ Result<SearchRequest> parse_search_request(std::string_view body, std::string_vi
   DRIFTLESS_RETURN_IF_ERROR(document);
   if (!document->is_object()) {
     return make_error(ErrorCode::kInvalidArgument, "the body is {}: expected an object with the field query",
-                      describe_value(*document));
+                      describe_json_value(*document));
   }
   SearchRequest request;
   for (const auto& [field, value] : document->get_object()) {
@@ -180,10 +158,11 @@ std::string format_search_answer(const SearchAnswer& answer, Duration elapsed) {
     append_hit(output, hit);
   }
   const auto elapsed_us = std::chrono::duration_cast<std::chrono::microseconds>(elapsed).count();
-  fmt::format_to(std::back_inserter(output),
-                 R"(],"space":"{}","partial":{},"took_ms":{},"shards":{{"total":{},"searched":{},"excluded":[)",
-                 format_space_id(answer.space), !answer.excluded.empty(), static_cast<double>(elapsed_us) / 1000,
-                 answer.shard_count, answer.shard_count - answer.excluded.size());
+  fmt::format_to(
+      std::back_inserter(output),
+      R"(],"space":"{}","partial":{},"took_ms":{},"shards":{{"total":{},"searched":{},"excluded":[)",
+      format_space_id(answer.space), !answer.excluded.empty(), static_cast<double>(elapsed_us) / 1000,
+      answer.shard_count, answer.shard_count - answer.excluded.size());
   for (const ShardExclusion& exclusion : answer.excluded) {
     fmt::format_to(std::back_inserter(output), R"({}{{"shard":{},"reason":"{}"}})",
                    &exclusion == answer.excluded.data() ? "" : ",", to_underlying(exclusion.shard),

@@ -172,8 +172,8 @@ void SearchService::report_mismatches(OperationPointer operation, const Unverifi
   for (auto& [replica, request] : requests) {
     const auto [shard, node_index] = replica;
     const NodeRoute& node = result.topology->nodes[node_index];
-    spdlog::warn("{} reported wrong distances for {} passages of shard {}", node.name, request.versions_size(),
-                 shard);
+    spdlog::warn("{} reported wrong distances for {} passages of shard {}", node.name,
+                 request.versions_size(), shard);
     request.set_shard(shard);
     request.set_space(to_underlying(result.answer.space));
     context_.read_client.call<proto::VectorCheckResponse>(
@@ -193,8 +193,9 @@ void SearchService::retry(OperationPointer operation, const Error& cause) {
     return;
   }
   EventLoop& loop = operation->loop;
-  loop.post_after(kRetryBackoff,
-                  [this, operation = std::move(operation)]() mutable { start_attempt(std::move(operation)); });
+  loop.post_after(kRetryBackoff, [this, operation = std::move(operation)]() mutable {
+    start_attempt(std::move(operation));
+  });
 }
 
 void SearchService::complete(OperationPointer operation, Result<SearchAnswer> answer) {

@@ -12,8 +12,8 @@ class SearchService {
  public:
   SearchService(const GatewayContext& context, const BatchingOptions& options);
 
-  // Call it on loop. on_answer runs there or on a worker. Fails with kOverloaded, kTimeout, or kUnavailable, which is
-  // also the result of a partial answer unless the request allows one.
+  // Call it on loop. on_answer runs there or on a worker. Fails with kOverloaded, kTimeout, or kUnavailable,
+  // which is also the result of a partial answer unless the request allows one.
   void search(EventLoop& loop, SearchRequest request, Callback<void(Result<SearchAnswer>)> on_answer);
 
  private:

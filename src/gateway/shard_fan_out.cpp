@@ -107,7 +107,8 @@ void ShardFanOut::dispatch_shards(std::span<const uint32_t> shards) {
     }
   }
   dispatch_group(reachable, remaining);
-  dispatch_group(unreachable, std::min(remaining, kUnreachableShardTimeout + context_.hedge_policy.get_delay()));
+  dispatch_group(unreachable,
+                 std::min(remaining, kUnreachableShardTimeout + context_.hedge_policy.get_delay()));
   if (!postponed.empty()) {
     retry_after_backoff(std::move(postponed));
   }

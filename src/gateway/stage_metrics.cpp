@@ -19,7 +19,8 @@ void observe_stage(SearchStage stage, TimePoint start_time) {
 }
 
 void count_search_batch(size_t search_count) {
-  static prometheus::Counter& batch_counter = get_counter("search_batches_total", "Batches sent to the nodes.");
+  static prometheus::Counter& batch_counter =
+      get_counter("search_batches_total", "Batches sent to the nodes.");
   static prometheus::Counter& query_counter =
       get_counter("search_batched_queries_total", "Queries in those batches, including repeated ones.");
   batch_counter.Increment();

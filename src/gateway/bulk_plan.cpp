@@ -1,0 +1,59 @@
+#include "gateway/bulk_plan.h"
+
+#include "common/hash.h"
+#include "common/line_reader.h"
+
+namespace driftless {
+namespace {
+
+// A batch is one log entry, and a read waits until the entries before it are applied. The limits decide the
+// request IDs: gateways with different values would apply a repeated request twice.
+constexpr size_t kMaxBatchPayloadBytes = size_t{512} << 10;
+constexpr size_t kMaxBatchMutationCount = 1024;
+
+Status add_line(BulkPlan& plan, const InputLine& input, const Filter& mandatory_filter) {
+  Result<PassageLine> line = parse_passage_line(input.text);
+  DRIFTLESS_RETURN_IF_ERROR(line);
+  const Passage& passage = line->passage;
+  const size_t payload_bytes = passage.id.size() + passage.text.size() + passage.metadata.size();
+  std::vector<BulkBatch>& batches =
+      plan.batches[to_underlying(compute_shard(passage.id, plan.batches.size()))];
+  if (batches.empty() || batches.back().payload_bytes >= kMaxBatchPayloadBytes ||
+      batches.back().line_numbers.size() == kMaxBatchMutationCount) {
+    batches.emplace_back();
+  }
+  BulkBatch& batch = batches.back();
+  DRIFTLESS_RETURN_IF_ERROR(add_mutation(batch.batch, std::move(*line), mandatory_filter));
+  batch.line_numbers.push_back(input.number);
+  batch.payload_bytes += payload_bytes;
+  return {};
+}
+
+}  // namespace
+
+Result<BulkPlan> plan_bulk(std::string_view body, uint32_t shard_count, const WriteOrigin& origin) {
+  const Result<Filter> mandatory_filter = parse_filter_text(origin.caller.mandatory_filter);
+  DRIFTLESS_RETURN_IF_ERROR(mandatory_filter);
+  BulkPlan plan;
+  plan.batches.resize(shard_count);
+  DRIFTLESS_RETURN_IF_ERROR(visit_buffer_lines(body, [&](const InputLine& input) -> Status {
+    if (Status status = add_line(plan, input, *mandatory_filter); !status) {
+      plan.errors.push_back({input.number, std::move(status.error())});
+    }
+    if (plan.errors.size() > kMaxInvalidLineCount) {
+      return make_error(
+          ErrorCode::kInvalidArgument, "more than {} lines are invalid, so none was applied; line {}: {}",
+          kMaxInvalidLineCount, plan.errors.front().line_number, plan.errors.front().error.message);
+    }
+    return {};
+  }));
+  for (std::vector<BulkBatch>& batches : plan.batches) {
+    std::erase_if(batches, [](const BulkBatch& batch) { return batch.line_numbers.empty(); });
+    for (size_t index = 0; index < batches.size(); ++index) {
+      identify_batch(batches[index].batch, origin, index);
+    }
+  }
+  return plan;
+}
+
+}  // namespace driftless

@@ -1,0 +1,35 @@
+// Splits the body of POST /v1/bulk into batches per shard.
+#pragma once
+
+#include <string_view>
+#include <vector>
+
+#include "gateway/shard_write.h"
+
+namespace driftless {
+
+struct LineError {
+  uint64_t line_number = 0;
+  Error error;
+};
+
+struct BulkBatch {
+  proto::WriteBatch batch;
+  std::vector<uint64_t> line_numbers;  // One per mutation.
+  size_t payload_bytes = 0;
+};
+
+struct BulkPlan {
+  // Indexed by shard. A shard's batches have to be applied in order.
+  std::vector<std::vector<BulkBatch>> batches;
+  std::vector<LineError> errors;
+};
+
+inline constexpr size_t kMaxInvalidLineCount = 100000;
+
+// The batches depend on the arguments alone, so a repeated request has the same request IDs on any gateway.
+// Fails if more than kMaxInvalidLineCount lines are invalid.
+[[nodiscard]] Result<BulkPlan> plan_bulk(std::string_view body, uint32_t shard_count,
+                                         const WriteOrigin& origin);
+
+}  // namespace driftless

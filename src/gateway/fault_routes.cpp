@@ -1,0 +1,134 @@
+#include "common/json.h"
+#include "embedding/embedder_fault.h"
+#include "gateway/json_fields.h"
+#include "gateway/routes.h"
+
+namespace driftless {
+namespace {
+
+namespace json = boost::json;
+
+constexpr size_t kMaxFaultBodyBytes = size_t{1} << 20;
+// A fault with stored_fraction embeds a whole replica before it replies.
+constexpr std::chrono::minutes kFaultTimeout{30};
+
+struct FaultPlan {
+  proto::FaultRequest request;
+  std::vector<const proto::Member*> targets;
+};
+
+Status add_gateway_target(FaultPlan& plan, const json::value& name, const ClusterView& view) {
+  const proto::Member* member = name.is_string() ? view.find_member(name.get_string()) : nullptr;
+  if (member == nullptr || member->role() != proto::ROLE_GATEWAY) {
+    return make_error(ErrorCode::kInvalidArgument, "gateway is {}: expected the name of a gateway",
+                      describe_json_value(name));
+  }
+  plan.targets.push_back(member);
+  return {};
+}
+
+Status add_shard_targets(FaultPlan& plan, const json::object& body, const ClusterView& view) {
+  const Result<uint32_t> shard = parse_integer_field("shard", body.at("shard"), 0, view.routes.size() - 1);
+  DRIFTLESS_RETURN_IF_ERROR(shard);
+  plan.request.set_shard(*shard);
+  for (const proto::ReplicaRoute& replica : view.routes[*shard].replicas()) {
+    plan.targets.push_back(view.find_member(replica.node()));
+  }
+  if (plan.targets.empty() || std::ranges::count(plan.targets, nullptr) != 0) {
+    return make_error(ErrorCode::kUnavailable, "the replicas of shard {} are not known yet", *shard);
+  }
+  if (const json::value* field = body.if_contains("replica"); field != nullptr && !field->is_null()) {
+    const Result<uint32_t> replica = parse_integer_field("replica", *field, 0, plan.targets.size() - 1);
+    DRIFTLESS_RETURN_IF_ERROR(replica);
+    plan.targets = {plan.targets[*replica]};
+  }
+  return {};
+}
+
+Result<FaultPlan> plan_fault(const std::string& body, const ClusterView& view) {
+  if (!view.settings.is_fault_injection_enabled()) {
+    return make_error(ErrorCode::kForbidden, "the cluster was started without --enable-fault-injection");
+  }
+  if (body.size() > kMaxFaultBodyBytes) {
+    return make_error(ErrorCode::kTooLarge, "the fault body has {} bytes: the limit is {}", body.size(),
+                      kMaxFaultBodyBytes);
+  }
+  const Result<json::value> document = parse_json(body);
+  DRIFTLESS_RETURN_IF_ERROR(document);
+  DRIFTLESS_RETURN_IF_ERROR(parse_embedder_fault(*document));
+  const json::object& fields = document->as_object();
+  if (const json::value* fraction = fields.if_contains("stored_fraction");
+      fraction != nullptr &&
+      (!fraction->is_number() || fraction->to_number<double>() < 0 || fraction->to_number<double>() > 1)) {
+    return make_error(ErrorCode::kInvalidArgument, "stored_fraction is {}: expected a number from 0 to 1",
+                      describe_json_value(*fraction));
+  }
+  if (fields.contains("shard") == fields.contains("gateway")) {
+    return make_error(ErrorCode::kInvalidArgument, "a fault needs one target: either shard or gateway");
+  }
+  FaultPlan plan;
+  plan.request.set_body(body);
+  DRIFTLESS_RETURN_IF_ERROR(fields.contains("shard") ? add_shard_targets(plan, fields, view)
+                                                     : add_gateway_target(plan, fields.at("gateway"), view));
+  return plan;
+}
+
+// Used on the cluster loop only.
+struct FaultProgress {
+  HttpResponder respond;
+  size_t pending_count = 0;
+  json::array target_names;
+  uint64_t reembedded_count = 0;
+  std::optional<Error> error;
+
+  void record_reply(const std::string& name, const Result<proto::FaultResponse>& reply) {
+    if (reply) {
+      target_names.emplace_back(name);
+      reembedded_count += reply->reembedded_count();
+    } else {
+      error = {ErrorCode::kUnavailable, fmt::format("{}: {}", name, reply.error().message)};
+    }
+    if (--pending_count == 0) {
+      respond(error ? make_error_response(*error)
+                    : make_json_response(json::serialize(
+                          json::object{{"targets", target_names}, {"reembedded_count", reembedded_count}})));
+    }
+  }
+};
+
+void handle_fault(const GatewayContext& context, const ApiRequest& request, HttpResponder respond) {
+  const Result<TopologyPointer> topology = context.topology_source.get_topology();
+  const Result<FaultPlan> plan = topology.and_then(
+      [&](const TopologyPointer& current) { return plan_fault(request.http.body, *current->view); });
+  if (!plan) {
+    respond(make_error_response(plan.error()));
+    return;
+  }
+  const auto progress =
+      std::make_shared<FaultProgress>(FaultProgress{std::move(respond), plan->targets.size()});
+  for (const proto::Member* target : plan->targets) {
+    context.write_client.call<proto::FaultResponse>(
+        target->address(), plan->request, kFaultTimeout,
+        [progress, name = target->name()](const Result<proto::FaultResponse>& reply) {
+          progress->record_reply(name, reply);
+        });
+  }
+}
+
+}  // namespace
+
+void add_fault_routes(Router& router, const GatewayContext& context) {
+  router.add_route({"POST", "/v1/faults", Role::kAdmin, std::bind_front(handle_fault, std::cref(context))});
+}
+
+void register_fault_method(RpcServer& server, const GatewayContext& context) {
+  server.register_method<proto::FaultRequest, proto::FaultResponse>(
+      [&context](proto::FaultRequest request, Responder<proto::FaultResponse> respond) {
+        context.workers.submit(
+            [&context, request = std::move(request), respond = std::move(respond)]() mutable {
+              respond(context.drift.inject_fault(request.body()).map([] { return proto::FaultResponse(); }));
+            });
+      });
+}
+
+}  // namespace driftless

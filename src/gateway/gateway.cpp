@@ -1,0 +1,124 @@
+#include "gateway/gateway.h"
+
+#include <sys/resource.h>
+
+#include <future>
+
+#include "gateway/routes.h"
+
+namespace driftless {
+namespace {
+
+// On a shared core, the event loops get three quarters of the time when they need it.
+constexpr int kWorkerNiceIncrement = 5;
+
+std::vector<std::unique_ptr<EventLoop>> create_loops(size_t loop_count) {
+  std::vector<std::unique_ptr<EventLoop>> loops;
+  for (size_t index = 0; index < loop_count; ++index) {
+    loops.push_back(std::make_unique<EventLoop>(index == 0 ? "gateway-cluster" : "gateway-http"));
+  }
+  return loops;
+}
+
+std::vector<EventLoop*> select_http_loops(const std::vector<std::unique_ptr<EventLoop>>& loops) {
+  std::vector<EventLoop*> http_loops;
+  for (size_t index = loops.size() == 1 ? 0 : 1; index < loops.size(); ++index) {
+    http_loops.push_back(loops[index].get());
+  }
+  return http_loops;
+}
+
+// On Linux, the nice value belongs to a thread, and new threads inherit it.
+std::unique_ptr<ThreadPool> create_workers(size_t worker_count) {
+  const auto create_pool = [worker_count] {
+    setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + kWorkerNiceIncrement);
+    return std::make_unique<ThreadPool>("gateway-worker", worker_count);
+  };
+  return std::async(std::launch::async, create_pool).get();
+}
+
+}  // namespace
+
+Gateway::Gateway(GatewayOptions options)
+    : options_(std::move(options)),
+      loops_(create_loops(options_.loop_count)),
+      workers_(create_workers(options_.worker_count)),
+      read_client_(*loops_.front(), options_.tls),
+      write_client_(*loops_.front(), options_.tls),
+      control_client_(make_control_options()),
+      drift_({.process_name = options_.name,
+              .model_directory = options_.data_directory / "models",
+              .tls = options_.tls,
+              .on_change = [this] { control_client_.request_heartbeat(); }}),
+      topology_source_([this] { control_client_.request_heartbeat(); }),
+      context_{*loops_.front(), select_http_loops(loops_), *workers_, read_client_, write_client_,
+               drift_,          topology_source_},
+      search_service_(context_, options_.batching),
+      rpc_server_(rpc_loop_, options_.tls),
+      http_server_(context_.http_loops, std::bind_front(&Router::dispatch_request, &router_), options_.tls) {
+  add_search_routes(router_, context_, search_service_);
+  add_passage_routes(router_, context_);
+  add_bulk_routes(router_, context_);
+  add_status_routes(router_, context_, control_client_);
+  add_fault_routes(router_, context_);
+  control_client_.register_methods(rpc_server_);
+  drift_.register_methods(rpc_server_);
+  register_fault_method(rpc_server_, context_);
+}
+
+Gateway::~Gateway() {
+  for (const std::unique_ptr<EventLoop>& loop : loops_) {
+    loop->stop();
+  }
+  rpc_loop_.stop();
+  control_client_.stop();
+  drift_.stop();
+  workers_->stop();
+}
+
+ControlClientOptions Gateway::make_control_options() {
+  return {
+      .name = options_.name,
+      .role = proto::ROLE_GATEWAY,
+      .controller_addresses = options_.controller_addresses,
+      .data_directory = options_.data_directory,
+      .tls = options_.tls,
+      .collect_report =
+          [this] {
+            proto::MemberReport report;
+            *report.mutable_embedder() = drift_.get_report();
+            for (proto::DriftIncident& incident : drift_.get_incidents().list_unreported()) {
+              *report.add_incidents() = std::move(incident);
+            }
+            return report;
+          },
+      .on_view = [this](const ClusterViewPointer& view, std::span<const ShardId>) { apply_view(view); },
+      .on_incident_stored = [this](const std::string& id,
+                                   uint32_t revision) { drift_.get_incidents().acknowledge(id, revision); },
+      .on_connection_change =
+          [this](bool is_connected) { topology_source_.update(control_client_.get_view(), is_connected); },
+  };
+}
+
+void Gateway::apply_view(const ClusterViewPointer& view) {
+  drift_.set_peers(view->list_peer_addresses(options_.name));
+  drift_.set_spaces(view->settings.spaces());
+  topology_source_.update(view, true);
+}
+
+Result<std::string> Gateway::start() {
+  if (!options_.model_path.empty()) {
+    const Result<ModelBundlePointer> bundle = ModelBundle::load(options_.model_path);
+    DRIFTLESS_RETURN_IF_ERROR(bundle);
+    DRIFTLESS_RETURN_IF_ERROR(drift_.add_model(**bundle));
+  }
+  const Result<std::string> rpc_address = rpc_server_.listen(options_.rpc_address);
+  DRIFTLESS_RETURN_IF_ERROR(rpc_address);
+  Result<std::string> http_address = http_server_.listen(options_.http_address);
+  DRIFTLESS_RETURN_IF_ERROR(http_address);
+  DRIFTLESS_RETURN_IF_ERROR(control_client_.start(
+      options_.advertised_address.empty() ? *rpc_address : options_.advertised_address));
+  return http_address;
+}
+
+}  // namespace driftless

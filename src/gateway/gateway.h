@@ -1,0 +1,66 @@
+// One gateway process: the HTTP API in front of the nodes.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "common/thread_pool.h"
+#include "gateway/router.h"
+#include "gateway/search_service.h"
+#include "metadata/control_client.h"
+
+namespace driftless {
+
+struct GatewayOptions {
+  std::string name;
+  std::string http_address;
+  std::string rpc_address;
+  std::string advertised_address;  // For RPC. Empty means the bound address.
+  std::filesystem::path data_directory;
+  std::filesystem::path model_path;  // May be empty: a missing model is fetched from a peer.
+  std::vector<std::string> controller_addresses;
+  TlsContextPointer tls;
+  // Event loops. With more than one, the first talks to the nodes and the others serve HTTP.
+  size_t loop_count = 1;
+  size_t worker_count = 1;
+  BatchingOptions batching;
+};
+
+class Gateway {
+ public:
+  explicit Gateway(GatewayOptions options);
+  // Stops all threads. Requests in progress lose their connections.
+  ~Gateway();
+
+  // Add routes and set the authorizer before start.
+  Router& get_router() { return router_; }
+  const GatewayContext& get_context() const { return context_; }
+  ControlClient& get_control_client() { return control_client_; }
+
+  // Joins the cluster, and returns the bound HTTP address. Requests get 503 until a controller has answered.
+  [[nodiscard]] Result<std::string> start();
+
+ private:
+  ControlClientOptions make_control_options();
+  void apply_view(const ClusterViewPointer& view);
+
+  const GatewayOptions options_;
+  std::vector<std::unique_ptr<EventLoop>> loops_;
+  // Serves other processes, whose query confirmations must not queue behind this gateway's searches.
+  EventLoop rpc_loop_{"gateway-rpc"};
+  std::unique_ptr<ThreadPool> workers_;
+  RpcClient read_client_;
+  RpcClient write_client_;
+  ControlClient control_client_;
+  DriftService drift_;
+  TopologySource topology_source_;
+  GatewayContext context_;
+  SearchService search_service_;
+  Router router_;
+  RpcServer rpc_server_;
+  HttpServer http_server_;
+};
+
+}  // namespace driftless

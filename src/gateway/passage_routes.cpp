@@ -1,0 +1,141 @@
+#include <iterator>
+
+#include "common/json.h"
+#include "gateway/read_rounds.h"
+#include "gateway/routes.h"
+#include "gateway/search_json.h"
+#include "gateway/shard_write.h"
+
+namespace driftless {
+namespace {
+
+constexpr std::chrono::seconds kGetTimeout{3};
+constexpr std::chrono::milliseconds kGetRetryBackoff{20};
+constexpr double kGetHedgeBudgetRatio = 0.1;
+
+std::string format_version(std::string_view id, Version version) {
+  std::string output = R"({"id":)";
+  append_json_string(output, id);
+  fmt::format_to(std::back_inserter(output), R"(,"version":{}}})", version);
+  return output;
+}
+
+Result<proto::WriteBatch> build_batch(const ApiRequest& request) {
+  const Result<WriteOrigin> origin = parse_write_origin(request);
+  DRIFTLESS_RETURN_IF_ERROR(origin);
+  const Result<Filter> mandatory_filter = parse_filter_text(request.caller.mandatory_filter);
+  DRIFTLESS_RETURN_IF_ERROR(mandatory_filter);
+  DRIFTLESS_RETURN_IF_ERROR(validate_id(request.path_parameter));
+  const bool is_delete = request.http.method == "DELETE";
+  Result<Passage> passage = is_delete ? Passage{.id = request.path_parameter}
+                                      : parse_passage_body(request.path_parameter, request.http.body);
+  DRIFTLESS_RETURN_IF_ERROR(passage);
+  proto::WriteBatch batch;
+  DRIFTLESS_RETURN_IF_ERROR(add_mutation(batch, {std::move(*passage), is_delete}, *mandatory_filter));
+  identify_batch(batch, *origin, 0);
+  return batch;
+}
+
+void write_passage(const GatewayContext& context, ApiRequest request, HttpResponder respond) {
+  Result<proto::WriteBatch> batch = build_batch(request);
+  const Result<TopologyPointer> topology = context.topology_source.get_topology();
+  if (!batch || !topology) {
+    respond(make_error_response(batch ? topology.error() : batch.error()));
+    return;
+  }
+  const ShardId shard = (*topology)->find_shard(request.path_parameter);
+  write_to_shard(context, shard, std::move(*batch), OverloadPolicy::kRefuse,
+                 [id = std::move(request.path_parameter),
+                  respond = std::move(respond)](Result<proto::WriteResponse> result) mutable {
+                   if (result && result->versions(0) == 0) {
+                     result = tl::unexpected(make_hidden_passage_error());
+                   }
+                   respond(make_json_response(result.map([&](const proto::WriteResponse& response) {
+                     return format_version(id, response.versions(0));
+                   })));
+                 });
+}
+
+void handle_write(const GatewayContext& context, ApiRequest request, HttpResponder respond) {
+  if (request.http.body.size() <= kMaxInlineEmbeddingBytes) {
+    write_passage(context, std::move(request), std::move(respond));
+    return;
+  }
+  context.workers.submit([&context, request = std::move(request), respond = std::move(respond)]() mutable {
+    write_passage(context, std::move(request), std::move(respond));
+  });
+}
+
+// A passage that the caller may not see is reported like an unknown one.
+Result<std::string> format_passage(const proto::GetResponse& response, const ApiRequest& request,
+                                   const Topology& topology) {
+  const Result<Filter> mandatory_filter = parse_filter_text(request.caller.mandatory_filter);
+  DRIFTLESS_RETURN_IF_ERROR(mandatory_filter);
+  const proto::StoredPassage& passage = response.passage();
+  if (!response.has_passage() || !mandatory_filter->matches(extract_terms(passage.metadata()))) {
+    return make_error(ErrorCode::kNotFound, "no passage has the id \"{}\"", request.path_parameter);
+  }
+  std::string output = R"({"id":)";
+  append_json_string(output, request.path_parameter);
+  output += ',';
+  append_passage_content(output, passage.text(), passage.metadata());
+  fmt::format_to(std::back_inserter(output), R"(,"version":{},"shard":{},"space":"{}"}})", passage.version(),
+                 to_underlying(topology.find_shard(request.path_parameter)),
+                 format_space_id(topology.search_space));
+  return output;
+}
+
+struct PassageRead {
+  const GatewayContext& context;
+  std::shared_ptr<HedgePolicy> hedge_policy;
+  ApiRequest request;
+  HttpResponder respond;
+  TimePoint deadline = Clock::now() + kGetTimeout;
+};
+
+// Runs on the cluster loop.
+void attempt_read(const std::shared_ptr<PassageRead>& read) {
+  const GatewayContext& context = read->context;
+  const TopologyPointer topology = context.topology_source.get_topology().value();
+  read_passage(
+      {context.cluster_loop, context.read_client, *read->hedge_policy, topology, read->deadline},
+      read->request.path_parameter, [read, topology](Result<proto::GetResponse> response) {
+        if (response) {
+          read->respond(make_json_response(format_passage(*response, read->request, *topology)));
+        } else if (response.error().code == ErrorCode::kOverloaded) {
+          read->respond(make_error_response(response.error()));
+        } else if (Clock::now() + 2 * kGetRetryBackoff < read->deadline) {
+          read->context.cluster_loop.post_after(kGetRetryBackoff, [read] { attempt_read(read); });
+        } else {
+          read->respond(make_error_response(
+              {ErrorCode::kUnavailable, fmt::format("no replica answered within {} s: {}",
+                                                    kGetTimeout.count(), response.error().message)}));
+        }
+      });
+}
+
+void handle_get(const GatewayContext& context, const std::shared_ptr<HedgePolicy>& hedge_policy,
+                ApiRequest request, HttpResponder respond) {
+  const Result<TopologyPointer> topology =
+      validate_id(request.path_parameter).and_then([&] { return context.topology_source.get_topology(); });
+  if (!topology) {
+    respond(make_error_response(topology.error()));
+    return;
+  }
+  auto read = std::make_shared<PassageRead>(
+      PassageRead{context, hedge_policy, std::move(request), std::move(respond)});
+  context.cluster_loop.dispatch([read = std::move(read)] { attempt_read(read); });
+}
+
+}  // namespace
+
+void add_passage_routes(Router& router, const GatewayContext& context) {
+  const std::string path = "/v1/passages/{id}";
+  router.add_route({"PUT", path, Role::kWrite, std::bind_front(handle_write, std::cref(context))});
+  router.add_route({"DELETE", path, Role::kWrite, std::bind_front(handle_write, std::cref(context))});
+  router.add_route(
+      {"GET", path, Role::kRead,
+       std::bind_front(handle_get, std::cref(context), std::make_shared<HedgePolicy>(kGetHedgeBudgetRatio))});
+}
+
+}  // namespace driftless

@@ -1,0 +1,22 @@
+// The groups of routes that a gateway serves, one source file each. The arguments must outlive the server.
+#pragma once
+
+#include "gateway/gateway_context.h"
+#include "gateway/router.h"
+
+namespace driftless {
+
+class ControlClient;
+class SearchService;
+
+void add_search_routes(Router& router, const GatewayContext& context, SearchService& search_service);
+void add_passage_routes(Router& router, const GatewayContext& context);
+void add_bulk_routes(Router& router, const GatewayContext& context);
+// Cluster state, metrics and health probes.
+void add_status_routes(Router& router, const GatewayContext& context, ControlClient& control_client);
+void add_fault_routes(Router& router, const GatewayContext& context);
+
+// Lets any gateway inject a fault into this one.
+void register_fault_method(RpcServer& server, const GatewayContext& context);
+
+}  // namespace driftless

@@ -1,0 +1,31 @@
+#include "gateway/routes.h"
+#include "gateway/search_json.h"
+#include "gateway/search_service.h"
+
+namespace driftless {
+namespace {
+
+void handle_search(const GatewayContext& context, SearchService& search_service, ApiRequest request,
+                   HttpResponder respond) {
+  const TimePoint start_time = Clock::now();
+  Result<SearchRequest> search = parse_search_request(request.http.body, request.caller.mandatory_filter);
+  if (!search) {
+    respond(make_error_response(search.error()));
+    return;
+  }
+  search_service.search(*context.http_loops[request.loop_index], std::move(*search),
+                        [start_time, respond = std::move(respond)](Result<SearchAnswer> result) mutable {
+                          respond(make_json_response(result.map([&](const SearchAnswer& answer) {
+                            return format_search_answer(answer, Clock::now() - start_time);
+                          })));
+                        });
+}
+
+}  // namespace
+
+void add_search_routes(Router& router, const GatewayContext& context, SearchService& search_service) {
+  router.add_route({"POST", "/v1/search", Role::kRead,
+                    std::bind_front(handle_search, std::cref(context), std::ref(search_service))});
+}
+
+}  // namespace driftless

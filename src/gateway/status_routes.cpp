@@ -1,0 +1,73 @@
+#include "common/json.h"
+#include "common/metrics.h"
+#include "gateway/routes.h"
+#include "metadata/control_client.h"
+
+namespace driftless {
+namespace {
+
+// Counts include the passages that a restricted caller may not see.
+void redact_counts(boost::json::value& value) {
+  if (boost::json::object* object = value.if_object()) {
+    for (auto& [key, member] : *object) {
+      if (key.ends_with("passage_count") || key == "remaining_count" || key == "total_count") {
+        member = nullptr;
+      } else {
+        redact_counts(member);
+      }
+    }
+  } else if (boost::json::array* array = value.if_array()) {
+    for (boost::json::value& element : *array) {
+      redact_counts(element);
+    }
+  }
+}
+
+void handle_cluster_state(ControlClient& control_client, const ApiRequest& request, HttpResponder respond) {
+  control_client.fetch_cluster_state([is_restricted = !request.caller.mandatory_filter.empty(),
+                                      respond = std::move(respond)](Result<std::string> state) mutable {
+    if (state && is_restricted) {
+      state = parse_json(*state).map([](boost::json::value document) {
+        redact_counts(document);
+        return boost::json::serialize(document);
+      });
+    }
+    respond(make_json_response(std::move(state)));
+  });
+}
+
+void handle_metrics(const ApiRequest& request, HttpResponder respond) {
+  if (!request.caller.mandatory_filter.empty()) {
+    respond(
+        make_error_response({ErrorCode::kForbidden, "an API key with a filter may not read the metrics"}));
+    return;
+  }
+  respond({.body = format_metrics(), .content_type = "text/plain; version=0.0.4"});
+}
+
+void handle_liveness(const ApiRequest& /*request*/, HttpResponder respond) {
+  respond({.body = R"({"status":"alive"})"});
+}
+
+void handle_readiness(const GatewayContext& context, const ApiRequest& /*request*/, HttpResponder respond) {
+  respond(make_json_response(context.topology_source.get_topology().and_then(
+      [&](const TopologyPointer& topology) -> Result<std::string> {
+        if (!context.drift.is_ready(topology->search_space)) {
+          return make_error(ErrorCode::kUnavailable, "the model of space {} is not loaded yet",
+                            format_space_id(topology->search_space));
+        }
+        return R"({"status":"ready"})";
+      })));
+}
+
+}  // namespace
+
+void add_status_routes(Router& router, const GatewayContext& context, ControlClient& control_client) {
+  router.add_route(
+      {"GET", "/v1/cluster", Role::kRead, std::bind_front(handle_cluster_state, std::ref(control_client))});
+  router.add_route({"GET", "/metrics", Role::kRead, handle_metrics});
+  router.add_route({"GET", "/healthz", Role::kNone, handle_liveness});
+  router.add_route({"GET", "/readyz", Role::kNone, std::bind_front(handle_readiness, std::cref(context))});
+}
+
+}  // namespace driftless
