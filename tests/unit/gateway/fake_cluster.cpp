@@ -1,0 +1,310 @@
+#include "unit/gateway/fake_cluster.h"
+
+#include <algorithm>
+#include <random>
+#include <thread>
+
+#include "common/filter.h"
+#include "common/hash.h"
+#include "embedding/model_builder.h"
+
+namespace driftless {
+namespace {
+
+namespace json = boost::json;
+
+constexpr size_t kReplicaCount = 3;
+constexpr std::chrono::seconds kHttpTimeout{60};
+
+std::string get_node_name(size_t node) {
+  return fmt::format("node-{}", node);
+}
+
+}  // namespace
+
+FakeCluster::FakeCluster(uint32_t shard_count, size_t node_count)
+    : shard_count_(shard_count),
+      directory_(std::filesystem::temp_directory_path() /
+                 ("gateway-" + encode_hex(generate_random_bytes(8)))),
+      embedder_(get_default_model()),
+      witness_({.process_name = "controller", .model_directory = directory_ / "witness"}) {
+  state_.behaviors.resize(node_count);
+  *spaces_.mutable_active() = witness_.add_model(*get_default_model()).value();
+  spaces_.set_revision(1);
+  witness_.set_spaces(spaces_);
+  witness_.register_methods(controller_server_);
+  controller_server_.register_method<proto::HeartbeatRequest, proto::HeartbeatResponse>(
+      [this](const proto::HeartbeatRequest& request, Responder<proto::HeartbeatResponse> respond) {
+        respond(handle_heartbeat(request));
+      });
+  controller_address_ = controller_server_.listen("127.0.0.1:0").value();
+  for (size_t node = 0; node < node_count; ++node) {
+    node_servers_.push_back(std::make_unique<RpcServer>(loop_));
+    witness_.register_methods(*node_servers_.back());
+    serve_method(node, &FakeCluster::handle_scan);
+    serve_method(node, &FakeCluster::handle_fetch);
+    serve_method(node, &FakeCluster::handle_write);
+    serve_method(node, &FakeCluster::handle_get);
+    serve_method(node, &FakeCluster::handle_vector_check);
+    serve_method(node, &FakeCluster::handle_fault);
+    node_addresses_.push_back(node_servers_.back()->listen("127.0.0.1:0").value());
+  }
+  start_gateway();
+}
+
+void FakeCluster::start_gateway() {
+  std::filesystem::create_directories(directory_ / "gateway");
+  gateway_ = std::make_unique<Gateway>(GatewayOptions{.name = "gateway-0",
+                                                      .http_address = "127.0.0.1:0",
+                                                      .rpc_address = "127.0.0.1:0",
+                                                      .data_directory = directory_ / "gateway",
+                                                      .controller_addresses = {controller_address_},
+                                                      .loop_count = 2,
+                                                      .worker_count = 2});
+  gateway_->get_router().set_authorizer([](const HttpRequest& request, Role) -> Result<Caller> {
+    return Caller{.mandatory_filter = std::string(find_header(request.headers, "Test-Filter"))};
+  });
+  DRIFTLESS_CHECK(gateway_->get_context().drift.add_model(*get_default_model()));
+  http_client_ = HttpClient::create(loop_, "http://" + gateway_->start().value()).value();
+  const TimePoint deadline = Clock::now() + kHttpTimeout;
+  while (send("GET", "/readyz").status != 200 || !witness_.is_ready(SpaceId{spaces_.active().space()})) {
+    DRIFTLESS_CHECK(Clock::now() < deadline);
+    std::this_thread::sleep_for(std::chrono::milliseconds(5));
+  }
+}
+
+FakeCluster::~FakeCluster() {
+  gateway_.reset();
+  loop_.stop();
+  witness_.stop();
+  std::filesystem::remove_all(directory_);
+}
+
+void FakeCluster::update(const std::function<void(ClusterState&)>& action) {
+  const std::lock_guard lock(mutex_);
+  action(state_);
+}
+
+ClusterState FakeCluster::copy_state() {
+  const std::lock_guard lock(mutex_);
+  return state_;
+}
+
+JsonResponse FakeCluster::send(const std::string& method, const std::string& target, const std::string& body,
+                               const HttpHeaders& headers) {
+  const HttpResponse response =
+      http_client_->send_blocking({method, target, body, headers}, kHttpTimeout).value();
+  return {response.status, response.content_type == "application/json" ? json::parse(response.body)
+                                                                       : json::value(response.body)};
+}
+
+JsonResponse FakeCluster::search(const json::object& request, const HttpHeaders& headers) {
+  return send("POST", "/v1/search", json::serialize(request), headers);
+}
+
+std::vector<std::pair<uint32_t, std::string>> FakeCluster::scan_exhaustively(
+    std::string_view query, size_t k, const std::function<bool(const std::string&)>& accept_id) {
+  const Code query_code = embedder_.embed_text(query);
+  std::vector<std::pair<uint32_t, std::string>> hits;
+  for (const auto& [id, code] : copy_state().codes) {
+    if (!accept_id || accept_id(id)) {
+      hits.emplace_back(compute_distance(query_code, code), id);
+    }
+  }
+  std::ranges::sort(hits);
+  hits.resize(std::min(k, hits.size()));
+  return hits;
+}
+
+template <typename Request, typename Response>
+void FakeCluster::serve_method(size_t node,
+                               Result<Response> (FakeCluster::*handler)(size_t, const Request&)) {
+  node_servers_[node]->register_method<Request, Response>(
+      [this, node, handler, unanswered = std::vector<Responder<Response>>()](
+          const Request& request, Responder<Response> respond) mutable {
+        const std::lock_guard lock(mutex_);
+        const NodeBehavior& behavior = state_.behaviors[node];
+        if (behavior.is_paused ||
+            (behavior.ignores_fetches && std::is_same_v<Request, proto::FetchRequest>)) {
+          unanswered.push_back(std::move(respond));
+        } else if (behavior.error) {
+          respond(make_error(*behavior.error, "injected error"));
+        } else {
+          respond((this->*handler)(node, request));
+        }
+      });
+}
+
+Result<proto::ScanResponse> FakeCluster::handle_scan(size_t node, const proto::ScanRequest& request) {
+  ++state_.scan_count;
+  const NodeBehavior& behavior = state_.behaviors[node];
+  proto::ScanResponse response;
+  response.set_space(request.space() + (behavior.reports_other_space ? 1 : 0));
+  std::set<ShardId> shards;
+  for (const uint32_t shard : request.shards()) {
+    DRIFTLESS_CHECK((node + node_addresses_.size() - shard % node_addresses_.size()) %
+                        node_addresses_.size() <
+                    kReplicaCount);
+    if (behavior.excluded_shards.contains(shard)) {
+      proto::ExcludedShard& excluded = *response.add_excluded();
+      excluded.set_shard(shard);
+      excluded.set_reason(behavior.excluded_shards.at(shard));
+    } else {
+      shards.insert(ShardId{shard});
+    }
+  }
+  for (const proto::ScanQuery& query : request.queries()) {
+    const Filter filter =
+        parse_filter_text(query.filter_number() == 0 ? "" : request.filters(query.filter_number() - 1))
+            .value();
+    const Code query_code = parse_code(query.code()).value();
+    std::vector<std::pair<uint32_t, std::string>> hits;
+    for (const auto& [id, passage] : state_.passages) {
+      if (shards.contains(compute_shard(id, shard_count_)) &&
+          filter.matches(extract_terms(passage.metadata()))) {
+        hits.emplace_back(
+            compute_distance(query_code, state_.codes.at(id)) / (behavior.halves_distances ? 2 : 1), id);
+      }
+    }
+    std::ranges::sort(hits);
+    hits.resize(std::min<size_t>(query.k(), hits.size()));
+    response.add_hit_counts(hits.size());
+    for (const auto& [distance, id] : hits) {
+      response.add_distances(distance);
+      response.add_versions(state_.passages.at(id).version());
+      response.add_id_lengths(id.size());
+      response.mutable_ids()->append(id);
+    }
+  }
+  return response;
+}
+
+Result<proto::FetchResponse> FakeCluster::handle_fetch(size_t /*node*/, const proto::FetchRequest& request) {
+  proto::FetchResponse response;
+  for (const proto::PassageReference& reference : request.passages()) {
+    *response.add_passages() = state_.history.at(reference.version());
+  }
+  return response;
+}
+
+Version FakeCluster::apply_mutation(const proto::Mutation& mutation, const Filter& access_filter) {
+  const auto existing = state_.passages.find(mutation.id());
+  if (existing != state_.passages.end() &&
+      !access_filter.matches(extract_terms(existing->second.metadata()))) {
+    return 0;
+  }
+  const Version version = ++state_.last_version;
+  if (mutation.is_delete()) {
+    state_.passages.erase(mutation.id());
+    state_.codes.erase(mutation.id());
+    return version;
+  }
+  const Code code = embedder_.embed_text(mutation.text());
+  DRIFTLESS_CHECK(mutation.code_digests(0) == compute_code_digest(code));
+  proto::StoredPassage& passage = state_.history[version];
+  passage.set_id(mutation.id());
+  passage.set_version(version);
+  passage.set_text(mutation.text());
+  passage.set_metadata(mutation.metadata());
+  state_.passages[mutation.id()] = passage;
+  state_.codes[mutation.id()] = code;
+  return version;
+}
+
+Result<proto::WriteResponse> FakeCluster::handle_write(size_t node, const proto::WriteRequest& request) {
+  if (node != (request.shard() + state_.primary_offset) % node_addresses_.size()) {
+    return make_error(ErrorCode::kNotPrimary, "not the primary");
+  }
+  const auto [entry, is_new] = state_.applied_requests.try_emplace(
+      fmt::format("{} {}", request.shard(), request.batch().request_id()));
+  if (is_new) {
+    const Filter access_filter = parse_filter_text(request.batch().access_filter()).value();
+    for (const proto::Mutation& mutation : request.batch().mutations()) {
+      DRIFTLESS_CHECK(compute_shard(mutation.id(), shard_count_) == ShardId{request.shard()});
+      entry->second.add_versions(apply_mutation(mutation, access_filter));
+    }
+  }
+  if (state_.behaviors[node].loses_write_replies) {
+    return make_error(ErrorCode::kUnavailable, "injected loss of a reply");
+  }
+  return entry->second;
+}
+
+Result<proto::GetResponse> FakeCluster::handle_get(size_t /*node*/, const proto::GetRequest& request) {
+  proto::GetResponse response;
+  if (const auto entry = state_.passages.find(request.id()); entry != state_.passages.end()) {
+    *response.mutable_passage() = entry->second;
+  }
+  return response;
+}
+
+Result<proto::VectorCheckResponse> FakeCluster::handle_vector_check(
+    size_t /*node*/, const proto::VectorCheckRequest& /*request*/) {
+  ++state_.vector_check_count;
+  return proto::VectorCheckResponse();
+}
+
+Result<proto::FaultResponse> FakeCluster::handle_fault(size_t node, const proto::FaultRequest& request) {
+  state_.faulted_replicas.emplace(node, request.shard());
+  return proto::FaultResponse();
+}
+
+proto::HeartbeatResponse FakeCluster::handle_heartbeat(const proto::HeartbeatRequest& request) {
+  const std::lock_guard lock(mutex_);
+  proto::HeartbeatResponse response;
+  proto::ViewUpdate& update = *response.mutable_update();
+  update.set_term(1);
+  update.set_view_version(++view_version_);
+  proto::ClusterSettings& settings = *update.mutable_settings();
+  settings.set_cluster_id("test");
+  settings.set_shard_count(shard_count_);
+  settings.set_replica_count(kReplicaCount);
+  settings.set_is_fault_injection_enabled(true);
+  *settings.mutable_spaces() = spaces_;
+  *update.add_members() = request.member();
+  for (size_t node = 0; node < node_addresses_.size(); ++node) {
+    proto::Member& member = *update.add_members();
+    member.set_name(get_node_name(node));
+    member.set_address(node_addresses_[node]);
+    member.set_is_alive(true);
+  }
+  for (uint32_t shard = 0; shard < shard_count_; ++shard) {
+    proto::ShardRoute& route = *update.add_routes();
+    route.set_shard(shard);
+    route.set_primary(get_node_name((shard + state_.primary_offset) % node_addresses_.size()));
+    for (size_t index = 0; index < kReplicaCount; ++index) {
+      proto::ReplicaRoute& replica = *route.add_replicas();
+      replica.set_node(get_node_name((shard + index) % node_addresses_.size()));
+      replica.set_state(proto::REPLICA_VERIFIED);
+      replica.set_is_reachable(true);
+      replica.set_is_serving(true);
+    }
+  }
+  return response;
+}
+
+std::vector<std::pair<uint32_t, std::string>> list_hits(const JsonResponse& response) {
+  std::vector<std::pair<uint32_t, std::string>> hits;
+  for (const json::value& hit : response.body.at("hits").as_array()) {
+    hits.emplace_back(hit.at("distance").to_number<uint32_t>(), hit.at("id").as_string());
+  }
+  return hits;
+}
+
+std::string generate_passage_lines(size_t passage_count) {
+  const std::array words{"notice",  "breach",   "licence", "payment", "term",     "audit",
+                         "assigns", "warranty", "royalty", "venue",   "insurance"};
+  std::mt19937 generator(1);
+  std::string lines;
+  for (size_t index = 0; index < passage_count; ++index) {
+    std::string text;
+    for (size_t word_index = 0; word_index < 3; ++word_index) {
+      text += fmt::format("{} ", words[generator() % words.size()]);
+    }
+    lines += fmt::format(R"({{"id":"p{}","text":"{}","metadata":{{"parity":{}}}}})", index, text, index % 2);
+    lines += '\n';
+  }
+  return lines;
+}
+
+}  // namespace driftless
