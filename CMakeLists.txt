@@ -10,9 +10,9 @@ include(cmake/modules.cmake)
 
 # A module depends only on modules above it. docs/architecture.md describes each.
 add_module(common DEPENDS Boost::json fmt::fmt spdlog::spdlog tl::expected PkgConfig::prometheus
-           PkgConfig::xxhash OpenSSL::Crypto ZLIB::ZLIB absl::flat_hash_map absl::any_invocable Threads::Threads)
+           PkgConfig::xxhash PkgConfig::utf8proc absl::time OpenSSL::Crypto ZLIB::ZLIB absl::flat_hash_map absl::any_invocable Threads::Threads)
 add_protocol_module(proto)
-add_module(embedding DEPENDS driftless_common Eigen3::Eigen PkgConfig::utf8proc PkgConfig::zstd)
+add_module(embedding DEPENDS driftless_common Eigen3::Eigen PkgConfig::zstd)
 add_module(index DEPENDS driftless_common Eigen3::Eigen)
 add_module(replication DEPENDS driftless_common driftless_proto)
 add_module(storage DEPENDS driftless_replication PkgConfig::rocksdb PkgConfig::zstd)

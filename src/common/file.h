@@ -11,6 +11,9 @@ namespace driftless {
 
 [[nodiscard]] Result<std::string> read_file(const std::filesystem::path& path);
 
+// Makes the creations, renames and removals in a directory durable.
+[[nodiscard]] Status sync_directory(const std::filesystem::path& path);
+
 // Replaces path atomically and durably, with mode 0600. A crash leaves the old or the new content.
 [[nodiscard]] Status write_file_atomically(const std::filesystem::path& path, std::string_view content);
 

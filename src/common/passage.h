@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "common/result.h"
+#include "common/text.h"
 
 namespace driftless {
 
@@ -22,9 +23,6 @@ struct PassageLine {
 
 // Checks that id is valid UTF-8 of 1 to kMaxIdBytes bytes.
 [[nodiscard]] Status validate_id(std::string_view id);
-
-// True if the UTF-8 text holds nothing but Unicode white space.
-bool is_blank(std::string_view text);
 
 // Parses {"id" or "_id", "text", "metadata"} or {"id", "delete": true}. An integer ID becomes its digits.
 [[nodiscard]] Result<PassageLine> parse_passage_line(std::string_view line);

@@ -1,11 +1,11 @@
 // Calls other processes over persistent, multiplexed connections.
 #pragma once
 
-#include <future>
 #include <memory>
 #include <string>
 #include <string_view>
 
+#include "common/blocking.h"
 #include "common/event_loop.h"
 #include "rpc/message.h"
 #include "rpc/transport_security.h"
@@ -35,15 +35,9 @@ class RpcClient {
   template <typename Response, typename Request>
   [[nodiscard]] Result<Response> call_blocking(const std::string& address, const Request& request,
                                                Duration timeout) {
-    auto promise = std::make_shared<std::promise<Result<Response>>>();
-    auto future = promise->get_future();
-    call<Response>(address, request, timeout,
-                   [promise](Result<Response> reply) { promise->set_value(std::move(reply)); });
-    // The margin matters only if the loop has stopped, and so cannot report the timeout.
-    if (future.wait_for(timeout + std::chrono::seconds(1)) != std::future_status::ready) {
-      return make_error(ErrorCode::kTimeout, "no reply from {}", address);
-    }
-    return future.get();
+    return wait_for_result<Response>(timeout, [&](Callback<void(Result<Response>)> on_reply) {
+      call<Response>(address, request, timeout, std::move(on_reply));
+    });
   }
 
   // Sends a message that has no reply. It is dropped if it cannot be delivered.

@@ -1,0 +1,74 @@
+#include "common/thread_pool.h"
+
+#include <pthread.h>
+#include <sched.h>
+
+namespace driftless {
+
+ThreadPool::ThreadPool(const std::string& thread_name, size_t thread_count) {
+  for (size_t index = 0; index < thread_count; ++index) {
+    threads_.emplace_back([this, thread_name] {
+      set_thread_name(thread_name);
+      run_tasks();
+    });
+  }
+}
+
+ThreadPool::~ThreadPool() {
+  stop();
+}
+
+void ThreadPool::submit(Callback<void()> task) {
+  {
+    const std::lock_guard lock(mutex_);
+    if (stopping_) {
+      return;
+    }
+    tasks_.push_back(std::move(task));
+  }
+  task_available_.notify_one();
+}
+
+size_t ThreadPool::get_queue_length() const {
+  const std::lock_guard lock(mutex_);
+  return tasks_.size();
+}
+
+void ThreadPool::stop() {
+  // Destroyed outside the lock, because a task's destructor may submit.
+  std::deque<Callback<void()>> dropped_tasks;
+  {
+    const std::lock_guard lock(mutex_);
+    stopping_ = true;
+    dropped_tasks.swap(tasks_);
+  }
+  task_available_.notify_all();
+  dropped_tasks.clear();
+  threads_.clear();
+}
+
+void ThreadPool::run_tasks() {
+  while (true) {
+    std::unique_lock lock(mutex_);
+    task_available_.wait(lock, [this] { return stopping_ || !tasks_.empty(); });
+    if (stopping_) {
+      return;
+    }
+    Callback<void()> task = std::move(tasks_.front());
+    tasks_.pop_front();
+    lock.unlock();
+    task();
+  }
+}
+
+size_t get_core_count() {
+  cpu_set_t cores;
+  DRIFTLESS_CHECK(sched_getaffinity(0, sizeof(cores), &cores) == 0);
+  return CPU_COUNT(&cores);
+}
+
+void set_thread_name(const std::string& name) {
+  pthread_setname_np(pthread_self(), name.substr(0, 15).c_str());
+}
+
+}  // namespace driftless

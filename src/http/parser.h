@@ -1,0 +1,98 @@
+// Incremental parsing of one HTTP message, on Boost.Beast. Private to this module.
+#pragma once
+
+#include <boost/beast/http/basic_parser.hpp>
+#include <string>
+
+#include "http/message.h"
+#include "rpc/receive_buffer.h"
+
+namespace driftless {
+
+// Writes straight into an HttpRequest or an HttpResponse.
+template <typename Message>
+class HttpParser final : public boost::beast::http::basic_parser<std::is_same_v<Message, HttpRequest>> {
+ public:
+  static constexpr uint32_t kMaxHeaderBytes = 32 << 10;
+
+  explicit HttpParser(size_t max_body_bytes) : max_body_bytes_(max_body_bytes) {
+    this->header_limit(kMaxHeaderBytes);
+    this->body_limit(max_body_bytes);
+  }
+
+  // Consumes what it can of buffer, and stops at the end of the message.
+  [[nodiscard]] Status consume(ReceiveBuffer& buffer) {
+    namespace http = boost::beast::http;
+    while (!this->is_done() && !buffer.get_data().empty()) {
+      SystemError error;
+      const std::string_view data = buffer.get_data();
+      buffer.consume(this->put(boost::asio::const_buffer(data.data(), data.size()), error));
+      // Beast buffers an incomplete chunk header or trailer without a limit of its own.
+      if (error == http::error::need_more && buffer.get_data().size() <= kMaxHeaderBytes) {
+        break;
+      }
+      if (error == http::error::body_limit) {
+        return make_error(ErrorCode::kTooLarge, "the body is larger than the limit of {} bytes ({} MiB)",
+                          max_body_bytes_, max_body_bytes_ >> 20);
+      }
+      if (error == http::error::header_limit || error == http::error::need_more) {
+        return make_error(ErrorCode::kTooLarge, "the header is larger than the limit of {} bytes",
+                          kMaxHeaderBytes);
+      }
+      if (error) {
+        return make_error(ErrorCode::kInvalidArgument, "invalid HTTP message: {}", error.message());
+      }
+    }
+    return {};
+  }
+
+  Message& get_message() { return message_; }
+
+ private:
+  using SystemError = boost::system::error_code;
+  using Text = boost::beast::string_view;
+
+  void on_request_impl(boost::beast::http::verb, Text method, Text target, int, SystemError&) override {
+    if constexpr (std::is_same_v<Message, HttpRequest>) {
+      message_.method = method;
+      message_.target = target;
+    }
+  }
+  void on_response_impl(int status, Text, int, SystemError&) override {
+    if constexpr (std::is_same_v<Message, HttpResponse>) {
+      message_.status = status;
+    }
+  }
+  void on_field_impl(boost::beast::http::field, Text name, Text value, SystemError&) override {
+    message_.headers.emplace_back(name, value);
+  }
+  void on_header_impl(SystemError&) override {}
+  void on_body_init_impl(const boost::optional<uint64_t>& body_bytes, SystemError&) override {
+    constexpr uint64_t kMaxReservedBytes = 4 << 20;
+    message_.body.reserve(std::min(body_bytes.value_or(0), kMaxReservedBytes));
+  }
+  size_t on_body_impl(Text body, SystemError&) override {
+    message_.body.append(body);
+    return body.size();
+  }
+  void on_chunk_header_impl(uint64_t, Text, SystemError&) override {}
+  size_t on_chunk_body_impl(uint64_t, Text body, SystemError& error) override {
+    return on_body_impl(body, error);
+  }
+  void on_finish_impl(SystemError&) override {}
+
+  size_t max_body_bytes_;
+  Message message_;
+};
+
+// Appends the header lines, Content-Length and the blank line that ends the head.
+inline void append_header_lines(std::string& head, const HttpHeaders& headers, size_t body_bytes) {
+  for (const auto& [name, value] : headers) {
+    head.append(name).append(": ");
+    // A line break in a value would start another header.
+    head.append(value, 0, value.find_first_of("\r\n")).append("\r\n");
+  }
+  head.append("Content-Length: ").append(std::to_string(body_bytes)).append("\r\n\r\n");
+}
+
+}  // namespace driftless

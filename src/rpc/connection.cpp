@@ -1,0 +1,94 @@
+#include "rpc/connection.h"
+
+namespace driftless {
+namespace {
+
+constexpr size_t kMaxIdleWriteBufferBytes = size_t{4} << 20;
+
+}  // namespace
+
+RpcConnection::RpcConnection(EventLoop& loop, FrameHandler on_frame, CloseHandler on_closed)
+    : loop_(loop), on_frame_(std::move(on_frame)), on_closed_(std::move(on_closed)) {}
+
+void RpcConnection::start(std::unique_ptr<Stream> stream) {
+  if (!is_closed_) {
+    stream_ = std::move(stream);
+    read_frames();
+    schedule_write();
+  }
+}
+
+void RpcConnection::send(const Frame& frame) {
+  if (!is_closed_) {
+    append_frame(queued_frames_, frame);
+    schedule_write();
+  }
+}
+
+void RpcConnection::close(const Error& reason) {
+  if (std::exchange(is_closed_, true)) {
+    return;
+  }
+  const auto self = shared_from_this();
+  if (stream_) {
+    stream_->close();
+  }
+  queued_frames_.clear();
+  on_closed_(reason);
+}
+
+void RpcConnection::read_frames() {
+  stream_->read_some(receive_buffer_.prepare_read(), [self = shared_from_this()](Result<size_t> read_bytes) {
+    const Status status = read_bytes.and_then([&](size_t byte_count) {
+      self->receive_buffer_.commit_read(byte_count);
+      return self->dispatch_frames();
+    });
+    if (!status) {
+      self->close(status.error());
+    } else if (!self->is_closed_) {
+      self->read_frames();
+    }
+  });
+}
+
+Status RpcConnection::dispatch_frames() {
+  std::string_view input = receive_buffer_.get_data();
+  while (!is_closed_) {
+    const auto frame = consume_frame(input);
+    DRIFTLESS_RETURN_IF_ERROR(frame);
+    if (!*frame) {
+      break;
+    }
+    on_frame_(*this, **frame);
+  }
+  receive_buffer_.consume(receive_buffer_.get_data().size() - input.size());
+  return {};
+}
+
+void RpcConnection::schedule_write() {
+  if (stream_ && !is_writing_ && !queued_frames_.empty()) {
+    is_writing_ = true;
+    loop_.post([self = shared_from_this()] { self->write_frames(); });
+  }
+}
+
+void RpcConnection::write_frames() {
+  if (frames_in_flight_.capacity() > kMaxIdleWriteBufferBytes) {
+    std::string().swap(frames_in_flight_);
+  }
+  frames_in_flight_.clear();
+  is_writing_ = !queued_frames_.empty();
+  if (!is_writing_) {
+    return;
+  }
+  frames_in_flight_.swap(queued_frames_);
+  stream_->write(frames_in_flight_, {}, [self = shared_from_this()](Status status) {
+    if (status) {
+      self->write_frames();
+    } else {
+      self->close(status.error());
+    }
+  });
+}
+
+}  // namespace driftless

@@ -1,0 +1,47 @@
+// Sends and receives RPC frames on one stream, for the client and the server alike.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "rpc/frame.h"
+#include "rpc/receive_buffer.h"
+#include "rpc/stream.h"
+
+namespace driftless {
+
+// Used on its loop's thread only. Keeps itself alive while its stream is open.
+class RpcConnection : public std::enable_shared_from_this<RpcConnection> {
+ public:
+  using FrameHandler = Callback<void(RpcConnection&, const Frame&)>;
+  using CloseHandler = Callback<void(const Error&)>;
+
+  RpcConnection(EventLoop& loop, FrameHandler on_frame, CloseHandler on_closed);
+
+  // Starts reading, and sends the frames queued so far.
+  void start(std::unique_ptr<Stream> stream);
+  // Queues the frame. The frames of one loop iteration share a write.
+  void send(const Frame& frame);
+  // Drops the queue and runs on_closed, once.
+  void close(const Error& reason);
+
+  size_t get_queued_bytes() const { return queued_frames_.size(); }
+
+ private:
+  void read_frames();
+  Status dispatch_frames();
+  void schedule_write();
+  void write_frames();
+
+  EventLoop& loop_;
+  FrameHandler on_frame_;
+  CloseHandler on_closed_;
+  std::unique_ptr<Stream> stream_;
+  ReceiveBuffer receive_buffer_;
+  std::string queued_frames_;
+  std::string frames_in_flight_;
+  bool is_writing_ = false;
+  bool is_closed_ = false;
+};
+
+}  // namespace driftless

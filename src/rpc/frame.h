@@ -1,0 +1,27 @@
+// The RPC frame format, which docs/formats.md specifies.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "rpc/message.h"
+
+namespace driftless {
+
+inline constexpr size_t kMaxFramePayloadBytes = size_t{256} << 20;
+
+struct Frame {
+  MethodId method{};
+  uint64_t call_id = 0;            // Zero in a request that has no reply.
+  std::optional<ErrorCode> error;  // Set in a failed reply, whose payload is the error message.
+  std::string_view payload;
+};
+
+// frame.payload has at most kMaxFramePayloadBytes.
+void append_frame(std::string& output, const Frame& frame);
+
+// Removes the first frame from input and returns it, or returns nullopt if input holds only a part of it.
+[[nodiscard]] Result<std::optional<Frame>> consume_frame(std::string_view& input);
+
+}  // namespace driftless

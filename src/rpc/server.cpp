@@ -1,0 +1,90 @@
+#include "rpc/server.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include "rpc/connection.h"
+
+namespace driftless {
+namespace {
+
+// A peer that leaves this many reply bytes unread loses its connection.
+constexpr size_t kMaxQueuedBytes = kMaxFramePayloadBytes;
+
+void send_reply(RpcConnection& connection, uint64_t call_id, Result<std::string> reply) {
+  if (connection.get_queued_bytes() > kMaxQueuedBytes) {
+    connection.close({ErrorCode::kOverloaded, "the peer does not read its replies"});
+    return;
+  }
+  if (reply && reply->size() > kMaxFramePayloadBytes) {
+    reply = make_error(ErrorCode::kInternal, "RPC reply has {} bytes, the limit is {}", reply->size(),
+                       kMaxFramePayloadBytes);
+  }
+  connection.send(
+      reply ? Frame{.call_id = call_id, .payload = *reply}
+            : Frame{.call_id = call_id, .error = reply.error().code, .payload = reply.error().message});
+}
+
+}  // namespace
+
+class RpcServer::Dispatcher {
+ public:
+  Dispatcher(EventLoop& event_loop, TlsContextPointer tls_context)
+      : loop(event_loop), tls(std::move(tls_context)) {}
+
+  void dispatch_request(RpcConnection& connection, const Frame& request) {
+    Responder<std::string> respond = [&loop = loop, weak_connection = connection.weak_from_this(),
+                                      call_id = request.call_id](Result<std::string> reply) {
+      if (call_id == 0) {
+        return;
+      }
+      loop.dispatch([weak_connection, call_id, reply = std::move(reply)]() mutable {
+        if (const auto open_connection = weak_connection.lock()) {
+          send_reply(*open_connection, call_id, std::move(reply));
+        }
+      });
+    };
+    const auto handler = handlers.find(request.method);
+    if (handler == handlers.end()) {
+      respond(make_error(ErrorCode::kUnavailable, "this process has no RPC method {:08x}",
+                         to_underlying(request.method)));
+      return;
+    }
+    handler->second(request.payload, std::move(respond));
+  }
+
+  EventLoop& loop;
+  const TlsContextPointer tls;
+  absl::flat_hash_map<MethodId, Callback<void(std::string_view, Responder<std::string>)>> handlers;
+  std::unique_ptr<Listener> listener;
+};
+
+RpcServer::RpcServer(EventLoop& loop, TlsContextPointer tls)
+    : dispatcher_(std::make_shared<Dispatcher>(loop, std::move(tls))) {}
+
+RpcServer::~RpcServer() = default;
+
+void RpcServer::register_serialized(MethodId method,
+                                    Callback<void(std::string_view, Responder<std::string>)> handler) {
+  DRIFTLESS_CHECK(!dispatcher_->listener);
+  DRIFTLESS_CHECK(dispatcher_->handlers.emplace(method, std::move(handler)).second);
+}
+
+Result<std::string> RpcServer::listen(const std::string& address) {
+  const auto accept = [&loop = dispatcher_->loop, weak_dispatcher = std::weak_ptr(dispatcher_)](
+                          size_t, std::unique_ptr<Stream> stream) {
+    auto on_frame = [weak_dispatcher](RpcConnection& connection, const Frame& request) {
+      if (const auto dispatcher = weak_dispatcher.lock()) {
+        dispatcher->dispatch_request(connection, request);
+      } else {
+        connection.close({ErrorCode::kUnavailable, "server shut down"});
+      }
+    };
+    std::make_shared<RpcConnection>(loop, std::move(on_frame), [](const Error&) {})->start(std::move(stream));
+  };
+  auto listener = Listener::create(address, {&dispatcher_->loop}, dispatcher_->tls, accept);
+  DRIFTLESS_RETURN_IF_ERROR(listener);
+  dispatcher_->listener = std::move(*listener);
+  return dispatcher_->listener->get_address();
+}
+
+}  // namespace driftless

@@ -1,0 +1,222 @@
+#include "rpc/stream.h"
+
+#include <netinet/tcp.h>
+
+#include <boost/asio/connect.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <boost/asio/write.hpp>
+#include <charconv>
+
+namespace driftless {
+namespace {
+
+namespace asio = boost::asio;
+using asio::ip::tcp;
+using SystemError = boost::system::error_code;
+using StreamCallback = Callback<void(Result<std::unique_ptr<Stream>>)>;
+
+constexpr auto kConnectTimeout = std::chrono::seconds(3);
+constexpr auto kAcceptRetryDelay = std::chrono::milliseconds(50);
+
+// Without these limits, a connection that a partition cut would stay in retransmission backoff for minutes
+// after the network heals, and a connection from a dead machine would stay open.
+constexpr int kUnacknowledgedDataTimeoutMs = 10000;
+constexpr int kKeepAliveIdleSeconds = 60;
+
+tl::unexpected<Error> make_stream_error(const SystemError& error) {
+  return tl::unexpected(Error{ErrorCode::kUnavailable, error.message()});
+}
+
+void configure_socket(tcp::socket& socket) {
+  const auto set_option = [&](int level, int name, int value) {
+    setsockopt(socket.native_handle(), level, name, &value, sizeof(value));
+  };
+  set_option(IPPROTO_TCP, TCP_NODELAY, 1);
+  set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, kUnacknowledgedDataTimeoutMs);
+  set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(IPPROTO_TCP, TCP_KEEPIDLE, kKeepAliveIdleSeconds);
+}
+
+template <typename Socket>
+class SocketStream final : public Stream {
+ public:
+  explicit SocketStream(Socket socket) : socket_(std::move(socket)) {}
+
+  void read_some(std::span<char> buffer, Callback<void(Result<size_t>)> on_read) override {
+    socket_.async_read_some(asio::buffer(buffer.data(), buffer.size()),
+                            [on_read = std::move(on_read)](SystemError error, size_t read_bytes) mutable {
+                              on_read(error ? Result<size_t>(make_stream_error(error)) : read_bytes);
+                            });
+  }
+
+  void write(std::string_view head, std::string_view body, Callback<void(Status)> on_written) override {
+    const std::array<asio::const_buffer, 2> buffers{asio::buffer(head), asio::buffer(body)};
+    // The default completion condition would limit each system call to 64 KiB.
+    const auto get_next_size = [](SystemError error, size_t) -> size_t { return error ? 0 : SIZE_MAX; };
+    asio::async_write(socket_, buffers, get_next_size,
+                      [on_written = std::move(on_written)](SystemError error, size_t) mutable {
+                        on_written(error ? Status(make_stream_error(error)) : Status());
+                      });
+  }
+
+  void close() override {
+    SystemError ignored;
+    socket_.lowest_layer().close(ignored);
+  }
+
+ private:
+  Socket socket_;
+};
+
+class Connector : public std::enable_shared_from_this<Connector> {
+ public:
+  Connector(asio::io_context& context, StreamCallback on_connected)
+      : resolver_(context),
+        socket_(context),
+        timer_(context, kConnectTimeout),
+        on_connected_(std::move(on_connected)) {}
+
+  void start(const HostAndPort& address) {
+    auto self = shared_from_this();
+    timer_.async_wait([self](SystemError) { self->finish(asio::error::timed_out); });
+    resolver_.async_resolve(address.host, address.port, tcp::resolver::numeric_service,
+                            [self](SystemError error, const tcp::resolver::results_type& endpoints) {
+                              if (error || !self->on_connected_) {
+                                self->finish(error);
+                                return;
+                              }
+                              asio::async_connect(self->socket_, endpoints,
+                                                  [self](SystemError connect_error, const tcp::endpoint&) {
+                                                    self->finish(connect_error);
+                                                  });
+                            });
+  }
+
+ private:
+  // Only the first call has an effect.
+  void finish(SystemError error) {
+    auto on_connected = std::exchange(on_connected_, nullptr);
+    if (!on_connected) {
+      return;
+    }
+    timer_.cancel();
+    SystemError ignored;
+    // TCP lets a socket connect to itself when the target is a closed local port in the ephemeral range.
+    if (!error && socket_.local_endpoint(ignored) == socket_.remote_endpoint(ignored)) {
+      error = asio::error::connection_refused;
+    }
+    if (error) {
+      socket_.close(ignored);
+      on_connected(make_stream_error(error));
+      return;
+    }
+    configure_socket(socket_);
+    on_connected(std::make_unique<SocketStream<tcp::socket>>(std::move(socket_)));
+  }
+
+  tcp::resolver resolver_;
+  tcp::socket socket_;
+  asio::steady_timer timer_;
+  StreamCallback on_connected_;
+};
+
+// Runs on loops[0].
+struct AcceptLoop : std::enable_shared_from_this<AcceptLoop> {
+  AcceptLoop(std::vector<EventLoop*> event_loops, Listener::Acceptor on_accepted)
+      : loops(std::move(event_loops)), acceptor(std::move(on_accepted)), socket(loops[0]->get_context()) {}
+
+  void accept_next() {
+    const size_t loop_index = accepted_count++ % loops.size();
+    socket.async_accept(loops[loop_index]->get_context(), [self = shared_from_this(), loop_index](
+                                                              SystemError error, tcp::socket peer) {
+      if (!self->socket.is_open()) {
+        return;
+      }
+      if (error) {  // Typically the file descriptor limit.
+        self->loops[0]->post_after(kAcceptRetryDelay, [self] { self->accept_next(); });
+        return;
+      }
+      configure_socket(peer);
+      self->loops[loop_index]->dispatch(
+          [acceptor = self->acceptor, loop_index, peer = std::move(peer)]() mutable {
+            acceptor(loop_index, std::make_unique<SocketStream<tcp::socket>>(std::move(peer)));
+          });
+      self->accept_next();
+    });
+  }
+
+  std::vector<EventLoop*> loops;
+  Listener::Acceptor acceptor;
+  tcp::acceptor socket;
+  size_t accepted_count = 0;
+};
+
+class TcpListener final : public Listener {
+ public:
+  explicit TcpListener(std::shared_ptr<AcceptLoop> accept_loop)
+      : accept_loop_(std::move(accept_loop)), endpoint_(accept_loop_->socket.local_endpoint()) {
+    accept_loop_->loops[0]->post([accept_loop = accept_loop_] { accept_loop->accept_next(); });
+  }
+
+  ~TcpListener() override {
+    accept_loop_->loops[0]->post([accept_loop = accept_loop_] { accept_loop->socket.close(); });
+  }
+
+  std::string get_address() const override {
+    const std::string host = endpoint_.address().to_string();
+    return fmt::format("{}:{}", endpoint_.address().is_v6() ? "[" + host + "]" : host, endpoint_.port());
+  }
+
+ private:
+  std::shared_ptr<AcceptLoop> accept_loop_;
+  tcp::endpoint endpoint_;
+};
+
+}  // namespace
+
+Result<HostAndPort> split_address(std::string_view address) {
+  const size_t colon = address.rfind(':');
+  std::string_view host = address.substr(0, colon);
+  const std::string_view port = colon == std::string_view::npos ? "" : address.substr(colon + 1);
+  uint16_t port_number = 0;
+  const auto [end, error] = std::from_chars(port.begin(), port.end(), port_number);
+  if (host.empty() || error != std::errc{} || end != port.end()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "address must be HOST:PORT with a port up to 65535, got \"{}\"", address);
+  }
+  if (host.starts_with('[') && host.ends_with(']')) {
+    host = host.substr(1, host.size() - 2);
+  }
+  return HostAndPort{std::string(host), std::string(port)};
+}
+
+void connect_stream(EventLoop& loop, const std::string& address, TlsContextPointer /*tls*/,
+                    StreamCallback on_connected) {
+  const auto parts = split_address(address);
+  if (!parts) {
+    loop.post([on_connected = std::move(on_connected), error = parts.error()]() mutable {
+      on_connected(tl::unexpected(error));
+    });
+    return;
+  }
+  std::make_shared<Connector>(loop.get_context(), std::move(on_connected))->start(*parts);
+}
+
+Result<std::unique_ptr<Listener>> Listener::create(const std::string& address, std::vector<EventLoop*> loops,
+                                                   TlsContextPointer /*tls*/, Acceptor acceptor) {
+  const auto parts = split_address(address);
+  DRIFTLESS_RETURN_IF_ERROR(parts);
+  auto accept_loop = std::make_shared<AcceptLoop>(std::move(loops), std::move(acceptor));
+  try {
+    asio::io_context& context = accept_loop->loops[0]->get_context();
+    const auto endpoints =
+        tcp::resolver(context).resolve(parts->host, parts->port, tcp::resolver::numeric_service);
+    accept_loop->socket = tcp::acceptor(context, endpoints.begin()->endpoint(), /*reuse_addr=*/true);
+  } catch (const boost::system::system_error& error) {
+    return make_error(ErrorCode::kIoError, "cannot listen on {}: {}", address, error.code().message());
+  }
+  return std::make_unique<TcpListener>(std::move(accept_loop));
+}
+
+}  // namespace driftless

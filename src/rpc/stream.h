@@ -1,0 +1,56 @@
+// TCP connections, with or without TLS: the transport under RPC and HTTP.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/event_loop.h"
+#include "rpc/transport_security.h"
+
+namespace driftless {
+
+// Used on its loop's thread only, with at most one read and one write in progress. The caller keeps the
+// stream and the buffers alive until the callback has run. Failures have the code kUnavailable.
+class Stream {
+ public:
+  virtual ~Stream() = default;
+
+  // Reads at least one byte. The end of the stream is an error.
+  virtual void read_some(std::span<char> buffer, Callback<void(Result<size_t>)> on_read) = 0;
+  // Writes head and then body, completely.
+  virtual void write(std::string_view head, std::string_view body, Callback<void(Status)> on_written) = 0;
+  // Fails the operations in progress.
+  virtual void close() = 0;
+};
+
+// Connects to "host:port". Runs on_connected later, on the loop's thread, where this must be called too.
+void connect_stream(EventLoop& loop, const std::string& address, TlsContextPointer tls,
+                    Callback<void(Result<std::unique_ptr<Stream>>)> on_connected);
+
+// Accepts connections until it is destroyed, and assigns them to the loops in turn.
+class Listener {
+ public:
+  // Runs on loops[loop_index].
+  using Acceptor = std::function<void(size_t loop_index, std::unique_ptr<Stream>)>;
+
+  [[nodiscard]] static Result<std::unique_ptr<Listener>> create(const std::string& address,
+                                                                std::vector<EventLoop*> loops,
+                                                                TlsContextPointer tls, Acceptor acceptor);
+  virtual ~Listener() = default;
+
+  // Returns the bound "host:port".
+  virtual std::string get_address() const = 0;
+};
+
+struct HostAndPort {
+  std::string host;  // An IPv6 address has no brackets.
+  std::string port;
+};
+
+[[nodiscard]] Result<HostAndPort> split_address(std::string_view address);
+
+}  // namespace driftless

@@ -1,0 +1,79 @@
+#include <gtest/gtest.h>
+
+#include "common/limits.h"
+#include "http/client.h"
+#include "http/server.h"
+
+namespace driftless {
+namespace {
+
+using namespace std::chrono_literals;
+
+class HttpTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    client_ = HttpClient::create(client_loop_, "http://" + server_.listen("127.0.0.1:0").value(), nullptr,
+                                 {{"X-Default", "1"}})
+                  .value();
+  }
+  void TearDown() override {
+    client_loop_.stop();
+    server_loop_.stop();
+  }
+
+  static void echo_request(size_t, HttpRequest request, HttpResponder respond) {
+    if (request.target == "/overloaded") {
+      respond(make_error_response({ErrorCode::kOverloaded, "queue \"a\" is full"}));
+    } else {
+      respond({.body = request.method + request.target +
+                       std::string(find_header(request.headers, "x-default")) + request.body});
+    }
+  }
+
+  EventLoop server_loop_{"server"};
+  EventLoop client_loop_{"client"};
+  HttpServer server_{{&server_loop_}, echo_request};
+  std::unique_ptr<HttpClient> client_;
+};
+
+TEST_F(HttpTest, echoes_bodies_up_to_the_limit) {
+  for (const size_t body_bytes : {size_t{0}, size_t{100}, kMaxRequestBodyBytes, size_t{1}}) {
+    const std::string body(body_bytes, 'x');
+    EXPECT_TRUE(client_->send_blocking({"PUT", "/a", body}, 60s).value().body == "PUT/a1" + body);
+  }
+}
+
+TEST_F(HttpTest, refuses_a_body_above_the_limit) {
+  const auto response =
+      client_->send_blocking({"PUT", "/a", std::string(kMaxRequestBodyBytes + 1, 'x')}, 60s);
+  EXPECT_EQ(response.value().status, 413);
+  EXPECT_EQ(client_->send_blocking({.target = "/a"}, 60s).value().status, 200);
+}
+
+TEST_F(HttpTest, carries_errors_to_the_client) {
+  const HttpResponse response = client_->send_blocking({.target = "/overloaded"}, 60s).value();
+  EXPECT_EQ(response.status, 429);
+  EXPECT_EQ(find_header(response.headers, "retry-after"), "1");
+  EXPECT_EQ(parse_error_response(response).code, ErrorCode::kOverloaded);
+  EXPECT_EQ(parse_error_response(response).message, "queue \"a\" is full");
+}
+
+TEST_F(HttpTest, times_out_when_the_server_stalls) {
+  server_loop_.stop();
+  EXPECT_EQ(client_->send_blocking({.target = "/a"}, 20ms).error().code, ErrorCode::kTimeout);
+}
+
+TEST(PercentEncodingTest, round_trips_every_byte_and_keeps_plus_signs) {
+  std::string bytes;
+  for (int byte = 0; byte < 256; ++byte) {
+    bytes += static_cast<char>(byte);
+  }
+  EXPECT_EQ(decode_percent(encode_percent(bytes)).value(), bytes);
+  EXPECT_EQ(decode_percent("a+b%2Fc").value(), "a+b/c");
+  for (const char* invalid : {"%", "a%4", "%zz", "abc%"}) {
+    EXPECT_FALSE(decode_percent(invalid)) << invalid;
+  }
+}
+
+}  // namespace
+}  // namespace driftless

@@ -1,0 +1,121 @@
+#include <gtest/gtest.h>
+
+#include <latch>
+
+#include "proto/write.pb.h"
+#include "rpc/client.h"
+#include "rpc/frame.h"
+#include "rpc/server.h"
+
+namespace driftless {
+namespace {
+
+using namespace std::chrono_literals;
+using proto::StoredPassage;
+
+StoredPassage make_request(std::string id, std::string text = "") {
+  StoredPassage request;
+  request.set_id(std::move(id));
+  request.set_text(std::move(text));
+  return request;
+}
+
+class RpcTest : public testing::Test {
+ protected:
+  void SetUp() override { start_server("127.0.0.1:0"); }
+  void TearDown() override {
+    client_loop_.stop();
+    stop_server();
+  }
+
+  void start_server(const std::string& address) {
+    server_loop_ = std::make_unique<EventLoop>("server");
+    server_ = std::make_unique<RpcServer>(*server_loop_);
+    server_->register_method<StoredPassage, StoredPassage>(
+        [count = uint64_t{0}](StoredPassage request, Responder<StoredPassage> respond) mutable {
+          request.set_version(++count);
+          if (request.id() == "fail") {
+            respond(make_error(ErrorCode::kNotPrimary, "expected failure"));
+          } else if (request.id() != "ignore") {
+            respond(request);
+          }
+        });
+    address_ = server_->listen(address).value();
+  }
+
+  void stop_server() {
+    server_loop_->stop();
+    server_.reset();
+    server_loop_.reset();
+  }
+
+  Result<StoredPassage> call(const StoredPassage& request, Duration timeout = 30s) {
+    return client_.call_blocking<StoredPassage>(address_, request, timeout);
+  }
+
+  EventLoop client_loop_{"client"};
+  RpcClient client_{client_loop_};
+  std::unique_ptr<EventLoop> server_loop_;
+  std::unique_ptr<RpcServer> server_;
+  std::string address_;
+};
+
+TEST_F(RpcTest, returns_small_and_large_replies) {
+  for (const size_t text_bytes : {0, 10, 70'000, 40'000'000, 10}) {
+    const std::string text(text_bytes, 'x');
+    EXPECT_TRUE(call(make_request("a", text)).value().text() == text);
+  }
+}
+
+TEST_F(RpcTest, returns_the_handler_error) {
+  const Error error = call(make_request("fail")).error();
+  EXPECT_EQ(error.code, ErrorCode::kNotPrimary);
+  EXPECT_EQ(error.message, "expected failure");
+}
+
+TEST_F(RpcTest, delivers_requests_in_call_order) {
+  constexpr uint64_t kCallCount = 20000;
+  std::latch done(kCallCount);
+  for (uint64_t number = 1; number <= kCallCount; ++number) {
+    client_.call<StoredPassage>(address_, make_request("a"), 30s, [&, number](Result<StoredPassage> reply) {
+      EXPECT_EQ(reply.value().version(), number);
+      done.count_down();
+    });
+  }
+  done.wait();
+}
+
+TEST_F(RpcTest, times_out_and_keeps_the_connection) {
+  EXPECT_EQ(call(make_request("ignore"), 20ms).error().code, ErrorCode::kTimeout);
+  EXPECT_EQ(call(make_request("a")).value().version(), 2);
+}
+
+TEST_F(RpcTest, reconnects_after_a_server_restart) {
+  ASSERT_TRUE(call(make_request("a")));
+  stop_server();
+  EXPECT_EQ(call(make_request("a")).error().code, ErrorCode::kUnavailable);
+  start_server(address_);
+  EXPECT_TRUE(call(make_request("a")));
+}
+
+TEST_F(RpcTest, refuses_an_unknown_method_and_a_port_in_use) {
+  EXPECT_FALSE(client_.call_blocking<StoredPassage>(address_, proto::GetRequest(), 30s));
+  EXPECT_EQ(RpcServer(client_loop_).listen(address_).error().code, ErrorCode::kIoError);
+}
+
+TEST(FrameTest, waits_for_the_whole_frame_and_rejects_other_protocols) {
+  std::string bytes;
+  append_frame(bytes, {.method = MethodId{7}, .call_id = 9, .payload = "payload"});
+  for (size_t length = 0; length < bytes.size(); ++length) {
+    std::string_view prefix(bytes.data(), length);
+    EXPECT_FALSE(consume_frame(prefix).value());
+  }
+  std::string_view input = bytes;
+  EXPECT_EQ(consume_frame(input).value()->payload, "payload");
+  EXPECT_TRUE(input.empty());
+  input = "GET / HTTP/1.1\r\nHost: localhost\r\n\r\n";
+  EXPECT_FALSE(consume_frame(input));
+}
+
+}  // namespace
+}  // namespace driftless
