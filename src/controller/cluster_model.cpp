@@ -1,0 +1,88 @@
+#include "controller/cluster_model.h"
+
+#include <algorithm>
+
+#include "controller/placement.h"
+#include "replication/configuration.h"
+
+namespace driftless {
+namespace {
+
+proto::ReplicaState compare_with_reference(const proto::SpaceReport* report) {
+  if (report == nullptr) {
+    return proto::REPLICA_UNVERIFIED;
+  }
+  if (report->state() != proto::REPLICA_VERIFIED || report->measured_space() == report->space()) {
+    return report->state();
+  }
+  return report->measured_space() == 0 ? proto::REPLICA_UNVERIFIED : proto::REPLICA_DRIFTED;
+}
+
+}  // namespace
+
+const proto::SpaceReport* find_space_report(
+    const google::protobuf::RepeatedPtrField<proto::SpaceReport>& reports, uint64_t space) {
+  const auto found = std::ranges::find(reports, space, &proto::SpaceReport::space);
+  return found == reports.end() ? nullptr : &*found;
+}
+
+bool is_verified(const proto::SpaceReport* report) {
+  return compare_with_reference(report) == proto::REPLICA_VERIFIED;
+}
+
+bool is_searchable(const proto::ReplicaRoute& replica) {
+  return replica.is_reachable() && replica.state() == proto::REPLICA_VERIFIED;
+}
+
+const proto::ReplicaStatus* ClusterModel::find_replica(std::string_view node, uint32_t shard) const {
+  const auto member = members.find(node);
+  if (member == members.end() || !member->second.member.is_alive()) {
+    return nullptr;
+  }
+  const auto replica = member->second.replicas.find(shard);
+  return replica == member->second.replicas.end() ? nullptr : &replica->second;
+}
+
+bool ClusterModel::is_alive(std::string_view name) const {
+  const auto member = members.find(name);
+  return member != members.end() && member->second.member.is_alive();
+}
+
+proto::ClusterTotals ClusterModel::compute_totals() const {
+  proto::ClusterTotals totals;
+  totals.set_drift_alarm_count(cluster.drift_alarm_count());
+  for (const ShardState& shard : shards) {
+    totals.set_passage_count(totals.passage_count() + shard.passage_count);
+  }
+  return totals;
+}
+
+proto::ShardRoute ClusterModel::compute_route(uint32_t shard) const {
+  proto::ShardRoute route;
+  route.set_shard(shard);
+  if (!shards[shard].record) {
+    return route;
+  }
+  const proto::ShardConfiguration& configuration = shards[shard].record->configuration();
+  route.set_epoch(configuration.epoch());
+  route.set_primary(configuration.primary());
+  std::vector<std::string> nodes = list_hosting_nodes(configuration);
+  std::ranges::sort(nodes, NodeNameOrder());
+  for (const std::string& node : nodes) {
+    proto::ReplicaRoute& replica = *route.add_replicas();
+    replica.set_node(node);
+    replica.set_is_reachable(is_alive(node));
+    const proto::ReplicaStatus* status = find_replica(node, shard);
+    if (status == nullptr) {
+      continue;
+    }
+    const auto* report = find_space_report(status->vectors().spaces(), cluster.spaces().active().space());
+    replica.set_measured_space(report == nullptr ? 0 : report->measured_space());
+    replica.set_is_serving(
+        is_in_sync(configuration.activated().members(), node, status->log().incarnation()));
+    replica.set_state(replica.is_serving() ? compare_with_reference(report) : proto::REPLICA_RECOVERING);
+  }
+  return route;
+}
+
+}  // namespace driftless

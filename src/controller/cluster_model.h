@@ -1,0 +1,87 @@
+// What the active controller knows: the records in etcd, and the members' reports.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "common/types.h"
+#include "proto/control.pb.h"
+#include "proto/controller.pb.h"
+
+namespace driftless {
+
+// Counts the changes of one term that members have to learn.
+using ViewVersion = uint64_t;
+
+struct MemberState {
+  proto::Member member;
+  ViewVersion member_version = 0;
+  // Nodes only. Unset until the node's registration is in etcd.
+  std::optional<proto::NodeRecord> record;
+
+  // sequence is zero until the first heartbeat of this term.
+  uint64_t incarnation = 0;
+  uint64_t superseded_incarnation = 0;
+  uint64_t sequence = 0;
+  uint64_t round = 0;
+  ViewVersion applied_view_version = 0;
+  Duration last_heartbeat_time{};  // On ClusterModel::observed_time.
+
+  // A dead node's last reports are kept, but not used.
+  std::map<uint32_t, proto::ReplicaStatus> replicas;
+  proto::EmbedderReport embedder;
+  // The shards that the node hosts, has hosted or has reported in this term, with their last change.
+  std::map<uint32_t, ViewVersion> assignment_versions;
+
+  bool is_node() const { return member.role() == proto::ROLE_NODE; }
+  bool is_reporting() const { return member.is_alive() && sequence > 0; }
+};
+
+struct ShardState {
+  // Unset until the shard is placed.
+  std::optional<proto::ShardRecord> record;
+  proto::ShardRoute route;
+  ViewVersion route_version = 0;
+  // The last count that a serving replica reported.
+  uint64_t passage_count = 0;
+  // Until this observed time, the first epoch waits for the reports of all live members.
+  Duration first_epoch_deadline{};
+  // The nodes that have the shard in assignment_versions.
+  std::set<std::string> subscribers;
+  std::set<std::string> repair_grants;
+  // The planner's reason why the shard cannot commit writes, or empty.
+  std::string blocked_reason;
+};
+
+struct ClusterModel {
+  proto::ClusterRecord cluster;
+  std::map<std::string, MemberState, std::less<>> members;
+  std::vector<ShardState> shards;
+  // The time for which this term has been able to receive heartbeats. It stands still while the controller
+  // is paused or starved, so that such a controller declares no member dead.
+  Duration observed_time{};
+
+  // Returns null unless the node is alive and runs a replica of the shard.
+  const proto::ReplicaStatus* find_replica(std::string_view node, uint32_t shard) const;
+  bool is_alive(std::string_view name) const;
+  proto::ClusterTotals compute_totals() const;
+
+  // Derives the route from the shard's configuration and reports. A replica whose fingerprint is not the
+  // reference space is drifted, whatever state it reports.
+  proto::ShardRoute compute_route(uint32_t shard) const;
+};
+
+// Returns null if the space is not among the reports.
+const proto::SpaceReport* find_space_report(
+    const google::protobuf::RepeatedPtrField<proto::SpaceReport>& reports, uint64_t space);
+
+// Whether the report exists, is verified, and has the fingerprint of its space.
+bool is_verified(const proto::SpaceReport* report);
+
+// Whether a search can use the replica.
+bool is_searchable(const proto::ReplicaRoute& replica);
+
+}  // namespace driftless

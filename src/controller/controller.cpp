@@ -1,0 +1,211 @@
+#include "controller/controller.h"
+
+#include <spdlog/spdlog.h>
+
+#include <condition_variable>
+#include <stop_token>
+
+#include "common/thread_pool.h"
+#include "controller/active_term.h"
+#include "controller/election.h"
+#include "drift/drift_service.h"
+#include "embedding/model_builder.h"
+#include "metadata/control_client.h"
+
+namespace driftless {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kTickInterval = 20ms;
+// Of a longer gap between ticks only this much counts, since the loop has not handled heartbeats either.
+constexpr Duration kMaxObservedTickInterval = 100ms;
+constexpr Duration kCampaignInterval = 100ms;
+constexpr Duration kRenewalInterval = 300ms;
+// Longer than the lease. A controller that is cut off from etcd then makes the members look for another.
+constexpr Duration kRenewalTimeout = 3s;
+
+// Returns false if a stop is requested.
+bool sleep_unless_stopped(const std::stop_token& stop, Duration duration) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any().wait_for(lock, stop, duration, [] { return false; });
+  return !stop.stop_requested();
+}
+
+}  // namespace
+
+class Controller::State {
+ public:
+  explicit State(ControllerOptions options) : options_(std::move(options)) {}
+
+  ~State() {
+    election_thread_ = {};
+    control_.stop();
+    loop_.stop();
+    drift_.stop();
+    etcd_loop_.stop();
+  }
+
+  Status start() {
+    auto etcd = EtcdClient::create(etcd_loop_, options_.etcd_urls, options_.tls);
+    DRIFTLESS_RETURN_IF_ERROR(etcd);
+    etcd_ = std::move(*etcd);
+    const auto model = load_model_or_default(options_.model_path).and_then([this](const auto& bundle) {
+      return drift_.add_model(*bundle);
+    });
+    DRIFTLESS_RETURN_IF_ERROR(model);
+    initial_model_ = *model;
+
+    register_methods();
+    const auto bound_address = server_.listen(options_.listen_address);
+    DRIFTLESS_RETURN_IF_ERROR(bound_address);
+    address_ = options_.advertised_address.empty() ? *bound_address : options_.advertised_address;
+    DRIFTLESS_RETURN_IF_ERROR(control_.start(address_));
+
+    loop_.post_periodically(kTickInterval, [this, last_tick = Clock::now()]() mutable {
+      const TimePoint previous_tick = std::exchange(last_tick, Clock::now());
+      if (const auto term = find_term()) {
+        (*term)->advance_time(std::min(last_tick - previous_tick, kMaxObservedTickInterval));
+      }
+    });
+    election_thread_ = std::jthread([this](const std::stop_token& stop) { run_elections(stop); });
+    return {};
+  }
+
+  const std::string& get_address() const { return address_; }
+
+ private:
+  void register_methods() {
+    drift_.register_methods(server_);
+    control_.register_methods(server_);
+    server_.register_method<proto::HeartbeatRequest, proto::HeartbeatResponse>(
+        [this](auto request, auto respond) {
+          respond(find_term().and_then([&](const auto& term) { return term->handle_heartbeat(request); }));
+        });
+    server_.register_method<proto::ClusterStateRequest, proto::ClusterStateResponse>(
+        [this](auto /*request*/, auto respond) {
+          if (const auto term = find_term()) {
+            (*term)->request_cluster_state(std::move(respond));
+          } else {
+            respond(tl::unexpected(term.error()));
+          }
+        });
+  }
+
+  // As a member, a controller receives the spaces and so keeps a copy of every model in use.
+  ControlClientOptions make_member_options() {
+    return {.name = options_.name,
+            .role = proto::ROLE_CONTROLLER,
+            .data_directory = options_.data_directory,
+            .tls = options_.tls,
+            .collect_report =
+                [this] {
+                  proto::MemberReport report;
+                  *report.mutable_embedder() = drift_.get_report();
+                  for (proto::DriftIncident& incident : drift_.get_incidents().list_unreported()) {
+                    *report.add_incidents() = std::move(incident);
+                  }
+                  return report;
+                },
+            .on_view =
+                [this](const ClusterViewPointer& view, std::span<const ShardId> /*changed_shards*/) {
+                  drift_.set_peers(view->list_peer_addresses(options_.name));
+                  drift_.set_spaces(view->settings.spaces());
+                },
+            .on_incident_stored =
+                [this](const std::string& id, uint32_t revision) {
+                  drift_.get_incidents().acknowledge(id, revision);
+                }};
+  }
+
+  Result<std::shared_ptr<ActiveTerm>> find_term() const {
+    const std::lock_guard lock(term_mutex_);
+    if (!term_) {
+      return make_error(ErrorCode::kNotPrimary, "{} is not the active controller", options_.name);
+    }
+    return term_;
+  }
+
+  void set_term(std::shared_ptr<ActiveTerm> term) {
+    const std::lock_guard lock(term_mutex_);
+    term_ = std::move(term);
+  }
+
+  void run_elections(const std::stop_token& stop) {
+    set_thread_name("election");
+    proto::LeaderRecord candidate;
+    candidate.set_name(options_.name);
+    candidate.set_address(address_);
+    Election election(*etcd_, candidate);
+    TimePoint next_log_time = Clock::now() + 3s;
+    do {
+      const auto result = election.run_campaign();
+      if (result) {
+        control_.set_controller_addresses({result->leader.address()});
+        if (result->won_revision != 0) {
+          serve_term(stop, election, result->won_revision);
+        }
+      } else if (Clock::now() >= next_log_time) {
+        spdlog::warn("cannot campaign: {}", result.error().message);
+        next_log_time = Clock::now() + 10s;
+      }
+    } while (sleep_unless_stopped(stop, kCampaignInterval));
+  }
+
+  void serve_term(const std::stop_token& stop, Election& election, EtcdRevision leader_revision) {
+    const auto term = std::make_shared<ActiveTerm>(options_, initial_model_, *etcd_, leader_revision, rpc_);
+    set_term(term);
+    Status renewal;
+    TimePoint renewal_time = Clock::now();
+    while (sleep_unless_stopped(stop, renewal ? kRenewalInterval : kTickInterval) && !term->has_failed()) {
+      renewal = election.renew_term();
+      if (renewal) {
+        renewal_time = Clock::now();
+      } else if (renewal.error().code == ErrorCode::kNotPrimary ||
+                 Clock::now() - renewal_time > kRenewalTimeout) {
+        spdlog::warn("the term ends: {}", renewal.error().message);
+        break;
+      }
+    }
+    set_term(nullptr);
+    term->stop();
+    // If this fails, the lease expires.
+    std::ignore = election.resign_term();
+  }
+
+  const ControllerOptions options_;
+  std::string address_;
+  proto::ModelReference initial_model_;
+
+  EventLoop loop_{"rpc"};
+  EventLoop etcd_loop_{"etcd"};
+  RpcServer server_{loop_, options_.tls};
+  RpcClient rpc_{loop_, options_.tls};
+  std::unique_ptr<EtcdClient> etcd_;
+  ControlClient control_{make_member_options()};
+  DriftService drift_{{.process_name = options_.name,
+                       .model_directory = options_.data_directory / "models",
+                       .tls = options_.tls,
+                       .on_change = [this] { control_.request_heartbeat(); }}};
+
+  mutable std::mutex term_mutex_;
+  std::shared_ptr<ActiveTerm> term_;  // Null on a standby.
+  std::jthread election_thread_;
+};
+
+Result<std::unique_ptr<Controller>> Controller::start(ControllerOptions options) {
+  auto state = std::make_unique<State>(std::move(options));
+  DRIFTLESS_RETURN_IF_ERROR(state->start());
+  return std::unique_ptr<Controller>(new Controller(std::move(state)));
+}
+
+Controller::Controller(std::unique_ptr<State> state) : state_(std::move(state)) {}
+
+Controller::~Controller() = default;
+
+const std::string& Controller::get_address() const {
+  return state_->get_address();
+}
+
+}  // namespace driftless

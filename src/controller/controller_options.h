@@ -1,0 +1,33 @@
+// The settings of a controller process.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "controller/coordinator.h"
+#include "rpc/transport_security.h"
+
+namespace driftless {
+
+inline constexpr uint32_t kMaxShardCount = 4096;
+inline constexpr uint32_t kMaxReplicaCount = 7;
+
+struct ControllerOptions {
+  std::string name;
+  std::string listen_address;
+  // Empty means the bound address.
+  std::string advertised_address;
+  std::filesystem::path data_directory;
+  std::vector<std::string> etcd_urls;
+  TlsContextPointer tls;
+
+  // These apply only when this controller creates the cluster. An empty path means the default model.
+  std::filesystem::path model_path;
+  uint32_t shard_count = 4;
+  uint32_t replica_count = 3;
+
+  CoordinatorOptions coordinator;
+};
+
+}  // namespace driftless

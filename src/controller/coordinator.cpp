@@ -1,0 +1,138 @@
+// The coordinator's derived state: liveness, routes, assignments, repair grants and prompts.
+#include "controller/coordinator.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "controller/repair_grants.h"
+
+namespace driftless {
+namespace {
+
+// Extra time for a node to find a new controller: its heartbeat to the old one may first have to time out.
+constexpr Duration kTakeoverGracePeriod = std::chrono::milliseconds(500);
+
+}  // namespace
+
+Coordinator::Coordinator(CoordinatorOptions options, uint64_t term,
+                         std::span<const proto::StoredRecord> records)
+    : options_(options), term_(term), round_(term) {
+  DRIFTLESS_CHECK(!records.empty() && records.front().has_cluster());
+  for (const proto::StoredRecord& record : records) {
+    apply_record(record);
+  }
+  for (auto& [name, state] : model_.members) {
+    state.last_heartbeat_time = kTakeoverGracePeriod;
+  }
+  prompt_members();
+}
+
+proto::ClusterSettings Coordinator::get_settings() const {
+  proto::ClusterSettings settings;
+  settings.set_cluster_id(model_.cluster.cluster_id());
+  settings.set_shard_count(model_.cluster.shard_count());
+  settings.set_replica_count(model_.cluster.replica_count());
+  *settings.mutable_spaces() = model_.cluster.spaces();
+  settings.set_is_fault_injection_enabled(options_.is_fault_injection_enabled);
+  return settings;
+}
+
+void Coordinator::advance_time(Duration elapsed) {
+  model_.observed_time += elapsed;
+  for (auto& [name, state] : model_.members) {
+    if (state.member.is_alive() &&
+        model_.observed_time - state.last_heartbeat_time > options_.failure_timeout) {
+      proto::Member member = state.member;
+      member.set_is_alive(false);
+      update_member(state, member);
+    }
+  }
+  finish_warm_up();
+  has_unplanned_changes_ = true;
+}
+
+void Coordinator::handle_shard_change(uint32_t shard) {
+  ShardState& state = model_.shards[shard];
+  proto::ShardRoute route = model_.compute_route(shard);
+  if (state.route_version == 0 || route.SerializeAsString() != state.route.SerializeAsString()) {
+    state.route = std::move(route);
+    state.route_version = ++view_version_;
+    have_routes_changed_ = true;
+    are_grants_stale_ = true;
+  }
+  // A backup may not have applied the last acknowledged write yet, so the primary's count takes precedence.
+  for (const proto::ReplicaRoute& replica : state.route.replicas()) {
+    if (replica.is_serving()) {
+      state.passage_count = model_.find_replica(replica.node(), shard)->passage_count();
+      if (replica.node() == state.route.primary()) {
+        break;
+      }
+    }
+  }
+  unplanned_shards_.insert(shard);
+  has_unplanned_changes_ = true;
+}
+
+void Coordinator::publish_assignment(uint32_t shard, const std::string& node) {
+  model_.shards[shard].subscribers.insert(node);
+  model_.members.at(node).assignment_versions[shard] = ++view_version_;
+  prompted_members_.insert(node);
+}
+
+void Coordinator::update_repair_grants() {
+  if (!std::exchange(are_grants_stale_, false)) {
+    return;
+  }
+  const size_t limit =
+      options_.repair_limit > 0 ? options_.repair_limit : compute_default_repair_limit(model_.cluster);
+  std::vector<std::set<std::string>> grants(model_.shards.size());
+  for (const RepairGrant& grant : choose_repair_grants(model_, limit)) {
+    grants[grant.shard].insert(grant.node);
+  }
+  for (uint32_t shard = 0; shard < grants.size(); ++shard) {
+    std::vector<std::string> changed_nodes;
+    std::ranges::set_symmetric_difference(grants[shard], model_.shards[shard].repair_grants,
+                                          std::back_inserter(changed_nodes));
+    model_.shards[shard].repair_grants = std::move(grants[shard]);
+    for (const std::string& node : changed_nodes) {
+      publish_assignment(shard, node);
+    }
+  }
+}
+
+void Coordinator::prompt_members() {
+  for (const auto& [name, state] : model_.members) {
+    prompted_members_.insert(name);
+  }
+}
+
+std::vector<std::string> Coordinator::take_prompt_addresses() {
+  if (std::exchange(have_routes_changed_, false)) {
+    for (const auto& [name, state] : model_.members) {
+      if (state.member.role() == proto::ROLE_GATEWAY) {
+        prompted_members_.insert(name);
+      }
+    }
+  }
+  std::vector<std::string> addresses;
+  for (const std::string& name : std::exchange(prompted_members_, {})) {
+    if (model_.is_alive(name)) {
+      addresses.push_back(model_.members.at(name).member.address());
+    }
+  }
+  return addresses;
+}
+
+void Coordinator::start_round() {
+  ++round_;
+  prompt_members();
+}
+
+bool Coordinator::is_round_complete() const {
+  return !incidents_.has_queued_incidents() && std::ranges::all_of(model_.members, [&](const auto& entry) {
+    return !entry.second.member.is_alive() || entry.second.round == round_;
+  });
+}
+
+}  // namespace driftless

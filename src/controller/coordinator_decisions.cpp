@@ -1,0 +1,184 @@
+// The coordinator's changes to the records in etcd.
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "controller/coordinator.h"
+#include "controller/placement.h"
+#include "replication/configuration.h"
+#include "replication/planner.h"
+
+namespace driftless {
+namespace {
+
+// Waiting for a slow node to create its replicas saves the epochs that would admit them later.
+constexpr Duration kFirstEpochTimeout = std::chrono::seconds(5);
+
+std::string describe_configuration(const proto::ShardConfiguration& configuration) {
+  std::vector<std::string_view> in_sync_nodes;
+  for (const proto::ShardMember& member : configuration.members()) {
+    if (member.is_in_sync()) {
+      in_sync_nodes.push_back(member.node());
+    }
+  }
+  return fmt::format("shard={} epoch={} activated_epoch={} primary={} in_sync={}", configuration.shard(),
+                     configuration.epoch(), configuration.activated().epoch(), configuration.primary(),
+                     fmt::join(in_sync_nodes, ","));
+}
+
+}  // namespace
+
+Decision Coordinator::plan_decision() {
+  has_unplanned_changes_ = false;
+  Decision decision;
+  // A shard's record may name only nodes whose records are stored, so registrations commit by themselves.
+  plan_registrations(decision);
+  if (decision.get_record_count() > 0 || is_warming_up_) {
+    return decision;
+  }
+  update_repair_grants();
+
+  proto::ClusterRecord cluster = model_.cluster;
+  if (cluster.initial_nodes().empty()) {
+    const std::vector<std::string> nodes = choose_initial_nodes();
+    cluster.mutable_initial_nodes()->Assign(nodes.begin(), nodes.end());
+  } else {
+    plan_shards(decision);
+  }
+  cluster.set_drift_alarm_count(cluster.drift_alarm_count() + incidents_.plan_writes(decision));
+  if (cluster.SerializeAsString() != model_.cluster.SerializeAsString()) {
+    *decision.written.emplace_back().mutable_cluster() = std::move(cluster);
+  }
+  return decision;
+}
+
+void Coordinator::plan_registrations(Decision& decision) const {
+  for (const auto& [name, state] : model_.members) {
+    if (state.is_node() && (!state.record || state.record->address() != state.member.address()) &&
+        decision.has_capacity()) {
+      proto::NodeRecord& record = *decision.written.emplace_back().mutable_node();
+      record = state.record.value_or(proto::NodeRecord());
+      record.set_name(name);
+      record.set_address(state.member.address());
+    }
+  }
+}
+
+std::vector<std::string> Coordinator::choose_initial_nodes() const {
+  std::vector<std::string> nodes;
+  for (const auto& [name, state] : model_.members) {
+    if (state.is_node() && state.is_reporting()) {
+      nodes.push_back(name);
+    }
+  }
+  if (nodes.size() < std::max<size_t>(options_.initial_node_count, model_.cluster.replica_count())) {
+    return {};
+  }
+  std::ranges::sort(nodes, NodeNameOrder());
+  return nodes;
+}
+
+void Coordinator::plan_shards(Decision& decision) {
+  // One record of the capacity is left for the cluster record.
+  for (auto shard = unplanned_shards_.begin();
+       shard != unplanned_shards_.end() && decision.has_capacity(2);) {
+    shard = plan_shard(*shard, decision) ? unplanned_shards_.erase(shard) : std::next(shard);
+  }
+}
+
+bool Coordinator::plan_shard(uint32_t shard, Decision& decision) {
+  ShardState& state = model_.shards[shard];
+  if (!state.record) {
+    const auto& initial_nodes = model_.cluster.initial_nodes();
+    const std::vector<std::string> nodes =
+        place_shard(shard, model_.cluster.replica_count(),
+                    std::vector<std::string>(initial_nodes.begin(), initial_nodes.end()));
+    proto::ShardRecord& record = *decision.written.emplace_back().mutable_shard();
+    *record.mutable_configuration() = create_initial_configuration(ShardId{shard}, nodes);
+    record.mutable_desired_nodes()->Assign(nodes.begin(), nodes.end());
+    return true;
+  }
+
+  const proto::ShardConfiguration& configuration = state.record->configuration();
+  ReplicaReports reports;
+  for (const std::string& node : state.subscribers) {
+    if (const proto::ReplicaStatus* status = model_.find_replica(node, shard)) {
+      reports[node] = status->log();
+    }
+  }
+  if (configuration.primary().empty() && model_.observed_time < state.first_epoch_deadline &&
+      std::ranges::any_of(configuration.members(), [&](const proto::ShardMember& member) {
+        return model_.is_alive(member.node()) && !reports.contains(member.node());
+      })) {
+    return false;
+  }
+
+  const auto& desired_nodes = state.record->desired_nodes();
+  ShardPlan plan = plan_configuration(configuration, reports, {desired_nodes.begin(), desired_nodes.end()});
+  if (plan.configuration) {
+    decision.log_lines.push_back(
+        fmt::format("{}: {}", describe_configuration(*plan.configuration), plan.reason));
+    proto::ShardRecord& record = *decision.written.emplace_back().mutable_shard();
+    *record.mutable_configuration() = std::move(*plan.configuration);
+    *record.mutable_desired_nodes() = desired_nodes;
+    plan.reason.clear();
+  } else if (!plan.reason.empty() && plan.reason != state.blocked_reason) {
+    spdlog::info("{}: {}", describe_configuration(configuration), plan.reason);
+  }
+  state.blocked_reason = std::move(plan.reason);
+  return true;
+}
+
+void Coordinator::apply_decision(const Decision& decision) {
+  for (const std::string& line : decision.log_lines) {
+    spdlog::info("{}", line);
+  }
+  for (const proto::StoredRecord& record : decision.written) {
+    apply_record(record);
+  }
+  for (const proto::StoredRecord& record : decision.deleted) {
+    incidents_.apply_deletion(record.incident());
+  }
+  has_unplanned_changes_ = true;
+}
+
+void Coordinator::apply_record(const proto::StoredRecord& record) {
+  if (record.has_cluster()) {
+    const bool have_spaces_changed =
+        model_.shards.empty() || record.cluster().spaces().revision() != model_.cluster.spaces().revision();
+    model_.cluster = record.cluster();
+    model_.shards.resize(model_.cluster.shard_count());
+    if (have_spaces_changed) {
+      settings_version_ = ++view_version_;
+      for (uint32_t shard = 0; shard < model_.shards.size(); ++shard) {
+        handle_shard_change(shard);
+      }
+      prompt_members();
+    }
+  } else if (record.has_node()) {
+    MemberState& state = model_.members[record.node().name()];
+    state.record = record.node();
+    if (state.member_version == 0) {
+      state.member.set_name(record.node().name());
+      state.member.set_address(record.node().address());
+      state.member.set_is_alive(true);
+      state.member_version = ++view_version_;
+    }
+  } else if (record.has_shard()) {
+    const proto::ShardConfiguration& configuration = record.shard().configuration();
+    ShardState& state = model_.shards.at(configuration.shard());
+    state.record = record.shard();
+    state.first_epoch_deadline = model_.observed_time + kFirstEpochTimeout;
+    std::ranges::move(list_hosting_nodes(configuration),
+                      std::inserter(state.subscribers, state.subscribers.end()));
+    for (const std::string& node : state.subscribers) {
+      publish_assignment(configuration.shard(), node);
+    }
+    handle_shard_change(configuration.shard());
+  } else if (record.has_incident()) {
+    incidents_.apply_write(record.incident());
+  }
+}
+
+}  // namespace driftless

@@ -1,0 +1,37 @@
+// Reads and changes the durable state on behalf of one term.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "controller/decision.h"
+#include "metadata/etcd_client.h"
+
+namespace driftless {
+
+// Not thread-safe. Every method blocks.
+class RecordStore {
+ public:
+  // leader_revision is that of the leader key which this term has written.
+  RecordStore(EtcdClient& etcd, EtcdRevision leader_revision)
+      : etcd_(etcd), leader_revision_(leader_revision), last_revision_(leader_revision) {}
+
+  // Returns every record, the cluster record first.
+  [[nodiscard]] Result<std::vector<proto::StoredRecord>> load_records();
+
+  // Succeeds only if neither the leader key nor one of the decision's keys has changed since this store read
+  // or wrote it. After an error the term must end: the next one rewrites the leader key before it loads, so
+  // a transaction that is still under way either precedes that load or fails.
+  [[nodiscard]] Status commit(const Decision& decision);
+
+  EtcdRevision get_last_revision() const { return last_revision_; }
+
+ private:
+  EtcdClient& etcd_;
+  const EtcdRevision leader_revision_;
+  EtcdRevision last_revision_;
+  std::map<std::string, EtcdRevision> revisions_;
+};
+
+}  // namespace driftless
