@@ -5,23 +5,28 @@
 #include <unistd.h>
 
 #include <cstring>
+#include <thread>
 
 namespace driftless {
 
-Result<DirectoryLock> DirectoryLock::acquire(const std::filesystem::path& directory) {
+Result<DirectoryLock> DirectoryLock::acquire(const std::filesystem::path& directory, Duration timeout) {
   std::error_code error;
   std::filesystem::create_directories(directory, error);
   if (error) {
     return make_error(ErrorCode::kIoError, "cannot create {}: {}", directory.string(), error.message());
   }
   DirectoryLock lock(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (lock.descriptor_ >= 0 && flock(lock.descriptor_, LOCK_EX | LOCK_NB) == 0) {
-    return lock;
+  const TimePoint deadline = Clock::now() + timeout;
+  while (lock.descriptor_ < 0 || flock(lock.descriptor_, LOCK_EX | LOCK_NB) != 0) {
+    if (errno != EWOULDBLOCK) {
+      return make_error(ErrorCode::kIoError, "cannot lock {}: {}", directory.string(), std::strerror(errno));
+    }
+    if (Clock::now() >= deadline) {
+      return make_error(ErrorCode::kConflict, "another process is using {}", directory.string());
+    }
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
   }
-  if (errno == EWOULDBLOCK) {
-    return make_error(ErrorCode::kConflict, "another process is using {}", directory.string());
-  }
-  return make_error(ErrorCode::kIoError, "cannot lock {}: {}", directory.string(), std::strerror(errno));
+  return lock;
 }
 
 DirectoryLock::~DirectoryLock() {

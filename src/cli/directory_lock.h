@@ -4,15 +4,17 @@
 #include <filesystem>
 #include <utility>
 
-#include "common/result.h"
+#include "common/types.h"
 
 namespace driftless {
 
 // An flock(2) on the directory itself. It ends with this object or its process, and no child inherits it.
 class DirectoryLock {
  public:
-  // Creates the directory if necessary. Fails with kConflict if another process holds the lock.
-  [[nodiscard]] static Result<DirectoryLock> acquire(const std::filesystem::path& directory);
+  // Creates the directory if necessary. Fails with kConflict if another process holds the lock for
+  // longer than timeout.
+  [[nodiscard]] static Result<DirectoryLock> acquire(const std::filesystem::path& directory,
+                                                     Duration timeout);
 
   DirectoryLock(DirectoryLock&& other) noexcept : descriptor_(std::exchange(other.descriptor_, -1)) {}
   ~DirectoryLock();

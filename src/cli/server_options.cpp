@@ -16,8 +16,10 @@ namespace {
 void serve_metrics(size_t /*loop_index*/, HttpRequest request, HttpResponder respond) {
   if (request.target == "/metrics") {
     respond({.body = format_metrics(), .content_type = "text/plain; version=0.0.4"});
+  } else if (request.target == "/healthz") {
+    respond({.body = R"({"status":"ok"})"});
   } else {
-    respond(make_error_response({ErrorCode::kNotFound, "this address serves only /metrics"}));
+    respond(make_error_response({ErrorCode::kNotFound, "this address serves only /metrics and /healthz"}));
   }
 }
 
@@ -52,7 +54,8 @@ Status prepare_server(ServerOptions& options) {
   open_files.rlim_cur = open_files.rlim_max;
   setrlimit(RLIMIT_NOFILE, &open_files);
 
-  static const Result<DirectoryLock> lock = DirectoryLock::acquire(options.data_directory);
+  // The timeout lets a predecessor that was just killed finish exiting.
+  static const auto lock = DirectoryLock::acquire(options.data_directory, std::chrono::seconds(2));
   DRIFTLESS_RETURN_IF_ERROR(lock);
   return {};
 }

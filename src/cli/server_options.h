@@ -37,7 +37,8 @@ void add_member_options(CLI::App& command, ServerOptions& options);
 // on open files, and creates the data directory and locks it until the process exits.
 [[nodiscard]] Status prepare_server(ServerOptions& options);
 
-// Serves /metrics on options.metrics_address, if set, and returns when SIGINT or SIGTERM arrives.
+// Serves /metrics and /healthz on options.metrics_address, if set, and returns when SIGINT or SIGTERM
+// arrives.
 [[nodiscard]] Status serve_until_terminated(const ServerOptions& options);
 
 }  // namespace driftless

@@ -1,5 +1,4 @@
 // The coordinator's changes to the records in etcd.
-#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -14,18 +13,6 @@ namespace {
 
 // Waiting for a slow node to create its replicas saves the epochs that would admit them later.
 constexpr Duration kFirstEpochTimeout = std::chrono::seconds(5);
-
-std::string describe_configuration(const proto::ShardConfiguration& configuration) {
-  std::vector<std::string_view> in_sync_nodes;
-  for (const proto::ShardMember& member : configuration.members()) {
-    if (member.is_in_sync()) {
-      in_sync_nodes.push_back(member.node());
-    }
-  }
-  return fmt::format("shard={} epoch={} activated_epoch={} primary={} in_sync={}", configuration.shard(),
-                     configuration.epoch(), configuration.activated().epoch(), configuration.primary(),
-                     fmt::join(in_sync_nodes, ","));
-}
 
 }  // namespace
 
@@ -117,14 +104,13 @@ bool Coordinator::plan_shard(uint32_t shard, Decision& decision) {
   const auto& desired_nodes = state.record->desired_nodes();
   ShardPlan plan = plan_configuration(configuration, reports, {desired_nodes.begin(), desired_nodes.end()});
   if (plan.configuration) {
-    decision.log_lines.push_back(
-        fmt::format("{}: {}", describe_configuration(*plan.configuration), plan.reason));
+    decision.log_lines.push_back(fmt::format("shard {}: {}", shard, plan.reason));
     proto::ShardRecord& record = *decision.written.emplace_back().mutable_shard();
     *record.mutable_configuration() = std::move(*plan.configuration);
     *record.mutable_desired_nodes() = desired_nodes;
     plan.reason.clear();
   } else if (!plan.reason.empty() && plan.reason != state.blocked_reason) {
-    spdlog::info("{}: {}", describe_configuration(configuration), plan.reason);
+    spdlog::info("shard {}: {}", shard, plan.reason);
   }
   state.blocked_reason = std::move(plan.reason);
   return true;

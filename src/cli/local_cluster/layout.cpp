@@ -1,0 +1,166 @@
+#include "cli/local_cluster/layout.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <limits>
+
+#include "common/hash.h"
+#include "common/thread_pool.h"
+
+namespace driftless {
+namespace {
+
+using Arguments = std::vector<std::string>;
+
+std::string make_address(uint32_t port) {
+  return fmt::format("127.0.0.1:{}", port);
+}
+
+std::string join_list(const std::vector<std::string>& items) {
+  return fmt::format("{}", fmt::join(items, ","));
+}
+
+void append_arguments(Arguments& argv, const Arguments& arguments) {
+  argv.insert(argv.end(), arguments.begin(), arguments.end());
+}
+
+Status check_options(const LocalClusterOptions& options, const std::optional<Manifest>& previous) {
+  if (options.replica_count > options.node_count) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--replicas is {}, but may not exceed --nodes, which is {}", options.replica_count,
+                      options.node_count);
+  }
+  if (!previous) {
+    return {};
+  }
+  struct Constraint {
+    std::string_view flag;
+    uint32_t LocalClusterOptions::*field;
+    bool may_increase;
+  };
+  constexpr Constraint kConstraints[] = {{"--shards", &LocalClusterOptions::shard_count, false},
+                                         {"--replicas", &LocalClusterOptions::replica_count, false},
+                                         {"--etcd-members", &LocalClusterOptions::etcd_member_count, false},
+                                         {"--controllers", &LocalClusterOptions::controller_count, false},
+                                         {"--base-port", &LocalClusterOptions::base_port, false},
+                                         {"--nodes", &LocalClusterOptions::node_count, true},
+                                         {"--gateways", &LocalClusterOptions::gateway_count, true}};
+  for (const auto& [flag, field, may_increase] : kConstraints) {
+    const uint32_t stored = previous->options.*field;
+    if (options.*field < stored || (options.*field > stored && !may_increase)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "{} is {}, but the cluster in {} has {}, which cannot {}", flag, options.*field,
+                        options.directory, stored, may_increase ? "decrease" : "change");
+    }
+  }
+  return {};
+}
+
+Arguments make_etcd_arguments(const Manifest& manifest, const ProcessEntry& process) {
+  std::vector<std::string> peers;
+  for (const ProcessEntry& peer : manifest.processes) {
+    if (peer.role == "etcd") {
+      peers.push_back(fmt::format("{}=http://{}", peer.name, make_address(peer.ports[1])));
+    }
+  }
+  const std::string client_url = "http://" + process.address;
+  const std::string peer_url = "http://" + make_address(process.ports[1]);
+  return {"--name=" + process.name,
+          "--data-dir=" + process.data_directory,
+          "--listen-client-urls=" + client_url,
+          "--advertise-client-urls=" + client_url,
+          "--listen-peer-urls=" + peer_url,
+          "--initial-advertise-peer-urls=" + peer_url,
+          "--initial-cluster=" + join_list(peers),
+          fmt::format("--initial-cluster-token={:x}", hash_bytes(manifest.options.directory)),
+          "--pre-vote",
+          "--logger=zap"};
+}
+
+Arguments make_role_arguments(const Manifest& manifest, const ProcessEntry& process) {
+  const LocalClusterOptions& options = manifest.options;
+  const std::string second_address = make_address(process.ports[1]);
+  const std::string controllers = join_list(manifest.list_addresses("controller"));
+  Arguments argv{process.role, "--name", process.name, "--listen", process.address};
+  append_arguments(argv, {"--data-directory", process.data_directory, "--model", get_model_path(options)});
+  if (process.role == "gateway") {
+    append_arguments(argv, {"--rpc-listen", second_address, "--controllers", controllers});
+    append_arguments(argv, options.gateway_arguments);
+  } else if (process.role == "node") {
+    const size_t thread_count = options.node_thread_count > 0
+                                    ? options.node_thread_count
+                                    : std::max<size_t>(1, get_core_count() / options.node_count);
+    append_arguments(argv, {"--metrics-listen", second_address, "--controllers", controllers});
+    append_arguments(argv, {"--node-threads", std::to_string(thread_count)});
+    append_arguments(argv, options.node_arguments);
+  } else {
+    append_arguments(argv, {"--metrics-listen", second_address});
+    append_arguments(argv, {"--etcd", join_list(manifest.list_addresses("etcd", "http://"))});
+    append_arguments(argv, {"--shards", std::to_string(options.shard_count)});
+    append_arguments(argv, {"--replicas", std::to_string(options.replica_count)});
+    append_arguments(argv, {"--initial-nodes", std::to_string(options.node_count)});
+    if (options.is_fault_injection_enabled) {
+      argv.emplace_back("--enable-fault-injection");
+    }
+    append_arguments(argv, options.controller_arguments);
+  }
+  return argv;
+}
+
+// Appends the processes that the options call for and the manifest lacks. The gateways' HTTP ports come
+// first.
+Status add_missing_processes(Manifest& manifest) {
+  const LocalClusterOptions& options = manifest.options;
+  uint32_t next_port = options.base_port + 2 * manifest.processes.size();
+  const std::pair<std::string, uint32_t> role_counts[] = {{"gateway", options.gateway_count},
+                                                          {"node", options.node_count},
+                                                          {"controller", options.controller_count},
+                                                          {"etcd", options.etcd_member_count}};
+  for (const auto& [role, count] : role_counts) {
+    const auto first_index = static_cast<uint32_t>(manifest.list_addresses(role).size());
+    const uint32_t added_count = count - std::min(count, first_index);
+    for (uint32_t offset = 0; offset < added_count; ++offset) {
+      const uint32_t port = next_port + offset;
+      manifest.processes.push_back(
+          {.name = fmt::format("{}-{}", role, first_index + offset),
+           .role = role,
+           .address = make_address(port),
+           .ports = {static_cast<uint16_t>(port), static_cast<uint16_t>(port + added_count)}});
+    }
+    next_port += 2 * added_count;
+  }
+  if (next_port - 1 > std::numeric_limits<uint16_t>::max()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--base-port {} needs ports up to {}, but the limit is 65535", options.base_port,
+                      next_port - 1);
+  }
+  return {};
+}
+
+}  // namespace
+
+std::filesystem::path get_model_path(const LocalClusterOptions& options) {
+  return std::filesystem::path(options.directory) / "initial.model";
+}
+
+Result<Manifest> plan_layout(const LocalClusterOptions& options, const std::optional<Manifest>& previous,
+                             const Executables& executables) {
+  DRIFTLESS_RETURN_IF_ERROR(check_options(options, previous));
+  Manifest manifest{options, previous ? previous->processes : std::vector<ProcessEntry>()};
+  DRIFTLESS_RETURN_IF_ERROR(add_missing_processes(manifest));
+  for (ProcessEntry& process : manifest.processes) {
+    const bool is_etcd = process.role == "etcd";
+    if (process.argv.empty() || previous->options != options) {
+      process.data_directory = fmt::format("{}/{}", options.directory, process.name);
+      process.log_file = fmt::format("{}/logs/{}.log", options.directory, process.name);
+      process.argv = {""};
+      append_arguments(process.argv, is_etcd ? make_etcd_arguments(manifest, process)
+                                             : make_role_arguments(manifest, process));
+    }
+    process.argv.front() = is_etcd ? executables.etcd : executables.driftless;
+  }
+  return manifest;
+}
+
+}  // namespace driftless

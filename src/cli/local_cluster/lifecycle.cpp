@@ -1,0 +1,262 @@
+#include "cli/local_cluster/lifecycle.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <deque>
+#include <fstream>
+#include <set>
+#include <thread>
+
+#include "cli/directory_lock.h"
+#include "cli/local_cluster/layout.h"
+#include "cli/local_cluster/readiness.h"
+#include "common/file.h"
+#include "drift/model_store.h"
+#include "embedding/model_builder.h"
+
+namespace driftless {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+
+constexpr Duration kPollInterval = 25ms;
+constexpr Duration kProgressInterval = 5s;
+constexpr Duration kShutdownGracePeriod = 30s;
+// etcd has synced all that it has acknowledged, and after SIGTERM it waits in vain to hand over leadership.
+constexpr Duration kEtcdShutdownGracePeriod = 0s;
+// A process that was just killed may take this long to release its memory.
+constexpr Duration kExitTimeout = 3s;
+// `cluster start` returns after this long even if the process is still loading, or waiting for its peers.
+constexpr Duration kProcessStartTimeout = 3s;
+
+// Holds the directory's lock, so that two commands never start the same process.
+struct ClusterDirectory {
+  DirectoryLock lock;
+  fs::path path;
+  std::optional<Manifest> manifest;
+};
+
+Result<ClusterDirectory> open_directory(const fs::path& directory) {
+  // Commands that overlap briefly, such as several `cluster start`, take turns.
+  auto lock = DirectoryLock::acquire(directory, 30s);
+  DRIFTLESS_RETURN_IF_ERROR(lock);
+  const fs::path path = fs::canonical(directory);
+  auto manifest = read_manifest(path);
+  DRIFTLESS_RETURN_IF_ERROR(manifest);
+  // The processes in the manifest of a copy belong to the original.
+  if (*manifest && (*manifest)->options.directory != path && fs::exists((*manifest)->options.directory)) {
+    for (ProcessEntry& process : (*manifest)->processes) {
+      process.start_token.clear();
+    }
+  }
+  return ClusterDirectory{std::move(*lock), path, std::move(*manifest)};
+}
+
+Result<ClusterDirectory> open_existing_directory(const fs::path& directory) {
+  std::error_code error;
+  if (!fs::exists(directory / kManifestFileName, error)) {
+    return make_error(ErrorCode::kNotFound, "--directory {} has no readable {}", directory.string(),
+                      kManifestFileName);
+  }
+  return open_directory(directory);
+}
+
+std::string read_log_tail(const ProcessEntry& process) {
+  constexpr size_t kLineCount = 8;
+  std::ifstream log(process.log_file);
+  std::deque<std::string> lines;
+  for (std::string line; std::getline(log, line);) {
+    lines.push_back("\n  " + line.substr(0, 400));
+    if (lines.size() > kLineCount) {
+      lines.pop_front();
+    }
+  }
+  return fmt::format("{}", fmt::join(lines, ""));
+}
+
+tl::unexpected<Error> make_exit_error(const ProcessEntry& process) {
+  return make_error(ErrorCode::kUnavailable, "{} has exited. The end of {}:{}", process.name,
+                    process.log_file, read_log_tail(process));
+}
+
+Status check_ports(const ProcessEntry& process) {
+  for (const uint16_t port : process.ports) {
+    if (const Status status = check_port_is_free(port); !status) {
+      return make_error(status.error().code,
+                        "{} {}. Stop what uses it, or create the cluster with another --base-port",
+                        process.name, status.error().message);
+    }
+  }
+  return {};
+}
+
+Status start_process(ProcessEntry& process) {
+  if (process.argv.empty()) {
+    return make_error(ErrorCode::kCorruption, "{} has an empty argv in {}", process.name, kManifestFileName);
+  }
+  std::error_code error;  // spawn_detached reports a missing directory.
+  fs::create_directories(fs::path(process.log_file).parent_path(), error);
+  return spawn_detached(process.argv, process.log_file).map([&](const ProcessIdentity& identity) {
+    process.pid = identity.pid;
+    process.start_token = identity.start_token;
+  });
+}
+
+Status stop_processes(const Manifest& manifest) {
+  Status result;
+  // Controllers stop before nodes, so that the shutdown causes no failover.
+  for (const std::set<std::string_view>& roles :
+       {std::set<std::string_view>{"gateway", "controller"}, {"node"}, {"etcd"}}) {
+    std::vector<ProcessIdentity> processes;
+    for (const ProcessEntry& process : manifest.processes) {
+      if (roles.contains(process.role)) {
+        processes.push_back(process.get_identity());
+      }
+    }
+    const Status status = terminate_processes(
+        processes, roles.contains("etcd") ? kEtcdShutdownGracePeriod : kShutdownGracePeriod);
+    result = result ? status : result;
+  }
+  return result;
+}
+
+// Copies the model of a new cluster. For an existing one, checks that --model is one that it has used.
+Status prepare_model(const fs::path& model_path, const Manifest& manifest, bool is_new) {
+  const fs::path copy_path = get_model_path(manifest.options);
+  if (!is_new && model_path.empty()) {
+    return {};
+  }
+  const auto model = load_model_or_default(model_path);
+  DRIFTLESS_RETURN_IF_ERROR(model);
+  if (is_new) {
+    return write_file_atomically(copy_path, (*model)->get_bytes());
+  }
+  const auto has_model = [&](const ProcessEntry& process) {
+    return fs::exists(
+        ModelStore(fs::path(process.data_directory) / "models").get_path((*model)->get_digest()));
+  };
+  if (std::ranges::none_of(manifest.processes, has_model) &&
+      read_file(copy_path).value_or("") != (*model)->get_bytes()) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "--model {} is not the model of the cluster in {}. Resume it without --model, and then run "
+        "`driftless space upgrade`",
+        model_path.string(), manifest.options.directory);
+  }
+  return {};
+}
+
+// Starts the stopped processes. One that is in started_names already has failed.
+Status start_stopped_processes(Manifest& manifest, std::set<std::string>& started_names) {
+  std::vector<ProcessEntry*> stopped;
+  for (ProcessEntry& process : manifest.processes) {
+    if (!is_running(process.get_identity())) {
+      if (started_names.contains(process.name)) {
+        return make_exit_error(process);
+      }
+      DRIFTLESS_RETURN_IF_ERROR(check_ports(process));
+      stopped.push_back(&process);
+    }
+  }
+  // In reverse, because etcd is last in the manifest and everything waits for it.
+  Status status;
+  for (auto process = stopped.rbegin(); status && process != stopped.rend(); ++process) {
+    status = start_process(**process);
+    started_names.insert((*process)->name);
+  }
+  if (!stopped.empty()) {
+    DRIFTLESS_RETURN_IF_ERROR(write_manifest(manifest));
+  }
+  return status;
+}
+
+Status run_until_ready(Manifest& manifest, Duration timeout) {
+  const TimePoint start_time = Clock::now();
+  TimePoint progress_time = start_time;
+  std::set<std::string> started_names;
+  ReadinessProbe probe(manifest);
+  while (true) {
+    // In every iteration, because a process that was killed just before this command looks alive at first.
+    DRIFTLESS_RETURN_IF_ERROR(start_stopped_processes(manifest, started_names));
+    const std::string condition = probe.check_cluster();
+    if (condition.empty()) {
+      return {};
+    }
+    if (Clock::now() - start_time > timeout) {
+      return make_error(ErrorCode::kTimeout,
+                        "the cluster is not ready after {} s: {}. The logs are in {}/logs", timeout / 1s,
+                        condition, manifest.options.directory);
+    }
+    if (Clock::now() - progress_time > kProgressInterval) {
+      fmt::print(stderr, "waiting: {}\n", condition);
+      progress_time = Clock::now();
+    }
+    std::this_thread::sleep_for(kPollInterval);
+  }
+}
+
+}  // namespace
+
+Result<Manifest> start_cluster(const ClusterUpRequest& request) {
+  const auto etcd = find_etcd_executable();
+  DRIFTLESS_RETURN_IF_ERROR(etcd);
+  const auto directory = open_directory(request.directory);
+  DRIFTLESS_RETURN_IF_ERROR(directory);
+  const bool is_new = !directory->manifest;
+  LocalClusterOptions options = is_new ? LocalClusterOptions() : directory->manifest->options;
+  options.directory = directory->path;
+  request.apply_flags(options, is_new);
+
+  auto manifest = plan_layout(options, directory->manifest, {get_own_executable(), *etcd});
+  DRIFTLESS_RETURN_IF_ERROR(manifest);
+  DRIFTLESS_RETURN_IF_ERROR(prepare_model(request.model_path, *manifest, is_new));
+  if (const Status status = run_until_ready(*manifest, request.timeout); !status) {
+    if (is_new) {
+      std::ignore = stop_processes(*manifest);
+    }
+    return tl::unexpected(status.error());
+  }
+  return manifest;
+}
+
+Result<ProcessEntry> start_named_process(const fs::path& directory_path, std::string_view name) {
+  auto directory = open_existing_directory(directory_path);
+  DRIFTLESS_RETURN_IF_ERROR(directory);
+  Manifest& manifest = *directory->manifest;
+  if (manifest.options.directory != directory->path) {
+    return make_error(ErrorCode::kConflict, "the cluster has moved from {}: run `cluster up`",
+                      manifest.options.directory);
+  }
+  const auto process = std::ranges::find(manifest.processes, name, &ProcessEntry::name);
+  if (process == manifest.processes.end()) {
+    return make_error(ErrorCode::kNotFound, "{}/{} has no process named \"{}\"", manifest.options.directory,
+                      kManifestFileName, name);
+  }
+  if (const ProcessIdentity identity = process->get_identity();
+      !wait_for_exit({&identity, 1}, kExitTimeout)) {
+    return make_error(ErrorCode::kConflict, "{} is already running, with PID {}", name, identity.pid);
+  }
+  DRIFTLESS_RETURN_IF_ERROR(check_ports(*process));
+  DRIFTLESS_RETURN_IF_ERROR(start_process(*process));
+  DRIFTLESS_RETURN_IF_ERROR(write_manifest(manifest));
+
+  ReadinessProbe probe(manifest);
+  const TimePoint deadline = Clock::now() + kProcessStartTimeout;
+  while (!probe.check_process(*process).empty() && Clock::now() < deadline) {
+    if (!is_running(process->get_identity())) {
+      return make_exit_error(*process);
+    }
+    std::this_thread::sleep_for(kPollInterval);
+  }
+  return *process;
+}
+
+Status stop_cluster(const fs::path& directory_path) {
+  return open_existing_directory(directory_path).and_then([](const ClusterDirectory& directory) {
+    return stop_processes(*directory.manifest);
+  });
+}
+
+}  // namespace driftless

@@ -1,0 +1,72 @@
+#include "cli/local_cluster/manifest.h"
+
+#include <boost/describe/class.hpp>
+
+#include "common/file.h"
+#include "common/json.h"
+
+namespace driftless {
+
+BOOST_DESCRIBE_STRUCT(LocalClusterOptions, (),
+                      (directory, shard_count, replica_count, node_count, gateway_count, controller_count,
+                       etcd_member_count, base_port, node_thread_count, is_fault_injection_enabled,
+                       node_arguments, gateway_arguments, controller_arguments))
+BOOST_DESCRIBE_STRUCT(ProcessEntry, (),
+                      (name, role, pid, start_token, argv, address, ports, data_directory, log_file))
+
+namespace {
+
+namespace json = boost::json;
+
+constexpr int kManifestVersion = 1;
+
+Result<Manifest> convert_manifest(const json::value& value) {
+  try {
+    if (value.at("format_version") != kManifestVersion) {
+      return make_error(ErrorCode::kCorruption, "format_version is {}, but this program reads {}",
+                        json::serialize(value.at("format_version")), kManifestVersion);
+    }
+    return Manifest{json::value_to<LocalClusterOptions>(value.at("options")),
+                    json::value_to<std::vector<ProcessEntry>>(value.at("processes"))};
+  } catch (const std::exception& exception) {
+    return make_error(ErrorCode::kCorruption, "a field is missing or invalid: {}", exception.what());
+  }
+}
+
+}  // namespace
+
+std::vector<std::string> Manifest::list_addresses(std::string_view role, std::string_view prefix) const {
+  std::vector<std::string> addresses;
+  for (const ProcessEntry& process : processes) {
+    if (process.role == role) {
+      addresses.push_back(std::string(prefix) + process.address);
+    }
+  }
+  return addresses;
+}
+
+Result<std::optional<Manifest>> read_manifest(const std::filesystem::path& directory) {
+  const std::filesystem::path path = directory / kManifestFileName;
+  std::error_code error;
+  if (!std::filesystem::exists(path, error) && !error) {
+    return std::nullopt;
+  }
+  auto manifest = read_file(path)
+                      .and_then([](const std::string& text) { return parse_json(text); })
+                      .and_then(convert_manifest);
+  if (!manifest) {
+    return make_error(manifest.error().code, "cannot read {}: {}", path.string(), manifest.error().message);
+  }
+  return std::move(*manifest);
+}
+
+Status write_manifest(const Manifest& manifest) {
+  const json::object value{{"format_version", kManifestVersion},
+                           {"gateways", json::value_from(manifest.list_addresses("gateway", "http://"))},
+                           {"processes", json::value_from(manifest.processes)},
+                           {"options", json::value_from(manifest.options)}};
+  return write_file_atomically(std::filesystem::path(manifest.options.directory) / kManifestFileName,
+                               json::serialize(value) + "\n");
+}
+
+}  // namespace driftless

@@ -1,0 +1,162 @@
+#include "cli/local_cluster/process.h"
+
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <netinet/in.h>
+#include <spawn.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+#include <cstring>
+#include <fstream>
+#include <optional>
+#include <thread>
+
+namespace driftless {
+namespace {
+
+using namespace std::chrono_literals;
+
+struct ProcessStatus {
+  std::string start_token;
+  bool has_exited = false;
+};
+
+std::string read_first_line(const std::string& path) {
+  std::string line;
+  std::getline(std::ifstream(path), line);
+  return line;
+}
+
+std::optional<ProcessStatus> read_process_status(pid_t pid) {
+  // proc(5) numbers the fields from 1. The second is the command in parentheses, which may hold spaces.
+  constexpr size_t kStateField = 3;
+  constexpr size_t kThreadCountField = 20;
+  constexpr size_t kStartTimeField = 22;
+  const std::string line = read_first_line(fmt::format("/proc/{}/stat", pid));
+  const std::vector<std::string> fields = absl::StrSplit(line.substr(line.rfind(')') + 1), ' ');
+  if (fields.size() < kStartTimeField) {
+    return std::nullopt;
+  }
+  const auto get_field = [&](size_t number) { return fields[number - 2]; };
+  static const std::string boot_id = read_first_line("/proc/sys/kernel/random/boot_id");
+  // The main thread is a zombie while the other threads still hold the process's ports and locks.
+  return ProcessStatus{fmt::format("{}:{}", boot_id, get_field(kStartTimeField)),
+                       get_field(kStateField) == "Z" && get_field(kThreadCountField) == "1"};
+}
+
+void send_signal(const ProcessIdentity& process, int signal_number) {
+  // The descriptor refers to one process, so the PID cannot be reused between the check and the signal.
+  const auto descriptor = static_cast<int>(syscall(SYS_pidfd_open, process.pid, 0));
+  if (descriptor < 0) {
+    return;
+  }
+  if (is_running(process)) {
+    syscall(SYS_pidfd_send_signal, descriptor, signal_number, nullptr, 0);
+  }
+  close(descriptor);
+}
+
+}  // namespace
+
+Result<ProcessIdentity> spawn_detached(const std::vector<std::string>& argv,
+                                       const std::filesystem::path& log_file) {
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
+  posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, log_file.c_str(), O_WRONLY | O_CREAT | O_APPEND,
+                                   0600);
+  posix_spawn_file_actions_adddup2(&actions, STDOUT_FILENO, STDERR_FILENO);
+  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
+
+  posix_spawnattr_t attributes;
+  posix_spawnattr_init(&attributes);
+  sigset_t signals;
+  sigemptyset(&signals);
+  posix_spawnattr_setsigmask(&attributes, &signals);
+  sigfillset(&signals);
+  posix_spawnattr_setsigdefault(&attributes, &signals);
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID | POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
+
+  std::vector<char*> arguments(argv.size() + 1);
+  std::ranges::transform(argv, arguments.begin(),
+                         [](const auto& text) { return const_cast<char*>(text.c_str()); });
+  pid_t pid = 0;
+  const int error = posix_spawn(&pid, arguments.front(), &actions, &attributes, arguments.data(), environ);
+  posix_spawnattr_destroy(&attributes);
+  posix_spawn_file_actions_destroy(&actions);
+  if (error != 0) {
+    return make_error(ErrorCode::kIoError, "cannot run {} with log file {}: {}", argv.front(),
+                      log_file.string(), std::strerror(error));
+  }
+  return ProcessIdentity{pid, read_process_status(pid).value_or(ProcessStatus()).start_token};
+}
+
+bool is_running(const ProcessIdentity& process) {
+  const auto status = read_process_status(process.pid);
+  return status && !status->has_exited && status->start_token == process.start_token;
+}
+
+bool wait_for_exit(std::span<const ProcessIdentity> processes, Duration timeout) {
+  const TimePoint deadline = Clock::now() + timeout;
+  while (std::ranges::any_of(processes, is_running)) {
+    if (Clock::now() >= deadline) {
+      return false;
+    }
+    std::this_thread::sleep_for(10ms);
+  }
+  return true;
+}
+
+Status terminate_processes(std::span<const ProcessIdentity> processes, Duration grace_period) {
+  for (const ProcessIdentity& process : processes) {
+    send_signal(process, SIGTERM);
+    send_signal(process, SIGCONT);
+  }
+  if (wait_for_exit(processes, grace_period)) {
+    return {};
+  }
+  for (const ProcessIdentity& process : processes) {
+    send_signal(process, SIGKILL);
+  }
+  wait_for_exit(processes, 30s);
+  if (const auto survivor = std::ranges::find_if(processes, is_running); survivor != processes.end()) {
+    return make_error(ErrorCode::kIoError, "cannot stop process {}", survivor->pid);
+  }
+  return {};
+}
+
+std::filesystem::path get_own_executable() {
+  return std::filesystem::read_symlink("/proc/self/exe");
+}
+
+Result<std::filesystem::path> find_etcd_executable() {
+  const char* search_path = std::getenv("PATH");
+  std::vector<std::string> directories = absl::StrSplit(search_path == nullptr ? "" : search_path, ':');
+  directories.insert(directories.begin(), get_own_executable().parent_path());
+  for (const std::filesystem::path directory : directories) {
+    if (directory.is_absolute() && access((directory / "etcd").c_str(), X_OK) == 0) {
+      return directory / "etcd";
+    }
+  }
+  return make_error(ErrorCode::kNotFound, "etcd is not in PATH: install the Debian package etcd-server");
+}
+
+Status check_port_is_free(uint16_t port) {
+  const int descriptor = socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
+  const int is_enabled = 1;
+  setsockopt(descriptor, SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof(is_enabled));
+  const sockaddr_in address{
+      .sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  Status status;
+  if (bind(descriptor, reinterpret_cast<const sockaddr*>(&address), sizeof(address)) != 0) {
+    status = make_error(ErrorCode::kConflict, "cannot use port {}: {}", port, std::strerror(errno));
+  }
+  close(descriptor);
+  return status;
+}
+
+}  // namespace driftless

@@ -1,0 +1,63 @@
+#include "cli/local_cluster/readiness.h"
+
+#include "http/client.h"
+#include "proto/control.pb.h"
+
+namespace driftless {
+namespace {
+
+constexpr Duration kProbeTimeout = std::chrono::seconds(2);
+
+}  // namespace
+
+std::string ReadinessProbe::check_http(const ProcessEntry& process, const std::string& target) {
+  const auto response =
+      HttpClient::create(loop_, "http://" + process.address).and_then([&](const auto& client) {
+        return client->send_blocking({.target = target}, kProbeTimeout);
+      });
+  if (!response) {
+    return fmt::format("{} does not answer: {}", process.name, response.error().message);
+  }
+  return response->status == 200
+             ? ""
+             : fmt::format("{} answers {} with {}", process.name, target, response->status);
+}
+
+std::string ReadinessProbe::check_process(const ProcessEntry& process) {
+  if (process.role == "etcd") {
+    return check_http(process, "/version");
+  }
+  if (process.role == "gateway") {
+    return check_http(process, "/healthz");
+  }
+  // The metrics endpoint opens last.
+  ProcessEntry metrics_endpoint{.name = process.name,
+                                .address = fmt::format("127.0.0.1:{}", process.ports.at(1))};
+  return check_http(metrics_endpoint, "/healthz");
+}
+
+std::string ReadinessProbe::check_cluster() {
+  std::string gateway_condition;
+  for (const ProcessEntry& process : manifest_.processes) {
+    if (process.role == "gateway" && gateway_condition.empty()) {
+      gateway_condition = check_http(process, "/readyz");
+    }
+  }
+  // After the gateways, so that the controller knows them and checks that their routes are current.
+  std::string condition = "no controller is active";
+  for (const std::string& address : manifest_.list_addresses("controller")) {
+    const auto state =
+        rpc_.call_blocking<proto::ClusterStateResponse>(address, proto::ClusterStateRequest(), kProbeTimeout);
+    if (state) {
+      condition = state->pending_condition().empty() ? gateway_condition : state->pending_condition();
+      break;
+    }
+  }
+  for (auto process = manifest_.processes.begin(); condition.empty() && process != manifest_.processes.end();
+       ++process) {
+    condition = check_process(*process);
+  }
+  return condition;
+}
+
+}  // namespace driftless

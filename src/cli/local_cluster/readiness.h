@@ -1,0 +1,32 @@
+// Asks the processes of a local cluster whether they are ready.
+#pragma once
+
+#include <string>
+
+#include "cli/local_cluster/manifest.h"
+#include "common/event_loop.h"
+#include "rpc/client.h"
+
+namespace driftless {
+
+// The methods block, and return the first condition that does not hold yet, or an empty string.
+class ReadinessProbe {
+ public:
+  explicit ReadinessProbe(const Manifest& manifest) : manifest_(manifest) {}
+  ~ReadinessProbe() { loop_.stop(); }
+
+  // Whether the process answers requests. It need not have reached any other process.
+  std::string check_process(const ProcessEntry& process);
+
+  // Whether every process answers, every gateway is ready, and every replica is verified and in sync.
+  std::string check_cluster();
+
+ private:
+  std::string check_http(const ProcessEntry& process, const std::string& target);
+
+  const Manifest& manifest_;
+  EventLoop loop_{"readiness"};
+  RpcClient rpc_{loop_};
+};
+
+}  // namespace driftless
