@@ -7,6 +7,7 @@
 
 #include "common/metrics.h"
 #include "node/random_id.h"
+#include "replication/configuration.h"
 
 namespace driftless {
 namespace {
@@ -120,7 +121,7 @@ void ReplicaDriver::update_vector_role() {
   const ClusterView& view = *environment_.view;
   const auto assignment = view.assignments.find(shard_);
   ReplicaRole role{
-      .is_primary = is_primary(),
+      .is_primary = is_primary() && is_activated(replica_->get_configuration()),
       .may_repair = !environment_.is_controller_connected ||
                     (assignment != view.assignments.end() && assignment->second.has_repair_grant())};
   for (const proto::ShardMember& member : replica_->get_configuration().members()) {

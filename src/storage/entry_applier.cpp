@@ -55,10 +55,14 @@ Result<AppliedEntry> EntryApplier::apply_entry(const CommittedEntry& entry) {
       DRIFTLESS_RETURN_IF_ERROR(apply_write(*record->mutable_write()));
       break;
     case proto::LogRecord::kOpenSpace:
-      open_space(record->open_space());
+      if (accept_settings_revision(record->open_space().settings_revision())) {
+open_space(record->open_space());
+}
       break;
     case proto::LogRecord::kRetireSpace:
-      retire_space(SpaceId{record->retire_space().space()});
+      if (accept_settings_revision(record->retire_space().settings_revision())) {
+retire_space(SpaceId{record->retire_space().space()});
+}
       break;
     case proto::LogRecord::kDigestUpdate:
       DRIFTLESS_RETURN_IF_ERROR(update_digests(record->digest_update()));
@@ -218,6 +222,11 @@ Status EntryApplier::remove_expired_request() {
       batch_.remove(Table::kState, key);
     }
   });
+}
+
+bool EntryApplier::accept_settings_revision(uint64_t revision) {
+  state_.set_settings_revision(std::max(state_.settings_revision(), revision));
+  return revision == state_.settings_revision();
 }
 
 void EntryApplier::open_space(const proto::OpenSpace& request) {
