@@ -13,7 +13,7 @@ namespace driftless {
 struct ScanEngineOptions {
   size_t thread_count = 1;
   InstructionSet instruction_set = get_supported_instruction_sets().back();
-  // A submission is refused when the work ahead of it is expected to take longer.
+  // A submission is refused while get_queueing_delay() exceeds this.
   Duration max_queueing_delay = std::chrono::milliseconds(100);
 };
 
@@ -37,7 +37,7 @@ class ScanEngine {
   [[nodiscard]] ScanResult search(std::vector<IndexSnapshotPointer> snapshots,
                                   std::vector<IndexQuery> queries);
 
-  // Returns how long a submission made now is expected to wait for its scan to begin. Zero when idle.
+  // Returns how long the oldest waiting submission has waited for its scan to begin, or zero.
   Duration get_queueing_delay() const;
 
   // Fails the waiting submissions, completes the running ones, and joins the threads.

@@ -10,11 +10,15 @@
 
 namespace driftless {
 
+struct ShardIndexOptions {
+  size_t segment_capacity = size_t{1} << 16;  // Rows; this is also the maximum.
+};
+
 // Holds at most one row per ID. All methods are thread-safe, but changes must come from one writer at a
 // time, because publish() exposes every change made so far. Nothing is stored on disk.
 class ShardIndex {
  public:
-  explicit ShardIndex(SpaceId space);
+  explicit ShardIndex(SpaceId space, const ShardIndexOptions& options = {});
   ~ShardIndex();
 
   SpaceId get_space() const;
@@ -41,7 +45,7 @@ class ShardIndex {
   bool run_maintenance_step();
 
  private:
-  class State;
+  struct State;
   std::unique_ptr<State> state_;
 };
 

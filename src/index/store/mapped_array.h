@@ -1,0 +1,43 @@
+// Fixed-size arrays whose memory is committed page by page, on first use.
+#pragma once
+
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <cstddef>
+#include <type_traits>
+
+#include "common/result.h"
+
+namespace driftless {
+
+enum class PageSize { kSmall, kHuge };
+
+// Elements start as zero bytes and never move. The memory returns to the system at destruction.
+template <typename Element>
+class MappedArray {
+  static_assert(std::is_trivially_destructible_v<Element>);
+
+ public:
+  explicit MappedArray(size_t element_count, PageSize page_size = PageSize::kSmall)
+      : size_bytes_(std::max<size_t>(1, element_count * sizeof(Element))),
+        memory_(mmap(nullptr, size_bytes_, PROT_READ | PROT_WRITE,
+                     MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0)) {
+    DRIFTLESS_CHECK(memory_ != MAP_FAILED);
+    madvise(memory_, size_bytes_, page_size == PageSize::kHuge ? MADV_HUGEPAGE : MADV_NOHUGEPAGE);
+  }
+  MappedArray(const MappedArray&) = delete;
+  MappedArray& operator=(const MappedArray&) = delete;
+  ~MappedArray() { munmap(memory_, size_bytes_); }
+
+  Element* data() { return static_cast<Element*>(memory_); }
+  const Element* data() const { return static_cast<const Element*>(memory_); }
+  Element& operator[](size_t index) { return data()[index]; }
+  const Element& operator[](size_t index) const { return data()[index]; }
+
+ private:
+  size_t size_bytes_;
+  void* memory_;
+};
+
+}  // namespace driftless

@@ -1,0 +1,149 @@
+#include "index/store/row_store.h"
+
+#include <algorithm>
+#include <limits>
+
+namespace driftless {
+namespace {
+
+constexpr int kIdTableBits = 8;
+constexpr size_t kCompactionStepRowCount = 1024;
+// A segment is compacted when one row in this many is deleted, and one in kCapacityPerDeletion of its
+// capacity. The second condition keeps a small index from being rewritten after every few edits.
+constexpr size_t kRowsPerDeletion = 5;
+constexpr size_t kCapacityPerDeletion = 64;
+
+}  // namespace
+
+RowStore::RowStore(size_t segment_capacity)
+    : segment_capacity_(segment_capacity),
+      id_tables_(size_t{1} << kIdTableBits, IdTable(0, IdHash{this}, IdEqual{this})) {}
+
+size_t RowStore::get_table_index(std::string_view id) {
+  return std::hash<std::string_view>()(id) >> (std::numeric_limits<size_t>::digits - kIdTableBits);
+}
+
+RowStore::RowAddress RowStore::append_row(std::string_view id, const RowValues& values,
+                                          std::span<const Term> terms) {
+  if (!append_slot_) {
+    const size_t slot = std::ranges::find(slots_, nullptr) - slots_.begin();
+    DRIFTLESS_CHECK(slot <= std::numeric_limits<uint16_t>::max());
+    slots_.resize(std::max(slots_.size(), slot + 1));
+    // A huge page would be mostly empty in a small index, and a node may hold hundreds of those.
+    const PageSize page_size = row_count_ + 1 >= segment_capacity_ ? PageSize::kHuge : PageSize::kSmall;
+    slots_[slot] = std::make_shared<Segment>(segment_capacity_, page_size);
+    slots_by_age_.push_back(slot);
+    append_slot_ = slot;
+  }
+  const RowAddress address{*append_slot_,
+                           static_cast<uint16_t>(slots_[*append_slot_]->append_row(id, values, terms))};
+  if (address.row == segment_capacity_ - 1) {
+    append_slot_.reset();
+  }
+  return address;
+}
+
+void RowStore::put(std::string_view id, const RowValues& values, std::span<const Term> terms) {
+  const RowAddress address = append_row(id, values, terms);
+  const auto [entry, inserted] = id_tables_[get_table_index(id)].insert(address);
+  if (inserted) {
+    ++row_count_;
+  } else {
+    redirect_entry(*entry, address);
+  }
+}
+
+void RowStore::redirect_entry(const RowAddress& entry, RowAddress address) {
+  slots_[entry.slot]->delete_row(entry.row);
+  entry.slot = address.slot;
+  entry.row = address.row;
+}
+
+bool RowStore::erase(std::string_view id) {
+  IdTable& table = id_tables_[get_table_index(id)];
+  const auto entry = table.find(id);
+  if (entry == table.end()) {
+    return false;
+  }
+  slots_[entry->slot]->delete_row(entry->row);
+  table.erase(entry);
+  --row_count_;
+  return true;
+}
+
+const RowStore::RowAddress* RowStore::find_entry(std::string_view id) const {
+  const IdTable& table = id_tables_[get_table_index(id)];
+  const auto entry = table.find(id);
+  return entry == table.end() ? nullptr : &*entry;
+}
+
+bool RowStore::replace_code(std::string_view id, const Code& code) {
+  const RowAddress* entry = find_entry(id);
+  if (entry == nullptr) {
+    return false;
+  }
+  const Segment& segment = *slots_[entry->slot];
+  const RowValues values{segment.get_version(entry->row), segment.get_text_hash(entry->row), code};
+  redirect_entry(*entry, append_row(id, values, segment.get_term_index().get_terms(entry->row)));
+  return true;
+}
+
+std::optional<RowValues> RowStore::find(std::string_view id) const {
+  const RowAddress* entry = find_entry(id);
+  if (entry == nullptr) {
+    return std::nullopt;
+  }
+  return slots_[entry->slot]->get_values(entry->row);
+}
+
+std::vector<SegmentView> RowStore::get_views() const {
+  std::vector<SegmentView> views;
+  views.reserve(slots_by_age_.size());
+  for (const uint16_t slot : slots_by_age_) {
+    views.push_back({slots_[slot], slots_[slot]->get_row_count(), slots_[slot]->get_deletion_count()});
+  }
+  return views;
+}
+
+std::optional<uint16_t> RowStore::choose_slot_to_compact() const {
+  std::optional<uint16_t> chosen_slot;
+  size_t most_deletions = segment_capacity_ / kCapacityPerDeletion;
+  for (const uint16_t slot : slots_by_age_) {
+    const size_t deletion_count = slots_[slot]->get_deletion_count();
+    if (deletion_count > most_deletions &&
+        deletion_count * kRowsPerDeletion >= slots_[slot]->get_row_count()) {
+      chosen_slot = slot;
+      most_deletions = deletion_count;
+    }
+  }
+  return chosen_slot;
+}
+
+bool RowStore::run_compaction_step() {
+  if (!compaction_slot_) {
+    compaction_slot_ = choose_slot_to_compact();
+    compaction_row_ = 0;
+    if (!compaction_slot_) {
+      return false;
+    }
+    if (append_slot_ == compaction_slot_) {
+      append_slot_.reset();
+    }
+  }
+  const Segment& segment = *slots_[*compaction_slot_];
+  for (size_t moved_count = 0; moved_count < kCompactionStepRowCount; ++compaction_row_) {
+    if (compaction_row_ == segment.get_row_count()) {
+      std::erase(slots_by_age_, *compaction_slot_);
+      slots_[*compaction_slot_].reset();
+      compaction_slot_.reset();
+      break;
+    }
+    if (!segment.is_deleted(compaction_row_, segment.get_deletion_count())) {
+      replace_code(segment.get_id(compaction_row_), segment.get_values(compaction_row_).code);
+      ++moved_count;
+    }
+  }
+  return true;
+}
+
+}  // namespace driftless

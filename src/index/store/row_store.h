@@ -1,0 +1,76 @@
+// The rows of one index: a log of segments, and a table from ID to row.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "index/store/segment.h"
+
+namespace driftless {
+
+// An edit deletes the old row and appends a new one. Not thread-safe.
+class RowStore {
+ public:
+  explicit RowStore(size_t segment_capacity);
+  RowStore(const RowStore&) = delete;
+  RowStore& operator=(const RowStore&) = delete;
+
+  void put(std::string_view id, const RowValues& values, std::span<const Term> terms);
+  bool erase(std::string_view id);
+  bool replace_code(std::string_view id, const Code& code);
+  std::optional<RowValues> find(std::string_view id) const;
+  size_t get_row_count() const { return row_count_; }
+
+  // Returns the current state of all segments, oldest first.
+  std::vector<SegmentView> get_views() const;
+
+  // Moves some rows out of a segment with many deletions, and drops it once empty. Returns false if there
+  // is no such segment.
+  bool run_compaction_step();
+
+ private:
+  struct RowAddress {
+    // Mutable, because a row moves without changing its ID, which alone is hashed.
+    mutable uint16_t slot;
+    mutable uint16_t row;
+  };
+
+  // The table stores only addresses, and reads their IDs from the segments.
+  struct IdReader {
+    using is_transparent = void;
+    std::string_view get_id(std::string_view id) const { return id; }
+    std::string_view get_id(RowAddress address) const {
+      return store->slots_[address.slot]->get_id(address.row);
+    }
+    const RowStore* store;
+  };
+  struct IdHash : IdReader {
+    size_t operator()(const auto& key) const { return std::hash<std::string_view>()(get_id(key)); }
+  };
+  struct IdEqual : IdReader {
+    bool operator()(const auto& left, const auto& right) const { return get_id(left) == get_id(right); }
+  };
+  using IdTable = absl::flat_hash_set<RowAddress, IdHash, IdEqual>;
+
+  static size_t get_table_index(std::string_view id);
+  RowAddress append_row(std::string_view id, const RowValues& values, std::span<const Term> terms);
+  const RowAddress* find_entry(std::string_view id) const;
+  // Deletes the row that entry, an element of an ID table, points to, and points it to address.
+  void redirect_entry(const RowAddress& entry, RowAddress address);
+  std::optional<uint16_t> choose_slot_to_compact() const;
+
+  size_t segment_capacity_;
+  std::vector<std::shared_ptr<Segment>> slots_;  // Null where free.
+  std::vector<uint16_t> slots_by_age_;
+  std::optional<uint16_t> append_slot_;
+  // Partitioned by hash, so that growing one table stalls the writer only briefly.
+  std::vector<IdTable> id_tables_;
+  size_t row_count_ = 0;
+  std::optional<uint16_t> compaction_slot_;
+  size_t compaction_row_ = 0;
+};
+
+}  // namespace driftless

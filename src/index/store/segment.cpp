@@ -1,0 +1,39 @@
+#include "index/store/segment.h"
+
+#include <algorithm>
+
+#include "common/limits.h"
+
+namespace driftless {
+
+Segment::Segment(size_t capacity, PageSize page_size)
+    : codes_(capacity, page_size),
+      squared_norms_(capacity),
+      attributes_(capacity),
+      id_bytes_(capacity * kMaxIdBytes) {
+  DRIFTLESS_CHECK(capacity > 0 && capacity <= kMaxCapacity);
+}
+
+uint32_t Segment::append_row(std::string_view id, const RowValues& values, std::span<const Term> terms) {
+  DRIFTLESS_CHECK(id.size() <= kMaxIdBytes);
+  const uint32_t row = row_count_++;
+  codes_[row] = add_bias(values.code);
+  squared_norms_[row] = compute_squared_norm(values.code);
+  std::ranges::copy(id, &id_bytes_[id_byte_count_]);
+  id_byte_count_ += id.size();
+  attributes_[row].version = values.version;
+  attributes_[row].text_hash = values.text_hash;
+  attributes_[row].id_end = id_byte_count_;
+  term_index_.add_row(row, terms);
+  return row;
+}
+
+void Segment::delete_row(uint32_t row) {
+  attributes_[row].deletion_number.store(++deletion_count_, std::memory_order_relaxed);
+}
+
+RowValues Segment::get_values(uint32_t row) const {
+  return {get_version(row), get_text_hash(row), remove_bias(codes_[row])};
+}
+
+}  // namespace driftless

@@ -1,0 +1,73 @@
+// Append-only storage for the rows of one embedding space.
+#pragma once
+
+#include <atomic>
+#include <span>
+#include <string_view>
+
+#include "index/kernels/kernels.h"
+#include "index/row.h"
+#include "index/snapshot.h"
+#include "index/store/mapped_array.h"
+#include "index/store/term_index.h"
+
+namespace driftless {
+
+// One thread at a time appends and deletes. Any thread reads the rows that a SegmentView covers, which
+// never change, except that they get marked as deleted.
+class Segment {
+ public:
+  static constexpr size_t kMaxCapacity = size_t{1} << 16;
+
+  Segment(size_t capacity, PageSize page_size);
+
+  // Returns the new row's number. Requires that the segment is not full.
+  uint32_t append_row(std::string_view id, const RowValues& values, std::span<const Term> terms);
+  // Requires that row is not deleted yet.
+  void delete_row(uint32_t row);
+
+  // For the writer. Readers take these from their view.
+  uint32_t get_row_count() const { return row_count_; }
+  uint32_t get_deletion_count() const { return deletion_count_; }
+
+  // True if row was among the first deletion_count rows to be deleted.
+  bool is_deleted(uint32_t row, uint32_t deletion_count) const {
+    const uint32_t deletion_number = attributes_[row].deletion_number.load(std::memory_order_relaxed);
+    return deletion_number != 0 && deletion_number <= deletion_count;
+  }
+  std::string_view get_id(uint32_t row) const {
+    const uint32_t id_begin = row == 0 ? 0 : attributes_[row - 1].id_end;
+    return {&id_bytes_[id_begin], attributes_[row].id_end - id_begin};
+  }
+  Version get_version(uint32_t row) const { return attributes_[row].version; }
+  uint64_t get_text_hash(uint32_t row) const { return attributes_[row].text_hash; }
+  RowValues get_values(uint32_t row) const;
+  RowRange get_rows(size_t first_row, size_t end_row) const {
+    return {&codes_[first_row], &squared_norms_[first_row], end_row - first_row};
+  }
+  const TermIndex& get_term_index() const { return term_index_; }
+
+ private:
+  struct Attributes {
+    Version version;
+    uint64_t text_hash;
+    uint32_t id_end;                        // Offset in id_bytes_.
+    std::atomic<uint32_t> deletion_number;  // The value of deletion_count_ after the deletion, or 0.
+  };
+
+  MappedArray<BiasedCode> codes_;
+  MappedArray<int32_t> squared_norms_;
+  MappedArray<Attributes> attributes_;
+  MappedArray<char> id_bytes_;
+  TermIndex term_index_;
+  uint32_t row_count_ = 0;
+  uint32_t deletion_count_ = 0;
+  uint32_t id_byte_count_ = 0;
+};
+
+inline bool is_row_visible(const SegmentView& view, uint32_t row) {
+  return row < view.row_count &&
+         (view.deletion_count == 0 || !view.segment->is_deleted(row, view.deletion_count));
+}
+
+}  // namespace driftless

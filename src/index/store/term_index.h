@@ -1,0 +1,45 @@
+// The metadata of one segment: from term to rows, and from row to terms.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <shared_mutex>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "common/filter.h"
+#include "index/store/row_bitmap.h"
+
+namespace driftless {
+
+// Thread-safe.
+class TermIndex {
+ public:
+  // Rows are added in order, starting at 0.
+  void add_row(uint16_t row, std::span<const Term> terms);
+
+  std::vector<Term> get_terms(size_t row) const;
+
+  // Returns which of the first row_count rows filter accepts.
+  RowBitmap evaluate_filter(const Filter& filter, size_t row_count) const;
+
+ private:
+  struct TermEntry {
+    Term term;
+    std::vector<uint16_t> rows;  // Ascending.
+  };
+
+  RowBitmap find_matching_rows(const Condition& condition, size_t row_count) const;
+
+  mutable std::shared_mutex mutex_;
+  std::vector<TermEntry> entries_;
+  // By field and then by value: the index in entries_.
+  absl::flat_hash_map<std::string, absl::flat_hash_map<std::string, uint32_t>> entry_indexes_;
+  // For each row, its term count and then its indexes in entries_, as base-128 varints.
+  std::vector<uint8_t> row_terms_;
+  // The offset in row_terms_ of every kRowsPerOffset-th row.
+  std::vector<uint32_t> row_term_offsets_;
+};
+
+}  // namespace driftless
