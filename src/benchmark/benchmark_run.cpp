@@ -1,0 +1,143 @@
+#include "benchmark/benchmark_run.h"
+
+#include <cmath>
+
+#include "benchmark/answer_checker.h"
+#include "benchmark/statistics.h"
+#include "common/json.h"
+
+namespace driftless {
+namespace {
+
+constexpr double kMinFullShare = 0.999;
+constexpr double kCapacityGrowthFactor = 1.5;
+constexpr double kCapacityPrecision = 1.04;
+constexpr size_t kMaxCapacityStepCount = 16;
+constexpr size_t kMaxReportedErrorCount = 5;
+
+double convert_to_unix_time(TimePoint time) {
+  const auto since_epoch = std::chrono::system_clock::now().time_since_epoch() - (Clock::now() - time);
+  return std::chrono::duration<double>(since_epoch).count();
+}
+
+// Runs the steps of options, and appends one report for each. Returns whether the last met the objective.
+bool run_steps(LoadGenerator& generator, const RunOptions& options, boost::json::array& reports) {
+  TimePoint begin = generator.run_phases(plan_phases(options)) + convert_seconds(options.warmup_s);
+  const auto summarize = [&](double offset_s, double duration_s) {
+    return IntervalStatistics(generator.get_searches(), generator.get_writes(),
+                              begin + convert_seconds(offset_s), duration_s);
+  };
+  bool meets_objective = false;
+  for (const double rate : options.rates) {
+    boost::json::array windows;
+    for (size_t index = 0; static_cast<double>(index) * options.window_s < options.duration_s; ++index) {
+      const double offset_s = static_cast<double>(index) * options.window_s;
+      boost::json::object window =
+          summarize(offset_s, std::min(options.window_s, options.duration_s - offset_s)).format_json();
+      window["start_s"] = offset_s;
+      windows.push_back(std::move(window));
+    }
+    const IntervalStatistics total = summarize(0, options.duration_s);
+    const RequestStatistics& searches = total.searches;
+    meets_objective =
+        searches.compute_latency_ms(0.99) <= options.max_p99_ms && searches.get_full_share() >= kMinFullShare;
+    fmt::print(stderr, "{:.0f} searches/s: p50 {:.1f} ms, p99 {:.1f} ms, {:.3f}% full\n", rate,
+               searches.compute_latency_ms(0.5), searches.compute_latency_ms(0.99),
+               100 * searches.get_full_share());
+    boost::json::object report = total.format_json();
+    report["rate"] = std::llround(rate);
+    report["start_unix_s"] = convert_to_unix_time(begin);
+    report["meets_objective"] = meets_objective;
+    report["windows"] = std::move(windows);
+    reports.push_back(std::move(report));
+    begin += convert_seconds(options.duration_s);
+  }
+  return meets_objective;
+}
+
+// Returns the highest tested rate that met the objective, or 0.
+double find_capacity(LoadGenerator& generator, RunOptions options, boost::json::array& reports) {
+  double passed_rate = 0;
+  double failed_rate = std::numeric_limits<double>::infinity();
+  double rate = options.rates.front();
+  while (failed_rate > passed_rate * kCapacityPrecision && reports.size() < kMaxCapacityStepCount) {
+    options.rates = {rate};
+    (run_steps(generator, options, reports) ? passed_rate : failed_rate) = rate;
+    if (passed_rate == 0) {
+      rate /= kCapacityGrowthFactor;
+    } else {
+      rate = std::isinf(failed_rate) ? rate * kCapacityGrowthFactor : std::sqrt(passed_rate * failed_rate);
+    }
+  }
+  return passed_rate;
+}
+
+Status check_samples(const Corpus& corpus, const Embedder& embedder, const LoadGenerator& generator,
+                     boost::json::object& report) {
+  const SpaceId space = embedder.get_bundle()->get_space();
+  std::vector<SampledAnswer> samples = generator.get_samples();
+  const size_t other_space_count =
+      std::erase_if(samples, [&](const SampledAnswer& sample) { return sample.answer.space != space; });
+  fmt::print(stderr, "checking {} answers against {} passages\n", samples.size(),
+             corpus.get_options().passage_count);
+  std::vector<std::string> errors = check_answers(corpus, embedder, samples, generator.get_writes());
+  const size_t wrong_count = errors.size();
+  errors.resize(std::min(wrong_count, kMaxReportedErrorCount));
+  report["check"] = {{"checked", samples.size()},
+                     {"wrong", wrong_count},
+                     {"in_other_space", other_space_count},
+                     {"examples", boost::json::value_from(errors)}};
+  if (wrong_count > 0) {
+    return make_error(ErrorCode::kInternal, "{} of {} checked answers are wrong", wrong_count,
+                      samples.size());
+  }
+  if (samples.empty() && other_space_count > 0) {
+    return make_error(ErrorCode::kSpaceMismatch, "the cluster answers in space {}, but --model has space {}",
+                      format_space_id(generator.get_samples().front().answer.space), format_space_id(space));
+  }
+  return {};
+}
+
+}  // namespace
+
+std::vector<LoadPhase> plan_phases(const RunOptions& options) {
+  std::vector<LoadPhase> phases = {{options.warmup_s, options.rates.front(), options.writes_per_s}};
+  const double burst_end_s = options.burst_start_s + options.burst_duration_s;
+  double begin_s = 0;
+  for (const double rate : options.rates) {
+    const double step_end_s = begin_s + options.duration_s;
+    for (const auto& [limit_s, writes_per_s] :
+         {std::pair(options.burst_start_s, options.writes_per_s),
+          std::pair(burst_end_s, options.burst_writes_per_s), std::pair(step_end_s, options.writes_per_s)}) {
+      if (const double end_s = std::min(limit_s, step_end_s); end_s > begin_s) {
+        phases.push_back({end_s - begin_s, rate, writes_per_s});
+        begin_s = end_s;
+      }
+    }
+  }
+  return phases;
+}
+
+Result<RunReport> run_benchmark(const Corpus& corpus, const Embedder& embedder,
+                                const LoadOptions& load_options, const RunOptions& options) {
+  const Result<std::unique_ptr<LoadGenerator>> created = LoadGenerator::create(corpus, load_options);
+  DRIFTLESS_RETURN_IF_ERROR(created);
+  LoadGenerator& generator = **created;
+
+  RunReport report;
+  boost::json::array steps;
+  if (options.find_capacity) {
+    report.json["capacity_per_s"] = std::llround(find_capacity(generator, options, steps));
+  } else {
+    run_steps(generator, options, steps);
+  }
+  report.json["steps"] = std::move(steps);
+  report.json["request_errors"] = boost::json::value_from(generator.get_error_messages());
+
+  const Status restored = generator.restore_corpus();
+  const Status checked = check_samples(corpus, embedder, generator, report.json);
+  report.status = checked ? restored : checked;
+  return report;
+}
+
+}  // namespace driftless

@@ -1,0 +1,193 @@
+#include "benchmark/load_generator.h"
+
+#include <cmath>
+#include <thread>
+
+#include "common/json.h"
+
+namespace driftless {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+constexpr double kEditShare = 0.3;
+constexpr double kDeleteShare = 0.1;
+constexpr size_t kMaxErrorMessageCount = 5;
+// The client waits longer than the timeout that it asks for, so that the gateway's own reply arrives.
+constexpr Duration kSearchTimeoutMargin = seconds(1);
+constexpr Duration kWriteTimeout = seconds(15);
+constexpr size_t kRestoreBatchLineCount = 2000;
+constexpr int kRestoreAttemptCount = 30;
+
+Status send_bulk(HttpClient& client, const std::string& body) {
+  const Result<HttpResponse> response = client.send_blocking({"POST", "/v1/bulk", body}, kWriteTimeout);
+  DRIFTLESS_RETURN_IF_ERROR(response);
+  const Result<boost::json::value> reply = parse_json(response->body);
+  boost::json::error_code error;
+  if (response->status != 200 || !reply || reply->find_pointer("/errors/0", error) != nullptr) {
+    return make_error(ErrorCode::kUnavailable, "cannot restore the corpus: status {}: {:.300}",
+                      response->status, response->body);
+  }
+  return {};
+}
+
+}  // namespace
+
+LoadGenerator::LoadGenerator(const Corpus& corpus, LoadOptions options)
+    : corpus_(corpus),
+      options_(std::move(options)),
+      random_(options_.queries.seed, RandomPurpose::kSchedule, 0),
+      next_insert_index_(corpus.get_options().passage_count),
+      sample_random_(options_.queries.seed, RandomPurpose::kSchedule, 1) {}
+
+Result<std::unique_ptr<LoadGenerator>> LoadGenerator::create(const Corpus& corpus, LoadOptions options) {
+  std::unique_ptr<LoadGenerator> generator(new LoadGenerator(corpus, std::move(options)));
+  for (size_t thread = 0; thread < generator->options_.thread_count; ++thread) {
+    EventLoop& loop = generator->loops_.emplace_back("bench");
+    for (const std::string& url : generator->options_.urls) {
+      Result<std::unique_ptr<HttpClient>> client = generator->options_.create_client(loop, url);
+      DRIFTLESS_RETURN_IF_ERROR(client);
+      generator->clients_.push_back(std::move(*client));
+    }
+  }
+  return generator;
+}
+
+LoadGenerator::~LoadGenerator() {
+  for (EventLoop& loop : loops_) {
+    loop.stop();
+  }
+}
+
+TimePoint LoadGenerator::run_phases(std::span<const LoadPhase> phases) {
+  const TimePoint start_time = Clock::now();
+  double phase_end_s = 0;
+  for (const LoadPhase& phase : phases) {
+    const double requests_per_s = phase.searches_per_s + phase.writes_per_s;
+    double elapsed_s = phase_end_s;
+    phase_end_s += phase.duration_s;
+    while ((elapsed_s -= std::log(1 - random_.draw_fraction()) / requests_per_s) < phase_end_s) {
+      const TimePoint scheduled_time = start_time + convert_seconds(elapsed_s);
+      std::this_thread::sleep_until(scheduled_time);
+      if (random_.draw_fraction() * requests_per_s < phase.searches_per_s) {
+        send_search(scheduled_time);
+      } else {
+        send_write(scheduled_time);
+      }
+    }
+  }
+  while (searches_in_flight_ + writes_in_flight_ > 0) {
+    std::this_thread::sleep_for(milliseconds(1));
+  }
+  return start_time;
+}
+
+void LoadGenerator::send_search(TimePoint scheduled_time) {
+  BenchmarkQuery query = generate_query(corpus_, options_.queries, searches_.size());
+  SearchRecord& record = searches_.emplace_back(SearchRecord{{scheduled_time}, hash_bytes(query.text)});
+  if (searches_in_flight_ >= options_.max_in_flight) {
+    return;
+  }
+  ++searches_in_flight_;
+  HttpRequest request{"POST", "/v1/search", query.format_request_body(options_.timeout_ms)};
+  choose_client().send(
+      std::move(request), milliseconds(options_.timeout_ms) + kSearchTimeoutMargin,
+      [this, &record, query = std::move(query)](const Result<HttpResponse>& response) mutable {
+        record.reply_time = Clock::now();
+        record.outcome = classify_response(response);
+        if (record.outcome == Outcome::kFull) {
+          if (Result<Answer> answer = parse_answer(response->body)) {
+            record.outcome = answer->is_partial ? Outcome::kPartial : Outcome::kFull;
+            record.excluded_shards = answer->excluded_shards;
+            offer_sample({std::move(query), record.scheduled_time, record.reply_time, std::move(*answer)});
+          } else {
+            record.outcome = Outcome::kError;
+            record_error(answer.error().message);
+          }
+        }
+        --searches_in_flight_;
+      });
+}
+
+void LoadGenerator::send_write(TimePoint scheduled_time) {
+  WriteRecord& record = writes_.emplace_back(WriteRecord{{scheduled_time}});
+  const double choice = random_.draw_fraction();
+  record.passage_index = random_.draw_integer(0, corpus_.get_options().passage_count - 1);
+  if (choice < kEditShare + kDeleteShare && written_indexes_.insert(record.passage_index).second) {
+    record.kind = choice < kEditShare ? WriteKind::kEdit : WriteKind::kDelete;
+  } else {
+    record.passage_index = next_insert_index_++;
+  }
+  if (writes_in_flight_ >= options_.max_in_flight) {
+    return;
+  }
+  ++writes_in_flight_;
+  const Passage passage =
+      corpus_.generate_passage(record.passage_index, record.kind == WriteKind::kEdit ? 1 : 0);
+  HttpRequest request{"DELETE", "/v1/passages/" + passage.id};
+  if (record.kind != WriteKind::kDelete) {
+    request.method = "PUT";
+    request.body = fmt::format(R"({{"metadata":{},"text":)", passage.metadata);
+    append_json_string(request.body, passage.text);
+    request.body += '}';
+  }
+  choose_client().send(std::move(request), kWriteTimeout,
+                       [this, &record](const Result<HttpResponse>& response) {
+                         record.reply_time = Clock::now();
+                         record.outcome = classify_response(response);
+                         --writes_in_flight_;
+                       });
+}
+
+Outcome LoadGenerator::classify_response(const Result<HttpResponse>& response) {
+  if (response && response->status == 200) {
+    return Outcome::kFull;
+  }
+  const Error error = response ? parse_error_response(*response) : response.error();
+  record_error(error.message);
+  if (response && response->status < 500) {
+    return Outcome::kRefused;
+  }
+  return error.code == ErrorCode::kTimeout ? Outcome::kTimeout : Outcome::kError;
+}
+
+void LoadGenerator::record_error(const std::string& message) {
+  const std::lock_guard lock(mutex_);
+  if (error_messages_.size() < kMaxErrorMessageCount && std::ranges::count(error_messages_, message) == 0) {
+    error_messages_.push_back(message);
+  }
+}
+
+// Reservoir sampling.
+void LoadGenerator::offer_sample(SampledAnswer sample) {
+  const std::lock_guard lock(mutex_);
+  const uint64_t position = sample_random_.draw_integer(0, answer_count_++);
+  if (samples_.size() < options_.sample_count) {
+    samples_.push_back(std::move(sample));
+  } else if (position < samples_.size()) {
+    samples_[position] = std::move(sample);
+  }
+}
+
+Status LoadGenerator::restore_corpus() {
+  for (size_t begin = 0; begin < writes_.size(); begin += kRestoreBatchLineCount) {
+    std::string body;
+    for (size_t index = begin; index < std::min(writes_.size(), begin + kRestoreBatchLineCount); ++index) {
+      const WriteRecord& write = writes_[index];
+      body += write.kind == WriteKind::kInsert
+                  ? fmt::format(R"({{"id":"{}","delete":true}})", Corpus::format_id(write.passage_index))
+                  : format_passage_line(corpus_.generate_passage(write.passage_index));
+      body += '\n';
+    }
+    Status status = send_bulk(choose_client(), body);
+    for (int attempt = 1; !status && attempt < kRestoreAttemptCount; ++attempt) {
+      std::this_thread::sleep_for(milliseconds(500));
+      status = send_bulk(choose_client(), body);
+    }
+    DRIFTLESS_RETURN_IF_ERROR(status);
+  }
+  return {};
+}
+
+}  // namespace driftless

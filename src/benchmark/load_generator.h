@@ -1,0 +1,89 @@
+// Sends searches and writes open-loop: on a Poisson schedule that does not wait for replies.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <atomic>
+#include <deque>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "benchmark/records.h"
+#include "http/client.h"
+
+namespace driftless {
+
+using HttpClientFactory = std::function<Result<std::unique_ptr<HttpClient>>(EventLoop&, const std::string&)>;
+
+struct LoadOptions {
+  std::vector<std::string> urls;
+  HttpClientFactory create_client = [](EventLoop& loop, const std::string& url) {
+    return HttpClient::create(loop, url);
+  };
+  QueryOptions queries;
+  size_t thread_count = 2;
+  uint64_t timeout_ms = 1000;
+  size_t max_in_flight = 4096;  // For searches and for writes, each.
+  size_t sample_count = 1000;   // Answers kept for checking, drawn uniformly.
+};
+
+// An interval with constant rates.
+struct LoadPhase {
+  double duration_s = 0;
+  double searches_per_s = 0;
+  double writes_per_s = 0;
+};
+
+// Use it from one thread. Records accumulate over all calls of run_phases().
+class LoadGenerator {
+ public:
+  [[nodiscard]] static Result<std::unique_ptr<LoadGenerator>> create(const Corpus& corpus,
+                                                                     LoadOptions options);
+  ~LoadGenerator();
+
+  // Runs the phases back to back, and waits for all replies. Returns the time at which the first began.
+  TimePoint run_phases(std::span<const LoadPhase> phases);
+
+  // Undoes all writes, so that the cluster holds exactly the corpus again.
+  [[nodiscard]] Status restore_corpus();
+
+  // Both are ordered by scheduled time.
+  const std::deque<SearchRecord>& get_searches() const { return searches_; }
+  const std::deque<WriteRecord>& get_writes() const { return writes_; }
+  const std::vector<SampledAnswer>& get_samples() const { return samples_; }
+  // Examples of failed requests.
+  const std::vector<std::string>& get_error_messages() const { return error_messages_; }
+
+ private:
+  LoadGenerator(const Corpus& corpus, LoadOptions options);
+
+  void send_search(TimePoint scheduled_time);
+  void send_write(TimePoint scheduled_time);
+  HttpClient& choose_client() { return *clients_[random_.draw_integer(0, clients_.size() - 1)]; }
+  Outcome classify_response(const Result<HttpResponse>& response);
+  void record_error(const std::string& message);
+  void offer_sample(SampledAnswer sample);
+
+  const Corpus& corpus_;
+  const LoadOptions options_;
+  std::deque<EventLoop> loops_;
+  std::vector<std::unique_ptr<HttpClient>> clients_;
+  RandomStream random_;
+  // A reply's callback completes its record, and then decrements the matching counter.
+  std::deque<SearchRecord> searches_;
+  std::deque<WriteRecord> writes_;
+  std::atomic<size_t> searches_in_flight_ = 0;
+  std::atomic<size_t> writes_in_flight_ = 0;
+  absl::flat_hash_set<uint64_t> written_indexes_;
+  uint64_t next_insert_index_;
+
+  std::mutex mutex_;  // Guards the members below while requests are in flight.
+  RandomStream sample_random_;
+  uint64_t answer_count_ = 0;
+  std::vector<SampledAnswer> samples_;
+  std::vector<std::string> error_messages_;
+};
+
+}  // namespace driftless

@@ -1,0 +1,63 @@
+// What the load generator sent and received.
+#pragma once
+
+#include <deque>
+#include <string>
+#include <vector>
+
+#include "benchmark/query_generator.h"
+
+namespace driftless {
+
+inline Duration convert_seconds(double value) {
+  return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(value));
+}
+
+// Everything but kFull is a miss. kDropped: not sent, because too many requests were in flight.
+enum class Outcome { kFull, kPartial, kRefused, kTimeout, kError, kDropped };
+
+struct RequestRecord {
+  TimePoint scheduled_time;  // The request is never sent before this.
+  TimePoint reply_time;
+  Outcome outcome = Outcome::kDropped;
+};
+
+struct SearchRecord : RequestRecord {
+  uint64_t text_hash = 0;
+  std::vector<uint32_t> excluded_shards;
+};
+
+enum class WriteKind { kInsert, kEdit, kDelete };
+
+// A run writes each passage at most once. An insert stores revision 0, and an edit revision 1. kFull means
+// acknowledged, kRefused and kDropped mean not applied, and otherwise the effect is unknown.
+struct WriteRecord : RequestRecord {
+  WriteKind kind = WriteKind::kInsert;
+  uint64_t passage_index = 0;
+};
+
+struct AnswerHit {
+  std::string id;
+  uint32_t distance = 0;
+  uint64_t text_hash = 0;
+};
+
+struct Answer {
+  SpaceId space{};
+  bool is_partial = false;
+  uint32_t shard_count = 1;
+  std::vector<uint32_t> excluded_shards;
+  std::vector<AnswerHit> hits;
+};
+
+struct SampledAnswer {
+  BenchmarkQuery query;
+  TimePoint scheduled_time;
+  TimePoint reply_time;
+  Answer answer;
+};
+
+// Parses the body of a successful POST /v1/search.
+[[nodiscard]] Result<Answer> parse_answer(std::string_view body);
+
+}  // namespace driftless

@@ -1,0 +1,47 @@
+// Counts and latency percentiles of the requests scheduled in an interval.
+#pragma once
+
+#include <array>
+#include <boost/json/object.hpp>
+#include <vector>
+
+#include "benchmark/records.h"
+
+namespace driftless {
+
+class RequestStatistics {
+ public:
+  void add_request(const RequestRecord& record);
+
+  uint64_t get_request_count() const { return request_count_; }
+  uint64_t get_count(Outcome outcome) const { return counts_[to_underlying(outcome)]; }
+  // Returns 1 without requests.
+  double get_full_share() const;
+
+  // Latency counts from the scheduled time. A miss counts as infinite, so the result may be infinite.
+  double compute_latency_ms(double quantile) const;
+
+  boost::json::object format_json(double duration_s) const;
+
+ private:
+  uint64_t request_count_ = 0;
+  std::array<uint64_t, to_underlying(Outcome::kDropped) + 1> counts_{};
+  std::vector<double> full_latencies_ms_;
+  std::vector<double> answered_latencies_ms_;  // Of full and partial answers.
+};
+
+struct IntervalStatistics {
+  IntervalStatistics(const std::deque<SearchRecord>& search_records,
+                     const std::deque<WriteRecord>& write_records, TimePoint begin,
+                     double interval_duration_s);
+
+  boost::json::object format_json() const;
+
+  double duration_s;
+  RequestStatistics searches;
+  RequestStatistics writes;
+  uint64_t distinct_query_count = 0;
+  std::vector<uint32_t> excluded_shards;  // Of any partial answer, ascending.
+};
+
+}  // namespace driftless

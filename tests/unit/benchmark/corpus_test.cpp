@@ -1,0 +1,73 @@
+#include <gtest/gtest.h>
+
+#include <ranges>
+#include <set>
+#include <sstream>
+
+#include "benchmark/corpus_writer.h"
+#include "unit/benchmark/sample_corpus.h"
+
+namespace driftless {
+namespace {
+
+std::string write_range(const Corpus& corpus, uint64_t begin, uint64_t end) {
+  std::ostringstream output;
+  EXPECT_EQ(write_corpus(corpus, begin, end, output).value().passage_count, end - begin);
+  return output.str();
+}
+
+TEST(CorpusTest, parts_add_up_to_the_whole_and_depend_on_the_seed) {
+  const Corpus corpus = create_sample_corpus({});
+  EXPECT_EQ(write_range(create_sample_corpus({}), 0, 30) + write_range(corpus, 30, 50),
+            write_range(corpus, 0, 50));
+  EXPECT_NE(write_range(create_sample_corpus({.seed = 2}), 0, 50), write_range(corpus, 0, 50));
+}
+
+TEST(CorpusTest, counts_exact_duplicates) {
+  std::ostringstream output;
+  EXPECT_EQ(
+      write_corpus(create_sample_corpus({.identical_count = 7}), 0, 500, output).value().duplicate_count, 6);
+}
+
+TEST(CorpusTest, queries_share_no_document_with_the_corpus_and_are_mostly_distinct) {
+  const Corpus corpus = create_sample_corpus({});
+  const auto insert_documents = [](const std::string& text, std::set<std::string>& documents) {
+    std::istringstream words(text);
+    for (std::string word; words >> word;) {
+      documents.insert(word.substr(word.find("document")));
+    }
+  };
+  std::set<std::string> corpus_documents;
+  std::set<std::string> query_documents;
+  std::map<std::string, int> query_counts;
+  for (uint64_t index = 0; index < 1000; ++index) {
+    const std::string query = generate_query(corpus, {.mix = {1, 1, 0}}, index).text;
+    ++query_counts[query];
+    insert_documents(query, query_documents);
+    insert_documents(corpus.generate_text(index), corpus_documents);
+  }
+  EXPECT_EQ(query_documents.size(), 2);
+  EXPECT_EQ(corpus_documents.size(), 18);
+  corpus_documents.merge(query_documents);
+  EXPECT_EQ(corpus_documents.size(), 20);
+  EXPECT_GT(query_counts.size(), 800);
+  EXPECT_GE(std::ranges::max(std::views::values(query_counts)), 5);
+}
+
+TEST(CorpusTest, splices_text_without_spaces_at_character_boundaries) {
+  std::string text;
+  for (int index = 0; index < 100; ++index) {
+    text += "合同é";
+  }
+  const Corpus corpus = Corpus::create({{{"a", text}, {"b", text}, {"c", "x"}}}, {}).value();
+  for (uint64_t index = 0; index < 200; ++index) {
+    EXPECT_TRUE(parse_passage_line(format_passage_line(corpus.generate_passage(index))).has_value());
+  }
+}
+
+TEST(CorpusTest, rejects_a_single_document) {
+  EXPECT_EQ(Corpus::create({{{"a", "text"}}}, {}).error().code, ErrorCode::kInvalidArgument);
+}
+
+}  // namespace
+}  // namespace driftless

@@ -1,0 +1,53 @@
+// A small corpus, and a reference search over it.
+#pragma once
+
+#include <algorithm>
+#include <map>
+
+#include "benchmark/records.h"
+#include "embedding/embedder.h"
+#include "embedding/model_builder.h"
+
+namespace driftless {
+
+// Every word names its document, as in "document7word12".
+inline Corpus create_sample_corpus(const CorpusOptions& options) {
+  std::vector<Passage> passages;
+  for (int index = 0; index < 200; ++index) {
+    Passage& passage = passages.emplace_back(
+        Passage{std::to_string(index), "", fmt::format(R"({{"contract":"c{}"}})", index % 20)});
+    for (int word = 0; word < 40; ++word) {
+      passage.text += fmt::format("{}{}w{}document{}", word == 0 ? "" : " ", index, word, index % 20);
+    }
+  }
+  return Corpus::create({passages}, options).value();
+}
+
+// The state of a cluster, searched by sorting.
+class ReferenceCluster {
+ public:
+  explicit ReferenceCluster(const Corpus& corpus) {
+    for (uint64_t index = 0; index < corpus.get_options().passage_count; ++index) {
+      put(corpus.generate_passage(index));
+    }
+  }
+
+  void put(const Passage& passage) { rows[passage.id] = {passage.text, embedder.embed_text(passage.text)}; }
+
+  std::vector<AnswerHit> search(std::string_view text, size_t k) const {
+    const Code code = embedder.embed_text(text);
+    std::vector<AnswerHit> hits;
+    hits.reserve(rows.size());
+    for (const auto& [id, row] : rows) {
+      hits.push_back({id, compute_distance(code, row.second), hash_bytes(row.first)});
+    }
+    std::ranges::stable_sort(hits, {}, &AnswerHit::distance);
+    hits.resize(std::min(k, hits.size()));
+    return hits;
+  }
+
+  Embedder embedder{get_default_model()};
+  std::map<std::string, std::pair<std::string, Code>> rows;
+};
+
+}  // namespace driftless
