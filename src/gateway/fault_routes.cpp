@@ -21,7 +21,7 @@ Status add_gateway_target(FaultPlan& plan, const json::value& name, const Cluste
   const proto::Member* member = name.is_string() ? view.find_member(name.get_string()) : nullptr;
   if (member == nullptr || member->role() != proto::ROLE_GATEWAY) {
     return make_error(ErrorCode::kInvalidArgument, "gateway is {}: expected the name of a gateway",
-                      describe_json_value(name));
+                      abbreviate_json(name));
   }
   plan.targets.push_back(member);
   return {};
@@ -61,7 +61,7 @@ Result<FaultPlan> plan_fault(const std::string& body, const ClusterView& view) {
       fraction != nullptr &&
       (!fraction->is_number() || fraction->to_number<double>() < 0 || fraction->to_number<double>() > 1)) {
     return make_error(ErrorCode::kInvalidArgument, "stored_fraction is {}: expected a number from 0 to 1",
-                      describe_json_value(*fraction));
+                      abbreviate_json(*fraction));
   }
   if (fields.contains("shard") == fields.contains("gateway")) {
     return make_error(ErrorCode::kInvalidArgument, "a fault needs one target: either shard or gateway");

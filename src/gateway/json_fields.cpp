@@ -6,18 +6,12 @@
 
 namespace driftless {
 
-std::string describe_json_value(const boost::json::value& value) {
-  constexpr size_t kMaxQuotedBytes = 64;
-  std::string text = boost::json::serialize(value);
-  return text.size() <= kMaxQuotedBytes ? text : "a long " + std::string(to_string(value.kind()));
-}
-
 Result<uint32_t> parse_integer_field(std::string_view field, const boost::json::value& value,
                                      uint32_t minimum, uint32_t maximum) {
   const double number = value.is_number() ? value.to_number<double>() : -1;
   if (number < minimum || number > maximum || number != std::floor(number)) {
     return make_error(ErrorCode::kInvalidArgument, "{} is {}: expected an integer from {} to {}", field,
-                      describe_json_value(value), minimum, maximum);
+                      abbreviate_json(value), minimum, maximum);
   }
   return static_cast<uint32_t>(number);
 }
@@ -25,7 +19,7 @@ Result<uint32_t> parse_integer_field(std::string_view field, const boost::json::
 Result<bool> parse_boolean_field(std::string_view field, const boost::json::value& value) {
   if (!value.is_bool()) {
     return make_error(ErrorCode::kInvalidArgument, "{} is {}: expected true or false", field,
-                      describe_json_value(value));
+                      abbreviate_json(value));
   }
   return value.get_bool();
 }

@@ -3,15 +3,11 @@
 
 #include <boost/json/fwd.hpp>
 #include <cstdint>
-#include <string>
 #include <string_view>
 
 #include "common/result.h"
 
 namespace driftless {
-
-// Returns value as JSON, or its type if that is too long for an error message.
-std::string describe_json_value(const boost::json::value& value);
 
 [[nodiscard]] Result<uint32_t> parse_integer_field(std::string_view field, const boost::json::value& value,
                                                    uint32_t minimum, uint32_t maximum);

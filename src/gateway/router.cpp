@@ -2,6 +2,8 @@
 
 #include <optional>
 
+#include "common/text.h"
+
 namespace driftless {
 namespace {
 
@@ -21,9 +23,7 @@ std::optional<std::string_view> match_path(std::string_view pattern, std::string
 
 HttpResponse make_no_route_response(std::string_view method, std::string_view path,
                                     const std::string& allowed_methods) {
-  // A path may hold any bytes, and an error message must be valid UTF-8.
-  std::string quoted_path(path.substr(0, kMaxQuotedPathBytes));
-  std::erase_if(quoted_path, [](char byte) { return static_cast<unsigned char>(byte) > 0x7e; });
+  const std::string quoted_path = abbreviate_text(path, kMaxQuotedPathBytes);
   if (allowed_methods.empty()) {
     return make_error_response(
         {ErrorCode::kNotFound, fmt::format("no endpoint has the path {}", quoted_path)});

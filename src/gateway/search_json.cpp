@@ -22,12 +22,11 @@ constexpr double kScoreDivisor = 2.0 * 127 * 127;
 
 Result<std::string> parse_query(const json::value& value) {
   if (!value.is_string()) {
-    return make_error(ErrorCode::kInvalidArgument, "query is {}: expected a string",
-                      describe_json_value(value));
+    return make_error(ErrorCode::kInvalidArgument, "query is {}: expected a string", abbreviate_json(value));
   }
   const std::string_view query = value.get_string();
   if (query.size() > kMaxQueryBytes) {
-    return make_error(ErrorCode::kTooLarge, "query has {} bytes: the limit is {}", query.size(),
+    return make_error(ErrorCode::kInvalidArgument, "query has {} bytes: the limit is {}", query.size(),
                       kMaxQueryBytes);
   }
   if (is_blank(query)) {
@@ -42,10 +41,10 @@ Result<std::string> serialize_filter(const json::value& value) {
   });
 }
 
-// Each argument is empty, a filter object, or a non-empty array of filter objects.
+// Each argument is a filter object or an array of them. first may be empty.
 std::string combine_filters(std::string_view first, std::string_view second) {
-  if (first.empty() || second.empty()) {
-    return std::string(first.empty() ? second : first);
+  if (first.empty()) {
+    return std::string(second);
   }
   json::array conjunction;
   for (const std::string_view text : {first, second}) {
@@ -86,7 +85,7 @@ Status parse_field(std::string_view field, const json::value& value, SearchReque
   // Ignoring a misspelled "filter" would give a wrong answer.
   return make_error(ErrorCode::kInvalidArgument,
                     "unknown field {}: expected query, k, filter, allow_partial or timeout_ms",
-                    describe_json_value(json::value(field)));
+                    abbreviate_json(json::value(field)));
 }
 
 void append_hit(std::string& output, const SearchHit& hit) {
@@ -109,7 +108,7 @@ Result<SearchRequest> parse_search_request(std::string_view body, std::string_vi
   DRIFTLESS_RETURN_IF_ERROR(document);
   if (!document->is_object()) {
     return make_error(ErrorCode::kInvalidArgument, "the body is {}: expected an object with the field query",
-                      describe_json_value(*document));
+                      abbreviate_json(*document));
   }
   SearchRequest request;
   for (const auto& [field, value] : document->get_object()) {
@@ -118,7 +117,11 @@ Result<SearchRequest> parse_search_request(std::string_view body, std::string_vi
   if (request.query.empty()) {
     return make_error(ErrorCode::kInvalidArgument, "query is missing: expected text to search for");
   }
-  request.filter = combine_filters(request.filter, mandatory_filter);
+  if (!mandatory_filter.empty()) {
+    request.filter = combine_filters(request.filter, mandatory_filter);
+    // A node refuses the whole batch if the conjunction exceeds the limit on values.
+    DRIFTLESS_RETURN_IF_ERROR(parse_filter_text(request.filter));
+  }
   return request;
 }
 
