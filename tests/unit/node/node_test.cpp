@@ -1,0 +1,135 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <fstream>
+
+#include "unit/node/test_cluster.h"
+
+namespace driftless {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+// Every replica that misses a few writes then needs a snapshot.
+constexpr ReplicaOptions kShortLog{.min_retained_bytes = 100, .max_retained_bytes = 200};
+
+void write_numbered_passages(TestCluster& cluster, int count) {
+  for (int index = 0; index < count; ++index) {
+    ASSERT_TRUE(
+        cluster.write(cluster.make_write(0, {{std::to_string(index), fmt::format("clause {}", index)}})));
+  }
+}
+
+// Returns the IDs of the hits, concatenated in their order.
+std::string scan_ids(TestCluster& cluster, int node, std::string_view query,
+                     const std::vector<uint32_t>& shards) {
+  const auto response = cluster.call<proto::ScanResponse>(node, cluster.make_scan(query, shards)).value();
+  EXPECT_THAT(response.excluded(), IsEmpty());
+  return response.ids();
+}
+
+TEST(NodeTest, serves_acknowledged_writes_from_every_replica) {
+  TestCluster cluster(2, 3);
+  for (int round = 0; round < 20; ++round) {
+    const std::string text = fmt::format("governing law {}", round);
+    ASSERT_TRUE(cluster.write(cluster.make_write(0, {{"a", text}})));
+    ASSERT_TRUE(cluster.write(cluster.make_write(1, {{"b", round % 2 == 0 ? "termination" : ""}})));
+    EXPECT_EQ(scan_ids(cluster, round % 3, text, {0, 1}), round % 2 == 0 ? "ab" : "a");
+    EXPECT_EQ(cluster.get_text((round + 1) % 3, 0, "a").value(), text);
+  }
+
+  proto::FetchRequest fetch;
+  for (const Version version : {19, 21}) {
+    proto::PassageReference& reference = *fetch.add_passages();
+    reference.set_id("a");
+    reference.set_version(version);
+  }
+  const auto fetched = cluster.call<proto::FetchResponse>(0, fetch).value();
+  EXPECT_EQ(fetched.passages(0).text(), "governing law 18");
+  EXPECT_EQ(fetched.passages(1).version(), 0);
+}
+
+TEST(NodeTest, refuses_invalid_requests_without_applying_them) {
+  TestCluster cluster(1, 3);
+  proto::WriteRequest request = cluster.make_write(0, {{"a", "indemnity"}});
+  EXPECT_EQ(cluster.call<proto::WriteResponse>(1, request).error().code, ErrorCode::kNotPrimary);
+  request.set_timeout_ms(0);
+  EXPECT_EQ(cluster.call<proto::WriteResponse>(0, request).error().code, ErrorCode::kOverloaded);
+  request.set_timeout_ms(20'000);
+  request.mutable_batch()->mutable_mutations(0)->set_code_digests(0, 1);
+  EXPECT_EQ(cluster.call<proto::WriteResponse>(0, request).error().code, ErrorCode::kDrifted);
+  EXPECT_EQ(cluster.get_text(0, 0, "a").value(), "");
+
+  proto::ScanRequest scan = cluster.make_scan("indemnity", {0, 7});
+  const auto response = cluster.call<proto::ScanResponse>(0, scan).value();
+  ASSERT_EQ(response.excluded_size(), 1);
+  EXPECT_EQ(response.excluded(0).shard(), 7);
+  scan.mutable_queries(0)->set_filter_number(1);
+  EXPECT_EQ(cluster.call<proto::ScanResponse>(0, scan).error().code, ErrorCode::kInvalidArgument);
+}
+
+TEST(NodeTest, applies_a_write_once_across_failover_and_a_full_restart) {
+  TestCluster cluster(1, 3);
+  const proto::WriteRequest first = cluster.make_write(0, {{"a", "old"}});
+  EXPECT_THAT(cluster.write(first).value().versions(), ElementsAre(1));
+  cluster.stop_node(0);
+  ASSERT_TRUE(cluster.write(cluster.make_write(0, {{"a", "new"}})));
+  cluster.stop_node(1);
+  cluster.stop_node(2);
+  for (const int node : {0, 1, 2}) {
+    cluster.start_node(node);
+  }
+  EXPECT_THAT(cluster.write(first).value().versions(), ElementsAre(1));
+  ASSERT_TRUE(wait_until([&] { return cluster.is_settled(); }));
+  EXPECT_EQ(cluster.get_text(0, 0, "a").value(), "new");
+}
+
+TEST(NodeTest, scans_healthy_shards_while_another_has_no_majority) {
+  TestCluster cluster(2, 4);
+  cluster.set_placement(1, {0, 2, 3});
+  ASSERT_TRUE(wait_until([&] { return cluster.is_settled() && !cluster.is_reporting(1, 1); }));
+  ASSERT_TRUE(cluster.write(cluster.make_write(0, {{"a", "audit rights"}})));
+  ASSERT_TRUE(cluster.write(cluster.make_write(1, {{"b", "audit rights"}})));
+  EXPECT_EQ(scan_ids(cluster, 0, "audit", {0, 1}), "ab");
+  cluster.stop_node(2);
+  cluster.stop_node(3);
+  const auto response = cluster.call<proto::ScanResponse>(0, cluster.make_scan("audit", {0, 1})).value();
+  EXPECT_EQ(response.ids(), "a");
+  ASSERT_EQ(response.excluded_size(), 1);
+  EXPECT_EQ(response.excluded(0).shard(), 1);
+  EXPECT_EQ(cluster.get_text(0, 1, "b").error().code, ErrorCode::kUnavailable);
+}
+
+TEST(NodeTest, rebuilds_empty_and_outdated_disks_from_snapshots) {
+  TestCluster cluster(1, 3, kShortLog);
+  ASSERT_TRUE(cluster.write(cluster.make_write(0, {{"deleted", "exclusivity"}})));
+  cluster.stop_node(0);
+  ASSERT_TRUE(cluster.write(cluster.make_write(0, {{"deleted", ""}})));
+  write_numbered_passages(cluster, 20);
+  cluster.start_node(0);
+  ASSERT_TRUE(wait_until([&] { return cluster.is_settled(); }));
+  cluster.stop_node(1);
+  std::filesystem::remove_all(cluster.get_database_path(1).parent_path());
+  cluster.start_node(1);
+  ASSERT_TRUE(wait_until([&] { return cluster.is_settled(); }));
+  for (const int node : {0, 1}) {
+    EXPECT_EQ(cluster.get_text(node, 0, "deleted").value(), "");
+    EXPECT_EQ(cluster.get_text(node, 0, "7").value(), "clause 7");
+    EXPECT_EQ(scan_ids(cluster, node, "exclusivity", {0}), scan_ids(cluster, 2, "exclusivity", {0}));
+  }
+}
+
+TEST(NodeTest, quarantines_a_corrupt_database_and_catches_up) {
+  TestCluster cluster(1, 3);
+  write_numbered_passages(cluster, 5);
+  cluster.stop_node(2);
+  std::ofstream(cluster.get_database_path(2) / "CURRENT") << "damaged";
+  cluster.start_node(2);
+  ASSERT_TRUE(wait_until([&] { return cluster.is_settled(); }));
+  EXPECT_EQ(cluster.get_text(2, 0, "3").value(), "clause 3");
+  EXPECT_TRUE(std::filesystem::exists(cluster.get_database_path(2).string() + ".corrupt"));
+}
+
+}  // namespace
+}  // namespace driftless

@@ -1,0 +1,167 @@
+#include <fstream>
+
+#include "unit/storage/storage_fixture.h"
+
+namespace driftless {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Pair;
+
+LogSlice make_slice(LogPosition first_position, Epoch epoch, const std::vector<std::string>& payloads) {
+  LogSlice slice{.first_position = first_position};
+  for (const std::string& payload : payloads) {
+    auto entry = std::make_shared<proto::LogEntry>();
+    entry->set_epoch(epoch);
+    entry->set_payload(payload);
+    slice.entries.push_back(entry);
+  }
+  return slice;
+}
+
+std::filesystem::path find_largest_file(const std::filesystem::path& directory, std::string_view extension) {
+  std::filesystem::path largest;
+  for (const auto& file : std::filesystem::directory_iterator(directory)) {
+    if (file.path().extension() == extension && (largest.empty() || file.file_size() > file_size(largest))) {
+      largest = file.path();
+    }
+  }
+  return largest;
+}
+
+TEST(ShardLogTest, replaces_the_tail_and_trims_the_head) {
+  TestStorage storage;
+  storage.commit({});
+  ASSERT_TRUE(storage.log->write_entries(make_slice(2, 1, {"b", "c", "d", "e"})));
+  ASSERT_TRUE(storage.log->write_entries(make_slice(3, 2, {"xyz"})));
+  ASSERT_TRUE(storage.log->trim_entries({1, 1}));
+  storage.reopen();
+  EXPECT_EQ(storage.stored_state.trimmed, (LogPoint{1, 1}));
+  ASSERT_EQ(storage.stored_state.entries.size(), 2);
+  EXPECT_EQ(storage.stored_state.entries[1].epoch, 2);
+  EXPECT_EQ(storage.stored_state.entries[1].payload_size_bytes, 3);
+  EXPECT_EQ(storage.log->read_entries({2, 3}).value().entries[0]->payload(), "b");
+  EXPECT_EQ(storage.log->read_entries({1, 3}).error().code, ErrorCode::kCorruption);
+}
+
+// A power loss cuts the write-ahead log anywhere after its last sync.
+TEST(DatabaseTest, recovers_a_state_that_matches_its_position_from_any_log_prefix) {
+  TestStorage original;
+  original.commit(make_open_space(kFirstSpace));
+  std::vector<std::map<std::string, std::string>> expected_by_position(2);
+  for (int index = 0; index < 100; ++index) {
+    original.commit(make_write(
+        std::to_string(index),
+        {{std::to_string(index % 9), std::string(200 + index, 'x')}, {std::to_string(index % 5), ""}}));
+    expected_by_position.push_back(read_all_texts(*original.store));
+  }
+  ASSERT_TRUE(original.database->sync());
+
+  for (int tenth = 1; tenth <= 10; ++tenth) {
+    TestStorage copy;
+    copy.close();
+    std::filesystem::remove_all(copy.get_path());
+    std::filesystem::copy(original.get_path(), copy.get_path());
+    const std::filesystem::path log_file = find_largest_file(copy.get_path(), ".log");
+    std::filesystem::resize_file(log_file, file_size(log_file) * tenth / 10);
+    copy.reopen();
+    const LogPosition position = copy.stored_state.applied_position;
+    EXPECT_NEAR(static_cast<double>(position), tenth * 10, 5);
+    EXPECT_EQ(read_all_texts(*copy.store), expected_by_position.at(position));
+    EXPECT_EQ(copy.store->get_state().passage_count(), expected_by_position.at(position).size());
+  }
+}
+
+TEST(DatabaseTest, reports_a_damaged_file_instead_of_a_wrong_text) {
+  TestStorage storage;
+  storage.commit(make_open_space(kFirstSpace));
+  storage.commit(make_write("", {{"a", generate_random_bytes(50'000)}}));
+  ASSERT_TRUE(storage.log->trim_entries({1, 2}));
+  storage.reopen();
+  storage.close();
+  std::fstream(find_largest_file(storage.get_path(), ".sst")).seekp(20'000) << "damaged";
+  storage.reopen();
+  EXPECT_EQ(storage.store->find_passage("a").error().code, ErrorCode::kCorruption);
+  EXPECT_GT(storage.failure_count, 0);
+}
+
+TEST(DatabaseTest, refuses_the_data_of_another_cluster) {
+  TestStorage storage;
+  ASSERT_TRUE(storage.database->claim_identity("first", "node-0"));
+  storage.reopen();
+  EXPECT_TRUE(storage.database->claim_identity("first", "node-1"));
+  EXPECT_THAT(storage.database->claim_identity("second", "node-0").error().message,
+              HasSubstr("cluster first"));
+}
+
+TEST(DatabaseTest, removes_one_shard_and_keeps_its_neighbor) {
+  TestStorage storage;
+  const ShardId neighbor{to_underlying(kShard) + 1};
+  const std::string payload = make_open_space(kSecondSpace).SerializeAsString();
+  ASSERT_TRUE(storage.database->open_shard(neighbor).value()->apply({{{1, 1, payload}}}));
+  storage.commit(make_open_space(kFirstSpace));
+  storage.commit(make_write("", {{"a", "text"}}));
+  ASSERT_TRUE(storage.database->remove_shard(kShard));
+  EXPECT_THAT(storage.database->list_shards().value(), ElementsAre(neighbor));
+  storage.reopen();
+  EXPECT_THAT(read_all_texts(*storage.store), IsEmpty());
+  EXPECT_THAT(storage.stored_state.entries, IsEmpty());
+  EXPECT_EQ(storage.database->open_shard(neighbor).value()->get_state().open_spaces_size(), 1);
+}
+
+class SnapshotTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    for (TestStorage* storage : {&source, &target}) {
+      storage->commit(make_open_space(kFirstSpace));
+      storage->commit(make_write("first", {{"deleted", "text"}}));
+    }
+    source.commit(make_write("second", {{"deleted", ""}, {"healthy", "1"}, {"drifted", "2"}}));
+    ASSERT_TRUE(source.store->write_vectors(kFirstSpace, {{{.version = 3, .measured_space = kFirstSpace},
+                                                           {.version = 4, .measured_space = kSecondSpace}}}));
+    reader = source.database->create_snapshot_reader(kShard);
+  }
+
+  TestStorage source;
+  TestStorage target;
+  std::unique_ptr<SnapshotReader> reader;
+};
+
+TEST_F(SnapshotTest, copies_the_state_at_one_position_without_drifted_vectors) {
+  source.commit(make_write("later", {{"healthy", ""}}));
+  ASSERT_TRUE(target.database->install_snapshot(kShard, [&] { return reader->read_chunk(1); }));
+  target.reopen();
+  EXPECT_EQ(target.stored_state.trimmed, (LogPoint{1, 3}));
+  EXPECT_THAT(target.stored_state.entries, IsEmpty());
+  EXPECT_THAT(read_all_texts(*target.store), ElementsAre(Pair("drifted", "2"), Pair("healthy", "1")));
+  EXPECT_FALSE(target.store->find_passage("deleted").value());
+  EXPECT_TRUE(target.store->create_view()->find_vector(kFirstSpace, 3).value());
+  EXPECT_FALSE(target.store->create_view()->find_vector(kFirstSpace, 4).value());
+  EXPECT_THAT(target.commit(make_write("first", {{"deleted", "text"}})).changes, IsEmpty());
+}
+
+TEST_F(SnapshotTest, leaves_an_empty_shard_after_a_failure_or_a_crash) {
+  TestStorage crashed;
+  crashed.close();
+  int chunk_count = 0;
+  EXPECT_FALSE(target.database->install_snapshot(kShard, [&]() -> Result<proto::SnapshotChunk> {
+    if (++chunk_count < 12) {
+      return reader->read_chunk(1);
+    }
+    EXPECT_FALSE(target.database->create_snapshot_reader(kShard)->read_chunk(1));
+    std::filesystem::remove_all(crashed.get_path());
+    std::filesystem::copy(target.get_path(), crashed.get_path());
+    return make_error(ErrorCode::kUnavailable, "connection lost");
+  }));
+  target.reopen_shard();
+  crashed.reopen();
+  for (const TestStorage* storage : {&target, &crashed}) {
+    EXPECT_EQ(storage->stored_state.applied_position, 0);
+    EXPECT_THAT(read_all_texts(*storage->store), IsEmpty());
+  }
+}
+
+}  // namespace
+}  // namespace driftless
