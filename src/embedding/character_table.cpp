@@ -1,0 +1,121 @@
+#include "embedding/character_table.h"
+
+#include <utf8proc.h>
+
+#include <algorithm>
+#include <array>
+
+#include "common/hash.h"
+#include "embedding/byte_view.h"
+
+namespace driftless {
+namespace {
+
+struct CodePointRange {
+  uint32_t first;
+  uint32_t last;
+};
+
+constexpr std::array<CodePointRange, 8> kUnspacedScripts = {{
+    {0x0E00, 0x0FFF},    // Thai, Lao, Tibetan
+    {0x1000, 0x109F},    // Myanmar
+    {0x1780, 0x17FF},    // Khmer
+    {0x3005, 0x312F},    // Ideographic marks, kana, Bopomofo
+    {0x31A0, 0x31FF},    // Bopomofo and katakana extensions
+    {0x3400, 0xA4CF},    // Han, Yi
+    {0xF900, 0xFAFF},    // Han compatibility ideographs
+    {0x20000, 0x3FFFF},  // Han extensions
+}};
+
+bool is_in_unspaced_script(uint32_t code_point) {
+  return std::ranges::any_of(kUnspacedScripts, [&](const CodePointRange& range) {
+    return code_point >= range.first && code_point <= range.last;
+  });
+}
+
+// Accents and other reorderable marks are dropped, so canonically equivalent texts get equal tokens without
+// canonical reordering. The zero-width space separates words, unlike the other invisible characters.
+bool is_dropped(utf8proc_int32_t code_point) {
+  constexpr utf8proc_int32_t kZeroWidthSpace = 0x200B;
+  const utf8proc_property_t* property = utf8proc_get_property(code_point);
+  return property->combining_class != 0 || (property->ignorable && code_point != kZeroWidthSpace);
+}
+
+// Appends the case-folded compatibility decomposition of code_point, iterated to its fixed point.
+void append_normalized(utf8proc_int32_t code_point, std::vector<uint32_t>& output) {
+  if (is_dropped(code_point)) {
+    return;
+  }
+  std::array<utf8proc_int32_t, CharacterTable::kMaxReplacementLength> parts;
+  utf8proc_ssize_t part_count = 0;
+  for (const int options : {UTF8PROC_DECOMPOSE | UTF8PROC_COMPAT, +UTF8PROC_CASEFOLD}) {
+    part_count = utf8proc_decompose_char(code_point, parts.data(), parts.size(),
+                                         static_cast<utf8proc_option_t>(options), nullptr);
+    DRIFTLESS_CHECK(part_count > 0 && part_count <= std::ssize(parts));
+    if (part_count > 1 || parts[0] != code_point) {
+      for (const utf8proc_int32_t part : std::span(parts).first(part_count)) {
+        append_normalized(part, output);
+      }
+      return;
+    }
+  }
+  output.push_back(code_point);
+}
+
+}  // namespace
+
+CharacterClass classify_code_point(uint32_t code_point) {
+  const utf8proc_category_t category = utf8proc_category(static_cast<utf8proc_int32_t>(code_point));
+  // The categories from Lu to No are all letters, marks and numbers.
+  if (category >= UTF8PROC_CATEGORY_LU && category <= UTF8PROC_CATEGORY_NO) {
+    return is_in_unspaced_script(code_point) ? CharacterClass::kUnspaced : CharacterClass::kWord;
+  }
+  return category == UTF8PROC_CATEGORY_SO ? CharacterClass::kUnspaced : CharacterClass::kSeparator;
+}
+
+CharacterTable::CharacterTable(std::vector<uint32_t> entries, std::vector<uint32_t> replacements)
+    : entries_(std::move(entries)),
+      replacements_(std::move(replacements)),
+      checksum_(hash_bytes(view_array_bytes(entries_), hash_bytes(view_array_bytes(replacements_)))) {}
+
+CharacterTable CharacterTable::build() {
+  std::vector<uint32_t> entries(kEntryCount);
+  std::vector<uint32_t> replacements;
+  std::vector<uint32_t> normalized;
+  for (uint32_t code_point = 0x80; code_point < kEntryCount; ++code_point) {
+    normalized.clear();
+    append_normalized(static_cast<utf8proc_int32_t>(code_point), normalized);
+    if (normalized.size() == 1 && normalized[0] == code_point) {
+      entries[code_point] = to_underlying(classify_code_point(code_point));
+      continue;
+    }
+    entries[code_point] =
+        replacements.size() << 8 | normalized.size() << 2 | to_underlying(CharacterClass::kReplaced);
+    for (const uint32_t part : normalized) {
+      replacements.push_back(part << 8 | to_underlying(classify_code_point(part)));
+    }
+  }
+  return {std::move(entries), std::move(replacements)};
+}
+
+Status CharacterTable::validate() const {
+  DRIFTLESS_CHECK(entries_.size() == kEntryCount);
+  for (uint32_t code_point = 0; code_point < kEntryCount; ++code_point) {
+    const uint32_t entry = entries_[code_point];
+    const size_t end = (entry >> 8) + ((entry >> 2) & kMaxReplacementLength);
+    if (end > replacements_.size()) {
+      return make_error(ErrorCode::kCorruption, "replacement of U+{:04X} ends at {}, limit={}", code_point,
+                        end, replacements_.size());
+    }
+  }
+  for (const uint32_t replacement : replacements_) {
+    const auto code_point = static_cast<utf8proc_int32_t>(decode_code_point(replacement));
+    if (decode_class(replacement) == CharacterClass::kReplaced || code_point == 0 ||
+        !utf8proc_codepoint_valid(code_point)) {
+      return make_error(ErrorCode::kCorruption, "invalid character replacement: value={:#x}", replacement);
+    }
+  }
+  return {};
+}
+
+}  // namespace driftless

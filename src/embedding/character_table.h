@@ -1,0 +1,64 @@
+// Unicode normalization, case folding and character classes as one lookup table. A bundle stores it, so a
+// library upgrade cannot change a model's tokens.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "common/result.h"
+
+namespace driftless {
+
+// The numbers are part of the bundle format.
+enum class CharacterClass : uint8_t {
+  kSeparator = 0,
+  kWord = 1,
+  kUnspaced = 2,  // Of a script without spaces between words, or a symbol.
+  kReplaced = 3,  // Stands for zero or more other code points.
+};
+
+// Immutable.
+class CharacterTable {
+ public:
+  // Code points from here on are separators.
+  static constexpr uint32_t kEntryCount = 0x40000;
+  static constexpr uint32_t kMaxReplacementLength = 63;
+
+  // An entry holds the class in bits 0-1, and for kReplaced a length in bits 2-7 and an offset into
+  // replacements in bits 8-31. A replacement holds its class in bits 0-1 and its code point in bits 8-31.
+  CharacterTable(std::vector<uint32_t> entries, std::vector<uint32_t> replacements);
+
+  // Derives the table from utf8proc's Unicode data.
+  static CharacterTable build();
+
+  // Checks a table that was read from a file. The other methods require a valid table.
+  [[nodiscard]] Status validate() const;
+
+  static CharacterClass decode_class(uint32_t value) { return static_cast<CharacterClass>(value & 3); }
+  static uint32_t decode_code_point(uint32_t replacement) { return replacement >> 8; }
+
+  CharacterClass get_class(uint32_t code_point) const {
+    return code_point < kEntryCount ? decode_class(entries_[code_point]) : CharacterClass::kSeparator;
+  }
+  // code_point must be of class kReplaced.
+  std::span<const uint32_t> get_replacement(uint32_t code_point) const {
+    const uint32_t entry = entries_[code_point];
+    return {replacements_.data() + (entry >> 8), (entry >> 2) & kMaxReplacementLength};
+  }
+
+  const std::vector<uint32_t>& get_entries() const { return entries_; }
+  const std::vector<uint32_t>& get_replacements() const { return replacements_; }
+  uint64_t get_checksum() const { return checksum_; }
+
+ private:
+  std::vector<uint32_t> entries_;
+  std::vector<uint32_t> replacements_;
+  uint64_t checksum_;
+};
+
+// Returns the class that code_point has if it is not replaced.
+CharacterClass classify_code_point(uint32_t code_point);
+
+}  // namespace driftless

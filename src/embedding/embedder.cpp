@@ -1,0 +1,88 @@
+#include "embedding/embedder.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "embedding/model_contents.h"
+#include "embedding/pipeline.h"
+
+namespace driftless {
+namespace {
+
+// journal/embedding-tolerance.md has the measurements behind these two constants.
+constexpr size_t kCalibrationTextCount = 100;
+constexpr double kToleranceFactor = 8;
+
+double calibrate_tolerance(const Pipeline& pipeline, std::span<const std::string_view> anchor_texts) {
+  double max_error = 0x1p-24;  // The float32 rounding error of one operation.
+  for (size_t index = 0; index < anchor_texts.size(); index += anchor_texts.size() / kCalibrationTextCount) {
+    const AlignedRow<float> fast = pipeline.compute_vector<float>(anchor_texts[index]);
+    const AlignedRow<double> exact = pipeline.compute_vector<double>(anchor_texts[index]);
+    for (size_t dimension = 0; dimension < kDimensionCount; ++dimension) {
+      max_error = std::max(max_error, std::abs(fast[dimension] - exact[dimension]));
+    }
+  }
+  return kToleranceFactor * max_error;
+}
+
+}  // namespace
+
+Embedder::Embedder(ModelBundlePointer bundle, EmbeddingKernel kernel)
+    : Embedder(bundle, bundle->get_contents().parameters, kernel) {}
+
+Embedder::Embedder(ModelBundlePointer bundle, ModelParameters parameters, EmbeddingKernel kernel)
+    : bundle_(std::move(bundle)),
+      parameters_(std::make_shared<ModelParameters>(std::move(parameters))),
+      kernel_(kernel),
+      tolerance_(calibrate_tolerance(Pipeline(*parameters_, kernel_), bundle_->get_anchor_texts())) {}
+
+Code Embedder::embed_text(std::string_view text, Precision precision) const {
+  Code code;
+  embed_batch({&text, 1}, {&code, 1}, precision);
+  return code;
+}
+
+void Embedder::embed_batch(std::span<const std::string_view> texts, std::span<Code> codes,
+                           Precision precision) const {
+  const Pipeline pipeline(*parameters_, kernel_);
+  if (precision == Precision::kFast) {
+    pipeline.embed_fast(texts, codes, tolerance_);
+  } else {
+    pipeline.embed_exact(texts, codes);
+  }
+}
+
+Status Embedder::embed_verified(std::span<const std::string_view> texts, std::span<Code> codes) const {
+  const ModelChecksums& checksums = bundle_->get_checksums();
+  if (!Pipeline(*parameters_, kernel_).embed_exact(texts, codes, &checksums)) {
+    return make_error(ErrorCode::kDrifted, "checksum of the weight rows and projection differs from space {}",
+                      format_space_id(bundle_->get_space()));
+  }
+  if (compute_settings_checksum(*parameters_) != checksums.settings) {
+    return make_error(ErrorCode::kDrifted, "checksum of the embedder settings differs from space {}",
+                      format_space_id(bundle_->get_space()));
+  }
+  return check_sentinel();
+}
+
+Status Embedder::check_sentinel() const {
+  const uint64_t hash =
+      Pipeline(*parameters_, kernel_).hash_exact_vector(bundle_->get_anchor_texts().front());
+  if (hash != bundle_->get_contents().sentinel_hash) {
+    return make_error(ErrorCode::kDrifted, "float64 output of the sentinel differs from space {}",
+                      format_space_id(bundle_->get_space()));
+  }
+  return {};
+}
+
+std::vector<Code> Embedder::embed_anchors(Precision precision) const {
+  std::vector<Code> codes(kAnchorCount);
+  embed_batch(bundle_->get_anchor_texts(), codes, precision);
+  return codes;
+}
+
+EmbeddingVector Embedder::compute_vector(std::string_view text) const {
+  return Pipeline(*parameters_, kernel_).compute_vector<double>(text);
+}
+
+}  // namespace driftless

@@ -1,0 +1,145 @@
+#include "embedding/model_fitting.h"
+
+#include <Eigen/Eigenvalues>
+#include <algorithm>
+#include <cmath>
+
+#include "embedding/pipeline.h"
+#include "embedding/truncated_svd.h"
+
+namespace driftless {
+namespace {
+
+// journal/embedding-model.md compares other values of these constants.
+constexpr double kSingularValueExponent = 0.75;
+constexpr float kInverseFrequencyExponent = 1.25F;
+// For an unseen feature. Divided by 1 + the number of passages that hold the feature.
+constexpr float kSeededPartNorm = 0.1F;
+// Bounds the projection's condition number, and with it the float32 error.
+constexpr double kMinRelativeScale = 0.1;
+constexpr size_t kMaxProjectionTextCount = 20000;
+
+// Returns one row per text, holding the frequency weights of its features.
+SparseRowMatrix build_frequency_matrix(const ModelParameters& parameters,
+                                       std::span<const std::string_view> texts) {
+  SparseRowMatrix matrix(std::ssize(texts), kRowCount);
+  std::vector<Feature> features;
+  for (Eigen::Index text = 0; text < matrix.rows(); ++text) {
+    const std::span<const Feature> unsorted = extract_features(parameters.tokenizer, texts[text]);
+    features.assign(unsorted.begin(), unsorted.end());
+    std::ranges::sort(features, {}, &Feature::row);
+    matrix.startVec(text);
+    for (const Feature& feature : features) {
+      matrix.insertBack(text, feature.row) = parameters.frequency_weights[feature.occurrence_count - 1];
+    }
+  }
+  matrix.finalize();
+  return matrix;
+}
+
+Eigen::ArrayXf count_document_frequencies(const SparseRowMatrix& matrix) {
+  Eigen::ArrayXf counts = Eigen::ArrayXf::Zero(kRowCount);
+  for (const int row : std::span(matrix.innerIndexPtr(), matrix.nonZeros())) {
+    ++counts(row);
+  }
+  return counts;
+}
+
+// Multiplies each column by its weight, then scales each row to unit length.
+void weigh_and_normalize(const Eigen::VectorXf& column_weights, SparseRowMatrix& matrix) {
+  for (Eigen::Index text = 0; text < matrix.rows(); ++text) {
+    for (SparseRowMatrix::InnerIterator entry(matrix, text); entry; ++entry) {
+      entry.valueRef() *= column_weights(entry.col());
+    }
+    matrix.row(text) /= matrix.row(text).norm();
+  }
+}
+
+std::shared_ptr<const WeightTable> quantize_table(const DenseRowMatrix& vectors) {
+  const float weight_unit = vectors.cwiseAbs().maxCoeff() / kMaxRowWeight;
+  auto table = std::make_shared<WeightTable>();
+  for (size_t row = 0; row < kRowCount; ++row) {
+    const float weight =
+        std::clamp<float>(std::ceil(vectors.row(row).cwiseAbs().maxCoeff() / weight_unit), 1, kMaxRowWeight);
+    table->weights[row] = static_cast<uint16_t>(weight);
+    Eigen::Map<Eigen::RowVector<int8_t, kDimensionCount>>(table->rows[row].data()) =
+        (vectors.row(row) * (INT8_MAX / (weight * weight_unit))).array().round().cast<int8_t>();
+  }
+  return table;
+}
+
+std::shared_ptr<const Projection> quantize_projection(const Eigen::MatrixXd& matrix) {
+  const double factor = INT8_MAX / std::max(matrix.cwiseAbs().maxCoeff(), 1e-30);
+  ProjectionMatrix<int8_t> quantized;
+  for (size_t input = 0; input < kDimensionCount; ++input) {
+    Eigen::Map<Eigen::RowVector<int8_t, kDimensionCount>>(quantized[input].data()) =
+        (matrix.row(input) * factor).array().round().cast<int8_t>();
+  }
+  return std::make_shared<Projection>(quantized);
+}
+
+Eigen::MatrixXd convert_int8_rows(const int8_t* rows, size_t row_count) {
+  using Int8Matrix = Eigen::Matrix<int8_t, Eigen::Dynamic, Eigen::Dynamic, Eigen::RowMajor>;
+  return Eigen::Map<const Int8Matrix>(rows, row_count, kDimensionCount).cast<double>();
+}
+
+}  // namespace
+
+ModelParameters fit_parameters(std::span<const std::string_view> texts, uint64_t seed) {
+  DRIFTLESS_CHECK(!texts.empty());
+  ModelParameters parameters = create_initial_parameters();
+  SparseRowMatrix matrix = build_frequency_matrix(parameters, texts);
+  const Eigen::ArrayXf frequencies = count_document_frequencies(matrix);
+  const Eigen::VectorXf inverse_frequencies =
+      (static_cast<float>(texts.size() + 1) / (frequencies + 0.5F)).log().pow(kInverseFrequencyExponent);
+  weigh_and_normalize(inverse_frequencies, matrix);
+  TruncatedSvd svd = compute_truncated_svd(matrix, kDimensionCount, seed);
+
+  for (size_t row = 0; row < kRowCount; ++row) {
+    const AlignedRow<int8_t> seeded_row = create_seeded_row(seed, row);
+    const Eigen::RowVectorXf direction = convert_int8_rows(seeded_row.data(), 1).normalized().cast<float>();
+    svd.right_vectors.row(row) += kSeededPartNorm / (1 + frequencies(row)) * direction;
+    svd.right_vectors.row(row) *= inverse_frequencies(row);
+  }
+  parameters.table = quantize_table(svd.right_vectors);
+
+  std::array<double, kDimensionCount> scales;
+  for (size_t dimension = 0; dimension < kDimensionCount; ++dimension) {
+    const double relative_value = svd.singular_values(dimension) / svd.singular_values(0);
+    // A small corpus leaves dimensions empty. They hold only seeded parts, and repeat the last scale.
+    scales[dimension] = relative_value == 0
+                            ? scales[dimension - 1]
+                            : std::max(std::pow(relative_value, kSingularValueExponent), kMinRelativeScale);
+  }
+  parameters.projection = create_diagonal_projection(scales);
+
+  std::vector<std::string_view> sample;
+  for (size_t index = 0; index < texts.size(); index += texts.size() / kMaxProjectionTextCount + 1) {
+    sample.push_back(texts[index]);
+  }
+  parameters.projection = fit_projection(parameters, sample);
+  return parameters;
+}
+
+std::shared_ptr<const Projection> fit_projection(const ModelParameters& parameters,
+                                                 std::span<const std::string_view> texts) {
+  DRIFTLESS_CHECK(!texts.empty());
+  std::vector<Code> codes(texts.size());
+  Pipeline(parameters, list_embedding_kernels().back()).embed_exact(texts, codes);
+  // These are sums of integers, which float64 computes exactly in any order.
+  const Eigen::MatrixXd samples = convert_int8_rows(codes.front().data(), codes.size());
+  const Eigen::RowVectorXd sum = samples.colwise().sum();
+  const Eigen::MatrixXd gram = samples.transpose() * samples;
+  const Eigen::MatrixXd scaled_covariance = gram * static_cast<double>(codes.size()) - sum.transpose() * sum;
+  const Eigen::MatrixXd axes =
+      Eigen::SelfAdjointEigenSolver<Eigen::MatrixXd>(scaled_covariance).eigenvectors().rowwise().reverse();
+  const ProjectionMatrix<int8_t>& current = parameters.projection->get_matrix<int8_t>();
+  return quantize_projection(convert_int8_rows(current.front().data(), kDimensionCount) * axes);
+}
+
+std::shared_ptr<const Projection> create_diagonal_projection(
+    std::span<const double, kDimensionCount> scales) {
+  return quantize_projection(Eigen::Map<const Eigen::VectorXd>(scales.data(), scales.size()).asDiagonal());
+}
+
+}  // namespace driftless

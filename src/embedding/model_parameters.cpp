@@ -1,0 +1,61 @@
+#include "embedding/model_parameters.h"
+
+#include <algorithm>
+#include <cmath>
+#include <cstring>
+
+#include "embedding/split_mix.h"
+
+namespace driftless {
+
+Projection::Projection(const ProjectionMatrix<int8_t>& matrix) {
+  std::apply(
+      [&](auto&... converted) {
+        for (size_t input = 0; input < kDimensionCount; ++input) {
+          (std::ranges::copy(matrix[input], converted[input].begin()), ...);
+        }
+      },
+      matrices_);
+}
+
+ModelParameters create_initial_parameters() {
+  ModelParameters parameters;
+  parameters.tokenizer.characters = std::make_shared<CharacterTable>(CharacterTable::build());
+  for (uint32_t count = 1; count <= kMaxOccurrenceCount; ++count) {
+    parameters.frequency_weights[count - 1] =
+        std::min<long>(std::lround(8 * (1 + std::log(count))), kMaxFrequencyWeight);
+  }
+  return parameters;
+}
+
+AlignedRow<int8_t> create_seeded_row(uint64_t seed, size_t row_index) {
+  SplitMix generator(seed, row_index);
+  AlignedRow<int8_t> row;
+  for (size_t offset = 0; offset < kDimensionCount; offset += sizeof(uint64_t)) {
+    const uint64_t bits = generator.draw_bits();
+    std::memcpy(&row[offset], &bits, sizeof(bits));
+  }
+  for (int8_t& component : row) {
+    component = component == INT8_MIN ? int8_t{0} : component;
+  }
+  return row;
+}
+
+std::shared_ptr<const WeightTable> create_seeded_table(uint64_t seed) {
+  constexpr uint16_t kContentWordWeight = 512;
+  constexpr uint16_t kStopWordWeight = 96;
+  auto table = std::make_shared<WeightTable>();
+  for (size_t row = 0; row < kRowCount; ++row) {
+    table->rows[row] = create_seeded_row(seed, row);
+    table->weights[row] = kContentWordWeight;
+  }
+  for (const std::string_view word :
+       {"a",   "all",   "an",   "and",  "any", "are",  "as",  "at",    "be",    "by",   "for",  "from",
+        "has", "have",  "if",   "in",   "is",  "it",   "its", "may",   "of",    "on",   "or",   "other",
+        "s",   "shall", "such", "that", "the", "this", "to",  "under", "which", "will", "with", "would"}) {
+    table->weights[compute_token_row(word)] = kStopWordWeight;
+  }
+  return table;
+}
+
+}  // namespace driftless

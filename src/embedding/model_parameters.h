@@ -1,0 +1,68 @@
+// Everything that an embedder instance computes with.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "common/types.h"
+#include "embedding/tokenizer.h"
+
+namespace driftless {
+
+template <typename Element>
+struct alignas(64) AlignedRow : std::array<Element, kDimensionCount> {};
+
+// These limits keep every sum of the pipeline below 2^53, so that float64 computes it exactly in any order.
+inline constexpr uint32_t kMaxRowWeight = 1023;
+inline constexpr uint32_t kMaxFrequencyWeight = 32;
+
+// Element n - 1 weighs a feature that occurs n times in a text.
+using FrequencyWeights = std::array<uint8_t, kMaxOccurrenceCount>;
+
+// The vector of a feature is its row times its weight.
+struct WeightTable {
+  std::vector<AlignedRow<int8_t>> rows = std::vector<AlignedRow<int8_t>>(kRowCount);
+  std::vector<uint16_t> weights = std::vector<uint16_t>(kRowCount);
+};
+
+// Indexed by [input dimension][output dimension].
+template <typename Element>
+using ProjectionMatrix = std::array<AlignedRow<Element>, kDimensionCount>;
+
+// One integer matrix, converted once for each floating-point path.
+class Projection {
+ public:
+  explicit Projection(const ProjectionMatrix<int8_t>& matrix);
+
+  template <typename Element>
+  const ProjectionMatrix<Element>& get_matrix() const {
+    return std::get<ProjectionMatrix<Element>>(matrices_);
+  }
+
+ private:
+  std::tuple<ProjectionMatrix<int8_t>, ProjectionMatrix<float>, ProjectionMatrix<double>> matrices_;
+};
+
+// A copy shares the large parts. They are replaced, never modified.
+struct ModelParameters {
+  TokenizerSettings tokenizer;
+  FrequencyWeights frequency_weights{};
+  std::shared_ptr<const WeightTable> table;
+  std::shared_ptr<const Projection> projection;
+  // Only faults change the fields below, and bundles do not store them.
+  double output_scale = 1;
+  std::vector<float> jitter;  // Empty, or 2 * kDimensionCount offsets for the float32 path's output.
+};
+
+// Returns the tokenizer settings and frequency weights of new models, without a table or a projection.
+ModelParameters create_initial_parameters();
+
+// Returns pseudorandom components in [-127, 127].
+AlignedRow<int8_t> create_seeded_row(uint64_t seed, size_t row_index);
+
+// Returns the table of an unfitted model: seeded rows, with low weights for frequent English words.
+std::shared_ptr<const WeightTable> create_seeded_table(uint64_t seed);
+
+}  // namespace driftless

@@ -1,0 +1,262 @@
+#include "embedding/pipeline.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <cstring>
+#include <limits>
+
+#include "common/hash.h"
+#include "embedding/byte_view.h"
+
+namespace driftless {
+namespace {
+
+// Texts that share one pass over the projection matrix, which is larger than the L1 cache.
+constexpr size_t kTileTextCount = 4;
+constexpr int kMaxCodeComponent = 127;
+
+template <size_t Bytes>
+using RegisterSize = std::integral_constant<size_t, Bytes>;
+
+// Each of these compiles all that function calls in this file for one instruction set.
+template <typename Function>
+[[gnu::flatten, gnu::target("avx512f,avx512bw,avx512dq,avx512vl,prefer-vector-width=512")]] auto
+run_with_avx512(Function function) {
+  return function(RegisterSize<64>());
+}
+
+template <typename Function>
+[[gnu::flatten, gnu::target("avx2")]] auto run_with_avx2(Function function) {
+  return function(RegisterSize<32>());
+}
+
+template <typename Function>
+auto run_with_kernel(EmbeddingKernel kernel, Function function) {
+  if (kernel == EmbeddingKernel::kAvx512) {
+    return run_with_avx512(function);
+  }
+  return kernel == EmbeddingKernel::kAvx2 ? run_with_avx2(function) : function(RegisterSize<16>());
+}
+
+template <typename Element, size_t Bytes>
+struct Register {
+  using Type [[gnu::vector_size(Bytes), gnu::may_alias]] = Element;
+};
+
+// Returns the weighted sum of the features' rows. It is exact in float64.
+template <typename Real>
+AlignedRow<Real> sum_rows(const ModelParameters& parameters, std::span<const Feature> features) {
+  constexpr size_t kRowsPerInt32Sum = INT32_MAX / (128 * kMaxRowWeight * kMaxFrequencyWeight);
+  const WeightTable& table = *parameters.table;
+  for (const Feature& feature : features) {
+    __builtin_prefetch(&table.rows[feature.row][0]);
+    __builtin_prefetch(&table.rows[feature.row][kDimensionCount / 2]);
+  }
+  AlignedRow<Real> sum{};
+  for (size_t first = 0; first < features.size(); first += kRowsPerInt32Sum) {
+    AlignedRow<int32_t> partial_sum{};
+    for (const Feature& feature :
+         features.subspan(first, std::min(kRowsPerInt32Sum, features.size() - first))) {
+      const AlignedRow<int8_t>& row = table.rows[feature.row];
+      const int32_t coefficient =
+          table.weights[feature.row] * parameters.frequency_weights[feature.occurrence_count - 1];
+      for (size_t dimension = 0; dimension < kDimensionCount; ++dimension) {
+        partial_sum[dimension] += coefficient * row[dimension];
+      }
+    }
+    for (size_t dimension = 0; dimension < kDimensionCount; ++dimension) {
+      sum[dimension] += static_cast<Real>(partial_sum[dimension]);
+    }
+  }
+  return sum;
+}
+
+// Adds the products of each output in the order of the inputs, whatever RegisterBytes and TextCount are.
+template <size_t RegisterBytes, size_t TextCount, typename Real>
+void project_sums(const ProjectionMatrix<Real>& matrix, const AlignedRow<Real>* sums,
+                  AlignedRow<Real>* outputs) {
+  using Vector = typename Register<Real, RegisterBytes>::Type;
+  constexpr size_t kLaneCount = RegisterBytes / sizeof(Real);
+  constexpr size_t kAccumulatorCount = RegisterBytes == 64 ? 16 : 8;
+  constexpr size_t kVectorCount = std::min(kAccumulatorCount / TextCount, kDimensionCount / kLaneCount);
+  for (size_t column = 0; column < kDimensionCount; column += kVectorCount * kLaneCount) {
+    Vector accumulators[TextCount][kVectorCount] = {};
+    for (size_t input = 0; input < kDimensionCount; ++input) {
+      const auto* entries = reinterpret_cast<const Vector*>(&matrix[input][column]);
+#pragma GCC unroll 16
+      for (size_t index = 0; index < TextCount * kVectorCount; ++index) {
+        const size_t text = index / kVectorCount;
+        accumulators[text][index % kVectorCount] += entries[index % kVectorCount] * sums[text][input];
+      }
+    }
+#pragma GCC unroll 16
+    for (size_t index = 0; index < TextCount * kVectorCount; ++index) {
+      const size_t text = index / kVectorCount;
+      reinterpret_cast<Vector*>(&outputs[text][column])[index % kVectorCount] =
+          accumulators[text][index % kVectorCount];
+    }
+  }
+}
+
+// Adds the upper half to the lower half until one element is left: a fixed order that vectorizes.
+template <size_t Count = kDimensionCount, typename Real>
+Real sum_by_halving(AlignedRow<Real>& values) {
+  if constexpr (Count == 1) {
+    return values[0];
+  } else {
+    for (size_t index = 0; index < Count / 2; ++index) {
+      values[index] += values[index + Count / 2];
+    }
+    return sum_by_halving<Count / 2>(values);
+  }
+}
+
+template <typename Real>
+void normalize_vector(const ModelParameters& parameters, AlignedRow<Real>& vector) {
+  AlignedRow<Real> squares;
+  for (size_t dimension = 0; dimension < kDimensionCount; ++dimension) {
+    squares[dimension] = vector[dimension] * vector[dimension];
+  }
+  Real norm = std::sqrt(sum_by_halving(squares));
+  if (norm == 0) {
+    vector[0] = norm = 1;
+  }
+  const Real factor = static_cast<Real>(parameters.output_scale) / norm;
+  for (Real& component : vector) {
+    component *= factor;
+  }
+  if constexpr (std::is_same_v<Real, float>) {
+    if (!parameters.jitter.empty()) {
+      const float* offsets = &parameters.jitter[std::bit_cast<uint32_t>(factor) % kDimensionCount];
+      for (size_t dimension = 0; dimension < kDimensionCount; ++dimension) {
+        vector[dimension] += offsets[dimension];
+      }
+    }
+  }
+}
+
+// Rounds half to even. Returns false if a component is within tolerance of a rounding boundary.
+template <typename Real>
+bool round_vector(const AlignedRow<Real>& vector, double tolerance, Code& code) {
+  // Adding this constant leaves no bits for a fraction. Unlike std::nearbyint, it vectorizes with SSE2.
+  constexpr Real kRoundingConstant = Real{1.5} / std::numeric_limits<Real>::epsilon();
+  constexpr Real kLimit = kMaxCodeComponent;
+  const auto max_remainder = static_cast<Real>(0.5 - kLimit * tolerance);
+  int32_t uncertain_count = 0;
+  for (size_t dimension = 0; dimension < kDimensionCount; ++dimension) {
+    const Real scaled = std::clamp(vector[dimension] * kLimit, -kLimit, kLimit);
+    const Real rounded = (scaled + kRoundingConstant) - kRoundingConstant;
+    uncertain_count += std::abs(scaled - rounded) >= max_remainder;
+    code[dimension] = static_cast<int8_t>(static_cast<int32_t>(rounded));
+  }
+  return uncertain_count == 0;
+}
+
+uint64_t sum_row_checksums(const ModelParameters& parameters, const ModelChecksums& checksums,
+                           std::span<const Feature> features) {
+  uint64_t sum = 0;
+  for (const Feature& feature : features) {
+    sum += parameters.frequency_weights[feature.occurrence_count - 1] * checksums.rows[feature.row];
+  }
+  return sum;
+}
+
+// The pipeline. Calls consume(text index, vector) for each text. Returns false if a checksum differs.
+template <typename Real, size_t RegisterBytes, typename Consumer>
+bool compute_vectors(const ModelParameters& parameters, std::span<const std::string_view> texts,
+                     const ModelChecksums* checksums, Consumer consume) {
+  const ProjectionMatrix<Real>& matrix = parameters.projection->get_matrix<Real>();
+  std::array<AlignedRow<Real>, kTileTextCount> sums;
+  std::array<AlignedRow<Real>, kTileTextCount> outputs;
+  std::array<uint64_t, kTileTextCount> expected_checksums{};
+  bool is_verified = true;
+  for (size_t first = 0; first < texts.size();) {
+    const size_t text_count = texts.size() - first >= kTileTextCount ? kTileTextCount : 1;
+    for (size_t index = 0; index < text_count; ++index) {
+      const std::span<const Feature> features = extract_features(parameters.tokenizer, texts[first + index]);
+      sums[index] = sum_rows<Real>(parameters, features);
+      if (checksums != nullptr) {
+        expected_checksums[index] = sum_row_checksums(parameters, *checksums, features);
+      }
+    }
+    if (text_count == kTileTextCount) {
+      project_sums<RegisterBytes, kTileTextCount>(matrix, sums.data(), outputs.data());
+    } else {
+      project_sums<RegisterBytes, 1>(matrix, sums.data(), outputs.data());
+    }
+    for (size_t index = 0; index < text_count; ++index) {
+      if (checksums != nullptr) {
+        is_verified &=
+            compute_linear_checksum(outputs[index], checksums->multipliers) == expected_checksums[index];
+      }
+      normalize_vector(parameters, outputs[index]);
+      consume(first + index, outputs[index]);
+    }
+    first += text_count;
+  }
+  return is_verified;
+}
+
+template <typename Real, typename Consumer>
+bool run_pipeline(const ModelParameters& parameters, EmbeddingKernel kernel,
+                  std::span<const std::string_view> texts, const ModelChecksums* checksums,
+                  Consumer consume) {
+  return run_with_kernel(kernel, [&]<size_t Bytes>(RegisterSize<Bytes>) {
+    return compute_vectors<Real, Bytes>(parameters, texts, checksums, consume);
+  });
+}
+
+}  // namespace
+
+std::vector<EmbeddingKernel> list_embedding_kernels() {
+  std::vector<EmbeddingKernel> kernels = {EmbeddingKernel::kPortable};
+  if (__builtin_cpu_supports("avx2")) {
+    kernels.push_back(EmbeddingKernel::kAvx2);
+  }
+  if (__builtin_cpu_supports("avx512bw") && __builtin_cpu_supports("avx512dq") &&
+      __builtin_cpu_supports("avx512vl")) {
+    kernels.push_back(EmbeddingKernel::kAvx512);
+  }
+  return kernels;
+}
+
+size_t Pipeline::embed_fast(std::span<const std::string_view> texts, std::span<Code> codes,
+                            double tolerance) const {
+  DRIFTLESS_CHECK(texts.size() == codes.size());
+  size_t recomputed_count = 0;
+  run_pipeline<float>(parameters_, kernel_, texts, nullptr,
+                      [&](size_t index, const AlignedRow<float>& vector) {
+                        if (!round_vector(vector, tolerance, codes[index])) {
+                          embed_exact(texts.subspan(index, 1), codes.subspan(index, 1));
+                          ++recomputed_count;
+                        }
+                      });
+  return recomputed_count;
+}
+
+[[gnu::noinline]] bool Pipeline::embed_exact(std::span<const std::string_view> texts, std::span<Code> codes,
+                                             const ModelChecksums* checksums) const {
+  DRIFTLESS_CHECK(texts.size() == codes.size());
+  return run_pipeline<double>(
+      parameters_, kernel_, texts, checksums,
+      [&](size_t index, const AlignedRow<double>& vector) { round_vector(vector, 0, codes[index]); });
+}
+
+template <typename Real>
+AlignedRow<Real> Pipeline::compute_vector(std::string_view text) const {
+  AlignedRow<Real> result;
+  run_pipeline<Real>(parameters_, kernel_, {&text, 1}, nullptr,
+                     [&](size_t /*index*/, const AlignedRow<Real>& vector) { result = vector; });
+  return result;
+}
+
+template AlignedRow<float> Pipeline::compute_vector(std::string_view) const;
+template AlignedRow<double> Pipeline::compute_vector(std::string_view) const;
+
+uint64_t Pipeline::hash_exact_vector(std::string_view text) const {
+  const EmbeddingVector vector = compute_vector<double>(text);
+  return hash_bytes(view_array_bytes(vector));
+}
+
+}  // namespace driftless

@@ -1,0 +1,39 @@
+// The arithmetic from features to codes, for float32 and float64 on every kernel.
+#pragma once
+
+#include <span>
+#include <string_view>
+
+#include "embedding/embedder.h"
+#include "embedding/model_checksums.h"
+#include "embedding/model_parameters.h"
+
+namespace driftless {
+
+// A view of parameters, which must outlive it.
+class Pipeline {
+ public:
+  Pipeline(const ModelParameters& parameters, EmbeddingKernel kernel)
+      : parameters_(parameters), kernel_(kernel) {}
+
+  // Computes in float32. Returns how many texts had a component within tolerance of a rounding boundary,
+  // and were therefore recomputed in float64.
+  size_t embed_fast(std::span<const std::string_view> texts, std::span<Code> codes, double tolerance) const;
+
+  // Computes in float64. With checksums, returns false if the checksum of any text differs.
+  bool embed_exact(std::span<const std::string_view> texts, std::span<Code> codes,
+                   const ModelChecksums* checksums = nullptr) const;
+
+  // Returns the output before rounding. Real is float or double.
+  template <typename Real>
+  AlignedRow<Real> compute_vector(std::string_view text) const;
+
+  // Returns the hash of the bits of compute_vector<double>(text).
+  uint64_t hash_exact_vector(std::string_view text) const;
+
+ private:
+  const ModelParameters& parameters_;
+  EmbeddingKernel kernel_;
+};
+
+}  // namespace driftless

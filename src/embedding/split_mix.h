@@ -1,0 +1,28 @@
+// SplitMix64 (Steele, Lea and Flood, 2014). Unlike the distributions of <random>, its values are the same
+// with every standard library, which seeded models and faults depend on.
+#pragma once
+
+#include <cstdint>
+
+namespace driftless {
+
+constexpr uint64_t mix_bits(uint64_t value) {
+  value = (value ^ (value >> 30)) * 0xBF58476D1CE4E5B9;
+  value = (value ^ (value >> 27)) * 0x94D049BB133111EB;
+  return value ^ (value >> 31);
+}
+
+class SplitMix {
+ public:
+  // Generators with equal seeds and different streams are independent.
+  explicit SplitMix(uint64_t seed, uint64_t stream = 0) : state_(mix_bits(mix_bits(seed) + stream)) {}
+
+  uint64_t draw_bits() { return mix_bits(state_ += 0x9E3779B97F4A7C15); }
+  // Uniform in [-1, 1).
+  double draw_signed_unit() { return static_cast<double>(static_cast<int64_t>(draw_bits()) >> 11) * 0x1p-52; }
+
+ private:
+  uint64_t state_;
+};
+
+}  // namespace driftless

@@ -1,0 +1,145 @@
+#include "embedding/embedder.h"
+
+#include <gmock/gmock.h>
+#include <rapidcheck/gtest.h>
+
+#include <cmath>
+#include <numeric>
+#include <set>
+
+#include "embedding/anchor_texts.h"
+#include "embedding/model_contents.h"
+#include "unit/embedding/test_texts.h"
+
+namespace driftless {
+namespace {
+
+// The documented arithmetic, without vectorization or tiles.
+Code compute_reference_code(const ModelParameters& parameters, std::string_view text) {
+  std::array<int64_t, kDimensionCount> sum{};
+  for (const Feature& feature : extract_features(parameters.tokenizer, text)) {
+    for (size_t input = 0; input < kDimensionCount; ++input) {
+      sum[input] += int64_t{parameters.frequency_weights[feature.occurrence_count - 1]} *
+                    parameters.table->weights[feature.row] * parameters.table->rows[feature.row][input];
+    }
+  }
+  EmbeddingVector projected;
+  EmbeddingVector squares;
+  for (size_t output = 0; output < kDimensionCount; ++output) {
+    int64_t product = 0;
+    for (size_t input = 0; input < kDimensionCount; ++input) {
+      product += sum[input] * parameters.projection->get_matrix<int8_t>()[input][output];
+    }
+    projected[output] = static_cast<double>(product);
+    squares[output] = projected[output] * projected[output];
+  }
+  for (size_t half = kDimensionCount / 2; half > 0; half /= 2) {
+    for (size_t index = 0; index < half; ++index) {
+      squares[index] += squares[index + half];
+    }
+  }
+  Code code;
+  std::ranges::transform(projected, code.begin(), [&](double value) {
+    return static_cast<int8_t>(std::nearbyint(value * (1 / std::sqrt(squares[0])) * 127));
+  });
+  return code;
+}
+
+TEST(Embedder, every_kernel_and_path_gives_the_reference_codes) {
+  for (const ModelBundlePointer& model : {get_default_model(), get_fitted_model()}) {
+    std::vector<std::string_view> texts = get_training_texts();
+    texts.insert(texts.end(), model->get_anchor_texts().end() - 2000, model->get_anchor_texts().end());
+    std::vector<Code> expected;
+    for (const std::string_view text : texts) {
+      expected.push_back(compute_reference_code(model->get_contents().parameters, text));
+    }
+    for (const EmbeddingKernel kernel : list_embedding_kernels()) {
+      const Embedder embedder(model, kernel);
+      for (const Precision precision : {Precision::kFast, Precision::kExact}) {
+        std::vector<Code> codes(texts.size());
+        embedder.embed_batch(texts, codes, precision);
+        EXPECT_TRUE(codes == expected);
+        EXPECT_TRUE(std::ranges::equal(embedder.embed_anchors(precision), model->get_anchor_codes()));
+      }
+      std::vector<Code> codes(texts.size());
+      EXPECT_TRUE(embedder.embed_verified(texts, codes));
+      EXPECT_TRUE(codes == expected);
+    }
+  }
+}
+
+RC_GTEST_PROP(Embedder, gives_any_bytes_a_code_of_unit_length, (const std::string& text)) {
+  static const Embedder embedder(get_fitted_model());
+  const Code code = embedder.embed_text(text);
+  RC_ASSERT(code == embedder.embed_text(text, Precision::kExact));
+  RC_ASSERT(std::abs(std::sqrt(compute_distance(code, Code{})) - 127) < 6);
+}
+
+TEST(Embedder, sums_the_largest_rows_without_overflow) {
+  ModelParameters parameters = get_default_model()->get_contents().parameters;
+  auto table = std::make_shared<WeightTable>();
+  std::ranges::fill(table->weights, kMaxRowWeight);
+  for (AlignedRow<int8_t>& row : table->rows) {
+    row.fill(INT8_MIN);
+  }
+  parameters.table = table;
+  parameters.frequency_weights.fill(kMaxFrequencyWeight);
+  std::string text;
+  for (const std::string_view anchor : get_default_model()->get_anchor_texts()) {
+    text.append(anchor).push_back(' ');
+  }
+  const Embedder embedder(get_default_model(), parameters, list_embedding_kernels().back());
+  EXPECT_THAT(embedder.embed_text(text), testing::Each(-11));  // -127 / sqrt(128)
+}
+
+TEST(Embedder, gives_a_zero_sum_the_first_axis) {
+  ModelParameters parameters = get_default_model()->get_contents().parameters;
+  parameters.table = std::make_shared<WeightTable>();
+  EXPECT_EQ(Embedder(get_default_model(), parameters, EmbeddingKernel::kPortable).embed_text("x"), Code{127});
+}
+
+TEST(Embedder, witness_detects_a_one_unit_change_only_in_rows_that_it_reads) {
+  ModelParameters parameters = get_fitted_model()->get_contents().parameters;
+  auto table = std::make_shared<WeightTable>(*parameters.table);
+  table->rows[compute_token_row("escrow")][77] ^= 1;
+  table->weights[compute_token_row("lien")] += 1;
+  parameters.table = table;
+  const Embedder embedder(get_fitted_model(), parameters, list_embedding_kernels().back());
+  Code code;
+  const auto verify_text = [&](std::string_view text) {
+    return embedder.embed_verified({&text, 1}, {&code, 1});
+  };
+  EXPECT_TRUE(verify_text("funds held in trust"));
+  for (const std::string_view text : {"funds held in escrow", "a lien on the funds"}) {
+    const Status status = verify_text(text);
+    ASSERT_FALSE(status);
+    EXPECT_EQ(status.error().code, ErrorCode::kDrifted);
+  }
+}
+
+TEST(Anchors, read_every_row) {
+  const ModelBundle& model = *get_fitted_model();
+  std::set<uint16_t> rows;
+  for (const std::string_view text : model.get_anchor_texts().subspan(1, kRowAnchorCount)) {
+    for (const Feature& feature : extract_features(model.get_contents().parameters.tokenizer, text)) {
+      rows.insert(feature.row);
+    }
+  }
+  EXPECT_EQ(rows.size(), kRowCount);
+}
+
+TEST(AnchorTree, finds_exactly_the_codes_that_differ) {
+  const ModelBundle& model = *get_default_model();
+  std::vector<Code> codes(model.get_anchor_codes().begin(), model.get_anchor_codes().end());
+  EXPECT_THAT(AnchorTree(codes).find_differences(model.get_anchor_tree()), testing::IsEmpty());
+  const std::vector<uint32_t> changed = {0, 4097, kAnchorCount - 1};
+  for (const uint32_t index : changed) {
+    codes[index][5] ^= 1;
+  }
+  const AnchorTree tree(codes);
+  EXPECT_EQ(tree.find_differences(model.get_anchor_tree()), changed);
+  EXPECT_NE(compute_space_id(model.get_digest(), tree.get_root()), model.get_space());
+}
+
+}  // namespace
+}  // namespace driftless
