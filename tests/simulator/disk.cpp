@@ -27,7 +27,8 @@ Version AppliedState::apply_entry(const proto::LogEntry& entry) {
 
 const LogEntryPointer& DiskImage::get_entry(LogPosition position) const {
   require(position > trimmed.position && position <= get_last_position(),
-          "position {} is outside the stored log ({}, {}]", position, trimmed.position, get_last_position());
+          "invalid action: position {} is outside the stored log ({}, {}]", position, trimmed.position,
+          get_last_position());
   return entries[position - trimmed.position - 1];
 }
 
@@ -45,18 +46,21 @@ StoredReplicaState DiskImage::describe_state() const {
 }
 
 void DiskImage::write_log(const LogSlice& slice, bool is_truncated) {
-  require(slice.first_position > applied.point.position, "write at {} replaces entries applied up to {}",
-          slice.first_position, applied.point.position);
+  require(slice.first_position > applied.point.position,
+          "lost write: a log write at {} replaces entries applied up to {}", slice.first_position,
+          applied.point.position);
   require(is_truncated ? slice.first_position <= get_last_position() + 1
                        : slice.first_position == get_last_position() + 1,
-          "write at {} does not continue a log that ends at {}", slice.first_position, get_last_position());
+          "invalid action: a write at {} does not continue a log that ends at {}", slice.first_position,
+          get_last_position());
   entries.resize(slice.first_position - trimmed.position - 1);
   entries.insert(entries.end(), slice.entries.begin(), slice.entries.end());
 }
 
 void DiskImage::trim_log(LogPoint point) {
   require(point.position <= applied.point.position && get_entry(point.position)->epoch() == point.epoch,
-          "trim at {} does not name an entry applied up to {}", point.position, applied.point.position);
+          "invalid action: a trim at {} does not name an entry applied up to {}", point.position,
+          applied.point.position);
   entries.erase(entries.begin(), entries.begin() + static_cast<ptrdiff_t>(point.position - trimmed.position));
   trimmed = point;
 }

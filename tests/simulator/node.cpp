@@ -211,7 +211,10 @@ void Node::perform_storage_actions(ReplicaActions& actions) {
     disk_.write_change([point = *actions.log_trim](DiskImage& image) { image.trim_log(point); });
   }
   if (actions.log_write) {
-    cluster_.get_statistics().truncation_count += actions.is_log_truncated ? 1 : 0;
+    if (actions.is_log_truncated) {
+      ++cluster_.get_statistics().truncation_count;
+      divergent_image_ = disk_.get_durable_image();
+    }
     const Disk::Change change = [slice = *actions.log_write, is_truncated = actions.is_log_truncated](
                                     DiskImage& image) { image.write_log(slice, is_truncated); };
     schedule_replica_task(draw_disk_delay() / 4, [this, change] {

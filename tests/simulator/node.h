@@ -26,6 +26,8 @@ class Node {
 
   const std::string& get_name() const { return name_; }
   Disk& get_disk() { return disk_; }
+  // The disk as it was before the last truncation, which is the most misleading one to restore.
+  const std::optional<DiskImage>& get_divergent_image() const { return divergent_image_; }
   bool is_running() const { return process_ != nullptr; }
   // Null unless the process is running and hosts the shard.
   const Replica* get_replica() const { return process_ ? process_->replica.get() : nullptr; }
@@ -87,6 +89,7 @@ class Node {
   Cluster& cluster_;
   std::string name_;
   Disk disk_;
+  std::optional<DiskImage> divergent_image_;
   SimulatedTime max_disk_delay_ = std::chrono::milliseconds(2);
   std::unique_ptr<Process> process_;
   uint64_t start_count_ = 0;

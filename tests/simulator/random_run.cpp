@@ -107,9 +107,10 @@ class RandomRun {
     std::vector<Fault> faults{&RandomRun::heal_links, &RandomRun::start_node};
     for (const Fault fault :
          {&RandomRun::stop_node, &RandomRun::restart_node, &RandomRun::cut_all_power, &RandomRun::pause_node,
-          &RandomRun::lose_disk, &RandomRun::slow_disk, &RandomRun::cut_one_link, &RandomRun::isolate_group,
-          &RandomRun::cut_peer_links, &RandomRun::degrade_network, &RandomRun::disturb_controller,
-          &RandomRun::move_replicas}) {
+          &RandomRun::lose_disk, &RandomRun::restore_divergent_disk, &RandomRun::kill_next_primaries,
+          &RandomRun::isolate_next_majority, &RandomRun::slow_disk, &RandomRun::cut_one_link,
+          &RandomRun::isolate_group, &RandomRun::cut_peer_links, &RandomRun::degrade_network,
+          &RandomRun::disturb_controller, &RandomRun::move_replicas}) {
       faults.insert(faults.end(), random_.draw_element<size_t>({0, 1, 1, 3}), fault);
     }
     const milliseconds max_interval(random_.draw_element<int>({200, 800, 2500}));
@@ -176,6 +177,63 @@ class RandomRun {
     const bool is_empty = copies.empty() || random_.draw_percent(30);
     cluster_.replace_disk(node.get_name(), is_empty ? DiskImage{} : random_.draw_element(copies));
     schedule_start(node);
+  }
+
+  // Makes a recovery choose between the committed log and a branch that lost to it.
+  void restore_divergent_disk() {
+    const uint64_t truncation_count = cluster_.get_statistics().truncation_count;
+    cluster_.run_until([&] { return cluster_.get_statistics().truncation_count > truncation_count; },
+                       seconds(2));
+    wait_for_activation();
+    for (const auto& name : cluster_.get_node_names()) {
+      if (const auto& image = cluster_.get_node(name).get_divergent_image();
+          image && cluster_.can_lose_disk(name)) {
+        cluster_.run_for(random_.draw_duration(milliseconds(10)));
+        cluster_.replace_disk(name, *image);
+        cut_all_power();
+        return;
+      }
+    }
+  }
+
+  // Successive primaries each log entries that reach no one.
+  void kill_next_primaries() {
+    for (size_t count = 1 + random_.draw_below(3); count > 0; --count) {
+      const std::string primary = cluster_.get_configuration().primary();
+      if (primary.empty()) {
+        return;
+      }
+      for (const auto& peer : cluster_.get_node_names()) {
+        cluster_.get_network().cut_link(primary, peer);
+      }
+      cluster_.run_for(random_.draw_duration(milliseconds(300)));
+      submit_write();
+      cluster_.run_for(milliseconds(5));
+      cluster_.get_node(primary).cut_power();
+      schedule_start(cluster_.get_node(primary));
+      cluster_.run_until([&] { return cluster_.get_configuration().primary() != primary; }, seconds(2));
+    }
+    heal_links();
+  }
+
+  // Cuts off a majority of the replica set before it learns that the set has changed.
+  void isolate_next_majority() {
+    move_replicas();
+    const uint64_t change_count = cluster_.get_statistics().membership_change_count;
+    std::vector<std::string> nodes = list_serving_nodes(cluster_.get_configuration());
+    if (!cluster_.run_until([&] { return cluster_.get_statistics().membership_change_count > change_count; },
+                            seconds(2))) {
+      return;
+    }
+    while (nodes.size() > cluster_.get_options().replica_count / 2 + 1) {
+      std::erase(nodes, random_.draw_element(nodes));
+    }
+    cluster_.isolate_nodes(nodes);
+  }
+
+  void wait_for_activation() {
+    const Epoch epoch = cluster_.get_configuration().activated().epoch();
+    cluster_.run_until([&] { return cluster_.get_configuration().activated().epoch() > epoch; }, seconds(1));
   }
 
   void slow_disk() { draw_node().set_max_disk_delay(milliseconds(random_.draw_element<int>({2, 50, 3000}))); }
