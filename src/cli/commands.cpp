@@ -2,11 +2,13 @@
 
 #include <CLI/CLI.hpp>
 
+#include "common/text.h"
+
 namespace driftless {
 
 void exit_on_error(const Status& status) {
   if (!status) {
-    fmt::print(stderr, "error: {}\n", status.error().message);
+    fmt::print(stderr, "error: {}\n", make_printable(status.error().message));
     throw CLI::RuntimeError(1);
   }
 }
@@ -25,7 +27,14 @@ int run_command_line(int argc, char** argv) {
   add_status_command(app);
   add_fault_command(app);
   add_bench_commands(app);
-  CLI11_PARSE(app, argc, argv);
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error);
+  } catch (const std::exception& error) {  // From a library, such as a missing field in a JSON response.
+    fmt::print(stderr, "error: {}\n", error.what());
+    return 1;
+  }
   return 0;
 }
 

@@ -1,0 +1,109 @@
+#include "cli/bulk_sender.h"
+
+#include <thread>
+
+#include "common/hash.h"
+#include "common/json.h"
+
+namespace driftless {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t kRequestBodyBytes = size_t{2} << 20;
+constexpr auto kRetryPeriod = 60s;
+
+// Returns the first line error that a retry may cure.
+Status check_line_errors(const boost::json::object& response) {
+  for (const auto& error : response.at("errors").as_array()) {
+    const int64_t status = error.at("status").as_int64();
+    if (status == 429 || status >= 500) {
+      return make_error(ErrorCode::kUnavailable, "{}", std::string_view(error.at("message").as_string()));
+    }
+  }
+  return {};
+}
+
+Result<boost::json::object> send_with_retries(GatewayClient& client, std::string body) {
+  const HttpRequest request{
+      "POST", "/v1/bulk", std::move(body), {{"Idempotency-Key", encode_hex(generate_random_bytes(16))}}};
+  const TimePoint deadline = Clock::now() + kRetryPeriod;
+  for (auto delay = 20ms;; delay = std::min(2 * delay, 1000ms)) {
+    auto response = client.request_json(request);
+    const Status status = response.and_then(check_line_errors);
+    if (status) {
+      return response;
+    }
+    const int http_status = get_http_status(status.error().code);
+    if ((http_status != 429 && http_status < 500) || Clock::now() > deadline) {
+      return tl::unexpected(status.error());
+    }
+    std::this_thread::sleep_for(delay);
+  }
+}
+
+}  // namespace
+
+BulkSender::BulkSender(GatewayClient& client, size_t concurrency, RejectionHandler on_rejected)
+    : client_(client), concurrency_(concurrency), on_rejected_(std::move(on_rejected)) {}
+
+Status BulkSender::add_line(std::string_view id, std::string_view line, const LineLocation& location) {
+  if (open_body_.size() + line.size() > kRequestBodyBytes) {
+    send_open_request();
+  }
+  const uint64_t id_hash = hash_bytes(id);
+  const uint64_t open_number = completed_count_ + requests_in_flight_.size();
+  const auto [entry, is_new] = last_request_by_id_hash_.try_emplace(id_hash, open_number);
+  const uint64_t previous_number = std::exchange(entry->second, open_number);
+  while (previous_number != open_number && completed_count_ <= previous_number) {
+    await_oldest_request();
+  }
+  open_request_.locations.push_back(location);
+  open_request_.id_hashes.push_back(id_hash);
+  open_body_.append(line) += '\n';
+  return status_;
+}
+
+Status BulkSender::finish() {
+  send_open_request();
+  while (!requests_in_flight_.empty()) {
+    await_oldest_request();
+  }
+  return status_;
+}
+
+void BulkSender::send_open_request() {
+  if (requests_in_flight_.size() == concurrency_) {
+    await_oldest_request();
+  }
+  if (!status_ || open_body_.empty()) {
+    return;
+  }
+  open_request_.response =
+      std::async(std::launch::async, send_with_retries, std::ref(client_), std::exchange(open_body_, {}));
+  requests_in_flight_.push_back(std::exchange(open_request_, {}));
+  open_body_.reserve(kRequestBodyBytes + 1);
+}
+
+void BulkSender::await_oldest_request() {
+  Request& request = requests_in_flight_.front();
+  if (const auto response = request.response.get()) {
+    acknowledged_count_ += response->at("acknowledged").as_int64();
+    for (const auto& error : response->at("errors").as_array()) {
+      on_rejected_(request.locations.at(error.at("line").as_int64() - 1), error.at("message").as_string());
+    }
+  } else if (status_) {
+    status_ = make_error(response.error().code, "{}:{}: lines from here on may not be applied: {}",
+                         request.locations[0].source, request.locations[0].number, response.error().message);
+  }
+  for (const uint64_t id_hash : request.id_hashes) {
+    const auto entry = last_request_by_id_hash_.find(id_hash);
+    if (entry != last_request_by_id_hash_.end() && entry->second == completed_count_) {
+      last_request_by_id_hash_.erase(entry);
+    }
+  }
+  requests_in_flight_.pop_front();
+  ++completed_count_;
+}
+
+}  // namespace driftless

@@ -1,0 +1,56 @@
+// The flags and the gateway connection that all client commands share.
+#pragma once
+
+#include <boost/json/fwd.hpp>
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "http/client.h"
+
+namespace CLI {
+class App;
+}
+
+namespace driftless {
+
+// How a client authenticates, and how it verifies the gateway.
+struct ClientCredentials {
+  TlsContextPointer tls;
+  HttpHeaders headers;
+};
+
+struct ClientOptions {
+  std::string url = "http://127.0.0.1:7700";
+};
+
+// Registers --url and the credential flags. options must outlive command.
+void add_client_options(CLI::App& command, ClientOptions& options);
+
+// Registers the credential flags alone, for a command with its own --url.
+void add_credential_options(CLI::App& command, ClientOptions& options);
+[[nodiscard]] Result<ClientCredentials> load_credentials(const ClientOptions& options);
+
+// A blocking, thread-safe client of one gateway.
+class GatewayClient {
+ public:
+  static constexpr auto kDefaultTimeout = std::chrono::seconds(120);
+
+  [[nodiscard]] static Result<std::unique_ptr<GatewayClient>> create(const ClientOptions& options);
+  ~GatewayClient();
+
+  // A status of 400 or more becomes the error that the response carries.
+  [[nodiscard]] Result<HttpResponse> send(HttpRequest request, Duration timeout = kDefaultTimeout);
+  // The same, for a response whose body is a JSON object.
+  [[nodiscard]] Result<boost::json::object> request_json(HttpRequest request,
+                                                         Duration timeout = kDefaultTimeout);
+
+ private:
+  EventLoop loop_{"client"};
+  std::unique_ptr<HttpClient> http_client_;
+};
+
+// Registers the client flags, and makes run the command's callback. An error exits with code 1.
+void set_client_callback(CLI::App& command, std::function<Status(GatewayClient&)> run);
+
+}  // namespace driftless
