@@ -3,15 +3,15 @@
 set -euo pipefail
 
 packages=(
-  ca-certificates ccache cmake curl etcd-server g++ jq mold ninja-build pkg-config protobuf-compiler
+  ca-certificates ccache cmake curl etcd-server g++ jq mold ninja-build pkg-config protobuf-compiler python3
   libabsl-dev libboost1.81-dev libboost-json1.81-dev libboost-url1.81-dev libcli11-dev libeigen3-dev
   libexpected-dev libfmt-dev libjemalloc-dev libprotobuf-dev librocksdb-dev libspdlog-dev libssl-dev
   libutf8proc-dev libxxhash-dev libzstd-dev prometheus-cpp-dev zlib1g-dev
 )
 if [[ "${1:-build}" == test ]]; then
   packages+=(
-    clang-format clang-tidy-16 git libbenchmark-dev libgmock-dev libgtest-dev librapidcheck-dev mypy
-    python3-numpy python3-pytest python3-pytest-xdist python3-xxhash
+    clang-format clang-tidy-16 git iproute2 libbenchmark-dev libgmock-dev libgtest-dev librapidcheck-dev mypy
+    python3-numpy python3-pytest python3-pytest-xdist python3-xxhash python3-venv util-linux
   )
 fi
 

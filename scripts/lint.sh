@@ -1,0 +1,23 @@
+#!/usr/bin/env bash
+# Runs clang-format, clang-tidy and ruff on all code, and mypy on the Python source outside the tests.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+# Debian 12 has no ruff package: it comes from conda-forge or from PyPI.
+if [[ ! -x .tools/bin/ruff ]]; then
+  if command -v micromamba >/dev/null; then
+    micromamba create -y -q -p "$PWD/.tools" -c conda-forge "ruff=0.16.9"
+  else
+    /usr/bin/python3 -m venv .tools && .tools/bin/pip install -q "ruff==0.16.9"
+  fi
+fi
+.tools/bin/ruff check .
+.tools/bin/ruff format --check .
+
+find_code() { find bench clients experiments scripts src tests -type f "$@" -print0; }
+find_code -name '*.py' -not -path 'tests/*' | xargs -0 /usr/bin/python3 -m mypy --strict --scripts-are-modules
+find_code \( -name '*.h' -o -name '*.cpp' \) | xargs -0 clang-format --dry-run --Werror
+
+cmake -S . -B build -G Ninja --log-level=WARNING -DDRIFTLESS_BUILD_TESTS=ON
+cmake --build build --target driftless_proto
+find_code -name '*.cpp' | xargs -0 -n 1 -P "$(nproc)" clang-tidy-16 -p build --quiet 2> >(grep -v 'warnings generated' >&2)
