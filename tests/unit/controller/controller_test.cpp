@@ -1,0 +1,146 @@
+// Controllers and control clients in one process, on real sockets and a real etcd.
+#include "controller/controller.h"
+
+#include <gmock/gmock.h>
+
+#include "common/blocking.h"
+#include "common/json.h"
+#include "controller/election.h"
+#include "controller/record_format.h"
+#include "controller/record_store.h"
+#include "metadata/control_client.h"
+#include "unit/controller/ideal_replicas.h"
+#include "unit/metadata/etcd_server.h"
+
+namespace driftless {
+namespace {
+
+using namespace std::chrono_literals;
+
+class TestMember {
+ public:
+  TestMember(const std::string& name, proto::MemberRole role, std::vector<std::string> controller_addresses,
+             const std::filesystem::path& directory)
+      : client({.name = name,
+                .role = role,
+                .controller_addresses = std::move(controller_addresses),
+                .data_directory = directory / name,
+                .collect_report = [this, name] {
+                  const ClusterViewPointer view = client.get_view();
+                  return view ? make_ideal_report(*view, name, 1) : proto::MemberReport();
+                }}) {
+    std::filesystem::create_directories(directory / name);
+    client.register_methods(server_);
+    DRIFTLESS_CHECK(client.start(server_.listen("127.0.0.1:0").value()));
+  }
+  ~TestMember() {
+    client.stop();
+    loop_.stop();
+  }
+
+  ControlClient client;
+
+ private:
+  EventLoop loop_{"member"};
+  RpcServer server_{loop_};
+};
+
+class ControllerTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    std::vector<std::string> addresses;
+    for (const char* name : {"controller-0", "controller-1"}) {
+      controllers[name] = Controller::start({.name = name,
+                                             .listen_address = "127.0.0.1:0",
+                                             .data_directory = etcd.get_directory() / name,
+                                             .etcd_urls = {etcd.get_url()}})
+                              .value();
+      addresses.push_back(controllers[name]->get_address());
+    }
+    for (const char* name : {"node-0", "node-1", "node-2"}) {
+      members.try_emplace(name, name, proto::ROLE_NODE, addresses, etcd.get_directory());
+    }
+    members.try_emplace("gateway", "gateway", proto::ROLE_GATEWAY, addresses, etcd.get_directory());
+    ASSERT_TRUE(wait_for_field("/passage_count", 40));
+    ASSERT_TRUE(wait_for_field("/shards/0/replicas/0/primary", true));
+  }
+
+  boost::json::value fetch_field(std::string_view pointer) {
+    const auto state = wait_for_result<std::string>(5s, [&](auto on_state) {
+                         members.at("gateway").client.fetch_cluster_state(std::move(on_state));
+                       }).and_then([](const std::string& text) { return parse_json(text); });
+    boost::json::error_code error;
+    const boost::json::value* field = state ? state->find_pointer(pointer, error) : nullptr;
+    return field == nullptr ? "missing" : *field;
+  }
+
+  bool wait_for_field(std::string_view pointer, const boost::json::value& expected) {
+    return wait_until([&] { return fetch_field(pointer) == expected; });
+  }
+
+  EtcdServer etcd;
+  std::map<std::string, std::unique_ptr<Controller>> controllers;
+  std::map<std::string, TestMember> members;
+};
+
+TEST_F(ControllerTest, standby_takes_over_and_fails_over_node) {
+  boost::json::value active;
+  ASSERT_TRUE(wait_until([&] { return (active = fetch_field("/active_controller")).is_string(); }));
+  ASSERT_EQ(controllers.erase(std::string(active.as_string())), 1);
+  members.erase("node-0");
+  EXPECT_TRUE(wait_for_field("/active_controller", boost::json::value(controllers.begin()->first)));
+  EXPECT_TRUE(wait_for_field("/shards/0/replicas/1/primary", true));
+  EXPECT_TRUE(wait_for_field("/shards/0/replicas/0/state", "unreachable"));
+}
+
+TEST_F(ControllerTest, members_keep_last_view_while_etcd_is_down) {
+  ASSERT_TRUE(wait_for_field("/shards/3/replicas/2/state", "verified"));
+  etcd.kill_process();
+  ASSERT_TRUE(wait_until([&] { return !members.at("gateway").client.is_connected(); }));
+  EXPECT_EQ(fetch_field("/active_controller"), nullptr);
+  EXPECT_EQ(fetch_field("/shards/3/replicas/2/state"), "verified");
+
+  etcd.start();
+  EXPECT_TRUE(wait_until([&] { return fetch_field("/active_controller") != nullptr; }));
+}
+
+proto::LeaderRecord make_candidate(const std::string& name) {
+  proto::LeaderRecord candidate;
+  candidate.set_name(name);
+  candidate.set_address(name + ":1");
+  return candidate;
+}
+
+Decision make_decision(uint32_t shard_count) {
+  Decision decision;
+  decision.written.emplace_back().mutable_cluster()->set_shard_count(shard_count);
+  return decision;
+}
+
+TEST(ElectionTest, deposed_controller_cannot_commit) {
+  EtcdServer server;
+  const auto etcd = server.create_client();
+  Election first(*etcd, make_candidate("first"));
+  Election second(*etcd, make_candidate("second"));
+  RecordStore deposed_store(*etcd, first.run_campaign().value().won_revision);
+  ASSERT_TRUE(deposed_store.commit(make_decision(1)));
+
+  // The first controller is paused, and its lease expires.
+  EtcdRevision won_revision = 0;
+  ASSERT_TRUE(wait_until([&] { return (won_revision = second.run_campaign().value().won_revision) != 0; }));
+  EXPECT_EQ(deposed_store.commit(make_decision(2)).error().code, ErrorCode::kConflict);
+  EXPECT_EQ(first.renew_term().error().code, ErrorCode::kNotPrimary);
+  EXPECT_EQ(RecordStore(*etcd, won_revision).load_records().value().at(0).cluster().shard_count(), 1);
+}
+
+TEST(RecordFormatTest, refuses_other_version_and_misplaced_record) {
+  proto::StoredRecord record = make_decision(1).written.front();
+  EXPECT_TRUE(parse_record({make_record_key(record), serialize_record(record)}));
+  EXPECT_FALSE(parse_record({"/driftless/state/nodes/a", serialize_record(record)}));
+  record.set_format_version(2);
+  EXPECT_THAT(parse_record({make_record_key(record), record.SerializeAsString()}).error().message,
+              testing::HasSubstr("format_version 2"));
+}
+
+}  // namespace
+}  // namespace driftless

@@ -1,0 +1,54 @@
+// Reports of replicas that follow every configuration at once, for tests of the control plane alone.
+#pragma once
+
+#include "metadata/cluster_view.h"
+#include "replication/configuration.h"
+
+namespace driftless {
+
+inline void add_verified_spaces(const proto::SpaceSettings& settings,
+                                google::protobuf::RepeatedPtrField<proto::SpaceReport>& reports) {
+  for (const proto::ModelReference& model : {settings.active(), settings.target(), settings.previous()}) {
+    if (model.space() != 0) {
+      proto::SpaceReport& report = *reports.Add();
+      report.set_space(model.space());
+      report.set_measured_space(model.space());
+      report.set_state(proto::REPLICA_VERIFIED);
+    }
+  }
+}
+
+// Every replica is verified, has caught up, and holds 10 passages.
+inline proto::MemberReport make_ideal_report(const ClusterView& view, const std::string& name,
+                                             Incarnation incarnation) {
+  proto::MemberReport report;
+  add_verified_spaces(view.settings.spaces(), *report.mutable_embedder()->mutable_spaces());
+  for (const auto& [shard, assignment] : view.assignments) {
+    const proto::ShardConfiguration& configuration = assignment.configuration();
+    if (std::ranges::count(list_hosting_nodes(configuration), name) == 0) {
+      continue;
+    }
+    proto::ReplicaStatus& status = *report.add_replicas();
+    status.set_passage_count(10);
+    add_verified_spaces(view.settings.spaces(), *status.mutable_vectors()->mutable_spaces());
+    proto::ReplicaReport& log = *status.mutable_log();
+    log.set_shard(to_underlying(shard));
+    log.set_incarnation(incarnation);
+    log.set_epoch(configuration.epoch());
+    log.set_activated_epoch(configuration.activated().epoch());
+    log.set_last_epoch(configuration.activated().epoch());
+    log.set_last_position(configuration.activated().position());
+    log.set_is_activation_published(true);
+    if (configuration.primary() == name) {
+      log.set_prepared_position(configuration.epoch());
+      for (const proto::ShardMember& member : configuration.members()) {
+        if (!member.is_in_sync()) {
+          log.add_caught_up_nodes(member.node());
+        }
+      }
+    }
+  }
+  return report;
+}
+
+}  // namespace driftless
