@@ -10,7 +10,7 @@ namespace driftless {
 
 class NodeInstance {
  public:
-  // on_failure runs on any thread, and must not block. See open_node_database for is_database_corrupt.
+  // on_failure runs on any thread, and must not block. See ReplicaHost for is_database_corrupt.
   NodeInstance(NodeOptions options, bool is_database_corrupt, Database::FailureHandler on_failure);
   ~NodeInstance();
 

@@ -2,6 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
+#include "replication/configuration.h"
+
 namespace driftless {
 namespace {
 
@@ -22,18 +26,23 @@ Status quarantine_directory(const std::filesystem::path& directory) {
 
 }  // namespace
 
+bool is_node_redundant(const ClusterView& view, std::string_view node_name) {
+  return std::ranges::none_of(view.assignments, [&](const auto& assignment) {
+    return std::ranges::count(list_serving_nodes(assignment.second.configuration()), node_name) != 0;
+  });
+}
+
 Result<std::unique_ptr<Database>> open_node_database(const NodeOptions& options,
-                                                     const proto::ClusterSettings& settings,
-                                                     bool is_known_corrupt,
+                                                     const std::string& cluster_id,
+                                                     bool should_quarantine,
                                                      Database::FailureHandler on_failure) {
   const std::filesystem::path directory = options.data_directory / "database";
-  // The only copy of a shard is never discarded.
-  if (is_known_corrupt && settings.replica_count() >= 2) {
+  if (should_quarantine) {
     DRIFTLESS_RETURN_IF_ERROR(quarantine_directory(directory));
   }
   Result<std::unique_ptr<Database>> database = Database::open(directory, std::move(on_failure));
   DRIFTLESS_RETURN_IF_ERROR(database);
-  DRIFTLESS_RETURN_IF_ERROR((*database)->claim_identity(settings.cluster_id(), options.name));
+  DRIFTLESS_RETURN_IF_ERROR((*database)->claim_identity(cluster_id, options.name));
   return database;
 }
 

@@ -3,18 +3,22 @@
 
 #include <memory>
 
+#include "metadata/cluster_view.h"
 #include "node/log_writer.h"
 #include "node/node_options.h"
 #include "node/snapshot_transfer.h"
-#include "proto/control.pb.h"
 
 namespace driftless {
 
-// Opens <data directory>/database for the cluster in settings. If is_known_corrupt and other nodes hold
-// replicas, it first renames that directory to database.corrupt and starts empty.
+// Whether every shard in the view has an activated epoch without this node in its in-sync set, so that
+// other nodes hold all acknowledged writes.
+bool is_node_redundant(const ClusterView& view, std::string_view node_name);
+
+// Opens <data directory>/database for the cluster. If should_quarantine, it first renames that directory to
+// database.corrupt, and so starts empty.
 [[nodiscard]] Result<std::unique_ptr<Database>> open_node_database(const NodeOptions& options,
-                                                                   const proto::ClusterSettings& settings,
-                                                                   bool is_known_corrupt,
+                                                                   const std::string& cluster_id,
+                                                                   bool should_quarantine,
                                                                    Database::FailureHandler on_failure);
 
 struct NodeStorage {

@@ -1,5 +1,7 @@
 #include "node/replica_host.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <future>
 
@@ -11,6 +13,7 @@ namespace {
 
 // A superseded text stays readable for one to two intervals, for the searches that scanned it.
 constexpr auto kPurgeInterval = std::chrono::seconds(10);
+constexpr auto kQuarantineTimeout = std::chrono::seconds(5);
 
 void run_on_loop(EventLoop& loop, Callback<void()> task) {
   std::promise<void> done;
@@ -58,9 +61,12 @@ void ReplicaHost::register_methods(RpcServer& server) {
 }
 
 void ReplicaHost::set_view(ClusterViewPointer view, std::span<const ShardId> changed_shards) {
-  const bool is_first_view = std::exchange(environment_.view, std::move(view)) == nullptr;
-  if (is_first_view) {
-    open_storage();
+  if (std::exchange(environment_.view, std::move(view)) == nullptr) {
+if (is_database_corrupt_) {
+quarantine_when_redundant(Clock::now() + kQuarantineTimeout);
+} else {
+open_storage(false);
+}
   } else if (environment_.storage) {
     for (const ShardId shard : changed_shards) {
       apply_assignment(shard);
@@ -68,10 +74,21 @@ void ReplicaHost::set_view(ClusterViewPointer view, std::span<const ShardId> cha
   }
 }
 
-void ReplicaHost::open_storage() {
-  environment_.maintenance_pool.submit([this, settings = environment_.view->settings] {
-    auto database =
-        open_node_database(environment_.options, settings, is_database_corrupt_, environment_.on_failure);
+// If the other replicas are damaged too, this copy may be the best one, and is never given up.
+void ReplicaHost::quarantine_when_redundant(TimePoint deadline) {
+  if (is_node_redundant(*environment_.view, environment_.options.name)) {
+    open_storage(true);
+  } else if (Clock::now() < deadline) {
+    environment_.loop.post_after(kReplicaTickInterval, [this, deadline] { quarantine_when_redundant(deadline); });
+  } else {
+    spdlog::error("keeping the corrupt database, because some of its shards have no majority without this node");
+    open_storage(false);
+  }
+}
+
+void ReplicaHost::open_storage(bool should_quarantine) {
+  environment_.maintenance_pool.submit([this, should_quarantine, cluster_id = environment_.view->settings.cluster_id()] {
+    auto database = open_node_database(environment_.options, cluster_id, should_quarantine, environment_.on_failure);
     auto stored_shards = database.and_then([](const auto& opened) { return opened->list_shards(); });
     if (!stored_shards) {
       environment_.on_failure(stored_shards.error());

@@ -22,7 +22,7 @@ struct ReplicaHostCallbacks {
 // that the logs of another cluster are never reported.
 class ReplicaHost {
  public:
-  // See open_node_database for is_database_corrupt.
+  // If is_database_corrupt, it replaces the database by an empty one once other nodes hold all its data.
   ReplicaHost(const NodeOptions& options, EventLoop& loop, VectorManager& vector_manager,
               bool is_database_corrupt, ReplicaHostCallbacks callbacks);
 
@@ -46,7 +46,8 @@ class ReplicaHost {
     ReplicaDataPointer data;
   };
 
-  void open_storage();
+  void quarantine_when_redundant(TimePoint deadline);
+  void open_storage(bool should_quarantine);
   void open_replica(ShardId shard);
   void apply_assignment(ShardId shard);
   void schedule_actions(std::shared_ptr<ReplicaDriver> driver);

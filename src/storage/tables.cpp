@@ -20,14 +20,20 @@ Error convert_error(const rocksdb::Status& status) {
           "storage failed: " + status.ToString()};
 }
 
-// Flushes and compactions find full disks and damaged files too.
-class BackgroundErrorListener : public rocksdb::EventListener {
+class DatabaseListener : public rocksdb::EventListener {
  public:
-  explicit BackgroundErrorListener(Tables::FailureHandler on_failure) : on_failure_(std::move(on_failure)) {}
+  explicit DatabaseListener(const Tables& tables) : tables_(tables) {}
 
+  // RocksDB has just switched to a new write-ahead log file, and writers still wait. Recovery cannot tell
+  // that a file has lost whole records at its end, and would replay the next file after that gap. So the old
+  // file is made durable before the new one gets a record.
+  void OnMemTableSealed(const rocksdb::MemTableInfo& /*info*/) override { std::ignore = tables_.sync(); }
+
+  // Flushes and compactions find full disks and damaged files too.
   void OnBackgroundError(rocksdb::BackgroundErrorReason /*reason*/, rocksdb::Status* status) override {
-    on_failure_(convert_error(*status));
+    std::ignore = tables_.check_status(*status);
   }
+
   // After a failed sync, only reopening the database shows what the disk holds.
   void OnErrorRecoveryBegin(rocksdb::BackgroundErrorReason /*reason*/, rocksdb::Status /*status*/,
                             bool* recover_automatically) override {
@@ -35,10 +41,10 @@ class BackgroundErrorListener : public rocksdb::EventListener {
   }
 
  private:
-  Tables::FailureHandler on_failure_;
+  const Tables& tables_;
 };
 
-rocksdb::DBOptions make_database_options(const Tables::FailureHandler& on_failure) {
+rocksdb::DBOptions make_database_options(const Tables& tables) {
   rocksdb::DBOptions options;
   options.create_if_missing = true;
   options.create_missing_column_families = true;
@@ -50,11 +56,14 @@ rocksdb::DBOptions make_database_options(const Tables::FailureHandler& on_failur
   // Large bursts of dirty pages would delay the log's fsync.
   options.bytes_per_sync = kMebibyte;
   options.allow_fallocate = false;
+  options.max_bgerror_resume_count = 0;
+  // A closed log file that is missing or too short is then an error, and not a silent gap.
+  options.track_and_verify_wals_in_manifest = true;
   options.max_background_jobs = 2;
   options.keep_log_file_num = 2;
   options.max_log_file_size = 4 * kMebibyte;
   options.stats_dump_period_sec = 0;
-  options.listeners.push_back(std::make_shared<BackgroundErrorListener>(on_failure));
+  options.listeners.push_back(std::make_shared<DatabaseListener>(tables));
   return options;
 }
 
@@ -136,14 +145,14 @@ Result<std::shared_ptr<Tables>> Tables::open(const std::filesystem::path& direct
     descriptors.emplace_back(kFamilyNames[index], make_family_options(Table{index}, block_cache));
   }
   std::shared_ptr<Tables> tables(new Tables);
+  tables->on_failure_ = std::move(on_failure);
   rocksdb::DB* database = nullptr;
-  const rocksdb::Status status = rocksdb::DB::Open(make_database_options(on_failure), directory.string(),
+  const rocksdb::Status status = rocksdb::DB::Open(make_database_options(*tables), directory.string(),
                                                    descriptors, &tables->families_, &database);
   if (!status.ok()) {
     return tl::unexpected(convert_error(status));
   }
   tables->database_.reset(database);
-  tables->on_failure_ = std::move(on_failure);
   return tables;
 }
 

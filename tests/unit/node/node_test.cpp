@@ -3,6 +3,8 @@
 
 #include <fstream>
 
+#include "common/file.h"
+#include "common/metrics.h"
 #include "unit/node/test_cluster.h"
 
 namespace driftless {
@@ -129,6 +131,28 @@ TEST(NodeTest, quarantines_a_corrupt_database_and_catches_up) {
   ASSERT_TRUE(wait_until([&] { return cluster.is_settled(); }));
   EXPECT_EQ(cluster.get_text(2, 0, "3").value(), "clause 3");
   EXPECT_TRUE(std::filesystem::exists(cluster.get_database_path(2).string() + ".corrupt"));
+}
+
+TEST(NodeTest, keeps_corrupt_databases_while_no_other_node_has_their_data) {
+  TestCluster cluster(1, 3);
+  write_numbered_passages(cluster, 5);
+  std::vector<std::string> intact_contents;
+  for (const int node : {0, 1, 2}) {
+    cluster.stop_node(node);
+    intact_contents.push_back(read_file(cluster.get_database_path(node) / "CURRENT").value());
+    std::ofstream(cluster.get_database_path(node) / "CURRENT") << "damaged";
+  }
+  const prometheus::Counter& failures = get_counter("node_storage_failures_total", "");
+  const double earlier_failure_count = failures.Value();
+  for (const int node : {1, 2}) {
+    cluster.start_node(node);
+  }
+  ASSERT_TRUE(wait_until([&] { return failures.Value() >= earlier_failure_count + 4; }));
+  for (const int node : {1, 2}) {
+    EXPECT_FALSE(std::filesystem::exists(cluster.get_database_path(node).string() + ".corrupt"));
+    ASSERT_TRUE(write_file_atomically(cluster.get_database_path(node) / "CURRENT", intact_contents[node]));
+  }
+  EXPECT_TRUE(wait_until([&] { return cluster.get_text(2, 0, "3").value_or("") == "clause 3"; }));
 }
 
 }  // namespace
