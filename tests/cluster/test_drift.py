@@ -2,30 +2,19 @@
 
 import pytest
 from support.cluster import list_replicas
-from support.drift import DRIFTS, SENSITIVE_TEXTS, make_sensitive_passages, wait_for_repair
+from support.drift import DRIFTS, SENSITIVE_TEXTS, wait_for_repair
 from support.oracle import Oracle
 from support.workload import Workload
-
-
-@pytest.fixture
-def passages(sample_passages):
-    return sample_passages + make_sensitive_passages(200)
-
-
-@pytest.fixture
-def cluster(start_cluster, passages):
-    cluster = start_cluster()
-    cluster.client.load_passages(passages)
-    return cluster
 
 
 @pytest.mark.parametrize(
     "drift_name", [pytest.param(name, marks=[pytest.mark.smoke] * (name == "weights")) for name in DRIFTS]
 )
 def test_whole_shard_drift_is_repaired_under_load(
-    cluster, passages, embedder, embedders_by_space, drift_name
+    sensitive_cluster, sensitive_passages, embedder, embedders_by_space, drift_name
 ):
-    with Workload(cluster.urls, passages, extra_texts=SENSITIVE_TEXTS) as workload:
+    cluster = sensitive_cluster
+    with Workload(cluster.urls, sensitive_passages, extra_texts=SENSITIVE_TEXTS) as workload:
         workload.wait_for_progress()
         cluster.client.inject_fault(**DRIFTS[drift_name], shard=2, seed=1, stored_fraction=1.0)
         state = wait_for_repair(cluster, previous_alarm_count=0)
@@ -39,8 +28,9 @@ def test_whole_shard_drift_is_repaired_under_load(
 
 
 @pytest.mark.parametrize("magnitude", [1e-6, 1e-4])
-def test_jitter_raises_no_alarm(cluster, passages, embedders_by_space, magnitude):
-    with Workload(cluster.urls, passages, write_rate=100, extra_texts=SENSITIVE_TEXTS) as workload:
+def test_jitter_raises_no_alarm(sensitive_cluster, sensitive_passages, embedders_by_space, magnitude):
+    cluster = sensitive_cluster
+    with Workload(cluster.urls, sensitive_passages, write_rate=100, extra_texts=SENSITIVE_TEXTS) as workload:
         for shard in range(4):
             cluster.client.inject_fault(kind="jitter", magnitude=magnitude, shard=shard, stored_fraction=1.0)
         cluster.client.inject_fault(kind="jitter", magnitude=magnitude, gateway="gateway-0")

@@ -8,8 +8,9 @@ from collections import Counter, defaultdict
 
 import numpy as np
 
+from .filters import matches_filter
 from .history import NO_REPLY
-from .oracle import CodeMatrix, compute_shard, matches_filter
+from .oracle import CodeMatrix, compute_shard
 from .timeline import Timeline, describe_states
 
 EXCLUSION_REASONS = {"unverified", "drifted", "repairing", "overloaded", "unreachable"}

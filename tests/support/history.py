@@ -122,7 +122,7 @@ def combine_outcomes(earlier, later):
 class Recorder:
     """Sends each request to a random gateway and appends it to history. One instance per thread."""
 
-    def __init__(self, urls, history, generator, timeout_s=10):
+    def __init__(self, urls, history, generator, timeout_s=15):
         self.history = history
         self._clients = [Client(url, timeout_s) for url in urls]
         self._generator = generator

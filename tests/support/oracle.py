@@ -3,6 +3,8 @@
 import numpy as np
 import xxhash
 
+from .filters import matches_filter
+
 
 def compute_shard(passage_id, shard_count):
     """Jump consistent hash (Lamping and Veach, 2014) of the ID's XXH3-64."""
@@ -13,13 +15,6 @@ def compute_shard(passage_id, shard_count):
         key = (key * 2862933555777941757 + 1) % 2**64
         candidate = int((shard + 1) * (2**31 / ((key >> 33) + 1)))
     return shard
-
-
-def matches_filter(metadata, search_filter):
-    return all(
-        metadata.get(field) in (condition if isinstance(condition, list) else [condition])
-        for field, condition in (search_filter or {}).items()
-    )
 
 
 class CodeMatrix:

@@ -75,6 +75,8 @@ class Workload:
 
     def stop(self):
         """Wait for the operations in flight, and merge the records of all processes into history."""
+        if self._stop_flag.value:
+            return
         self._stop_flag.value = True
         with self._directory:
             for index, process in enumerate(self._processes):
