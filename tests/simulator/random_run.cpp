@@ -17,7 +17,7 @@ ClusterOptions draw_options(uint64_t seed, int trace_level) {
   Random random(~seed);
   ClusterOptions options{
       .seed = seed, .is_tracing = trace_level >= 1, .is_tracing_messages = trace_level >= 2};
-  options.replica_count = random.draw_element<size_t>({1, 2, 3, 3, 3, 3, 5, 5});
+  options.replica_count = random.draw_element<size_t>({1, 2, 3, 3, 3, 3, 3, 3, 4, 5, 5, 7});
   options.node_count = options.replica_count + random.draw_below(4);
   options.controller_count = 1 + random.draw_below(2);
   options.failure_timeout = milliseconds(random.draw_element<int>({250, 400, 1000}));
