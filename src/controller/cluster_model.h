@@ -47,8 +47,8 @@ struct ShardState {
   ViewVersion route_version = 0;
   // The last count that a serving replica reported.
   uint64_t passage_count = 0;
-  // Until this observed time, the first epoch waits for the reports of all live members.
-  Duration first_epoch_deadline{};
+  // Until this observed time, a shard that no replica serves waits for the reports of all live members.
+  Duration start_deadline{};
   // The nodes that have the shard in assignment_versions.
   std::set<std::string> subscribers;
   std::set<std::string> repair_grants;

@@ -11,8 +11,8 @@
 namespace driftless {
 namespace {
 
-// Waiting for a slow node to create its replicas saves the epochs that would admit them later.
-constexpr Duration kFirstEpochTimeout = std::chrono::seconds(5);
+// When a whole cluster starts, waiting for a slow node's replicas saves the epochs that would admit them.
+constexpr Duration kStartTimeout = std::chrono::seconds(2);
 
 }  // namespace
 
@@ -94,10 +94,11 @@ bool Coordinator::plan_shard(uint32_t shard, Decision& decision) {
       reports[node] = status->log();
     }
   }
-  if (configuration.primary().empty() && model_.observed_time < state.first_epoch_deadline &&
-      std::ranges::any_of(configuration.members(), [&](const proto::ShardMember& member) {
-        return model_.is_alive(member.node()) && !reports.contains(member.node());
-      })) {
+  const auto is_starting = [&](const proto::ShardMember& member) {
+    return model_.is_alive(member.node()) && !reports.contains(member.node());
+  };
+  if (model_.observed_time < state.start_deadline && std::ranges::any_of(configuration.members(), is_starting) &&
+      std::ranges::none_of(state.route.replicas(), &proto::ReplicaRoute::is_serving)) {
     return false;
   }
 
@@ -154,8 +155,9 @@ void Coordinator::apply_record(const proto::StoredRecord& record) {
   } else if (record.has_shard()) {
     const proto::ShardConfiguration& configuration = record.shard().configuration();
     ShardState& state = model_.shards.at(configuration.shard());
-    state.record = record.shard();
-    state.first_epoch_deadline = model_.observed_time + kFirstEpochTimeout;
+    if (!std::exchange(state.record, record.shard())) {
+      state.start_deadline = model_.observed_time + kStartTimeout;
+    }
     std::ranges::move(list_hosting_nodes(configuration),
                       std::inserter(state.subscribers, state.subscribers.end()));
     for (const std::string& node : state.subscribers) {

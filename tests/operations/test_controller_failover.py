@@ -1,0 +1,57 @@
+"""The control plane through failures of its own processes."""
+
+import shutil
+import time
+
+import pytest
+from support.waiting import wait_until
+
+
+def wait_for_controller(cluster, excluded_name=None):
+    state = cluster.wait_for_state(
+        lambda state: state["active_controller"] not in (None, excluded_name), "a controller is active"
+    )
+    return state["active_controller"]
+
+
+def list_epochs(cluster):
+    return [shard["epoch"] for shard in cluster.client.get_cluster_state()["shards"]]
+
+
+@pytest.mark.smoke
+def test_standby_replaces_paused_controller_and_fails_over_node(start_cluster):
+    cluster = start_cluster(etcd_members=3)
+    paused_name = wait_for_controller(cluster)
+    cluster.pause_processes(paused_name)
+    cluster.kill_processes("node-0", "etcd-0")
+    active_name = wait_for_controller(cluster, excluded_name=paused_name)
+    cluster.wait_for_state(
+        lambda state: all(not shard["replicas"][0]["primary"] for shard in state["shards"]),
+        "node-0 is replaced",
+    )
+    cluster.client.load_passages([{"id": str(index), "text": "notice"} for index in range(20)])
+
+    cluster.resume_processes(paused_name)
+    wait_until(lambda: "the term ends" in cluster.read_log(paused_name), "the old controller steps down")
+    cluster.kill_processes(active_name)
+    cluster.start_processes("node-0")
+    assert cluster.wait_until_verified()["passage_count"] == 20
+
+
+def test_pause_of_only_controller_declares_no_node_dead(start_cluster):
+    cluster = start_cluster(controllers=1, controller_argument="--failure-timeout-ms=5000")
+    epochs = list_epochs(cluster)
+    cluster.pause_processes("controller-0")
+    time.sleep(6)
+    cluster.resume_processes("controller-0")
+    wait_for_controller(cluster)
+    assert "has sent no heartbeat" not in cluster.read_log("controller-0")
+    assert list_epochs(cluster) == epochs
+
+
+def test_controller_recovers_model_and_identity_after_losing_its_directory(loaded_cluster, sample_oracle):
+    loaded_cluster.kill_processes("controller-0", "controller-1")
+    shutil.rmtree(loaded_cluster.get_data_directory("controller-0"))
+    loaded_cluster.start_processes("controller-0")
+    assert wait_for_controller(loaded_cluster) == "controller-0"
+    sample_oracle.check_search(loaded_cluster.client, "notice")
