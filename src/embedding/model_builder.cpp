@@ -33,9 +33,7 @@ ModelBundlePointer build_bundle(ModelContents contents) {
 ModelBundlePointer create_seeded_model(uint64_t seed) {
   ModelParameters parameters = create_initial_parameters();
   parameters.table = create_seeded_table(seed);
-  std::array<double, kDimensionCount> scales;
-  scales.fill(1);
-  parameters.projection = create_diagonal_projection(scales);
+  parameters.projection = create_identity_projection();
   return build_bundle({.seed = seed, .parameters = std::move(parameters)});
 }
 

@@ -11,10 +11,11 @@ namespace driftless {
 namespace {
 
 // journal/embedding-model.md compares other values of these constants.
-constexpr double kSingularValueExponent = 0.75;
-constexpr float kInverseFrequencyExponent = 1.25F;
+// Narrows the gap between the vector norms of frequent and rare features.
+constexpr float kRowNormExponent = 0.7F;
+constexpr float kInverseFrequencyExponent = 1.4F;
 // For an unseen feature. Divided by 1 + the number of passages that hold the feature.
-constexpr float kSeededPartNorm = 0.1F;
+constexpr float kSeededPartNorm = 0.2F;
 // Bounds the projection's condition number, and with it the float32 error.
 constexpr double kMinRelativeScale = 0.1;
 constexpr size_t kMaxProjectionTextCount = 20000;
@@ -53,6 +54,15 @@ void weigh_and_normalize(const Eigen::VectorXf& column_weights, SparseRowMatrix&
     }
     matrix.row(text) /= matrix.row(text).norm();
   }
+}
+
+Eigen::ArrayXd compute_dimension_scales(const Eigen::VectorXf& singular_values) {
+  Eigen::ArrayXd scales = singular_values.cast<double>() / singular_values(0);
+  // A small corpus leaves dimensions empty. They hold only seeded parts, and repeat the last scale.
+  for (Eigen::Index dimension = 1; dimension < scales.size(); ++dimension) {
+    scales(dimension) = scales(dimension) == 0 ? scales(dimension - 1) : scales(dimension);
+  }
+  return scales.max(kMinRelativeScale);
 }
 
 std::shared_ptr<const WeightTable> quantize_table(const DenseRowMatrix& vectors) {
@@ -95,23 +105,19 @@ ModelParameters fit_parameters(std::span<const std::string_view> texts, uint64_t
   weigh_and_normalize(inverse_frequencies, matrix);
   TruncatedSvd svd = compute_truncated_svd(matrix, kDimensionCount, seed);
 
+  const Eigen::ArrayXd scales = compute_dimension_scales(svd.singular_values);
+  // Cancels the scales, so that seeded parts use all dimensions equally after the projection.
+  const Eigen::RowVectorXf seeded_scales = (std::sqrt(scales.square().mean()) / scales).cast<float>();
   for (size_t row = 0; row < kRowCount; ++row) {
-    const AlignedRow<int8_t> seeded_row = create_seeded_row(seed, row);
-    const Eigen::RowVectorXf direction = convert_int8_rows(seeded_row.data(), 1).normalized().cast<float>();
-    svd.right_vectors.row(row) += kSeededPartNorm / (1 + frequencies(row)) * direction;
-    svd.right_vectors.row(row) *= inverse_frequencies(row);
+    const Eigen::RowVectorXf seeded_part =
+        convert_int8_rows(create_seeded_row(seed, row).data(), 1).normalized().cast<float>();
+    auto vector = svd.right_vectors.row(row);
+    vector *= std::pow(std::max(vector.norm(), 1e-9F), kRowNormExponent - 1);
+    vector += kSeededPartNorm / (1 + frequencies(row)) * seeded_part.cwiseProduct(seeded_scales);
+    vector *= inverse_frequencies(row);
   }
   parameters.table = quantize_table(svd.right_vectors);
-
-  std::array<double, kDimensionCount> scales;
-  for (size_t dimension = 0; dimension < kDimensionCount; ++dimension) {
-    const double relative_value = svd.singular_values(dimension) / svd.singular_values(0);
-    // A small corpus leaves dimensions empty. They hold only seeded parts, and repeat the last scale.
-    scales[dimension] = relative_value == 0
-                            ? scales[dimension - 1]
-                            : std::max(std::pow(relative_value, kSingularValueExponent), kMinRelativeScale);
-  }
-  parameters.projection = create_diagonal_projection(scales);
+  parameters.projection = quantize_projection(scales.matrix().asDiagonal());
 
   std::vector<std::string_view> sample;
   for (size_t index = 0; index < texts.size(); index += texts.size() / kMaxProjectionTextCount + 1) {
@@ -137,9 +143,8 @@ std::shared_ptr<const Projection> fit_projection(const ModelParameters& paramete
   return quantize_projection(convert_int8_rows(current.front().data(), kDimensionCount) * axes);
 }
 
-std::shared_ptr<const Projection> create_diagonal_projection(
-    std::span<const double, kDimensionCount> scales) {
-  return quantize_projection(Eigen::Map<const Eigen::VectorXd>(scales.data(), scales.size()).asDiagonal());
+std::shared_ptr<const Projection> create_identity_projection() {
+  return quantize_projection(Eigen::MatrixXd::Identity(kDimensionCount, kDimensionCount));
 }
 
 }  // namespace driftless

@@ -16,7 +16,6 @@ ModelParameters fit_parameters(std::span<const std::string_view> texts, uint64_t
 std::shared_ptr<const Projection> fit_projection(const ModelParameters& parameters,
                                                  std::span<const std::string_view> texts);
 
-// Returns the diagonal projection that multiplies each dimension by its scale, up to a common factor.
-std::shared_ptr<const Projection> create_diagonal_projection(std::span<const double, kDimensionCount> scales);
+std::shared_ptr<const Projection> create_identity_projection();
 
 }  // namespace driftless

@@ -1,0 +1,64 @@
+#!/usr/bin/python3
+"""Prints how often an excerpt finds its passage, for text that an English model was not fitted on.
+
+Passages of invented words and STARD's Chinese passages are searched together with CUAD's passages.
+"""
+
+import argparse
+import json
+import random
+import string
+import tempfile
+from pathlib import Path
+
+import numpy as np
+from evaluate import RANK_COUNT, embed_file, read_lines
+from numpy.typing import NDArray
+
+CASE_COUNT = 300
+
+
+def embed_texts(embed_command: list[str], texts: list[str]) -> NDArray[np.float64]:
+    with tempfile.NamedTemporaryFile("w") as file:
+        file.writelines(json.dumps({"id": "text", "text": text}) + "\n" for text in texts)
+        file.flush()
+        return embed_file(embed_command, Path(file.name))
+
+
+def create_cases(data_directory: Path) -> dict[str, list[tuple[str, str]]]:
+    """Returns (passage, excerpt) pairs by the name of their group."""
+    generator = random.Random(1)
+    invented = [
+        ["".join(generator.choices(string.ascii_lowercase, k=7)) for _ in range(12)]
+        for _ in range(CASE_COUNT)
+    ]
+    statutes = [json.loads(line)["text"] for line in read_lines(data_directory / "stard/corpus.jsonl.gz")]
+    chinese = generator.sample(statutes, CASE_COUNT)
+    return {
+        "Invented words, 3 of 12": [(" ".join(words), " ".join(words[:3])) for words in invented],
+        "Invented words, 6 of 12": [(" ".join(words), " ".join(words[:6])) for words in invented],
+        "Chinese, a quarter": [(text, text[len(text) // 2 : len(text) * 3 // 4]) for text in chinese],
+        "Chinese, half": [(text, text[: len(text) // 2]) for text in chinese],
+    }
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("data_directory", type=Path, help="holds cuad/ and stard/")
+    parser.add_argument("model", type=Path)
+    parser.add_argument("--binary", default="build/driftless")
+    arguments = parser.parse_args()
+
+    embed_command = [arguments.binary, "model", "embed", "--model", str(arguments.model)]
+    distractors = embed_file(embed_command, arguments.data_directory / "cuad/corpus.jsonl.gz")
+    print(f"| Excerpt | Ranked first | In the top {RANK_COUNT} |\n|---|---|---|")
+    for name, cases in create_cases(arguments.data_directory).items():
+        corpus = np.vstack([embed_texts(embed_command, [passage for passage, _ in cases]), distractors])
+        queries = embed_texts(embed_command, [excerpt for _, excerpt in cases])
+        distances = (corpus**2).sum(axis=1) - 2 * queries @ corpus.T
+        ranks = (distances < distances.diagonal()[:, None]).sum(axis=1)
+        print(f"| {name} | {np.mean(ranks == 0):.1%} | {np.mean(ranks < RANK_COUNT):.1%} |")
+
+
+if __name__ == "__main__":
+    main()
