@@ -1,0 +1,135 @@
+#include "drift/drift_service.h"
+
+#include <gtest/gtest.h>
+
+#include <future>
+
+#include "common/file.h"
+#include "unit/drift/test_process.h"
+
+namespace driftless {
+namespace {
+
+const std::vector<std::string_view> kTexts = {"Arbitration in Zanzibar", "Kündigung aus wichtigem Grund"};
+
+class DriftServiceTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    first.start();
+    first.get_drift().set_peers({});
+    expected_codes = compute_verified_codes(Embedder(get_default_model()), kTexts).value();
+  }
+
+  Status confirm_codes(std::span<const Code> codes) {
+    std::promise<Status> promise;
+    first.get_drift().confirm_codes(space, {kTexts.begin(), kTexts.end()}, codes, std::chrono::seconds(30),
+                                    [&](Status status) { promise.set_value(std::move(status)); });
+    return promise.get_future().get();
+  }
+
+  bool wait_for_repair(size_t incident_count) {
+    return wait_until([&] {
+      const auto incidents = first.list_incidents();
+      return incidents.size() == incident_count && incidents.back().repaired_unix_ms() != 0;
+    });
+  }
+
+  const SpaceId space = get_default_model()->get_space();
+  std::vector<Code> expected_codes;
+  TestProcess first;
+  TestProcess second;
+};
+
+TEST_F(DriftServiceTest, refuses_a_space_that_is_not_loaded) {
+  EXPECT_EQ(first.get_drift().embed_verified(SpaceId{7}, kTexts).error().code, ErrorCode::kUnavailable);
+  first.get_drift().set_spaces({});
+  EXPECT_FALSE(first.get_drift().is_ready(space));
+}
+
+TEST_F(DriftServiceTest, fetches_a_missing_model_from_a_peer) {
+  second.get_drift().set_peers({first.get_address()});
+  second.get_drift().set_spaces(make_settings(*get_default_model()));
+  ASSERT_TRUE(wait_until([&] { return second.get_drift().is_ready(space); }));
+  EXPECT_EQ(second.get_drift().embed_verified(space, kTexts).value(), expected_codes);
+  EXPECT_TRUE(ModelStore(second.get_directory() / "models").load(get_default_model()->get_digest()));
+  EXPECT_TRUE(second.list_incidents().empty());
+}
+
+TEST_F(DriftServiceTest, restores_a_model_file_that_is_replaced_on_disk) {
+  const ModelStore store(first.get_directory() / "models");
+  const std::string& digest = get_default_model()->get_digest();
+  ASSERT_TRUE(write_file_atomically(store.get_path(digest), create_seeded_model(5)->get_bytes()));
+  ASSERT_TRUE(wait_for_repair(1));
+  EXPECT_EQ(first.list_incidents()[0].detector(), "model_file");
+  EXPECT_TRUE(store.load(digest));
+}
+
+TEST_F(DriftServiceTest, returns_right_codes_through_every_kind_of_drift_and_reinstalls) {
+  size_t incident_count = 0;
+  for (const std::string& fields : kDriftBodies) {
+    SCOPED_TRACE(fields);
+    ASSERT_TRUE(first.get_drift().inject_fault("{" + fields + "}"));
+    EXPECT_EQ(first.get_drift().embed_verified(space, kTexts).value(), expected_codes);
+    ASSERT_TRUE(wait_for_repair(++incident_count));
+    EXPECT_NE(SpaceId{first.list_incidents().back().measured_space()}, space);
+    EXPECT_EQ(first.get_drift().embed_fast(space, kTexts).value(), expected_codes);
+  }
+}
+
+TEST_F(DriftServiceTest, confirms_right_codes_although_one_peer_never_answers) {
+  second.start();
+  TestProcess paused;
+  paused.start();
+  paused.get_loop().stop();
+  first.get_drift().set_peers({paused.get_address(), second.get_address()});
+  for (int attempt = 0; attempt < 10; ++attempt) {
+    EXPECT_TRUE(confirm_codes(expected_codes));
+  }
+}
+
+TEST_F(DriftServiceTest, confirms_nothing_without_a_peer) {
+  EXPECT_EQ(confirm_codes(expected_codes).error().code, ErrorCode::kUnavailable);
+}
+
+TEST_F(DriftServiceTest, wrong_query_code_loses_the_arbitration) {
+  second.start();
+  first.get_drift().set_peers({second.get_address()});
+  std::vector<Code> codes = expected_codes;
+  codes[1][0] ^= 1;
+  EXPECT_EQ(confirm_codes(codes).error().code, ErrorCode::kDrifted);
+  ASSERT_TRUE(wait_for_repair(1));
+  EXPECT_EQ(first.list_incidents()[0].detector(), "query_witness");
+  EXPECT_TRUE(second.list_incidents().empty());
+}
+
+TEST_F(DriftServiceTest, wrong_witness_loses_the_arbitration) {
+  std::atomic<bool> is_notified = false;
+  EventLoop loop("wrong-witness");
+  RpcServer server(loop);
+  server.register_method<proto::WitnessRequest, proto::WitnessResponse>(
+      [](const proto::WitnessRequest& request, Responder<proto::WitnessResponse> respond) {
+        proto::WitnessResponse response;
+        response.mutable_code_digests()->Resize(request.texts_size(), 1);
+        respond(response);
+      });
+  server.register_notification<proto::DriftNotice>([&](const proto::DriftNotice&) { is_notified = true; });
+  first.get_drift().set_peers({server.listen("127.0.0.1:0").value()});
+  EXPECT_TRUE(confirm_codes(expected_codes));
+  EXPECT_TRUE(wait_until([&] { return is_notified.load(); }));
+  EXPECT_TRUE(first.list_incidents().empty());
+  loop.stop();
+}
+
+TEST(IncidentLog, keeps_an_incident_until_its_latest_revision_is_acknowledged) {
+  IncidentLog log("node-0", nullptr);
+  proto::DriftIncident incident = log.open(ShardId{3}, SpaceId{1}, {Detector::kScrub, "detail"});
+  const uint32_t first_revision = incident.revision();
+  log.close(incident);
+  log.acknowledge(incident.id(), first_revision);
+  ASSERT_EQ(log.list_unreported().size(), 1);
+  log.acknowledge(incident.id(), incident.revision());
+  EXPECT_TRUE(log.list_unreported().empty());
+}
+
+}  // namespace
+}  // namespace driftless
