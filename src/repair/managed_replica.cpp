@@ -113,6 +113,7 @@ void ManagedReplica::apply(std::span<const AppliedEntry> entries) {
   if (!activity) {
     return;
   }
+  source_comparison_.apply(entries);
   std::vector<const PassageChange*> changes;
   for (const AppliedEntry& entry : entries) {
     for (const PassageChange& change : entry.changes) {
@@ -166,6 +167,7 @@ void ManagedReplica::close() {
   is_closed_ = true;
   idle_condition_.wait(lock, [this] { return activity_count_ == 0; });
   spaces.swap(spaces_);
+  source_comparison_.close();
   context_->store.reset();
   context_->hooks = {};
 }
@@ -179,17 +181,17 @@ bool ManagedReplica::run_work_step(const proto::SpaceSettings& settings) {
   bool has_worked = false;
   for (const auto& space : list_spaces()) {
     // Index layouts are built last, because a space that lacks vectors is not searched.
-    has_worked |= run_rewrite_step(*space) || run_restore_step(*space->vectors) ||
+    has_worked |= run_rewrite_step(*space) || run_restore_step(*space->vectors, space->copier) ||
                   space->backfill.run_step(space->vectors) || space->vectors->run_index_maintenance();
   }
-  return has_worked;
+  return has_worked || source_comparison_.run_build_step();
 }
 
 bool ManagedReplica::run_scrub_step() {
   const Activity activity(*this);
-  return activity && std::ranges::any_of(list_spaces(), [](const auto& space) {
-           return space->scrubber.run_step(*space->vectors);
-         });
+  const auto run_scrubber = [](const auto& space) { return space->scrubber.run_step(*space->vectors); };
+  return activity &&
+         (source_comparison_.run_comparison_step() || std::ranges::any_of(list_spaces(), run_scrubber));
 }
 
 void ManagedReplica::inject_fault(const ReplicaFault& fault, Responder<proto::FaultResponse> respond) {
@@ -222,6 +224,15 @@ Result<proto::VectorCheckResponse> ManagedReplica::check_vectors(const proto::Ve
     return make_closed_error(context_->shard);
   }
   return check_suspect_vectors(*vectors, request);
+}
+
+Result<proto::VectorCopyResponse> ManagedReplica::read_vectors(const proto::VectorCopyRequest& request) {
+  const Activity activity(*this);
+  const auto vectors = find_vectors(SpaceId{request.space()});
+  if (!activity || !vectors) {
+    return make_closed_error(context_->shard);
+  }
+  return read_donor_vectors(*vectors, request);
 }
 
 void ManagedReplica::open_space(const proto::SpaceState& state, uint64_t applied_position,

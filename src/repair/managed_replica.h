@@ -9,7 +9,9 @@
 #include "repair/digest_backfill.h"
 #include "repair/fault_injection.h"
 #include "repair/scrubber.h"
+#include "repair/source_comparison.h"
 #include "repair/space_vectors.h"
+#include "repair/vector_copy.h"
 #include "repair/vector_replica.h"
 #include "rpc/server.h"
 
@@ -35,6 +37,9 @@ class ManagedReplica final : public VectorReplica {
   // These block.
   void inject_fault(const ReplicaFault& fault, Responder<proto::FaultResponse> respond);
   [[nodiscard]] Result<proto::VectorCheckResponse> check_vectors(const proto::VectorCheckRequest& request);
+  [[nodiscard]] Result<proto::VectorCopyResponse> read_vectors(const proto::VectorCopyRequest& request);
+
+  const SourceComparison& get_source_comparison() const { return source_comparison_; }
 
  private:
   // One open space, with the state of its background tasks.
@@ -45,6 +50,7 @@ class ManagedReplica final : public VectorReplica {
     const std::shared_ptr<SpaceVectors> vectors;
     Scrubber scrubber;
     DigestBackfill backfill;
+    VectorCopier copier;
     std::vector<std::shared_ptr<VectorRewrite>> rewrites;  // Guarded by ManagedReplica::mutex_.
   };
   class Activity;
@@ -56,6 +62,7 @@ class ManagedReplica final : public VectorReplica {
   bool run_rewrite_step(OpenSpace& space);
 
   const std::shared_ptr<ReplicaContext> context_;
+  SourceComparison source_comparison_{*context_};
   // When the next space change may be proposed. Shared with the callback of the proposal.
   const std::shared_ptr<std::atomic<TimePoint>> next_proposal_time_ =
       std::make_shared<std::atomic<TimePoint>>();

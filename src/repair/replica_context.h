@@ -20,6 +20,7 @@ struct NodeContext {
   BackgroundBudget& budget;
   RpcClient& rpc;
   Duration scrub_period;
+  bool may_copy_vectors;
   std::function<void()> notify_change;
   std::function<void()> wake_workers;
   CodeCache code_cache;

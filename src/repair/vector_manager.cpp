@@ -34,6 +34,7 @@ class VectorManager::State {
               budget_,
               rpc_,
               options_.scrub_period,
+              options_.may_copy_vectors,
               [this] {
                 if (options_.on_change) {
                   options_.on_change();
@@ -89,6 +90,11 @@ class VectorManager::State {
   }
 
   BackgroundBudget& get_budget() { return budget_; }
+
+  // Charges work that was done for another node. Delaying its reply paces that node, and blocks no thread.
+  void run_after_charge(Duration work, Callback<void()> task) {
+    loop_.post_after(budget_.charge(work), std::move(task));
+  }
 
   void stop() {
     {
@@ -221,6 +227,21 @@ void VectorManager::register_methods(RpcServer& server) {
   state_->register_method<proto::VectorCheckRequest, proto::VectorCheckResponse>(
       server, [](ManagedReplica& replica, const proto::VectorCheckRequest& request,
                  Responder<proto::VectorCheckResponse> respond) { respond(replica.check_vectors(request)); });
+  state_->register_method<proto::SourceTreeRequest, proto::SourceTreeResponse>(
+      server, [](ManagedReplica& replica, const proto::SourceTreeRequest& request,
+                 Responder<proto::SourceTreeResponse> respond) {
+        respond(replica.get_source_comparison().get_hashes(request));
+      });
+  state_->register_method<proto::VectorCopyRequest, proto::VectorCopyResponse>(
+      server, [this](ManagedReplica& replica, const proto::VectorCopyRequest& request,
+                     Responder<proto::VectorCopyResponse> respond) {
+        const TimePoint start = Clock::now();
+        auto response = replica.read_vectors(request);
+        state_->run_after_charge(Clock::now() - start,
+                                 [respond = std::move(respond), response = std::move(response)]() mutable {
+                                   respond(std::move(response));
+                                 });
+      });
 }
 
 void VectorManager::set_spaces(const proto::SpaceSettings& settings) {

@@ -18,6 +18,9 @@ struct VectorManagerOptions {
   bool is_throttled = true;
   // The background scrub rereads every stored vector once in this period, unless the rate limit applies.
   Duration scrub_period = std::chrono::seconds(60);
+  // Off, repair always re-embeds, which takes more processor time but none of another node's, and no network.
+  // See journal/repair-method.md.
+  bool may_copy_vectors = true;
   TlsContextPointer tls;
   // ScanEngine::get_queueing_delay.
   Callback<Duration() const> get_queueing_delay;

@@ -15,10 +15,14 @@ class RangeRestorer {
   RangeRestorer(SpaceVectors& vectors, const ShardView& view) : vectors_(vectors), view_(view) {}
 
   // Returns false if the range has to be tried again later. Fails if the store cannot be read.
-  Result<bool> restore(VersionRange range, std::span<const Version> claimed) {
+  Result<bool> restore(VersionRange range, std::span<const Version> claimed, VectorCopier& copier) {
     const auto unrestored = load_stored_vectors(range, claimed);
     DRIFTLESS_RETURN_IF_ERROR(unrestored);
-    for (const std::span<const Version> unit : split_into_work_units(*unrestored)) {
+    if (!unrestored->empty() && !vectors_.get_trusted_embedder()) {
+      return false;
+    }
+    const std::vector<Version> uncopied = copier.copy_vectors(vectors_, *unrestored);
+    for (const std::span<const Version> unit : split_into_work_units(uncopied)) {
       if (!vectors_.get_replica().node.budget.pace()) {
         return false;
       }
@@ -30,8 +34,9 @@ class RangeRestorer {
   }
 
  private:
-  // Indexes the vectors that match their digests. Returns the versions whose vector is missing or wrong.
-  Result<std::vector<Version>> load_stored_vectors(VersionRange range, std::span<const Version> claimed) {
+  // Indexes the vectors that match their digests. Returns the records whose vector is missing or wrong.
+  Result<std::vector<PassageRecord>> load_stored_vectors(VersionRange range,
+                                                         std::span<const Version> claimed) {
     const SpaceId space = vectors_.get_space();
     std::vector<PassageRecord> intact_records;
     intact_records.reserve(claimed.size());  // The rows point into it.
@@ -39,7 +44,7 @@ class RangeRestorer {
     std::vector<Version> dead;
     std::vector<Version> undigested;
     std::vector<Version> damaged;
-    std::vector<Version> unrestored;
+    std::vector<PassageRecord> unrestored;
     auto next_claimed = claimed.begin();
     DRIFTLESS_RETURN_IF_ERROR(
         view_.visit_vectors(space, range, [&](PassageRecord& record, const StoredVector* stored) {
@@ -57,10 +62,10 @@ class RangeRestorer {
                      compute_code_digest(stored->code) == *digest) {
             rows.push_back({&intact_records.emplace_back(std::move(record)), stored->code});
           } else {
-            unrestored.push_back(record.version);
             if (stored) {
               damaged.push_back(record.version);
             }
+            unrestored.push_back(std::move(record));
           }
           return true;
         }));
@@ -123,7 +128,7 @@ class RangeRestorer {
 
 }  // namespace
 
-bool run_restore_step(SpaceVectors& vectors) {
+bool run_restore_step(SpaceVectors& vectors, VectorCopier& copier) {
   ReplicaContext& replica = vectors.get_replica();
   bool is_reinstall_due = false;
   std::optional<VersionRange> range;
@@ -145,7 +150,8 @@ bool run_restore_step(SpaceVectors& vectors) {
 
   // The view is created after the claim, so it is at least as new as every claimed version.
   const auto view = vectors.create_view();
-  const Result<bool> is_restored = view ? RangeRestorer(vectors, *view).restore(*range, claimed) : false;
+  const Result<bool> is_restored =
+      view ? RangeRestorer(vectors, *view).restore(*range, claimed, copier) : false;
   if (!is_restored) {
     replica.report_source_damage(is_restored.error());
   }

@@ -2,11 +2,12 @@
 #pragma once
 
 #include "repair/space_vectors.h"
+#include "repair/vector_copy.h"
 
 namespace driftless {
 
 // Does the next step that is due: reinstalls the embedder, or restores one range of pending versions from
-// the disk or from their texts. Returns false if no step is due. Several threads may call it at once.
-bool run_restore_step(SpaceVectors& vectors);
+// the disk, another replica or their texts. Returns false if no step is due. Several threads may call it.
+bool run_restore_step(SpaceVectors& vectors, VectorCopier& copier);
 
 }  // namespace driftless

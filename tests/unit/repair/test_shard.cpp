@@ -105,6 +105,17 @@ void TestShard::log_batch(const proto::WriteBatch& batch) {
   }
 }
 
+void TestShard::log_divergent_batches(const proto::WriteBatch& batch, size_t index,
+                                      const proto::WriteBatch& divergent) {
+  const std::lock_guard lock(log_mutex_);
+  ++position_;
+  for (const auto& node : nodes_) {
+    proto::LogRecord record;
+    *record.mutable_write() = node == nodes_[index] ? divergent : batch;
+    apply_record(*node, record);
+  }
+}
+
 void TestShard::load_passages(size_t passage_count) {
   Writes writes;
   for (size_t index = 0; index < passage_count; ++index) {
@@ -191,11 +202,16 @@ proto::DriftIncident TestShard::wait_for_repair(size_t incident_index, size_t in
 
 void TestShard::append(const proto::LogRecord& record) {
   const std::lock_guard lock(log_mutex_);
-  const std::string payload = record.SerializeAsString();
-  const CommittedEntry entry{++position_, 1, payload};
+  ++position_;
   for (const auto& node : nodes_) {
-    node->replica->apply(node->store->apply({&entry, 1}).value());
+    apply_record(*node, record);
   }
+}
+
+void TestShard::apply_record(TestNode& node, const proto::LogRecord& record) const {
+  const std::string payload = record.SerializeAsString();
+  const CommittedEntry entry{position_, 1, payload};
+  node.replica->apply(node.store->apply({&entry, 1}).value());
 }
 
 void TestShard::open_replica(size_t index) {

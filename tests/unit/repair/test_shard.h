@@ -39,6 +39,9 @@ class TestShard {
   void write(const Writes& writes);
   // Logs the batch unchecked.
   void log_batch(const proto::WriteBatch& batch);
+  // Applies `divergent` on one node, and `batch` on the others, at the same position.
+  void log_divergent_batches(const proto::WriteBatch& batch, size_t index,
+                             const proto::WriteBatch& divergent);
   // Writes "passage-0" and so on. Every hundredth text has the word "zanzibar".
   void load_passages(size_t passage_count);
 
@@ -56,6 +59,7 @@ class TestShard {
 
  private:
   void append(const proto::LogRecord& record);
+  void apply_record(TestNode& node, const proto::LogRecord& record) const;
   void open_replica(size_t index);
   void assign_role(size_t index);
 

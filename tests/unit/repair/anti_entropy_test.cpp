@@ -1,0 +1,88 @@
+#include <gtest/gtest.h>
+
+#include "common/metrics.h"
+#include "repair/source_tree.h"
+#include "unit/repair/test_shard.h"
+
+namespace driftless {
+namespace {
+
+constexpr uint32_t kTopLevel = SourceTree::kLevelCount - 1;
+
+PassageRecord make_record(Version version) {
+  return {.version = version, .id = std::to_string(version), .text_hash = version};
+}
+
+AppliedEntry make_edit(uint64_t position, Version previous, Version current) {
+  return {.position = position, .changes = {{make_record(previous), make_record(current)}}};
+}
+
+TEST(SourceTree, updated_tree_equals_one_built_from_the_final_records) {
+  SourceTree updated(5);
+  updated.apply(make_edit(6, 1, 9000));
+  updated.add_initial_record(make_record(1));
+  updated.add_initial_record(make_record(2));
+  SourceTree built(6);
+  built.add_initial_record(make_record(2));
+  EXPECT_NE(updated.get_hashes(6, kTopLevel, 0), built.get_hashes(6, kTopLevel, 0));
+  built.add_initial_record(make_record(9000));
+  for (uint32_t level = 0; level <= kTopLevel; ++level) {
+    EXPECT_EQ(updated.get_hashes(6, level, 0), built.get_hashes(6, level, 0));
+  }
+}
+
+TEST(SourceTree, reproduces_recent_positions_only) {
+  SourceTree tree(5);
+  tree.add_initial_record(make_record(1));
+  const auto initial_hashes = tree.get_hashes(5, 1, 0);
+  tree.apply(make_edit(6, 1, 2));
+  EXPECT_EQ(tree.get_hashes(5, 1, 0), initial_hashes);
+  EXPECT_NE(tree.get_hashes(6, 1, 0), initial_hashes);
+  EXPECT_FALSE(tree.get_hashes(7, 1, 0));
+  for (Version version = 2; version < 2 + SourceTree::kMaxJournalLength; ++version) {
+    tree.apply(make_edit(version + 5, version, version + 1));
+  }
+  EXPECT_FALSE(tree.get_hashes(5, 1, 0));
+}
+
+TEST(AntiEntropy, copies_vectors_from_a_verified_replica) {
+  TestShard shard(2);
+  shard.load_passages(3000);
+  ASSERT_TRUE(shard.inject_fault(R"("kind": "partial_upgrade", "stored_fraction": 1)", 1));
+  const proto::DriftIncident incident = shard.wait_for_repair(0, 1);
+  EXPECT_EQ(incident.copied_vector_count(), 3000);
+  EXPECT_EQ(incident.reembedded_vector_count(), 0);
+}
+
+TEST(AntiEntropy, reembeds_a_vector_that_the_donor_has_wrong) {
+  TestShard shard(2);
+  shard.load_passages(100);
+  const StoredVector wrong_vector{7, get_default_model()->get_space(), {}};
+  ASSERT_TRUE(shard.get_node(0).store->write_vectors(wrong_vector.measured_space, {&wrong_vector, 1}));
+  ASSERT_TRUE(shard.inject_fault(R"("kind": "partial_upgrade", "stored_fraction": 1)", 1));
+  const proto::DriftIncident incident = shard.wait_for_repair(0, 1);
+  EXPECT_EQ(incident.copied_vector_count(), 99);
+  EXPECT_EQ(incident.reembedded_vector_count(), 1);
+}
+
+TEST(AntiEntropy, only_the_replica_that_missed_a_delete_is_rebuilt) {
+  TestShard shard(3, std::chrono::milliseconds(10));
+  shard.load_passages(3000);
+  const prometheus::Counter& equal_comparisons = get_counter("source_comparisons_total", "");
+  const double initial_count = equal_comparisons.Value();
+  size_t edit_count = 0;
+  ASSERT_TRUE(wait_until([&] {
+    shard.write({{fmt::format("passage-{}", ++edit_count % 1000), "edited"}});
+    return equal_comparisons.Value() >= initial_count + 6;
+  }));
+  EXPECT_FALSE(shard.get_node(2).is_source_damaged);
+
+  shard.log_divergent_batches(shard.make_batch({{"passage-2500", std::nullopt}}), 2,
+                              shard.make_batch({{"unknown", std::nullopt}}));
+  EXPECT_TRUE(wait_until([&] { return shard.get_node(2).is_source_damaged.load(); }));
+  EXPECT_FALSE(shard.get_node(0).is_source_damaged);
+  EXPECT_FALSE(shard.get_node(1).is_source_damaged);
+}
+
+}  // namespace
+}  // namespace driftless
