@@ -5,8 +5,8 @@
 
 namespace driftless {
 
-RepairTracker::RepairTracker(uint64_t applied_position, Version last_version)
-    : applied_position_(applied_position) {
+RepairTracker::RepairTracker(uint64_t applied_position, Version last_version, Duration repair_delay)
+    : repair_delay_(repair_delay), applied_position_(applied_position) {
   pending_.insert_range({1, last_version + 1});
 }
 
@@ -20,7 +20,7 @@ void RepairTracker::record_drift(TimePoint now) {
 }
 
 bool RepairTracker::begin_reinstall(TimePoint now) {
-  if (phase_ != Phase::kDrifted || now < drift_time_ + kRepairDelay) {
+  if (phase_ != Phase::kDrifted || now < drift_time_ + repair_delay_) {
     return false;
   }
   phase_ = Phase::kReinstalling;
@@ -51,7 +51,7 @@ bool RepairTracker::settle(TimePoint now) {
     total_count_ = remaining_count;
     progress_start_ = now;
   }
-  if (phase_ != Phase::kRepairing || pending_.get_size() > 0 || applied_position_ < required_position_) {
+  if (phase_ != Phase::kRepairing || !pending_.is_idle() || applied_position_ < required_position_) {
     return false;
   }
   phase_ = Phase::kHealthy;

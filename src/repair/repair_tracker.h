@@ -24,7 +24,7 @@ class RepairTracker {
   static constexpr uint64_t kMaxUngrantedCount = 1024;
 
   // Every version up to last_version starts as pending.
-  RepairTracker(uint64_t applied_position, Version last_version);
+  RepairTracker(uint64_t applied_position, Version last_version, Duration repair_delay = kRepairDelay);
 
   // The versions whose vector has to be loaded, copied or embedded.
   VersionSet& get_pending() { return pending_; }
@@ -70,6 +70,7 @@ class RepairTracker {
 
   VersionSet pending_;
   VersionSet undigested_;
+  Duration repair_delay_;
   uint64_t applied_position_;
   uint64_t required_position_ = 0;
   bool is_model_ready_ = false;

@@ -20,6 +20,7 @@ struct NodeContext {
   BackgroundBudget& budget;
   RpcClient& rpc;
   Duration scrub_period;
+  Duration repair_delay;
   bool may_copy_vectors;
   std::function<void()> notify_change;
   std::function<void()> wake_workers;

@@ -51,7 +51,7 @@ SpaceVectors::SpaceVectors(std::shared_ptr<ReplicaContext> replica, proto::Space
     : replica_(std::move(replica)),
       space_state_(std::move(space_state)),
       index_(SpaceId{space_state_.space()}),
-      tracker_(applied_position, last_version) {
+      tracker_(applied_position, last_version, replica_->node.repair_delay) {
   publish();
 }
 
@@ -311,15 +311,18 @@ void SpaceVectors::record_drift(const DriftEvidence& evidence) {
   note_drift(evidence);
 }
 
-void SpaceVectors::record_damage_on_disk(size_t vector_count, Version first_version) {
+void SpaceVectors::record_damage_on_disk(Version version) {
   const Transaction transaction(*this);
   if (!incident_) {
-    note_drift(
-        {Detector::kScrub,
-         fmt::format("the vector of version {} on disk differs from its logged digest", first_version)});
+    note_drift({Detector::kScrub,
+                fmt::format("the vector of version {} on disk differs from its logged digest", version)});
     is_damage_counted_on_load_ = true;
   }
-  if (is_damage_counted_on_load_) {
+}
+
+void SpaceVectors::count_damage_on_disk(size_t vector_count) {
+  const std::lock_guard lock(mutex_);
+  if (incident_ && is_damage_counted_on_load_) {
     incident_->set_damaged_vector_count(incident_->damaged_vector_count() + vector_count);
   }
 }

@@ -73,8 +73,10 @@ class SpaceVectors : public std::enable_shared_from_this<SpaceVectors> {
   [[nodiscard]] Result<size_t> check_versions(std::span<const Version> versions, Detector detector);
 
   void record_drift(const DriftEvidence& evidence);
-  // Pending versions have wrong vectors on disk. That is a new incident unless one is open.
-  void record_damage_on_disk(size_t vector_count, Version first_version);
+  // A pending version has a wrong vector on disk. That is a new incident unless one is open.
+  void record_damage_on_disk(Version version);
+  // Adds replaced vectors to the damage of an incident that record_damage_on_disk opened.
+  void count_damage_on_disk(size_t vector_count);
   // Runs `update` under the lock, and publishes the state that results.
   void update_tracker(absl::FunctionRef<void(RepairTracker&)> update);
 

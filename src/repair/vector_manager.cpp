@@ -34,6 +34,7 @@ class VectorManager::State {
               budget_,
               rpc_,
               options_.scrub_period,
+              options_.repair_delay,
               options_.may_copy_vectors,
               [this] {
                 if (options_.on_change) {

@@ -5,6 +5,7 @@
 
 #include "common/background_budget.h"
 #include "drift/drift_service.h"
+#include "repair/repair_tracker.h"
 #include "repair/vector_replica.h"
 #include "rpc/server.h"
 #include "storage/shard_store.h"
@@ -18,6 +19,7 @@ struct VectorManagerOptions {
   bool is_throttled = true;
   // The background scrub rereads every stored vector once in this period, unless the rate limit applies.
   Duration scrub_period = std::chrono::seconds(60);
+  Duration repair_delay = RepairTracker::kRepairDelay;
   // Off, repair always re-embeds, which takes more processor time but none of another node's, and no network.
   // See journal/repair-method.md.
   bool may_copy_vectors = true;

@@ -30,6 +30,7 @@ class RangeRestorer {
         return is_restored;
       }
     }
+    vectors_.count_damage_on_disk(damaged_count_);
     return true;
   }
 
@@ -43,7 +44,7 @@ class RangeRestorer {
     std::vector<VectorRow> rows;
     std::vector<Version> dead;
     std::vector<Version> undigested;
-    std::vector<Version> damaged;
+
     std::vector<PassageRecord> unrestored;
     auto next_claimed = claimed.begin();
     DRIFTLESS_RETURN_IF_ERROR(
@@ -62,8 +63,8 @@ class RangeRestorer {
                      compute_code_digest(stored->code) == *digest) {
             rows.push_back({&intact_records.emplace_back(std::move(record)), stored->code});
           } else {
-            if (stored) {
-              damaged.push_back(record.version);
+            if (stored && damaged_count_++ == 0) {
+              vectors_.record_damage_on_disk(record.version);
             }
             unrestored.push_back(std::move(record));
           }
@@ -71,9 +72,6 @@ class RangeRestorer {
         }));
     dead.insert(dead.end(), next_claimed, claimed.end());
 
-    if (!damaged.empty()) {
-      vectors_.record_damage_on_disk(damaged.size(), damaged.front());
-    }
     vectors_.store_rows(rows, VectorSource::kDisk);
     vectors_.update_tracker([&](RepairTracker& tracker) {
       for (const Version version : dead) {
@@ -124,6 +122,7 @@ class RangeRestorer {
 
   SpaceVectors& vectors_;
   const ShardView& view_;
+  size_t damaged_count_ = 0;
 };
 
 }  // namespace

@@ -23,6 +23,8 @@ class VersionSet {
   void erase(Version version);
   bool contains(Version version) const;
   uint64_t get_size() const { return size_; }
+  // True if the set is empty and no claim is outstanding.
+  bool is_idle() const { return chunks_.empty(); }
 
   // Claims the next unclaimed chunk in cyclic order, and returns the range that its versions span.
   std::optional<VersionRange> claim();

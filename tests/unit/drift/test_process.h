@@ -7,10 +7,10 @@
 #include <functional>
 #include <thread>
 
-#include "common/hash.h"
 #include "drift/drift_service.h"
 #include "drift/model_store.h"
 #include "embedding/model_builder.h"
+#include "support/temporary_directory.h"
 
 namespace driftless {
 
@@ -48,15 +48,13 @@ inline const std::vector<std::string> kDriftBodies = {
 
 class TestProcess {
  public:
-  TestProcess() : drift_({.process_name = "test", .model_directory = directory_ / "models"}) {
-    std::filesystem::create_directories(directory_);
+  TestProcess() : drift_({.process_name = "test", .model_directory = get_directory() / "models"}) {
     drift_.register_methods(server_);
   }
 
   ~TestProcess() {
     loop_.stop();
     drift_.stop();
-    std::filesystem::remove_all(directory_);
   }
 
   void listen() { address_ = server_.listen("127.0.0.1:0").value(); }
@@ -73,12 +71,11 @@ class TestProcess {
   EventLoop& get_loop() { return loop_; }
   RpcServer& get_server() { return server_; }
   const std::string& get_address() const { return address_; }
-  const std::filesystem::path& get_directory() const { return directory_; }
+  const std::filesystem::path& get_directory() const { return directory_.get_path(); }
   std::vector<proto::DriftIncident> list_incidents() { return drift_.get_incidents().list_unreported(); }
 
  private:
-  const std::filesystem::path directory_ =
-      std::filesystem::temp_directory_path() / ("driftless-test-" + encode_hex(generate_random_bytes(8)));
+  const TemporaryDirectory directory_;
   EventLoop loop_{"test-rpc"};
   RpcServer server_{loop_};
   DriftService drift_;

@@ -1,5 +1,7 @@
 #include "unit/repair/test_shard.h"
 
+#include "common/hash.h"
+
 namespace driftless {
 namespace {
 
@@ -14,7 +16,9 @@ TestShard::TestShard(size_t node_count, Duration scrub_period) {
     node.database = Database::open(node.process.get_directory() / "database").value();
     node.store = node.database->open_shard(ShardId{0}).value();
     node.manager = std::make_unique<VectorManager>(
-        node.process.get_drift(), VectorManagerOptions{.thread_count = 2, .scrub_period = scrub_period});
+        node.process.get_drift(),
+        VectorManagerOptions{
+            .thread_count = 2, .scrub_period = scrub_period, .repair_delay = std::chrono::milliseconds(100)});
     node.manager->register_methods(node.process.get_server());
     node.process.listen();
     node.process.get_drift().set_peers({gateway_.get_address()});
