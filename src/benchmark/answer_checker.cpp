@@ -3,11 +3,9 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
-#include <atomic>
 #include <mutex>
-#include <thread>
 
-#include "common/thread_pool.h"
+#include "common/parallel.h"
 
 namespace driftless {
 namespace {
@@ -57,21 +55,9 @@ class AnswerChecker {
   }
 
   std::vector<std::string> find_errors() {
-    std::atomic<size_t> next_sample = 0;
-    std::atomic<uint64_t> next_index = 0;
-    {
-      std::vector<std::jthread> threads(get_core_count());
-      for (std::jthread& thread : threads) {
-        thread = std::jthread([&] {
-          for (size_t sample = 0; (sample = next_sample++) < samples_.size();) {
-            check_hits(sample);
-          }
-          for (uint64_t begin = 0; (begin = next_index.fetch_add(kChunkPassageCount)) < end_index_;) {
-            check_omissions(begin, std::min(end_index_, begin + kChunkPassageCount));
-          }
-        });
-      }
-    }
+    run_in_parallel(samples_.size(), 1, [&](size_t sample, size_t) { check_hits(sample); });
+    run_in_parallel(end_index_, kChunkPassageCount,
+                    [&](size_t begin, size_t count) { check_omissions(begin, begin + count); });
     std::erase(errors_, "");
     return std::move(errors_);
   }

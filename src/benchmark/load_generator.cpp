@@ -46,7 +46,8 @@ Result<std::unique_ptr<LoadGenerator>> LoadGenerator::create(const Corpus& corpu
   for (size_t thread = 0; thread < generator->options_.thread_count; ++thread) {
     EventLoop& loop = generator->loops_.emplace_back("bench");
     for (const std::string& url : generator->options_.urls) {
-      Result<std::unique_ptr<HttpClient>> client = generator->options_.create_client(loop, url);
+      Result<std::unique_ptr<HttpClient>> client =
+          HttpClient::create(loop, url, generator->options_.tls, generator->options_.headers);
       DRIFTLESS_RETURN_IF_ERROR(client);
       generator->clients_.push_back(std::move(*client));
     }

@@ -5,7 +5,6 @@
 
 #include <atomic>
 #include <deque>
-#include <functional>
 #include <memory>
 #include <mutex>
 #include <vector>
@@ -15,13 +14,10 @@
 
 namespace driftless {
 
-using HttpClientFactory = std::function<Result<std::unique_ptr<HttpClient>>(EventLoop&, const std::string&)>;
-
 struct LoadOptions {
   std::vector<std::string> urls;
-  HttpClientFactory create_client = [](EventLoop& loop, const std::string& url) {
-    return HttpClient::create(loop, url);
-  };
+  TlsContextPointer tls;
+  HttpHeaders headers;
   QueryOptions queries;
   size_t thread_count = 2;
   uint64_t timeout_ms = 1000;

@@ -1,8 +1,11 @@
+#include <sys/resource.h>
+
 #include <CLI/CLI.hpp>
 #include <iostream>
 
 #include "benchmark/benchmark_run.h"
 #include "benchmark/corpus_writer.h"
+#include "cli/client_options.h"
 #include "cli/commands.h"
 #include "common/json.h"
 #include "embedding/model_builder.h"
@@ -17,6 +20,7 @@ struct BenchArguments {
   std::optional<uint64_t> end;
   uint64_t query_count = 1000;
   std::filesystem::path model;
+  ClientOptions client;
   LoadOptions load;
   RunOptions run;
 };
@@ -43,7 +47,16 @@ Status print_queries(const Corpus& corpus, const BenchArguments& arguments) {
 Status run_load(const Corpus& corpus, const BenchArguments& arguments) {
   const Result<ModelBundlePointer> bundle = load_model_or_default(arguments.model);
   DRIFTLESS_RETURN_IF_ERROR(bundle);
-  const Result<RunReport> report = run_benchmark(corpus, Embedder(*bundle), arguments.load, arguments.run);
+  const Result<ClientCredentials> credentials = load_credentials(arguments.client);
+  DRIFTLESS_RETURN_IF_ERROR(credentials);
+  LoadOptions load = arguments.load;
+  load.tls = credentials->tls;
+  load.headers = credentials->headers;
+  rlimit open_files{};  // Each request in flight has its own connection.
+  getrlimit(RLIMIT_NOFILE, &open_files);
+  open_files.rlim_cur = open_files.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &open_files);
+  const Result<RunReport> report = run_benchmark(corpus, Embedder(*bundle), load, arguments.run);
   DRIFTLESS_RETURN_IF_ERROR(report);
   fmt::print("{}\n", boost::json::serialize(report->json));
   return report->status;
@@ -87,7 +100,8 @@ void add_run_options(CLI::App& command, BenchArguments& arguments) {
   const auto add_non_negative = [&](const std::string& name, auto& value, const std::string& description) {
     command.add_option(name, value, description)->check(CLI::NonNegativeNumber);
   };
-  load.urls = {"http://127.0.0.1:7700"};
+  load.urls = {arguments.client.url};
+  add_credential_options(command, arguments.client);
   command.add_option("--url", load.urls, "Gateways, separated by commas")
       ->delimiter(',')
       ->allow_extra_args(false);
