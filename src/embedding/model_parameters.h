@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/types.h"
+#include "embedding/huge_page_allocator.h"
 #include "embedding/tokenizer.h"
 
 namespace driftless {
@@ -23,7 +24,9 @@ using FrequencyWeights = std::array<uint8_t, kMaxOccurrenceCount>;
 
 // The vector of a feature is its row times its weight.
 struct WeightTable {
-  std::vector<AlignedRow<int8_t>> rows = std::vector<AlignedRow<int8_t>>(kRowCount);
+  using Rows = std::vector<AlignedRow<int8_t>, HugePageAllocator<AlignedRow<int8_t>>>;
+
+  Rows rows = Rows(kRowCount);
   std::vector<uint16_t> weights = std::vector<uint16_t>(kRowCount);
 };
 

@@ -1,3 +1,3 @@
-# The loops of these files rely on automatic vectorization.
-set_source_files_properties(src/embedding/pipeline.cpp src/embedding/truncated_svd.cpp
-                            PROPERTIES COMPILE_OPTIONS "-O3;-fno-math-errno;-fno-trapping-math;-Wno-psabi")
+# The pipeline's loops rely on automatic vectorization. -O3 would unroll and jam the row sum into scalar code.
+set_source_files_properties(src/embedding/pipeline.cpp PROPERTIES COMPILE_OPTIONS
+                            "-O2;-ftree-vectorize;-fno-math-errno;-fno-trapping-math;-Wno-psabi")

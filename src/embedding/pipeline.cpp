@@ -52,6 +52,7 @@ AlignedRow<Real> sum_rows(const ModelParameters& parameters, std::span<const Fea
   for (const Feature& feature : features) {
     __builtin_prefetch(&table.rows[feature.row][0]);
     __builtin_prefetch(&table.rows[feature.row][kDimensionCount / 2]);
+    __builtin_prefetch(&table.weights[feature.row]);
   }
   AlignedRow<Real> sum{};
   for (size_t first = 0; first < features.size(); first += kRowsPerInt32Sum) {
@@ -59,8 +60,9 @@ AlignedRow<Real> sum_rows(const ModelParameters& parameters, std::span<const Fea
     for (const Feature& feature :
          features.subspan(first, std::min(kRowsPerInt32Sum, features.size() - first))) {
       const AlignedRow<int8_t>& row = table.rows[feature.row];
-      const int32_t coefficient =
-          table.weights[feature.row] * parameters.frequency_weights[feature.occurrence_count - 1];
+      const auto coefficient = static_cast<int16_t>(
+          table.weights[feature.row] * parameters.frequency_weights[feature.occurrence_count - 1]);
+#pragma GCC unroll 8
       for (size_t dimension = 0; dimension < kDimensionCount; ++dimension) {
         partial_sum[dimension] += coefficient * row[dimension];
       }
@@ -172,7 +174,7 @@ bool compute_vectors(const ModelParameters& parameters, std::span<const std::str
   std::array<uint64_t, kTileTextCount> expected_checksums{};
   bool is_verified = true;
   for (size_t first = 0; first < texts.size();) {
-    const size_t text_count = texts.size() - first >= kTileTextCount ? kTileTextCount : 1;
+    const size_t text_count = std::bit_floor(std::min(kTileTextCount, texts.size() - first));
     for (size_t index = 0; index < text_count; ++index) {
       const std::span<const Feature> features = extract_features(parameters.tokenizer, texts[first + index]);
       sums[index] = sum_rows<Real>(parameters, features);
@@ -182,6 +184,8 @@ bool compute_vectors(const ModelParameters& parameters, std::span<const std::str
     }
     if (text_count == kTileTextCount) {
       project_sums<RegisterBytes, kTileTextCount>(matrix, sums.data(), outputs.data());
+    } else if (text_count == 2) {
+      project_sums<RegisterBytes, 2>(matrix, sums.data(), outputs.data());
     } else {
       project_sums<RegisterBytes, 1>(matrix, sums.data(), outputs.data());
     }
