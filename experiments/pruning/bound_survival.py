@@ -99,7 +99,9 @@ def main() -> None:
         row_total += len(members)
         center = members.mean(0)
         local_axes = fit_axes(members - center)
-        members = members[order_rows(make_sketches((members - center) @ local_axes, 15), np.arange(len(members)))]
+        members = members[
+            order_rows(make_sketches((members - center) @ local_axes, 15), np.arange(len(members)))
+        ]
         for name, origin, axes in (
             ("global axes", 0 * center, global_axes),
             ("centroid, global axes", center, global_axes),
@@ -110,7 +112,11 @@ def main() -> None:
                 sketches = make_sketches(query_coordinates, length), make_sketches(row_coordinates, length)
                 survives = compute_distances(*sketches) <= thresholds
                 blocks = survives.reshape(len(queries), -1, BLOCK_ROW_COUNT).any(2)
-                totals[name, length] += [survives.sum(1), blocks.sum(1) * BLOCK_ROW_COUNT, blocks.any(1) * len(members)]
+                totals[name, length] += [
+                    survives.sum(1),
+                    blocks.sum(1) * BLOCK_ROW_COUNT,
+                    blocks.any(1) * len(members),
+                ]
     print("surviving rows/blocks/clusters in percent, per query file")
     for (name, length), total in totals.items():
         shares = 100 * total.reshape(3, -1, 200).mean(2).T / row_total
