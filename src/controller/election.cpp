@@ -35,8 +35,7 @@ Result<ElectionResult> Election::run_campaign() {
 }
 
 Status Election::renew_term() {
-  if (const Status renewal = etcd_.renew_lease(lease_);
-      !renewal && renewal.error().code != ErrorCode::kNotFound) {
+  if (Status renewal = etcd_.renew_lease(lease_); !renewal && renewal.error().code != ErrorCode::kNotFound) {
     return renewal;
   }
   // An expired lease has deleted the key. The read also shows that etcd has a quorum.

@@ -60,6 +60,15 @@ def test_up_starts_only_stopped_processes(loaded_cluster, sample_oracle):
     sample_oracle.check_search(loaded_cluster.client, "notice")
 
 
+def test_up_changes_fault_injection_of_running_cluster(start_cluster):
+    cluster = start_cluster()
+    fault = {"kind": "jitter", "shard": 0, "magnitude": 1e-7}
+    cluster.client.inject_fault(**fault)
+    cluster.options = {"disable_fault_injection": True}
+    cluster.start_all()
+    cluster.client.send_request("POST", "/v1/faults", fault).expect_error(403)
+
+
 def test_down_stops_paused_process(start_cluster):
     cluster = start_cluster()
     cluster.pause_processes("node-0")

@@ -148,6 +148,24 @@ Status prepare_model(const fs::path& model_path, const Manifest& manifest, bool 
   return {};
 }
 
+// Controllers restart for new arguments, since no client notices. Other processes are left to the operator.
+Status apply_changed_arguments(const Manifest& previous, const Manifest& manifest) {
+  std::vector<ProcessIdentity> controllers;
+  for (size_t index = 0; index < previous.processes.size(); ++index) {
+    const ProcessEntry& process = manifest.processes[index];
+    if (process.argv == previous.processes[index].argv || !is_running(process.get_identity())) {
+      continue;
+    }
+    if (process.role == "controller") {
+      controllers.push_back(process.get_identity());
+    } else {
+      fmt::print(stderr, "{} is running, and gets its new arguments at its next start\n", process.name);
+    }
+  }
+  DRIFTLESS_RETURN_IF_ERROR(terminate_processes(controllers, kShutdownGracePeriod));
+  return write_manifest(manifest);
+}
+
 // Starts the stopped processes. One that is in started_names already has failed.
 Status start_stopped_processes(Manifest& manifest, std::set<std::string>& started_names) {
   std::vector<ProcessEntry*> stopped;
@@ -212,6 +230,9 @@ Result<Manifest> start_cluster(const ClusterUpRequest& request) {
   auto manifest = plan_layout(options, directory->manifest, {get_own_executable(), *etcd});
   DRIFTLESS_RETURN_IF_ERROR(manifest);
   DRIFTLESS_RETURN_IF_ERROR(prepare_model(request.model_path, *manifest, is_new));
+  if (!is_new) {
+    DRIFTLESS_RETURN_IF_ERROR(apply_changed_arguments(*directory->manifest, *manifest));
+  }
   if (const Status status = run_until_ready(*manifest, request.timeout); !status) {
     if (is_new) {
       std::ignore = stop_processes(*manifest);

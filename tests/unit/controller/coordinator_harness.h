@@ -56,6 +56,7 @@ class CoordinatorHarness {
 
   void start_term() {
     std::vector<proto::StoredRecord> loaded;
+    loaded.reserve(records.size());
     for (const auto& [key, record] : records) {
       loaded.push_back(record);
     }
