@@ -36,7 +36,7 @@ def list_replicas(cluster_state):
 class Cluster:
     """Each option is a flag of `cluster up`: shards=4 gives `--shards 4`, True a bare flag, None nothing.
 
-    As a context manager it starts the cluster, and calls close() on exit.
+    A list repeats its flag. As a context manager it starts the cluster, and calls close() on exit.
     """
 
     def __init__(self, directory, **options):
@@ -116,6 +116,8 @@ class Cluster:
             flag = "--" + name.replace("_", "-")
             if value is True:
                 arguments.append(flag)
+            elif isinstance(value, list):
+                arguments += [f"{flag}={element}" for element in value]
             elif value is not None and value is not False:
                 arguments += [flag, value]
         run_driftless("cluster", "up", *arguments)

@@ -1,0 +1,23 @@
+"""Short runs of run_fault_test.py."""
+
+import subprocess
+import sys
+
+import pytest
+from support.binary import REPOSITORY
+from support.network import ISOLATION_PREFIX
+
+
+@pytest.mark.parametrize(
+    ("seed", "faults"),
+    [(1, "kill pause partition wipe rollback"), (2, "partition"), (3, "kill pause partition drift")],
+)
+def test_promises_hold_under_random_faults(tmp_path, seed, faults):
+    probe = subprocess.run([*ISOLATION_PREFIX, "true"], capture_output=True, text=True)
+    if probe.returncode != 0:
+        pytest.skip(f"user and network namespaces are unavailable: {probe.stderr}")
+    options = f"--seed {seed} --duration-s 40 --round-s 20 --passages 2000 --search-rate 150 --write-rate 30"
+    command = [sys.executable, REPOSITORY / "tests/run_fault_test.py", *options.split()]
+    command += ["--output-directory", tmp_path / "run", "--faults", *faults.split()]
+    result = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+    assert result.returncode == 0, result.stdout
