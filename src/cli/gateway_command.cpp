@@ -14,14 +14,14 @@ struct GatewayArguments {
   size_t loop_count = std::min<size_t>(get_core_count(), 4);
   size_t worker_count = std::min<size_t>(get_core_count(), 8);
   std::optional<double> tick_ms;
-  BatchingOptions batching;
+  SearchOptions search;
 };
 
 Status run_gateway(GatewayArguments& arguments) {
   ServerOptions& server = arguments.server;
   DRIFTLESS_RETURN_IF_ERROR(prepare_server(server));
   if (arguments.tick_ms) {
-    arguments.batching.tick =
+    arguments.search.tick =
         std::chrono::duration_cast<Duration>(std::chrono::duration<double, std::milli>(*arguments.tick_ms));
   }
   Gateway gateway({.name = server.name,
@@ -34,7 +34,7 @@ Status run_gateway(GatewayArguments& arguments) {
                    .tls = server.tls,
                    .loop_count = arguments.loop_count,
                    .worker_count = arguments.worker_count,
-                   .batching = arguments.batching});
+                   .search = arguments.search});
   DRIFTLESS_RETURN_IF_ERROR(gateway.start());
   return serve_until_terminated(server);
 }
@@ -58,10 +58,18 @@ void add_gateway_command(CLI::App& app) {
       .add_option("--tick-ms", arguments->tick_ms,
                   "Least time between two batches of searches (default: grows with the number of nodes)")
       ->check(CLI::Range(0.0, 1000.0));
-  command
-      .add_option("--hedge-budget", arguments->batching.hedge_budget_ratio, "Hedges per request to a node")
+  command.add_option("--hedge-budget", arguments->search.hedge_budget_ratio, "Hedges per request to a node")
       ->check(CLI::Range(0.0, 1.0))
       ->capture_default_str();
+  command
+      .add_option_function<uint32_t>(
+          "--target-latency-ms",
+          [arguments](uint32_t count) {
+            arguments->search.target_latency = std::chrono::milliseconds(count);
+          },
+          "Refuse some searches while even the fastest take longer")
+      ->check(CLI::Range(1, 60000))
+      ->default_str(std::to_string(arguments->search.target_latency / std::chrono::milliseconds(1)));
   command.callback([arguments] { exit_on_error(run_gateway(*arguments)); });
 }
 

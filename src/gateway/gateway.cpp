@@ -53,7 +53,7 @@ Gateway::Gateway(GatewayOptions options)
       topology_source_([this] { control_client_.request_heartbeat(); }),
       context_{*loops_.front(), select_http_loops(loops_), *workers_, read_client_, write_client_,
                drift_,          topology_source_},
-      search_service_(context_, options_.batching),
+      search_service_(context_, options_.search),
       rpc_server_(rpc_loop_, options_.tls),
       http_server_(context_.http_loops, std::bind_front(&Router::dispatch_request, &router_), options_.tls) {
   add_search_routes(router_, context_, search_service_);

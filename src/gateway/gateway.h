@@ -25,7 +25,7 @@ struct GatewayOptions {
   // Event loops. With more than one, the first talks to the nodes and the others serve HTTP.
   size_t loop_count = 1;
   size_t worker_count = 1;
-  BatchingOptions batching;
+  SearchOptions search;
 };
 
 class Gateway {

@@ -5,8 +5,6 @@
 #include <algorithm>
 #include <numeric>
 
-#include "gateway/scan_merge.h"
-
 namespace driftless {
 namespace {
 
@@ -16,10 +14,12 @@ uint32_t convert_to_milliseconds(Duration duration) {
 
 class ScanRound : public ShardFanOut {
  public:
-  ScanRound(FanOutContext context, proto::ScanRequest request, Callback<void(ScanOutcome)> on_outcome)
+  ScanRound(FanOutContext context, SpaceId space, std::vector<ScanPlan> plans,
+            Callback<void(ScanOutcome)> on_outcome)
       : ShardFanOut(std::move(context)),
-        request_(std::move(request)),
-        serialized_queries_(request_.SerializeAsString()),
+        space_(space),
+        plans_(std::move(plans)),
+        serialized_queries_(build_scan_request(space_, plans_).SerializeAsString()),
         on_outcome_(std::move(on_outcome)) {}
 
   void start_all_shards() {
@@ -57,8 +57,7 @@ class ScanRound : public ShardFanOut {
       refusals.push_back({ShardId{excluded.shard()}, excluded.reason()});
     }
     if (refusals.size() < get_attempts()[attempt_index].shards.size()) {
-      DRIFTLESS_RETURN_IF_ERROR(
-          validate_scan_response(*response, SpaceId{request_.space()}, request_.queries_size()));
+      DRIFTLESS_RETURN_IF_ERROR(validate_scan_response(*response, space_, plans_));
       responses_[attempt_index] = std::move(*response);
     }
     return refusals;
@@ -73,15 +72,16 @@ class ScanRound : public ShardFanOut {
     }
     ScanOutcome outcome{.excluded = std::move(excluded), .request_count = scans.size()};
     ScanMerger merger(scans);
-    for (const proto::ScanQuery& query : request_.queries()) {
-      outcome.hits.push_back(merger.merge_next_query(query.k()));
+    for (const ScanPlan& plan : plans_) {
+      outcome.results.push_back(merger.merge_next_query(plan));
     }
     // A call to a paused node keeps this object alive until it times out.
     responses_ = {};
     std::exchange(on_outcome_, nullptr)(std::move(outcome));
   }
 
-  proto::ScanRequest request_;
+  SpaceId space_;
+  std::vector<ScanPlan> plans_;
   std::string serialized_queries_;
   std::vector<proto::ScanResponse> responses_;  // Indexed by attempt.
   Callback<void(ScanOutcome)> on_outcome_;
@@ -192,10 +192,10 @@ class GetRound : public ShardFanOut {
 
 }  // namespace
 
-void scan_shards(FanOutContext context, proto::ScanRequest request, std::span<const ReplicaName> avoided,
-                 Callback<void(ScanOutcome)> on_outcome) {
+void scan_shards(FanOutContext context, SpaceId space, std::vector<ScanPlan> plans,
+                 std::span<const ReplicaName> avoided, Callback<void(ScanOutcome)> on_outcome) {
   const auto round =
-      std::make_shared<ScanRound>(std::move(context), std::move(request), std::move(on_outcome));
+      std::make_shared<ScanRound>(std::move(context), space, std::move(plans), std::move(on_outcome));
   for (const ReplicaName& replica : avoided) {
     round->avoid_replica(replica);
   }

@@ -5,19 +5,20 @@
 #include <span>
 #include <vector>
 
+#include "gateway/scan_merge.h"
 #include "gateway/shard_fan_out.h"
 
 namespace driftless {
 
 struct ScanOutcome {
-  std::vector<std::vector<SearchHit>> hits;  // For each query, without text and metadata.
+  std::vector<MergedHits> results;  // One per query.
   std::vector<ShardExclusion> excluded;
   size_t request_count = 0;
 };
 
-// Runs the queries on every shard, and merges the replies. Sets the shards and the timeout of request.
-void scan_shards(FanOutContext context, proto::ScanRequest request, std::span<const ReplicaName> avoided,
-                 Callback<void(ScanOutcome)> on_outcome);
+// Runs the queries on every shard, and merges the replies.
+void scan_shards(FanOutContext context, SpaceId space, std::vector<ScanPlan> plans,
+                 std::span<const ReplicaName> avoided, Callback<void(ScanOutcome)> on_outcome);
 
 // Fills in the text and metadata of the hits, at their versions. Those that no replica returns keep an empty
 // text. The hits must stay valid until on_done runs.

@@ -7,65 +7,122 @@
 namespace driftless {
 namespace {
 
-size_t compute_sum(const google::protobuf::RepeatedField<uint32_t>& values) {
-  return std::accumulate(values.begin(), values.end(), size_t{0});
+bool has_consistent_arrays(const proto::ScanResponse& response, std::span<const ScanPlan> plans) {
+  if (std::cmp_not_equal(response.hit_counts_size(), plans.size())) {
+    return false;
+  }
+  int64_t hit_count = 0;
+  int64_t collapsed_hit_count = 0;
+  for (int index = 0; index < response.hit_counts_size(); ++index) {
+    hit_count += response.hit_counts(index);
+    collapsed_hit_count += plans[index].request->collapse ? response.hit_counts(index) : 0;
+  }
+  return response.distances_size() == hit_count && response.versions_size() == hit_count &&
+         response.id_lengths_size() == hit_count && response.text_hashes_size() == collapsed_hit_count &&
+         response.copy_counts_size() == collapsed_hit_count &&
+         response.ids().size() ==
+             std::accumulate(response.id_lengths().begin(), response.id_lengths().end(), size_t{0});
 }
 
 }  // namespace
 
-Status validate_scan_response(const proto::ScanResponse& response, SpaceId space, size_t query_count) {
+Status validate_scan_response(const proto::ScanResponse& response, SpaceId space,
+                              std::span<const ScanPlan> plans) {
   if (SpaceId{response.space()} != space) {
     return make_error(ErrorCode::kSpaceMismatch, "scan reply in another space: expected={}, actual={}",
                       format_space_id(space), format_space_id(SpaceId{response.space()}));
   }
-  const size_t hit_count = compute_sum(response.hit_counts());
-  const auto has_size = [](const auto& field, size_t size) {
-    return static_cast<size_t>(field.size()) == size;
-  };
-  if (!has_size(response.hit_counts(), query_count) || !has_size(response.distances(), hit_count) ||
-      !has_size(response.versions(), hit_count) || !has_size(response.id_lengths(), hit_count) ||
-      response.ids().size() != compute_sum(response.id_lengths())) {
-    return make_error(ErrorCode::kCorruption, "scan reply arrays do not fit query_count={}, hit_count={}",
-                      query_count, hit_count);
+  if (!has_consistent_arrays(response, plans)) {
+    return make_error(ErrorCode::kCorruption, "the arrays of a scan reply do not fit its {} queries",
+                      plans.size());
   }
   return {};
 }
 
 ScanMerger::ScanMerger(std::span<const NodeScan> scans) {
-  cursors_.reserve(scans.size());
+  readers_.reserve(scans.size());
   for (const NodeScan& scan : scans) {
-    cursors_.push_back({scan});
+    readers_.push_back({scan});
   }
 }
 
-std::vector<SearchHit> ScanMerger::merge_next_query(uint32_t k) {
+std::optional<ScanMerger::Position> ScanMerger::read_candidates(const ScanPlan& plan) {
   candidates_.clear();
-  for (Cursor& cursor : cursors_) {
-    const proto::ScanResponse& response = *cursor.scan.response;
-    const int end_index = cursor.hit_index + static_cast<int>(response.hit_counts(query_index_));
-    for (; cursor.hit_index < end_index; ++cursor.hit_index) {
-      const std::string_view id(response.ids().data() + cursor.id_offset,
-                                response.id_lengths(cursor.hit_index));
-      cursor.id_offset += id.size();
-      candidates_.push_back({response.distances(cursor.hit_index), id, &cursor, cursor.hit_index});
+  std::optional<Position> truncation;
+  for (Reader& reader : readers_) {
+    const proto::ScanResponse& response = *reader.scan.response;
+    const uint32_t hit_count = response.hit_counts(query_index_);
+    for (uint32_t rank = 0; rank < hit_count; ++rank, ++reader.hit_index) {
+      const std::string_view id(response.ids().data() + reader.id_offset,
+                                response.id_lengths(reader.hit_index));
+      reader.id_offset += id.size();
+      candidates_.push_back({{response.distances(reader.hit_index), id},
+                             response.versions(reader.hit_index),
+                             reader.scan.node});
+      if (plan.request->collapse) {
+        candidates_.back().text_hash = response.text_hashes(reader.collapsed_hit_index);
+        candidates_.back().copy_count = response.copy_counts(reader.collapsed_hit_index++);
+      }
+    }
+    if (hit_count >= plan.node_k && (!truncation || candidates_.back().position < *truncation)) {
+      truncation = candidates_.back().position;
     }
   }
   ++query_index_;
+  return truncation;
+}
 
-  const size_t hit_count = std::min<size_t>(k, candidates_.size());
-  std::ranges::partial_sort(candidates_, candidates_.begin() + hit_count, {}, [](const Candidate& candidate) {
-    return std::tie(candidate.distance, candidate.id);
+// Keeps the first candidate of each text, with the sum of the copy counts, if it lies after the cursor.
+void ScanMerger::collapse_candidates(const std::optional<SearchCursor>& cursor) {
+  std::ranges::sort(candidates_, {}, [](const Candidate& candidate) {
+    return std::tie(candidate.text_hash, candidate.position);
   });
-  std::vector<SearchHit> hits;
-  hits.reserve(hit_count);
-  for (const Candidate& candidate : std::span(candidates_).first(hit_count)) {
-    const NodeScan& scan = candidate.cursor->scan;
-    hits.push_back({.id = std::string(candidate.id),
-                    .distance = candidate.distance,
-                    .version = scan.response->versions(candidate.hit_index),
-                    .node = scan.node});
+  std::vector<Candidate> groups;
+  for (const Candidate& candidate : candidates_) {
+    // Copies with different distances stay apart, so that the verification of the winners sees both.
+    if (!groups.empty() && groups.back().text_hash == candidate.text_hash &&
+        groups.back().position.first == candidate.position.first) {
+      groups.back().copy_count += candidate.copy_count;
+    } else {
+      groups.push_back(candidate);
+    }
   }
-  return hits;
+  if (cursor) {
+    std::erase_if(groups, [&](const Candidate& group) {
+      return group.position <= Position(cursor->distance, cursor->id);
+    });
+  }
+  candidates_ = std::move(groups);
+}
+
+MergedHits ScanMerger::merge_next_query(const ScanPlan& plan) {
+  const SearchRequest& request = *plan.request;
+  const std::optional<Position> truncation = read_candidates(plan);
+  if (request.collapse) {
+    collapse_candidates(request.cursor);
+  }
+  const size_t hit_count = std::min<size_t>(request.k, candidates_.size());
+  std::ranges::partial_sort(candidates_, candidates_.begin() + hit_count, {}, &Candidate::position);
+
+  if (truncation) {
+    // A node that stopped at the distance of the last winner may hold more copies of that winner's text.
+    const bool needs_all_ties = request.collapse && readers_.size() > 1;
+    if (hit_count < request.k ||
+        (needs_all_ties ? truncation->first <= candidates_[hit_count - 1].position.first
+                        : *truncation < candidates_[hit_count - 1].position)) {
+      return {.is_complete = false};
+    }
+  }
+  MergedHits result;
+  result.hits.reserve(hit_count);
+  for (const Candidate& candidate : std::span(candidates_).first(hit_count)) {
+    result.hits.push_back({.id = std::string(candidate.position.second),
+                           .distance = candidate.position.first,
+                           .version = candidate.version,
+                           .node = candidate.node,
+                           .copy_count = candidate.copy_count});
+  }
+  return result;
 }
 
 }  // namespace driftless

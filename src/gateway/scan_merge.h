@@ -1,20 +1,27 @@
 // Merges the replies of several nodes to one batch of queries.
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
-#include "gateway/search_types.h"
+#include "gateway/scan_plan.h"
 
 namespace driftless {
 
-// Checks that the reply is in `space` and that its arrays fit query_count and each other.
+// Checks that the reply is in `space` and that its arrays fit the plans and each other.
 [[nodiscard]] Status validate_scan_response(const proto::ScanResponse& response, SpaceId space,
-                                            size_t query_count);
+                                            std::span<const ScanPlan> plans);
 
 struct NodeScan {
   uint32_t node = 0;
   const proto::ScanResponse* response = nullptr;  // Validated.
+};
+
+struct MergedHits {
+  std::vector<SearchHit> hits;  // Without text and metadata. Empty unless is_complete.
+  // False if a hit that a node left out, beyond node_k, could change the result.
+  bool is_complete = true;
 };
 
 // Reads the replies query by query. They must cover disjoint shards, and outlive this object.
@@ -22,23 +29,30 @@ class ScanMerger {
  public:
   explicit ScanMerger(std::span<const NodeScan> scans);
 
-  // Returns the top k of the next query, without text and metadata.
-  std::vector<SearchHit> merge_next_query(uint32_t k);
+  MergedHits merge_next_query(const ScanPlan& plan);
 
  private:
-  struct Cursor {
+  using Position = std::pair<uint32_t, std::string_view>;  // Distance and ID.
+
+  struct Reader {
     NodeScan scan;
     int hit_index = 0;
+    int collapsed_hit_index = 0;
     size_t id_offset = 0;
   };
   struct Candidate {
-    uint32_t distance;
-    std::string_view id;
-    const Cursor* cursor;
-    int hit_index;
+    Position position;
+    Version version = 0;
+    uint32_t node = 0;
+    uint64_t text_hash = 0;
+    uint64_t copy_count = 0;
   };
 
-  std::vector<Cursor> cursors_;
+  // Fills candidates_. Returns the least last position of the replies that are full, and so may be truncated.
+  std::optional<Position> read_candidates(const ScanPlan& plan);
+  void collapse_candidates(const std::optional<SearchCursor>& cursor);
+
+  std::vector<Reader> readers_;
   std::vector<Candidate> candidates_;
   int query_index_ = 0;
 };

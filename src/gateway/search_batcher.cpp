@@ -1,7 +1,5 @@
 #include "gateway/search_batcher.h"
 
-#include <absl/container/flat_hash_map.h>
-
 #include <algorithm>
 
 #include "gateway/read_rounds.h"
@@ -29,8 +27,8 @@ size_t count_compatible_searches(std::span<const EmbeddedSearch> searches, TimeP
   size_t request_bytes = 0;
   for (size_t index = 0; index < searches.size(); ++index) {
     const EmbeddedSearch& search = searches[index];
-    hit_count += search.request->k;
-    request_bytes += search.request->query.size() + search.request->filter.size();
+    hit_count += std::max(search.plan.request->k, search.plan.node_k);
+    request_bytes += search.plan.request->query.size() + search.plan.request->filter.size();
     if (index > 0 && (search.space != first.space || search.deadline > latest_deadline ||
                       !search.avoided_replicas.empty() || !first.avoided_replicas.empty() ||
                       hit_count > kMaxBatchHitCount || request_bytes > kMaxBatchRequestBytes)) {
@@ -38,25 +36,6 @@ size_t count_compatible_searches(std::span<const EmbeddedSearch> searches, TimeP
     }
   }
   return searches.size();
-}
-
-proto::ScanRequest build_scan_request(std::span<const EmbeddedSearch> searches) {
-  proto::ScanRequest request;
-  request.set_space(to_underlying(searches.front().space));
-  absl::flat_hash_map<std::string_view, uint32_t> filter_numbers;
-  for (const EmbeddedSearch& search : searches) {
-    proto::ScanQuery& query = *request.add_queries();
-    query.set_code(search.code.data(), search.code.size());
-    query.set_k(search.request->k);
-    if (const std::string& filter = search.request->filter; !filter.empty()) {
-      const auto [entry, is_new] = filter_numbers.try_emplace(filter, request.filters_size() + 1);
-      if (is_new) {
-        request.add_filters(filter);
-      }
-      query.set_filter_number(entry->second);
-    }
-  }
-  return request;
 }
 
 }  // namespace
@@ -71,7 +50,7 @@ struct SearchBatcher::Batch {
   TimePoint get_deadline() const { return searches.front().deadline; }
 };
 
-SearchBatcher::SearchBatcher(const GatewayContext& context, const BatchingOptions& options)
+SearchBatcher::SearchBatcher(const GatewayContext& context, const SearchOptions& options)
     : context_(context),
       options_(options),
       scan_hedge_policy_(options.hedge_budget_ratio),
@@ -113,16 +92,19 @@ void SearchBatcher::start_batch(std::vector<EmbeddedSearch> searches, const Topo
     return;
   }
   count_search_batch(batch->searches.size());
+  std::vector<ScanPlan> plans;
   for (const EmbeddedSearch& search : batch->searches) {
     observe_stage(SearchStage::kTick, search.submission_time);
+    plans.push_back(search.plan);
   }
   const TimePoint scan_deadline = batch->get_deadline() - std::min<Duration>(remaining / 4, kMaxFetchReserve);
   scan_shards({context_.cluster_loop, context_.read_client, scan_hedge_policy_, topology, scan_deadline},
-              build_scan_request(batch->searches), batch->searches.front().avoided_replicas,
+              batch->searches.front().space, std::move(plans), batch->searches.front().avoided_replicas,
               [this, batch, start_time](ScanOutcome outcome) {
                 observe_stage(SearchStage::kScan, start_time);
                 last_request_count_ = outcome.request_count;
                 batch->scan = std::move(outcome);
+                repeat_truncated_searches(*batch);
                 fetch_winners(batch);
               });
   confirm_codes(batch);
@@ -132,8 +114,8 @@ void SearchBatcher::confirm_codes(const std::shared_ptr<Batch>& batch) {
   std::vector<std::string> texts;
   std::vector<Code> codes;
   for (const EmbeddedSearch& search : batch->searches) {
-    texts.push_back(search.request->query);
-    codes.push_back(search.code);
+    texts.push_back(search.plan.request->query);
+    codes.push_back(search.plan.code);
   }
   const TimePoint start_time = Clock::now();
   context_.drift.confirm_codes(
@@ -147,10 +129,25 @@ void SearchBatcher::confirm_codes(const std::shared_ptr<Batch>& batch) {
       });
 }
 
+void SearchBatcher::repeat_truncated_searches(Batch& batch) {
+  for (size_t index = 0; index < batch.searches.size(); ++index) {
+    if (batch.scan.results[index].is_complete) {
+      continue;
+    }
+    EmbeddedSearch& search = batch.searches[index];
+    if (const Status status = widen_scan(search.plan); status) {
+      search.submission_time = Clock::now();
+      submit(std::move(search));
+    } else {
+      search.on_answer(tl::unexpected(status.error()));
+    }
+  }
+}
+
 void SearchBatcher::fetch_winners(const std::shared_ptr<Batch>& batch) {
   std::vector<SearchHit*> winners;
-  for (std::vector<SearchHit>& hits : batch->scan.hits) {
-    for (SearchHit& hit : hits) {
+  for (MergedHits& result : batch->scan.results) {
+    for (SearchHit& hit : result.hits) {
       winners.push_back(&hit);
     }
   }
@@ -168,7 +165,10 @@ void SearchBatcher::complete_stage(Batch& batch) {
   }
   for (size_t index = 0; index < batch.searches.size(); ++index) {
     EmbeddedSearch& search = batch.searches[index];
-    std::vector<SearchHit>& hits = batch.scan.hits[index];
+    std::vector<SearchHit>& hits = batch.scan.results[index].hits;
+    if (!batch.scan.results[index].is_complete) {
+      continue;
+    }
     if (!batch.confirmation) {
       search.on_answer(tl::unexpected(batch.confirmation.error()));
     } else if (std::ranges::any_of(hits, &std::string::empty, &SearchHit::text)) {

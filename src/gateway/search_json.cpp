@@ -9,6 +9,7 @@
 #include "common/limits.h"
 #include "common/passage.h"
 #include "gateway/json_fields.h"
+#include "gateway/search_cursor.h"
 
 namespace driftless {
 namespace {
@@ -76,6 +77,12 @@ Status parse_field(std::string_view field, const json::value& value, SearchReque
   if (field == "filter") {
     return assign_result(request.filter, serialize_filter(value));
   }
+  if (field == "collapse") {
+    return assign_result(request.collapse, parse_boolean_field(field, value));
+  }
+  if (field == "cursor") {
+    return {};  // It is read last, because it depends on other fields.
+  }
   if (field == "allow_partial") {
     return assign_result(request.allow_partial, parse_boolean_field(field, value));
   }
@@ -83,9 +90,10 @@ Status parse_field(std::string_view field, const json::value& value, SearchReque
     return assign_result(request.timeout, parse_integer_field(field, value, 1, kMaxTimeoutMs));
   }
   // Ignoring a misspelled "filter" would give a wrong answer.
-  return make_error(ErrorCode::kInvalidArgument,
-                    "unknown field {}: expected query, k, filter, allow_partial or timeout_ms",
-                    abbreviate_json(json::value(field)));
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "unknown field {}: expected query, k, filter, collapse, cursor, allow_partial or timeout_ms",
+      abbreviate_json(json::value(field)));
 }
 
 void append_hit(std::string& output, const SearchHit& hit) {
@@ -93,6 +101,9 @@ void append_hit(std::string& output, const SearchHit& hit) {
   append_json_string(output, hit.id);
   fmt::format_to(std::back_inserter(output), FMT_COMPILE(R"(,"distance":{},"score":{},"version":{},)"),
                  hit.distance, 1 - hit.distance / kScoreDivisor, hit.version);
+  if (hit.copy_count != 0) {
+    fmt::format_to(std::back_inserter(output), R"("copy_count":{},)", hit.copy_count);
+  }
   append_passage_content(output, hit.text, hit.metadata);
   output += '}';
 }
@@ -116,6 +127,11 @@ Result<SearchRequest> parse_search_request(std::string_view body, std::string_vi
   }
   if (request.query.empty()) {
     return make_error(ErrorCode::kInvalidArgument, "query is missing: expected text to search for");
+  }
+  if (const json::value* cursor = document->get_object().if_contains("cursor");
+      cursor != nullptr && !cursor->is_null()) {
+    DRIFTLESS_RETURN_IF_ERROR(assign_result(
+        request.cursor, parse_cursor(cursor->is_string() ? cursor->get_string().subview() : "", request)));
   }
   if (!mandatory_filter.empty()) {
     request.filter = combine_filters(request.filter, mandatory_filter);
@@ -171,7 +187,9 @@ std::string format_search_answer(const SearchAnswer& answer, Duration elapsed) {
                    &exclusion == answer.excluded.data() ? "" : ",", to_underlying(exclusion.shard),
                    get_exclusion_name(exclusion.reason));
   }
-  output += "]}}";
+  output += R"(]},"next_cursor":)";
+  output += answer.next_cursor.empty() ? "null" : '"' + answer.next_cursor + '"';
+  output += '}';
   return output;
 }
 

@@ -5,13 +5,13 @@
 #include <algorithm>
 #include <map>
 
+#include "gateway/search_cursor.h"
 #include "gateway/search_json.h"
 #include "gateway/stage_metrics.h"
 
 namespace driftless {
 namespace {
 
-constexpr size_t kMaxRunningSearchCount = 8192;
 constexpr std::chrono::milliseconds kRetryBackoff{2};
 constexpr std::chrono::seconds kVectorCheckTimeout{5};
 
@@ -40,13 +40,15 @@ Result<std::vector<const SearchHit*>> find_mismatches(DriftService& drift, const
   return drift.embed_verified(answer.space, texts).map(compare_distances);
 }
 
+size_t count_exclusions(const SearchAnswer& answer, proto::ExclusionReason reason) {
+  return std::ranges::count(answer.excluded, reason, &ShardExclusion::reason);
+}
+
 Result<SearchAnswer> apply_partial_policy(SearchAnswer answer, bool allow_partial) {
   if (answer.excluded.empty()) {
     return answer;
   }
-  const auto overloaded_count = static_cast<size_t>(
-      std::ranges::count(answer.excluded, proto::EXCLUSION_OVERLOADED, &ShardExclusion::reason));
-  if (overloaded_count == answer.shard_count) {
+  if (count_exclusions(answer, proto::EXCLUSION_OVERLOADED) == answer.shard_count) {
     return make_error(ErrorCode::kOverloaded, "all {} shards are overloaded", answer.shard_count);
   }
   if (!allow_partial) {
@@ -79,19 +81,18 @@ struct SearchService::Operation {
   TimePoint get_deadline() const { return start_time + request->timeout; }
 };
 
-SearchService::SearchService(const GatewayContext& context, const BatchingOptions& options)
-    : context_(context), batcher_(context, options) {}
+SearchService::SearchService(const GatewayContext& context, const SearchOptions& options)
+    : context_(context), batcher_(context, options), admission_control_(options.target_latency) {}
 
 void SearchService::search(EventLoop& loop, SearchRequest request,
                            Callback<void(Result<SearchAnswer>)> on_answer) {
-  auto operation = std::make_unique<Operation>(
-      Operation{loop, std::make_shared<const SearchRequest>(std::move(request)), std::move(on_answer)});
-  if (++running_count_ > kMaxRunningSearchCount) {
-    complete(std::move(operation), make_error(ErrorCode::kOverloaded, "the gateway is running {} searches",
-                                              kMaxRunningSearchCount));
+  if (const Status admission = admission_control_.acquire(); !admission) {
+    count_search(SearchOutcome::kRefused);
+    on_answer(tl::unexpected(admission.error()));
     return;
   }
-  start_attempt(std::move(operation));
+  start_attempt(std::make_unique<Operation>(
+      Operation{loop, std::make_shared<const SearchRequest>(std::move(request)), std::move(on_answer)}));
 }
 
 void SearchService::start_attempt(OperationPointer operation) {
@@ -102,6 +103,13 @@ void SearchService::start_attempt(OperationPointer operation) {
     return;
   }
   const SpaceId space = (*topology)->search_space;
+  if (const auto& cursor = operation->request->cursor; cursor && cursor->space != space) {
+    const auto error = make_error(
+        ErrorCode::kConflict, "cursor is from space {}, but the active space is {}: start again without it",
+        format_space_id(cursor->space), format_space_id(space));
+    complete(std::move(operation), error);
+    return;
+  }
   const std::string_view query = operation->request->query;
   const Result<std::vector<Code>> codes = context_.drift.embed_verified(space, {&query, 1});
   if (!codes) {
@@ -110,8 +118,8 @@ void SearchService::start_attempt(OperationPointer operation) {
   }
   observe_stage(SearchStage::kEmbed, start_time);
   operation->query_code = codes->front();
-  EmbeddedSearch search{operation->request, space, operation->query_code, operation->get_deadline(),
-                        operation->avoided_replicas};
+  EmbeddedSearch search{plan_scan(operation->request, operation->query_code, (*topology)->max_node_share),
+                        space, operation->get_deadline(), operation->avoided_replicas};
   search.on_answer = [this, operation = std::move(operation)](Result<UnverifiedAnswer> result) mutable {
     EventLoop& loop = operation->loop;
     loop.dispatch([this, operation = std::move(operation), result = std::move(result)]() mutable {
@@ -123,9 +131,16 @@ void SearchService::start_attempt(OperationPointer operation) {
 }
 
 void SearchService::receive_answer(OperationPointer operation, Result<UnverifiedAnswer> result) {
+  if (!result && result.error().code == ErrorCode::kInvalidArgument) {
+    complete(std::move(operation), tl::unexpected(result.error()));
+    return;
+  }
   if (!result) {
     retry(std::move(operation), result.error());
     return;
+  }
+  if (count_exclusions(result->answer, proto::EXCLUSION_OVERLOADED) != 0) {
+    admission_control_.record_node_overload();
   }
   // After an upgrade, shards retire the space that this attempt ran in.
   if (!result->answer.excluded.empty() &&
@@ -156,6 +171,10 @@ void SearchService::verify_winners(OperationPointer operation, UnverifiedAnswer 
   } else if (!mismatches->empty()) {
     report_mismatches(std::move(operation), result, *mismatches);
   } else {
+    if (result.answer.hits.size() == operation->request->k) {
+      result.answer.next_cursor =
+          format_cursor(*operation->request, result.answer.space, result.answer.hits.back());
+    }
     const bool allow_partial = operation->request->allow_partial;
     complete(std::move(operation), apply_partial_policy(std::move(result.answer), allow_partial));
   }
@@ -199,7 +218,11 @@ void SearchService::retry(OperationPointer operation, const Error& cause) {
 }
 
 void SearchService::complete(OperationPointer operation, Result<SearchAnswer> answer) {
-  --running_count_;
+  const TimePoint now = Clock::now();
+  // The latency of an answer that waited for an unreachable shard says nothing about the load.
+  const bool is_representative = answer && count_exclusions(*answer, proto::EXCLUSION_UNREACHABLE) == 0;
+  admission_control_.release(now,
+                             is_representative ? std::optional(now - operation->start_time) : std::nullopt);
   count_search(classify_outcome(answer));
   observe_stage(SearchStage::kTotal, operation->start_time);
   operation->on_answer(std::move(answer));

@@ -1,19 +1,20 @@
 // Answers searches: embeds the query, has it batched, verifies the winners, and repeats after a mismatch.
 #pragma once
 
-#include <atomic>
 #include <memory>
 
+#include "gateway/admission_control.h"
 #include "gateway/search_batcher.h"
 
 namespace driftless {
 
 class SearchService {
  public:
-  SearchService(const GatewayContext& context, const BatchingOptions& options);
+  SearchService(const GatewayContext& context, const SearchOptions& options);
 
   // Call it on loop. on_answer runs there or on a worker. Fails with kOverloaded, kTimeout, or kUnavailable,
-  // which is also the result of a partial answer unless the request allows one.
+  // which is also the result of a partial answer unless the request allows one, and with kConflict for a
+  // cursor from another space.
   void search(EventLoop& loop, SearchRequest request, Callback<void(Result<SearchAnswer>)> on_answer);
 
  private:
@@ -30,7 +31,7 @@ class SearchService {
 
   const GatewayContext& context_;
   SearchBatcher batcher_;
-  std::atomic<size_t> running_count_ = 0;
+  AdmissionControl admission_control_;
 };
 
 }  // namespace driftless

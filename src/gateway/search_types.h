@@ -3,6 +3,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -11,11 +12,20 @@
 
 namespace driftless {
 
+// The last hit of the previous page.
+struct SearchCursor {
+  SpaceId space{};
+  uint32_t distance = 0;
+  std::string id;
+};
+
 struct SearchRequest {
   std::string query;
   uint32_t k = 10;
   // JSON text: the conjunction of the request's filter and the caller's. Empty accepts all passages.
   std::string filter;
+  bool collapse = false;
+  std::optional<SearchCursor> cursor;
   bool allow_partial = true;
   std::chrono::milliseconds timeout{1000};
 };
@@ -24,7 +34,8 @@ struct SearchHit {
   std::string id;
   uint32_t distance = 0;
   Version version = 0;
-  uint32_t node = 0;  // The node that scanned it, as an index into the search's topology.
+  uint32_t node = 0;        // The node that scanned it, as an index into the search's topology.
+  uint64_t copy_count = 0;  // With collapse, the passages that have this text. Otherwise zero.
   std::string text;
   std::string metadata;
 };
@@ -42,6 +53,7 @@ struct SearchAnswer {
   SpaceId space{};
   uint32_t shard_count = 0;
   std::vector<ShardExclusion> excluded;  // Ordered by shard.
+  std::string next_cursor;               // Empty on the last page.
 };
 
 }  // namespace driftless

@@ -108,6 +108,12 @@ void TopologySource::update(const ClusterViewPointer& view, bool is_controller_c
       topology->shards.back().expected_exclusion = predict_exclusion(route, view->settings.replica_count());
     }
   }
+  size_t max_replica_count = 1;
+  for (const NodeRoute& node : topology->nodes) {
+    max_replica_count = std::max(max_replica_count, node.replicas.size());
+  }
+  topology->max_node_share =
+      static_cast<double>(max_replica_count) / static_cast<double>(view->routes.size());
   const std::lock_guard lock(mutex_);
   topology_ = std::move(topology);
 }

@@ -48,6 +48,7 @@ struct Topology {
   std::vector<SpaceId> write_spaces;
   std::vector<NodeRoute> nodes;
   std::vector<ShardRoute> shards;
+  double max_node_share = 1;  // The largest fraction of the shards that one node hosts.
 
   ShardId find_shard(std::string_view passage_id) const;
 };

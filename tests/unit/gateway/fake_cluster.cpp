@@ -167,6 +167,12 @@ Result<proto::ScanResponse> FakeCluster::handle_scan(size_t node, const proto::S
       }
     }
     std::ranges::sort(hits);
+    std::map<std::string, uint32_t> copy_counts;  // By text.
+    std::erase_if(hits, [&](const auto& hit) {
+      const bool is_copy = query.collapse() && ++copy_counts[state_.passages.at(hit.second).text()] > 1;
+      return is_copy ||
+             (query.has_after_distance() && hit <= std::pair(query.after_distance(), query.after_id()));
+    });
     hits.resize(std::min<size_t>(query.k(), hits.size()));
     response.add_hit_counts(hits.size());
     for (const auto& [distance, id] : hits) {
@@ -174,6 +180,10 @@ Result<proto::ScanResponse> FakeCluster::handle_scan(size_t node, const proto::S
       response.add_versions(state_.passages.at(id).version());
       response.add_id_lengths(id.size());
       response.mutable_ids()->append(id);
+      if (query.collapse()) {
+        response.add_text_hashes(hash_bytes(state_.passages.at(id).text()));
+        response.add_copy_counts(copy_counts.at(state_.passages.at(id).text()));
+      }
     }
   }
   return response;

@@ -1,0 +1,80 @@
+#include "gateway/scan_plan.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <cmath>
+
+namespace driftless {
+namespace {
+
+// A repeated scan doubles a search's latency, so it has to stay far out of the 99th percentile.
+constexpr double kMaxRepetitionProbability = 2e-4;
+// Extra hits that usually take a collapsed scan past the texts that tie with the k-th or with the cursor.
+constexpr uint32_t kTieSlackCount = 4;
+constexpr uint32_t kWideningFactor = 8;
+constexpr uint32_t kMaxNodeK = 65536;
+
+// Returns the least count such that some node rarely holds that many of the top k. A node's count is
+// binomial, and a union bound covers the 1 / node_share nodes.
+uint32_t compute_node_k(uint32_t k, double node_share) {
+  if (node_share > 0.5) {
+    return k;
+  }
+  double probability = std::pow(1 - node_share, k);  // Of exactly `count`.
+  double tail_probability = 1;                       // Of at least `count`.
+  uint32_t count = 0;
+  for (; count < k && tail_probability > kMaxRepetitionProbability * node_share; ++count) {
+    tail_probability -= probability;
+    probability *= node_share / (1 - node_share) * (k - count) / (count + 1);
+  }
+  return count;
+}
+
+}  // namespace
+
+ScanPlan plan_scan(std::shared_ptr<const SearchRequest> request, const Code& code, double max_node_share) {
+  // Every node may hold a copy of each of the top k texts.
+  const uint32_t node_k =
+      request->collapse ? request->k + kTieSlackCount : compute_node_k(request->k, max_node_share);
+  return {std::move(request), code, node_k};
+}
+
+Status widen_scan(ScanPlan& plan) {
+  if (plan.node_k == kMaxNodeK) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "collapse is true, and about {} or more distinct texts on one node have the same distance",
+        kMaxNodeK);
+  }
+  plan.node_k = plan.request->collapse ? std::min(kMaxNodeK, kWideningFactor * plan.node_k) : plan.request->k;
+  return {};
+}
+
+proto::ScanRequest build_scan_request(SpaceId space, std::span<const ScanPlan> plans) {
+  proto::ScanRequest message;
+  message.set_space(to_underlying(space));
+  absl::flat_hash_map<std::string_view, uint32_t> filter_numbers;
+  for (const ScanPlan& plan : plans) {
+    const SearchRequest& request = *plan.request;
+    proto::ScanQuery& query = *message.add_queries();
+    query.set_code(plan.code.data(), plan.code.size());
+    query.set_k(plan.node_k);
+    query.set_collapse(request.collapse);
+    if (request.cursor) {
+      // A text's smallest ID may be on another node, so only the merge can place it relative to the cursor.
+      query.set_after_distance(request.cursor->distance);
+      query.set_after_id(request.collapse ? "" : request.cursor->id);
+    }
+    if (!request.filter.empty()) {
+      const auto [entry, is_new] = filter_numbers.try_emplace(request.filter, message.filters_size() + 1);
+      if (is_new) {
+        message.add_filters(request.filter);
+      }
+      query.set_filter_number(entry->second);
+    }
+  }
+  return message;
+}
+
+}  // namespace driftless

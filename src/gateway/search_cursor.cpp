@@ -1,0 +1,43 @@
+#include "gateway/search_cursor.h"
+
+#include <absl/strings/escaping.h>
+
+#include "common/hash.h"
+#include "common/limits.h"
+
+namespace driftless {
+namespace {
+
+constexpr uint32_t kCursorFormatVersion = 1;
+
+uint64_t compute_checksum(const proto::Cursor& cursor, const SearchRequest& request) {
+  const uint64_t seed = cursor.space() + 2 * uint64_t{cursor.distance()} + (request.collapse ? 1 : 0);
+  return hash_bytes(cursor.id(), hash_bytes(request.query, seed));
+}
+
+}  // namespace
+
+std::string format_cursor(const SearchRequest& request, SpaceId space, const SearchHit& last_hit) {
+  proto::Cursor cursor;
+  cursor.set_format_version(kCursorFormatVersion);
+  cursor.set_space(to_underlying(space));
+  cursor.set_distance(last_hit.distance);
+  cursor.set_id(last_hit.id);
+  cursor.set_checksum(compute_checksum(cursor, request));
+  return absl::WebSafeBase64Escape(cursor.SerializeAsString());
+}
+
+Result<SearchCursor> parse_cursor(std::string_view text, const SearchRequest& request) {
+  std::string bytes;
+  proto::Cursor cursor;
+  if (!absl::WebSafeBase64Unescape({text.data(), text.size()}, &bytes) || !cursor.ParseFromString(bytes) ||
+      cursor.format_version() != kCursorFormatVersion || cursor.id().size() > kMaxIdBytes ||
+      cursor.checksum() != compute_checksum(cursor, request)) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "cursor is invalid: expected the next_cursor of a search with the same query and collapse");
+  }
+  return SearchCursor{SpaceId{cursor.space()}, cursor.distance(), cursor.id()};
+}
+
+}  // namespace driftless

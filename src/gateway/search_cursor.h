@@ -1,0 +1,17 @@
+// The opaque text that continues a search after its last hit.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "gateway/search_types.h"
+
+namespace driftless {
+
+// The text needs no escaping in JSON or in a URL.
+std::string format_cursor(const SearchRequest& request, SpaceId space, const SearchHit& last_hit);
+
+// Fails if text is damaged, or was issued for another query or another value of collapse.
+[[nodiscard]] Result<SearchCursor> parse_cursor(std::string_view text, const SearchRequest& request);
+
+}  // namespace driftless
