@@ -165,25 +165,25 @@ void Node::send_message(OutgoingMessage outgoing) {
 
 void Node::submit_write(const std::string& request_id, CompletionCallback callback) {
   run_task([this, request_id, callback = std::move(callback)] {
-    if (!process_->replica) {
-      callback(false);
-    } else if (const auto point = process_->replica->propose(request_id)) {
-      process_->writes.emplace(point->position, PendingWrite{point->epoch, callback});
-    } else {
-      callback(false);
+    if (process_->replica) {
+      if (const auto point = process_->replica->propose(request_id)) {
+        process_->writes.emplace(point->position, PendingWrite{point->epoch, callback});
+        return;
+      }
     }
+    callback(false);
   });
 }
 
 void Node::submit_read(CompletionCallback callback) {
   run_task([this, callback = std::move(callback)] {
-    if (!process_->replica) {
-      callback(false);
-    } else if (const auto fence = process_->replica->start_fence()) {
-      process_->reads.push_back({*fence, cluster_.get_checker().get_applied_position(), callback});
-    } else {
-      callback(false);
+    if (process_->replica) {
+      if (const auto fence = process_->replica->start_fence()) {
+        process_->reads.push_back({*fence, cluster_.get_checker().get_applied_position(), callback});
+        return;
+      }
     }
+    callback(false);
   });
 }
 
