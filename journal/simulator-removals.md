@@ -1,0 +1,27 @@
+# Can the simulator fail?
+
+`tests/simulator/check_removals.sh 5000` edits a copy of the production sources, one mechanism at a time, and runs
+5,000 seeds and the scripted executions. Production code has no switch for any of this.
+
+| Removed | Failing seeds, by first violation | Failing scripted tests |
+|---|---|---|
+| The fsync before a backup's response | 3,481 not durable, 511 lost write, 3 no progress | 14 |
+| The read fence | 1,741 stale read | 1 |
+| The incarnation check when choosing a primary | 77 lost write, 62 no progress | 3 |
+| The epoch no-op | 243 stale read, 3 lost write | 4 |
+| Retry deduplication | 4,759 repeated write, 154 diverged versions | 38 |
+| Publication before apply | 1,440 stale read | 1 |
+| Recording an activation before the epoch commits | 178 stale read, 127 no progress, 115 lost write, 19 not durable | 8 |
+| Publishing an activation before a membership change | 272 stale read | 1 |
+| Nothing | 0 of 100,000 | 0 |
+
+## What failed first
+
+With faults drawn uniformly, 2,000 seeds caught neither the missing no-op nor the missing wait before a membership
+change. Only the scripted executions did. Both need a fault inside a window of a few milliseconds, or one
+particular old disk. Three faults now aim there: restoring a disk as it was before its last truncation, killing
+successive primaries after each has logged an entry alone, and cutting off a majority at the moment when etcd
+records a membership change.
+
+The no-op's removal also removes the planner's check that the best log reaches the activated epoch. Otherwise
+every recovery would block, and the removal would be caught for a trivial reason.
