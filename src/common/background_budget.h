@@ -13,8 +13,12 @@ struct BackgroundBudgetOptions {
   double max_cores = 1;
   // The floor, so that repair completes under any query load.
   double min_cores = 0.05;
-  // The budget shrinks while queries wait longer than this, and grows otherwise.
-  Duration target_queueing_delay = std::chrono::milliseconds(2);
+  // The budget shrinks while the mean queueing delay exceeds the target, and grows otherwise. Queries share
+  // passes, so they wait even on a healthy node. The target is therefore this multiple of the delay without
+  // background work, within the two limits.
+  double allowed_delay_ratio = 1.2;
+  Duration min_target_delay = std::chrono::microseconds(200);
+  Duration max_target_delay = std::chrono::milliseconds(10);
   // Off, background work always runs at max_cores. That shortens a repair, but raises query latency; use it
   // to measure the throttle, or on a node that serves no queries. See journal/repair-throttle.md.
   bool is_throttled = true;
@@ -47,6 +51,10 @@ class BackgroundBudget {
   std::condition_variable stopped_condition_;
   bool is_stopped_ = false;
   double cores_;
+  double mean_delay_s_ = 0;
+  double baseline_delay_s_ = 0;  // The mean delay while background work was at the floor or below.
+  double used_cores_ = 0;        // The mean rate of charged work.
+  Duration unobserved_work_{};   // Charged since the last observation.
   TimePoint last_observation_{};
   TimePoint paid_until_{};  // When the work charged so far is paid off.
 };

@@ -58,7 +58,7 @@ struct DriftService::State {
   }
 
   Result<ModelBundlePointer> load_model(const proto::ModelReference& model) {
-    const auto local_bundle = store.load(model.bundle_digest());
+    auto local_bundle = store.load(model.bundle_digest());
     if (local_bundle) {
       return local_bundle;
     }

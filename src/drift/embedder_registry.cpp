@@ -8,6 +8,7 @@ namespace driftless {
 namespace {
 
 constexpr Duration kInstallRetryInterval = std::chrono::milliseconds(200);
+constexpr Duration kAnchorFailureRetryDelay = std::chrono::seconds(10);
 
 }  // namespace
 
@@ -126,7 +127,7 @@ void EmbedderRegistry::install_models() {
   const std::map<SpaceId, Entry> entries = entries_;
   lock.unlock();
   for (const auto& [space, entry] : entries) {
-    if (entry.loaded && !entry.incident) {
+    if ((entry.loaded && !entry.incident) || Clock::now() < entry.next_install_time) {
       continue;
     }
     const Status status = install_model(entry);
@@ -144,6 +145,7 @@ Status EmbedderRegistry::install_model(const Entry& entry) {
   const Embedder embedder(*bundle);
   const auto live = std::make_shared<MonitoredEmbedder>(embedder, make_drift_handler(space));
   if ((*bundle)->get_space() != space || !live->pass_all_anchors([] {})) {
+    record_failed_install(entry, live->measure_space([] {}));
     return make_error(ErrorCode::kDrifted, "this machine computes the anchors of space {} instead",
                       format_space_id(live->measure_space([] {})));
   }
@@ -158,10 +160,30 @@ Status EmbedderRegistry::install_model(const Entry& entry) {
   spdlog::info("the model of space {} passed all {} anchors", format_space_id(space), kAnchorCount);
   on_change_();
   if (std::optional<proto::DriftIncident> incident = entry.incident) {
-    incident->set_measured_space(to_underlying(entry.loaded->live->measure_space([] {})));
+    if (entry.loaded) {
+      incident->set_measured_space(to_underlying(entry.loaded->live->measure_space([] {})));
+    }
     incidents_.close(*incident);
   }
   return {};
+}
+
+void EmbedderRegistry::record_failed_install(const Entry& entry, SpaceId measured_space) {
+  const SpaceId space{entry.model.space()};
+  proto::DriftIncident incident =
+      entry.incident
+          ? *entry.incident
+          : incidents_.open(std::nullopt, space,
+                            {Detector::kAnchorProbe, "the intact model fails its anchors in this process"});
+  if (SpaceId{incident.measured_space()} != measured_space) {
+    incident.set_measured_space(to_underlying(measured_space));
+    incidents_.update(incident);
+  }
+  const std::lock_guard lock(mutex_);
+  if (const auto current = entries_.find(space); current != entries_.end()) {
+    current->second.incident = std::move(incident);
+    current->second.next_install_time = Clock::now() + kAnchorFailureRetryDelay;
+  }
 }
 
 void EmbedderRegistry::probe_embedders() {

@@ -54,11 +54,13 @@ class EmbedderRegistry {
     proto::ModelReference model;
     std::shared_ptr<const LoadedSpace> loaded;
     std::optional<proto::DriftIncident> incident;  // Set from a drift until the reinstall.
+    TimePoint next_install_time{};
   };
 
   MonitoredEmbedder::DriftHandler make_drift_handler(SpaceId space);
   void install_models();
   Status install_model(const Entry& entry);
+  void record_failed_install(const Entry& entry, SpaceId measured_space);
   void probe_embedders();
 
   IncidentLog& incidents_;

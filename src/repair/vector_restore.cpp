@@ -26,7 +26,7 @@ class RangeRestorer {
       if (!vectors_.get_replica().node.budget.pace()) {
         return false;
       }
-      if (const auto is_restored = reembed(unit); !is_restored || !*is_restored) {
+      if (auto is_restored = reembed(unit); !is_restored || !*is_restored) {
         return is_restored;
       }
     }

@@ -26,6 +26,23 @@ TEST_F(BackgroundBudgetTest, falls_to_the_floor_while_queries_wait_and_then_reco
   EXPECT_DOUBLE_EQ(budget.get_cores(), 4);
 }
 
+TEST_F(BackgroundBudgetTest, settles_where_work_raises_the_usual_delay_by_the_allowed_ratio) {
+  BackgroundBudget budget({.max_cores = 4, .min_cores = 0.2, .allowed_delay_ratio = 1.2});
+  observe_for(budget, milliseconds(4), milliseconds(20000));
+  EXPECT_LE(budget.get_cores(), 0.21);
+  // Each core of background work adds a quarter to the delay, so the target is reached at 0.8 cores.
+  double core_sum = 0;
+  constexpr int kStepCount = 4000;
+  for (int step = 0; step < kStepCount; ++step) {
+    const double cores = budget.get_cores();
+    std::ignore = budget.charge(std::chrono::duration_cast<Duration>(cores * milliseconds(5)), now);
+    observe_for(budget, std::chrono::duration_cast<Duration>((1 + cores / 4) * milliseconds(4)),
+                milliseconds(5));
+    core_sum += cores;
+  }
+  EXPECT_NEAR(core_sum / kStepCount, 0.8, 0.2);
+}
+
 TEST_F(BackgroundBudgetTest, unthrottled_budget_ignores_the_delay) {
   BackgroundBudget budget({.max_cores = 4, .is_throttled = false});
   observe_for(budget, milliseconds(50), milliseconds(1000));

@@ -55,6 +55,17 @@ TEST_F(DriftServiceTest, fetches_a_missing_model_from_a_peer) {
   EXPECT_TRUE(second.list_incidents().empty());
 }
 
+TEST_F(DriftServiceTest, model_that_computes_another_space_is_reported_and_never_used) {
+  proto::SpaceSettings settings = make_settings(*get_default_model());
+  settings.mutable_active()->set_space(7);
+  first.get_drift().set_spaces(settings);
+  ASSERT_TRUE(wait_until([&] {
+    const auto incidents = first.list_incidents();
+    return incidents.size() == 1 && SpaceId{incidents[0].measured_space()} == space;
+  }));
+  EXPECT_FALSE(first.get_drift().is_ready(SpaceId{7}));
+}
+
 TEST_F(DriftServiceTest, restores_a_model_file_that_is_replaced_on_disk) {
   const ModelStore store(first.get_directory() / "models");
   const std::string& digest = get_default_model()->get_digest();
