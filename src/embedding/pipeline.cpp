@@ -21,7 +21,7 @@ using RegisterSize = std::integral_constant<size_t, Bytes>;
 
 // Each of these compiles all that function calls in this file for one instruction set.
 template <typename Function>
-[[gnu::flatten, gnu::target("avx512f,avx512bw,avx512dq,avx512vl,prefer-vector-width=512")]] auto
+[[gnu::flatten, gnu::target("avx512f,avx512bw,avx512dq,avx512vl")]] auto
 run_with_avx512(Function function) {
   return function(RegisterSize<64>());
 }

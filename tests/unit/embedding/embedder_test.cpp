@@ -50,6 +50,7 @@ TEST(Embedder, every_kernel_and_path_gives_the_reference_codes) {
     std::vector<std::string_view> texts = get_training_texts();
     texts.insert(texts.end(), model->get_anchor_texts().end() - 2000, model->get_anchor_texts().end());
     std::vector<Code> expected;
+    expected.reserve(texts.size());
     for (const std::string_view text : texts) {
       expected.push_back(compute_reference_code(model->get_contents().parameters, text));
     }
