@@ -2,11 +2,10 @@
 // Usage: embedding_benchmark [benchmark flags] MODEL PASSAGE_FILE...
 #include <benchmark/benchmark.h>
 
-#include <random>
-
-#include "common/line_reader.h"
-#include "embedding/embedder.h"
+#include "embedding/drift_explanation.h"
+#include "embedding/embedder_fault.h"
 #include "embedding/model_builder.h"
+#include "passage_input.h"
 
 namespace driftless {
 namespace {
@@ -43,39 +42,24 @@ void register_timed_call(const char* name, const std::function<void()>& function
   })->Unit(benchmark::kMillisecond);
 }
 
-Status run_benchmarks(const std::filesystem::path& model_path, std::span<const std::filesystem::path> paths) {
-  const Result<ModelBundlePointer> model = ModelBundle::load(model_path);
-  DRIFTLESS_RETURN_IF_ERROR(model);
-  std::vector<std::string> passages;
-  size_t byte_count = 0;
-  DRIFTLESS_RETURN_IF_ERROR(visit_passages(paths, [&](Passage passage) -> Status {
-    byte_count += passage.text.size();
-    passages.push_back(std::move(passage.text));
-    return {};
-  }));
-  // Neighbours in a file share rare words, which would overstate the cache hit rate. The copy puts the
-  // shuffled texts in memory order, as they are in a request body.
-  std::ranges::shuffle(passages, std::mt19937(1));
-  const std::vector<std::string> shuffled = passages;
-  const std::vector<std::string_view> texts(shuffled.begin(), shuffled.end());
-  fmt::print("{} passages, {} bytes on average\n", texts.size(), byte_count / texts.size());
-
+void run_benchmarks(const ModelBundlePointer& model, std::span<const std::string_view> texts) {
   for (const EmbeddingKernel kernel : list_embedding_kernels()) {
     for (const auto& [path_name, embed] : kPaths) {
       const std::string name = fmt::format("{}/{}", path_name, kKernelNames[to_underlying(kernel)]);
-      benchmark::RegisterBenchmark(name.c_str(), time_batches, Embedder(*model, kernel), embed,
-                                   std::span(texts))
+      benchmark::RegisterBenchmark(name.c_str(), time_batches, Embedder(model, kernel), embed, texts)
           ->Arg(1)
           ->Arg(10)
           ->Arg(256);
     }
   }
-  register_timed_call("anchor_pass", [embedder = Embedder(*model)] { embedder.embed_anchors(); });
-  register_timed_call("load_and_pass_anchors",
-                      [&] { Embedder(*ModelBundle::load(model_path)).embed_anchors(); });
+  register_timed_call("anchor_pass", [embedder = Embedder(model)] { embedder.embed_anchors(); });
+  register_timed_call("parse_and_pass_anchors", [&] {
+    Embedder(*ModelBundle::parse(std::string(model->get_bytes()))).embed_anchors();
+  });
   register_timed_call("create_default_model", [] { create_seeded_model(0); });
+  register_timed_call("explain_drift",
+                      [drifted = apply_fault(Embedder(model), {})] { explain_drift(drifted, [] {}); });
   benchmark::RunSpecifiedBenchmarks();
-  return {};
 }
 
 }  // namespace
@@ -83,14 +67,5 @@ Status run_benchmarks(const std::filesystem::path& model_path, std::span<const s
 
 int main(int argc, char** argv) {
   benchmark::Initialize(&argc, argv);
-  if (argc < 3) {
-    fmt::print(stderr, "usage: {} [benchmark flags] MODEL PASSAGE_FILE...\n", argv[0]);
-    return 2;
-  }
-  const std::vector<std::filesystem::path> passage_paths(argv + 2, argv + argc);
-  const driftless::Status status = driftless::run_benchmarks(argv[1], passage_paths);
-  if (!status) {
-    fmt::print(stderr, "error: {}\n", status.error().message);
-  }
-  return status ? 0 : 1;
+  return driftless::run_on_passages(argc, argv, driftless::run_benchmarks);
 }

@@ -1,7 +1,5 @@
 #include "embedding/anchor_texts.h"
 
-#include <utf8proc.h>
-
 #include <algorithm>
 #include <numeric>
 
@@ -78,12 +76,11 @@ void add_character_anchors(const CharacterTable& characters, std::vector<std::st
     if (code_point == 0x80) {
       character_count = 0;  // Keeps the ASCII anchors free of other characters.
     }
-    std::array<utf8proc_uint8_t, 4> bytes;
-    const size_t length = utf8proc_encode_char(static_cast<utf8proc_int32_t>(code_point), bytes.data());
     const char letter = static_cast<char>('a' + character_count % kCharactersPerAnchor);
     std::string& anchor =
         character_count++ % kCharactersPerAnchor == 0 ? anchors.emplace_back() : anchors.back();
-    anchor.append({letter}).append(bytes.begin(), bytes.begin() + length).append({letter, ' '});
+    append_utf8(code_point, anchor += letter);
+    anchor += {letter, ' '};
   }
 }
 

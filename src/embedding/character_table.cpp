@@ -64,6 +64,12 @@ void append_normalized(utf8proc_int32_t code_point, std::vector<uint32_t>& outpu
 
 }  // namespace
 
+void append_utf8(uint32_t code_point, std::string& output) {
+  std::array<utf8proc_uint8_t, 4> bytes;
+  const size_t length = utf8proc_encode_char(static_cast<utf8proc_int32_t>(code_point), bytes.data());
+  output.append(bytes.begin(), bytes.begin() + length);
+}
+
 CharacterClass classify_code_point(uint32_t code_point) {
   const utf8proc_category_t category = utf8proc_category(static_cast<utf8proc_int32_t>(code_point));
   // The categories from Lu to No are all letters, marks and numbers.
@@ -96,6 +102,24 @@ CharacterTable CharacterTable::build() {
     }
   }
   return {std::move(entries), std::move(replacements)};
+}
+
+std::string CharacterTable::normalize_text(std::string_view text) const {
+  std::string normalized;
+  while (!text.empty()) {
+    utf8proc_int32_t code_point = ' ';
+    const utf8proc_ssize_t length = utf8proc_iterate(reinterpret_cast<const utf8proc_uint8_t*>(text.data()),
+                                                     std::ssize(text), &code_point);
+    text.remove_prefix(std::max<utf8proc_ssize_t>(length, 1));
+    if (length > 0 && get_class(code_point) == CharacterClass::kReplaced) {
+      for (const uint32_t replacement : get_replacement(code_point)) {
+        append_utf8(decode_code_point(replacement), normalized);
+      }
+    } else {
+      append_utf8(length > 1 ? code_point : utf8proc_tolower(std::max(code_point, int32_t{' '})), normalized);
+    }
+  }
+  return normalized;
 }
 
 Status CharacterTable::validate() const {

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <span>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "common/result.h"
@@ -48,6 +49,10 @@ class CharacterTable {
     return {replacements_.data() + (entry >> 8), (entry >> 2) & kMaxReplacementLength};
   }
 
+  // Returns valid UTF-8 text with ASCII in lowercase and all replacements applied. For diagnostics: the
+  // tokenizer does the same as it splits.
+  std::string normalize_text(std::string_view text) const;
+
   const std::vector<uint32_t>& get_entries() const { return entries_; }
   const std::vector<uint32_t>& get_replacements() const { return replacements_; }
   uint64_t get_checksum() const { return checksum_; }
@@ -57,6 +62,8 @@ class CharacterTable {
   std::vector<uint32_t> replacements_;
   uint64_t checksum_;
 };
+
+void append_utf8(uint32_t code_point, std::string& output);
 
 // Returns the class that code_point has if it is not replaced.
 CharacterClass classify_code_point(uint32_t code_point);

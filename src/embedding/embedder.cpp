@@ -1,7 +1,6 @@
 #include "embedding/embedder.h"
 
 #include <algorithm>
-#include <cmath>
 
 #include "embedding/model_contents.h"
 #include "embedding/pipeline.h"
@@ -16,11 +15,7 @@ constexpr double kToleranceFactor = 8;
 double calibrate_tolerance(const Pipeline& pipeline, std::span<const std::string_view> anchor_texts) {
   double max_error = 0x1p-24;  // The float32 rounding error of one operation.
   for (size_t index = 0; index < anchor_texts.size(); index += anchor_texts.size() / kCalibrationTextCount) {
-    const AlignedRow<float> fast = pipeline.compute_vector<float>(anchor_texts[index]);
-    const AlignedRow<double> exact = pipeline.compute_vector<double>(anchor_texts[index]);
-    for (size_t dimension = 0; dimension < kDimensionCount; ++dimension) {
-      max_error = std::max(max_error, std::abs(fast[dimension] - exact[dimension]));
-    }
+    max_error = std::max(max_error, pipeline.measure_float32_error(anchor_texts[index]));
   }
   return kToleranceFactor * max_error;
 }
@@ -82,7 +77,7 @@ std::vector<Code> Embedder::embed_anchors(Precision precision) const {
 }
 
 EmbeddingVector Embedder::compute_vector(std::string_view text) const {
-  return Pipeline(*parameters_, kernel_).compute_vector<double>(text);
+  return Pipeline(*parameters_, kernel_).compute_vector(text);
 }
 
 }  // namespace driftless

@@ -21,8 +21,7 @@ using RegisterSize = std::integral_constant<size_t, Bytes>;
 
 // Each of these compiles all that function calls in this file for one instruction set.
 template <typename Function>
-[[gnu::flatten, gnu::target("avx512f,avx512bw,avx512dq,avx512vl")]] auto
-run_with_avx512(Function function) {
+[[gnu::flatten, gnu::target("avx512f,avx512bw,avx512dq,avx512vl")]] auto run_with_avx512(Function function) {
   return function(RegisterSize<64>());
 }
 
@@ -247,19 +246,27 @@ size_t Pipeline::embed_fast(std::span<const std::string_view> texts, std::span<C
       [&](size_t index, const AlignedRow<double>& vector) { round_vector(vector, 0, codes[index]); });
 }
 
-template <typename Real>
-AlignedRow<Real> Pipeline::compute_vector(std::string_view text) const {
-  AlignedRow<Real> result;
-  run_pipeline<Real>(parameters_, kernel_, {&text, 1}, nullptr,
-                     [&](size_t /*index*/, const AlignedRow<Real>& vector) { result = vector; });
+EmbeddingVector Pipeline::compute_vector(std::string_view text) const {
+  EmbeddingVector result;
+  run_pipeline<double>(parameters_, kernel_, {&text, 1}, nullptr,
+                       [&](size_t /*index*/, const AlignedRow<double>& vector) { result = vector; });
   return result;
 }
 
-template AlignedRow<float> Pipeline::compute_vector(std::string_view) const;
-template AlignedRow<double> Pipeline::compute_vector(std::string_view) const;
+double Pipeline::measure_float32_error(std::string_view text) const {
+  const EmbeddingVector exact = compute_vector(text);
+  double max_error = 0;
+  run_pipeline<float>(parameters_, kernel_, {&text, 1}, nullptr,
+                      [&](size_t /*index*/, const AlignedRow<float>& vector) {
+                        for (size_t dimension = 0; dimension < kDimensionCount; ++dimension) {
+                          max_error = std::max(max_error, std::abs(vector[dimension] - exact[dimension]));
+                        }
+                      });
+  return max_error;
+}
 
 uint64_t Pipeline::hash_exact_vector(std::string_view text) const {
-  const EmbeddingVector vector = compute_vector<double>(text);
+  const EmbeddingVector vector = compute_vector(text);
   return hash_bytes(view_array_bytes(vector));
 }
 

@@ -24,11 +24,13 @@ class Pipeline {
   bool embed_exact(std::span<const std::string_view> texts, std::span<Code> codes,
                    const ModelChecksums* checksums = nullptr) const;
 
-  // Returns the output before rounding. Real is float or double.
-  template <typename Real>
-  AlignedRow<Real> compute_vector(std::string_view text) const;
+  // Returns the float64 output before rounding.
+  EmbeddingVector compute_vector(std::string_view text) const;
 
-  // Returns the hash of the bits of compute_vector<double>(text).
+  // Returns the largest difference between the float32 and the float64 value of a component.
+  double measure_float32_error(std::string_view text) const;
+
+  // Returns the hash of the bits of compute_vector(text).
   uint64_t hash_exact_vector(std::string_view text) const;
 
  private:
