@@ -1,0 +1,144 @@
+"""The public client."""
+
+import json
+import ssl
+import uuid
+from collections.abc import Iterable, Sequence
+from dataclasses import fields
+from typing import Any, TypeVar
+from urllib.parse import quote
+
+from driftless.bulk import send_writes
+from driftless.errors import PartialAnswerError, RequestError
+from driftless.models import (
+    Deletion,
+    ExcludedShard,
+    Filter,
+    Hit,
+    JsonObject,
+    Metadata,
+    Passage,
+    SearchAnswer,
+    StoredPassage,
+)
+from driftless.transport import Gateway, Request, Transport
+
+# How much longer than timeout_ms a search waits for a gateway before it tries the next.
+SEARCH_TIMEOUT_MARGIN_S = 2.0
+
+Model = TypeVar("Model", ExcludedShard, Hit, SearchAnswer, StoredPassage)
+
+
+def convert_reply(model: type[Model], reply: JsonObject) -> Model:
+    """Ignores the fields that a newer server adds."""
+    return model(**{field.name: reply[field.name] for field in fields(model) if field.name in reply})
+
+
+def make_passage_path(passage_id: str) -> str:
+    return "/v1/passages/" + quote(passage_id, safe="")
+
+
+class Client:
+    """A thread-safe client of one cluster.
+
+    A request that a gateway fails or refuses goes to the next one, and is repeated for retry_timeout_s.
+    Repeated writes are applied once. ssl_context verifies https gateways; the default trusts the system's
+    certificate authorities.
+    """
+
+    def __init__(
+        self,
+        urls: str | Sequence[str] = "http://127.0.0.1:7700",
+        *,
+        api_key: str | None = None,
+        ssl_context: ssl.SSLContext | None = None,
+        retry_timeout_s: float = 30.0,
+    ) -> None:
+        headers = {} if api_key is None else {"Authorization": f"Bearer {api_key}"}
+        gateways = [Gateway(url, ssl_context, headers) for url in ([urls] if isinstance(urls, str) else urls)]
+        if not gateways:
+            raise ValueError("urls must name at least one gateway")
+        self._transport = Transport(gateways, retry_timeout_s)
+
+    def __enter__(self) -> "Client":
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self._transport.close()
+
+    def search(
+        self,
+        query: str,
+        *,
+        k: int = 10,
+        filter: Filter | None = None,
+        collapse: bool = False,
+        cursor: str | None = None,
+        timeout_ms: int = 1000,
+    ) -> SearchAnswer:
+        """Returns the exact top k over all shards.
+
+        Raises PartialAnswerError, which carries the hits of the other shards, if any shard was left out.
+        """
+        options = {"filter": filter, "collapse": collapse or None, "cursor": cursor}
+        body = {"query": query, "k": k, "timeout_ms": timeout_ms}
+        body |= {name: value for name, value in options.items() if value is not None}
+        timeout_s = max(timeout_ms, 0) / 1000 + SEARCH_TIMEOUT_MARGIN_S
+        reply = self._transport.send_request(
+            Request("POST", "/v1/search", json.dumps(body).encode(), timeout_s=timeout_s)
+        )
+        answer = convert_reply(
+            SearchAnswer, reply | {"hits": [convert_reply(Hit, hit) for hit in reply["hits"]]}
+        )
+        if reply["partial"]:
+            raise PartialAnswerError(
+                answer, [convert_reply(ExcludedShard, shard) for shard in reply["shards"]["excluded"]]
+            )
+        return answer
+
+    def get_passage(self, passage_id: str) -> StoredPassage | None:
+        """Returns None if the passage does not exist."""
+        try:
+            return convert_reply(
+                StoredPassage, self._transport.send_request(Request("GET", make_passage_path(passage_id)))
+            )
+        except RequestError as error:
+            if error.code == "not_found":
+                return None
+            raise
+
+    def put_passage(
+        self,
+        passage_id: str,
+        text: str,
+        metadata: Metadata | None = None,
+        *,
+        idempotency_key: str | None = None,
+    ) -> int:
+        """Inserts or replaces a passage. Returns its version once it is durable."""
+        body = json.dumps({"text": text, "metadata": dict(metadata or {})}).encode()
+        return self._send_write("PUT", passage_id, body, idempotency_key)
+
+    def delete_passage(self, passage_id: str, *, idempotency_key: str | None = None) -> int:
+        """Returns the version of the deletion once it is durable, also if the passage did not exist."""
+        return self._send_write("DELETE", passage_id, None, idempotency_key)
+
+    def write_passages(self, writes: Iterable[Passage | Deletion]) -> int:
+        """Applies any number of writes, in order for each ID, and returns their count.
+
+        Raises BulkError unless all were acknowledged. Invalid writes do not stop the valid ones.
+        """
+        return send_writes(self._transport, writes)
+
+    def get_cluster_state(self) -> dict[str, Any]:
+        """Returns the reply of GET /v1/cluster."""
+        return self._transport.send_request(Request("GET", "/v1/cluster"))
+
+    def _send_write(
+        self, method: str, passage_id: str, body: bytes | None, idempotency_key: str | None
+    ) -> int:
+        request = Request(method, make_passage_path(passage_id), body, idempotency_key or str(uuid.uuid4()))
+        return int(self._transport.send_request(request)["version"])

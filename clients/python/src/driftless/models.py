@@ -1,0 +1,71 @@
+"""The values that the client sends and returns."""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import Any
+
+Scalar = str | int | float | bool | None
+Metadata = Mapping[str, Scalar | Sequence[Scalar]]
+Filter = Mapping[str, Any] | Sequence[Mapping[str, Any]]
+JsonObject = dict[str, Any]
+
+
+@dataclass(frozen=True)
+class Passage:
+    id: str
+    text: str
+    metadata: Metadata = field(default_factory=dict)
+
+
+@dataclass(frozen=True)
+class Deletion:
+    id: str
+
+
+@dataclass(frozen=True)
+class StoredPassage:
+    id: str
+    text: str
+    metadata: Metadata
+    version: int
+    shard: int
+    space: str
+
+
+@dataclass(frozen=True)
+class Hit:
+    id: str
+    text: str
+    metadata: Metadata
+    version: int
+    distance: int
+    score: float
+    copy_count: int | None = None
+    """With collapse=True, the number of matching passages that have this text."""
+
+
+@dataclass(frozen=True)
+class ExcludedShard:
+    shard: int
+    reason: str
+
+
+@dataclass(frozen=True)
+class SearchAnswer:
+    hits: list[Hit]
+    space: str
+    took_ms: float
+    next_cursor: str | None = None
+    """Pass it as cursor to get the next page. None on the last page."""
+
+
+@dataclass(frozen=True)
+class LineError:
+    """A write of write_passages that was not acknowledged."""
+
+    index: int
+    """Its position in the input, from 0."""
+    id: str
+    message: str
+    is_outcome_unknown: bool
+    """False if the write was certainly not applied."""

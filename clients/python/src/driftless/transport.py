@@ -1,0 +1,165 @@
+"""Sends a request to the gateways in turn until one serves it."""
+
+import http.client
+import json
+import queue
+import random
+import ssl
+import time
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from urllib.parse import urlsplit
+
+from driftless.errors import RequestError, UnavailableError, UnknownOutcomeError
+from driftless.models import JsonObject
+
+CONNECT_TIMEOUT_S = 3.0
+MIN_BACKOFF_S = 0.05
+MAX_BACKOFF_S = 1.0
+
+
+def is_retryable(status: int) -> bool:
+    return status == 429 or status >= 500
+
+
+@dataclass(frozen=True)
+class Request:
+    method: str
+    path: str
+    body: bytes | None = None
+    idempotency_key: str | None = None
+    """Set for every write."""
+    timeout_s: float = 15.0
+    """The longest silence of one gateway. A gateway itself retries a write for 10 s."""
+
+
+@dataclass(frozen=True)
+class Attempt:
+    """The result of sending a request to one gateway."""
+
+    reply: JsonObject | None = None
+    """Set if the status is 200."""
+    rejection: RequestError | None = None
+    failure: str = ""
+    is_outcome_unknown: bool = False
+    retry_after_s: float = 0.0
+
+
+class Gateway:
+    """The keep-alive connections to one gateway. Thread-safe."""
+
+    def __init__(self, url: str, ssl_context: ssl.SSLContext | None, headers: dict[str, str]) -> None:
+        self._address = urlsplit(url)
+        if self._address.scheme not in ("http", "https") or not self._address.hostname:
+            raise ValueError(f"url must start with http:// or https:// and name a host, got {url!r}")
+        self._url = url
+        self._ssl_context = ssl_context
+        self._headers = headers
+        self._idle_connections: queue.LifoQueue[http.client.HTTPConnection] = queue.LifoQueue()
+
+    def send_request(self, request: Request) -> Attempt:
+        try:
+            connection = self._acquire_connection()
+        except OSError as error:
+            return Attempt(failure=f"{self._url}: {error}")
+        headers = self._headers | {"Content-Type": "application/json"}
+        if request.idempotency_key is not None:
+            headers["Idempotency-Key"] = request.idempotency_key
+        try:
+            connection.sock.settimeout(request.timeout_s)
+            connection.request(
+                request.method, self._address.path.rstrip("/") + request.path, request.body, headers
+            )
+            response = connection.getresponse()
+            body = response.read()
+        except (OSError, http.client.HTTPException) as error:
+            connection.close()
+            self.close()  # The idle connections are probably broken too.
+            return Attempt(failure=f"{self._url}: {error!r}", is_outcome_unknown=True)
+        if not response.will_close:
+            self._idle_connections.put(connection)
+        return self._parse_response(response, body)
+
+    def close(self) -> None:
+        while (connection := self._pop_idle_connection()) is not None:
+            connection.close()
+
+    def _pop_idle_connection(self) -> http.client.HTTPConnection | None:
+        try:
+            return self._idle_connections.get_nowait()
+        except queue.Empty:
+            return None
+
+    def _acquire_connection(self) -> http.client.HTTPConnection:
+        connection = self._pop_idle_connection()
+        if connection is None:
+            host = self._address.netloc
+            if self._address.scheme == "https":
+                connection = http.client.HTTPSConnection(
+                    host, timeout=CONNECT_TIMEOUT_S, context=self._ssl_context
+                )
+            else:
+                connection = http.client.HTTPConnection(host, timeout=CONNECT_TIMEOUT_S)
+            connection.connect()
+        return connection
+
+    def _parse_response(self, response: http.client.HTTPResponse, body: bytes) -> Attempt:
+        try:
+            reply = json.loads(body)
+            if response.status == 200:
+                return Attempt(reply=reply)
+            code, message = reply["error"]["code"], reply["error"]["message"]
+        except (ValueError, KeyError, TypeError):  # A proxy's page, for example.
+            code, message = "invalid_response", f"unexpected response body {body[:200]!r}"
+        if response.status != 200 and not is_retryable(response.status):
+            return Attempt(rejection=RequestError(response.status, code, message))
+        retry_after = response.getheader("Retry-After", "")
+        return Attempt(
+            failure=f"{self._url}: {message} (status={response.status})",
+            is_outcome_unknown=response.status != 429,
+            retry_after_s=float(retry_after) if retry_after.isdecimal() else 0.0,
+        )
+
+
+class Transport:
+    """Keeps using one gateway, chosen at random, and moves to the next when it fails. Thread-safe."""
+
+    def __init__(self, gateways: Sequence[Gateway], retry_timeout_s: float) -> None:
+        self._gateways = gateways
+        self._retry_timeout_s = retry_timeout_s
+        self._current_index = random.randrange(len(gateways))
+
+    def close(self) -> None:
+        for gateway in self._gateways:
+            gateway.close()
+
+    def generate_attempts(self, request: Request) -> Iterator[Attempt]:
+        """Sends request once per iteration: to every gateway at least once, and on until the retry timeout."""
+        deadline = time.monotonic() + self._retry_timeout_s
+        backoff_s = MIN_BACKOFF_S
+        first_index = self._current_index
+        while True:
+            delay_s = backoff_s
+            for offset in range(len(self._gateways)):
+                index = self._current_index = (first_index + offset) % len(self._gateways)
+                attempt = self._gateways[index].send_request(request)
+                yield attempt
+                delay_s = max(delay_s, attempt.retry_after_s)
+            if time.monotonic() + delay_s > deadline:
+                return
+            time.sleep(delay_s * random.uniform(1, 1.5))
+            backoff_s = min(2 * backoff_s, MAX_BACKOFF_S)
+
+    def send_request(self, request: Request) -> JsonObject:
+        """Returns the first reply with status 200."""
+        is_outcome_unknown = False
+        for attempt in self.generate_attempts(request):
+            if attempt.reply is not None:
+                return attempt.reply
+            is_outcome_unknown |= attempt.is_outcome_unknown
+            if attempt.rejection is not None:
+                break
+        # A rejection says nothing about an earlier attempt of the same write.
+        if is_outcome_unknown and request.idempotency_key is not None:
+            raise UnknownOutcomeError(str(attempt.rejection or attempt.failure), request.idempotency_key)
+        raise attempt.rejection or UnavailableError(attempt.failure)
