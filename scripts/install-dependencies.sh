@@ -3,7 +3,8 @@
 set -euo pipefail
 
 packages=(
-  ca-certificates ccache cmake curl etcd-server g++ jq mold ninja-build pkg-config protobuf-compiler python3
+  ca-certificates ccache cmake curl etcd-server g++ jq mold ninja-build patchelf pkg-config
+  protobuf-compiler python3
   libabsl-dev libboost1.81-dev libboost-json1.81-dev libboost-url1.81-dev libcli11-dev libeigen3-dev
   libexpected-dev libfmt-dev libjemalloc-dev libprotobuf-dev librocksdb-dev libspdlog-dev libssl-dev
   libutf8proc-dev libxxhash-dev libzstd-dev prometheus-cpp-dev zlib1g-dev
