@@ -82,7 +82,9 @@ void ReplicaDriver::perform_actions() {
                  make_error(ErrorCode::kUnavailable, "no majority of shard {} confirmed the read",
                             to_underlying(shard_)));
   }
-  if (actions.completed_fence != 0 && data_) {
+  if (is_indexing_) {
+    fence_awaiting_index_ = std::max(fence_awaiting_index_, actions.completed_fence);
+  } else if (data_) {
     finish_reads(actions.completed_fence, data_);
   }
   if (actions.has_lost_primary_role) {
@@ -99,7 +101,7 @@ void ReplicaDriver::perform_actions() {
     read_log(*actions.log_read);
   }
   if (actions.apply) {
-    apply_entries(std::move(*actions.apply));
+    store_entries(std::move(*actions.apply));
   }
   if (actions.snapshot_source) {
     install_snapshot(*actions.snapshot_source);
@@ -150,15 +152,14 @@ void ReplicaDriver::propose(std::string payload, WriteCallback on_applied) {
   schedule_actions();
 }
 
-void ReplicaDriver::complete_writes(const LogSlice& slice,
-                                    std::vector<Result<std::vector<Version>>> outcomes) {
-  for (size_t index = 0; index < outcomes.size() && !waiting_writes_.empty(); ++index) {
-    auto write = waiting_writes_.extract(slice.first_position + index);
+void ReplicaDriver::complete_writes(StoredBatch batch) {
+  for (size_t index = 0; index < batch.entries.size() && !waiting_writes_.empty(); ++index) {
+    auto write = waiting_writes_.extract(batch.entries[index].position);
     if (write.empty()) {
       continue;
     }
-    write.mapped().on_applied(write.mapped().epoch == slice.entries[index]->epoch()
-                                  ? std::move(outcomes[index])
+    write.mapped().on_applied(write.mapped().epoch == batch.slice.entries[index]->epoch()
+                                  ? std::move(batch.entries[index].versions)
                                   : make_error(ErrorCode::kUnavailable,
                                                "another primary replaced entry {} of shard {}", write.key(),
                                                to_underlying(shard_)));

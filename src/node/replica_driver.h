@@ -83,6 +83,10 @@ class ReplicaDriver : public std::enable_shared_from_this<ReplicaDriver> {
   bool is_running() const { return replica_ != nullptr && !is_stopped_; }
 
  private:
+  struct StoredBatch {
+    LogSlice slice;
+    std::vector<AppliedEntry> entries;
+  };
   struct WaitingWrite {
     Epoch epoch = 0;
     WriteCallback on_applied;
@@ -104,13 +108,16 @@ class ReplicaDriver : public std::enable_shared_from_this<ReplicaDriver> {
   void finish_storage_action(Callback<void()> on_finished);
   void write_log(LogSlice slice);
   void read_log(LogRange range);
-  void apply_entries(LogSlice slice);
+  // Applying has two stages, so that one batch is stored while the previous one is indexed. The state machine
+  // counts a batch as applied when its indexing starts; reads and acknowledgements wait for the end.
+  void store_entries(LogSlice slice);
+  void index_stored_batch();
   void install_snapshot(const std::string& source_node);
   void remove_replica();
   // Closes data_, and runs on_closed on a worker thread once no storage action is in progress.
   void close_data(Callback<void()> on_closed);
 
-  void complete_writes(const LogSlice& slice, std::vector<Result<std::vector<Version>>> outcomes);
+  void complete_writes(StoredBatch batch);
   void fail_writes(std::string_view reason);
   void finish_reads(FenceId last_fence, const Result<ReplicaDataPointer>& outcome);
 
@@ -124,6 +131,9 @@ class ReplicaDriver : public std::enable_shared_from_this<ReplicaDriver> {
   bool has_pending_actions_ = false;
   bool is_purging_ = false;
   bool has_last_fence_failed_ = false;
+  bool is_indexing_ = false;
+  std::optional<StoredBatch> stored_batch_;  // Waits for the indexing of its predecessor.
+  FenceId fence_awaiting_index_ = 0;
   size_t storage_action_count_ = 0;
   Callback<void()> on_storage_idle_;
   std::map<LogPosition, WaitingWrite> waiting_writes_;

@@ -89,33 +89,51 @@ void ReplicaDriver::read_log(LogRange range) {
   });
 }
 
-void ReplicaDriver::apply_entries(LogSlice slice) {
-  run_storage_action(
-      environment_.apply_pool,
-      [this, data = data_, slice = std::move(slice)]() mutable -> Result<Callback<void()>> {
-        static prometheus::Histogram& apply_latency = get_latency_histogram(
-            "node_apply_seconds", "Time to store, embed and index one batch of log entries");
-        const TimePoint start = Clock::now();
-        std::vector<CommittedEntry> entries;
-        entries.reserve(slice.entries.size());
-        for (const LogEntryPointer& entry : slice.entries) {
-          entries.push_back({slice.first_position + entries.size(), entry->epoch(), entry->payload()});
-        }
-        Result<std::vector<AppliedEntry>> applied = data->store->apply(entries);
-        DRIFTLESS_RETURN_IF_ERROR(applied);
-        data->vectors->apply(*applied);
-        apply_latency.Observe(std::chrono::duration<double>(Clock::now() - start).count());
+void ReplicaDriver::store_entries(LogSlice slice) {
+  auto store = [this, data = data_, slice = std::move(slice)]() mutable -> Result<Callback<void()>> {
+    static prometheus::Histogram& latency =
+        get_latency_histogram("node_store_seconds", "Time to apply one batch of log entries to the database");
+    const TimePoint start = Clock::now();
+    std::vector<CommittedEntry> entries;
+    entries.reserve(slice.entries.size());
+    for (const LogEntryPointer& entry : slice.entries) {
+      entries.push_back({slice.first_position + entries.size(), entry->epoch(), entry->payload()});
+    }
+    Result<std::vector<AppliedEntry>> applied = data->store->apply(entries);
+    DRIFTLESS_RETURN_IF_ERROR(applied);
+    latency.Observe(std::chrono::duration<double>(Clock::now() - start).count());
+    return [this, batch = StoredBatch{std::move(slice), std::move(*applied)}]() mutable {
+      stored_batch_ = std::move(batch);
+      index_stored_batch();
+    };
+  };
+  run_storage_action(environment_.apply_pool, std::move(store));
+}
 
-        std::vector<Result<std::vector<Version>>> outcomes;
-        outcomes.reserve(applied->size());
-        for (AppliedEntry& entry : *applied) {
-          outcomes.push_back(std::move(entry.versions));
-        }
-        return [this, slice = std::move(slice), outcomes = std::move(outcomes)]() mutable {
-          replica_->on_entries_applied();
-          complete_writes(slice, std::move(outcomes));
-        };
-      });
+void ReplicaDriver::index_stored_batch() {
+  if (is_indexing_ || !stored_batch_) {
+    return;
+  }
+  is_indexing_ = true;
+  replica_->on_entries_applied();
+  auto index = [this, data = data_,
+                batch = *std::exchange(stored_batch_, std::nullopt)]() mutable -> Callback<void()> {
+    static prometheus::Histogram& latency =
+        get_latency_histogram("node_index_seconds", "Time to embed and index one batch of log entries");
+    const TimePoint start = Clock::now();
+    data->vectors->apply(batch.entries);
+    latency.Observe(std::chrono::duration<double>(Clock::now() - start).count());
+    for (AppliedEntry& entry : batch.entries) {
+      entry.changes.clear();  // Frees the texts on this thread, and not on the loop's.
+    }
+    return [this, data = std::move(data), batch = std::move(batch)]() mutable {
+      is_indexing_ = false;
+      finish_reads(std::exchange(fence_awaiting_index_, 0), data);
+      complete_writes(std::move(batch));
+      index_stored_batch();
+    };
+  };
+  run_storage_action(environment_.apply_pool, std::move(index));
 }
 
 void ReplicaDriver::purge_superseded_versions() {
