@@ -1,6 +1,7 @@
-add_library(simulator STATIC checker.cpp cluster.cpp controller.cpp disk.cpp network.cpp node.cpp random_run.cpp)
+add_library(simulator STATIC checker.cpp cluster.cpp controller.cpp disk.cpp network.cpp node.cpp random_run.cpp
+                            vectors.cpp)
 target_include_directories(simulator PUBLIC ..)
-target_link_libraries(simulator PUBLIC driftless_replication)
+target_link_libraries(simulator PUBLIC driftless_repair driftless_replication)
 
 add_executable(simulate main.cpp)
 target_link_libraries(simulate PRIVATE simulator CLI11::CLI11 Threads::Threads)

@@ -13,9 +13,9 @@ cd "$copy"
 cmake -S . -B build -G Ninja -DDRIFTLESS_BUILD_TESTS=ON >/dev/null
 missed_count=0
 
-# Replaces the text $2 with $3 in src/replication/$1.
+# Replaces the text $2 with $3 in src/$1.
 replace_text() {
-  local file=src/replication/$1 content
+  local file=src/$1 content
   content=$(<"$file")
   [[ $content == *"$2"* ]] || { echo "$file no longer contains: $2" >&2; exit 2; }
   printf '%s\n' "${content/"$2"/"$3"}" >"$file"
@@ -31,37 +31,40 @@ check_removal() {
   sed -n 's/^seed [0-9]*: \([^:]*\).*/\1/p' seeds.log | sort | uniq -c
   sed -n 's/^\[  FAILED  \] \([0-9]*\) tests\{0,1\}, .*/        and \1 scripted tests/p' tests.log
   missed_count=$((missed_count + 1 - status))
-  for file in src/replication/*.cpp; do
+  for file in src/{replication,repair}/*.cpp; do
     cmp -s "$repository/$file" "$file" || cp "$repository/$file" "$file"
   done
 }
 
-replace_text backup.cpp 'std::min(matched_position_, log_.get_durable_position())' 'matched_position_'
+replace_text replication/backup.cpp 'std::min(matched_position_, log_.get_durable_position())' 'matched_position_'
 check_removal "fsync before a backup's acknowledgement"
 
-replace_text read_quorum.cpp 'compute_majority_value(&Peer::confirmed_fence, sent_fence_)' 'sent_fence_'
+replace_text replication/read_quorum.cpp 'compute_majority_value(&Peer::confirmed_fence, sent_fence_)' 'sent_fence_'
 check_removal "read fence"
 
-replace_text planner.cpp 'is_in_sync(activated_.members(), node, report->incarnation())' \
+replace_text replication/planner.cpp 'is_in_sync(activated_.members(), node, report->incarnation())' \
   'contains(list_serving_nodes(current_), node)'
 check_removal "incarnation check"
 
 # Only the first epoch keeps its no-op, because position 0 means that an epoch is not prepared.
-replace_text primary.cpp 'log_.append(std::move(no_op));' \
+replace_text replication/primary.cpp 'log_.append(std::move(no_op));' \
   'if (no_op_position_ == 1) { log_.append(std::move(no_op)); } else { --no_op_position_; }'
-replace_text planner.cpp 'LogPoint{activated_.epoch(), activated_.position()}' 'LogPoint{}'
+replace_text replication/planner.cpp 'LogPoint{activated_.epoch(), activated_.position()}' 'LogPoint{}'
 check_removal "epoch no-op"
 
-replace_text deduplication.cpp 'if (request_id.empty())' 'if (true)'
+replace_text replication/deduplication.cpp 'if (request_id.empty())' 'if (true)'
 check_removal "retry deduplication"
 
-replace_text replica.cpp 'std::min(quorum_.get_published_position(), log_' 'std::min(quorum_.get_committed_position(), log_'
+replace_text replication/replica.cpp 'std::min(quorum_.get_published_position(), log_' 'std::min(quorum_.get_committed_position(), log_'
 check_removal "publication before apply"
 
-replace_text replica.cpp 'if (is_activated(configuration_))' 'if (quorum_.is_member())'
+replace_text replication/replica.cpp 'if (is_activated(configuration_))' 'if (quorum_.is_member())'
 check_removal "recorded activation before commit"
 
-replace_text planner.cpp 'activated_.epoch() == 0 || !is_published' 'activated_.epoch() == 0 || (false && is_published)'
+replace_text replication/planner.cpp 'activated_.epoch() == 0 || !is_published' 'activated_.epoch() == 0 || (false && is_published)'
 check_removal "published activation before a membership change"
+
+replace_text repair/repair_tracker.cpp 'std::max(required_position_, position)' '0 * position'
+check_removal "catching up with the log before a repaired index serves"
 
 exit $((missed_count > 0))

@@ -25,6 +25,7 @@ Statistics& Statistics::operator+=(const Statistics& other) {
   snapshot_count += other.snapshot_count;
   lost_disk_count += other.lost_disk_count;
   membership_change_count += other.membership_change_count;
+  restore_count += other.restore_count;
   return *this;
 }
 

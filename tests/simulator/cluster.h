@@ -41,6 +41,8 @@ struct Statistics {
   uint64_t snapshot_count = 0;
   uint64_t lost_disk_count = 0;
   uint64_t membership_change_count = 0;
+  // Indexes that became verified after a start, a snapshot or a drift.
+  uint64_t restore_count = 0;
 
   Statistics& operator+=(const Statistics& other);
 };

@@ -20,8 +20,13 @@ Version AppliedState::apply_entry(const proto::LogEntry& entry) {
   if (entry.payload().empty()) {
     return 0;
   }
-  const auto result = apply_once(*this, entry.payload(), point.position,
-                                 [&]() -> Result<std::string> { return std::to_string(++version); });
+  const auto result = apply_once(*this, entry.payload(), point.position, [&]() -> Result<std::string> {
+    const uint64_t hash = hash_bytes(entry.payload());
+    const bool is_delete = (hash >> 32) % 4 == 0;
+    ++version;
+    live_versions[hash % live_versions.size()] = is_delete ? 0 : version;
+    return std::to_string(version);
+  });
   return std::stoull(result.value());
 }
 

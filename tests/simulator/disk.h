@@ -1,6 +1,7 @@
 // A replica's storage: a write-ahead log of atomic changes, of which a power loss keeps any unsynced prefix.
 #pragma once
 
+#include <array>
 #include <deque>
 #include <functional>
 #include <map>
@@ -13,10 +14,15 @@
 
 namespace driftless::simulator {
 
-// The simulated application. The payload of a write is its request ID, and its result is its version.
+// The version of each passage, by key. Zero means deleted.
+using LiveVersions = std::array<Version, 8>;
+
+// The simulated application. The payload of a write is its request ID, whose hash selects a passage to put or
+// delete. Its result is its version.
 struct AppliedState : RequestStore {
   LogPoint point;
   Version version = 0;
+  LiveVersions live_versions{};
   // Covers every applied entry, in order.
   uint64_t history_hash = 0;
   std::map<std::string, proto::RequestRecord, std::less<>> requests;

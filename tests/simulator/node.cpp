@@ -61,6 +61,9 @@ void Node::run_task(std::function<void()> task) {
     return;
   }
   task();
+  if (process_->vectors) {
+    process_->vectors->check_index(name_);
+  }
   schedule_flush();
 }
 
@@ -84,6 +87,7 @@ void Node::schedule_tick(uint64_t start_count, uint64_t tick_count) {
     run_task([=, this] {
       if (process_->replica) {
         process_->replica->tick();
+        run_repair_step();
       }
       if (tick_count % kTicksPerHeartbeat == 0) {
         send_report();
@@ -118,6 +122,38 @@ void Node::create_replica() {
   process_->replica =
       std::make_unique<Replica>(ShardId{0}, name_, process_->incarnation,
                                 disk_.get_current_image().describe_state(), cluster_.get_options().replica);
+  process_->vectors = std::make_shared<Vectors>(disk_.get_current_image().applied);
+}
+
+TimePoint Node::get_time_point() const {
+  return TimePoint(cluster_.get_scheduler().get_time());
+}
+
+void Node::inject_drift(bool are_vectors_rewritten) {
+  if (process_ && process_->vectors) {
+    cluster_.get_scheduler().write_trace("drift {}", name_);
+    process_->vectors->inject_drift(are_vectors_rewritten, get_time_point());
+  }
+}
+
+// The claim, the read of the store and the completion interleave freely with applies.
+void Node::run_repair_step() {
+  const std::shared_ptr<Vectors> vectors = process_->vectors;
+  if (!vectors) {
+    return;
+  }
+  const auto claimed_task = vectors->claim_task(get_time_point());
+  if (!claimed_task) {
+    return;
+  }
+  schedule_replica_task(draw_disk_delay(), [this, vectors, task = *claimed_task]() mutable {
+    task.live_versions = disk_.get_current_image().applied.live_versions;
+    task.position = disk_.get_current_image().applied.point.position;
+    schedule_replica_task(draw_disk_delay() / 4, [this, vectors, task] {
+      vectors->finish_task(task, get_time_point());
+      cluster_.get_statistics().restore_count += vectors->is_verified() ? 1 : 0;
+    });
+  });
 }
 
 void Node::delete_replica() {
@@ -125,6 +161,7 @@ void Node::delete_replica() {
   fail_writes();
   finish_reads(UINT64_MAX, false);
   process_->replica.reset();
+  process_->vectors.reset();
   process_->incarnation = 0;
   disk_.replace_image({});
 }
@@ -253,9 +290,19 @@ void Node::apply_entries(const LogSlice& slice) {
       cluster_.check_durability(state.point);
     }
     cluster_.get_checker().check_applied_entry(name_, state, entry->payload(), *version);
-    while (auto write = process_->writes.extract(state.point.position)) {
+  }
+  // The index follows the store after a delay, in which a repair may read the store.
+  schedule_replica_task(draw_disk_delay() / 4, [this, slice] { finish_apply(slice); });
+}
+
+void Node::finish_apply(const LogSlice& slice) {
+  process_->vectors->apply_changes(disk_.get_current_image().applied, get_time_point());
+  LogPosition position = slice.first_position;
+  for (const auto& entry : slice.entries) {
+    while (auto write = process_->writes.extract(position)) {
       write.mapped().callback(write.mapped().epoch == entry->epoch());
     }
+    ++position;
   }
   process_->replica->on_entries_applied();
 }
@@ -264,6 +311,7 @@ void Node::install_snapshot(const std::string& source) {
   cluster_.get_scheduler().write_trace("{} fetches a snapshot from {}", name_, source);
   ++cluster_.get_statistics().snapshot_count;
   disk_.write_change([](DiskImage& image) { image = {}; });
+  process_->vectors.reset();
   schedule_replica_task(draw_disk_delay(), [this, source] {
     Node& peer = cluster_.get_node(source);
     DiskImage image;
@@ -274,6 +322,7 @@ void Node::install_snapshot(const std::string& source) {
     schedule_replica_task(cluster_.get_random().draw_duration(cluster_.get_options().max_snapshot_duration),
                           [this, image] {
                             disk_.replace_image(image);
+                            process_->vectors = std::make_shared<Vectors>(image.applied);
                             process_->replica->on_snapshot_finished(image.trimmed);
                           });
   });

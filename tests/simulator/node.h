@@ -12,6 +12,7 @@
 #include "replication/replica.h"
 #include "simulator/disk.h"
 #include "simulator/scheduler.h"
+#include "simulator/vectors.h"
 
 namespace driftless::simulator {
 
@@ -39,6 +40,8 @@ class Node {
   void pause_process();
   void resume_process();
   void set_max_disk_delay(SimulatedTime delay) { max_disk_delay_ = delay; }
+  void inject_drift(bool are_vectors_rewritten);
+  bool is_verified() const { return process_ && process_->vectors && process_->vectors->is_verified(); }
 
   void submit_write(const std::string& request_id, CompletionCallback callback);
   void submit_read(CompletionCallback callback);
@@ -58,6 +61,8 @@ class Node {
 
   struct Process {
     std::unique_ptr<Replica> replica;
+    // Null without a replica, and while a snapshot is installed.
+    std::shared_ptr<Vectors> vectors;
     // Zero without a replica.
     Incarnation incarnation = 0;
     std::multimap<LogPosition, PendingWrite> writes;
@@ -82,6 +87,9 @@ class Node {
   void perform_actions();
   void perform_storage_actions(ReplicaActions& actions);
   void apply_entries(const LogSlice& slice);
+  void finish_apply(const LogSlice& slice);
+  TimePoint get_time_point() const;
+  void run_repair_step();
   void install_snapshot(const std::string& source);
   void finish_reads(FenceId fence, bool is_complete);
   void fail_writes();

@@ -110,7 +110,7 @@ class RandomRun {
           &RandomRun::lose_disk, &RandomRun::restore_divergent_disk, &RandomRun::kill_next_primaries,
           &RandomRun::isolate_next_majority, &RandomRun::slow_disk, &RandomRun::cut_one_link,
           &RandomRun::isolate_group, &RandomRun::cut_peer_links, &RandomRun::degrade_network,
-          &RandomRun::disturb_controller, &RandomRun::move_replicas}) {
+          &RandomRun::disturb_controller, &RandomRun::move_replicas, &RandomRun::drift_node}) {
       faults.insert(faults.end(), random_.draw_element<size_t>({0, 1, 1, 3}), fault);
     }
     const milliseconds max_interval(random_.draw_element<int>({200, 800, 2500}));
@@ -236,6 +236,11 @@ class RandomRun {
     cluster_.run_until([&] { return cluster_.get_configuration().activated().epoch() > epoch; }, seconds(1));
   }
 
+  void drift_node() {
+    Node& node = draw_node();
+    node.inject_drift(random_.draw_percent(50));
+  }
+
   void slow_disk() { draw_node().set_max_disk_delay(milliseconds(random_.draw_element<int>({2, 50, 3000}))); }
 
   void cut_one_link() {
@@ -330,6 +335,8 @@ class RandomRun {
       node.submit_read(count_success);
       require(cluster_.run_until([&] { return *success_count == 1; }, seconds(1)),
               "no progress: a read on {} failed after healing", name);
+      require(cluster_.run_until([&] { return node.is_verified(); }, seconds(3)),
+              "no progress: the index of {} is not repaired after healing", name);
       for (const uint64_t request : acknowledged_requests_) {
         require(node.get_disk().get_current_image().applied.requests.contains(std::to_string(request)),
                 "lost write: {} lacks the acknowledged request {}", name, request);

@@ -18,6 +18,7 @@ TEST(RandomRun, keeps_all_properties_on_fixed_seeds) {
   EXPECT_GT(total.snapshot_count, 0);
   EXPECT_GT(total.lost_disk_count, 0);
   EXPECT_GT(total.membership_change_count, 0);
+  EXPECT_GT(total.restore_count, 0);
 }
 
 TEST(RandomRun, replays_identically_from_its_seed) {
