@@ -44,6 +44,7 @@ def parse_arguments():
     parser.add_argument(
         "--faults", nargs="+", choices=FAULT_WEIGHTS, default=list(FAULT_WEIGHTS), help="kinds"
     )
+    parser.add_argument("--mean-gap-s", type=float, default=1.3, help="time between two steps of faults")
     parser.add_argument("--shards", type=int, default=8, help="each has 3 replicas")
     parser.add_argument("--nodes", type=int, default=4, help="node processes")
     parser.add_argument("--passages", type=int, default=10_000, help="passages loaded before the faults")
@@ -71,7 +72,7 @@ def fit_models(directory, passages):
 def run_rounds(arguments, cluster, nemesis, workload):
     deadline = time.monotonic() + arguments.duration_s
     while time.monotonic() < deadline or workload.get_counters()[0] < arguments.minimum_answers:
-        nemesis.run_round(arguments.round_s)
+        nemesis.run_round(arguments.round_s, arguments.mean_gap_s)
         healed_at = time.monotonic()
         time.sleep(SETTLING_TIME_S)
         if defects := cluster.list_defects():

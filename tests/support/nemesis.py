@@ -12,7 +12,17 @@ from .etcd import replace_etcd_member
 
 MAXIMUM_ACTIVE_FAULTS = 3
 # Relative frequencies. Each kind is a method of Nemesis named inject_<kind>.
-FAULT_WEIGHTS = {"kill": 5, "pause": 3, "partition": 5, "wipe": 2, "rollback": 2, "drift": 3, "upgrade": 0.3}
+FAULT_WEIGHTS = {
+    "kill": 5,
+    "pause": 3,
+    "partition": 5,
+    "wipe": 2,
+    "rollback": 2,
+    "full_disk": 1,
+    "drift": 3,
+    "upgrade": 0.3,
+}
+RELATIVE_GAPS = (0.02, 0.15, 0.4, 0.8, 1.5, 3.13)  # Their mean is 1.
 ROLE_WEIGHTS = {"node": 7, "gateway": 1, "controller": 1.5, "etcd": 1.5}
 
 
@@ -34,15 +44,15 @@ class Nemesis:
         self._roles_with_lost_disk = set()
         self._lost_etcd_names = []
 
-    def run_round(self, duration_s):
-        """Inject and undo faults for duration_s, then heal everything."""
+    def run_round(self, duration_s, mean_gap_s):
+        """Inject and undo faults for duration_s, one step per mean_gap_s, then heal everything."""
         deadline = time.monotonic() + duration_s
         while time.monotonic() < deadline:
             if self._generator.random() < len(self._active_faults) / MAXIMUM_ACTIVE_FAULTS:
                 self._undo_fault(self._generator.randrange(len(self._active_faults)))
             else:
                 self._inject_fault()
-            time.sleep(self._generator.choice((0.02, 0.2, 0.5, 1, 2, 4)) * self._generator.uniform(0.5, 1.5))
+            time.sleep(mean_gap_s * self._generator.choice(RELATIVE_GAPS) * self._generator.uniform(0.5, 1.5))
         while self._active_faults:
             self._undo_fault(0)
         while self._lost_etcd_names:
@@ -94,6 +104,19 @@ class Nemesis:
 
     def inject_rollback(self):
         return self._replace_disk(use_copy=True)
+
+    def inject_full_disk(self):
+        """Half of the time the node also restarts on the full disk."""
+        names = [name for name in self._cluster.list_names("node") if name not in self._busy_names]
+        if not names:
+            return None
+        name = self._generator.choice(names)
+        if should_restart := self._flip_coin(0.5):
+            self._cluster.kill_processes(name)
+        is_full = self._cluster.fill_disk(name)
+        if should_restart:
+            self._cluster.start_processes(name)
+        return is_full and self._hold_processes([name], self._cluster.free_disk)
 
     def inject_drift(self):
         fault = DRIFTS[self._generator.choice(sorted(DRIFTS))] | {"seed": self._generator.randrange(3)}

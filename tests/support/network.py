@@ -28,6 +28,7 @@ LOOPBACK_SETUP = """
     ip address delete 127.0.0.1/8 dev lo
     echo 1 > /proc/sys/net/ipv4/conf/all/route_localnet
 """
+DISK_SIZE = "4g"
 
 
 def run_script(script, prefix=()):
@@ -86,6 +87,8 @@ class PartitionableCluster(Cluster):
         self.write_manifest(assign_hosts(self.read_manifest(), addresses))
         for name in names:
             shutil.rmtree(self.get_data_directory(name))
+        for name in self.list_names("node"):
+            self._mount_disk(name)
         self.start_processes(*names)
         self.wait_until_verified()
 
@@ -113,6 +116,27 @@ class PartitionableCluster(Cluster):
 
     def restore_links(self, links):
         self._change_rules("delete", links)
+
+    def fill_disk(self, name):
+        """Shrink the node's file system to its present usage. Return False if usage grew meanwhile."""
+        disk = self.get_data_directory(name).parent
+        command = ["mount", "-o", f"remount,size={shutil.disk_usage(disk).used + 4096}", disk]
+        return subprocess.run(command, capture_output=True).returncode == 0
+
+    def free_disk(self, name):
+        subprocess.run(
+            ["mount", "-o", f"remount,size={DISK_SIZE}", self.get_data_directory(name).parent], check=True
+        )
+
+    def _mount_disk(self, name):
+        """Move the node's data directory to a file system of its own."""
+        process = self.get_process(name)
+        disk = self.directory / "disks" / name
+        disk.mkdir(parents=True)
+        subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={DISK_SIZE}", "tmpfs", disk], check=True)
+        path = str(disk / "data")
+        argv = [path if argument == process["data_directory"] else argument for argument in process["argv"]]
+        self.update_process(name, argv=argv, data_directory=path)
 
     def _change_rules(self, action, links):
         addresses = [
