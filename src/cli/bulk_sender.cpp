@@ -10,7 +10,13 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr size_t kRequestBodyBytes = size_t{2} << 20;
+// A request becomes one log entry per shard, so it grows with the shard count. All requests in flight stay
+// within half of a gateway's budget for bodies.
+constexpr size_t kBodyBytesPerShard = size_t{128} << 10;
+constexpr size_t kMinBodyBytes = size_t{2} << 20;
+constexpr size_t kMaxBodyBytes = size_t{32} << 20;
+constexpr size_t kMaxBytesInFlight = size_t{128} << 20;
+
 constexpr auto kRetryPeriod = 60s;
 
 // Returns the first line error that a retry may cure.
@@ -42,13 +48,22 @@ Result<boost::json::object> send_with_retries(GatewayClient& client, std::string
   }
 }
 
+// Returns 1 after an error, which the bulk requests then report.
+size_t fetch_shard_count(GatewayClient& client) {
+  const auto state = client.request_json({.target = "/v1/cluster"});
+  return state ? state->at("shards").as_array().size() : 1;
+}
+
 }  // namespace
 
 BulkSender::BulkSender(GatewayClient& client, size_t concurrency, RejectionHandler on_rejected)
-    : client_(client), concurrency_(concurrency), on_rejected_(std::move(on_rejected)) {}
+    : client_(client),
+      body_bytes_(std::clamp(fetch_shard_count(client) * kBodyBytesPerShard, kMinBodyBytes, kMaxBodyBytes)),
+      concurrency_(std::min(concurrency, kMaxBytesInFlight / body_bytes_)),
+      on_rejected_(std::move(on_rejected)) {}
 
 Status BulkSender::add_line(std::string_view id, std::string_view line, const LineLocation& location) {
-  if (open_body_.size() + line.size() > kRequestBodyBytes) {
+  if (open_body_.size() + line.size() > body_bytes_) {
     send_open_request();
   }
   const uint64_t id_hash = hash_bytes(id);
@@ -82,7 +97,7 @@ void BulkSender::send_open_request() {
   open_request_.response =
       std::async(std::launch::async, send_with_retries, std::ref(client_), std::exchange(open_body_, {}));
   requests_in_flight_.push_back(std::exchange(open_request_, {}));
-  open_body_.reserve(kRequestBodyBytes + 1);
+  open_body_.reserve(body_bytes_ + 1);
 }
 
 void BulkSender::await_oldest_request() {

@@ -45,6 +45,7 @@ class BulkSender {
   void await_oldest_request();
 
   GatewayClient& client_;
+  const size_t body_bytes_;
   const size_t concurrency_;
   RejectionHandler on_rejected_;
   Request open_request_;
