@@ -99,7 +99,7 @@ def generate_company_name(generator: random.Random) -> str:
 
 
 def fill_template(template: str, contract_values: dict[str, str], generator: random.Random) -> str:
-    text = re.sub(r"\[(.*?)\]", lambda match: generator.choice(match[1].split("|")), template)
+    text: str = re.sub(r"\[(.*?)\]", lambda match: generator.choice(match[1].split("|")), template)
     return text.format(
         **contract_values,
         days=generator.choice([10, 15, 30, 45, 60, 90, 180]),

@@ -1,4 +1,3 @@
-#include <sys/resource.h>
 
 #include <CLI/CLI.hpp>
 #include <iostream>
@@ -52,10 +51,6 @@ Status run_load(const Corpus& corpus, const BenchArguments& arguments) {
   LoadOptions load = arguments.load;
   load.tls = credentials->tls;
   load.headers = credentials->headers;
-  rlimit open_files{};  // Each request in flight has its own connection.
-  getrlimit(RLIMIT_NOFILE, &open_files);
-  open_files.rlim_cur = open_files.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &open_files);
   const Result<RunReport> report = run_benchmark(corpus, Embedder(*bundle), load, arguments.run);
   DRIFTLESS_RETURN_IF_ERROR(report);
   fmt::print("{}\n", boost::json::serialize(report->json));

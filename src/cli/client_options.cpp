@@ -14,10 +14,33 @@ void add_client_options(CLI::App& command, ClientOptions& options) {
   add_credential_options(command, options);
 }
 
-void add_credential_options(CLI::App& /*command*/, ClientOptions& /*options*/) {}
+void add_credential_options(CLI::App& command, ClientOptions& options) {
+  command
+      .add_option("--api-key", options.api_key,
+                  "API key; prefer the variable, since other users can see arguments")
+      ->envname("DRIFTLESS_API_KEY");
+  command
+      .add_option("--ca-file", options.authority_file,
+                  "Authority of the gateway's certificate (default: the system's)")
+      ->envname("DRIFTLESS_CA_FILE");
+  command.add_option("--tls-directory", options.tls_directory,
+                     "Act as admin with this member certificate, instead of an API key");
+}
 
-Result<ClientCredentials> load_credentials(const ClientOptions& /*options*/) {
-  return ClientCredentials{};
+Result<ClientCredentials> load_credentials(const ClientOptions& options) {
+  TlsOptions tls_options =
+      options.tls_directory.empty() ? TlsOptions() : make_member_tls_options(options.tls_directory);
+  if (!options.authority_file.empty()) {
+    tls_options.authority_file = options.authority_file;
+  }
+  ClientCredentials credentials;
+  if (!options.api_key.empty()) {
+    credentials.headers.emplace_back("Authorization", "Bearer " + options.api_key);
+  }
+  return load_tls_context(tls_options).map([&](TlsContextPointer tls) {
+    credentials.tls = std::move(tls);
+    return credentials;
+  });
 }
 
 Result<std::unique_ptr<GatewayClient>> GatewayClient::create(const ClientOptions& options) {

@@ -22,6 +22,9 @@ struct ClientCredentials {
 
 struct ClientOptions {
   std::string url = "http://127.0.0.1:7700";
+  std::string api_key;
+  std::filesystem::path authority_file;
+  std::filesystem::path tls_directory;
 };
 
 // Registers --url and the credential flags. options must outlive command.

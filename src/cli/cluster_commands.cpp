@@ -51,7 +51,7 @@ void print_summary(const Manifest& manifest) {
   const LocalClusterOptions& options = manifest.options;
   fmt::print("The cluster is up: shards={} replicas={} nodes={}\nGateways: {}\nLogs: {}/logs\n",
              options.shard_count, options.replica_count, options.node_count,
-             fmt::join(manifest.list_addresses("gateway", "http://"), " "), options.directory);
+             fmt::join(manifest.list_addresses("gateway", options.get_url_prefix()), " "), options.directory);
 }
 
 void add_up_command(CLI::App& cluster) {
@@ -85,6 +85,8 @@ void add_up_command(CLI::App& cluster) {
       ->check(CLI::Range(1, 1024));
   overrides.add_option(command, "--enable-fault-injection,!--disable-fault-injection",
                        &Options::is_fault_injection_enabled, "Accept POST /v1/faults");
+  overrides.add_option(command, "--tls", &Options::uses_tls,
+                       "Use TLS and API keys, with certificates in DIR/tls");
   for (const auto& [role, field] :
        {std::pair("node", &Options::node_arguments), std::pair("gateway", &Options::gateway_arguments),
         std::pair("controller", &Options::controller_arguments)}) {

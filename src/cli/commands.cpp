@@ -1,5 +1,7 @@
 #include "cli/commands.h"
 
+#include <sys/resource.h>
+
 #include <CLI/CLI.hpp>
 
 #include "common/text.h"
@@ -14,6 +16,12 @@ void exit_on_error(const Status& status) {
 }
 
 int run_command_line(int argc, char** argv) {
+  // Servers and the load generator hold thousands of connections.
+  rlimit open_files{};
+  getrlimit(RLIMIT_NOFILE, &open_files);
+  open_files.rlim_cur = open_files.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &open_files);
+
   CLI::App app("Exact semantic search that detects and repairs embedding drift", "driftless");
   app.set_version_flag("--version", DRIFTLESS_VERSION);
   app.require_subcommand(1);
@@ -26,6 +34,7 @@ int run_command_line(int argc, char** argv) {
   add_search_command(app);
   add_status_command(app);
   add_fault_command(app);
+  add_security_commands(app);
   add_bench_commands(app);
   try {
     app.parse(argc, argv);

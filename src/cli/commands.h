@@ -24,6 +24,7 @@ void add_load_command(CLI::App& app);
 void add_search_command(CLI::App& app);
 void add_status_command(CLI::App& app);
 void add_fault_command(CLI::App& app);
+void add_security_commands(CLI::App& app);
 void add_bench_commands(CLI::App& app);
 
 }  // namespace driftless

@@ -15,6 +15,12 @@ struct ControllerArguments {
 Status run_controller(ControllerArguments& arguments) {
   auto& [server, options] = arguments;
   DRIFTLESS_RETURN_IF_ERROR(prepare_server(server));
+  for (const std::string& url : options.etcd_urls) {
+    if (server.tls && !url.starts_with("https://")) {
+      return make_error(ErrorCode::kInvalidArgument, "--etcd {} must be an https URL with --tls-directory",
+                        url);
+    }
+  }
   options.name = server.name;
   options.listen_address = server.listen_address;
   options.advertised_address = server.advertised_address;

@@ -11,15 +11,34 @@ namespace {
 struct GatewayArguments {
   ServerOptions server;
   std::string rpc_address;
+  std::filesystem::path http_certificate_file;
+  std::filesystem::path http_key_file;
   size_t loop_count = std::min<size_t>(get_core_count(), 4);
   size_t worker_count = std::min<size_t>(get_core_count(), 8);
   std::optional<double> tick_ms;
   SearchOptions search;
 };
 
+// Clients need no certificate. Returns null without TLS.
+Result<TlsContextPointer> load_http_tls_context(const GatewayArguments& arguments) {
+  if (arguments.server.tls_directory.empty()) {
+    return nullptr;
+  }
+  TlsOptions options = make_member_tls_options(arguments.server.tls_directory);
+  options.requires_peer_certificate = false;
+  if (!arguments.http_certificate_file.empty()) {
+    options.certificate_file = arguments.http_certificate_file;
+    options.key_file = arguments.http_key_file;
+  }
+  return load_tls_context(options);
+}
+
 Status run_gateway(GatewayArguments& arguments) {
   ServerOptions& server = arguments.server;
+  DRIFTLESS_RETURN_IF_ERROR(check_exposure(server, "--rpc-listen", arguments.rpc_address));
   DRIFTLESS_RETURN_IF_ERROR(prepare_server(server));
+  const auto http_tls = load_http_tls_context(arguments);
+  DRIFTLESS_RETURN_IF_ERROR(http_tls);
   if (arguments.tick_ms) {
     arguments.search.tick =
         std::chrono::duration_cast<Duration>(std::chrono::duration<double, std::milli>(*arguments.tick_ms));
@@ -32,6 +51,7 @@ Status run_gateway(GatewayArguments& arguments) {
                    .model_path = server.model_path,
                    .controller_addresses = server.controller_addresses,
                    .tls = server.tls,
+                   .http_tls = *http_tls,
                    .loop_count = arguments.loop_count,
                    .worker_count = arguments.worker_count,
                    .search = arguments.search});
@@ -48,6 +68,12 @@ void add_gateway_command(CLI::App& app) {
   command
       .add_option("--rpc-listen", arguments->rpc_address, "HOST:PORT to bind for calls from other processes")
       ->required();
+  CLI::Option* http_key =
+      command.add_option("--http-key", arguments->http_key_file, "Key of --http-certificate");
+  command
+      .add_option("--http-certificate", arguments->http_certificate_file,
+                  "Certificate chain for clients (default: the member certificate)")
+      ->needs(http_key, "--tls-directory");
   command.add_option("--threads", arguments->loop_count, "Event loop threads")
       ->check(CLI::Range(1, 256))
       ->capture_default_str();

@@ -2,7 +2,7 @@
 
 #include "cli/client_options.h"
 #include "cli/commands.h"
-#include "common/json.h"
+#include "cli/filter_expression.h"
 
 namespace driftless {
 namespace {
@@ -16,45 +16,20 @@ struct SearchOptions {
   int64_t k = 10;
   std::vector<std::string> filters;
   int64_t timeout_ms = 1000;
+  std::string cursor;
+  bool collapse = false;
   bool requires_full_answer = false;
   bool prints_json = false;
 };
 
-// Each expression is FIELD, an operator and VALUE. Several = or != of one field form a list.
-Result<json::object> build_filter(const std::vector<std::string>& expressions) {
-  // An operator comes before its prefixes.
-  static constexpr std::array<std::pair<std::string_view, std::string_view>, 6> kOperators{
-      {{"!=", "none_of"}, {">=", "gte"}, {"<=", "lte"}, {"=", "any_of"}, {">", "gt"}, {"<", "lt"}}};
-  json::object filter;
-  for (const std::string_view expression : expressions) {
-    const size_t field_length =
-        std::min({expression.find_first_of("=<>"), expression.find("!="), expression.size()});
-    const std::string_view remainder = expression.substr(field_length);
-    const auto* found = std::ranges::find_if(
-        kOperators, [&](const auto& entry) { return remainder.starts_with(entry.first); });
-    if (field_length == 0 || found == kOperators.end()) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "--filter must be FIELD=VALUE, or use !=, <, <=, > or >=, got \"{}\"", expression);
-    }
-    const auto& [symbol, name] = *found;
-    const std::string_view value = remainder.substr(symbol.size());
-    json::object& operators =
-        filter.emplace(expression.substr(0, field_length), json::object()).first->value().as_object();
-    if (name.ends_with("_of")) {
-      operators.emplace(name, json::array()).first->value().as_array().emplace_back(value);
-    } else if (!operators.emplace(name, value).second) {
-      return make_error(ErrorCode::kInvalidArgument, "--filter \"{}\" repeats a bound", expression);
-    }
-  }
-  return filter;
-}
-
 void print_answer(const json::object& answer) {
   size_t rank = 0;
   for (const json::value& hit : answer.at("hits").as_array()) {
-    fmt::print("{:>2}. {}  distance {}  score {:.4f}\n    {}\n", ++rank,
+    const json::value* copy_count = hit.as_object().if_contains("copy_count");
+    fmt::print("{:>2}. {}  distance {}  score {:.4f}{}\n    {}\n", ++rank,
                make_printable(hit.at("id").as_string()), hit.at("distance").as_int64(),
                hit.at("score").to_number<double>(),
+               copy_count == nullptr ? "" : fmt::format("  copies {}", copy_count->as_int64()),
                make_printable(abbreviate_text(hit.at("text").as_string(), kExcerptBytes)));
   }
   const json::value& shards = answer.at("shards");
@@ -68,13 +43,17 @@ void print_answer(const json::object& answer) {
 }
 
 Status run_search(GatewayClient& client, const SearchOptions& options) {
-  const auto filter = build_filter(options.filters);
+  const auto filter = parse_filter_expressions("--filter", options.filters);
   DRIFTLESS_RETURN_IF_ERROR(filter);
-  const json::object request{{"query", options.query},
-                             {"k", options.k},
-                             {"filter", *filter},
-                             {"timeout_ms", options.timeout_ms},
-                             {"allow_partial", !options.requires_full_answer}};
+  json::object request{{"query", options.query},
+                       {"k", options.k},
+                       {"filter", *filter},
+                       {"timeout_ms", options.timeout_ms},
+                       {"allow_partial", !options.requires_full_answer}};
+  request["collapse"] = options.collapse;
+  if (!options.cursor.empty()) {
+    request["cursor"] = options.cursor;
+  }
   const auto response = client.send({"POST", "/v1/search", json::serialize(request)});
   DRIFTLESS_RETURN_IF_ERROR(response);
   if (options.prints_json) {
@@ -94,6 +73,10 @@ void add_search_command(CLI::App& app) {
   command->add_option("--filter", options->filters, "FIELD=VALUE; also !=, <, <=, > and >=; repeatable")
       ->allow_extra_args(false);
   command->add_option("--timeout-ms", options->timeout_ms, "Deadline of the search")->capture_default_str();
+  command->add_flag("--collapse", options->collapse,
+                    "Print each distinct text once, with its number of copies");
+  command->add_option("--cursor", options->cursor,
+                      "The next_cursor of the previous page, as --json prints it");
   command->add_flag("--require-full", options->requires_full_answer,
                     "Fail instead of printing a partial answer");
   command->add_flag("--json", options->prints_json, "Print the response as JSON");

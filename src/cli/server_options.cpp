@@ -1,7 +1,6 @@
 #include "cli/server_options.h"
 
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 
 #include <CLI/CLI.hpp>
 
@@ -9,6 +8,7 @@
 #include "common/event_loop.h"
 #include "common/metrics.h"
 #include "http/server.h"
+#include "rpc/stream.h"
 
 namespace driftless {
 namespace {
@@ -34,6 +34,13 @@ void add_server_options(CLI::App& command, ServerOptions& options) {
   command.add_option("--metrics-listen", options.metrics_address, "HOST:PORT that serves GET /metrics");
   command.add_option("--data-directory", options.data_directory, "Directory for this process's files")
       ->required();
+  CLI::Option* tls_directory =
+      command.add_option("--tls-directory", options.tls_directory,
+                         "Certificates from `driftless certificates create`; enables TLS and API keys");
+  command
+      .add_flag("--insecure", options.is_insecure,
+                "Listen beyond loopback without TLS: anyone on the network can read and change all data")
+      ->excludes(tls_directory);
   command.add_option("--model", options.model_path, "Model bundle to start with");
 }
 
@@ -44,15 +51,32 @@ void add_member_options(CLI::App& command, ServerOptions& options) {
       ->required();
 }
 
+Status check_exposure(const ServerOptions& options, std::string_view flag, const std::string& address) {
+  if (address.empty() || options.is_insecure || !options.tls_directory.empty()) {
+    return {};
+  }
+  const auto parts = split_address(address);
+  DRIFTLESS_RETURN_IF_ERROR(parts);
+  if (!is_loopback_host(parts->host)) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "{} {} is not a loopback address: pass --tls-directory, or --insecure on a trusted network", flag,
+        address);
+  }
+  return {};
+}
+
 Status prepare_server(ServerOptions& options) {
+  DRIFTLESS_RETURN_IF_ERROR(check_exposure(options, "--listen", options.listen_address));
+  DRIFTLESS_RETURN_IF_ERROR(check_exposure(options, "--metrics-listen", options.metrics_address));
+  if (!options.tls_directory.empty()) {
+    auto tls = load_tls_context(make_member_tls_options(options.tls_directory));
+    DRIFTLESS_RETURN_IF_ERROR(tls);
+    options.tls = std::move(*tls);
+  }
   block_termination_signals();
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%e %l %v");
   spdlog::flush_on(spdlog::level::info);
-
-  rlimit open_files{};
-  getrlimit(RLIMIT_NOFILE, &open_files);
-  open_files.rlim_cur = open_files.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &open_files);
 
   // The timeout lets a predecessor that was just killed finish exiting.
   static const auto lock = DirectoryLock::acquire(options.data_directory, std::chrono::seconds(2));

@@ -23,6 +23,8 @@ struct ServerOptions {
   std::filesystem::path model_path;      // --model: seeds the model store. May be empty.
   // --controllers: comma-separated RPC addresses. Not a flag of the controller itself.
   std::vector<std::string> controller_addresses;
+  std::filesystem::path tls_directory;  // --tls-directory: empty means plain TCP.
+  bool is_insecure = false;             // --insecure
   // Set by prepare_server. Pass it to every RPC and HTTP client and server.
   TlsContextPointer tls;
 };
@@ -33,9 +35,13 @@ void add_server_options(CLI::App& command, ServerOptions& options);
 // Registers the same, and --controllers. For nodes and gateways.
 void add_member_options(CLI::App& command, ServerOptions& options);
 
-// Call first, before any thread starts. Blocks the termination signals, configures logging, raises the limit
-// on open files, and creates the data directory and locks it until the process exits.
+// Call first, before any thread starts. Blocks the termination signals, configures logging, loads the
+// certificates, and creates the data directory and locks it until the process exits.
 [[nodiscard]] Status prepare_server(ServerOptions& options);
+
+// Refuses an address beyond loopback, unless the options have TLS or --insecure.
+[[nodiscard]] Status check_exposure(const ServerOptions& options, std::string_view flag,
+                                    const std::string& address);
 
 // Serves /metrics and /healthz on options.metrics_address, if set, and returns when SIGINT or SIGTERM
 // arrives.

@@ -8,6 +8,7 @@
 #include "common/thread_pool.h"
 #include "controller/active_term.h"
 #include "controller/election.h"
+#include "controller/key_store.h"
 #include "drift/drift_service.h"
 #include "embedding/model_builder.h"
 #include "metadata/control_client.h"
@@ -44,6 +45,7 @@ class Controller::State {
     control_.stop();
     loop_.stop();
     drift_.stop();
+    key_store_.reset();
     etcd_loop_.stop();
   }
 
@@ -51,6 +53,7 @@ class Controller::State {
     auto etcd = EtcdClient::create(etcd_loop_, options_.etcd_urls, options_.tls);
     DRIFTLESS_RETURN_IF_ERROR(etcd);
     etcd_ = std::move(*etcd);
+    key_store_.emplace(*etcd_, server_);
     const auto model = load_model_or_default(options_.model_path).and_then([this](const auto& bundle) {
       return drift_.add_model(*bundle);
     });
@@ -183,6 +186,7 @@ class Controller::State {
   RpcServer server_{loop_, options_.tls};
   RpcClient rpc_{loop_, options_.tls};
   std::unique_ptr<EtcdClient> etcd_;
+  std::optional<KeyStore> key_store_;
   ControlClient control_{make_member_options()};
   DriftService drift_{{.process_name = options_.name,
                        .model_directory = options_.data_directory / "models",

@@ -5,6 +5,7 @@
 #include <future>
 
 #include "gateway/routes.h"
+#include "rpc/stream.h"
 
 namespace driftless {
 namespace {
@@ -37,6 +38,13 @@ std::unique_ptr<ThreadPool> create_workers(size_t worker_count) {
   return std::async(std::launch::async, create_pool).get();
 }
 
+AccessOptions make_access_options(const GatewayOptions& options) {
+  const auto address = split_address(options.http_address);
+  return {.audit_directory = options.data_directory / "audit",
+          .uses_tls = options.tls != nullptr,
+          .listens_on_loopback = address && is_loopback_host(address->host)};
+}
+
 }  // namespace
 
 Gateway::Gateway(GatewayOptions options)
@@ -54,14 +62,20 @@ Gateway::Gateway(GatewayOptions options)
       context_{*loops_.front(), select_http_loops(loops_), *workers_, read_client_, write_client_,
                drift_,          topology_source_},
       search_service_(context_, options_.search),
+      key_cache_(options_.name, rpc_loop_, control_client_, options_.tls),
+      access_control_(make_access_options(options_), key_cache_),
       rpc_server_(rpc_loop_, options_.tls),
-      http_server_(context_.http_loops, std::bind_front(&Router::dispatch_request, &router_), options_.tls) {
+      http_server_(context_.http_loops, std::bind_front(&Router::dispatch_request, &router_),
+                   options_.http_tls) {
+  router_.set_authorizer(std::bind_front(&AccessControl::authorize_request, &access_control_));
+  add_key_routes(router_, key_cache_);
   add_search_routes(router_, context_, search_service_);
   add_passage_routes(router_, context_);
   add_bulk_routes(router_, context_);
-  add_status_routes(router_, context_, control_client_);
+  add_status_routes(router_, context_, control_client_, key_cache_);
   add_fault_routes(router_, context_);
   control_client_.register_methods(rpc_server_);
+  key_cache_.register_methods(rpc_server_);
   drift_.register_methods(rpc_server_);
   register_fault_method(rpc_server_, context_);
 }
@@ -103,6 +117,9 @@ ControlClientOptions Gateway::make_control_options() {
 void Gateway::apply_view(const ClusterViewPointer& view) {
   drift_.set_peers(view->list_peer_addresses(options_.name));
   drift_.set_spaces(view->settings.spaces());
+  if (view->generation == 1) {
+    key_cache_.refresh();
+  }
   topology_source_.update(view, true);
 }
 

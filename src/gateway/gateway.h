@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/thread_pool.h"
+#include "gateway/access_control.h"
 #include "gateway/router.h"
 #include "gateway/search_service.h"
 #include "metadata/control_client.h"
@@ -22,6 +23,7 @@ struct GatewayOptions {
   std::filesystem::path model_path;  // May be empty: a missing model is fetched from a peer.
   std::vector<std::string> controller_addresses;
   TlsContextPointer tls;
+  TlsContextPointer http_tls;  // For clients, which need no certificate. Set if and only if tls is.
   // Event loops. With more than one, the first talks to the nodes and the others serve HTTP.
   size_t loop_count = 1;
   size_t worker_count = 1;
@@ -58,6 +60,8 @@ class Gateway {
   TopologySource topology_source_;
   GatewayContext context_;
   SearchService search_service_;
+  KeyCache key_cache_;
+  AccessControl access_control_;
   Router router_;
   RpcServer rpc_server_;
   HttpServer http_server_;

@@ -13,11 +13,11 @@ constexpr std::chrono::seconds kGetTimeout{3};
 constexpr std::chrono::milliseconds kGetRetryBackoff{20};
 constexpr double kGetHedgeBudgetRatio = 0.1;
 
-std::string format_version(std::string_view id, Version version) {
+std::string format_version(std::string_view id, Version version, bool shows_version) {
   std::string output = R"({"id":)";
   append_json_string(output, id);
-  fmt::format_to(std::back_inserter(output), R"(,"version":{}}})", version);
-  return output;
+  append_version(output, version, shows_version);
+  return output + '}';
 }
 
 Result<proto::WriteBatch> build_batch(const ApiRequest& request) {
@@ -45,13 +45,13 @@ void write_passage(const GatewayContext& context, ApiRequest request, HttpRespon
   }
   const ShardId shard = (*topology)->find_shard(request.path_parameter);
   write_to_shard(context, shard, std::move(*batch), OverloadPolicy::kRefuse,
-                 [id = std::move(request.path_parameter),
+                 [id = std::move(request.path_parameter), shows_version = request.caller.may_see_versions(),
                   respond = std::move(respond)](Result<proto::WriteResponse> result) mutable {
                    if (result && result->versions(0) == 0) {
                      result = tl::unexpected(make_hidden_passage_error());
                    }
                    respond(make_json_response(result.map([&](const proto::WriteResponse& response) {
-                     return format_version(id, response.versions(0));
+                     return format_version(id, response.versions(0), shows_version);
                    })));
                  });
 }
@@ -79,7 +79,8 @@ Result<std::string> format_passage(const proto::GetResponse& response, const Api
   append_json_string(output, request.path_parameter);
   output += ',';
   append_passage_content(output, passage.text(), passage.metadata());
-  fmt::format_to(std::back_inserter(output), R"(,"version":{},"shard":{},"space":"{}"}})", passage.version(),
+  append_version(output, passage.version(), request.caller.may_see_versions());
+  fmt::format_to(std::back_inserter(output), R"(,"shard":{},"space":"{}"}})",
                  to_underlying(topology.find_shard(request.path_parameter)),
                  format_space_id(topology.search_space));
   return output;

@@ -65,6 +65,11 @@ void Router::dispatch_request(size_t loop_index, HttpRequest request, HttpRespon
       respond(make_error_response(caller ? parameter.error() : caller.error()));
       return;
     }
+    if (caller->audit) {
+      respond = [audit = caller->audit, respond = std::move(respond)](HttpResponse response) mutable {
+        respond(audit->finish(std::move(response)));
+      };
+    }
     std::string query_string(target.substr(std::min(path.size() + 1, target.size())));
     route.handler(
         {loop_index, std::move(request), std::move(*parameter), std::move(query_string), std::move(*caller)},

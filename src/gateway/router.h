@@ -7,6 +7,7 @@
 
 #include "common/result.h"
 #include "http/server.h"
+#include "security/audit_log.h"
 
 namespace driftless {
 
@@ -17,6 +18,11 @@ struct Caller {
   std::string key_name;  // Empty without access control.
   // A filter in JSON that every passage must match for this caller to see or change it. Empty accepts all.
   std::string mandatory_filter;
+  // The request's line in the audit log, to which a handler may add fields. Null without access control.
+  std::shared_ptr<AuditRecord> audit;
+
+  // Versions count all writes to a shard, those of hidden passages too.
+  bool may_see_versions() const { return mandatory_filter.empty(); }
 };
 
 struct ApiRequest {

@@ -7,13 +7,16 @@
 namespace driftless {
 
 class ControlClient;
+class KeyCache;
 class SearchService;
 
 void add_search_routes(Router& router, const GatewayContext& context, SearchService& search_service);
 void add_passage_routes(Router& router, const GatewayContext& context);
 void add_bulk_routes(Router& router, const GatewayContext& context);
 // Cluster state, metrics and health probes.
-void add_status_routes(Router& router, const GatewayContext& context, ControlClient& control_client);
+void add_status_routes(Router& router, const GatewayContext& context, ControlClient& control_client,
+                       const KeyCache& keys);
+void add_key_routes(Router& router, KeyCache& keys);
 void add_fault_routes(Router& router, const GatewayContext& context);
 
 // Lets any gateway inject a fault into this one.

@@ -96,11 +96,13 @@ Status parse_field(std::string_view field, const json::value& value, SearchReque
       abbreviate_json(json::value(field)));
 }
 
-void append_hit(std::string& output, const SearchHit& hit) {
+void append_hit(std::string& output, const SearchHit& hit, bool shows_version) {
   output += R"({"id":)";
   append_json_string(output, hit.id);
-  fmt::format_to(std::back_inserter(output), FMT_COMPILE(R"(,"distance":{},"score":{},"version":{},)"),
-                 hit.distance, 1 - hit.distance / kScoreDivisor, hit.version);
+  fmt::format_to(std::back_inserter(output), FMT_COMPILE(R"(,"distance":{},"score":{})"), hit.distance,
+                 1 - hit.distance / kScoreDivisor);
+  append_version(output, hit.version, shows_version);
+  output += ',';
   if (hit.copy_count != 0) {
     fmt::format_to(std::back_inserter(output), R"("copy_count":{},)", hit.copy_count);
   }
@@ -156,6 +158,11 @@ std::string_view get_exclusion_name(proto::ExclusionReason reason) {
   }
 }
 
+void append_version(std::string& output, Version version, bool is_shown) {
+  output += R"(,"version":)";
+  output += is_shown ? fmt::format_int(version).c_str() : "null";
+}
+
 void append_passage_content(std::string& output, std::string_view text, std::string_view metadata) {
   output += R"("text":)";
   append_json_string(output, text);
@@ -163,7 +170,7 @@ void append_passage_content(std::string& output, std::string_view text, std::str
   output += metadata.empty() ? "{}" : metadata;
 }
 
-std::string format_search_answer(const SearchAnswer& answer, Duration elapsed) {
+std::string format_search_answer(const SearchAnswer& answer, Duration elapsed, bool shows_versions) {
   constexpr size_t kOverheadBytes = 160;
   size_t expected_bytes = kOverheadBytes;
   for (const SearchHit& hit : answer.hits) {
@@ -174,7 +181,7 @@ std::string format_search_answer(const SearchAnswer& answer, Duration elapsed) {
   output += R"({"hits":[)";
   for (const SearchHit& hit : answer.hits) {
     output += &hit == answer.hits.data() ? "" : ",";
-    append_hit(output, hit);
+    append_hit(output, hit, shows_versions);
   }
   const auto elapsed_us = std::chrono::duration_cast<std::chrono::microseconds>(elapsed).count();
   fmt::format_to(

@@ -12,7 +12,10 @@ namespace driftless {
 [[nodiscard]] Result<SearchRequest> parse_search_request(std::string_view body,
                                                          std::string_view mandatory_filter);
 
-std::string format_search_answer(const SearchAnswer& answer, Duration elapsed);
+std::string format_search_answer(const SearchAnswer& answer, Duration elapsed, bool shows_versions = true);
+
+// Appends `,"version":...`, with null unless is_shown.
+void append_version(std::string& output, Version version, bool is_shown);
 
 // Returns the "reason" that the API reports.
 std::string_view get_exclusion_name(proto::ExclusionReason reason);

@@ -1,9 +1,21 @@
+#include "common/json.h"
 #include "gateway/routes.h"
 #include "gateway/search_json.h"
 #include "gateway/search_service.h"
 
 namespace driftless {
 namespace {
+
+void audit_answer(AuditRecord& audit, const SearchAnswer& answer) {
+  std::string ids = "[";
+  for (const SearchHit& hit : answer.hits) {
+    ids += ids.size() == 1 ? "" : ",";
+    append_json_string(ids, hit.id);
+  }
+  audit.add_string("space", format_space_id(answer.space));
+  audit.add_json("partial", answer.excluded.empty() ? "false" : "true");
+  audit.add_json("ids", ids + ']');
+}
 
 void handle_search(const GatewayContext& context, SearchService& search_service, ApiRequest request,
                    HttpResponder respond) {
@@ -13,10 +25,18 @@ void handle_search(const GatewayContext& context, SearchService& search_service,
     respond(make_error_response(search.error()));
     return;
   }
+  if (request.caller.audit) {
+    request.caller.audit->add_string("query", search->query);
+  }
   search_service.search(*context.http_loops[request.loop_index], std::move(*search),
-                        [start_time, respond = std::move(respond)](Result<SearchAnswer> result) mutable {
+                        [start_time, caller = std::move(request.caller),
+                         respond = std::move(respond)](Result<SearchAnswer> result) mutable {
                           respond(make_json_response(result.map([&](const SearchAnswer& answer) {
-                            return format_search_answer(answer, Clock::now() - start_time);
+                            if (caller.audit) {
+                              audit_answer(*caller.audit, answer);
+                            }
+                            return format_search_answer(answer, Clock::now() - start_time,
+                                                        caller.may_see_versions());
                           })));
                         });
 }

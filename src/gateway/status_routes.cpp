@@ -1,5 +1,6 @@
 #include "common/json.h"
 #include "common/metrics.h"
+#include "gateway/key_cache.h"
 #include "gateway/routes.h"
 #include "metadata/control_client.h"
 
@@ -49,25 +50,28 @@ void handle_liveness(const ApiRequest& /*request*/, HttpResponder respond) {
   respond({.body = R"({"status":"alive"})"});
 }
 
-void handle_readiness(const GatewayContext& context, const ApiRequest& /*request*/, HttpResponder respond) {
+void handle_readiness(const GatewayContext& context, const KeyCache& keys, const ApiRequest& /*request*/,
+                      HttpResponder respond) {
   respond(make_json_response(context.topology_source.get_topology().and_then(
       [&](const TopologyPointer& topology) -> Result<std::string> {
         if (!context.drift.is_ready(topology->search_space)) {
           return make_error(ErrorCode::kUnavailable, "the model of space {} is not loaded yet",
                             format_space_id(topology->search_space));
         }
-        return R"({"status":"ready"})";
+        return keys.read_table([](const KeyTable&) { return std::string(R"({"status":"ready"})"); });
       })));
 }
 
 }  // namespace
 
-void add_status_routes(Router& router, const GatewayContext& context, ControlClient& control_client) {
+void add_status_routes(Router& router, const GatewayContext& context, ControlClient& control_client,
+                       const KeyCache& keys) {
   router.add_route(
       {"GET", "/v1/cluster", Role::kRead, std::bind_front(handle_cluster_state, std::ref(control_client))});
   router.add_route({"GET", "/metrics", Role::kRead, handle_metrics});
   router.add_route({"GET", "/healthz", Role::kNone, handle_liveness});
-  router.add_route({"GET", "/readyz", Role::kNone, std::bind_front(handle_readiness, std::cref(context))});
+  router.add_route({"GET", "/readyz", Role::kNone,
+                    std::bind_front(handle_readiness, std::cref(context), std::cref(keys))});
 }
 
 }  // namespace driftless

@@ -20,6 +20,7 @@ struct HttpRequest {
   std::string target;  // Path and query, percent-encoded.
   std::string body;
   HttpHeaders headers;
+  bool has_client_certificate = false;  // Set by the server. See Stream::has_peer_certificate.
 };
 
 struct HttpResponse {

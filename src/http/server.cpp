@@ -57,6 +57,7 @@ class HttpSession : public std::enable_shared_from_this<HttpSession> {
       write_response(make_error_response(status.error()));
     } else if (parser_->is_done()) {
       is_head_request_ = request.method == "HEAD";
+      request.has_client_certificate = stream_->has_peer_certificate();
       deadline_ = TimePoint::max();
       server->handler(loop_index_, std::move(request),
                       [self = shared_from_this()](HttpResponse response) mutable {

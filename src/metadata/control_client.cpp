@@ -9,6 +9,7 @@
 #include "metadata/cluster_identity.h"
 #include "metadata/cluster_state.h"
 #include "metadata/report_encoder.h"
+#include "proto/access.pb.h"
 #include "rpc/client.h"
 
 namespace driftless {
@@ -250,6 +251,12 @@ ControlClient::~ControlClient() = default;
 void ControlClient::register_methods(RpcServer& server) {
   server.register_notification<proto::HeartbeatPrompt>(
       [this](const proto::HeartbeatPrompt& prompt) { state_->handle_prompt(prompt); });
+  // Every member relays the revision of the API keys, for gateways that cannot reach a controller.
+  server.register_method<proto::KeyRevision, proto::KeyRevision>(
+      [greatest = proto::KeyRevision()](auto request, auto respond) mutable {
+        greatest.set_revision(std::max(greatest.revision(), request.revision()));
+        respond(greatest);
+      });
 }
 
 Status ControlClient::start(const std::string& advertised_address) {

@@ -4,19 +4,24 @@
 
 #include <boost/asio/connect.hpp>
 #include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/ssl/stream.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/write.hpp>
 #include <charconv>
+
+#include "rpc/tls_context.h"
 
 namespace driftless {
 namespace {
 
 namespace asio = boost::asio;
 using asio::ip::tcp;
+using TlsSocket = asio::ssl::stream<tcp::socket>;
 using SystemError = boost::system::error_code;
 using StreamCallback = Callback<void(Result<std::unique_ptr<Stream>>)>;
 
 constexpr auto kConnectTimeout = std::chrono::seconds(3);
+constexpr auto kHandshakeTimeout = std::chrono::seconds(10);
 constexpr auto kAcceptRetryDelay = std::chrono::milliseconds(50);
 
 // Without these limits, a connection that a partition cut would stay in retransmission backoff for minutes
@@ -65,19 +70,73 @@ class SocketStream final : public Stream {
     socket_.lowest_layer().close(ignored);
   }
 
+  bool has_peer_certificate() override {
+    if constexpr (std::is_same_v<Socket, TlsSocket>) {
+      return SSL_get0_peer_certificate(socket_.native_handle()) != nullptr &&
+             SSL_get_verify_result(socket_.native_handle()) == X509_V_OK;
+    }
+    return false;
+  }
+
+  Socket& get_socket() { return socket_; }
+
  private:
   Socket socket_;
 };
 
+// Turns a connected socket into a stream, after the TLS handshake if tls is set. expected_host is the name
+// that the server's certificate must have, and is empty on the server's side.
+void open_stream(tcp::socket socket, const TlsContextPointer& tls, const std::string& expected_host,
+                 StreamCallback on_opened) {
+  configure_socket(socket);
+  if (!tls) {
+    on_opened(std::make_unique<SocketStream<tcp::socket>>(std::move(socket)));
+    return;
+  }
+  struct Handshake {
+    asio::steady_timer timer;
+    std::unique_ptr<SocketStream<TlsSocket>> stream;  // Null once the handshake has ended.
+  };
+  auto handshake = std::make_shared<Handshake>(asio::steady_timer(socket.get_executor(), kHandshakeTimeout));
+  handshake->stream = std::make_unique<SocketStream<TlsSocket>>(TlsSocket(std::move(socket), tls->context));
+  TlsSocket& tls_socket = handshake->stream->get_socket();
+  if (!expected_host.empty()) {
+    // Both accept a name or an IP address.
+    DRIFTLESS_CHECK(SSL_set1_host(tls_socket.native_handle(), expected_host.c_str()) == 1);
+    SSL_set_tlsext_host_name(tls_socket.native_handle(), expected_host.c_str());
+  }
+  handshake->timer.async_wait([handshake](SystemError) {
+    if (handshake->stream) {
+      handshake->stream->close();
+    }
+  });
+  tls_socket.async_handshake(
+      expected_host.empty() ? TlsSocket::server : TlsSocket::client,
+      [handshake, on_opened = std::move(on_opened)](SystemError error) mutable {
+        auto stream = std::move(handshake->stream);
+        handshake->timer.cancel();
+        if (!error) {
+          on_opened(std::move(stream));
+          return;
+        }
+        const auto verification = SSL_get_verify_result(stream->get_socket().native_handle());
+        on_opened(make_error(
+            ErrorCode::kUnavailable, "TLS handshake failed: {}",
+            verification == X509_V_OK ? error.message() : X509_verify_cert_error_string(verification)));
+      });
+}
+
 class Connector : public std::enable_shared_from_this<Connector> {
  public:
-  Connector(asio::io_context& context, StreamCallback on_connected)
+  Connector(asio::io_context& context, TlsContextPointer tls, StreamCallback on_connected)
       : resolver_(context),
         socket_(context),
         timer_(context, kConnectTimeout),
+        tls_(std::move(tls)),
         on_connected_(std::move(on_connected)) {}
 
   void start(const HostAndPort& address) {
+    host_ = address.host;
     auto self = shared_from_this();
     timer_.async_wait([self](SystemError) { self->finish(asio::error::timed_out); });
     resolver_.async_resolve(address.host, address.port, tcp::resolver::numeric_service,
@@ -111,20 +170,25 @@ class Connector : public std::enable_shared_from_this<Connector> {
       on_connected(make_stream_error(error));
       return;
     }
-    configure_socket(socket_);
-    on_connected(std::make_unique<SocketStream<tcp::socket>>(std::move(socket_)));
+    open_stream(std::move(socket_), tls_, host_, std::move(on_connected));
   }
 
   tcp::resolver resolver_;
   tcp::socket socket_;
   asio::steady_timer timer_;
+  TlsContextPointer tls_;
+  std::string host_;
   StreamCallback on_connected_;
 };
 
 // Runs on loops[0].
 struct AcceptLoop : std::enable_shared_from_this<AcceptLoop> {
-  AcceptLoop(std::vector<EventLoop*> event_loops, Listener::Acceptor on_accepted)
-      : loops(std::move(event_loops)), acceptor(std::move(on_accepted)), socket(loops[0]->get_context()) {}
+  AcceptLoop(std::vector<EventLoop*> event_loops, TlsContextPointer tls_context,
+             Listener::Acceptor on_accepted)
+      : loops(std::move(event_loops)),
+        tls(std::move(tls_context)),
+        acceptor(std::move(on_accepted)),
+        socket(loops[0]->get_context()) {}
 
   void accept_next() {
     const size_t loop_index = accepted_count++ % loops.size();
@@ -137,16 +201,20 @@ struct AcceptLoop : std::enable_shared_from_this<AcceptLoop> {
         self->loops[0]->post_after(kAcceptRetryDelay, [self] { self->accept_next(); });
         return;
       }
-      configure_socket(peer);
-      self->loops[loop_index]->dispatch(
-          [acceptor = self->acceptor, loop_index, peer = std::move(peer)]() mutable {
-            acceptor(loop_index, std::make_unique<SocketStream<tcp::socket>>(std::move(peer)));
-          });
+      self->loops[loop_index]->dispatch([tls = self->tls, acceptor = self->acceptor, loop_index,
+                                         peer = std::move(peer)]() mutable {
+        open_stream(std::move(peer), tls, "", [acceptor, loop_index](Result<std::unique_ptr<Stream>> stream) {
+          if (stream) {
+            acceptor(loop_index, std::move(*stream));
+          }
+        });
+      });
       self->accept_next();
     });
   }
 
   std::vector<EventLoop*> loops;
+  TlsContextPointer tls;
   Listener::Acceptor acceptor;
   tcp::acceptor socket;
   size_t accepted_count = 0;
@@ -191,7 +259,13 @@ Result<HostAndPort> split_address(std::string_view address) {
   return HostAndPort{std::string(host), std::string(port)};
 }
 
-void connect_stream(EventLoop& loop, const std::string& address, TlsContextPointer /*tls*/,
+bool is_loopback_host(const std::string& host) {
+  SystemError error;
+  const auto address = asio::ip::make_address(host, error);
+  return error ? host == "localhost" : address.is_loopback();
+}
+
+void connect_stream(EventLoop& loop, const std::string& address, TlsContextPointer tls,
                     StreamCallback on_connected) {
   const auto parts = split_address(address);
   if (!parts) {
@@ -200,14 +274,14 @@ void connect_stream(EventLoop& loop, const std::string& address, TlsContextPoint
     });
     return;
   }
-  std::make_shared<Connector>(loop.get_context(), std::move(on_connected))->start(*parts);
+  std::make_shared<Connector>(loop.get_context(), std::move(tls), std::move(on_connected))->start(*parts);
 }
 
 Result<std::unique_ptr<Listener>> Listener::create(const std::string& address, std::vector<EventLoop*> loops,
-                                                   TlsContextPointer /*tls*/, Acceptor acceptor) {
+                                                   TlsContextPointer tls, Acceptor acceptor) {
   const auto parts = split_address(address);
   DRIFTLESS_RETURN_IF_ERROR(parts);
-  auto accept_loop = std::make_shared<AcceptLoop>(std::move(loops), std::move(acceptor));
+  auto accept_loop = std::make_shared<AcceptLoop>(std::move(loops), std::move(tls), std::move(acceptor));
   try {
     asio::io_context& context = accept_loop->loops[0]->get_context();
     const auto endpoints =

@@ -25,6 +25,9 @@ class Stream {
   virtual void write(std::string_view head, std::string_view body, Callback<void(Status)> on_written) = 0;
   // Fails the operations in progress.
   virtual void close() = 0;
+
+  // Whether the peer has presented a certificate that the TLS context's authority has signed.
+  virtual bool has_peer_certificate() = 0;
 };
 
 // Connects to "host:port". Runs on_connected later, on the loop's thread, where this must be called too.
@@ -52,5 +55,8 @@ struct HostAndPort {
 };
 
 [[nodiscard]] Result<HostAndPort> split_address(std::string_view address);
+
+// Whether host is "localhost" or a literal loopback address.
+bool is_loopback_host(const std::string& host);
 
 }  // namespace driftless

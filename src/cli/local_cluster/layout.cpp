@@ -7,6 +7,7 @@
 
 #include "common/hash.h"
 #include "common/thread_pool.h"
+#include "rpc/transport_security.h"
 
 namespace driftless {
 namespace {
@@ -34,6 +35,11 @@ Status check_options(const LocalClusterOptions& options, const std::optional<Man
   if (!previous) {
     return {};
   }
+  if (options.uses_tls != previous->options.uses_tls) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--tls cannot change for the cluster in {}: restore a backup into a new one",
+                      options.directory);
+  }
   struct Constraint {
     std::string_view flag;
     uint32_t LocalClusterOptions::*field;
@@ -58,24 +64,35 @@ Status check_options(const LocalClusterOptions& options, const std::optional<Man
 }
 
 Arguments make_etcd_arguments(const Manifest& manifest, const ProcessEntry& process) {
+  const std::string url_prefix = manifest.options.get_url_prefix();
   std::vector<std::string> peers;
   for (const ProcessEntry& peer : manifest.processes) {
     if (peer.role == "etcd") {
-      peers.push_back(fmt::format("{}=http://{}", peer.name, make_address(peer.ports[1])));
+      peers.push_back(fmt::format("{}={}{}", peer.name, url_prefix, make_address(peer.ports[1])));
     }
   }
-  const std::string client_url = "http://" + process.address;
-  const std::string peer_url = "http://" + make_address(process.ports[1]);
-  return {"--name=" + process.name,
-          "--data-dir=" + process.data_directory,
-          "--listen-client-urls=" + client_url,
-          "--advertise-client-urls=" + client_url,
-          "--listen-peer-urls=" + peer_url,
-          "--initial-advertise-peer-urls=" + peer_url,
-          "--initial-cluster=" + join_list(peers),
-          fmt::format("--initial-cluster-token={:x}", hash_bytes(manifest.options.directory)),
-          "--pre-vote",
-          "--logger=zap"};
+  const std::string client_url = url_prefix + process.address;
+  const std::string peer_url = url_prefix + make_address(process.ports[1]);
+  Arguments argv{"--name=" + process.name,
+                 "--data-dir=" + process.data_directory,
+                 "--listen-client-urls=" + client_url,
+                 "--advertise-client-urls=" + client_url,
+                 "--listen-peer-urls=" + peer_url,
+                 "--initial-advertise-peer-urls=" + peer_url,
+                 "--initial-cluster=" + join_list(peers),
+                 fmt::format("--initial-cluster-token={:x}", hash_bytes(manifest.options.directory)),
+                 "--pre-vote",
+                 "--logger=zap"};
+  if (manifest.options.uses_tls) {
+    const TlsOptions tls = make_member_tls_options(manifest.options.get_tls_directory());
+    for (const std::string prefix : {"--", "--peer-"}) {
+      append_arguments(
+          argv, {prefix + "client-cert-auth", prefix + "trusted-ca-file=" + tls.authority_file.string(),
+                 prefix + "cert-file=" + tls.certificate_file.string(),
+                 prefix + "key-file=" + tls.key_file.string()});
+    }
+  }
+  return argv;
 }
 
 Arguments make_role_arguments(const Manifest& manifest, const ProcessEntry& process) {
@@ -84,6 +101,9 @@ Arguments make_role_arguments(const Manifest& manifest, const ProcessEntry& proc
   const std::string controllers = join_list(manifest.list_addresses("controller"));
   Arguments argv{process.role, "--name", process.name, "--listen", process.address};
   append_arguments(argv, {"--data-directory", process.data_directory, "--model", get_model_path(options)});
+  if (options.uses_tls) {
+    append_arguments(argv, {"--tls-directory", options.get_tls_directory()});
+  }
   if (process.role == "gateway") {
     append_arguments(argv, {"--rpc-listen", second_address, "--controllers", controllers});
     append_arguments(argv, options.gateway_arguments);
@@ -96,7 +116,7 @@ Arguments make_role_arguments(const Manifest& manifest, const ProcessEntry& proc
     append_arguments(argv, options.node_arguments);
   } else {
     append_arguments(argv, {"--metrics-listen", second_address});
-    append_arguments(argv, {"--etcd", join_list(manifest.list_addresses("etcd", "http://"))});
+    append_arguments(argv, {"--etcd", join_list(manifest.list_addresses("etcd", options.get_url_prefix()))});
     append_arguments(argv, {"--shards", std::to_string(options.shard_count)});
     append_arguments(argv, {"--replicas", std::to_string(options.replica_count)});
     append_arguments(argv, {"--initial-nodes", std::to_string(options.node_count)});

@@ -14,6 +14,7 @@
 #include "common/file.h"
 #include "drift/model_store.h"
 #include "embedding/model_builder.h"
+#include "security/certificates.h"
 
 namespace driftless {
 namespace {
@@ -232,6 +233,10 @@ Result<Manifest> start_cluster(const ClusterUpRequest& request) {
   DRIFTLESS_RETURN_IF_ERROR(prepare_model(request.model_path, *manifest, is_new));
   if (!is_new) {
     DRIFTLESS_RETURN_IF_ERROR(apply_changed_arguments(*directory->manifest, *manifest));
+  }
+  if (const fs::path tls_directory = options.get_tls_directory();
+      options.uses_tls && !fs::exists(tls_directory / kMemberCertificateFile)) {
+    DRIFTLESS_RETURN_IF_ERROR(issue_member_certificate({tls_directory, tls_directory}));
   }
   if (const Status status = run_until_ready(*manifest, request.timeout); !status) {
     if (is_new) {

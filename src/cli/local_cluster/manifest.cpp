@@ -9,7 +9,7 @@ namespace driftless {
 
 BOOST_DESCRIBE_STRUCT(LocalClusterOptions, (),
                       (directory, shard_count, replica_count, node_count, gateway_count, controller_count,
-                       etcd_member_count, base_port, node_thread_count, is_fault_injection_enabled,
+                       etcd_member_count, base_port, node_thread_count, is_fault_injection_enabled, uses_tls,
                        node_arguments, gateway_arguments, controller_arguments))
 BOOST_DESCRIBE_STRUCT(ProcessEntry, (),
                       (name, role, pid, start_token, argv, address, ports, data_directory, log_file))
@@ -61,10 +61,11 @@ Result<std::optional<Manifest>> read_manifest(const std::filesystem::path& direc
 }
 
 Status write_manifest(const Manifest& manifest) {
-  const json::object value{{"format_version", kManifestVersion},
-                           {"gateways", json::value_from(manifest.list_addresses("gateway", "http://"))},
-                           {"processes", json::value_from(manifest.processes)},
-                           {"options", json::value_from(manifest.options)}};
+  const json::object value{
+      {"format_version", kManifestVersion},
+      {"gateways", json::value_from(manifest.list_addresses("gateway", manifest.options.get_url_prefix()))},
+      {"processes", json::value_from(manifest.processes)},
+      {"options", json::value_from(manifest.options)}};
   return write_file_atomically(std::filesystem::path(manifest.options.directory) / kManifestFileName,
                                json::serialize(value) + "\n");
 }

@@ -24,9 +24,13 @@ struct LocalClusterOptions {
   uint32_t base_port = 7700;
   uint32_t node_thread_count = 0;  // Zero divides the cores among the nodes.
   bool is_fault_injection_enabled = false;
+  bool uses_tls = false;
   std::vector<std::string> node_arguments;
   std::vector<std::string> gateway_arguments;
   std::vector<std::string> controller_arguments;
+
+  std::string get_url_prefix() const { return uses_tls ? "https://" : "http://"; }
+  std::filesystem::path get_tls_directory() const { return std::filesystem::path(directory) / "tls"; }
 
   bool operator==(const LocalClusterOptions&) const = default;
 };

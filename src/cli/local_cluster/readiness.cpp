@@ -10,11 +10,19 @@ constexpr Duration kProbeTimeout = std::chrono::seconds(2);
 
 }  // namespace
 
+// The processes report unusable certificates themselves, when they exit.
+ReadinessProbe::ReadinessProbe(const Manifest& manifest)
+    : manifest_(manifest),
+      tls_(manifest.options.uses_tls
+               ? load_tls_context(make_member_tls_options(manifest.options.get_tls_directory()))
+                     .value_or(nullptr)
+               : nullptr) {}
+
 std::string ReadinessProbe::check_http(const ProcessEntry& process, const std::string& target) {
-  const auto response =
-      HttpClient::create(loop_, "http://" + process.address).and_then([&](const auto& client) {
-        return client->send_blocking({.target = target}, kProbeTimeout);
-      });
+  const auto response = HttpClient::create(loop_, manifest_.options.get_url_prefix() + process.address, tls_)
+                            .and_then([&](const auto& client) {
+                              return client->send_blocking({.target = target}, kProbeTimeout);
+                            });
   if (!response) {
     return fmt::format("{} does not answer: {}", process.name, response.error().message);
   }

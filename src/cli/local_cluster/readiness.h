@@ -12,7 +12,7 @@ namespace driftless {
 // The methods block, and return the first condition that does not hold yet, or an empty string.
 class ReadinessProbe {
  public:
-  explicit ReadinessProbe(const Manifest& manifest) : manifest_(manifest) {}
+  explicit ReadinessProbe(const Manifest& manifest);
   ~ReadinessProbe() { loop_.stop(); }
 
   // Whether the process answers requests. It need not have reached any other process.
@@ -25,8 +25,9 @@ class ReadinessProbe {
   std::string check_http(const ProcessEntry& process, const std::string& target);
 
   const Manifest& manifest_;
+  TlsContextPointer tls_;
   EventLoop loop_{"readiness"};
-  RpcClient rpc_{loop_};
+  RpcClient rpc_{loop_, tls_};
 };
 
 }  // namespace driftless

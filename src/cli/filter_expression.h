@@ -1,0 +1,16 @@
+// Filters as the command line spells them.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "common/json.h"
+
+namespace driftless {
+
+// Each expression is a field, one of = != < <= > >=, and a value. Several = or != of one field form a list.
+// Returns the API's filter object. flag names the option in error messages.
+[[nodiscard]] Result<boost::json::object> parse_filter_expressions(
+    std::string_view flag, const std::vector<std::string>& expressions);
+
+}  // namespace driftless

@@ -1,0 +1,34 @@
+// Decides on whose behalf a request runs. docs/security.md states the rules.
+#pragma once
+
+#include <filesystem>
+
+#include "gateway/key_cache.h"
+#include "gateway/router.h"
+#include "security/audit_log.h"
+
+namespace driftless {
+
+struct AccessOptions {
+  std::filesystem::path audit_directory;
+  // With TLS, a cluster needs credentials even before it has an API key.
+  bool uses_tls = false;
+  bool listens_on_loopback = true;
+};
+
+// Thread-safe.
+class AccessControl {
+ public:
+  AccessControl(AccessOptions options, const KeyCache& keys)
+      : options_(std::move(options)), keys_(keys), audit_log_(options_.audit_directory) {}
+
+  // The router's authorizer.
+  [[nodiscard]] Result<Caller> authorize_request(const HttpRequest& request, Role required_role);
+
+ private:
+  const AccessOptions options_;
+  const KeyCache& keys_;
+  AuditLog audit_log_;
+};
+
+}  // namespace driftless

@@ -1,0 +1,67 @@
+// A gateway's copy of the API keys, and the protocol that bounds how stale it can be.
+#pragma once
+
+#include <optional>
+#include <shared_mutex>
+#include <string>
+#include <vector>
+
+#include "metadata/control_client.h"
+#include "rpc/client.h"
+#include "security/key_table.h"
+
+namespace driftless {
+
+// Polls the controller for changes. It also exchanges the table's revision with other members, so that a
+// gateway that is cut off from the controllers notices a change that it cannot fetch, and stops accepting
+// keys. While nothing changes, it works without the controllers. Thread-safe.
+class KeyCache {
+ public:
+  // Stop loop and control_client before destroying this object.
+  KeyCache(std::string own_name, EventLoop& loop, ControlClient& control_client, TlsContextPointer tls);
+
+  void register_methods(RpcServer& server);
+
+  // Fetches the changes that were committed before this call. on_done runs on the loop.
+  void refresh(Callback<void(Status)> on_done = nullptr);
+
+  // Commits a change, and tells the other members. on_done gets the names of the gateways that have not
+  // confirmed it, and runs on the loop.
+  void commit_change(proto::KeyTableRequest change, Callback<void(Result<std::vector<std::string>>)> on_done);
+
+  // Returns read(table), or kUnavailable if the table is not loaded or may be stale.
+  template <typename Reader>
+  [[nodiscard]] auto read_table(Reader read) const {
+    const std::shared_lock lock(mutex_);
+    return check_freshness().map([&] { return read(table_); });
+  }
+
+ private:
+  Status check_freshness() const;  // Requires mutex_.
+
+  // These run on the loop.
+  void start_fetch();
+  void exchange_revision(const std::string& address);
+  void poll_members();
+  void announce_change(uint64_t revision, Callback<void(Result<std::vector<std::string>>)> on_done);
+
+  const std::string own_name_;
+  EventLoop& loop_;
+  ControlClient& control_client_;
+  RpcClient rpc_;
+
+  // Written on the loop under the exclusive lock, and read elsewhere under the shared lock.
+  mutable std::shared_mutex mutex_;
+  KeyTable table_;
+  bool is_loaded_ = false;
+  TimePoint confirmation_time_;  // When the last request was sent whose reply showed no newer revision.
+  std::optional<TimePoint> stale_since_;  // When a member first reported a newer revision.
+
+  // Used on the loop only.
+  bool is_fetching_ = false;
+  std::vector<Callback<void(Status)>> refresh_waiters_;
+  uint64_t fetched_term_ = 0;
+  size_t next_peer_index_ = 0;
+};
+
+}  // namespace driftless

@@ -1,0 +1,69 @@
+#include "common/hash.h"
+#include "common/json.h"
+#include "gateway/key_cache.h"
+#include "gateway/routes.h"
+#include "security/api_key.h"
+#include "security/audit_log.h"
+
+namespace driftless {
+namespace {
+
+namespace json = boost::json;
+
+// Responds with body and the field unconfirmed_gateways.
+void commit_and_respond(KeyCache& keys, proto::KeyTableRequest change, json::object body,
+                        HttpResponder respond) {
+  keys.commit_change(std::move(change), [body = std::move(body), respond = std::move(respond)](
+                                            Result<std::vector<std::string>> unconfirmed_names) mutable {
+    respond(make_json_response(unconfirmed_names.map([&](const std::vector<std::string>& names) {
+      body["unconfirmed_gateways"] = json::value_from(names);
+      return json::serialize(body);
+    })));
+  });
+}
+
+void handle_create(KeyCache& keys, const ApiRequest& request, HttpResponder respond) {
+  Result<proto::ApiKey> key = parse_key_definition(request.http.body);
+  if (!key) {
+    respond(make_error_response(key.error()));
+    return;
+  }
+  json::object body = format_key(*key);
+  if (request.caller.audit) {
+    request.caller.audit->add_json("created_key", json::serialize(body));
+  }
+  const std::string secret = generate_key_secret();
+  body["secret"] = secret;
+  key->set_secret_sha256(compute_sha256(secret));
+  proto::KeyTableRequest change;
+  *change.mutable_created_key() = std::move(*key);
+  commit_and_respond(keys, std::move(change), std::move(body), std::move(respond));
+}
+
+void handle_revoke(KeyCache& keys, const ApiRequest& request, HttpResponder respond) {
+  const std::string name = make_printable(request.path_parameter);
+  proto::KeyTableRequest change;
+  change.set_revoked_name(name);
+  commit_and_respond(keys, std::move(change), {{"name", name}, {"revoked", true}}, std::move(respond));
+}
+
+void handle_list(KeyCache& keys, const ApiRequest& /*request*/, HttpResponder respond) {
+  respond(make_json_response(keys.read_table([](const KeyTable& table) {
+    json::array entries;
+    for (const auto& [name, key] : table.get_keys()) {
+      entries.push_back(format_key(key));
+    }
+    return json::serialize(json::object{{"keys", std::move(entries)}});
+  })));
+}
+
+}  // namespace
+
+void add_key_routes(Router& router, KeyCache& keys) {
+  router.add_route({"POST", "/v1/keys", Role::kAdmin, std::bind_front(handle_create, std::ref(keys))});
+  router.add_route({"GET", "/v1/keys", Role::kAdmin, std::bind_front(handle_list, std::ref(keys))});
+  router.add_route(
+      {"DELETE", "/v1/keys/{name}", Role::kAdmin, std::bind_front(handle_revoke, std::ref(keys))});
+}
+
+}  // namespace driftless

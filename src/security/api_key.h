@@ -1,0 +1,30 @@
+// API keys in the form that POST /v1/keys takes and GET /v1/keys returns.
+#pragma once
+
+#include <boost/json/fwd.hpp>
+#include <string>
+#include <string_view>
+
+#include "common/result.h"
+#include "proto/access.pb.h"
+
+namespace driftless {
+
+inline constexpr uint32_t kApiKeyFormatVersion = 1;
+
+// Returns a new secret with 256 random bits. A hash without salt or stretching protects such a secret.
+std::string generate_key_secret();
+
+// Parses {"name", "role", "allow", "deny"}. The result has no secret and no revision.
+[[nodiscard]] Result<proto::ApiKey> parse_key_definition(std::string_view body);
+
+// Returns the same fields and "revoked", but nothing about the secret.
+boost::json::object format_key(const proto::ApiKey& key);
+
+std::string_view get_role_name(proto::KeyRole role);
+
+// Returns the filter, in JSON, of the passages that match the key's allow filter and have none of its
+// denied values. It is empty for an unrestricted key. key comes from parse_key_definition.
+std::string build_mandatory_filter(const proto::ApiKey& key);
+
+}  // namespace driftless

@@ -1,0 +1,46 @@
+// The audit log: one JSON line per authenticated request. docs/security.md specifies it.
+#pragma once
+
+#include <cstdio>
+#include <filesystem>
+#include <memory>
+#include <mutex>
+#include <string>
+
+#include "http/message.h"
+
+namespace driftless {
+
+// Appends to one file per UTC day. Thread-safe.
+class AuditLog {
+ public:
+  explicit AuditLog(std::filesystem::path directory) : directory_(std::move(directory)) {}
+
+  // fields is a sequence of `,"name":value`. On success, the line has reached the operating system.
+  [[nodiscard]] Status append_line(std::string_view fields);
+
+ private:
+  const std::filesystem::path directory_;
+  std::mutex mutex_;
+  std::string open_date_;
+  std::unique_ptr<FILE, int (*)(FILE*)> file_{nullptr, std::fclose};
+};
+
+// The line of one request in progress. Used by one thread at a time.
+class AuditRecord {
+ public:
+  AuditRecord(AuditLog& log, std::string_view key_name, const HttpRequest& request);
+
+  void add_string(std::string_view name, std::string_view value);
+  void add_json(std::string_view name, std::string_view json);
+
+  // Writes the line, and returns response. If that fails, it returns an error response instead, so that
+  // nothing is disclosed without a record.
+  HttpResponse finish(HttpResponse response);
+
+ private:
+  AuditLog& log_;
+  std::string fields_;
+};
+
+}  // namespace driftless

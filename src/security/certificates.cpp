@@ -1,0 +1,149 @@
+#include "security/certificates.h"
+
+#include <openssl/pem.h>
+#include <openssl/x509v3.h>
+
+#include <algorithm>
+#include <memory>
+
+#include "common/file.h"
+#include "common/hash.h"
+#include "rpc/transport_security.h"
+
+namespace driftless {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr int kAuthorityValidityDays = 3650;
+// Lets a machine whose clock is behind accept a new certificate.
+constexpr int kBackdatingSeconds = 3600;
+
+template <typename Object>
+using Handle = std::unique_ptr<Object, void (*)(Object*)>;
+
+struct Identity {
+  Handle<EVP_PKEY> key{nullptr, EVP_PKEY_free};
+  Handle<X509> certificate{nullptr, X509_free};
+};
+
+using Extensions = std::vector<std::pair<int, std::string>>;
+
+// issuer is null for a self-signed certificate.
+Identity create_identity(const std::string& common_name, int validity_days, Extensions extensions,
+                         const Identity* issuer) {
+  Identity identity;
+  identity.key.reset(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"));
+  identity.certificate.reset(X509_new());
+  issuer = issuer == nullptr ? &identity : issuer;
+  X509* certificate = identity.certificate.get();
+  X509_set_version(certificate, X509_VERSION_3);
+  ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), hash_bytes(generate_random_bytes(16)));
+  X509_time_adj_ex(X509_getm_notBefore(certificate), 0, -kBackdatingSeconds, nullptr);
+  X509_time_adj_ex(X509_getm_notAfter(certificate), validity_days, 0, nullptr);
+  X509_NAME_add_entry_by_txt(X509_get_subject_name(certificate), "CN", MBSTRING_ASC,
+                             reinterpret_cast<const unsigned char*>(common_name.c_str()), -1, -1, 0);
+  X509_set_issuer_name(certificate, X509_get_subject_name(issuer->certificate.get()));
+  X509_set_pubkey(certificate, identity.key.get());
+
+  X509V3_CTX context{};
+  X509V3_set_ctx(&context, issuer->certificate.get(), certificate, nullptr, nullptr, 0);
+  extensions.insert(extensions.end(),
+                    {{NID_subject_key_identifier, "hash"}, {NID_authority_key_identifier, "keyid:always"}});
+  for (const auto& [name, value] : extensions) {
+    const Handle<X509_EXTENSION> extension(X509V3_EXT_conf_nid(nullptr, &context, name, value.c_str()),
+                                           X509_EXTENSION_free);
+    DRIFTLESS_CHECK(extension && X509_add_ext(certificate, extension.get(), -1) == 1);
+  }
+  DRIFTLESS_CHECK(X509_sign(certificate, issuer->key.get(), EVP_sha256()) > 0);
+  return identity;
+}
+
+template <typename Encoder>
+Status write_pem_file(const fs::path& path, Encoder encode) {
+  const Handle<BIO> buffer(BIO_new(BIO_s_mem()), BIO_free_all);
+  DRIFTLESS_CHECK(encode(buffer.get()) == 1);
+  char* data = nullptr;
+  const size_t size_bytes = BIO_get_mem_data(buffer.get(), &data);
+  return write_file_atomically(path, {data, size_bytes});
+}
+
+Status write_certificate(const Identity& identity, const fs::path& path) {
+  DRIFTLESS_RETURN_IF_ERROR(write_pem_file(
+      path, [&](BIO* output) { return PEM_write_bio_X509(output, identity.certificate.get()); }));
+  fs::permissions(path, fs::perms::group_read | fs::perms::others_read, fs::perm_options::add);
+  return {};
+}
+
+Status write_identity(const Identity& identity, const fs::path& certificate_path, const fs::path& key_path) {
+  DRIFTLESS_RETURN_IF_ERROR(write_pem_file(key_path, [&](BIO* output) {
+    return PEM_write_bio_PrivateKey(output, identity.key.get(), nullptr, nullptr, 0, nullptr, nullptr);
+  }));
+  return write_certificate(identity, certificate_path);
+}
+
+Result<Identity> load_or_create_authority(const fs::path& directory) {
+  const fs::path certificate_path = directory / kAuthorityCertificateFile;
+  const fs::path key_path = directory / kAuthorityKeyFile;
+  if (!fs::exists(certificate_path) && !fs::exists(key_path)) {
+    Identity authority = create_identity(
+        "Driftless authority " + encode_hex(generate_random_bytes(4)), kAuthorityValidityDays,
+        {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"}, {NID_key_usage, "critical,keyCertSign"}},
+        nullptr);
+    DRIFTLESS_RETURN_IF_ERROR(write_identity(authority, certificate_path, key_path));
+    return authority;
+  }
+  const auto open_file = [](const fs::path& path) {
+    return Handle<BIO>(BIO_new_file(path.c_str(), "r"), BIO_free_all);
+  };
+  Identity authority;
+  authority.certificate.reset(
+      PEM_read_bio_X509(open_file(certificate_path).get(), nullptr, nullptr, nullptr));
+  authority.key.reset(PEM_read_bio_PrivateKey(open_file(key_path).get(), nullptr, nullptr, nullptr));
+  if (!authority.certificate || !authority.key ||
+      X509_check_private_key(authority.certificate.get(), authority.key.get()) != 1) {
+    return make_error(ErrorCode::kInvalidArgument, "{} and {} are not a readable certificate and its key",
+                      certificate_path.string(), key_path.string());
+  }
+  return authority;
+}
+
+Result<std::string> format_alternative_names(const std::vector<std::string>& hosts) {
+  std::string names = "DNS:localhost,IP:127.0.0.1,IP:::1";
+  for (const std::string& host : hosts) {
+    const bool is_address =
+        Handle<ASN1_OCTET_STRING>(a2i_IPADDRESS(host.c_str()), ASN1_OCTET_STRING_free) != nullptr;
+    const auto is_name_character = [](unsigned char character) {
+      return std::isalnum(character) != 0 ||
+             std::string_view("-._*").find(character) != std::string_view::npos;
+    };
+    if (!is_address && (host.empty() || !std::ranges::all_of(host, is_name_character))) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "host must be a DNS name or an IP address, without a port, got \"{}\"", host);
+    }
+    names += (is_address ? ",IP:" : ",DNS:") + host;
+  }
+  return names;
+}
+
+}  // namespace
+
+Status issue_member_certificate(const CertificateRequest& request) {
+  const auto alternative_names = format_alternative_names(request.hosts);
+  DRIFTLESS_RETURN_IF_ERROR(alternative_names);
+  fs::create_directories(request.authority_directory);
+  const auto authority = load_or_create_authority(request.authority_directory);
+  DRIFTLESS_RETURN_IF_ERROR(authority);
+  const Identity member = create_identity("Driftless member", request.validity_days,
+                                          {{NID_basic_constraints, "critical,CA:FALSE"},
+                                           {NID_key_usage, "critical,digitalSignature"},
+                                           {NID_ext_key_usage, "serverAuth,clientAuth"},
+                                           {NID_subject_alt_name, *alternative_names}},
+                                          &*authority);
+  const fs::path& directory = request.output_directory;
+  fs::create_directories(directory);
+  DRIFTLESS_RETURN_IF_ERROR(write_certificate(*authority, directory / kAuthorityCertificateFile));
+  return write_identity(member, directory / kMemberCertificateFile, directory / kMemberKeyFile);
+}
+
+}  // namespace driftless

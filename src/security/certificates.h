@@ -1,0 +1,24 @@
+// Issues the certificates for TLS between the members of a cluster, etcd and clients.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "common/result.h"
+
+namespace driftless {
+
+struct CertificateRequest {
+  // Holds the authority's certificate and key, which are created if both are absent.
+  std::filesystem::path authority_directory;
+  // Becomes a TLS directory: the authority's certificate, and a new member certificate and key.
+  std::filesystem::path output_directory;
+  // The names and IP addresses of the machine. Its loopback names are added.
+  std::vector<std::string> hosts;
+  int validity_days = 825;
+};
+
+[[nodiscard]] Status issue_member_certificate(const CertificateRequest& request);
+
+}  // namespace driftless

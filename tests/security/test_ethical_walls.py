@@ -1,0 +1,130 @@
+"""A restricted key learns nothing about the passages behind its wall."""
+
+import pytest
+from support.client import encode_json_lines
+
+pytestmark = pytest.mark.xdist_group("ethical_walls")
+
+TEXT = "The supplier shall indemnify the buyer."
+VISIBLE = [{"id": f"visible-{index}", "text": TEXT, "metadata": {"office": "paris"}} for index in range(5)]
+HIDDEN_METADATA = [
+    {"office": "paris", "client": "acme"},
+    {"office": "paris", "client": ["other", "acme"]},
+    {"office": "paris", "matter": 7},
+    {"office": "london"},
+    {},
+]
+HIDDEN = [
+    {
+        "id": f"hidden-{index}",
+        "text": TEXT if index % 2 else f"{TEXT} Secret {index}.",
+        "metadata": HIDDEN_METADATA[index % 5],
+    }
+    for index in range(100)
+]
+
+
+@pytest.fixture(scope="module")
+def walled(secured):
+    """The client of a write key that sees VISIBLE and not HIDDEN."""
+    secured.admin.load_passages(VISIBLE + HIDDEN)
+    walls = {"allow": {"office": "paris"}, "deny": {"client": "acme", "matter": [7, 8]}}
+    return secured.connect(secured.create_key("walled", "write", **walls))
+
+
+def list_ids(answer):
+    return [hit["id"] for hit in answer["hits"]]
+
+
+def list_numbers(value, name=""):
+    """Return (field name, number) for each number in a JSON value."""
+    if isinstance(value, dict):
+        return [pair for key, member in value.items() for pair in list_numbers(member, key)]
+    if isinstance(value, list):
+        return [pair for element in value for pair in list_numbers(element, name)]
+    return [(name, value)] if isinstance(value, int | float) else []
+
+
+def test_wall_applies_before_top_k(walled):
+    assert list_ids(walled.search(HIDDEN[0]["text"], k=5)) == [passage["id"] for passage in VISIBLE]
+
+
+@pytest.mark.parametrize(
+    "request_filter",
+    [{"client": "acme"}, {"office": "london"}, {"office": {"none_of": "paris"}}, [{"matter": {"gte": 0}}]],
+    ids=str,
+)
+def test_request_filter_cannot_widen_the_wall(walled, request_filter):
+    assert walled.search(TEXT, filter=request_filter)["hits"] == []
+
+
+def test_collapse_counts_only_visible_copies(secured, walled):
+    assert [hit["copy_count"] for hit in walled.search(TEXT, collapse=True)["hits"]] == [5]
+    assert secured.admin.search(TEXT, collapse=True)["hits"][0]["copy_count"] == 55
+
+
+def test_paging_ends_with_the_visible_passages(secured, walled):
+    first_page = walled.search(TEXT, k=3)
+    last_page = walled.search(TEXT, k=3, cursor=first_page["next_cursor"])
+    assert len(last_page["hits"]) == 2 and last_page["next_cursor"] is None
+    admin_cursor = secured.admin.search(TEXT, k=1)["next_cursor"]
+    assert list_ids(walled.search(TEXT, cursor=admin_cursor)) == [passage["id"] for passage in VISIBLE]
+
+
+def test_get_treats_hidden_passage_as_unknown(walled):
+    unknown_message = walled.send_request("GET", "/v1/passages/hidden-x").expect_error(404)
+    for index in range(5):
+        message = walled.send_request("GET", f"/v1/passages/hidden-{index}").expect_error(404)
+        assert message == unknown_message.replace("hidden-x", f"hidden-{index}")
+
+
+def test_writes_cannot_change_or_create_hidden_passages(secured, walled):
+    visible_body = {"text": "changed", "metadata": {"office": "paris"}}
+    walled.send_request("PUT", "/v1/passages/hidden-0", visible_body).expect_error(403)
+    walled.send_request("DELETE", "/v1/passages/hidden-1").expect_error(403)
+    walled.send_request(
+        "PUT", "/v1/passages/new", {"text": "new", "metadata": {"office": "london"}}
+    ).expect_error(403)
+    lines = [
+        {"id": "hidden-2"} | visible_body,
+        {"id": "hidden-3", "delete": True},
+        {"id": "new", "text": "new"},
+        VISIBLE[0],
+    ]
+    response = walled.send_request("POST", "/v1/bulk", encode_json_lines(lines))
+    assert [(error["line"], error["status"]) for error in response.expect_json()["errors"]] == [
+        (1, 403),
+        (2, 403),
+        (3, 403),
+    ]
+    assert b"acme" not in response.body and b"Secret" not in response.body
+    for passage in HIDDEN[:4]:
+        assert secured.admin.get_passage(passage["id"])["text"] == passage["text"]
+    secured.admin.send_request("GET", "/v1/passages/new").expect_error(404)
+
+
+def test_versions_do_not_reveal_the_number_of_writes(walled):
+    assert walled.put_passage("visible-0", TEXT, {"office": "paris"}) is None
+    assert walled.delete_passage("unknown") is None
+    assert walled.get_passage("visible-0")["version"] is None
+    assert {hit["version"] for hit in walled.search(TEXT)["hits"]} == {None}
+
+
+def test_no_other_endpoint_reveals_content_or_counts(secured, walled):
+    fault = {"kind": "scale", "shard": 0, "replica": 0, "magnitude": 0.02, "stored_fraction": 1}
+    secured.admin.send_request("POST", "/v1/faults", fault).expect_json()
+    paths = secured.admin.send_request("GET", "/openapi.json").expect_json()["paths"]
+    readable_paths = [path for path, methods in paths.items() if "get" in methods and "{" not in path]
+    assert {"/v1/cluster", "/v1/incidents", "/metrics", "/v1/keys"} <= set(readable_paths)
+    for path in readable_paths:
+        response = walled.send_request("GET", path)
+        assert b"hidden-" not in response.body and b"Secret 0" not in response.body, path
+        if path in ("/v1/cluster", "/v1/incidents"):
+            counts = {
+                name
+                for name, _ in list_numbers(response.expect_json())
+                if name.endswith(("_count", "_seconds"))
+            }
+            assert counts <= {"drift_alarm_count", "replica_count"}, path
+        elif path == "/metrics" or path.startswith("/v1/"):
+            response.expect_error(403)
