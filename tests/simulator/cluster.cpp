@@ -14,6 +14,17 @@ size_t count_voters_missing_from(const MemberList& members, const MemberList& ot
   });
 }
 
+std::string describe_configuration(const proto::ShardConfiguration& configuration) {
+  std::string text = fmt::format("epoch={} activated={} primary={}", configuration.epoch(),
+                                 configuration.activated().epoch(), configuration.primary());
+  for (const auto& member : configuration.members()) {
+    const char* role = member.is_voter() ? "voter" : "non-voter";
+    text +=
+        fmt::format(" {}/{}:{}", member.node(), member.incarnation(), member.is_in_sync() ? "in-sync" : role);
+  }
+  return text;
+}
+
 }  // namespace
 
 Statistics& Statistics::operator+=(const Statistics& other) {
@@ -37,24 +48,24 @@ Cluster::Cluster(const ClusterOptions& options)
   for (size_t index = 0; index < options.node_count; ++index) {
     const std::string& name = node_names_.emplace_back(1, static_cast<char>('a' + index));
     nodes_.try_emplace(name, *this, name).first->second.start_process();
-    if (index < options.replica_count) {
-      desired_nodes_.push_back(name);
-    }
   }
-  configuration_ = create_initial_configuration(ShardId{0}, desired_nodes_);
+  configuration_ = create_initial_configuration(
+      ShardId{0}, {node_names_.begin(), node_names_.begin() + static_cast<ptrdiff_t>(options.replica_count)});
   for (size_t index = 0; index < options.controller_count; ++index) {
-    controllers_.emplace_back(*this, fmt::format("controller-{}", index));
+    controller_names_.push_back(fmt::format("controller-{}", index));
   }
+  control_plane_ =
+      options.has_coordinator ? create_coordinator_control_plane(*this) : create_planner_control_plane(*this);
 }
 
 void Cluster::set_desired_nodes(std::vector<std::string> nodes) {
   scheduler_.write_trace("desired nodes: {}", fmt::format("{}", fmt::join(nodes, ", ")));
-  desired_nodes_ = std::move(nodes);
+  control_plane_->set_desired_nodes(std::move(nodes));
 }
 
 bool Cluster::is_settled() {
   const auto& members = configuration_.members();
-  return is_converged(configuration_, desired_nodes_) &&
+  return is_converged(configuration_, get_desired_nodes()) &&
          std::all_of(members.begin(), members.end(), [&](const auto& member) {
            const Replica* replica = get_node(member.node()).get_replica();
            return replica != nullptr && replica->get_report().incarnation() == member.incarnation() &&
@@ -91,9 +102,9 @@ void Cluster::replace_disk(const std::string& node, const DiskImage& image) {
 }
 
 void Cluster::cut_controller_links(const std::string& node) {
-  for (const auto& controller : controllers_) {
-    network_.cut_link(node, controller.get_name());
-    network_.cut_link(controller.get_name(), node);
+  for (const auto& controller : controller_names_) {
+    network_.cut_link(node, controller);
+    network_.cut_link(controller, node);
   }
 }
 
@@ -109,21 +120,13 @@ void Cluster::isolate_nodes(const std::vector<std::string>& nodes) {
   }
 }
 
-void Cluster::send_heartbeat(const std::string& node, const std::optional<proto::ReplicaReport>& report) {
-  for (auto& controller : controllers_) {
-    network_.send_packet(node, controller.get_name(),
-                         [&controller, node, report] { controller.receive_heartbeat(node, report); });
+void Cluster::record_configuration(const proto::ShardConfiguration& configuration) {
+  if (scheduler_.is_tracing()) {
+    scheduler_.write_trace("etcd: {}", describe_configuration(configuration));
   }
-}
-
-void Cluster::compare_and_swap(const proto::ShardConfiguration& expected, const ShardPlan& plan) {
-  if (is_newer(configuration_, expected)) {
-    return;
-  }
-  scheduler_.write_trace("etcd: {}", plan.reason);
-  check_transition(*plan.configuration);
-  statistics_.epoch_count += is_activated(*plan.configuration) ? 0 : 1;
-  configuration_ = *plan.configuration;
+  check_transition(configuration);
+  statistics_.epoch_count += is_activated(configuration) ? 0 : 1;
+  configuration_ = configuration;
   if (!is_activated(configuration_)) {
     return;
   }

@@ -1,7 +1,6 @@
 // One shard on simulated nodes, controllers and etcd. Any call that advances time may throw Violation.
 #pragma once
 
-#include <deque>
 #include <functional>
 #include <map>
 #include <optional>
@@ -10,14 +9,12 @@
 
 #include "replication/planner.h"
 #include "simulator/checker.h"
-#include "simulator/controller.h"
+#include "simulator/control_plane.h"
 #include "simulator/network.h"
 #include "simulator/node.h"
 #include "simulator/scheduler.h"
 
 namespace driftless::simulator {
-
-inline constexpr const char* kEtcdName = "etcd";
 
 struct ClusterOptions {
   uint64_t seed = 1;
@@ -25,6 +22,8 @@ struct ClusterOptions {
   size_t node_count = 3;
   size_t replica_count = 3;
   size_t controller_count = 1;
+  // Selects create_coordinator_control_plane() instead of create_planner_control_plane().
+  bool has_coordinator = false;
   ReplicaOptions replica;
   SimulatedTime failure_timeout = std::chrono::seconds(1);
   SimulatedTime max_snapshot_duration = std::chrono::milliseconds(100);
@@ -59,11 +58,12 @@ class Cluster {
   Statistics& get_statistics() { return statistics_; }
   Node& get_node(const std::string& name) { return nodes_.at(name); }
   const std::vector<std::string>& get_node_names() const { return node_names_; }
-  std::deque<Controller>& get_controllers() { return controllers_; }
+  const std::vector<std::string>& get_controller_names() const { return controller_names_; }
+  ControlPlane& get_control_plane() { return *control_plane_; }
 
   // The configuration in etcd.
   const proto::ShardConfiguration& get_configuration() const { return configuration_; }
-  const std::vector<std::string>& get_desired_nodes() const { return desired_nodes_; }
+  const std::vector<std::string>& get_desired_nodes() const { return control_plane_->get_desired_nodes(); }
   void set_desired_nodes(std::vector<std::string> nodes);
   // Whether the configuration is converged and names the running incarnations, which all know it.
   bool is_settled();
@@ -80,10 +80,9 @@ class Cluster {
   void isolate_nodes(const std::vector<std::string>& nodes);
   void cut_controller_links(const std::string& node);
 
-  // The remaining methods serve Node and Controller.
+  // The remaining methods serve Node and ControlPlane.
   Incarnation allocate_incarnation() { return ++last_incarnation_; }
-  void send_heartbeat(const std::string& node, const std::optional<proto::ReplicaReport>& report);
-  void compare_and_swap(const proto::ShardConfiguration& expected, const ShardPlan& plan);
+  void record_configuration(const proto::ShardConfiguration& configuration);
   // Requires that the entry is durable on a majority, of which some disks may since have been lost.
   void check_durability(LogPoint point);
 
@@ -98,10 +97,10 @@ class Cluster {
   Statistics statistics_;
   std::vector<std::string> node_names_;
   std::map<std::string, Node> nodes_;
-  std::deque<Controller> controllers_;
+  std::vector<std::string> controller_names_;
+  std::unique_ptr<ControlPlane> control_plane_;
 
   proto::ShardConfiguration configuration_;
-  std::vector<std::string> desired_nodes_;
   Incarnation last_incarnation_ = 0;
   // For each lost disk, last_incarnation_ at the loss. It is lost until a later incarnation is activated.
   std::map<std::string, Incarnation> lost_disks_;

@@ -179,8 +179,8 @@ void Node::receive_configuration(const proto::ShardConfiguration& configuration)
 }
 
 void Node::send_report() {
-  cluster_.send_heartbeat(name_,
-                          process_->replica ? std::optional(process_->replica->get_report()) : std::nullopt);
+  cluster_.get_control_plane().send_heartbeat(
+      name_, process_->replica ? std::optional(process_->replica->get_report()) : std::nullopt);
 }
 
 void Node::send_message(OutgoingMessage outgoing) {

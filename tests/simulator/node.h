@@ -29,6 +29,7 @@ class Node {
   Disk& get_disk() { return disk_; }
   // The disk as it was before the last truncation, which is the most misleading one to restore.
   const std::optional<DiskImage>& get_divergent_image() const { return divergent_image_; }
+  uint64_t get_start_count() const { return start_count_; }
   bool is_running() const { return process_ != nullptr; }
   // Null unless the process is running and hosts the shard.
   const Replica* get_replica() const { return process_ ? process_->replica.get() : nullptr; }
@@ -46,6 +47,9 @@ class Node {
   void submit_write(const std::string& request_id, CompletionCallback callback);
   void submit_read(CompletionCallback callback);
   void receive_configuration(const proto::ShardConfiguration& configuration);
+  void send_report();
+  // Runs task in the current process, if there is one, once it is not paused.
+  void run_task(std::function<void()> task);
 
  private:
   struct PendingWrite {
@@ -72,8 +76,6 @@ class Node {
     bool is_flush_scheduled = false;
   };
 
-  // Runs task in the current process, once it is not paused.
-  void run_task(std::function<void()> task);
   // Runs task after delay, unless the replica has been destroyed.
   void schedule_replica_task(SimulatedTime delay, std::function<void()> task);
   void schedule_tick(uint64_t start_count, uint64_t tick_count);
@@ -82,7 +84,6 @@ class Node {
 
   void create_replica();
   void delete_replica();
-  void send_report();
   void send_message(OutgoingMessage outgoing);
   void perform_actions();
   void perform_storage_actions(ReplicaActions& actions);

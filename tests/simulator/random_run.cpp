@@ -20,7 +20,8 @@ ClusterOptions draw_options(uint64_t seed, int trace_level) {
   options.replica_count = random.draw_element<size_t>({1, 2, 3, 3, 3, 3, 3, 3, 4, 5, 5, 7});
   options.node_count = options.replica_count + random.draw_below(4);
   options.controller_count = 1 + random.draw_below(2);
-  options.failure_timeout = milliseconds(random.draw_element<int>({250, 400, 1000}));
+  options.has_coordinator = random.draw_percent(40);
+  options.failure_timeout = milliseconds(random.draw_element<int>({300, 500, 1500}));
   options.max_snapshot_duration = milliseconds(random.draw_element<int>({10, 300, 3000}));
   // An entry counts as about 70 bytes, so small limits make trimming, snapshots and flow control common.
   auto& replica = options.replica;
@@ -272,17 +273,17 @@ class RandomRun {
   }
 
   void disturb_controller() {
-    auto& controllers = cluster_.get_controllers();
-    Controller& controller = controllers[random_.draw_below(controllers.size())];
+    const size_t index = random_.draw_below(cluster_.get_controller_names().size());
+    const std::string& controller = cluster_.get_controller_names()[index];
     switch (random_.draw_below(4)) {
       case 0:
-        controller.restart_process();
+        cluster_.get_control_plane().restart_controller(index);
         break;
       case 1:
-        cluster_.get_network().cut_link(controller.get_name(), kEtcdName);
+        cluster_.get_network().cut_link(controller, kEtcdName);
         break;
       case 2:
-        cluster_.get_network().cut_link(kEtcdName, controller.get_name());
+        cluster_.get_network().cut_link(kEtcdName, controller);
         break;
       default:
         cluster_.cut_controller_links(draw_node().get_name());

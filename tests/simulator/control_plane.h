@@ -1,0 +1,37 @@
+// The controllers and etcd of a simulated cluster.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "replication/types.h"
+
+namespace driftless::simulator {
+
+class Cluster;
+
+inline constexpr const char* kEtcdName = "etcd";
+
+// Passes each change of the shard's record in etcd to Cluster::record_configuration.
+class ControlPlane {
+ public:
+  virtual ~ControlPlane() = default;
+
+  // Called on the node, periodically and after a change. report is unset if it has no replica.
+  virtual void send_heartbeat(const std::string& node, const std::optional<proto::ReplicaReport>& report) = 0;
+  virtual void restart_controller(size_t controller_index) = 0;
+
+  virtual const std::vector<std::string>& get_desired_nodes() const = 0;
+  virtual void set_desired_nodes(std::vector<std::string> nodes) = 0;
+};
+
+// The production planner under the weakest driver that its contract allows: all controllers plan at once,
+// from reports in any order and from stale configurations.
+std::unique_ptr<ControlPlane> create_planner_control_plane(Cluster& cluster);
+
+// The production Coordinator and heartbeat encoding, with terms, failure detection and automatic rebuilding.
+std::unique_ptr<ControlPlane> create_coordinator_control_plane(Cluster& cluster);
+
+}  // namespace driftless::simulator

@@ -1,0 +1,275 @@
+#include <spdlog/spdlog.h>
+
+#include <map>
+
+#include "controller/coordinator.h"
+#include "controller/record_format.h"
+#include "metadata/cluster_view.h"
+#include "metadata/report_encoder.h"
+#include "replication/configuration.h"
+#include "simulator/cluster.h"
+
+namespace driftless::simulator {
+namespace {
+
+constexpr std::chrono::milliseconds kControllerTickInterval{50};
+constexpr std::chrono::seconds kLeaseDuration{1};
+constexpr std::chrono::seconds kRequestTimeout{1};
+
+// One term of one controller. It may outlive its lease, but then etcd refuses its decisions.
+struct Term {
+  uint64_t number = 0;
+  Coordinator coordinator;
+  bool is_committing = false;
+};
+
+// The heartbeat client of one node process. It has one heartbeat in flight at a time.
+struct Agent {
+  uint64_t incarnation = 0;
+  ReportEncoder encoder;
+  ClusterView view;
+  size_t failure_count = 0;
+  // Zero if no heartbeat is in flight.
+  uint64_t awaited_sequence = 0;
+  bool is_heartbeat_requested = false;
+};
+
+class CoordinatorControlPlane : public ControlPlane {
+ public:
+  explicit CoordinatorControlPlane(Cluster& cluster)
+      : cluster_(cluster),
+        network_(cluster.get_network()),
+        names_(cluster.get_controller_names()),
+        terms_(names_.size()),
+        desired_nodes_(list_hosting_nodes(cluster.get_configuration())) {
+    proto::StoredRecord record;
+    record.mutable_cluster()->set_cluster_id("simulated");
+    record.mutable_cluster()->set_shard_count(1);
+    record.mutable_cluster()->set_replica_count(cluster.get_options().replica_count);
+    store_record(record);
+    schedule_tick();
+  }
+
+  void send_heartbeat(const std::string& node, const std::optional<proto::ReplicaReport>& report) override {
+    Agent& agent = agents_[node];
+    if (agent.incarnation != cluster_.get_node(node).get_start_count()) {
+      agent = {.incarnation = cluster_.get_node(node).get_start_count()};
+    }
+    agent.is_heartbeat_requested = agent.awaited_sequence != 0;
+    if (agent.is_heartbeat_requested) {
+      return;
+    }
+    const proto::HeartbeatRequest request = build_heartbeat(node, agent, report);
+    agent.awaited_sequence = request.sequence();
+    const size_t index = agent.failure_count % names_.size();
+    const auto finish = [this, node, incarnation = agent.incarnation,
+                         sequence = request.sequence()](const Result<proto::HeartbeatResponse>& response) {
+      cluster_.get_node(node).run_task(
+          [=, this] { finish_heartbeat(node, incarnation, sequence, response); });
+    };
+    cluster_.get_scheduler().schedule_task(kRequestTimeout,
+                                           [finish] { finish(make_error(ErrorCode::kTimeout, "no reply")); });
+    network_.send_packet(node, names_[index], [=, this] {
+      const auto response = terms_[index] ? terms_[index]->coordinator.handle_heartbeat(request)
+                                          : make_error(ErrorCode::kNotPrimary, "not active");
+      network_.send_packet(names_[index], node, [finish, response] { finish(response); });
+      run_coordinator(index);
+    });
+  }
+
+  void restart_controller(size_t controller_index) override { terms_[controller_index].reset(); }
+  const std::vector<std::string>& get_desired_nodes() const override { return desired_nodes_; }
+
+  // Edits the record in etcd, which ends the term.
+  void set_desired_nodes(std::vector<std::string> nodes) override {
+    for (auto& [key, record] : records_) {
+      if (record.has_shard()) {
+        record.mutable_shard()->mutable_desired_nodes()->Assign(nodes.begin(), nodes.end());
+        desired_nodes_ = nodes;
+        ++leader_term_;
+        lease_end_time_ = {};
+      }
+    }
+  }
+
+ private:
+  static proto::HeartbeatRequest build_heartbeat(const std::string& node, Agent& agent,
+                                                 const std::optional<proto::ReplicaReport>& report) {
+    proto::MemberReport member_report;
+    if (report) {
+      *member_report.add_replicas()->mutable_log() = *report;
+    }
+    proto::HeartbeatRequest request = agent.encoder.encode_report(std::move(member_report));
+    request.mutable_member()->set_name(node);
+    request.mutable_member()->set_address(node);
+    request.mutable_member()->set_role(proto::ROLE_NODE);
+    request.mutable_member()->set_is_alive(true);
+    request.set_incarnation(agent.incarnation);
+    request.set_term(agent.view.term);
+    request.set_view_version(agent.view.view_version);
+    return request;
+  }
+
+  void finish_heartbeat(const std::string& name, uint64_t incarnation, uint64_t sequence,
+                        const Result<proto::HeartbeatResponse>& response) {
+    Agent& agent = agents_[name];
+    Node& node = cluster_.get_node(name);
+    if (incarnation != node.get_start_count() || sequence != agent.awaited_sequence) {
+      return;
+    }
+    agent.awaited_sequence = 0;
+    if (!response) {
+      ++agent.failure_count;
+      return;
+    }
+    if (!response->needs_complete_report()) {
+      agent.encoder.acknowledge_heartbeat();
+    }
+    if (response->has_update()) {
+      agent.view.apply_update(response->update());
+      for (const auto& assignment : response->update().assignments()) {
+        node.receive_configuration(assignment.configuration());
+      }
+    }
+    if (agent.is_heartbeat_requested || response->needs_complete_report()) {
+      node.send_report();
+    }
+  }
+
+  void schedule_tick() {
+    cluster_.get_scheduler().schedule_task(kControllerTickInterval, [this] {
+      for (size_t index = 0; index < terms_.size(); ++index) {
+        update_leadership(index);
+        if (terms_[index]) {
+          terms_[index]->coordinator.advance_time(kControllerTickInterval);
+          run_coordinator(index);
+        }
+      }
+      schedule_tick();
+    });
+  }
+
+  // A controller that cannot reach etcd keeps its term, as one does that was paused past its lease.
+  void update_leadership(size_t index) {
+    const SimulatedTime time = cluster_.get_scheduler().get_time();
+    if (network_.is_link_cut(names_[index], kEtcdName) || network_.is_link_cut(kEtcdName, names_[index])) {
+      return;
+    }
+    if (terms_[index] && terms_[index]->number != leader_term_) {
+      terms_[index].reset();
+    }
+    if (!terms_[index] && time >= lease_end_time_) {
+      start_term(index);
+    }
+    if (terms_[index]) {
+      lease_end_time_ = time + kLeaseDuration;
+    }
+  }
+
+  void start_term(size_t index) {
+    cluster_.get_scheduler().write_trace("{} becomes active", names_[index]);
+    std::vector<proto::StoredRecord> records;
+    records.reserve(records_.size());
+    for (const auto& [key, record] : records_) {
+      records.push_back(record);
+    }
+    const CoordinatorOptions options{.initial_node_count = cluster_.get_node_names().size(),
+                                     .failure_timeout = cluster_.get_options().failure_timeout};
+    ++leader_term_;
+    terms_[index] = std::make_shared<Term>(Term{leader_term_, Coordinator(options, leader_term_, records)});
+  }
+
+  void run_coordinator(size_t index) {
+    const std::shared_ptr<Term> term = terms_[index];
+    if (!term) {
+      return;
+    }
+    if (!term->is_committing && term->coordinator.has_unplanned_changes()) {
+      if (Decision decision = term->coordinator.plan_decision(); decision.get_record_count() > 0) {
+        commit_decision(index, std::move(decision));
+      }
+    }
+    for (const std::string& address : term->coordinator.take_prompt_addresses()) {
+      network_.send_packet(names_[index], address, [&node = cluster_.get_node(address)] {
+        node.run_task([&node] { node.send_report(); });
+      });
+    }
+  }
+
+  // The term ends unless the transaction is known to have committed.
+  void commit_decision(size_t index, Decision decision) {
+    struct Transaction {
+      Decision decision;
+      bool is_executed = false;
+      bool is_finished = false;
+    };
+    const auto transaction = std::make_shared<Transaction>(Transaction{std::move(decision)});
+    const std::shared_ptr<Term> term = terms_[index];
+    term->is_committing = true;
+    const auto finish = [=, this](bool is_committed) {
+      if (std::exchange(transaction->is_finished, true) || terms_[index] != term) {
+        return;
+      }
+      if (!is_committed) {
+        terms_[index].reset();
+        return;
+      }
+      term->coordinator.apply_decision(transaction->decision);
+      term->is_committing = false;
+      run_coordinator(index);
+    };
+    cluster_.get_scheduler().schedule_task(kRequestTimeout, [finish] { finish(false); });
+    network_.send_packet(names_[index], kEtcdName, [=, this] {
+      if (term->number == leader_term_ && !std::exchange(transaction->is_executed, true)) {
+        execute_decision(transaction->decision);
+        network_.send_packet(kEtcdName, names_[index], [finish] { finish(true); });
+      }
+    });
+  }
+
+  void execute_decision(const Decision& decision) {
+    for (const auto& record : decision.written) {
+      store_record(record);
+    }
+    for (const auto& record : decision.deleted) {
+      records_.erase(make_record_key(record));
+    }
+  }
+
+  void store_record(const proto::StoredRecord& record) {
+    const auto [entry, is_new] = records_.try_emplace(make_record_key(record));
+    const proto::StoredRecord previous = std::exchange(entry->second, record);
+    if (!record.has_shard()) {
+      return;
+    }
+    const proto::ShardRecord& shard = record.shard();
+    desired_nodes_.assign(shard.desired_nodes().begin(), shard.desired_nodes().end());
+    if (!is_new &&
+        shard.configuration().SerializeAsString() != previous.shard().configuration().SerializeAsString()) {
+      cluster_.record_configuration(shard.configuration());
+    }
+  }
+
+  Cluster& cluster_;
+  Network& network_;
+  const std::vector<std::string> names_;
+  // Null for a standby controller.
+  std::vector<std::shared_ptr<Term>> terms_;
+  std::map<std::string, Agent> agents_;
+
+  // The state of etcd.
+  std::map<std::string, proto::StoredRecord> records_;
+  uint64_t leader_term_ = 0;
+  SimulatedTime lease_end_time_{0};
+  // A copy from the shard's record.
+  std::vector<std::string> desired_nodes_;
+};
+
+}  // namespace
+
+std::unique_ptr<ControlPlane> create_coordinator_control_plane(Cluster& cluster) {
+  spdlog::set_level(cluster.get_options().is_tracing ? spdlog::level::info : spdlog::level::off);
+  return std::make_unique<CoordinatorControlPlane>(cluster);
+}
+
+}  // namespace driftless::simulator
