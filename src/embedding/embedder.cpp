@@ -8,16 +8,17 @@
 namespace driftless {
 namespace {
 
-// journal/embedding-tolerance.md has the measurements behind these two constants.
+// journal/embedding-tolerance.md has the measurements behind these constants.
 constexpr size_t kCalibrationTextCount = 100;
 constexpr double kToleranceFactor = 8;
+constexpr double kMinTolerance = 2e-6;
 
 double calibrate_tolerance(const Pipeline& pipeline, std::span<const std::string_view> anchor_texts) {
-  double max_error = 0x1p-24;  // The float32 rounding error of one operation.
+  double max_error = 0;
   for (size_t index = 0; index < anchor_texts.size(); index += anchor_texts.size() / kCalibrationTextCount) {
     max_error = std::max(max_error, pipeline.measure_float32_error(anchor_texts[index]));
   }
-  return kToleranceFactor * max_error;
+  return std::max(kToleranceFactor * max_error, kMinTolerance);
 }
 
 }  // namespace
