@@ -33,6 +33,7 @@ int run_command_line(int argc, char** argv) {
   add_load_command(app);
   add_search_command(app);
   add_status_command(app);
+  add_drift_command(app);
   add_fault_command(app);
   add_security_commands(app);
   add_bench_commands(app);

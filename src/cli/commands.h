@@ -23,6 +23,7 @@ void add_controller_command(CLI::App& app);
 void add_load_command(CLI::App& app);
 void add_search_command(CLI::App& app);
 void add_status_command(CLI::App& app);
+void add_drift_command(CLI::App& app);
 void add_fault_command(CLI::App& app);
 void add_security_commands(CLI::App& app);
 void add_bench_commands(CLI::App& app);
