@@ -74,6 +74,7 @@ Gateway::Gateway(GatewayOptions options)
   add_bulk_routes(router_, context_);
   add_status_routes(router_, context_, control_client_, key_cache_);
   add_fault_routes(router_, context_);
+  add_asset_routes(router_);
   control_client_.register_methods(rpc_server_);
   key_cache_.register_methods(rpc_server_);
   drift_.register_methods(rpc_server_);

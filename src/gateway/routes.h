@@ -18,6 +18,8 @@ void add_status_routes(Router& router, const GatewayContext& context, ControlCli
                        const KeyCache& keys);
 void add_key_routes(Router& router, KeyCache& keys);
 void add_fault_routes(Router& router, const GatewayContext& context);
+// The dashboard and /openapi.json. They hold no data, and so need no API key.
+void add_asset_routes(Router& router);
 
 // Lets any gateway inject a fault into this one.
 void register_fault_method(RpcServer& server, const GatewayContext& context);

@@ -1,0 +1,10 @@
+# Compiles each file under assets/ into the binary, as an initializer {"name", "content"} in assets.inc.
+file(GLOB asset_paths CONFIGURE_DEPENDS ${CMAKE_CURRENT_LIST_DIR}/assets/*)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${asset_paths})
+set(asset_initializers "")
+foreach(asset_path ${asset_paths})
+  cmake_path(GET asset_path FILENAME asset_name)
+  file(READ ${asset_path} asset_content)
+  string(APPEND asset_initializers "{\"${asset_name}\", R\"asset(${asset_content})asset\"},\n")
+endforeach()
+file(CONFIGURE OUTPUT ${PROJECT_BINARY_DIR}/generated/gateway/assets.inc CONTENT "@asset_initializers@" @ONLY)
