@@ -45,7 +45,8 @@ def parse_arguments():
         "--faults", nargs="+", choices=FAULT_WEIGHTS, default=list(FAULT_WEIGHTS), help="kinds"
     )
     parser.add_argument("--mean-gap-s", type=float, default=1.3, help="time between two steps of faults")
-    parser.add_argument("--shards", type=int, default=8, help="each has 3 replicas")
+    parser.add_argument("--shards", type=int, default=8, help="shards")
+    parser.add_argument("--replicas", type=int, default=3, choices=range(3, 8), help="of each shard")
     parser.add_argument("--nodes", type=int, default=4, help="node processes")
     parser.add_argument("--passages", type=int, default=10_000, help="passages loaded before the faults")
     parser.add_argument("--search-rate", type=float, default=800, help="scheduled searches per second")
@@ -92,6 +93,7 @@ def run_fault_test(arguments):
     cluster = PartitionableCluster(
         directory / "cluster",
         shards=arguments.shards,
+        replicas=arguments.replicas,
         nodes=arguments.nodes,
         node_threads=2,
         model=next(iter(models.values())),

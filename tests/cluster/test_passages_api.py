@@ -1,6 +1,7 @@
 """PUT, GET, DELETE and bulk writes, with their limits and bad input."""
 
 import json
+import socket
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 
@@ -245,3 +246,19 @@ def test_fault_injection_is_refused_by_default(client):
 def test_unknown_route_gives_json_error(client):
     client.send_request("GET", "/v1/unknown").expect_error(404)
     client.send_request("PATCH", "/v1/passages/x", {"text": "x"}).expect_error(404, 405)
+
+
+def test_accepts_chunked_body(client, passage_id):
+    chunks = iter([b'{"te', b'xt": "chun', b'ked"}'])
+    client.send_request("PUT", make_passage_path(passage_id), chunks).expect_json()
+    assert client.get_passage(passage_id)["text"] == "chunked"
+
+
+def test_interrupted_body_applies_no_line(cluster, client, passage_id):
+    body = encode_json_lines([{"id": passage_id, "text": "text"}])
+    header = f"POST /v1/bulk HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Length: {len(body) + 1}\r\n\r\n"
+    with socket.create_connection(("127.0.0.1", cluster.base_port)) as connection:
+        connection.sendall(header.encode() + body)
+        connection.shutdown(socket.SHUT_WR)
+        assert not connection.recv(1024).startswith(b"HTTP/1.1 200")
+    assert client.get_passage(passage_id) is None

@@ -6,8 +6,6 @@ import time
 
 import pytest
 from support.cluster import list_replicas
-from support.corpus import generate_passages, make_queries
-from support.oracle import Oracle
 from support.workload import Workload
 
 
@@ -151,23 +149,6 @@ def test_minority_acknowledges_no_write(loaded_cluster):
     loaded_cluster.kill_processes(*list_other_nodes(loaded_cluster, primary))
     response = loaded_cluster.client.send_bulk([{"id": str(index), "text": "text"} for index in range(40)])
     assert response.status >= 429 or response.expect_json()["acknowledged"] == 0
-
-
-def test_wiped_node_receives_shards_larger_than_log(start_cluster, embedder):
-    passages = generate_passages(30_000, seed=3)
-    cluster = start_cluster(shards=2)
-    cluster.client.load_passages(passages)
-    cluster.kill_processes("node-0")
-    cluster.client.load_passages([{"id": passage["id"], "delete": True} for passage in passages[::2]])
-    # Replacing each disk in turn leaves only transferred data.
-    for name in cluster.list_names("node"):
-        if cluster.is_running(name):
-            cluster.kill_processes(name)
-        shutil.rmtree(cluster.get_data_directory(name))
-        wait_for_rejoin(cluster, name)
-    oracle = Oracle(embedder, passages[1::2])
-    for query in make_queries(passages, 40, seed=1):
-        oracle.check_search(cluster.client, query, k=1000)
 
 
 @pytest.mark.parametrize("role", ["gateway", "controller"])

@@ -123,7 +123,7 @@ class Nemesis:
         shard = {"shard": self._generator.randrange(self._cluster.options["shards"])}
         shard["stored_fraction"] = self._generator.choice((0, 0.01, 1))
         gateway = {"gateway": self._generator.choice(self._cluster.list_names("gateway"))}
-        replica = shard | {"replica": self._generator.randrange(3)}
+        replica = shard | {"replica": self._generator.randrange(self._cluster.options["replicas"])}
         statuses = []
         for target in self._generator.choice(([shard], [replica], [gateway], [gateway, shard])):
             client = Client(self._generator.choice(self._cluster.urls), timeout_s=2)
