@@ -1,14 +1,10 @@
 #include "cli/bulk_sender.h"
 
-#include <thread>
-
 #include "common/hash.h"
 #include "common/json.h"
 
 namespace driftless {
 namespace {
-
-using namespace std::chrono_literals;
 
 // A request becomes one log entry per shard, so it grows with the shard count. All requests in flight stay
 // within half of a gateway's budget for bodies.
@@ -16,8 +12,6 @@ constexpr size_t kBodyBytesPerShard = size_t{128} << 10;
 constexpr size_t kMinBodyBytes = size_t{2} << 20;
 constexpr size_t kMaxBodyBytes = size_t{32} << 20;
 constexpr size_t kMaxBytesInFlight = size_t{128} << 20;
-
-constexpr auto kRetryPeriod = 60s;
 
 // Returns the first line error that a retry may cure.
 Status check_line_errors(const boost::json::object& response) {
@@ -33,32 +27,20 @@ Status check_line_errors(const boost::json::object& response) {
 Result<boost::json::object> send_with_retries(GatewayClient& client, std::string body) {
   const HttpRequest request{
       "POST", "/v1/bulk", std::move(body), {{"Idempotency-Key", encode_hex(generate_random_bytes(16))}}};
-  const TimePoint deadline = Clock::now() + kRetryPeriod;
-  for (auto delay = 20ms;; delay = std::min(2 * delay, 1000ms)) {
-    auto response = client.request_json(request);
-    const Status status = response.and_then(check_line_errors);
-    if (status) {
-      return response;
-    }
-    const int http_status = get_http_status(status.error().code);
-    if ((http_status != 429 && http_status < 500) || Clock::now() > deadline) {
-      return tl::unexpected(status.error());
-    }
-    std::this_thread::sleep_for(delay);
-  }
-}
-
-// Returns 1 after an error, which the bulk requests then report.
-size_t fetch_shard_count(GatewayClient& client) {
-  const auto state = client.request_json({.target = "/v1/cluster"});
-  return state ? state->at("shards").as_array().size() : 1;
+  Result<boost::json::object> response;
+  DRIFTLESS_RETURN_IF_ERROR(retry_transient_errors([&] {
+    response = client.request_json(request);
+    return response.and_then(check_line_errors);
+  }));
+  return response;
 }
 
 }  // namespace
 
 BulkSender::BulkSender(GatewayClient& client, size_t concurrency, RejectionHandler on_rejected)
     : client_(client),
-      body_bytes_(std::clamp(fetch_shard_count(client) * kBodyBytesPerShard, kMinBodyBytes, kMaxBodyBytes)),
+      body_bytes_(std::clamp(fetch_shard_count(client).value_or(1) * kBodyBytesPerShard, kMinBodyBytes,
+                             kMaxBodyBytes)),
       concurrency_(std::min(concurrency, kMaxBytesInFlight / body_bytes_)),
       on_rejected_(std::move(on_rejected)) {}
 

@@ -1,6 +1,7 @@
 #include "cli/client_options.h"
 
 #include <CLI/CLI.hpp>
+#include <thread>
 
 #include "cli/commands.h"
 #include "common/json.h"
@@ -74,6 +75,29 @@ Result<boost::json::object> GatewayClient::request_json(HttpRequest request, Dur
                       abbreviate_text(response->body, 80));
   }
   return std::move(body->get_object());
+}
+
+Status retry_transient_errors(const std::function<Status()>& attempt) {
+  using namespace std::chrono_literals;
+  const TimePoint deadline = Clock::now() + 60s;
+  for (auto delay = 20ms;; delay = std::min(2 * delay, 1000ms)) {
+    Status status = attempt();
+    const int http_status = status ? 200 : get_http_status(status.error().code);
+    if ((http_status != 429 && http_status < 500) || Clock::now() > deadline) {
+      return status;
+    }
+    std::this_thread::sleep_for(delay);
+  }
+}
+
+Result<uint32_t> fetch_shard_count(GatewayClient& client) {
+  const Result<boost::json::object> state = client.request_json({.target = "/v1/cluster"});
+  DRIFTLESS_RETURN_IF_ERROR(state);
+  const size_t shard_count = state->at("shards").as_array().size();
+  if (shard_count == 0) {
+    return make_error(ErrorCode::kUnavailable, "the cluster reports no shards yet");
+  }
+  return shard_count;
 }
 
 void set_client_callback(CLI::App& command, std::function<Status(GatewayClient&)> run) {

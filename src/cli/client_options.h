@@ -53,6 +53,12 @@ class GatewayClient {
   std::unique_ptr<HttpClient> http_client_;
 };
 
+// Repeats attempt with backoff, for up to a minute, while it fails by overload or with an unknown outcome.
+[[nodiscard]] Status retry_transient_errors(const std::function<Status()>& attempt);
+
+// Asks once, so that a wrong URL fails at once.
+[[nodiscard]] Result<uint32_t> fetch_shard_count(GatewayClient& client);
+
 // Registers the client flags, and makes run the command's callback. An error exits with code 1.
 void set_client_callback(CLI::App& command, std::function<Status(GatewayClient&)> run);
 

@@ -31,6 +31,8 @@ int run_command_line(int argc, char** argv) {
   add_gateway_command(app);
   add_controller_command(app);
   add_load_command(app);
+  add_backup_command(app);
+  add_restore_command(app);
   add_search_command(app);
   add_status_command(app);
   add_drift_command(app);

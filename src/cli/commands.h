@@ -21,6 +21,8 @@ void add_node_command(CLI::App& app);
 void add_gateway_command(CLI::App& app);
 void add_controller_command(CLI::App& app);
 void add_load_command(CLI::App& app);
+void add_backup_command(CLI::App& app);
+void add_restore_command(CLI::App& app);
 void add_search_command(CLI::App& app);
 void add_status_command(CLI::App& app);
 void add_drift_command(CLI::App& app);

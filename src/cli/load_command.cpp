@@ -3,16 +3,12 @@
 
 #include "cli/bulk_sender.h"
 #include "cli/commands.h"
+#include "cli/load_files.h"
 #include "cli/progress_bar.h"
 #include "common/line_reader.h"
 
 namespace driftless {
 namespace {
-
-struct LoadOptions {
-  std::vector<std::string> files;
-  size_t concurrency = 8;
-};
 
 // Returns 0 for a pipe.
 uint64_t get_file_size(const std::string& file) {
@@ -20,6 +16,8 @@ uint64_t get_file_size(const std::string& file) {
   const uint64_t size_bytes = std::filesystem::file_size(file, error);
   return error ? 0 : size_bytes;
 }
+
+}  // namespace
 
 Status load_files(GatewayClient& client, const LoadOptions& options) {
   // A wrong URL fails here at once, instead of after the retries of the first bulk request.
@@ -71,8 +69,6 @@ Status load_files(GatewayClient& client, const LoadOptions& options) {
   }
   return {};
 }
-
-}  // namespace
 
 void add_load_command(CLI::App& app) {
   auto options = std::make_shared<LoadOptions>();

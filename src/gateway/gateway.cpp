@@ -71,6 +71,7 @@ Gateway::Gateway(GatewayOptions options)
   add_key_routes(router_, key_cache_);
   add_search_routes(router_, context_, search_service_);
   add_passage_routes(router_, context_);
+  add_export_routes(router_, context_);
   add_bulk_routes(router_, context_);
   add_status_routes(router_, context_, control_client_, key_cache_);
   add_fault_routes(router_, context_);

@@ -26,7 +26,8 @@ NodeInstance::NodeInstance(NodeOptions options, bool is_database_corrupt, Databa
             {.on_failure = std::move(on_failure),
              .request_heartbeat = [this] { control_.request_heartbeat(); }}),
       write_service_(host_, loop_, options_.scan.thread_count),
-      passage_service_(host_, options_.scan.thread_count) {}
+      passage_service_(host_, options_.scan.thread_count),
+      export_service_(host_, vector_manager_.get_budget(), options_.scan.thread_count) {}
 
 // The loop stops last, because the other threads may be waiting for its replies.
 NodeInstance::~NodeInstance() {
@@ -36,6 +37,7 @@ NodeInstance::~NodeInstance() {
   drift_.stop();
   write_service_.stop();
   passage_service_.stop();
+  export_service_.stop();
   scan_engine_.stop();
   loop_.stop();
 }
@@ -53,6 +55,7 @@ Result<std::string> NodeInstance::start() {
   host_.register_methods(server_);
   write_service_.register_methods(server_);
   passage_service_.register_methods(server_);
+  export_service_.register_methods(server_);
   register_scan_method(server_, loop_, host_, scan_engine_);
   Result<std::string> address = server_.listen(options_.listen_address);
   DRIFTLESS_RETURN_IF_ERROR(address);

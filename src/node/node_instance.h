@@ -3,6 +3,7 @@
 
 #include "drift/drift_service.h"
 #include "metadata/control_client.h"
+#include "node/export_service.h"
 #include "node/passage_service.h"
 #include "node/write_service.h"
 
@@ -32,6 +33,7 @@ class NodeInstance {
   ReplicaHost host_;
   WriteService write_service_;
   PassageService passage_service_;
+  ExportService export_service_;
 };
 
 }  // namespace driftless

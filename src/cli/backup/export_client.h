@@ -1,0 +1,27 @@
+// The gateway's export endpoints. Each call retries through failovers and overload.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "cli/client_options.h"
+#include "embedding/model_bundle.h"
+
+namespace driftless {
+
+struct ExportCursor {
+  uint32_t shard = 0;
+  std::string after = "0";
+};
+
+struct ExportPage {
+  std::string lines;
+  // Unset on the shard's last page.
+  std::optional<ExportCursor> next;
+};
+
+// Returns the bundle of the space that queries run in.
+[[nodiscard]] Result<ModelBundlePointer> fetch_active_model(GatewayClient& client);
+[[nodiscard]] Result<ExportPage> fetch_page(GatewayClient& client, const ExportCursor& cursor);
+
+}  // namespace driftless

@@ -1,0 +1,121 @@
+#include "cli/backup/manifest.h"
+
+#include "common/file.h"
+#include "common/hash.h"
+#include "common/json.h"
+#include "common/parallel.h"
+
+namespace driftless {
+namespace {
+
+namespace json = boost::json;
+
+constexpr std::string_view kManifestName = "manifest.json";
+// The SHA-256 of the compact serialization of the other fields.
+constexpr std::string_view kChecksumField = "sha256";
+
+std::string compute_checksum(std::string_view content) {
+  return encode_hex(compute_sha256(content));
+}
+
+json::object format_file(const BackupFile& file) {
+  return {{"name", file.name}, {"size_bytes", file.size_bytes}, {"sha256", file.sha256}};
+}
+
+BackupFile parse_file(const json::value& value) {
+  return {json::value_to<std::string>(value.at("name")), json::value_to<uint64_t>(value.at("size_bytes")),
+          json::value_to<std::string>(value.at("sha256"))};
+}
+
+Result<BackupManifest> parse_manifest(std::string_view text) try {
+  Result<json::value> document = parse_json(text);
+  DRIFTLESS_RETURN_IF_ERROR(document);
+  json::object& fields = document->as_object();
+  if (fields.at("format_version") != kBackupFormatVersion) {
+    return make_error(ErrorCode::kInvalidArgument, "format_version is {}, but this release reads {}",
+                      abbreviate_json(fields.at("format_version")), kBackupFormatVersion);
+  }
+  const json::value checksum = fields.at(kChecksumField);
+  fields.stable_erase(kChecksumField);
+  if (checksum.as_string() != compute_checksum(json::serialize(fields))) {
+    return make_error(ErrorCode::kCorruption, "its checksum does not match its content");
+  }
+  BackupManifest manifest{.start_time = json::value_to<std::string>(fields.at("start_time")),
+                          .space = json::value_to<std::string>(fields.at("space")),
+                          .line_count = json::value_to<uint64_t>(fields.at("line_count")),
+                          .model = parse_file(fields.at("model"))};
+  for (const json::value& file : fields.at("passage_files").as_array()) {
+    manifest.passage_files.push_back(parse_file(file));
+  }
+  return manifest;
+} catch (const std::exception&) {
+  return make_error(ErrorCode::kCorruption, "a field is missing or has the wrong type");
+}
+
+Status verify_file(const std::filesystem::path& directory, const BackupFile& file) {
+  const std::filesystem::path path = directory / file.name;
+  if (path.filename() != file.name) {
+    return make_error(ErrorCode::kCorruption,
+                      "the manifest lists \"{}\": expected a name without a directory", file.name);
+  }
+  const Result<std::string> content = read_file(path);
+  DRIFTLESS_RETURN_IF_ERROR(content);
+  if (content->size() != file.size_bytes) {
+    return make_error(ErrorCode::kCorruption, "{} is damaged: expected {} bytes, found {}", path.string(),
+                      file.size_bytes, content->size());
+  }
+  if (const std::string checksum = compute_checksum(*content); checksum != file.sha256) {
+    return make_error(ErrorCode::kCorruption, "{} is damaged: expected checksum {}, found {}", path.string(),
+                      file.sha256, checksum);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<BackupFile> write_backup_file(const std::filesystem::path& directory, std::string name,
+                                     std::string_view content) {
+  DRIFTLESS_RETURN_IF_ERROR(write_file_atomically(directory / name, content));
+  return BackupFile{std::move(name), content.size(), compute_checksum(content)};
+}
+
+Status write_manifest(const std::filesystem::path& directory, const BackupManifest& manifest) {
+  json::array passage_files;
+  for (const BackupFile& file : manifest.passage_files) {
+    passage_files.push_back(format_file(file));
+  }
+  json::object fields{{"format_version", kBackupFormatVersion},
+                      {"start_time", manifest.start_time},
+                      {"space", manifest.space},
+                      {"line_count", manifest.line_count},
+                      {"model", format_file(manifest.model)},
+                      {"passage_files", std::move(passage_files)}};
+  const std::string checksum = compute_checksum(json::serialize(fields));
+  fields[kChecksumField] = checksum;
+  return write_file_atomically(directory / kManifestName, json::serialize(fields) + '\n');
+}
+
+Result<BackupManifest> verify_backup(const std::filesystem::path& directory) {
+  const std::filesystem::path path = directory / kManifestName;
+  const Result<std::string> text = read_file(path);
+  if (!text) {
+    return make_error(text.error().code, "{} is not a complete backup: {}", directory.string(),
+                      text.error().message);
+  }
+  Result<BackupManifest> manifest = parse_manifest(*text);
+  if (!manifest) {
+    return make_error(manifest.error().code, "cannot use {}: {}", path.string(), manifest.error().message);
+  }
+  std::vector<BackupFile> files = manifest->passage_files;
+  files.push_back(manifest->model);
+  std::vector<Status> outcomes(files.size());
+  run_in_parallel(files.size(), 1, [&](size_t index, size_t /*count*/) {
+    outcomes[index] = verify_file(directory, files[index]);
+  });
+  for (const Status& outcome : outcomes) {
+    DRIFTLESS_RETURN_IF_ERROR(outcome);
+  }
+  return manifest;
+}
+
+}  // namespace driftless

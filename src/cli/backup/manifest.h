@@ -1,0 +1,38 @@
+// The file that describes a backup directory. It is written last, so a backup without it is incomplete.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "common/result.h"
+
+namespace driftless {
+
+inline constexpr uint32_t kBackupFormatVersion = 1;
+
+struct BackupFile {
+  std::string name;
+  uint64_t size_bytes = 0;
+  std::string sha256;  // Hexadecimal.
+};
+
+struct BackupManifest {
+  // ISO 8601, in UTC. The backup holds every write that was acknowledged before it.
+  std::string start_time;
+  std::string space;
+  uint64_t line_count = 0;
+  BackupFile model;
+  // In the order of loading: a later line for one ID replaces an earlier one.
+  std::vector<BackupFile> passage_files;
+};
+
+// Writes the file durably.
+[[nodiscard]] Result<BackupFile> write_backup_file(const std::filesystem::path& directory, std::string name,
+                                                   std::string_view content);
+[[nodiscard]] Status write_manifest(const std::filesystem::path& directory, const BackupManifest& manifest);
+
+// Reads the manifest, and checks the checksums of it and of every file that it lists.
+[[nodiscard]] Result<BackupManifest> verify_backup(const std::filesystem::path& directory);
+
+}  // namespace driftless

@@ -1,0 +1,81 @@
+#include <CLI/CLI.hpp>
+
+#include "cli/backup/export_client.h"
+#include "cli/backup/manifest.h"
+#include "cli/commands.h"
+#include "cli/load_files.h"
+#include "common/json.h"
+
+namespace driftless {
+namespace {
+
+struct RestoreOptions {
+  std::filesystem::path directory;
+  bool is_verification_only = false;
+  bool is_merge = false;
+};
+
+// Reads each shard, because the passage count in the cluster state may lag.
+Status check_cluster_is_empty(GatewayClient& client) {
+  const Result<uint32_t> shard_count = fetch_shard_count(client);
+  DRIFTLESS_RETURN_IF_ERROR(shard_count);
+  for (uint32_t shard = 0; shard < *shard_count; ++shard) {
+    const Result<ExportPage> page = fetch_page(client, {.shard = shard});
+    DRIFTLESS_RETURN_IF_ERROR(page);
+    if (!page->lines.empty()) {
+      return make_error(ErrorCode::kConflict,
+                        "the cluster is not empty. To finish an interrupted restore, or to overwrite the "
+                        "passages that the backup also has, add --merge");
+    }
+  }
+  return {};
+}
+
+Status restore_model(GatewayClient& client, const RestoreOptions& options, const BackupManifest& manifest) {
+  const Result<boost::json::object> state = client.request_json({.target = "/v1/cluster"});
+  DRIFTLESS_RETURN_IF_ERROR(state);
+  const std::string_view space = state->at("space").as_string();
+  if (space == manifest.space) {
+    return {};
+  }
+  return make_error(ErrorCode::kSpaceMismatch,
+                    "the cluster is in space {}, but the backup is in space {}. First run: driftless space "
+                    "upgrade --wait --model {}",
+                    space, manifest.space, (options.directory / manifest.model.name).string());
+}
+
+Status restore_backup(GatewayClient& client, const RestoreOptions& options) {
+  const Result<BackupManifest> manifest = verify_backup(options.directory);
+  DRIFTLESS_RETURN_IF_ERROR(manifest);
+  fmt::print("verified the backup of {}: {} passages in space {}\n", make_printable(manifest->start_time),
+             manifest->line_count, make_printable(manifest->space));
+  if (options.is_verification_only) {
+    return {};
+  }
+  if (!options.is_merge) {
+    DRIFTLESS_RETURN_IF_ERROR(check_cluster_is_empty(client));
+  }
+  DRIFTLESS_RETURN_IF_ERROR(restore_model(client, options, *manifest));
+  LoadOptions load_options;
+  for (const BackupFile& file : manifest->passage_files) {
+    load_options.files.push_back(options.directory / file.name);
+  }
+  return load_files(client, load_options);
+}
+
+}  // namespace
+
+void add_restore_command(CLI::App& app) {
+  auto options = std::make_shared<RestoreOptions>();
+  CLI::App* command = app.add_subcommand("restore", "Verify a backup, and write it to an empty cluster");
+  command->add_option("directory", options->directory, "The directory that `backup` wrote")
+      ->required()
+      ->check(CLI::ExistingDirectory);
+  command->add_flag("--verify-only", options->is_verification_only, "Check the checksums; needs no cluster");
+  command->add_flag("--merge", options->is_merge,
+                    "Accept a cluster with passages, and overwrite those that the backup also has");
+  set_client_callback(*command,
+                      [options](GatewayClient& client) { return restore_backup(client, *options); });
+}
+
+}  // namespace driftless

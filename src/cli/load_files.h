@@ -1,0 +1,19 @@
+// The work of `driftless load`, which `restore` shares.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "cli/client_options.h"
+
+namespace driftless {
+
+struct LoadOptions {
+  std::vector<std::string> files;
+  size_t concurrency = 8;
+};
+
+// Prints progress, each rejected line and a summary. Succeeds only if every line was acknowledged.
+[[nodiscard]] Status load_files(GatewayClient& client, const LoadOptions& options);
+
+}  // namespace driftless

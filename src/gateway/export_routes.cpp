@@ -1,0 +1,149 @@
+// The reads from which `driftless backup` is made.
+#include <boost/url/parse_query.hpp>
+#include <charconv>
+#include <limits>
+
+#include "common/text.h"
+#include "gateway/routes.h"
+#include "proto/backup.pb.h"
+
+namespace driftless {
+namespace {
+
+constexpr std::chrono::seconds kPageTimeout{5};
+constexpr size_t kMaxQuotedBytes = 80;
+
+Result<TopologyPointer> authorize_export(const GatewayContext& context, const ApiRequest& request) {
+  if (!request.caller.mandatory_filter.empty()) {
+    return make_error(ErrorCode::kForbidden, "an API key with a filter may not export");
+  }
+  return context.topology_source.get_topology();
+}
+
+Result<uint64_t> parse_parameter(std::string_view name, std::string_view text, uint64_t maximum) {
+  uint64_t value = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
+  if (error != std::errc() || end != text.end() || value > maximum) {
+    return make_error(ErrorCode::kInvalidArgument, "{} is \"{}\": expected an integer from 0 to {}", name,
+                      abbreviate_text(text, kMaxQuotedBytes), maximum);
+  }
+  return value;
+}
+
+Result<proto::ExportRequest> parse_export_request(std::string_view query_string, size_t shard_count) {
+  const auto parameters = boost::urls::parse_query(query_string);
+  if (!parameters || !parameters->contains("shard")) {
+    return make_error(ErrorCode::kInvalidArgument, "the query is \"{}\": expected shard=N[&after=CURSOR]",
+                      abbreviate_text(query_string, kMaxQuotedBytes));
+  }
+  proto::ExportRequest request;
+  for (const auto& parameter : *parameters) {
+    const std::string name = parameter.key.decode();
+    if (name != "shard" && name != "after") {
+      return make_error(ErrorCode::kInvalidArgument, "unknown parameter \"{}\": expected shard or after",
+                        abbreviate_text(name, kMaxQuotedBytes));
+    }
+    const auto value =
+        parse_parameter(name, parameter.value.decode(),
+                        name == "shard" ? shard_count - 1 : std::numeric_limits<int64_t>::max());
+    DRIFTLESS_RETURN_IF_ERROR(value);
+    if (name == "shard") {
+      request.set_shard(*value);
+    } else {
+      request.set_after_version(*value);
+    }
+  }
+  return request;
+}
+
+// Returns the addresses of the shard's replicas, in the order in which to try them. A drifted replica will
+// do, because drift changes no text. The primary comes last among the serving ones, since it also takes
+// writes.
+std::vector<std::string> list_export_sources(const ClusterView& view, uint32_t shard) {
+  const proto::ShardRoute& route = view.routes[shard];
+  std::vector<const proto::ReplicaRoute*> replicas;
+  for (const proto::ReplicaRoute& replica : route.replicas()) {
+    replicas.push_back(&replica);
+  }
+  std::ranges::stable_sort(replicas, {}, [&](const proto::ReplicaRoute* replica) {
+    return std::pair(!replica->is_serving(), replica->node() == route.primary());
+  });
+  std::vector<std::string> addresses;
+  for (const proto::ReplicaRoute* replica : replicas) {
+    if (const proto::Member* member = view.find_member(replica->node())) {
+      addresses.push_back(member->address());
+    }
+  }
+  return addresses;
+}
+
+struct PageExport {
+  RpcClient& client;
+  proto::ExportRequest request;
+  std::vector<std::string> addresses;
+  HttpResponder respond;
+};
+
+void request_page(std::unique_ptr<PageExport> state, size_t address_index, const Error& last_error) {
+  if (address_index == state->addresses.size()) {
+    state->respond(make_error_response(
+        {last_error.code == ErrorCode::kOverloaded ? ErrorCode::kOverloaded : ErrorCode::kUnavailable,
+         fmt::format("no replica exported shard {}: {}", state->request.shard(), last_error.message)}));
+    return;
+  }
+  RpcClient& client = state->client;
+  const std::string address = state->addresses[address_index];
+  const proto::ExportRequest request = state->request;
+  client.call<proto::ExportResponse>(
+      address, request, kPageTimeout,
+      [state = std::move(state), address_index](Result<proto::ExportResponse> page) mutable {
+        if (!page) {
+          request_page(std::move(state), address_index + 1, page.error());
+          return;
+        }
+        HttpResponse response{.body = std::move(*page->mutable_lines()),
+                              .content_type = "application/x-ndjson"};
+        if (page->next_after_version() != 0) {
+          response.headers.emplace_back("Driftless-Next-Cursor", std::to_string(page->next_after_version()));
+        }
+        state->respond(std::move(response));
+      });
+}
+
+void handle_passage_export(const GatewayContext& context, const ApiRequest& request, HttpResponder respond) {
+  const Result<TopologyPointer> topology = authorize_export(context, request);
+  const Result<proto::ExportRequest> export_request = topology.and_then([&](const TopologyPointer& current) {
+    return parse_export_request(request.query_string, current->shards.size());
+  });
+  if (!export_request) {
+    respond(make_error_response(export_request.error()));
+    return;
+  }
+  request_page(std::make_unique<PageExport>(PageExport{
+                   context.write_client, *export_request,
+                   list_export_sources(*(*topology)->view, export_request->shard()), std::move(respond)}),
+               0, {ErrorCode::kUnavailable, "none is known"});
+}
+
+void handle_model_export(const GatewayContext& context, const ApiRequest& request, HttpResponder respond) {
+  context.workers.submit(
+      [&context, topology = authorize_export(context, request), respond = std::move(respond)]() mutable {
+        const Result<ModelBundlePointer> bundle = topology.and_then([&](const TopologyPointer& current) {
+          return context.drift.load_model(current->view->settings.spaces().active());
+        });
+        respond(bundle ? HttpResponse{.body = std::string((*bundle)->get_bytes()),
+                                      .content_type = "application/octet-stream"}
+                       : make_error_response(bundle.error()));
+      });
+}
+
+}  // namespace
+
+void add_export_routes(Router& router, const GatewayContext& context) {
+  router.add_route({"GET", "/v1/export/passages", Role::kAdmin,
+                    std::bind_front(handle_passage_export, std::cref(context))});
+  router.add_route(
+      {"GET", "/v1/export/model", Role::kAdmin, std::bind_front(handle_model_export, std::cref(context))});
+}
+
+}  // namespace driftless

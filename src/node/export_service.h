@@ -1,0 +1,28 @@
+// Serves ExportRequest, from which backups are made.
+#pragma once
+
+#include "common/background_budget.h"
+#include "node/replica_host.h"
+#include "proto/backup.pb.h"
+
+namespace driftless {
+
+// Used on the loop's thread, except for stop().
+class ExportService {
+ public:
+  // The reads are charged to budget.
+  ExportService(ReplicaHost& host, BackgroundBudget& budget, size_t thread_count);
+
+  void register_methods(RpcServer& server);
+  void stop() { export_pool_.stop(); }
+
+ private:
+  void submit_export(ReplicaDataPointer data, Version after_version,
+                     Responder<proto::ExportResponse> respond);
+
+  ReplicaHost& host_;
+  BackgroundBudget& budget_;
+  ThreadPool export_pool_;
+};
+
+}  // namespace driftless

@@ -1,0 +1,11 @@
+"""Exports hold every passage, so they need an admin key."""
+
+import pytest
+
+
+@pytest.mark.parametrize("path", ["/v1/export/passages?shard=0", "/v1/export/model"])
+def test_export_needs_an_admin_key(secured, path):
+    name = "export-model" if path.endswith("model") else "export-passages"
+    secured.connect().send_request("GET", path).expect_error(401)
+    secured.connect(secured.create_key(name, "write")).send_request("GET", path).expect_error(403)
+    assert secured.admin.send_request("GET", path).status == 200
