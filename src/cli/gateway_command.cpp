@@ -15,7 +15,6 @@ struct GatewayArguments {
   std::filesystem::path http_key_file;
   size_t loop_count = std::min<size_t>(get_core_count(), 4);
   size_t worker_count = std::min<size_t>(get_core_count(), 8);
-  std::optional<double> tick_ms;
   SearchOptions search;
 };
 
@@ -33,16 +32,38 @@ Result<TlsContextPointer> load_http_tls_context(const GatewayArguments& argument
   return load_tls_context(options);
 }
 
+template <typename Target>
+CLI::Option* add_milliseconds_option(CLI::App& command, const std::string& name, Target& target,
+                                     const std::string& help) {
+  const auto assign = [&target](double count) {
+    target = std::chrono::duration_cast<Duration>(std::chrono::duration<double, std::milli>(count));
+  };
+  return command.add_option_function<double>(name, assign, help)->check(CLI::Range(0.0, 60000.0));
+}
+
+void add_search_options(CLI::App& command, SearchOptions& options) {
+  add_milliseconds_option(command, "--tick-ms", options.tick,
+                          "Least time between batches of searches (default: grows with the fan-out)");
+  add_milliseconds_option(command, "--aggregation-tick-ms", options.aggregation_tick,
+                          "The same for the scans that this gateway aggregates");
+  command
+      .add_option("--aggregation-nodes", options.aggregation_node_count,
+                  "From this many nodes on, the gateways divide the shards among them")
+      ->capture_default_str();
+  command.add_option("--hedge-budget", options.hedge_budget_ratio, "Hedges per request to a node")
+      ->check(CLI::Range(0.0, 1.0))
+      ->capture_default_str();
+  add_milliseconds_option(command, "--target-latency-ms", options.target_latency,
+                          "Refuse some searches while even the fastest take longer")
+      ->default_str(std::to_string(options.target_latency / std::chrono::milliseconds(1)));
+}
+
 Status run_gateway(GatewayArguments& arguments) {
   ServerOptions& server = arguments.server;
   DRIFTLESS_RETURN_IF_ERROR(check_exposure(server, "--rpc-listen", arguments.rpc_address));
   DRIFTLESS_RETURN_IF_ERROR(prepare_server(server));
   const auto http_tls = load_http_tls_context(arguments);
   DRIFTLESS_RETURN_IF_ERROR(http_tls);
-  if (arguments.tick_ms) {
-    arguments.search.tick =
-        std::chrono::duration_cast<Duration>(std::chrono::duration<double, std::milli>(*arguments.tick_ms));
-  }
   Gateway gateway({.name = server.name,
                    .http_address = server.listen_address,
                    .rpc_address = arguments.rpc_address,
@@ -80,22 +101,7 @@ void add_gateway_command(CLI::App& app) {
   command.add_option("--worker-threads", arguments->worker_count, "Threads that parse and embed bulk writes")
       ->check(CLI::Range(1, 256))
       ->capture_default_str();
-  command
-      .add_option("--tick-ms", arguments->tick_ms,
-                  "Least time between two batches of searches (default: grows with the number of nodes)")
-      ->check(CLI::Range(0.0, 1000.0));
-  command.add_option("--hedge-budget", arguments->search.hedge_budget_ratio, "Hedges per request to a node")
-      ->check(CLI::Range(0.0, 1.0))
-      ->capture_default_str();
-  command
-      .add_option_function<uint32_t>(
-          "--target-latency-ms",
-          [arguments](uint32_t count) {
-            arguments->search.target_latency = std::chrono::milliseconds(count);
-          },
-          "Refuse some searches while even the fastest take longer")
-      ->check(CLI::Range(1, 60000))
-      ->default_str(std::to_string(arguments->search.target_latency / std::chrono::milliseconds(1)));
+  add_search_options(command, arguments->search);
   command.callback([arguments] { exit_on_error(run_gateway(*arguments)); });
 }
 

@@ -58,10 +58,12 @@ Gateway::Gateway(GatewayOptions options)
               .model_directory = options_.data_directory / "models",
               .tls = options_.tls,
               .on_change = [this] { control_client_.request_heartbeat(); }}),
-      topology_source_([this] { control_client_.request_heartbeat(); }),
+      topology_source_(options_.name, options_.search.aggregation_node_count,
+                       [this] { control_client_.request_heartbeat(); }),
       context_{*loops_.front(), select_http_loops(loops_), *workers_, read_client_, write_client_,
                drift_,          topology_source_},
       search_service_(context_, options_.search),
+      scan_aggregator_(context_, options_.search),
       key_cache_(options_.name, rpc_loop_, control_client_, options_.tls),
       access_control_(make_access_options(options_), key_cache_),
       rpc_server_(rpc_loop_, options_.tls),
@@ -79,6 +81,7 @@ Gateway::Gateway(GatewayOptions options)
   control_client_.register_methods(rpc_server_);
   key_cache_.register_methods(rpc_server_);
   drift_.register_methods(rpc_server_);
+  scan_aggregator_.register_methods(rpc_server_);
   register_fault_method(rpc_server_, context_);
 }
 

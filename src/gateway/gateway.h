@@ -9,6 +9,7 @@
 #include "common/thread_pool.h"
 #include "gateway/access_control.h"
 #include "gateway/router.h"
+#include "gateway/scan_aggregator.h"
 #include "gateway/search_service.h"
 #include "metadata/control_client.h"
 
@@ -60,6 +61,7 @@ class Gateway {
   TopologySource topology_source_;
   GatewayContext context_;
   SearchService search_service_;
+  ScanAggregator scan_aggregator_;
   KeyCache key_cache_;
   AccessControl access_control_;
   Router router_;

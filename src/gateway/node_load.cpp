@@ -13,6 +13,7 @@ constexpr double kSmoothingFactor = 0.2;
 constexpr double kHalfLifeSeconds = 0.2;
 constexpr double kFailureLatencySeconds = 0.1;
 constexpr double kBaseLatencySeconds = 0.0002;
+constexpr std::chrono::milliseconds kUnresponsiveDuration{100};
 
 constexpr double kHedgePercentile = 0.95;
 constexpr double kPercentileStep = 0.1;
@@ -37,6 +38,7 @@ void NodeLoad::record_reply(TimePoint now, Duration latency) {
 void NodeLoad::record_failure(TimePoint now) {
   smoothed_latency_seconds_ = std::max(get_decayed_latency(now), kFailureLatencySeconds);
   last_sample_time_ = now;
+  last_failure_time_ = now;
   --pending_count_;
 }
 
@@ -47,6 +49,11 @@ double NodeLoad::get_decayed_latency(TimePoint now) const {
 double NodeLoad::estimate_latency(TimePoint now) const {
   const double silence_seconds = pending_count_ == 0 ? 0 : Seconds(now - last_progress_time_).count();
   return (kBaseLatencySeconds + std::max(get_decayed_latency(now), silence_seconds)) * (pending_count_ + 1);
+}
+
+bool NodeLoad::is_unresponsive(TimePoint now) const {
+  return now - last_failure_time_ < kUnresponsiveDuration ||
+         (pending_count_ != 0 && now - last_progress_time_ > kUnresponsiveDuration);
 }
 
 Duration HedgePolicy::get_delay() const {

@@ -18,6 +18,8 @@ class NodeLoad {
   // Returns the expected latency of one more request, in seconds. It grows while the node is silent, so a
   // paused node is avoided before any request times out.
   double estimate_latency(TimePoint now) const;
+  // Whether a request has just failed, or requests have had no reply at all for a while.
+  bool is_unresponsive(TimePoint now) const;
 
  private:
   double get_decayed_latency(TimePoint now) const;
@@ -25,6 +27,7 @@ class NodeLoad {
   uint32_t pending_count_ = 0;
   double smoothed_latency_seconds_ = 0;
   TimePoint last_sample_time_;
+  TimePoint last_failure_time_;
   TimePoint last_progress_time_;  // The last reply, or the request that ended an idle period.
 };
 

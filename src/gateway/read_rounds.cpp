@@ -3,7 +3,6 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
-#include <numeric>
 
 namespace driftless {
 namespace {
@@ -22,11 +21,7 @@ class ScanRound : public ShardFanOut {
         serialized_queries_(build_scan_request(space_, plans_).SerializeAsString()),
         on_outcome_(std::move(on_outcome)) {}
 
-  void start_all_shards() {
-    std::vector<uint32_t> shards(get_context().topology->shards.size());
-    std::iota(shards.begin(), shards.end(), 0);
-    start(std::move(shards));
-  }
+  using ShardFanOut::start;
 
  private:
   void send_attempt(size_t attempt_index, const std::string& address, Duration timeout) override {
@@ -64,10 +59,12 @@ class ScanRound : public ShardFanOut {
   }
 
   void finish(std::vector<ShardExclusion> excluded) override {
+    const bool is_direct = !get_context().topology->is_aggregation_tier;
     std::vector<NodeScan> scans;
     for (size_t index = 0; index < get_attempts().size(); ++index) {
       if (get_attempts()[index].is_accepted) {
-        scans.push_back({get_attempts()[index].node, &responses_[index]});
+        scans.push_back(
+            {is_direct ? std::optional(get_attempts()[index].node) : std::nullopt, &responses_[index]});
       }
     }
     ScanOutcome outcome{.excluded = std::move(excluded), .request_count = scans.size()};
@@ -94,7 +91,7 @@ class FetchRound : public ShardFanOut {
 
   void start_hits(std::span<SearchHit* const> hits) {
     std::vector<uint32_t> shards;
-    std::vector<uint32_t> scanning_nodes;
+    std::vector<std::optional<uint32_t>> scanning_nodes;
     for (SearchHit* hit : hits) {
       const uint32_t shard = to_underlying(get_context().topology->find_shard(hit->id));
       std::vector<SearchHit*>& shard_hits = hits_by_shard_[shard];
@@ -192,14 +189,13 @@ class GetRound : public ShardFanOut {
 
 }  // namespace
 
-void scan_shards(FanOutContext context, SpaceId space, std::vector<ScanPlan> plans,
-                 std::span<const ReplicaName> avoided, Callback<void(ScanOutcome)> on_outcome) {
-  const auto round =
-      std::make_shared<ScanRound>(std::move(context), space, std::move(plans), std::move(on_outcome));
-  for (const ReplicaName& replica : avoided) {
+void scan_shards(FanOutContext context, ScanTask task, Callback<void(ScanOutcome)> on_outcome) {
+  const auto round = std::make_shared<ScanRound>(std::move(context), task.space, std::move(task.plans),
+                                                 std::move(on_outcome));
+  for (const ReplicaName& replica : task.avoided_replicas) {
     round->avoid_replica(replica);
   }
-  round->start_all_shards();
+  round->start(std::move(task.shards));
 }
 
 void fetch_hits(FanOutContext context, std::span<SearchHit* const> hits, Callback<void()> on_done) {

@@ -10,15 +10,21 @@
 
 namespace driftless {
 
+struct ScanTask {
+  SpaceId space{};
+  std::vector<uint32_t> shards;
+  std::vector<ScanPlan> plans;
+  std::vector<ReplicaName> avoided_replicas;
+};
+
 struct ScanOutcome {
   std::vector<MergedHits> results;  // One per query.
   std::vector<ShardExclusion> excluded;
   size_t request_count = 0;
 };
 
-// Runs the queries on every shard, and merges the replies.
-void scan_shards(FanOutContext context, SpaceId space, std::vector<ScanPlan> plans,
-                 std::span<const ReplicaName> avoided, Callback<void(ScanOutcome)> on_outcome);
+// Runs the queries on the shards, and merges the replies.
+void scan_shards(FanOutContext context, ScanTask task, Callback<void(ScanOutcome)> on_outcome);
 
 // Fills in the text and metadata of the hits, at their versions. Those that no replica returns keep an empty
 // text. The hits must stay valid until on_done runs.

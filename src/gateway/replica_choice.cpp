@@ -26,15 +26,19 @@ std::vector<NodeAssignment> choose_replicas(const Topology& topology, std::span<
         continue;
       }
       const NodeRoute& node = topology.nodes[replica_nodes[replica_index]];
-      const double cost = node.load->estimate_latency(now) /
-                          static_cast<double>(std::ranges::count_if(node.replicas, is_candidate));
+      // A slice stays with its owner, since each further aggregator multiplies the batches on its nodes.
+      const double cost = topology.is_aggregation_tier
+                              ? (node.load->is_unresponsive(now) ? 1 : 0)
+                              : node.load->estimate_latency(now) /
+                                    static_cast<double>(std::ranges::count_if(node.replicas, is_candidate));
       if (cost < lowest_cost) {
         lowest_cost = cost;
         assignment.node = replica_nodes[replica_index];
       }
     }
     for (const HostedReplica& replica : topology.nodes[assignment.node].replicas) {
-      if (is_candidate(replica)) {
+      if (is_candidate(replica) &&
+          (!topology.is_aggregation_tier || topology.shards[replica.shard].replica_nodes == replica_nodes)) {
         assignment.shards.push_back(replica.shard);
         candidate_masks[replica.shard] = 0;
       }

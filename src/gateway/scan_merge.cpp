@@ -120,6 +120,7 @@ MergedHits ScanMerger::merge_next_query(const ScanPlan& plan) {
                            .distance = candidate.position.first,
                            .version = candidate.version,
                            .node = candidate.node,
+                           .text_hash = candidate.text_hash,
                            .copy_count = candidate.copy_count});
   }
   return result;

@@ -14,7 +14,7 @@ namespace driftless {
                                             std::span<const ScanPlan> plans);
 
 struct NodeScan {
-  uint32_t node = 0;
+  std::optional<uint32_t> node;
   const proto::ScanResponse* response = nullptr;  // Validated.
 };
 
@@ -43,7 +43,7 @@ class ScanMerger {
   struct Candidate {
     Position position;
     Version version = 0;
-    uint32_t node = 0;
+    std::optional<uint32_t> node;
     uint64_t text_hash = 0;
     uint64_t copy_count = 0;
   };

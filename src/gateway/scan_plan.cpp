@@ -14,6 +14,8 @@ constexpr double kMaxRepetitionProbability = 2e-4;
 constexpr uint32_t kTieSlackCount = 4;
 constexpr uint32_t kWideningFactor = 8;
 constexpr uint32_t kMaxNodeK = 65536;
+constexpr size_t kMaxBatchHitCount = 2560;
+constexpr size_t kMaxBatchRequestBytes = size_t{1} << 20;
 
 // Returns the least count such that some node rarely holds that many of the top k. A node's count is
 // binomial, and a union bound covers the 1 / node_share nodes.
@@ -35,8 +37,8 @@ uint32_t compute_node_k(uint32_t k, double node_share) {
 
 ScanPlan plan_scan(std::shared_ptr<const SearchRequest> request, const Code& code, double max_node_share) {
   // Every node may hold a copy of each of the top k texts.
-  const uint32_t node_k =
-      request->collapse ? request->k + kTieSlackCount : compute_node_k(request->k, max_node_share);
+  const uint32_t node_k = request->collapse ? std::min(kMaxNodeK, request->k + kTieSlackCount)
+                                            : compute_node_k(request->k, max_node_share);
   return {std::move(request), code, node_k};
 }
 
@@ -49,6 +51,20 @@ Status widen_scan(ScanPlan& plan) {
   }
   plan.node_k = plan.request->collapse ? std::min(kMaxNodeK, kWideningFactor * plan.node_k) : plan.request->k;
   return {};
+}
+
+BatchLimit::BatchLimit(std::span<const ScanPlan> first_plans, TimePoint first_deadline)
+    : latest_deadline_(first_deadline + (first_deadline - Clock::now()) / 4) {
+  try_add(first_plans, first_deadline);
+}
+
+bool BatchLimit::try_add(std::span<const ScanPlan> plans, TimePoint deadline) {
+  for (const ScanPlan& plan : plans) {
+    hit_count_ += std::max(plan.request->k, plan.node_k);
+    request_bytes_ += plan.request->query.size() + plan.request->filter.size();
+  }
+  return deadline <= latest_deadline_ && hit_count_ <= kMaxBatchHitCount &&
+         request_bytes_ <= kMaxBatchRequestBytes;
 }
 
 proto::ScanRequest build_scan_request(SpaceId space, std::span<const ScanPlan> plans) {

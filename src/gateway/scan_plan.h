@@ -22,6 +22,20 @@ ScanPlan plan_scan(std::shared_ptr<const SearchRequest> request, const Code& cod
 // Raises node_k after an incomplete merge. Fails with kInvalidArgument at its limit.
 [[nodiscard]] Status widen_scan(ScanPlan& plan);
 
+// Decides which queries may share a batch, which runs until the deadline of its first.
+class BatchLimit {
+ public:
+  BatchLimit(std::span<const ScanPlan> first_plans, TimePoint first_deadline);
+
+  // Returns false if the batch's messages would grow too large, or deadline is much later than the first.
+  bool try_add(std::span<const ScanPlan> plans, TimePoint deadline);
+
+ private:
+  TimePoint latest_deadline_;
+  size_t hit_count_ = 0;
+  size_t request_bytes_ = 0;
+};
+
 // Leaves the shards and the timeout unset.
 proto::ScanRequest build_scan_request(SpaceId space, std::span<const ScanPlan> plans);
 

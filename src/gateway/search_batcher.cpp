@@ -1,6 +1,7 @@
 #include "gateway/search_batcher.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "gateway/read_rounds.h"
 #include "gateway/stage_metrics.h"
@@ -8,34 +9,22 @@
 namespace driftless {
 namespace {
 
-using std::chrono::microseconds;
-using std::chrono::milliseconds;
-
-constexpr microseconds kBaseTick{500};
-constexpr microseconds kTickPerRequest{50};
 // The part of a search's remaining time that a slow scan leaves to the fetch: a quarter, up to this much.
-constexpr milliseconds kMaxFetchReserve{100};
-// These bound the size of a batch's messages. One search always fits.
-constexpr size_t kMaxBatchHitCount = 2560;
-constexpr size_t kMaxBatchRequestBytes = size_t{1} << 20;
+constexpr std::chrono::milliseconds kMaxFetchReserve{100};
+// A hedge to another aggregator costs a batch on each of the slice's nodes.
+constexpr double kAggregatorHedgeCost = 20;
 
 // Returns how many of the searches, which are sorted by deadline, can share a batch with the first.
-size_t count_compatible_searches(std::span<const EmbeddedSearch> searches, TimePoint now) {
+size_t count_compatible_searches(std::span<const EmbeddedSearch> searches) {
   const EmbeddedSearch& first = searches.front();
-  const TimePoint latest_deadline = first.deadline + (first.deadline - now) / 4;
-  size_t hit_count = 0;
-  size_t request_bytes = 0;
-  for (size_t index = 0; index < searches.size(); ++index) {
-    const EmbeddedSearch& search = searches[index];
-    hit_count += std::max(search.plan.request->k, search.plan.node_k);
-    request_bytes += search.plan.request->query.size() + search.plan.request->filter.size();
-    if (index > 0 && (search.space != first.space || search.deadline > latest_deadline ||
-                      !search.avoided_replicas.empty() || !first.avoided_replicas.empty() ||
-                      hit_count > kMaxBatchHitCount || request_bytes > kMaxBatchRequestBytes)) {
-      return index;
-    }
+  BatchLimit limit({&first.plan, 1}, first.deadline);
+  size_t count = 1;
+  while (count < searches.size() && !first.is_direct && !searches[count].is_direct &&
+         searches[count].space == first.space &&
+         limit.try_add({&searches[count].plan, 1}, searches[count].deadline)) {
+    ++count;
   }
-  return searches.size();
+  return count;
 }
 
 }  // namespace
@@ -52,30 +41,20 @@ struct SearchBatcher::Batch {
 
 SearchBatcher::SearchBatcher(const GatewayContext& context, const SearchOptions& options)
     : context_(context),
-      options_(options),
+      aggregator_hedge_policy_(options.hedge_budget_ratio / kAggregatorHedgeCost),
       scan_hedge_policy_(options.hedge_budget_ratio),
-      fetch_hedge_policy_(options.hedge_budget_ratio) {}
-
-Duration SearchBatcher::get_tick() const {
-  return options_.tick.value_or(kBaseTick + kTickPerRequest * last_request_count_);
-}
+      fetch_hedge_policy_(options.hedge_budget_ratio),
+      queue_(context.cluster_loop, options.tick, std::bind_front(&SearchBatcher::flush_searches, this)) {}
 
 void SearchBatcher::submit(EmbeddedSearch search) {
-  if (pending_searches_.empty()) {
-    // After an idle tick, the batch starts at once.
-    context_.cluster_loop.post_after(last_flush_time_ + get_tick() - Clock::now(),
-                                     [this] { flush_pending_searches(); });
-  }
-  pending_searches_.push_back(std::move(search));
+  queue_.push(std::move(search));
 }
 
-void SearchBatcher::flush_pending_searches() {
-  last_flush_time_ = Clock::now();
-  std::vector<EmbeddedSearch> searches = std::exchange(pending_searches_, {});
+void SearchBatcher::flush_searches(std::vector<EmbeddedSearch> searches) {
   const TopologyPointer topology = context_.topology_source.get_topology().value();
   std::ranges::sort(searches, {}, &EmbeddedSearch::deadline);
   for (std::span remaining(searches); !remaining.empty();) {
-    const auto batch = remaining.first(count_compatible_searches(remaining, last_flush_time_));
+    const auto batch = remaining.first(count_compatible_searches(remaining));
     start_batch({std::make_move_iterator(batch.begin()), std::make_move_iterator(batch.end())}, topology);
     remaining = remaining.subspan(batch.size());
   }
@@ -92,17 +71,23 @@ void SearchBatcher::start_batch(std::vector<EmbeddedSearch> searches, const Topo
     return;
   }
   count_search_batch(batch->searches.size());
-  std::vector<ScanPlan> plans;
+  const EmbeddedSearch& first = batch->searches.front();
+  ScanTask task{.space = first.space,
+                .shards = std::vector<uint32_t>(topology->shards.size()),
+                .avoided_replicas = first.avoided_replicas};
+  std::iota(task.shards.begin(), task.shards.end(), 0);
   for (const EmbeddedSearch& search : batch->searches) {
     observe_stage(SearchStage::kTick, search.submission_time);
-    plans.push_back(search.plan);
+    task.plans.push_back(search.plan);
   }
   const TimePoint scan_deadline = batch->get_deadline() - std::min<Duration>(remaining / 4, kMaxFetchReserve);
-  scan_shards({context_.cluster_loop, context_.read_client, scan_hedge_policy_, topology, scan_deadline},
-              batch->searches.front().space, std::move(plans), batch->searches.front().avoided_replicas,
-              [this, batch, start_time](ScanOutcome outcome) {
+  const bool is_aggregated = topology->aggregation_tier && !first.is_direct;
+  scan_shards({context_.cluster_loop, context_.read_client,
+               is_aggregated ? aggregator_hedge_policy_ : scan_hedge_policy_,
+               is_aggregated ? topology->aggregation_tier : topology, scan_deadline},
+              std::move(task), [this, batch, start_time](ScanOutcome outcome) {
                 observe_stage(SearchStage::kScan, start_time);
-                last_request_count_ = outcome.request_count;
+                queue_.set_request_count(outcome.request_count);
                 batch->scan = std::move(outcome);
                 repeat_truncated_searches(*batch);
                 fetch_winners(batch);

@@ -7,17 +7,10 @@
 
 #include "gateway/gateway_context.h"
 #include "gateway/scan_plan.h"
+#include "gateway/search_options.h"
+#include "gateway/tick_queue.h"
 
 namespace driftless {
-
-struct SearchOptions {
-  // The least time between two batches. Unset, it grows with the number of nodes that a batch goes to.
-  std::optional<Duration> tick;
-  // The long-run limit of hedges per request to a node.
-  double hedge_budget_ratio = 0.1;
-  // Searches are refused while even the fastest ones take longer than this.
-  Duration target_latency = std::chrono::milliseconds(40);
-};
 
 // The distances of `answer` are as the nodes reported them. Its query code has been confirmed.
 struct UnverifiedAnswer {
@@ -29,7 +22,9 @@ struct EmbeddedSearch {
   ScanPlan plan;
   SpaceId space{};
   TimePoint deadline;
-  std::vector<ReplicaName> avoided_replicas;
+  // Bypasses the aggregation tier, so that each hit names its node. Such a search shares no batch.
+  bool is_direct = false;
+  std::vector<ReplicaName> avoided_replicas;  // Needs is_direct.
   // Runs on the cluster loop. After an error, a repeated search may succeed.
   Callback<void(Result<UnverifiedAnswer>)> on_answer;
   TimePoint submission_time = Clock::now();
@@ -45,21 +40,18 @@ class SearchBatcher {
  private:
   struct Batch;
 
-  void flush_pending_searches();
+  void flush_searches(std::vector<EmbeddedSearch> searches);
   void start_batch(std::vector<EmbeddedSearch> searches, const TopologyPointer& topology);
   void confirm_codes(const std::shared_ptr<Batch>& batch);
   void repeat_truncated_searches(Batch& batch);
   void fetch_winners(const std::shared_ptr<Batch>& batch);
   static void complete_stage(Batch& batch);
-  Duration get_tick() const;
 
   const GatewayContext& context_;
-  const SearchOptions options_;
+  HedgePolicy aggregator_hedge_policy_;
   HedgePolicy scan_hedge_policy_;
   HedgePolicy fetch_hedge_policy_;
-  std::vector<EmbeddedSearch> pending_searches_;  // If not empty, a flush is scheduled.
-  TimePoint last_flush_time_;
-  size_t last_request_count_ = 0;
+  TickQueue<EmbeddedSearch> queue_;
 };
 
 }  // namespace driftless

@@ -37,7 +37,7 @@ Result<std::vector<const SearchHit*>> find_mismatches(DriftService& drift, const
     return mismatches;
   }
   // The witness path finds out whether this gateway's embedder is the one that has drifted.
-  return drift.embed_verified(answer.space, texts).map(compare_distances);
+  return drift.embed_verified(answer.space, texts, Detector::kQueryWitness).map(compare_distances);
 }
 
 size_t count_exclusions(const SearchAnswer& answer, proto::ExclusionReason reason) {
@@ -76,6 +76,7 @@ struct SearchService::Operation {
   Callback<void(Result<SearchAnswer>)> on_answer;
   TimePoint start_time = Clock::now();
   Code query_code{};
+  bool is_direct = false;
   std::vector<ReplicaName> avoided_replicas;
 
   TimePoint get_deadline() const { return start_time + request->timeout; }
@@ -111,15 +112,18 @@ void SearchService::start_attempt(OperationPointer operation) {
     return;
   }
   const std::string_view query = operation->request->query;
-  const Result<std::vector<Code>> codes = context_.drift.embed_verified(space, {&query, 1});
+  const Result<std::vector<Code>> codes =
+      context_.drift.embed_verified(space, {&query, 1}, Detector::kQueryWitness);
   if (!codes) {
     retry(std::move(operation), codes.error());
     return;
   }
   observe_stage(SearchStage::kEmbed, start_time);
   operation->query_code = codes->front();
-  EmbeddedSearch search{plan_scan(operation->request, operation->query_code, (*topology)->max_node_share),
-                        space, operation->get_deadline(), operation->avoided_replicas};
+  const TopologyPointer& tier = (*topology)->aggregation_tier;
+  const double node_share = (tier && !operation->is_direct ? tier : *topology)->max_node_share;
+  EmbeddedSearch search{plan_scan(operation->request, operation->query_code, node_share), space,
+                        operation->get_deadline(), operation->is_direct, operation->avoided_replicas};
   search.on_answer = [this, operation = std::move(operation)](Result<UnverifiedAnswer> result) mutable {
     EventLoop& loop = operation->loop;
     loop.dispatch([this, operation = std::move(operation), result = std::move(result)]() mutable {
@@ -186,8 +190,11 @@ void SearchService::report_mismatches(OperationPointer operation, const Unverifi
                                       std::span<const SearchHit* const> mismatches) {
   std::map<std::pair<uint32_t, uint32_t>, proto::VectorCheckRequest> requests;  // By shard and node.
   for (const SearchHit* hit : mismatches) {
-    requests[{to_underlying(result.topology->find_shard(hit->id)), hit->node}].add_versions(hit->version);
+    if (hit->node) {
+      requests[{to_underlying(result.topology->find_shard(hit->id)), *hit->node}].add_versions(hit->version);
+    }
   }
+  operation->is_direct = true;
   for (auto& [replica, request] : requests) {
     const auto [shard, node_index] = replica;
     const NodeRoute& node = result.topology->nodes[node_index];

@@ -34,8 +34,11 @@ struct SearchHit {
   std::string id;
   uint32_t distance = 0;
   Version version = 0;
-  uint32_t node = 0;        // The node that scanned it, as an index into the search's topology.
-  uint64_t copy_count = 0;  // With collapse, the passages that have this text. Otherwise zero.
+  // The node that scanned it, as an index into the search's topology. Unset after the aggregation tier.
+  std::optional<uint32_t> node;
+  // Both are zero without collapse.
+  uint64_t text_hash = 0;
+  uint64_t copy_count = 0;  // The passages that have this text.
   std::string text;
   std::string metadata;
 };

@@ -43,14 +43,19 @@ void ShardFanOut::start(std::vector<uint32_t> shards) {
   finish_if_complete();
 }
 
-void ShardFanOut::start(std::span<const uint32_t> shards, std::span<const uint32_t> first_nodes) {
+void ShardFanOut::start(std::span<const uint32_t> shards,
+                        std::span<const std::optional<uint32_t>> first_nodes) {
   open_shards(shards);
-  std::map<uint32_t, std::vector<uint32_t>> shards_by_node;
+  std::map<std::optional<uint32_t>, std::vector<uint32_t>> shards_by_node;
   for (size_t index = 0; index < shards.size(); ++index) {
     shards_by_node[first_nodes[index]].push_back(shards[index]);
   }
   for (auto& [node, node_shards] : shards_by_node) {
-    start_attempt(node, std::move(node_shards), context_.deadline - start_time_);
+    if (node) {
+      start_attempt(*node, std::move(node_shards), context_.deadline - start_time_);
+    } else {
+      dispatch_shards(node_shards);
+    }
   }
   schedule_hedging();
   finish_if_complete();
@@ -170,6 +175,9 @@ void ShardFanOut::complete_attempt(size_t attempt_index,
       if (std::erase(attempt.shards, to_underlying(refusal.shard)) != 0) {
         // A live node that cannot fence usually can a moment later, after a failover.
         record_refusal(refusal, attempt.node, refusal.reason == proto::EXCLUSION_UNREACHABLE);
+        if (context_.topology->is_aggregation_tier) {
+          close_shard(to_underlying(refusal.shard));  // The aggregator has tried every replica.
+        }
       }
     }
     if (!accept_attempt(attempt_index)) {

@@ -44,8 +44,8 @@ class ShardFanOut : public std::enable_shared_from_this<ShardFanOut> {
 
   // Lets the fan-out choose the replicas.
   void start(std::vector<uint32_t> shards);
-  // Asks first_nodes[i] first for shards[i].
-  void start(std::span<const uint32_t> shards, std::span<const uint32_t> first_nodes);
+  // Asks first_nodes[i] first for shards[i], where it is set.
+  void start(std::span<const uint32_t> shards, std::span<const std::optional<uint32_t>> first_nodes);
 
   // Sends the request, and later calls complete_attempt with the requested shards that were not served.
   virtual void send_attempt(size_t attempt_index, const std::string& address, Duration timeout) = 0;

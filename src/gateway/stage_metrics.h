@@ -5,8 +5,8 @@
 
 namespace driftless {
 
-// kScan, kConfirm and kFetch are observed once per batch, and the others once per search.
-enum class SearchStage { kEmbed, kTick, kScan, kConfirm, kFetch, kVerify, kTotal };
+// kScan, kAggregate, kConfirm and kFetch are observed once per batch, and the others once per search.
+enum class SearchStage { kEmbed, kTick, kScan, kAggregate, kConfirm, kFetch, kVerify, kTotal };
 
 // Records the time from start_time until now.
 void observe_stage(SearchStage stage, TimePoint start_time);

@@ -6,6 +6,7 @@
 #include <array>
 
 #include "common/hash.h"
+#include "gateway/aggregation_topology.h"
 
 namespace driftless {
 namespace {
@@ -41,19 +42,12 @@ std::optional<proto::ExclusionReason> predict_exclusion(const proto::ShardRoute&
   return has_verified_replica ? std::nullopt : std::optional(reason);
 }
 
-NodeIndexMap add_nodes(Topology& topology, const Topology* previous) {
-  absl::flat_hash_map<std::string, std::shared_ptr<NodeLoad>> loads_by_address;
-  if (previous != nullptr) {
-    for (const NodeRoute& node : previous->nodes) {
-      loads_by_address[node.address] = node.load;
-    }
-  }
+NodeIndexMap add_nodes(Topology& topology) {
   NodeIndexMap node_indexes;
   for (const auto& [name, member] : topology.view->members) {
     if (member.role() == proto::ROLE_NODE) {
-      const std::shared_ptr<NodeLoad>& load = loads_by_address[member.address()];
       node_indexes[name] = topology.nodes.size();
-      topology.nodes.push_back({name, member.address(), {}, load ? load : std::make_shared<NodeLoad>()});
+      topology.nodes.push_back({name, member.address()});
     }
   }
   return node_indexes;
@@ -67,9 +61,7 @@ void add_shard(Topology& topology, const proto::ShardRoute& route, const NodeInd
     if (entry == node_indexes.end()) {
       continue;
     }
-    const auto replica_index = static_cast<uint32_t>(shard_route.replica_nodes.size());
-    shard_route.replica_nodes.push_back(entry->second);
-    topology.nodes[entry->second].replicas.push_back({shard, replica_index});
+    const uint32_t replica_index = topology.add_replica(shard, entry->second);
     if (replica.is_reachable() && replica.state() == proto::REPLICA_VERIFIED) {
       shard_route.verified_replicas |= 1U << replica_index;
     }
@@ -85,8 +77,31 @@ ShardId Topology::find_shard(std::string_view passage_id) const {
   return compute_shard(passage_id, shards.size());
 }
 
-TopologySource::TopologySource(Callback<void() const> request_refresh)
-    : request_refresh_(std::move(request_refresh)) {}
+uint32_t Topology::add_replica(uint32_t shard, uint32_t node) {
+  const auto replica_index = static_cast<uint32_t>(shards[shard].replica_nodes.size());
+  shards[shard].replica_nodes.push_back(node);
+  nodes[node].replicas.push_back({shard, replica_index});
+  return replica_index;
+}
+
+void Topology::inherit_loads(const Topology* previous) {
+  absl::flat_hash_map<std::string, std::shared_ptr<NodeLoad>> loads_by_address;
+  if (previous != nullptr) {
+    for (const NodeRoute& node : previous->nodes) {
+      loads_by_address[node.address] = node.load;
+    }
+  }
+  for (NodeRoute& node : nodes) {
+    const std::shared_ptr<NodeLoad>& load = loads_by_address[node.address];
+    node.load = load ? load : std::make_shared<NodeLoad>();
+  }
+}
+
+TopologySource::TopologySource(std::string own_name, size_t aggregation_node_count,
+                               Callback<void() const> request_refresh)
+    : own_name_(std::move(own_name)),
+      aggregation_node_count_(aggregation_node_count),
+      request_refresh_(std::move(request_refresh)) {}
 
 void TopologySource::update(const ClusterViewPointer& view, bool is_controller_connected) {
   if (!view || view->routes.empty() || view->routes.size() != view->settings.shard_count()) {
@@ -101,7 +116,9 @@ void TopologySource::update(const ClusterViewPointer& view, bool is_controller_c
       topology->write_spaces.push_back(SpaceId{space});
     }
   }
-  const NodeIndexMap node_indexes = add_nodes(*topology, get_topology().value_or(nullptr).get());
+  const TopologyPointer previous = get_topology().value_or(nullptr);
+  const NodeIndexMap node_indexes = add_nodes(*topology);
+  topology->inherit_loads(previous.get());
   for (const proto::ShardRoute& route : view->routes) {
     add_shard(*topology, route, node_indexes);
     if (is_controller_connected) {
@@ -114,6 +131,10 @@ void TopologySource::update(const ClusterViewPointer& view, bool is_controller_c
   }
   topology->max_node_share =
       static_cast<double>(max_replica_count) / static_cast<double>(view->routes.size());
+  if (topology->nodes.size() >= aggregation_node_count_) {
+    topology->aggregation_tier = build_aggregation_topology(
+        *topology, own_name_, previous ? previous->aggregation_tier.get() : nullptr);
+  }
   const std::lock_guard lock(mutex_);
   topology_ = std::move(topology);
 }

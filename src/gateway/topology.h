@@ -50,7 +50,16 @@ struct Topology {
   std::vector<ShardRoute> shards;
   double max_node_share = 1;  // The largest fraction of the shards that one node hosts.
 
+  // If set, scans go to the gateways in it instead of to the nodes.
+  std::shared_ptr<const Topology> aggregation_tier;
+  // Set in that topology, which has only nodes, shards and max_node_share.
+  bool is_aggregation_tier = false;
+
   ShardId find_shard(std::string_view passage_id) const;
+  // Returns the replica's index.
+  uint32_t add_replica(uint32_t shard, uint32_t node);
+  // Gives each node the load of the node with its address in previous, which may be null, or else a new one.
+  void inherit_loads(const Topology* previous);
 };
 
 using TopologyPointer = std::shared_ptr<const Topology>;
@@ -59,7 +68,7 @@ using TopologyPointer = std::shared_ptr<const Topology>;
 class TopologySource {
  public:
   // request_refresh asks for a newer view. It must be thread-safe, and cheap to call often.
-  explicit TopologySource(Callback<void() const> request_refresh);
+  TopologySource(std::string own_name, size_t aggregation_node_count, Callback<void() const> request_refresh);
 
   void update(const ClusterViewPointer& view, bool is_controller_connected);
   // Fails with kUnavailable until a view with shards has arrived.
@@ -67,6 +76,8 @@ class TopologySource {
   void request_refresh() const { request_refresh_(); }
 
  private:
+  const std::string own_name_;
+  const size_t aggregation_node_count_;
   const Callback<void() const> request_refresh_;
   mutable std::mutex mutex_;
   TopologyPointer topology_;

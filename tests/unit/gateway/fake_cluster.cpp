@@ -22,7 +22,7 @@ std::string get_node_name(size_t node) {
 
 }  // namespace
 
-FakeCluster::FakeCluster(uint32_t shard_count, size_t node_count)
+FakeCluster::FakeCluster(uint32_t shard_count, size_t node_count, size_t gateway_count)
     : shard_count_(shard_count),
       directory_(std::filesystem::temp_directory_path() /
                  ("gateway-" + encode_hex(generate_random_bytes(8)))),
@@ -49,23 +49,30 @@ FakeCluster::FakeCluster(uint32_t shard_count, size_t node_count)
     serve_method(node, &FakeCluster::handle_fault);
     node_addresses_.push_back(node_servers_.back()->listen("127.0.0.1:0").value());
   }
-  start_gateway();
+  gateways_.resize(gateway_count);
+  // The first gateway starts last, so that its first view lists all the others.
+  for (size_t index = gateway_count; index-- > 0;) {
+    start_gateway(index);
+  }
 }
 
-void FakeCluster::start_gateway() {
-  std::filesystem::create_directories(directory_ / "gateway");
-  gateway_ = std::make_unique<Gateway>(GatewayOptions{.name = "gateway-0",
-                                                      .http_address = "127.0.0.1:0",
-                                                      .rpc_address = "127.0.0.1:0",
-                                                      .data_directory = directory_ / "gateway",
-                                                      .controller_addresses = {controller_address_},
-                                                      .loop_count = 2,
-                                                      .worker_count = 2});
-  gateway_->get_router().set_authorizer([](const HttpRequest& request, Role) -> Result<Caller> {
+void FakeCluster::start_gateway(size_t index) {
+  const std::string name = fmt::format("gateway-{}", index);
+  std::filesystem::create_directories(directory_ / name);
+  gateways_[index] = std::make_unique<Gateway>(GatewayOptions{.name = name,
+                                                              .http_address = "127.0.0.1:0",
+                                                              .rpc_address = "127.0.0.1:0",
+                                                              .data_directory = directory_ / name,
+                                                              .controller_addresses = {controller_address_},
+                                                              .loop_count = 2,
+                                                              .worker_count = 2,
+                                                              .search = {.aggregation_node_count = 1}});
+  Gateway& gateway = *gateways_[index];
+  gateway.get_router().set_authorizer([](const HttpRequest& request, Role) -> Result<Caller> {
     return Caller{.mandatory_filter = std::string(find_header(request.headers, "Test-Filter"))};
   });
-  DRIFTLESS_CHECK(gateway_->get_context().drift.add_model(*get_default_model()));
-  http_client_ = HttpClient::create(loop_, "http://" + gateway_->start().value()).value();
+  DRIFTLESS_CHECK(gateway.get_context().drift.add_model(*get_default_model()));
+  http_client_ = HttpClient::create(loop_, "http://" + gateway.start().value()).value();
   const TimePoint deadline = Clock::now() + kHttpTimeout;
   while (send("GET", "/readyz").status != 200 || !witness_.is_ready(SpaceId{spaces_.active().space()})) {
     DRIFTLESS_CHECK(Clock::now() < deadline);
@@ -74,7 +81,7 @@ void FakeCluster::start_gateway() {
 }
 
 FakeCluster::~FakeCluster() {
-  gateway_.reset();
+  gateways_.clear();
   loop_.stop();
   witness_.stop();
   std::filesystem::remove_all(directory_);
@@ -271,7 +278,11 @@ proto::HeartbeatResponse FakeCluster::handle_heartbeat(const proto::HeartbeatReq
   settings.set_replica_count(kReplicaCount);
   settings.set_is_fault_injection_enabled(true);
   *settings.mutable_spaces() = spaces_;
-  *update.add_members() = request.member();
+  gateway_members_[request.member().name()] = request.member();
+  for (const auto& [name, member] : gateway_members_) {
+    *update.add_members() = member;
+    update.mutable_members()->rbegin()->set_is_alive(true);
+  }
   for (size_t node = 0; node < node_addresses_.size(); ++node) {
     proto::Member& member = *update.add_members();
     member.set_name(get_node_name(node));

@@ -51,12 +51,15 @@ struct JsonResponse {
 // "Test-Filter" becomes the caller's mandatory filter.
 class FakeCluster {
  public:
-  FakeCluster(uint32_t shard_count, size_t node_count);
+  // Requests go to the first gateway. More than one form an aggregation tier.
+  FakeCluster(uint32_t shard_count, size_t node_count, size_t gateway_count = 1);
   ~FakeCluster();
 
   // Runs action with exclusive access to the state.
   void update(const std::function<void(ClusterState&)>& action);
   ClusterState copy_state();
+  // The controller goes on listing it as alive.
+  void stop_last_gateway() { gateways_.pop_back(); }
 
   JsonResponse send(const std::string& method, const std::string& target, const std::string& body = "",
                     const HttpHeaders& headers = {});
@@ -78,7 +81,7 @@ class FakeCluster {
   Result<proto::FaultResponse> handle_fault(size_t node, const proto::FaultRequest& request);
   proto::HeartbeatResponse handle_heartbeat(const proto::HeartbeatRequest& request);
   Version apply_mutation(const proto::Mutation& mutation, const Filter& access_filter);
-  void start_gateway();
+  void start_gateway(size_t index);
 
   const uint32_t shard_count_;
   const std::filesystem::path directory_;
@@ -86,6 +89,7 @@ class FakeCluster {
   std::mutex mutex_;
   ClusterState state_;
   uint64_t view_version_ = 0;
+  std::map<std::string, proto::Member> gateway_members_;
   proto::SpaceSettings spaces_;
   EventLoop loop_{"fake-cluster"};
   DriftService witness_;
@@ -93,7 +97,7 @@ class FakeCluster {
   std::string controller_address_;
   std::vector<std::unique_ptr<RpcServer>> node_servers_;
   std::vector<std::string> node_addresses_;
-  std::unique_ptr<Gateway> gateway_;
+  std::vector<std::unique_ptr<Gateway>> gateways_;
   std::unique_ptr<HttpClient> http_client_;
 };
 

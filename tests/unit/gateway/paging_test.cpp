@@ -16,7 +16,7 @@ constexpr size_t kPassageCount = 1000;
 constexpr uint32_t kShardCount = 30;
 
 // The generated texts have many exact copies, and many permutations with equal codes.
-class PagingTest : public testing::Test {
+class PagingTest : public testing::TestWithParam<size_t> {
  protected:
   PagingTest() {
     DRIFTLESS_CHECK(cluster.send("POST", "/v1/bulk", generate_passage_lines(kPassageCount)).status == 200);
@@ -50,21 +50,21 @@ class PagingTest : public testing::Test {
     }
   }
 
-  FakeCluster cluster{kShardCount, kShardCount};
+  FakeCluster cluster{kShardCount, kShardCount, GetParam()};
 };
 
-TEST_F(PagingTest, pages_concatenate_to_the_exhaustive_order) {
+TEST_P(PagingTest, pages_concatenate_to_the_exhaustive_order) {
   EXPECT_EQ(list_hits(read_pages({{"query", kQuery}, {"k", 7}}, 20)), cluster.scan_exhaustively(kQuery, 140));
   EXPECT_EQ(list_hits(read_pages({{"query", kQuery}, {"k", 300}}, 100)),
             cluster.scan_exhaustively(kQuery, kPassageCount));
 }
 
-TEST_F(PagingTest, collapsed_pages_hold_each_text_once_with_all_its_copies) {
+TEST_P(PagingTest, collapsed_pages_hold_each_text_once_with_all_its_copies) {
   expect_distinct_texts(read_pages({{"query", kQuery}, {"k", 3}, {"collapse", true}}, 30), 90);
   expect_distinct_texts(read_pages({{"query", kQuery}, {"k", 200}, {"collapse", true}}, 100), kPassageCount);
 }
 
-TEST_F(PagingTest, collapse_counts_copies_among_many_tied_texts) {
+TEST_P(PagingTest, collapse_counts_copies_among_many_tied_texts) {
   std::string lines;
   for (size_t index = 0; index < 1200; ++index) {
     lines += fmt::format("{{\"id\":\"tie-{}\",\"text\":\"{}{}\"}}\n", hash_bytes(std::to_string(index)),
@@ -74,7 +74,7 @@ TEST_F(PagingTest, collapse_counts_copies_among_many_tied_texts) {
   expect_distinct_texts(read_pages({{"query", kQuery}, {"k", 2}, {"collapse", true}}, 8), 16);
 }
 
-TEST_F(PagingTest, finds_a_top_k_that_lies_on_one_shard) {
+TEST_P(PagingTest, finds_a_top_k_that_lies_on_one_shard) {
   size_t written_count = 0;
   for (size_t index = 0; written_count < 10; ++index) {
     if (const std::string id = fmt::format("skew-{}", index); compute_shard(id, kShardCount) == ShardId{5}) {
@@ -85,7 +85,7 @@ TEST_F(PagingTest, finds_a_top_k_that_lies_on_one_shard) {
   EXPECT_EQ(list_hits(read_pages({{"query", kQuery}}, 1)), cluster.scan_exhaustively(kQuery, 10));
 }
 
-TEST_F(PagingTest, refuses_a_cursor_of_another_search_or_space) {
+TEST_P(PagingTest, refuses_a_cursor_of_another_search_or_space) {
   const json::value cursor = cluster.search({{"query", kQuery}}).body.at("next_cursor");
   EXPECT_EQ(cluster.search({{"query", "audit"}, {"cursor", cursor}}).status, 400);
   EXPECT_EQ(cluster.search({{"query", kQuery}, {"collapse", true}, {"cursor", cursor}}).status, 400);
@@ -94,6 +94,8 @@ TEST_F(PagingTest, refuses_a_cursor_of_another_search_or_space) {
   const std::string foreign_cursor = format_cursor({.query = kQuery}, SpaceId{1}, {.id = "a"});
   EXPECT_EQ(cluster.search({{"query", kQuery}, {"cursor", foreign_cursor}}).status, 409);
 }
+
+INSTANTIATE_TEST_SUITE_P(GatewayCounts, PagingTest, testing::Values(1, 3));
 
 }  // namespace
 }  // namespace driftless

@@ -22,7 +22,7 @@ bool is_odd_id(const std::string& id) {
   return id.back() % 2 == 1;
 }
 
-class SearchTest : public testing::Test {
+class SearchTest : public testing::TestWithParam<size_t> {
  protected:
   SearchTest() {
     DRIFTLESS_CHECK(cluster.send("POST", "/v1/bulk", generate_passage_lines(600)).status == 200);
@@ -42,10 +42,10 @@ class SearchTest : public testing::Test {
     cluster.update([&](ClusterState& state) { std::ranges::for_each(state.behaviors, action); });
   }
 
-  FakeCluster cluster{kShardCount, kNodeCount};
+  FakeCluster cluster{kShardCount, kNodeCount, GetParam()};
 };
 
-TEST_F(SearchTest, returns_exact_hits_with_their_text) {
+TEST_P(SearchTest, returns_exact_hits_with_their_text) {
   for (const size_t k : {1, 10, 137, 1000}) {
     const JsonResponse response = cluster.search({{"query", kQuery}, {"k", k}, {"timeout_ms", kTimeoutMs}});
     ASSERT_EQ(list_hits(response), cluster.scan_exhaustively(kQuery, k));
@@ -60,7 +60,7 @@ TEST_F(SearchTest, returns_exact_hits_with_their_text) {
   }
 }
 
-TEST_F(SearchTest, keeps_concurrent_searches_apart) {
+TEST_P(SearchTest, keeps_concurrent_searches_apart) {
   const std::array queries{"audit", "royalty payment", "venue", "insurance term"};
   std::vector<std::jthread> clients;
   for (size_t client = 0; client < 8; ++client) {
@@ -78,7 +78,7 @@ TEST_F(SearchTest, keeps_concurrent_searches_apart) {
   }
 }
 
-TEST_F(SearchTest, applies_the_mandatory_filter_beside_the_requested_one) {
+TEST_P(SearchTest, applies_the_mandatory_filter_beside_the_requested_one) {
   const HttpHeaders restricted{{"Test-Filter", R"({"parity":1})"}};
   EXPECT_EQ(list_hits(cluster.search({{"query", kQuery}}, restricted)),
             cluster.scan_exhaustively(kQuery, 10, is_odd_id));
@@ -87,7 +87,7 @@ TEST_F(SearchTest, applies_the_mandatory_filter_beside_the_requested_one) {
       testing::IsEmpty());
 }
 
-TEST_F(SearchTest, hides_failed_paused_and_drifted_replicas) {
+TEST_P(SearchTest, hides_failed_paused_and_drifted_replicas) {
   cluster.update([](ClusterState& state) {
     state.behaviors[0].error = ErrorCode::kUnavailable;
     state.behaviors[1].is_paused = true;
@@ -96,7 +96,7 @@ TEST_F(SearchTest, hides_failed_paused_and_drifted_replicas) {
   expect_full_answers();
 }
 
-TEST_F(SearchTest, fetches_from_another_replica_when_the_scanning_one_stalls) {
+TEST_P(SearchTest, fetches_from_another_replica_when_the_scanning_one_stalls) {
   cluster.update([](ClusterState& state) {
     for (const size_t node : {0, 1, 3, 4}) {
       state.behaviors[node].ignores_fetches = true;
@@ -105,7 +105,7 @@ TEST_F(SearchTest, fetches_from_another_replica_when_the_scanning_one_stalls) {
   expect_full_answers();
 }
 
-TEST_F(SearchTest, rejects_mixed_space_merge) {
+TEST_P(SearchTest, rejects_mixed_space_merge) {
   cluster.update([](ClusterState& state) { state.behaviors[2].reports_other_space = true; });
   expect_full_answers();
   update_all_nodes([](NodeBehavior& behavior) { behavior.reports_other_space = true; });
@@ -114,7 +114,7 @@ TEST_F(SearchTest, rejects_mixed_space_merge) {
   EXPECT_EQ(response.body.at("shards").at("searched"), 0);
 }
 
-TEST_F(SearchTest, repeats_a_search_without_a_replica_that_reports_wrong_distances) {
+TEST_P(SearchTest, repeats_a_search_without_a_replica_that_reports_wrong_distances) {
   cluster.update([](ClusterState& state) {
     for (const size_t node : {0, 1, 3, 4}) {
       state.behaviors[node].halves_distances = true;
@@ -124,7 +124,7 @@ TEST_F(SearchTest, repeats_a_search_without_a_replica_that_reports_wrong_distanc
   EXPECT_GT(cluster.copy_state().vector_check_count, 0);
 }
 
-TEST_F(SearchTest, names_exactly_the_excluded_shards) {
+TEST_P(SearchTest, names_exactly_the_excluded_shards) {
   update_all_nodes([](NodeBehavior& behavior) {
     behavior.excluded_shards = {{2, proto::EXCLUSION_DRIFTED}, {7, proto::EXCLUSION_UNVERIFIED}};
   });
@@ -138,7 +138,7 @@ TEST_F(SearchTest, names_exactly_the_excluded_shards) {
   EXPECT_EQ(cluster.search({{"query", kQuery}, {"allow_partial", false}}).status, 503);
 }
 
-TEST_F(SearchTest, answers_partially_when_all_replicas_of_a_shard_are_paused) {
+TEST_P(SearchTest, answers_partially_when_all_replicas_of_a_shard_are_paused) {
   cluster.update([](ClusterState& state) {
     for (const size_t node : {0, 1, 2}) {
       state.behaviors[node].is_paused = true;
@@ -150,7 +150,7 @@ TEST_F(SearchTest, answers_partially_when_all_replicas_of_a_shard_are_paused) {
             json::parse(R"([{"shard":0,"reason":"unreachable"},{"shard":6,"reason":"unreachable"}])"));
 }
 
-TEST_F(SearchTest, waits_for_a_shard_that_cannot_fence_for_a_moment) {
+TEST_P(SearchTest, waits_for_a_shard_that_cannot_fence_for_a_moment) {
   update_all_nodes([](NodeBehavior& behavior) {
     behavior.excluded_shards = {{4, proto::EXCLUSION_UNREACHABLE}};
   });
@@ -161,12 +161,12 @@ TEST_F(SearchTest, waits_for_a_shard_that_cannot_fence_for_a_moment) {
   expect_full_answers(1);
 }
 
-TEST_F(SearchTest, refuses_with_429_when_all_nodes_are_overloaded) {
+TEST_P(SearchTest, refuses_with_429_when_all_nodes_are_overloaded) {
   update_all_nodes([](NodeBehavior& behavior) { behavior.error = ErrorCode::kOverloaded; });
   EXPECT_EQ(cluster.search({{"query", kQuery}}).status, 429);
 }
 
-TEST_F(SearchTest, stays_exact_while_its_own_embedder_drifts) {
+TEST_P(SearchTest, stays_exact_while_its_own_embedder_drifts) {
   for (const char* kind : {"weights", "scale", "tokenizer"}) {
     const json::object fault{{"kind", kind}, {"gateway", "gateway-0"}};
     ASSERT_EQ(cluster.send("POST", "/v1/faults", json::serialize(fault)).status, 200);
@@ -174,7 +174,7 @@ TEST_F(SearchTest, stays_exact_while_its_own_embedder_drifts) {
   }
 }
 
-TEST_F(SearchTest, names_the_field_of_a_bad_request) {
+TEST_P(SearchTest, names_the_field_of_a_bad_request) {
   const std::vector<std::pair<std::string, std::string>> cases{
       {"{}", "query is missing"},
       {"[]", "expected an object"},
@@ -193,6 +193,22 @@ TEST_F(SearchTest, names_the_field_of_a_bad_request) {
     EXPECT_EQ(response.status / 100, 4) << expected_message;
     EXPECT_THAT(response.body.at("error").at("message").as_string().c_str(), HasSubstr(expected_message));
   }
+}
+
+INSTANTIATE_TEST_SUITE_P(GatewayCounts, SearchTest, testing::Values(1, 3));
+
+TEST(AggregationTest, answers_in_full_without_the_owner_of_a_slice) {
+  FakeCluster cluster(kShardCount, kNodeCount, 3);
+  ASSERT_EQ(cluster.send("POST", "/v1/bulk", generate_passage_lines(100)).status, 200);
+  for (int stopped_count = 0; stopped_count <= 2; ++stopped_count) {
+    if (stopped_count > 0) {
+      cluster.stop_last_gateway();
+    }
+    const JsonResponse response = cluster.search({{"query", kQuery}, {"k", 100}, {"timeout_ms", kTimeoutMs}});
+    EXPECT_EQ(list_hits(response), cluster.scan_exhaustively(kQuery, 100));
+  }
+  EXPECT_THAT(cluster.send("GET", "/metrics").body.as_string().c_str(),
+              testing::ContainsRegex("stage_seconds_count.stage=.aggregate.. [1-9]"));
 }
 
 }  // namespace

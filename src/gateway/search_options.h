@@ -1,0 +1,23 @@
+// How a gateway batches, hedges and admits searches. docs/scaling.md explains each setting.
+#pragma once
+
+#include <optional>
+
+#include "common/types.h"
+
+namespace driftless {
+
+struct SearchOptions {
+  // The least time between two batches of this gateway's own searches, and between two batches of the scans
+  // that it aggregates for all gateways. Unset, each grows with the number of requests per batch.
+  std::optional<Duration> tick;
+  std::optional<Duration> aggregation_tick;
+  // From this many nodes on, each live gateway scans one slice of the shards for all of them.
+  size_t aggregation_node_count = 32;
+  // The long-run limit of hedges per request to a node.
+  double hedge_budget_ratio = 0.1;
+  // Searches are refused while even the fastest ones take longer than this.
+  Duration target_latency = std::chrono::milliseconds(40);
+};
+
+}  // namespace driftless
