@@ -5,14 +5,15 @@ Every query is given its true k-th distance. Usage: bound_survival.py CORPUS_COD
 
 import argparse
 from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 from numpy.typing import NDArray
 
 Matrix = NDArray[np.float32]
-CHUNK_ROW_COUNT = 100_000
+CHUNK_ROW_COUNT = 2000
 BLOCK_ROW_COUNT = 16
-PREFIX_LENGTHS = (0, 7, 15, 23, 31, 47, 63)
+PREFIX_LENGTHS = (0, 8, 16, 24, 32, 48, 64, 96)
 
 
 def read_codes(path: str) -> Matrix:
@@ -29,22 +30,25 @@ def compute_distances(left: Matrix, right: Matrix) -> Matrix:
 def find_thresholds(rows: Matrix, queries: Matrix, k: int) -> Matrix:
     best = np.full((len(queries), k), np.inf, np.float32)
     for begin in range(0, len(rows), CHUNK_ROW_COUNT):
-        merged = np.hstack([best, compute_distances(queries, rows[begin : begin + CHUNK_ROW_COUNT])])
-        best = np.partition(merged, k - 1)[:, :k]
+        distances = compute_distances(queries, rows[begin : begin + CHUNK_ROW_COUNT])
+        improved = distances.min(1) < best.max(1)
+        best[improved] = np.partition(np.hstack([best[improved], distances[improved]]), k - 1)[:, :k]
     thresholds: Matrix = best.max(1)
     return thresholds
 
 
 def assign_rows(rows: Matrix, centroids: Matrix) -> NDArray[np.int64]:
     half_norms = (centroids * centroids).sum(1) / 2
-    chunks = np.array_split(rows, 1 + len(rows) // 4096)
-    return np.concatenate([(chunk @ centroids.T - half_norms).argmax(1) for chunk in chunks])
+    chunks = np.array_split(rows, 1 + len(rows) // 256)
+    with ThreadPoolExecutor(6) as pool:
+        labels: NDArray[np.int64] = np.concatenate(list(pool.map(lambda chunk: (chunk @ centroids.T - half_norms).argmax(1), chunks)))
+    return labels
 
 
 def fit_centroids(rows: Matrix, count: int, random: np.random.Generator) -> Matrix:
-    sample = rows[random.choice(len(rows), min(len(rows), 64 * count), replace=False)]
+    sample = rows[random.choice(len(rows), min(len(rows), 32 * count), replace=False)]
     centroids = sample[:count].copy()
-    for _ in range(8):
+    for _ in range(6):
         labels = assign_rows(sample, centroids)
         sums = np.zeros_like(centroids)
         np.add.at(sums, labels, sample)
@@ -57,9 +61,17 @@ def fit_axes(centered: Matrix) -> Matrix:
     return axes
 
 
-def make_sketches(coordinates: Matrix, length: int) -> Matrix:
-    """Keeps a prefix and the norm of the rest. Distances between sketches are lower bounds."""
-    return np.hstack([coordinates[:, :length], np.linalg.norm(coordinates[:, length:], axis=1)[:, None]])
+def make_sketches(coordinates: Matrix, length: int, direction: Matrix | None = None) -> Matrix:
+    """Keeps a prefix and the norm of the rest. Distances between sketches are lower bounds.
+
+    With direction, the rest is first split into its parts along and across that vector.
+    """
+    prefix, rest = coordinates[:, :length], coordinates[:, length:]
+    if direction is not None:
+        axis = direction[length:] / np.linalg.norm(direction[length:])
+        prefix = np.hstack([prefix, (rest @ axis)[:, None]])
+        rest = rest - prefix[:, -1:] * axis
+    return np.hstack([prefix, np.linalg.norm(rest, axis=1)[:, None]])
 
 
 def order_rows(coordinates: Matrix, indexes: NDArray[np.int64]) -> NDArray[np.int64]:
@@ -87,36 +99,30 @@ def main() -> None:
     print("k-th distance, mean per query file:", thresholds.reshape(-1, 200).mean(1))
     centroids = fit_centroids(rows, arguments.cluster_count, random)
     labels = assign_rows(rows, centroids)
-    global_axes = fit_axes(rows[::20] - rows[::20].mean(0))
+    code_axes = np.eye(128, dtype=np.float32)
 
     totals: dict[tuple[str, int], Matrix] = defaultdict(lambda: np.zeros((3, len(queries)), np.float32))
     row_total = 0
-    for cluster in random.choice(len(centroids), min(len(centroids), 150), replace=False):
+    for cluster in random.choice(len(centroids), min(len(centroids), 200), replace=False):
         members = rows[labels == cluster]
         members = members[: len(members) // BLOCK_ROW_COUNT * BLOCK_ROW_COUNT]
         if len(members) == 0:
             continue
         row_total += len(members)
         center = members.mean(0)
-        local_axes = fit_axes(members - center)
-        members = members[
-            order_rows(make_sketches((members - center) @ local_axes, 15), np.arange(len(members)))
-        ]
-        for name, origin, axes in (
-            ("global axes", 0 * center, global_axes),
-            ("centroid, global axes", center, global_axes),
-            ("centroid, local axes", center, local_axes),
+        members = members[order_rows(make_sketches(members, 16, center), np.arange(len(members)))]
+        for name, origin, axes, direction in (
+            ("code axes", 0 * center, code_axes, None),
+            ("residual, code axes", center, code_axes, None),
+            ("centroid direction", 0 * center, code_axes, center),
+            ("local axes", 0 * center, fit_axes(members), None),
         ):
             row_coordinates, query_coordinates = (members - origin) @ axes, (queries - origin) @ axes
             for length in PREFIX_LENGTHS:
-                sketches = make_sketches(query_coordinates, length), make_sketches(row_coordinates, length)
+                sketches = (make_sketches(side, length, direction) for side in (query_coordinates, row_coordinates))
                 survives = compute_distances(*sketches) <= thresholds
                 blocks = survives.reshape(len(queries), -1, BLOCK_ROW_COUNT).any(2)
-                totals[name, length] += [
-                    survives.sum(1),
-                    blocks.sum(1) * BLOCK_ROW_COUNT,
-                    blocks.any(1) * len(members),
-                ]
+                totals[name, length] += [survives.sum(1), blocks.sum(1) * BLOCK_ROW_COUNT, blocks.any(1) * len(members)]
     print("surviving rows/blocks/clusters in percent, per query file")
     for (name, length), total in totals.items():
         shares = 100 * total.reshape(3, -1, 200).mean(2).T / row_total

@@ -29,6 +29,8 @@ struct Range {
   Kind kind = Kind::kNumber;
   double minimum = 0;
   double maximum = 0;
+
+  bool operator==(const Range&) const = default;
 };
 
 // A passage satisfies a condition when "some term of `field` matches" differs from `negated`.
@@ -39,6 +41,7 @@ struct Condition {
   bool negated = false;
 
   bool matches_value(std::string_view value) const;
+  bool operator==(const Condition&) const = default;
 };
 
 // A conjunction. Without conditions, it accepts every passage.
@@ -46,6 +49,7 @@ struct Filter {
   std::vector<Condition> conditions;
 
   bool matches(std::span<const Term> terms) const;
+  bool operator==(const Filter&) const = default;
 };
 
 // Parses the API's filter object, or an array of such objects, which all have to hold.

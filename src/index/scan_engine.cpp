@@ -11,7 +11,7 @@ namespace driftless {
 namespace {
 
 // A round takes no further submission once it has this many queries.
-constexpr size_t kRoundQueryCount = 192;
+constexpr size_t kRoundQueryCount = 256;
 constexpr size_t kMaxWaitingQueryCount = 16384;
 
 Status validate_submission(const Submission& submission) {
@@ -70,6 +70,11 @@ class ScanEngine::State {
     return compute_queueing_delay();
   }
 
+  ScanStatistics get_statistics() const {
+    const std::lock_guard lock(mutex_);
+    return statistics_;
+  }
+
   void stop() {
     std::deque<Submission> abandoned;
     {
@@ -85,13 +90,14 @@ class ScanEngine::State {
   }
 
  private:
-  struct RunningRound {
-    RunningRound(std::vector<Submission> submissions, const Kernels& kernels)
-        : round(std::move(submissions), kernels), unfinished_task_count(round.get_task_count()) {}
+  // The tasks of one phase of a round.
+  struct Phase {
+    bool has_untaken_task() const { return next_task < tasks.size(); }
 
-    ScanRound round;
+    std::shared_ptr<ScanRound> round;
+    std::vector<ScanTask> tasks;
     std::atomic<size_t> next_task = 0;
-    std::atomic<size_t> unfinished_task_count;
+    std::atomic<size_t> finished_task_count = 0;
   };
 
   Duration compute_queueing_delay() const {
@@ -100,36 +106,73 @@ class ScanEngine::State {
 
   void run_worker() {
     set_thread_name("scan");
-    while (const std::shared_ptr<RunningRound> running = wait_for_round()) {
-      for (size_t task = running->next_task++; task < running->round.get_task_count();
-           task = running->next_task++) {
-        running->round.run_task(task);
-        if (--running->unfinished_task_count == 0) {
-          running->round.deliver_results();
+    ScanWorkspace workspace(get_kernels(options_.instruction_set));
+    while (const std::shared_ptr<Phase> phase = wait_for_phase(workspace)) {
+      for (size_t task = 0; (task = phase->next_task++) < phase->tasks.size();) {
+        phase->tasks[task](workspace);
+        if (++phase->finished_task_count == phase->tasks.size()) {
+          advance_round(phase->round);
         }
       }
     }
   }
 
-  // Returns a round with a task left to take, or null after stop().
-  std::shared_ptr<RunningRound> wait_for_round() {
+  // Returns a phase with a task left to take, or null once stop() has been called and no round needs help.
+  std::shared_ptr<Phase> wait_for_phase(ScanWorkspace& workspace) {
     std::unique_lock lock(mutex_);
+    take_statistics(workspace);
     while (true) {
-      if (auto running = current_round_.lock();
-          running && running->next_task < running->round.get_task_count()) {
-        return running;
+      if (current_phase_ && current_phase_->has_untaken_task()) {
+        return current_phase_;
       }
-      if (stopping_) {
+      if (current_phase_) {
+        // Destroying a round may release segments and layouts, which must not hold up submissions.
+        std::shared_ptr<Phase> taken_phase = std::move(current_phase_);
+        lock.unlock();
+        taken_phase.reset();
+        lock.lock();
+        continue;
+      }
+      if (!is_preparing_round_ && stopping_) {
         return nullptr;
       }
-      if (!waiting_.empty() && !is_forming_round_) {
-        return form_round(lock);
+      if (!is_preparing_round_ && !waiting_.empty()) {
+        start_round(lock);
+      } else {
+        work_available_.wait(lock);
       }
-      work_available_.wait(lock);
     }
   }
 
-  std::shared_ptr<RunningRound> form_round(std::unique_lock<std::mutex>& lock) {
+  void take_statistics(ScanWorkspace& workspace) {
+    statistics_.scanned_pair_count += std::exchange(workspace.scanned_pair_count, 0);
+    statistics_.covered_pair_count += std::exchange(workspace.covered_pair_count, 0);
+    statistics_.candidate_count += std::exchange(workspace.candidate_count, 0);
+    for (size_t stage = 0; stage < kStageCount; ++stage) {
+      statistics_.stage_pair_counts[stage] +=
+          kLaneCount * std::exchange(workspace.filter.block_pair_counts[stage], 0);
+    }
+  }
+
+  // Starts the next phase of round, or delivers its results. Requires that the previous phase has finished.
+  void advance_round(const std::shared_ptr<ScanRound>& round) {
+    if (round->is_in_last_phase()) {
+      round->deliver_results();
+      return;
+    }
+    auto phase = std::make_shared<Phase>(round, round->plan_next_phase());
+    if (phase->tasks.empty()) {
+      phase->tasks.emplace_back([](ScanWorkspace&) {});
+    }
+    const std::lock_guard lock(mutex_);
+    current_phase_ = phase;
+    is_preparing_round_ = !round->is_in_last_phase();
+    if (phase->tasks.size() > 1 || !waiting_.empty() || stopping_) {
+      work_available_.notify_all();
+    }
+  }
+
+  void start_round(std::unique_lock<std::mutex>& lock) {
     std::vector<Submission> admitted;
     std::vector<Submission> expired;
     const TimePoint now = Clock::now();
@@ -139,19 +182,13 @@ class ScanEngine::State {
       query_count += submission.deadline < now ? 0 : submission.queries.size();
       (submission.deadline < now ? expired : admitted).push_back(std::move(submission));
     }
-    is_forming_round_ = true;
+    is_preparing_round_ = true;
     lock.unlock();
     for (Submission& submission : expired) {
       submission.on_result(make_error(ErrorCode::kTimeout, "the deadline passed before the scan began"));
     }
-    auto running = std::make_shared<RunningRound>(std::move(admitted), get_kernels(options_.instruction_set));
+    advance_round(std::make_shared<ScanRound>(std::move(admitted), get_kernels(options_.instruction_set)));
     lock.lock();
-    is_forming_round_ = false;
-    current_round_ = running;
-    if (running->round.get_task_count() > 1 || !waiting_.empty()) {
-      work_available_.notify_all();
-    }
-    return running;
   }
 
   const ScanEngineOptions options_;
@@ -159,8 +196,9 @@ class ScanEngine::State {
   std::condition_variable work_available_;
   std::deque<Submission> waiting_;
   size_t waiting_query_count_ = 0;
-  std::weak_ptr<RunningRound> current_round_;
-  bool is_forming_round_ = false;
+  std::shared_ptr<Phase> current_phase_;
+  bool is_preparing_round_ = false;  // From the start of a round until its last phase begins.
+  ScanStatistics statistics_{.stage_pair_counts = std::vector<uint64_t>(kStageCount)};
   bool stopping_ = false;
   std::vector<std::jthread> threads_;
 };
@@ -191,6 +229,10 @@ ScanResult ScanEngine::search(std::vector<IndexSnapshotPointer> snapshots, std::
 
 Duration ScanEngine::get_queueing_delay() const {
   return state_->get_queueing_delay();
+}
+
+ScanStatistics ScanEngine::get_statistics() const {
+  return state_->get_statistics();
 }
 
 void ScanEngine::stop() {

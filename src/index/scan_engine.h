@@ -17,6 +17,14 @@ struct ScanEngineOptions {
   Duration max_queueing_delay = std::chrono::milliseconds(100);
 };
 
+// Counts of pairs of a row and a query.
+struct ScanStatistics {
+  uint64_t scanned_pair_count = 0;          // Compared without bounds.
+  uint64_t covered_pair_count = 0;          // Searched through a layout. The counts below are part of these.
+  std::vector<uint64_t> stage_pair_counts;  // Whose sketches each stage compared.
+  uint64_t candidate_count = 0;             // Which no bound ruled out.
+};
+
 // One entry per query, in the order of submission.
 using ScanResult = Result<std::vector<IndexHits>>;
 
@@ -39,6 +47,9 @@ class ScanEngine {
 
   // Returns how long the oldest waiting submission has waited for its scan to begin, or zero.
   Duration get_queueing_delay() const;
+
+  // Returns the totals since construction. Work that has just finished may be missing.
+  ScanStatistics get_statistics() const;
 
   // Fails the waiting submissions, completes the running ones, and joins the threads.
   void stop();

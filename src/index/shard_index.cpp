@@ -2,27 +2,99 @@
 
 #include <mutex>
 
+#include "index/layout/layout_builder.h"
+#include "index/layout/layout_planner.h"
 #include "index/store/row_store.h"
 
 namespace driftless {
+namespace {
+
+// Tells whether rows have lately been written in bulk, with no search among the writes.
+class LoadDetector {
+ public:
+  void record_write() { ++write_count_; }
+  // The only method that is thread-safe.
+  void record_search() { was_searched_.store(true, std::memory_order_relaxed); }
+
+  bool is_loading() {
+    const TimePoint now = Clock::now();
+    if (const std::chrono::duration<double> elapsed = now - window_start_; elapsed >= kWindow) {
+      const bool was_searched = was_searched_.exchange(false, std::memory_order_relaxed);
+      is_loading_ = !was_searched && write_count_ > kMinLoadRowsPerS * elapsed.count();
+      write_count_ = 0;
+      window_start_ = now;
+    }
+    return is_loading_;
+  }
+
+ private:
+  static constexpr auto kWindow = std::chrono::milliseconds(700);
+  static constexpr double kMinLoadRowsPerS = 100;
+
+  TimePoint window_start_ = Clock::now();
+  double write_count_ = 0;
+  std::atomic<bool> was_searched_ = false;
+  bool is_loading_ = true;
+};
+
+}  // namespace
 
 struct ShardIndex::State {
-  State(SpaceId index_space, const ShardIndexOptions& options)
-      : space(index_space), rows(options.segment_capacity) {}
+  State(SpaceId index_space, const ShardIndexOptions& index_options)
+      : space(index_space), options(index_options), rows(options.segment_capacity) {}
 
-  // Requires mutex.
+  // The methods require mutex.
   void publish() {
-    auto replacement = std::make_shared<const IndexSnapshot>(space, rows.get_views());
+    auto replacement = std::make_shared<const IndexSnapshot>(space, rows.get_views(), layouts);
     has_unpublished_changes = false;
     const std::lock_guard lock(snapshot_mutex);
     snapshot.swap(replacement);
   }
 
-  const SpaceId space;
+  // If the writer has unpublished changes, its next publish() includes the maintenance.
+  void publish_maintenance() {
+    if (!has_unpublished_changes) {
+      publish();
+    }
+  }
 
-  std::mutex mutex;
-  RowStore rows;                         // Guarded by mutex.
-  bool has_unpublished_changes = false;  // Guarded by mutex.
+  void record_change() {
+    has_unpublished_changes = true;
+    load_detector.record_write();
+  }
+
+  void start_layout_if_needed() {
+    if (builder || (options.defers_layouts_during_load && load_detector.is_loading())) {
+      return;
+    }
+    const std::vector<SegmentView> views = rows.get_views();
+    if (const std::optional<PositionRange> positions = plan_layout(views, layouts, options)) {
+      builder = std::make_shared<LayoutBuilder>(views, *positions, options);
+    }
+  }
+
+  // A layout lacks the rows that were deleted before it was started, so only later snapshots may use it.
+  void install_layout(const LayoutPointer& layout) {
+    const auto get_begin = [](const LayoutPointer& other) { return other->positions.begin; };
+    const auto position =
+        layouts.erase(std::ranges::lower_bound(layouts, layout->positions.begin, {}, get_begin),
+                      std::ranges::lower_bound(layouts, layout->positions.end, {}, get_begin));
+    if (layout->row_count > 0) {
+      layouts.insert(position, layout);
+    }
+    builder.reset();
+    publish_maintenance();
+  }
+
+  const SpaceId space;
+  const ShardIndexOptions options;
+
+  std::mutex mutex;  // Guards the members from here to snapshot_mutex.
+  RowStore rows;
+  bool has_unpublished_changes = false;
+  std::vector<LayoutPointer> layouts;  // Ordered by position.
+  std::shared_ptr<LayoutBuilder> builder;
+  LoadDetector load_detector;
 
   std::mutex snapshot_mutex;
   IndexSnapshotPointer snapshot;  // Guarded by snapshot_mutex.
@@ -39,22 +111,27 @@ SpaceId ShardIndex::get_space() const {
   return state_->space;
 }
 
+void ShardIndex::reserve(size_t row_count) {
+  const std::lock_guard lock(state_->mutex);
+  state_->rows.reserve(row_count);
+}
+
 void ShardIndex::put(const IndexRow& row) {
   const std::vector<Term> terms = extract_terms(row.metadata);
   const std::lock_guard lock(state_->mutex);
-  state_->has_unpublished_changes = true;
+  state_->record_change();
   state_->rows.put(row.id, row.values, terms);
 }
 
 bool ShardIndex::erase(std::string_view id) {
   const std::lock_guard lock(state_->mutex);
-  state_->has_unpublished_changes = true;
+  state_->record_change();
   return state_->rows.erase(id);
 }
 
 bool ShardIndex::replace_code(std::string_view id, const Code& code) {
   const std::lock_guard lock(state_->mutex);
-  state_->has_unpublished_changes = true;
+  state_->record_change();
   return state_->rows.replace_code(id, code);
 }
 
@@ -74,20 +151,29 @@ size_t ShardIndex::get_row_count() const {
 }
 
 IndexSnapshotPointer ShardIndex::get_snapshot() const {
+  state_->load_detector.record_search();
   const std::lock_guard lock(state_->snapshot_mutex);
   return state_->snapshot;
 }
 
 bool ShardIndex::run_maintenance_step() {
-  const std::lock_guard lock(state_->mutex);
-  if (!state_->rows.run_compaction_step()) {
+  std::unique_lock lock(state_->mutex);
+  if (state_->rows.run_compaction_step()) {
+    state_->publish_maintenance();
+    return true;
+  }
+  state_->start_layout_if_needed();
+  const std::shared_ptr<LayoutBuilder> builder = state_->builder;
+  lock.unlock();
+  if (!builder) {
     return false;
   }
-  // Otherwise the writer's next publish() includes this step.
-  if (!state_->has_unpublished_changes) {
-    state_->publish();
+  const auto [did_work, layout] = builder->run_step();
+  if (layout) {
+    const std::lock_guard install_lock(state_->mutex);
+    state_->install_layout(layout);
   }
-  return true;
+  return did_work;
 }
 
 }  // namespace driftless

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string_view>
 
+#include "index/instruction_set.h"
 #include "index/row.h"
 #include "index/snapshot.h"
 
@@ -12,6 +13,14 @@ namespace driftless {
 
 struct ShardIndexOptions {
   size_t segment_capacity = size_t{1} << 16;  // Rows; this is also the maximum.
+  // Rows without a layout are scanned exhaustively, until there are this many.
+  size_t min_layout_row_count = 2048;
+  // A rebuild holds the old and the new layout in memory, at 78 bytes a row.
+  size_t max_layout_row_count = 7'000'000;
+  size_t cluster_row_count = 2500;
+  // While rows arrive in bulk and nobody searches, a layout would be obsolete before it is used.
+  bool defers_layouts_during_load = true;
+  InstructionSet instruction_set = get_supported_instruction_sets().back();
 };
 
 // Holds at most one row per ID. All methods are thread-safe, but changes must come from one writer at a
@@ -22,6 +31,9 @@ class ShardIndex {
   ~ShardIndex();
 
   SpaceId get_space() const;
+
+  // Makes the next inserts faster, up to row_count rows in all.
+  void reserve(size_t row_count);
 
   // Inserts row, or replaces the row with the same ID. Versions are not compared.
   void put(const IndexRow& row);
@@ -39,7 +51,7 @@ class ShardIndex {
   // Returns the state at the last publish(). Never waits for a writer, and never returns null.
   IndexSnapshotPointer get_snapshot() const;
 
-  // Does about a millisecond of compaction or layout building, which never changes a search result.
+  // Does 1 to 5 ms of compaction or layout building, which never changes a search result.
   // Returns false if there is nothing to do for now; call it again some 100 ms later. Memory use and search
   // speed depend on these calls. Several threads may call it at once, beside the writer.
   bool run_maintenance_step();

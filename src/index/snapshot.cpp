@@ -1,11 +1,25 @@
 #include "index/snapshot.h"
 
-#include "index/store/segment.h"
+#include "index/layout/layout.h"
 
 namespace driftless {
 
-IndexSnapshot::IndexSnapshot(SpaceId space, std::vector<SegmentView> segments)
-    : space_(space), segments_(std::move(segments)) {}
+IndexSnapshot::IndexSnapshot(SpaceId space, std::vector<SegmentView> segments,
+                             const std::vector<LayoutPointer>& layouts)
+    : space_(space), segments_(std::move(segments)) {
+  auto view = segments_.begin();
+  for (const LayoutPointer& layout : layouts) {
+    std::vector<const SegmentView*> views;
+    views.reserve(layout->segment_numbers.size());
+    for (const uint64_t number : layout->segment_numbers) {
+      while (view != segments_.end() && view->segment->get_number() < number) {
+        ++view;
+      }
+      views.push_back(view != segments_.end() && view->segment->get_number() == number ? &*view : nullptr);
+    }
+    layouts_.push_back({layout, std::move(views)});
+  }
+}
 
 size_t IndexSnapshot::get_row_count() const {
   size_t row_count = 0;

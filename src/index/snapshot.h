@@ -12,6 +12,7 @@
 namespace driftless {
 
 class Segment;
+struct Layout;
 
 // The state of one segment at the time of a snapshot. Later appends and deletions are invisible.
 struct SegmentView {
@@ -20,10 +21,20 @@ struct SegmentView {
   uint32_t deletion_count = 0;
 };
 
+struct LayoutView {
+  std::shared_ptr<const Layout> layout;
+  // For each of the layout's segments, its view in the same snapshot, or null if compaction has dropped it.
+  std::vector<const SegmentView*> segments;
+};
+
 // Thread-safe. It outlives its index, and keeps replaced segments in memory: hold it for seconds at most.
 class IndexSnapshot {
  public:
-  IndexSnapshot(SpaceId space, std::vector<SegmentView> segments);
+  // Both lists are ordered by position. No row before the end of the last layout is left out of the layouts.
+  IndexSnapshot(SpaceId space, std::vector<SegmentView> segments,
+                const std::vector<std::shared_ptr<const Layout>>& layouts);
+  IndexSnapshot(const IndexSnapshot&) = delete;
+  IndexSnapshot& operator=(const IndexSnapshot&) = delete;
 
   SpaceId get_space() const { return space_; }
   // Returns the number of rows that are not deleted.
@@ -32,10 +43,12 @@ class IndexSnapshot {
   void visit_rows(absl::FunctionRef<void(std::string_view id, const RowValues& values)> visitor) const;
 
   const std::vector<SegmentView>& get_segments() const { return segments_; }
+  const std::vector<LayoutView>& get_layouts() const { return layouts_; }
 
  private:
   SpaceId space_;
   std::vector<SegmentView> segments_;
+  std::vector<LayoutView> layouts_;
 };
 
 using IndexSnapshotPointer = std::shared_ptr<const IndexSnapshot>;

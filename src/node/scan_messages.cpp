@@ -23,18 +23,28 @@ Result<std::vector<IndexQuery>> decode_scan_queries(const proto::ScanRequest& re
     if (message.has_max_distance()) {
       query.max_distance = message.max_distance();
     }
+    if (message.has_after_distance()) {
+      query.after = ResultPosition{message.after_distance(), message.after_id()};
+    }
+    query.collapse = message.collapse();
   }
   return queries;
 }
 
-void encode_scan_hits(std::span<const IndexHits> hits, proto::ScanResponse& response) {
+void encode_scan_hits(std::span<const IndexQuery> queries, std::span<const IndexHits> hits,
+                      proto::ScanResponse& response) {
   for (const IndexHits& query_hits : hits) {
+    const bool is_collapsed = queries[response.hit_counts_size()].collapse;
     response.add_hit_counts(query_hits.size());
     for (const IndexHit& hit : query_hits) {
       response.add_distances(hit.distance);
       response.add_versions(hit.version);
       response.add_id_lengths(hit.id.size());
       response.mutable_ids()->append(hit.id);
+      if (is_collapsed) {
+        response.add_text_hashes(hit.text_hash);
+        response.add_copy_counts(hit.copy_count);
+      }
     }
   }
 }

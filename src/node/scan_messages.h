@@ -12,6 +12,7 @@ namespace driftless {
 [[nodiscard]] Result<std::vector<IndexQuery>> decode_scan_queries(const proto::ScanRequest& request);
 
 // hits has one entry per query.
-void encode_scan_hits(std::span<const IndexHits> hits, proto::ScanResponse& response);
+void encode_scan_hits(std::span<const IndexQuery> queries, std::span<const IndexHits> hits,
+                      proto::ScanResponse& response);
 
 }  // namespace driftless

@@ -140,7 +140,7 @@ class ScanOperation : public std::enable_shared_from_this<ScanOperation> {
         exclusion_counter.Increment();
       }
     }
-    encode_scan_hits(hits, response_);
+    encode_scan_hits(queries_, hits, response_);
     respond_(std::move(response_));
     query_counter.Increment(static_cast<double>(hits.size()));
     latency.Observe(std::chrono::duration<double>(Clock::now() - start_time_).count());

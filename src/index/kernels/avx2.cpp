@@ -8,80 +8,102 @@
 
 #include "index/kernels/kernels.h"
 
-#define DRIFTLESS_AVX2 gnu::target("avx2,fma,bmi,popcnt")
+#define DRIFTLESS_KERNEL gnu::target("avx2,fma,bmi,popcnt")
 
 namespace driftless {
 namespace {
 
-constexpr size_t kHalfLaneCount = kLaneCount / 2;
-constexpr size_t kTileRowCount = 4;
+constexpr size_t kScanRowCount = 4;
+constexpr size_t kPrefetchRowCount = 32;
 
-[[DRIFTLESS_AVX2]] __m256i load_vector(const void* address) {
-  return _mm256_loadu_si256(static_cast<const __m256i*>(address));
+constexpr size_t kWidth = 8;
+#include "index/kernels/vectors.inc"
+
+// vpmaddubsw would saturate at 16 bits, so the even and the odd bytes are widened first.
+[[DRIFTLESS_KERNEL]] Ints add_products(Ints sums, Ints unsigned_bytes, Ints signed_bytes) {
+  const auto left = UnsignedShorts(unsigned_bytes);
+  const auto right = Shorts(signed_bytes);
+  return sums +
+         (Ints(_mm256_madd_epi16(__m256i(left & 0xFF), __m256i(Shorts(UnsignedShorts(right) << 8) >> 8))) +
+          Ints(_mm256_madd_epi16(__m256i(left >> 8), __m256i(right >> 8))));
 }
 
-[[DRIFTLESS_AVX2]] __m256i broadcast_group(const void* group) {
-  int32_t bits = 0;
-  std::memcpy(&bits, group, sizeof(bits));
-  return _mm256_set1_epi32(bits);
+[[DRIFTLESS_KERNEL]] uint32_t compare_at_most(Ints left, Ints right) {
+  return _mm256_movemask_ps(__m256(left > right)) ^ 0xFF;
 }
 
-// vpmaddubsw saturates at 16 bits, which a biased row can exceed. Multiplying the row's magnitudes by the
-// queries with the row's signs cannot: 2 * 128 * 127 < 32768.
+[[DRIFTLESS_KERNEL]] Floats compute_square_roots(Floats values) {
+  return _mm256_sqrt_ps(values);
+}
+
+[[DRIFTLESS_KERNEL]] Ints load_unsigned_shorts(const uint16_t* values) {
+  return Ints(_mm256_cvtepu16_epi32(_mm_loadu_si128(reinterpret_cast<const __m128i*>(values))));
+}
+
+[[DRIFTLESS_KERNEL]] size_t store_selected(Ints values, uint32_t lane_mask, uint32_t* output) {
+  return store_selected_serially(values, lane_mask, output);
+}
+
+// Multiplying the row's magnitudes by the queries with the row's signs cannot saturate: 2 * 128 * 127 < 2^15.
 template <size_t kRowCount>
-[[DRIFTLESS_AVX2]] void scan_tile(const RowRange& rows, size_t first_row, const QueryPanel& panel,
-                                  size_t first_query, std::vector<RowMatch>& matches) {
-  __m256i sums[kRowCount][2] = {};
+[[DRIFTLESS_KERNEL]] void scan_tile(const RowRange& rows, size_t first_row, const QueryPanel& panel,
+                                    const Lanes<int32_t>& max_distances, size_t first_query,
+                                    std::vector<RowMatch>& matches) {
+  const BiasedCode* codes = rows.codes + first_row;
+  Ints sums[kRowCount][kPartCount] = {};
   for (size_t group = 0; group < kGroupCount; ++group) {
+    prefetch(reinterpret_cast<const char*>(codes + kPrefetchRowCount) + group * kRowCount * kGroupSize);
 #pragma GCC unroll 4
     for (size_t row = 0; row < kRowCount; ++row) {
-      const __m256i components =
-          _mm256_xor_si256(broadcast_group(&rows.codes[first_row + row].components[group * kGroupSize]),
-                           _mm256_set1_epi8(-kCodeBias));
+      const auto components = __m256i(broadcast(&codes[row].components[group * kGroupSize]) ^ kBiasBits);
       const __m256i magnitudes = _mm256_abs_epi8(components);
 #pragma GCC unroll 2
-      for (size_t half = 0; half < 2; ++half) {
-        const __m256i queries = load_vector(&panel.groups[group][half * kHalfLaneCount * kGroupSize]);
-        const __m256i pairs = _mm256_maddubs_epi16(magnitudes, _mm256_sign_epi8(queries, components));
-        sums[row][half] = _mm256_add_epi32(sums[row][half], _mm256_madd_epi16(pairs, _mm256_set1_epi16(1)));
+      for (size_t part = 0; part < kPartCount; ++part) {
+        const __m256i queries = _mm256_sign_epi8(__m256i(load(panel.groups[group], part)), components);
+        sums[row][part] +=
+            Ints(_mm256_madd_epi16(_mm256_maddubs_epi16(magnitudes, queries), _mm256_set1_epi16(1)));
       }
     }
   }
+  Lanes<int32_t> distances[kRowCount];
+  uint64_t matching_pairs = 0;
 #pragma GCC unroll 8
-  for (size_t index = 0; index < 2 * kRowCount; ++index) {
-    const size_t row = first_row + index / 2;
-    const size_t first_lane = index % 2 * kHalfLaneCount;
-    const __m256i norms = _mm256_add_epi32(load_vector(&panel.squared_norms[first_lane]),
-                                           _mm256_set1_epi32(rows.squared_norms[row]));
-    const __m256i distances = _mm256_sub_epi32(norms, _mm256_slli_epi32(sums[index / 2][index % 2], 1));
-    const __m256i too_far = _mm256_cmpgt_epi32(distances, load_vector(&panel.max_distances[first_lane]));
-    for (uint32_t lane_mask = _mm256_movemask_ps(_mm256_castsi256_ps(too_far)) ^ 0xFF; lane_mask != 0;
-         lane_mask &= lane_mask - 1) {
-      std::array<int32_t, kHalfLaneCount> values;
-      std::memcpy(values.data(), &distances, sizeof(values));
-      const size_t lane = std::countr_zero(lane_mask);
-      matches.push_back(
-          {static_cast<uint32_t>(row), static_cast<uint32_t>(first_query + first_lane + lane), values[lane]});
+  for (size_t index = 0; index < kRowCount * kPartCount; ++index) {
+    const size_t row = index / kPartCount;
+    const size_t part = index % kPartCount;
+    const Ints values =
+        load(panel.squared_norms, part) + rows.squared_norms[first_row + row] - 2 * sums[row][part];
+    store(values, distances[row], part);
+    matching_pairs |= uint64_t{compare_at_most(values, load(max_distances, part))} << (index * kWidth);
+  }
+  for (; matching_pairs != 0; matching_pairs &= matching_pairs - 1) {
+    const size_t row = std::countr_zero(matching_pairs) / kLaneCount;
+    const size_t lane = std::countr_zero(matching_pairs) % kLaneCount;
+    matches.push_back({static_cast<uint32_t>(first_row + row), static_cast<uint32_t>(first_query + lane),
+                       distances[row][lane]});
+  }
+}
+
+[[DRIFTLESS_KERNEL]] void scan_rows(const RowRange& rows, std::span<const QueryPanel> panels,
+                                    const Lanes<int32_t>* max_distances, std::vector<RowMatch>& matches) {
+  for (size_t panel = 0; panel < panels.size(); ++panel) {
+    size_t row = 0;
+    for (; row + kScanRowCount <= rows.row_count; row += kScanRowCount) {
+      scan_tile<kScanRowCount>(rows, row, panels[panel], max_distances[panel], panel * kLaneCount, matches);
+    }
+    for (; row < rows.row_count; ++row) {
+      scan_tile<1>(rows, row, panels[panel], max_distances[panel], panel * kLaneCount, matches);
     }
   }
 }
 
-[[DRIFTLESS_AVX2]] void scan_rows(const RowRange& rows, std::span<const QueryPanel> panels,
-                                  std::vector<RowMatch>& matches) {
-  for (size_t panel = 0; panel < panels.size(); ++panel) {
-    size_t row = 0;
-    for (; row + kTileRowCount <= rows.row_count; row += kTileRowCount) {
-      scan_tile<kTileRowCount>(rows, row, panels[panel], panel * kLaneCount, matches);
-    }
-    for (; row < rows.row_count; ++row) {
-      scan_tile<1>(rows, row, panels[panel], panel * kLaneCount, matches);
-    }
-  }
-}
+#include "index/kernels/cluster_filter.inc"
+#include "index/kernels/products.inc"
 
 }  // namespace
 
-const Kernels kAvx2Kernels = {scan_rows};
+const Kernels kAvx2Kernels = {scan_rows,        compute_distances, multiply_rows, find_nearest_rows,
+                              compute_sketches, filter_cluster,    score_rows,    2.5};
 
 }  // namespace driftless
 

@@ -15,76 +15,83 @@
 
 #include "index/kernels/kernels.h"
 
-#define DRIFTLESS_AVX512 gnu::target("avx512f,avx512bw,avx512dq,avx512vl,avx512vnni,bmi,popcnt")
+#define DRIFTLESS_KERNEL gnu::target("avx512f,avx512bw,avx512dq,avx512vl,avx512vnni,bmi,popcnt")
 
 namespace driftless {
 namespace {
 
-constexpr size_t kTileRowCount = 8;
-constexpr size_t kTilePanelCount = 3;  // 24 accumulators of the 32 registers.
+constexpr size_t kScanRowCount = 8;
+constexpr size_t kScanPanelCount = 3;  // 24 accumulators of the 32 registers.
 constexpr size_t kPrefetchRowCount = 64;
 
-[[DRIFTLESS_AVX512]] __m512i broadcast_group(const void* group) {
-  int32_t bits = 0;
-  std::memcpy(&bits, group, sizeof(bits));
-  return _mm512_set1_epi32(bits);
-}
+constexpr size_t kWidth = 16;
+#include "index/kernels/vectors.inc"
 
 // The intrinsic makes GCC 12 copy each accumulator to another register, which halves the speed.
-[[DRIFTLESS_AVX512]] __m512i add_products(__m512i sums, __m512i unsigned_bytes, __m512i signed_bytes) {
+[[DRIFTLESS_KERNEL]] Ints add_products(Ints sums, Ints unsigned_bytes, Ints signed_bytes) {
   asm("vpdpbusd %2, %1, %0" : "+v"(sums) : "v"(unsigned_bytes), "v"(signed_bytes));
   return sums;
 }
 
+[[DRIFTLESS_KERNEL]] uint32_t compare_at_most(Ints left, Ints right) {
+  return _mm512_cmple_epi32_mask(__m512i(left), __m512i(right));
+}
+
+[[DRIFTLESS_KERNEL]] Floats compute_square_roots(Floats values) {
+  return _mm512_sqrt_ps(values);
+}
+
+[[DRIFTLESS_KERNEL]] Ints load_unsigned_shorts(const uint16_t* values) {
+  return Ints(_mm512_cvtepu16_epi32(_mm256_loadu_epi16(values)));
+}
+
+[[DRIFTLESS_KERNEL]] size_t store_selected(Ints values, uint32_t lane_mask, uint32_t* output) {
+  _mm512_storeu_si512(output, _mm512_maskz_compress_epi32(lane_mask, __m512i(values)));
+  return std::popcount(lane_mask);
+}
+
 template <size_t kRowCount, size_t kPanelCount>
-[[DRIFTLESS_AVX512, gnu::noinline]] void scan_tile(const RowRange& rows, size_t first_row,
-                                                   const QueryPanel* panels, size_t first_panel,
+[[DRIFTLESS_KERNEL, gnu::noinline]] void scan_tile(const RowRange& rows, size_t first_row,
+                                                   const QueryPanel* panels,
+                                                   const Lanes<int32_t>* max_distances, size_t first_panel,
                                                    std::vector<RowMatch>& matches) {
   const BiasedCode* codes = rows.codes + first_row;
   panels += first_panel;
-  __m512i sums[kRowCount][kPanelCount] = {};
+  max_distances += first_panel;
+  Ints sums[kRowCount][kPanelCount] = {};
   for (size_t group = 0; group < kGroupCount; ++group) {
-    // 32 bytes per iteration cover as many rows as the tile has.
-    __builtin_prefetch(reinterpret_cast<const char*>(codes) + kPrefetchRowCount * sizeof(BiasedCode) +
-                           group * kRowCount * kGroupSize,
-                       0, 2);
-    __m512i queries[kPanelCount];
-#pragma GCC unroll 8
-    for (size_t panel = 0; panel < kPanelCount; ++panel) {
-      queries[panel] = _mm512_load_si512(panels[panel].groups[group].data());
-    }
+    // Over all groups, this covers as many rows as the tile has.
+    prefetch(reinterpret_cast<const char*>(codes + kPrefetchRowCount) + group * kRowCount * kGroupSize);
 #pragma GCC unroll 8
     for (size_t row = 0; row < kRowCount; ++row) {
-      const __m512i components = broadcast_group(&codes[row].components[group * kGroupSize]);
+      const Ints components = broadcast(&codes[row].components[group * kGroupSize]);
 #pragma GCC unroll 8
       for (size_t panel = 0; panel < kPanelCount; ++panel) {
-        sums[row][panel] = add_products(sums[row][panel], components, queries[panel]);
+        sums[row][panel] = add_products(sums[row][panel], components, load(panels[panel].groups[group], 0));
       }
     }
   }
   // A call would spill all accumulators, so the rare matches are extracted from memory afterwards.
-  alignas(64) int32_t distances[kPanelCount][kRowCount][kLaneCount];
-  __mmask16 matching_lanes = 0;
+  Lanes<int32_t> distances[kPanelCount][kRowCount];
+  uint32_t matching_lanes = 0;
 #pragma GCC unroll 8
   for (size_t panel = 0; panel < kPanelCount; ++panel) {
-    const __m512i offsets = _mm512_load_si512(panels[panel].offsets.data());
-    __m512i minimum = _mm512_set1_epi32(std::numeric_limits<int32_t>::max());
+    Ints minimum = Ints{} + std::numeric_limits<int32_t>::max();
 #pragma GCC unroll 8
     for (size_t row = 0; row < kRowCount; ++row) {
-      const __m512i norms = _mm512_add_epi32(offsets, _mm512_set1_epi32(rows.squared_norms[first_row + row]));
-      const __m512i values = _mm512_sub_epi32(norms, _mm512_add_epi32(sums[row][panel], sums[row][panel]));
-      _mm512_store_si512(distances[panel][row], values);
-      minimum = _mm512_min_epi32(minimum, values);
+      const Ints values =
+          load(panels[panel].offsets, 0) + rows.squared_norms[first_row + row] - 2 * sums[row][panel];
+      store(values, distances[panel][row], 0);
+      minimum = select_minimum(minimum, values);
     }
-    matching_lanes |= _mm512_cmple_epi32_mask(minimum, _mm512_load_si512(panels[panel].max_distances.data()));
+    matching_lanes |= compare_at_most(minimum, load(max_distances[panel], 0));
   }
   if (matching_lanes == 0) [[likely]] {
     return;
   }
   for (size_t panel = 0; panel < kPanelCount; ++panel) {
     for (size_t row = 0; row < kRowCount; ++row) {
-      uint32_t lanes = _mm512_cmple_epi32_mask(_mm512_load_si512(distances[panel][row]),
-                                               _mm512_load_si512(panels[panel].max_distances.data()));
+      uint32_t lanes = compare_at_most(load(distances[panel][row], 0), load(max_distances[panel], 0));
       for (; lanes != 0; lanes &= lanes - 1) {
         const size_t lane = std::countr_zero(lanes);
         matches.push_back({static_cast<uint32_t>(first_row + row),
@@ -96,33 +103,38 @@ template <size_t kRowCount, size_t kPanelCount>
 }
 
 template <size_t kRowCount>
-[[DRIFTLESS_AVX512]] void scan_panels(const RowRange& rows, size_t first_row,
-                                      std::span<const QueryPanel> panels, std::vector<RowMatch>& matches) {
+[[DRIFTLESS_KERNEL]] void scan_panels(const RowRange& rows, size_t first_row,
+                                      std::span<const QueryPanel> panels, const Lanes<int32_t>* max_distances,
+                                      std::vector<RowMatch>& matches) {
   size_t panel = 0;
-  for (; panel + kTilePanelCount <= panels.size(); panel += kTilePanelCount) {
-    scan_tile<kRowCount, kTilePanelCount>(rows, first_row, panels.data(), panel, matches);
+  for (; panel + kScanPanelCount <= panels.size(); panel += kScanPanelCount) {
+    scan_tile<kRowCount, kScanPanelCount>(rows, first_row, panels.data(), max_distances, panel, matches);
   }
   if (panels.size() - panel == 2) {
-    scan_tile<kRowCount, 2>(rows, first_row, panels.data(), panel, matches);
+    scan_tile<kRowCount, 2>(rows, first_row, panels.data(), max_distances, panel, matches);
   } else if (panels.size() - panel == 1) {
-    scan_tile<kRowCount, 1>(rows, first_row, panels.data(), panel, matches);
+    scan_tile<kRowCount, 1>(rows, first_row, panels.data(), max_distances, panel, matches);
   }
 }
 
-[[DRIFTLESS_AVX512]] void scan_rows(const RowRange& rows, std::span<const QueryPanel> panels,
-                                    std::vector<RowMatch>& matches) {
+[[DRIFTLESS_KERNEL]] void scan_rows(const RowRange& rows, std::span<const QueryPanel> panels,
+                                    const Lanes<int32_t>* max_distances, std::vector<RowMatch>& matches) {
   size_t row = 0;
-  for (; row + kTileRowCount <= rows.row_count; row += kTileRowCount) {
-    scan_panels<kTileRowCount>(rows, row, panels, matches);
+  for (; row + kScanRowCount <= rows.row_count; row += kScanRowCount) {
+    scan_panels<kScanRowCount>(rows, row, panels, max_distances, matches);
   }
   for (; row < rows.row_count; ++row) {
-    scan_panels<1>(rows, row, panels, matches);
+    scan_panels<1>(rows, row, panels, max_distances, matches);
   }
 }
+
+#include "index/kernels/cluster_filter.inc"
+#include "index/kernels/products.inc"
 
 }  // namespace
 
-const Kernels kAvx512Kernels = {scan_rows};
+const Kernels kAvx512Kernels = {scan_rows,        compute_distances, multiply_rows, find_nearest_rows,
+                                compute_sketches, filter_cluster,    score_rows,    0.45};
 
 }  // namespace driftless
 

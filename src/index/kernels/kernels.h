@@ -1,43 +1,14 @@
-// The inner loops of the scan, and their data formats. Every instruction set gives identical results.
+// The inner loops of searching and of building layouts. Every instruction set gives identical results.
 #pragma once
 
-#include <array>
-#include <cstdint>
 #include <span>
 #include <vector>
 
-#include "common/types.h"
 #include "index/instruction_set.h"
+#include "index/kernels/query_panel.h"
+#include "index/kernels/sketch.h"
 
 namespace driftless {
-
-inline constexpr size_t kLaneCount = 16;
-// The integer dot product instructions sum this many adjacent components per lane.
-inline constexpr size_t kGroupSize = 4;
-inline constexpr size_t kGroupCount = kDimensionCount / kGroupSize;
-inline constexpr int32_t kCodeBias = 128;
-
-// A code with kCodeBias added to each component: one operand of those instructions has to be unsigned.
-struct alignas(64) BiasedCode {
-  std::array<uint8_t, kDimensionCount> components;
-};
-
-BiasedCode add_bias(const Code& code);
-Code remove_bias(const BiasedCode& code);
-int32_t compute_squared_norm(const Code& code);
-
-// Up to kLaneCount queries, one per vector lane. Components must lie in [-127, 127].
-struct alignas(64) QueryPanel {
-  QueryPanel() { max_distances.fill(-1); }
-  void set_query(size_t lane, const Code& code);
-
-  std::array<std::array<int8_t, kLaneCount * kGroupSize>, kGroupCount> groups{};
-  // distance = offsets[lane] + squared norm of the row - 2 * (biased row . query)
-  std::array<int32_t, kLaneCount> offsets{};
-  std::array<int32_t, kLaneCount> squared_norms{};
-  // Negative for an unused lane.
-  std::array<int32_t, kLaneCount> max_distances;
-};
 
 struct RowRange {
   const BiasedCode* codes = nullptr;
@@ -53,9 +24,42 @@ struct RowMatch {
   auto operator<=>(const RowMatch&) const = default;
 };
 
+struct CodePair {
+  const BiasedCode* row = nullptr;
+  const BiasedCode* query = nullptr;
+};
+
+// multiply_rows takes a multiple of this many rows.
+inline constexpr size_t kProductRowCount = 8;
+
+// max_distances always has one element per panel.
 struct Kernels {
-  // Appends every pair of a row and a query that is within the query's max_distance, in any order.
-  void (*scan_rows)(const RowRange& rows, std::span<const QueryPanel> panels, std::vector<RowMatch>& matches);
+  // Appends every pair of a row and a query within the query's maximum distance, in any order.
+  // Query components must lie in [-127, 127].
+  void (*scan_rows)(const RowRange& rows, std::span<const QueryPanel> panels,
+                    const Lanes<int32_t>* max_distances, std::vector<RowMatch>& matches);
+
+  // Prefetches the rows, which may be anywhere in memory.
+  void (*compute_distances)(std::span<const CodePair> pairs, int32_t* distances);
+
+  // Computes the dot product of each row, without its bias, and each lane.
+  void (*multiply_rows)(std::span<const BiasedCode> rows, const QueryPanel& panel, Lanes<int32_t>* products);
+
+  // Returns the index of each lane's nearest row. The row count is a multiple of kProductRowCount.
+  Lanes<int32_t> (*find_nearest_rows)(const RowRange& rows, const QueryPanel& panel);
+
+  void (*compute_sketches)(const ClusterAxes& axes, const QueryPanel& panel, SketchPanel& sketches);
+
+  // Sets workspace.candidates to a superset of the pairs within the query's maximum distance.
+  void (*filter_cluster)(const ClusterSketches& cluster, std::span<SketchPanel> panels,
+                         const Lanes<int32_t>* max_distances, FilterWorkspace& workspace);
+
+  // Computes a score per row, in whole blocks, that tends to be higher for rows nearer to the lane's query.
+  void (*score_rows)(const ClusterSketches& cluster, const SketchPanel& panel, size_t lane,
+                     Lanes<int32_t>* scores);
+
+  // About how long scan_rows takes per pair, for choosing between it and filter_cluster.
+  double comparison_ns;
 };
 
 const Kernels& get_kernels(InstructionSet instruction_set);

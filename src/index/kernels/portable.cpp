@@ -1,20 +1,57 @@
 // Kernels in plain C++, which the compiler vectorizes for the baseline instruction set.
+#include <bit>
+#include <cmath>
+#include <cstring>
+
 #include "index/kernels/kernels.h"
+
+#define DRIFTLESS_KERNEL
 
 namespace driftless {
 namespace {
 
-void scan_rows(const RowRange& rows, std::span<const QueryPanel> panels, std::vector<RowMatch>& matches) {
+constexpr size_t kWidth = 4;
+#include "index/kernels/vectors.inc"
+
+// A product of two bytes fits 16 bits, but the sum of two does not.
+Ints add_products(Ints sums, Ints unsigned_bytes, Ints signed_bytes) {
+  const auto left = UnsignedShorts(unsigned_bytes);
+  const auto right = Shorts(signed_bytes);
+  const auto even = Ints(Shorts(left & 0xFF) * (Shorts(UnsignedShorts(right) << 8) >> 8));
+  const auto odd = Ints(Shorts(left >> 8) * (right >> 8));
+  return sums + (Ints(UnsignedInts(even) << 16) >> 16) + (even >> 16) +
+         (Ints(UnsignedInts(odd) << 16) >> 16) + (odd >> 16);
+}
+
+uint32_t compare_at_most(Ints left, Ints right) {
+  const Ints bits = (left <= right) & Ints{1, 2, 4, 8};
+  return bits[0] | bits[1] | bits[2] | bits[3];
+}
+
+Floats compute_square_roots(Floats values) {
+  return Floats{std::sqrt(values[0]), std::sqrt(values[1]), std::sqrt(values[2]), std::sqrt(values[3])};
+}
+
+Ints load_unsigned_shorts(const uint16_t* values) {
+  return Ints{values[0], values[1], values[2], values[3]};
+}
+
+size_t store_selected(Ints values, uint32_t lane_mask, uint32_t* output) {
+  return store_selected_serially(values, lane_mask, output);
+}
+
+void scan_rows(const RowRange& rows, std::span<const QueryPanel> panels, const Lanes<int32_t>* max_distances,
+               std::vector<RowMatch>& matches) {
   for (uint32_t query = 0; query < panels.size() * kLaneCount; ++query) {
     const QueryPanel& panel = panels[query / kLaneCount];
     const size_t lane = query % kLaneCount;
-    if (panel.max_distances[lane] < 0) {
+    if (max_distances[query / kLaneCount][lane] < 0) {
       continue;
     }
     std::array<int16_t, kDimensionCount> components;
     for (size_t dimension = 0; dimension < kDimensionCount; ++dimension) {
-      components[dimension] =
-          int16_t{panel.groups[dimension / kGroupSize][lane * kGroupSize + dimension % kGroupSize]};
+      components[dimension] = int16_t{std::bit_cast<std::array<int8_t, kGroupSize>>(
+          panel.groups[dimension / kGroupSize][lane])[dimension % kGroupSize]};
     }
     for (uint32_t row = 0; row < rows.row_count; ++row) {
       int32_t product = 0;
@@ -22,15 +59,19 @@ void scan_rows(const RowRange& rows, std::span<const QueryPanel> panels, std::ve
         product += int16_t{rows.codes[row].components[dimension]} * components[dimension];
       }
       const int32_t distance = panel.offsets[lane] + rows.squared_norms[row] - 2 * product;
-      if (distance <= panel.max_distances[lane]) {
+      if (distance <= max_distances[query / kLaneCount][lane]) {
         matches.push_back({row, query, distance});
       }
     }
   }
 }
 
+#include "index/kernels/cluster_filter.inc"
+#include "index/kernels/products.inc"
+
 }  // namespace
 
-const Kernels kPortableKernels = {scan_rows};
+const Kernels kPortableKernels = {scan_rows,        compute_distances, multiply_rows, find_nearest_rows,
+                                  compute_sketches, filter_cluster,    score_rows,    8};
 
 }  // namespace driftless

@@ -4,7 +4,8 @@
 #include <deque>
 #include <vector>
 
-#include "index/scan/hit_collector.h"
+#include "index/scan/filtering.h"
+#include "index/scan/shared_scans.h"
 #include "index/scan_engine.h"
 
 namespace driftless {
@@ -17,34 +18,45 @@ struct Submission {
   Callback<void(ScanResult)> on_result;
 };
 
-// A round consists of tasks, which any threads may run at the same time.
+using ScanTask = Callback<void(ScanWorkspace&)>;
+
+// A round has three phases: filtering, seeding and scanning. Each consists of tasks, which any threads may
+// run at the same time. All other calls require that no task is running.
 class ScanRound {
  public:
   ScanRound(std::vector<Submission> submissions, const Kernels& kernels);
 
-  // At least 1.
-  size_t get_task_count() const { return std::max<size_t>(1, tasks_.size()); }
-  void run_task(size_t task_index);
-  // Runs the submissions' callbacks. Requires that all tasks have finished.
+  // Returns the tasks of the next phase that has any, or none if the round is complete.
+  std::vector<ScanTask> plan_next_phase();
+  bool is_in_last_phase() const { return next_phase_ == kPhaseCount; }
+
+  // Runs the submissions' callbacks.
   void deliver_results();
 
  private:
-  // One query's search of one segment.
-  struct SegmentSearch {
-    const IndexQuery* query;
-    HitCollector* collector;
-    const SegmentView* view;
+  static constexpr size_t kPhaseCount = 3;
+
+  struct ClusterVisit {
+    size_t rank = 0;  // The best among the searches' nearest clusters.
+    LayoutScan* scan = nullptr;
+    const Cluster* cluster = nullptr;
   };
-  // All searches of one segment.
-  struct Task {
-    uint32_t row_count = 0;
-    std::vector<SegmentSearch> searches;
-  };
+
+  void plan_filtering(std::vector<ScanTask>& tasks);
+  void plan_seeding(std::vector<ScanTask>& tasks);
+  void plan_scanning(std::vector<ScanTask>& tasks);
+  void join_scans(Search& search, const IndexSnapshot& snapshot);
+  void order_cluster_visits();
 
   std::vector<Submission> submissions_;
   const Kernels& kernels_;
-  std::deque<HitCollector> collectors_;  // One per query, in the order of submission.
-  std::vector<Task> tasks_;
+  size_t next_phase_ = 0;
+  std::deque<Search> searches_;  // In the order of submission.
+  std::vector<FilterGroup> filter_groups_;
+  std::vector<Search*> pruned_searches_;
+  absl::flat_hash_map<std::pair<const Segment*, uint32_t>, SegmentScan> segment_scans_;  // By first row too.
+  absl::flat_hash_map<const Layout*, std::unique_ptr<LayoutScan>> layout_scans_;
+  std::vector<ClusterVisit> cluster_visits_;
 };
 
 }  // namespace driftless

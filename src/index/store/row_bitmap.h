@@ -1,6 +1,8 @@
 // A set of the rows of one segment.
 #pragma once
 
+#include <algorithm>
+#include <bit>
 #include <cstdint>
 #include <vector>
 
@@ -9,18 +11,31 @@ namespace driftless {
 class RowBitmap {
  public:
   RowBitmap() = default;
-  RowBitmap(size_t row_count, bool contains_all)
-      : words_((row_count + kWordBits - 1) / kWordBits, contains_all ? ~uint64_t{0} : 0) {}
+  explicit RowBitmap(size_t row_count) : words_((row_count + kWordBits - 1) / kWordBits) {}
 
+  bool is_allocated() const { return !words_.empty(); }
   bool contains(size_t row) const { return (words_[row / kWordBits] >> (row % kWordBits) & 1) != 0; }
   void insert(size_t row) { words_[row / kWordBits] |= uint64_t{1} << (row % kWordBits); }
 
-  // Keeps the rows that are in other or, if negated, those that are not. Both have the same row count.
-  void intersect(const RowBitmap& other, bool negated) {
-    const uint64_t flip = negated ? ~uint64_t{0} : 0;
-    for (size_t word = 0; word < words_.size(); ++word) {
-      words_[word] &= other.words_[word] ^ flip;
+  // These work on whole words, so they may set bits past the row count. other must be at least as large.
+  void invert() { std::ranges::transform(words_, words_.begin(), std::bit_not()); }
+  void intersect(const RowBitmap& other) {
+    std::ranges::transform(words_, other.words_, words_.begin(), std::bit_and());
+  }
+  void unite(const RowBitmap& other) {
+    std::ranges::transform(words_, other.words_, words_.begin(), std::bit_or());
+  }
+
+  // Appends the rows below row_count. Stops early and returns false if `rows` gets more than max_size.
+  bool list_rows(size_t row_count, size_t max_size, std::vector<uint16_t>& rows) const {
+    for (size_t word = 0; word < words_.size() && rows.size() <= max_size; ++word) {
+      for (uint64_t bits = words_[word]; bits != 0; bits &= bits - 1) {
+        if (const size_t row = word * kWordBits + std::countr_zero(bits); row < row_count) {
+          rows.push_back(row);
+        }
+      }
     }
+    return rows.size() <= max_size;
   }
 
  private:

@@ -19,8 +19,14 @@ RowStore::RowStore(size_t segment_capacity)
     : segment_capacity_(segment_capacity),
       id_tables_(size_t{1} << kIdTableBits, IdTable(0, IdHash{this}, IdEqual{this})) {}
 
+void RowStore::reserve(size_t row_count) {
+  for (IdTable& table : id_tables_) {
+    table.reserve(row_count / id_tables_.size() * 21 / 20);
+  }
+}
+
 size_t RowStore::get_table_index(std::string_view id) {
-  return std::hash<std::string_view>()(id) >> (std::numeric_limits<size_t>::digits - kIdTableBits);
+  return hash_bytes(id) >> (std::numeric_limits<size_t>::digits - kIdTableBits);
 }
 
 RowStore::RowAddress RowStore::append_row(std::string_view id, const RowValues& values,
@@ -31,7 +37,7 @@ RowStore::RowAddress RowStore::append_row(std::string_view id, const RowValues& 
     slots_.resize(std::max(slots_.size(), slot + 1));
     // A huge page would be mostly empty in a small index, and a node may hold hundreds of those.
     const PageSize page_size = row_count_ + 1 >= segment_capacity_ ? PageSize::kHuge : PageSize::kSmall;
-    slots_[slot] = std::make_shared<Segment>(segment_capacity_, page_size);
+    slots_[slot] = std::make_shared<Segment>(next_segment_number_++, segment_capacity_, page_size);
     slots_by_age_.push_back(slot);
     append_slot_ = slot;
   }
@@ -44,8 +50,10 @@ RowStore::RowAddress RowStore::append_row(std::string_view id, const RowValues& 
 }
 
 void RowStore::put(std::string_view id, const RowValues& values, std::span<const Term> terms) {
+  IdTable& table = id_tables_[get_table_index(id)];
+  table.prefetch(id);
   const RowAddress address = append_row(id, values, terms);
-  const auto [entry, inserted] = id_tables_[get_table_index(id)].insert(address);
+  const auto [entry, inserted] = table.insert(address);
   if (inserted) {
     ++row_count_;
   } else {

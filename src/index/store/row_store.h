@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "common/hash.h"
 #include "index/store/segment.h"
 
 namespace driftless {
@@ -18,6 +19,7 @@ class RowStore {
   RowStore(const RowStore&) = delete;
   RowStore& operator=(const RowStore&) = delete;
 
+  void reserve(size_t row_count);
   void put(std::string_view id, const RowValues& values, std::span<const Term> terms);
   bool erase(std::string_view id);
   bool replace_code(std::string_view id, const Code& code);
@@ -48,7 +50,7 @@ class RowStore {
     const RowStore* store;
   };
   struct IdHash : IdReader {
-    size_t operator()(const auto& key) const { return std::hash<std::string_view>()(get_id(key)); }
+    size_t operator()(const auto& key) const { return hash_bytes(get_id(key)); }
   };
   struct IdEqual : IdReader {
     bool operator()(const auto& left, const auto& right) const { return get_id(left) == get_id(right); }
@@ -69,6 +71,7 @@ class RowStore {
   // Partitioned by hash, so that growing one table stalls the writer only briefly.
   std::vector<IdTable> id_tables_;
   size_t row_count_ = 0;
+  uint64_t next_segment_number_ = 0;
   std::optional<uint16_t> compaction_slot_;
   size_t compaction_row_ = 0;
 };

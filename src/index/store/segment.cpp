@@ -6,8 +6,9 @@
 
 namespace driftless {
 
-Segment::Segment(size_t capacity, PageSize page_size)
-    : codes_(capacity, page_size),
+Segment::Segment(uint64_t number, size_t capacity, PageSize page_size)
+    : number_(number),
+      codes_(capacity, page_size),
       squared_norms_(capacity),
       attributes_(capacity),
       id_bytes_(capacity * kMaxIdBytes) {

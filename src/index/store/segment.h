@@ -1,6 +1,7 @@
 // Append-only storage for the rows of one embedding space.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <span>
 #include <string_view>
@@ -13,13 +14,20 @@
 
 namespace driftless {
 
+// Orders the rows of an index by the time of their append: the segment's number, and then kRowBits of row.
+using RowPosition = uint64_t;
+inline constexpr int kRowBits = 16;
+
 // One thread at a time appends and deletes. Any thread reads the rows that a SegmentView covers, which
 // never change, except that they get marked as deleted.
 class Segment {
  public:
-  static constexpr size_t kMaxCapacity = size_t{1} << 16;
+  static constexpr size_t kMaxCapacity = size_t{1} << kRowBits;
 
-  Segment(size_t capacity, PageSize page_size);
+  Segment(uint64_t number, size_t capacity, PageSize page_size);
+
+  uint64_t get_number() const { return number_; }
+  RowPosition get_position(uint32_t row) const { return (number_ << kRowBits) + row; }
 
   // Returns the new row's number. Requires that the segment is not full.
   uint32_t append_row(std::string_view id, const RowValues& values, std::span<const Term> terms);
@@ -41,6 +49,7 @@ class Segment {
   }
   Version get_version(uint32_t row) const { return attributes_[row].version; }
   uint64_t get_text_hash(uint32_t row) const { return attributes_[row].text_hash; }
+  const BiasedCode& get_code(uint32_t row) const { return codes_[row]; }
   RowValues get_values(uint32_t row) const;
   RowRange get_rows(size_t first_row, size_t end_row) const {
     return {&codes_[first_row], &squared_norms_[first_row], end_row - first_row};
@@ -55,6 +64,7 @@ class Segment {
     std::atomic<uint32_t> deletion_number;  // The value of deletion_count_ after the deletion, or 0.
   };
 
+  uint64_t number_;
   MappedArray<BiasedCode> codes_;
   MappedArray<int32_t> squared_norms_;
   MappedArray<Attributes> attributes_;
@@ -64,6 +74,12 @@ class Segment {
   uint32_t deletion_count_ = 0;
   uint32_t id_byte_count_ = 0;
 };
+
+// Returns the first row of view from position on, or its row count.
+inline uint32_t find_row(const SegmentView& view, RowPosition position) {
+  const RowPosition first_position = view.segment->get_position(0);
+  return std::clamp(position, first_position, first_position + view.row_count) - first_position;
+}
 
 inline bool is_row_visible(const SegmentView& view, uint32_t row) {
   return row < view.row_count &&

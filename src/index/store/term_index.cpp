@@ -7,6 +7,7 @@ namespace driftless {
 namespace {
 
 constexpr size_t kRowsPerOffset = 16;
+constexpr size_t kMaxRowCount = size_t{1} << 16;
 
 void append_varint(std::vector<uint8_t>& bytes, uint32_t value) {
   for (; value >= 0x80; value >>= 7) {
@@ -28,6 +29,28 @@ uint32_t read_varint(const uint8_t*& cursor) {
 
 }  // namespace
 
+void TermIndex::TermEntry::add_row(uint16_t row) {
+  if (rows.size() * sizeof(uint16_t) * 8 == kMaxRowCount) {
+    RowBitmap dense(kMaxRowCount);
+    insert_rows(kMaxRowCount, dense);
+    bitmap = std::move(dense);
+    rows = std::vector<uint16_t>();
+  }
+  if (bitmap.is_allocated()) {
+    bitmap.insert(row);
+  } else if (rows.empty() || rows.back() != row) {
+    rows.push_back(row);
+  }
+}
+
+void TermIndex::TermEntry::insert_rows(size_t row_count, RowBitmap& target) const {
+  if (bitmap.is_allocated()) {
+    target.unite(bitmap);
+  }
+  std::for_each(rows.begin(), std::ranges::lower_bound(rows, row_count),
+                [&](uint16_t row) { target.insert(row); });
+}
+
 void TermIndex::add_row(uint16_t row, std::span<const Term> terms) {
   const std::unique_lock lock(mutex_);
   if (row % kRowsPerOffset == 0) {
@@ -37,12 +60,9 @@ void TermIndex::add_row(uint16_t row, std::span<const Term> terms) {
   for (const Term& term : terms) {
     const auto [position, inserted] = entry_indexes_[term.field].try_emplace(term.value, entries_.size());
     if (inserted) {
-      entries_.push_back({term, {}});
+      entries_.push_back({term});
     }
-    std::vector<uint16_t>& rows = entries_[position->second].rows;
-    if (rows.empty() || rows.back() != row) {
-      rows.push_back(row);
-    }
+    entries_[position->second].add_row(row);
     append_varint(row_terms_, position->second);
   }
 }
@@ -64,35 +84,38 @@ std::vector<Term> TermIndex::get_terms(size_t row) const {
 
 RowBitmap TermIndex::evaluate_filter(const Filter& filter, size_t row_count) const {
   const std::shared_lock lock(mutex_);
-  RowBitmap accepted(row_count, true);
+  DRIFTLESS_CHECK(!filter.conditions.empty());
+  RowBitmap accepted;
   for (const Condition& condition : filter.conditions) {
-    accepted.intersect(find_matching_rows(condition, row_count), condition.negated);
+    RowBitmap matching = find_matching_rows(condition, row_count);
+    if (condition.negated) {
+      matching.invert();
+    }
+    if (accepted.is_allocated()) {
+      matching.intersect(accepted);
+    }
+    accepted = std::move(matching);
   }
   return accepted;
 }
 
 RowBitmap TermIndex::find_matching_rows(const Condition& condition, size_t row_count) const {
-  RowBitmap matching(row_count, false);
+  RowBitmap matching(row_count);
   const auto field = entry_indexes_.find(condition.field);
   if (field == entry_indexes_.end()) {
     return matching;
   }
-  const auto insert_rows = [&](uint32_t entry_index) {
-    const std::vector<uint16_t>& rows = entries_[entry_index].rows;
-    std::for_each(rows.begin(), std::ranges::lower_bound(rows, row_count),
-                  [&](uint16_t row) { matching.insert(row); });
-  };
   if (condition.range) {
     for (const auto& [value, entry_index] : field->second) {
       if (condition.matches_value(value)) {
-        insert_rows(entry_index);
+        entries_[entry_index].insert_rows(row_count, matching);
       }
     }
     return matching;
   }
   for (const std::string& value : condition.values) {
     if (const auto position = field->second.find(value); position != field->second.end()) {
-      insert_rows(position->second);
+      entries_[position->second].insert_rows(row_count, matching);
     }
   }
   return matching;

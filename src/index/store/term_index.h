@@ -21,13 +21,17 @@ class TermIndex {
 
   std::vector<Term> get_terms(size_t row) const;
 
-  // Returns which of the first row_count rows filter accepts.
+  // Returns which of the first row_count rows filter accepts. It must have a condition.
   RowBitmap evaluate_filter(const Filter& filter, size_t row_count) const;
 
  private:
   struct TermEntry {
+    void add_row(uint16_t row);
+    void insert_rows(size_t row_count, RowBitmap& target) const;
+
     Term term;
-    std::vector<uint16_t> rows;  // Ascending.
+    std::vector<uint16_t> rows;  // Ascending. Replaced by `bitmap` once that is smaller.
+    RowBitmap bitmap;
   };
 
   RowBitmap find_matching_rows(const Condition& condition, size_t row_count) const;

@@ -14,6 +14,8 @@ class KernelTest : public testing::TestWithParam<InstructionSet> {
     std::vector<BiasedCode> codes;
     std::vector<int32_t> squared_norms;
     std::vector<QueryPanel> panels((queries.size() + kLaneCount - 1) / kLaneCount);
+    std::vector<Lanes<int32_t>> max_distances(panels.size());
+    max_distances.back().fill(kNoDistance);
     std::vector<RowMatch> expected;
     for (uint32_t row = 0; row < rows.size(); ++row) {
       codes.push_back(add_bias(rows[row]));
@@ -27,10 +29,11 @@ class KernelTest : public testing::TestWithParam<InstructionSet> {
     }
     for (size_t query = 0; query < queries.size(); ++query) {
       panels[query / kLaneCount].set_query(query % kLaneCount, queries[query]);
-      panels[query / kLaneCount].max_distances[query % kLaneCount] = max_distance;
+      max_distances[query / kLaneCount][query % kLaneCount] = max_distance;
     }
     std::vector<RowMatch> actual;
-    get_kernels(GetParam()).scan_rows({codes.data(), squared_norms.data(), rows.size()}, panels, actual);
+    get_kernels(GetParam())
+        .scan_rows({codes.data(), squared_norms.data(), rows.size()}, panels, max_distances.data(), actual);
     std::ranges::sort(actual);
     EXPECT_EQ(actual, expected) << "row_count=" << rows.size() << " query_count=" << queries.size();
   }

@@ -7,13 +7,14 @@
 #include <ostream>
 #include <random>
 
+#include "common/hash.h"
 #include "index/query.h"
 #include "index/shard_index.h"
 
 namespace driftless {
 
 inline void PrintTo(const IndexHit& hit, std::ostream* stream) {
-  *stream << hit.id << "@" << hit.version << ":" << hit.distance;
+  *stream << hit.id << "@" << hit.version << ":" << hit.distance << "x" << hit.copy_count;
 }
 
 struct ReferenceRow {
@@ -21,6 +22,28 @@ struct ReferenceRow {
   std::vector<Term> terms;
 };
 using ReferenceIndex = std::map<std::string, ReferenceRow>;
+
+// hits are in the order of results.
+inline IndexHits collapse_hits(const IndexHits& hits, const IndexQuery& query) {
+  IndexHits groups;
+  std::map<uint64_t, size_t> group_indexes;
+  size_t counted_group_count = 0;
+  for (const IndexHit& hit : hits) {
+    if (counted_group_count >= query.k && hit.distance > groups.back().distance) {
+      break;
+    }
+    if (query.after && hit.distance < query.after->distance) {
+      continue;
+    }
+    if (const auto [entry, inserted] = group_indexes.try_emplace(hit.text_hash, groups.size()); inserted) {
+      groups.push_back(hit);
+      counted_group_count += query.after && hit.distance == query.after->distance ? 0 : 1;
+    } else {
+      ++groups[entry->second].copy_count;
+    }
+  }
+  return groups;
+}
 
 inline IndexHits search_reference(const ReferenceIndex& rows, const IndexQuery& query) {
   IndexHits hits;
@@ -31,6 +54,12 @@ inline IndexHits search_reference(const ReferenceIndex& rows, const IndexQuery& 
     }
   }
   std::ranges::stable_sort(hits, {}, &IndexHit::distance);
+  if (query.collapse) {
+    return collapse_hits(hits, query);
+  }
+  std::erase_if(hits, [&](const IndexHit& hit) {
+    return query.after && std::tie(hit.distance, hit.id) <= std::tie(query.after->distance, query.after->id);
+  });
   hits.resize(std::min<size_t>(hits.size(), query.k));
   return hits;
 }
@@ -39,10 +68,17 @@ inline IndexHits search_reference(const ReferenceIndex& rows, const IndexQuery& 
 struct MirroredIndex {
   explicit MirroredIndex(const ShardIndexOptions& options = {}) : index(SpaceId{1}, options) {}
 
-  void put(const std::string& id, const Code& code, const std::string& metadata = "") {
-    const RowValues values{++last_version, std::hash<std::string_view>()(view_code_bytes(code)), code};
+  // Rows with one code have the same text if they have the same text_variant.
+  void put(const std::string& id, const Code& code, const std::string& metadata = "",
+           uint64_t text_variant = 0) {
+    const RowValues values{++last_version, hash_bytes(view_code_bytes(code), text_variant), code};
     index.put({id, values, metadata});
     reference[id] = {values, extract_terms(metadata)};
+  }
+
+  void erase(const std::string& id) {
+    index.erase(id);
+    reference.erase(id);
   }
 
   void finish_maintenance() {

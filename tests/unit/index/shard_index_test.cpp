@@ -134,7 +134,10 @@ INSTANTIATE_TEST_SUITE_P(AllSupported, ReferenceModelTest,
 TEST(ShardIndexTest, concurrent_edits_never_hide_or_duplicate_a_row) {
   constexpr size_t kRowCount = 300;
   std::mt19937_64 random(3);
-  MirroredIndex mirrored({.segment_capacity = 64});
+  MirroredIndex mirrored({.segment_capacity = 64,
+                          .min_layout_row_count = 20,
+                          .cluster_row_count = 100,
+                          .defers_layouts_during_load = false});
   const auto edit_row = [&](size_t row) {
     mirrored.put(std::to_string(row), generate_uniform_code(random, 20), R"({"kind":"clause"})");
     mirrored.index.publish();

@@ -1,0 +1,216 @@
+#include "index/layout/layout_builder.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "common/hash.h"
+#include "index/layout/cluster_builder.h"
+#include "index/layout/layout_planner.h"
+
+namespace driftless {
+namespace {
+
+// Assigning rows takes time in proportion to the cluster count, so the largest layouts get larger clusters.
+constexpr size_t kMaxClusterCount = 2048;
+constexpr size_t kSamplesPerCluster = 64;
+constexpr size_t kIterationCount = 10;
+constexpr size_t kStepComparisonCount = size_t{1} << 21;
+constexpr size_t kMaxStepRowCount = 4096;
+
+size_t divide_rounding_up(size_t dividend, size_t divisor) {
+  return (dividend + divisor - 1) / divisor;
+}
+
+}  // namespace
+
+LayoutBuilder::LayoutBuilder(const std::vector<SegmentView>& segments, PositionRange positions,
+                             const ShardIndexOptions& options)
+    : kernels_(get_kernels(options.instruction_set)),
+      cluster_row_count_(options.cluster_row_count),
+      layout_(std::make_shared<Layout>()) {
+  layout_->positions = positions;
+  layout_->initial_live_estimate = estimate_live_rows(segments, positions);
+  for (const SegmentView& view : segments) {
+    if (find_row(view, positions.begin) < find_row(view, positions.end)) {
+      segments_.push_back(view);
+      layout_->segment_numbers.push_back(view.segment->get_number());
+    }
+  }
+  DRIFTLESS_CHECK(segments_.size() <= LayoutEntry::kMaxSegmentCount);
+  visible_rows_.resize(segments_.size());
+  step_count_ = std::max<size_t>(1, segments_.size());
+}
+
+LayoutBuilder::StepResult LayoutBuilder::run_step() {
+  std::unique_lock lock(mutex_);
+  if (started_step_count_ == step_count_) {
+    return {};
+  }
+  const size_t step = started_step_count_++;
+  const Phase phase = phase_;
+  lock.unlock();
+  if (phase == Phase::kTrain) {
+    train_centroids(step);
+  } else if (phase == Phase::kAssign) {
+    assign_rows(step);
+  } else if (phase == Phase::kBuild) {
+    build_cluster_at(step);
+  } else if (!segments_.empty()) {
+    collect_rows(step);
+  }
+  lock.lock();
+  if (++finished_step_count_ == step_count_) {
+    finish_phase();
+  }
+  return {true, phase_ == Phase::kDone ? layout_ : nullptr};
+}
+
+void LayoutBuilder::start_phase(Phase phase, size_t step_count) {
+  phase_ = step_count == 0 ? Phase::kDone : phase;
+  step_count_ = step_count;
+  started_step_count_ = 0;
+  finished_step_count_ = 0;
+}
+
+void LayoutBuilder::finish_phase() {
+  if (phase_ == Phase::kCollect) {
+    start_training();
+  } else if (phase_ == Phase::kTrain) {
+    update_centroids();
+    const bool is_trained = ++iteration_ == kIterationCount;
+    start_phase(is_trained ? Phase::kAssign : Phase::kTrain,
+                divide_rounding_up(is_trained ? layout_->row_count : sample_count_, step_row_count_));
+  } else if (phase_ == Phase::kAssign) {
+    start_building();
+  } else {
+    start_phase(Phase::kDone, 0);
+  }
+}
+
+void LayoutBuilder::collect_rows(size_t segment_index) {
+  const SegmentView& view = segments_[segment_index];
+  const uint32_t end_row = find_row(view, layout_->positions.end);
+  for (uint32_t row = find_row(view, layout_->positions.begin); row < end_row; ++row) {
+    if (is_row_visible(view, row)) {
+      visible_rows_[segment_index].push_back(row);
+    }
+  }
+}
+
+LayoutEntry LayoutBuilder::get_row(size_t index) const {
+  const size_t segment_index = std::ranges::upper_bound(row_count_sums_, index) - row_count_sums_.begin();
+  const std::vector<uint16_t>& rows = visible_rows_[segment_index];
+  return {segment_index, rows[index + rows.size() - row_count_sums_[segment_index]]};
+}
+
+// Each iteration draws another sample.
+std::vector<Code> LayoutBuilder::draw_codes(size_t first_sample, size_t count) const {
+  std::vector<LayoutEntry> entries(count);
+  for (size_t index = 0; index < count; ++index) {
+    entries[index] = get_row(hash_bytes("", iteration_ << 32 | (first_sample + index)) % layout_->row_count);
+  }
+  return gather_codes(entries, segments_);
+}
+
+// Pads centroids with copies of the last, which are never the first nearest.
+void LayoutBuilder::set_centroids(std::vector<Code> centroids) {
+  const Code last = centroids.back();
+  centroids.resize(divide_rounding_up(centroids.size(), kProductRowCount) * kProductRowCount, last);
+  layout_->centroids.resize(centroids.size());
+  layout_->centroid_norms.resize(centroids.size());
+  std::ranges::transform(centroids, layout_->centroids.begin(), add_bias);
+  std::ranges::transform(centroids, layout_->centroid_norms.begin(), compute_squared_norm);
+}
+
+std::vector<uint32_t> LayoutBuilder::find_nearest_centroids(std::span<const Code> codes) const {
+  const RowRange centroids{layout_->centroids.data(), layout_->centroid_norms.data(),
+                           layout_->centroids.size()};
+  std::vector<uint32_t> nearest;
+  for (size_t first = 0; first < codes.size(); first += kLaneCount) {
+    const Lanes<int32_t> lanes = kernels_.find_nearest_rows(centroids, make_panel(codes.subspan(first)));
+    nearest.insert(nearest.end(), lanes.begin(), lanes.end());
+  }
+  return nearest;
+}
+
+void LayoutBuilder::start_training() {
+  for (const std::vector<uint16_t>& rows : visible_rows_) {
+    row_count_sums_.push_back(layout_->row_count += rows.size());
+  }
+  const size_t cluster_count =
+      std::min(kMaxClusterCount, divide_rounding_up(layout_->row_count, cluster_row_count_));
+  if (cluster_count == 0) {
+    start_phase(Phase::kDone, 0);
+    return;
+  }
+  sample_count_ = std::min(layout_->row_count, cluster_count * kSamplesPerCluster);
+  step_row_count_ =
+      std::min(kMaxStepRowCount, kStepComparisonCount / cluster_count / kLaneCount * kLaneCount);
+  sums_.resize(cluster_count);
+  members_.resize(cluster_count);
+  update_centroids();
+  start_phase(Phase::kTrain, divide_rounding_up(sample_count_, step_row_count_));
+}
+
+void LayoutBuilder::train_centroids(size_t step) {
+  const size_t first = step * step_row_count_;
+  const std::vector<Code> codes = draw_codes(first, std::min(step_row_count_, sample_count_ - first));
+  const std::vector<uint32_t> nearest = find_nearest_centroids(codes);
+  const std::lock_guard lock(mutex_);
+  for (size_t index = 0; index < codes.size(); ++index) {
+    CentroidSum& sum = sums_[nearest[index]];
+    std::ranges::transform(sum.components, codes[index], sum.components.begin(), std::plus());
+    ++sum.count;
+  }
+}
+
+// A centroid without samples restarts at a random row.
+void LayoutBuilder::update_centroids() {
+  std::vector<Code> centroids = draw_codes(sample_count_, sums_.size());
+  for (size_t index = 0; index < sums_.size(); ++index) {
+    if (const CentroidSum sum = std::exchange(sums_[index], {}); sum.count > 0) {
+      std::ranges::transform(sum.components, centroids[index].begin(), [&](int32_t component) {
+        return static_cast<int8_t>(std::lrint(static_cast<float>(component) / static_cast<float>(sum.count)));
+      });
+    }
+  }
+  set_centroids(std::move(centroids));
+}
+
+void LayoutBuilder::assign_rows(size_t step) {
+  const size_t first = step * step_row_count_;
+  std::vector<LayoutEntry> entries(std::min(step_row_count_, layout_->row_count - first));
+  for (size_t index = 0; index < entries.size(); ++index) {
+    entries[index] = get_row(first + index);
+  }
+  const std::vector<uint32_t> nearest = find_nearest_centroids(gather_codes(entries, segments_));
+  const std::lock_guard lock(mutex_);
+  for (size_t index = 0; index < entries.size(); ++index) {
+    members_[nearest[index]].push_back(entries[index]);
+  }
+}
+
+void LayoutBuilder::start_building() {
+  std::vector<Code> centroids;
+  size_t tile_count = 0;
+  for (size_t index = 0; index < members_.size(); ++index) {
+    if (!members_[index].empty()) {
+      centroids.push_back(remove_bias(layout_->centroids[index]));
+      first_tiles_.push_back(tile_count);
+      tile_count += get_tile_count(members_[index].size());
+    }
+  }
+  std::erase_if(members_, [](const std::vector<LayoutEntry>& members) { return members.empty(); });
+  set_centroids(std::move(centroids));
+  layout_->clusters.resize(members_.size());
+  layout_->storage = std::make_unique<SketchStorage>(members_.size(), tile_count);
+  start_phase(Phase::kBuild, members_.size());
+}
+
+void LayoutBuilder::build_cluster_at(size_t cluster_index) {
+  const ClusterSlot slot{layout_->storage.get(), cluster_index, first_tiles_[cluster_index]};
+  layout_->clusters[cluster_index] =
+      build_cluster(std::exchange(members_[cluster_index], {}), segments_, slot, kernels_);
+}
+
+}  // namespace driftless

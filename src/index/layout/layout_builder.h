@@ -1,0 +1,71 @@
+// Builds a Layout in short steps: k-means on a sample, assignment of all rows, and one cluster at a time.
+#pragma once
+
+#include <mutex>
+#include <vector>
+
+#include "index/layout/layout.h"
+#include "index/shard_index.h"
+
+namespace driftless {
+
+// Thread-safe. The steps of one phase run in parallel.
+class LayoutBuilder {
+ public:
+  // Takes the rows of `positions` that are visible in segments, and keeps their segments in memory.
+  LayoutBuilder(const std::vector<SegmentView>& segments, PositionRange positions,
+                const ShardIndexOptions& options);
+
+  struct StepResult {
+    bool did_work = false;  // False while other threads run the last steps of a phase, and after the end.
+    LayoutPointer layout;   // Set by the last step.
+  };
+  StepResult run_step();
+
+ private:
+  enum class Phase { kCollect, kTrain, kAssign, kBuild, kDone };
+
+  struct CentroidSum {
+    std::array<int32_t, kDimensionCount> components{};
+    int32_t count = 0;
+  };
+
+  // These need no lock.
+  void collect_rows(size_t segment_index);
+  void train_centroids(size_t step);
+  void assign_rows(size_t step);
+  void build_cluster_at(size_t cluster_index);
+  LayoutEntry get_row(size_t index) const;
+  std::vector<Code> draw_codes(size_t first_sample, size_t count) const;
+  std::vector<uint32_t> find_nearest_centroids(std::span<const Code> codes) const;
+
+  // These require mutex_, and that no step is running.
+  void finish_phase();
+  void start_phase(Phase phase, size_t step_count);
+  void start_training();
+  void update_centroids();
+  void start_building();
+  void set_centroids(std::vector<Code> centroids);
+
+  const Kernels& kernels_;
+  const size_t cluster_row_count_;
+  std::vector<SegmentView> segments_;
+  std::shared_ptr<Layout> layout_;
+
+  std::mutex mutex_;
+  Phase phase_ = Phase::kCollect;
+  size_t step_count_ = 0;
+  size_t started_step_count_ = 0;
+  size_t finished_step_count_ = 0;
+
+  std::vector<std::vector<uint16_t>> visible_rows_;  // By segment.
+  std::vector<size_t> row_count_sums_;               // The visible rows up to and including each segment.
+  size_t step_row_count_ = 0;
+  size_t sample_count_ = 0;
+  size_t iteration_ = 0;
+  std::vector<CentroidSum> sums_;                  // Guarded by mutex_.
+  std::vector<std::vector<LayoutEntry>> members_;  // By centroid. Guarded by mutex_ during kAssign.
+  std::vector<size_t> first_tiles_;                // By cluster.
+};
+
+}  // namespace driftless

@@ -1,0 +1,110 @@
+// One query in progress, and the per-thread memory for working on it.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <span>
+#include <vector>
+
+#include "index/layout/layout.h"
+#include "index/scan/hit_collector.h"
+
+namespace driftless {
+
+// The rows that one filter accepts.
+using AcceptedRows = absl::flat_hash_map<const Segment*, RowBitmap>;
+
+enum class SearchMethod {
+  kPruned,      // Layouts select the rows that they cover, and the rest is scanned.
+  kExhaustive,  // All rows are scanned, because the bounds would rule out too few.
+  kListed,      // The few rows that the filter accepts have been compared already.
+};
+
+struct Search {
+  Search(const IndexQuery& index_query, std::span<const IndexSnapshotPointer> index_snapshots)
+      : code(add_bias(index_query.code)),
+        query(index_query),
+        snapshots(index_snapshots),
+        collector(index_query) {}
+
+  bool passes_filter(const SegmentView& view, uint32_t row) const {
+    return accepted_rows == nullptr ||
+           (row < view.row_count && accepted_rows->at(view.segment.get()).contains(row));
+  }
+  // Offers a row that passes the filter, if it is near enough and visible.
+  void offer_row(int32_t distance, const SegmentView& view, uint32_t row) {
+    if (distance <= collector.get_max_distance() && is_row_visible(view, row)) {
+      collector.offer_row(distance, *view.segment, row);
+    }
+  }
+
+  BiasedCode code;
+  const IndexQuery& query;
+  std::span<const IndexSnapshotPointer> snapshots;
+  HitCollector collector;
+  const AcceptedRows* accepted_rows = nullptr;  // Null without a filter.
+  SearchMethod method = SearchMethod::kPruned;
+
+  // Set by seeding.
+  std::vector<const Cluster*> nearest_clusters;  // The nearest first.
+  double candidate_share = 0;                    // The estimated share of rows that no bound rules out.
+};
+
+// Collects pairs of a search and a row, to compute their distances with the rows prefetched.
+class ComparisonBatch {
+ public:
+  void add_row(Search& search, const SegmentView& view, uint32_t row) {
+    pairs_.push_back({&view.segment->get_code(row), &search.code});
+    targets_.push_back({&search, &view, row});
+  }
+  // Adds the row of entry if it passes the filter. The rows of a duplicate list are offered at once.
+  void add_entry(Search& search, const LayoutView& layout, const Cluster& cluster, LayoutEntry entry);
+
+  // Offers all rows to their searches, and empties the batch.
+  void offer_rows(const Kernels& kernels);
+
+ private:
+  struct Target {
+    Search* search;
+    const SegmentView* view;
+    uint32_t row;
+  };
+
+  std::vector<CodePair> pairs_;
+  std::vector<Target> targets_;
+  std::vector<int32_t> distances_;
+};
+
+struct ScanWorkspace {
+  explicit ScanWorkspace(const Kernels& scan_kernels) : kernels(scan_kernels) {}
+
+  const Kernels& kernels;
+  ComparisonBatch comparisons;
+  FilterWorkspace filter;
+  std::vector<SketchPanel> sketches;
+  std::vector<Lanes<int32_t>> scores;
+  std::vector<Lanes<int32_t>> max_distances;
+  std::vector<RowMatch> matches;
+
+  // Counts since the engine last took them.
+  uint64_t scanned_pair_count = 0;
+  uint64_t covered_pair_count = 0;
+  uint64_t candidate_count = 0;
+};
+
+// Searches that run over the same rows together, in the form that the kernels take.
+class SearchPanels {
+ public:
+  explicit SearchPanels(std::vector<Search*> searches);
+
+  std::span<Search* const> get_searches() const { return searches_; }
+  std::span<const QueryPanel> get_panels() const { return panels_; }
+  // Sets max_distances to the current value of each search, with one element per panel.
+  void read_max_distances(std::vector<Lanes<int32_t>>& max_distances) const;
+
+ private:
+  std::vector<Search*> searches_;
+  std::vector<QueryPanel> panels_;
+};
+
+}  // namespace driftless

@@ -1,0 +1,199 @@
+#include "index/scan/seeding.h"
+
+#include <algorithm>
+
+#include "index/scan/shared_scans.h"
+
+namespace driftless {
+namespace {
+
+constexpr size_t kNearestClusterCount = 8;
+constexpr size_t kMinSeedClusterCount = 1;
+// Of a cluster, this many rows per requested hit are compared, plus the constant.
+constexpr size_t kSeedRowsPerHit = 2;
+constexpr size_t kExtraSeedRowCount = 16;
+// The bounds work well enough below this multiple of the query's squared norm, so sampling is skipped.
+constexpr double kMaxEasyDistanceRatio = 0.6;
+constexpr size_t kSampledTileCount = 32;
+
+// Costs in nanoseconds per row, for choose_search_methods.
+constexpr double kPassNs = 10;      // Reading a code from memory.
+constexpr double kCandidateNs = 8;  // Comparing a candidate.
+
+struct NearCluster {
+  bool operator<(const NearCluster& other) const { return distance < other.distance; }
+
+  int32_t distance = 0;
+  const LayoutView* layout = nullptr;
+  const Cluster* cluster = nullptr;
+};
+using NearClusters = std::vector<NearCluster>;
+
+// Returns the nearest clusters of each search, the nearest first.
+std::vector<NearClusters> find_nearest_clusters(const SearchPanels& panels,
+                                                std::span<const LayoutView* const> layouts,
+                                                ScanWorkspace& workspace) {
+  std::vector<NearClusters> nearest(panels.get_searches().size());
+  Lanes<int32_t> max_distances;
+  max_distances.fill(kNoDistance);
+  std::fill_n(max_distances.begin(), nearest.size(), std::numeric_limits<int32_t>::max());
+  for (const LayoutView* view : layouts) {
+    const Layout& layout = *view->layout;
+    visit_chunks(0, layout.clusters.size(), [&](size_t begin, size_t end) {
+      workspace.matches.clear();
+      workspace.kernels.scan_rows({&layout.centroids[begin], &layout.centroid_norms[begin], end - begin},
+                                  panels.get_panels(), &max_distances, workspace.matches);
+      for (const auto [row, lane, distance] : workspace.matches) {
+        NearClusters& clusters = nearest[lane];
+        const NearCluster cluster{distance, view, &layout.clusters[begin + row]};
+        clusters.insert(std::upper_bound(clusters.begin(), clusters.end(), cluster), cluster);
+        if (clusters.size() > kNearestClusterCount) {
+          clusters.pop_back();
+          max_distances[lane] = clusters.back().distance;
+        }
+      }
+    });
+  }
+  return nearest;
+}
+
+// Offers the rows of a cluster whose sketches are nearest to the search's. Taking the best of each of many
+// stripes of the cluster gives nearly the same rows as sorting, in a fraction of the time.
+void offer_promising_rows(Search& search, const NearCluster& near, const SketchPanel& sketches, size_t lane,
+                          ScanWorkspace& workspace) {
+  const size_t row_count = near.cluster->sketches.row_count;
+  const size_t block_count = get_panel_count(row_count);
+  workspace.scores.resize(std::max(workspace.scores.size(), block_count));
+  workspace.kernels.score_rows(near.cluster->sketches, sketches, lane, workspace.scores.data());
+
+  const size_t hit_count = search.query.k * (search.accepted_rows == nullptr ? 1 : 2);
+  const size_t stripe_count =
+      std::min(block_count, get_panel_count(hit_count * kSeedRowsPerHit + kExtraSeedRowCount));
+  for (size_t stripe = 0; stripe < stripe_count; ++stripe) {
+    Lanes<int32_t> best_scores = workspace.scores[stripe];
+    Lanes<int32_t> best_blocks;
+    best_blocks.fill(static_cast<int32_t>(stripe));
+    for (size_t block = stripe + stripe_count; block < block_count; block += stripe_count) {
+      for (size_t row = 0; row < kLaneCount; ++row) {
+        const int32_t score = workspace.scores[block][row];
+        best_blocks[row] = score > best_scores[row] ? static_cast<int32_t>(block) : best_blocks[row];
+        best_scores[row] = std::max(best_scores[row], score);
+      }
+    }
+    for (size_t offset = 0; offset < kLaneCount; ++offset) {
+      if (const size_t row = best_blocks[offset] * kLaneCount + offset; row < row_count) {
+        workspace.comparisons.add_entry(search, *near.layout, *near.cluster, near.cluster->entries[row]);
+      }
+    }
+  }
+  workspace.comparisons.offer_rows(workspace.kernels);
+}
+
+// Returns one tile of a cluster, as a cluster.
+ClusterSketches select_tile(ClusterSketches sketches, size_t tile) {
+  sketches.row_count = std::min(kTileRowCount, sketches.row_count - tile * kTileRowCount);
+  sketches.boxes += tile;
+  for (size_t stage = 0; stage < kStageCount; ++stage) {
+    sketches.groups[stage] += tile * kTileBlockCount * get_added_group_count(stage);
+    sketches.squared_norms[stage] += tile * kTileBlockCount;
+  }
+  return sketches;
+}
+
+// Runs the bounds on some tiles. Always the same ones, so that they tend to be cached.
+void estimate_candidate_shares(const SearchPanels& panels, std::span<const LayoutView* const> layouts,
+                               size_t layout_row_count, ScanWorkspace& workspace) {
+  panels.read_max_distances(workspace.max_distances);
+  Lanes<int32_t> candidate_counts{};
+  size_t sampled_row_count = 0;
+  auto view = layouts.begin();
+  for (size_t sample = 0, skipped_row_count = 0; sample < kSampledTileCount; ++sample) {
+    const size_t position = sample * layout_row_count / kSampledTileCount;
+    for (; position >= skipped_row_count + (*view)->layout->row_count; ++view) {
+      skipped_row_count += (*view)->layout->row_count;
+    }
+    const Layout& layout = *(*view)->layout;
+    const Cluster& cluster =
+        layout.clusters[(position - skipped_row_count) * layout.clusters.size() / layout.row_count];
+    const ClusterSketches tile =
+        select_tile(cluster.sketches, sample % get_tile_count(cluster.sketches.row_count));
+    workspace.kernels.compute_sketches(*cluster.axes, panels.get_panels().front(),
+                                       workspace.sketches.front());
+    workspace.kernels.filter_cluster(tile, {workspace.sketches.data(), 1}, workspace.max_distances.data(),
+                                     workspace.filter);
+    for (const Candidate candidate : workspace.filter.candidates) {
+      ++candidate_counts[candidate.query];
+    }
+    sampled_row_count += tile.row_count;
+  }
+  for (size_t lane = 0; Search * search : panels.get_searches()) {
+    search->candidate_share = candidate_counts[lane++] / static_cast<double>(sampled_row_count);
+  }
+}
+
+// In nanoseconds per row. Where a few percent of the rows are candidates, most blocks run all stages, which
+// costs about as much as comparing their codes.
+double estimate_pruned_cost(const Search& search, const Kernels& kernels) {
+  return search.candidate_share * kCandidateNs +
+         std::min(1.0, 0.2 + 20 * search.candidate_share) * kernels.comparison_ns;
+}
+
+}  // namespace
+
+void seed_searches(std::span<Search* const> searches, ScanWorkspace& workspace) {
+  std::vector<const LayoutView*> layouts;
+  size_t layout_row_count = 0;
+  for (const IndexSnapshotPointer& snapshot : searches.front()->snapshots) {
+    for (const LayoutView& view : snapshot->get_layouts()) {
+      layouts.push_back(&view);
+      layout_row_count += view.layout->row_count;
+    }
+  }
+  if (layouts.empty()) {
+    return;
+  }
+
+  const SearchPanels panels({searches.begin(), searches.end()});
+  const std::vector<NearClusters> nearest = find_nearest_clusters(panels, layouts, workspace);
+  workspace.sketches.resize(std::max<size_t>(workspace.sketches.size(), 1));
+  bool is_any_hard = false;
+  for (size_t lane = 0; lane < searches.size(); ++lane) {
+    Search& search = *searches[lane];
+    for (const NearCluster& near : nearest[lane]) {
+      if (search.nearest_clusters.size() < kMinSeedClusterCount || !search.collector.has_k_hits()) {
+        workspace.kernels.compute_sketches(*near.cluster->axes, panels.get_panels().front(),
+                                           workspace.sketches.front());
+        offer_promising_rows(search, near, workspace.sketches.front(), lane, workspace);
+      }
+      search.nearest_clusters.push_back(near.cluster);
+    }
+    search.collector.forget_rows();
+    is_any_hard |= search.collector.get_max_distance() >
+                   kMaxEasyDistanceRatio * panels.get_panels().front().squared_norms[lane];
+  }
+  if (is_any_hard) {
+    estimate_candidate_shares(panels, layouts, layout_row_count, workspace);
+  }
+}
+
+void choose_search_methods(std::span<Search* const> searches, const Kernels& kernels) {
+  std::vector<Search*> hardest_first(searches.begin(), searches.end());
+  std::ranges::sort(hardest_first, std::greater(), &Search::candidate_share);
+  size_t best_count = 0;
+  double best_saving = 0;
+  double pruned_cost = 0;
+  for (size_t count = 1; count <= hardest_first.size(); ++count) {
+    pruned_cost += estimate_pruned_cost(*hardest_first[count - 1], kernels);
+    const double lane_count = static_cast<double>(get_panel_count(count) * kLaneCount);
+    const double saving = pruned_cost - std::max(kPassNs, lane_count * kernels.comparison_ns);
+    if (saving > best_saving) {
+      best_saving = saving;
+      best_count = count;
+    }
+  }
+  for (Search* search : std::span(hardest_first).first(best_count)) {
+    search->method = SearchMethod::kExhaustive;
+  }
+}
+
+}  // namespace driftless

@@ -1,0 +1,221 @@
+// Property: a search through layouts returns exactly what the reference returns.
+#include <gtest/gtest.h>
+
+#include <thread>
+
+#include "index/layout/layout.h"
+#include "index/scan_engine.h"
+#include "unit/index/reference_index.h"
+
+namespace driftless {
+namespace {
+
+enum class Distribution {
+  kClustered,    // Like real codes: near a few centers, with a decaying spectrum.
+  kIsotropic,    // No bound works.
+  kTied,         // Few distinct distances.
+  kLowRank,      // The residuals are zero, so the bounds are tight and rounding decides.
+  kExtreme,      // Far beyond unit length, where sketches clamp and stored norms saturate.
+  kMixedNorms,   // From the zero vector to the longest.
+  kFewDistinct,  // Long duplicate lists.
+  kCount,
+};
+
+class CodeGenerator {
+ public:
+  CodeGenerator(Distribution distribution, uint64_t seed) : distribution_(distribution), random_(seed) {
+    std::ranges::generate(centers_, [&] { return generate_uniform_code(random_, 18); });
+  }
+
+  Code generate_code() {
+    switch (distribution_) {
+      case Distribution::kClustered:
+        return add_noise(centers_[random_() % centers_.size()],
+                         [](size_t dimension) { return 40 / (2 + dimension); });
+      case Distribution::kIsotropic:
+        return generate_uniform_code(random_, 19);
+      case Distribution::kTied:
+        return add_noise(centers_[0], [](size_t dimension) { return dimension % 24 == 0 ? 1 : 0; });
+      case Distribution::kLowRank:
+        return add_noise({}, [](size_t dimension) { return dimension < 3 ? 12 : 0; });
+      case Distribution::kExtreme:
+        return add_noise({}, [](size_t dimension) { return dimension % 2 == 0 ? 5000 : 0; });
+      case Distribution::kMixedNorms:
+        return generate_uniform_code(random_, (1 << random_() % 8) - 1);
+      default:
+        return centers_[random_() % centers_.size()];
+    }
+  }
+
+ private:
+  template <typename GetLimit>
+  Code add_noise(Code code, GetLimit get_limit) {
+    for (size_t dimension = 0; dimension < kDimensionCount; ++dimension) {
+      const auto limit = static_cast<int>(get_limit(dimension));
+      code[dimension] = static_cast<int8_t>(
+          std::clamp(code[dimension] + std::uniform_int_distribution(-limit, limit)(random_), -127, 127));
+    }
+    return code;
+  }
+
+  Distribution distribution_;
+  std::mt19937_64 random_;
+  std::array<Code, 12> centers_;
+};
+
+ShardIndexOptions make_options(InstructionSet instruction_set) {
+  return {.segment_capacity = 256,
+          .min_layout_row_count = 40,
+          .max_layout_row_count = 1000,
+          .cluster_row_count = 350,
+          .defers_layouts_during_load = false,
+          .instruction_set = instruction_set};
+}
+
+IndexQuery generate_query(const Code& code, const ReferenceIndex& reference, std::mt19937_64& random) {
+  const std::vector<std::shared_ptr<const Filter>> filters = {
+      nullptr, nullptr, make_filter({{"part", {"0"}, std::nullopt, true}}),
+      make_filter({{"part", {"1", "2"}}}), make_filter({{"rare", {"1"}}})};
+  const std::array<uint32_t, 4> hit_counts = {1, 10, 10, 300};
+  IndexQuery query{code, hit_counts[random() % hit_counts.size()], filters[random() % filters.size()]};
+  query.collapse = random() % 4 == 0;
+  if (const IndexHits hits = search_reference(reference, query); !hits.empty()) {
+    const IndexHit& hit = hits[random() % hits.size()];
+    if (random() % 4 == 0) {
+      query.after = ResultPosition{hit.distance, hit.id};
+    } else if (random() % 4 == 0) {
+      query.max_distance = hit.distance;
+    }
+  }
+  return query;
+}
+
+class PruningTest : public testing::TestWithParam<std::tuple<InstructionSet, int>> {};
+
+TEST_P(PruningTest, never_drops_a_true_result) {
+  const auto [instruction_set, seed] = GetParam();
+  std::mt19937_64 random(seed);
+  CodeGenerator generator(static_cast<Distribution>(seed % to_underlying(Distribution::kCount)), seed);
+  MirroredIndex mirrored(make_options(instruction_set));
+  ScanEngine engine({.thread_count = 2, .instruction_set = instruction_set});
+  // Layouts are split, merged, built across writes, left with dropped segments, and rebuilt.
+  for (const auto& [put_count, erase_count, step_count] :
+       {std::tuple(1500, 0, 1000), std::tuple(100, 100, 3), std::tuple(150, 200, 1000),
+        std::tuple(20, 900, 2), std::tuple(0, 0, 1000)}) {
+    const auto generate_id = [&] { return std::to_string(random() % 3000); };
+    for (int put = 0; put < put_count; ++put) {
+      mirrored.put(generate_id(), generator.generate_code(),
+                   fmt::format(R"({{"part":{},"rare":{}}})", random() % 4, random() % 50), random() % 3);
+    }
+    for (int erase = 0; erase < erase_count; ++erase) {
+      mirrored.erase(generate_id());
+    }
+    mirrored.index.publish();
+    for (int step = 0; step < step_count && mirrored.index.run_maintenance_step(); ++step) {
+    }
+
+    const IndexSnapshotPointer snapshot = mirrored.index.get_snapshot();
+    ASSERT_FALSE(snapshot->get_layouts().empty());
+    for (const size_t batch_size : {1, 1, 1, 3, 3, 3, 18}) {
+      std::vector<IndexQuery> queries(batch_size);
+      std::ranges::generate(
+          queries, [&] { return generate_query(generator.generate_code(), mirrored.reference, random); });
+      const ScanResult result = engine.search({snapshot}, queries);
+      for (size_t index = 0; index < queries.size(); ++index) {
+        ASSERT_EQ(result.value()[index], search_reference(mirrored.reference, queries[index]));
+      }
+    }
+  }
+  engine.stop();
+  EXPECT_GT(engine.get_statistics().covered_pair_count, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(AllDistributions, PruningTest,
+                         testing::Combine(testing::ValuesIn(get_supported_instruction_sets()),
+                                          testing::Range(0, to_underlying(Distribution::kCount))));
+
+// The sharpest test of the bounds: every pair has to survive a limit of exactly its own distance.
+TEST_P(PruningTest, keeps_a_row_at_exactly_the_maximum_distance) {
+  const auto [instruction_set, seed] = GetParam();
+  const Kernels& kernels = get_kernels(instruction_set);
+  CodeGenerator generator(static_cast<Distribution>(seed % to_underlying(Distribution::kCount)), seed);
+  MirroredIndex mirrored(make_options(instruction_set));
+  for (int row = 0; row < 200; ++row) {
+    mirrored.put(std::to_string(row), generator.generate_code());
+  }
+  mirrored.finish_maintenance();
+  const IndexSnapshotPointer snapshot = mirrored.index.get_snapshot();
+  const Cluster& cluster = snapshot->get_layouts().at(0).layout->clusters.at(0);
+
+  std::vector<Code> queries(kLaneCount);
+  std::ranges::generate(queries, [&] { return generator.generate_code(); });
+  queries[0] = {};
+  queries[1].fill(-127);
+  SketchPanel sketches;
+  kernels.compute_sketches(*cluster.axes, make_panel(queries), sketches);
+  FilterWorkspace workspace;
+  for (uint32_t row = 0; row < cluster.sketches.row_count; ++row) {
+    LayoutEntry entry = cluster.entries[row];
+    entry = entry.is_duplicate_list() ? cluster.duplicate_lists[entry.get_list_index()].front() : entry;
+    const Code code = snapshot->get_segments().at(0).segment->get_values(entry.get_row()).code;
+    Lanes<int32_t> distances;
+    std::ranges::transform(queries, distances.begin(),
+                           [&](const Code& query) { return compute_distance(query, code); });
+    kernels.filter_cluster(cluster.sketches, {&sketches, 1}, &distances, workspace);
+    ASSERT_EQ(std::ranges::count(workspace.candidates, row, &Candidate::row), kLaneCount) << "row=" << row;
+  }
+}
+
+TEST(LayoutTest, rules_out_most_rows_of_clustered_data) {
+  CodeGenerator generator(Distribution::kClustered, 1);
+  MirroredIndex mirrored({.defers_layouts_during_load = false});
+  for (int row = 0; row < 10'000; ++row) {
+    mirrored.put(std::to_string(row), generator.generate_code(), fmt::format(R"({{"half":{}}})", row % 2));
+  }
+  mirrored.finish_maintenance();
+  std::vector<IndexQuery> queries(20);
+  std::ranges::generate(queries, [&] {
+    return IndexQuery{generator.generate_code(), 10, make_filter({{"half", {"1"}}})};
+  });
+  ScanEngine engine({});
+  EXPECT_EQ(engine.search({mirrored.index.get_snapshot()}, queries).value()[0],
+            search_reference(mirrored.reference, queries[0]));
+  engine.stop();
+  const ScanStatistics statistics = engine.get_statistics();
+  EXPECT_EQ(statistics.covered_pair_count, 20 * 10'000);
+  EXPECT_LT(statistics.candidate_count, statistics.covered_pair_count / 50);
+}
+
+TEST(LayoutTest, scans_exhaustively_where_bounds_fail) {
+  CodeGenerator generator(Distribution::kIsotropic, 1);
+  MirroredIndex mirrored({.defers_layouts_during_load = false});
+  for (int row = 0; row < 5000; ++row) {
+    mirrored.put(std::to_string(row), generator.generate_code());
+  }
+  mirrored.finish_maintenance();
+  std::vector<IndexQuery> queries(32);
+  std::ranges::generate(queries, [&] { return IndexQuery{generator.generate_code()}; });
+  ScanEngine engine({});
+  EXPECT_EQ(engine.search({mirrored.index.get_snapshot()}, queries).value()[0],
+            search_reference(mirrored.reference, queries[0]));
+  engine.stop();
+  EXPECT_EQ(engine.get_statistics().scanned_pair_count, 32 * 5000);
+}
+
+TEST(LayoutTest, is_built_once_a_load_has_ended) {
+  MirroredIndex mirrored({.min_layout_row_count = 100});
+  std::mt19937_64 random(1);
+  for (int row = 0; row < 500; ++row) {
+    mirrored.put(std::to_string(row), generate_uniform_code(random));
+  }
+  mirrored.index.publish();
+  const TimePoint deadline = Clock::now() + std::chrono::seconds(30);
+  while (!mirrored.index.run_maintenance_step() && Clock::now() < deadline) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+  mirrored.finish_maintenance();
+  EXPECT_EQ(mirrored.index.get_snapshot()->get_layouts().size(), 1);
+}
+
+}  // namespace
+}  // namespace driftless
