@@ -5,6 +5,7 @@
 #include <ctime>
 #include <fstream>
 #include <random>
+#include <thread>
 
 #include "common/hash.h"
 #include "storage/database.h"
@@ -78,6 +79,7 @@ void run_benchmark(const std::filesystem::path& directory, uint64_t passage_coun
       return StoredVector{.version = ++version, .measured_space = kSpace};
     });
     DRIFTLESS_CHECK(store.write_vectors(kSpace, vectors));
+    std::jthread([&] { DRIFTLESS_CHECK(store.write_next_pack()); }).join();
   }
 
   const double scan_microseconds = measure_thread_microseconds([&] {
@@ -102,7 +104,7 @@ void run_benchmark(const std::filesystem::path& directory, uint64_t passage_coun
   });
   const auto count = static_cast<double>(passage_count);
   fmt::print(
-      "per passage: apply {:.2f} us, flush and compaction {:.2f} us, written {:.0f} bytes, scan {:.2f} us, "
+      "per passage: apply {:.2f} us, background {:.2f} us, written {:.0f} bytes, scan {:.2f} us, "
       "fetch {:.2f} us\n",
       apply_microseconds / count, background_microseconds / count,
       static_cast<double>(read_written_bytes()) / count, scan_microseconds / count,

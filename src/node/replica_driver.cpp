@@ -57,6 +57,7 @@ void ReplicaDriver::receive_message(const std::string& sender_node, proto::Repli
 void ReplicaDriver::tick() {
   if (is_running()) {
     replica_->tick();
+    write_next_pack();
     update_vector_role();
     schedule_actions();
   }

@@ -1,26 +1,17 @@
 // Performs the I/O of one replica's state machine, and holds the requests that wait for it.
 #pragma once
 
-#include <atomic>
 #include <deque>
 #include <map>
 #include <memory>
 
 #include "node/node_storage.h"
 #include "node/peer_links.h"
+#include "node/replica_data.h"
 #include "repair/vector_manager.h"
 #include "replication/replica.h"
 
 namespace driftless {
-
-// The applied state of a replica. Thread-safe. Installing a snapshot replaces it by a new one.
-struct ReplicaData {
-  std::shared_ptr<ShardStore> store;
-  std::shared_ptr<VectorReplica> vectors;
-  // Set before the store's rows are deleted. A read that ends with this set is void.
-  std::atomic<bool> is_discarded = false;
-};
-using ReplicaDataPointer = std::shared_ptr<ReplicaData>;
 
 class ReplicaDriver;
 
@@ -41,8 +32,10 @@ struct ReplicaEnvironment {
   std::unique_ptr<NodeStorage> storage;
   PeerLinks peers{loop, options.name, options.tls};
   ThreadPool apply_pool{"apply", options.scan.thread_count};
-  // Opens and closes replicas, reads logs, and purges.
+  // Opens and closes replicas, and reads logs.
   ThreadPool maintenance_pool{"maintenance", 2};
+  // Purges and writes packs, within the background budget.
+  ThreadPool text_pool{"text-packs", 1};
 };
 
 // Used on the loop's thread only, where all its callbacks run too.
@@ -112,6 +105,7 @@ class ReplicaDriver : public std::enable_shared_from_this<ReplicaDriver> {
   // counts a batch as applied when its indexing starts; reads and acknowledgements wait for the end.
   void store_entries(LogSlice slice);
   void index_stored_batch();
+  void write_next_pack();
   void install_snapshot(const std::string& source_node);
   void remove_replica();
   // Closes data_, and runs on_closed on a worker thread once no storage action is in progress.
@@ -130,6 +124,7 @@ class ReplicaDriver : public std::enable_shared_from_this<ReplicaDriver> {
   bool is_stopped_ = false;
   bool has_pending_actions_ = false;
   bool is_purging_ = false;
+  bool is_writing_pack_ = false;
   bool has_last_fence_failed_ = false;
   bool is_indexing_ = false;
   std::optional<StoredBatch> stored_batch_;  // Waits for the indexing of its predecessor.

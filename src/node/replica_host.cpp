@@ -52,21 +52,23 @@ void ReplicaHost::register_methods(RpcServer& server) {
   });
   server.register_method<proto::SnapshotRequest, proto::SnapshotChunk>(
       [this](proto::SnapshotRequest request, Responder<proto::SnapshotChunk> respond) {
-        if (environment_.storage) {
-          environment_.storage->snapshots.serve_chunk(std::move(request), std::move(respond));
+        const ReplicaDriver* driver = find_replica(ShardId{request.shard()});
+        if (driver != nullptr && driver->get_data()) {
+          environment_.storage->snapshots.serve_chunk(driver->get_data(), std::move(request),
+                                                      std::move(respond));
         } else {
-          respond(make_error(ErrorCode::kUnavailable, "the database is not open"));
+          respond(make_error(ErrorCode::kUnavailable, "this node has no copy of shard {}", request.shard()));
         }
       });
 }
 
 void ReplicaHost::set_view(ClusterViewPointer view, std::span<const ShardId> changed_shards) {
   if (std::exchange(environment_.view, std::move(view)) == nullptr) {
-if (is_database_corrupt_) {
-quarantine_when_redundant(Clock::now() + kQuarantineTimeout);
-} else {
-open_storage(false);
-}
+    if (is_database_corrupt_) {
+      quarantine_when_redundant(Clock::now() + kQuarantineTimeout);
+    } else {
+      open_storage(false);
+    }
   } else if (environment_.storage) {
     for (const ShardId shard : changed_shards) {
       apply_assignment(shard);
@@ -79,38 +81,42 @@ void ReplicaHost::quarantine_when_redundant(TimePoint deadline) {
   if (is_node_redundant(*environment_.view, environment_.options.name)) {
     open_storage(true);
   } else if (Clock::now() < deadline) {
-    environment_.loop.post_after(kReplicaTickInterval, [this, deadline] { quarantine_when_redundant(deadline); });
+    environment_.loop.post_after(kReplicaTickInterval,
+                                 [this, deadline] { quarantine_when_redundant(deadline); });
   } else {
-    spdlog::error("keeping the corrupt database, because some of its shards have no majority without this node");
+    spdlog::error(
+        "keeping the corrupt database, because some of its shards have no majority without this node");
     open_storage(false);
   }
 }
 
 void ReplicaHost::open_storage(bool should_quarantine) {
-  environment_.maintenance_pool.submit([this, should_quarantine, cluster_id = environment_.view->settings.cluster_id()] {
-    auto database = open_node_database(environment_.options, cluster_id, should_quarantine, environment_.on_failure);
-    auto stored_shards = database.and_then([](const auto& opened) { return opened->list_shards(); });
-    if (!stored_shards) {
-      environment_.on_failure(stored_shards.error());
-      return;
-    }
-    environment_.loop.post(
-        [this, database = std::move(*database), shards = std::move(*stored_shards)]() mutable {
-          environment_.storage = std::make_unique<NodeStorage>(
-              std::move(database), environment_.view->settings.cluster_id(),
-              environment_.vector_manager.get_budget(), environment_.loop, environment_.options.tls);
-          // A shard that has moved meanwhile is reported too, and learns from the reply that it may be
-          // deleted.
-          for (const ShardId shard : shards) {
-            open_replica(shard);
-          }
-          for (const auto& [shard, assignment] : environment_.view->assignments) {
-            apply_assignment(shard);
-          }
-          environment_.loop.post_periodically(kReplicaTickInterval, [this] { tick_replicas(); });
-          environment_.loop.post_periodically(kPurgeInterval, [this] { purge_replicas(); });
-        });
-  });
+  environment_.maintenance_pool.submit(
+      [this, should_quarantine, cluster_id = environment_.view->settings.cluster_id()] {
+        auto database =
+            open_node_database(environment_.options, cluster_id, should_quarantine, environment_.on_failure);
+        auto stored_shards = database.and_then([](const auto& opened) { return opened->list_shards(); });
+        if (!stored_shards) {
+          environment_.on_failure(stored_shards.error());
+          return;
+        }
+        environment_.loop.post(
+            [this, database = std::move(*database), shards = std::move(*stored_shards)]() mutable {
+              environment_.storage = std::make_unique<NodeStorage>(
+                  std::move(database), environment_.view->settings.cluster_id(),
+                  environment_.vector_manager.get_budget(), environment_.loop, environment_.options.tls);
+              // A shard that has moved meanwhile is reported too, and learns from the reply that it may be
+              // deleted.
+              for (const ShardId shard : shards) {
+                open_replica(shard);
+              }
+              for (const auto& [shard, assignment] : environment_.view->assignments) {
+                apply_assignment(shard);
+              }
+              environment_.loop.post_periodically(kReplicaTickInterval, [this] { tick_replicas(); });
+              environment_.loop.post_periodically(kPurgeInterval, [this] { purge_replicas(); });
+            });
+      });
 }
 
 void ReplicaHost::open_replica(ShardId shard) {
@@ -229,6 +235,7 @@ void ReplicaHost::stop() {
   });
   environment_.maintenance_pool.stop();
   environment_.apply_pool.stop();
+  environment_.text_pool.stop();
   // The loop may have been handed the database until now.
   NodeStorage* storage = nullptr;
   run_on_loop(environment_.loop, [&] { storage = environment_.storage.get(); });

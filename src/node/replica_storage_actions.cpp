@@ -140,9 +140,24 @@ void ReplicaDriver::purge_superseded_versions() {
   if (!is_running() || !data_ || std::exchange(is_purging_, true)) {
     return;
   }
-  run_storage_action(environment_.maintenance_pool, [this, data = data_] {
+  run_storage_action(environment_.text_pool, [this, data = data_] {
     return data->store->purge_superseded_versions().map(
         [this]() -> Callback<void()> { return [this] { is_purging_ = false; }; });
+  });
+}
+
+void ReplicaDriver::write_next_pack() {
+  if (!data_ || is_writing_pack_ || !data_->store->has_pack_to_write()) {
+    return;
+  }
+  is_writing_pack_ = true;
+  run_storage_action(environment_.text_pool, [this, data = data_]() -> Result<Callback<void()>> {
+    DRIFTLESS_RETURN_IF_ERROR(data->store->write_next_pack());
+    environment_.vector_manager.get_budget().pace();
+    return [this] {
+      is_writing_pack_ = false;
+      write_next_pack();
+    };
   });
 }
 

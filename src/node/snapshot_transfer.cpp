@@ -22,24 +22,30 @@ SnapshotTransfers::SnapshotTransfers(Database& database, std::string cluster_id,
       budget_(budget),
       client_(loop, std::move(tls)) {}
 
-void SnapshotTransfers::serve_chunk(proto::SnapshotRequest request, Responder<proto::SnapshotChunk> respond) {
+void SnapshotTransfers::serve_chunk(ReplicaDataPointer data, proto::SnapshotRequest request,
+                                    Responder<proto::SnapshotChunk> respond) {
   if (sender_.get_queue_length() >= kMaxTransferCount) {
     respond(make_error(ErrorCode::kOverloaded, "{} snapshot requests are waiting", kMaxTransferCount));
     return;
   }
-  sender_.submit([this, request = std::move(request), respond = std::move(respond)]() mutable {
-    respond(read_chunk(request));
-    budget_.pace();
-  });
+  sender_.submit(
+      [this, data = std::move(data), request = std::move(request), respond = std::move(respond)]() mutable {
+        respond(read_chunk(*data, request));
+        budget_.pace();
+      });
 }
 
-Result<proto::SnapshotChunk> SnapshotTransfers::read_chunk(const proto::SnapshotRequest& request) {
+Result<proto::SnapshotChunk> SnapshotTransfers::read_chunk(const ReplicaData& data,
+                                                           const proto::SnapshotRequest& request) {
   if (request.cluster_id() != cluster_id_) {
     return make_error(ErrorCode::kConflict, "cluster ID mismatch: expected={}, actual={}", cluster_id_,
                       request.cluster_id());
   }
   if (request.chunk_index() == 0 && transfers_.size() < kMaxTransferCount) {
-    transfers_[request.transfer_id()].reader = database_.create_snapshot_reader(ShardId{request.shard()});
+    std::unique_ptr<SnapshotReader> reader = data.store->create_snapshot_reader();
+    if (!data.is_discarded) {
+      transfers_[request.transfer_id()].reader = std::move(reader);
+    }
   }
   const auto found = transfers_.find(request.transfer_id());
   if (found == transfers_.end() || found->second.next_chunk_index++ != request.chunk_index()) {

@@ -8,6 +8,7 @@
 
 #include "common/background_budget.h"
 #include "common/thread_pool.h"
+#include "node/replica_data.h"
 #include "rpc/client.h"
 #include "rpc/server.h"
 #include "storage/database.h"
@@ -20,7 +21,8 @@ class SnapshotTransfers {
   SnapshotTransfers(Database& database, std::string cluster_id, BackgroundBudget& budget, EventLoop& loop,
                     TlsContextPointer tls);
 
-  void serve_chunk(proto::SnapshotRequest request, Responder<proto::SnapshotChunk> respond);
+  void serve_chunk(ReplicaDataPointer data, proto::SnapshotRequest request,
+                   Responder<proto::SnapshotChunk> respond);
   // Ends the transfers whose receiver has gone silent. Call it every few seconds.
   void expire_transfers();
 
@@ -36,7 +38,8 @@ class SnapshotTransfers {
     uint64_t next_chunk_index = 0;
     TimePoint last_request_time;
   };
-  [[nodiscard]] Result<proto::SnapshotChunk> read_chunk(const proto::SnapshotRequest& request);
+  [[nodiscard]] Result<proto::SnapshotChunk> read_chunk(const ReplicaData& data,
+                                                        const proto::SnapshotRequest& request);
 
   Database& database_;
   const std::string cluster_id_;

@@ -1,5 +1,6 @@
 #include "storage/database.h"
 
+#include "storage/snapshot.h"
 #include "storage/store_rows.h"
 #include "storage/table_shard_store.h"
 
@@ -37,12 +38,23 @@ Result<std::unique_ptr<Database>> Database::open(const std::filesystem::path& di
   DRIFTLESS_RETURN_IF_ERROR(tables);
   std::unique_ptr<Database> database(new Database(std::move(*tables)));
   DRIFTLESS_RETURN_IF_ERROR(database->check_format());
-  const Result<std::vector<ShardId>> incomplete_shards = database->list_shards(kShardInstalling);
+  DRIFTLESS_RETURN_IF_ERROR(database->remove_incomplete_shards());
+  return database;
+}
+
+Status Database::remove_incomplete_shards() {
+  const Result<std::vector<ShardId>> incomplete_shards = list_shards(kShardInstalling);
   DRIFTLESS_RETURN_IF_ERROR(incomplete_shards);
   for (const ShardId shard : *incomplete_shards) {
-    DRIFTLESS_RETURN_IF_ERROR(database->remove_shard(shard));
+    DRIFTLESS_RETURN_IF_ERROR(remove_shard(shard));
   }
-  return database;
+  return list_shards().map([this](const std::vector<ShardId>& shards) {
+    std::set<std::filesystem::path> directories;
+    for (const ShardId shard : shards) {
+      directories.insert(get_pack_directory(*tables_, shard));
+    }
+    remove_other_files(get_pack_root(*tables_), directories);
+  });
 }
 
 Status Database::check_format() {
@@ -106,15 +118,15 @@ Status Database::remove_shard(ShardId shard) {
   for (uint32_t table = to_underlying(Table::kLog); table < kTableCount; ++table) {
     batch.remove_prefix(Table{table}, Key(shard));
   }
-  return batch.write();
+  DRIFTLESS_RETURN_IF_ERROR(batch.write());
+  // No row that names a pack may come back after its file is gone.
+  DRIFTLESS_RETURN_IF_ERROR(sync());
+  remove_other_files(get_pack_directory(*tables_, shard), {});
+  return {};
 }
 
 Status Database::sync() {
   return tables_->sync();
-}
-
-std::unique_ptr<SnapshotReader> Database::create_snapshot_reader(ShardId shard) const {
-  return std::make_unique<SnapshotReader>(*tables_, shard);
 }
 
 Status Database::install_snapshot(ShardId shard, Callback<Result<proto::SnapshotChunk>()> fetch_chunk) {
@@ -128,22 +140,7 @@ Status Database::install_snapshot(ShardId shard, Callback<Result<proto::Snapshot
 }
 
 Status Database::copy_chunks(ShardId shard, Callback<Result<proto::SnapshotChunk>()>& fetch_chunk) {
-  for (bool is_last = false; !is_last;) {
-    const Result<proto::SnapshotChunk> chunk = fetch_chunk();
-    DRIFTLESS_RETURN_IF_ERROR(chunk);
-    if (chunk->table() < to_underlying(Table::kState) || chunk->table() >= kTableCount ||
-        chunk->keys_size() != chunk->values_size()) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "invalid snapshot chunk: table={}, key_count={}, value_count={}", chunk->table(),
-                        chunk->keys_size(), chunk->values_size());
-    }
-    RowBatch batch(*tables_);
-    for (int index = 0; index < chunk->keys_size(); ++index) {
-      batch.put(Table{chunk->table()}, Key(shard).append(chunk->keys(index)), chunk->values(index));
-    }
-    DRIFTLESS_RETURN_IF_ERROR(batch.write());
-    is_last = chunk->is_last();
-  }
+  DRIFTLESS_RETURN_IF_ERROR(write_snapshot_chunks(*tables_, shard, fetch_chunk));
   const Result<proto::ShardState> state = StoreReader(*tables_, shard).read_state();
   DRIFTLESS_RETURN_IF_ERROR(state);
   RowBatch batch(*tables_);

@@ -9,7 +9,6 @@
 #include "common/result.h"
 #include "storage/shard_log.h"
 #include "storage/shard_store.h"
-#include "storage/snapshot_reader.h"
 
 namespace driftless {
 
@@ -39,7 +38,6 @@ class Database {
 
   [[nodiscard]] Status sync();
 
-  std::unique_ptr<SnapshotReader> create_snapshot_reader(ShardId shard) const;
   // Replaces the shard by the chunks of another replica's SnapshotReader, durably. After an error or a
   // crash, the shard is empty. Its earlier store and log must not be written again.
   [[nodiscard]] Status install_snapshot(ShardId shard, Callback<Result<proto::SnapshotChunk>()> fetch_chunk);
@@ -47,6 +45,7 @@ class Database {
  private:
   explicit Database(std::shared_ptr<Tables> tables);
   [[nodiscard]] Status check_format();
+  [[nodiscard]] Status remove_incomplete_shards();
   [[nodiscard]] Status copy_chunks(ShardId shard, Callback<Result<proto::SnapshotChunk>()>& fetch_chunk);
   [[nodiscard]] Result<std::vector<ShardId>> list_shards(std::string_view condition) const;
 

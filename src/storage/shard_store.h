@@ -50,6 +50,15 @@ class ShardView {
       VersionRange range, Callback<bool(PassageRecord&, std::string_view)> visitor) const = 0;
 };
 
+// Exports the applied state at one log position, for Database::install_snapshot. Not thread-safe.
+class SnapshotReader {
+ public:
+  virtual ~SnapshotReader() = default;
+
+  // Returns the next rows, up to about max_bytes.
+  [[nodiscard]] virtual Result<proto::SnapshotChunk> read_chunk(size_t max_bytes) = 0;
+};
+
 // A committed log entry. The payload is a serialized proto::LogRecord.
 struct CommittedEntry {
   uint64_t position = 0;
@@ -66,8 +75,9 @@ class ShardStore {
   virtual ShardId get_shard() const = 0;
   virtual proto::ShardState get_state() const = 0;
   virtual std::shared_ptr<const ShardView> create_view() const = 0;
+  virtual std::unique_ptr<SnapshotReader> create_snapshot_reader() const = 0;
 
-  // Reads a live version, or one superseded since the last but one purge_superseded_versions().
+  // Reads a live version, or a superseded one at least until it is purged.
   [[nodiscard]] virtual Result<std::optional<proto::StoredPassage>> fetch_passage(Version version) const = 0;
   [[nodiscard]] virtual Result<std::optional<proto::StoredPassage>> find_passage(
       std::string_view id) const = 0;
@@ -81,6 +91,10 @@ class ShardStore {
 
   // Deletes the texts and vectors that were already superseded at the previous call.
   [[nodiscard]] virtual Status purge_superseded_versions() = 0;
+
+  // Packs are files of texts, which are faster to read than rows. Writing one takes some 10 ms.
+  virtual bool has_pack_to_write() const = 0;
+  [[nodiscard]] virtual Status write_next_pack() = 0;
 };
 
 }  // namespace driftless

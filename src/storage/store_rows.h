@@ -34,8 +34,4 @@ class StoreReader {
   const rocksdb::Snapshot* snapshot_;
 };
 
-// The caller guarantees that state is the store's, and that it does not change during the call.
-std::shared_ptr<const ShardView> create_store_view(const Tables& tables, ShardId shard,
-                                                   proto::ShardState state);
-
 }  // namespace driftless

@@ -4,16 +4,21 @@
 #include <shared_mutex>
 
 #include "storage/entry_applier.h"
+#include "storage/snapshot.h"
 
 namespace driftless {
 namespace {
 
 constexpr size_t kPurgeBatchVersionCount = 4096;
+// Every this many purges, one pack is rewritten even if few of its texts are purged.
+constexpr uint64_t kPurgesPerRewrite = 60;
 
 class TableShardStore final : public ShardStore {
  public:
   TableShardStore(const Tables& tables, ShardId shard, proto::ShardState state)
       : tables_(tables), shard_(shard), state_(std::move(state)) {}
+
+  Status open_packs() { return texts_.open_packs(); }
 
   ShardId get_shard() const override { return shard_; }
 
@@ -22,13 +27,14 @@ class TableShardStore final : public ShardStore {
     return state_;
   }
 
-  std::shared_ptr<const ShardView> create_view() const override {
-    const std::shared_lock lock(write_mutex_);
-    return create_store_view(tables_, shard_, get_state());
+  std::shared_ptr<const ShardView> create_view() const override { return create_store_view(pin_shard()); }
+
+  std::unique_ptr<SnapshotReader> create_snapshot_reader() const override {
+    return driftless::create_snapshot_reader(pin_shard());
   }
 
   Result<std::optional<proto::StoredPassage>> fetch_passage(Version version) const override {
-    return tables_.read_message<proto::StoredPassage>(Table::kTexts, make_version_key(shard_, version));
+    return texts_.read_passage(version);
   }
 
   Result<std::optional<proto::StoredPassage>> find_passage(std::string_view id) const override {
@@ -75,7 +81,10 @@ class TableShardStore final : public ShardStore {
   }
 
   Status purge_superseded_versions() override {
-    const std::lock_guard lock(purge_mutex_);
+    const std::lock_guard lock(maintenance_mutex_);
+    if (++purge_count_ % kPurgesPerRewrite == 0) {
+      texts_.schedule_rewrite();
+    }
     const proto::ShardState state = get_state();
     const uint64_t end_position = std::exchange(next_purge_end_position_, state.applied_position() + 1);
     if (end_position <= purge_begin_position_) {
@@ -90,26 +99,43 @@ class TableShardStore final : public ShardStore {
     return tables_.check_status(rows.get_status());
   }
 
+  bool has_pack_to_write() const override { return texts_.has_pack_to_write(get_last_version()); }
+
+  Status write_next_pack() override {
+    const std::lock_guard lock(maintenance_mutex_);
+    return texts_.write_next_pack(get_last_version());
+  }
+
  private:
+  Version get_last_version() const {
+    const std::lock_guard lock(state_mutex_);
+    return state_.last_version();
+  }
+
+  std::unique_ptr<const PinnedShard> pin_shard() const {
+    const std::shared_lock lock(write_mutex_);
+    return std::make_unique<PinnedShard>(tables_, shard_, get_state(), texts_);
+  }
+
   Key make_superseded_key(uint64_t position) const {
     return Key(shard_, StateRow::kSuperseded).append(position);
   }
 
-  Status purge_batch(RowCursor& rows, const proto::ShardState& state) const {
+  Status purge_batch(RowCursor& rows, const proto::ShardState& state) {
     RowBatch batch(tables_);
-    for (size_t version_count = 0; rows.has_row() && version_count < kPurgeBatchVersionCount;
-         rows.advance()) {
+    std::vector<Version> versions;
+    for (; rows.has_row() && versions.size() < kPurgeBatchVersionCount; rows.advance()) {
       const auto superseded = tables_.parse_row<proto::SupersededVersions>(rows.get_value());
       DRIFTLESS_RETURN_IF_ERROR(superseded);
-      for (const Version version : superseded->versions()) {
-        batch.remove(Table::kTexts, make_version_key(shard_, version));
-        for (const proto::SpaceState& space : state.open_spaces()) {
-          batch.remove(Table::kVectors, make_vector_key(shard_, SpaceId{space.space()}, version));
-        }
-      }
-      version_count += superseded->versions_size();
+      versions.insert(versions.end(), superseded->versions().begin(), superseded->versions().end());
       batch.remove(Table::kState, Key().append(rows.get_key()));
     }
+    for (const proto::SpaceState& space : state.open_spaces()) {
+      for (const Version version : versions) {
+        batch.remove(Table::kVectors, make_vector_key(shard_, SpaceId{space.space()}, version));
+      }
+    }
+    DRIFTLESS_RETURN_IF_ERROR(texts_.purge_texts(versions, batch));
     return batch.write();
   }
 
@@ -122,7 +148,9 @@ class TableShardStore final : public ShardStore {
   mutable std::mutex state_mutex_;
   proto::ShardState state_;
 
-  std::mutex purge_mutex_;
+  std::mutex maintenance_mutex_;
+  TextStore texts_{tables_, shard_};
+  uint64_t purge_count_ = 0;
   uint64_t purge_begin_position_ = 0;
   uint64_t next_purge_end_position_ = 0;
 };
@@ -130,11 +158,11 @@ class TableShardStore final : public ShardStore {
 }  // namespace
 
 Result<std::shared_ptr<ShardStore>> open_table_shard_store(const Tables& tables, ShardId shard) {
-  return StoreReader(tables, shard)
-      .read_state()
-      .map([&](proto::ShardState state) -> std::shared_ptr<ShardStore> {
-        return std::make_shared<TableShardStore>(tables, shard, std::move(state));
-      });
+  Result<proto::ShardState> state = StoreReader(tables, shard).read_state();
+  DRIFTLESS_RETURN_IF_ERROR(state);
+  auto store = std::make_shared<TableShardStore>(tables, shard, std::move(*state));
+  DRIFTLESS_RETURN_IF_ERROR(store->open_packs());
+  return store;
 }
 
 }  // namespace driftless

@@ -16,8 +16,8 @@ constexpr std::array<const char*, kTableCount> kFamilyNames = {"default", "log",
                                                                "records", "texts", "vectors"};
 
 Error convert_error(const rocksdb::Status& status) {
-  return {status.IsCorruption() ? ErrorCode::kCorruption : ErrorCode::kIoError,
-          "storage failed: " + status.ToString()};
+  const bool is_damaged = status.IsCorruption() || status.IsPathNotFound() || status.IsNotFound();
+  return {is_damaged ? ErrorCode::kCorruption : ErrorCode::kIoError, "storage failed: " + status.ToString()};
 }
 
 class DatabaseListener : public rocksdb::EventListener {

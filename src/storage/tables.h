@@ -34,6 +34,7 @@ enum class StateRow : char {
   kRequestRecord = 'r',  // By request ID.
   kRequestId = 'o',      // By log position.
   kSuperseded = 'g',     // By log position.
+  kPack = 'p',           // By pack index.
 };
 
 // Builds a key. Numbers are big-endian, so that keys sort as the numbers do.

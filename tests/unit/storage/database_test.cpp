@@ -121,7 +121,7 @@ class SnapshotTest : public testing::Test {
     source.commit(make_write("second", {{"deleted", ""}, {"healthy", "1"}, {"drifted", "2"}}));
     ASSERT_TRUE(source.store->write_vectors(kFirstSpace, {{{.version = 3, .measured_space = kFirstSpace},
                                                            {.version = 4, .measured_space = kSecondSpace}}}));
-    reader = source.database->create_snapshot_reader(kShard);
+    reader = source.store->create_snapshot_reader();
   }
 
   TestStorage source;
@@ -150,7 +150,6 @@ TEST_F(SnapshotTest, leaves_an_empty_shard_after_a_failure_or_a_crash) {
     if (++chunk_count < 12) {
       return reader->read_chunk(1);
     }
-    EXPECT_FALSE(target.database->create_snapshot_reader(kShard)->read_chunk(1));
     std::filesystem::remove_all(crashed.get_path());
     std::filesystem::copy(target.get_path(), crashed.get_path());
     return make_error(ErrorCode::kUnavailable, "connection lost");

@@ -1,0 +1,14 @@
+// Both ends of a copy of a shard's applied state. Private to this module.
+#pragma once
+
+#include "storage/store_view.h"
+
+namespace driftless {
+
+std::unique_ptr<SnapshotReader> create_snapshot_reader(std::unique_ptr<const PinnedShard> pinned);
+
+// Writes the chunks into a shard that has no rows, up to the last one. Only the packs are synced.
+[[nodiscard]] Status write_snapshot_chunks(const Tables& tables, ShardId shard,
+                                           Callback<Result<proto::SnapshotChunk>()>& fetch_chunk);
+
+}  // namespace driftless

@@ -1,0 +1,24 @@
+// The readers of one shard at a fixed log position. Private to this module.
+#pragma once
+
+#include "storage/shard_store.h"
+#include "storage/text_store.h"
+
+namespace driftless {
+
+// The caller guarantees that state is the store's, and that no entry is applied during the construction.
+struct PinnedShard {
+  PinnedShard(const Tables& tables, ShardId shard, proto::ShardState state, const TextStore& texts)
+      : tables(tables), shard(shard), state(std::move(state)), snapshot(tables), packs(texts.get_packs()) {}
+
+  const Tables& tables;
+  const ShardId shard;
+  const proto::ShardState state;
+  const PinnedSnapshot snapshot;
+  // Taken after the snapshot, so every live text is in one of the two.
+  const std::shared_ptr<const PackList> packs;
+};
+
+std::shared_ptr<const ShardView> create_store_view(std::unique_ptr<const PinnedShard> pinned);
+
+}  // namespace driftless

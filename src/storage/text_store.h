@@ -1,0 +1,62 @@
+// The texts of one shard. Private to this module.
+//
+// A text is first a row of Table::kTexts, written atomically with the rest of its log entry. Once all
+// versions of a pack are assigned, their rows move into a TextPack. A pack exists if its StateRow::kPack
+// does. That row lists the purged versions that the file still holds, until it is rewritten without them.
+#pragma once
+
+#include <mutex>
+#include <set>
+#include <span>
+
+#include "storage/text_pack.h"
+
+namespace driftless {
+
+using PackList = std::vector<std::shared_ptr<const TextPack>>;  // By pack index.
+
+inline Key make_pack_key(ShardId shard, uint64_t pack_index) {
+  return std::move(Key(shard, StateRow::kPack).append(pack_index));
+}
+
+// Returns the serialized StoredPassage, as TextPack::read_row does. version must lie in one of the packs.
+[[nodiscard]] Result<std::optional<std::string_view>> read_packed_row(const PackList& packs, Version version);
+
+// The const methods are thread-safe. The others need one caller at a time.
+class TextStore {
+ public:
+  TextStore(const Tables& tables, ShardId shard) : tables_(tables), shard_(shard) {}
+
+  // Call it first. Also deletes the files that a crash has left behind.
+  [[nodiscard]] Status open_packs();
+
+  // The result includes every pack whose rows had been deleted before the call.
+  std::shared_ptr<const PackList> get_packs() const;
+  [[nodiscard]] Result<std::optional<proto::StoredPassage>> read_passage(Version version) const;
+
+  // Adds the deletion of the texts to batch, which the caller writes before its next call.
+  [[nodiscard]] Status purge_texts(std::span<const Version> versions, RowBatch& batch);
+  // Selects the next pack that holds any purged text for a rewrite, so that each is erased eventually.
+  void schedule_rewrite();
+
+  bool has_pack_to_write(Version last_version) const;
+  // Creates or rewrites one pack, if there is one to write.
+  [[nodiscard]] Status write_next_pack(Version last_version);
+
+ private:
+  [[nodiscard]] Status create_pack(uint64_t pack_index);
+  [[nodiscard]] Status rewrite_pack(uint64_t pack_index);
+  [[nodiscard]] Status publish_pack(TextPackWriter& writer);
+  [[nodiscard]] Result<proto::SupersededVersions> read_purged_versions(uint64_t pack_index) const;
+  void record_purged_count(uint64_t pack_index, size_t purged_count, const TextPack& pack);
+
+  const Tables& tables_;
+  const ShardId shard_;
+  mutable std::mutex mutex_;
+  std::shared_ptr<const PackList> packs_;  // Guarded by mutex_.
+  std::set<uint64_t> packs_to_rewrite_;    // Guarded by mutex_.
+  std::set<uint64_t> packs_with_purged_texts_;
+  uint64_t last_scheduled_pack_ = 0;
+};
+
+}  // namespace driftless

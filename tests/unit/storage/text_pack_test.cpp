@@ -1,0 +1,134 @@
+#include <fstream>
+
+#include "common/file.h"
+#include "unit/storage/storage_fixture.h"
+
+namespace driftless {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+
+constexpr int kPassageCount = 17'000;  // Two packs, and some rows.
+
+std::string make_text(int number) {
+  return fmt::format("<text {}>", number);
+}
+
+class TextPackTest : public testing::Test, protected TestStorage {
+ protected:
+  // Passage n gets version n.
+  void SetUp() override {
+    commit(make_open_space(kFirstSpace));
+    Edits edits;
+    for (int number = 1; number <= kPassageCount; ++number) {
+      edits.emplace_back(std::to_string(number), make_text(number));
+    }
+    expected.insert(edits.begin(), edits.end());
+    commit(make_write("", edits));
+  }
+
+  int write_packs() {
+    int pack_count = 0;
+    for (; store->has_pack_to_write() && store->write_next_pack(); ++pack_count) {
+    }
+    return pack_count;
+  }
+
+  void delete_and_purge(int first_number, int last_number, int step) {
+    Edits edits;
+    for (int number = first_number; number <= last_number; number += step) {
+      expected.erase(edits.emplace_back(std::to_string(number), "").first);
+    }
+    commit(make_write("", edits));
+    ASSERT_TRUE(store->purge_superseded_versions());
+    ASSERT_TRUE(store->purge_superseded_versions());
+  }
+
+  std::filesystem::path get_first_pack_path() const { return get_path() / "texts" / "255" / "000000.pack"; }
+
+  std::map<std::string, std::string> expected;
+};
+
+TEST_F(TextPackTest, reads_the_same_texts_from_packs_with_gaps) {
+  delete_and_purge(1, 9000, 7);
+  EXPECT_EQ(write_packs(), 2);
+  for (int round = 0; round < 2; ++round) {
+    EXPECT_EQ(read_all_texts(*store), expected);
+    for (int number = 0; number <= kPassageCount + 1; ++number) {
+      const auto passage = store->fetch_passage(number).value();
+      ASSERT_EQ(passage ? passage->text() : "",
+                expected.contains(std::to_string(number)) ? make_text(number) : "");
+    }
+    reopen();
+  }
+  EXPECT_FALSE(store->has_pack_to_write());
+}
+
+TEST_F(TextPackTest, rewrites_a_pack_without_its_purged_texts_while_a_view_keeps_them) {
+  write_packs();
+  const auto view = store->create_view();
+  delete_and_purge(1, 8191, 1);
+  write_packs();
+  EXPECT_LT(file_size(get_first_pack_path()), 100);
+  EXPECT_FALSE(store->fetch_passage(5).value());
+  EXPECT_EQ(read_all_texts(*store), expected);
+  int text_count = 0;
+  EXPECT_TRUE(view->visit_texts(
+      {}, [&](PassageRecord&, std::string_view text) { return text == make_text(++text_count); }));
+  EXPECT_EQ(text_count, kPassageCount);
+}
+
+TEST_F(TextPackTest, erases_a_single_deleted_text_eventually_also_after_a_restart) {
+  write_packs();
+  delete_and_purge(77, 77, 1);
+  EXPECT_EQ(write_packs(), 0);
+  reopen();
+  for (int purge = 0; purge < 60; ++purge) {
+    ASSERT_TRUE(store->purge_superseded_versions());
+  }
+  EXPECT_EQ(write_packs(), 1);
+  EXPECT_THAT(read_file(get_first_pack_path()).value(), Not(HasSubstr(make_text(77))));
+  EXPECT_EQ(read_all_texts(*store), expected);
+}
+
+TEST_F(TextPackTest, discards_a_pack_whose_row_was_lost_in_a_crash) {
+  std::filesystem::create_directories(get_first_pack_path().parent_path());
+  std::ofstream(get_first_pack_path()) << "incomplete";
+  reopen();
+  EXPECT_FALSE(exists(get_first_pack_path()));
+  EXPECT_EQ(read_all_texts(*store), expected);
+}
+
+TEST_F(TextPackTest, reports_a_damaged_truncated_or_missing_pack) {
+  write_packs();
+  std::fstream(get_first_pack_path()).seekp(8) << "X";
+  EXPECT_EQ(store->fetch_passage(1).error().code, ErrorCode::kCorruption);
+  EXPECT_EQ(store->create_snapshot_reader()->read_chunk(1).error().code, ErrorCode::kCorruption);
+  EXPECT_EQ(failure_count, 2);
+  for (const size_t size : {5000, 3, 0}) {
+    resize_file(get_first_pack_path(), size);
+    EXPECT_EQ(database->open_shard(kShard).error().code, ErrorCode::kCorruption);
+  }
+  remove(get_first_pack_path());
+  EXPECT_EQ(database->open_shard(kShard).error().code, ErrorCode::kCorruption);
+}
+
+TEST_F(TextPackTest, copies_packs_and_rows_in_a_snapshot) {
+  ASSERT_TRUE(store->write_next_pack());
+  const auto reader = store->create_snapshot_reader();
+  const auto expected_at_snapshot = expected;
+  delete_and_purge(1, kPassageCount, 2);
+  write_packs();
+  TestStorage target;
+  ASSERT_TRUE(target.database->install_snapshot(kShard, [&] { return reader->read_chunk(50'000); }));
+  target.reopen();
+  EXPECT_EQ(read_all_texts(*target.store), expected_at_snapshot);
+  EXPECT_TRUE(target.store->has_pack_to_write());
+
+  ASSERT_TRUE(database->remove_shard(kShard));
+  EXPECT_FALSE(exists(get_first_pack_path()));
+}
+
+}  // namespace
+}  // namespace driftless
