@@ -22,6 +22,7 @@ Result<std::unique_ptr<Node>> Node::start(NodeOptions options) {
   const Result<std::string> address = node->start_instance(false);
   DRIFTLESS_RETURN_IF_ERROR(address);
   node->options_.listen_address = *address;
+  node->options_.model_path.clear();  // It seeds the model store once, and may be gone by a restart.
   node->supervisor_ = std::thread(&Node::supervise_instances, node.get());
   return node;
 }

@@ -7,7 +7,7 @@
 
 namespace driftless {
 
-NodeInstance::NodeInstance(NodeOptions options, bool is_database_corrupt, Database::FailureHandler on_failure)
+NodeInstance::NodeInstance(NodeOptions options, bool is_database_corrupt, FailureHandler on_failure)
     : options_(std::move(options)),
       server_(loop_, options_.tls),
       control_(make_control_options()),

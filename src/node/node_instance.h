@@ -12,7 +12,7 @@ namespace driftless {
 class NodeInstance {
  public:
   // on_failure runs on any thread, and must not block. See ReplicaHost for is_database_corrupt.
-  NodeInstance(NodeOptions options, bool is_database_corrupt, Database::FailureHandler on_failure);
+  NodeInstance(NodeOptions options, bool is_database_corrupt, FailureHandler on_failure);
   ~NodeInstance();
 
   // Returns the bound RPC address.

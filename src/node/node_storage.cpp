@@ -33,14 +33,13 @@ bool is_node_redundant(const ClusterView& view, std::string_view node_name) {
 }
 
 Result<std::unique_ptr<Database>> open_node_database(const NodeOptions& options,
-                                                     const std::string& cluster_id,
-                                                     bool should_quarantine,
-                                                     Database::FailureHandler on_failure) {
+                                                     const std::string& cluster_id, bool should_quarantine,
+                                                     DatabaseHooks hooks) {
   const std::filesystem::path directory = options.data_directory / "database";
   if (should_quarantine) {
     DRIFTLESS_RETURN_IF_ERROR(quarantine_directory(directory));
   }
-  Result<std::unique_ptr<Database>> database = Database::open(directory, std::move(on_failure));
+  Result<std::unique_ptr<Database>> database = Database::open(directory, std::move(hooks));
   DRIFTLESS_RETURN_IF_ERROR(database);
   DRIFTLESS_RETURN_IF_ERROR((*database)->claim_identity(cluster_id, options.name));
   return database;

@@ -19,7 +19,7 @@ bool is_node_redundant(const ClusterView& view, std::string_view node_name);
 [[nodiscard]] Result<std::unique_ptr<Database>> open_node_database(const NodeOptions& options,
                                                                    const std::string& cluster_id,
                                                                    bool should_quarantine,
-                                                                   Database::FailureHandler on_failure);
+                                                                   DatabaseHooks hooks);
 
 struct NodeStorage {
   NodeStorage(std::unique_ptr<Database> opened_database, const std::string& cluster_id,

@@ -21,7 +21,7 @@ struct ReplicaEnvironment {
   EventLoop& loop;
   VectorManager& vector_manager;
   // Runs on any thread. The node then closes all replicas and reopens its database.
-  Database::FailureHandler on_failure;
+  FailureHandler on_failure;
   // The driver has actions to take, or a report to publish, or has finished its removal.
   Callback<void(std::shared_ptr<ReplicaDriver>)> on_actions_pending;
   Callback<void(const ReplicaDriver&)> on_report_changed;

@@ -93,8 +93,10 @@ void ReplicaHost::quarantine_when_redundant(TimePoint deadline) {
 void ReplicaHost::open_storage(bool should_quarantine) {
   environment_.maintenance_pool.submit(
       [this, should_quarantine, cluster_id = environment_.view->settings.cluster_id()] {
-        auto database =
-            open_node_database(environment_.options, cluster_id, should_quarantine, environment_.on_failure);
+        auto database = open_node_database(environment_.options, cluster_id, should_quarantine,
+                                           {.on_failure = environment_.on_failure, .pace_compaction = [this] {
+                                              environment_.vector_manager.get_budget().pace();
+                                            }});
         auto stored_shards = database.and_then([](const auto& opened) { return opened->list_shards(); });
         if (!stored_shards) {
           environment_.on_failure(stored_shards.error());

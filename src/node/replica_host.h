@@ -14,7 +14,7 @@
 namespace driftless {
 
 struct ReplicaHostCallbacks {
-  Database::FailureHandler on_failure;
+  FailureHandler on_failure;
   Callback<void()> request_heartbeat;
 };
 

@@ -30,11 +30,14 @@ Status write_identity(const Tables& tables, const std::string& cluster_id, const
 
 Database::Database(std::shared_ptr<Tables> tables) : tables_(std::move(tables)) {}
 
-Database::~Database() = default;
+// A view may keep the tables open for longer than the hooks are valid.
+Database::~Database() {
+  tables_->stop_background_work();
+}
 
 Result<std::unique_ptr<Database>> Database::open(const std::filesystem::path& directory,
-                                                 FailureHandler on_failure) {
-  Result<std::shared_ptr<Tables>> tables = Tables::open(directory, std::move(on_failure));
+                                                 DatabaseHooks hooks) {
+  Result<std::shared_ptr<Tables>> tables = Tables::open(directory, std::move(hooks));
   DRIFTLESS_RETURN_IF_ERROR(tables);
   std::unique_ptr<Database> database(new Database(std::move(*tables)));
   DRIFTLESS_RETURN_IF_ERROR(database->check_format());

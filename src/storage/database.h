@@ -2,11 +2,11 @@
 #pragma once
 
 #include <filesystem>
-#include <functional>
 #include <memory>
 #include <vector>
 
 #include "common/result.h"
+#include "storage/database_hooks.h"
 #include "storage/shard_log.h"
 #include "storage/shard_store.h"
 
@@ -18,12 +18,9 @@ inline constexpr uint32_t kDatabaseFormatVersion = 1;
 // one sequence: a crash leaves a prefix of it, which includes everything before the last sync().
 class Database {
  public:
-  // Runs on any thread, for each kCorruption or kIoError. Only reopening the database clears an error.
-  using FailureHandler = std::function<void(const Error&)>;
-
   // Creates the directory if it is missing. Fails with kInvalidArgument for another format version.
-  [[nodiscard]] static Result<std::unique_ptr<Database>> open(
-      const std::filesystem::path& directory, FailureHandler on_failure = [](const Error&) {});
+  [[nodiscard]] static Result<std::unique_ptr<Database>> open(const std::filesystem::path& directory,
+                                                              DatabaseHooks hooks = {});
   ~Database();
 
   // Durably records whom the data belongs to. Fails with kConflict if it belongs to someone else.

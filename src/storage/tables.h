@@ -4,7 +4,6 @@
 #include <rocksdb/db.h>
 
 #include <filesystem>
-#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -12,8 +11,11 @@
 
 #include "common/result.h"
 #include "common/types.h"
+#include "storage/database_hooks.h"
 
 namespace driftless {
+
+class FailStopFileSystem;
 
 // The numbers appear in snapshot chunks: append only. Except in kNode, every key starts with the shard.
 enum class Table : uint32_t {
@@ -101,16 +103,17 @@ class RowCursor {
 // The open database. Thread-safe. A null snapshot reads the latest state.
 class Tables : public std::enable_shared_from_this<Tables> {
  public:
-  using FailureHandler = std::function<void(const Error&)>;
-
   [[nodiscard]] static Result<std::shared_ptr<Tables>> open(const std::filesystem::path& directory,
-                                                            FailureHandler on_failure);
+                                                            DatabaseHooks hooks);
   ~Tables();
+  // Waits for the flushes and compactions in progress, and starts no more.
+  void stop_background_work();
 
   rocksdb::DB& get_database() const { return *database_; }
   rocksdb::ColumnFamilyHandle* get_family(Table table) const { return families_[to_underlying(table)]; }
 
-  // Converts a RocksDB status, and reports an error to the failure handler.
+  // Converts a RocksDB status, and reports an error to the failure handler. After any failed write to the
+  // disk, every status is an error.
   [[nodiscard]] Status check_status(const rocksdb::Status& status) const;
   // Reports a row whose checksum holds, but whose content is invalid.
   [[nodiscard]] tl::unexpected<Error> report_corruption(std::string_view description) const;
@@ -152,9 +155,11 @@ class Tables : public std::enable_shared_from_this<Tables> {
   [[nodiscard]] Status sync() const;
 
  private:
-  Tables() = default;
+  explicit Tables(FailureHandler on_failure);
 
   FailureHandler on_failure_;
+  std::shared_ptr<FailStopFileSystem> file_system_;
+  std::unique_ptr<rocksdb::Env> environment_;
   std::unique_ptr<rocksdb::DB> database_;
   std::vector<rocksdb::ColumnFamilyHandle*> families_;
 };

@@ -1,3 +1,6 @@
+#include <sys/resource.h>
+
+#include <csignal>
 #include <fstream>
 
 #include "unit/storage/storage_fixture.h"
@@ -85,6 +88,52 @@ TEST(DatabaseTest, reports_a_damaged_file_instead_of_a_wrong_text) {
   storage.reopen();
   EXPECT_EQ(storage.store->find_passage("a").error().code, ErrorCode::kCorruption);
   EXPECT_GT(storage.failure_count, 0);
+}
+
+// Makes every write beyond limit_bytes of a file fail, as on a full disk.
+class FileSizeLimit {
+ public:
+  explicit FileSizeLimit(rlim_t limit_bytes) {
+    signal(SIGXFSZ, SIG_IGN);
+    getrlimit(RLIMIT_FSIZE, &original_);
+    const rlimit limit{limit_bytes, original_.rlim_max};
+    setrlimit(RLIMIT_FSIZE, &limit);
+  }
+  ~FileSizeLimit() { setrlimit(RLIMIT_FSIZE, &original_); }
+
+ private:
+  rlimit original_{};
+};
+
+TEST(DatabaseTest, keeps_synced_entries_through_failed_opens_and_writes) {
+  TestStorage storage;
+  LogPosition synced_position = 0;
+  const std::string payload(3000, 'x');
+  for (const rlim_t limit_bytes : {0, 20, 100, 1000, 100'000, 0, 300, 50'000, 200'000, 10}) {
+    {
+      const FileSizeLimit limit(limit_bytes);
+      // The first round writes to an open database, and the second opens it on the full disk.
+      for (int round = 0; round < 2 && storage.database; ++round) {
+        LogPosition position = storage.stored_state.entries.size();
+        while (storage.log->write_entries(make_slice(++position, 1, {payload})) && storage.database->sync()) {
+          synced_position = position;
+        }
+        EXPECT_FALSE(storage.log->write_entries(make_slice(position, 1, {payload})));
+        std::ignore = storage.database->sync();
+        storage.close();
+        if (auto database = Database::open(storage.get_path())) {
+          storage.database = std::move(*database);
+          storage.log = storage.database->open_log(kShard);
+          storage.stored_state = storage.log->load_state().value();
+        } else {
+          EXPECT_EQ(database.error().code, ErrorCode::kIoError) << database.error().message;
+        }
+      }
+    }
+    storage.reopen();
+    ASSERT_GE(storage.stored_state.entries.size(), synced_position);
+  }
+  EXPECT_GT(synced_position, 100);
 }
 
 TEST(DatabaseTest, refuses_the_data_of_another_cluster) {

@@ -68,7 +68,7 @@ class TestStorage {
 
   void reopen() {
     close();
-    database = Database::open(get_path(), [this](const Error&) { ++failure_count; }).value();
+    database = Database::open(get_path(), {.on_failure = [this](const Error&) { ++failure_count; }}).value();
     reopen_shard();
   }
 

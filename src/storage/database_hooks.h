@@ -1,0 +1,19 @@
+// How a database reaches the process that runs it.
+#pragma once
+
+#include <functional>
+
+#include "common/result.h"
+
+namespace driftless {
+
+// Runs on any thread, for each kCorruption or kIoError. Only reopening the database clears an error.
+using FailureHandler = std::function<void(const Error&)>;
+
+struct DatabaseHooks {
+  FailureHandler on_failure = [](const Error& /*error*/) {};
+  // Runs on a compaction's thread after each MiB, and may sleep. Not used while compactions hold up writes.
+  std::function<void()> pace_compaction;
+};
+
+}  // namespace driftless

@@ -1,0 +1,141 @@
+#include "storage/rocksdb_options.h"
+
+#include <rocksdb/cache.h>
+#include <rocksdb/filter_policy.h>
+#include <rocksdb/listener.h>
+#include <rocksdb/rate_limiter.h>
+#include <rocksdb/table.h>
+#include <spdlog/spdlog.h>
+
+#include <array>
+
+#include "storage/tables.h"
+
+namespace driftless {
+namespace {
+
+constexpr size_t kMebibyte = size_t{1} << 20;
+constexpr std::array<const char*, kTableCount> kFamilyNames = {"default", "log",   "state",  "ids",
+                                                               "records", "texts", "vectors"};
+
+class DatabaseListener : public rocksdb::EventListener {
+ public:
+  explicit DatabaseListener(const Tables& tables) : tables_(tables) {}
+
+  // RocksDB has just switched to a new write-ahead log file, and writers still wait. Recovery cannot tell
+  // that a file has lost whole records at its end, and would replay the next file after that gap. So the old
+  // file is made durable before the new one gets a record.
+  void OnMemTableSealed(const rocksdb::MemTableInfo& /*info*/) override { std::ignore = tables_.sync(); }
+
+  // Flushes and compactions find full disks and damaged files too.
+  void OnBackgroundError(rocksdb::BackgroundErrorReason /*reason*/, rocksdb::Status* status) override {
+    std::ignore = tables_.check_status(*status);
+  }
+
+  // After a failed sync, only reopening the database shows what the disk holds.
+  void OnErrorRecoveryBegin(rocksdb::BackgroundErrorReason /*reason*/, rocksdb::Status /*status*/,
+                            bool* recover_automatically) override {
+    *recover_automatically = false;
+  }
+
+ private:
+  const Tables& tables_;
+};
+
+// Sends RocksDB's warnings to the node's log, instead of a file that would need space on a full disk.
+class WarningLogger : public rocksdb::Logger {
+ public:
+  WarningLogger() : Logger(rocksdb::InfoLogLevel::WARN_LEVEL) {}
+
+  using Logger::Logv;
+  void LogHeader(const char* /*format*/, va_list /*arguments*/) override {}
+  void Logv(const char* format, va_list arguments) override {
+    std::array<char, 1024> message{};
+    vsnprintf(message.data(), message.size(), format, arguments);
+    spdlog::warn("RocksDB: {}", message.data());
+  }
+};
+
+// RocksDB asks with IO_LOW for compactions, and with a higher priority when writes are stalled.
+class CompactionPacer : public rocksdb::RateLimiter {
+ public:
+  explicit CompactionPacer(std::function<void()> pace) : pace_(std::move(pace)) {}
+
+  using RateLimiter::Request;
+  void Request(int64_t /*bytes*/, rocksdb::Env::IOPriority priority,
+               rocksdb::Statistics* /*statistics*/) override {
+    if (priority == rocksdb::Env::IO_LOW) {
+      pace_();
+    }
+  }
+  int64_t GetSingleBurstBytes() const override { return kMebibyte; }
+  // The rate is not one of bytes, and RocksDB uses these only for its statistics.
+  void SetBytesPerSecond(int64_t /*bytes_per_second*/) override {}
+  int64_t GetBytesPerSecond() const override { return 0; }
+  int64_t GetTotalBytesThrough(rocksdb::Env::IOPriority /*priority*/) const override { return 0; }
+  int64_t GetTotalRequests(rocksdb::Env::IOPriority /*priority*/) const override { return 0; }
+
+ private:
+  std::function<void()> pace_;
+};
+
+rocksdb::ColumnFamilyOptions make_family_options(Table table, std::shared_ptr<rocksdb::Cache> block_cache) {
+  rocksdb::BlockBasedTableOptions table_options;
+  table_options.block_cache = std::move(block_cache);
+  table_options.checksum = rocksdb::kXXH3;
+  rocksdb::ColumnFamilyOptions options;
+  options.write_buffer_size = 32 * kMebibyte;
+  options.max_write_buffer_number = 3;
+  options.level_compaction_dynamic_level_bytes = true;
+  options.compression = rocksdb::kNoCompression;
+  if (table == Table::kIds || table == Table::kState) {
+    // Most lookups are for keys that do not exist yet.
+    table_options.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
+    options.memtable_whole_key_filtering = true;
+    options.memtable_prefix_bloom_size_ratio = 0.02;
+  } else if (table == Table::kRecords || table == Table::kVectors) {
+    // These are read mostly in ranges.
+    table_options.block_size = size_t{16} << 10;
+  }
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table_options));
+  return options;
+}
+
+}  // namespace
+
+rocksdb::DBOptions make_database_options(const Tables& tables, std::function<void()> pace_compaction) {
+  rocksdb::DBOptions options;
+  options.create_if_missing = true;
+  options.create_missing_column_families = true;
+  // Recovery keeps a prefix of the writes. The stricter modes would refuse the holes that a power loss
+  // leaves in the unsynced tail.
+  options.wal_recovery_mode = rocksdb::WALRecoveryMode::kPointInTimeRecovery;
+  options.db_write_buffer_size = 128 * kMebibyte;
+  options.max_total_wal_size = 256 * kMebibyte;
+  // Large bursts of dirty pages would delay the log's fsync.
+  options.bytes_per_sync = kMebibyte;
+  options.allow_fallocate = false;
+  options.max_bgerror_resume_count = 0;
+  // A closed log file that is missing or too short is then an error, and not a silent gap.
+  options.track_and_verify_wals_in_manifest = true;
+  options.max_background_jobs = 2;
+  options.info_log = std::make_shared<WarningLogger>();
+  options.stats_dump_period_sec = 0;
+  options.listeners.push_back(std::make_shared<DatabaseListener>(tables));
+  if (pace_compaction) {
+    options.rate_limiter = std::make_shared<CompactionPacer>(std::move(pace_compaction));
+  }
+  return options;
+}
+
+std::vector<rocksdb::ColumnFamilyDescriptor> make_family_descriptors() {
+  const std::shared_ptr<rocksdb::Cache> block_cache = rocksdb::NewLRUCache(16 * kMebibyte, 3);
+  std::vector<rocksdb::ColumnFamilyDescriptor> descriptors;
+  descriptors.reserve(kTableCount);
+  for (uint32_t index = 0; index < kTableCount; ++index) {
+    descriptors.emplace_back(kFamilyNames[index], make_family_options(Table{index}, block_cache));
+  }
+  return descriptors;
+}
+
+}  // namespace driftless
