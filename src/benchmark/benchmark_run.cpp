@@ -27,16 +27,19 @@ bool run_steps(LoadGenerator& generator, const RunOptions& options, boost::json:
     return IntervalStatistics(generator.get_searches(), generator.get_writes(),
                               begin + convert_seconds(offset_s), duration_s);
   };
-  bool meets_objective = false;
-  for (const double rate : options.rates) {
+  const auto summarize_windows = [&](double window_s) {
     boost::json::array windows;
-    for (size_t index = 0; static_cast<double>(index) * options.window_s < options.duration_s; ++index) {
-      const double offset_s = static_cast<double>(index) * options.window_s;
+    for (size_t index = 0; static_cast<double>(index) * window_s < options.duration_s; ++index) {
+      const double offset_s = static_cast<double>(index) * window_s;
       boost::json::object window =
-          summarize(offset_s, std::min(options.window_s, options.duration_s - offset_s)).format_json();
+          summarize(offset_s, std::min(window_s, options.duration_s - offset_s)).format_json();
       window["start_s"] = offset_s;
       windows.push_back(std::move(window));
     }
+    return windows;
+  };
+  bool meets_objective = false;
+  for (const double rate : options.rates) {
     const IntervalStatistics total = summarize(0, options.duration_s);
     const RequestStatistics& searches = total.searches;
     meets_objective =
@@ -48,7 +51,10 @@ bool run_steps(LoadGenerator& generator, const RunOptions& options, boost::json:
     report["rate"] = std::llround(rate);
     report["start_unix_s"] = convert_to_unix_time(begin);
     report["meets_objective"] = meets_objective;
-    report["windows"] = std::move(windows);
+    report["windows"] = summarize_windows(options.window_s);
+    if (options.timeline_step_s > 0) {
+      report["timeline"] = summarize_windows(options.timeline_step_s);
+    }
     reports.push_back(std::move(report));
     begin += convert_seconds(options.duration_s);
   }

@@ -12,7 +12,8 @@ struct RunOptions {
   // Each rate is one step of duration_s, with no pause between steps.
   std::vector<double> rates = {1000};
   double duration_s = 30;
-  double warmup_s = 2;  // At the first rate. Not reported.
+  double warmup_s = 2;         // At the first rate. Not reported.
+  double timeline_step_s = 0;  // If positive, a second series of windows is reported, for plots.
   double window_s = 10;
   double writes_per_s = 35;
   // Replaces writes_per_s for an interval, which is counted from the end of the warm-up.

@@ -107,6 +107,7 @@ void add_run_options(CLI::App& command, BenchArguments& arguments) {
   add_positive("--duration", run.duration_s, "Seconds per step");
   add_non_negative("--warmup", run.warmup_s, "Seconds of unreported load before the first step");
   add_positive("--window", run.window_s, "Seconds per reported window");
+  add_non_negative("--timeline-step", run.timeline_step_s, "Seconds per point of a timeline for plots");
   command.add_flag("--find-capacity", run.find_capacity,
                    "Starting at --rate, find the highest rate with 99.9% full answers within --max-p99-ms");
   add_positive("--max-p99-ms", run.max_p99_ms, "The latency objective");

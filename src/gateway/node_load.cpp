@@ -15,9 +15,8 @@ constexpr double kFailureLatencySeconds = 0.1;
 constexpr double kBaseLatencySeconds = 0.0002;
 constexpr std::chrono::milliseconds kUnresponsiveDuration{100};
 
-constexpr double kHedgePercentile = 0.95;
-constexpr double kPercentileStep = 0.1;
-constexpr double kHedgeDelayFactor = 1.5;
+constexpr double kPercentileStep = 0.05;
+constexpr double kMinSlowShare = 0.002;
 constexpr double kMinHedgeDelaySeconds = 0.004;
 
 }  // namespace
@@ -57,14 +56,14 @@ bool NodeLoad::is_unresponsive(TimePoint now) const {
 }
 
 Duration HedgePolicy::get_delay() const {
-  return std::chrono::duration_cast<Duration>(
-      Seconds(std::max(kMinHedgeDelaySeconds, kHedgeDelayFactor * percentile_seconds_)));
+  return std::chrono::duration_cast<Duration>(Seconds(std::max(kMinHedgeDelaySeconds, percentile_seconds_)));
 }
 
 // Stochastic approximation (Robbins and Monro, 1951): the steps cancel at the percentile.
 void HedgePolicy::record_latency(Duration latency) {
   const bool is_above = Seconds(latency).count() > percentile_seconds_;
-  percentile_seconds_ *= 1 + kPercentileStep * (is_above ? kHedgePercentile : kHedgePercentile - 1);
+  const double slow_share = std::max(budget_ratio_ / 2, kMinSlowShare);
+  percentile_seconds_ *= 1 + kPercentileStep * (is_above ? 1 - slow_share : -slow_share);
 }
 
 void HedgePolicy::record_request() {

@@ -37,7 +37,9 @@ class HedgePolicy {
   // budget_ratio is the long-run limit of hedges per request.
   explicit HedgePolicy(double budget_ratio) : budget_ratio_(budget_ratio) {}
 
-  // Returns how long a request may go unanswered: a multiple of the 95th percentile of recent latencies.
+  // Returns how long a request may go unanswered: the percentile of recent latencies at which hedges take
+  // half
+  // of the budget. The other half is left for bursts.
   Duration get_delay() const;
   void record_latency(Duration latency);
 
