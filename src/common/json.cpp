@@ -1,7 +1,8 @@
 #include "common/json.h"
 
 #include <algorithm>
-#include <cstring>
+
+#include "common/json_handler.h"
 
 namespace driftless {
 namespace {
@@ -40,16 +41,17 @@ Result<boost::json::value> parse_json(std::string_view text, boost::json::storag
     return make_error(ErrorCode::kInvalidArgument, "invalid JSON: the encoding is UTF-16, expected UTF-8");
   }
   text = remove_byte_order_mark(text);
-  std::array<unsigned char, 1024> stack;
-  boost::json::parser parser({}, {}, stack.data(), stack.size());
-  parser.reset(std::move(storage));
+  boost::json::basic_parser<JsonHandler> parser({}, std::move(storage));
   boost::json::error_code error;
-  const size_t offset = parser.write(text.data(), text.size(), error);
+  const size_t offset = parser.write_some(false, text.data(), text.size(), error);
+  if (!error && offset < text.size()) {
+    error = boost::json::error::extra_data;
+  }
   if (error) {
     return make_error(ErrorCode::kInvalidArgument, "invalid JSON at byte {}: {}", offset + 1,
                       is_valid_utf8(text) ? error.message() : "the text is not valid UTF-8");
   }
-  return parser.release();
+  return parser.handler().release_value();
 }
 
 void append_json_string(std::string& output, std::string_view text) {

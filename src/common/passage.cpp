@@ -71,10 +71,6 @@ void append_metadata_value(std::string& output, const json::value& value) {
   }
 }
 
-bool is_scalar(const json::value& value) {
-  return value.is_primitive() && (!value.is_double() || std::isfinite(value.get_double()));
-}
-
 Result<std::string> extract_metadata(const json::object& object) {
   const json::value* metadata = object.if_contains("metadata");
   if (metadata == nullptr || metadata->is_null()) {
@@ -86,11 +82,11 @@ Result<std::string> extract_metadata(const json::object& object) {
   }
   std::string output;
   for (const auto& [field, value] : metadata->get_object()) {
-    if (!(value.is_array() ? std::ranges::all_of(value.get_array(), is_scalar) : is_scalar(value))) {
-      return make_error(
-          ErrorCode::kInvalidArgument,
-          "metadata.{} must be a string, finite number, boolean, null or a list of these, got {}",
-          abbreviate_text(field, 80), abbreviate_json(value));
+    if (!(value.is_array() ? std::ranges::all_of(value.get_array(), &json::value::is_primitive)
+                           : value.is_primitive())) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "metadata.{} must be a string, number, boolean, null or a list of these, got {}",
+                        abbreviate_text(field, 80), abbreviate_json(value));
     }
     output += output.empty() ? '{' : ',';
     append_json_string(output, field);
@@ -133,7 +129,11 @@ Result<PassageLine> parse_passage_line(std::string_view line) {
   ParseBuffer buffer;
   json::monotonic_resource memory(buffer.data(), buffer.size());
   const auto value = parse_object(line, memory);
-  DRIFTLESS_RETURN_IF_ERROR(value);
+  if (!value) {
+    return make_error(value.error().code,
+                      "{}; expected JSON Lines: one object on each line, ended by LF or CRLF",
+                      value.error().message);
+  }
   const json::object& object = value->get_object();
   auto id = extract_id(object);
   DRIFTLESS_RETURN_IF_ERROR(id);

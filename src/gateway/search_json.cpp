@@ -49,7 +49,7 @@ std::string combine_filters(std::string_view first, std::string_view second) {
   }
   json::array conjunction;
   for (const std::string_view text : {first, second}) {
-    json::value filter = json::parse(text);
+    json::value filter = parse_json(text).value();
     if (json::array* elements = filter.if_array()) {
       conjunction.insert(conjunction.end(), elements->begin(), elements->end());
     } else {

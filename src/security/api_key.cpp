@@ -66,7 +66,7 @@ Status parse_field(std::string_view field, const json::value& value, proto::ApiK
 }
 
 json::value parse_optional_filter(const std::string& text) {
-  return text.empty() ? json::value() : json::parse(text);
+  return text.empty() ? json::value() : parse_json(text).value();
 }
 
 }  // namespace
@@ -116,10 +116,10 @@ std::string_view get_role_name(proto::KeyRole role) {
 std::string build_mandatory_filter(const proto::ApiKey& key) {
   json::array conjunction;
   if (!key.allow_filter().empty()) {
-    conjunction.push_back(json::parse(key.allow_filter()));
+    conjunction.push_back(parse_json(key.allow_filter()).value());
   }
   if (!key.deny_filter().empty()) {
-    json::value denied = json::parse(key.deny_filter());
+    json::value denied = parse_json(key.deny_filter()).value();
     for (auto& [field, values] : denied.as_object()) {
       values = json::object{{"none_of", values}};
     }

@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <zlib.h>
 
+#include <random>
+
 #include "common/file.h"
 #include "common/json.h"
 #include "common/line_reader.h"
@@ -47,6 +49,15 @@ TEST(JsonTest, escapes_every_ascii_character_at_every_offset) {
       ASSERT_EQ(std::string_view(parse_json(encoded).value().as_string()), text);
     }
   }
+}
+
+TEST(JsonTest, reads_floating_point_numbers_exactly) {
+  std::mt19937_64 generator(1);
+  for (int count = 0; count < 10000; ++count) {
+    const double number = std::ldexp(std::generate_canonical<double, 53>(generator) - 0.5, count % 200 - 100);
+    ASSERT_EQ(parse_json(fmt::format("{:.17e}", number)).value().as_double(), number);
+  }
+  EXPECT_FALSE(parse_json(R"({"a":1e999})"));
 }
 
 class LineReaderTest : public testing::Test {
