@@ -1,0 +1,83 @@
+// Stored formats: rows of the node's database, log records, and the controller's records in etcd.
+#include <fuzzer/FuzzedDataProvider.h>
+
+#include "controller/record_format.h"
+#include "unit/storage/storage_fixture.h"
+
+namespace driftless {
+namespace {
+
+// Returns the rows of a small shard that has had inserts, an edit and a delete.
+std::vector<proto::SnapshotChunk> create_valid_rows() {
+  TestStorage storage;
+  storage.commit(make_open_space(kFirstSpace));
+  storage.commit(make_write("1", {{"a", "first text"}, {"b", "second text"}, {"c", "third text"}}));
+  storage.commit(make_write("2", {{"a", "edited text"}, {"b", ""}}));
+  const StoredVector vector{.version = 3, .measured_space = kFirstSpace};
+  DRIFTLESS_CHECK(storage.store->write_vectors(kFirstSpace, {&vector, 1}));
+  const auto reader = storage.database->create_snapshot_reader(kShard);
+  std::vector<proto::SnapshotChunk> chunks;
+  while (chunks.empty() || !chunks.back().is_last()) {
+    chunks.push_back(reader->read_chunk(4096).value());
+  }
+  return chunks;
+}
+
+void replace_some_bytes(FuzzedDataProvider& provider, std::string& bytes) {
+  const auto offset = provider.ConsumeIntegralInRange<size_t>(0, bytes.size());
+  const auto length = provider.ConsumeIntegralInRange<size_t>(0, bytes.size());
+  bytes.replace(offset, length, provider.ConsumeRandomLengthString(64));
+}
+
+// Any result is acceptable. The sanitizers and DRIFTLESS_CHECK decide.
+void read_and_write_shard(Database& database, const std::string& log_payload) {
+  std::ignore = database.open_log(kShard)->load_state();
+  const auto store = database.open_shard(kShard).value_or(nullptr);
+  if (!store) {
+    return;
+  }
+  std::ignore = store->apply({{{store->get_state().applied_position() + 1, 1, log_payload}}});
+  const auto view = store->create_view();
+  std::ignore = view->visit_texts({}, [](PassageRecord&, std::string_view) { return true; });
+  std::ignore =
+      view->visit_vectors(kFirstSpace, {}, [](PassageRecord&, const StoredVector*) { return true; });
+  std::ignore = store->find_passage("a");
+  std::ignore = store->fetch_passage(3);
+  std::ignore = store->purge_superseded_versions();
+}
+
+void check_stored_formats(FuzzedDataProvider& provider) {
+  static const std::vector<proto::SnapshotChunk> valid_rows = create_valid_rows();
+  // Range deletions pile up and slow the database down, so it is replaced regularly.
+  static std::optional<TestStorage> storage;
+  static size_t input_count = 0;
+  if (input_count++ % 100 == 0) {
+    storage.emplace();
+  }
+  std::vector<proto::SnapshotChunk> chunks = valid_rows;
+  for (int count = provider.ConsumeIntegralInRange(0, 3); count > 0; --count) {
+    proto::SnapshotChunk& chunk = chunks[provider.ConsumeIntegralInRange<size_t>(0, chunks.size() - 1)];
+    if (chunk.keys_size() > 0) {
+      const int row = provider.ConsumeIntegralInRange(0, chunk.keys_size() - 1);
+      replace_some_bytes(provider,
+                         provider.ConsumeBool() ? *chunk.mutable_keys(row) : *chunk.mutable_values(row));
+    }
+  }
+  std::string log_payload = make_write("3", {{"a", "last text"}, {"c", ""}}).SerializeAsString();
+  replace_some_bytes(provider, log_payload);
+  size_t chunk_index = 0;
+  if (storage->database->install_snapshot(kShard, [&] { return chunks.at(chunk_index++); })) {
+    read_and_write_shard(*storage->database, log_payload);
+  }
+  std::ignore =
+      parse_record({std::string(kStatePrefix) + "cluster", provider.ConsumeRemainingBytesAsString()});
+}
+
+}  // namespace
+}  // namespace driftless
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  FuzzedDataProvider provider(data, size);
+  driftless::check_stored_formats(provider);
+  return 0;
+}
