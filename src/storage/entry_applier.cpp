@@ -56,13 +56,13 @@ Result<AppliedEntry> EntryApplier::apply_entry(const CommittedEntry& entry) {
       break;
     case proto::LogRecord::kOpenSpace:
       if (accept_settings_revision(record->open_space().settings_revision())) {
-open_space(record->open_space());
-}
+        open_space(record->open_space());
+      }
       break;
     case proto::LogRecord::kRetireSpace:
       if (accept_settings_revision(record->retire_space().settings_revision())) {
-retire_space(SpaceId{record->retire_space().space()});
-}
+        retire_space(SpaceId{record->retire_space().space()});
+      }
       break;
     case proto::LogRecord::kDigestUpdate:
       DRIFTLESS_RETURN_IF_ERROR(update_digests(record->digest_update()));
@@ -123,11 +123,17 @@ Status EntryApplier::apply_write(proto::WriteBatch& write) {
 
 Status EntryApplier::apply_mutations(proto::WriteBatch& write, const Filter& access_filter,
                                      std::span<const uint64_t> text_hashes) {
+  std::vector<std::string_view> ids(write.mutations_size());
+  std::ranges::transform(write.mutations(), ids.begin(),
+                         [](const proto::Mutation& mutation) -> std::string_view { return mutation.id(); });
+  const Result<std::vector<Version>> stored_versions = reader_.find_versions(ids);
+  DRIFTLESS_RETURN_IF_ERROR(stored_versions);
   applied_.changes.reserve(write.mutations_size());
   last_changes_.reserve(write.mutations_size());
   for (int index = 0; index < write.mutations_size(); ++index) {
     proto::Mutation& mutation = *write.mutable_mutations(index);
-    Result<std::optional<PassageRecord>> previous = find_current_record(mutation.id());
+    Result<std::optional<PassageRecord>> previous =
+        find_current_record(mutation.id(), (*stored_versions)[index]);
     DRIFTLESS_RETURN_IF_ERROR(previous);
     if (*previous && !access_filter.conditions.empty() &&
         !access_filter.matches(extract_terms((*previous)->metadata))) {
@@ -159,10 +165,15 @@ Status EntryApplier::apply_mutations(proto::WriteBatch& write, const Filter& acc
   return {};
 }
 
-Result<std::optional<PassageRecord>> EntryApplier::find_current_record(const std::string& id) const {
-  const auto last_change = last_changes_.find(id);
-  return last_change == last_changes_.end() ? reader_.find_record(id)
-                                            : applied_.changes[last_change->second].current;
+Result<std::optional<PassageRecord>> EntryApplier::find_current_record(const std::string& id,
+                                                                       Version stored_version) const {
+  if (const auto last_change = last_changes_.find(id); last_change != last_changes_.end()) {
+    return applied_.changes[last_change->second].current;
+  }
+  if (stored_version == 0) {
+    return std::nullopt;
+  }
+  return reader_.read_record(stored_version);
 }
 
 void EntryApplier::write_changes() {

@@ -27,7 +27,8 @@ class EntryApplier final : private RequestStore {
   [[nodiscard]] Status apply_write(proto::WriteBatch& write);
   [[nodiscard]] Status apply_mutations(proto::WriteBatch& write, const Filter& access_filter,
                                        std::span<const uint64_t> text_hashes);
-  [[nodiscard]] Result<std::optional<PassageRecord>> find_current_record(const std::string& id) const;
+  [[nodiscard]] Result<std::optional<PassageRecord>> find_current_record(const std::string& id,
+                                                                         Version stored_version) const;
   void write_changes();
   bool accept_settings_revision(uint64_t revision);
   void open_space(const proto::OpenSpace& request);

@@ -58,17 +58,44 @@ Result<std::optional<Version>> StoreReader::find_version(std::string_view id) co
   });
 }
 
+Result<std::vector<Version>> StoreReader::find_versions(std::span<const std::string_view> ids) const {
+  std::vector<Key> keys(ids.size(), Key(shard_));
+  std::vector<rocksdb::Slice> key_slices(ids.size());
+  for (size_t index = 0; index < ids.size(); ++index) {
+    key_slices[index] = keys[index].append(ids[index]);
+  }
+  std::vector<rocksdb::PinnableSlice> values(ids.size());
+  std::vector<rocksdb::Status> statuses(ids.size());
+  rocksdb::ReadOptions options;
+  options.snapshot = snapshot_;
+  tables_.get_database().MultiGet(options, tables_.get_family(Table::kIds), ids.size(), key_slices.data(),
+                                  values.data(), statuses.data());
+  std::vector<Version> versions(ids.size());
+  for (size_t index = 0; index < ids.size(); ++index) {
+    if (!statuses[index].IsNotFound()) {
+      DRIFTLESS_RETURN_IF_ERROR(tables_.check_status(statuses[index]));
+      versions[index] = decode_trailing_number(values[index].ToStringView());
+    }
+  }
+  return versions;
+}
+
 Result<std::optional<PassageRecord>> StoreReader::find_record(std::string_view id) const {
   const Result<std::optional<Version>> version = find_version(id);
   DRIFTLESS_RETURN_IF_ERROR(version);
   if (!*version) {
     return std::nullopt;
   }
-  Result<std::optional<PassageRecord>> record = find_record(**version);
-  if (record && !*record) {
-    return tables_.report_corruption(fmt::format("live version {} has no record", **version));
+  return read_record(**version);
+}
+
+Result<PassageRecord> StoreReader::read_record(Version version) const {
+  Result<std::optional<PassageRecord>> record = find_record(version);
+  DRIFTLESS_RETURN_IF_ERROR(record);
+  if (!*record) {
+    return tables_.report_corruption(fmt::format("live version {} has no record", version));
   }
-  return record;
+  return std::move(**record);
 }
 
 Result<std::optional<PassageRecord>> StoreReader::find_record(Version version) const {

@@ -24,7 +24,11 @@ class StoreReader {
 
   [[nodiscard]] Result<proto::ShardState> read_state() const;
   [[nodiscard]] Result<std::optional<Version>> find_version(std::string_view id) const;
+  // Looks all IDs up in one call, which overlaps their cache misses. An unknown ID gets version 0.
+  [[nodiscard]] Result<std::vector<Version>> find_versions(std::span<const std::string_view> ids) const;
   [[nodiscard]] Result<std::optional<PassageRecord>> find_record(std::string_view id) const;
+  // The version must be live.
+  [[nodiscard]] Result<PassageRecord> read_record(Version version) const;
   [[nodiscard]] Result<std::optional<PassageRecord>> find_record(Version version) const;
   [[nodiscard]] Result<PassageRecord> decode_record(Version version, std::string_view value) const;
 
