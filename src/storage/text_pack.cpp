@@ -106,9 +106,12 @@ Status TextPack::read_directory() {
 }
 
 std::optional<size_t> TextPack::find_slot(Version version) const {
-  // Each missing text moves the later ones down by one slot, so a nearly full pack needs no search.
+  // Each missing text moves the later ones down by one slot, so a nearly full pack needs little search.
   const size_t relative_version = version - first_version_;
   const size_t missing_count = kPackVersionCount - get_text_count();
+  if (missing_count == 0) {
+    return relative_version;
+  }
   const size_t end_slot = std::min(relative_version + 1, get_text_count());
   const size_t begin_slot = std::min(relative_version - std::min(relative_version, missing_count), end_slot);
   const std::span candidates(relative_versions_.data() + begin_slot, end_slot - begin_slot);
