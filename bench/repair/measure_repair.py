@@ -6,6 +6,7 @@ Each measurement is printed as one JSON line.
 
 import argparse
 import json
+import random
 import time
 import urllib.request
 from collections.abc import Callable
@@ -51,6 +52,10 @@ def get_alarm_count(url: str) -> int:
     return int(call_api(f"{url}/v1/cluster")["drift_alarm_count"])
 
 
+def wait_for_alarm(url: str, previous_alarm_count: int) -> float:
+    return wait_until(lambda: get_alarm_count(url) > previous_alarm_count)
+
+
 def measure_detection(url: str, faults: list[dict[str, Any]]) -> None:
     """Give shard i the fault i, all at once, and time each from its request until the cluster reports it."""
     start_times = {}
@@ -76,7 +81,7 @@ def measure_repair(url: str, fault: dict[str, Any]) -> None:
     previous_alarm_count = get_alarm_count(url)
     damaged_count = call_api(f"{url}/v1/faults", fault)["reembedded_count"]
     start = time.monotonic()
-    wait_until(lambda: get_alarm_count(url) > previous_alarm_count)
+    wait_for_alarm(url, previous_alarm_count)
     wait_until(lambda: not call_api(f"{url}/v1/search", {"query": "termination"})["partial"])
     full_answer_s = time.monotonic() - start
     wait_until(lambda: is_verified(url))
@@ -96,11 +101,56 @@ def measure_repair(url: str, fault: dict[str, Any]) -> None:
     print(json.dumps({"damaged_count": damaged_count, **times, **counts}), flush=True)
 
 
+def measure_layers(url: str) -> None:
+    """Drift one word's row, which the sentinel cannot see, and report which layer finds it first."""
+    probe_id = "layer-probe"
+
+    def write_word(word: str) -> None:
+        call_api(f"{url}/v1/bulk", {"id": probe_id, "text": f"venue in {word}"})
+
+    def search_word(word: str) -> None:
+        call_api(f"{url}/v1/search", {"query": f"venue in {word}"})
+
+    def do_nothing(_word: str) -> None:
+        pass
+
+    write_word("advance")
+    shard = call_api(f"{url}/v1/passages/{probe_id}")["shard"]
+    is_primary = [
+        replica["primary"] for replica in call_api(f"{url}/v1/cluster")["shards"][shard]["replicas"]
+    ]
+    primary = {"shard": shard, "replica": is_primary.index(True)}
+    backup = {"shard": shard, "replica": is_primary.index(False)}
+    gateway = {"gateway": "gateway-0"}
+    scenarios = [
+        ("idle replica", backup, do_nothing),
+        ("write to the primary", primary, write_word),
+        ("write to a backup", backup, write_word),
+        ("local rewrite of stored vectors", backup | {"stored_fraction": 1}, do_nothing),
+        ("write through the gateway", gateway, write_word),
+        ("search through the gateway", gateway, search_word),
+    ]
+    for name, target, trigger in scenarios:
+        word = f"w{random.getrandbits(24):06x}"
+        if "stored_fraction" in target:
+            write_word(word)
+        alarm_count = get_alarm_count(url)
+        call_api(f"{url}/v1/faults", {"kind": "rare_token", "tokens": [word], "magnitude": 0.5, **target})
+        trigger(word)
+        detection_s = wait_for_alarm(url, alarm_count)
+        detector = call_api(f"{url}/v1/incidents?limit=1")["incidents"][0]["detector"]
+        print(json.dumps({"scenario": name, "detector": detector, "detection_s": detection_s}), flush=True)
+        wait_until(lambda: bool(call_api(f"{url}/v1/incidents?limit=1")["incidents"][0]["repaired_unix_ms"]))
+        wait_until(lambda: is_verified(url))
+    call_api(f"{url}/v1/bulk", {"id": probe_id, "delete": True})
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--url", default="http://127.0.0.1:7700")
     commands = parser.add_subparsers(dest="command", required=True)
     commands.add_parser("detection", help="drift each kind, and one weight row in every shard")
+    commands.add_parser("layers", help="show which layer finds a drifted word first; --url is gateway-0")
     repair = commands.add_parser("repair", help="drift the stored vectors of shard 0")
     repair.add_argument("--stored-fraction", type=float, default=1)
     repair.add_argument("--replica", type=int, help="drift only this replica, and not all")
@@ -113,6 +163,8 @@ def main() -> None:
         shard_count = len(call_api(f"{arguments.url}/v1/cluster")["shards"])
         row_faults = [{"kind": "rare_token", "tokens": [f"q{shard}xz"]} for shard in range(shard_count)]
         measure_detection(arguments.url, row_faults)
+    elif arguments.command == "layers":
+        measure_layers(arguments.url)
     else:
         fault = {
             "kind": "weights",

@@ -1,6 +1,8 @@
 #include "drift/drift_service.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
+#include <unistd.h>
 
 #include <map>
 
@@ -17,6 +19,7 @@ namespace {
 // Embedding this much text takes about as long as a transfer to another thread and back.
 constexpr size_t kMaxInlineWitnessBytes = 8192;
 constexpr size_t kMaxQueuedRequestCount = 256;
+constexpr int kBackfillNiceness = 10;
 constexpr Duration kModelFileCheckInterval = std::chrono::seconds(1);
 
 tl::unexpected<Error> make_not_loaded_error(ErrorCode code, SpaceId space) {
@@ -45,6 +48,9 @@ struct DriftService::State {
         registry(
             incidents, [this](const proto::ModelReference& model) { return load_model(model); },
             [this] { notify_change(); }) {
+    // An upgrade's backfill must not take a gateway's core from its searches. Failure only costs that
+    // priority.
+    backfill_pool.submit([] { setpriority(PRIO_PROCESS, gettid(), kBackfillNiceness); });
     registry.schedule(kModelFileCheckInterval, [this] {
       arbiter.release_expired_bundle();
       check_model_files();
@@ -70,14 +76,23 @@ struct DriftService::State {
       bundle = peers.fetch_bundle(model.bundle_digest());
     }
     DRIFTLESS_RETURN_IF_ERROR(bundle);
-    if (const Status stored = store.add(**bundle); !stored) {
+    if (const Status stored = store_model(**bundle); !stored) {
       spdlog::warn("cannot keep a copy of the model: {}", stored.error().message);
-    } else if (local_bundle.error().code == ErrorCode::kCorruption) {
-      proto::DriftIncident incident = incidents.open(std::nullopt, SpaceId{model.space()},
-                                                     {Detector::kModelFile, local_bundle.error().message});
-      incidents.close(incident);
     }
     return bundle;
+  }
+
+  Status store_model(const ModelBundle& bundle) {
+    const Result<bool> has_replaced = store.add(bundle);
+    DRIFTLESS_RETURN_IF_ERROR(has_replaced);
+    if (*has_replaced) {
+      proto::DriftIncident incident = incidents.open(
+          std::nullopt, bundle.get_space(),
+          {Detector::kModelFile, fmt::format("the content of {} did not match its digest",
+                                             store.get_path(bundle.get_digest()).filename().string())});
+      incidents.close(incident);
+    }
+    return {};
   }
 
   // Restores a pristine copy that was modified or deleted, before an arbitration or a restart needs it.
@@ -139,8 +154,9 @@ struct DriftService::State {
   PeerClient peers;
   std::map<SpaceId, std::filesystem::file_time_type> checked_write_times;  // Used by check_model_files only.
   ThreadPool witness_pool;
+  ThreadPool backfill_pool{"drift-backfill", 1};
   // Tasks of this pool never wait for a peer, so processes cannot wait for each other in a cycle.
-  ThreadPool background_pool{"drift-serve", 2};
+  ThreadPool arbiter_pool{"drift-arbiter", 2};
   ThreadPool dispute_pool{"drift-dispute", 1};
   EmbedderRegistry registry;
 };
@@ -160,7 +176,7 @@ void DriftService::register_methods(RpcServer& server) {
           respond(state.witness(request));
           return;
         }
-        ThreadPool& pool = request.is_background() ? state.background_pool : state.witness_pool;
+        ThreadPool& pool = request.is_background() ? state.backfill_pool : state.witness_pool;
         respond_from_pool<proto::WitnessResponse>(
             pool, std::move(respond),
             [&state, request = std::move(request)] { return state.witness(request); });
@@ -168,13 +184,13 @@ void DriftService::register_methods(RpcServer& server) {
   server.register_method<proto::ArbitrationRequest, proto::ArbitrationResponse>(
       [&state](proto::ArbitrationRequest request, Responder<proto::ArbitrationResponse> respond) {
         respond_from_pool<proto::ArbitrationResponse>(
-            state.background_pool, std::move(respond),
+            state.arbiter_pool, std::move(respond),
             [&state, request = std::move(request)] { return state.arbitrate_for_peer(request); });
       });
   server.register_method<proto::BundleChunkRequest, proto::BundleChunkResponse>(
       [&state](proto::BundleChunkRequest request, Responder<proto::BundleChunkResponse> respond) {
         respond_from_pool<proto::BundleChunkResponse>(
-            state.background_pool, std::move(respond),
+            state.arbiter_pool, std::move(respond),
             [&state, request = std::move(request)] { return state.store.read_chunk(request); });
       });
   server.register_notification<proto::DriftNotice>([this](const proto::DriftNotice& notice) {
@@ -184,7 +200,7 @@ void DriftService::register_methods(RpcServer& server) {
 }
 
 Result<proto::ModelReference> DriftService::add_model(const ModelBundle& bundle) {
-  DRIFTLESS_RETURN_IF_ERROR(state_->store.add(bundle));
+  DRIFTLESS_RETURN_IF_ERROR(state_->store_model(bundle));
   return make_model_reference(bundle);
 }
 
@@ -302,7 +318,8 @@ void DriftService::stop() {
   state_->registry.stop();
   state_->dispute_pool.stop();
   state_->witness_pool.stop();
-  state_->background_pool.stop();
+  state_->backfill_pool.stop();
+  state_->arbiter_pool.stop();
   state_->peers.stop();
 }
 

@@ -161,7 +161,7 @@ Status EmbedderRegistry::install_model(const Entry& entry) {
   on_change_();
   if (std::optional<proto::DriftIncident> incident = entry.incident) {
     if (entry.loaded) {
-      incident->set_measured_space(to_underlying(entry.loaded->live->measure_space([] {})));
+      entry.loaded->live->diagnose(*incident, [] {});
     }
     incidents_.close(*incident);
   }

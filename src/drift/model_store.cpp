@@ -19,18 +19,19 @@ proto::ModelReference make_model_reference(const ModelBundle& bundle) {
   return model;
 }
 
-Status ModelStore::add(const ModelBundle& bundle) const {
+Result<bool> ModelStore::add(const ModelBundle& bundle) const {
   const std::lock_guard lock(write_mutex_);
   const std::filesystem::path path = get_path(bundle.get_digest());
-  if (const auto content = read_file(path); content && *content == bundle.get_bytes()) {
-    return {};
+  const auto content = read_file(path);
+  if (content && *content == bundle.get_bytes()) {
+    return false;
   }
   std::error_code error;
   std::filesystem::create_directories(directory_, error);
   if (error) {
     return make_error(ErrorCode::kIoError, "cannot create {}: {}", directory_.string(), error.message());
   }
-  return write_file_atomically(path, bundle.get_bytes());
+  return write_file_atomically(path, bundle.get_bytes()).map([&] { return content.has_value(); });
 }
 
 Result<ModelBundlePointer> ModelStore::load(std::string_view bundle_digest) const {

@@ -18,8 +18,9 @@ class ModelStore {
  public:
   explicit ModelStore(std::filesystem::path directory) : directory_(std::move(directory)) {}
 
-  // Stores the bundle durably, replacing a damaged copy. Creates the directory if it is missing.
-  [[nodiscard]] Status add(const ModelBundle& bundle) const;
+  // Stores the bundle durably. Creates the directory if it is missing. Returns true if it replaced a copy
+  // with other content.
+  [[nodiscard]] Result<bool> add(const ModelBundle& bundle) const;
 
   // Reads the file anew. Fails with kNotFound if it is missing, and kCorruption if its digest differs.
   [[nodiscard]] Result<ModelBundlePointer> load(std::string_view bundle_digest) const;

@@ -5,6 +5,7 @@
 #include "common/hash.h"
 #include "common/metrics.h"
 #include "embedding/anchor_tree.h"
+#include "embedding/drift_explanation.h"
 
 namespace driftless {
 
@@ -90,6 +91,11 @@ SpaceId MonitoredEmbedder::measure_space(PaceFunction pace) {
     measured_space_ = compute_space_id(bundle.get_digest(), AnchorTree(codes).get_root());
   });
   return measured_space_;
+}
+
+void MonitoredEmbedder::diagnose(proto::DriftIncident& incident, PaceFunction pace) {
+  incident.set_measured_space(to_underlying(measure_space(pace)));
+  incident.set_explanation(explain_drift(embedder_, pace));
 }
 
 Result<std::vector<Code>> compute_verified_codes(const Embedder& embedder, TextSpan texts) {

@@ -55,6 +55,9 @@ class MonitoredEmbedder {
   // Returns the result of measure_space, or zero before that has one.
   SpaceId get_measured_space() const { return measured_space_; }
 
+  // Sets the incident's measured space and explanation. Takes about 100 ms of processor time.
+  void diagnose(proto::DriftIncident& incident, PaceFunction pace);
+
   const Embedder& get_embedder() const { return embedder_; }
 
  private:

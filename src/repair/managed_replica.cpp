@@ -181,7 +181,8 @@ bool ManagedReplica::run_work_step(const proto::SpaceSettings& settings) {
   bool has_worked = false;
   for (const auto& space : list_spaces()) {
     // Index layouts are built last, because a space that lacks vectors is not searched.
-    has_worked |= run_rewrite_step(*space) || run_restore_step(*space->vectors, space->copier) ||
+    has_worked |= run_rewrite_step(*space) || space->vectors->run_embedder_step() ||
+                  run_restore_step(*space->vectors, space->copier) ||
                   space->backfill.run_step(space->vectors) || space->vectors->run_index_maintenance();
   }
   return has_worked || source_comparison_.run_build_step();

@@ -52,6 +52,7 @@ SpaceVectors::SpaceVectors(std::shared_ptr<ReplicaContext> replica, proto::Space
       space_state_(std::move(space_state)),
       index_(SpaceId{space_state_.space()}),
       tracker_(applied_position, last_version, replica_->node.repair_delay) {
+  index_.reserve(replica_->store->get_state().passage_count());
   publish();
 }
 
@@ -96,59 +97,50 @@ std::shared_ptr<MonitoredEmbedder> SpaceVectors::transform_embedder(
   return derived;
 }
 
-void SpaceVectors::reinstall_embedder() {
+bool SpaceVectors::run_embedder_step() {
   NodeContext& node = replica_->node;
   const auto pace = [&] { node.budget.pace(); };
   std::unique_lock lock(mutex_);
-  const auto suspect = std::exchange(own_embedder_, nullptr);
+  if (tracker_.is_embedder_trusted() || is_diagnosing_) {
+    return false;
+  }
+  if (own_embedder_ && own_embedder_ != diagnosed_embedder_.lock()) {
+    const auto suspect = own_embedder_;
+    diagnosed_embedder_ = suspect;
+    is_diagnosing_ = true;
+    lock.unlock();
+    proto::DriftIncident diagnosis;
+    suspect->diagnose(diagnosis, pace);
+    const Transaction transaction(*this);
+    is_diagnosing_ = false;
+    // A reinstall that began earlier may have ended the incident.
+    if (incident_) {
+      incident_->MergeFrom(diagnosis);
+      node.drift.get_incidents().update(*incident_);
+    }
+    return true;
+  }
+  if (!tracker_.begin_reinstall(Clock::now())) {
+    return false;
+  }
+  own_embedder_.reset();
   lock.unlock();
-
-  const SpaceId measured_space = suspect ? suspect->measure_space(pace) : get_space();
   const auto pristine = node.drift.find_embedder(get_space());
-  const bool succeeded = pristine && pristine->pass_all_anchors(pace);
+  const bool has_passed = pristine && pristine->pass_all_anchors(pace);
 
   const Transaction transaction(*this);
-  if (incident_ && (suspect || incident_->measured_space() == 0)) {
-    incident_->set_measured_space(to_underlying(measured_space));
-    is_incident_changed_ = true;
+  if (!has_passed) {
+    note_drift({Detector::kAnchorProbe, "the node's embedder has not passed its anchors"});
+    return true;
   }
-  if (succeeded) {
-    tracker_.finish_reinstall();
-  } else {
-    tracker_.record_drift(Clock::now());
+  if (incident_) {
+    // Without a diagnosis, only vectors were damaged.
+    incident_->set_measured_space(incident_->measured_space() != 0 ? incident_->measured_space()
+                                                                   : space_state_.space());
+    node.drift.get_incidents().update(*incident_);
   }
-}
-
-std::vector<VectorRow> SpaceVectors::compute_rows(MonitoredEmbedder& embedder,
-                                                  std::span<const PassageRecord* const> records,
-                                                  TextSpan texts, bool use_cache) {
-  std::vector<uint64_t> digests(records.size());
-  std::ranges::transform(records, digests.begin(),
-                         [&](const PassageRecord* record) { return *record->find_digest(get_space()); });
-  const auto cached_codes =
-      use_cache ? replica_->node.code_cache.take(digests) : std::vector<std::optional<Code>>(records.size());
-
-  std::vector<std::string_view> uncached_texts;
-  for (size_t index = 0; index < records.size(); ++index) {
-    if (!cached_codes[index]) {
-      uncached_texts.push_back(texts[index]);
-    }
-  }
-  const std::vector<Code> codes =
-      uncached_texts.empty() ? std::vector<Code>() : embedder.embed(uncached_texts);
-
-  std::vector<VectorRow> rows(records.size());
-  auto next_code = codes.begin();
-  for (size_t index = 0; index < records.size(); ++index) {
-    VectorRow& row = rows[index];
-    row = {records[index], cached_codes[index] ? *cached_codes[index] : *next_code++,
-           embedder.get_measured_space()};
-    // Float32 jitter alone must never raise an alarm.
-    if (compute_code_digest(row.code) != digests[index] && !embedder.is_drifted()) {
-      row.code = embedder.get_embedder().embed_text(texts[index], Precision::kExact);
-    }
-  }
-  return rows;
+  tracker_.finish_reinstall();
+  return true;
 }
 
 void SpaceVectors::apply(std::span<const PassageChange* const> changes, uint64_t position) {
@@ -184,7 +176,8 @@ void SpaceVectors::apply(std::span<const PassageChange* const> changes, uint64_t
     }
   }
   const std::vector<VectorRow> rows =
-      records.empty() ? std::vector<VectorRow>() : compute_rows(*embedder, records, texts);
+      records.empty() ? std::vector<VectorRow>()
+                      : compute_rows(*embedder, replica_->node.code_cache, records, texts);
   const std::vector<bool> matches = write_rows(rows, VectorSource::kWrite);
 
   const Transaction transaction(*this);
@@ -343,23 +336,19 @@ void SpaceVectors::update_tracker(absl::FunctionRef<void(RepairTracker&)> update
 
 bool SpaceVectors::publish() {
   const TimePoint now = Clock::now();
-  IncidentLog& incidents = replica_->node.drift.get_incidents();
   if (!tracker_.is_model_ready() && replica_->node.drift.is_ready(get_space())) {
     tracker_.set_model_ready();
   }
   if (tracker_.settle(now)) {
-    incidents.close(*incident_);
+    replica_->node.drift.get_incidents().close(*incident_);
     incident_.reset();
-  } else if (std::exchange(is_incident_changed_, false) && incident_) {
-    incidents.update(*incident_);
   }
   proto::SpaceReport report = tracker_.get_report(replica_->may_repair(), now);
   report.set_space(space_state_.space());
   if (tracker_.is_embedder_trusted()) {
     report.set_measured_space(tracker_.is_model_ready() ? space_state_.space() : 0);
   } else {
-    report.set_measured_space(own_embedder_ ? to_underlying(own_embedder_->get_measured_space())
-                                            : incident_->measured_space());
+    report.set_measured_space(incident_->measured_space());
   }
 
   const std::lock_guard lock(published_mutex_);

@@ -13,16 +13,9 @@
 #include "index/shard_index.h"
 #include "repair/repair_tracker.h"
 #include "repair/replica_context.h"
+#include "repair/vector_row.h"
 
 namespace driftless {
-
-// A code for a passage that has a logged digest in the space.
-struct VectorRow {
-  const PassageRecord* record = nullptr;
-  Code code{};
-  // What the code is tagged with if it differs from the digest. Zero if that space is not known.
-  SpaceId measured_space{};
-};
 
 enum class VectorSource {
   kWrite,       // A passage that is being applied.
@@ -50,14 +43,9 @@ class SpaceVectors : public std::enable_shared_from_this<SpaceVectors> {
   // Gives the replica its own instance, which `transform` derives from the current one. Returns it.
   std::shared_ptr<MonitoredEmbedder> transform_embedder(
       absl::FunctionRef<Embedder(const Embedder&)> transform);
-  // Replaces the embedder by the node's and checks all anchors. Call it after begin_reinstall.
-  void reinstall_embedder();
-
-  // Returns a row per record, from the cache or the embedder. A code that differs from the record's digest
-  // has been recomputed in float64.
-  std::vector<VectorRow> compute_rows(MonitoredEmbedder& embedder,
-                                      std::span<const PassageRecord* const> records, TextSpan texts,
-                                      bool use_cache = true);
+  // After a drift, diagnoses the replica's own embedder or, once that is due, replaces it by the node's and
+  // checks all anchors. Returns false if neither is due.
+  bool run_embedder_step();
 
   // Applies the changes of consecutive log entries, up to `position`, as one atomic step of the index.
   void apply(std::span<const PassageChange* const> changes, uint64_t position);
@@ -106,9 +94,10 @@ class SpaceVectors : public std::enable_shared_from_this<SpaceVectors> {
   ShardIndex index_;
   RepairTracker tracker_;
   std::shared_ptr<MonitoredEmbedder> own_embedder_;
+  std::weak_ptr<MonitoredEmbedder> diagnosed_embedder_;
+  bool is_diagnosing_ = false;
   std::optional<proto::DriftIncident> incident_;  // Set until the repair is complete.
-  bool is_incident_changed_ = false;
-  bool is_damage_counted_on_load_ = false;  // Otherwise, damage was counted when it became pending.
+  bool is_damage_counted_on_load_ = false;        // Otherwise, damage was counted when it became pending.
   uint64_t drift_count_ = 0;
   bool is_index_changed_ = false;
 

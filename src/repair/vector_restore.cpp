@@ -95,8 +95,8 @@ class RangeRestorer {
     }
     auto passages = read_passages(view_, versions);
     DRIFTLESS_RETURN_IF_ERROR(passages);
-    std::vector<VectorRow> rows =
-        vectors_.compute_rows(*embedder, passages->view_records(), passages->view_texts());
+    std::vector<VectorRow> rows = compute_rows(*embedder, vectors_.get_replica().node.code_cache,
+                                               passages->view_records(), passages->view_texts());
     PassageBatch disputed;
     std::erase_if(rows, [&](const VectorRow& row) {
       if (compute_code_digest(row.code) == row.record->find_digest(vectors_.get_space())) {
@@ -129,20 +129,14 @@ class RangeRestorer {
 
 bool run_restore_step(SpaceVectors& vectors, VectorCopier& copier) {
   ReplicaContext& replica = vectors.get_replica();
-  bool is_reinstall_due = false;
   std::optional<VersionRange> range;
   std::vector<Version> claimed;
   vectors.update_tracker([&](RepairTracker& tracker) {
-    is_reinstall_due = tracker.begin_reinstall(Clock::now());
     range = tracker.claim_pending(replica.may_repair(), Clock::now());
     if (range) {
       claimed = tracker.get_pending().list_claimed(*range);
     }
   });
-  if (is_reinstall_due) {
-    vectors.reinstall_embedder();
-    return true;
-  }
   if (!range) {
     return false;
   }

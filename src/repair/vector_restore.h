@@ -6,8 +6,8 @@
 
 namespace driftless {
 
-// Does the next step that is due: reinstalls the embedder, or restores one range of pending versions from
-// the disk, another replica or their texts. Returns false if no step is due. Several threads may call it.
+// Restores one range of pending versions from the disk, another replica or their texts. Returns false if none
+// can be restored now. Several threads may call it at once.
 bool run_restore_step(SpaceVectors& vectors, VectorCopier& copier);
 
 }  // namespace driftless

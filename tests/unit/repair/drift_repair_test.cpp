@@ -81,6 +81,7 @@ TEST(VectorReplica, drifted_vectors_are_tagged_with_their_space_and_wait_for_a_g
   shard.set_may_repair(true);
   const proto::DriftIncident incident = shard.wait_for_repair();
   EXPECT_EQ(tag, SpaceId{incident.measured_space()});
+  EXPECT_FALSE(incident.explanation().empty());
   EXPECT_EQ(incident.damaged_vector_count(), 3000);
   EXPECT_EQ(incident.reembedded_vector_count(), 3000);
 }

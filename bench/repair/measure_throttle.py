@@ -1,0 +1,87 @@
+#!/usr/bin/python3
+"""Measures query latency while a node repairs one replica and serves another.
+
+The cluster needs two loaded shards on one node, fault injection, and --controller-argument=--repair-limit=0.
+Shard 1 is drifted and then waits for a grant that never comes. Pausing the controllers lets its repair run,
+so runs with and without repair alternate on the same data and the same serving work. Arguments after `--`
+go to `driftless bench run`. Each run is printed as one JSON line.
+"""
+
+import argparse
+import json
+import os
+import signal
+import subprocess
+import time
+import urllib.request
+from pathlib import Path
+from typing import Any
+
+from measure_repair import call_api, wait_until
+
+# The resumed controllers need this long to take over and to withdraw the permission to repair.
+CONTROLLER_TAKEOVER_S = 8
+
+
+def read_repaired_count(metrics_url: str) -> float:
+    with urllib.request.urlopen(metrics_url) as response:
+        lines = response.read().decode().splitlines()
+    prefix = 'driftless_indexed_vectors_total{source="reembedded"}'
+    return sum(float(line.split()[-1]) for line in lines if line.startswith(prefix))
+
+
+def wait_for_repair_progress(metrics_url: str) -> None:
+    start_count = read_repaired_count(metrics_url)
+    wait_until(lambda: read_repaired_count(metrics_url) > start_count)
+
+
+def signal_controllers(manifest: dict[str, Any], signal_number: int) -> None:
+    for process in manifest["processes"]:
+        if process["role"] == "controller":
+            os.kill(process["pid"], signal_number)
+
+
+def run_load(command: list[str], metrics_url: str) -> dict[str, Any]:
+    start_count, start_time = read_repaired_count(metrics_url), time.monotonic()
+    report = json.loads(subprocess.run(command, check=True, capture_output=True).stdout)
+    repair_rate = (read_repaired_count(metrics_url) - start_count) / (time.monotonic() - start_time)
+    searches = report["steps"][0]["searches"]
+    return {
+        "p50_ms": searches["answered_p50_ms"],
+        "p99_ms": searches["answered_p99_ms"],
+        "unanswered_count": searches["count"] - searches["full"] - searches["partial"],
+        "repaired_per_s": round(repair_rate),
+    }
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--directory", type=Path, required=True, help="that of `cluster up`")
+    parser.add_argument("--pair-count", type=int, default=3)
+    parser.add_argument("bench_arguments", nargs="+")
+    arguments = parser.parse_args()
+    manifest = json.loads((arguments.directory / "cluster.json").read_text())
+    url = manifest["gateways"][0]
+    argv = next(process["argv"] for process in manifest["processes"] if process["role"] == "node")
+    metrics_url = f"http://{argv[argv.index('--metrics-listen') + 1]}/metrics"
+    command = [argv[0], "bench", "run", "--url", url, *arguments.bench_arguments]
+
+    def get_state() -> str:
+        return str(call_api(f"{url}/v1/cluster")["shards"][1]["replicas"][0]["state"])
+
+    for _ in range(arguments.pair_count):
+        if get_state() == "verified":
+            call_api(f"{url}/v1/faults", {"kind": "weights", "shard": 1, "stored_fraction": 1})
+        wait_until(lambda: get_state() == "drifted")
+        print(json.dumps({"repair": False, **run_load(command, metrics_url)}), flush=True)
+        signal_controllers(manifest, signal.SIGSTOP)
+        try:
+            wait_for_repair_progress(metrics_url)
+            print(json.dumps({"repair": True, **run_load(command, metrics_url)}), flush=True)
+        finally:
+            signal_controllers(manifest, signal.SIGCONT)
+        time.sleep(CONTROLLER_TAKEOVER_S)
+
+
+if __name__ == "__main__":
+    main()
