@@ -7,6 +7,7 @@
 #include "cli/commands.h"
 #include "cli/progress_bar.h"
 #include "common/file.h"
+#include "common/json.h"
 
 namespace driftless {
 namespace {
@@ -33,9 +34,18 @@ Status create_empty_directory(const fs::path& directory) {
   return sync_directory(fs::canonical(directory).parent_path());
 }
 
+// For the progress bar. Returns at least 1.
+double estimate_passage_count(GatewayClient& client) {
+  const Result<boost::json::object> state = client.request_json({.target = "/v1/cluster"});
+  return state && state->at("passage_count").is_number()
+             ? std::max(1.0, state->at("passage_count").to_number<double>())
+             : 1.0;
+}
+
 // Takes pages from several shards in turn, so that a restore also writes to several shards at a time.
 Status export_passages(GatewayClient& client, const BackupOptions& options, uint32_t shard_count,
                        ProgressBar& progress, BackupManifest& manifest) {
+  const double expected_count = estimate_passage_count(client);
   PassageWriter writer(options.directory);
   std::deque<std::future<Result<ExportPage>>> pages;
   const auto request_page = [&](ExportCursor cursor) {
@@ -53,7 +63,7 @@ Status export_passages(GatewayClient& client, const BackupOptions& options, uint
       request_page(*page->next);
     }
     manifest.line_count += std::ranges::count(page->lines, '\n');
-    progress.update(manifest.line_count, static_cast<double>(started_count - pages.size()) / shard_count);
+    progress.update(manifest.line_count, std::min(1.0, manifest.line_count / expected_count));
     DRIFTLESS_RETURN_IF_ERROR(writer.add_page(std::move(page->lines)));
   }
   return writer.finish().map(
