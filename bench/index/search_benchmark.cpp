@@ -27,7 +27,7 @@ struct Arguments {
   bool exhaustive = false;
   bool knows_threshold = false;
   size_t check_count = 128;
-  ShardIndexOptions index{.defers_layouts_during_load = false};
+  ShardIndexOptions index{.min_pruned_row_count = 0, .defers_layouts_during_load = false};
 };
 
 using Snapshots = std::vector<IndexSnapshotPointer>;

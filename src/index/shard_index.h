@@ -13,6 +13,8 @@ namespace driftless {
 
 struct ShardIndexOptions {
   size_t segment_capacity = size_t{1} << 16;  // Rows; this is also the maximum.
+  // A smaller index gets no layouts: its k-th distances are so large that pruning gains nothing.
+  size_t min_pruned_row_count = 400'000;
   // Rows without a layout are scanned exhaustively, until there are this many.
   size_t min_layout_row_count = 2048;
   // A rebuild holds the old and the new layout in memory, at 78 bytes a row.

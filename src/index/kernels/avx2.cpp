@@ -28,6 +28,11 @@ constexpr size_t kWidth = 8;
           Ints(_mm256_madd_epi16(__m256i(left >> 8), __m256i(right >> 8))));
 }
 
+[[DRIFTLESS_KERNEL, maybe_unused]] Ints add_broadcast_products(Ints sums, Ints unsigned_bytes,
+                                                               const int32_t& signed_bytes) {
+  return add_products(sums, unsigned_bytes, broadcast(&signed_bytes));
+}
+
 [[DRIFTLESS_KERNEL]] uint32_t compare_at_most(Ints left, Ints right) {
   return _mm256_movemask_ps(__m256(left > right)) ^ 0xFF;
 }

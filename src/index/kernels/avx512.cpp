@@ -33,6 +33,12 @@ constexpr size_t kWidth = 16;
   return sums;
 }
 
+[[DRIFTLESS_KERNEL]] Ints add_broadcast_products(Ints sums, Ints unsigned_bytes,
+                                                 const int32_t& signed_bytes) {
+  asm("vpdpbusd %2%{1to16%}, %1, %0" : "+v"(sums) : "v"(unsigned_bytes), "m"(signed_bytes));
+  return sums;
+}
+
 [[DRIFTLESS_KERNEL]] uint32_t compare_at_most(Ints left, Ints right) {
   return _mm512_cmple_epi32_mask(__m512i(left), __m512i(right));
 }

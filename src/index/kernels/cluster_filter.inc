@@ -1,7 +1,8 @@
 // The kernels that compare sketches. See vectors.inc and sketch.h.
 //
-// A block's sketches stay in registers while a list of queries passes by, and each stage shortens the list
-// without a branch. Each stage runs over many blocks before the next begins, and prefetches what that needs.
+// A block's sketches stay in registers while a list of queries passes by. The loop only records which rows
+// remain; the lists are shortened afterwards, a vector at a time. Each stage runs over many blocks before the
+// next begins, so that it knows which blocks to prefetch.
 //
 // A pair's score is (biased row . query) - |row|^2 / 2, so that its sketch distance is offset - 2 * score.
 
@@ -10,6 +11,7 @@ using QueryList = FilterWorkspace::QueryList;
 // Bounds the lists, and keeps the sketches that later stages read again in the second-level cache.
 constexpr size_t kChunkTileCount = 64;
 constexpr size_t kPrefetchTileCount = 3;
+constexpr size_t kPrefetchBlockCount = 6;
 
 [[DRIFTLESS_KERNEL]] void set_limits(const ClusterSketches& cluster, const Lanes<int32_t>& max_distances,
                                      SketchPanel& panel) {
@@ -34,11 +36,11 @@ constexpr size_t kPrefetchTileCount = 3;
 template <size_t kStage>
 [[DRIFTLESS_KERNEL, gnu::always_inline]] inline void prefetch_block(const ClusterSketches& cluster,
                                                                     size_t block) {
-  constexpr size_t kAddedGroupCount = get_added_group_count(kStage);
+  constexpr size_t kStoredGroupCount = get_stored_group_count(kStage);
   prefetch(&cluster.squared_norms[kStage][block]);
 #pragma GCC unroll 16
-  for (size_t group = 0; group < kAddedGroupCount; ++group) {
-    prefetch(&cluster.groups[kStage][block * kAddedGroupCount + group]);
+  for (size_t group = 0; group < kStoredGroupCount; ++group) {
+    prefetch(&cluster.groups[kStage][block * kStoredGroupCount + group]);
   }
 }
 
@@ -69,6 +71,11 @@ template <size_t kStage>
   return count;
 }
 
+// query is a SketchPanel, displaced so that the query is in lane 0. Reads one element of an array member.
+[[DRIFTLESS_KERNEL]] inline const int32_t& read_lane(const char* query, size_t member_offset, size_t index) {
+  return *reinterpret_cast<const int32_t*>(query + member_offset + index * sizeof(Lanes<int32_t>));
+}
+
 // The sketches of kBlockCount consecutive blocks, up to kStage.
 template <size_t kStage, size_t kBlockCount>
 struct BlockRegisters {
@@ -83,18 +90,25 @@ struct BlockRegisters {
           load_unsigned_shorts(&cluster.squared_norms[kStage][block][part * kWidth]) * (-kNormStep / 2);
 #pragma GCC unroll 8
       for (size_t stage = 0; stage <= kStage; ++stage) {
-        const size_t group_count = get_added_group_count(stage);
+        const Lanes<int32_t>* stored = &cluster.groups[stage][block * get_stored_group_count(stage)];
+        const size_t group_count = kStageGroupCounts[stage] - get_first_group(stage);
 #pragma GCC unroll 16
         for (size_t group = 0; group < group_count; ++group) {
-          groups[get_first_group(stage) + group][vector] =
-              load(cluster.groups[stage][block * group_count + group], part);
+          Ints bytes = load(stored[stage == kLastStage ? group / 2 : group], part);
+          if (stage == kLastStage && group < kPackedGroupCount) {
+            const GroupPacking& packing = cluster.packings[group];
+            const auto levels = UnsignedShorts(bytes >> (group % 2 * 4) & 0x0F0F0F0F);
+            bytes = Ints(levels * UnsignedShorts(broadcast(&packing.steps)) + UnsignedShorts(broadcast(&packing.offsets)));
+          }
+          groups[get_first_group(stage) + group][vector] = bytes;
         }
       }
     }
   }
 
-  // query is a SketchPanel, displaced so that the query is in lane 0.
   [[DRIFTLESS_KERNEL, gnu::always_inline]] void compute_scores(const char* query, Ints* scores) const {
+    // A single vector alternates between two sums, to shorten the chain of dependent instructions.
+    Ints odd_sums = {};
 #pragma GCC unroll 16
     for (size_t vector = 0; vector < kVectorCount; ++vector) {
       scores[vector] = initial_scores[vector];
@@ -104,27 +118,41 @@ struct BlockRegisters {
       const size_t end_group = kStageGroupCounts[stage];
 #pragma GCC unroll 16
       for (size_t group = get_first_group(stage); group < end_group; ++group) {
-        const bool is_masked = stage < kStage && group + 1 == kStageGroupCounts[stage];
-        const Ints bytes =
-            broadcast(is_masked ? query + offsetof(SketchPanel, masked_groups) + stage * sizeof(Lanes<int32_t>)
-                                : query + offsetof(SketchPanel, groups) + group * sizeof(Lanes<int32_t>));
+        const bool is_masked = stage < kStage && group + 1 == end_group;
+        const int32_t& bytes = is_masked ? read_lane(query, offsetof(SketchPanel, masked_groups), stage)
+                                         : read_lane(query, offsetof(SketchPanel, groups), group);
+        if constexpr (kVectorCount > 1) {
 #pragma GCC unroll 16
-        for (size_t vector = 0; vector < kVectorCount; ++vector) {
-          scores[vector] = add_products(scores[vector], groups[group][vector], bytes);
+          for (size_t vector = 0; vector < kVectorCount; ++vector) {
+            scores[vector] = add_products(scores[vector], groups[group][vector], broadcast(&bytes));
+          }
+        } else if (group % 2 == 0) {
+          scores[0] = add_broadcast_products(scores[0], groups[group][0], bytes);
+        } else {
+          odd_sums = add_broadcast_products(odd_sums, groups[group][0], bytes);
         }
       }
     }
+    scores[0] += odd_sums;
   }
 
-  // Sets one bit per row that the query has to examine further.
-  [[DRIFTLESS_KERNEL, gnu::always_inline]] void compute_row_masks(const char* query, uint32_t* row_masks) const {
-    Ints scores[kVectorCount];
-    compute_scores(query, scores);
-    const Ints min_score = broadcast(query + offsetof(SketchPanel, min_scores) + kStage * sizeof(Lanes<int32_t>));
-#pragma GCC unroll 16
-    for (size_t vector = 0; vector < kVectorCount; ++vector) {
-      const uint32_t mask = compare_at_most(min_score, scores[vector]) << (vector % kPartCount * kWidth);
-      row_masks[vector / kPartCount] = vector % kPartCount == 0 ? mask : row_masks[vector / kPartCount] | mask;
+  // For each query of a list and each block, sets one bit per row that has to be examined further.
+  [[DRIFTLESS_KERNEL, gnu::always_inline]] void compute_row_masks(const char* panels, std::span<const uint32_t> query_offsets,
+                                                                  uint16_t* row_masks) const {
+    for (size_t index = 0; index < query_offsets.size(); ++index) {
+      const char* query = panels + query_offsets[index];
+      Ints scores[kVectorCount];
+      compute_scores(query, scores);
+      const Ints min_score = broadcast(&read_lane(query, offsetof(SketchPanel, min_scores), kStage));
+#pragma GCC unroll 4
+      for (size_t block = 0; block < kBlockCount; ++block) {
+        uint32_t mask = 0;
+#pragma GCC unroll 4
+        for (size_t part = 0; part < kPartCount; ++part) {
+          mask |= compare_at_most(min_score, scores[block * kPartCount + part]) << (part * kWidth);
+        }
+        row_masks[block * query_offsets.size() + index] = mask;
+      }
     }
   }
 
@@ -132,103 +160,95 @@ struct BlockRegisters {
   Ints groups[kStageGroupCounts[kStage]][kVectorCount];
 };
 
-// Turns the lists of tiles into lists of blocks, which are stored from output_begin on. Returns their count.
-[[DRIFTLESS_KERNEL, gnu::noinline]] size_t run_first_stage(const ClusterSketches& cluster, const char* panels,
-                                                           std::span<const QueryList> tile_lists,
-                                                           uint32_t output_begin, FilterWorkspace& workspace) {
-  uint32_t* const query_offsets = workspace.query_offsets.data();
-  QueryList* const block_lists = workspace.block_lists.data();
+// Runs a stage on lists that are each for kBlockCount blocks, and stores all row masks back to back.
+template <size_t kStage, size_t kBlockCount>
+[[DRIFTLESS_KERNEL, gnu::noinline]] void run_stage(const ClusterSketches& cluster, const char* panels,
+                                                   std::span<const QueryList> lists, FilterWorkspace& workspace) {
+  constexpr size_t kPrefetchListCount = kBlockCount == 1 ? kPrefetchBlockCount : kPrefetchTileCount;
+  const uint32_t* const query_offsets = workspace.query_offsets[kStage].data();
+  uint16_t* row_masks = workspace.row_masks.data();
+  for (size_t index = 0; index < lists.size() + kPrefetchListCount; ++index) {
+    if (index < lists.size()) {
+#pragma GCC unroll 4
+      for (size_t block = 0; block < kBlockCount; ++block) {
+        prefetch_block<kStage>(cluster, lists[index].block + block);
+      }
+    }
+    if (index >= kPrefetchListCount) {
+      const auto [block, begin, count] = lists[index - kPrefetchListCount];
+      BlockRegisters<kStage, kBlockCount>(cluster, block).compute_row_masks(panels, {query_offsets + begin, count}, row_masks);
+      row_masks += count * kBlockCount;
+    }
+  }
+  workspace.block_pair_counts[kStage] += row_masks - workspace.row_masks.data();
+}
+
+// Makes the next stage's lists from the row masks of this one: one per block that any query still needs.
+template <size_t kStage, size_t kBlockCount>
+[[DRIFTLESS_KERNEL, gnu::noinline]] std::span<const QueryList> shorten_lists(std::span<const QueryList> lists,
+                                                                            FilterWorkspace& workspace) {
+  const uint32_t* const input = workspace.query_offsets[kStage].data();
+  const uint16_t* row_masks = workspace.row_masks.data();
+  uint32_t* const output = workspace.query_offsets[kStage + 1].data();
+  QueryList* const output_lists = workspace.lists[kStage + 1].data();
   size_t list_count = 0;
-  for (size_t index = 0; index < tile_lists.size(); ++index) {
-    const auto [first_block, begin, count] = tile_lists[index];
-    const size_t upcoming_block = tile_lists[std::min(index + kPrefetchTileCount, tile_lists.size() - 1)].block;
-    const BlockRegisters<0, kTileBlockCount> registers(cluster, first_block);
-    uint32_t* outputs[kTileBlockCount];
-#pragma GCC unroll 4
-    for (size_t block = 0; block < kTileBlockCount; ++block) {
-      prefetch_block<0>(cluster, upcoming_block + block);
-      outputs[block] = query_offsets + output_begin + block * count;
-    }
-    for (const uint32_t query_offset : std::span(query_offsets + begin, count)) {
-      uint32_t row_masks[kTileBlockCount];
-      registers.compute_row_masks(panels + query_offset, row_masks);
-#pragma GCC unroll 4
-      for (size_t block = 0; block < kTileBlockCount; ++block) {
-        *outputs[block] = query_offset;
-        outputs[block] += row_masks[block] != 0 ? 1 : 0;
+  uint32_t end = 0;
+  for (const auto [first_block, begin, count] : lists) {
+    for (uint32_t block = first_block; block < first_block + kBlockCount; ++block, row_masks += count) {
+      const uint32_t output_begin = end;
+      for (uint32_t index = 0; index < count; index += kWidth) {
+        Ints offsets;
+        std::memcpy(&offsets, input + begin + index, sizeof(offsets));
+        const uint32_t valid_lanes = (uint32_t{1} << std::min<uint32_t>(count - index, kWidth)) - 1;
+        end += store_selected(offsets, compare_at_most(Ints{} + 1, load_unsigned_shorts(row_masks + index)) & valid_lanes, output + end);
       }
+      output_lists[list_count] = {block, output_begin, end - output_begin};
+      list_count += end != output_begin ? 1 : 0;
     }
-#pragma GCC unroll 4
-    for (uint32_t block = 0; block < kTileBlockCount; ++block, output_begin += count) {
-      const auto kept_count = static_cast<uint32_t>(outputs[block] - query_offsets - output_begin);
-      block_lists[list_count] = {first_block + block, output_begin, kept_count};
-      list_count += kept_count != 0 ? 1 : 0;
-      // Without a branch: a block that no query needs is replaced by one that is cached already.
-      prefetch_block<1>(cluster, kept_count != 0 ? first_block + block : 0);
-    }
-    workspace.block_pair_counts[0] += count * kTileBlockCount;
   }
-  return list_count;
+  return {output_lists, list_count};
 }
 
-// Shortens the first list_count block lists in place, by this stage and all later ones.
-template <size_t kStage>
-[[DRIFTLESS_KERNEL, gnu::noinline]] size_t run_later_stages(const ClusterSketches& cluster, const char* panels,
-                                                            size_t list_count, FilterWorkspace& workspace) {
-  constexpr bool kIsLast = kStage + 1 == kStageCount;
-  uint32_t* const query_offsets = workspace.query_offsets.data();
-  uint16_t* const row_masks = workspace.row_masks.data();
-  QueryList* const lists = workspace.block_lists.data();
-  size_t kept_list_count = 0;
-  for (size_t index = 0; index < list_count; ++index) {
-    const auto [block, begin, count] = lists[index];
-    const BlockRegisters<kStage, 1> registers(cluster, block);
-    size_t end = begin;
-    for (const uint32_t query_offset : std::span(query_offsets + begin, count)) {
-      uint32_t row_mask = 0;
-      registers.compute_row_masks(panels + query_offset, &row_mask);
-      query_offsets[end] = query_offset;
-      if constexpr (kIsLast) {
-        row_masks[end] = row_mask;
-      }
-      end += row_mask != 0 ? 1 : 0;
-    }
-    lists[kept_list_count] = {block, begin, static_cast<uint32_t>(end - begin)};
-    kept_list_count += end != begin ? 1 : 0;
-    if constexpr (!kIsLast) {
-      prefetch_block<kStage + 1>(cluster, end != begin ? block : 0);
-    }
-    workspace.block_pair_counts[kStage] += count;
-  }
-  if constexpr (kIsLast) {
-    return kept_list_count;
-  } else {
-    return run_later_stages<kStage + 1>(cluster, panels, kept_list_count, workspace);
-  }
-}
-
-[[DRIFTLESS_KERNEL]] void append_candidates(size_t row_count, size_t list_count, FilterWorkspace& workspace) {
-  for (const auto [block, begin, count] : std::span(workspace.block_lists.data(), list_count)) {
-    for (size_t index = begin; index < begin + count; ++index) {
-      const size_t offset = workspace.query_offsets[index];
-      const size_t query = offset / sizeof(SketchPanel) * kLaneCount + offset % sizeof(SketchPanel) / sizeof(int32_t);
-      for (uint32_t mask = workspace.row_masks[index]; mask != 0; mask &= mask - 1) {
-        if (const size_t row = block * kLaneCount + std::countr_zero(mask); row < row_count) {
-          workspace.candidates.push_back({static_cast<uint32_t>(row), static_cast<uint32_t>(query)});
+[[DRIFTLESS_KERNEL, gnu::noinline]] void append_candidates(std::span<const QueryList> lists, size_t row_count,
+                                                           FilterWorkspace& workspace) {
+  const uint16_t* row_masks = workspace.row_masks.data();
+  for (const auto [block, begin, count] : lists) {
+    for (uint32_t first = 0; first < count; first += kWidth) {
+      uint32_t lanes = compare_at_most(Ints{} + 1, load_unsigned_shorts(row_masks + first));
+      for (lanes &= (uint32_t{1} << std::min<uint32_t>(count - first, kWidth)) - 1; lanes != 0; lanes &= lanes - 1) {
+        const size_t index = first + std::countr_zero(lanes);
+        const size_t offset = workspace.query_offsets[kLastStage][begin + index];
+        const size_t query = offset / sizeof(SketchPanel) * kLaneCount + offset % sizeof(SketchPanel) / sizeof(int32_t);
+        for (uint32_t mask = row_masks[index]; mask != 0; mask &= mask - 1) {
+          if (const size_t row = block * kLaneCount + std::countr_zero(mask); row < row_count) {
+            workspace.candidates.push_back({static_cast<uint32_t>(row), static_cast<uint32_t>(query)});
+          }
         }
       }
     }
+    row_masks += count;
+  }
+}
+
+template <size_t kStage>
+[[DRIFTLESS_KERNEL]] void run_stages(const ClusterSketches& cluster, const char* panels,
+                                     std::span<const QueryList> lists, FilterWorkspace& workspace) {
+  constexpr size_t kBlockCount = kStage == 0 ? kTileBlockCount : 1;
+  run_stage<kStage, kBlockCount>(cluster, panels, lists, workspace);
+  if constexpr (kStage == kLastStage) {
+    append_candidates(lists, cluster.row_count, workspace);
+  } else {
+    run_stages<kStage + 1>(cluster, panels, shorten_lists<kStage, kBlockCount>(lists, workspace), workspace);
   }
 }
 
 [[DRIFTLESS_KERNEL]] void filter_cluster(const ClusterSketches& cluster, std::span<SketchPanel> panels,
                                          const Lanes<int32_t>* max_distances, FilterWorkspace& workspace) {
-  const size_t capacity = (kChunkTileCount * (1 + kTileBlockCount) * panels.size() + 1) * kLaneCount;
-  if (workspace.query_offsets.size() < capacity) {
-    workspace.query_offsets.resize(capacity);
+  constexpr size_t kChunkBlockCount = kChunkTileCount * kTileBlockCount;
+  if (const size_t capacity = (kChunkBlockCount * panels.size() + 1) * kLaneCount; workspace.row_masks.size() < capacity) {
     workspace.row_masks.resize(capacity);
-    workspace.tile_lists.resize(kChunkTileCount);
-    workspace.block_lists.resize(kChunkTileCount * kTileBlockCount);
+    workspace.query_offsets.fill(std::vector<uint32_t>(capacity));
+    workspace.lists.fill(std::vector<QueryList>(kChunkBlockCount));
   }
   workspace.candidates.clear();
   for (size_t panel = 0; panel < panels.size(); ++panel) {
@@ -237,21 +257,16 @@ template <size_t kStage>
   const auto* panel_bytes = reinterpret_cast<const char*>(panels.data());
   const size_t tile_count = get_tile_count(cluster.row_count);
   for (size_t first_tile = 0; first_tile < tile_count; first_tile += kChunkTileCount) {
+    QueryList* const lists = workspace.lists[0].data();
     size_t list_count = 0;
     uint32_t end = 0;
     for (size_t tile = first_tile; tile < std::min(tile_count, first_tile + kChunkTileCount); ++tile) {
-      const auto count = static_cast<uint32_t>(filter_box(cluster.boxes[tile], panels, &workspace.query_offsets[end]));
-      workspace.tile_lists[list_count] = {static_cast<uint32_t>(tile * kTileBlockCount), end, count};
-      if (list_count < kPrefetchTileCount && count != 0) {
-        for (size_t block = 0; block < kTileBlockCount; ++block) {
-          prefetch_block<0>(cluster, tile * kTileBlockCount + block);
-        }
-      }
+      const auto count = static_cast<uint32_t>(filter_box(cluster.boxes[tile], panels, &workspace.query_offsets[0][end]));
+      lists[list_count] = {static_cast<uint32_t>(tile * kTileBlockCount), end, count};
       list_count += count != 0 ? 1 : 0;
       end += count;
     }
-    list_count = run_first_stage(cluster, panel_bytes, {workspace.tile_lists.data(), list_count}, end, workspace);
-    append_candidates(cluster.row_count, run_later_stages<1>(cluster, panel_bytes, list_count, workspace), workspace);
+    run_stages<0>(cluster, panel_bytes, {lists, list_count}, workspace);
   }
 }
 

@@ -23,6 +23,10 @@ Ints add_products(Ints sums, Ints unsigned_bytes, Ints signed_bytes) {
          (Ints(UnsignedInts(odd) << 16) >> 16) + (odd >> 16);
 }
 
+[[maybe_unused]] Ints add_broadcast_products(Ints sums, Ints unsigned_bytes, const int32_t& signed_bytes) {
+  return add_products(sums, unsigned_bytes, broadcast(&signed_bytes));
+}
+
 uint32_t compare_at_most(Ints left, Ints right) {
   const Ints bits = (left <= right) & Ints{1, 2, 4, 8};
   return bits[0] | bits[1] | bits[2] | bits[3];

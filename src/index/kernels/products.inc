@@ -1,7 +1,7 @@
 // The kernels that multiply whole codes. See vectors.inc.
 
 [[DRIFTLESS_KERNEL]] void compute_distances(std::span<const CodePair> pairs, int32_t* distances) {
-  constexpr size_t kPrefetchPairCount = 24;
+  constexpr size_t kPrefetchPairCount = 48;
   for (size_t index = 0; index < pairs.size() + kPrefetchPairCount; ++index) {
     if (index < pairs.size()) {
       prefetch(&pairs[index].row->components.front());
@@ -85,7 +85,7 @@
   // where kMinResidualShare (cluster_axes.cpp) keeps it below 1e-4.
   constexpr float kArithmeticError = 2e-4F;
 
-  std::array<Lanes<int32_t>, kSketchBytes> products;
+  std::array<Lanes<int32_t>, kAxisCount> products;
   multiply_rows(axes.directions, panel, products.data());
   for (size_t part = 0; part < kPartCount; ++part) {
     const Floats squared_norms =
@@ -95,24 +95,30 @@
     Floats squared_errors = {};
     Ints self_products = {};  // Of the biased and the signed bytes.
     Ints bias_products = {};
+    Ints packed_squares = {};
 #pragma GCC unroll 8
     for (size_t stage = 0; stage < kStageCount; ++stage) {
       const size_t end_group = kStageGroupCounts[stage];
-#pragma GCC unroll 16
+#pragma GCC unroll 32
       for (size_t group = get_first_group(stage); group < end_group; ++group) {
         UnsignedInts bytes = {};
         Floats group_squares = {};
         Floats group_errors = {};
 #pragma GCC unroll 4
         for (size_t byte = group * kGroupSize; byte < (group + 1) * kGroupSize; ++byte) {
-          if (byte != get_residual_byte(stage)) {
-            const Floats values = __builtin_convertvector(load(products[byte], part), Floats) * axes.scales[byte];
+          if (byte != get_residual_byte(stage) && byte != kPackingErrorByte) {
+const size_t axis = byte - stage;
+            const Floats values = __builtin_convertvector(load(products[axis], part), Floats) * axes.scales[axis];
             group_squares += values * values;
             bytes |= round_to_bytes(byte == 0 ? values - kShift : values, group_errors) << (byte % kGroupSize * 8);
           }
         }
         squared_residuals -= group_squares;
         squared_errors += group_errors;
+        if (group >= kFirstPackedGroup && group < kFirstPackedGroup + kPackedGroupCount) {
+          const auto magnitudes = Ints(select_maximum(Bytes(bytes), -Bytes(bytes)));
+          packed_squares = add_products(packed_squares, magnitudes, magnitudes);
+        }
         store(bytes, sketches.groups[group], part);
         self_products = add_products(self_products, Ints(bytes) ^ kBiasBits, Ints(bytes));
         bias_products = add_products(bias_products, Ints{} + kBiasBits, Ints(bytes));
@@ -130,5 +136,13 @@
       store(stage_products + stage_bias, sketches.offsets[stage], part);
       store(compute_square_roots(stage_errors) + arithmetic_errors, sketches.errors[stage], part);
     }
+
+    // If the norm does not fit a byte, as only for codes far beyond unit length, an error larger than any
+    // sketch distance keeps the last stage from ruling anything out.
+    const Floats packed_norms = compute_square_roots(__builtin_convertvector(packed_squares, Floats));
+    const Ints halves = __builtin_convertvector(packed_norms * 0.5F + 1.001F, Ints);
+    const Ints error_bytes = select_minimum(halves, Ints{} + 127) << (kPackingErrorByte % kGroupSize * 8);
+    store(load(sketches.groups.back(), part) | error_bytes, sketches.groups.back(), part);
+    store(halves > 127 ? Floats{} + 1e4F : load(sketches.errors.back(), part), sketches.errors.back(), part);
   }
 }

@@ -6,7 +6,6 @@
 namespace driftless {
 namespace {
 
-constexpr size_t kAxisCount = kSketchBytes - kStageCount;
 constexpr size_t kMaxSampleCount = 4096;
 // The axes are shrunk so that this share of any code's squared norm is left for the residual. That bounds the
 // float32 error of the residual's square root.
@@ -68,15 +67,11 @@ ClusterAxes fit_cluster_axes(std::span<const Code> codes, const Kernels& kernels
   const double scale = kSketchScale * std::sqrt((1 - kMinResidualShare) / max_stretch);
 
   ClusterAxes axes{};
-  axes.directions.fill(add_bias({}));
-  Eigen::Index axis = 0;
-  for (size_t stage = 0; stage < kStageCount; ++stage) {
-    for (size_t byte = get_first_group(stage) * kGroupSize; byte < get_residual_byte(stage); ++byte, ++axis) {
-      Code direction;
-      Eigen::Map<CodeVector>(direction.data()) = rounded.col(axis).cast<int8_t>();
-      axes.directions[byte] = add_bias(direction);
-      axes.scales[byte] = static_cast<float>(scale / rounded.col(axis).norm());
-    }
+  for (Eigen::Index axis = 0; axis < rounded.cols(); ++axis) {
+    Code direction;
+    Eigen::Map<CodeVector>(direction.data()) = rounded.col(axis).cast<int8_t>();
+    axes.directions[axis] = add_bias(direction);
+    axes.scales[axis] = static_cast<float>(scale / rounded.col(axis).norm());
   }
   return axes;
 }

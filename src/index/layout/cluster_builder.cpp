@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "index/layout/cluster_axes.h"
+#include "index/layout/sketch_packing.h"
 
 namespace driftless {
 namespace {
@@ -15,7 +16,8 @@ constexpr size_t kMinDuplicateCount = 8;
 constexpr size_t kSplitByteCount = kBoxGroupCount * kGroupSize;
 
 struct SketchedRow {
-  std::array<int8_t, kSketchBytes> bytes;
+  SketchBytes bytes;
+  StoredGroups stored_groups;
   std::array<uint16_t, kStageCount> squared_norms;
   LayoutEntry entry;
 };
@@ -81,6 +83,13 @@ std::vector<SketchedRow> sketch_rows(std::span<const Code> codes, std::span<cons
           std::max(cluster.sketches.max_errors[stage], panel.errors[stage][lane]);
     }
   }
+  std::vector<SketchBytes> sketches(rows.size());
+  std::ranges::transform(rows, sketches.begin(), &SketchedRow::bytes);
+  const PackedSketches packed = pack_sketches(sketches);
+  cluster.sketches.packings = packed.packings;
+  for (size_t index = 0; index < rows.size(); ++index) {
+    rows[index].stored_groups = packed.rows[index];
+  }
   return rows;
 }
 
@@ -101,6 +110,10 @@ void order_rows(std::span<const SketchedRow*> rows) {
   for (size_t byte = 0; byte < kSplitByteCount; ++byte) {
     variances[byte] -= sums[byte] * sums[byte] / static_cast<float>(rows.size());
   }
+  // Queries differ from a cluster's rows mostly in the first coordinate and the residual norm, so narrow
+  // ranges of those rule out more.
+  variances.front() *= 4;
+  variances.back() *= 10;
   const size_t widest = std::ranges::max_element(variances) - variances.begin();
   const size_t unit = rows.size() > kTileRowCount ? kTileRowCount : kLaneCount;
   const size_t middle = (rows.size() + unit) / (2 * unit) * unit;
@@ -138,16 +151,15 @@ void store_rows(std::span<const SketchedRow* const> rows, const ClusterSlot& slo
   cluster.entries = entries;
 
   for (size_t stage = 0; stage < kStageCount; ++stage) {
-    const size_t group_count = get_added_group_count(stage);
+    const size_t group_count = get_stored_group_count(stage);
     Lanes<int32_t>* groups = &storage.groups[stage][slot.first_tile * kTileBlockCount * group_count];
     BlockNorms* norms = &storage.squared_norms[stage][slot.first_tile * kTileBlockCount];
     for (size_t index = 0; index < rows.size(); ++index) {
       const size_t block = index / kLaneCount;
       norms[block][index % kLaneCount] = rows[index]->squared_norms[stage];
       for (size_t group = 0; group < group_count; ++group) {
-        int32_t& bytes = groups[block * group_count + group][index % kLaneCount];
-        std::memcpy(&bytes, &rows[index]->bytes[(get_first_group(stage) + group) * kGroupSize], kGroupSize);
-        bytes ^= kBiasBits;
+        groups[block * group_count + group][index % kLaneCount] =
+            rows[index]->stored_groups[get_first_group(stage) + group];
       }
     }
     cluster.sketches.groups[stage] = groups;

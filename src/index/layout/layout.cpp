@@ -8,7 +8,7 @@ SketchStorage::SketchStorage(size_t cluster_count, size_t tile_count)
       entries(tile_count * kTileRowCount, PageSize::kHuge) {
   const size_t block_count = tile_count * kTileBlockCount;
   for (size_t stage = 0; stage < kStageCount; ++stage) {
-    groups.emplace_back(block_count * get_added_group_count(stage), PageSize::kHuge);
+    groups.emplace_back(block_count * get_stored_group_count(stage), PageSize::kHuge);
     squared_norms.emplace_back(block_count, PageSize::kHuge);
   }
 }

@@ -51,6 +51,9 @@ std::optional<PositionRange> plan_layout(std::span<const SegmentView> segments,
   if (positions.end <= positions.begin) {
     return std::nullopt;
   }
+  if (estimate_live_rows(segments, {0, positions.end}) < static_cast<double>(options.min_pruned_row_count)) {
+    return std::nullopt;
+  }
   double row_count = estimate_live_rows(segments, positions);
   const auto max_row_count = static_cast<double>(options.max_layout_row_count);
   if (row_count < static_cast<double>(options.min_layout_row_count)) {

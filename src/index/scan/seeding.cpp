@@ -94,7 +94,7 @@ ClusterSketches select_tile(ClusterSketches sketches, size_t tile) {
   sketches.row_count = std::min(kTileRowCount, sketches.row_count - tile * kTileRowCount);
   sketches.boxes += tile;
   for (size_t stage = 0; stage < kStageCount; ++stage) {
-    sketches.groups[stage] += tile * kTileBlockCount * get_added_group_count(stage);
+    sketches.groups[stage] += tile * kTileBlockCount * get_stored_group_count(stage);
     sketches.squared_norms[stage] += tile * kTileBlockCount;
   }
   return sketches;

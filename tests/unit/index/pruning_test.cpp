@@ -65,6 +65,7 @@ class CodeGenerator {
 
 ShardIndexOptions make_options(InstructionSet instruction_set) {
   return {.segment_capacity = 256,
+          .min_pruned_row_count = 0,
           .min_layout_row_count = 40,
           .max_layout_row_count = 1000,
           .cluster_row_count = 350,
@@ -168,7 +169,7 @@ TEST_P(PruningTest, keeps_a_row_at_exactly_the_maximum_distance) {
 
 TEST(LayoutTest, rules_out_most_rows_of_clustered_data) {
   CodeGenerator generator(Distribution::kClustered, 1);
-  MirroredIndex mirrored({.defers_layouts_during_load = false});
+  MirroredIndex mirrored({.min_pruned_row_count = 0, .defers_layouts_during_load = false});
   for (int row = 0; row < 10'000; ++row) {
     mirrored.put(std::to_string(row), generator.generate_code(), fmt::format(R"({{"half":{}}})", row % 2));
   }
@@ -188,7 +189,7 @@ TEST(LayoutTest, rules_out_most_rows_of_clustered_data) {
 
 TEST(LayoutTest, scans_exhaustively_where_bounds_fail) {
   CodeGenerator generator(Distribution::kIsotropic, 1);
-  MirroredIndex mirrored({.defers_layouts_during_load = false});
+  MirroredIndex mirrored({.min_pruned_row_count = 0, .defers_layouts_during_load = false});
   for (int row = 0; row < 5000; ++row) {
     mirrored.put(std::to_string(row), generator.generate_code());
   }
@@ -203,7 +204,7 @@ TEST(LayoutTest, scans_exhaustively_where_bounds_fail) {
 }
 
 TEST(LayoutTest, is_built_once_a_load_has_ended) {
-  MirroredIndex mirrored({.min_layout_row_count = 100});
+  MirroredIndex mirrored({.min_pruned_row_count = 0, .min_layout_row_count = 100});
   std::mt19937_64 random(1);
   for (int row = 0; row < 500; ++row) {
     mirrored.put(std::to_string(row), generate_uniform_code(random));

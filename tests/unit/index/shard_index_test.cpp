@@ -135,6 +135,7 @@ TEST(ShardIndexTest, concurrent_edits_never_hide_or_duplicate_a_row) {
   constexpr size_t kRowCount = 300;
   std::mt19937_64 random(3);
   MirroredIndex mirrored({.segment_capacity = 64,
+                          .min_pruned_row_count = 0,
                           .min_layout_row_count = 20,
                           .cluster_row_count = 100,
                           .defers_layouts_during_load = false});
