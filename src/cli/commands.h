@@ -20,6 +20,8 @@ void add_cluster_commands(CLI::App& app);
 void add_node_command(CLI::App& app);
 void add_gateway_command(CLI::App& app);
 void add_controller_command(CLI::App& app);
+void add_space_commands(CLI::App& app);
+void add_nodes_commands(CLI::App& app);
 void add_load_command(CLI::App& app);
 void add_backup_command(CLI::App& app);
 void add_restore_command(CLI::App& app);

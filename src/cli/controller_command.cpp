@@ -67,6 +67,9 @@ void add_controller_command(CLI::App& app) {
   add_duration_option<std::chrono::milliseconds>(
       command, "--failure-timeout-ms", options.coordinator.failure_timeout,
       "Time without a heartbeat after which a process is dead", 500);
+  add_duration_option<std::chrono::seconds>(
+      command, "--rebuild-timeout-seconds", options.coordinator.rebuild_timeout,
+      "Time after which a dead node's replicas are rebuilt on other nodes", 1);
   command.add_option("--repair-limit", options.coordinator.repair_limit,
                      "Replicas that may repair at once (default: 5% of all, and at least 4)");
   command.callback([arguments] { exit_on_error(run_controller(*arguments)); });

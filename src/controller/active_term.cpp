@@ -2,7 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/metrics.h"
 #include "common/thread_pool.h"
+#include "controller/controller_metrics.h"
 #include "controller/state_report.h"
 #include "metadata/cluster_identity.h"
 
@@ -14,7 +16,8 @@ using namespace std::chrono_literals;
 constexpr Duration kRoundTimeout = 200ms;
 // Rounds are spaced so that requests for the state cause at most 2,000 heartbeats a second.
 constexpr Duration kRoundIntervalPerMember = 500us;
-constexpr size_t kMaxStateRequestCount = 1000;
+constexpr Duration kMetricsInterval = 500ms;
+constexpr size_t kMaxWaitingRequestCount = 1000;
 
 tl::unexpected<Error> make_inactive_error() {
   return make_error(ErrorCode::kNotPrimary, "the controller is taking over or stepping down");
@@ -33,6 +36,10 @@ ActiveTerm::ActiveTerm(const ControllerOptions& options, const proto::ModelRefer
     }
     const std::lock_guard lock(mutex_);
     coordinator_.reset();
+    publish_cluster_metrics(nullptr);
+    for (QueuedCommand& command : std::exchange(commands_, {})) {
+      command.respond(make_inactive_error());
+    }
     for (StateResponders* responders : {&round_responders_, &next_round_responders_}) {
       for (auto& respond : std::exchange(*responders, {})) {
         respond(make_inactive_error());
@@ -74,6 +81,8 @@ Status ActiveTerm::load_records() {
                format_space_id(SpaceId{cluster.spaces().active().space()}));
   const std::lock_guard lock(mutex_);
   coordinator_.emplace(options_.coordinator, hash_bytes(generate_random_bytes(16)) | 1, *records);
+  has_loaded_records_ = true;
+  get_counter("controller_terms_total", "Terms that this controller has begun").Increment();
   return {};
 }
 
@@ -90,19 +99,80 @@ Result<proto::StoredRecord> ActiveTerm::create_cluster() {
 
 Status ActiveTerm::commit_decisions() {
   std::unique_lock lock(mutex_);
+  const auto can_run_command = [this] { return !commands_.empty() && coordinator_->is_accepting_commands(); };
   while (!is_stopping_) {
-    const Decision decision = coordinator_->plan_decision();
-    handle_coordinator_change();
-    if (decision.get_record_count() == 0) {
-      work_available_.wait(lock, [this] { return is_stopping_ || coordinator_->has_unplanned_changes(); });
-      continue;
+    DRIFTLESS_RETURN_IF_ERROR(commit_decision(coordinator_->plan_decision(), lock));
+    if (can_run_command()) {
+      DRIFTLESS_RETURN_IF_ERROR(run_next_command(lock));
     }
-    lock.unlock();
-    DRIFTLESS_RETURN_IF_ERROR(store_.commit(decision));
-    lock.lock();
-    coordinator_->apply_decision(decision);
+    compact_history(lock);
+    work_available_.wait(
+        lock, [&] { return is_stopping_ || coordinator_->has_unplanned_changes() || can_run_command(); });
   }
   return {};
+}
+
+Status ActiveTerm::commit_decision(const Decision& decision, std::unique_lock<std::mutex>& lock) {
+  if (decision.get_record_count() > 0) {
+    lock.unlock();
+    const Status status = store_.commit(decision);
+    lock.lock();
+    DRIFTLESS_RETURN_IF_ERROR(status);
+    coordinator_->apply_decision(decision);
+  }
+  handle_coordinator_change();
+  return {};
+}
+
+Status ActiveTerm::run_next_command(std::unique_lock<std::mutex>& lock) {
+  QueuedCommand command = std::move(commands_.front());
+  commands_.pop_front();
+  const Result<Decision> decision = command.plan(coordinator_->get_model());
+  if (!decision) {
+    command.respond(tl::unexpected(decision.error()));
+    return {};
+  }
+  if (Status status = commit_decision(*decision, lock); !status) {
+    command.respond(
+        make_error(ErrorCode::kUnavailable, "the outcome is unknown: {}", status.error().message));
+    return status;
+  }
+  proto::CommandResponse response;
+  *response.mutable_spaces() = coordinator_->get_model().cluster.spaces();
+  command.respond(response);
+  return {};
+}
+
+void ActiveTerm::compact_history(std::unique_lock<std::mutex>& lock) {
+  if (Clock::now() < next_compaction_time_) {
+    return;
+  }
+  next_compaction_time_ = Clock::now() + options_.compaction_interval;
+  lock.unlock();
+  if (const Status status = store_.compact_history(); !status) {
+    spdlog::warn("cannot compact etcd's history: {}", status.error().message);
+  }
+  lock.lock();
+}
+
+void ActiveTerm::submit_command(Command command, Responder<proto::CommandResponse> respond) {
+  const std::lock_guard lock(mutex_);
+  if (!coordinator_) {
+    respond(make_inactive_error());
+  } else if (commands_.size() >= kMaxWaitingRequestCount) {
+    respond(make_error(ErrorCode::kOverloaded, "{} commands are waiting", kMaxWaitingRequestCount));
+  } else {
+    commands_.push_back({std::move(command), std::move(respond)});
+    work_available_.notify_one();
+  }
+}
+
+Result<proto::IncidentListResponse> ActiveTerm::list_incidents(const proto::IncidentListRequest& request) {
+  const std::lock_guard lock(mutex_);
+  if (!coordinator_) {
+    return make_inactive_error();
+  }
+  return coordinator_->get_incidents().list_incidents(request);
 }
 
 Result<proto::HeartbeatResponse> ActiveTerm::handle_heartbeat(const proto::HeartbeatRequest& request) {
@@ -110,6 +180,9 @@ Result<proto::HeartbeatResponse> ActiveTerm::handle_heartbeat(const proto::Heart
   if (!coordinator_) {
     return make_inactive_error();
   }
+  static prometheus::Counter& heartbeat_counter =
+      get_counter("controller_heartbeats_total", "Heartbeats handled");
+  heartbeat_counter.Increment();
   auto response = coordinator_->handle_heartbeat(request);
   handle_coordinator_change();
   return response;
@@ -119,9 +192,9 @@ void ActiveTerm::request_cluster_state(Responder<proto::ClusterStateResponse> re
   const std::lock_guard lock(mutex_);
   if (!coordinator_ || coordinator_->is_warming_up()) {
     respond(make_inactive_error());
-  } else if (next_round_responders_.size() >= kMaxStateRequestCount) {
+  } else if (next_round_responders_.size() >= kMaxWaitingRequestCount) {
     respond(make_error(ErrorCode::kOverloaded, "{} requests for the cluster state are waiting",
-                       kMaxStateRequestCount));
+                       kMaxWaitingRequestCount));
   } else {
     next_round_responders_.push_back(std::move(respond));
     handle_coordinator_change();
@@ -130,9 +203,14 @@ void ActiveTerm::request_cluster_state(Responder<proto::ClusterStateResponse> re
 
 void ActiveTerm::advance_time(Duration elapsed) {
   const std::lock_guard lock(mutex_);
-  if (coordinator_) {
-    coordinator_->advance_time(elapsed);
-    handle_coordinator_change();
+  if (!coordinator_) {
+    return;
+  }
+  coordinator_->advance_time(elapsed, std::chrono::system_clock::now().time_since_epoch() / 1ms);
+  handle_coordinator_change();
+  if (Clock::now() >= next_metrics_time_ && !coordinator_->is_warming_up()) {
+    next_metrics_time_ = Clock::now() + kMetricsInterval;
+    publish_cluster_metrics(&coordinator_->get_model());
   }
 }
 

@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <condition_variable>
+#include <deque>
 #include <mutex>
 #include <optional>
 #include <thread>
@@ -11,10 +12,14 @@
 #include "controller/controller_options.h"
 #include "controller/coordinator.h"
 #include "controller/record_store.h"
+#include "proto/admin.pb.h"
 #include "rpc/client.h"
 #include "rpc/server.h"
 
 namespace driftless {
+
+// Turns an operator's request into a decision, which may be empty, or refuses it.
+using Command = Callback<Result<Decision>(const ClusterModel&)>;
 
 // Thread-safe. Its own thread loads the records and then commits one decision at a time. Until the records
 // are loaded, and after a failure, requests are refused with kNotPrimary.
@@ -30,11 +35,19 @@ class ActiveTerm {
   // Responds after the members have sent fresh reports, or after 200 ms with the reports at hand.
   void request_cluster_state(Responder<proto::ClusterStateResponse> respond);
 
+  // Plans the command between two other decisions, and responds once it has committed. After kUnavailable
+  // it may have committed or not.
+  void submit_command(Command command, Responder<proto::CommandResponse> respond);
+
+  [[nodiscard]] Result<proto::IncidentListResponse> list_incidents(const proto::IncidentListRequest& request);
+
   // Call it periodically on the thread that handles heartbeats. See Coordinator::advance_time.
   void advance_time(Duration elapsed);
 
   // Whether etcd has failed or refused a transaction, which ends the term.
   bool has_failed() const { return has_failed_; }
+  // Whether the records were readable, and of this controller's cluster.
+  bool has_loaded_records() const { return has_loaded_records_; }
 
   // Waits for the transaction in progress.
   void stop();
@@ -42,9 +55,19 @@ class ActiveTerm {
  private:
   using StateResponders = std::vector<Responder<proto::ClusterStateResponse>>;
 
+  struct QueuedCommand {
+    Command plan;
+    Responder<proto::CommandResponse> respond;
+  };
+
   Status load_records();
   Result<proto::StoredRecord> create_cluster();
   Status commit_decisions();
+
+  // These require mutex_, and release it while they wait for etcd.
+  Status commit_decision(const Decision& decision, std::unique_lock<std::mutex>& lock);
+  Status run_next_command(std::unique_lock<std::mutex>& lock);
+  void compact_history(std::unique_lock<std::mutex>& lock);
 
   // These require mutex_.
   void handle_coordinator_change();
@@ -55,6 +78,7 @@ class ActiveTerm {
   RpcClient& rpc_;
   RecordStore store_;  // Used by thread_ only.
   std::atomic<bool> has_failed_ = false;
+  std::atomic<bool> has_loaded_records_ = false;
 
   std::mutex mutex_;
   std::condition_variable work_available_;
@@ -63,6 +87,9 @@ class ActiveTerm {
   StateResponders round_responders_;       // Wait for the round in progress.
   StateResponders next_round_responders_;  // Arrived after it started.
   TimePoint round_start_time_;
+  std::deque<QueuedCommand> commands_;
+  TimePoint next_metrics_time_;
+  TimePoint next_compaction_time_;
 
   std::thread thread_;
 };

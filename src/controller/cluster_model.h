@@ -63,6 +63,10 @@ struct ClusterModel {
   // The time for which this term has been able to receive heartbeats. It stands still while the controller
   // is paused or starved, so that such a controller declares no member dead.
   Duration observed_time{};
+  uint64_t unix_time_ms = 0;
+  // Of the last change of the spaces, or of the start of the term.
+  ViewVersion settings_version = 0;
+  Duration settings_change_time{};
 
   // Returns null unless the node is alive and runs a replica of the shard.
   const proto::ReplicaStatus* find_replica(std::string_view node, uint32_t shard) const;

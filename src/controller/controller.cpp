@@ -6,9 +6,11 @@
 #include <stop_token>
 
 #include "common/thread_pool.h"
-#include "controller/active_term.h"
+#include "controller/admin_service.h"
+#include "controller/controller_metrics.h"
 #include "controller/election.h"
 #include "controller/key_store.h"
+#include "controller/takeover_monitor.h"
 #include "drift/drift_service.h"
 #include "embedding/model_builder.h"
 #include "metadata/control_client.h"
@@ -22,6 +24,8 @@ constexpr Duration kTickInterval = 20ms;
 // Of a longer gap between ticks only this much counts, since the loop has not handled heartbeats either.
 constexpr Duration kMaxObservedTickInterval = 100ms;
 constexpr Duration kCampaignInterval = 100ms;
+// Lets a controller that can read the records take over, and keeps a misconfigured one from filling etcd.
+constexpr Duration kFailedLoadDelay = 2s;
 constexpr Duration kRenewalInterval = 300ms;
 // Longer than the lease. A controller that is cut off from etcd then makes the members look for another.
 constexpr Duration kRenewalTimeout = 3s;
@@ -44,6 +48,7 @@ class Controller::State {
     election_thread_ = {};
     control_.stop();
     loop_.stop();
+    bundle_worker_.stop();
     drift_.stop();
     key_store_.reset();
     etcd_loop_.stop();
@@ -60,6 +65,7 @@ class Controller::State {
     DRIFTLESS_RETURN_IF_ERROR(model);
     initial_model_ = *model;
 
+    publish_cluster_metrics(nullptr);
     register_methods();
     const auto bound_address = server_.listen(options_.listen_address);
     DRIFTLESS_RETURN_IF_ERROR(bound_address);
@@ -82,18 +88,24 @@ class Controller::State {
   void register_methods() {
     drift_.register_methods(server_);
     control_.register_methods(server_);
+    register_admin_methods(
+        server_, [this] { return find_term(); }, drift_, bundle_worker_);
     server_.register_method<proto::HeartbeatRequest, proto::HeartbeatResponse>(
         [this](auto request, auto respond) {
-          respond(find_term().and_then([&](const auto& term) { return term->handle_heartbeat(request); }));
-        });
-    server_.register_method<proto::ClusterStateRequest, proto::ClusterStateResponse>(
-        [this](auto /*request*/, auto respond) {
-          if (const auto term = find_term()) {
-            (*term)->request_cluster_state(std::move(respond));
-          } else {
-            respond(tl::unexpected(term.error()));
+          const auto term = find_term();
+          if (!term && request.member().role() == proto::ROLE_NODE) {
+            takeover_monitor_.record_refused_heartbeat(request.member().name(), Clock::now());
           }
+          respond(term.and_then([&](const auto& active) { return active->handle_heartbeat(request); }));
         });
+  }
+
+  bool is_leader_cut_off() const {
+    const ClusterViewPointer view = control_.get_view();
+    const auto is_node = [](const auto& entry) { return entry.second.role() == proto::ROLE_NODE; };
+    const size_t node_count =
+        view ? std::ranges::count_if(view->members, is_node) : options_.coordinator.initial_node_count;
+    return takeover_monitor_.should_take_over(node_count, Clock::now());
   }
 
   // As a member, a controller receives the spaces and so keeps a copy of every model in use.
@@ -142,12 +154,17 @@ class Controller::State {
     candidate.set_address(address_);
     Election election(*etcd_, candidate);
     TimePoint next_log_time = Clock::now() + 3s;
+    EtcdRevision leader_revision = 0;
     do {
-      const auto result = election.run_campaign();
+      const auto result = election.run_campaign(is_leader_cut_off() ? leader_revision : 0);
+      if (const EtcdRevision revision = result ? result->revision : 0;
+          std::exchange(leader_revision, revision) != revision) {
+        takeover_monitor_.clear_refusals();
+      }
       if (result) {
         control_.set_controller_addresses({result->leader.address()});
-        if (result->won_revision != 0) {
-          serve_term(stop, election, result->won_revision);
+        if (result->has_won) {
+          serve_term(stop, election, result->revision);
         }
       } else if (Clock::now() >= next_log_time) {
         spdlog::warn("cannot campaign: {}", result.error().message);
@@ -175,6 +192,9 @@ class Controller::State {
     term->stop();
     // If this fails, the lease expires.
     std::ignore = election.resign_term();
+    if (!term->has_loaded_records()) {
+      sleep_unless_stopped(stop, kFailedLoadDelay);
+    }
   }
 
   const ControllerOptions options_;
@@ -192,6 +212,9 @@ class Controller::State {
                        .model_directory = options_.data_directory / "models",
                        .tls = options_.tls,
                        .on_change = [this] { control_.request_heartbeat(); }}};
+
+  ThreadPool bundle_worker_{"bundles", 1};
+  TakeoverMonitor takeover_monitor_;
 
   mutable std::mutex term_mutex_;
   std::shared_ptr<ActiveTerm> term_;  // Null on a standby.

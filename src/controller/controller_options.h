@@ -28,6 +28,8 @@ struct ControllerOptions {
   uint32_t replica_count = 3;
 
   CoordinatorOptions coordinator;
+  // etcd keeps between one and two intervals of history.
+  Duration compaction_interval = std::chrono::minutes(5);
 };
 
 }  // namespace driftless

@@ -6,12 +6,15 @@
 #include <algorithm>
 
 #include "controller/repair_grants.h"
+#include "controller/upgrade_plan.h"
 
 namespace driftless {
 namespace {
 
 // Extra time for a node to find a new controller: its heartbeat to the old one may first have to time out.
 constexpr Duration kTakeoverGracePeriod = std::chrono::milliseconds(500);
+// Gateways and controllers have no record, and are forgotten after being dead for this long.
+constexpr Duration kMemberExpiry = std::chrono::minutes(10);
 
 }  // namespace
 
@@ -28,19 +31,24 @@ Coordinator::Coordinator(CoordinatorOptions options, uint64_t term,
   prompt_members();
 }
 
-proto::ClusterSettings Coordinator::get_settings() const {
+proto::ClusterSettings Coordinator::get_settings(proto::MemberRole role) const {
   proto::ClusterSettings settings;
   settings.set_cluster_id(model_.cluster.cluster_id());
   settings.set_shard_count(model_.cluster.shard_count());
   settings.set_replica_count(model_.cluster.replica_count());
-  *settings.mutable_spaces() = model_.cluster.spaces();
+  *settings.mutable_spaces() = select_spaces(model_.cluster, role);
   settings.set_is_fault_injection_enabled(options_.is_fault_injection_enabled);
   return settings;
 }
 
-void Coordinator::advance_time(Duration elapsed) {
+void Coordinator::advance_time(Duration elapsed, uint64_t unix_time_ms) {
   model_.observed_time += elapsed;
+  model_.unix_time_ms = unix_time_ms;
+  std::vector<std::string> expired_names;
   for (auto& [name, state] : model_.members) {
+    if (!state.is_node() && model_.observed_time - state.last_heartbeat_time > kMemberExpiry) {
+      expired_names.push_back(name);
+    }
     if (state.member.is_alive() &&
         model_.observed_time - state.last_heartbeat_time > options_.failure_timeout) {
       proto::Member member = state.member;
@@ -48,8 +56,23 @@ void Coordinator::advance_time(Duration elapsed) {
       update_member(state, member);
     }
   }
+  for (const std::string& name : expired_names) {
+    erase_member(name);
+  }
   finish_warm_up();
+  if (!is_warming_up_) {
+    incidents_.close_abandoned_incidents(model_);
+  }
   has_unplanned_changes_ = true;
+}
+
+void Coordinator::erase_member(const std::string& name) {
+  for (ShardState& shard : model_.shards) {
+    shard.subscribers.erase(name);
+    shard.repair_grants.erase(name);
+  }
+  model_.members.erase(name);
+  member_removal_version_ = ++view_version_;
 }
 
 void Coordinator::handle_shard_change(uint32_t shard) {

@@ -9,6 +9,7 @@
 #include "controller/cluster_model.h"
 #include "controller/decision.h"
 #include "controller/incident_history.h"
+#include "controller/restore_recovery.h"
 
 namespace driftless {
 
@@ -17,6 +18,8 @@ struct CoordinatorOptions {
   size_t initial_node_count = 0;
   bool is_fault_injection_enabled = false;
   Duration failure_timeout = std::chrono::milliseconds(1500);
+  // The replicas of a node that stays dead for this long are rebuilt on other nodes.
+  Duration rebuild_timeout = std::chrono::seconds(60);
   // Zero selects compute_default_repair_limit.
   size_t repair_limit = 0;
 };
@@ -30,7 +33,7 @@ class Coordinator {
   [[nodiscard]] Result<proto::HeartbeatResponse> handle_heartbeat(const proto::HeartbeatRequest& request);
 
   // elapsed must leave out any time in which heartbeats could not be handled.
-  void advance_time(Duration elapsed);
+  void advance_time(Duration elapsed, uint64_t unix_time_ms);
 
   // Returns the next change of the records, which may be empty. Apply it, or end the term, before planning
   // again. Heartbeats may be handled in between.
@@ -50,9 +53,11 @@ class Coordinator {
   // True until every registered node has reported or has been declared dead. Until then a missing report
   // means nothing, so no view is sent and no shard is planned.
   bool is_warming_up() const { return is_warming_up_; }
+  bool is_accepting_commands() const { return !is_warming_up_ && !recovery_.has_lost_decisions(); }
   bool has_unplanned_changes() const { return has_unplanned_changes_; }
   ViewVersion get_view_version() const { return view_version_; }
-  proto::ClusterSettings get_settings() const;
+  proto::ClusterSettings get_settings(proto::MemberRole role) const;
+  const CoordinatorOptions& get_options() const { return options_; }
   const ClusterModel& get_model() const { return model_; }
   const IncidentHistory& get_incidents() const { return incidents_; }
 
@@ -67,14 +72,18 @@ class Coordinator {
   // In coordinator_decisions.cpp.
   void plan_registrations(Decision& decision) const;
   std::vector<std::string> choose_initial_nodes() const;
+  Decision plan_urgent_decision();
+  Decision plan_periodic_decision();
   void plan_shards(Decision& decision);
   // Returns false if the shard has to be planned again even if nothing changes.
   bool plan_shard(uint32_t shard, Decision& decision);
   void apply_record(const proto::StoredRecord& record);
+  MemberState& add_node(const std::string& name, const std::string& address);
 
   // In coordinator.cpp.
   void handle_shard_change(uint32_t shard);
   void publish_assignment(uint32_t shard, const std::string& node);
+  void erase_member(const std::string& name);
   void update_repair_grants();
   void prompt_members();
 
@@ -82,9 +91,11 @@ class Coordinator {
   const uint64_t term_;
   ClusterModel model_;
   IncidentHistory incidents_;
+  RestoreRecovery recovery_;
 
   ViewVersion view_version_ = 1;
-  ViewVersion settings_version_ = 1;
+  ViewVersion member_removal_version_ = 1;
+  Duration next_periodic_time_{};
   uint64_t round_;  // Starts at term_, so that the rounds of different terms differ.
   bool is_warming_up_ = true;
   bool has_unplanned_changes_ = true;

@@ -5,6 +5,8 @@
 
 #include "controller/coordinator.h"
 #include "controller/placement.h"
+#include "controller/replica_moves.h"
+#include "controller/upgrade_plan.h"
 #include "replication/configuration.h"
 #include "replication/planner.h"
 
@@ -13,6 +15,8 @@ namespace {
 
 // When a whole cluster starts, waiting for a slow node's replicas saves the epochs that would admit them.
 constexpr Duration kStartTimeout = std::chrono::seconds(2);
+// Of the checks that read every shard.
+constexpr Duration kPeriodicInterval = std::chrono::milliseconds(100);
 
 }  // namespace
 
@@ -24,8 +28,25 @@ Decision Coordinator::plan_decision() {
   if (decision.get_record_count() > 0 || is_warming_up_) {
     return decision;
   }
+  if (recovery_.has_lost_decisions()) {
+    return recovery_.plan_recovery(model_);
+  }
   update_repair_grants();
+  decision = plan_periodic_decision();
+  return decision.get_record_count() > 0 ? decision : plan_urgent_decision();
+}
 
+Decision Coordinator::plan_periodic_decision() {
+  if (model_.observed_time < next_periodic_time_) {
+    return {};
+  }
+  next_periodic_time_ = model_.observed_time + kPeriodicInterval;
+  Decision decision = plan_upgrade_step(model_);
+  return decision.get_record_count() > 0 ? decision : plan_replica_moves(model_, options_.rebuild_timeout);
+}
+
+Decision Coordinator::plan_urgent_decision() {
+  Decision decision;
   proto::ClusterRecord cluster = model_.cluster;
   if (cluster.initial_nodes().empty()) {
     const std::vector<std::string> nodes = choose_initial_nodes();
@@ -97,13 +118,17 @@ bool Coordinator::plan_shard(uint32_t shard, Decision& decision) {
   const auto is_starting = [&](const proto::ShardMember& member) {
     return model_.is_alive(member.node()) && !reports.contains(member.node());
   };
-  if (model_.observed_time < state.start_deadline && std::ranges::any_of(configuration.members(), is_starting) &&
+  if (model_.observed_time < state.start_deadline &&
+      std::ranges::any_of(configuration.members(), is_starting) &&
       std::ranges::none_of(state.route.replicas(), &proto::ReplicaRoute::is_serving)) {
     return false;
   }
 
   const auto& desired_nodes = state.record->desired_nodes();
-  ShardPlan plan = plan_configuration(configuration, reports, {desired_nodes.begin(), desired_nodes.end()});
+  ShardPlan plan{.reason = check_stale_configuration(configuration, reports)};
+  if (plan.reason.empty()) {
+    plan = plan_configuration(configuration, reports, {desired_nodes.begin(), desired_nodes.end()});
+  }
   if (plan.configuration) {
     decision.log_lines.push_back(fmt::format("shard {}: {}", shard, plan.reason));
     proto::ShardRecord& record = *decision.written.emplace_back().mutable_shard();
@@ -125,9 +150,27 @@ void Coordinator::apply_decision(const Decision& decision) {
     apply_record(record);
   }
   for (const proto::StoredRecord& record : decision.deleted) {
-    incidents_.apply_deletion(record.incident());
+    if (record.has_incident()) {
+      incidents_.apply_deletion(record.incident());
+    } else if (record.has_node()) {
+      erase_member(record.node().name());
+    }
   }
+  recovery_.discard_recovered(model_);
   has_unplanned_changes_ = true;
+}
+
+// A node that has not reported in this term is presumed alive until the failure timeout.
+MemberState& Coordinator::add_node(const std::string& name, const std::string& address) {
+  MemberState& state = model_.members[name];
+  if (state.member_version == 0) {
+    state.member.set_name(name);
+    state.member.set_address(address);
+    state.member.set_is_alive(!address.empty());
+    state.member_version = ++view_version_;
+    state.last_heartbeat_time = model_.observed_time;
+  }
+  return state;
 }
 
 void Coordinator::apply_record(const proto::StoredRecord& record) {
@@ -137,21 +180,15 @@ void Coordinator::apply_record(const proto::StoredRecord& record) {
     model_.cluster = record.cluster();
     model_.shards.resize(model_.cluster.shard_count());
     if (have_spaces_changed) {
-      settings_version_ = ++view_version_;
+      model_.settings_version = ++view_version_;
+      model_.settings_change_time = model_.observed_time;
       for (uint32_t shard = 0; shard < model_.shards.size(); ++shard) {
         handle_shard_change(shard);
       }
       prompt_members();
     }
   } else if (record.has_node()) {
-    MemberState& state = model_.members[record.node().name()];
-    state.record = record.node();
-    if (state.member_version == 0) {
-      state.member.set_name(record.node().name());
-      state.member.set_address(record.node().address());
-      state.member.set_is_alive(true);
-      state.member_version = ++view_version_;
-    }
+    add_node(record.node().name(), record.node().address()).record = record.node();
   } else if (record.has_shard()) {
     const proto::ShardConfiguration& configuration = record.shard().configuration();
     ShardState& state = model_.shards.at(configuration.shard());
@@ -161,6 +198,7 @@ void Coordinator::apply_record(const proto::StoredRecord& record) {
     std::ranges::move(list_hosting_nodes(configuration),
                       std::inserter(state.subscribers, state.subscribers.end()));
     for (const std::string& node : state.subscribers) {
+      add_node(node, "");  // Its record is missing if etcd was restored to before its registration.
       publish_assignment(configuration.shard(), node);
     }
     handle_shard_change(configuration.shard());

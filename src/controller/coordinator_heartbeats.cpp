@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "controller/coordinator.h"
+#include "replication/configuration.h"
 
 namespace driftless {
 
@@ -52,6 +53,7 @@ Result<proto::HeartbeatResponse> Coordinator::handle_heartbeat(const proto::Hear
   sender.round = request.round();
   sender.applied_view_version = request.term() == term_ ? request.view_version() : 0;
   sender.last_heartbeat_time = model_.observed_time;
+  recovery_.collect_knowledge(model_, request);
   apply_report(sender, request);
   if (sender.member.SerializeAsString() != request.member().SerializeAsString()) {
     update_member(sender, request.member());
@@ -67,7 +69,7 @@ Result<proto::HeartbeatResponse> Coordinator::handle_heartbeat(const proto::Hear
       has_unplanned_changes_ = true;
     }
   }
-  if (is_warming_up_) {
+  if (is_warming_up_ || recovery_.has_lost_decisions()) {
     return response;
   }
   prompted_members_.erase(sender.member.name());
@@ -148,17 +150,22 @@ proto::ViewUpdate Coordinator::collect_update(const MemberState& receiver) const
   proto::ViewUpdate update;
   update.set_term(term_);
   update.set_view_version(view_version_);
-  if (settings_version_ > base_version) {
-    *update.mutable_settings() = get_settings();
+  if (model_.settings_version > base_version) {
+    *update.mutable_settings() = get_settings(receiver.member.role());
   }
+  update.set_has_all_members(member_removal_version_ > base_version);
   for (const auto& [name, state] : model_.members) {
-    if (state.member_version > base_version) {
+    if (update.has_all_members() || state.member_version > base_version) {
       *update.add_members() = state.member;
     }
   }
   for (const auto& [shard, version] : receiver.assignment_versions) {
     const ShardState& state = model_.shards[shard];
-    if (version > base_version && state.record) {
+    // A stale configuration that does not name the node would make it delete the newest copy of the shard.
+    const proto::ReplicaStatus* replica = model_.find_replica(receiver.member.name(), shard);
+    if (version > base_version && state.record &&
+        (replica == nullptr || !is_ahead(replica->log(), state.record->configuration()) ||
+         find_member(state.record->configuration().members(), receiver.member.name()) != nullptr)) {
       proto::ShardAssignment& assignment = *update.add_assignments();
       *assignment.mutable_configuration() = state.record->configuration();
       assignment.set_has_repair_grant(state.repair_grants.contains(receiver.member.name()));

@@ -10,15 +10,15 @@ constexpr std::chrono::seconds kLeaseTimeToLive(2);
 
 }  // namespace
 
-Result<ElectionResult> Election::run_campaign() {
+Result<ElectionResult> Election::run_campaign(EtcdRevision deposed_revision) {
   const auto entry = etcd_.get_entry(kLeaderKey);
   DRIFTLESS_RETURN_IF_ERROR(entry);
-  if (*entry) {
+  if (*entry && (*entry)->revision != deposed_revision) {
     const auto record = parse_record(**entry);
     DRIFTLESS_RETURN_IF_ERROR(record);
     // The address tells apart two controllers that were given one name by mistake.
     if (record->leader().name() != candidate_.name() || record->leader().address() != candidate_.address()) {
-      return ElectionResult{record->leader()};
+      return ElectionResult{record->leader(), (*entry)->revision};
     }
   }
   const auto lease = etcd_.grant_lease(kLeaseTimeToLive);
@@ -31,7 +31,7 @@ Result<ElectionResult> Election::run_campaign() {
   DRIFTLESS_RETURN_IF_ERROR(revision);
   lease_ = *lease;
   won_revision_ = *revision;
-  return ElectionResult{candidate_, won_revision_};
+  return ElectionResult{candidate_, won_revision_, true};
 }
 
 Status Election::renew_term() {

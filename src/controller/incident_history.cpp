@@ -1,13 +1,34 @@
 #include "controller/incident_history.h"
 
+#include <algorithm>
+
 namespace driftless {
 namespace {
 
 constexpr size_t kMaxQueuedCount = 1000;
+constexpr Duration kCheckInterval = std::chrono::seconds(5);
 
 bool has_revision(const IncidentHistory::IncidentMap& incidents, const proto::DriftIncident& incident) {
   const auto found = incidents.find(incident.id());
   return found != incidents.end() && found->second.revision() >= incident.revision();
+}
+
+bool is_subject_healthy(const proto::DriftIncident& incident, const ClusterModel& model) {
+  const auto are_verified = [](const auto& reports) {
+    return !reports.empty() &&
+           std::ranges::all_of(reports, [](const auto& report) { return is_verified(&report); });
+  };
+  const auto member = model.members.find(incident.process());
+  if (member == model.members.end()) {
+    return true;
+  }
+  if (!incident.has_shard() || incident.shard() >= model.shards.size()) {
+    return member->second.member.is_alive() && are_verified(member->second.embedder.spaces());
+  }
+  const proto::ReplicaStatus* replica = model.find_replica(incident.process(), incident.shard());
+  return replica != nullptr ? are_verified(replica->vectors().spaces())
+                            : std::ranges::count(model.shards[incident.shard()].route.replicas(),
+                                                 incident.process(), &proto::ReplicaRoute::node) == 0;
 }
 
 }  // namespace
@@ -50,6 +71,37 @@ uint64_t IncidentHistory::plan_writes(Decision& decision) const {
     }
   }
   return new_count;
+}
+
+void IncidentHistory::close_abandoned_incidents(const ClusterModel& model) {
+  if (model.observed_time < next_check_time_) {
+    return;
+  }
+  next_check_time_ = model.observed_time + kCheckInterval;
+  const std::set<std::string> previous_ids = std::exchange(healthy_ids_, {});
+  for (const auto& [id, incident] : stored_) {
+    if (incident.repaired_unix_ms() != 0 || queued_.contains(id) || !is_subject_healthy(incident, model)) {
+      continue;
+    }
+    healthy_ids_.insert(id);
+    // The revision stays, so that a later one from the process replaces this one.
+    if (previous_ids.contains(id)) {
+      (queued_[id] = incident).set_repaired_unix_ms(model.unix_time_ms);
+    }
+  }
+}
+
+proto::IncidentListResponse IncidentHistory::list_incidents(const proto::IncidentListRequest& request) const {
+  proto::IncidentListResponse response;
+  for (auto entry = stored_.rbegin();
+       entry != stored_.rend() && static_cast<uint32_t>(response.incidents_size()) < request.limit();
+       ++entry) {
+    const proto::DriftIncident& incident = entry->second;
+    if (!request.has_shard() || (incident.has_shard() && incident.shard() == request.shard())) {
+      *response.add_incidents() = incident;
+    }
+  }
+  return response;
 }
 
 void IncidentHistory::apply_write(const proto::DriftIncident& incident) {

@@ -4,8 +4,9 @@
 #include <map>
 #include <string>
 
+#include "controller/cluster_model.h"
 #include "controller/decision.h"
-#include "proto/drift.pb.h"
+#include "proto/admin.pb.h"
 
 namespace driftless {
 
@@ -25,16 +26,22 @@ class IncidentHistory {
   // Adds queued incidents to the decision, leaving capacity for one more record. Returns how many are new.
   uint64_t plan_writes(Decision& decision) const;
 
+  // A process that restarts forgets its open incidents. This marks an incident as repaired once its subject
+  // has been healthy in two checks, five seconds apart. Call it at least that often.
+  void close_abandoned_incidents(const ClusterModel& model);
+
   void apply_write(const proto::DriftIncident& incident);
   void apply_deletion(const proto::DriftIncident& incident) { stored_.erase(incident.id()); }
 
   bool has_queued_incidents() const { return !queued_.empty(); }
-  // By ID, which is by time of detection.
-  const IncidentMap& get_stored_incidents() const { return stored_; }
+  proto::IncidentListResponse list_incidents(const proto::IncidentListRequest& request) const;
 
  private:
+  // By ID, which is by time of detection.
   IncidentMap stored_;
   IncidentMap queued_;
+  Duration next_check_time_{};
+  std::set<std::string> healthy_ids_;  // The open incidents whose subjects were healthy in the last check.
 };
 
 }  // namespace driftless

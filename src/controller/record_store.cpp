@@ -1,5 +1,6 @@
 #include "controller/record_store.h"
 
+#include "common/metrics.h"
 #include "controller/record_format.h"
 
 namespace driftless {
@@ -35,7 +36,11 @@ Status RecordStore::commit(const Decision& decision) {
     transaction.conditions.push_back({write.key, revisions_[write.key]});
   }
 
+  const TimePoint start_time = Clock::now();
   const auto revision = etcd_.commit(transaction);
+  get_latency_histogram("controller_transaction_seconds", "Duration of etcd transactions",
+                        {{"outcome", revision ? "committed" : "failed"}})
+      .Observe(std::chrono::duration<double>(Clock::now() - start_time).count());
   DRIFTLESS_RETURN_IF_ERROR(revision);
   last_revision_ = *revision;
   for (const EtcdTransaction::Write& write : transaction.writes) {
@@ -46,6 +51,14 @@ Status RecordStore::commit(const Decision& decision) {
     }
   }
   return {};
+}
+
+Status RecordStore::compact_history() {
+  const EtcdRevision revision = std::exchange(compactable_revision_, last_revision_);
+  if (revision == compacted_revision_) {
+    return {};
+  }
+  return etcd_.compact_history(revision).map([&] { compacted_revision_ = revision; });
 }
 
 }  // namespace driftless

@@ -25,12 +25,16 @@ class RecordStore {
   // a transaction that is still under way either precedes that load or fails.
   [[nodiscard]] Status commit(const Decision& decision);
 
-  EtcdRevision get_last_revision() const { return last_revision_; }
+  // Call it periodically. Discards etcd's history from before the previous call, which bounds the size of its
+  // database. The current values are never affected.
+  [[nodiscard]] Status compact_history();
 
  private:
   EtcdClient& etcd_;
   const EtcdRevision leader_revision_;
   EtcdRevision last_revision_;
+  EtcdRevision compactable_revision_ = 0;
+  EtcdRevision compacted_revision_ = 0;
   std::map<std::string, EtcdRevision> revisions_;
 };
 

@@ -1,6 +1,8 @@
 #include "controller/state_report.h"
 
 #include "common/json.h"
+#include "controller/replica_moves.h"
+#include "controller/upgrade_plan.h"
 #include "metadata/cluster_state.h"
 #include "replication/planner.h"
 
@@ -10,7 +12,7 @@ namespace {
 namespace json = boost::json;
 
 ClusterView build_view(const Coordinator& coordinator) {
-  ClusterView view{.settings = coordinator.get_settings()};
+  ClusterView view{.settings = coordinator.get_settings(proto::ROLE_GATEWAY)};
   for (const auto& [name, state] : coordinator.get_model().members) {
     view.members[name] = state.member;
   }
@@ -50,6 +52,80 @@ json::array format_fingerprints(const ClusterModel& model) {
   return fingerprints;
 }
 
+json::object format_progress(const proto::SpaceReport& report) {
+  return {{"remaining_count", report.remaining_count()},
+          {"total_count", report.total_count()},
+          {"remaining_seconds", report.remaining_seconds()}};
+}
+
+void add_shard_details(const ClusterModel& model, const ShardState& shard, json::object& details) {
+  details["passage_count"] = shard.passage_count;
+  if (!shard.blocked_reason.empty()) {
+    details["blocked_reason"] = shard.blocked_reason;
+  }
+  for (int index = 0; index < shard.route.replicas_size(); ++index) {
+    const proto::ReplicaRoute& replica = shard.route.replicas(index);
+    const proto::ReplicaStatus* status = model.find_replica(replica.node(), shard.route.shard());
+    const proto::SpaceReport* report =
+        status == nullptr
+            ? nullptr
+            : find_space_report(status->vectors().spaces(), model.cluster.spaces().active().space());
+    if (report != nullptr && !is_verified(report)) {
+      json::object repair = format_progress(*report);
+      repair["is_waiting_for_grant"] =
+          status->vectors().needs_repair_grant() && !shard.repair_grants.contains(replica.node());
+      details["replicas"].at(index).as_object()["repair"] = std::move(repair);
+    }
+  }
+}
+
+void add_node_details(const ClusterModel& model, json::array& nodes) {
+  std::map<std::string, size_t> replica_counts = count_hosted_replicas(model);
+  for (json::value& node : nodes) {
+    const std::string name(node.at("name").as_string());
+    const auto& record = model.members.at(name).record;
+    node.as_object()["draining"] = record && record->is_draining();
+    node.as_object()["replica_count"] = replica_counts[name];
+  }
+}
+
+json::value format_upgrade(const ClusterModel& model) {
+  const UpgradeProgress upgrade = check_upgrade(model);
+  if (upgrade.stage.empty()) {
+    return nullptr;
+  }
+  size_t replica_count = 0;
+  size_t ready_count = 0;
+  double progress = 0;
+  uint32_t remaining_seconds = 0;
+  for (const ShardState& shard : model.shards) {
+    for (const proto::ReplicaRoute& replica : shard.route.replicas()) {
+      const proto::ReplicaStatus* status = model.find_replica(replica.node(), shard.route.shard());
+      if (status == nullptr) {
+        continue;
+      }
+      ++replica_count;
+      const proto::SpaceSettings& spaces = model.cluster.spaces();
+      const proto::SpaceReport* report = find_space_report(
+          status->vectors().spaces(), (spaces.has_target() ? spaces.target() : spaces.active()).space());
+      if (is_verified(report)) {
+        ++ready_count;
+        progress += 1;
+      } else if (report != nullptr && report->total_count() > 0) {
+        progress +=
+            1 - static_cast<double>(report->remaining_count()) / static_cast<double>(report->total_count());
+        remaining_seconds = std::max(remaining_seconds, report->remaining_seconds());
+      }
+    }
+  }
+  return json::object{{"stage", upgrade.stage},
+                      {"waiting_for", upgrade.waiting_for},
+                      {"ready_replica_count", ready_count},
+                      {"replica_count", replica_count},
+                      {"progress", progress / static_cast<double>(std::max<size_t>(replica_count, 1))},
+                      {"remaining_seconds", remaining_seconds}};
+}
+
 std::string find_pending_shard_condition(const ClusterModel& model, const ShardState& shard) {
   if (!shard.record) {
     return "is not placed";
@@ -57,9 +133,7 @@ std::string find_pending_shard_condition(const ClusterModel& model, const ShardS
   const proto::ShardConfiguration& configuration = shard.record->configuration();
   for (const proto::ReplicaRoute& replica : shard.route.replicas()) {
     if (!is_searchable(replica)) {
-      return fmt::format("is {} on {}",
-                         replica.is_reachable() ? get_state_name(replica.state()) : "unreachable",
-                         replica.node());
+      return fmt::format("is {} on {}", get_state_name(replica), replica.node());
     }
     if (model.find_replica(replica.node(), configuration.shard())->log().activated_epoch() !=
         configuration.epoch()) {
@@ -83,6 +157,9 @@ std::string find_pending_condition(const Coordinator& coordinator) {
       return fmt::format("shard {} {}", shard.route.shard(), condition);
     }
   }
+  if (plan_replica_moves(model, coordinator.get_options().rebuild_timeout).get_record_count() > 0) {
+    return "replicas are about to move";
+  }
   for (const auto& [name, state] : model.members) {
     if (state.member.is_alive() && (state.round != coordinator.get_round() ||
                                     state.applied_view_version != coordinator.get_view_version())) {
@@ -101,12 +178,10 @@ proto::ClusterStateResponse report_cluster_state(const Coordinator& coordinator,
   state["active_controller"] = controller_name;
   state["fingerprints"] = format_fingerprints(model);
   for (size_t shard = 0; shard < model.shards.size(); ++shard) {
-    json::object& details = state["shards"].at(shard).as_object();
-    details["passage_count"] = model.shards[shard].passage_count;
-    if (!model.shards[shard].blocked_reason.empty()) {
-      details["blocked_reason"] = model.shards[shard].blocked_reason;
-    }
+    add_shard_details(model, model.shards[shard], state["shards"].at(shard).as_object());
   }
+  add_node_details(model, state["nodes"].as_array());
+  state["upgrade"] = format_upgrade(model);
   proto::ClusterStateResponse response;
   response.set_json(json::serialize(state));
   response.set_pending_condition(find_pending_condition(coordinator));

@@ -4,6 +4,7 @@
 
 #include <future>
 
+#include "gateway/admin_routes.h"
 #include "gateway/routes.h"
 #include "rpc/stream.h"
 
@@ -78,6 +79,7 @@ Gateway::Gateway(GatewayOptions options)
   add_status_routes(router_, context_, control_client_, key_cache_);
   add_fault_routes(router_, context_);
   add_asset_routes(router_);
+  add_admin_routes(router_, control_client_);
   control_client_.register_methods(rpc_server_);
   key_cache_.register_methods(rpc_server_);
   drift_.register_methods(rpc_server_);

@@ -10,11 +10,10 @@ namespace json = boost::json;
 json::object format_shard(size_t shard, const proto::ShardRoute& route) {
   json::array replicas;
   for (const proto::ReplicaRoute& replica : route.replicas()) {
-    replicas.push_back(
-        json::object{{"node", replica.node()},
-                     {"primary", replica.node() == route.primary()},
-                     {"state", replica.is_reachable() ? get_state_name(replica.state()) : "unreachable"},
-                     {"space", format_optional_space(replica.measured_space())}});
+    replicas.push_back(json::object{{"node", replica.node()},
+                                    {"primary", replica.node() == route.primary()},
+                                    {"state", get_state_name(replica)},
+                                    {"space", format_optional_space(replica.measured_space())}});
   }
   return {{"shard", shard}, {"epoch", route.epoch()}, {"replicas", std::move(replicas)}};
 }
@@ -32,8 +31,11 @@ json::array format_members(const ClusterView& view, proto::MemberRole role) {
 
 }  // namespace
 
-std::string_view get_state_name(proto::ReplicaState state) {
-  switch (state) {
+std::string_view get_state_name(const proto::ReplicaRoute& replica) {
+  if (!replica.is_reachable()) {
+    return "unreachable";
+  }
+  switch (replica.state()) {
     case proto::REPLICA_UNVERIFIED:
       return "unverified";
     case proto::REPLICA_VERIFIED:

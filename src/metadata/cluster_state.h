@@ -8,8 +8,8 @@
 
 namespace driftless {
 
-// Returns "recovering", "unverified", "verified", "drifted" or "repairing".
-std::string_view get_state_name(proto::ReplicaState state);
+// Returns "recovering", "unverified", "verified", "drifted", "repairing" or "unreachable".
+std::string_view get_state_name(const proto::ReplicaRoute& replica);
 
 // Returns the formatted ID, or null for zero.
 boost::json::value format_optional_space(uint64_t space);

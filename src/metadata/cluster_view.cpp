@@ -1,7 +1,5 @@
 #include "metadata/cluster_view.h"
 
-#include <utility>
-
 namespace driftless {
 
 const proto::Member* ClusterView::find_member(std::string_view name) const {
@@ -21,7 +19,8 @@ std::vector<std::string> ClusterView::list_peer_addresses(std::string_view own_n
 
 void ClusterView::apply_update(const proto::ViewUpdate& update) {
   ++generation;
-  if (std::exchange(term, update.term()) != update.term()) {
+  term = update.term();
+  if (update.has_all_members()) {
     members.clear();
   }
   view_version = update.view_version();
@@ -31,15 +30,23 @@ void ClusterView::apply_update(const proto::ViewUpdate& update) {
   for (const proto::Member& member : update.members()) {
     members[member.name()] = member;
   }
-  for (const std::string& name : update.removed_members()) {
-    members.erase(name);
-  }
   for (const proto::ShardAssignment& assignment : update.assignments()) {
     assignments[ShardId{assignment.configuration().shard()}] = assignment;
   }
   for (const proto::ShardRoute& route : update.routes()) {
     routes.resize(settings.shard_count());
     routes.at(route.shard()) = route;
+  }
+}
+
+void ClusterView::describe_in(proto::HeartbeatRequest& request) const {
+  request.set_term(term);
+  request.set_view_version(view_version);
+  if (request.base_sequence() == 0) {
+    *request.mutable_known_spaces() = settings.spaces();
+    for (const auto& [shard, assignment] : assignments) {
+      *request.add_known_configurations() = assignment.configuration();
+    }
   }
 }
 

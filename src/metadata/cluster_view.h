@@ -33,6 +33,8 @@ struct ClusterView {
   std::vector<std::string> list_peer_addresses(std::string_view own_name) const;
 
   void apply_update(const proto::ViewUpdate& update);
+  // Sets the fields that tell the controller what this view holds. request.base_sequence must be set.
+  void describe_in(proto::HeartbeatRequest& request) const;
 };
 
 using ClusterViewPointer = std::shared_ptr<const ClusterView>;

@@ -123,8 +123,7 @@ class ControlClient::State {
     request.set_cluster_id(cluster_id_);
     request.set_round(round);
     if (view_) {
-      request.set_term(view_->term);
-      request.set_view_version(view_->view_version);
+      view_->describe_in(request);
     }
     const std::string address = addresses[failure_count_ % addresses.size()];
     rpc_.call<proto::HeartbeatResponse>(

@@ -122,15 +122,15 @@ TEST(ElectionTest, deposed_controller_cannot_commit) {
   const auto etcd = server.create_client();
   Election first(*etcd, make_candidate("first"));
   Election second(*etcd, make_candidate("second"));
-  RecordStore deposed_store(*etcd, first.run_campaign().value().won_revision);
+  RecordStore deposed_store(*etcd, first.run_campaign().value().revision);
   ASSERT_TRUE(deposed_store.commit(make_decision(1)));
 
   // The first controller is paused, and its lease expires.
-  EtcdRevision won_revision = 0;
-  ASSERT_TRUE(wait_until([&] { return (won_revision = second.run_campaign().value().won_revision) != 0; }));
+  ElectionResult result;
+  ASSERT_TRUE(wait_until([&] { return (result = second.run_campaign().value()).has_won; }));
   EXPECT_EQ(deposed_store.commit(make_decision(2)).error().code, ErrorCode::kConflict);
   EXPECT_EQ(first.renew_term().error().code, ErrorCode::kNotPrimary);
-  EXPECT_EQ(RecordStore(*etcd, won_revision).load_records().value().at(0).cluster().shard_count(), 1);
+  EXPECT_EQ(RecordStore(*etcd, result.revision).load_records().value().at(0).cluster().shard_count(), 1);
 }
 
 TEST(RecordFormatTest, refuses_other_version_and_misplaced_record) {

@@ -75,8 +75,7 @@ class CoordinatorHarness {
     request.mutable_member()->set_address(name + ":1");
     request.mutable_member()->set_is_alive(true);
     request.set_incarnation(member.incarnation);
-    request.set_term(member.view.term);
-    request.set_view_version(member.view.view_version);
+    member.view.describe_in(request);
     request.set_round(coordinator->get_round());
     return request;
   }
@@ -115,7 +114,7 @@ class CoordinatorHarness {
           send_heartbeat(name);
         }
       }
-      coordinator->advance_time(kStep);
+      coordinator->advance_time(kStep, unix_time_ms_ += 100);
       for (Decision decision; (decision = coordinator->plan_decision()).get_record_count() > 0;) {
         commit_decision(decision);
       }
@@ -141,6 +140,7 @@ class CoordinatorHarness {
   CoordinatorOptions options_;
   uint64_t incarnation_count_ = 0;
   uint64_t term_count_ = 0;
+  uint64_t unix_time_ms_ = 0;
 };
 
 }  // namespace driftless

@@ -162,7 +162,9 @@ TEST_F(CoordinatorTest, bounds_incident_history_and_keeps_counting) {
   cluster.run_for(20s);
   ASSERT_GT(incident_count, IncidentHistory::kMaxStoredCount);
   EXPECT_EQ(cluster.get_state().at("drift_alarm_count"), incident_count);
-  EXPECT_EQ(cluster.coordinator->get_incidents().get_stored_incidents().size(),
+  proto::IncidentListRequest request;
+  request.set_limit(100000);
+  EXPECT_EQ(cluster.coordinator->get_incidents().list_incidents(request).incidents_size(),
             IncidentHistory::kMaxStoredCount);
   EXPECT_FALSE(cluster.records.contains("/driftless/state/incidents/000000"));
 }

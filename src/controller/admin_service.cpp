@@ -1,0 +1,87 @@
+#include "controller/admin_service.h"
+
+#include "controller/replica_moves.h"
+#include "controller/upgrade_plan.h"
+
+namespace driftless {
+namespace {
+
+constexpr size_t kMaxQueuedBundleCount = 2;
+
+// The handler gets the active term. A standby refuses.
+template <typename Request, typename Response, typename Handler>
+void register_term_method(RpcServer& server, const TermFinder& find_term, Handler handler) {
+  server.register_method<Request, Response>(
+      [find_term, handler](Request request, Responder<Response> respond) {
+        if (const auto term = find_term()) {
+          handler(*term, std::move(request), std::move(respond));
+        } else {
+          respond(tl::unexpected(term.error()));
+        }
+      });
+}
+
+// plan(model, request) returns the decision.
+template <typename Request, typename Plan>
+void register_command(RpcServer& server, const TermFinder& find_term, Plan plan) {
+  register_term_method<Request, proto::CommandResponse>(
+      server, find_term,
+      [plan](const auto& term, Request request, Responder<proto::CommandResponse> respond) {
+        term->submit_command([plan, request](const ClusterModel& model) { return plan(model, request); },
+                             std::move(respond));
+      });
+}
+
+// The bundle is durable here before the cluster record names it, so that the members can fetch it.
+void start_upgrade(ActiveTerm& term, DriftService& drift, std::string bundle_bytes,
+                   Responder<proto::CommandResponse> respond) {
+  const auto target =
+      ModelBundle::parse(std::move(bundle_bytes))
+          .map_error([](const Error& error) {
+            return Error{ErrorCode::kInvalidArgument, "the body is not a model bundle: " + error.message};
+          })
+          .and_then([&](const ModelBundlePointer& bundle) { return drift.add_model(*bundle); });
+  if (!target) {
+    respond(tl::unexpected(target.error()));
+    return;
+  }
+  term.submit_command([target](const ClusterModel& model) { return plan_upgrade_start(model, *target); },
+                      std::move(respond));
+}
+
+}  // namespace
+
+void register_admin_methods(RpcServer& server, const TermFinder& find_term, DriftService& drift,
+                            ThreadPool& bundle_worker) {
+  register_term_method<proto::ClusterStateRequest, proto::ClusterStateResponse>(
+      server, find_term, [](const auto& term, const auto& /*request*/, auto respond) {
+        term->request_cluster_state(std::move(respond));
+      });
+  register_term_method<proto::IncidentListRequest, proto::IncidentListResponse>(
+      server, find_term,
+      [](const auto& term, const auto& request, auto respond) { respond(term->list_incidents(request)); });
+  register_term_method<proto::UpgradeRequest, proto::CommandResponse>(
+      server, find_term, [&](const auto& term, proto::UpgradeRequest request, auto respond) {
+        if (bundle_worker.get_queue_length() >= kMaxQueuedBundleCount) {
+          respond(make_error(ErrorCode::kOverloaded, "{} other bundles are waiting", kMaxQueuedBundleCount));
+          return;
+        }
+        bundle_worker.submit(
+            [&drift, term, request = std::move(request), respond = std::move(respond)]() mutable {
+              start_upgrade(*term, drift, std::move(*request.mutable_bundle()), std::move(respond));
+            });
+      });
+  register_command<proto::UpgradeAbortRequest>(
+      server, find_term,
+      [](const ClusterModel& model, const auto& /*request*/) { return plan_upgrade_abort(model); });
+  register_command<proto::DrainRequest>(server, find_term,
+                                        [](const ClusterModel& model, const auto& request) {
+                                          return plan_drain(model, request.node(), request.is_draining());
+                                        });
+  register_command<proto::NodeRemovalRequest>(server, find_term,
+                                              [](const ClusterModel& model, const auto& request) {
+                                                return plan_node_removal(model, request.node());
+                                              });
+}
+
+}  // namespace driftless

@@ -1,0 +1,20 @@
+// The operator's requests, which gateways forward to the active controller.
+#pragma once
+
+#include <memory>
+
+#include "common/thread_pool.h"
+#include "controller/active_term.h"
+#include "drift/drift_service.h"
+
+namespace driftless {
+
+// Fails with kNotPrimary on a standby.
+using TermFinder = std::function<Result<std::shared_ptr<ActiveTerm>>()>;
+
+// Serves ClusterStateRequest, IncidentListRequest, UpgradeRequest, UpgradeAbortRequest, DrainRequest and
+// NodeRemovalRequest. bundle_worker validates and stores uploaded bundles.
+void register_admin_methods(RpcServer& server, const TermFinder& find_term, DriftService& drift,
+                            ThreadPool& bundle_worker);
+
+}  // namespace driftless

@@ -1,0 +1,76 @@
+#include "controller/controller_metrics.h"
+
+#include <algorithm>
+
+#include "common/metrics.h"
+#include "controller/replica_moves.h"
+#include "metadata/cluster_state.h"
+#include "replication/configuration.h"
+
+namespace driftless {
+namespace {
+
+template <typename Number>
+void set_gauge(const std::string& name, const std::string& help, Number value,
+               const MetricLabels& labels = {}) {
+  get_gauge("cluster_" + name, help, labels).Set(static_cast<double>(value));
+}
+
+bool is_writable(const ShardState& shard) {
+  if (!shard.record || !is_activated(shard.record->configuration())) {
+    return false;
+  }
+  const auto serving_count = std::ranges::count_if(shard.route.replicas(), &proto::ReplicaRoute::is_serving);
+  return static_cast<size_t>(serving_count) >= compute_majority(shard.record->configuration().members());
+}
+
+void publish_shard_metrics(const ClusterModel& model) {
+  std::map<std::string_view, size_t> state_counts{{"recovering", 0}, {"unverified", 0}, {"verified", 0},
+                                                  {"drifted", 0},    {"repairing", 0},  {"unreachable", 0}};
+  std::map<std::string_view, size_t> condition_counts;
+  size_t grant_count = 0;
+  for (const ShardState& shard : model.shards) {
+    for (const proto::ReplicaRoute& replica : shard.route.replicas()) {
+      ++state_counts[get_state_name(replica)];
+    }
+    const auto searchable_count = std::ranges::count_if(shard.route.replicas(), is_searchable);
+    condition_counts["excluded"] += searchable_count == 0 ? 1 : 0;
+    condition_counts["degraded"] += searchable_count < model.cluster.replica_count() ? 1 : 0;
+    condition_counts["unwritable"] += is_writable(shard) ? 0 : 1;
+    condition_counts["moving"] += shard.record && !list_incoming_nodes(*shard.record).empty() ? 1 : 0;
+    grant_count += shard.repair_grants.size();
+  }
+  for (const auto& [state, count] : state_counts) {
+    set_gauge("replicas", "Replicas by state", count, {{"state", std::string(state)}});
+  }
+  for (const char* condition : {"excluded", "degraded", "unwritable", "moving"}) {
+    set_gauge("shards", "Shards by condition", condition_counts[condition], {{"condition", condition}});
+  }
+  set_gauge("repair_grants", "Replicas that may repair now", grant_count);
+}
+
+}  // namespace
+
+void publish_cluster_metrics(const ClusterModel* active_model) {
+  get_gauge("controller_active", "1 on the active controller").Set(active_model == nullptr ? 0 : 1);
+  const ClusterModel empty_model;
+  const ClusterModel& model = active_model == nullptr ? empty_model : *active_model;
+  publish_shard_metrics(model);
+  for (const auto& [role, role_name] :
+       {std::pair(proto::ROLE_NODE, "node"), std::pair(proto::ROLE_GATEWAY, "gateway"),
+        std::pair(proto::ROLE_CONTROLLER, "controller")}) {
+    for (const bool is_alive : {true, false}) {
+      const auto count = std::ranges::count_if(model.members, [&, role = role](const auto& entry) {
+        return entry.second.member.role() == role && entry.second.member.is_alive() == is_alive;
+      });
+      set_gauge("members", "Processes by role and liveness", count,
+                {{"role", role_name}, {"alive", is_alive ? "true" : "false"}});
+    }
+  }
+  const proto::ClusterTotals totals = model.compute_totals();
+  set_gauge("passages", "Passages in all shards", totals.passage_count());
+  set_gauge("drift_alarms", "Confirmed drifts since the cluster was created", totals.drift_alarm_count());
+  set_gauge("upgrading", "1 while a target space is being built", model.cluster.spaces().has_target());
+}
+
+}  // namespace driftless

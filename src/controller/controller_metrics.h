@@ -1,0 +1,11 @@
+// The gauges that describe the whole cluster. Only the active controller has nonzero values.
+#pragma once
+
+#include "controller/cluster_model.h"
+
+namespace driftless {
+
+// model is null when a term has ended, or has not begun.
+void publish_cluster_metrics(const ClusterModel* model);
+
+}  // namespace driftless

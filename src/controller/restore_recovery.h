@@ -1,0 +1,45 @@
+// Recovers the decisions that etcd has lost, when it was restored from an older snapshot.
+//
+// Members learn only committed decisions. So a member that knows a newer one than etcd shows that etcd was
+// rolled back, or that this controller is deposed, in which case it can commit nothing.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "controller/cluster_model.h"
+#include "controller/decision.h"
+#include "replication/planner.h"
+
+namespace driftless {
+
+class RestoreRecovery {
+ public:
+  // Keeps what the sender knows beyond the model's records.
+  void collect_knowledge(const ClusterModel& model, const proto::HeartbeatRequest& request);
+
+  // While this is true, the records are known to be stale, and no member may be sent a view of them.
+  bool has_lost_decisions() const { return spaces_ || !configurations_.empty(); }
+
+  // Returns the records that restore some of the lost decisions, or an empty decision.
+  Decision plan_recovery(const ClusterModel& model) const;
+
+  // Forgets what the model's records now cover.
+  void discard_recovered(const ClusterModel& model);
+
+ private:
+  std::map<uint32_t, proto::ShardConfiguration> configurations_;
+  std::optional<proto::SpaceSettings> spaces_;
+  bool is_target_published_ = false;
+};
+
+// Whether the replica has seen a later epoch than the configuration's.
+bool is_ahead(const proto::ReplicaReport& report, const proto::ShardConfiguration& configuration);
+
+// For nodes that have restarted since, and so have only their logs. If a replica is ahead of the
+// configuration, the in-sync set is unknown, and planning is safe only once every voter has reported a log.
+// Returns why the shard has to wait, or an empty string.
+std::string check_stale_configuration(const proto::ShardConfiguration& configuration,
+                                      const ReplicaReports& reports);
+
+}  // namespace driftless

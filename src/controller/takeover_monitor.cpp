@@ -1,0 +1,34 @@
+#include "controller/takeover_monitor.h"
+
+#include <algorithm>
+
+namespace driftless {
+namespace {
+
+constexpr Duration kMinRefusalPeriod = std::chrono::seconds(3);
+// Between two calls, a node may wait for the heartbeat timeout of two silent controllers.
+constexpr Duration kMaxRefusalGap = std::chrono::milliseconds(2500);
+
+}  // namespace
+
+void TakeoverMonitor::record_refused_heartbeat(const std::string& node, TimePoint now) {
+  const std::lock_guard lock(mutex_);
+  RefusalPeriod& period = periods_.try_emplace(node, RefusalPeriod{now, now}).first->second;
+  period = {now - period.end > kMaxRefusalGap ? now : period.start, now};
+}
+
+void TakeoverMonitor::clear_refusals() {
+  const std::lock_guard lock(mutex_);
+  periods_.clear();
+}
+
+bool TakeoverMonitor::should_take_over(size_t node_count, TimePoint now) const {
+  const std::lock_guard lock(mutex_);
+  const auto calling_count = std::ranges::count_if(periods_, [&](const auto& entry) {
+    return entry.second.end - entry.second.start >= kMinRefusalPeriod &&
+           now - entry.second.end <= kMaxRefusalGap;
+  });
+  return static_cast<size_t>(calling_count) > node_count / 2;
+}
+
+}  // namespace driftless

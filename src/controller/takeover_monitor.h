@@ -1,0 +1,33 @@
+// Lets a standby notice that the active controller holds its lease but is cut off from the nodes.
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <string>
+
+#include "common/types.h"
+
+namespace driftless {
+
+// A node calls a standby only after the active controller has failed to answer. Thread-safe.
+class TakeoverMonitor {
+ public:
+  void record_refused_heartbeat(const std::string& node, TimePoint now);
+
+  // Forgets the refusals. Call it when the active controller changes, or is unknown.
+  void clear_refusals();
+
+  // Whether more than half of node_count nodes have been calling for three seconds.
+  bool should_take_over(size_t node_count, TimePoint now) const;
+
+ private:
+  struct RefusalPeriod {
+    TimePoint start;
+    TimePoint end;
+  };
+
+  mutable std::mutex mutex_;
+  std::map<std::string, RefusalPeriod> periods_;
+};
+
+}  // namespace driftless

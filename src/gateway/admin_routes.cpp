@@ -1,0 +1,165 @@
+#include "gateway/admin_routes.h"
+
+#include <boost/url/parse_query.hpp>
+#include <charconv>
+
+#include "common/json.h"
+#include "common/text.h"
+#include "embedding/model_bundle.h"
+#include "metadata/cluster_state.h"
+#include "metadata/control_client.h"
+#include "proto/admin.pb.h"
+
+namespace driftless {
+namespace {
+
+namespace json = boost::json;
+
+constexpr Duration kControllerTimeout = std::chrono::seconds(15);
+constexpr uint32_t kDefaultIncidentLimit = 100;
+constexpr uint32_t kMaxIncidentLimit = 5000;
+
+template <typename Response, typename Request, typename Formatter>
+void forward_request(ControlClient& control_client, const Request& request, Formatter format,
+                     HttpResponder respond) {
+  control_client.call_controller<Response>(
+      request, kControllerTimeout, [format, respond = std::move(respond)](Result<Response> response) mutable {
+        if (!response && response.error().code == ErrorCode::kNotPrimary) {
+          response.error().code = ErrorCode::kUnavailable;
+        }
+        respond(make_json_response(
+            response.map([&](const Response& reply) { return json::serialize(format(reply)); })));
+      });
+}
+
+template <typename Request>
+void forward_command(ControlClient& control_client, const Request& request, HttpResponder respond) {
+  const auto format = [](const proto::CommandResponse& response) {
+    return json::object{{"space", format_optional_space(response.spaces().active().space())},
+                        {"target_space", format_optional_space(response.spaces().target().space())}};
+  };
+  forward_request<proto::CommandResponse>(control_client, request, format, std::move(respond));
+}
+
+void handle_upgrade(ControlClient& control_client, ApiRequest request, HttpResponder respond) {
+  if (request.http.body.size() > kMaxBundleBytes) {
+    respond(
+        make_json_response(make_error(ErrorCode::kTooLarge, "the model bundle has {} bytes: the limit is {}",
+                                      request.http.body.size(), kMaxBundleBytes)));
+    return;
+  }
+  proto::UpgradeRequest upgrade;
+  upgrade.set_bundle(std::move(request.http.body));
+  forward_command(control_client, upgrade, std::move(respond));
+}
+
+void handle_abort(ControlClient& control_client, const ApiRequest& /*request*/, HttpResponder respond) {
+  forward_command(control_client, proto::UpgradeAbortRequest(), std::move(respond));
+}
+
+void handle_drain(ControlClient& control_client, const ApiRequest& request, HttpResponder respond) {
+  proto::DrainRequest drain;
+  drain.set_node(make_printable(request.path_parameter));
+  drain.set_is_draining(request.http.method == "PUT");
+  forward_command(control_client, drain, std::move(respond));
+}
+
+void handle_removal(ControlClient& control_client, const ApiRequest& request, HttpResponder respond) {
+  proto::NodeRemovalRequest removal;
+  removal.set_node(make_printable(request.path_parameter));
+  forward_command(control_client, removal, std::move(respond));
+}
+
+Result<uint32_t> parse_parameter(std::string_view name, std::string_view text, uint32_t minimum,
+                                 uint32_t maximum) {
+  uint32_t value = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
+  if (error != std::errc() || end != text.end() || value < minimum || value > maximum) {
+    return make_error(ErrorCode::kInvalidArgument, "{} is \"{}\": expected an integer from {} to {}", name,
+                      make_printable(abbreviate_text(text, 40)), minimum, maximum);
+  }
+  return value;
+}
+
+Result<proto::IncidentListRequest> parse_incident_query(std::string_view query,
+                                                        const ClusterViewPointer& view) {
+  if (!view) {
+    return make_error(ErrorCode::kUnavailable, "the gateway has not reached a controller yet");
+  }
+  const auto parameters = boost::urls::parse_query(query);
+  if (!parameters) {
+    return make_error(ErrorCode::kInvalidArgument, "the query string is malformed: {}",
+                      parameters.error().message());
+  }
+  proto::IncidentListRequest request;
+  request.set_limit(kDefaultIncidentLimit);
+  for (const auto& parameter : *parameters) {
+    const std::string name = parameter.key.decode();
+    const std::string text = parameter.value.decode();
+    if (name == "shard") {
+      DRIFTLESS_RETURN_IF_ERROR(
+          parse_parameter(name, text, 0, view->settings.shard_count() - 1).map([&](uint32_t shard) {
+            request.set_shard(shard);
+          }));
+    } else if (name == "limit") {
+      DRIFTLESS_RETURN_IF_ERROR(parse_parameter(name, text, 1, kMaxIncidentLimit).map([&](uint32_t limit) {
+        request.set_limit(limit);
+      }));
+    } else if (!name.empty()) {
+      return make_error(ErrorCode::kInvalidArgument, "unknown parameter \"{}\": expected shard or limit",
+                        make_printable(abbreviate_text(name, 40)));
+    }
+  }
+  return request;
+}
+
+// The counts, and the detail, concern passages that a restricted caller may not see.
+json::object format_incident(const proto::DriftIncident& incident, bool is_restricted) {
+  const auto format_if = [](bool is_present, const auto& value) {
+    return is_present ? json::value(value) : json::value();
+  };
+  return {{"id", incident.id()},
+          {"process", incident.process()},
+          {"shard", format_if(incident.has_shard(), incident.shard())},
+          {"space", format_optional_space(incident.space())},
+          {"measured_space", format_optional_space(incident.measured_space())},
+          {"detector", incident.detector()},
+          {"detail", format_if(!is_restricted, incident.detail())},
+          {"detected_unix_ms", incident.detected_unix_ms()},
+          {"repaired_unix_ms", format_if(incident.repaired_unix_ms() != 0, incident.repaired_unix_ms())},
+          {"damaged_vector_count", format_if(!is_restricted, incident.damaged_vector_count())},
+          {"reembedded_vector_count", format_if(!is_restricted, incident.reembedded_vector_count())},
+          {"copied_vector_count", format_if(!is_restricted, incident.copied_vector_count())},
+          {"explanation", parse_json(incident.explanation()).value_or(nullptr)}};
+}
+
+void handle_incidents(ControlClient& control_client, const ApiRequest& request, HttpResponder respond) {
+  const auto query = parse_incident_query(request.query_string, control_client.get_view());
+  if (!query) {
+    respond(make_error_response(query.error()));
+    return;
+  }
+  const auto format = [is_restricted = !request.caller.mandatory_filter.empty()](
+                          const proto::IncidentListResponse& response) {
+    json::array incidents;
+    for (const proto::DriftIncident& incident : response.incidents()) {
+      incidents.push_back(format_incident(incident, is_restricted));
+    }
+    return json::object{{"incidents", std::move(incidents)}};
+  };
+  forward_request<proto::IncidentListResponse>(control_client, *query, format, std::move(respond));
+}
+
+}  // namespace
+
+void add_admin_routes(Router& router, ControlClient& control_client) {
+  const auto bind_client = [&](auto handler) { return std::bind_front(handler, std::ref(control_client)); };
+  router.add_route({"POST", "/v1/space/upgrade", Role::kAdmin, bind_client(handle_upgrade)});
+  router.add_route({"DELETE", "/v1/space/upgrade", Role::kAdmin, bind_client(handle_abort)});
+  router.add_route({"PUT", "/v1/drains/{name}", Role::kAdmin, bind_client(handle_drain)});
+  router.add_route({"DELETE", "/v1/drains/{name}", Role::kAdmin, bind_client(handle_drain)});
+  router.add_route({"DELETE", "/v1/nodes/{name}", Role::kAdmin, bind_client(handle_removal)});
+  router.add_route({"GET", "/v1/incidents", Role::kRead, bind_client(handle_incidents)});
+}
+
+}  // namespace driftless
