@@ -34,6 +34,12 @@ bool is_searchable(const proto::ReplicaRoute& replica) {
   return replica.is_reachable() && replica.state() == proto::REPLICA_VERIFIED;
 }
 
+bool ShardState::has_serving_majority() const {
+  const auto serving_count = std::ranges::count_if(route.replicas(), &proto::ReplicaRoute::is_serving);
+  return record && static_cast<size_t>(serving_count) >=
+                       compute_majority(record->configuration().activated().members());
+}
+
 const proto::ReplicaStatus* ClusterModel::find_replica(std::string_view node, uint32_t shard) const {
   const auto member = members.find(node);
   if (member == members.end() || !member->second.member.is_alive()) {

@@ -54,6 +54,8 @@ struct ShardState {
   std::set<std::string> repair_grants;
   // The planner's reason why the shard cannot commit writes, or empty.
   std::string blocked_reason;
+
+  bool has_serving_majority() const;
 };
 
 struct ClusterModel {

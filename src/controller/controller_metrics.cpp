@@ -16,14 +16,6 @@ void set_gauge(const std::string& name, const std::string& help, Number value,
   get_gauge("cluster_" + name, help, labels).Set(static_cast<double>(value));
 }
 
-bool is_writable(const ShardState& shard) {
-  if (!shard.record || !is_activated(shard.record->configuration())) {
-    return false;
-  }
-  const auto serving_count = std::ranges::count_if(shard.route.replicas(), &proto::ReplicaRoute::is_serving);
-  return static_cast<size_t>(serving_count) >= compute_majority(shard.record->configuration().members());
-}
-
 void publish_shard_metrics(const ClusterModel& model) {
   std::map<std::string_view, size_t> state_counts{{"recovering", 0}, {"unverified", 0}, {"verified", 0},
                                                   {"drifted", 0},    {"repairing", 0},  {"unreachable", 0}};
@@ -36,7 +28,8 @@ void publish_shard_metrics(const ClusterModel& model) {
     const auto searchable_count = std::ranges::count_if(shard.route.replicas(), is_searchable);
     condition_counts["excluded"] += searchable_count == 0 ? 1 : 0;
     condition_counts["degraded"] += searchable_count < model.cluster.replica_count() ? 1 : 0;
-    condition_counts["unwritable"] += is_writable(shard) ? 0 : 1;
+    condition_counts["unwritable"] +=
+        shard.has_serving_majority() && is_activated(shard.record->configuration()) ? 0 : 1;
     condition_counts["moving"] += shard.record && !list_incoming_nodes(*shard.record).empty() ? 1 : 0;
     grant_count += shard.repair_grants.size();
   }

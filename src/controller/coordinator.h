@@ -92,6 +92,7 @@ class Coordinator {
   ClusterModel model_;
   IncidentHistory incidents_;
   RestoreRecovery recovery_;
+  std::vector<std::vector<std::string>> initial_placement_;  // By shard.
 
   ViewVersion view_version_ = 1;
   ViewVersion member_removal_version_ = 1;

@@ -98,10 +98,7 @@ void Coordinator::plan_shards(Decision& decision) {
 bool Coordinator::plan_shard(uint32_t shard, Decision& decision) {
   ShardState& state = model_.shards[shard];
   if (!state.record) {
-    const auto& initial_nodes = model_.cluster.initial_nodes();
-    const std::vector<std::string> nodes =
-        place_shard(shard, model_.cluster.replica_count(),
-                    std::vector<std::string>(initial_nodes.begin(), initial_nodes.end()));
+    const std::vector<std::string>& nodes = initial_placement_[shard];
     proto::ShardRecord& record = *decision.written.emplace_back().mutable_shard();
     *record.mutable_configuration() = create_initial_configuration(ShardId{shard}, nodes);
     record.mutable_desired_nodes()->Assign(nodes.begin(), nodes.end());
@@ -179,6 +176,10 @@ void Coordinator::apply_record(const proto::StoredRecord& record) {
         model_.shards.empty() || record.cluster().spaces().revision() != model_.cluster.spaces().revision();
     model_.cluster = record.cluster();
     model_.shards.resize(model_.cluster.shard_count());
+    if (const auto& nodes = model_.cluster.initial_nodes(); initial_placement_.empty() && !nodes.empty()) {
+      initial_placement_ = place_shards(model_.cluster.shard_count(), model_.cluster.replica_count(),
+                                        std::vector<std::string>(nodes.begin(), nodes.end()));
+    }
     if (have_spaces_changed) {
       model_.settings_version = ++view_version_;
       model_.settings_change_time = model_.observed_time;

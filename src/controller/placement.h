@@ -15,11 +15,14 @@ struct NodeNameOrder {
   }
 };
 
-// Returns the shard's nodes in order of preference for the primary role. Replicas go round-robin to
-// consecutive nodes, so the nodes' replica counts differ by at most one and each node has few peers. The
-// order varies among the shards of the same nodes, which spreads primaries before and after a failure.
-// replica_count must be from 1 to nodes.size().
-std::vector<std::string> place_shard(uint32_t shard, uint32_t replica_count,
-                                     std::span<const std::string> nodes);
+// Returns each shard's nodes, in order of preference for the primary role. The nodes' replica counts differ
+// by at most one.
+//
+// Consecutive nodes form disjoint groups that hold the same shards, so a search reaches every shard through
+// one node of each group, and a node fences with few peers. Leftover nodes join the last group, whose shards
+// go round-robin. The order varies among a group's shards, which spreads primaries before and after a
+// failure. replica_count must be from 1 to nodes.size().
+std::vector<std::vector<std::string>> place_shards(uint32_t shard_count, uint32_t replica_count,
+                                                   std::span<const std::string> nodes);
 
 }  // namespace driftless

@@ -13,13 +13,17 @@ namespace {
 using NodeList = std::vector<std::string>;
 
 struct NodeLoad {
-  // Both count by the desired nodes, so they include the moves in progress.
+  // These three count by the desired nodes, so they include the moves in progress.
   size_t replica_count = 0;
   size_t primary_count = 0;
+  std::map<std::string, int64_t> shared_shard_counts;  // By peer.
+
   size_t incoming_count = 0;
   size_t outgoing_count = 0;
   bool is_eligible = false;   // It may receive replicas.
   bool is_displaced = false;  // It has to lose its replicas.
+
+  bool is_busy() const { return incoming_count >= kMaxMovesPerNode; }
 };
 
 NodeList list_desired_nodes(const proto::ShardRecord& shard) {
@@ -39,10 +43,7 @@ class MovePlanner {
       }
     }
     for (const ShardState& shard : model.shards) {
-      for (const std::string& node : shard.record->desired_nodes()) {
-        ++loads_[node].replica_count;
-      }
-      ++loads_[shard.record->desired_nodes(0)].primary_count;
+      count_shard(list_desired_nodes(*shard.record), 1);
       for (const std::string& node : list_incoming_nodes(*shard.record)) {
         ++loads_[node].incoming_count;
         ++loads_[shard.route.primary()].outgoing_count;
@@ -52,99 +53,125 @@ class MovePlanner {
 
   Decision plan_moves() && {
     // Balancing waits until every replica is on a node that will keep it.
-    const bool is_stable = std::ranges::all_of(loads_, [](const auto& entry) {
-      return entry.second.is_eligible || entry.second.replica_count == 0;
-    });
-    for (const ShardState& shard : model_.shards) {
-      if (!decision_.has_capacity() || (is_stable && !has_imbalance())) {
-        break;
-      }
-      if (loads_[shard.route.primary()].outgoing_count < kMaxMovesPerNode || is_moving(shard)) {
-        is_stable ? plan_balancing(shard) : plan_replacement(shard);
+    if (std::ranges::all_of(loads_, [](const auto& entry) {
+          return entry.second.is_eligible || entry.second.replica_count == 0;
+        })) {
+      plan_balancing();
+    } else {
+      for (const ShardState& shard : model_.shards) {
+        plan_replacement(shard);
       }
     }
     return std::move(decision_);
   }
 
  private:
-  static bool is_moving(const ShardState& shard) { return !list_incoming_nodes(*shard.record).empty(); }
-
-  // Returns the least and the greatest replica count of the eligible nodes.
-  std::pair<size_t, size_t> compute_load_range() const {
-    std::pair<size_t, size_t> range{model_.shards.size(), 0};
-    for (const auto& [name, load] : loads_) {
-      if (load.is_eligible) {
-        range = {std::min(range.first, load.replica_count), std::max(range.second, load.replica_count)};
-      }
-    }
-    return range;
+  bool can_start_move(const ShardState& shard) {
+    return decision_.has_capacity() &&
+           loads_[shard.route.primary()].outgoing_count < kMaxMovesPerNode;
   }
 
-  bool has_imbalance() const {
-    const auto [minimum, maximum] = compute_load_range();
-    return maximum >= minimum + 2;
-  }
-
-  // Returns the least loaded node outside the shard. If that one is busy, the move waits for it.
-  std::optional<std::string> choose_destination(const proto::ShardRecord& shard) const {
-    std::optional<std::tuple<size_t, size_t, std::string_view>> best;
-    for (const auto& [name, load] : loads_) {
-      if (load.is_eligible && std::ranges::count(shard.desired_nodes(), name) == 0) {
-        const std::tuple rank(load.replica_count, load.incoming_count, std::string_view(name));
-        best = std::min(best.value_or(rank), rank);
-      }
+  // Counts the shards that `node` shares with the shard's nodes other than `source`. Moves prefer a high
+  // affinity, which keeps the groups of the initial placement together, and restores them after a rebuild.
+  int64_t compute_affinity(const std::string& node, const ShardState& shard, const std::string& source) {
+    const std::map<std::string, int64_t>& shared_counts = loads_[node].shared_shard_counts;
+    int64_t affinity = 0;
+    for (const std::string& peer : shard.record->desired_nodes()) {
+      const auto shared = shared_counts.find(peer);
+      affinity += peer == source || shared == shared_counts.end() ? 0 : shared->second;
     }
-    if (!best || std::get<1>(*best) >= kMaxMovesPerNode) {
-      return std::nullopt;
-    }
-    return std::string(std::get<2>(*best));
+    return affinity;
   }
 
   void plan_replacement(const ShardState& shard) {
     // A shard moves one replica at a time, but a move to a node that has failed is redirected.
-    const NodeList candidates =
-        is_moving(shard) ? list_incoming_nodes(*shard.record) : list_desired_nodes(*shard.record);
+    const NodeList incoming_nodes = list_incoming_nodes(*shard.record);
+    const NodeList candidates = incoming_nodes.empty() ? list_desired_nodes(*shard.record) : incoming_nodes;
     const auto source =
         std::ranges::find_if(candidates, [&](const auto& node) { return loads_[node].is_displaced; });
     // Without a majority the replica set cannot change, and the failed nodes' disks are needed.
-    const proto::ActivatedEpoch& activated = shard.record->configuration().activated();
-    const auto serving_count =
-        std::ranges::count_if(shard.route.replicas(), &proto::ReplicaRoute::is_serving);
-    if (source == candidates.end() || (activated.epoch() != 0 && static_cast<size_t>(serving_count) <
-                                                                     compute_majority(activated.members()))) {
+    if (source == candidates.end() || (incoming_nodes.empty() && !can_start_move(shard)) ||
+        !decision_.has_capacity() ||
+        (shard.record->configuration().activated().epoch() != 0 && !shard.has_serving_majority())) {
       return;
     }
-    if (const auto destination = choose_destination(*shard.record)) {
-      add_move(shard, *source, *destination, model_.is_alive(*source) ? "draining" : "dead");
+    // The least loaded node outside the shard. If that one is busy, the move waits for it.
+    std::optional<std::tuple<size_t, bool, int64_t, std::string_view>> best;
+    for (const auto& [name, load] : loads_) {
+      if (load.is_eligible && std::ranges::count(shard.record->desired_nodes(), name) == 0) {
+        const std::tuple rank(load.replica_count, load.is_busy(), -compute_affinity(name, shard, *source),
+                              std::string_view(name));
+        best = std::min(best.value_or(rank), rank);
+      }
+    }
+    if (best && !std::get<bool>(*best)) {
+      add_move(shard, *source, std::string(std::get<std::string_view>(*best)),
+               model_.is_alive(*source) ? "draining" : "dead");
     }
   }
 
-  void plan_balancing(const ShardState& shard) {
-    const NodeList nodes = list_desired_nodes(*shard.record);
-    if (!is_converged(shard.record->configuration(), nodes)) {
-      return;
+  // Moves replicas from the most loaded nodes to the least loaded, until their counts differ by at most one.
+  void plan_balancing() {
+    for (bool has_moved = true; has_moved;) {
+      size_t minimum = model_.shards.size();
+      size_t maximum = 0;
+      for (const auto& [name, load] : loads_) {
+        minimum = load.is_eligible ? std::min(minimum, load.replica_count) : minimum;
+        maximum = std::max(maximum, load.replica_count);
+      }
+      has_moved = maximum >= minimum + 2 && std::ranges::any_of(loads_, [&](const auto& entry) {
+                    const NodeLoad& load = entry.second;
+                    return load.is_eligible && load.replica_count == minimum && !load.is_busy() &&
+                           plan_move_to(entry.first, maximum);
+                  });
     }
-    const std::string source =
-        std::ranges::max(nodes, {}, [&](const auto& node) { return loads_[node].replica_count; });
-    const auto [minimum, maximum] = compute_load_range();
-    const auto destination = choose_destination(*shard.record);
-    if (destination && loads_[source].replica_count == maximum &&
-        loads_[*destination].replica_count == minimum) {
-      add_move(shard, source, *destination, "more loaded");
+  }
+
+  // Chooses among the replicas of the nodes that have source_replica_count. Returns false if the best has to wait.
+  bool plan_move_to(const std::string& destination, size_t source_replica_count) {
+    std::optional<std::tuple<int64_t, bool, uint32_t, std::string_view>> best;
+    for (const ShardState& shard : model_.shards) {
+      if (moved_shards_.contains(shard.route.shard()) || std::ranges::count(shard.record->desired_nodes(), destination) != 0 ||
+          !is_converged(shard.record->configuration(), list_desired_nodes(*shard.record))) {
+        continue;
+      }
+      for (const std::string& source : shard.record->desired_nodes()) {
+        if (loads_[source].replica_count == source_replica_count) {
+          const std::tuple rank(
+              compute_affinity(source, shard, source) - compute_affinity(destination, shard, source), !can_start_move(shard), shard.route.shard(), std::string_view(source));
+          best = std::min(best.value_or(rank), rank);
+        }
+      }
+    }
+    if (!best || std::get<bool>(*best)) {
+      return false;
+    }
+    add_move(model_.shards[std::get<uint32_t>(*best)], std::string(std::get<std::string_view>(*best)), destination, "more loaded");
+    return true;
+  }
+
+  // Adds `change` to the load that a shard with these desired nodes causes.
+  void count_shard(const NodeList& nodes, int change) {
+    loads_[nodes.front()].primary_count += change;
+    for (const std::string& node : nodes) {
+      NodeLoad& load = loads_[node];
+      load.replica_count += change;
+      for (const std::string& peer : nodes) {
+        load.shared_shard_counts[peer] += peer == node ? 0 : change;
+      }
     }
   }
 
   void add_move(const ShardState& shard, const std::string& source, const std::string& destination,
                 std::string_view source_condition) {
     NodeList nodes = list_desired_nodes(*shard.record);
-    --loads_[nodes.front()].primary_count;
+    count_shard(nodes, -1);
     std::ranges::replace(nodes, source, destination);
     std::iter_swap(nodes.begin(), std::ranges::min_element(nodes, {}, [&](const auto& node) {
                      return std::pair(!loads_[node].is_eligible, loads_[node].primary_count);
                    }));
-    ++loads_[nodes.front()].primary_count;
-    --loads_[source].replica_count;
-    ++loads_[destination].replica_count;
+    count_shard(nodes, 1);
+    moved_shards_.insert(shard.route.shard());
     ++loads_[destination].incoming_count;
     ++loads_[shard.route.primary()].outgoing_count;
 
@@ -156,6 +183,7 @@ class MovePlanner {
 
   const ClusterModel& model_;
   std::map<std::string, NodeLoad> loads_;
+  std::set<uint32_t> moved_shards_;
   Decision decision_;
 };
 

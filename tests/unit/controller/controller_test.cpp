@@ -133,6 +133,42 @@ TEST(ElectionTest, deposed_controller_cannot_commit) {
   EXPECT_EQ(RecordStore(*etcd, result.revision).load_records().value().at(0).cluster().shard_count(), 1);
 }
 
+TEST(ElectionTest, standby_deposes_controller_that_nodes_cannot_reach) {
+  EtcdServer server;
+  const auto start_controller = [&](const std::string& name) {
+    return Controller::start({.name = name,
+                              .listen_address = "127.0.0.1:0",
+                              .data_directory = server.get_directory() / name,
+                              .etcd_urls = {server.get_url()}})
+        .value();
+  };
+  const auto unreachable = start_controller("unreachable");
+  const auto etcd = server.create_client();
+  ASSERT_TRUE(wait_until([&] { return etcd->get_entry(kLeaderKey).value().has_value(); }));
+  const auto standby = start_controller("standby");
+  const TestMember node("node-0", proto::ROLE_NODE, {standby->get_address()}, server.get_directory());
+  EXPECT_TRUE(wait_until([&] { return node.client.get_view() != nullptr; }));
+}
+
+TEST(RecordStoreTest, compacts_history_from_before_previous_call) {
+  EtcdServer server;
+  const auto etcd = server.create_client();
+  const EtcdRevision first_revision = etcd->commit({{}, {{std::string(kLeaderKey), "leader"}}}).value();
+  RecordStore store(*etcd, first_revision);
+  const auto client = HttpClient::create(server.get_loop(), server.get_url()).value();
+  const auto is_readable = [&](EtcdRevision revision) {
+    const std::string body = fmt::format(R"({{"key":"AA==","revision":{}}})", revision);
+    return client->send_blocking({"POST", "/v3/kv/range", body}, 10s).value().status == 200;
+  };
+  for (uint32_t shard_count = 1; shard_count <= 3; ++shard_count) {
+    ASSERT_TRUE(store.commit(make_decision(shard_count)));
+    ASSERT_TRUE(store.compact_history());
+  }
+  EXPECT_FALSE(is_readable(first_revision + 1));
+  EXPECT_TRUE(is_readable(first_revision + 2));
+  EXPECT_EQ(store.load_records().value().at(0).cluster().shard_count(), 3);
+}
+
 TEST(RecordFormatTest, refuses_other_version_and_misplaced_record) {
   proto::StoredRecord record = make_decision(1).written.front();
   EXPECT_TRUE(parse_record({make_record_key(record), serialize_record(record)}));

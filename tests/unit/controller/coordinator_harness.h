@@ -106,6 +106,16 @@ class CoordinatorHarness {
     ++transaction_count;
   }
 
+  // Returns the error message, or an empty string once the decision has committed.
+  template <typename Plan, typename... Arguments>
+  std::string run_command(Plan plan, const Arguments&... arguments) {
+    const Result<Decision> decision = plan(coordinator->get_model(), arguments...);
+    if (decision) {
+      commit_decision(*decision);
+    }
+    return decision ? "" : decision.error().message;
+  }
+
   // In each step, every running member sends a heartbeat, and the coordinator's decisions commit.
   void run_for(Duration duration) {
     for (Duration elapsed{}; elapsed < duration; elapsed += kStep) {

@@ -152,6 +152,24 @@ TEST_F(CoordinatorTest, counts_each_incident_once_and_acknowledges_it_after_comm
   EXPECT_EQ(cluster.records.at("/driftless/state/incidents/a").incident().revision(), 2);
 }
 
+TEST_F(CoordinatorTest, closes_incident_of_restarted_process_once_replica_is_verified) {
+  cluster.members["node-0"].edit_report = [](proto::MemberReport& report) {
+    proto::DriftIncident& incident = *report.add_incidents() = make_incident("a", 1);
+    incident.set_process("node-0");
+    incident.set_shard(0);
+    report.mutable_replicas(0)->mutable_vectors()->mutable_spaces(0)->set_state(proto::REPLICA_REPAIRING);
+  };
+  const auto get_repair_time = [&] {
+    return cluster.records.at("/driftless/state/incidents/a").incident().repaired_unix_ms();
+  };
+  cluster.run_for(15s);
+  EXPECT_EQ(get_repair_time(), 0);
+  cluster.start_member("node-0");
+  cluster.run_for(15s);
+  EXPECT_GT(get_repair_time(), 0);
+  EXPECT_EQ(cluster.get_state().at("drift_alarm_count"), 1);
+}
+
 TEST_F(CoordinatorTest, bounds_incident_history_and_keeps_counting) {
   size_t incident_count = 0;
   cluster.members["node-0"].edit_report = [&](proto::MemberReport& report) {

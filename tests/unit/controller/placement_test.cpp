@@ -17,8 +17,15 @@ size_t compute_spread(const std::map<std::string, size_t>& counts) {
 }
 
 TEST(PlacementTest, balances_replicas_and_primaries_with_few_peers) {
-  for (const auto& [shard_count, replica_count, node_count] :
-       {std::tuple(1U, 1U, 1U), {4, 3, 3}, {16, 3, 4}, {16, 2, 6}, {7, 5, 5}, {400, 3, 12}, {400, 3, 400}}) {
+  for (const auto& [shard_count, replica_count, node_count] : {std::tuple(1U, 1U, 1U),
+                                                               {4, 3, 3},
+                                                               {16, 3, 4},
+                                                               {16, 2, 6},
+                                                               {7, 5, 5},
+                                                               {400, 3, 12},
+                                                               {400, 3, 40},
+                                                               {50, 3, 11},
+                                                               {400, 3, 400}}) {
     SCOPED_TRACE(fmt::format("shards={} replicas={} nodes={}", shard_count, replica_count, node_count));
     std::vector<std::string> nodes;
     std::map<std::string, size_t> replica_counts;
@@ -27,8 +34,7 @@ TEST(PlacementTest, balances_replicas_and_primaries_with_few_peers) {
     }
     std::map<std::string, size_t> primary_counts = replica_counts;
     std::map<std::string, std::set<std::string>> peers;
-    for (uint32_t shard = 0; shard < shard_count; ++shard) {
-      const std::vector<std::string> chosen = place_shard(shard, replica_count, nodes);
+    for (const std::vector<std::string>& chosen : place_shards(shard_count, replica_count, nodes)) {
       ASSERT_EQ(std::set(chosen.begin(), chosen.end()).size(), replica_count);
       ++primary_counts[chosen.front()];
       for (const std::string& node : chosen) {
@@ -37,6 +43,10 @@ TEST(PlacementTest, balances_replicas_and_primaries_with_few_peers) {
         ASSERT_LE(peers[node].size(), 2 * replica_count - 1);
       }
     }
+    const auto is_outside_group = [&, limit = replica_count](const auto& entry) {
+      return entry.second.size() > limit;
+    };
+    EXPECT_LT(std::ranges::count_if(peers, is_outside_group), 2 * replica_count);
     EXPECT_LE(compute_spread(replica_counts), 1);
     EXPECT_LE(compute_spread(primary_counts), 1);
   }

@@ -1,0 +1,79 @@
+#include "controller/restore_recovery.h"
+
+#include <gmock/gmock.h>
+
+#include "controller/replica_moves.h"
+#include "controller/upgrade_plan.h"
+#include "unit/controller/coordinator_harness.h"
+
+namespace driftless {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+class RestoreRecoveryTest : public testing::Test {
+ protected:
+  // Takes a snapshot, then replaces node-0 by node-3 and upgrades the model, and then restores the snapshot.
+  void SetUp() override {
+    cluster.run_for(2s);
+    const auto snapshot = cluster.records;
+    cluster.start_member("node-3");
+    cluster.run_for(200ms);
+    proto::ModelReference target;
+    target.set_space(0xb2);
+    ASSERT_EQ(cluster.run_command(plan_drain, "node-0", true), "");
+    ASSERT_EQ(cluster.run_command(plan_upgrade_start, target), "");
+    cluster.run_for(10s);
+    lost_route = cluster.get_route(0);
+    cluster.records = snapshot;
+    cluster.start_term();
+  }
+
+  CoordinatorHarness cluster{1, 3, 3};
+  proto::ShardRoute lost_route;
+};
+
+TEST_F(RestoreRecoveryTest, recovers_configuration_and_space_from_running_members) {
+  for (int step = 0; step < 20; ++step) {
+    cluster.run_for(CoordinatorHarness::kStep);
+    ASSERT_GE(cluster.get_route(0).epoch(), lost_route.epoch());
+    ASSERT_EQ(cluster.members["node-1"].view.settings.spaces().active().space(), 0xb2);
+  }
+  EXPECT_EQ(cluster.get_pending_condition(), "");
+  EXPECT_EQ(cluster.get_route(0).SerializeAsString(), lost_route.SerializeAsString());
+  EXPECT_EQ(cluster.records.at("/driftless/state/cluster").cluster().spaces().active().space(), 0xb2);
+}
+
+TEST_F(RestoreRecoveryTest, blocks_moved_shard_and_keeps_its_data_if_nodes_have_restarted) {
+  for (const std::string node : {"node-0", "node-1", "node-2", "node-3"}) {
+    cluster.start_member(node);
+    cluster.members[node].edit_report = [this, node](proto::MemberReport& report) {
+      proto::ReplicaReport& log =
+          *(report.replicas().empty() ? report.add_replicas() : report.mutable_replicas(0))->mutable_log();
+      log.set_incarnation(cluster.members[node].incarnation);
+      log.set_last_epoch(node == "node-0" ? 0 : lost_route.epoch());
+    };
+  }
+  cluster.run_for(5s);
+  const proto::ShardRecord& record = cluster.records.at("/driftless/state/shards/00000").shard();
+  EXPECT_LT(record.configuration().epoch(), lost_route.epoch());
+  EXPECT_THAT(cluster.get_state().at_pointer("/shards/0/blocked_reason").as_string().c_str(),
+              HasSubstr("move to node-3"));
+  EXPECT_TRUE(cluster.members["node-3"].view.assignments.empty());
+}
+
+TEST(StaleConfigurationTest, waits_for_every_voter_once_a_log_is_ahead) {
+  const proto::ShardConfiguration configuration = create_initial_configuration(ShardId{0}, {"a", "b", "c"});
+  ReplicaReports reports;
+  reports["a"].set_last_epoch(1);
+  reports["b"].set_last_epoch(1);
+  EXPECT_EQ(check_stale_configuration(configuration, reports), "");
+  reports["b"].set_last_epoch(5);
+  EXPECT_THAT(check_stale_configuration(configuration, reports), HasSubstr("log of c"));
+  reports["c"].set_last_epoch(1);
+  EXPECT_EQ(check_stale_configuration(configuration, reports), "");
+}
+
+}  // namespace
+}  // namespace driftless
