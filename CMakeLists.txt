@@ -34,6 +34,8 @@ if(NOT DRIFTLESS_SANITIZERS)
   target_link_libraries(driftless PRIVATE PkgConfig::jemalloc)
 endif()
 
+include(cmake/install.cmake)
+
 if(DRIFTLESS_BUILD_TESTS)
   enable_testing()
   add_subdirectory(tests)

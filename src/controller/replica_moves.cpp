@@ -111,7 +111,13 @@ class MovePlanner {
   }
 
   // Moves replicas from the most loaded nodes to the least loaded, until their counts differ by at most one.
+  // While a dead node may return, only a node with under three quarters of its share receives any.
   void plan_balancing() {
+    const size_t eligible_count = std::ranges::count_if(loads_, [](const auto& entry) { return entry.second.is_eligible; });
+    const bool has_dead_node = std::ranges::any_of(model_.members, [](const auto& entry) {
+      return entry.second.record && !entry.second.record->is_draining() && !entry.second.member.is_alive();
+    });
+    const size_t total_count = model_.shards.size() * model_.cluster.replica_count();
     for (bool has_moved = true; has_moved;) {
       size_t minimum = model_.shards.size();
       size_t maximum = 0;
@@ -119,7 +125,8 @@ class MovePlanner {
         minimum = load.is_eligible ? std::min(minimum, load.replica_count) : minimum;
         maximum = std::max(maximum, load.replica_count);
       }
-      has_moved = maximum >= minimum + 2 && std::ranges::any_of(loads_, [&](const auto& entry) {
+      const bool is_tolerated = has_dead_node && 4 * minimum * eligible_count >= 3 * total_count;
+has_moved = maximum >= minimum + 2 && !is_tolerated && std::ranges::any_of(loads_, [&](const auto& entry) {
                     const NodeLoad& load = entry.second;
                     return load.is_eligible && load.replica_count == minimum && !load.is_busy() &&
                            plan_move_to(entry.first, maximum);

@@ -74,6 +74,8 @@ def test_aborted_upgrade_keeps_old_space(loaded_cluster, other_model_path, model
     cluster.kill_processes("node-1", "node-2")
     cluster.run_command("space", "upgrade", "--model", other_model_path)
     wait_for_stage(cluster, "building")
+    status = cluster.run_command("status").stdout
+    assert "upgrade       building" in status and "node-1 is dead" in status
     assert "in progress" in cluster.run_command("space", "upgrade", "--model", model_path, check=False).stderr
     cluster.run_command("space", "abort")
     cluster.start_all()

@@ -1,0 +1,142 @@
+"""The Debian package, the release archive and the alert rules, used outside the checkout."""
+
+import contextlib
+import json
+import os
+import re
+import shlex
+import subprocess
+import sys
+import urllib.request
+
+import pytest
+import support.binary
+from support.binary import BINARY, REPOSITORY, run_driftless
+from support.cluster import Cluster
+from support.corpus import SHARED_DATA, make_queries, read_passages, write_passages
+from support.embedder import Embedder
+from support.oracle import Oracle
+
+pytestmark = pytest.mark.xdist_group("packaging")
+
+ROLES = ("controller", "gateway", "node")
+CLIENT_PROGRAM = """
+import json, sys, driftless
+with driftless.Client(sys.argv[1:]) as client:
+    print(json.dumps([[[hit.id, hit.distance] for hit in client.search(query).hits] for query in json.load(sys.stdin)]))
+"""
+
+
+def run_program(*command, **options):
+    result = subprocess.run(list(map(str, command)), capture_output=True, text=True, **options)
+    assert result.returncode == 0, f"{command}:\n{result.stdout[-2000:]}\n{result.stderr[-2000:]}"
+    return result.stdout
+
+
+@pytest.fixture(scope="module")
+def package_root(tmp_path_factory):
+    """A directory into which dpkg has installed the package, and has run its scripts."""
+    directory = tmp_path_factory.mktemp("package")
+    run_program("cpack", "--config", BINARY.parent / "CPackConfig.cmake", "-B", directory)
+    (package_path,) = directory.glob("driftless_*.deb")
+    assert "librocksdb" in run_program("dpkg-deb", "--field", package_path, "Depends")
+    root = directory / "root"
+    for subdirectory in ("etc", "var/lib/dpkg"):
+        (root / subdirectory).mkdir(parents=True)
+    # The root is empty, so the dependencies are those of this machine.
+    run_program(
+        *("fakeroot", "dpkg", f"--root={root}", f"--log={directory}/dpkg.log"),
+        *("--force-depends", "--force-script-chrootless", "--install", package_path),
+        env=os.environ | {"PATH": os.environ["PATH"] + ":/usr/sbin:/sbin"},
+    )
+    return root
+
+
+def test_installed_package_runs_main_job(package_root, sample_passages, tmp_path, monkeypatch):
+    monkeypatch.setattr(support.binary, "BINARY", package_root / "usr/bin/driftless")
+    monkeypatch.chdir(tmp_path)
+    passage_path = SHARED_DATA / "passages-cuad.jsonl.gz"
+    if not passage_path.exists():
+        passage_path = write_passages(tmp_path / "passages.jsonl", sample_passages)
+    passages = read_passages(passage_path)
+    run_driftless("model", "fit", passage_path, "--output", "fitted.model")
+    oracle = Oracle(Embedder(tmp_path / "fitted.model"), passages)
+    queries = make_queries(passages, 20, seed=1)
+    run_program("cp", "-r", REPOSITORY / "clients/python", "client")
+    run_program(
+        sys.executable,
+        "-m",
+        "pip",
+        "install",
+        "--no-index",
+        "--no-build-isolation",
+        "--target=site",
+        "./client",
+    )
+
+    with Cluster(tmp_path / "cluster", model="fitted.model", etcd_members=1, node_threads=2) as cluster:
+        assert cluster.get_process("node-0")["argv"][0] == str(package_root / "usr/bin/driftless")
+        cluster.run_command("load", passage_path)
+        cli_answers = [
+            json.loads(run_driftless("search", "--url", cluster.urls[0], "--json", "--", query).stdout)
+            for query in queries
+        ]
+        client_output = run_program(
+            sys.executable,
+            "-c",
+            CLIENT_PROGRAM,
+            *cluster.urls,
+            input=json.dumps(queries),
+            env={"PYTHONPATH": "site"},
+        )
+        expected_answers = [oracle.check_search(cluster.client, query) for query in queries]
+    expected_hits = [[[hit["id"], hit["distance"]] for hit in answer["hits"]] for answer in expected_answers]
+    assert [answer["hits"] for answer in cli_answers] == [answer["hits"] for answer in expected_answers]
+    assert json.loads(client_output) == expected_hits
+
+
+@pytest.mark.parametrize("role", ROLES)
+def test_unit_and_example_configuration_form_valid_command(package_root, role, tmp_path):
+    assert "driftless:" in (package_root / "etc/passwd").read_text()
+    unit = (package_root / f"usr/lib/systemd/system/driftless-{role}.service").read_text()
+    example_path = package_root / f"usr/share/driftless/examples/{role}.conf"
+    arguments = run_program("sh", "-c", '. "$0" && echo $DRIFTLESS_ARGUMENTS', example_path)
+    command = re.search(r"^ExecStart=driftless (.*)", unit, re.MULTILINE)[1].replace(
+        "$DRIFTLESS_ARGUMENTS", arguments
+    )
+    command = re.sub(r"/etc/driftless|/var/lib/driftless", str(tmp_path), command.replace("%H", "host"))
+    # All flags are accepted, and the process stops at the missing certificates, before it opens a socket.
+    result = run_driftless(*shlex.split(command), check=False)
+    assert result.returncode == 1 and f"{tmp_path}/tls" in result.stderr
+
+
+def test_alert_rules_use_exported_metrics_and_are_documented(loaded_cluster):
+    loaded_cluster.client.search("notice")
+    exposition = ""
+    for process in loaded_cluster.read_manifest()["processes"]:
+        if process["role"] in ROLES:
+            port = process["ports"][0 if process["role"] == "gateway" else 1]
+            with contextlib.closing(urllib.request.urlopen(f"http://127.0.0.1:{port}/metrics")) as response:
+                exposition += response.read().decode()
+    rules = (REPOSITORY / "packaging/prometheus/alerts.yml").read_text()
+    assert set(re.findall(r"driftless_\w+", rules)) <= set(
+        re.findall(r"^driftless_\w+", exposition, re.MULTILINE)
+    )
+    assert exposition.count("\ndriftless_controller_active 1") == 1
+    manual = (REPOSITORY / "docs/operations.md").read_text()
+    assert [name for name in re.findall(r"alert: (\w+)", rules) if f"`{name}`" not in manual] == []
+
+
+def test_release_archive_needs_only_glibc(tmp_path, monkeypatch):
+    environment = os.environ | {"DRIFTLESS_BINARY": str(BINARY)}
+    archive_path = run_program(REPOSITORY / "scripts/package-release.sh", tmp_path, env=environment).strip()
+    run_program("tar", "--extract", "--strip-components=1", "--file", archive_path, "-C", tmp_path)
+    libraries = re.findall(r"=> (\S+)", run_program("ldd", tmp_path / "bin/driftless"))
+    system_libraries = {os.path.basename(path) for path in libraries if not path.startswith(str(tmp_path))}
+    assert system_libraries <= {"libc.so.6", "libm.so.6", "libpthread.so.0"}
+
+    monkeypatch.setattr(support.binary, "BINARY", tmp_path / "bin/driftless")
+    monkeypatch.setenv("PATH", "")
+    with Cluster(tmp_path / "cluster", nodes=1, etcd_members=1, node_threads=2) as cluster:
+        cluster.client.put_passage("a", "governing law")
+        assert cluster.client.search("law")["hits"][0]["id"] == "a"
