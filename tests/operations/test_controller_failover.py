@@ -5,6 +5,7 @@ import time
 
 import pytest
 from support.waiting import wait_until
+from support.workload import Workload
 
 
 def wait_for_controller(cluster, excluded_name=None):
@@ -55,3 +56,45 @@ def test_controller_recovers_model_and_identity_after_losing_its_directory(loade
     loaded_cluster.start_processes("controller-0")
     assert wait_for_controller(loaded_cluster) == "controller-0"
     sample_oracle.check_search(loaded_cluster.client, "notice")
+
+
+def roll_back_etcd(cluster, snapshot_directory):
+    cluster.kill_processes("etcd-0")
+    shutil.rmtree(cluster.get_data_directory("etcd-0"))
+    shutil.copytree(snapshot_directory, cluster.get_data_directory("etcd-0"))
+
+
+@pytest.mark.parametrize("restarts_nodes", [False, True])
+def test_restore_of_old_etcd_snapshot_loses_no_write(
+    loaded_cluster, sample_passages, embedders_by_space, tmp_path, restarts_nodes
+):
+    cluster = loaded_cluster
+    with Workload(cluster.urls, sample_passages) as workload:
+        cluster.kill_processes("etcd-0")
+        shutil.copytree(cluster.get_data_directory("etcd-0"), tmp_path / "snapshot")
+        cluster.start_all()
+        # The snapshot names node-0 as in sync, but it misses the following writes.
+        cluster.kill_processes("node-0")
+        workload.wait_for_progress(write_count=200)
+        lost_epochs = list_epochs(cluster)
+        roll_back_etcd(cluster, tmp_path / "snapshot")
+        if restarts_nodes:
+            cluster.kill_processes("node-1", "node-2")
+        cluster.start_all()
+        assert all(
+            epoch > lost_epoch for epoch, lost_epoch in zip(list_epochs(cluster), lost_epochs, strict=True)
+        )
+        workload.wait_for_progress(write_count=50)
+    workload.check_promises(embedders_by_space, 4)
+
+
+def test_controller_creates_no_second_cluster_in_empty_etcd(loaded_cluster, sample_oracle):
+    loaded_cluster.kill_processes("etcd-0")
+    shutil.rmtree(loaded_cluster.get_data_directory("etcd-0"))
+    loaded_cluster.start_processes("etcd-0")
+    for name in loaded_cluster.list_names("controller"):
+        wait_until(
+            lambda name=name: "etcd holds no cluster" in loaded_cluster.read_log(name), f"{name} refuses"
+        )
+    sample_oracle.check_search(loaded_cluster.client, "notice")
+    loaded_cluster.client.put_passage("a", "text")
