@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
 import pytest
-from support.binary import run_driftless
+from support.binary import get_model_space, run_driftless
 from support.client import Client
 from support.corpus import make_queries
 from support.oracle import list_hits
@@ -90,6 +90,16 @@ def test_restore_into_another_shard_count_gives_the_same_answers(
     for passage in AWKWARD_PASSAGES:
         restored = target.client.get_passage(passage["id"])
         assert {field: restored[field] for field in passage} == passage
+
+
+def test_restore_switches_an_empty_cluster_to_the_model_of_the_backup(
+    source, backup_directory, start_cluster, sample_passages, model_path
+):
+    target = start_cluster(model=None)
+    assert "space upgrade" in target.run_command("restore", backup_directory, "--merge", check=False).stderr
+    target.run_command("restore", backup_directory)
+    assert target.client.get_cluster_state()["space"] == get_model_space(model_path)
+    check_same_answers(source, target, sample_passages)
 
 
 def test_restore_needs_merge_for_a_cluster_with_passages(backup_directory, start_cluster):

@@ -4,6 +4,8 @@
 #include "cli/backup/manifest.h"
 #include "cli/commands.h"
 #include "cli/load_files.h"
+#include "cli/space_commands.h"
+#include "common/file.h"
 #include "common/json.h"
 
 namespace driftless {
@@ -38,10 +40,17 @@ Status restore_model(GatewayClient& client, const RestoreOptions& options, const
   if (space == manifest.space) {
     return {};
   }
-  return make_error(ErrorCode::kSpaceMismatch,
-                    "the cluster is in space {}, but the backup is in space {}. First run: driftless space "
-                    "upgrade --wait --model {}",
-                    space, manifest.space, (options.directory / manifest.model.name).string());
+  const std::filesystem::path model_path = options.directory / manifest.model.name;
+  // A merge must not change the answers for the passages that the cluster already has.
+  if (options.is_merge) {
+    return make_error(ErrorCode::kSpaceMismatch,
+                      "the cluster is in space {}, but the backup is in space {}. First run: driftless space "
+                      "upgrade --wait --model {}",
+                      space, manifest.space, model_path.string());
+  }
+  return read_file(model_path).and_then([&](std::string bundle_bytes) {
+    return upgrade_space(client, std::move(bundle_bytes), /*should_wait=*/true);
+  });
 }
 
 Status restore_backup(GatewayClient& client, const RestoreOptions& options) {
