@@ -50,6 +50,12 @@ void add_search_options(CLI::App& command, SearchOptions& options) {
       .add_option("--aggregation-nodes", options.aggregation_node_count,
                   "From this many nodes on, the gateways divide the shards among them")
       ->capture_default_str();
+  const std::map<std::string, ReplicaChoice> choices{{"fewest-nodes", ReplicaChoice::kFewestNodes},
+                                                     {"spread", ReplicaChoice::kSpread}};
+  command
+      .add_option("--replica-choice", options.replica_choice,
+                  "How a batch's shards are divided among the nodes")
+      ->transform(CLI::CheckedTransformer(choices));
   command.add_option("--hedge-budget", options.hedge_budget_ratio, "Hedges per request to a node")
       ->check(CLI::Range(0.0, 1.0))
       ->capture_default_str();

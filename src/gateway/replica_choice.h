@@ -13,10 +13,15 @@ struct NodeAssignment {
   std::vector<uint32_t> shards;
 };
 
-// Assigns each of shards to one node, by a greedy weighted set cover: few nodes, and lightly loaded ones.
+enum class ReplicaChoice {
+  kFewestNodes,  // A greedy weighted set cover, which needs the fewest messages.
+  kSpread,       // Each node gets few shards, and mostly the same ones, so its pass over memory is short.
+};
+
+// Assigns each of shards to one node, and prefers lightly loaded nodes.
 // candidate_masks is indexed by shard. It has a bit for each replica that may be chosen, at least one for
 // each of shards, and none for the other shards.
 std::vector<NodeAssignment> choose_replicas(const Topology& topology, std::span<const uint32_t> shards,
-                                            std::vector<uint32_t> candidate_masks, TimePoint now);
+                                            std::vector<uint32_t> candidate_masks, ReplicaChoice choice);
 
 }  // namespace driftless

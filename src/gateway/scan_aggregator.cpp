@@ -72,6 +72,7 @@ proto::ScanResponse encode_response(SpaceId space, std::span<const MergedHits> r
 
 ScanAggregator::ScanAggregator(const GatewayContext& context, const SearchOptions& options)
     : context_(context),
+      replica_choice_(options.replica_choice),
       hedge_policy_(options.hedge_budget_ratio),
       queue_(context.cluster_loop, options.aggregation_tick,
              std::bind_front(&ScanAggregator::flush_jobs, this)) {}
@@ -130,7 +131,7 @@ void ScanAggregator::scan_jobs(std::vector<Job> jobs, const TopologyPointer& top
     task.plans.insert(task.plans.end(), job.plans.begin(), job.plans.end());
   }
   const FanOutContext context{context_.cluster_loop, context_.read_client, hedge_policy_, topology,
-                              jobs.front().deadline};
+                              jobs.front().deadline, replica_choice_};
   scan_shards(context, std::move(task),
               [this, jobs = std::move(jobs), start_time = Clock::now()](const ScanOutcome& outcome) mutable {
                 observe_stage(SearchStage::kAggregate, start_time);

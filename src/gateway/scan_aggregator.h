@@ -38,6 +38,7 @@ class ScanAggregator {
   void respond_to_job(Job& job, Result<proto::ScanResponse> response);
 
   const GatewayContext& context_;
+  const ReplicaChoice replica_choice_;
   HedgePolicy hedge_policy_;
   TickQueue<Job> queue_;
   size_t running_query_count_ = 0;

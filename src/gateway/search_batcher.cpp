@@ -41,6 +41,7 @@ struct SearchBatcher::Batch {
 
 SearchBatcher::SearchBatcher(const GatewayContext& context, const SearchOptions& options)
     : context_(context),
+      replica_choice_(options.replica_choice),
       aggregator_hedge_policy_(options.hedge_budget_ratio / kAggregatorHedgeCost),
       scan_hedge_policy_(options.hedge_budget_ratio),
       fetch_hedge_policy_(options.hedge_budget_ratio),
@@ -84,7 +85,7 @@ void SearchBatcher::start_batch(std::vector<EmbeddedSearch> searches, const Topo
   const bool is_aggregated = topology->aggregation_tier && !first.is_direct;
   scan_shards({context_.cluster_loop, context_.read_client,
                is_aggregated ? aggregator_hedge_policy_ : scan_hedge_policy_,
-               is_aggregated ? topology->aggregation_tier : topology, scan_deadline},
+               is_aggregated ? topology->aggregation_tier : topology, scan_deadline, replica_choice_},
               std::move(task), [this, batch, start_time](ScanOutcome outcome) {
                 observe_stage(SearchStage::kScan, start_time);
                 queue_.set_request_count(outcome.request_count);

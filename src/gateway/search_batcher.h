@@ -48,6 +48,7 @@ class SearchBatcher {
   static void complete_stage(Batch& batch);
 
   const GatewayContext& context_;
+  const ReplicaChoice replica_choice_;
   HedgePolicy aggregator_hedge_policy_;
   HedgePolicy scan_hedge_policy_;
   HedgePolicy fetch_hedge_policy_;

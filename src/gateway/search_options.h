@@ -3,7 +3,7 @@
 
 #include <optional>
 
-#include "common/types.h"
+#include "gateway/replica_choice.h"
 
 namespace driftless {
 
@@ -14,6 +14,7 @@ struct SearchOptions {
   std::optional<Duration> aggregation_tick;
   // From this many nodes on, each live gateway scans one slice of the shards for all of them.
   size_t aggregation_node_count = 32;
+  ReplicaChoice replica_choice = ReplicaChoice::kFewestNodes;
   // The long-run limit of hedges per request to a node.
   double hedge_budget_ratio = 0.1;
   // Searches are refused while even the fastest ones take longer than this.

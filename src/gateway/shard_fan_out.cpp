@@ -4,7 +4,6 @@
 #include <map>
 
 #include "common/metrics.h"
-#include "gateway/replica_choice.h"
 
 namespace driftless {
 namespace {
@@ -128,7 +127,7 @@ void ShardFanOut::dispatch_group(std::span<const uint32_t> shards, Duration time
     candidate_masks[shard] = get_candidate_mask(shard);
   }
   for (NodeAssignment& assignment :
-       choose_replicas(*context_.topology, shards, std::move(candidate_masks), Clock::now())) {
+       choose_replicas(*context_.topology, shards, std::move(candidate_masks), context_.replica_choice)) {
     start_attempt(assignment.node, std::move(assignment.shards), timeout);
   }
 }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/event_loop.h"
+#include "gateway/replica_choice.h"
 #include "gateway/search_types.h"
 #include "gateway/topology.h"
 #include "rpc/client.h"
@@ -19,6 +20,7 @@ struct FanOutContext {
   HedgePolicy& hedge_policy;
   TopologyPointer topology;
   TimePoint deadline;
+  ReplicaChoice replica_choice = ReplicaChoice::kFewestNodes;
 };
 
 // A subclass supplies the request. Create it with std::make_shared, and use it on the context's loop only.
