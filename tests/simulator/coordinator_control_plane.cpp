@@ -15,6 +15,7 @@ namespace {
 constexpr std::chrono::milliseconds kControllerTickInterval{50};
 constexpr std::chrono::seconds kLeaseDuration{1};
 constexpr std::chrono::seconds kRequestTimeout{1};
+constexpr std::chrono::seconds kRebuildTimeout{3};
 
 // One term of one controller. It may outlive its lease, but then etcd refuses its decisions.
 struct Term {
@@ -105,8 +106,7 @@ class CoordinatorControlPlane : public ControlPlane {
     request.mutable_member()->set_role(proto::ROLE_NODE);
     request.mutable_member()->set_is_alive(true);
     request.set_incarnation(agent.incarnation);
-    request.set_term(agent.view.term);
-    request.set_view_version(agent.view.view_version);
+    agent.view.describe_in(request);
     return request;
   }
 
@@ -141,7 +141,8 @@ class CoordinatorControlPlane : public ControlPlane {
       for (size_t index = 0; index < terms_.size(); ++index) {
         update_leadership(index);
         if (terms_[index]) {
-          terms_[index]->coordinator.advance_time(kControllerTickInterval);
+          terms_[index]->coordinator.advance_time(
+              kControllerTickInterval, cluster_.get_scheduler().get_time() / std::chrono::milliseconds(1));
           run_coordinator(index);
         }
       }
@@ -174,7 +175,8 @@ class CoordinatorControlPlane : public ControlPlane {
       records.push_back(record);
     }
     const CoordinatorOptions options{.initial_node_count = cluster_.get_node_names().size(),
-                                     .failure_timeout = cluster_.get_options().failure_timeout};
+                                     .failure_timeout = cluster_.get_options().failure_timeout,
+                                     .rebuild_timeout = kRebuildTimeout};
     ++leader_term_;
     terms_[index] = std::make_shared<Term>(Term{leader_term_, Coordinator(options, leader_term_, records)});
   }
