@@ -1,0 +1,54 @@
+#!/usr/bin/env bash
+# Measures what TLS, an API key and the audit log cost: the server CPU time of one search, on a plain and on a
+# secured cluster with the same passages, alternately.
+#
+#   measure_overhead.sh DIRECTORY PASSAGE_COUNT RATE FILE...
+set -euo pipefail
+
+driftless=${DRIFTLESS:-$(dirname "$0")/../../build/driftless}
+directory=${1:?expected a directory}
+passage_count=${2:?expected a passage count}
+rate=${3:?expected searches per second}
+shift 3
+duration_seconds=15
+declare -A urls=([plain]=http://127.0.0.1:7700 [secured]=https://127.0.0.1:7750)
+
+stop_clusters() {
+  for mode in plain secured; do
+    "$driftless" cluster down --directory "$directory/$mode" >/dev/null
+  done
+}
+trap stop_clusters EXIT
+
+get_cpu_ticks() {
+  jq -r '.processes[] | "/proc/\(.pid)/stat"' "$directory/$1/cluster.json" | xargs awk '{sum += $14 + $15} END {print sum}'
+}
+
+run_client() {
+  local mode=$1 credentials=()
+  shift
+  [[ $mode == plain ]] || credentials=(--ca-file "$directory/secured/tls/ca.crt" --api-key "$api_key")
+  "$driftless" "$@" --url "${urls[$mode]}" "${credentials[@]}"
+}
+
+mkdir -p "$directory"
+"$driftless" model fit "$@" --output "$directory/model" >/dev/null
+layout=(--model "$directory/model" --shards 1 --nodes 1 --gateways 1 --etcd-members 1 --node-threads 4
+  --gateway-argument=--threads=1)
+"$driftless" cluster up --directory "$directory/plain" "${layout[@]}" >/dev/null
+"$driftless" cluster up --directory "$directory/secured" "${layout[@]}" --base-port 7750 --tls >/dev/null
+api_key=$("$driftless" key create benchmark --role admin --url "${urls[secured]}" --tls-directory "$directory/secured/tls")
+for mode in plain secured; do
+  echo "$mode: $("$driftless" bench corpus "$@" --count "$passage_count" | run_client "$mode" load - 2>/dev/null)"
+done
+sleep $((passage_count / 50000)) # Lets the background index builds finish.
+
+for seed in 1 2 3 4 5; do
+  for mode in plain secured; do
+    start_ticks=$(get_cpu_ticks "$mode")
+    run_client "$mode" bench run "$@" --count "$passage_count" --rate "$rate" --duration "$duration_seconds" \
+      --warmup 0 --query-seed "$seed" --check-count 0 >"$directory/$mode-$seed.json" 2>/dev/null
+    ticks=$(($(get_cpu_ticks "$mode") - start_ticks))
+    echo "$mode: $((ticks * 1000000 / $(getconf CLK_TCK) / (rate * duration_seconds))) us of CPU per search"
+  done
+done
