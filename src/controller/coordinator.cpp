@@ -107,8 +107,7 @@ void Coordinator::update_repair_grants() {
   if (!std::exchange(are_grants_stale_, false)) {
     return;
   }
-  const size_t limit =
-      options_.repair_limit > 0 ? options_.repair_limit : compute_default_repair_limit(model_.cluster);
+  const size_t limit = options_.repair_limit.value_or(compute_default_repair_limit(model_.cluster));
   std::vector<std::set<std::string>> grants(model_.shards.size());
   for (const RepairGrant& grant : choose_repair_grants(model_, limit)) {
     grants[grant.shard].insert(grant.node);

@@ -20,8 +20,8 @@ struct CoordinatorOptions {
   Duration failure_timeout = std::chrono::milliseconds(1500);
   // The replicas of a node that stays dead for this long are rebuilt on other nodes.
   Duration rebuild_timeout = std::chrono::seconds(60);
-  // Zero selects compute_default_repair_limit.
-  size_t repair_limit = 0;
+  // Unset selects compute_default_repair_limit. Zero suspends the repairs that need a grant.
+  std::optional<size_t> repair_limit;
 };
 
 // Lives for one term. Not thread-safe.
