@@ -103,7 +103,7 @@ def measure_load(cluster: Cluster, files: list[Path], count: int) -> dict[str, f
     }
     counters = dict(line.split(": ") for line in Path(f"/proc/{node['pid']}/io").read_text().splitlines())
     results["written_bytes_per_passage"] = int(counters["write_bytes"]) / count
-    stored_files = (Path(node["data_directory"]) / "database").iterdir()
+    stored_files = (Path(node["data_directory"]) / "database").rglob("*")
     results["disk_bytes_per_passage"] = sum(file.stat().st_size for file in stored_files) / count
     return results
 
