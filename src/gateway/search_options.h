@@ -18,7 +18,7 @@ struct SearchOptions {
   // The long-run limit of hedges per request to a node.
   double hedge_budget_ratio = 0.1;
   // Searches are refused while even the fastest ones take longer than this.
-  Duration target_latency = std::chrono::milliseconds(40);
+  Duration target_latency = std::chrono::milliseconds(100);
 };
 
 }  // namespace driftless

@@ -11,7 +11,7 @@ namespace {
 void redact_counts(boost::json::value& value) {
   if (boost::json::object* object = value.if_object()) {
     for (auto& [key, member] : *object) {
-      if (key.ends_with("passage_count") || key == "remaining_count" || key == "total_count") {
+      if (key.ends_with("passage_count") || key.starts_with("remaining_") || key == "total_count") {
         member = nullptr;
       } else {
         redact_counts(member);
