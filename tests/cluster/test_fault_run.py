@@ -10,7 +10,11 @@ from support.network import ISOLATION_PREFIX
 
 @pytest.mark.parametrize(
     ("seed", "faults"),
-    [(1, "kill pause partition wipe rollback"), (2, "partition"), (3, "kill pause partition drift")],
+    [
+        (1, "kill pause partition wipe rollback full_disk"),
+        (2, "partition"),
+        (3, "kill pause partition drift upgrade drain"),
+    ],
 )
 def test_promises_hold_under_random_faults(tmp_path, seed, faults):
     probe = subprocess.run([*ISOLATION_PREFIX, "true"], capture_output=True, text=True)

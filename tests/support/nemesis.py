@@ -9,6 +9,7 @@ from .binary import run_driftless
 from .client import CONNECTION_ERRORS, Client
 from .drift import DRIFTS
 from .etcd import replace_etcd_member
+from .waiting import wait_until
 
 MAXIMUM_ACTIVE_FAULTS = 3
 # Relative frequencies. Each kind is a method of Nemesis named inject_<kind>.
@@ -19,6 +20,7 @@ FAULT_WEIGHTS = {
     "wipe": 2,
     "rollback": 2,
     "full_disk": 1,
+    "drain": 0.5,
     "drift": 3,
     "upgrade": 0.3,
 }
@@ -43,6 +45,7 @@ class Nemesis:
         self._busy_names = set()
         self._roles_with_lost_disk = set()
         self._lost_etcd_names = []
+        self._drained_names = set()
 
     def run_round(self, duration_s, mean_gap_s):
         """Inject and undo faults for duration_s, one step per mean_gap_s, then heal everything."""
@@ -57,6 +60,9 @@ class Nemesis:
             self._undo_fault(0)
         while self._lost_etcd_names:
             replace_etcd_member(self._cluster, self._lost_etcd_names.pop())
+        while self._drained_names:
+            path = f"/v1/drains/{self._drained_names.pop()}"
+            wait_until(lambda path=path: self._send_request("DELETE", path) == 200, f"DELETE {path} succeeds")
         self._roles_with_lost_disk.clear()
 
     def inject_kill(self):
@@ -124,12 +130,15 @@ class Nemesis:
         shard["stored_fraction"] = self._generator.choice((0, 0.01, 1))
         gateway = {"gateway": self._generator.choice(self._cluster.list_names("gateway"))}
         replica = shard | {"replica": self._generator.randrange(self._cluster.options["replicas"])}
-        statuses = []
-        for target in self._generator.choice(([shard], [replica], [gateway], [gateway, shard])):
-            client = Client(self._generator.choice(self._cluster.urls), timeout_s=2)
-            with contextlib.closing(client), contextlib.suppress(*CONNECTION_ERRORS):
-                statuses.append((target, client.send_request("POST", "/v1/faults", fault | target).status))
+        targets = self._generator.choice(([shard], [replica], [gateway], [gateway, shard]))
+        statuses = [(target, self._send_request("POST", "/v1/faults", fault | target)) for target in targets]
         return any(status == 200 for _, status in statuses) and (f"{fault} {statuses}", None)
+
+    def inject_drain(self):
+        """Replicas leave the node until the round ends, and then return."""
+        name = self._generator.choice(self._cluster.list_names("node"))
+        self._drained_names.add(name)
+        return self._send_request("PUT", f"/v1/drains/{name}") == 200 and (name, None)
 
     def inject_upgrade(self):
         url = self._generator.choice(self._cluster.urls)
@@ -158,6 +167,13 @@ class Nemesis:
         description, undo = self._active_faults.pop(index)
         undo()
         self._log(f"undo {description}")
+
+    def _send_request(self, method, path, body=None):
+        """Return the status from a random gateway, or None without a reply."""
+        client = Client(self._generator.choice(self._cluster.urls), timeout_s=2)
+        with contextlib.closing(client), contextlib.suppress(*CONNECTION_ERRORS):
+            return client.send_request(method, path, body).status
+        return None
 
     def _flip_coin(self, probability):
         return self._generator.random() < probability
