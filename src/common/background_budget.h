@@ -29,7 +29,7 @@ class BackgroundBudget {
  public:
   explicit BackgroundBudget(const BackgroundBudgetOptions& options);
 
-  // Adjusts the rate. Call it every few milliseconds.
+  // Adjusts the rate. Call it about every 10 ms.
   void observe_queueing_delay(Duration delay, TimePoint now = Clock::now());
 
   // Charges finished work, and returns how long the caller has to pause before its next unit of work.

@@ -12,7 +12,7 @@ namespace driftless {
 namespace {
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(50);
-constexpr Duration kDelaySampleInterval = std::chrono::milliseconds(5);
+constexpr Duration kDelaySampleInterval = std::chrono::milliseconds(10);
 // One step per interval limits the scrub to about 10,000 vectors a second on a node.
 constexpr Duration kScrubStepInterval = std::chrono::milliseconds(50);
 constexpr size_t kMaxQueuedRequestCount = 1024;
