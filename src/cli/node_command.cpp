@@ -14,6 +14,7 @@ struct NodeCommandOptions {
   std::string scan_kernel = "auto";
   size_t max_log_mebibytes = ReplicaOptions().max_retained_bytes >> 20;
   bool is_repair_unthrottled = false;
+  bool is_repair_copy_disabled = false;
 };
 
 Status run_node(NodeCommandOptions& command_options) {
@@ -32,6 +33,7 @@ Status run_node(NodeCommandOptions& command_options) {
       .scan = {.thread_count = command_options.thread_count, .instruction_set = *instruction_set},
       .replication = {.max_retained_bytes = command_options.max_log_mebibytes << 20},
       .is_repair_throttled = !command_options.is_repair_unthrottled,
+      .may_copy_vectors = !command_options.is_repair_copy_disabled,
   });
   DRIFTLESS_RETURN_IF_ERROR(node);
   return serve_until_terminated(server);
@@ -56,6 +58,8 @@ void add_node_command(CLI::App& app) {
       ->capture_default_str();
   command.add_flag("--no-repair-throttle", options->is_repair_unthrottled,
                    "Repair at full speed, at the cost of query latency");
+  command.add_flag("--no-repair-copy", options->is_repair_copy_disabled,
+                   "Repair by re-embedding only, and never by copying from another replica");
   command.callback([options] { exit_on_error(run_node(*options)); });
 }
 

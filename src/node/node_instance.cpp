@@ -19,6 +19,7 @@ NodeInstance::NodeInstance(NodeOptions options, bool is_database_corrupt, Failur
               .on_change = [this] { control_.request_heartbeat(); }}),
       vector_manager_(drift_, {.thread_count = options_.scan.thread_count,
                                .is_throttled = options_.is_repair_throttled,
+                               .may_copy_vectors = options_.may_copy_vectors,
                                .tls = options_.tls,
                                .get_queueing_delay = [this] { return scan_engine_.get_queueing_delay(); },
                                .on_change = [this] { control_.request_heartbeat(); }}),

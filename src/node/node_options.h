@@ -25,6 +25,8 @@ struct NodeOptions {
   ReplicaOptions replication;
   // See BackgroundBudgetOptions::is_throttled.
   bool is_repair_throttled = true;
+  // See VectorManagerOptions::may_copy_vectors.
+  bool may_copy_vectors = true;
 };
 
 }  // namespace driftless

@@ -1,0 +1,110 @@
+"""A damaged or foreign database takes its node out with a clear error, and never changes an answer."""
+
+import os
+import shutil
+
+import pytest
+from support.corpus import generate_passages, make_queries
+from support.oracle import Oracle
+from support.waiting import wait_until
+
+
+@pytest.fixture(scope="module")
+def passages():
+    """Enough for one pack file."""
+    return generate_passages(9000, seed=5)
+
+
+@pytest.fixture
+def cluster(start_cluster, passages):
+    cluster = start_cluster(shards=1)
+    cluster.client.load_passages(passages)
+    for name in cluster.list_names("node"):
+        wait_until(lambda name=name: list_files(cluster, name, "*.pack"), f"{name} has written a pack")
+    return cluster
+
+
+def get_database(cluster, name):
+    return cluster.get_data_directory(name) / "database"
+
+
+def list_files(cluster, name, pattern):
+    return list(get_database(cluster, name).rglob(pattern))
+
+
+def truncate_file(path):
+    os.truncate(path, path.stat().st_size // 2)
+
+
+def overwrite_file(path):
+    with open(path, "r+b") as file:
+        file.write(b"\xa5" * (path.stat().st_size * 9 // 10))
+
+
+def wait_for_log(cluster, name, text):
+    wait_until(lambda: text in cluster.read_log(name), f"{name} logs {text!r}")
+
+
+def check_answers(cluster, embedder, passages):
+    oracle = Oracle(embedder, passages)
+    for query in make_queries(passages, 20, seed=1):
+        oracle.check_search(cluster.client, query, k=100)
+
+
+def check_node_is_rebuilt(cluster, name, embedder, passages):
+    """Lets the node's copy replace all others, so that the answers can only come from it."""
+    wait_for_log(cluster, name, "moving the corrupt database")
+    cluster.wait_until_verified()
+    assert get_database(cluster, name).with_suffix(".corrupt").is_dir()
+    for other_name in sorted(set(cluster.list_names("node")) - {name}):
+        cluster.kill_processes(other_name)
+        shutil.rmtree(cluster.get_data_directory(other_name))
+        cluster.start_processes(other_name)
+        cluster.wait_until_verified()
+    check_answers(cluster, embedder, passages)
+
+
+@pytest.mark.parametrize(
+    ("pattern", "damage"),
+    [("*.pack", os.unlink), ("*.sst", os.unlink), ("*.sst", truncate_file), ("MANIFEST-*", overwrite_file)],
+)
+def test_node_with_damaged_file_is_rebuilt(cluster, embedder, passages, pattern, damage):
+    # The first restart writes the tables, which were in memory until then.
+    cluster.kill_processes("node-0")
+    cluster.start_processes("node-0")
+    cluster.wait_until_verified()
+    cluster.kill_processes("node-0")
+    damage(max(list_files(cluster, "node-0", pattern), key=os.path.getsize))
+    cluster.start_processes("node-0")
+    check_node_is_rebuilt(cluster, "node-0", embedder, passages)
+
+
+def test_pack_damaged_under_a_running_node_changes_no_answer(cluster, embedder, passages):
+    overwrite_file(list_files(cluster, "node-0", "*.pack")[0])
+
+    def is_damage_found():
+        check_answers(cluster, embedder, passages)
+        return "checksum mismatch" in cluster.read_log("node-0")
+
+    wait_until(is_damage_found, "a search reads the damaged pack")
+    check_node_is_rebuilt(cluster, "node-0", embedder, passages)
+
+
+def test_database_of_another_cluster_is_refused_and_kept(cluster, start_cluster, embedder, passages):
+    other = start_cluster(shards=1, replicas=1, nodes=1, gateways=1, etcd_members=1)
+    for index in range(50):
+        other.client.put_passage(f"foreign-{index}", passages[index]["text"])
+    other.kill_processes("node-0")
+    cluster.kill_processes("node-0")
+    shutil.rmtree(get_database(cluster, "node-0"))
+    get_database(other, "node-0").rename(get_database(cluster, "node-0"))
+    cluster.start_processes("node-0")
+    wait_for_log(cluster, "node-0", "the data belongs to node-0 of cluster")
+    check_answers(cluster, embedder, passages)
+
+    cluster.kill_processes("node-0")
+    get_database(cluster, "node-0").rename(get_database(other, "node-0"))
+    for restarted in (cluster, other):
+        restarted.start_processes("node-0")
+        restarted.wait_until_verified()
+    assert other.client.get_cluster_state()["passage_count"] == 50
