@@ -3,7 +3,7 @@ import { createElement, formatCount, renderList } from "./common.js";
 
 function createExplanation({ explanation, detail }) {
   if (!explanation) {
-    return createElement("p", {}, detail);
+    return createElement("p", {}, detail ?? "");
   }
   return createElement("p", {}, createElement("b", {}, explanation.cause), `: ${explanation.summary}`);
 }

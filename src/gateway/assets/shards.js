@@ -70,20 +70,21 @@ function renderGrid(state) {
   const countReplicas = (field, value) => replicas.filter((replica) => replica[field] === value).length;
   const otherSpaces = new Set(replicas.map((replica) => replica.otherSpace).filter(Boolean));
   const legend = [
-    ...STATES.map((name) => [name, null, `${name} ${countReplicas("state", name)}`]),
-    ...[...otherSpaces].map((space) => ["", space, `space ${space.slice(0, 8)} ${countReplicas("otherSpace", space)}`]),
+    ...STATES.map((name) => [name, null, `${name} (${countReplicas("state", name)})`]),
+    ...[...otherSpaces].map((space) => ["", space, `space ${space.slice(0, 8)} (${countReplicas("otherSpace", space)})`]),
   ];
   renderList("legend", legend, ([name, space, label]) => createElement("li", {}, createStripe(name, space), label));
 }
 
 function createRepairRow({ shard, node, progress }) {
   const { remaining_count: remaining, total_count: total, remaining_seconds: seconds } = progress;
+  const estimate = seconds ? `, about ${seconds} s` : "";
   return createElement(
     "li",
     {},
     createElement("span", {}, `Shard ${shard} on ${node}`),
     createElement("progress", total ? { max: total, value: total - remaining } : {}),
-    createElement("small", {}, `${formatCount(remaining)} vectors left${seconds ? `, about ${seconds} s` : ""}`),
+    createElement("small", {}, `${formatCount(remaining)} vectors left${progress.is_waiting_for_grant ? ", queued" : estimate}`),
   );
 }
 
@@ -95,6 +96,7 @@ export function renderClusterState(state) {
     ["Nodes alive", countAlive(state.nodes)],
     ["Gateways alive", countAlive(state.gateways)],
     ["Drift alarms", formatCount(state.drift_alarm_count)],
+    ...(state.upgrade ? [["Upgrade", `${state.upgrade.ready_replica_count} of ${state.upgrade.replica_count} replicas ready`]] : []),
   ];
   renderList("totals", totals, ([label, value]) =>
     createElement("div", {}, createElement("dt", {}, label), createElement("dd", {}, value)),

@@ -20,6 +20,7 @@ from driftless.models import (
     Passage,
     SearchAnswer,
     StoredPassage,
+    Version,
 )
 from driftless.transport import Gateway, Request, Transport
 
@@ -117,12 +118,12 @@ class Client:
         metadata: Metadata | None = None,
         *,
         idempotency_key: str | None = None,
-    ) -> int:
+    ) -> Version:
         """Inserts or replaces a passage. Returns its version once it is durable."""
         body = json.dumps({"text": text, "metadata": dict(metadata or {})}).encode()
         return self._send_write("PUT", passage_id, body, idempotency_key)
 
-    def delete_passage(self, passage_id: str, *, idempotency_key: str | None = None) -> int:
+    def delete_passage(self, passage_id: str, *, idempotency_key: str | None = None) -> Version:
         """Returns the version of the deletion once it is durable, also if the passage did not exist."""
         return self._send_write("DELETE", passage_id, None, idempotency_key)
 
@@ -139,6 +140,7 @@ class Client:
 
     def _send_write(
         self, method: str, passage_id: str, body: bytes | None, idempotency_key: str | None
-    ) -> int:
+    ) -> Version:
         request = Request(method, make_passage_path(passage_id), body, idempotency_key or str(uuid.uuid4()))
-        return int(self._transport.send_request(request)["version"])
+        version: Version = self._transport.send_request(request)["version"]
+        return version

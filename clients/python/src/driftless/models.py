@@ -8,6 +8,8 @@ Scalar = str | int | float | bool | None
 Metadata = Mapping[str, Scalar | Sequence[Scalar]]
 Filter = Mapping[str, Any] | Sequence[Mapping[str, Any]]
 JsonObject = dict[str, Any]
+# None for an API key with a filter.
+Version = int | None
 
 
 @dataclass(frozen=True)
@@ -27,7 +29,7 @@ class StoredPassage:
     id: str
     text: str
     metadata: Metadata
-    version: int
+    version: Version
     shard: int
     space: str
 
@@ -37,7 +39,7 @@ class Hit:
     id: str
     text: str
     metadata: Metadata
-    version: int
+    version: Version
     distance: int
     score: float
     copy_count: int | None = None

@@ -1,0 +1,127 @@
+"""The Python client against a real cluster."""
+
+import ssl
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from driftless import BulkError, Client, Deletion, PartialAnswerError, Passage, RequestError, UnavailableError
+
+TIMEOUT_MS = 30_000
+
+
+@pytest.mark.smoke
+def test_round_trips_passages_and_searches_exactly(start_cluster, sample_passages):
+    cluster = start_cluster()
+    with Client(cluster.urls) as client:
+        writes = (
+            Passage(passage["id"], passage["text"], passage.get("metadata", {}))
+            for passage in sample_passages
+        )
+        assert client.write_passages(writes) == len(sample_passages)
+
+        query = sample_passages[7]["text"]
+        expected = cluster.client.search(query, k=6)["hits"]
+        first_page = client.search(query, k=3, timeout_ms=TIMEOUT_MS)
+        second_page = client.search(query, k=3, cursor=first_page.next_cursor, timeout_ms=TIMEOUT_MS)
+        assert [(hit.id, hit.distance, hit.text) for hit in first_page.hits + second_page.hits] == [
+            (hit["id"], hit["distance"], hit["text"]) for hit in expected
+        ]
+
+        passage_id = "a/b ?#%合同"
+        version = client.put_passage(passage_id, "Kündigung", {"tags": ["x", 1]})
+        client.put_passage("copy", "Kündigung", {"tags": "x"})
+        stored = client.get_passage(passage_id)
+        assert (stored.text, stored.metadata, stored.version) == ("Kündigung", {"tags": ["x", 1]}, version)
+        answer = client.search("Kündigung", filter={"tags": "x"}, collapse=True, timeout_ms=TIMEOUT_MS)
+        assert [(hit.id, hit.copy_count) for hit in answer.hits] == [(passage_id, 2)]
+        assert client.delete_passage(passage_id) > version
+        assert client.get_passage(passage_id) is None
+        assert client.get_cluster_state()["space"] == answer.space
+
+        with ThreadPoolExecutor(8) as executor:
+            texts = executor.map(
+                lambda passage: client.get_passage(passage["id"]).text, sample_passages[:200]
+            )
+            assert list(texts) == [passage["text"] for passage in sample_passages[:200]]
+
+
+def test_reports_invalid_input_and_applies_the_rest(start_cluster, monkeypatch):
+    monkeypatch.setattr("driftless.bulk.MAX_BATCH_LINE_COUNT", 2)
+    with Client(start_cluster(shards=1).urls) as client:
+        with pytest.raises(RequestError, match="1000") as raised:
+            client.search("notice", k=1001)
+        assert (raised.value.status, raised.value.code) == (400, "invalid_argument")
+
+        writes = [
+            Passage("a", "one"),
+            Passage("b", "two"),
+            Deletion("a"),
+            Passage("c", " "),
+            Passage("b", "new"),
+        ]
+        with pytest.raises(BulkError) as raised:
+            client.write_passages(writes)
+        assert (raised.value.submitted_count, raised.value.acknowledged_count) == (5, 4)
+        assert [(error.index, error.id, error.is_outcome_unknown) for error in raised.value.errors] == [
+            (3, "c", False)
+        ]
+        assert client.get_passage("a") is None
+        assert client.get_passage("b").text == "new"
+
+
+def test_fails_over_from_a_killed_and_from_a_paused_gateway(start_cluster):
+    cluster = start_cluster(shards=1)
+    names = cluster.list_names("gateway")
+    with Client(cluster.urls) as client:
+        for name in names:
+            cluster.kill_processes(name)
+            version = client.put_passage("a", f"written without {name}")
+            assert client.get_passage("a").version == version
+            cluster.start_processes(name)
+            cluster.wait_for_full_answers()
+        for name in names:
+            cluster.pause_processes(name)
+            assert [hit.id for hit in client.search("written", timeout_ms=3000).hits] == ["a"]
+            cluster.resume_processes(name)
+
+    cluster.kill_processes(*names)
+    with Client(cluster.urls, retry_timeout_s=0.2) as client, pytest.raises(UnavailableError):
+        client.put_passage("b", "never sent")
+
+
+def test_raises_for_a_partial_answer(start_cluster):
+    cluster = start_cluster(shards=2, replicas=1, nodes=2)
+    with Client(cluster.urls) as client:
+        client.write_passages(Passage(str(index), f"clause {index}") for index in range(40))
+        surviving_ids = {str(index) for index in range(40) if client.get_passage(str(index)).shard == 0}
+        cluster.kill_processes(client.get_cluster_state()["shards"][1]["replicas"][0]["node"])
+        with pytest.raises(PartialAnswerError, match=r"1 \(unreachable\)") as raised:
+            client.search("clause", k=100, timeout_ms=5000)
+        assert {hit.id for hit in raised.value.partial_answer.hits} == surviving_ids
+
+
+def test_uses_tls_and_an_api_key(start_cluster):
+    cluster = start_cluster(shards=1, tls=True)
+    tls_directory = cluster.directory / "tls"
+    create_key = ["key", "create", "--tls-directory", tls_directory]
+    cluster.run_command(*create_key, "root", "--role", "admin")
+    secret = cluster.run_command(
+        *create_key, "ann", "--role", "write", "--deny", "client=acme"
+    ).stdout.strip()
+    ssl_context = ssl.create_default_context(cafile=tls_directory / "ca.crt")
+
+    with Client(cluster.urls, api_key=secret, ssl_context=ssl_context) as client:
+        assert client.put_passage("a", "visible") is None
+        assert [hit.id for hit in client.search("visible", timeout_ms=TIMEOUT_MS).hits] == ["a"]
+        with pytest.raises(RequestError, match="status=403"):
+            client.put_passage("b", "hidden", {"client": "acme"})
+    with (
+        Client(cluster.urls, ssl_context=ssl_context) as client,
+        pytest.raises(RequestError, match="status=401"),
+    ):
+        client.search("visible")
+    with (
+        Client(cluster.urls, api_key=secret, retry_timeout_s=0) as client,
+        pytest.raises(UnavailableError, match="CERTIFICATE"),
+    ):
+        client.search("visible")
