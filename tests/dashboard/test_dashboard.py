@@ -1,0 +1,126 @@
+"""The dashboard in headless Chromium, against a real cluster."""
+
+from selenium.webdriver.common.by import By
+from selenium.webdriver.common.keys import Keys
+from support.waiting import wait_until
+
+MARKUP = '<img src=x onerror="document.title=1"><script>document.title=2</script> &amp; </p>'
+
+
+def read_texts(browser, selector):
+    """Read all matches in one script, so that a panel cannot be redrawn in between."""
+    script = "return [...document.querySelectorAll(arguments[0])].map((element) => element.innerText)"
+    return browser.execute_script(script, selector)
+
+
+def wait_for_text(browser, selector, expected):
+    wait_until(
+        lambda: any(expected in text for text in read_texts(browser, selector)),
+        f"{selector} shows {expected!r}",
+    )
+
+
+def wait_for_count(browser, selector, expected_count):
+    wait_until(
+        lambda: len(read_texts(browser, selector)) == expected_count, f"{expected_count} of {selector} exist"
+    )
+
+
+def submit_form(browser, input_id, value):
+    field = browser.find_element(By.ID, input_id)
+    field.clear()
+    field.send_keys(value, Keys.ENTER)
+
+
+def run_search(browser, query):
+    """Return the status line."""
+    submit_form(browser, "query", query)
+    return wait_until(lambda: read_texts(browser, "#search-status:not(.muted)"), "the search ends")[0]
+
+
+def search_until(browser, query, expected_status):
+    wait_until(lambda: expected_status in run_search(browser, query), f"a search shows {expected_status!r}")
+
+
+def test_follows_a_drift_and_its_repair(browser, loaded_cluster, sample_passages):
+    query = "termination for convenience"
+    browser.get(loaded_cluster.urls[0])
+    wait_for_count(browser, "#shard-grid .verified", 12)
+    wait_for_text(browser, "#totals", f"{len(sample_passages):,}")
+    wait_for_text(browser, "#incidents", "No drift so far")
+    search_until(browser, query, "Full answer from all 4 shards")
+    expected_ids = [hit["id"] for hit in loaded_cluster.client.search(query)["hits"]]
+    assert read_texts(browser, ".hit-id") == expected_ids
+
+    # A repair takes about a second, so the drift is renewed until the page has polled and searched during one.
+    observations = set()
+
+    def observe_drift():
+        loaded_cluster.client.inject_fault(kind="scale", shard=2, magnitude=0.02, stored_fraction=1)
+        status = run_search(browser, query)
+        if "Partial answer: 3 of 4 shards" in status and "Left out: 2 (" in status:
+            observations.add("partial answer")
+        if read_texts(browser, ".shard:nth-child(3) .other-space:is(.drifted, .repairing)"):
+            observations.add("state and space")
+        if any("Shard 2 on node-" in text for text in read_texts(browser, "#repairs li")):
+            observations.add("repair progress")
+        return len(observations) == 3
+
+    wait_until(observe_drift, "the page shows the drift", interval_s=0.3)
+
+    loaded_cluster.wait_until_verified()
+    wait_for_count(browser, "#shard-grid .verified:not(.other-space)", 12)
+    wait_for_count(browser, ".incident .drifted", 0)
+    wait_for_text(browser, ".incident", "scale: Every vector is the reference's times")
+    assert all(text.startswith("Shard 2 on node-") for text in read_texts(browser, ".incident"))
+    search_until(browser, query, "Full answer")
+    assert read_texts(browser, ".hit-id") == expected_ids
+
+
+def test_shows_markup_as_text_and_measures_latency(browser, start_cluster):
+    cluster = start_cluster(shards=1)
+    cluster.client.put_passage(MARKUP, MARKUP, {MARKUP: MARKUP})
+    browser.get(cluster.urls[0])
+    search_until(browser, MARKUP, "Full answer")
+    assert read_texts(browser, ".hit-id, .hit-text") == [MARKUP, MARKUP]
+    assert f"{MARKUP}: {MARKUP}" in read_texts(browser, "#hits small")[0]
+    assert (browser.title, read_texts(browser, "#hits img, #hits script")) == ("Driftless", [])
+    assert "The search failed: query" in run_search(browser, " ")
+
+    def shows_latency():
+        cluster.client.search("notice")
+        return "p99" in read_texts(browser, "#latency-summary")[0]
+
+    wait_until(shows_latency, "the page shows the latency")
+
+
+def test_fits_400_shards_and_marks_stale_state(browser, start_cluster):
+    cluster = start_cluster(shards=400, replicas=1, nodes=2)
+    browser.get(cluster.urls[0])
+    wait_for_text(browser, "#shard-summary", "400 of 400 searchable")
+    last_cell = browser.find_element(By.CSS_SELECTOR, ".shard:last-child")
+    assert last_cell.rect["y"] + last_cell.rect["height"] < browser.execute_script("return innerHeight")
+    last_cell.click()
+    wait_for_text(browser, "#shard-details", "Shard 399: node-")
+
+    cluster.kill_processes("node-1")
+    wait_for_count(browser, "#shard-grid .unreachable", 200)
+    cluster.kill_processes(cluster.list_names("gateway")[0])
+    wait_for_text(browser, ".stale #connection-error", "not current")
+
+
+def test_asks_for_an_api_key_and_respects_its_filter(browser, start_cluster):
+    cluster = start_cluster(shards=1)
+    cluster.client.put_passage("visible", "notice period", {"client": "globex"})
+    cluster.client.put_passage("hidden", "notice period", {"client": "acme"})
+    admin_secret = cluster.run_command("key", "create", "root", "--role", "admin").stdout.strip()
+    key_options = ["--role", "read", "--deny", "client=acme", "--api-key", admin_secret]
+    secret = cluster.run_command("key", "create", "ann", *key_options).stdout.strip()
+
+    browser.get(cluster.urls[0])
+    wait_for_count(browser, "#key-form:not([hidden])", 1)
+    submit_form(browser, "api-key", secret)
+    wait_for_text(browser, "#totals", "hidden")
+    wait_for_count(browser, "#key-form[hidden]", 1)
+    search_until(browser, "notice", "Full answer")
+    assert read_texts(browser, ".hit-id") == ["visible"]
