@@ -1,7 +1,11 @@
-// Stored formats: rows of the node's database, log records, and the controller's records in etcd.
+// Stored formats: rows of the node's database, text packs, log records, and the controller's records in etcd.
 #include <fuzzer/FuzzedDataProvider.h>
 
+#include <fstream>
+
+#include "common/file.h"
 #include "controller/record_format.h"
+#include "storage/text_pack.h"
 #include "unit/storage/storage_fixture.h"
 
 namespace driftless {
@@ -15,7 +19,7 @@ std::vector<proto::SnapshotChunk> create_valid_rows() {
   storage.commit(make_write("2", {{"a", "edited text"}, {"b", ""}}));
   const StoredVector vector{.version = 3, .measured_space = kFirstSpace};
   DRIFTLESS_CHECK(storage.store->write_vectors(kFirstSpace, {&vector, 1}));
-  const auto reader = storage.database->create_snapshot_reader(kShard);
+  const auto reader = storage.store->create_snapshot_reader();
   std::vector<proto::SnapshotChunk> chunks;
   while (chunks.empty() || !chunks.back().is_last()) {
     chunks.push_back(reader->read_chunk(4096).value());
@@ -44,6 +48,25 @@ void read_and_write_shard(Database& database, const std::string& log_payload) {
   std::ignore = store->find_passage("a");
   std::ignore = store->fetch_passage(3);
   std::ignore = store->purge_superseded_versions();
+}
+
+// A damaged pack may fail, but never returns a wrong row.
+void check_text_pack(FuzzedDataProvider& provider) {
+  static const TemporaryDirectory directory;
+  static const auto tables = Tables::open(directory.get_path() / "database", {}).value();
+  static const std::string valid_pack = [] {
+    const auto writer = TextPackWriter::create(*tables, kShard, 0).value();
+    DRIFTLESS_CHECK(writer->append_row(1, "row 1") && writer->append_row(7, "row 7") && writer->finish());
+    return read_file(get_pack_path(*tables, kShard, 0)).value();
+  }();
+  std::string bytes = valid_pack;
+  replace_some_bytes(provider, bytes);
+  std::ofstream(get_pack_path(*tables, kShard, 0)) << bytes;
+  const auto pack = TextPack::open(*tables, kShard, 0).value_or(nullptr);
+  for (size_t slot = 0; pack && slot < pack->get_text_count(); ++slot) {
+    const auto row = pack->read_row(slot);
+    DRIFTLESS_CHECK(!row || *row == fmt::format("row {}", pack->get_version(slot)));
+  }
 }
 
 void check_stored_formats(FuzzedDataProvider& provider) {
@@ -78,6 +101,10 @@ void check_stored_formats(FuzzedDataProvider& provider) {
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   FuzzedDataProvider provider(data, size);
-  driftless::check_stored_formats(provider);
+  if (provider.ConsumeBool()) {
+    driftless::check_text_pack(provider);
+  } else {
+    driftless::check_stored_formats(provider);
+  }
   return 0;
 }
