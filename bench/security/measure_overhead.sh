@@ -49,6 +49,8 @@ for seed in 1 2 3 4 5; do
     run_client "$mode" bench run "$@" --count "$passage_count" --rate "$rate" --duration "$duration_seconds" \
       --warmup 0 --query-seed "$seed" --check-count 0 >"$directory/$mode-$seed.json" 2>/dev/null
     ticks=$(($(get_cpu_ticks "$mode") - start_ticks))
-    echo "$mode: $((ticks * 1000000 / $(getconf CLK_TCK) / (rate * duration_seconds))) us of CPU per search"
+    jq -r --arg mode "$mode" --argjson cpu_us "$((ticks * 1000000 / $(getconf CLK_TCK)))" '.steps[0].searches |
+      "\($mode): \($cpu_us / .full | round) us of CPU per answer, \(.full) of \(.count) full, p99 \(.p99_ms) ms"' \
+      "$directory/$mode-$seed.json"
   done
 done
