@@ -33,6 +33,7 @@ void ReplicaDriver::open() {
 void ReplicaDriver::stop() {
   is_stopped_ = true;
   fail_writes("stopped");
+  propose_queued_writes();  // Refuses them.
   finish_reads(
       std::numeric_limits<FenceId>::max(),
       make_error(ErrorCode::kUnavailable, "the replica of shard {} has stopped", to_underlying(shard_)));
@@ -74,6 +75,7 @@ void ReplicaDriver::perform_actions() {
   if (!is_running()) {
     return;
   }
+  propose_queued_writes();
   ReplicaActions actions = replica_->take_actions();
   for (OutgoingMessage& message : actions.messages) {
     environment_.peers.enqueue(std::move(message));
@@ -141,16 +143,26 @@ void ReplicaDriver::update_vector_role() {
 }
 
 void ReplicaDriver::propose(std::string payload, WriteCallback on_applied) {
-  const Result<LogPoint> point =
-      is_running() ? replica_->propose(std::move(payload))
-                   : make_error(ErrorCode::kNotPrimary, "the replica of shard {} is not running",
-                                to_underlying(shard_));
-  if (!point) {
-    on_applied(tl::unexpected(point.error()));
-    return;
-  }
-  waiting_writes_.insert_or_assign(point->position, WaitingWrite{point->epoch, std::move(on_applied)});
+  queued_writes_.push_back({std::move(payload), std::move(on_applied)});
+  propose_queued_writes();
   schedule_actions();
+}
+
+void ReplicaDriver::propose_queued_writes() {
+  while (!queued_writes_.empty() && !(is_running() && replica_->is_proposal_window_full())) {
+    QueuedWrite write = std::move(queued_writes_.front());
+    queued_writes_.pop_front();
+    const Result<LogPoint> point =
+        is_running() ? replica_->propose(std::move(write.payload))
+                     : make_error(ErrorCode::kNotPrimary, "the replica of shard {} is not running",
+                                  to_underlying(shard_));
+    if (point) {
+      waiting_writes_.insert_or_assign(point->position,
+                                       WaitingWrite{point->epoch, std::move(write.on_applied)});
+    } else {
+      write.on_applied(tl::unexpected(point.error()));
+    }
+  }
 }
 
 void ReplicaDriver::complete_writes(StoredBatch batch) {

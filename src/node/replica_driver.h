@@ -80,6 +80,10 @@ class ReplicaDriver : public std::enable_shared_from_this<ReplicaDriver> {
     LogSlice slice;
     std::vector<AppliedEntry> entries;
   };
+  struct QueuedWrite {
+    std::string payload;
+    WriteCallback on_applied;
+  };
   struct WaitingWrite {
     Epoch epoch = 0;
     WriteCallback on_applied;
@@ -111,6 +115,7 @@ class ReplicaDriver : public std::enable_shared_from_this<ReplicaDriver> {
   // Closes data_, and runs on_closed on a worker thread once no storage action is in progress.
   void close_data(Callback<void()> on_closed);
 
+  void propose_queued_writes();
   void complete_writes(StoredBatch batch);
   void fail_writes(std::string_view reason);
   void finish_reads(FenceId last_fence, const Result<ReplicaDataPointer>& outcome);
@@ -131,6 +136,8 @@ class ReplicaDriver : public std::enable_shared_from_this<ReplicaDriver> {
   FenceId fence_awaiting_index_ = 0;
   size_t storage_action_count_ = 0;
   Callback<void()> on_storage_idle_;
+  // Not logged yet, because the proposal window is full. The callers bound its size.
+  std::deque<QueuedWrite> queued_writes_;
   std::map<LogPosition, WaitingWrite> waiting_writes_;
   std::deque<WaitingRead> waiting_reads_;  // By ascending fence.
 };

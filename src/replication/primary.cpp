@@ -180,7 +180,7 @@ LogPosition Primary::compute_replicated_position() const {
   return compute_in_sync_minimum(&Member::durable_position);
 }
 
-size_t Primary::count_pending_bytes() const {
+LogPosition Primary::compute_applied_position() const {
   LogPosition position = quorum_.get_published_position();
   for (const auto& member : members_) {
     // The applied position of a member that has not responded in this epoch is unknown.
@@ -188,7 +188,7 @@ size_t Primary::count_pending_bytes() const {
       position = std::min(position, member.applied_position);
     }
   }
-  return log_.count_bytes(position, log_.get_last_position());
+  return position;
 }
 
 LogPosition Primary::compute_trimmable_position() const {

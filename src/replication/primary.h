@@ -26,8 +26,8 @@ class Primary {
 
   // Returns the position up to which the log is durable on every in-sync member.
   LogPosition compute_replicated_position() const;
-  // Returns the size of the entries that some in-sync member has not applied.
-  size_t count_pending_bytes() const;
+  // Returns the position up to which every in-sync member has applied the log.
+  LogPosition compute_applied_position() const;
   LogPosition compute_trimmable_position() const;
 
   void fill_report(proto::ReplicaReport& report) const;

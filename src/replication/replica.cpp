@@ -86,7 +86,8 @@ class Replica::State {
                         "node {} is not the primary of shard {}: epoch={}, primary={}", node_,
                         to_underlying(shard_), configuration_.epoch(), configuration_.primary());
     }
-    if (const size_t pending_bytes = primary_->count_pending_bytes();
+    if (const size_t pending_bytes =
+            log_.count_bytes(primary_->compute_applied_position(), log_.get_last_position());
         pending_bytes > options_.max_pending_bytes) {
       return make_error(ErrorCode::kOverloaded, "shard {} has too many pending writes: bytes={}, limit={}",
                         to_underlying(shard_), pending_bytes, options_.max_pending_bytes);
@@ -96,6 +97,11 @@ class Replica::State {
     entry->set_payload(std::move(payload));
     log_.append(std::move(entry));
     return log_.get_last_point();
+  }
+
+  bool is_proposal_window_full() const {
+    return primary_ && log_.get_last_position() - primary_->compute_applied_position() >=
+                           options_.proposal_window_entry_count;
   }
 
   Result<FenceId> start_fence() {
@@ -113,6 +119,9 @@ class Replica::State {
   void on_entries_applied() {
     DRIFTLESS_CHECK(applying_position_.has_value());
     applied_position_ = *std::exchange(applying_position_, std::nullopt);
+    if (primary_) {
+      primary_->update_own_progress(applied_position_);
+    }
   }
 
   void on_snapshot_finished(LogPoint installed) {
@@ -334,6 +343,10 @@ void Replica::tick() {
 
 Result<LogPoint> Replica::propose(std::string payload) {
   return state_->propose(std::move(payload));
+}
+
+bool Replica::is_proposal_window_full() const {
+  return state_->is_proposal_window_full();
 }
 
 Result<FenceId> Replica::start_fence() {

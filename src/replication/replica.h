@@ -49,6 +49,9 @@ class Replica {
   // Appends a nonempty payload. Fails with kNotPrimary or kOverloaded, and then logs nothing. The caller
   // drops a write whose deadline has passed instead of proposing it.
   [[nodiscard]] Result<LogPoint> propose(std::string payload);
+  // Whether a write should wait instead of being proposed. Logged entries can commit all at once, as after a
+  // failover, and every read then waits until they are applied. False unless is_primary.
+  bool is_proposal_window_full() const;
 
   // Call it after a read has arrived. ReplicaActions later completes or fails the fence; once it is complete,
   // the applied state holds every entry that any replica had applied before this call. All calls between two

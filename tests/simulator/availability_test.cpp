@@ -128,6 +128,21 @@ TEST_F(Availability, refuses_writes_beyond_pending_limit) {
   expect_recovery_with({"0"});
 }
 
+TEST_F(Availability, proposal_window_fills_behind_paused_backup_and_reopens_after_failover) {
+  start_cluster({.replica = {.proposal_window_entry_count = 3}});
+  cluster->run_for(milliseconds(10));
+  const Replica& primary = *get_node("a").get_replica();
+  get_node("c").pause_process();
+  for (const auto& request_id : {"x", "y", "z"}) {
+    EXPECT_FALSE(primary.is_proposal_window_full());
+    start_write("a", request_id);
+  }
+  EXPECT_TRUE(primary.is_proposal_window_full());
+  EXPECT_FALSE(get_node("b").get_replica()->is_proposal_window_full());
+  wait_until([&] { return !primary.is_proposal_window_full(); });
+  EXPECT_TRUE(get_image("b").applied.requests.contains("z"));
+}
+
 TEST_F(Availability, stays_unavailable_when_every_disk_is_lost) {
   start_cluster();
   for (const auto& name : cluster->get_node_names()) {
