@@ -54,6 +54,20 @@ bool ClusterModel::is_alive(std::string_view name) const {
   return member != members.end() && member->second.member.is_alive();
 }
 
+void ClusterModel::update_passage_count(uint32_t shard) {
+  ShardState& state = shards[shard];
+  // A backup may not have applied the last acknowledged write yet, so the primary's count takes precedence.
+  for (const proto::ReplicaRoute& replica : state.route.replicas()) {
+    const proto::ReplicaStatus* status = find_replica(replica.node(), shard);
+    if (replica.is_serving() && status != nullptr) {
+      state.passage_count = status->passage_count();
+      if (replica.node() == state.route.primary()) {
+        break;
+      }
+    }
+  }
+}
+
 proto::ClusterTotals ClusterModel::compute_totals() const {
   proto::ClusterTotals totals;
   totals.set_drift_alarm_count(cluster.drift_alarm_count());

@@ -73,6 +73,7 @@ struct ClusterModel {
   // Returns null unless the node is alive and runs a replica of the shard.
   const proto::ReplicaStatus* find_replica(std::string_view node, uint32_t shard) const;
   bool is_alive(std::string_view name) const;
+  void update_passage_count(uint32_t shard);
   proto::ClusterTotals compute_totals() const;
 
   // Derives the route from the shard's configuration and reports. A replica whose fingerprint is not the

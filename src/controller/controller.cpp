@@ -38,6 +38,12 @@ bool sleep_unless_stopped(const std::stop_token& stop, Duration duration) {
   return !stop.stop_requested();
 }
 
+// Nodes get a new model last, so a search for it among them would be in vain.
+std::vector<std::string> list_model_sources(ClusterView view, std::string_view own_name) {
+  std::erase_if(view.members, [](const auto& entry) { return entry.second.role() == proto::ROLE_NODE; });
+  return view.list_peer_addresses(own_name);
+}
+
 }  // namespace
 
 class Controller::State {
@@ -125,7 +131,7 @@ class Controller::State {
                 },
             .on_view =
                 [this](const ClusterViewPointer& view, std::span<const ShardId> /*changed_shards*/) {
-                  drift_.set_peers(view->list_peer_addresses(options_.name));
+                  drift_.set_peers(list_model_sources(*view, options_.name));
                   drift_.set_spaces(view->settings.spaces());
                 },
             .on_incident_stored =

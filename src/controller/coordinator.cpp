@@ -84,15 +84,7 @@ void Coordinator::handle_shard_change(uint32_t shard) {
     have_routes_changed_ = true;
     are_grants_stale_ = true;
   }
-  // A backup may not have applied the last acknowledged write yet, so the primary's count takes precedence.
-  for (const proto::ReplicaRoute& replica : state.route.replicas()) {
-    if (replica.is_serving()) {
-      state.passage_count = model_.find_replica(replica.node(), shard)->passage_count();
-      if (replica.node() == state.route.primary()) {
-        break;
-      }
-    }
-  }
+  model_.update_passage_count(shard);
   unplanned_shards_.insert(shard);
   has_unplanned_changes_ = true;
 }

@@ -105,7 +105,14 @@ void Coordinator::apply_report(MemberState& sender, const proto::HeartbeatReques
     if (shard >= model_.shards.size() || !sender.is_node()) {
       continue;
     }
-    proto::ReplicaStatus& stored = sender.replicas[shard];
+    const auto [entry, is_new] = sender.replicas.try_emplace(shard);
+    proto::ReplicaStatus& stored = entry->second;
+    // Under writes nearly every report differs only in this, which needs neither a route nor a plan.
+    stored.set_passage_count(status.passage_count());
+    if (!is_new && stored.SerializeAsString() == status.SerializeAsString()) {
+      model_.update_passage_count(shard);
+      continue;
+    }
     are_grants_stale_ |= stored.vectors().needs_repair_grant() != status.vectors().needs_repair_grant();
     stored = status;
     changed_shards.insert(shard);
