@@ -127,6 +127,10 @@ bool Coordinator::plan_shard(uint32_t shard, Decision& decision) {
     plan = plan_configuration(configuration, reports, {desired_nodes.begin(), desired_nodes.end()});
   }
   if (plan.configuration) {
+    if (plan.configuration->epoch() != configuration.epoch()) {
+      plan.configuration->set_epoch(
+          std::max(plan.configuration->epoch(), compute_epoch_floor(model_.cluster, configuration, reports)));
+    }
     decision.log_lines.push_back(fmt::format("shard {}: {}", shard, plan.reason));
     proto::ShardRecord& record = *decision.written.emplace_back().mutable_shard();
     *record.mutable_configuration() = std::move(*plan.configuration);

@@ -7,6 +7,10 @@
 namespace driftless {
 namespace {
 
+// A lost epoch may be known only to an unreachable node. Its number must not be issued again, or two
+// different log entries could have the same epoch and position.
+constexpr Epoch kRollbackEpochGap = 1000000;
+
 bool is_lost(const proto::ShardConfiguration& known, const ClusterModel& model) {
   if (known.shard() >= model.shards.size()) {
     return false;
@@ -37,8 +41,16 @@ void RestoreRecovery::collect_knowledge(const ClusterModel& model, const proto::
 
 Decision RestoreRecovery::plan_recovery(const ClusterModel& model) const {
   Decision decision;
+  Epoch last_epoch = model.cluster.epoch_floor();
+  for (const ShardState& shard : model.shards) {
+    last_epoch = std::max(last_epoch, shard.route.epoch());
+  }
+  for (const auto& [shard, configuration] : configurations_) {
+    last_epoch = std::max(last_epoch, configuration.epoch());
+  }
+  proto::ClusterRecord& cluster = *decision.written.emplace_back().mutable_cluster() = model.cluster;
+  cluster.set_epoch_floor(last_epoch + kRollbackEpochGap);
   if (spaces_) {
-    proto::ClusterRecord& cluster = *decision.written.emplace_back().mutable_cluster() = model.cluster;
     *cluster.mutable_spaces() = *spaces_;
     cluster.set_is_target_published(is_target_published_);
     cluster.set_is_previous_withdrawn(spaces_->has_previous());
@@ -76,6 +88,17 @@ void RestoreRecovery::discard_recovered(const ClusterModel& model) {
 
 bool is_ahead(const proto::ReplicaReport& report, const proto::ShardConfiguration& configuration) {
   return std::max(report.epoch(), report.last_epoch()) > configuration.epoch();
+}
+
+Epoch compute_epoch_floor(const proto::ClusterRecord& cluster, const proto::ShardConfiguration& configuration,
+                          const ReplicaReports& reports) {
+  Epoch floor = cluster.epoch_floor();
+  for (const auto& [node, report] : reports) {
+    if (is_ahead(report, configuration)) {
+      floor = std::max(floor, std::max(report.epoch(), report.last_epoch()) + kRollbackEpochGap);
+    }
+  }
+  return floor;
 }
 
 std::string check_stale_configuration(const proto::ShardConfiguration& configuration,

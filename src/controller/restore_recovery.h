@@ -21,7 +21,7 @@ class RestoreRecovery {
   // While this is true, the records are known to be stale, and no member may be sent a view of them.
   bool has_lost_decisions() const { return spaces_ || !configurations_.empty(); }
 
-  // Returns the records that restore some of the lost decisions, or an empty decision.
+  // Returns the records that restore some of the lost decisions. Requires has_lost_decisions().
   Decision plan_recovery(const ClusterModel& model) const;
 
   // Forgets what the model's records now cover.
@@ -35,6 +35,10 @@ class RestoreRecovery {
 
 // Whether the replica has seen a later epoch than the configuration's.
 bool is_ahead(const proto::ReplicaReport& report, const proto::ShardConfiguration& configuration);
+
+// Returns the least number that the shard's next epoch may have. It is zero unless etcd has been rolled back.
+Epoch compute_epoch_floor(const proto::ClusterRecord& cluster, const proto::ShardConfiguration& configuration,
+                          const ReplicaReports& reports);
 
 // For nodes that have restarted since, and so have only their logs. If a replica is ahead of the
 // configuration, the in-sync set is unknown, and planning is safe only once every voter has reported a log.

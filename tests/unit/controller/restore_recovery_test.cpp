@@ -45,6 +45,13 @@ TEST_F(RestoreRecoveryTest, recovers_configuration_and_space_from_running_member
   EXPECT_EQ(cluster.records.at("/driftless/state/cluster").cluster().spaces().active().space(), 0xb2);
 }
 
+TEST_F(RestoreRecoveryTest, skips_epoch_numbers_that_an_unreachable_node_may_know) {
+  cluster.members["node-1"].is_running = false;
+  cluster.run_for(4s);
+  EXPECT_GT(cluster.get_route(0).epoch(), lost_route.epoch() + 1000);
+  EXPECT_TRUE(is_activated(cluster.records.at("/driftless/state/shards/00000").shard().configuration()));
+}
+
 TEST_F(RestoreRecoveryTest, blocks_moved_shard_and_keeps_its_data_if_nodes_have_restarted) {
   for (const std::string node : {"node-0", "node-1", "node-2", "node-3"}) {
     cluster.start_member(node);
