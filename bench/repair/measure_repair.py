@@ -79,7 +79,7 @@ def measure_detection(url: str, faults: list[dict[str, Any]]) -> None:
 def measure_repair(url: str, fault: dict[str, Any]) -> None:
     """Time a repair from the reply to the fault, which comes when the last vector has been damaged."""
     previous_alarm_count = get_alarm_count(url)
-    damaged_count = call_api(f"{url}/v1/faults", fault)["reembedded_count"]
+    rewritten_count = call_api(f"{url}/v1/faults", fault)["reembedded_count"]
     start = time.monotonic()
     wait_for_alarm(url, previous_alarm_count)
     wait_until(lambda: not call_api(f"{url}/v1/search", {"query": "termination"})["partial"])
@@ -98,7 +98,7 @@ def measure_repair(url: str, fault: dict[str, Any]) -> None:
         for name in ("reembedded_vector_count", "copied_vector_count")
     }
     times = {"full_answer_s": round(full_answer_s, 1), "verified_s": round(verified_s, 1)}
-    print(json.dumps({"damaged_count": damaged_count, **times, **counts}), flush=True)
+    print(json.dumps({"rewritten_count": rewritten_count, **times, **counts}), flush=True)
 
 
 def measure_layers(url: str) -> None:

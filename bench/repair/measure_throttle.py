@@ -21,6 +21,10 @@ from measure_repair import call_api, wait_until
 
 # The resumed controllers need this long to take over and to withdraw the permission to repair.
 CONTROLLER_TAKEOVER_S = 8
+MAX_P99_MS = 50
+MAX_RATE = 16000
+CAPACITY_STEP_S = 3
+RUN_S = 10
 
 
 def read_repaired_count(metrics_url: str) -> float:
@@ -41,7 +45,8 @@ def signal_controllers(manifest: dict[str, Any], signal_number: int) -> None:
             os.kill(process["pid"], signal_number)
 
 
-def run_load(command: list[str], metrics_url: str) -> dict[str, Any]:
+def run_load(command: list[str], rate: int, duration_s: int, metrics_url: str) -> dict[str, Any]:
+    command = [*command, "--rate", str(rate), "--duration", str(duration_s), "--warmup", "1"]
     start_count, start_time = read_repaired_count(metrics_url), time.monotonic()
     report = json.loads(subprocess.run(command, check=True, capture_output=True).stdout)
     repair_rate = (read_repaired_count(metrics_url) - start_count) / (time.monotonic() - start_time)
@@ -52,6 +57,19 @@ def run_load(command: list[str], metrics_url: str) -> dict[str, Any]:
         "unanswered_count": searches["count"] - searches["full"] - searches["partial"],
         "repaired_per_s": round(repair_rate),
     }
+
+
+def find_capacity(command: list[str], metrics_url: str) -> int:
+    """Return the highest rate at which every search is answered, if only in part, with p99 within the objective."""
+    low, high = 0, MAX_RATE
+    while high - low > max(low // 8, 100):
+        rate = (low + high) // 2
+        result = run_load(command, rate, CAPACITY_STEP_S, metrics_url)
+        is_sustained = (
+            result["unanswered_count"] <= rate * CAPACITY_STEP_S / 1000 and result["p99_ms"] <= MAX_P99_MS
+        )
+        low, high = (rate, high) if is_sustained else (low, rate)
+    return max(low, 100)
 
 
 def main() -> None:
@@ -69,18 +87,23 @@ def main() -> None:
     def get_state() -> str:
         return str(call_api(f"{url}/v1/cluster")["shards"][1]["replicas"][0]["state"])
 
-    for _ in range(arguments.pair_count):
+    # The capacity is kept, so that runs with other node flags get the same load.
+    capacity_path = arguments.directory / "capacity"
+    for pair_index in range(arguments.pair_count):
+        time.sleep(CONTROLLER_TAKEOVER_S if pair_index > 0 else 0)
         if get_state() == "verified":
             call_api(f"{url}/v1/faults", {"kind": "weights", "shard": 1, "stored_fraction": 1})
         wait_until(lambda: get_state() == "drifted")
-        print(json.dumps({"repair": False, **run_load(command, metrics_url)}), flush=True)
+        if not capacity_path.exists():
+            capacity_path.write_text(str(find_capacity(command, metrics_url)))
+        rate = int(capacity_path.read_text()) // 2
+        print(json.dumps({"rate": rate, **run_load(command, rate, RUN_S, metrics_url)}), flush=True)
         signal_controllers(manifest, signal.SIGSTOP)
         try:
             wait_for_repair_progress(metrics_url)
-            print(json.dumps({"repair": True, **run_load(command, metrics_url)}), flush=True)
+            print(json.dumps({"rate": rate, **run_load(command, rate, RUN_S, metrics_url)}), flush=True)
         finally:
             signal_controllers(manifest, signal.SIGCONT)
-        time.sleep(CONTROLLER_TAKEOVER_S)
 
 
 if __name__ == "__main__":
