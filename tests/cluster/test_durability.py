@@ -1,6 +1,9 @@
 """Acknowledged writes and deletes survive crashes and restarts."""
 
+import shutil
+
 import pytest
+from support.checker import check_history
 from support.corpus import make_queries
 from support.oracle import Oracle
 from support.workload import Workload
@@ -69,3 +72,26 @@ def test_unreachable_shards_are_excluded(start_cluster, sample_passages, embedde
         workload.wait_for_progress()
     workload.check_promises(embedders_by_space, 6)
     assert workload.history.count_operations()["partial_answers"] > 0
+
+
+def test_checker_detects_rollback_of_every_disk(
+    loaded_cluster, sample_passages, embedders_by_space, tmp_path
+):
+    """The control for all other tests: beyond the fault model writes are lost, and the checker says so."""
+    cluster = loaded_cluster
+    directories = {name: cluster.get_data_directory(name) for name in cluster.list_names()}
+    cluster.stop_all()
+    for name, directory in directories.items():
+        shutil.copytree(directory, tmp_path / name)
+    cluster.start_all()
+    with Workload(cluster.urls, sample_passages) as workload:
+        workload.wait_for_progress(write_count=200)
+        cluster.stop_all()
+        for name, directory in directories.items():
+            shutil.rmtree(directory)
+            shutil.move(tmp_path / name, directory)
+        cluster.start_all()
+        workload.wait_for_progress(full_answer_count=1000)
+    workload.read_final_state()
+    violations = check_history(workload.history, embedders_by_space, 4)
+    assert violations.counts.keys() >= {"lost_write", "stale_get", "stale_hit", "missing_hit"}
