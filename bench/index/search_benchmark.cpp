@@ -5,6 +5,7 @@
 #include <CLI/CLI.hpp>
 #include <deque>
 #include <fstream>
+#include <future>
 
 #include "common/parallel.h"
 #include "index/scan_engine.h"
@@ -25,6 +26,7 @@ struct Arguments {
   size_t filter_modulus = 1;
   std::string kernel = "auto";
   bool exhaustive = false;
+  bool always_prunes = false;
   bool knows_threshold = false;
   size_t check_count = 128;
   ShardIndexOptions index{.min_pruned_row_count = 0, .defers_layouts_during_load = false};
@@ -94,24 +96,37 @@ std::vector<IndexQuery> read_queries(const std::string& path, const Arguments& a
   return queries;
 }
 
-// Each batch is one round.
+// Keeps batch_size queries in flight, as submissions of up to 8 like those of a gateway.
 std::vector<IndexHits> search_in_batches(ScanEngine& engine, const Snapshots& snapshots,
                                          std::span<const IndexQuery> queries, size_t batch_size) {
-  std::vector<IndexHits> hits;
-  for (size_t first = 0; first < queries.size(); first += batch_size) {
-    const auto batch = queries.subspan(first, std::min(batch_size, queries.size() - first));
-    ScanResult result = engine.search(snapshots, {batch.begin(), batch.end()});
-    std::ranges::move(result.value(), std::back_inserter(hits));
+  const size_t submission_size = std::clamp<size_t>(batch_size / 8, 1, 8);
+  std::vector<IndexHits> hits(queries.size());
+  std::deque<std::future<void>> in_flight;
+  for (size_t first = 0; first < queries.size(); first += submission_size) {
+    const auto part = queries.subspan(first, std::min(submission_size, queries.size() - first));
+    if (in_flight.size() == batch_size / submission_size) {
+      in_flight.front().wait();
+      in_flight.pop_front();
+    }
+    std::promise<void> promise;
+    in_flight.push_back(promise.get_future());
+    engine.submit(snapshots, {part.begin(), part.end()}, TimePoint::max(),
+                  [&hits, first, promise = std::move(promise)](ScanResult result) mutable {
+                    std::ranges::move(result.value(), &hits[first]);
+                    promise.set_value();
+                  });
   }
+  std::ranges::for_each(in_flight, &std::future<void>::wait);
   return hits;
 }
 
 // Returns false if an answer differs from that of exhaustive_snapshots, which have no layouts.
 bool measure_queries(const std::string& path, const Arguments& arguments, const Snapshots& snapshots,
                      const Snapshots& exhaustive_snapshots) {
-  const ScanEngineOptions options{get_core_count(), arguments.index.instruction_set};
+  const ScanEngineOptions options{get_core_count(), arguments.index.instruction_set, Duration::max(),
+                                  !arguments.always_prunes};
   std::vector<IndexQuery> queries = read_queries(path, arguments);
-  ScanEngine reference_engine({get_core_count()});
+  ScanEngine reference_engine({.thread_count = get_core_count(), .max_queueing_delay = Duration::max()});
   const std::vector<IndexHits> expected =
       search_in_batches(reference_engine, exhaustive_snapshots,
                         std::span(queries).first(std::min(arguments.check_count, queries.size())), 96);
@@ -138,7 +153,7 @@ bool measure_queries(const std::string& path, const Arguments& arguments, const 
     std::vector<double> stage_percents(statistics.stage_pair_counts.size());
     std::ranges::transform(statistics.stage_pair_counts, stage_percents.begin(), get_percent);
     fmt::print(
-        R"({{"queries":"{}","batch":{},"queries_per_s":{:.0f},"round_ms":{:.1f},"exhaustive_percent":{:.1f},)"
+        R"({{"queries":"{}","batch":{},"queries_per_s":{:.0f},"latency_ms":{:.1f},"exhaustive_percent":{:.1f},)"
         R"("stage_percents":[{:.1f}],"candidate_percent":{:.3f},"exact":{}}})"
         "\n",
         std::filesystem::path(path).stem().string(), batch_size, queries_per_s,
@@ -179,12 +194,13 @@ int main(int argc, char** argv) {
   app.add_option("--row-count", arguments.row_count, "Use only the first passages");
   app.add_option("--shards", arguments.shard_count, "Split the passages over this many indexes");
   app.add_option("--identical-count", arguments.identical_count, "Give the first passages one code");
-  app.add_option("--batch", arguments.batch_sizes, "Queries per round")->delimiter(',');
+  app.add_option("--batch", arguments.batch_sizes, "Queries in flight")->delimiter(',');
   app.add_option("--query-count", arguments.query_count, "Queries per measurement");
   app.add_option("--k", arguments.k, "Hits per query");
   app.add_option("--filter-modulus", arguments.filter_modulus,
                  "Filter each query to one passage in this many");
   app.add_option("--kernel", arguments.kernel, "auto, avx512-vnni, avx2 or portable");
+  app.add_flag("--always-prune", arguments.always_prunes, "Never fall back to the exhaustive scan");
   app.add_flag("--exhaustive", arguments.exhaustive, "Build no layouts");
   app.add_flag("--known-threshold", arguments.knows_threshold,
                "Give each query its k-th distance: the limit of seeding");

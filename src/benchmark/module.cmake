@@ -1,2 +1,2 @@
 # The exhaustive scan that checks answers relies on loop vectorization.
-target_compile_options(driftless_benchmark PRIVATE -ftree-vectorize -fvect-cost-model=dynamic)
+target_compile_options(driftless_benchmark PRIVATE -O3)

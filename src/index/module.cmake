@@ -1,2 +1,2 @@
 # The portable kernels rely on loop vectorization.
-target_compile_options(driftless_index PRIVATE -ftree-vectorize -fvect-cost-model=dynamic)
+target_compile_options(driftless_index PRIVATE -O3)

@@ -5,13 +5,16 @@
 #include <thread>
 
 #include "common/thread_pool.h"
-#include "index/scan/scan_round.h"
+#include "index/scan/scan_step.h"
+#include "index/scan/seeding.h"
+#include "index/scan/task_queue.h"
 
 namespace driftless {
 namespace {
 
-// A round takes no further submission once it has this many queries.
-constexpr size_t kRoundQueryCount = 256;
+// No further submission is admitted while this many queries have steps left. More would share the passes
+// hardly any better.
+constexpr size_t kMaxActiveQueryCount = 320;
 constexpr size_t kMaxWaitingQueryCount = 16384;
 
 Status validate_submission(const Submission& submission) {
@@ -35,8 +38,9 @@ Status validate_submission(const Submission& submission) {
 
 }  // namespace
 
-// Submissions wait until a thread finds no task left to take, and then form the next round together. So
-// rounds hold one submission when the engine is idle, and grow with the load.
+// The scan circles over the sectors, one step at a time. Whenever few tasks are left, a thread admits the
+// waiting submissions as a cohort, and plans the next step for all cohorts that are prepared. So a search
+// waits for a step at most, never for a whole pass, and the number that share a pass grows with the load.
 class ScanEngine::State {
  public:
   explicit State(const ScanEngineOptions& options) : options_(options) {
@@ -90,54 +94,60 @@ class ScanEngine::State {
   }
 
  private:
-  // The tasks of one phase of a round.
-  struct Phase {
-    bool has_untaken_task() const { return next_task < tasks.size(); }
+  struct ActiveCohort {
+    ActiveCohort(std::vector<Submission> submissions, size_t min_sector_row_count)
+        : arrival_time(submissions.front().arrival_time),
+          cohort(std::move(submissions)),
+          step_count(cohort.get_max_row_count() < min_sector_row_count ? 1 : kSectorCount),
+          unfinished_step_count(step_count) {}
 
-    std::shared_ptr<ScanRound> round;
-    std::vector<ScanTask> tasks;
-    std::atomic<size_t> next_task = 0;
-    std::atomic<size_t> finished_task_count = 0;
+    TimePoint arrival_time;
+    Cohort cohort;
+    const size_t step_count;
+    size_t planned_step_count = 0;
+    std::atomic<size_t> unfinished_step_count;
   };
+  using CohortPointer = std::shared_ptr<ActiveCohort>;
 
   Duration compute_queueing_delay() const {
-    return waiting_.empty() ? Duration::zero() : Clock::now() - waiting_.front().arrival_time;
+    const TimePoint now = Clock::now();
+    TimePoint oldest = waiting_.empty() ? now : waiting_.front().arrival_time;
+    for (const CohortPointer& active : scanning_) {
+      oldest = std::min(oldest, active->planned_step_count == 0 ? active->arrival_time : now);
+    }
+    return now - oldest;
   }
 
   void run_worker() {
     set_thread_name("scan");
-    ScanWorkspace workspace(get_kernels(options_.instruction_set));
-    while (const std::shared_ptr<Phase> phase = wait_for_phase(workspace)) {
-      for (size_t task = 0; (task = phase->next_task++) < phase->tasks.size();) {
-        phase->tasks[task](workspace);
-        if (++phase->finished_task_count == phase->tasks.size()) {
-          advance_round(phase->round);
-        }
-      }
+    ScanWorkspace workspace(kernels_);
+    while (std::optional<TaskQueue::Task> task = wait_for_task(workspace)) {
+      task->run(workspace);
     }
   }
 
-  // Returns a phase with a task left to take, or null once stop() has been called and no round needs help.
-  std::shared_ptr<Phase> wait_for_phase(ScanWorkspace& workspace) {
+  // Returns nothing once stop() has been called and all admitted searches have been planned.
+  std::optional<TaskQueue::Task> wait_for_task(ScanWorkspace& workspace) {
     std::unique_lock lock(mutex_);
     take_statistics(workspace);
     while (true) {
-      if (current_phase_ && current_phase_->has_untaken_task()) {
-        return current_phase_;
-      }
-      if (current_phase_) {
-        // Destroying a round may release segments and layouts, which must not hold up submissions.
-        std::shared_ptr<Phase> taken_phase = std::move(current_phase_);
-        lock.unlock();
-        taken_phase.reset();
-        lock.lock();
-        continue;
-      }
-      if (!is_preparing_round_ && stopping_) {
-        return nullptr;
-      }
-      if (!is_preparing_round_ && !waiting_.empty()) {
-        start_round(lock);
+      const bool needs_tasks = !is_planning_ && tasks_.get_task_count() < options_.thread_count;
+      // Unless a pass is under way, a step waits for the cohort that is being prepared.
+      const bool is_under_way = !scanning_.empty() && scanning_.front()->planned_step_count > 0;
+      if (needs_tasks && !is_preparing_ && !waiting_.empty() && active_query_count_ < kMaxActiveQueryCount &&
+          (scanning_.empty() || (is_under_way && !has_admitted_since_step_))) {
+        admit_cohort(lock);
+      } else if (needs_tasks && !scanning_.empty() && (is_under_way || !is_preparing_)) {
+        plan_step(lock);
+      } else if (tasks_.get_task_count() > 0) {
+        TaskQueue::Task task = tasks_.take_task();
+        if (tasks_.get_task_count() > 0 || !scanning_.empty() || !waiting_.empty()) {
+          work_available_.notify_one();
+        }
+        return task;
+      } else if (stopping_ && scanning_.empty() && !is_preparing_ && !is_planning_) {
+        work_available_.notify_all();
+        return std::nullopt;
       } else {
         work_available_.wait(lock);
       }
@@ -154,50 +164,102 @@ class ScanEngine::State {
     }
   }
 
-  // Starts the next phase of round, or delivers its results. Requires that the previous phase has finished.
-  void advance_round(const std::shared_ptr<ScanRound>& round) {
-    if (round->is_in_last_phase()) {
-      round->deliver_results();
-      return;
-    }
-    auto phase = std::make_shared<Phase>(round, round->plan_next_phase());
-    if (phase->tasks.empty()) {
-      phase->tasks.emplace_back([](ScanWorkspace&) {});
-    }
-    const std::lock_guard lock(mutex_);
-    current_phase_ = phase;
-    is_preparing_round_ = !round->is_in_last_phase();
-    if (phase->tasks.size() > 1 || !waiting_.empty() || stopping_) {
-      work_available_.notify_all();
-    }
-  }
-
-  void start_round(std::unique_lock<std::mutex>& lock) {
+  void admit_cohort(std::unique_lock<std::mutex>& lock) {
     std::vector<Submission> admitted;
     std::vector<Submission> expired;
     const TimePoint now = Clock::now();
-    for (size_t query_count = 0; !waiting_.empty() && query_count < kRoundQueryCount; waiting_.pop_front()) {
+    for (; !waiting_.empty() && active_query_count_ < kMaxActiveQueryCount; waiting_.pop_front()) {
       Submission& submission = waiting_.front();
       waiting_query_count_ -= submission.queries.size();
-      query_count += submission.deadline < now ? 0 : submission.queries.size();
+      active_query_count_ += submission.deadline < now ? 0 : submission.queries.size();
       (submission.deadline < now ? expired : admitted).push_back(std::move(submission));
     }
-    is_preparing_round_ = true;
+    is_preparing_ = !admitted.empty();
+    has_admitted_since_step_ = true;
     lock.unlock();
     for (Submission& submission : expired) {
       submission.on_result(make_error(ErrorCode::kTimeout, "the deadline passed before the scan began"));
     }
-    advance_round(std::make_shared<ScanRound>(std::move(admitted), get_kernels(options_.instruction_set)));
+    if (!admitted.empty()) {
+      prepare_cohort(std::make_shared<ActiveCohort>(std::move(admitted), options_.min_sector_row_count));
+    }
     lock.lock();
   }
 
+  void prepare_cohort(const CohortPointer& active) {
+    run_first(active->cohort.plan_filtering(), [this, active] {
+      run_first(active->cohort.plan_seeding(), [this, active] {
+        const std::lock_guard lock(mutex_);
+        scanning_.push_back(active);
+        is_preparing_ = false;
+      });
+    });
+  }
+
+  // Runs tasks ahead of the steps' tasks, and then on_finished. Requires that mutex_ is not held.
+  void run_first(ScanTasks tasks, Callback<void()> on_finished) {
+    if (tasks.empty()) {
+      on_finished();
+      return;
+    }
+    const std::lock_guard lock(mutex_);
+    tasks_.add_group(std::move(tasks), TaskQueue::Priority::kFirst, std::move(on_finished));
+  }
+
+  void plan_step(std::unique_lock<std::mutex>& lock) {
+    std::vector<CohortPointer> cohorts = scanning_;
+    std::vector<Search*> running_searches;
+    std::vector<Search*> new_searches;
+    for (const CohortPointer& active : cohorts) {
+      std::deque<Search>& searches = active->cohort.get_searches();
+      for (Search& search : searches) {
+        (active->planned_step_count == 0 ? new_searches : running_searches).push_back(&search);
+      }
+      if (++active->planned_step_count == active->step_count) {
+        std::erase(scanning_, active);
+        active_query_count_ -= searches.size();
+      }
+    }
+    auto step = std::make_unique<ScanStep>(planned_step_count_++ % kSectorCount);
+    is_planning_ = true;
+    has_admitted_since_step_ = false;
+    lock.unlock();
+
+    if (options_.falls_back_to_exhaustive_scan) {
+      choose_search_methods(new_searches, running_searches, kernels_);
+    }
+    for (const CohortPointer& active : cohorts) {
+      for (Search& search : active->cohort.get_searches()) {
+        step->add_search(search, active->step_count == 1);
+      }
+    }
+    ScanTasks tasks = step->plan_tasks();
+
+    lock.lock();
+    is_planning_ = false;
+    tasks_.add_group(std::move(tasks), TaskQueue::Priority::kLast,
+                     [step = std::move(step), cohorts = std::move(cohorts)] {
+                       for (const CohortPointer& active : cohorts) {
+                         if (--active->unfinished_step_count == 0) {
+                           active->cohort.deliver_results();
+                         }
+                       }
+                     });
+  }
+
   const ScanEngineOptions options_;
+  const Kernels& kernels_ = get_kernels(options_.instruction_set);
   mutable std::mutex mutex_;  // Guards the members below, except threads_.
   std::condition_variable work_available_;
   std::deque<Submission> waiting_;
   size_t waiting_query_count_ = 0;
-  std::shared_ptr<Phase> current_phase_;
-  bool is_preparing_round_ = false;  // From the start of a round until its last phase begins.
+  bool is_preparing_ = false;            // One cohort at a time is filtered and seeded.
+  std::vector<CohortPointer> scanning_;  // Prepared, and with steps left to plan. The oldest first.
+  size_t active_query_count_ = 0;        // Of those two.
+  bool is_planning_ = false;
+  bool has_admitted_since_step_ = false;
+  size_t planned_step_count_ = 0;
+  TaskQueue tasks_;
   ScanStatistics statistics_{.stage_pair_counts = std::vector<uint64_t>(kStageCount)};
   bool stopping_ = false;
   std::vector<std::jthread> threads_;

@@ -15,6 +15,11 @@ struct ScanEngineOptions {
   InstructionSet instruction_set = get_supported_instruction_sets().back();
   // A submission is refused while get_queueing_delay() exceeds this.
   Duration max_queueing_delay = std::chrono::milliseconds(100);
+  // Over at least this many rows, a search joins the pass that is under way. Shorter passes are awaited.
+  size_t min_sector_row_count = 1'000'000;
+  // Off, searches use layouts even where the bounds fail, which is many times slower for random vectors. For
+  // tests and benchmarks; see journal/pruned-search.md.
+  bool falls_back_to_exhaustive_scan = true;
 };
 
 // Counts of pairs of a row and a query.

@@ -38,6 +38,9 @@ template <size_t kStage>
                                                                     size_t block) {
   constexpr size_t kStoredGroupCount = get_stored_group_count(kStage);
   prefetch(&cluster.squared_norms[kStage][block]);
+  if (kStage == kLastStage) {
+    prefetch(&cluster.tags[block]);
+  }
 #pragma GCC unroll 16
   for (size_t group = 0; group < kStoredGroupCount; ++group) {
     prefetch(&cluster.groups[kStage][block * kStoredGroupCount + group]);
@@ -183,6 +186,15 @@ template <size_t kStage, size_t kBlockCount>
   workspace.block_pair_counts[kStage] += row_masks - workspace.row_masks.data();
 }
 
+constexpr uint32_t make_lane_mask(size_t count, size_t max_count) {
+  return (uint32_t{1} << std::min(count, max_count)) - 1;
+}
+
+// Returns one bit for each of the first `count` row masks, up to kWidth.
+[[DRIFTLESS_KERNEL]] inline uint32_t find_nonzero_masks(const uint16_t* row_masks, size_t count) {
+  return compare_at_most(Ints{} + 1, load_unsigned_shorts(row_masks)) & make_lane_mask(count, kWidth);
+}
+
 // Makes the next stage's lists from the row masks of this one: one per block that any query still needs.
 template <size_t kStage, size_t kBlockCount>
 [[DRIFTLESS_KERNEL, gnu::noinline]] std::span<const QueryList> shorten_lists(std::span<const QueryList> lists,
@@ -199,8 +211,7 @@ template <size_t kStage, size_t kBlockCount>
       for (uint32_t index = 0; index < count; index += kWidth) {
         Ints offsets;
         std::memcpy(&offsets, input + begin + index, sizeof(offsets));
-        const uint32_t valid_lanes = (uint32_t{1} << std::min<uint32_t>(count - index, kWidth)) - 1;
-        end += store_selected(offsets, compare_at_most(Ints{} + 1, load_unsigned_shorts(row_masks + index)) & valid_lanes, output + end);
+        end += store_selected(offsets, find_nonzero_masks(row_masks + index, count - index), output + end);
       }
       output_lists[list_count] = {block, output_begin, end - output_begin};
       list_count += end != output_begin ? 1 : 0;
@@ -209,25 +220,30 @@ template <size_t kStage, size_t kBlockCount>
   return {output_lists, list_count};
 }
 
-[[DRIFTLESS_KERNEL, gnu::noinline]] void append_candidates(std::span<const QueryList> lists, size_t row_count,
+[[DRIFTLESS_KERNEL, gnu::noinline]] void append_candidates(const ClusterSketches& cluster, std::span<const QueryList> lists,
                                                            FilterWorkspace& workspace) {
   const uint16_t* row_masks = workspace.row_masks.data();
+  size_t end = workspace.candidate_count;
   for (const auto [block, begin, count] : lists) {
+    if (const size_t capacity = end + count * kLaneCount; workspace.candidate_tags.size() < capacity) {
+      workspace.candidate_tags.resize(2 * capacity);
+      workspace.candidate_queries.resize(2 * capacity);
+    }
+    const uint32_t real_rows = make_lane_mask(cluster.row_count - std::min(cluster.row_count, block * kLaneCount), kLaneCount);
     for (uint32_t first = 0; first < count; first += kWidth) {
-      uint32_t lanes = compare_at_most(Ints{} + 1, load_unsigned_shorts(row_masks + first));
-      for (lanes &= (uint32_t{1} << std::min<uint32_t>(count - first, kWidth)) - 1; lanes != 0; lanes &= lanes - 1) {
+      for (uint32_t lanes = find_nonzero_masks(row_masks + first, count - first); lanes != 0; lanes &= lanes - 1) {
         const size_t index = first + std::countr_zero(lanes);
-        const size_t offset = workspace.query_offsets[kLastStage][begin + index];
-        const size_t query = offset / sizeof(SketchPanel) * kLaneCount + offset % sizeof(SketchPanel) / sizeof(int32_t);
-        for (uint32_t mask = row_masks[index]; mask != 0; mask &= mask - 1) {
-          if (const size_t row = block * kLaneCount + std::countr_zero(mask); row < row_count) {
-            workspace.candidates.push_back({static_cast<uint32_t>(row), static_cast<uint32_t>(query)});
-          }
+        const uint32_t offset = workspace.query_offsets[kLastStage][begin + index];
+        const Ints query = Ints{} + static_cast<int32_t>(offset / sizeof(SketchPanel) * kLaneCount + offset % sizeof(SketchPanel) / sizeof(int32_t));
+        for (size_t part = 0; part < kPartCount; ++part) {
+          std::memcpy(&workspace.candidate_queries[end], &query, sizeof(query));
+          end += store_selected(load(cluster.tags[block], part), (row_masks[index] & real_rows) >> (part * kWidth), &workspace.candidate_tags[end]);
         }
       }
     }
     row_masks += count;
   }
+  workspace.candidate_count = end;
 }
 
 template <size_t kStage>
@@ -236,7 +252,7 @@ template <size_t kStage>
   constexpr size_t kBlockCount = kStage == 0 ? kTileBlockCount : 1;
   run_stage<kStage, kBlockCount>(cluster, panels, lists, workspace);
   if constexpr (kStage == kLastStage) {
-    append_candidates(lists, cluster.row_count, workspace);
+    append_candidates(cluster, lists, workspace);
   } else {
     run_stages<kStage + 1>(cluster, panels, shorten_lists<kStage, kBlockCount>(lists, workspace), workspace);
   }
@@ -250,7 +266,7 @@ template <size_t kStage>
     workspace.query_offsets.fill(std::vector<uint32_t>(capacity));
     workspace.lists.fill(std::vector<QueryList>(kChunkBlockCount));
   }
-  workspace.candidates.clear();
+  workspace.candidate_count = 0;
   for (size_t panel = 0; panel < panels.size(); ++panel) {
     set_limits(cluster, max_distances[panel], panels[panel]);
   }

@@ -24,11 +24,6 @@ struct RowMatch {
   auto operator<=>(const RowMatch&) const = default;
 };
 
-struct CodePair {
-  const BiasedCode* row = nullptr;
-  const BiasedCode* query = nullptr;
-};
-
 // multiply_rows takes a multiple of this many rows.
 inline constexpr size_t kProductRowCount = 8;
 
@@ -48,9 +43,10 @@ struct Kernels {
   // Returns the index of each lane's nearest row. The row count is a multiple of kProductRowCount.
   Lanes<int32_t> (*find_nearest_rows)(const RowRange& rows, const QueryPanel& panel);
 
-  void (*compute_sketches)(const ClusterAxes& axes, const QueryPanel& panel, SketchPanel& sketches);
+  void (*compute_sketches)(const ClusterAxes& axes, std::span<const QueryPanel> panels,
+                           SketchPanel* sketches);
 
-  // Sets workspace.candidates to a superset of the pairs within the query's maximum distance.
+  // Sets the workspace's candidates to a superset of the pairs within the query's maximum distance.
   void (*filter_cluster)(const ClusterSketches& cluster, std::span<SketchPanel> panels,
                          const Lanes<int32_t>* max_distances, FilterWorkspace& workspace);
 

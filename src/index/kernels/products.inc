@@ -4,8 +4,7 @@
   constexpr size_t kPrefetchPairCount = 48;
   for (size_t index = 0; index < pairs.size() + kPrefetchPairCount; ++index) {
     if (index < pairs.size()) {
-      prefetch(&pairs[index].row->components.front());
-      prefetch(&pairs[index].row->components.back());
+      prefetch_code(*pairs[index].row);
     }
     if (index >= kPrefetchPairCount) {
       const auto [row, query] = pairs[index - kPrefetchPairCount];
@@ -19,27 +18,42 @@
   }
 }
 
-[[DRIFTLESS_KERNEL]] void multiply_rows(std::span<const BiasedCode> rows, const QueryPanel& panel,
-                                        Lanes<int32_t>* products) {
+// Stores the products of each panel after those of the one before.
+template <size_t kPanelCount>
+[[DRIFTLESS_KERNEL]] void multiply_panels(std::span<const BiasedCode> rows, const QueryPanel* panels, Lanes<int32_t>* products) {
+  constexpr size_t kPrefetchRowCount = 3 * kProductRowCount;
   for (size_t first_row = 0; first_row < rows.size(); first_row += kProductRowCount) {
+    const BiasedCode* codes = &rows[first_row];
     for (size_t part = 0; part < kPartCount; ++part) {
-      Ints sums[kProductRowCount] = {};
-#pragma GCC unroll 4
+      Ints sums[kProductRowCount][kPanelCount] = {};
+#pragma GCC unroll 2
       for (size_t group = 0; group < kGroupCount; ++group) {
-        const Ints queries = load(panel.groups[group], part);
+        if (group % 2 == 0) {
+          prefetch(reinterpret_cast<const char*>(codes + kPrefetchRowCount) + group * kProductRowCount * kGroupSize);
+        }
 #pragma GCC unroll 16
         for (size_t row = 0; row < kProductRowCount; ++row) {
-          sums[row] = add_products(sums[row], broadcast(&rows[first_row + row].components[group * kGroupSize]),
-                                   queries);
+          const Ints components = broadcast(&codes[row].components[group * kGroupSize]);
+#pragma GCC unroll 4
+          for (size_t panel = 0; panel < kPanelCount; ++panel) {
+            sums[row][panel] = add_products(sums[row][panel], components, load(panels[panel].groups[group], part));
+          }
         }
       }
-      const Ints bias = (load(panel.offsets, part) - load(panel.squared_norms, part)) >> 1;
+#pragma GCC unroll 4
+      for (size_t panel = 0; panel < kPanelCount; ++panel) {
+        const Ints bias = (load(panels[panel].offsets, part) - load(panels[panel].squared_norms, part)) >> 1;
 #pragma GCC unroll 16
-      for (size_t row = 0; row < kProductRowCount; ++row) {
-        store(sums[row] - bias, products[first_row + row], part);
+        for (size_t row = 0; row < kProductRowCount; ++row) {
+          store(sums[row][panel] - bias, products[panel * rows.size() + first_row + row], part);
+        }
       }
     }
   }
+}
+
+[[DRIFTLESS_KERNEL]] void multiply_rows(std::span<const BiasedCode> rows, const QueryPanel& panel, Lanes<int32_t>* products) {
+  multiply_panels<1>(rows, &panel, products);
 }
 
 [[DRIFTLESS_KERNEL]] Lanes<int32_t> find_nearest_rows(const RowRange& rows, const QueryPanel& panel) {
@@ -77,16 +91,13 @@
   return UnsignedInts(shifted) & 0xFF;
 }
 
-[[DRIFTLESS_KERNEL]] void compute_sketches(const ClusterAxes& axes, const QueryPanel& panel,
-                                           SketchPanel& sketches) {
+[[DRIFTLESS_KERNEL]] void round_sketches(const ClusterAxes& axes, const QueryPanel& panel, const Lanes<int32_t>* products, SketchPanel& sketches) {
   // The first coordinate and the residual norms are rarely negative, so they are shifted to use all 8 bits.
   constexpr float kShift = 127;
   // Covers the float32 error of a sketch, relative to the code's norm. Most arises in the residual norm,
   // where kMinResidualShare (cluster_axes.cpp) keeps it below 1e-4.
   constexpr float kArithmeticError = 2e-4F;
 
-  std::array<Lanes<int32_t>, kAxisCount> products;
-  multiply_rows(axes.directions, panel, products.data());
   for (size_t part = 0; part < kPartCount; ++part) {
     const Floats squared_norms =
         __builtin_convertvector(load(panel.squared_norms, part), Floats) * (kSketchScale * kSketchScale);
@@ -144,5 +155,22 @@ const size_t axis = byte - stage;
     const Ints error_bytes = select_minimum(halves, Ints{} + 127) << (kPackingErrorByte % kGroupSize * 8);
     store(load(sketches.groups.back(), part) | error_bytes, sketches.groups.back(), part);
     store(halves > 127 ? Floats{} + 1e4F : load(sketches.errors.back(), part), sketches.errors.back(), part);
+  }
+}
+
+[[DRIFTLESS_KERNEL]] void compute_sketches(const ClusterAxes& axes, std::span<const QueryPanel> panels, SketchPanel* sketches) {
+  // Two panels share each load of an axis, where there are 32 registers.
+  constexpr size_t kMaxPanelCount = kPartCount == 1 ? 2 : 1;
+  std::array<Lanes<int32_t>, kMaxPanelCount * kAxisCount> products;
+  for (size_t first = 0; first < panels.size(); first += kMaxPanelCount) {
+    const size_t count = std::min(kMaxPanelCount, panels.size() - first);
+    if (count == kMaxPanelCount) {
+      multiply_panels<kMaxPanelCount>(axes.directions, &panels[first], products.data());
+    } else {
+      multiply_panels<1>(axes.directions, &panels[first], products.data());
+    }
+    for (size_t index = 0; index < count; ++index) {
+      round_sketches(axes, panels[first + index], &products[index * kAxisCount], sketches[first + index]);
+    }
   }
 }

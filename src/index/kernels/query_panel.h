@@ -29,6 +29,11 @@ BiasedCode add_bias(const Code& code);
 Code remove_bias(const BiasedCode& code);
 int32_t compute_squared_norm(const Code& code);
 
+struct CodePair {
+  const BiasedCode* row = nullptr;
+  const BiasedCode* query = nullptr;
+};
+
 // Up to kLaneCount codes, one per vector lane.
 struct QueryPanel {
   void set_query(size_t lane, const Code& code);

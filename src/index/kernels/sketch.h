@@ -95,18 +95,13 @@ struct GroupPacking {
 struct ClusterSketches {
   size_t row_count = 0;
   const TileBox* boxes = nullptr;
+  const Lanes<uint32_t>* tags = nullptr;  // What identifies each row to the caller.
   // For each stage and block, the groups that the stage adds, as biased bytes. Two packed groups share a
   // vector, with the first in the low bits.
   std::array<const Lanes<int32_t>*, kStageCount> groups{};
   std::array<const BlockNorms*, kStageCount> squared_norms{};
   std::array<float, kStageCount> max_errors{};
   std::array<GroupPacking, kPackedGroupCount> packings{};
-};
-
-// A pair that no bound has ruled out.
-struct Candidate {
-  uint32_t row = 0;    // Index in the cluster.
-  uint32_t query = 0;  // Panel index * kLaneCount + lane.
 };
 
 // The reusable memory of Kernels::filter_cluster, and its output.
@@ -123,7 +118,10 @@ struct FilterWorkspace {
   std::array<std::vector<QueryList>, kStageCount> lists;
   std::vector<uint16_t> row_masks;  // The output of the latest stage.
 
-  std::vector<Candidate> candidates;
+  // Output: the pairs that no bound has ruled out. The vectors may be longer than candidate_count.
+  size_t candidate_count = 0;
+  std::vector<uint32_t> candidate_tags;
+  std::vector<uint32_t> candidate_queries;  // Panel index * kLaneCount + lane.
   // The pairs of a block and a query that entered each stage. They accumulate over calls.
   std::array<uint64_t, kStageCount> block_pair_counts{};
 };

@@ -63,3 +63,8 @@ template <typename Vector>
 [[DRIFTLESS_KERNEL, gnu::always_inline]] inline void prefetch(const void* address) {
   __builtin_prefetch(address, 0, 2);
 }
+
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline void prefetch_code(const BiasedCode& code) {
+  prefetch(&code.components.front());
+  prefetch(&code.components.back());
+}

@@ -70,7 +70,8 @@ std::vector<SketchedRow> sketch_rows(std::span<const Code> codes, std::span<cons
   for (size_t index = 0; index < rows.size(); ++index) {
     const size_t lane = index % kLaneCount;
     if (lane == 0) {
-      kernels.compute_sketches(*cluster.axes, make_panel(codes.subspan(index)), panel);
+      const QueryPanel code_panel = make_panel(codes.subspan(index));
+      kernels.compute_sketches(*cluster.axes, {&code_panel, 1}, &panel);
     }
     SketchedRow& row = rows[index];
     row.entry = entries[index];
@@ -142,13 +143,15 @@ TileBox compute_box(std::span<const SketchedRow* const> rows) {
 void store_rows(std::span<const SketchedRow* const> rows, const ClusterSlot& slot, Cluster& cluster) {
   SketchStorage& storage = *slot.storage;
   TileBox* boxes = &storage.boxes[slot.first_tile];
-  LayoutEntry* entries = &storage.entries[slot.first_tile * kTileRowCount];
+  Lanes<uint32_t>* entries = &storage.entries[slot.first_tile * kTileBlockCount];
   for (size_t tile = 0; tile < get_tile_count(rows.size()); ++tile) {
     boxes[tile] = compute_box(rows.subspan(tile * kTileRowCount, kTileRowCount));
   }
-  std::ranges::transform(rows, entries, &SketchedRow::entry);
+  for (size_t index = 0; index < rows.size(); ++index) {
+    entries[index / kLaneCount][index % kLaneCount] = std::bit_cast<uint32_t>(rows[index]->entry);
+  }
   cluster.sketches.boxes = boxes;
-  cluster.entries = entries;
+  cluster.sketches.tags = entries;
 
   for (size_t stage = 0; stage < kStageCount; ++stage) {
     const size_t group_count = get_stored_group_count(stage);

@@ -1,6 +1,7 @@
 // A secondary index that lets a search skip most of a range of rows.
 #pragma once
 
+#include <bit>
 #include <deque>
 #include <memory>
 #include <vector>
@@ -36,9 +37,12 @@ class LayoutEntry {
 
 // Similar rows, sketched along their own principal axes.
 struct Cluster {
+  LayoutEntry get_entry(size_t row) const {
+    return std::bit_cast<LayoutEntry>(sketches.tags[row / kLaneCount][row % kLaneCount]);
+  }
+
   const ClusterAxes* axes = nullptr;
   ClusterSketches sketches;
-  const LayoutEntry* entries = nullptr;                   // One per sketch.
   std::vector<std::vector<LayoutEntry>> duplicate_lists;  // Each is ordered by ID.
 };
 
@@ -48,7 +52,7 @@ struct SketchStorage {
 
   MappedArray<ClusterAxes> axes;
   MappedArray<TileBox> boxes;
-  MappedArray<LayoutEntry> entries;
+  MappedArray<Lanes<uint32_t>> entries;
   std::deque<MappedArray<Lanes<int32_t>>> groups;  // One per stage, like squared_norms.
   std::deque<MappedArray<BlockNorms>> squared_norms;
 };

@@ -13,7 +13,7 @@ constexpr size_t kPackedByteCount = kPackedGroupCount * kGroupSize;
 constexpr int kMaxLevel = 15;
 // At this step the levels span all byte values, so that every row's error fits its byte.
 constexpr int kMaxStep = 255 / kMaxLevel;
-constexpr double kStepInDeviations = 0.42;
+constexpr double kStepInDeviations = 0.39;
 
 using Steps = std::array<int, kPackedGroupCount>;
 

@@ -77,11 +77,6 @@ void HitCollector::add_to_group(const Entry& entry) {
   max_distance_.store(groups_.rbegin()->first, std::memory_order_relaxed);
 }
 
-bool HitCollector::has_k_hits() {
-  const std::lock_guard lock(mutex_);
-  return heap_.size() + counted_group_count_ >= query_.k;
-}
-
 void HitCollector::forget_rows() {
   const std::lock_guard lock(mutex_);
   heap_.clear();

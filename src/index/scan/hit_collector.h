@@ -23,8 +23,6 @@ class HitCollector {
   // the same distance and a greater ID cannot change the result.
   bool offer_row(int32_t distance, const Segment& segment, uint32_t row);
 
-  bool has_k_hits();
-
   // Forgets all rows, so that they can be offered again, but keeps the maximum distance.
   void forget_rows();
 

@@ -1,7 +1,6 @@
 #include "index/scan/search.h"
 
 namespace driftless {
-namespace {
 
 void offer_duplicates(Search& search, const LayoutView& layout, std::span<const LayoutEntry> entries) {
   std::optional<int32_t> distance;
@@ -22,26 +21,18 @@ void offer_duplicates(Search& search, const LayoutView& layout, std::span<const 
   }
 }
 
-}  // namespace
-
-void ComparisonBatch::add_entry(Search& search, const LayoutView& layout, const Cluster& cluster,
-                                LayoutEntry entry) {
-  if (entry.is_duplicate_list()) {
-    offer_duplicates(search, layout, cluster.duplicate_lists[entry.get_list_index()]);
-  } else if (const SegmentView* view = layout.segments[entry.get_segment_index()];
-             view != nullptr && search.passes_filter(*view, entry.get_row())) {
-    add_row(search, *view, entry.get_row());
-  }
+void ComparisonBatch::grow() {
+  pairs_.resize(2 * row_count_ + 1);
+  targets_.resize(pairs_.size());
+  distances_.resize(pairs_.size());
 }
 
 void ComparisonBatch::offer_rows(const Kernels& kernels) {
-  distances_.resize(pairs_.size());
-  kernels.compute_distances(pairs_, distances_.data());
-  for (size_t index = 0; index < targets_.size(); ++index) {
+  kernels.compute_distances({pairs_.data(), row_count_}, distances_.data());
+  for (size_t index = 0; index < row_count_; ++index) {
     targets_[index].search->offer_row(distances_[index], *targets_[index].view, targets_[index].row);
   }
-  pairs_.clear();
-  targets_.clear();
+  row_count_ = 0;
 }
 
 SearchPanels::SearchPanels(std::vector<Search*> searches)

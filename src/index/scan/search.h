@@ -45,20 +45,34 @@ struct Search {
   const AcceptedRows* accepted_rows = nullptr;  // Null without a filter.
   SearchMethod method = SearchMethod::kPruned;
 
-  // Set by seeding.
-  std::vector<const Cluster*> nearest_clusters;  // The nearest first.
-  double candidate_share = 0;                    // The estimated share of rows that no bound rules out.
+  // Set by seeding: the estimated share of rows that no bound rules out, or 0 for an easy search.
+  double candidate_share = 0;
 };
+
+// Offers the rows of a duplicate list, for as long as they can change the result.
+void offer_duplicates(Search& search, const LayoutView& layout, std::span<const LayoutEntry> entries);
 
 // Collects pairs of a search and a row, to compute their distances with the rows prefetched.
 class ComparisonBatch {
  public:
   void add_row(Search& search, const SegmentView& view, uint32_t row) {
-    pairs_.push_back({&view.segment->get_code(row), &search.code});
-    targets_.push_back({&search, &view, row});
+    if (row_count_ == pairs_.size()) [[unlikely]] {
+      grow();
+    }
+    pairs_[row_count_] = {&view.segment->get_code(row), &search.code};
+    targets_[row_count_++] = {&search, &view, row};
   }
   // Adds the row of entry if it passes the filter. The rows of a duplicate list are offered at once.
-  void add_entry(Search& search, const LayoutView& layout, const Cluster& cluster, LayoutEntry entry);
+  void add_entry(Search& search, const LayoutView& layout, const Cluster& cluster, LayoutEntry entry) {
+    if (entry.is_duplicate_list()) {
+      offer_duplicates(search, layout, cluster.duplicate_lists[entry.get_list_index()]);
+    } else if (const SegmentView* view = layout.segments[entry.get_segment_index()];
+               view != nullptr && search.passes_filter(*view, entry.get_row())) {
+      add_row(search, *view, entry.get_row());
+    }
+  }
+
+  size_t get_row_count() const { return row_count_; }
 
   // Offers all rows to their searches, and empties the batch.
   void offer_rows(const Kernels& kernels);
@@ -70,6 +84,9 @@ class ComparisonBatch {
     uint32_t row;
   };
 
+  void grow();
+
+  size_t row_count_ = 0;  // The vectors may be longer.
   std::vector<CodePair> pairs_;
   std::vector<Target> targets_;
   std::vector<int32_t> distances_;

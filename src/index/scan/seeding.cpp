@@ -7,18 +7,21 @@
 namespace driftless {
 namespace {
 
-constexpr size_t kNearestClusterCount = 8;
-constexpr size_t kMinSeedClusterCount = 1;
+constexpr size_t kNearestClusterCount = 16;
+// A search costs the more, the greater its maximum distance. So it is seeded from this many clusters times
+// the ratio of that distance to its squared norm.
+constexpr double kSeedClusterFactor = 8;
 // Of a cluster, this many rows per requested hit are compared, plus the constant.
 constexpr size_t kSeedRowsPerHit = 2;
-constexpr size_t kExtraSeedRowCount = 16;
+constexpr size_t kExtraSeedRowCount = 60;
+constexpr double kResidualCosine = 0.35;
 // The bounds work well enough below this multiple of the query's squared norm, so sampling is skipped.
 constexpr double kMaxEasyDistanceRatio = 0.6;
 constexpr size_t kSampledTileCount = 32;
 
 // Costs in nanoseconds per row, for choose_search_methods.
-constexpr double kPassNs = 10;      // Reading a code from memory.
-constexpr double kCandidateNs = 8;  // Comparing a candidate.
+constexpr double kPassNs = 10;       // Reading a code from memory.
+constexpr double kCandidateNs = 25;  // Comparing a candidate.
 
 struct NearCluster {
   bool operator<(const NearCluster& other) const { return distance < other.distance; }
@@ -59,11 +62,15 @@ std::vector<NearClusters> find_nearest_clusters(const SearchPanels& panels,
 
 // Offers the rows of a cluster whose sketches are nearest to the search's. Taking the best of each of many
 // stripes of the cluster gives nearly the same rows as sorting, in a fraction of the time.
-void offer_promising_rows(Search& search, const NearCluster& near, const SketchPanel& sketches, size_t lane,
+void offer_promising_rows(Search& search, const NearCluster& near, SketchPanel& sketches, size_t lane,
                           ScanWorkspace& workspace) {
   const size_t row_count = near.cluster->sketches.row_count;
   const size_t block_count = get_panel_count(row_count);
   workspace.scores.resize(std::max(workspace.scores.size(), block_count));
+  // The bound assumes that the residuals are parallel. A shorter one gives a better guess of the distance.
+  int8_t& residual =
+      reinterpret_cast<int8_t*>(&sketches.groups[kStageGroupCounts[1] - 1][lane])[kGroupSize - 1];
+  residual = static_cast<int8_t>((residual + 127) * kResidualCosine - 127);
   workspace.kernels.score_rows(near.cluster->sketches, sketches, lane, workspace.scores.data());
 
   const size_t hit_count = search.query.k * (search.accepted_rows == nullptr ? 1 : 2);
@@ -82,7 +89,7 @@ void offer_promising_rows(Search& search, const NearCluster& near, const SketchP
     }
     for (size_t offset = 0; offset < kLaneCount; ++offset) {
       if (const size_t row = best_blocks[offset] * kLaneCount + offset; row < row_count) {
-        workspace.comparisons.add_entry(search, *near.layout, *near.cluster, near.cluster->entries[row]);
+        workspace.comparisons.add_entry(search, *near.layout, *near.cluster, near.cluster->get_entry(row));
       }
     }
   }
@@ -93,6 +100,7 @@ void offer_promising_rows(Search& search, const NearCluster& near, const SketchP
 ClusterSketches select_tile(ClusterSketches sketches, size_t tile) {
   sketches.row_count = std::min(kTileRowCount, sketches.row_count - tile * kTileRowCount);
   sketches.boxes += tile;
+  sketches.tags += tile * kTileBlockCount;
   for (size_t stage = 0; stage < kStageCount; ++stage) {
     sketches.groups[stage] += tile * kTileBlockCount * get_stored_group_count(stage);
     sketches.squared_norms[stage] += tile * kTileBlockCount;
@@ -117,12 +125,12 @@ void estimate_candidate_shares(const SearchPanels& panels, std::span<const Layou
         layout.clusters[(position - skipped_row_count) * layout.clusters.size() / layout.row_count];
     const ClusterSketches tile =
         select_tile(cluster.sketches, sample % get_tile_count(cluster.sketches.row_count));
-    workspace.kernels.compute_sketches(*cluster.axes, panels.get_panels().front(),
-                                       workspace.sketches.front());
+    workspace.kernels.compute_sketches(*cluster.axes, panels.get_panels(), workspace.sketches.data());
     workspace.kernels.filter_cluster(tile, {workspace.sketches.data(), 1}, workspace.max_distances.data(),
                                      workspace.filter);
-    for (const Candidate candidate : workspace.filter.candidates) {
-      ++candidate_counts[candidate.query];
+    for (const uint32_t lane :
+         std::span(workspace.filter.candidate_queries).first(workspace.filter.candidate_count)) {
+      ++candidate_counts[lane];
     }
     sampled_row_count += tile.row_count;
   }
@@ -149,9 +157,6 @@ void seed_searches(std::span<Search* const> searches, ScanWorkspace& workspace) 
       layout_row_count += view.layout->row_count;
     }
   }
-  if (layouts.empty()) {
-    return;
-  }
 
   const SearchPanels panels({searches.begin(), searches.end()});
   const std::vector<NearClusters> nearest = find_nearest_clusters(panels, layouts, workspace);
@@ -159,25 +164,29 @@ void seed_searches(std::span<Search* const> searches, ScanWorkspace& workspace) 
   bool is_any_hard = false;
   for (size_t lane = 0; lane < searches.size(); ++lane) {
     Search& search = *searches[lane];
-    for (const NearCluster& near : nearest[lane]) {
-      if (search.nearest_clusters.size() < kMinSeedClusterCount || !search.collector.has_k_hits()) {
-        workspace.kernels.compute_sketches(*near.cluster->axes, panels.get_panels().front(),
-                                           workspace.sketches.front());
-        offer_promising_rows(search, near, workspace.sketches.front(), lane, workspace);
+    const double squared_norm = panels.get_panels().front().squared_norms[lane];
+    for (double cluster_count = 0; const NearCluster& near : nearest[lane]) {
+      if (search.collector.get_max_distance() * kSeedClusterFactor < cluster_count++ * squared_norm) {
+        break;
       }
-      search.nearest_clusters.push_back(near.cluster);
+      workspace.kernels.compute_sketches(*near.cluster->axes, panels.get_panels(), workspace.sketches.data());
+      offer_promising_rows(search, near, workspace.sketches.front(), lane, workspace);
     }
     search.collector.forget_rows();
-    is_any_hard |= search.collector.get_max_distance() >
-                   kMaxEasyDistanceRatio * panels.get_panels().front().squared_norms[lane];
+    is_any_hard |= search.collector.get_max_distance() > kMaxEasyDistanceRatio * squared_norm;
   }
   if (is_any_hard) {
     estimate_candidate_shares(panels, layouts, layout_row_count, workspace);
   }
 }
 
-void choose_search_methods(std::span<Search* const> searches, const Kernels& kernels) {
-  std::vector<Search*> hardest_first(searches.begin(), searches.end());
+void choose_search_methods(std::span<Search* const> new_searches, std::span<Search* const> running_searches,
+                           const Kernels& kernels) {
+  std::vector<Search*> hardest_first;
+  for (const std::span<Search* const> searches : {new_searches, running_searches}) {
+    std::ranges::copy_if(searches, std::back_inserter(hardest_first),
+                         [](const Search* search) { return search->candidate_share > 0; });
+  }
   std::ranges::sort(hardest_first, std::greater(), &Search::candidate_share);
   size_t best_count = 0;
   double best_saving = 0;
@@ -192,7 +201,9 @@ void choose_search_methods(std::span<Search* const> searches, const Kernels& ker
     }
   }
   for (Search* search : std::span(hardest_first).first(best_count)) {
-    search->method = SearchMethod::kExhaustive;
+    if (std::ranges::count(new_searches, search) > 0) {
+      search->method = SearchMethod::kExhaustive;
+    }
   }
 }
 

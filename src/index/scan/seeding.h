@@ -5,11 +5,13 @@
 
 namespace driftless {
 
-// For up to kLaneCount searches of the same snapshots: finds the nearest clusters, lowers the maximum
-// distance to that of the k-th of some promising rows, and estimates how well the bounds will work.
+// For up to kLaneCount searches of the same snapshots: lowers the maximum distance to that of the k-th
+// of some promising rows in the nearest clusters, and estimates how well the bounds will work.
 void seed_searches(std::span<Search* const> searches, ScanWorkspace& workspace);
 
-// Switches searches to kExhaustive where that makes the round cheaper. They share its pass over all codes.
-void choose_search_methods(std::span<Search* const> searches, const Kernels& kernels);
+// Switches some of new_searches to kExhaustive, if a pass over all codes is cheaper for the hardest searches
+// than their candidates are. running_searches tell how many will share that pass.
+void choose_search_methods(std::span<Search* const> new_searches, std::span<Search* const> running_searches,
+                           const Kernels& kernels);
 
 }  // namespace driftless

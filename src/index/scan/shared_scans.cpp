@@ -3,9 +3,12 @@
 namespace driftless {
 namespace {
 
-void prefetch_bytes(const void* address, size_t size_bytes) {
-  for (size_t offset = 0; offset < size_bytes; offset += 64) {
-    __builtin_prefetch(static_cast<const char*>(address) + offset, 0, 2);
+// Fewer rows at a time would not hide the latency of memory.
+constexpr size_t kMinComparisonCount = 512;
+
+[[gnu::always_inline]] inline void prefetch_boxes(const ClusterSketches& sketches) {
+  for (size_t tile = 0; tile < get_tile_count(sketches.row_count); tile += 2) {
+    __builtin_prefetch(&sketches.boxes[tile]);
   }
 }
 
@@ -39,28 +42,29 @@ void LayoutScan::add_search(Search& search, const LayoutView& view) {
   views_.push_back(&view);
 }
 
-void LayoutScan::scan_cluster(const Cluster& cluster, const Cluster* upcoming_cluster,
-                              ScanWorkspace& workspace) {
+void LayoutScan::run(std::span<const Cluster> clusters, ScanWorkspace& workspace) {
   std::call_once(panels_flag_, [&] { panels_.emplace(searches_); });
   const std::span<const QueryPanel> panels = panels_->get_panels();
   workspace.sketches.resize(std::max(workspace.sketches.size(), panels.size()));
-  prefetch_bytes(cluster.sketches.boxes, get_tile_count(cluster.sketches.row_count) * sizeof(TileBox));
-  for (size_t panel = 0; panel < panels.size(); ++panel) {
-    if (upcoming_cluster != nullptr) {
-      const size_t part_bytes = sizeof(ClusterAxes) / panels.size();
-      prefetch_bytes(reinterpret_cast<const char*>(upcoming_cluster->axes) + panel * part_bytes, part_bytes);
+  FilterWorkspace& filter = workspace.filter;
+  for (const Cluster& cluster : clusters) {
+    prefetch_boxes(cluster.sketches);
+    workspace.kernels.compute_sketches(*cluster.axes, panels, workspace.sketches.data());
+    panels_->read_max_distances(workspace.max_distances);
+    workspace.kernels.filter_cluster(cluster.sketches, {workspace.sketches.data(), panels.size()},
+                                     workspace.max_distances.data(), filter);
+    for (size_t index = 0; index < filter.candidate_count; ++index) {
+      const uint32_t query = filter.candidate_queries[index];
+      workspace.comparisons.add_entry(*searches_[query], *views_[query], cluster,
+                                      std::bit_cast<LayoutEntry>(filter.candidate_tags[index]));
     }
-    workspace.kernels.compute_sketches(*cluster.axes, panels[panel], workspace.sketches[panel]);
-  }
-  panels_->read_max_distances(workspace.max_distances);
-  workspace.kernels.filter_cluster(cluster.sketches, {workspace.sketches.data(), panels.size()},
-                                   workspace.max_distances.data(), workspace.filter);
-  for (const auto [row, query] : workspace.filter.candidates) {
-    workspace.comparisons.add_entry(*searches_[query], *views_[query], cluster, cluster.entries[row]);
+    if (workspace.comparisons.get_row_count() >= kMinComparisonCount) {
+      workspace.comparisons.offer_rows(workspace.kernels);
+    }
+    workspace.covered_pair_count += cluster.sketches.row_count * searches_.size();
+    workspace.candidate_count += filter.candidate_count;
   }
   workspace.comparisons.offer_rows(workspace.kernels);
-  workspace.covered_pair_count += cluster.sketches.row_count * searches_.size();
-  workspace.candidate_count += workspace.filter.candidates.size();
 }
 
 }  // namespace driftless

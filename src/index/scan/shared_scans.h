@@ -29,8 +29,8 @@ class LayoutScan {
  public:
   // The views of all searches are of one layout.
   void add_search(Search& search, const LayoutView& view);
-  // Thread-safe, once all searches have been added. Prefetches upcoming_cluster, which may be null.
-  void scan_cluster(const Cluster& cluster, const Cluster* upcoming_cluster, ScanWorkspace& workspace);
+  // Thread-safe, once all searches have been added.
+  void run(std::span<const Cluster> clusters, ScanWorkspace& workspace);
 
  private:
   std::vector<Search*> searches_;

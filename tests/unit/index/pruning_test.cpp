@@ -98,7 +98,9 @@ TEST_P(PruningTest, never_drops_a_true_result) {
   std::mt19937_64 random(seed);
   CodeGenerator generator(static_cast<Distribution>(seed % to_underlying(Distribution::kCount)), seed);
   MirroredIndex mirrored(make_options(instruction_set));
-  ScanEngine engine({.thread_count = 2, .instruction_set = instruction_set});
+  ScanEngine engine({.instruction_set = instruction_set, .falls_back_to_exhaustive_scan = false});
+  ScanEngine default_engine(
+      {.thread_count = 2, .instruction_set = instruction_set, .min_sector_row_count = 0});
   // Layouts are split, merged, built across writes, left with dropped segments, and rebuilt.
   for (const auto& [put_count, erase_count, step_count] :
        {std::tuple(1500, 0, 1000), std::tuple(100, 100, 3), std::tuple(150, 200, 1000),
@@ -122,6 +124,7 @@ TEST_P(PruningTest, never_drops_a_true_result) {
       std::ranges::generate(
           queries, [&] { return generate_query(generator.generate_code(), mirrored.reference, random); });
       const ScanResult result = engine.search({snapshot}, queries);
+      ASSERT_EQ(default_engine.search({snapshot}, queries).value(), result.value());
       for (size_t index = 0; index < queries.size(); ++index) {
         ASSERT_EQ(result.value()[index], search_reference(mirrored.reference, queries[index]));
       }
@@ -153,17 +156,21 @@ TEST_P(PruningTest, keeps_a_row_at_exactly_the_maximum_distance) {
   queries[0] = {};
   queries[1].fill(-127);
   SketchPanel sketches;
-  kernels.compute_sketches(*cluster.axes, make_panel(queries), sketches);
+  const QueryPanel panel = make_panel(queries);
+  kernels.compute_sketches(*cluster.axes, {&panel, 1}, &sketches);
   FilterWorkspace workspace;
   for (uint32_t row = 0; row < cluster.sketches.row_count; ++row) {
-    LayoutEntry entry = cluster.entries[row];
+    LayoutEntry entry = cluster.get_entry(row);
     entry = entry.is_duplicate_list() ? cluster.duplicate_lists[entry.get_list_index()].front() : entry;
     const Code code = snapshot->get_segments().at(0).segment->get_values(entry.get_row()).code;
     Lanes<int32_t> distances;
     std::ranges::transform(queries, distances.begin(),
                            [&](const Code& query) { return compute_distance(query, code); });
     kernels.filter_cluster(cluster.sketches, {&sketches, 1}, &distances, workspace);
-    ASSERT_EQ(std::ranges::count(workspace.candidates, row, &Candidate::row), kLaneCount) << "row=" << row;
+    ASSERT_EQ(std::ranges::count(std::span(workspace.candidate_tags).first(workspace.candidate_count),
+                                 std::bit_cast<uint32_t>(cluster.get_entry(row))),
+              kLaneCount)
+        << "row=" << row;
   }
 }
 

@@ -65,6 +65,59 @@ TEST(ScanEngineTest, shared_round_keeps_each_submission_to_its_snapshots) {
   }
 }
 
+TEST(ScanEngineTest, searches_that_join_a_pass_at_any_sector_see_every_row_once) {
+  std::mt19937_64 random(2);
+  MirroredIndex mirrored({.segment_capacity = 128,
+                          .min_pruned_row_count = 0,
+                          .min_layout_row_count = 300,
+                          .cluster_row_count = 100,
+                          .defers_layouts_during_load = false});
+  // Some snapshots are below the limit, so that whole passes and sectors share steps.
+  ScanEngine engine({.thread_count = 3, .max_queueing_delay = Duration::max(), .min_sector_row_count = 1000});
+  std::vector<std::tuple<IndexSnapshotPointer, IndexQuery, IndexHits>> cases;
+  for (int row = 1; row <= 2000; ++row) {
+    mirrored.put(std::to_string(row), generate_uniform_code(random, 2),
+                 fmt::format(R"({{"part":{}}})", row % 3));
+    if (row % 100 == 0) {
+      mirrored.finish_maintenance();
+      const IndexQuery query{generate_uniform_code(random, 2), row % 200 == 0 ? 5U : 2000U,
+                             row % 300 == 0 ? make_filter({{"part", {"1"}}}) : nullptr};
+      cases.emplace_back(mirrored.index.get_snapshot(), query, search_reference(mirrored.reference, query));
+    }
+  }
+  std::array<std::jthread, 6> clients;
+  for (size_t client = 0; client < clients.size(); ++client) {
+    clients[client] = std::jthread([&, client] {
+      for (size_t index = 0; index < 60; ++index) {
+        const auto& [snapshot, query, expected] = cases[(index * 7 + client * 3) % cases.size()];
+        EXPECT_EQ(engine.search({snapshot}, {query}).value()[0], expected);
+      }
+    });
+  }
+}
+
+TEST(ScanEngineTest, answers_every_submission_when_stopped_under_load) {
+  MirroredIndex mirrored({.segment_capacity = 16});
+  for (int row = 0; row < 500; ++row) {
+    mirrored.put(std::to_string(row), Code{}, R"({"kind":"clause"})");
+  }
+  mirrored.index.publish();
+  for (int attempt = 0; attempt < 30; ++attempt) {
+    ScanEngine engine({.thread_count = 3, .max_queueing_delay = Duration::max(), .min_sector_row_count = 0});
+    std::vector<std::future<ScanResult>> futures(20);
+    std::ranges::generate(futures, [&] {
+      return submit_queries(engine, {mirrored.index.get_snapshot()},
+                            {{.filter = make_filter({{"kind", {"clause"}}})}});
+    });
+    futures[attempt % futures.size()].wait();
+    engine.stop();
+    for (std::future<ScanResult>& future : futures) {
+      const ScanResult result = future.get();
+      EXPECT_TRUE(result ? result->at(0).size() == 10 : result.error().code == ErrorCode::kUnavailable);
+    }
+  }
+}
+
 TEST(ScanEngineTest, rejects_mixed_space_merge) {
   const ScanResult result = ScanEngine({}).search(
       {ShardIndex(SpaceId{1}).get_snapshot(), ShardIndex(SpaceId{2}).get_snapshot()}, {{}});
