@@ -102,6 +102,10 @@ void add_up_command(CLI::App& cluster) {
     arguments->request.timeout = std::chrono::seconds(arguments->timeout_seconds);
     arguments->request.apply_flags = [&](Options& options, bool is_new) {
       arguments->overrides.apply_to(options);
+      for (auto* extra_arguments :
+           {&options.node_arguments, &options.gateway_arguments, &options.controller_arguments}) {
+        std::erase(*extra_arguments, "");
+      }
       if (is_new && replicas->count() == 0) {
         options.replica_count = std::min(options.replica_count, options.node_count);
       }

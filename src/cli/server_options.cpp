@@ -1,5 +1,6 @@
 #include "cli/server_options.h"
 
+#include <absl/strings/ascii.h>
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
@@ -21,6 +22,27 @@ void serve_metrics(size_t /*loop_index*/, HttpRequest request, HttpResponder res
   } else {
     respond(make_error_response({ErrorCode::kNotFound, "this address serves only /metrics and /healthz"}));
   }
+}
+
+// The name becomes part of etcd keys and of URL paths.
+Status check_name(const std::string& name) {
+  constexpr size_t kMaxNameBytes = 128;
+  const auto is_allowed = [](char character) {
+    return absl::ascii_isalnum(character) ||
+           std::string_view("-_.").find(character) != std::string_view::npos;
+  };
+  if (name.empty() || name.size() > kMaxNameBytes || !std::ranges::all_of(name, is_allowed)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--name is \"{}\": expected 1 to {} ASCII letters, digits or -_.", name, kMaxNameBytes);
+  }
+  return {};
+}
+
+Status check_peer_address(std::string_view flag, const std::string& address) {
+  if (address.find('/') != std::string::npos || !split_address(address)) {
+    return make_error(ErrorCode::kInvalidArgument, "{} has \"{}\": expected HOST:PORT", flag, address);
+  }
+  return {};
 }
 
 }  // namespace
@@ -67,6 +89,13 @@ Status check_exposure(const ServerOptions& options, std::string_view flag, const
 }
 
 Status prepare_server(ServerOptions& options) {
+  DRIFTLESS_RETURN_IF_ERROR(check_name(options.name));
+  for (const std::string& address : options.controller_addresses) {
+    DRIFTLESS_RETURN_IF_ERROR(check_peer_address("--controllers", address));
+  }
+  if (!options.advertised_address.empty()) {
+    DRIFTLESS_RETURN_IF_ERROR(check_peer_address("--advertise", options.advertised_address));
+  }
   DRIFTLESS_RETURN_IF_ERROR(check_exposure(options, "--listen", options.listen_address));
   DRIFTLESS_RETURN_IF_ERROR(check_exposure(options, "--metrics-listen", options.metrics_address));
   if (!options.tls_directory.empty()) {

@@ -34,6 +34,11 @@ class ControlClient::State {
   ~State() { stop(); }
 
   Status start(const std::string& advertised_address) {
+    if (advertised_address.starts_with("0.0.0.0:") || advertised_address.starts_with("[::]:")) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "other processes cannot reach the address {}: pass --advertise HOST:PORT",
+                        advertised_address);
+    }
     auto cluster_id = read_cluster_id(options_.data_directory);
     DRIFTLESS_RETURN_IF_ERROR(cluster_id);
     loop_.post([this, cluster_id = std::move(*cluster_id), advertised_address] {

@@ -104,6 +104,10 @@ def test_failed_start_shows_log_and_leaves_no_process(tmp_path):
     assert "has exited" in message and "--no-such-flag" in message
     for offset in range(16):
         socket.create_server(("127.0.0.1", ports.base_port + offset)).close()
+    try:
+        run_driftless("cluster", "up", "--directory", tmp_path, "--node-argument", "")
+    finally:
+        run_driftless("cluster", "down", "--directory", tmp_path)
     ports.release()
 
 
@@ -118,6 +122,26 @@ def test_failed_start_shows_log_and_leaves_no_process(tmp_path):
 )
 def test_up_rejects_bad_option(tmp_path, arguments, expected_text):
     assert expected_text in run_failing_up(tmp_path, *arguments)
+
+
+@pytest.mark.parametrize(
+    ("flag", "value"),
+    [
+        ("--name", "a/b"),
+        ("--controllers", "http://127.0.0.1:1"),
+        ("--advertise", "no-port"),
+        ("--advertise", "0.0.0.0:1"),
+    ],
+)
+def test_server_rejects_bad_name_or_address(tmp_path, flag, value):
+    ports = PortRange()
+    options = {"--name": "a", "--listen": "127.0.0.1:0", "--controllers": f"127.0.0.1:{ports.base_port}"} | {
+        flag: value
+    }
+    arguments = [f"{name}={text}" for name, text in options.items()]
+    result = run_driftless("node", "--data-directory", tmp_path, *arguments, check=False, timeout_s=120)
+    ports.release()
+    assert result.returncode == 1 and flag in result.stderr and value in result.stderr
 
 
 def test_resume_rejects_other_shard_count_and_model(start_cluster, other_model_path):
