@@ -11,7 +11,9 @@ namespace driftless {
 
 Result<DirectoryLock> DirectoryLock::acquire(const std::filesystem::path& directory, Duration timeout) {
   std::error_code error;
-  std::filesystem::create_directories(directory, error);
+  if (std::filesystem::create_directories(directory, error)) {
+    std::filesystem::permissions(directory, std::filesystem::perms::owner_all, error);
+  }
   if (error) {
     return make_error(ErrorCode::kIoError, "cannot create {}: {}", directory.string(), error.message());
   }

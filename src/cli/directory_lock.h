@@ -11,8 +11,8 @@ namespace driftless {
 // An flock(2) on the directory itself. It ends with this object or its process, and no child inherits it.
 class DirectoryLock {
  public:
-  // Creates the directory if necessary. Fails with kConflict if another process holds the lock for
-  // longer than timeout.
+  // Creates the directory if necessary, for its owner only. Fails with kConflict if another process holds the
+  // lock for longer than timeout.
   [[nodiscard]] static Result<DirectoryLock> acquire(const std::filesystem::path& directory,
                                                      Duration timeout);
 

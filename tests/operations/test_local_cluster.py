@@ -49,6 +49,11 @@ def test_processes_are_detached(start_cluster):
         assert Path(f"/proc/{pid}/fd/0").readlink() == Path("/dev/null")
 
 
+def test_data_directories_are_private(start_cluster):
+    cluster = start_cluster()
+    assert {cluster.get_data_directory(name).stat().st_mode & 0o777 for name in cluster.list_names()} == {0o700}
+
+
 def test_up_starts_only_stopped_processes(loaded_cluster, sample_oracle):
     killed_names = {"node-1", "controller-0", "controller-1", "gateway-0", "etcd-0"}
     previous_pids = list_pids(loaded_cluster)
