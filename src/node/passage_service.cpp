@@ -1,6 +1,7 @@
 #include "node/passage_service.h"
 
 #include "common/metrics.h"
+#include "rpc/frame.h"
 
 namespace driftless {
 namespace {
@@ -25,6 +26,7 @@ Result<proto::GetResponse> read_passage(const ReplicaData& data, const std::stri
 Result<proto::FetchResponse> fetch_passages(const proto::FetchRequest& request,
                                             std::span<const ReplicaDataPointer> replicas) {
   proto::FetchResponse response;
+  size_t size_bytes = 0;
   for (int index = 0; index < request.passages_size(); ++index) {
     proto::StoredPassage& output = *response.add_passages();
     if (!replicas[index]) {
@@ -34,6 +36,12 @@ Result<proto::FetchResponse> fetch_passages(const proto::FetchRequest& request,
     DRIFTLESS_RETURN_IF_ERROR(passage);
     if (*passage && (*passage)->id() == request.passages(index).id()) {
       output = std::move(**passage);
+      size_bytes += output.text().size() + output.metadata().size();
+    }
+    if (size_bytes > kMaxFramePayloadBytes) {
+      return make_error(ErrorCode::kTooLarge,
+                        "the first {} of {} passages exceed the reply limit of {} bytes", index + 1,
+                        request.passages_size(), kMaxFramePayloadBytes);
     }
   }
   return response;

@@ -142,8 +142,8 @@ void ReplicaDriver::update_vector_role() {
   }
 }
 
-void ReplicaDriver::propose(std::string payload, WriteCallback on_applied) {
-  queued_writes_.push_back({std::move(payload), std::move(on_applied)});
+void ReplicaDriver::propose(std::string payload, TimePoint deadline, WriteCallback on_applied) {
+  queued_writes_.push_back({std::move(payload), deadline, std::move(on_applied)});
   propose_queued_writes();
   schedule_actions();
 }
@@ -152,6 +152,11 @@ void ReplicaDriver::propose_queued_writes() {
   while (!queued_writes_.empty() && !(is_running() && replica_->is_proposal_window_full())) {
     QueuedWrite write = std::move(queued_writes_.front());
     queued_writes_.pop_front();
+    if (Clock::now() > write.deadline) {
+      write.on_applied(
+          make_error(ErrorCode::kOverloaded, "the write's deadline passed before it was logged"));
+      continue;
+    }
     const Result<LogPoint> point =
         is_running() ? replica_->propose(std::move(write.payload))
                      : make_error(ErrorCode::kNotPrimary, "the replica of shard {} is not running",

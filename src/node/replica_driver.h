@@ -60,7 +60,8 @@ class ReplicaDriver : public std::enable_shared_from_this<ReplicaDriver> {
   void perform_actions();
 
   // payload is a proto::LogRecord. on_applied runs once it is durable on the in-sync set and applied here.
-  void propose(std::string payload, WriteCallback on_applied);
+  // A write that is not logged by deadline is dropped.
+  void propose(std::string payload, TimePoint deadline, WriteCallback on_applied);
   // on_fenced gets data that holds every write acknowledged before this call.
   void fence(FenceCallback on_fenced);
 
@@ -82,6 +83,7 @@ class ReplicaDriver : public std::enable_shared_from_this<ReplicaDriver> {
   };
   struct QueuedWrite {
     std::string payload;
+    TimePoint deadline;
     WriteCallback on_applied;
   };
   struct WaitingWrite {

@@ -41,7 +41,7 @@ VectorReplicaHooks ReplicaDriver::create_vector_hooks() {
         on_done(make_error(ErrorCode::kNotPrimary, "the replica has been removed"));
         return;
       }
-      self->propose(std::move(payload),
+      self->propose(std::move(payload), TimePoint::max(),
                     [on_done = std::move(on_done)](Result<std::vector<Version>> outcome) mutable {
                       on_done(outcome.map([](const std::vector<Version>& /*versions*/) {}));
                     });

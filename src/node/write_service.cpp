@@ -5,7 +5,10 @@
 namespace driftless {
 namespace {
 
-constexpr size_t kMaxPendingBytes = size_t{32} << 20;
+constexpr size_t kMaxShardPendingBytes = size_t{32} << 20;
+// Beyond this, each shard may still have one write pending. Otherwise the shards that lack a majority, whose
+// writes stay pending, would stop the writes of all others.
+constexpr size_t kMaxPendingBytes = size_t{64} << 20;
 // What a request costs beyond its payload.
 constexpr size_t kRequestOverheadBytes = 1024;
 
@@ -47,19 +50,24 @@ void WriteService::handle_write(proto::WriteRequest request, Responder<proto::Wr
     respond(make_not_primary_error(shard));
     return;
   }
-  if (pending_bytes_ >= kMaxPendingBytes) {
-    respond(make_error(ErrorCode::kOverloaded, "pending writes hold {} bytes, and the limit is {}",
-                       pending_bytes_, kMaxPendingBytes));
+  size_t& shard_pending_bytes = pending_bytes_by_shard_[shard];
+  if (shard_pending_bytes >= kMaxShardPendingBytes ||
+      (shard_pending_bytes > 0 && pending_bytes_ >= kMaxPendingBytes)) {
+    respond(make_error(ErrorCode::kOverloaded,
+                       "too many pending writes: shard_bytes={} (limit {}), node_bytes={} (limit {})",
+                       shard_pending_bytes, kMaxShardPendingBytes, pending_bytes_, kMaxPendingBytes));
     return;
   }
   const size_t size_bytes = request.ByteSizeLong() + kRequestOverheadBytes;
   pending_bytes_ += size_bytes;
+  shard_pending_bytes += size_bytes;
   const TimePoint start = Clock::now();
   const TimePoint deadline = start + std::chrono::milliseconds(request.timeout_ms());
 
-  auto on_applied = [this, size_bytes, start,
+  auto on_applied = [this, shard, size_bytes, start,
                      respond = std::move(respond)](Result<std::vector<Version>> outcome) mutable {
     pending_bytes_ -= size_bytes;
+    pending_bytes_by_shard_[shard] -= size_bytes;
     latency.Observe(std::chrono::duration<double>(Clock::now() - start).count());
     respond(outcome.map([](const std::vector<Version>& versions) {
       mutation_counter.Increment(static_cast<double>(versions.size()));
@@ -83,12 +91,10 @@ void WriteService::propose_write(ShardId shard, Result<std::string> payload, Tim
   ReplicaDriver* driver = host_.find_replica(shard);
   if (!payload) {
     on_applied(tl::unexpected(payload.error()));
-  } else if (Clock::now() > deadline) {
-    on_applied(make_error(ErrorCode::kOverloaded, "the write's deadline passed before it was logged"));
   } else if (driver == nullptr) {
     on_applied(make_not_primary_error(shard));
   } else {
-    driver->propose(std::move(*payload), std::move(on_applied));
+    driver->propose(std::move(*payload), deadline, std::move(on_applied));
   }
 }
 

@@ -21,6 +21,7 @@ class WriteService {
   ReplicaHost& host_;
   EventLoop& loop_;
   size_t pending_bytes_ = 0;  // Of the requests that have no reply yet.
+  absl::flat_hash_map<ShardId, size_t> pending_bytes_by_shard_;
   ThreadPool check_pool_;
 };
 

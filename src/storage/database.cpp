@@ -135,11 +135,12 @@ Status Database::sync() {
 Status Database::install_snapshot(ShardId shard, Callback<Result<proto::SnapshotChunk>()> fetch_chunk) {
   DRIFTLESS_RETURN_IF_ERROR(remove_shard(shard));
   DRIFTLESS_RETURN_IF_ERROR(write_node_row(*tables_, make_shard_list_key(shard), kShardInstalling));
-  const Status copied = copy_chunks(shard, fetch_chunk);
+  Status copied = copy_chunks(shard, fetch_chunk);
   if (!copied) {
     DRIFTLESS_RETURN_IF_ERROR(remove_shard(shard));
   }
-  return sync().and_then([&] { return copied; });
+  DRIFTLESS_RETURN_IF_ERROR(sync());
+  return copied;
 }
 
 Status Database::copy_chunks(ShardId shard, Callback<Result<proto::SnapshotChunk>()>& fetch_chunk) {

@@ -87,7 +87,7 @@ TEST(NodeTest, applies_a_write_once_across_failover_and_a_full_restart) {
   EXPECT_EQ(cluster.get_text(0, 0, "a").value(), "new");
 }
 
-TEST(NodeTest, scans_healthy_shards_while_another_has_no_majority) {
+TEST(NodeTest, serves_healthy_shards_while_another_has_no_majority) {
   TestCluster cluster(2, 4);
   cluster.set_placement(1, {0, 2, 3});
   ASSERT_TRUE(wait_until([&] { return cluster.is_settled() && !cluster.is_reporting(1, 1); }));
@@ -101,6 +101,14 @@ TEST(NodeTest, scans_healthy_shards_while_another_has_no_majority) {
   ASSERT_EQ(response.excluded_size(), 1);
   EXPECT_EQ(response.excluded(0).shard(), 1);
   EXPECT_EQ(cluster.get_text(0, 1, "b").error().code, ErrorCode::kUnavailable);
+
+  proto::WriteRequest large_write = cluster.make_write(1, {{"b", ""}});
+  large_write.mutable_batch()->mutable_mutations(0)->set_text(std::string(size_t{12} << 20, 'x'));
+  ASSERT_TRUE(wait_until([&] {
+    return cluster.call<proto::WriteResponse>(0, large_write, std::chrono::milliseconds(300)).error().code ==
+           ErrorCode::kOverloaded;
+  }));
+  EXPECT_TRUE(cluster.write(cluster.make_write(0, {{"c", "assignment"}})));
 }
 
 TEST(NodeTest, rebuilds_empty_and_outdated_disks_from_snapshots) {
