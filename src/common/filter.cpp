@@ -142,12 +142,15 @@ std::vector<Term> extract_terms(std::string_view metadata) {
   return terms;
 }
 
+std::optional<double> Range::parse_point(Kind kind, std::string_view text) {
+  return kind == Kind::kDate ? parse_date(text) : parse_number(text);
+}
+
 bool Condition::matches_value(std::string_view value) const {
   if (!range) {
     return std::binary_search(values.begin(), values.end(), value);
   }
-  const auto point = range->kind == Range::Kind::kDate ? parse_date(value) : parse_number(value);
-  return point && *point >= range->minimum && *point <= range->maximum;
+  return range->contains(Range::parse_point(range->kind, value));
 }
 
 bool Filter::matches(std::span<const Term> terms) const {

@@ -30,6 +30,9 @@ struct Range {
   double minimum = 0;
   double maximum = 0;
 
+  // Returns the number or the date that text stands for, if any.
+  static std::optional<double> parse_point(Kind kind, std::string_view text);
+  bool contains(std::optional<double> point) const { return point && *point >= minimum && *point <= maximum; }
   bool operator==(const Range&) const = default;
 };
 

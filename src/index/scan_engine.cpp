@@ -4,6 +4,7 @@
 #include <future>
 #include <thread>
 
+#include "common/metrics.h"
 #include "common/thread_pool.h"
 #include "index/scan/scan_step.h"
 #include "index/scan/seeding.h"
@@ -155,6 +156,16 @@ class ScanEngine::State {
   }
 
   void take_statistics(ScanWorkspace& workspace) {
+    const auto get_pair_counter = [](const std::string& kind) -> prometheus::Counter& {
+      return get_counter("index_pairs_total", "Pairs of a row and a query, by how the index handled them",
+                         {{"kind", kind}});
+    };
+    static prometheus::Counter& scanned_counter = get_pair_counter("scanned");
+    static prometheus::Counter& covered_counter = get_pair_counter("covered");
+    static prometheus::Counter& candidate_counter = get_pair_counter("candidate");
+    scanned_counter.Increment(static_cast<double>(workspace.scanned_pair_count));
+    covered_counter.Increment(static_cast<double>(workspace.covered_pair_count));
+    candidate_counter.Increment(static_cast<double>(workspace.candidate_count));
     statistics_.scanned_pair_count += std::exchange(workspace.scanned_pair_count, 0);
     statistics_.covered_pair_count += std::exchange(workspace.covered_pair_count, 0);
     statistics_.candidate_count += std::exchange(workspace.candidate_count, 0);

@@ -234,7 +234,7 @@ template <size_t kStage, size_t kBlockCount>
       for (uint32_t lanes = find_nonzero_masks(row_masks + first, count - first); lanes != 0; lanes &= lanes - 1) {
         const size_t index = first + std::countr_zero(lanes);
         const uint32_t offset = workspace.query_offsets[kLastStage][begin + index];
-        const Ints query = Ints{} + static_cast<int32_t>(offset / sizeof(SketchPanel) * kLaneCount + offset % sizeof(SketchPanel) / sizeof(int32_t));
+        const Ints query = Ints{} + static_cast<int32_t>(FilterWorkspace::get_query(offset));
         for (size_t part = 0; part < kPartCount; ++part) {
           std::memcpy(&workspace.candidate_queries[end], &query, sizeof(query));
           end += store_selected(load(cluster.tags[block], part), (row_masks[index] & real_rows) >> (part * kWidth), &workspace.candidate_tags[end]);

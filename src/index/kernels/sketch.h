@@ -113,6 +113,10 @@ struct FilterWorkspace {
     uint32_t count = 0;
   };
 
+  static size_t get_query(uint32_t offset) {
+    return offset / sizeof(SketchPanel) * kLaneCount + offset % sizeof(SketchPanel) / sizeof(int32_t);
+  }
+
   // The input of each stage. An offset is in bytes, from the first SketchPanel to the query's lane.
   std::array<std::vector<uint32_t>, kStageCount> query_offsets;
   std::array<std::vector<QueryList>, kStageCount> lists;

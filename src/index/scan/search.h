@@ -12,7 +12,7 @@
 namespace driftless {
 
 // The rows that one filter accepts.
-using AcceptedRows = absl::flat_hash_map<const Segment*, RowBitmap>;
+using AcceptedRows = absl::flat_hash_map<const Segment*, std::shared_ptr<const RowSelection>>;
 
 enum class SearchMethod {
   kPruned,      // Layouts select the rows that they cover, and the rest is scanned.
@@ -29,7 +29,7 @@ struct Search {
 
   bool passes_filter(const SegmentView& view, uint32_t row) const {
     return accepted_rows == nullptr ||
-           (row < view.row_count && accepted_rows->at(view.segment.get()).contains(row));
+           (row < view.row_count && accepted_rows->at(view.segment.get())->bitmap.contains(row));
   }
   // Offers a row that passes the filter, if it is near enough and visible.
   void offer_row(int32_t distance, const SegmentView& view, uint32_t row) {
@@ -45,7 +45,10 @@ struct Search {
   const AcceptedRows* accepted_rows = nullptr;  // Null without a filter.
   SearchMethod method = SearchMethod::kPruned;
 
-  // Set by seeding: the estimated share of rows that no bound rules out, or 0 for an easy search.
+  bool is_seeded = false;
+  // Estimated by seeding, unless the search is clearly easy: the shares of rows that reach the last stage,
+  // and that no bound rules out.
+  double last_stage_share = 0;
   double candidate_share = 0;
 };
 

@@ -21,6 +21,7 @@ constexpr size_t kSampledTileCount = 32;
 
 // Costs in nanoseconds per row, for choose_search_methods.
 constexpr double kPassNs = 10;       // Reading a code from memory.
+constexpr double kSketchPassNs = 4;  // Reading the parts of a sketch that a few searches need.
 constexpr double kCandidateNs = 25;  // Comparing a candidate.
 
 struct NearCluster {
@@ -109,9 +110,12 @@ ClusterSketches select_tile(ClusterSketches sketches, size_t tile) {
 }
 
 // Runs the bounds on some tiles. Always the same ones, so that they tend to be cached.
-void estimate_candidate_shares(const SearchPanels& panels, std::span<const LayoutView* const> layouts,
-                               size_t layout_row_count, ScanWorkspace& workspace) {
+void estimate_survival(const SearchPanels& panels, std::span<const LayoutView* const> layouts,
+                       size_t layout_row_count, ScanWorkspace& workspace) {
   panels.read_max_distances(workspace.max_distances);
+  FilterWorkspace& filter = workspace.filter;
+  const auto earlier_pair_counts = filter.block_pair_counts;
+  Lanes<int32_t> last_stage_counts{};
   Lanes<int32_t> candidate_counts{};
   size_t sampled_row_count = 0;
   auto view = layouts.begin();
@@ -126,24 +130,31 @@ void estimate_candidate_shares(const SearchPanels& panels, std::span<const Layou
     const ClusterSketches tile =
         select_tile(cluster.sketches, sample % get_tile_count(cluster.sketches.row_count));
     workspace.kernels.compute_sketches(*cluster.axes, panels.get_panels(), workspace.sketches.data());
+    filter.block_pair_counts = {};
     workspace.kernels.filter_cluster(tile, {workspace.sketches.data(), 1}, workspace.max_distances.data(),
                                      workspace.filter);
     for (const uint32_t lane :
          std::span(workspace.filter.candidate_queries).first(workspace.filter.candidate_count)) {
       ++candidate_counts[lane];
     }
+    for (const uint32_t offset :
+         std::span(filter.query_offsets.back()).first(filter.block_pair_counts.back())) {
+      last_stage_counts[FilterWorkspace::get_query(offset)] += kLaneCount;
+    }
     sampled_row_count += tile.row_count;
   }
+  filter.block_pair_counts = earlier_pair_counts;
   for (size_t lane = 0; Search * search : panels.get_searches()) {
+    search->last_stage_share = last_stage_counts[lane] / static_cast<double>(sampled_row_count);
     search->candidate_share = candidate_counts[lane++] / static_cast<double>(sampled_row_count);
   }
 }
 
-// In nanoseconds per row. Where a few percent of the rows are candidates, most blocks run all stages, which
-// costs about as much as comparing their codes.
+// In nanoseconds per row, as measured: running all stages costs about 1.8 comparisons, and an easy search
+// 0.15.
 double estimate_pruned_cost(const Search& search, const Kernels& kernels) {
   return search.candidate_share * kCandidateNs +
-         std::min(1.0, 0.2 + 20 * search.candidate_share) * kernels.comparison_ns;
+         (0.15 + 1.65 * search.last_stage_share) * kernels.comparison_ns;
 }
 
 }  // namespace
@@ -173,10 +184,11 @@ void seed_searches(std::span<Search* const> searches, ScanWorkspace& workspace) 
       offer_promising_rows(search, near, workspace.sketches.front(), lane, workspace);
     }
     search.collector.forget_rows();
+    search.is_seeded = true;
     is_any_hard |= search.collector.get_max_distance() > kMaxEasyDistanceRatio * squared_norm;
   }
   if (is_any_hard) {
-    estimate_candidate_shares(panels, layouts, layout_row_count, workspace);
+    estimate_survival(panels, layouts, layout_row_count, workspace);
   }
 }
 
@@ -185,14 +197,18 @@ void choose_search_methods(std::span<Search* const> new_searches, std::span<Sear
   std::vector<Search*> hardest_first;
   for (const std::span<Search* const> searches : {new_searches, running_searches}) {
     std::ranges::copy_if(searches, std::back_inserter(hardest_first),
-                         [](const Search* search) { return search->candidate_share > 0; });
+                         [](const Search* search) { return search->is_seeded; });
   }
-  std::ranges::sort(hardest_first, std::greater(), &Search::candidate_share);
+  std::ranges::sort(hardest_first, std::greater(),
+                    [&](const Search* search) { return estimate_pruned_cost(*search, kernels); });
   size_t best_count = 0;
   double best_saving = 0;
   double pruned_cost = 0;
   for (size_t count = 1; count <= hardest_first.size(); ++count) {
     pruned_cost += estimate_pruned_cost(*hardest_first[count - 1], kernels);
+    if (count == hardest_first.size()) {
+      pruned_cost += kSketchPassNs;
+    }
     const double lane_count = static_cast<double>(get_panel_count(count) * kLaneCount);
     const double saving = pruned_cost - std::max(kPassNs, lane_count * kernels.comparison_ns);
     if (saving > best_saving) {

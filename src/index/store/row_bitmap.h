@@ -26,16 +26,26 @@ class RowBitmap {
     std::ranges::transform(words_, other.words_, words_.begin(), std::bit_or());
   }
 
-  // Appends the rows below row_count. Stops early and returns false if `rows` gets more than max_size.
-  bool list_rows(size_t row_count, size_t max_size, std::vector<uint16_t>& rows) const {
-    for (size_t word = 0; word < words_.size() && rows.size() <= max_size; ++word) {
+  size_t count_rows() const {
+    size_t count = 0;
+    for (const uint64_t bits : words_) {
+      if (bits != 0) {
+        count += std::popcount(bits);
+      }
+    }
+    return count;
+  }
+
+  // Calls visit with each row below row_count, in order.
+  template <typename Visitor>
+  void visit_rows(size_t row_count, const Visitor& visit) const {
+    for (size_t word = 0; word < words_.size(); ++word) {
       for (uint64_t bits = words_[word]; bits != 0; bits &= bits - 1) {
         if (const size_t row = word * kWordBits + std::countr_zero(bits); row < row_count) {
-          rows.push_back(row);
+          visit(row);
         }
       }
     }
-    return rows.size() <= max_size;
   }
 
  private:

@@ -1,12 +1,16 @@
 #include "index/store/term_index.h"
 
 #include <algorithm>
-#include <mutex>
+
+#include "common/types.h"
 
 namespace driftless {
 namespace {
 
 constexpr size_t kRowsPerOffset = 16;
+constexpr size_t kCacheCapacity = 8;
+constexpr size_t kMinCachedRowCount = 1024;
+constexpr size_t kMaxCachedValueCount = 256;
 constexpr size_t kMaxRowCount = size_t{1} << 16;
 
 void append_varint(std::vector<uint8_t>& bytes, uint32_t value) {
@@ -51,6 +55,20 @@ void TermIndex::TermEntry::insert_rows(size_t row_count, RowBitmap& target) cons
                 [&](uint16_t row) { target.insert(row); });
 }
 
+uint32_t TermIndex::find_or_add_entry(const Term& term) {
+  Field& field = fields_[term.field];
+  const auto [position, inserted] = field.entry_indexes.try_emplace(term.value, entries_.size());
+  if (inserted) {
+    entries_.push_back({term});
+    for (const Range::Kind kind : {Range::Kind::kNumber, Range::Kind::kDate}) {
+      if (const std::optional<double> point = Range::parse_point(kind, term.value)) {
+        field.points[to_underlying(kind)].emplace_back(*point, position->second);
+      }
+    }
+  }
+  return position->second;
+}
+
 void TermIndex::add_row(uint16_t row, std::span<const Term> terms) {
   const std::unique_lock lock(mutex_);
   if (row % kRowsPerOffset == 0) {
@@ -58,12 +76,9 @@ void TermIndex::add_row(uint16_t row, std::span<const Term> terms) {
   }
   append_varint(row_terms_, terms.size());
   for (const Term& term : terms) {
-    const auto [position, inserted] = entry_indexes_[term.field].try_emplace(term.value, entries_.size());
-    if (inserted) {
-      entries_.push_back({term});
-    }
-    entries_[position->second].add_row(row);
-    append_varint(row_terms_, position->second);
+    const uint32_t entry_index = find_or_add_entry(term);
+    entries_[entry_index].add_row(row);
+    append_varint(row_terms_, entry_index);
   }
 }
 
@@ -82,7 +97,31 @@ std::vector<Term> TermIndex::get_terms(size_t row) const {
   return terms;
 }
 
-RowBitmap TermIndex::evaluate_filter(const Filter& filter, size_t row_count) const {
+std::shared_ptr<const RowSelection> TermIndex::evaluate_filter(const Filter& filter, size_t row_count) const {
+  std::unique_lock lock(cache_mutex_);
+  for (const CachedSelection& cached : cache_) {
+    if (cached.row_count == row_count && cached.filter == filter) {
+      return cached.selection;
+    }
+  }
+  lock.unlock();
+  auto selection = std::make_shared<RowSelection>(RowSelection{find_accepted_rows(filter, row_count)});
+  selection->row_count = selection->bitmap.count_rows();
+  size_t value_count = 0;
+  for (const Condition& condition : filter.conditions) {
+    value_count += std::max<size_t>(1, condition.values.size());
+  }
+  if (selection->row_count >= kMinCachedRowCount && value_count <= kMaxCachedValueCount) {
+    lock.lock();
+    if (cache_.size() == kCacheCapacity) {
+      cache_.erase(cache_.begin());
+    }
+    cache_.push_back({filter, row_count, selection});
+  }
+  return selection;
+}
+
+RowBitmap TermIndex::find_accepted_rows(const Filter& filter, size_t row_count) const {
   const std::shared_lock lock(mutex_);
   DRIFTLESS_CHECK(!filter.conditions.empty());
   RowBitmap accepted;
@@ -101,20 +140,21 @@ RowBitmap TermIndex::evaluate_filter(const Filter& filter, size_t row_count) con
 
 RowBitmap TermIndex::find_matching_rows(const Condition& condition, size_t row_count) const {
   RowBitmap matching(row_count);
-  const auto field = entry_indexes_.find(condition.field);
-  if (field == entry_indexes_.end()) {
+  const auto field = fields_.find(condition.field);
+  if (field == fields_.end()) {
     return matching;
   }
   if (condition.range) {
-    for (const auto& [value, entry_index] : field->second) {
-      if (condition.matches_value(value)) {
+    for (const auto& [point, entry_index] : field->second.points[to_underlying(condition.range->kind)]) {
+      if (condition.range->contains(point)) {
         entries_[entry_index].insert_rows(row_count, matching);
       }
     }
     return matching;
   }
   for (const std::string& value : condition.values) {
-    if (const auto position = field->second.find(value); position != field->second.end()) {
+    if (const auto position = field->second.entry_indexes.find(value);
+        position != field->second.entry_indexes.end()) {
       entries_[position->second].insert_rows(row_count, matching);
     }
   }

@@ -3,6 +3,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <memory>
+#include <mutex>
 #include <shared_mutex>
 #include <span>
 #include <string>
@@ -13,6 +15,12 @@
 
 namespace driftless {
 
+// The rows of a segment that a filter accepts.
+struct RowSelection {
+  RowBitmap bitmap;
+  size_t row_count = 0;  // May be up to 63 too high.
+};
+
 // Thread-safe.
 class TermIndex {
  public:
@@ -22,7 +30,7 @@ class TermIndex {
   std::vector<Term> get_terms(size_t row) const;
 
   // Returns which of the first row_count rows filter accepts. It must have a condition.
-  RowBitmap evaluate_filter(const Filter& filter, size_t row_count) const;
+  std::shared_ptr<const RowSelection> evaluate_filter(const Filter& filter, size_t row_count) const;
 
  private:
   struct TermEntry {
@@ -34,12 +42,29 @@ class TermIndex {
     RowBitmap bitmap;
   };
 
+  struct Field {
+    absl::flat_hash_map<std::string, uint32_t> entry_indexes;  // By value: the index in entries_.
+    // For each Range::Kind, the values that are of that kind, and their indexes in entries_.
+    std::array<std::vector<std::pair<double, uint32_t>>, 2> points;
+  };
+
+  struct CachedSelection {
+    Filter filter;
+    size_t row_count = 0;
+    std::shared_ptr<const RowSelection> selection;
+  };
+
+  uint32_t find_or_add_entry(const Term& term);
+  RowBitmap find_accepted_rows(const Filter& filter, size_t row_count) const;
   RowBitmap find_matching_rows(const Condition& condition, size_t row_count) const;
+
+  // Recent selections of many rows, the latest last. Access filters recur with every search of their key.
+  mutable std::mutex cache_mutex_;
+  mutable std::vector<CachedSelection> cache_;
 
   mutable std::shared_mutex mutex_;
   std::vector<TermEntry> entries_;
-  // By field and then by value: the index in entries_.
-  absl::flat_hash_map<std::string, absl::flat_hash_map<std::string, uint32_t>> entry_indexes_;
+  absl::flat_hash_map<std::string, Field> fields_;
   // For each row, its term count and then its indexes in entries_, as base-128 varints.
   std::vector<uint8_t> row_terms_;
   // The offset in row_terms_ of every kRowsPerOffset-th row.

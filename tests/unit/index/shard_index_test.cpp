@@ -131,6 +131,31 @@ TEST_P(ReferenceModelTest, old_and_new_snapshots_match_after_random_operations) 
 INSTANTIATE_TEST_SUITE_P(AllSupported, ReferenceModelTest,
                          testing::ValuesIn(get_supported_instruction_sets()));
 
+TEST(ShardIndexTest, repeated_broad_filters_follow_appends_and_old_snapshots) {
+  std::mt19937_64 random(5);
+  MirroredIndex mirrored;
+  ScanEngine engine({});
+  const std::vector<std::shared_ptr<const Filter>> filters = {
+      make_filter({{"office", {"0"}}}), make_filter({{"office", {"0"}, std::nullopt, true}}),
+      make_filter({{"signed", {}, Range{Range::Kind::kDate, 1.6e9, 1.7e9}}})};
+  std::vector<std::tuple<IndexSnapshotPointer, IndexQuery, IndexHits>> cases;
+  for (int row = 1; row <= 10'000; ++row) {
+    mirrored.put(std::to_string(row), generate_uniform_code(random),
+                 fmt::format(R"({{"office":{},"signed":"{}-03-01"}})", row % 2, 2018 + row % 7));
+    if (row % 3300 == 0) {
+      mirrored.index.publish();
+      for (const std::shared_ptr<const Filter>& filter : filters) {
+        const IndexQuery query{generate_uniform_code(random), 500, filter};
+        cases.emplace_back(mirrored.index.get_snapshot(), query, search_reference(mirrored.reference, query));
+      }
+      for (const auto& [snapshot, query, expected] : cases) {
+        ASSERT_EQ(expected.size(), query.k);
+        ASSERT_EQ(engine.search({snapshot}, {query}).value()[0], expected);
+      }
+    }
+  }
+}
+
 TEST(ShardIndexTest, concurrent_edits_never_hide_or_duplicate_a_row) {
   constexpr size_t kRowCount = 300;
   std::mt19937_64 random(3);
