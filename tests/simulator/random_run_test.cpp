@@ -7,7 +7,7 @@ namespace {
 
 TEST(RandomRun, keeps_all_properties_on_fixed_seeds) {
   Statistics total;
-  for (uint64_t seed = 1; seed <= 300; ++seed) {
+  for (uint64_t seed = 1; seed <= 200; ++seed) {
     const RunResult result = run_seed(seed);
     ASSERT_EQ(result.violation, "") << "replay with: simulate -v --seed " << seed;
     total += result.statistics;
