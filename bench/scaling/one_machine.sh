@@ -1,11 +1,13 @@
 #!/usr/bin/env bash
 # Starts 400 shards x 3 replicas on 12 node processes, loads 2 million passages, and runs `driftless bench run`.
 # Usage: one_machine.sh DIRECTORY FILE... [-- OPTION...]
-# The options go to `bench run`. DIRECTORY must not exist, and is removed at the end.
+# The options go to `bench run`, and $CLUSTER_OPTIONS to `cluster up`.
+# DIRECTORY must not exist, and is removed at the end.
 set -euo pipefail
 
 driftless=${DRIFTLESS:-$(dirname "$0")/../../build/driftless}
 port=${BASE_PORT:-7700}
+read -ra cluster_options <<<"${CLUSTER_OPTIONS:-}"
 directory=${1:?expected a directory}
 shift
 files=()
@@ -20,7 +22,7 @@ trap '"$driftless" cluster down --directory "$directory/cluster" >&2; rm -r "$di
 "$driftless" model fit "${files[@]}" --output "$directory/model" >/dev/null
 TIMEFORMAT='cluster up took %1R s'
 time "$driftless" cluster up --directory "$directory/cluster" --model "$directory/model" --base-port "$port" \
-  --shards 400 --replicas 3 --nodes 12 --gateways 2 --node-threads 2 >&2
+  --shards 400 --replicas 3 --nodes 12 --gateways 2 --node-threads 2 "${cluster_options[@]}" >&2
 "$driftless" bench corpus "${corpus[@]}" | "$driftless" load - --url "http://127.0.0.1:$port" >&2
 "$driftless" bench run "${corpus[@]}" --model "$directory/model" --warmup 5 \
   --url "http://127.0.0.1:$port,http://127.0.0.1:$((port + 1))" "${@:2}"
