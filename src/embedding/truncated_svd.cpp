@@ -1,6 +1,7 @@
 #include "embedding/truncated_svd.h"
 
 #include <Eigen/Eigenvalues>
+#include <span>
 
 #include "common/parallel.h"
 #include "embedding/split_mix.h"
@@ -48,21 +49,42 @@ DenseRowMatrix orthonormalize_columns(const DenseRowMatrix& matrix) {
   return multiply_in_parallel(matrix, svd.right_vectors * inverses.asDiagonal());
 }
 
+// Returns the rows of the identity matrix that belong to the columns of matrix that have entries.
+SparseRowMatrix select_used_columns(const SparseRowMatrix& matrix) {
+  std::vector<bool> is_used(matrix.cols());
+  for (const int column : std::span(matrix.innerIndexPtr(), matrix.nonZeros())) {
+    is_used[column] = true;
+  }
+  std::vector<Eigen::Triplet<float>> entries;
+  for (int column = 0; column < matrix.cols(); ++column) {
+    if (is_used[column]) {
+      entries.emplace_back(entries.size(), column, 1);
+    }
+  }
+  SparseRowMatrix selection(std::ssize(entries), matrix.cols());
+  selection.setFromTriplets(entries.begin(), entries.end());
+  return selection;
+}
+
 }  // namespace
 
 TruncatedSvd compute_truncated_svd(const SparseRowMatrix& matrix, Eigen::Index value_count, uint64_t seed) {
-  const SparseRowMatrix transposed = matrix.transpose();
   SplitMix generator(seed);
   DenseRowMatrix basis(matrix.cols(), value_count + kOversamplingCount);
-  for (float& entry : basis.reshaped<Eigen::RowMajor>()) {
+  for (float& entry : std::span(basis.data(), basis.size())) {
     entry = static_cast<float>(generator.draw_signed_unit());
   }
+  // A small corpus leaves most columns empty, and the dense work is proportional to their number.
+  const SparseRowMatrix selection = select_used_columns(matrix);
+  const SparseRowMatrix compact = matrix * selection.transpose();
+  const SparseRowMatrix transposed = compact.transpose();
+  basis = multiply_in_parallel(selection, basis);
   for (int iteration = 0; iteration < kIterationCount; ++iteration) {
-    basis = orthonormalize_columns(multiply_in_parallel(transposed, multiply_in_parallel(matrix, basis)));
+    basis = orthonormalize_columns(multiply_in_parallel(transposed, multiply_in_parallel(compact, basis)));
   }
-  const TruncatedSvd svd = decompose_tall_matrix(multiply_in_parallel(matrix, basis));
+  const TruncatedSvd svd = decompose_tall_matrix(multiply_in_parallel(compact, basis));
   return {svd.singular_values.head(value_count),
-          multiply_in_parallel(basis, svd.right_vectors.leftCols(value_count))};
+          selection.transpose() * multiply_in_parallel(basis, svd.right_vectors.leftCols(value_count))};
 }
 
 }  // namespace driftless

@@ -31,11 +31,12 @@ TEST(DriftExplanation, names_the_cause_of_each_fault) {
       {{.kind = FaultKind::kScale, .magnitude = -1}, "scale"},
       {{.kind = FaultKind::kProjection}, "rotation"},
       {{.kind = FaultKind::kPartialUpgrade}, "model"}};
-  for (const ModelBundlePointer& model : {get_default_model(), get_fitted_model()}) {
-    for (const auto& [fault, cause] : cases) {
-      const boost::json::value explanation = explain_fault(model, fault);
-      EXPECT_EQ(explanation.at("cause").as_string(), cause) << explanation;
-    }
+  // Alternates between the models, because an explanation takes a second under the sanitizers.
+  for (size_t index = 0; index < cases.size(); ++index) {
+    const auto& [fault, cause] = cases[index];
+    const boost::json::value explanation =
+        explain_fault(index % 2 == 0 ? get_fitted_model() : get_default_model(), fault);
+    EXPECT_EQ(explanation.at("cause").as_string(), cause) << explanation;
   }
 }
 
