@@ -135,7 +135,7 @@ void ScanAggregator::scan_jobs(std::vector<Job> jobs, const TopologyPointer& top
   scan_shards(context, std::move(task),
               [this, jobs = std::move(jobs), start_time = Clock::now()](const ScanOutcome& outcome) mutable {
                 observe_stage(SearchStage::kAggregate, start_time);
-                queue_.set_request_count(outcome.request_count);
+                queue_.record_batch(outcome.request_count, Clock::now() - start_time);
                 std::span<const MergedHits> remaining = outcome.results;
                 for (Job& job : jobs) {
                   const auto results = remaining.first(job.plans.size());

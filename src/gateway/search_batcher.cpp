@@ -88,7 +88,7 @@ void SearchBatcher::start_batch(std::vector<EmbeddedSearch> searches, const Topo
                is_aggregated ? topology->aggregation_tier : topology, scan_deadline, replica_choice_},
               std::move(task), [this, batch, start_time](ScanOutcome outcome) {
                 observe_stage(SearchStage::kScan, start_time);
-                queue_.set_request_count(outcome.request_count);
+                queue_.record_batch(outcome.request_count, Clock::now() - start_time);
                 batch->scan = std::move(outcome);
                 repeat_truncated_searches(*batch);
                 fetch_winners(batch);

@@ -13,7 +13,8 @@ namespace driftless {
 template <typename Item>
 class TickQueue {
  public:
-  // Without fixed_tick, the tick grows with the requests that a batch costs.
+  // Without fixed_tick, the tick grows with the requests that a batch costs, and with its latency: a slow
+  // scan hardly notices a longer wait, and fewer messages leave it more processor time.
   TickQueue(EventLoop& loop, std::optional<Duration> fixed_tick, Callback<void(std::vector<Item>)> on_flush)
       : loop_(loop), fixed_tick_(fixed_tick), on_flush_(std::move(on_flush)) {}
 
@@ -27,15 +28,23 @@ class TickQueue {
     items_.push_back(std::move(item));
   }
 
-  void set_request_count(size_t request_count) { request_count_ = request_count; }
+  void record_batch(size_t request_count, Duration latency) {
+    request_count_ = request_count;
+    smoothed_latency_ +=
+        (std::min<Duration>(latency, kMaxTick * kTicksPerLatency) - smoothed_latency_) / kSmoothingDivisor;
+  }
 
  private:
   static constexpr std::chrono::microseconds kBaseTick{500};
   static constexpr std::chrono::microseconds kTickPerRequest{250};
   static constexpr std::chrono::milliseconds kMaxTick{10};
+  static constexpr int kTicksPerLatency = 12;
+  static constexpr int kSmoothingDivisor = 8;
 
   Duration get_tick() const {
-    return fixed_tick_.value_or(std::min<Duration>(kMaxTick, kBaseTick + kTickPerRequest * request_count_));
+    const Duration tick = std::max<Duration>(kBaseTick + kTickPerRequest * request_count_,
+                                             smoothed_latency_ / kTicksPerLatency);
+    return fixed_tick_.value_or(std::min<Duration>(tick, kMaxTick));
   }
 
   EventLoop& loop_;
@@ -44,6 +53,7 @@ class TickQueue {
   std::vector<Item> items_;  // If not empty, a flush is scheduled.
   TimePoint last_flush_time_;
   size_t request_count_ = 0;
+  Duration smoothed_latency_{};
 };
 
 }  // namespace driftless
