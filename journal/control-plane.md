@@ -49,7 +49,7 @@ The 1.5 s failure timeout is nearly all of the write pause.
   thread. With a separate path for counts it took 0.21 and 0.23.
 - **A restart made epochs one replica at a time.** The planner acted on the first majority of reports, and then admitted
   the third replica and moved the primary: 2,698 decisions for 400 shards. Waiting up to 2 s for all live members, while
-  none serves, brought it to 800, which is the minimum.
+  none serves, brought it to 1,600. The minimum is 800: the first epoch still admits only a majority.
 - **A standby looked for a new model among the nodes.** It asked four random peers of 416 every 200 ms, when only the
   active controller had the bundle. Two upgrades took 6.8 and 44 s. It now asks only controllers and gateways: 3.6 and 3.7 s.
   A gateway still asks random peers, so by arithmetic the first of two gateways beside 400 nodes needs about 5 s.
