@@ -37,6 +37,10 @@ FakeCluster::FakeCluster(uint32_t shard_count, size_t node_count, size_t gateway
       [this](const proto::HeartbeatRequest& request, Responder<proto::HeartbeatResponse> respond) {
         respond(handle_heartbeat(request));
       });
+  controller_server_.register_method<proto::KeyTableRequest, proto::KeyTableUpdate>(
+      [](const proto::KeyTableRequest&, Responder<proto::KeyTableUpdate> respond) {
+        respond(proto::KeyTableUpdate());
+      });
   controller_address_ = controller_server_.listen("127.0.0.1:0").value();
   for (size_t node = 0; node < node_count; ++node) {
     node_servers_.push_back(std::make_unique<RpcServer>(loop_));
