@@ -40,14 +40,18 @@ def find_thresholds(rows: Matrix, queries: Matrix, k: int) -> Matrix:
 def assign_rows(rows: Matrix, centroids: Matrix) -> NDArray[np.int64]:
     half_norms = (centroids * centroids).sum(1) / 2
     chunks = np.array_split(rows, 1 + len(rows) // 256)
+
+    def assign_chunk(chunk: Matrix) -> NDArray[np.int64]:
+        labels: NDArray[np.int64] = (chunk @ centroids.T - half_norms).argmax(1)
+        return labels
+
     with ThreadPoolExecutor(6) as pool:
-        labels: NDArray[np.int64] = np.concatenate(list(pool.map(lambda chunk: (chunk @ centroids.T - half_norms).argmax(1), chunks)))
-    return labels
+        return np.concatenate(list(pool.map(assign_chunk, chunks)))
 
 
 def fit_centroids(rows: Matrix, count: int, random: np.random.Generator) -> Matrix:
     sample = rows[random.choice(len(rows), min(len(rows), 32 * count), replace=False)]
-    centroids = sample[:count].copy()
+    centroids: Matrix = sample[:count].copy()
     for _ in range(6):
         labels = assign_rows(sample, centroids)
         sums = np.zeros_like(centroids)
@@ -119,10 +123,16 @@ def main() -> None:
         ):
             row_coordinates, query_coordinates = (members - origin) @ axes, (queries - origin) @ axes
             for length in PREFIX_LENGTHS:
-                sketches = (make_sketches(side, length, direction) for side in (query_coordinates, row_coordinates))
+                sketches = (
+                    make_sketches(side, length, direction) for side in (query_coordinates, row_coordinates)
+                )
                 survives = compute_distances(*sketches) <= thresholds
                 blocks = survives.reshape(len(queries), -1, BLOCK_ROW_COUNT).any(2)
-                totals[name, length] += [survives.sum(1), blocks.sum(1) * BLOCK_ROW_COUNT, blocks.any(1) * len(members)]
+                totals[name, length] += [
+                    survives.sum(1),
+                    blocks.sum(1) * BLOCK_ROW_COUNT,
+                    blocks.any(1) * len(members),
+                ]
     print("surviving rows/blocks/clusters in percent, per query file")
     for (name, length), total in totals.items():
         shares = 100 * total.reshape(3, -1, 200).mean(2).T / row_total

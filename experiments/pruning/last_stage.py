@@ -7,7 +7,16 @@ import sys
 from collections import defaultdict
 
 import numpy as np
-from bound_survival import Matrix, assign_rows, compute_distances, find_thresholds, fit_axes, fit_centroids, make_sketches, read_codes
+from bound_survival import (
+    Matrix,
+    assign_rows,
+    compute_distances,
+    find_thresholds,
+    fit_axes,
+    fit_centroids,
+    make_sketches,
+    read_codes,
+)
 
 FIRST_COARSE_AXIS = 30
 
@@ -23,7 +32,9 @@ def bound_with_nibbles(queries: Matrix, rows: Matrix, first_axis: int, step_in_d
     step = step_in_deviations * exact.std(0) + 1e-6
     errors = exact - (np.clip(np.floor(exact / step), -8, 7) + 0.5) * step
     query_part = queries[:, first_axis:-1]
-    slack = np.outer(np.linalg.norm(query_part, axis=1), np.linalg.norm(errors, axis=1)) - query_part @ errors.T
+    slack = (
+        np.outer(np.linalg.norm(query_part, axis=1), np.linalg.norm(errors, axis=1)) - query_part @ errors.T
+    )
     bounds: Matrix = compute_distances(queries, rows) - 2 * slack
     return bounds
 

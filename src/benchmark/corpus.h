@@ -48,6 +48,8 @@ class Corpus {
   Passage generate_passage(uint64_t index, uint64_t revision = 0) const;
 
   const CorpusOptions& get_options() const { return options_; }
+  size_t get_source_count() const { return sources_.size(); }
+  const std::string& get_source_text(size_t index) const { return sources_[index].text; }
   const std::vector<std::string>& get_held_out_texts() const { return held_out_texts_; }
 
  private:

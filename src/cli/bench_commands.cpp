@@ -35,6 +35,13 @@ Status print_corpus(const Corpus& corpus, const BenchArguments& arguments) {
   return {};
 }
 
+Status print_sources(const Corpus& corpus, const BenchArguments& /*arguments*/) {
+  for (size_t index = 0; index < corpus.get_source_count(); ++index) {
+    fmt::print("{}\n", format_passage_line({fmt::format("source-{}", index), corpus.get_source_text(index)}));
+  }
+  return {};
+}
+
 Status print_queries(const Corpus& corpus, const BenchArguments& arguments) {
   for (uint64_t index = 0; index < arguments.query_count; ++index) {
     const BenchmarkQuery query = generate_query(corpus, arguments.load.queries, index);
@@ -142,6 +149,9 @@ void add_bench_commands(CLI::App& app) {
       add_corpus_command(bench, "corpus", "Print a spliced corpus as JSON Lines", arguments, print_corpus);
   corpus.add_option("--begin", arguments->begin, "Index of the first passage to print");
   corpus.add_option("--end", arguments->end, "Index after the last passage to print; by default --count");
+
+  add_corpus_command(bench, "sources", "Print the real passages that the corpus is spliced from", arguments,
+                     print_sources);
 
   CLI::App& queries = add_corpus_command(bench, "queries", "Print the queries of a run as JSON Lines",
                                          arguments, print_queries);

@@ -1,5 +1,7 @@
 #include "index/shard_index.h"
 
+#include <spdlog/spdlog.h>
+
 #include <mutex>
 
 #include "index/layout/layout_builder.h"
@@ -86,6 +88,28 @@ struct ShardIndex::State {
     publish_maintenance();
   }
 
+  // A flipped bit in a sketch could hide a row. Checks the next cluster, and drops a damaged layout and the
+  // later ones, so that their rows are scanned until they have a new one. Returns true if it dropped any.
+  bool drop_next_cluster_if_damaged() {
+    size_t cluster_index = checked_cluster_count++;
+    for (auto layout = layouts.begin(); layout != layouts.end(); ++layout) {
+      if (cluster_index >= (*layout)->clusters.size()) {
+        cluster_index -= (*layout)->clusters.size();
+        continue;
+      }
+      if (const Cluster& cluster = (*layout)->clusters[cluster_index];
+          cluster.compute_checksum() == cluster.checksum) {
+        return false;
+      }
+      spdlog::error("the search layout of {} rows is damaged in memory; rebuilding it", (*layout)->row_count);
+      layouts.erase(layout, layouts.end());
+      publish_maintenance();
+      return true;
+    }
+    checked_cluster_count = 0;
+    return false;
+  }
+
   const SpaceId space;
   const ShardIndexOptions options;
 
@@ -94,6 +118,7 @@ struct ShardIndex::State {
   bool has_unpublished_changes = false;
   std::vector<LayoutPointer> layouts;  // Ordered by position.
   std::shared_ptr<LayoutBuilder> builder;
+  size_t checked_cluster_count = 0;
   LoadDetector load_detector;
 
   std::mutex snapshot_mutex;
@@ -164,10 +189,10 @@ bool ShardIndex::run_maintenance_step() {
   }
   state_->start_layout_if_needed();
   const std::shared_ptr<LayoutBuilder> builder = state_->builder;
-  lock.unlock();
   if (!builder) {
-    return false;
+    return state_->drop_next_cluster_if_damaged();
   }
+  lock.unlock();
   const auto [did_work, layout] = builder->run_step();
   if (layout) {
     const std::lock_guard install_lock(state_->mutex);

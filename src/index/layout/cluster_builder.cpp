@@ -202,6 +202,7 @@ Cluster build_cluster(std::span<const LayoutEntry> members, std::span<const Segm
   const SketchedRow* last_row = ordered.back();
   ordered.resize(get_tile_count(rows.size()) * kTileRowCount, last_row);
   store_rows(ordered, slot, cluster);
+  cluster.checksum = cluster.compute_checksum();
   return cluster;
 }
 

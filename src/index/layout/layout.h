@@ -41,6 +41,9 @@ struct Cluster {
     return std::bit_cast<LayoutEntry>(sketches.tags[row / kLaneCount][row % kLaneCount]);
   }
 
+  uint64_t compute_checksum() const;
+
+  uint64_t checksum = 0;
   const ClusterAxes* axes = nullptr;
   ClusterSketches sketches;
   std::vector<std::vector<LayoutEntry>> duplicate_lists;  // Each is ordered by ID.

@@ -26,6 +26,9 @@ uint32_t Segment::append_row(std::string_view id, const RowValues& values, std::
   attributes_[row].text_hash = values.text_hash;
   attributes_[row].id_end = id_byte_count_;
   term_index_.add_row(row, terms);
+  if (row_count_ == kMaxCapacity) {
+    term_index_.shrink_to_fit();
+  }
   return row;
 }
 

@@ -82,6 +82,15 @@ void TermIndex::add_row(uint16_t row, std::span<const Term> terms) {
   }
 }
 
+void TermIndex::shrink_to_fit() {
+  const std::unique_lock lock(mutex_);
+  row_terms_.shrink_to_fit();
+  entries_.shrink_to_fit();
+  for (TermEntry& entry : entries_) {
+    entry.rows.shrink_to_fit();
+  }
+}
+
 std::vector<Term> TermIndex::get_terms(size_t row) const {
   const std::shared_lock lock(mutex_);
   const uint8_t* cursor = &row_terms_[row_term_offsets_[row / kRowsPerOffset]];

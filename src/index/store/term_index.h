@@ -27,6 +27,9 @@ class TermIndex {
   // Rows are added in order, starting at 0.
   void add_row(uint16_t row, std::span<const Term> terms);
 
+  // Releases the spare capacity, once no more rows will be added.
+  void shrink_to_fit();
+
   std::vector<Term> get_terms(size_t row) const;
 
   // Returns which of the first row_count rows filter accepts. It must have a condition.

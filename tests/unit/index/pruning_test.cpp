@@ -210,6 +210,26 @@ TEST(LayoutTest, scans_exhaustively_where_bounds_fail) {
   EXPECT_EQ(engine.get_statistics().scanned_pair_count, 32 * 5000);
 }
 
+TEST(LayoutTest, is_rebuilt_after_a_bit_flips_in_a_sketch) {
+  CodeGenerator generator(Distribution::kClustered, 1);
+  MirroredIndex mirrored(make_options(InstructionSet::kPortable));
+  for (int row = 0; row < 900; ++row) {
+    mirrored.put(std::to_string(row), generator.generate_code());
+  }
+  const auto get_layout_after_maintenance = [&] {
+    for (int poll = 0; poll < 5; ++poll) {
+      mirrored.finish_maintenance();
+    }
+    return mirrored.index.get_snapshot()->get_layouts().at(0).layout;
+  };
+  const LayoutPointer original = get_layout_after_maintenance();
+  EXPECT_EQ(get_layout_after_maintenance(), original);
+  original->storage->groups[1][0][0] ^= 1;
+  const LayoutPointer rebuilt = get_layout_after_maintenance();
+  EXPECT_NE(rebuilt, original);
+  EXPECT_EQ(rebuilt->row_count, 900);
+}
+
 TEST(LayoutTest, is_built_once_a_load_has_ended) {
   MirroredIndex mirrored({.min_pruned_row_count = 0, .min_layout_row_count = 100});
   std::mt19937_64 random(1);

@@ -1,0 +1,85 @@
+"""Measures the index beside FAISS IndexFlatIP, on the same vectors and the cores of the affinity mask.
+
+Run it with a Python that has faiss and numpy, such as Debian's with python3-faiss and libopenblas0-pthread.
+FAISS is measured with each OpenBLAS kernel and batch size, and its best rate counts.
+"""
+
+import argparse
+import json
+import os
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import faiss  # type: ignore[import]
+import numpy as np
+from numpy.typing import NDArray
+
+SCRIPT_DIRECTORY = Path(__file__).resolve().parent
+SEARCH_BENCHMARK = SCRIPT_DIRECTORY.parents[1] / "build/bench/search_benchmark"
+FAISS_BATCH_SIZES = (96, 512, 2048)
+INDEX_BATCH_SIZE = 128
+
+
+def read_vectors(path: Path) -> NDArray[np.float32]:
+    return np.fromfile(path, np.int8).reshape(-1, 128).astype(np.float32)
+
+
+def measure_faiss(directory: Path) -> dict[int, float]:
+    """Returns the queries per second for each batch size."""
+    index = faiss.IndexFlatIP(128)
+    index.add(read_vectors(directory / "corpus.codes"))
+    queries = read_vectors(directory / "mix.codes")
+    rates = {}
+    for batch_size in FAISS_BATCH_SIZES:
+        start = time.perf_counter()
+        index.search(queries[:batch_size], 10)
+        rates[batch_size] = round(batch_size / (time.perf_counter() - start), 1)
+    return rates
+
+
+def list_blas_kernels() -> list[str]:
+    """OpenBLAS does not recognize every new processor, and then takes a slow kernel."""
+    return ["Haswell", "SkylakeX"] if "avx512f" in Path("/proc/cpuinfo").read_text() else ["Haswell"]
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("directory", type=Path, help="holds the codes; make_codes.sh fills it if it is empty")
+    parser.add_argument("files", nargs="*", help="passage files to splice")
+    parser.add_argument("--count", default="5000000", help="passages in the corpus")
+    parser.add_argument("--faiss-only", action="store_true", help="measure only FAISS, with the current BLAS")
+    arguments = parser.parse_args()
+    directory = arguments.directory
+    if not (directory / "mix.codes").exists():
+        subprocess.run(
+            [SCRIPT_DIRECTORY / "make_codes.sh", directory, arguments.count, *arguments.files], check=True
+        )
+    if arguments.faiss_only:
+        print(json.dumps(measure_faiss(directory)))
+        return
+
+    faiss_rates = {}
+    for kernel in list_blas_kernels():
+        command = [sys.executable, __file__, directory, "--faiss-only"]
+        faiss_rates[kernel] = json.loads(
+            subprocess.check_output(command, env=os.environ | {"OPENBLAS_CORETYPE": kernel})
+        )
+    best_faiss_rate = max(max(rates.values()) for rates in faiss_rates.values())
+    command = [SEARCH_BENCHMARK, directory / "corpus.codes", directory / "mix.codes", "--query-count=20000"]
+    index_rate = json.loads(subprocess.check_output([*command, f"--batch={INDEX_BATCH_SIZE}"]))[
+        "queries_per_s"
+    ]
+    report = {
+        "cores": len(os.sched_getaffinity(0)),
+        "faiss_version": faiss.__version__,
+        "faiss_queries_per_s": faiss_rates,
+        "driftless_queries_per_s": index_rate,
+        "ratio": round(index_rate / best_faiss_rate, 1),
+    }
+    print(json.dumps(report))
+
+
+if __name__ == "__main__":
+    main()
