@@ -51,7 +51,7 @@ def parse_arguments():
     parser.add_argument("--passages", type=int, default=10_000, help="passages loaded before the faults")
     parser.add_argument("--search-rate", type=float, default=800, help="scheduled searches per second")
     parser.add_argument("--write-rate", type=float, default=50, help="write requests per second")
-    for role in ("node", "controller"):
+    for role in ("node", "gateway", "controller"):
         parser.add_argument(f"--{role}-argument", action="append", default=[], help="as for `cluster up`")
     return parser.parse_args()
 
@@ -99,6 +99,7 @@ def run_fault_test(arguments):
         model=next(iter(models.values())),
         enable_fault_injection=True,
         node_argument=arguments.node_argument,
+        gateway_argument=arguments.gateway_argument,
         controller_argument=arguments.controller_argument,
     )
     nemesis = Nemesis(cluster, random.Random(arguments.seed), arguments.faults, models, log_event)

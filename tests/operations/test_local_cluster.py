@@ -51,7 +51,9 @@ def test_processes_are_detached(start_cluster):
 
 def test_data_directories_are_private(start_cluster):
     cluster = start_cluster()
-    assert {cluster.get_data_directory(name).stat().st_mode & 0o777 for name in cluster.list_names()} == {0o700}
+    assert {cluster.get_data_directory(name).stat().st_mode & 0o777 for name in cluster.list_names()} == {
+        0o700
+    }
 
 
 def test_up_starts_only_stopped_processes(loaded_cluster, sample_oracle):

@@ -107,6 +107,10 @@ class Timeline:
         states = self.states_by_id[passage_id]
         states.insert(0, make_state(Write(passage_id, None, {}, -math.inf, -math.inf, ACKNOWLEDGED)))
         gets = sorted(self._gets_by_id[passage_id], key=lambda get: get.end)
+        if len(states) == 2 and not gets:
+            # Most IDs of a large corpus are written once and never read.
+            states[0].visible_until = states[1].acknowledged_at
+            return
         self._check_gets(states, gets)
         self._check_versions(states)
         overwrite_times = compute_overwrite_times(states, [state.acknowledged_at for state in states])

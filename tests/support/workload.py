@@ -38,6 +38,7 @@ class Workload:
         searchers_per_process=4,
         writers_per_process=4,
         extra_texts=(),
+        query_count=2000,
     ):
         self.history = History()
         self.history.add_loaded_passages(passages)
@@ -46,7 +47,7 @@ class Workload:
         self._ids = [passage["id"] for passage in passages]
         self._texts = [passage["text"] for passage in passages]
         self._extra_texts = list(extra_texts)
-        self._queries = make_queries(passages, 2000, seed)
+        self._queries = make_queries(passages, query_count, seed)
         self._process_count = process_count
         self._thread_functions = [self._run_searcher] * searchers_per_process
         self._thread_functions += [self._run_writer] * writers_per_process
@@ -100,9 +101,9 @@ class Workload:
             **options,
         )
 
-    def read_final_state(self):
-        """After stop(), on a healed cluster: get every ID, and return the passages that exist."""
-        ids = sorted({write.passage_id for write in self.history.writes})
+    def read_final_state(self, ids=None):
+        """After stop(), on a healed cluster: get ids (default: all), and return the passages that exist."""
+        ids = sorted(ids or {write.passage_id for write in self.history.writes})
         with ThreadPoolExecutor(8) as executor:
             batches = executor.map(self._read_passages, (ids[offset::8] for offset in range(8)))
             return [passage for batch in batches for passage in batch]
