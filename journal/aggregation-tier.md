@@ -1,0 +1,61 @@
+# The aggregation tier
+
+## Problem
+
+A search needs a reply for every shard. With one tier, each gateway sends each batch to a third of the nodes, and each
+request makes its node fence with its peers. So a gateway's messages grow with the cluster, and a node's with the
+number of gateways.
+
+The test machines (AMD EPYC Zen 5 virtual machines, joined by user-space tunnels) made this visible at 40 nodes. A round
+trip took 1.8 ms and cost 110 µs of processor time, 35 µs of it in one tunnel thread. A burst to 40 nodes took 4.3 ms.
+With two gateways and a tick of 1.4 ms, a one-core node got 310 scan requests a second. It spent about half of its core
+on packets, mostly those of fences, and 6,000 searches/s were mostly refused (by a latency target of 40 ms),
+and the rest took 88 ms. A tick of 10 ms brought the packets down to a quarter of the core.
+
+For 400 nodes that leaves no setting: few gateways cannot send enough packets, and many cost the nodes too many.
+
+## Options
+
+| Option | Result |
+|---|---|
+| One tier, 8 gateways | 400 nodes, 2,000 searches/s: p50 109 ms, p99 592 ms (one run of 8 s) |
+| **Gateways aggregate for each other** | The same cluster and rate, two minutes earlier: p50 about 70 ms, p99 101 to 166 ms in the windows without a storm |
+| Aggregation on the nodes | Not built. The aggregator would share one core with a scan, and batches of different gateways would still reach the nodes separately. |
+
+Each live gateway owns a slice of the shards and serves `ScanRequest` as a node does. It batches again, over the requests
+of all gateways, so a node gets one stream however many gateways there are. The front gateway sees the aggregators as the
+"nodes" of a second topology, so retries and hedging needed no new code. The price is a round trip and a tick, about 5 ms.
+The tier starts at 32 nodes; that threshold is an estimate from message counts, not a measured crossover.
+
+## Smaller replies
+
+IDs are hashed to shards, so a node with 3 of 400 shards holds five of the top ten with a probability of 6e-9. A node is
+asked for the least k whose binomial tail makes a repeat rarer than 2e-4, and the merge repeats the scan if a full reply
+ends before the k-th winner. Its gain was not measured by itself. The same check gives exact counts for `collapse`.
+
+A speculative `max_distance` was not built. A sample of codes that fits a gateway gives a weaker bound than a node's own
+k-th distance, and a first round over some shards costs another 12 ms. On 3 × 100,000 rows the index benchmark also showed
+no gain from a known threshold.
+
+## Placement
+
+Placing shard s on nodes 3s, 3s + 1, 3s + 2 modulo 40 makes a ring. By calculation, a batch then goes to 18 of 40 nodes
+instead of 13 of 39, and each fences with up to four peers instead of two. The controller now places shards on disjoint groups.
+
+## What did not reach the target
+
+At 400 nodes the median is 36 ms and p99 70 ms even at 100 searches/s. A search takes five round trips in sequence
+(client, aggregator, node, fence, fetch), and waits for the slowest of 133 nodes whose speeds differ by a factor of two or
+more. At 6,000 searches/s a typical node spends 50% of its core scanning and 25% on packets, and the slowest groups
+saturate. One gateway's round trips took 4.5 ms and another's 20 ms under the same load.
+
+| Tried at 6,000 searches/s | Result |
+|---|---|
+| Pruned scan on 3 × 100,000 rows, 30 queries a pass | 4,900 queries/s per core against 7,100 for the plain scan. The index now builds no layout below 400,000 rows. |
+| Scan threads at nice 5 with `SCHED_BATCH` (39 nodes, k = 1) | p99 76 ms against 69 ms: no gain |
+| Ticks of 2.5 and 4.75 ms (400 nodes) | p50 145 ms, p99 286 ms, 10% refused |
+| Ticks of 8 and 10 ms | p50 150 ms, p99 917 ms, with a stall of unknown cause |
+| k = 1, which removes nine tenths of the fetches | p50 94 ms against 205 ms for k = 10 in the next run |
+
+Each row is one run of about 8 s, and repeated runs differed by a factor of two. Not tried: scanning while the fence is in
+flight, fencing with one peer first, and fetching through the aggregators. Fetches are over half of a gateway's requests.
