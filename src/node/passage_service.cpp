@@ -1,5 +1,7 @@
 #include "node/passage_service.h"
 
+#include <google/protobuf/io/coded_stream.h>
+
 #include "common/metrics.h"
 #include "rpc/frame.h"
 
@@ -7,6 +9,7 @@ namespace driftless {
 namespace {
 
 constexpr size_t kMaxQueuedReadCount = 4096;
+constexpr size_t kTypicalPassageBytes = 1024;
 
 Result<proto::GetResponse> read_passage(const ReplicaData& data, const std::string& id) {
   Result<std::optional<proto::StoredPassage>> passage = data.store->find_passage(id);
@@ -22,25 +25,39 @@ Result<proto::GetResponse> read_passage(const ReplicaData& data, const std::stri
   return response;
 }
 
-// Needs no fence, because a version names the same committed passage on every replica, forever.
-Result<proto::FetchResponse> fetch_passages(const proto::FetchRequest& request,
-                                            std::span<const ReplicaDataPointer> replicas) {
-  proto::FetchResponse response;
-  size_t size_bytes = 0;
-  for (int index = 0; index < request.passages_size(); ++index) {
-    proto::StoredPassage& output = *response.add_passages();
-    if (!replicas[index]) {
-      continue;
+// Appends one element of FetchResponse.passages in the wire format.
+void append_passage(std::string& response, std::string_view row) {
+  using google::protobuf::io::CodedOutputStream;
+  constexpr uint8_t kTag = proto::FetchResponse::kPassagesFieldNumber << 3 | 2;  // 2: length-delimited.
+  std::array<uint8_t, 8> header{kTag};
+  const uint8_t* header_end = CodedOutputStream::WriteVarint32ToArray(row.size(), &header[1]);
+  response.append(reinterpret_cast<const char*>(header.data()), header_end - header.data());
+  response.append(row);
+}
+
+// Returns a serialized FetchResponse, built from the stored bytes. It needs no fence, because a version names
+// the same committed passage on every replica, forever.
+Result<std::string> fetch_passages(const ReplicaHost& host, std::string_view payload) {
+  thread_local proto::FetchRequest request;  // Parsing into it again allocates nothing.
+  if (!request.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) {
+    return make_error(ErrorCode::kInvalidArgument, "cannot parse a FetchRequest from {} bytes",
+                      payload.size());
+  }
+  std::string response;
+  response.reserve(request.passages_size() * kTypicalPassageBytes);
+  std::string row;
+  ReplicaDataPointer data;
+  for (const proto::PassageReference& reference : request.passages()) {
+    if (!data || data->store->get_shard() != ShardId{reference.shard()}) {
+      data = host.find_data(ShardId{reference.shard()});
     }
-    auto passage = replicas[index]->store->fetch_passage(request.passages(index).version());
-    DRIFTLESS_RETURN_IF_ERROR(passage);
-    if (*passage && (*passage)->id() == request.passages(index).id()) {
-      output = std::move(**passage);
-      size_bytes += output.text().size() + output.metadata().size();
+    row.clear();
+    if (data) {
+      DRIFTLESS_RETURN_IF_ERROR(data->store->fetch_serialized_passage(reference.version(), row));
     }
-    if (size_bytes > kMaxFramePayloadBytes) {
-      return make_error(ErrorCode::kTooLarge,
-                        "the first {} of {} passages exceed the reply limit of {} bytes", index + 1,
+    append_passage(response, row);
+    if (response.size() > kMaxFramePayloadBytes) {
+      return make_error(ErrorCode::kTooLarge, "{} passages exceed the reply limit of {} bytes",
                         request.passages_size(), kMaxFramePayloadBytes);
     }
   }
@@ -58,9 +75,11 @@ void PassageService::register_methods(RpcServer& server) {
       [this](proto::GetRequest request, Responder<proto::GetResponse> respond) {
         handle_get(std::move(request), std::move(respond));
       });
-  server.register_method<proto::FetchRequest, proto::FetchResponse>(
-      [this](proto::FetchRequest request, Responder<proto::FetchResponse> respond) {
-        handle_fetch(std::move(request), std::move(respond));
+  server.register_serialized(
+      get_method_id<proto::FetchRequest>(), [this](std::string_view payload, Responder<std::string> respond) {
+        submit_read<std::string>(std::move(respond), [this, payload = std::string(payload)] {
+          return fetch_passages(host_, payload);
+        });
       });
 }
 
@@ -94,19 +113,6 @@ void PassageService::handle_get(proto::GetRequest request, Responder<proto::GetR
       return read_passage(*data, id);
     });
   });
-}
-
-void PassageService::handle_fetch(proto::FetchRequest request, Responder<proto::FetchResponse> respond) {
-  std::vector<ReplicaDataPointer> replicas;
-  replicas.reserve(request.passages_size());
-  for (const proto::PassageReference& reference : request.passages()) {
-    const ReplicaDriver* driver = host_.find_replica(ShardId{reference.shard()});
-    replicas.push_back(driver == nullptr ? nullptr : driver->get_data());
-  }
-  submit_read<proto::FetchResponse>(std::move(respond),
-                                    [request = std::move(request), replicas = std::move(replicas)] {
-                                      return fetch_passages(request, replicas);
-                                    });
 }
 
 }  // namespace driftless

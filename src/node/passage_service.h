@@ -16,7 +16,6 @@ class PassageService {
 
  private:
   void handle_get(proto::GetRequest request, Responder<proto::GetResponse> respond);
-  void handle_fetch(proto::FetchRequest request, Responder<proto::FetchResponse> respond);
   template <typename Response>
   void submit_read(Responder<Response> respond, Callback<Result<Response>()> read);
 

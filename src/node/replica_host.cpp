@@ -201,6 +201,12 @@ void ReplicaHost::publish_report(const ReplicaDriver& driver) {
   }
 }
 
+ReplicaDataPointer ReplicaHost::find_data(ShardId shard) const {
+  const std::lock_guard lock(published_mutex_);
+  const auto found = published_.find(shard);
+  return found == published_.end() ? nullptr : found->second.data;
+}
+
 void ReplicaHost::collect_statuses(proto::MemberReport& report) const {
   std::unique_lock lock(published_mutex_);
   const std::map<ShardId, PublishedReplica> replicas = published_;

@@ -34,7 +34,8 @@ class ReplicaHost {
   // Returns null unless this node hosts the shard.
   ReplicaDriver* find_replica(ShardId shard) const;
 
-  // Thread-safe, and never blocks.
+  // These two are thread-safe, and never block.
+  ReplicaDataPointer find_data(ShardId shard) const;
   void collect_statuses(proto::MemberReport& report) const;
 
   // Fails all requests and joins the worker threads. Call it from another thread, while the loop runs.

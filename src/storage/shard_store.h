@@ -79,6 +79,8 @@ class ShardStore {
 
   // Reads a live version, or a superseded one at least until it is purged.
   [[nodiscard]] virtual Result<std::optional<proto::StoredPassage>> fetch_passage(Version version) const = 0;
+  // The same without parsing or allocation: replaces the content of row, which is empty for no passage.
+  [[nodiscard]] virtual Status fetch_serialized_passage(Version version, std::string& row) const = 0;
   [[nodiscard]] virtual Result<std::optional<proto::StoredPassage>> find_passage(
       std::string_view id) const = 0;
 

@@ -34,7 +34,16 @@ class TableShardStore final : public ShardStore {
   }
 
   Result<std::optional<proto::StoredPassage>> fetch_passage(Version version) const override {
-    return texts_.read_passage(version);
+    std::string row;
+    DRIFTLESS_RETURN_IF_ERROR(texts_.read_row(version, row));
+    if (row.empty()) {
+      return std::nullopt;
+    }
+    return tables_.parse_row<proto::StoredPassage>(row);
+  }
+
+  Status fetch_serialized_passage(Version version, std::string& row) const override {
+    return texts_.read_row(version, row);
   }
 
   Result<std::optional<proto::StoredPassage>> find_passage(std::string_view id) const override {

@@ -46,22 +46,21 @@ std::shared_ptr<const PackList> TextStore::get_packs() const {
   return packs_;
 }
 
-Result<std::optional<proto::StoredPassage>> TextStore::read_passage(Version version) const {
+Status TextStore::read_row(Version version, std::string& row) const {
+  row.clear();
   std::shared_ptr<const PackList> packs = get_packs();
   if (version / kPackVersionCount >= packs->size()) {
-    auto passage =
-        tables_.read_message<proto::StoredPassage>(Table::kTexts, make_version_key(shard_, version));
+    rocksdb::PinnableSlice value;
+    DRIFTLESS_RETURN_IF_ERROR(tables_.read_row(Table::kTexts, make_version_key(shard_, version), value));
+    row = value.ToStringView();
     packs = get_packs();  // The row may have moved meanwhile.
-    if (!passage || *passage || version / kPackVersionCount >= packs->size()) {
-      return passage;
+    if (!row.empty() || version / kPackVersionCount >= packs->size()) {
+      return {};
     }
   }
-  const Result<std::optional<std::string_view>> row = read_packed_row(*packs, version);
-  DRIFTLESS_RETURN_IF_ERROR(row);
-  if (!*row) {
-    return std::nullopt;
-  }
-  return tables_.parse_row<proto::StoredPassage>(**row);
+  return read_packed_row(*packs, version).map([&](std::optional<std::string_view> packed) {
+    row = packed.value_or("");
+  });
 }
 
 Result<proto::SupersededVersions> TextStore::read_purged_versions(uint64_t pack_index) const {

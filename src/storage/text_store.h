@@ -32,7 +32,8 @@ class TextStore {
 
   // The result includes every pack whose rows had been deleted before the call.
   std::shared_ptr<const PackList> get_packs() const;
-  [[nodiscard]] Result<std::optional<proto::StoredPassage>> read_passage(Version version) const;
+  // See ShardStore::fetch_serialized_passage.
+  [[nodiscard]] Status read_row(Version version, std::string& row) const;
 
   // Adds the deletion of the texts to batch, which the caller writes before its next call.
   [[nodiscard]] Status purge_texts(std::span<const Version> versions, RowBatch& batch);
