@@ -1,0 +1,46 @@
+# What the node assumes about RocksDB, and what it does on a storage failure
+
+Checked against the headers of Debian's RocksDB 7.8.3, its source, and the upstream threads named below.
+
+| Assumption | Finding | Consequence |
+|---|---|---|
+| An unsynced write survives a crash of the process | Holds: `WriteOptions::sync` compares it with `write()`. | Applies are not synced. |
+| `Write` and then `SyncWAL` is durable | Holds unless writes use mmap. Unlike a synced write, the data is visible before the sync. | Only the log's confirmation waits for it. |
+| Column families recover to one point | Holds while every write uses the write-ahead log (`atomic_flush`). | No write disables it. |
+| Point-in-time recovery yields a prefix | **Not quite.** If an older log file ends exactly at a record boundary, the next is replayed after the gap (facebook/rocksdb#7701). A lost unsynced tail ends like that. | `OnMemTableSealed` syncs the old file before the new one gets a record, and closed files are tracked in the manifest. No test produces this gap. |
+| Damage in the live log file is reported | **No.** It cannot be told from an unsynced tail, and recovery stops there silently (#6963). | That equals an older disk, which replication tolerates on a minority. The stricter recovery modes could refuse every replica after one power loss. |
+| A full disk is an error status | **No.** Debian's build has assertions, and aborts when a file is used again after an error. | See below. |
+| Corruption means that this disk is bad | **No.** A full disk has caused a false "SST file is ahead of WALs" (#7784), and equal disks fill up together. | See below. |
+| A missing file is reported as corruption | Not always: it can be an I/O error with `PathNotFound`. | Both count as corruption. |
+| RocksDB resumes by itself after an error | By default, yes. | Off: after a failed fsync only a reopen shows what the disk holds. |
+| Range deletions are cheap | They free space only at a compaction. | A removed replica's packs go at once, and its rows later. |
+
+## Full disk
+
+The black-box fault test killed a node for good by starting it on a full disk: `Assertion sync_without_flush_called_
+failed`.
+
+| Option | Result |
+|---|---|
+| Replace RocksDB's info log, the first suspect | Kept, but a new test with `RLIMIT_FSIZE` aborted in `SyncWAL` after a failed append. |
+| Never call `SyncWAL` after an error | The check races with other writers, and flushes sync the log themselves. Not built. |
+| Refuse writes below some free space | Another process can fill the disk at any time. Not built. |
+| A file system wrapper that stops at the first failure | Chosen. |
+
+The wrapper reports the failure, drops all later writes without telling RocksDB, and refuses to create, rename or delete
+files. The disk then looks as after a crash, which is the case that recovery is built and tested for. The storage layer
+checks the wrapper after every call, so nothing is confirmed. The same fault run then passed with 29 full disks and no
+violation.
+
+## Recovery in place
+
+One failure takes all replicas of the node out, because they share the database. Reopening only the storage would have
+needed every thread that holds a store to let go of it. Instead the node destroys and rebuilds all its parts, by the code
+that start-up and shutdown already use.
+
+## Corruption
+
+The first version moved a corrupt database aside at once if the cluster had more than one replica. With a false report on
+all replicas, that discards every copy. Now a node waits until each of its shards has an activated epoch whose in-sync set
+excludes it, which proves that a majority has all acknowledged writes. Otherwise it reopens the database. The price: a
+corrupt node does not help to restore a majority while a second node is down, until an operator moves its database away.

@@ -1,0 +1,56 @@
+# The node's write path
+
+The target is 75,000 passages/s on four cores: 53 µs of processor time a passage, and 13.3 µs in any stage that is
+serial. The disk wrote 293 MB/s, which allows 3,900 bytes a passage.
+
+The first version loaded 54,000 passages/s on a busy machine. In µs a passage: digest check 11.9 (parallel), apply 16.1
+(serial), flush 3.9, log 3.4, event loop 1.8, compaction 0.9. The total had room, and the serial apply did not. The
+gateway, at 16.4 µs on its one core, was the other limit until the embedder became faster.
+
+## Layout
+
+Rows are keyed by version, and only a small table by ID. Three of the four inserts per passage are then sequential, a
+restart or a Merkle bucket is a range scan, and a late vector from a repair cannot overwrite that of an edit. A counter
+per shard also makes tombstones unnecessary: versions of an ID increase without any memory of its deletion.
+
+The log shares the database with the applied state, so one write-ahead log orders entries, applies and trims, and a crash
+leaves a prefix. Writers never sync. One thread calls `SyncWAL` for all replicas, because a synced write would block the
+other writers during its fsync. Trimming deletes single keys, which the flush then drops together with their entries:
+103 of about 800 bytes a passage reached a table.
+
+## What was tried
+
+These are single runs of 1.5 million passages on a machine that was overloaded by other work, where equal runs differed by
+10%. The store stage is wall time.
+
+| Change | Result | Kept |
+|---|---|---|
+| Store one batch while the previous one is indexed | 54,400 to 62,200 passages/s, and then limited by the gateway. The serial 16 µs became 11.6 and 6.1. | Yes |
+| `enable_pipelined_write` | Store stage 9.2 to 11.3 µs | No |
+| No adaptive yield of waiting writers | 9.2 to 10.0 µs | No |
+| Apply without the write-ahead log, with `atomic_flush` | 9.2 to 8.0 µs, and 3,070 to 2,070 bytes a passage; the same rate. Every `kill -9` would replay up to 128 MiB and lose repair progress. | No |
+| One `MultiGet` for a batch's IDs | `storage_benchmark` apply 15.4 to 15.2, and 14.7 to 13.2 µs: not beyond the noise. | Yes |
+
+## Result
+
+`bench/node/load_and_restart.py --count 2000000`, alternating on an idle machine. The later commit also has the
+pruning index and the other modules' changes, so this is no single change's gain.
+
+| | `baseline` | 0d80dac |
+|---|---|---|
+| Passages/s | 95,800, 88,400, 86,600 | 103,600, 98,000, 96,500 |
+| Node, µs a passage | 19.2, 20.4, 20.9 | 21.0, 22.2, 21.6 |
+| Restart, s | 4.9, 4.6, 5.2 | 3.6, 4.1, 4.0 |
+
+On an idle machine the baseline already met the target; the 54,000 were largely contention. What remains is the gateway
+at 8 µs a passage, the store stage at about 9 µs, and the disk, which takes 3,600 bytes a passage at 5 million.
+
+Backups embed inside the serial index stage, since only the primary has the codes from its digest check. One shard with
+three replicas loaded 34,600 passages/s on the busy machine. Embedding in parallel while the entry awaits its commit would
+lift that; with several shards, their stages already run in parallel.
+
+## A shard without a majority
+
+Pending writes first had one limit per node. A primary that has lost its majority keeps its pending writes, so the
+gateway's retries filled that limit and the node refused writes to healthy shards. The limit is now per shard, and a shard
+with nothing pending is always admitted.
