@@ -12,6 +12,7 @@ import json
 import os
 import signal
 import subprocess
+import sys
 import time
 import urllib.request
 from pathlib import Path
@@ -22,7 +23,7 @@ from measure_repair import call_api, wait_until
 # The resumed controllers need this long to take over and to withdraw the permission to repair.
 CONTROLLER_TAKEOVER_S = 8
 MAX_P99_MS = 50
-MAX_RATE = 16000
+MIN_RATE = 800
 CAPACITY_STEP_S = 3
 RUN_S = 10
 
@@ -61,15 +62,19 @@ def run_load(command: list[str], rate: int, duration_s: int, metrics_url: str) -
 
 def find_capacity(command: list[str], metrics_url: str) -> int:
     """Return the highest rate at which every search is answered, if only in part, with p99 within the objective."""
-    low, high = 0, MAX_RATE
-    while high - low > max(low // 8, 100):
-        rate = (low + high) // 2
+    # The rate only rises, because a gateway admits less for a while after an overload.
+    capacity, rate, failure_count = MIN_RATE, MIN_RATE, 0
+    while failure_count < 2:
         result = run_load(command, rate, CAPACITY_STEP_S, metrics_url)
-        is_sustained = (
-            result["unanswered_count"] <= rate * CAPACITY_STEP_S / 1000 and result["p99_ms"] <= MAX_P99_MS
+        print(
+            f"{rate}/s: p99 {result['p99_ms']} ms, {result['unanswered_count']} unanswered", file=sys.stderr
         )
-        low, high = (rate, high) if is_sustained else (low, rate)
-    return max(low, 100)
+        if result["unanswered_count"] <= rate * CAPACITY_STEP_S / 1000 and result["p99_ms"] <= MAX_P99_MS:
+            capacity, failure_count = rate, 0
+        else:
+            failure_count += 1
+        rate = round(rate * 1.25)
+    return capacity
 
 
 def main() -> None:
