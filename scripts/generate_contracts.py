@@ -99,7 +99,11 @@ def generate_company_name(generator: random.Random) -> str:
 
 
 def fill_template(template: str, contract_values: dict[str, str], generator: random.Random) -> str:
-    text: str = re.sub(r"\[(.*?)\]", lambda match: generator.choice(match[1].split("|")), template)
+    def choose_alternative(match: re.Match[str]) -> str:
+        alternatives: list[str] = match[1].split("|")
+        return generator.choice(alternatives)
+
+    text = re.sub(r"\[(.*?)\]", choose_alternative, template)
     return text.format(
         **contract_values,
         days=generator.choice([10, 15, 30, 45, 60, 90, 180]),
