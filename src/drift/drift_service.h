@@ -15,6 +15,7 @@
 #include "drift/monitored_embedder.h"
 #include "embedding/model_bundle.h"
 #include "proto/drift.pb.h"
+#include "rpc/client.h"
 #include "rpc/server.h"
 
 namespace driftless {
@@ -63,8 +64,9 @@ class DriftService {
   // Has one other process, chosen afresh, confirm the codes, and hedges to another if it is slow. A
   // disagreement is arbitrated. on_result runs once, on any thread, and must not block. It gets kDrifted if
   // `codes` are wrong: embed again and retry. It gets kUnavailable if no process answers within timeout.
-  void confirm_codes(SpaceId space, std::vector<std::string> texts, std::span<const Code> codes,
-                     Duration timeout, Callback<void(Status)> on_result);
+  // The call uses the caller's loop and client, so it needs no other thread and shares writes with the scans.
+  void confirm_codes(EventLoop& loop, RpcClient& client, SpaceId space, std::vector<std::string> texts,
+                     std::span<const Code> codes, Duration timeout, Callback<void(Status)> on_result);
 
   // Returns the digests of the texts' codes as another process computes them, preferably one that is not
   // excluded. Blocks.

@@ -8,6 +8,7 @@ namespace driftless {
 namespace {
 
 constexpr size_t kMaxAttemptCount = 4;
+// It doubles with each attempt, which limits the extra calls when every peer is slow.
 constexpr Duration kHedgeDelay = std::chrono::milliseconds(8);
 constexpr Duration kBlockingTimeout = std::chrono::seconds(2);
 
@@ -26,12 +27,15 @@ Result<std::vector<uint64_t>> read_digests(const proto::WitnessRequest& request,
 // Used on the loop's thread only.
 class PeerClient::HedgedCall : public std::enable_shared_from_this<HedgedCall> {
  public:
-  HedgedCall(PeerClient& client, std::shared_ptr<const proto::WitnessRequest> request, Duration timeout,
+  HedgedCall(PeerSelector& selector, EventLoop& loop, RpcClient& client,
+             std::shared_ptr<const proto::WitnessRequest> request, Duration timeout,
              Callback<void(Result<WitnessReply>)> on_result)
-      : client_(client),
+      : selector_(selector),
+        loop_(loop),
+        client_(client),
         request_(std::move(request)),
         deadline_(Clock::now() + timeout),
-        addresses_(client.selector_.select(kMaxAttemptCount)),
+        addresses_(selector.select(kMaxAttemptCount)),
         on_result_(std::move(on_result)) {}
 
   void start_attempt() {
@@ -44,15 +48,15 @@ class PeerClient::HedgedCall : public std::enable_shared_from_this<HedgedCall> {
       return;
     }
     const size_t attempt = started_count_++;
-    client_.query_client_.call<proto::WitnessResponse>(
+    client_.call<proto::WitnessResponse>(
         addresses_[attempt], *request_, timeout,
         [self = shared_from_this(), attempt](const Result<proto::WitnessResponse>& response) {
           self->handle_response(attempt, response);
         });
-    client_.loop_.post_after(kHedgeDelay, [weak_self = weak_from_this(), attempt] {
+    loop_.post_after(kHedgeDelay * (1 << attempt), [weak_self = weak_from_this(), attempt] {
       if (const auto self = weak_self.lock();
           self && self->on_result_ && self->started_count_ == attempt + 1) {
-        self->client_.selector_.penalize(self->addresses_[attempt]);
+        self->selector_.penalize(self->addresses_[attempt]);
         self->start_attempt();
       }
     });
@@ -70,13 +74,15 @@ class PeerClient::HedgedCall : public std::enable_shared_from_this<HedgedCall> {
     }
     ++failed_count_;
     last_error_ = digests.error().message;
-    client_.selector_.penalize(addresses_[attempt]);
+    selector_.penalize(addresses_[attempt]);
     start_attempt();
   }
 
   void finish(Result<WitnessReply> result) { std::exchange(on_result_, nullptr)(std::move(result)); }
 
-  PeerClient& client_;
+  PeerSelector& selector_;
+  EventLoop& loop_;
+  RpcClient& client_;
   const std::shared_ptr<const proto::WitnessRequest> request_;
   const TimePoint deadline_;
   const std::vector<std::string> addresses_;
@@ -86,19 +92,19 @@ class PeerClient::HedgedCall : public std::enable_shared_from_this<HedgedCall> {
   std::string last_error_ = "no peer was asked";
 };
 
-PeerClient::PeerClient(const TlsContextPointer& tls) : query_client_(loop_, tls), bulk_client_(loop_, tls) {}
+PeerClient::PeerClient(const TlsContextPointer& tls) : client_(loop_, tls) {}
 
-void PeerClient::request_digests(std::shared_ptr<const proto::WitnessRequest> request, Duration timeout,
+void PeerClient::request_digests(EventLoop& loop, RpcClient& client,
+                                 std::shared_ptr<const proto::WitnessRequest> request, Duration timeout,
                                  Callback<void(Result<WitnessReply>)> on_result) {
-  loop_.post([call = std::make_shared<HedgedCall>(*this, std::move(request), timeout, std::move(on_result))] {
-    call->start_attempt();
-  });
+  loop.dispatch([call = std::make_shared<HedgedCall>(selector_, loop, client, std::move(request), timeout,
+                                                     std::move(on_result))] { call->start_attempt(); });
 }
 
 void PeerClient::send_drift_notice(const std::string& address, SpaceId space) {
   proto::DriftNotice notice;
   notice.set_space(to_underlying(space));
-  query_client_.send(address, notice);
+  client_.send(address, notice);
   selector_.penalize(address);
 }
 
@@ -127,8 +133,8 @@ Result<std::vector<uint64_t>> PeerClient::fetch_digests(SpaceId space, TextSpan 
   request.set_is_background(true);
   set_request_texts(request, texts);
   return try_peers<std::vector<uint64_t>>(excluded, [&](const std::string& address) {
-    return read_digests(
-        request, bulk_client_.call_blocking<proto::WitnessResponse>(address, request, kBlockingTimeout));
+    return read_digests(request,
+                        client_.call_blocking<proto::WitnessResponse>(address, request, kBlockingTimeout));
   });
 }
 
@@ -136,7 +142,7 @@ Result<std::vector<Code>> PeerClient::fetch_arbitration(const proto::Arbitration
                                                         std::span<const std::string> excluded) {
   return try_peers<std::vector<Code>>(excluded, [&](const std::string& address) -> Result<std::vector<Code>> {
     const auto response =
-        bulk_client_.call_blocking<proto::ArbitrationResponse>(address, request, kBlockingTimeout);
+        client_.call_blocking<proto::ArbitrationResponse>(address, request, kBlockingTimeout);
     DRIFTLESS_RETURN_IF_ERROR(response);
     std::vector<Code> codes(request.texts_size());
     if (response->codes().size() != codes.size() * sizeof(Code)) {
@@ -160,8 +166,7 @@ Result<ModelBundlePointer> PeerClient::download_bundle(const std::string& addres
   std::string bytes;
   for (uint64_t total_size = 1; bytes.size() < total_size;) {
     request.set_offset(bytes.size());
-    const auto chunk =
-        bulk_client_.call_blocking<proto::BundleChunkResponse>(address, request, kBlockingTimeout);
+    const auto chunk = client_.call_blocking<proto::BundleChunkResponse>(address, request, kBlockingTimeout);
     DRIFTLESS_RETURN_IF_ERROR(chunk);
     total_size = chunk->total_size();
     if (total_size > kMaxBundleBytes || chunk->data().empty()) {

@@ -27,8 +27,9 @@ class PeerClient {
 
   void set_peers(std::vector<std::string> addresses) { selector_.set_peers(std::move(addresses)); }
 
-  // Asks a further peer whenever one fails or is slow. on_result runs once, on this object's thread.
-  void request_digests(std::shared_ptr<const proto::WitnessRequest> request, Duration timeout,
+  // Asks a further peer whenever one fails or is slow. on_result runs once, on the loop of `client`.
+  void request_digests(EventLoop& loop, RpcClient& client,
+                       std::shared_ptr<const proto::WitnessRequest> request, Duration timeout,
                        Callback<void(Result<WitnessReply>)> on_result);
 
   // Tells a witness that it lost an arbitration.
@@ -54,8 +55,7 @@ class PeerClient {
   Result<ModelBundlePointer> download_bundle(const std::string& address, const std::string& bundle_digest);
 
   EventLoop loop_{"drift-peers"};
-  RpcClient query_client_;
-  RpcClient bulk_client_;
+  RpcClient client_;
   PeerSelector selector_;
   std::atomic<bool> is_cancelled_ = false;
 };

@@ -105,8 +105,8 @@ void SearchBatcher::confirm_codes(const std::shared_ptr<Batch>& batch) {
   }
   const TimePoint start_time = Clock::now();
   context_.drift.confirm_codes(
-      batch->searches.front().space, std::move(texts), codes, batch->get_deadline() - start_time,
-      [this, batch, start_time](Status status) {
+      context_.cluster_loop, context_.read_client, batch->searches.front().space, std::move(texts), codes,
+      batch->get_deadline() - start_time, [this, batch, start_time](Status status) {
         context_.cluster_loop.dispatch([batch, start_time, status = std::move(status)] {
           observe_stage(SearchStage::kConfirm, start_time);
           batch->confirmation = status;

@@ -20,9 +20,12 @@ class DriftServiceTest : public testing::Test {
     expected_codes = compute_verified_codes(Embedder(get_default_model()), kTexts).value();
   }
 
+  void TearDown() override { first.get_loop().stop(); }
+
   Status confirm_codes(std::span<const Code> codes) {
     std::promise<Status> promise;
-    first.get_drift().confirm_codes(space, {kTexts.begin(), kTexts.end()}, codes, std::chrono::seconds(30),
+    first.get_drift().confirm_codes(first.get_loop(), client, space, {kTexts.begin(), kTexts.end()}, codes,
+                                    std::chrono::seconds(30),
                                     [&](Status status) { promise.set_value(std::move(status)); });
     return promise.get_future().get();
   }
@@ -38,6 +41,7 @@ class DriftServiceTest : public testing::Test {
   std::vector<Code> expected_codes;
   TestProcess first;
   TestProcess second;
+  RpcClient client{first.get_loop()};
 };
 
 TEST_F(DriftServiceTest, refuses_a_space_that_is_not_loaded) {
