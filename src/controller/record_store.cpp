@@ -1,5 +1,6 @@
 #include "controller/record_store.h"
 
+#include "common/elapsed_time.h"
 #include "common/metrics.h"
 #include "controller/record_format.h"
 
@@ -40,7 +41,7 @@ Status RecordStore::commit(const Decision& decision) {
   const auto revision = etcd_.commit(transaction);
   get_latency_histogram("controller_transaction_seconds", "Duration of etcd transactions",
                         {{"outcome", revision ? "committed" : "failed"}})
-      .Observe(std::chrono::duration<double>(Clock::now() - start_time).count());
+      .Observe(get_elapsed_seconds(start_time));
   DRIFTLESS_RETURN_IF_ERROR(revision);
   last_revision_ = *revision;
   for (const EtcdTransaction::Write& write : transaction.writes) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/elapsed_time.h"
 #include "common/metrics.h"
 
 namespace driftless {
@@ -31,7 +32,7 @@ void LogWriter::commit_group() {
   }
   const TimePoint start = Clock::now();
   has_failed_ = !database_.sync();
-  sync_latency.Observe(std::chrono::duration<double>(Clock::now() - start).count());
+  sync_latency.Observe(get_elapsed_seconds(start));
   if (has_failed_) {
     return;
   }

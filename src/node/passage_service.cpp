@@ -2,6 +2,7 @@
 
 #include <google/protobuf/io/coded_stream.h>
 
+#include "common/elapsed_time.h"
 #include "common/metrics.h"
 #include "rpc/frame.h"
 
@@ -93,7 +94,7 @@ void PassageService::submit_read(Responder<Response> respond, Callback<Result<Re
   }
   read_pool_.submit([start = Clock::now(), respond = std::move(respond), read = std::move(read)]() mutable {
     respond(read());
-    latency.Observe(std::chrono::duration<double>(Clock::now() - start).count());
+    latency.Observe(get_elapsed_seconds(start));
   });
 }
 

@@ -5,6 +5,7 @@
 
 #include <limits>
 
+#include "common/elapsed_time.h"
 #include "common/metrics.h"
 #include "node/random_id.h"
 #include "replication/configuration.h"
@@ -216,8 +217,7 @@ void ReplicaDriver::finish_reads(FenceId last_fence, const Result<ReplicaDataPoi
   if (waiting_reads_.empty() || waiting_reads_.front().fence > last_fence) {
     return;
   }
-  fence_latency.Observe(
-      std::chrono::duration<double>(Clock::now() - waiting_reads_.front().start_time).count());
+  fence_latency.Observe(get_elapsed_seconds(waiting_reads_.front().start_time));
   has_last_fence_failed_ = !outcome;
   while (!waiting_reads_.empty() && waiting_reads_.front().fence <= last_fence) {
     FenceCallback on_fenced = std::move(waiting_reads_.front().on_fenced);

@@ -1,6 +1,7 @@
 // The parts of ReplicaDriver that run on worker threads. A failed action never completes: the node restarts.
 #include <spdlog/spdlog.h>
 
+#include "common/elapsed_time.h"
 #include "common/metrics.h"
 #include "node/replica_driver.h"
 
@@ -101,7 +102,7 @@ void ReplicaDriver::store_entries(LogSlice slice) {
     }
     Result<std::vector<AppliedEntry>> applied = data->store->apply(entries);
     DRIFTLESS_RETURN_IF_ERROR(applied);
-    latency.Observe(std::chrono::duration<double>(Clock::now() - start).count());
+    latency.Observe(get_elapsed_seconds(start));
     return [this, batch = StoredBatch{std::move(slice), std::move(*applied)}]() mutable {
       stored_batch_ = std::move(batch);
       index_stored_batch();
@@ -122,7 +123,7 @@ void ReplicaDriver::index_stored_batch() {
         get_latency_histogram("node_index_seconds", "Time to embed and index one batch of log entries");
     const TimePoint start = Clock::now();
     data->vectors->apply(batch.entries);
-    latency.Observe(std::chrono::duration<double>(Clock::now() - start).count());
+    latency.Observe(get_elapsed_seconds(start));
     for (AppliedEntry& entry : batch.entries) {
       entry.changes.clear();  // Frees the texts on this thread, and not on the loop's.
     }

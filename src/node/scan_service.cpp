@@ -1,5 +1,6 @@
 #include "node/scan_service.h"
 
+#include "common/elapsed_time.h"
 #include "common/metrics.h"
 #include "node/scan_messages.h"
 
@@ -143,7 +144,7 @@ class ScanOperation : public std::enable_shared_from_this<ScanOperation> {
     encode_scan_hits(queries_, hits, response_);
     respond_(std::move(response_));
     query_counter.Increment(static_cast<double>(hits.size()));
-    latency.Observe(std::chrono::duration<double>(Clock::now() - start_time_).count());
+    latency.Observe(get_elapsed_seconds(start_time_));
   }
 
   ScanEngine& engine_;

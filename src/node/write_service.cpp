@@ -1,5 +1,6 @@
 #include "node/write_service.h"
 
+#include "common/elapsed_time.h"
 #include "common/metrics.h"
 
 namespace driftless {
@@ -68,7 +69,7 @@ void WriteService::handle_write(proto::WriteRequest request, Responder<proto::Wr
                      respond = std::move(respond)](Result<std::vector<Version>> outcome) mutable {
     pending_bytes_ -= size_bytes;
     pending_bytes_by_shard_[shard] -= size_bytes;
-    latency.Observe(std::chrono::duration<double>(Clock::now() - start).count());
+    latency.Observe(get_elapsed_seconds(start));
     respond(outcome.map([](const std::vector<Version>& versions) {
       mutation_counter.Increment(static_cast<double>(versions.size()));
       proto::WriteResponse response;
