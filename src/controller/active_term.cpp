@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/metrics.h"
+#include "common/random_id.h"
 #include "common/thread_pool.h"
 #include "controller/controller_metrics.h"
 #include "controller/state_report.h"
@@ -80,7 +81,7 @@ Status ActiveTerm::load_records() {
                cluster.shard_count(), cluster.replica_count(),
                format_space_id(SpaceId{cluster.spaces().active().space()}));
   const std::lock_guard lock(mutex_);
-  coordinator_.emplace(options_.coordinator, hash_bytes(generate_random_bytes(16)) | 1, *records);
+  coordinator_.emplace(options_.coordinator, generate_random_id(), *records);
   has_loaded_records_ = true;
   get_counter("controller_terms_total", "Terms that this controller has begun").Increment();
   return {};

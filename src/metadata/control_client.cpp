@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "common/json.h"
+#include "common/random_id.h"
 #include "metadata/cluster_identity.h"
 #include "metadata/cluster_state.h"
 #include "metadata/report_encoder.h"
@@ -222,7 +223,7 @@ class ControlClient::State {
   }
 
   ControlClientOptions options_;
-  const uint64_t incarnation_ = hash_bytes(generate_random_bytes(16));
+  const uint64_t incarnation_ = generate_random_id();
   std::atomic<bool> is_connected_ = false;
   std::atomic<bool> is_heartbeat_requested_ = false;
   std::atomic<uint64_t> round_ = 0;

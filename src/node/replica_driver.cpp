@@ -7,7 +7,7 @@
 
 #include "common/elapsed_time.h"
 #include "common/metrics.h"
-#include "node/random_id.h"
+#include "common/random_id.h"
 #include "replication/configuration.h"
 
 namespace driftless {

@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/metrics.h"
-#include "node/random_id.h"
+#include "common/random_id.h"
 
 namespace driftless {
 namespace {
