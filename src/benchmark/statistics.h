@@ -13,7 +13,6 @@ class RequestStatistics {
  public:
   void add_request(const RequestRecord& record);
 
-  uint64_t get_request_count() const { return request_count_; }
   uint64_t get_count(Outcome outcome) const { return counts_[to_underlying(outcome)]; }
   // Returns 1 without requests.
   double get_full_share() const;

@@ -11,6 +11,8 @@
 namespace driftless {
 namespace {
 
+constexpr auto kClusterCheckInterval = std::chrono::milliseconds(50);
+
 // Tells whether rows have lately been written in bulk, with no search among the writes.
 class LoadDetector {
  public:
@@ -91,6 +93,11 @@ struct ShardIndex::State {
   // A flipped bit in a sketch could hide a row. Checks the next cluster, and drops a damaged layout and the
   // later ones, so that their rows are scanned until they have a new one. Returns true if it dropped any.
   bool drop_next_cluster_if_damaged() {
+    const TimePoint now = Clock::now();
+    if (now < next_check_time) {
+      return false;
+    }
+    next_check_time = now + kClusterCheckInterval;
     size_t cluster_index = checked_cluster_count++;
     for (auto layout = layouts.begin(); layout != layouts.end(); ++layout) {
       if (cluster_index >= (*layout)->clusters.size()) {
@@ -119,6 +126,7 @@ struct ShardIndex::State {
   std::vector<LayoutPointer> layouts;  // Ordered by position.
   std::shared_ptr<LayoutBuilder> builder;
   size_t checked_cluster_count = 0;
+  TimePoint next_check_time;
   LoadDetector load_detector;
 
   std::mutex snapshot_mutex;

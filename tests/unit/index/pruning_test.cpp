@@ -218,6 +218,7 @@ TEST(LayoutTest, is_rebuilt_after_a_bit_flips_in_a_sketch) {
   }
   const auto get_layout_after_maintenance = [&] {
     for (int poll = 0; poll < 5; ++poll) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(60));  // Each poll checks one cluster.
       mirrored.finish_maintenance();
     }
     return mirrored.index.get_snapshot()->get_layouts().at(0).layout;
