@@ -1,0 +1,152 @@
+"""Runs the audit: PYTHONPATH=tests /usr/bin/python3 -m audit --output-directory DIR --seed 1 --duration-s 300"""
+
+import argparse
+import collections
+import functools
+import gc
+import gzip
+import json
+import multiprocessing
+import os
+import random
+import sys
+import time
+from pathlib import Path
+
+from .administrator import Administrator
+from .checker import Checker
+from .dataset import fit_models, generate_texts
+from .workload import Settings, open_worker, run_client_process, run_final_process
+
+CLIENT_PROCESS_COUNT = 4
+
+
+def parse_arguments():
+    parser = argparse.ArgumentParser(prog="audit", description=__doc__)
+    parser.add_argument(
+        "--output-directory", type=Path, required=True, help="a new directory for records and logs"
+    )
+    parser.add_argument("--seed", type=int, default=1, help="fixes the random choices, not the timing")
+    parser.add_argument("--duration-s", type=float, default=300)
+    parser.add_argument("--binary", default=os.environ.get("DRIFTLESS_BINARY", "build/driftless"))
+    parser.add_argument(
+        "--gateways",
+        nargs="+",
+        metavar="NAME=URL",
+        help="audit this empty cluster, which has fault injection enabled. The audit injects only drift and "
+        "upgrades: start your own faults when it prints 'load started', and undo them within --duration-s.",
+    )
+    return parser.parse_args()
+
+
+def start_processes(function, settings, argument):
+    processes = [
+        multiprocessing.Process(target=function, args=(settings, index, argument), daemon=True)
+        for index in range(CLIENT_PROCESS_COUNT)
+    ]
+    for process in processes:
+        process.start()
+    return processes
+
+
+def join_processes(processes):
+    """Wait for all processes, and return a violation for each that failed."""
+    for process in processes:
+        process.join()
+    return [
+        {"kind": "client_failed", "detail": "see its traceback"} for process in processes if process.exitcode
+    ]
+
+
+def record_history(settings, administrator, run_fault_round, duration_s):
+    """Run the load and the faults, then read everything. Return the violations of liveness."""
+    with open_worker(settings, "load") as worker:
+        worker.load_passages()
+    stop_event = multiprocessing.Event()
+    processes = start_processes(run_client_process, settings, stop_event)
+    try:
+        administrator.check_jitter()
+        print("load started", flush=True)
+        deadline = time.monotonic() + duration_s
+        while time.monotonic() < deadline:
+            run_fault_round()
+        state = administrator.wait_until_healthy(is_upgrade_allowed=False)
+        administrator.log_event("final_state", state)
+        if administrator.fault_counts["drift"] and not state["drift_alarm_count"]:
+            raise AssertionError("drift_alarm_count is 0 after drifts")
+    except (AssertionError, TimeoutError) as error:
+        print(error, flush=True)
+        stop_event.set()
+        return [{"kind": "cluster_failed", "detail": str(error)}, *join_processes(processes)]
+    stop_event.set()
+    violations = join_processes(processes)
+    return violations + join_processes(start_processes(run_final_process, settings, CLIENT_PROCESS_COUNT))
+
+
+def check_history(directory, codes, shard_count):
+    gc.disable()  # The records hold millions of objects and no cycles.
+    records = []
+    for path in directory.glob("*.record.gz"):
+        with gzip.open(path, "rt") as lines:
+            records.extend(map(json.loads, lines))
+    checker = Checker(codes, shard_count)
+    return checker.check_records(records), checker.counts
+
+
+def main():
+    arguments = parse_arguments()
+    if not arguments.gateways:
+        # A deployed cluster is audited without tests/support.
+        from support.network import ISOLATION_PREFIX
+
+        from .deployment import Deployment, FaultInjector, list_names
+
+        if "DRIFTLESS_AUDIT_ISOLATED" not in os.environ:
+            os.environ["DRIFTLESS_AUDIT_ISOLATED"] = "1"
+            os.execvp(ISOLATION_PREFIX[0], [*ISOLATION_PREFIX, sys.executable, "-m", "audit", *sys.argv[1:]])
+    directory = arguments.output_directory.resolve()
+    directory.mkdir(parents=True)
+    generator = random.Random(arguments.seed)
+    texts = generate_texts(arguments.seed)
+    model_paths, codes = fit_models(arguments.binary, texts, directory)
+    if arguments.gateways:
+        gateways = dict(gateway.split("=", 1) for gateway in arguments.gateways)
+    else:
+        deployment = Deployment(arguments.binary, directory)
+        gateways = dict(zip(list_names("gateway"), deployment.urls, strict=True))
+    urls = list(gateways.values())
+
+    with open(directory / "faults.jsonl", "w") as log_file:
+        administrator = Administrator(
+            urls, list(gateways), random.Random(generator.random()), model_paths, log_file
+        )
+        if arguments.gateways:
+            run_fault_round = functools.partial(administrator.run_api_faults, 15)
+        else:
+            run_fault_round = FaultInjector(deployment, administrator, generator).run_round
+        administrator.prepare_cluster()
+        settings = Settings(
+            urls, administrator.secrets, texts, administrator.shard_count, arguments.seed, directory
+        )
+        (directory / "secrets.json").write_text(json.dumps(administrator.secrets))
+        violations = record_history(settings, administrator, run_fault_round, arguments.duration_s)
+    if not arguments.gateways and not violations:
+        deployment.kill_processes(deployment.names)
+
+    history_violations, counts = check_history(directory, codes, administrator.shard_count)
+    violations += history_violations
+    (directory / "violations.jsonl").write_text(
+        "".join(json.dumps(violation) + "\n" for violation in violations)
+    )
+    summary = {
+        "counts": dict(sorted(counts.items())),
+        "faults": administrator.fault_counts,
+        "violations": collections.Counter(violation["kind"] for violation in violations),
+    }
+    (directory / "summary.json").write_text(json.dumps(summary, indent=2))
+    print(json.dumps(summary))
+    return 1 if violations else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

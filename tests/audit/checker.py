@@ -1,0 +1,193 @@
+"""Checks the records of writes, gets and exports, and passes the searches to SearchChecker."""
+
+import collections
+import json
+from math import inf
+
+from .client import CONNECTION_LOST, NOT_SENT
+from .dataset import METADATA, build_metadata, compute_shard, is_inside_wall
+from .recorder import is_unapplied
+from .search_checker import SearchChecker
+from .visibility import Write, bound_visibility
+
+FAILURE_STATUSES = {NOT_SENT, CONNECTION_LOST, 429, 500, 503}
+
+
+def list_passages(record):
+    """Return the passages in the successful reply of record."""
+    if record["operation"] == "search":
+        return record["reply"]["hits"]
+    return [record["passage"]] if record["operation"] == "get" else record.get("passages", [])
+
+
+class Checker:
+    """codes maps each space ID to the codes of the texts. `violations` lists {kind, detail, record}."""
+
+    def __init__(self, codes, shard_count):
+        self.violations = []
+        self.counts = collections.Counter()
+        self._codes = codes
+        self._shard_count = shard_count
+        self._writes = {}
+        self._writes_by_id = {}
+
+    def check_records(self, records):
+        """Check a list of records in any order, and return the violations."""
+        for record in records:
+            self._check_status(record)
+            if record["operation"] == "write":
+                self._add_attempt(record)
+        for write in self._writes.values():
+            initial_state = Write("initial", write.id, version=-1, visible_from=-inf, applied_by=-inf)
+            self._writes_by_id.setdefault(write.id, [initial_state]).append(write)
+        reads = [
+            record for record in records if record["operation"] != "write" and record["status"] in (200, 404)
+        ]
+        reads = [record for record in reads if record["status"] == 404 or self._add_observations(record)]
+        self._bound_all_writes()
+        absent_gets = [record for record in reads if record["operation"] == "get" and record["status"] == 404]
+        for record in absent_gets:
+            # A 404 that only one write explains proves that this write had been applied.
+            if len(candidates := self._list_absent_states(record["id"], record)) == 1:
+                candidates[0].applied_by = min(candidates[0].applied_by, record["end"])
+        self._bound_all_writes()
+        self._check_write_order()
+        for record in absent_gets:
+            self._check_absence("lost_write", record["id"], record)
+        answers = [record for record in reads if record["status"] == 200]
+        for record in answers:
+            self._check_read(record)
+        states = [write for writes in self._writes_by_id.values() for write in writes]
+        searches = [record for record in answers if record["operation"] == "search"]
+        SearchChecker(states, self._codes, self._shard_count, self._report).check_searches(searches)
+        self.counts["gets checked"] += len(absent_gets)
+        self.counts["partial searches checked"] = sum(record["reply"]["partial"] for record in searches)
+        self.counts["writes applied"] = sum(write.applied_by < inf for write in self._writes.values())
+        self.counts["writes rejected"] = sum(write.visible_from == inf for write in self._writes.values())
+        self.counts["writes unknown"] = (
+            len(self._writes) - self.counts["writes applied"] - self.counts["writes rejected"]
+        )
+        return self.violations
+
+    def _report(self, kind, detail, record=None):
+        self.violations.append({"kind": kind, "detail": detail, "record": record})
+
+    def _check_status(self, record):
+        operation, status = record["operation"], record["status"]
+        self.counts["operations"] += 1
+        self.counts[f"{operation} status {status}"] += 1
+        if record["key"] in ("revoked", "anonymous"):
+            expected_statuses = {401}
+        elif operation == "write":
+            expected_statuses = {200, 403} if record["key"] == "walled" else {200}
+        elif operation == "get":
+            expected_statuses = {200, 404}
+        else:
+            expected_statuses = {200, 409} if record.get("after") else {200}
+        if status not in expected_statuses | FAILURE_STATUSES:
+            self._report("unexpected_status", f"expected one of {expected_statuses}", record)
+        if status == 429 and record["retry_after"] is None:
+            self._report("malformed_reply", "429 without Retry-After", record)
+        if status >= 400 and not {"code", "message"} <= json.loads(record["error"]).get("error", {}).keys():
+            self._report("malformed_reply", "error without code and message", record)
+
+    def _add_attempt(self, record):
+        reply = record["reply"]
+        if "acknowledged" in reply and reply["acknowledged"] != record["statuses"].count(200):
+            self._report("malformed_reply", "a line is neither acknowledged nor listed in errors", record)
+        previous_lines = {}
+        for line, status in zip(record["lines"], record["statuses"], strict=True):
+            write = self._writes.setdefault(
+                line["tag"], Write(line["tag"], line["id"], line["text"], line["metadata"])
+            )
+            if line.get("must_reject"):
+                if status == 200:
+                    self._report("forbidden_write_acknowledged", line["tag"], record)
+                continue
+            if status != 200 and status not in FAILURE_STATUSES:
+                self._report("unexpected_status", f"valid line {line['tag']} has status {status}", record)
+            if write.id in previous_lines:
+                previous_lines[write.id].next_line = write
+            previous_lines[write.id] = write
+            if not is_unapplied(status):
+                write.visible_from = min(write.visible_from, record["start"])
+            if status == 200:
+                write.applied_by = min(write.applied_by, record["end"])
+                self._set_version(write, reply.get("version"), record)
+
+    def _set_version(self, write, version, record):
+        if write.version is None:
+            write.version = version
+        elif version not in (None, write.version):
+            self._report("write_applied_twice", f"{write} also has version {version}", record)
+
+    def _add_observations(self, record):
+        """Match each passage of record to its write. Return False if one has no valid write."""
+        for passage in list_passages(record):
+            write = self._writes.get(passage["metadata"].get("tag"))
+            content = (passage["id"], passage["text"], passage["metadata"])
+            if write is None or content != (write.id, write.text, build_metadata(write.metadata, write.tag)):
+                self._report("unwritten_content", f"{passage} differs from {write}", record)
+                return False
+            if write.visible_from > record["end"]:
+                self._report("rejected_or_future_write_seen", str(write), record)
+                return False
+            if record["key"] == "walled" and (
+                passage["version"] is not None or not is_inside_wall(passage["metadata"])
+            ):
+                self._report("wall_breached", str(passage), record)
+            if record["key"] == "admin" and record["operation"] != "export" and passage["version"] is None:
+                self._report("malformed_reply", f"{passage} has no version", record)
+            write.applied_by = min(write.applied_by, record["end"])
+            self._set_version(write, passage.get("version"), record)
+        return True
+
+    def _bound_all_writes(self):
+        for writes in self._writes_by_id.values():
+            bound_visibility(writes)
+
+    def _check_write_order(self):
+        for writes in self._writes_by_id.values():
+            versions = [write.version for write in writes if write.version is not None]
+            if len(set(versions)) != len(versions):
+                self._report("duplicate_version", f"ID {writes[0].id!r}")
+            for write in writes:
+                if write.applied_by < write.visible_from:
+                    self._report("version_order", f"{write} has a lower version than an earlier write")
+                later = write.next_line
+                if later and None not in (write.version, later.version) and later.version < write.version:
+                    self._report("version_order", f"{write} was applied after a later line")
+
+    def _list_absent_states(self, passage_id, record):
+        """Return the writes that could make passage_id absent for the API key of record."""
+        is_walled = record["key"] == "walled"
+        start, end = record["start"], record["end"]
+        return [
+            write
+            for write in self._writes_by_id[passage_id]
+            if write.visible_until >= start
+            and write.visible_from <= end
+            and (write.text is None or is_walled and not is_inside_wall(METADATA[write.metadata]))
+        ]
+
+    def _check_absence(self, kind, passage_id, record):
+        if not self._list_absent_states(passage_id, record):
+            states = [write for write in self._writes_by_id[passage_id] if write.is_visible_during(record)]
+            self._report(kind, f"ID {passage_id!r} is absent, expected one of {states}", record)
+
+    def _check_read(self, record):
+        operation = record["operation"]
+        self.counts[{"get": "gets", "search": "searches", "export": "exports"}[operation] + " checked"] += 1
+        for passage in list_passages(record):
+            write = self._writes[passage["metadata"]["tag"]]
+            if not write.is_visible_during(record):
+                self._report(f"stale_{operation}", str(write), record)
+        if operation == "get":
+            passage = record["passage"]
+            expected = (record["id"], compute_shard(record["id"], self._shard_count), True)
+            if (passage["id"], passage["shard"], passage["space"] in self._codes) != expected:
+                self._report("malformed_reply", "wrong id, shard or space", record)
+        elif operation == "export":
+            for passage_id in self._writes_by_id.keys() - {passage["id"] for passage in record["passages"]}:
+                if compute_shard(passage_id, self._shard_count) == record["shard"]:
+                    self._check_absence("missing_from_export", passage_id, record)

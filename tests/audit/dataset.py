@@ -1,0 +1,112 @@
+"""The fixed IDs, texts, metadata and filters of an audit, and the codes that `model embed` gives the texts."""
+
+import json
+import random
+import subprocess
+
+import numpy as np
+import xxhash
+
+TEXT_COUNT = 4000
+ID_COUNT = 20000
+RARE_WORDS = ["estoppel", "novation", "usufruct"]
+ID_PREFIXES = ["doc-", "Doc/", "a b?%#", "é", "\uff5e", "\U0001f4c4"]
+METADATA = [
+    {"type": type_name, "client": client, "amount": amount, "offices": offices}
+    for type_name in ("license", "lease", "loan")
+    for client in ("acme", "globex", "initech")
+    for amount in (7, 1000, 4999.5, 5000)
+    for offices in (["paris"], ["rome", "oslo"])
+]
+# Each entry is a filter and a predicate with the same meaning.
+FILTERS = [
+    (None, lambda metadata: True),
+    ({"type": "lease"}, lambda metadata: metadata["type"] == "lease"),
+    ({"type": ["license", "loan"]}, lambda metadata: metadata["type"] != "lease"),
+    ({"client": {"none_of": ["globex"]}}, lambda metadata: metadata["client"] != "globex"),
+    ({"amount": {"gte": 1000, "lt": 5000}}, lambda metadata: 1000 <= metadata["amount"] < 5000),
+    (
+        {"amount": "7", "offices": "oslo", "client": "initech"},
+        lambda metadata: (
+            (metadata["amount"], metadata["offices"][0], metadata["client"]) == (7, "rome", "initech")
+        ),
+    ),
+    ({"type": "absent"}, lambda metadata: False),
+]
+WALL = {"allow": {"type": ["license", "lease"]}, "deny": {"client": "acme"}}
+
+
+def is_inside_wall(metadata):
+    return metadata["type"] != "loan" and metadata["client"] != "acme"
+
+
+def build_metadata(metadata_index, tag):
+    """Return the metadata of a put. The unique tag identifies the write in every later reply."""
+    return {**METADATA[metadata_index], "tag": tag}
+
+
+def compute_shard(passage_id, shard_count):
+    """Return the jump consistent hash of the XXH3-64 of passage_id."""
+    key = xxhash.xxh3_64_intdigest(passage_id.encode())
+    shard, next_shard = -1, 0
+    while next_shard < shard_count:
+        shard = next_shard
+        key = (key * 2862933555777941757 + 1) % 2**64
+        next_shard = int((shard + 1) * (2**31 / ((key >> 33) + 1)))
+    return shard
+
+
+def generate_ids():
+    return [f"{ID_PREFIXES[index % len(ID_PREFIXES)]}{index}" for index in range(ID_COUNT)]
+
+
+def generate_texts(seed):
+    """Return TEXT_COUNT distinct texts, with the case, punctuation and Unicode forms that drifts affect."""
+    generator = random.Random(seed)
+    syllables = [
+        "ter",
+        "mi",
+        "na",
+        "Li",
+        "cen",
+        "se",
+        "PAR",
+        "ty",
+        "ré",
+        "e\u0301",
+        "ß",
+        "ﬁ",
+        "合同",
+        "-",
+        "'s",
+        "30",
+    ]
+    words = [
+        "".join(generator.choices(syllables, k=generator.randint(1, 4))) for _ in range(1500)
+    ] + RARE_WORDS
+    topics = [generator.sample(words, 60) + RARE_WORDS[: index % 4] for index in range(100)]
+    return [
+        " ".join(generator.choices(generator.choice(topics), k=generator.randint(4, 30))) + f" §{index}."
+        for index in range(TEXT_COUNT)
+    ]
+
+
+def fit_models(binary, texts, directory):
+    """Fit two models on texts. Return their bundle paths and the texts' codes, both by space ID."""
+    text_path = directory / "texts.jsonl"
+    text_path.write_text(
+        "".join(json.dumps({"id": index, "text": text}) + "\n" for index, text in enumerate(texts))
+    )
+    model_paths, codes = {}, {}
+    for seed in (1, 2):
+        model_path, code_path = directory / f"{seed}.model", directory / f"{seed}.codes"
+        subprocess.check_output(
+            [binary, "model", "fit", text_path, "--output", model_path, "--seed", str(seed)]
+        )
+        subprocess.check_output(
+            [binary, "model", "embed", "--model", model_path, text_path, "--output", code_path]
+        )
+        space = json.loads(subprocess.check_output([binary, "model", "inspect", model_path]))["space"]
+        model_paths[space] = model_path
+        codes[space] = np.fromfile(code_path, np.int8).reshape(len(texts), 128)
+    return model_paths, codes

@@ -1,0 +1,135 @@
+"""Checks that each answer is the exact top k of states that the IDs can have had during its search."""
+
+import numpy as np
+
+from .dataset import FILTERS, METADATA, compute_shard, is_inside_wall
+
+EXCLUSION_REASONS = {"unverified", "drifted", "repairing", "overloaded", "unreachable"}
+BATCH_SIZE = 200
+STATE_TYPE = [
+    ("id", "i8"),
+    ("shard", "i8"),
+    ("text", "i8"),
+    ("metadata", "i8"),
+    ("from", "f8"),
+    ("until", "f8"),
+]
+
+
+def compute_distances(codes):
+    """Return the squared Euclidean distance of each pair of codes. float64 holds these integers exactly."""
+    vectors = codes.astype(np.float64)
+    norms = (vectors * vectors).sum(axis=1)
+    return (norms[:, None] + norms[None, :] - 2 * vectors @ vectors.T).astype(np.int32)
+
+
+class SearchChecker:
+    """writes have their final visibility bounds. report(kind, detail, record) receives each violation."""
+
+    def __init__(self, writes, codes, shard_count, report):
+        self._ids = sorted({write.id for write in writes}, key=str.encode)
+        self._id_ranks = {passage_id: rank for rank, passage_id in enumerate(self._ids)}
+        self._shards = {passage_id: compute_shard(passage_id, shard_count) for passage_id in self._ids}
+        self._shard_count = shard_count
+        self._report = report
+        self._distances = {space: compute_distances(space_codes) for space, space_codes in codes.items()}
+        self._filter_masks = np.array(
+            [[predicate(metadata) for metadata in METADATA] for _, predicate in FILTERS]
+        )
+        self._wall_mask = np.array([is_inside_wall(metadata) for metadata in METADATA])
+        rows = [
+            (self._id_ranks[write.id], self._shards[write.id], -1 if write.text is None else write.text)
+            + (write.metadata, write.visible_from, write.visible_until)
+            for write in writes
+        ]
+        self._states = np.array(rows, dtype=STATE_TYPE)
+
+    def check_searches(self, records):
+        records = sorted(records, key=lambda record: record["start"])
+        for offset in range(0, len(records), BATCH_SIZE):
+            batch = records[offset : offset + BATCH_SIZE]
+            last_end = max(record["end"] for record in batch)
+            states = self._states[
+                (self._states["from"] <= last_end) & (self._states["until"] >= batch[0]["start"])
+            ]
+            columns = {name: np.ascontiguousarray(states[name]) for name, _ in STATE_TYPE}
+            for record in batch:
+                violation = self._check_shard_report(record) or self._check_hits(record)
+                violation = violation or self._check_completeness(record, columns)
+                if violation:
+                    self._report(*violation, record)
+
+    def _compute_position(self, hit):
+        """Return an integer that orders hits by distance, then by ID as UTF-8 bytes."""
+        return hit["distance"] * len(self._ids) + self._id_ranks[hit["id"]]
+
+    def _check_shard_report(self, record):
+        reply = record["reply"]
+        shards = reply["shards"]
+        excluded = {entry["shard"] for entry in shards["excluded"]}
+        if (
+            shards["total"] != self._shard_count
+            or shards["searched"] + len(excluded) != self._shard_count
+            or reply["partial"] != bool(excluded)
+            or not {entry["reason"] for entry in shards["excluded"]} <= EXCLUSION_REASONS
+            or (excluded and not record["options"].get("allow_partial", True))
+        ):
+            return "invalid_shard_report", str(shards)
+        if any(self._shards[hit["id"]] in excluded for hit in reply["hits"]):
+            return "hit_from_excluded_shard", str(shards)
+        return None
+
+    def _check_hits(self, record):
+        reply, after = record["reply"], record["after"]
+        hits = reply["hits"]
+        if reply["space"] not in self._distances or (after and after["space"] != reply["space"]):
+            return "wrong_space", reply["space"]
+        for hit in hits:
+            distance = int(self._distances[reply["space"]][record["query"], hit["text"]])
+            if hit["distance"] != distance or abs(hit["score"] - (1 - distance / (2 * 127**2))) > 1e-4:
+                return "wrong_distance", f"{hit}, expected distance {distance}"
+            if not FILTERS[record["filter"]][1](hit["metadata"]):
+                return "hit_outside_filter", str(hit)
+        positions = [self._compute_position(hit) for hit in ([after] if after else []) + hits]
+        if positions != sorted(set(positions)):
+            return "invalid_hit_list", "hits are out of order, or not after the cursor"
+        for field in ("id", "text") if record["options"].get("collapse") else ("id",):
+            if len({hit[field] for hit in hits}) != len(hits):
+                return "invalid_hit_list", f"two hits have the same {field}"
+        if len(hits) > record["k"] or (len(hits) == record["k"]) != (reply["next_cursor"] is not None):
+            return "invalid_hit_list", f"{len(hits)} hits with next_cursor {reply['next_cursor']}"
+        return None
+
+    def _check_completeness(self, record, states):
+        """Find an ID that is not a hit, although each of its possible states belongs in the answer."""
+        reply, id_count = record["reply"], len(self._ids)
+        hits = reply["hits"]
+        is_visible = (states["from"] <= record["end"]) & (states["until"] >= record["start"])
+        state_counts = np.bincount(states["id"][is_visible], minlength=id_count)
+        metadata_mask = self._filter_masks[record["filter"]] & (self._wall_mask | (record["key"] != "walled"))
+        is_eligible = is_visible & (states["text"] >= 0) & metadata_mask[states["metadata"]]
+        for entry in reply["shards"]["excluded"]:
+            is_eligible &= states["shard"] != entry["shard"]
+        distances = self._distances[reply["space"]][record["query"]][states["text"]]
+        if len(hits) == record["k"]:
+            is_eligible &= distances <= hits[-1]["distance"]
+        ids, texts = states["id"][is_eligible], states["text"][is_eligible]
+        positions = distances[is_eligible].astype(np.int64) * id_count + ids
+        is_required = np.ones(len(ids), bool)
+        if len(hits) == record["k"]:
+            is_required &= positions <= self._compute_position(hits[-1])
+        if record["after"]:
+            is_required &= positions > self._compute_position(record["after"])
+        for hit in hits if record["options"].get("collapse") else []:
+            is_copy = texts == hit["text"]
+            is_required &= ~(is_copy & (ids > self._id_ranks[hit["id"]]))
+            copy_ids, copy_state_counts = np.unique(ids[is_copy], return_counts=True)
+            minimum_count = int((copy_state_counts == state_counts[copy_ids]).sum())
+            if not max(minimum_count, 1) <= hit["copy_count"] <= len(copy_ids):
+                return "wrong_copy_count", f"{hit}, expected {minimum_count} to {len(copy_ids)}"
+        required_ids, required_counts = np.unique(ids[is_required], return_counts=True)
+        missing_ids = {
+            self._ids[rank] for rank in required_ids[required_counts == state_counts[required_ids]]
+        }
+        missing_ids -= {hit["id"] for hit in hits}
+        return ("missing_hit", str(sorted(missing_ids)[:10])) if missing_ids else None

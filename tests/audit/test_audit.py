@@ -1,0 +1,130 @@
+"""The audit's checker accepts a correct history, and rejects each doctored copy of it."""
+
+import numpy as np
+import pytest
+
+from .checker import Checker
+from .dataset import build_metadata, compute_shard
+from .workload import HIDDEN_METADATA_INDEX, VISIBLE_METADATA_INDEX
+
+SHARD_COUNT = 2
+# Text t is at distance t² from text 0 in the old space, and 4 t² in the new one.
+CODES = {"old": np.arange(8, dtype=np.int8)[:, None], "new": np.arange(0, 16, 2, dtype=np.int8)[:, None]}
+# A tag is the ID followed by the version. None is a delete.
+TEXTS = {"a1": 1, "b2": 2, "c3": 3, "d4": 3, "e5": 1, "a6": 5, "b7": None, "c8": 0, "d9": 4}
+
+
+def build_line(tag):
+    metadata_index = HIDDEN_METADATA_INDEX if tag == "e5" else VISIBLE_METADATA_INDEX
+    return {"tag": tag, "id": tag[0], "text": TEXTS[tag], "metadata": metadata_index}
+
+
+def build_passage(tag):
+    metadata, distance = build_metadata(build_line(tag)["metadata"], tag), TEXTS[tag] ** 2
+    passage = {"id": tag[0], "text": TEXTS[tag], "metadata": metadata, "version": int(tag[1])}
+    passage.update(distance=distance, score=1 - distance / (2 * 127**2), copy_count=1)
+    return {**passage, "shard": compute_shard(tag[0], SHARD_COUNT), "space": "old"}
+
+
+def build_record(operation, start, status=200, key="admin", **fields):
+    error = {"error": '{"error": {"code": "", "message": ""}}', "retry_after": "1"}
+    return {
+        "operation": operation,
+        "start": start,
+        "end": start + 1,
+        "key": key,
+        "status": status,
+        **error,
+        **fields,
+    }
+
+
+def build_write(start, tag, status=200, version=None):
+    reply = {"version": version or int(tag[1])} if status == 200 else {}
+    return build_record("write", start, status, lines=[build_line(tag)], statuses=[status], reply=reply)
+
+
+def build_get(start, passage_id, tag, key="admin"):
+    return build_record(
+        "get", start, 200 if tag else 404, key, id=passage_id, passage=tag and build_passage(tag)
+    )
+
+
+def build_search(start, tags, request=(), excluded_shards=(), **reply_fields):
+    excluded = [{"shard": shard, "reason": "drifted"} for shard in excluded_shards]
+    shards = {"total": SHARD_COUNT, "searched": SHARD_COUNT - len(excluded), "excluded": excluded}
+    reply = {"hits": [build_passage(tag) for tag in tags.split()], "space": "old", "next_cursor": "cursor"}
+    reply.update({"shards": shards, "partial": bool(excluded), **reply_fields})
+    request = {
+        "query": 0,
+        "k": len(reply["hits"]),
+        "filter": 0,
+        "options": {},
+        "after": None,
+        **dict(request),
+    }
+    return build_record("search", start, **request, reply=reply)
+
+
+def build_history():
+    return [
+        *(build_write(0, tag) for tag in ("a1", "b2", "c3", "d4", "e5")),
+        build_search(2, "a1 e5 b2 c3"),
+        build_write(10, "a6"),
+        build_search(10.5, "a1 e5"),
+        build_search(10.5, "e5 b2"),
+        build_write(12, "b7"),
+        build_write(14, "c8", status=429),
+        build_write(16, "a1"),
+        build_search(20, "e5 c3 d4 a6"),
+        build_search(20, "d4", {"after": {"space": "old", "distance": 9, "id": "c"}}),
+        build_get(20, "b", None),
+        build_get(20, "e", None, key="walled"),
+        build_write(30, "d9", status=503),
+        build_get(32, "d", "d4"),
+        build_get(34, "d", "d9"),
+    ]
+
+
+def check_history(records):
+    return {violation["kind"] for violation in Checker(CODES, SHARD_COUNT).check_records(records)}
+
+
+def test_correct_history_passes():
+    assert check_history(build_history()) == set()
+
+
+@pytest.mark.parametrize(
+    ("expected_kind", "record"),
+    [
+        ("lost_write", build_get(20, "a", None)),
+        ("stale_get", build_get(20, "a", "a1")),
+        ("stale_get", build_get(36, "d", "d4")),
+        ("stale_search", build_search(20, "e5 b2")),
+        ("missing_hit", build_search(20, "e5 d4")),
+        ("missing_hit", build_search(20, "e5 c3 d4", {"k": 4}, next_cursor=None)),
+        ("wrong_distance", build_search(20, "e5", space="new")),
+        ("wrong_space", build_search(20, "e5", space="other")),
+        ("invalid_hit_list", build_search(20, "e5 d4 c3")),
+        ("invalid_shard_report", build_search(20, "e5", excluded_shards=[0], partial=False)),
+        (
+            "hit_from_excluded_shard",
+            build_search(20, "e5", excluded_shards=[compute_shard("e", SHARD_COUNT)]),
+        ),
+        ("hit_outside_filter", build_search(20, "e5", {"filter": 1})),
+        ("wrong_copy_count", build_search(20, "e5 c3", {"options": {"collapse": True}})),
+        ("unwritten_content", {**build_get(20, "c", "c3"), "passage": {**build_passage("c3"), "text": 7}}),
+        ("rejected_or_future_write_seen", build_get(20, "c", "c8")),
+        ("write_applied_twice", build_write(20, "a1", version=99)),
+        ("version_order", build_write(20, "c8", version=2)),
+        ("duplicate_version", build_write(40, "c8", version=3)),
+        ("wall_breached", build_get(20, "e", "e5", key="walled")),
+        ("unexpected_status", build_get(20, "c", "c3", key="revoked")),
+        (
+            "missing_from_export",
+            build_record("export", 20, shard=compute_shard("c", SHARD_COUNT), passages=[]),
+        ),
+    ],
+)
+def test_doctored_history_is_rejected(expected_kind, record):
+    assert expected_kind in check_history([*build_history(), record])
