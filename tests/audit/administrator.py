@@ -112,7 +112,7 @@ class Administrator:
 
     def send_fault(self, kind, method, path, body=None):
         """Send a request that other faults may make fail. Only a success counts as a fault."""
-        response = self._client.send_request(method, path, body)
+        response = self._client.send_request(method, path, body, timeout_s=3)
         detail = [path, body if isinstance(body, dict) else None, response.status, response.body.decode()]
         (self.log_fault if response.status == 200 else self.log_event)(kind, detail)
 
@@ -120,7 +120,7 @@ class Administrator:
         self._require_success("DELETE", f"/v1/drains/{name}")
 
     def get_state(self):
-        response = self._client.send_request("GET", "/v1/cluster")
+        response = self._client.send_request("GET", "/v1/cluster", timeout_s=3)
         return response.parse_json() if response.status == 200 else {}
 
     def wait_until_healthy(self, is_upgrade_allowed=True):

@@ -33,7 +33,7 @@ class Client:
         self._connections = {}
         self._failure_times = {}
 
-    def send_request(self, method, path, body=None, key="admin", headers=(), timeout_s=3.0):
+    def send_request(self, method, path, body=None, key="admin", headers=(), timeout_s=None):
         """Send body, as JSON unless it is bytes, with the secret of the API key named key, if there is one."""
         start = time.monotonic()
         healthy_urls = [url for url in self._urls if self._failure_times.get(url, 0) < start - 2]
@@ -50,7 +50,8 @@ class Client:
                 connection = http.client.HTTPConnection(urllib.parse.urlsplit(url).netloc, timeout=1)
                 connection.connect()
             failure_status = CONNECTION_LOST
-            connection.sock.settimeout(timeout_s)
+            # Short timeouts keep the load up during a fault, and make a retry race with its first attempt.
+            connection.sock.settimeout(timeout_s or self._generator.choice([0.5, 0.5, 1, 4]))
             connection.request(method, path, body, headers)
             reply = connection.getresponse()
             content = reply.read()

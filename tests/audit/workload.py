@@ -14,7 +14,7 @@ from .client import Client
 from .dataset import FILTERS, METADATA, TEXT_COUNT, generate_ids, is_inside_wall
 from .recorder import Recorder, is_unapplied
 
-THREADS_PER_PROCESS = 6
+THREADS_PER_PROCESS = 12
 FINAL_TIMEOUT_S = 120
 IDS = generate_ids()
 # Only the initial load writes HIDDEN_IDS, so the key with a wall may never change them.
