@@ -107,8 +107,8 @@ template <size_t kRowCount>
 
 }  // namespace
 
-const Kernels kAvx2Kernels = {scan_rows,        compute_distances, multiply_rows, find_nearest_rows,
-                              compute_sketches, filter_cluster,    score_rows,    2.5};
+const Kernels kAvx2Kernels = {scan_rows,        compute_distances, multiply_rows,       find_nearest_rows,
+                              compute_sketches, filter_cluster,    find_promising_rows, 2.5};
 
 }  // namespace driftless
 

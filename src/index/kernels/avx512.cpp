@@ -139,8 +139,8 @@ template <size_t kRowCount>
 
 }  // namespace
 
-const Kernels kAvx512Kernels = {scan_rows,        compute_distances, multiply_rows, find_nearest_rows,
-                                compute_sketches, filter_cluster,    score_rows,    0.45};
+const Kernels kAvx512Kernels = {scan_rows,        compute_distances, multiply_rows,       find_nearest_rows,
+                                compute_sketches, filter_cluster,    find_promising_rows, 0.45};
 
 }  // namespace driftless
 

@@ -286,12 +286,26 @@ template <size_t kStage>
   }
 }
 
-[[DRIFTLESS_KERNEL]] void score_rows(const ClusterSketches& cluster, const SketchPanel& panel, size_t lane,
-                                     Lanes<int32_t>* scores) {
+[[DRIFTLESS_KERNEL]] void find_promising_rows(const ClusterSketches& cluster, const SketchPanel& panel,
+                                              size_t lane, std::span<Stripe> stripes) {
   const char* query = reinterpret_cast<const char*>(&panel) + lane * sizeof(int32_t);
-  for (size_t block = 0; block * kLaneCount < cluster.row_count; ++block) {
-    Ints block_scores[kPartCount];
-    BlockRegisters<1, 1>(cluster, block).compute_scores(query, block_scores);
-    std::memcpy(scores[block].data(), block_scores, sizeof(block_scores));
+  const size_t block_count = get_panel_count(cluster.row_count);
+  for (Stripe& stripe : stripes) {
+    stripe.scores.fill(std::numeric_limits<int32_t>::min());
+  }
+  auto stripe = stripes.begin();
+  for (size_t block = 0; block < block_count; ++block) {
+    const size_t upcoming_block = std::min(block + 2 * kPrefetchBlockCount, block_count - 1);
+    prefetch_block<0>(cluster, upcoming_block);
+    prefetch_block<1>(cluster, upcoming_block);
+    Ints scores[kPartCount];
+    BlockRegisters<1, 1>(cluster, block).compute_scores(query, scores);
+    for (size_t part = 0; part < kPartCount; ++part) {
+      const Ints best_scores = load(stripe->scores, part);
+      store(scores[part] > best_scores ? Ints{} + static_cast<int32_t>(block) : load(stripe->blocks, part),
+            stripe->blocks, part);
+      store(select_maximum(scores[part], best_scores), stripe->scores, part);
+    }
+    stripe = stripe + 1 == stripes.end() ? stripes.begin() : stripe + 1;
   }
 }

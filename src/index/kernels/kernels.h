@@ -24,6 +24,11 @@ struct RowMatch {
   auto operator<=>(const RowMatch&) const = default;
 };
 
+struct Stripe {
+  Lanes<int32_t> scores;
+  Lanes<int32_t> blocks;
+};
+
 // multiply_rows takes a multiple of this many rows.
 inline constexpr size_t kProductRowCount = 8;
 
@@ -50,9 +55,10 @@ struct Kernels {
   void (*filter_cluster)(const ClusterSketches& cluster, std::span<SketchPanel> panels,
                          const Lanes<int32_t>* max_distances, FilterWorkspace& workspace);
 
-  // Computes a score per row, in whole blocks, that tends to be higher for rows nearer to the lane's query.
-  void (*score_rows)(const ClusterSketches& cluster, const SketchPanel& panel, size_t lane,
-                     Lanes<int32_t>* scores);
+  // Deals the blocks out to the stripes in turn, and finds in each lane of each stripe the row whose sketch
+  // is nearest to that of the query in `lane`. There must be no more stripes than blocks.
+  void (*find_promising_rows)(const ClusterSketches& cluster, const SketchPanel& panel, size_t lane,
+                              std::span<Stripe> stripes);
 
   // About how long scan_rows takes per pair, for choosing between it and filter_cluster.
   double comparison_ns;

@@ -75,7 +75,7 @@ void scan_rows(const RowRange& rows, std::span<const QueryPanel> panels, const L
 
 }  // namespace
 
-const Kernels kPortableKernels = {scan_rows,        compute_distances, multiply_rows, find_nearest_rows,
-                                  compute_sketches, filter_cluster,    score_rows,    8};
+const Kernels kPortableKernels = {scan_rows,        compute_distances, multiply_rows,       find_nearest_rows,
+                                  compute_sketches, filter_cluster,    find_promising_rows, 8};
 
 }  // namespace driftless

@@ -102,7 +102,7 @@ struct ScanWorkspace {
   ComparisonBatch comparisons;
   FilterWorkspace filter;
   std::vector<SketchPanel> sketches;
-  std::vector<Lanes<int32_t>> scores;
+  std::vector<Stripe> stripes;
   std::vector<Lanes<int32_t>> max_distances;
   std::vector<RowMatch> matches;
 

@@ -7,21 +7,25 @@
 namespace driftless {
 namespace {
 
-constexpr size_t kNearestClusterCount = 16;
+// Seeding pays in proportion to the rows that follow it.
+constexpr size_t kRowsPerSeedCluster = 700'000;
+constexpr size_t kMaxSeedClusterCount = 16;
 // A search costs the more, the greater its maximum distance. So it is seeded from this many clusters times
 // the ratio of that distance to its squared norm.
 constexpr double kSeedClusterFactor = 8;
 // Of a cluster, this many rows per requested hit are compared, plus the constant.
 constexpr size_t kSeedRowsPerHit = 2;
 constexpr size_t kExtraSeedRowCount = 60;
+// The typical cosine between the residuals of a query and of its nearest rows.
 constexpr double kResidualCosine = 0.35;
 // The bounds work well enough below this multiple of the query's squared norm, so sampling is skipped.
 constexpr double kMaxEasyDistanceRatio = 0.6;
 constexpr size_t kSampledTileCount = 32;
 
 // Costs in nanoseconds per row, for choose_search_methods.
-constexpr double kPassNs = 10;       // Reading a code from memory.
-constexpr double kSketchPassNs = 4;  // Reading the parts of a sketch that a few searches need.
+// Reading a code from memory takes 10, but a pass lasts until the last search that joined it has finished.
+constexpr double kPassNs = 18;
+constexpr double kSketchPassNs = 6;  // Reading the sketches.
 constexpr double kCandidateNs = 25;  // Comparing a candidate.
 
 struct NearCluster {
@@ -35,7 +39,7 @@ using NearClusters = std::vector<NearCluster>;
 
 // Returns the nearest clusters of each search, the nearest first.
 std::vector<NearClusters> find_nearest_clusters(const SearchPanels& panels,
-                                                std::span<const LayoutView* const> layouts,
+                                                std::span<const LayoutView* const> layouts, size_t max_count,
                                                 ScanWorkspace& workspace) {
   std::vector<NearClusters> nearest(panels.get_searches().size());
   Lanes<int32_t> max_distances;
@@ -51,7 +55,7 @@ std::vector<NearClusters> find_nearest_clusters(const SearchPanels& panels,
         NearClusters& clusters = nearest[lane];
         const NearCluster cluster{distance, view, &layout.clusters[begin + row]};
         clusters.insert(std::upper_bound(clusters.begin(), clusters.end(), cluster), cluster);
-        if (clusters.size() > kNearestClusterCount) {
+        if (clusters.size() > max_count) {
           clusters.pop_back();
           max_distances[lane] = clusters.back().distance;
         }
@@ -66,30 +70,18 @@ std::vector<NearClusters> find_nearest_clusters(const SearchPanels& panels,
 void offer_promising_rows(Search& search, const NearCluster& near, SketchPanel& sketches, size_t lane,
                           ScanWorkspace& workspace) {
   const size_t row_count = near.cluster->sketches.row_count;
-  const size_t block_count = get_panel_count(row_count);
-  workspace.scores.resize(std::max(workspace.scores.size(), block_count));
   // The bound assumes that the residuals are parallel. A shorter one gives a better guess of the distance.
   int8_t& residual =
       reinterpret_cast<int8_t*>(&sketches.groups[kStageGroupCounts[1] - 1][lane])[kGroupSize - 1];
   residual = static_cast<int8_t>((residual + 127) * kResidualCosine - 127);
-  workspace.kernels.score_rows(near.cluster->sketches, sketches, lane, workspace.scores.data());
 
   const size_t hit_count = search.query.k * (search.accepted_rows == nullptr ? 1 : 2);
-  const size_t stripe_count =
-      std::min(block_count, get_panel_count(hit_count * kSeedRowsPerHit + kExtraSeedRowCount));
-  for (size_t stripe = 0; stripe < stripe_count; ++stripe) {
-    Lanes<int32_t> best_scores = workspace.scores[stripe];
-    Lanes<int32_t> best_blocks;
-    best_blocks.fill(static_cast<int32_t>(stripe));
-    for (size_t block = stripe + stripe_count; block < block_count; block += stripe_count) {
-      for (size_t row = 0; row < kLaneCount; ++row) {
-        const int32_t score = workspace.scores[block][row];
-        best_blocks[row] = score > best_scores[row] ? static_cast<int32_t>(block) : best_blocks[row];
-        best_scores[row] = std::max(best_scores[row], score);
-      }
-    }
+  workspace.stripes.resize(
+      get_panel_count(std::min(row_count, hit_count * kSeedRowsPerHit + kExtraSeedRowCount)));
+  workspace.kernels.find_promising_rows(near.cluster->sketches, sketches, lane, workspace.stripes);
+  for (const Stripe& stripe : workspace.stripes) {
     for (size_t offset = 0; offset < kLaneCount; ++offset) {
-      if (const size_t row = best_blocks[offset] * kLaneCount + offset; row < row_count) {
+      if (const size_t row = stripe.blocks[offset] * kLaneCount + offset; row < row_count) {
         workspace.comparisons.add_entry(search, *near.layout, *near.cluster, near.cluster->get_entry(row));
       }
     }
@@ -150,11 +142,11 @@ void estimate_survival(const SearchPanels& panels, std::span<const LayoutView* c
   }
 }
 
-// In nanoseconds per row, as measured: running all stages costs about 1.8 comparisons, and an easy search
+// In nanoseconds per row, as measured: running all stages costs about 2.3 comparisons, and an easy search
 // 0.15.
 double estimate_pruned_cost(const Search& search, const Kernels& kernels) {
   return search.candidate_share * kCandidateNs +
-         (0.15 + 1.65 * search.last_stage_share) * kernels.comparison_ns;
+         (0.15 + 2.15 * search.last_stage_share) * kernels.comparison_ns;
 }
 
 }  // namespace
@@ -170,7 +162,8 @@ void seed_searches(std::span<Search* const> searches, ScanWorkspace& workspace) 
   }
 
   const SearchPanels panels({searches.begin(), searches.end()});
-  const std::vector<NearClusters> nearest = find_nearest_clusters(panels, layouts, workspace);
+  const std::vector<NearClusters> nearest = find_nearest_clusters(
+      panels, layouts, std::min(kMaxSeedClusterCount, 1 + layout_row_count / kRowsPerSeedCluster), workspace);
   workspace.sketches.resize(std::max<size_t>(workspace.sketches.size(), 1));
   bool is_any_hard = false;
   for (size_t lane = 0; lane < searches.size(); ++lane) {
