@@ -11,6 +11,7 @@ namespace driftless {
 namespace {
 
 using testing::ElementsAre;
+using testing::HasSubstr;
 using testing::IsEmpty;
 
 // Every replica that misses a few writes then needs a snapshot.
@@ -104,10 +105,11 @@ TEST(NodeTest, serves_healthy_shards_while_another_has_no_majority) {
 
   proto::WriteRequest large_write = cluster.make_write(1, {{"b", ""}});
   large_write.mutable_batch()->mutable_mutations(0)->set_text(std::string(size_t{12} << 20, 'x'));
-  ASSERT_TRUE(wait_until([&] {
-    return cluster.call<proto::WriteResponse>(0, large_write, std::chrono::milliseconds(300)).error().code ==
-           ErrorCode::kOverloaded;
-  }));
+  for (int count = 0; count < 3; ++count) {
+    cluster.send(0, large_write);
+  }
+  EXPECT_THAT(cluster.call<proto::WriteResponse>(0, large_write).error().message,
+              HasSubstr("too many pending writes"));
   EXPECT_TRUE(cluster.write(cluster.make_write(0, {{"c", "assignment"}})));
 }
 

@@ -41,10 +41,12 @@ class TestCluster {
   [[nodiscard]] Result<std::string> get_text(int node, uint32_t shard, const std::string& id);
 
   template <typename Response, typename Request>
-  [[nodiscard]] Result<Response> call(int node, const Request& request,
-                                      Duration timeout = std::chrono::seconds(20)) {
-    return client_.call_blocking<Response>(addresses_[node], request, timeout);
+  [[nodiscard]] Result<Response> call(int node, const Request& request) {
+    return client_.call_blocking<Response>(addresses_[node], request, std::chrono::seconds(20));
   }
+
+  // Does not wait for a reply. A later call arrives after it.
+  void send(int node, const proto::WriteRequest& request) { client_.send(addresses_[node], request); }
 
  private:
   struct ShardRecord {
