@@ -139,3 +139,11 @@ std::vector<rocksdb::ColumnFamilyDescriptor> make_family_descriptors() {
 }
 
 }  // namespace driftless
+
+#ifdef __SANITIZE_THREAD__
+// These libraries are not instrumented, so ThreadSanitizer does not see the atomics that order their
+// accesses.
+extern "C" const char* __tsan_default_suppressions() {
+  return "race:librocksdb.so\nrace:spdlog::details::registry::registry\n";
+}
+#endif
