@@ -24,7 +24,8 @@ def read_command_line(pid):
 def has_exited(pid):
     """True once every thread of pid is gone, and with them its sockets and file locks."""
     try:
-        return not read_command_line(pid) and len(os.listdir(f"/proc/{pid}/task")) <= 1
+        state = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0]
+        return state == "Z" and len(os.listdir(f"/proc/{pid}/task")) <= 1
     except OSError:
         return True
 
