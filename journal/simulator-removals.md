@@ -5,14 +5,15 @@
 
 | Removed | Failing seeds, by first violation | Failing scripted tests |
 |---|---|---|
-| The fsync before a backup's response | 3,481 not durable, 511 lost write, 3 no progress | 14 |
-| The read fence | 1,741 stale read | 1 |
-| The incarnation check when choosing a primary | 77 lost write, 62 no progress | 3 |
-| The epoch no-op | 243 stale read, 3 lost write | 4 |
-| Retry deduplication | 4,759 repeated write, 154 diverged versions | 38 |
-| Publication before apply | 1,440 stale read | 1 |
-| Recording an activation before the epoch commits | 178 stale read, 127 no progress, 115 lost write, 19 not durable | 8 |
-| Publishing an activation before a membership change | 272 stale read | 1 |
+| The fsync before a backup's response | 3,539 not durable, 416 lost write | 20 |
+| The read fence | 1,210 stale read | 1 |
+| The incarnation check when choosing a primary | 73 lost write, 58 no progress | 3 |
+| The epoch no-op | 202 stale read, 5 lost write | 4 |
+| Retry deduplication | 4,756 repeated write, 146 diverged versions | 39 |
+| Publication before apply | 1,026 stale read | 1 |
+| Recording an activation before the epoch commits | 189 stale read, 118 no progress, 115 lost write, 16 not durable | 6 |
+| Publishing an activation before a membership change | 241 stale read | 1 |
+| Catching up with the log before a repaired index serves | 24 wrong index | 0 |
 | Nothing | 0 of 100,000 | 0 |
 
 ## What failed first
