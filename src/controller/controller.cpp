@@ -123,10 +123,7 @@ class Controller::State {
             .collect_report =
                 [this] {
                   proto::MemberReport report;
-                  *report.mutable_embedder() = drift_.get_report();
-                  for (proto::DriftIncident& incident : drift_.get_incidents().list_unreported()) {
-                    *report.add_incidents() = std::move(incident);
-                  }
+                  drift_.add_to_report(report);
                   return report;
                 },
             .on_view =

@@ -309,6 +309,13 @@ proto::EmbedderReport DriftService::get_report() const {
   return state_->registry.get_report();
 }
 
+void DriftService::add_to_report(proto::MemberReport& report) const {
+  *report.mutable_embedder() = state_->registry.get_report();
+  for (proto::DriftIncident& incident : state_->incidents.list_unreported()) {
+    *report.add_incidents() = std::move(incident);
+  }
+}
+
 IncidentLog& DriftService::get_incidents() {
   return state_->incidents;
 }

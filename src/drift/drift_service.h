@@ -14,6 +14,7 @@
 #include "drift/incident_log.h"
 #include "drift/monitored_embedder.h"
 #include "embedding/model_bundle.h"
+#include "proto/control.pb.h"
 #include "proto/drift.pb.h"
 #include "rpc/client.h"
 #include "rpc/server.h"
@@ -90,6 +91,8 @@ class DriftService {
   void monitor(const std::shared_ptr<MonitoredEmbedder>& embedder);
 
   proto::EmbedderReport get_report() const;
+  // Fills in report.embedder and report.incidents, the incidents that the controller has not stored yet.
+  void add_to_report(proto::MemberReport& report) const;
   IncidentLog& get_incidents();
 
   // Joins the threads. Callbacks of calls in progress never run.

@@ -89,10 +89,7 @@ ControlClientOptions NodeInstance::make_control_options() {
 proto::MemberReport NodeInstance::collect_report() {
   proto::MemberReport report;
   host_.collect_statuses(report);
-  *report.mutable_embedder() = drift_.get_report();
-  for (proto::DriftIncident& incident : drift_.get_incidents().list_unreported()) {
-    *report.add_incidents() = std::move(incident);
-  }
+  drift_.add_to_report(report);
   return report;
 }
 
