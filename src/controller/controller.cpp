@@ -106,7 +106,7 @@ class Controller::State {
         });
   }
 
-  bool is_leader_cut_off() const {
+  bool is_leader_partitioned() const {
     const ClusterViewPointer view = control_.get_view();
     const auto is_node = [](const auto& entry) { return entry.second.role() == proto::ROLE_NODE; };
     const size_t node_count =
@@ -159,7 +159,7 @@ class Controller::State {
     TimePoint next_log_time = Clock::now() + 3s;
     EtcdRevision leader_revision = 0;
     do {
-      const auto result = election.run_campaign(is_leader_cut_off() ? leader_revision : 0);
+      const auto result = election.run_campaign(is_leader_partitioned() ? leader_revision : 0);
       if (const EtcdRevision revision = result ? result->revision : 0;
           std::exchange(leader_revision, revision) != revision) {
         takeover_monitor_.clear_refusals();

@@ -53,7 +53,7 @@ Result<proto::HeartbeatResponse> Coordinator::handle_heartbeat(const proto::Hear
   sender.round = request.round();
   sender.applied_view_version = request.term() == term_ ? request.view_version() : 0;
   sender.last_heartbeat_time = model_.observed_time;
-  recovery_.collect_knowledge(model_, request);
+  recovery_.collect_lost_decisions(model_, request);
   apply_report(sender, request);
   if (sender.member.SerializeAsString() != request.member().SerializeAsString()) {
     update_member(sender, request.member());
@@ -171,7 +171,7 @@ proto::ViewUpdate Coordinator::collect_update(const MemberState& receiver) const
     // A stale configuration that does not name the node would make it delete the newest copy of the shard.
     const proto::ReplicaStatus* replica = model_.find_replica(receiver.member.name(), shard);
     if (version > base_version && state.record &&
-        (replica == nullptr || !is_ahead(replica->log(), state.record->configuration()) ||
+        (replica == nullptr || !has_later_epoch(replica->log(), state.record->configuration()) ||
          find_member(state.record->configuration().members(), receiver.member.name()) != nullptr)) {
       proto::ShardAssignment& assignment = *update.add_assignments();
       *assignment.mutable_configuration() = state.record->configuration();

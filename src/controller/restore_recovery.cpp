@@ -21,7 +21,8 @@ bool is_lost(const proto::ShardConfiguration& known, const ClusterModel& model) 
 
 }  // namespace
 
-void RestoreRecovery::collect_knowledge(const ClusterModel& model, const proto::HeartbeatRequest& request) {
+void RestoreRecovery::collect_lost_decisions(const ClusterModel& model,
+                                             const proto::HeartbeatRequest& request) {
   for (const proto::ShardConfiguration& known : request.known_configurations()) {
     if (is_lost(known, model) && is_newer(known, configurations_[known.shard()])) {
       configurations_[known.shard()] = known;
@@ -86,7 +87,7 @@ void RestoreRecovery::discard_recovered(const ClusterModel& model) {
   }
 }
 
-bool is_ahead(const proto::ReplicaReport& report, const proto::ShardConfiguration& configuration) {
+bool has_later_epoch(const proto::ReplicaReport& report, const proto::ShardConfiguration& configuration) {
   return std::max(report.epoch(), report.last_epoch()) > configuration.epoch();
 }
 
@@ -94,7 +95,7 @@ Epoch compute_epoch_floor(const proto::ClusterRecord& cluster, const proto::Shar
                           const ReplicaReports& reports) {
   Epoch floor = cluster.epoch_floor();
   for (const auto& [node, report] : reports) {
-    if (is_ahead(report, configuration)) {
+    if (has_later_epoch(report, configuration)) {
       floor = std::max(floor, std::max(report.epoch(), report.last_epoch()) + kRollbackEpochGap);
     }
   }
@@ -105,8 +106,8 @@ std::string check_stale_configuration(const proto::ShardConfiguration& configura
                                       const ReplicaReports& reports) {
   bool is_stale = false;
   for (const auto& [node, report] : reports) {
-    is_stale |= is_ahead(report, configuration);
-    if (is_ahead(report, configuration) && find_member(configuration.members(), node) == nullptr) {
+    is_stale |= has_later_epoch(report, configuration);
+    if (has_later_epoch(report, configuration) && find_member(configuration.members(), node) == nullptr) {
       return fmt::format("etcd was rolled back to before a move to {}: restore a newer snapshot", node);
     }
   }

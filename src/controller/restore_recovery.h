@@ -15,8 +15,8 @@ namespace driftless {
 
 class RestoreRecovery {
  public:
-  // Keeps what the sender knows beyond the model's records.
-  void collect_knowledge(const ClusterModel& model, const proto::HeartbeatRequest& request);
+  // Keeps the configurations and spaces in request that are newer than the model's records.
+  void collect_lost_decisions(const ClusterModel& model, const proto::HeartbeatRequest& request);
 
   // While this is true, the records are known to be stale, and no member may be sent a view of them.
   bool has_lost_decisions() const { return spaces_ || !configurations_.empty(); }
@@ -34,7 +34,7 @@ class RestoreRecovery {
 };
 
 // Whether the replica has seen a later epoch than the configuration's.
-bool is_ahead(const proto::ReplicaReport& report, const proto::ShardConfiguration& configuration);
+bool has_later_epoch(const proto::ReplicaReport& report, const proto::ShardConfiguration& configuration);
 
 // Returns the least number that the shard's next epoch may have. It is zero unless etcd has been rolled back.
 Epoch compute_epoch_floor(const proto::ClusterRecord& cluster, const proto::ShardConfiguration& configuration,

@@ -123,8 +123,8 @@ Status terminate_processes(std::span<const ProcessIdentity> processes, Duration 
     send_signal(process, SIGKILL);
   }
   wait_for_exit(processes, 30s);
-  if (const auto survivor = std::ranges::find_if(processes, is_running); survivor != processes.end()) {
-    return make_error(ErrorCode::kIoError, "cannot stop process {}", survivor->pid);
+  if (const auto running = std::ranges::find_if(processes, is_running); running != processes.end()) {
+    return make_error(ErrorCode::kIoError, "cannot stop process {}", running->pid);
   }
   return {};
 }
