@@ -107,10 +107,7 @@ ControlClientOptions Gateway::make_control_options() {
       .collect_report =
           [this] {
             proto::MemberReport report;
-            *report.mutable_embedder() = drift_.get_report();
-            for (proto::DriftIncident& incident : drift_.get_incidents().list_unreported()) {
-              *report.add_incidents() = std::move(incident);
-            }
+            drift_.add_to_report(report);
             return report;
           },
       .on_view = [this](const ClusterViewPointer& view, std::span<const ShardId>) { apply_view(view); },

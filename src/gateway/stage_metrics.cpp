@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "common/elapsed_time.h"
 #include "common/metrics.h"
 
 namespace driftless {
@@ -15,7 +16,7 @@ void observe_stage(SearchStage stage, TimePoint start_time) {
     }
     return result;
   }();
-  histograms[to_underlying(stage)]->Observe(std::chrono::duration<double>(Clock::now() - start_time).count());
+  histograms[to_underlying(stage)]->Observe(get_elapsed_seconds(start_time));
 }
 
 void count_search_batch(size_t search_count) {
