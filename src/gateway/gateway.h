@@ -40,7 +40,6 @@ class Gateway {
   // Add routes and set the authorizer before start.
   Router& get_router() { return router_; }
   const GatewayContext& get_context() const { return context_; }
-  ControlClient& get_control_client() { return control_client_; }
 
   // Joins the cluster, and returns the bound HTTP address. Requests get 503 until a controller has answered.
   [[nodiscard]] Result<std::string> start();

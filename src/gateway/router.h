@@ -56,8 +56,6 @@ class Router {
 
   void dispatch_request(size_t loop_index, HttpRequest request, HttpResponder respond) const;
 
-  const std::vector<Route>& get_routes() const { return routes_; }
-
  private:
   std::vector<Route> routes_;
   Authorizer authorizer_;
