@@ -31,13 +31,15 @@ std::string format_repair(const json::value& repair) {
     return "";
   }
   const int64_t total_count = repair.at("total_count").as_int64();
-  return fmt::format(" ({}% of {}{})", 100 * (total_count - repair.at("remaining_count").as_int64()) / total_count,
-                     total_count, format_time_left(repair.at("remaining_seconds")));
+  return fmt::format(" ({}% of {}{})",
+                     100 * (total_count - repair.at("remaining_count").as_int64()) / total_count, total_count,
+                     format_time_left(repair.at("remaining_seconds")));
 }
 
 std::string format_replica(const json::object& replica) {
   return fmt::format("{}{} {}{}", format_text(replica.at("node")), replica.at("primary").as_bool() ? "*" : "",
-                     format_text(replica.at("state")), replica.contains("repair") ? format_repair(replica.at("repair")) : "");
+                     format_text(replica.at("state")),
+                     replica.contains("repair") ? format_repair(replica.at("repair")) : "");
 }
 
 void print_upgrade(const json::object& upgrade) {

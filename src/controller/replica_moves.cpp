@@ -67,8 +67,7 @@ class MovePlanner {
 
  private:
   bool can_start_move(const ShardState& shard) {
-    return decision_.has_capacity() &&
-           loads_[shard.route.primary()].outgoing_count < kMaxMovesPerNode;
+    return decision_.has_capacity() && loads_[shard.route.primary()].outgoing_count < kMaxMovesPerNode;
   }
 
   // Counts the shards that `node` shares with the shard's nodes other than `source`. Moves prefer a high
@@ -113,7 +112,8 @@ class MovePlanner {
   // Moves replicas from the most loaded nodes to the least loaded, until their counts differ by at most one.
   // While a dead node may return, only a node with under three quarters of its share receives any.
   void plan_balancing() {
-    const size_t eligible_count = std::ranges::count_if(loads_, [](const auto& entry) { return entry.second.is_eligible; });
+    const size_t eligible_count =
+        std::ranges::count_if(loads_, [](const auto& entry) { return entry.second.is_eligible; });
     const bool has_dead_node = std::ranges::any_of(model_.members, [](const auto& entry) {
       return entry.second.record && !entry.second.record->is_draining() && !entry.second.member.is_alive();
     });
@@ -126,26 +126,30 @@ class MovePlanner {
         maximum = std::max(maximum, load.replica_count);
       }
       const bool is_tolerated = has_dead_node && 4 * minimum * eligible_count >= 3 * total_count;
-has_moved = maximum >= minimum + 2 && !is_tolerated && std::ranges::any_of(loads_, [&](const auto& entry) {
-                    const NodeLoad& load = entry.second;
-                    return load.is_eligible && load.replica_count == minimum && !load.is_busy() &&
-                           plan_move_to(entry.first, maximum);
-                  });
+      has_moved =
+          maximum >= minimum + 2 && !is_tolerated && std::ranges::any_of(loads_, [&](const auto& entry) {
+            const NodeLoad& load = entry.second;
+            return load.is_eligible && load.replica_count == minimum && !load.is_busy() &&
+                   plan_move_to(entry.first, maximum);
+          });
     }
   }
 
-  // Chooses among the replicas of the nodes that have source_replica_count. Returns false if the best has to wait.
+  // Chooses among the replicas of the nodes that have source_replica_count. Returns false if the best has to
+  // wait.
   bool plan_move_to(const std::string& destination, size_t source_replica_count) {
     std::optional<std::tuple<int64_t, bool, uint32_t, std::string_view>> best;
     for (const ShardState& shard : model_.shards) {
-      if (moved_shards_.contains(shard.route.shard()) || std::ranges::count(shard.record->desired_nodes(), destination) != 0 ||
+      if (moved_shards_.contains(shard.route.shard()) ||
+          std::ranges::count(shard.record->desired_nodes(), destination) != 0 ||
           !is_converged(shard.record->configuration(), list_desired_nodes(*shard.record))) {
         continue;
       }
       for (const std::string& source : shard.record->desired_nodes()) {
         if (loads_[source].replica_count == source_replica_count) {
           const std::tuple rank(
-              compute_affinity(source, shard, source) - compute_affinity(destination, shard, source), !can_start_move(shard), shard.route.shard(), std::string_view(source));
+              compute_affinity(source, shard, source) - compute_affinity(destination, shard, source),
+              !can_start_move(shard), shard.route.shard(), std::string_view(source));
           best = std::min(best.value_or(rank), rank);
         }
       }
@@ -153,7 +157,8 @@ has_moved = maximum >= minimum + 2 && !is_tolerated && std::ranges::any_of(loads
     if (!best || std::get<bool>(*best)) {
       return false;
     }
-    add_move(model_.shards[std::get<uint32_t>(*best)], std::string(std::get<std::string_view>(*best)), destination, "more loaded");
+    add_move(model_.shards[std::get<uint32_t>(*best)], std::string(std::get<std::string_view>(*best)),
+             destination, "more loaded");
     return true;
   }
 
