@@ -305,10 +305,6 @@ void DriftService::monitor(const std::shared_ptr<MonitoredEmbedder>& embedder) {
   state_->registry.monitor(embedder);
 }
 
-proto::EmbedderReport DriftService::get_report() const {
-  return state_->registry.get_report();
-}
-
 void DriftService::add_to_report(proto::MemberReport& report) const {
   *report.mutable_embedder() = state_->registry.get_report();
   for (proto::DriftIncident& incident : state_->incidents.list_unreported()) {

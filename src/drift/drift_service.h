@@ -90,7 +90,6 @@ class DriftService {
   // Probes another instance, for as long as it exists.
   void monitor(const std::shared_ptr<MonitoredEmbedder>& embedder);
 
-  proto::EmbedderReport get_report() const;
   // Fills in report.embedder and report.incidents, the incidents that the controller has not stored yet.
   void add_to_report(proto::MemberReport& report) const;
   IncidentLog& get_incidents();
