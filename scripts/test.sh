@@ -8,7 +8,6 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-export TSAN_OPTIONS="suppressions=$PWD/tests/thread-sanitizer.suppressions"
 core_count=$(nproc)
 # A test cluster has about ten processes.
 cluster_count=$(((core_count + 3) / 4))
