@@ -1,0 +1,46 @@
+# Which replicas a batch goes to
+
+## Problem
+
+A batch has to reach one replica of every shard. Sending it to few nodes saves messages, fences and per-query work. Sending
+it to all nodes makes each node's pass a third as long, and lets a node keep one shard in its cache.
+
+## Options
+
+- **`fewest-nodes`**: a greedy set cover, weighted by each node's smoothed latency times its open requests.
+- **`spread`**: each shard goes to its primary, unless another replica is expected to be three times faster.
+
+39 one-core machines, 39 shards of 100,000 passages, 6,000 searches/s with k = 1, plain scan, one run of 6 s each:
+
+| Choice | Tick | p50 | p99 |
+|---|---|---|---|
+| `fewest-nodes` | 5 ms | 33 and 37 ms | 114 and 98 ms |
+| `fewest-nodes` | 8 ms | 46 ms | 91 ms |
+| `spread` | 5 ms | 92 ms | 217 ms |
+| `spread` | 8 ms | 49 ms | 355 ms, with refusals |
+| `spread` | 10.4 ms | 58 ms | 115 ms |
+
+The network's round trip drifted from 2.8 to 6 ms during this series, which counts against `spread`. With the pruned scan,
+`spread` was also worse at each of three ticks.
+
+One 32-core machine, 400 shards on 12 processes, 6,000 searches/s offered, which saturated it. Three alternating runs each:
+
+| Choice | Full answers/s | p99 in the worst 10 s |
+|---|---|---|
+| `fewest-nodes` | 2,675, 2,648, 2,563 | 327, 504, 519 ms |
+| `spread` | 2,605, 2,800, 2,621 | 274, 332, 335 ms |
+
+The throughput is the same, and the ranges of p99 overlap.
+
+## Decision
+
+The guess was that `spread` would win on one-core nodes, whose passes are bound by memory. It did not: the threefold packets
+cost more than the shorter pass saved, and one slow machine delays every batch until the load estimate moves its shard.
+`fewest-nodes` is the default, and `spread` stays behind `--replica-choice`.
+
+## Hedging
+
+The delay began as 1.5 times the 95th percentile. With a budget of 10%, that spent almost none of it, and hedged after some
+35 ms. The delay is now the percentile at which hedges take half of the budget. The runs were too noisy to show a gain. A
+hedged reply can cover other shards than the original, and a merged reply cannot be split, so a reply is accepted only if it
+overlaps no accepted reply or includes all that it overlaps.
