@@ -6,8 +6,6 @@ import os
 
 import pytest
 
-# Each worker already has its share of the cores.
-os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 pytest.register_assert_rewrite("support")
 
 from support.binary import get_model_space, run_driftless  # noqa: E402
