@@ -1,11 +1,11 @@
 #include "gateway/admin_routes.h"
 
 #include <boost/url/parse_query.hpp>
-#include <charconv>
 
 #include "common/json.h"
 #include "common/text.h"
 #include "embedding/model_bundle.h"
+#include "gateway/json_fields.h"
 #include "metadata/cluster_state.h"
 #include "metadata/control_client.h"
 #include "proto/admin.pb.h"
@@ -70,17 +70,6 @@ void handle_removal(ControlClient& control_client, const ApiRequest& request, Ht
   forward_command(control_client, removal, std::move(respond));
 }
 
-Result<uint32_t> parse_parameter(std::string_view name, std::string_view text, uint32_t minimum,
-                                 uint32_t maximum) {
-  uint32_t value = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
-  if (error != std::errc() || end != text.end() || value < minimum || value > maximum) {
-    return make_error(ErrorCode::kInvalidArgument, "{} is \"{}\": expected an integer from {} to {}", name,
-                      make_printable(abbreviate_text(text, 40)), minimum, maximum);
-  }
-  return value;
-}
-
 Result<proto::IncidentListRequest> parse_incident_query(std::string_view query,
                                                         const ClusterViewPointer& view) {
   if (!view) {
@@ -98,13 +87,14 @@ Result<proto::IncidentListRequest> parse_incident_query(std::string_view query,
     const std::string text = parameter.value.decode();
     if (name == "shard") {
       DRIFTLESS_RETURN_IF_ERROR(
-          parse_parameter(name, text, 0, view->settings.shard_count() - 1).map([&](uint32_t shard) {
+          parse_integer_parameter(name, text, 0, view->settings.shard_count() - 1).map([&](uint32_t shard) {
             request.set_shard(shard);
           }));
     } else if (name == "limit") {
-      DRIFTLESS_RETURN_IF_ERROR(parse_parameter(name, text, 1, kMaxIncidentLimit).map([&](uint32_t limit) {
-        request.set_limit(limit);
-      }));
+      DRIFTLESS_RETURN_IF_ERROR(
+          parse_integer_parameter(name, text, 1, kMaxIncidentLimit).map([&](uint32_t limit) {
+            request.set_limit(limit);
+          }));
     } else if (!name.empty()) {
       return make_error(ErrorCode::kInvalidArgument, "unknown parameter \"{}\": expected shard or limit",
                         make_printable(abbreviate_text(name, 40)));

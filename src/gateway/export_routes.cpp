@@ -1,9 +1,9 @@
 // The reads from which `driftless backup` is made.
 #include <boost/url/parse_query.hpp>
-#include <charconv>
 #include <limits>
 
 #include "common/text.h"
+#include "gateway/json_fields.h"
 #include "gateway/routes.h"
 #include "proto/backup.pb.h"
 
@@ -20,16 +20,6 @@ Result<TopologyPointer> authorize_export(const GatewayContext& context, const Ap
   return context.topology_source.get_topology();
 }
 
-Result<uint64_t> parse_parameter(std::string_view name, std::string_view text, uint64_t maximum) {
-  uint64_t value = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
-  if (error != std::errc() || end != text.end() || value > maximum) {
-    return make_error(ErrorCode::kInvalidArgument, "{} is \"{}\": expected an integer from 0 to {}", name,
-                      abbreviate_text(text, kMaxQuotedBytes), maximum);
-  }
-  return value;
-}
-
 Result<proto::ExportRequest> parse_export_request(std::string_view query_string, size_t shard_count) {
   const auto parameters = boost::urls::parse_query(query_string);
   if (!parameters || !parameters->contains("shard")) {
@@ -44,8 +34,8 @@ Result<proto::ExportRequest> parse_export_request(std::string_view query_string,
                         abbreviate_text(name, kMaxQuotedBytes));
     }
     const auto value =
-        parse_parameter(name, parameter.value.decode(),
-                        name == "shard" ? shard_count - 1 : std::numeric_limits<int64_t>::max());
+        parse_integer_parameter(name, parameter.value.decode(), 0,
+                                name == "shard" ? shard_count - 1 : std::numeric_limits<int64_t>::max());
     DRIFTLESS_RETURN_IF_ERROR(value);
     if (name == "shard") {
       request.set_shard(*value);
