@@ -74,10 +74,11 @@ Duration BackgroundBudget::charge(Duration work, TimePoint now) {
   return std::max(paid_until_ - now, Duration::zero());
 }
 
-bool BackgroundBudget::pace() {
+bool BackgroundBudget::pace(double charged_share) {
   thread_local Duration charged_time = get_thread_processor_time();
   const Duration used_time = get_thread_processor_time();
-  const Duration pause = charge(std::min(used_time - charged_time, kMaxCharge));
+  const Duration pause = charge(
+      std::chrono::duration_cast<Duration>(charged_share * std::min(used_time - charged_time, kMaxCharge)));
   charged_time = used_time;
   std::unique_lock lock(mutex_);
   if (pause > Duration::zero()) {

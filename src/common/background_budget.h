@@ -37,7 +37,8 @@ class BackgroundBudget {
 
   // Charges the processor time that the calling thread has used since its previous call, and pauses
   // accordingly. Call it about once per millisecond of work, holding no lock. Returns false after stop().
-  bool pace();
+  // Only charged_share of that time is charged.
+  bool pace(double charged_share = 1);
 
   // Returns the current rate.
   double get_cores() const;

@@ -8,7 +8,9 @@
 namespace driftless {
 namespace {
 
-constexpr int kMaxProposalCount = 8;
+// Searches wait at the read fence until earlier log entries are applied, so these limits bound their delay.
+constexpr int kMaxProposalCount = 2;
+constexpr size_t kMaxProposalDigestCount = 256;
 
 // Returns an empty update if the digests cannot be obtained now. Fails if the store cannot be read.
 Result<proto::DigestUpdate> compute_digest_update(SpaceVectors& vectors, std::span<const Version> versions) {
@@ -53,6 +55,7 @@ bool DigestBackfill::run_step(const std::shared_ptr<SpaceVectors>& vectors) {
     range = tracker.claim_undigested(Clock::now());
     if (range) {
       versions = tracker.get_undigested().list_claimed(*range);
+      versions.resize(std::min(versions.size(), kMaxProposalDigestCount));
     }
   });
   if (!range) {

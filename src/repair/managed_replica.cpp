@@ -9,6 +9,13 @@
 namespace driftless {
 namespace {
 
+// Layouts make scans several times faster, so they are worth more of the budget than other work. At the full
+// charge, the slow scans hold the budget at its floor, which in turn delays the layouts.
+constexpr double kMaintenanceChargedShare = 0.25;
+// Longer than the time for which an index postpones its layouts after a load.
+constexpr Duration kWarmUpIdleTime = std::chrono::seconds(2);
+constexpr Duration kMaxWarmUpTime = std::chrono::minutes(2);
+
 tl::unexpected<Error> make_closed_error(ShardId shard) {
   return make_error(ErrorCode::kUnavailable, "the replica of shard {} is closed", to_underlying(shard));
 }
@@ -157,6 +164,11 @@ proto::VectorReport ManagedReplica::get_report() const {
   proto::VectorReport report;
   for (const auto& space : list_spaces()) {
     space->vectors->add_to_report(report);
+    proto::SpaceReport& space_report = *report.mutable_spaces()->rbegin();
+    const std::lock_guard lock(mutex_);
+    if (space->is_warming_up && space_report.state() == proto::REPLICA_VERIFIED) {
+      space_report.set_state(proto::REPLICA_UNVERIFIED);
+    }
   }
   return report;
 }
@@ -181,9 +193,11 @@ bool ManagedReplica::run_work_step(const proto::SpaceSettings& settings) {
   bool has_worked = false;
   for (const auto& space : list_spaces()) {
     // Index layouts are built last, because a space that lacks vectors is not searched.
-    has_worked |= run_rewrite_step(*space) || space->vectors->run_embedder_step() ||
-                  run_restore_step(*space->vectors, space->copier) ||
-                  space->backfill.run_step(space->vectors) || space->vectors->run_index_maintenance();
+    const bool is_busy = run_rewrite_step(*space) || space->vectors->run_embedder_step() ||
+                         run_restore_step(*space->vectors, space->copier) ||
+                         space->backfill.run_step(space->vectors) || run_maintenance_step(*space);
+    update_warm_up(*space, SpaceId{settings.active().space()}, is_busy);
+    has_worked |= is_busy;
   }
   return has_worked || source_comparison_.run_build_step();
 }
@@ -206,7 +220,10 @@ void ManagedReplica::inject_fault(const ReplicaFault& fault, Responder<proto::Fa
   for (const auto& space : spaces) {
     const auto embedder = inject_embedder_fault(*space->vectors, fault.embedder_fault);
     if (!embedder) {
-      reply->add(tl::unexpected(embedder.error()));
+      // A space whose model is still being loaded has no live embedder to change.
+      if (embedder.error().code != ErrorCode::kUnavailable || spaces.size() == 1) {
+        reply->add(tl::unexpected(embedder.error()));
+      }
     } else if (fault.stored_fraction > 0) {
       auto rewrite =
           std::make_shared<VectorRewrite>(*embedder, fault, context_->store->get_state().last_version(),
@@ -241,6 +258,7 @@ void ManagedReplica::open_space(const proto::SpaceState& state, uint64_t applied
   auto space = std::make_shared<OpenSpace>(
       std::make_shared<SpaceVectors>(context_, state, applied_position, last_version),
       context_->node.scrub_period);
+  space->is_warming_up = last_version > 0 && !list_spaces().empty();
   const std::lock_guard lock(mutex_);
   spaces_.push_back(std::move(space));
 }
@@ -268,6 +286,35 @@ void ManagedReplica::propose_space_change(const proto::SpaceSettings& settings) 
     context_->hooks.propose(std::move(*record), [next_time = next_proposal_time_](const Status& status) {
       *next_time = Clock::now() + (status ? Duration::zero() : RepairTracker::kRetryDelay);
     });
+  }
+}
+
+bool ManagedReplica::run_maintenance_step(OpenSpace& space) {
+  if (!space.vectors->run_index_maintenance()) {
+    return false;
+  }
+  context_->node.budget.pace(kMaintenanceChargedShare);
+  return true;
+}
+
+void ManagedReplica::update_warm_up(OpenSpace& space, SpaceId active_space, bool is_busy) {
+  const bool is_verified = space.vectors->acquire_lease().has_value();
+  const TimePoint now = Clock::now();
+  std::unique_lock lock(mutex_);
+  if (!space.is_warming_up) {
+    return;
+  }
+  if (!is_verified) {
+    space.last_unverified_time = now;
+  }
+  if (!is_verified || is_busy) {
+    space.last_busy_time = now;
+  }
+  if (space.vectors->get_space() == active_space || now > space.last_busy_time + kWarmUpIdleTime ||
+      now > space.last_unverified_time + kMaxWarmUpTime) {
+    space.is_warming_up = false;
+    lock.unlock();
+    context_->node.notify_change();
   }
 }
 

@@ -51,7 +51,13 @@ class ManagedReplica final : public VectorReplica {
     Scrubber scrubber;
     DigestBackfill backfill;
     VectorCopier copier;
-    std::vector<std::shared_ptr<VectorRewrite>> rewrites;  // Guarded by ManagedReplica::mutex_.
+    // ManagedReplica::mutex_ guards the rest.
+    std::vector<std::shared_ptr<VectorRewrite>> rewrites;
+    // An upgrade's target is reported as ready only when its layouts are built too. Otherwise the switch
+    // would put every shard on the slow scan at once.
+    bool is_warming_up = false;
+    TimePoint last_unverified_time = Clock::now();
+    TimePoint last_busy_time = Clock::now();
   };
   class Activity;
 
@@ -60,6 +66,8 @@ class ManagedReplica final : public VectorReplica {
   std::shared_ptr<SpaceVectors> find_vectors(SpaceId space) const;
   void propose_space_change(const proto::SpaceSettings& settings);
   bool run_rewrite_step(OpenSpace& space);
+  bool run_maintenance_step(OpenSpace& space);
+  void update_warm_up(OpenSpace& space, SpaceId active_space, bool is_busy);
 
   const std::shared_ptr<ReplicaContext> context_;
   SourceComparison source_comparison_{*context_};
