@@ -1,0 +1,61 @@
+# The background budget
+
+## Problem
+
+While a node repairs one replica and serves another at half its capacity, p99 has to stay within 50 ms and within 1.5
+times its value without repair.
+
+## Options
+
+**No throttle** (`--no-repair-throttle`). Measured below: p99 rises 2.4 to 10 times.
+
+**A fixed target for the queueing delay, 2 ms.** This was the first version. Reading the scan engine showed that it could
+not work, and we replaced it without measuring it. Queries share passes, so at half capacity the scan threads are already
+about 90% busy and queries wait on a healthy node. How long depends on the shard's size and on the engine: when the circular
+scan replaced rounds, the delay fell to about an eighth of a pass. A fixed target is either never met, which holds repair at
+its floor, or too loose for small shards.
+
+**Low thread priority.** Not built. The scan threads leave almost no idle time, so repair would starve, and a descheduled
+worker can hold the index's lock or lead a RocksDB write group. Only the witnessing of backfills for other nodes, which takes
+neither, runs at niceness 10.
+
+**A target relative to the node's own delay** (chosen). The budget learns the mean delay while background work is at the floor,
+and aims at 1.2 times that. Above the target it halves every 250 ms or faster; below, it rises by a tenth of the node per
+second. While queries wait, it never exceeds twice the rate that is really used, so a repair starts near the floor.
+
+## Measurements
+
+`bench/repair/measure_throttle.py`: two shards of 5 million passages on one node with four cores, and a gateway with one. The
+second shard is drifted. Runs of 10 s alternate between withholding its grant and letting it re-embed, so the serving work is
+the same. The capacity was 5,956 searches a second, and the load 2,978 with 35 writes.
+
+| Throttle | p99 without repair, ms | p99 with repair, ms | Ratio | Repaired a second | Unanswered |
+|---|---|---|---|---|---|
+| On | 23.0 | 28.7 | 1.25 | 54,453 | 0 |
+| On | 23.2 | 30.3 | 1.30 | 55,713 | 0 |
+| On | 24.3 | 28.5 | 1.17 | 46,529 | 0 |
+| Off | 36.5 | 87.7 | 2.4 | 147,364 | 0 |
+| Off | 28.8 | 279.3 | 9.7 | 123,598 | 1,214 |
+| Off | 34.1 | 88.4 | 2.6 | 140,839 | 0 |
+
+The "off" runs followed a restart on the same machine, and their p99 without repair is higher; we did not find out why. With the
+throttle, a replica of 5 million takes about 100 s.
+
+An earlier series on another machine ran at only 312 searches a second, because its capacity search came out at 625. That is the
+plain scan's rate, so the index layouts were probably still missing then. Its p99 with repair was 41, 49 and 49 ms with the throttle (35, 34
+and 59 without repair), and 181, 113 and 629 ms with it off.
+
+## What the throttle did not cover
+
+These three changes were measured together, in one run before and one after, so their separate gains are not known. An upgrade
+of 5 million passages on three machines, under 1,000 searches a second, had a p99 of 120 to 226 ms in its 10-second windows, against
+38 ms before it began. Afterwards it had 52 to 60 ms, and 116 ms at the switch, and took 116 s instead of 147 s. No answer was partial in either.
+
+- **Backfill entries delayed the read fence.** Applying the log is not background work, and a search waits for every entry before
+  it. Eight proposals of 1,024 digests were in flight. Now there are two of 256.
+- **Missing layouts sustained themselves.** Without layouts, scans are several times slower, so queries wait, the budget stays
+  at its floor, and the layouts come late. After a whole-shard repair under that load, p99 stayed between 80 and 148 ms for 40 s. Index
+  maintenance is now charged a quarter of its time. We did not repeat that repair run.
+- **The switch came before the layouts.** A replica now reports the target space as ready only when its maintenance has been idle for 2 s.
+
+Upgrades still miss 50 ms on those machines.
