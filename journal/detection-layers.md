@@ -9,7 +9,7 @@ one. We measured that window on an idle cluster (32 shards, 3 replicas, the CUAD
 | Drift | Found by the anchors alone after |
 |---|---|
 | Weights, both tokenizer variants, both normalization variants, scale +0.01%, projection, partial upgrade | 0.41 to 0.46 s |
-| One word's row, 32 different words | 1.2 to 50.4 s, median 25 s |
+| One word's row, 32 different words | 1.2 to 50.4 s, median 24.5 s |
 
 At 35 writes a second, half a second is 17 wrong vectors, and during a bulk load it is tens of thousands. For a
 single row the window is a hundred times longer, and a faster rotation only shrinks it. [drift-impact.md](drift-impact.md)

@@ -10,8 +10,8 @@ times its value without repair.
 **No throttle** (`--no-repair-throttle`). Measured below: p99 rises 2.4 to 10 times.
 
 **A fixed target for the queueing delay, 2 ms.** This was the first version. Reading the scan engine showed that it could
-not work, and we replaced it without measuring it. Queries share passes, so at half capacity the scan threads are already
-about 90% busy and queries wait on a healthy node. How long depends on the shard's size and on the engine: when the circular
+not work, and we replaced it without measuring it. Queries share passes, so the scan threads are mostly busy well
+below capacity, and queries wait on a healthy node. How long depends on the shard's size and on the engine: when the circular
 scan replaced rounds, the delay fell to about an eighth of a pass. A fixed target is either never met, which holds repair at
 its floor, or too loose for small shards.
 
