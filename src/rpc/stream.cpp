@@ -22,6 +22,7 @@ using StreamCallback = Callback<void(Result<std::unique_ptr<Stream>>)>;
 
 constexpr auto kConnectTimeout = std::chrono::seconds(3);
 constexpr auto kHandshakeTimeout = std::chrono::seconds(10);
+constexpr int kAcceptBurstCount = 16;
 constexpr auto kAcceptRetryDelay = std::chrono::milliseconds(50);
 
 // Without these limits, a connection that a partition cut would stay in retransmission backoff for minutes
@@ -190,6 +191,13 @@ struct AcceptLoop : std::enable_shared_from_this<AcceptLoop> {
         acceptor(std::move(on_accepted)),
         socket(loops[0]->get_context()) {}
 
+  void schedule_accept() {
+    const TimePoint now = Clock::now();
+    next_accept_time =
+        std::max(next_accept_time, now - kAcceptBurstCount * accept_interval) + accept_interval;
+    loops[0]->post_after(next_accept_time - now, [self = shared_from_this()] { self->accept_next(); });
+  }
+
   void accept_next() {
     const size_t loop_index = accepted_count++ % loops.size();
     socket.async_accept(loops[loop_index]->get_context(), [self = shared_from_this(), loop_index](
@@ -209,7 +217,7 @@ struct AcceptLoop : std::enable_shared_from_this<AcceptLoop> {
           }
         });
       });
-      self->accept_next();
+      self->schedule_accept();
     });
   }
 
@@ -218,6 +226,8 @@ struct AcceptLoop : std::enable_shared_from_this<AcceptLoop> {
   Listener::Acceptor acceptor;
   tcp::acceptor socket;
   size_t accepted_count = 0;
+  Duration accept_interval{};
+  TimePoint next_accept_time;
 };
 
 class TcpListener final : public Listener {
@@ -278,10 +288,12 @@ void connect_stream(EventLoop& loop, const std::string& address, TlsContextPoint
 }
 
 Result<std::unique_ptr<Listener>> Listener::create(const std::string& address, std::vector<EventLoop*> loops,
-                                                   TlsContextPointer tls, Acceptor acceptor) {
+                                                   TlsContextPointer tls, Acceptor acceptor,
+                                                   Duration accept_interval) {
   const auto parts = split_address(address);
   DRIFTLESS_RETURN_IF_ERROR(parts);
   auto accept_loop = std::make_shared<AcceptLoop>(std::move(loops), std::move(tls), std::move(acceptor));
+  accept_loop->accept_interval = accept_interval;
   try {
     asio::io_context& context = accept_loop->loops[0]->get_context();
     const auto endpoints =

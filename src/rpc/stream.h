@@ -40,9 +40,12 @@ class Listener {
   // Runs on loops[loop_index].
   using Acceptor = std::function<void(size_t loop_index, std::unique_ptr<Stream>)>;
 
+  // After a short burst, it accepts one connection per accept_interval. The others wait in the kernel's
+  // backlog.
   [[nodiscard]] static Result<std::unique_ptr<Listener>> create(const std::string& address,
                                                                 std::vector<EventLoop*> loops,
-                                                                TlsContextPointer tls, Acceptor acceptor);
+                                                                TlsContextPointer tls, Acceptor acceptor,
+                                                                Duration accept_interval = {});
   virtual ~Listener() = default;
 
   // Returns the bound "host:port".
