@@ -10,7 +10,7 @@ directory=${1:?expected a directory}
 passage_count=${2:?expected a passage count}
 rate=${3:?expected searches per second}
 shift 3
-duration_seconds=15
+duration_seconds=20
 declare -A urls=([plain]=http://127.0.0.1:7700 [secured]=https://127.0.0.1:7750)
 
 stop_clusters() {
@@ -43,7 +43,7 @@ for mode in plain secured; do
 done
 sleep $((passage_count / 50000)) # Lets the background index builds finish.
 
-for seed in 1 2 3 4 5; do
+for seed in 1 2 3; do
   for mode in plain secured; do
     start_ticks=$(get_cpu_ticks "$mode")
     run_client "$mode" bench run "$@" --count "$passage_count" --rate "$rate" --duration "$duration_seconds" \

@@ -2,8 +2,9 @@
 
 #include <algorithm>
 #include <cmath>
-#include <ctime>
 #include <utility>
+
+#include "common/thread_pool.h"
 
 namespace driftless {
 namespace {
@@ -25,12 +26,6 @@ constexpr Duration kMaxCharge = std::chrono::milliseconds(50);
 
 void update_average(double& average, double sample, Seconds elapsed, Seconds time_constant) {
   average += (sample - average) * -std::expm1(-elapsed / time_constant);
-}
-
-Duration get_thread_processor_time() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
 }
 
 }  // namespace
@@ -75,8 +70,8 @@ Duration BackgroundBudget::charge(Duration work, TimePoint now) {
 }
 
 bool BackgroundBudget::pace(double charged_share) {
-  thread_local Duration charged_time = get_thread_processor_time();
-  const Duration used_time = get_thread_processor_time();
+  thread_local Duration charged_time = get_thread_cpu_time();
+  const Duration used_time = get_thread_cpu_time();
   const Duration pause = charge(
       std::chrono::duration_cast<Duration>(charged_share * std::min(used_time - charged_time, kMaxCharge)));
   charged_time = used_time;

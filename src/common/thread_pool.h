@@ -36,6 +36,9 @@ class ThreadPool {
 // Returns the number of cores in this process's affinity mask.
 size_t get_core_count();
 
+// Returns the processor time that the calling thread has used.
+Duration get_thread_cpu_time();
+
 // Names the calling thread for profilers. Linux keeps 15 characters.
 void set_thread_name(const std::string& name);
 

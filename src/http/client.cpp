@@ -4,6 +4,7 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <boost/url/parse.hpp>
+#include <deque>
 #include <optional>
 
 #include "common/blocking.h"
@@ -20,6 +21,17 @@ constexpr auto kMaxIdleTime = std::chrono::seconds(30);
 
 using ResponseCallback = Callback<void(Result<HttpResponse>)>;
 
+// If every request without an idle connection started a handshake, a burst would cause more delay, and so
+// more handshakes. The requests beyond this count wait for whichever comes first: an idle connection or a
+// turn.
+constexpr size_t kMaxHandshakeCount = 4;
+
+struct PendingRequest {
+  HttpRequest request;
+  TimePoint deadline;
+  ResponseCallback on_response;
+};
+
 class HttpConnection;
 
 // Used on the loop's thread only, except for is_shut_down.
@@ -30,8 +42,12 @@ struct ConnectionPool {
   TlsContextPointer tls;
   HttpHeaders default_headers;
   std::vector<std::weak_ptr<HttpConnection>> idle_connections;  // Most recently used last.
+  std::deque<PendingRequest> pending_requests;
+  size_t connecting_count = 0;
   std::atomic<bool> is_shut_down = false;
 };
+
+void start_pending_requests(const std::shared_ptr<ConnectionPool>& pool);
 
 // A read is always in progress: it keeps the object alive, and notices when the server closes an idle
 // connection.
@@ -56,6 +72,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
       write_request();
       return;
     }
+    ++pool_->connecting_count;
     connect_stream(pool_->loop, pool_->address, pool_->tls,
                    [self = shared_from_this()](Result<std::unique_ptr<Stream>> stream) {
                      if (!stream) {
@@ -65,6 +82,8 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
                        self->write_request();
                        self->read_response();
                      }
+                     --self->pool_->connecting_count;
+                     start_pending_requests(self->pool_);
                    });
   }
 
@@ -127,6 +146,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
       pool_->idle_connections.push_back(weak_from_this());
     }
     deliver_response(std::move(response));
+    start_pending_requests(pool_);
     return is_reusable ? Status() : make_error(ErrorCode::kUnavailable, "the connection is not reusable");
   }
 
@@ -158,6 +178,19 @@ std::shared_ptr<HttpConnection> take_idle_connection(ConnectionPool& pool) {
     }
   }
   return nullptr;
+}
+
+void start_pending_requests(const std::shared_ptr<ConnectionPool>& pool) {
+  while (!pool->pending_requests.empty() && !pool->is_shut_down) {
+    auto connection = take_idle_connection(*pool);
+    if (!connection && pool->tls && pool->connecting_count >= kMaxHandshakeCount) {
+      return;
+    }
+    PendingRequest pending = std::move(pool->pending_requests.front());
+    pool->pending_requests.pop_front();
+    connection = connection ? connection : std::make_shared<HttpConnection>(pool);
+    connection->start_request(std::move(pending.request), pending.deadline, std::move(pending.on_response));
+  }
 }
 
 }  // namespace
@@ -202,11 +235,8 @@ HttpClient::~HttpClient() {
 void HttpClient::send(HttpRequest request, Duration timeout, ResponseCallback on_response) {
   pool_->loop.dispatch([pool = pool_, request = std::move(request), deadline = Clock::now() + timeout,
                         on_response = std::move(on_response)]() mutable {
-    auto connection = take_idle_connection(*pool);
-    if (!connection) {
-      connection = std::make_shared<HttpConnection>(pool);
-    }
-    connection->start_request(std::move(request), deadline, std::move(on_response));
+    pool->pending_requests.push_back({std::move(request), deadline, std::move(on_response)});
+    start_pending_requests(pool);
   });
 }
 

@@ -11,6 +11,7 @@
 namespace driftless {
 
 // Thread-safe. Each request in flight has its own connection, and idle connections are reused.
+// With TLS, a request may wait for a connection, and notices its timeout only when it gets one.
 // Nothing is retried. Any HTTP status is a response; only transport failures and timeouts are errors.
 class HttpClient {
  public:

@@ -20,9 +20,9 @@ constexpr size_t kUncountedBodyBytes = size_t{128} << 10;
 constexpr auto kIdleTimeout = std::chrono::minutes(10);
 constexpr auto kTransferTimeout = std::chrono::seconds(30);
 
-// A TLS handshake takes a loop about a millisecond. Unpaced, handshakes delay the requests on open
+// A TLS handshake takes a loop up to 6 ms. Unpaced, handshakes delay the requests on open
 // connections, clients react by opening more connections, and the server never recovers.
-constexpr Duration kHandshakeIntervalPerLoop = std::chrono::milliseconds(4);
+constexpr Duration kMaxHandshakeInterval = std::chrono::milliseconds(40);
 
 struct SharedState {
   HttpHandler handler;
@@ -198,9 +198,8 @@ Result<std::string> HttpServer::listen(const std::string& address) {
                           size_t loop_index, std::unique_ptr<Stream> stream) {
     std::make_shared<HttpSession>(*loops[loop_index], loop_index, server, std::move(stream))->start();
   };
-  const Duration accept_interval =
-      state_->tls ? kHandshakeIntervalPerLoop / std::ssize(state_->loops) : Duration::zero();
-  auto listener = Listener::create(address, state_->loops, state_->tls, accept, accept_interval);
+  auto listener = Listener::create(address, state_->loops, state_->tls, accept,
+                                   state_->tls ? kMaxHandshakeInterval : Duration::zero());
   DRIFTLESS_RETURN_IF_ERROR(listener);
   state_->listener = std::move(*listener);
   return state_->listener->get_address();

@@ -9,6 +9,7 @@
 #include <boost/asio/write.hpp>
 #include <charconv>
 
+#include "common/thread_pool.h"
 #include "rpc/tls_context.h"
 
 namespace driftless {
@@ -22,7 +23,7 @@ using StreamCallback = Callback<void(Result<std::unique_ptr<Stream>>)>;
 
 constexpr auto kConnectTimeout = std::chrono::seconds(3);
 constexpr auto kHandshakeTimeout = std::chrono::seconds(10);
-constexpr int kAcceptBurstCount = 16;
+constexpr int kAcceptBurstCount = 2;
 constexpr auto kAcceptRetryDelay = std::chrono::milliseconds(50);
 
 // Without these limits, a connection that a partition cut would stay in retransmission backoff for minutes
@@ -191,10 +192,15 @@ struct AcceptLoop : std::enable_shared_from_this<AcceptLoop> {
         acceptor(std::move(on_accepted)),
         socket(loops[0]->get_context()) {}
 
+  // The loop's processor time since the last accept includes that connection's handshake, whose cost depends
+  // on the key exchange that the system's OpenSSL configuration prefers.
   void schedule_accept() {
+    const Duration cpu_time = get_thread_cpu_time();
+    const Duration interval =
+        std::min(3 * (cpu_time - std::exchange(last_cpu_time, cpu_time)), max_accept_interval) /
+        std::ssize(loops);
     const TimePoint now = Clock::now();
-    next_accept_time =
-        std::max(next_accept_time, now - kAcceptBurstCount * accept_interval) + accept_interval;
+    next_accept_time = std::max(next_accept_time, now - kAcceptBurstCount * max_accept_interval) + interval;
     loops[0]->post_after(next_accept_time - now, [self = shared_from_this()] { self->accept_next(); });
   }
 
@@ -226,7 +232,8 @@ struct AcceptLoop : std::enable_shared_from_this<AcceptLoop> {
   Listener::Acceptor acceptor;
   tcp::acceptor socket;
   size_t accepted_count = 0;
-  Duration accept_interval{};
+  Duration max_accept_interval{};
+  Duration last_cpu_time{};
   TimePoint next_accept_time;
 };
 
@@ -289,11 +296,11 @@ void connect_stream(EventLoop& loop, const std::string& address, TlsContextPoint
 
 Result<std::unique_ptr<Listener>> Listener::create(const std::string& address, std::vector<EventLoop*> loops,
                                                    TlsContextPointer tls, Acceptor acceptor,
-                                                   Duration accept_interval) {
+                                                   Duration max_accept_interval) {
   const auto parts = split_address(address);
   DRIFTLESS_RETURN_IF_ERROR(parts);
   auto accept_loop = std::make_shared<AcceptLoop>(std::move(loops), std::move(tls), std::move(acceptor));
-  accept_loop->accept_interval = accept_interval;
+  accept_loop->max_accept_interval = max_accept_interval;
   try {
     asio::io_context& context = accept_loop->loops[0]->get_context();
     const auto endpoints =

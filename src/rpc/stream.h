@@ -40,12 +40,12 @@ class Listener {
   // Runs on loops[loop_index].
   using Acceptor = std::function<void(size_t loop_index, std::unique_ptr<Stream>)>;
 
-  // After a short burst, it accepts one connection per accept_interval. The others wait in the kernel's
-  // backlog.
+  // The busier the loops are, the longer it waits between two connections of a loop, up to
+  // max_accept_interval. The others wait in the kernel's backlog.
   [[nodiscard]] static Result<std::unique_ptr<Listener>> create(const std::string& address,
                                                                 std::vector<EventLoop*> loops,
                                                                 TlsContextPointer tls, Acceptor acceptor,
-                                                                Duration accept_interval = {});
+                                                                Duration max_accept_interval = {});
   virtual ~Listener() = default;
 
   // Returns the bound "host:port".
