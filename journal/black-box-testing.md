@@ -38,6 +38,7 @@ None had a violation. Answers are full and partial ones, all checked.
 | 7 | b4b357a | All faults, under AddressSanitizer and UndefinedBehaviorSanitizer | 43,809 | 196 |
 | 8 | 28ae209 | All faults; 90,000 passages, aggregation tier | 49,368 | 106 |
 | 11 | e3b7b01 | The defaults: 30 minutes, all faults | 1,363,403 | 571 |
+| 12 | 96eecbf | The defaults, for 16 minutes, after the harness fix below | 820,111 | 341 |
 
 Seed 11 had 1,048,794 full answers and 125,181 acknowledged writes, and recovered within 8.2 s after each of its 50
 rounds, including a fixed wait of 3 s.
