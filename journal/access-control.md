@@ -28,3 +28,19 @@ giving up service during a controller outage, so the reply to a revocation names
   `null`.
 - **Audit lines are written before the response**, with one `write` call. A background queue would lose lines in a crash
   and would need a policy for a full queue. Rotation by size was rejected because it deletes evidence.
+
+## Handshake storms
+
+The first overhead benchmark collapsed: at 2,000 searches/s offered, the secured cluster gave about 300 full answers/s, with
+90% of the gateway's time in libcrypto. An open-loop client opens a connection for each request that finds none idle,
+handshakes run on the event loop, and their delay makes more requests find none idle.
+
+| Change, each on top of the last | Result |
+|---|---|
+| The server accepts one connection per 4 ms | Recovers within 8 s at 2,000/s. Still about 360 answers/s at 4,000/s. |
+| The client runs at most 4 handshakes, and a request takes the first idle connection | 69% full at 4,000/s |
+| The accept interval is three times the loop's processor time since the last accept, up to 40 ms | All full at 2,000/s, in three runs. Not repeated at 4,000/s. |
+
+The wrong guess was that a handshake costs 1 ms. The test machine's OpenSSL configuration prefers P-384, which takes 6 ms.
+Forcing X25519 was rejected, because the choice of groups is the administrator's policy. A separate handshake thread would
+keep handshakes off the loop altogether, and is the next step if connection rates matter.
