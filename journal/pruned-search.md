@@ -73,6 +73,9 @@ row store never moves, and a selective filter reads two cache lines per row.
 The circular scan does not change the work. It shortens the worst wait from two passes to one and a quarter. Its
 gain was not measured apart from the seeding that landed with it.
 
+In the rows on cluster-ordered codes, principal directions and query-weighted axes, a mistake in the benchmark left the fallback to the exhaustive scan
+on in runs meant to have it off. It takes 1 to 3% of the queries, in both arms of each comparison.
+
 ## Wrong guesses
 
 - The first version was expected to give 9,000 queries/s. It gave 2,100. Candidates were 0.33% of the rows, not

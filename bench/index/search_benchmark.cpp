@@ -123,8 +123,10 @@ std::vector<IndexHits> search_in_batches(ScanEngine& engine, const Snapshots& sn
 // Returns false if an answer differs from that of exhaustive_snapshots, which have no layouts.
 bool measure_queries(const std::string& path, const Arguments& arguments, const Snapshots& snapshots,
                      const Snapshots& exhaustive_snapshots) {
-  const ScanEngineOptions options{get_core_count(), arguments.index.instruction_set, Duration::max(),
-                                  !arguments.always_prunes};
+  const ScanEngineOptions options{.thread_count = get_core_count(),
+                                  .instruction_set = arguments.index.instruction_set,
+                                  .max_queueing_delay = Duration::max(),
+                                  .falls_back_to_exhaustive_scan = !arguments.always_prunes};
   std::vector<IndexQuery> queries = read_queries(path, arguments);
   ScanEngine reference_engine({.thread_count = get_core_count(), .max_queueing_delay = Duration::max()});
   const std::vector<IndexHits> expected =
