@@ -94,6 +94,16 @@ on in runs meant to have it off. It takes 1 to 3% of the queries, in both arms o
 - GCC 12 spilled the accumulators of the exhaustive kernel because of a call in the rare match path: 0.9
   against 1.7 billion comparisons/s. A longer prefetch into the second-level cache then gave 2.25.
 
+## Through HTTP
+
+The index alone reaches 3,300 to 4,100 queries/s with 128 in flight, and the node about 3,000. But the capacity at
+p99 ≤ 50 ms is only 1,300 to 1,440, where the p50 is near 20 ms. The tail was not profiled. The likely cause is the
+hardest queries: each adds 10 ms or more to the pass that all others share. Tuning went by the index's mean rate,
+and the p99 through HTTP was measured too late to act on. It is the first thing to fix.
+
+The 50% filter was expected to cost a tenth, as the shares of the stages suggest, and cost 38% in one run of the
+index alone. That was not profiled either. Each candidate looks up its segment's bitmap in a hash table.
+
 ## What is left
 
 Stages 1 to 3 execute 1.4 million `vpdpbusd` per query and the projection 0.2 million, which is 280 µs at the

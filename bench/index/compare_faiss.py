@@ -18,7 +18,7 @@ from numpy.typing import NDArray
 
 SCRIPT_DIRECTORY = Path(__file__).resolve().parent
 SEARCH_BENCHMARK = SCRIPT_DIRECTORY.parents[1] / "build/bench/search_benchmark"
-FAISS_BATCH_SIZES = (96, 512, 2048)
+FAISS_BATCH_SIZES = (96, 384, 1024)
 INDEX_BATCH_SIZE = 128
 
 
@@ -37,6 +37,21 @@ def measure_faiss(directory: Path) -> dict[int, float]:
         index.search(queries[:batch_size], 10)
         rates[batch_size] = round(batch_size / (time.perf_counter() - start), 1)
     return rates
+
+
+def measure_faiss_on_all_cores(directory: Path, blas_kernel: str) -> dict[str, float]:
+    """Adds up one single-threaded process per core, which is faster than the threads of FAISS and OpenBLAS."""
+    environment = os.environ | {
+        "OPENBLAS_CORETYPE": blas_kernel,
+        "OPENBLAS_NUM_THREADS": "1",
+        "OMP_NUM_THREADS": "1",
+    }
+    command = [sys.executable, __file__, str(directory), "--faiss-only"]
+    processes = [
+        subprocess.Popen(command, env=environment, stdout=subprocess.PIPE) for _ in os.sched_getaffinity(0)
+    ]
+    results = [json.loads(process.communicate()[0]) for process in processes]
+    return {batch_size: round(sum(rates[batch_size] for rates in results), 1) for batch_size in results[0]}
 
 
 def list_blas_kernels() -> list[str]:
@@ -60,12 +75,7 @@ def main() -> None:
         print(json.dumps(measure_faiss(directory)))
         return
 
-    faiss_rates = {}
-    for kernel in list_blas_kernels():
-        command = [sys.executable, __file__, directory, "--faiss-only"]
-        faiss_rates[kernel] = json.loads(
-            subprocess.check_output(command, env=os.environ | {"OPENBLAS_CORETYPE": kernel})
-        )
+    faiss_rates = {kernel: measure_faiss_on_all_cores(directory, kernel) for kernel in list_blas_kernels()}
     best_faiss_rate = max(max(rates.values()) for rates in faiss_rates.values())
     command = [SEARCH_BENCHMARK, directory / "corpus.codes", directory / "mix.codes", "--query-count=20000"]
     index_rate = json.loads(subprocess.check_output([*command, f"--batch={INDEX_BATCH_SIZE}"]))[
