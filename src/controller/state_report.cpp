@@ -161,6 +161,9 @@ std::string find_pending_condition(const Coordinator& coordinator) {
     return "replicas are about to move";
   }
   for (const auto& [name, state] : model.members) {
+    if (state.is_node() && state.member.is_alive() && !state.record) {
+      return fmt::format("{} is registering", name);
+    }
     if (state.member.is_alive() && (state.round != coordinator.get_round() ||
                                     state.applied_view_version != coordinator.get_view_version())) {
       return fmt::format("{} has not confirmed the current state", name);

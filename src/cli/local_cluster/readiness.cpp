@@ -1,5 +1,8 @@
 #include "cli/local_cluster/readiness.h"
 
+#include <algorithm>
+
+#include "common/json.h"
 #include "http/client.h"
 #include "proto/control.pb.h"
 
@@ -7,6 +10,20 @@ namespace driftless {
 namespace {
 
 constexpr Duration kProbeTimeout = std::chrono::seconds(2);
+
+// An added node may be running before its first heartbeat, and until then no replica is due to move to it.
+std::string check_nodes_have_joined(const Manifest& manifest, std::string_view cluster_state) {
+  const boost::json::array nodes = parse_json(cluster_state).value().at("nodes").as_array();
+  for (const ProcessEntry& process : manifest.processes) {
+    const auto is_process = [&](const boost::json::value& node) {
+      return node.at("name").as_string() == process.name;
+    };
+    if (process.role == "node" && std::ranges::none_of(nodes, is_process)) {
+      return fmt::format("{} has not joined", process.name);
+    }
+  }
+  return {};
+}
 
 }  // namespace
 
@@ -58,6 +75,7 @@ std::string ReadinessProbe::check_cluster() {
         rpc_.call_blocking<proto::ClusterStateResponse>(address, proto::ClusterStateRequest(), kProbeTimeout);
     if (state) {
       condition = state->pending_condition().empty() ? gateway_condition : state->pending_condition();
+      condition = condition.empty() ? check_nodes_have_joined(manifest_, state->json()) : condition;
       break;
     }
   }
