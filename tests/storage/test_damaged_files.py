@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import signal
 
 import pytest
 from support.corpus import generate_passages, make_queries
@@ -73,7 +74,8 @@ def test_node_with_damaged_file_is_rebuilt(cluster, embedder, passages, pattern,
     cluster.kill_processes("node-0")
     cluster.start_processes("node-0")
     cluster.wait_until_verified()
-    cluster.kill_processes("node-0")
+    # A kill can leave a table file that the database does not use, and damage to it would go unnoticed.
+    cluster.kill_processes("node-0", signal_number=signal.SIGTERM)
     damage(max(list_files(cluster, "node-0", pattern), key=os.path.getsize))
     cluster.start_processes("node-0")
     check_node_is_rebuilt(cluster, "node-0", embedder, passages)
