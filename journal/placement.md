@@ -37,3 +37,11 @@ packets was not measured.
 
 The rebuild timeout of 60 s is a judgement, not a measurement: longer than a restart of the process, and short enough that
 a shard rarely meets a second failure with two replicas.
+
+## A move waits for a searchable replica
+
+Moving the only replica of a shard gave partial answers in 2 of 6 runs of `test_node_is_replaced_under_load`. The first
+guess was a stale route, but with retries in the gateway 8 of 20 simultaneous runs still
+failed, so they were dropped. The excluded shards were `unverified`: the old replica was removed once the new one had the log,
+before its node had loaded the model. The coordinator now holds a configuration that would remove the last searchable
+replica, and 20 of 20 runs pass.

@@ -18,6 +18,16 @@ constexpr Duration kStartTimeout = std::chrono::seconds(2);
 // Of the checks that read every shard.
 constexpr Duration kPeriodicInterval = std::chrono::milliseconds(100);
 
+// A replica that has caught up with the log may still be loading its model or its vectors.
+bool removes_last_searchable_replica(const proto::ShardRoute& route, const proto::ShardConfiguration& next) {
+  const auto hosting_nodes = list_hosting_nodes(next);
+  const auto stays_searchable = [&](const proto::ReplicaRoute& replica) {
+    return is_searchable(replica) && std::ranges::count(hosting_nodes, replica.node()) != 0;
+  };
+  return std::ranges::any_of(route.replicas(), is_searchable) &&
+         std::ranges::none_of(route.replicas(), stays_searchable);
+}
+
 }  // namespace
 
 Decision Coordinator::plan_decision() {
@@ -125,6 +135,9 @@ bool Coordinator::plan_shard(uint32_t shard, Decision& decision) {
   ShardPlan plan{.reason = check_stale_configuration(configuration, reports)};
   if (plan.reason.empty()) {
     plan = plan_configuration(configuration, reports, {desired_nodes.begin(), desired_nodes.end()});
+  }
+  if (plan.configuration && removes_last_searchable_replica(state.route, *plan.configuration)) {
+    return false;
   }
   if (plan.configuration) {
     if (plan.configuration->epoch() != configuration.epoch()) {
