@@ -6,8 +6,9 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from support.binary import run_driftless
+from support.binary import BINARY, run_driftless
 from support.ports import PortRange
+from support.proxy import TcpProxy
 
 
 def run_failing_up(directory, *arguments):
@@ -74,6 +75,26 @@ def test_up_changes_fault_injection_of_running_cluster(start_cluster):
     cluster.options = {"disable_fault_injection": True}
     cluster.start_all()
     cluster.client.send_request("POST", "/v1/faults", fault).expect_error(403)
+
+
+def test_up_waits_for_gateway_that_has_not_reached_restarted_controller(start_cluster):
+    cluster = start_cluster(controllers=1)
+    with TcpProxy(cluster.get_process("controller-0")["address"]) as proxy:
+        argv = cluster.get_process("gateway-1")["argv"]
+        argv[argv.index("--controllers") + 1] = proxy.address
+        cluster.kill_processes("gateway-1")
+        cluster.update_process("gateway-1", argv=argv)
+        cluster.start_all()
+
+        proxy.pause()
+        command = [BINARY, "cluster", "up", "--directory", cluster.directory, "--disable-fault-injection"]
+        with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as up:
+            has_waited = any("gateway-1 has not reached the active controller" in line for line in up.stderr)
+            proxy.resume()
+            up.communicate()
+        assert has_waited and up.returncode == 0
+        fault = {"kind": "jitter", "shard": 0, "magnitude": 1e-7}
+        cluster.get_client(1).send_request("POST", "/v1/faults", fault).expect_error(403)
 
 
 def test_down_stops_paused_process(start_cluster):

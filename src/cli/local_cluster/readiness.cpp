@@ -11,15 +11,18 @@ namespace {
 
 constexpr Duration kProbeTimeout = std::chrono::seconds(2);
 
-// An added node may be running before its first heartbeat, and until then no replica is due to move to it.
-std::string check_nodes_have_joined(const Manifest& manifest, std::string_view cluster_state) {
-  const boost::json::array nodes = parse_json(cluster_state).value().at("nodes").as_array();
+// The controller's pending_condition covers only the members that it considers alive. That leaves out an
+// added node before its first heartbeat, and, in a new term, each gateway and controller that has not
+// reported yet.
+std::string check_members_have_joined(const Manifest& manifest, std::string_view cluster_state) {
+  const boost::json::value state = parse_json(cluster_state).value();
   for (const ProcessEntry& process : manifest.processes) {
-    const auto is_process = [&](const boost::json::value& node) {
-      return node.at("name").as_string() == process.name;
+    const auto is_live_member = [&](const boost::json::value& member) {
+      return member.at("name").as_string() == process.name && member.at("alive").as_bool();
     };
-    if (process.role == "node" && std::ranges::none_of(nodes, is_process)) {
-      return fmt::format("{} has not joined", process.name);
+    if (process.role != "etcd" &&
+        std::ranges::none_of(state.at(process.role + "s").as_array(), is_live_member)) {
+      return fmt::format("{} has not reached the active controller", process.name);
     }
   }
   return {};
@@ -68,14 +71,13 @@ std::string ReadinessProbe::check_cluster() {
       gateway_condition = check_http(process, "/readyz");
     }
   }
-  // After the gateways, so that the controller knows them and checks that their routes are current.
   std::string condition = "no controller is active";
   for (const std::string& address : manifest_.list_addresses("controller")) {
     const auto state =
         rpc_.call_blocking<proto::ClusterStateResponse>(address, proto::ClusterStateRequest(), kProbeTimeout);
     if (state) {
       condition = state->pending_condition().empty() ? gateway_condition : state->pending_condition();
-      condition = condition.empty() ? check_nodes_have_joined(manifest_, state->json()) : condition;
+      condition = condition.empty() ? check_members_have_joined(manifest_, state->json()) : condition;
       break;
     }
   }

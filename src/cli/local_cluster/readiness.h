@@ -18,7 +18,8 @@ class ReadinessProbe {
   // Whether the process answers requests. It need not have reached any other process.
   std::string check_process(const ProcessEntry& process);
 
-  // Whether every process answers, every gateway is ready, and every replica is verified and in sync.
+  // Whether every process answers and has applied the active controller's view, every gateway is ready, and
+  // every replica is verified and in sync.
   std::string check_cluster();
 
  private:

@@ -1,0 +1,47 @@
+"""A TCP proxy that can hold back the traffic of one link."""
+
+import contextlib
+import select
+import socket
+import socketserver
+import threading
+
+
+class ForwardingHandler(socketserver.BaseRequestHandler):
+    def handle(self):
+        with contextlib.suppress(OSError), socket.create_connection(self.server.target) as upstream:
+            peers = {self.request: upstream, upstream: self.request}
+            while True:
+                source = select.select(list(peers), [], [])[0][0]
+                self.server.is_forwarding.wait()
+                if not (data := source.recv(65536)):
+                    return
+                peers[source].sendall(data)
+
+
+class TcpProxy(socketserver.ThreadingTCPServer):
+    """Forwards the connections to self.address to target_address, inside a `with` block."""
+
+    daemon_threads = True
+
+    def __init__(self, target_address):
+        super().__init__(("127.0.0.1", 0), ForwardingHandler)
+        self.target = tuple(target_address.split(":"))
+        self.address = "{}:{}".format(*self.server_address)
+        self.is_forwarding = threading.Event()
+        self.resume()
+
+    def __enter__(self):
+        threading.Thread(target=self.serve_forever, daemon=True).start()
+        return self
+
+    def __exit__(self, *_):
+        self.resume()
+        self.shutdown()
+        self.server_close()
+
+    def pause(self):
+        self.is_forwarding.clear()
+
+    def resume(self):
+        self.is_forwarding.set()
