@@ -5,7 +5,7 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 
 scripts/install-dependencies.sh test
-CC=clang-16 CXX=clang++-16 cmake -S . -B build-fuzz -G Ninja --log-level=WARNING -DDRIFTLESS_BUILD_TESTS=ON \
+CC=clang-22 CXX=clang++-22 cmake -S . -B build-fuzz -G Ninja --log-level=WARNING -DDRIFTLESS_BUILD_TESTS=ON \
   -DDRIFTLESS_SANITIZERS=address,undefined,fuzzer-no-link
 cmake --build build-fuzz --target fuzzers
 

@@ -11,7 +11,7 @@ packages=(
 )
 if [[ "${1:-build}" == test ]]; then
   packages+=(
-    clang-16 clang-format clang-tidy-16 libclang-rt-16-dev git iproute2 libbenchmark-dev libgmock-dev libgtest-dev librapidcheck-dev mypy
+    clang-22 clang-format clang-tidy-22 libclang-rt-22-dev git iproute2 libbenchmark-dev libgmock-dev libgtest-dev librapidcheck-dev mypy
     python3-numpy python3-pytest python3-pytest-xdist python3-xxhash python3-venv util-linux
     chromium chromium-driver fonts-dejavu-core python3-build python3-jsonschema python3-pip python3-selenium
     python3-setuptools python3-wheel dpkg-dev fakeroot file systemd

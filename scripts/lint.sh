@@ -20,4 +20,5 @@ find_code \( -name '*.h' -o -name '*.cpp' \) | xargs -0 clang-format --dry-run -
 
 cmake -S . -B build -G Ninja --log-level=WARNING -DDRIFTLESS_BUILD_TESTS=ON
 cmake --build build --target driftless_proto
-find_code -name '*.cpp' | xargs -0 -n 1 -P "$(nproc)" clang-tidy-16 -p build --quiet 2> >(grep -v 'warnings generated' >&2)
+# Version 22 skips the declarations in system headers, which took two thirds of the time of version 16.
+find_code -name '*.cpp' | xargs -0 -n 1 -P "$(nproc)" clang-tidy-22 -p build --quiet 2> >(grep -v 'warnings generated' >&2)

@@ -16,6 +16,7 @@ struct NodeGroup {
 std::vector<std::string> place_next_shard(NodeGroup& group, size_t replica_count) {
   const size_t index = group.shard_count++;
   std::vector<std::string> chosen;
+  chosen.reserve(replica_count);
   for (size_t replica = 0; replica < replica_count; ++replica) {
     chosen.push_back(group.nodes[(index * replica_count + replica) % group.nodes.size()]);
   }

@@ -46,7 +46,7 @@ std::set<RepairGrant> choose_repair_grants(const ClusterModel& model, size_t lim
   };
   while (grants.size() < limit && !candidates.empty()) {
     const auto best = std::ranges::min_element(candidates, {}, compute_rank);
-    const Candidate chosen = *best;
+    const Candidate chosen = std::move(*best);
     candidates.erase(best);
     grants.insert(chosen.grant);
     ++node_grant_counts[chosen.grant.node];

@@ -16,6 +16,7 @@ constexpr int kWorkerNiceIncrement = 5;
 
 std::vector<std::unique_ptr<EventLoop>> create_loops(size_t loop_count) {
   std::vector<std::unique_ptr<EventLoop>> loops;
+  loops.reserve(loop_count);
   for (size_t index = 0; index < loop_count; ++index) {
     loops.push_back(std::make_unique<EventLoop>(index == 0 ? "gateway-cluster" : "gateway-http"));
   }

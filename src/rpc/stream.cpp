@@ -168,7 +168,7 @@ class Connector : public std::enable_shared_from_this<Connector> {
       error = asio::error::connection_refused;
     }
     if (error) {
-      socket_.close(ignored);
+      std::ignore = socket_.close(ignored);
       on_connected(make_stream_error(error));
       return;
     }

@@ -62,9 +62,9 @@ TEST_P(SearchTest, returns_exact_hits_with_their_text) {
 
 TEST_P(SearchTest, keeps_concurrent_searches_apart) {
   const std::array queries{"audit", "royalty payment", "venue", "insurance term"};
-  std::vector<std::jthread> clients;
-  for (size_t client = 0; client < 8; ++client) {
-    clients.emplace_back([&, client] {
+  std::vector<std::jthread> clients(8);
+  for (size_t client = 0; client < clients.size(); ++client) {
+    clients[client] = std::jthread([&, client] {
       for (size_t round = 0; round < 10; ++round) {
         const char* query = queries[(client + round) % queries.size()];
         json::object request{{"query", query}, {"k", 1 + client}, {"timeout_ms", kTimeoutMs}};
