@@ -65,3 +65,12 @@ instead of an error that the node recovers from, and the texts that were read co
 
 The event loop takes another 37 to 57 µs a query, more than half of it in the kernel's sockets and wake-ups. The fence
 adds no message with one replica, and one round per loop iteration with more.
+
+## Scrub
+
+Until the scrub, damage to a pack was found only by a read, and then cost the node its whole database. Rot on a second
+replica in the meantime would have left one copy without anyone knowing.
+
+Routing the scrub through the ordinary read path was rejected without building it. One flipped bit would rebuild every
+replica of the node, and a shard with one replica would take its node out of service at every pass. The scrub therefore
+reads without reporting a failure, and rewrites the one pack with texts from a peer.

@@ -45,7 +45,7 @@ Status sync_directory(const std::filesystem::path& path) {
 }
 
 Status write_file_atomically(const std::filesystem::path& path, std::string_view content) {
-  std::string temporary_path = path.string() + ".XXXXXX";
+  std::string temporary_path = path.string() + ".tmp-XXXXXX";
   const FilePointer file(fdopen(mkostemp(temporary_path.data(), O_CLOEXEC), "wb"), std::fclose);
   if (!file) {
     return make_error(ErrorCode::kIoError, "cannot create {}: its directory is missing, full or not writable",
@@ -58,6 +58,17 @@ Status write_file_atomically(const std::filesystem::path& path, std::string_view
     return make_file_error("write", path);
   }
   return sync_directory(std::filesystem::absolute(path).parent_path());
+}
+
+void remove_temporary_files(const std::filesystem::path& path) {
+  const std::string prefix = path.filename().string() + ".tmp-";
+  std::error_code ignored;
+  for (std::filesystem::directory_iterator file(path.parent_path(), ignored); file != end(file);
+       file.increment(ignored)) {
+    if (file->path().filename().string().starts_with(prefix)) {
+      unlink(file->path().c_str());
+    }
+  }
 }
 
 }  // namespace driftless

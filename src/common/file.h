@@ -17,4 +17,7 @@ namespace driftless {
 // Replaces path atomically and durably, with mode 0600. A crash leaves the old or the new content.
 [[nodiscard]] Status write_file_atomically(const std::filesystem::path& path, std::string_view content);
 
+// Deletes what crashes during write_file_atomically(path) have left behind. No such write may be in progress.
+void remove_temporary_files(const std::filesystem::path& path);
+
 }  // namespace driftless

@@ -77,6 +77,14 @@ proto::ClusterTotals ClusterModel::compute_totals() const {
   return totals;
 }
 
+uint64_t ClusterModel::compute_key_revision() const {
+  uint64_t revision = 0;
+  for (const auto& [name, state] : members) {
+    revision = std::max(revision, state.member.is_alive() ? state.key_revision : 0);
+  }
+  return revision;
+}
+
 proto::ShardRoute ClusterModel::compute_route(uint32_t shard) const {
   proto::ShardRoute route;
   route.set_shard(shard);

@@ -28,6 +28,7 @@ struct MemberState {
   uint64_t sequence = 0;
   uint64_t round = 0;
   ViewVersion applied_view_version = 0;
+  uint64_t key_revision = 0;
   Duration last_heartbeat_time{};  // On ClusterModel::observed_time.
 
   // A dead node's last reports are kept, but not used.
@@ -55,6 +56,14 @@ struct ShardState {
   // The planner's reason why the shard cannot commit writes, or empty.
   std::string blocked_reason;
 
+  // A term cannot tell whether etcd was restored before it began. These fields guard against that case.
+  // Whether the record's epoch was read from etcd or from a member, and not issued by this term.
+  bool is_epoch_inherited = false;
+  // Whether an epoch after the record's activated one may have been activated too.
+  bool is_activation_uncertain = false;
+  // The nodes that have reported a replica of the shard in this term.
+  std::set<std::string> reported_nodes;
+
   bool has_serving_majority() const;
 };
 
@@ -75,6 +84,8 @@ struct ClusterModel {
   bool is_alive(std::string_view name) const;
   void update_passage_count(uint32_t shard);
   proto::ClusterTotals compute_totals() const;
+  // Returns the greatest revision of the API keys among the live members.
+  uint64_t compute_key_revision() const;
 
   // Derives the route from the shard's configuration and reports. A replica whose fingerprint is not the
   // reference space is drifted, whatever state it reports.

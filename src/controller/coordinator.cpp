@@ -23,7 +23,7 @@ Coordinator::Coordinator(CoordinatorOptions options, uint64_t term,
     : options_(options), term_(term), round_(term) {
   DRIFTLESS_CHECK(!records.empty() && records.front().has_cluster());
   for (const proto::StoredRecord& record : records) {
-    apply_record(record);
+    apply_record(record, true);
   }
   for (auto& [name, state] : model_.members) {
     state.last_heartbeat_time = kTakeoverGracePeriod;

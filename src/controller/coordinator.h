@@ -77,7 +77,8 @@ class Coordinator {
   void plan_shards(Decision& decision);
   // Returns false if the shard has to be planned again even if nothing changes.
   bool plan_shard(uint32_t shard, Decision& decision);
-  void apply_record(const proto::StoredRecord& record);
+  void apply_record(const proto::StoredRecord& record, bool is_inherited);
+  MemberState& add_unreported_member(const proto::Member& member);
   MemberState& add_node(const std::string& name, const std::string& address);
 
   // In coordinator.cpp.

@@ -132,9 +132,15 @@ bool Coordinator::plan_shard(uint32_t shard, Decision& decision) {
   }
 
   const auto& desired_nodes = state.record->desired_nodes();
-  ShardPlan plan{.reason = check_stale_configuration(configuration, reports)};
+  state.is_activation_uncertain |= has_later_epoch(reports, configuration);
+  ShardPlan plan{.reason = check_unconfirmed_configuration(state)};
   if (plan.reason.empty()) {
-    plan = plan_configuration(configuration, reports, {desired_nodes.begin(), desired_nodes.end()});
+    plan.reason = check_stale_configuration(configuration, reports);
+  }
+  if (plan.reason.empty()) {
+    plan = plan_configuration(
+        configuration, reports, {desired_nodes.begin(), desired_nodes.end()},
+        state.is_activation_uncertain ? ActivationHistory::kUncertain : ActivationHistory::kComplete);
   }
   if (plan.configuration && removes_last_searchable_replica(state.route, *plan.configuration)) {
     return false;
@@ -142,7 +148,7 @@ bool Coordinator::plan_shard(uint32_t shard, Decision& decision) {
   if (plan.configuration) {
     if (plan.configuration->epoch() != configuration.epoch()) {
       plan.configuration->set_epoch(
-          std::max(plan.configuration->epoch(), compute_epoch_floor(model_.cluster, configuration, reports)));
+          std::max(plan.configuration->epoch(), compute_epoch_floor(model_, state, reports)));
     }
     decision.log_lines.push_back(fmt::format("shard {}: {}", shard, plan.reason));
     proto::ShardRecord& record = *decision.written.emplace_back().mutable_shard();
@@ -161,7 +167,7 @@ void Coordinator::apply_decision(const Decision& decision) {
     spdlog::info("{}", line);
   }
   for (const proto::StoredRecord& record : decision.written) {
-    apply_record(record);
+    apply_record(record, decision.is_recovery);
   }
   for (const proto::StoredRecord& record : decision.deleted) {
     if (record.has_incident()) {
@@ -174,20 +180,26 @@ void Coordinator::apply_decision(const Decision& decision) {
   has_unplanned_changes_ = true;
 }
 
-// A node that has not reported in this term is presumed alive until the failure timeout.
-MemberState& Coordinator::add_node(const std::string& name, const std::string& address) {
-  MemberState& state = model_.members[name];
+// A member that has not reported in this term keeps its liveness until the failure timeout.
+MemberState& Coordinator::add_unreported_member(const proto::Member& member) {
+  MemberState& state = model_.members[member.name()];
   if (state.member_version == 0) {
-    state.member.set_name(name);
-    state.member.set_address(address);
-    state.member.set_is_alive(!address.empty());
+    state.member = member;
     state.member_version = ++view_version_;
     state.last_heartbeat_time = model_.observed_time;
   }
   return state;
 }
 
-void Coordinator::apply_record(const proto::StoredRecord& record) {
+MemberState& Coordinator::add_node(const std::string& name, const std::string& address) {
+  proto::Member member;
+  member.set_name(name);
+  member.set_address(address);
+  member.set_is_alive(!address.empty());
+  return add_unreported_member(member);
+}
+
+void Coordinator::apply_record(const proto::StoredRecord& record, bool is_inherited) {
   if (record.has_cluster()) {
     const bool have_spaces_changed =
         model_.shards.empty() || record.cluster().spaces().revision() != model_.cluster.spaces().revision();
@@ -210,6 +222,7 @@ void Coordinator::apply_record(const proto::StoredRecord& record) {
   } else if (record.has_shard()) {
     const proto::ShardConfiguration& configuration = record.shard().configuration();
     ShardState& state = model_.shards.at(configuration.shard());
+    track_inheritance(state, configuration, is_inherited);
     if (!std::exchange(state.record, record.shard())) {
       state.start_deadline = model_.observed_time + kStartTimeout;
     }

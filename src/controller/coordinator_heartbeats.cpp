@@ -51,12 +51,18 @@ Result<proto::HeartbeatResponse> Coordinator::handle_heartbeat(const proto::Hear
   }
   sender.sequence = request.sequence();
   sender.round = request.round();
+  sender.key_revision = request.key_revision();
   sender.applied_view_version = request.term() == term_ ? request.view_version() : 0;
   sender.last_heartbeat_time = model_.observed_time;
   recovery_.collect_lost_decisions(model_, request);
   apply_report(sender, request);
   if (sender.member.SerializeAsString() != request.member().SerializeAsString()) {
     update_member(sender, request.member());
+  }
+  if (is_warming_up_) {
+    for (const proto::Member& gateway : request.known_gateways()) {
+      add_unreported_member(gateway);
+    }
   }
   finish_warm_up();
 
@@ -81,6 +87,7 @@ Result<proto::HeartbeatResponse> Coordinator::handle_heartbeat(const proto::Hear
   }
   if (sender.member.role() == proto::ROLE_GATEWAY) {
     *response.mutable_totals() = model_.compute_totals();
+    response.set_key_revision(model_.compute_key_revision());
   }
   return response;
 }
@@ -115,6 +122,7 @@ void Coordinator::apply_report(MemberState& sender, const proto::HeartbeatReques
     }
     are_grants_stale_ |= stored.vectors().needs_repair_grant() != status.vectors().needs_repair_grant();
     stored = status;
+    model_.shards[shard].reported_nodes.insert(request.member().name());
     changed_shards.insert(shard);
     if (!sender.assignment_versions.contains(shard)) {
       publish_assignment(shard, request.member().name());
@@ -142,7 +150,7 @@ void Coordinator::update_member(MemberState& state, const proto::Member& member)
 
 void Coordinator::finish_warm_up() {
   if (is_warming_up_ && std::ranges::none_of(model_.members, [](const auto& entry) {
-        return entry.second.member.is_alive() && entry.second.sequence == 0;
+        return entry.second.is_node() && entry.second.member.is_alive() && entry.second.sequence == 0;
       })) {
     is_warming_up_ = false;
     has_unplanned_changes_ = true;

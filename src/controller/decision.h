@@ -17,6 +17,8 @@ struct Decision {
   std::vector<proto::StoredRecord> written;
   std::vector<proto::StoredRecord> deleted;
   std::vector<std::string> log_lines;
+  // Whether the records are earlier decisions that etcd has lost.
+  bool is_recovery = false;
 
   size_t get_record_count() const { return written.size() + deleted.size(); }
   bool has_capacity(size_t record_count = 1) const {

@@ -36,8 +36,10 @@ Result<proto::KeyTableUpdate> KeyStore::handle_request(const proto::KeyTableRequ
   if (check_time_ <= arrival_time) {
     DRIFTLESS_RETURN_IF_ERROR(reload_if_changed());
   }
+  DRIFTLESS_RETURN_IF_ERROR(recover_lost_keys(request));
   if (request.change_case() != proto::KeyTableRequest::CHANGE_NOT_SET) {
-    DRIFTLESS_RETURN_IF_ERROR(commit_change(request));
+    DRIFTLESS_RETURN_IF_ERROR(
+        table_.plan_change(request).and_then([this](const auto& key) { return commit_key(key); }));
   }
   return table_.collect_update(request.base_revision());
 }
@@ -59,35 +61,43 @@ Status KeyStore::reload_if_changed() {
       }
       update.set_revision(std::max(update.revision(), key.revision()));
     }
-    table_.apply_update(update);
+    table_ = {};
+    table_.merge_update(update);
     etcd_revision_ = etcd_revision;
   }
   check_time_ = start_time;
   return {};
 }
 
-Status KeyStore::commit_change(const proto::KeyTableRequest& request) {
-  auto key = table_.plan_change(request);
-  DRIFTLESS_RETURN_IF_ERROR(key);
+Status KeyStore::recover_lost_keys(const proto::KeyTableRequest& request) {
+  for (const proto::ApiKey& key : request.known_keys()) {
+    if (table_.lacks_change(key)) {
+      spdlog::warn("etcd was rolled back: recovering API key {} from a member", key.name());
+      DRIFTLESS_RETURN_IF_ERROR(commit_key(key));
+    }
+  }
+  return {};
+}
+
+Status KeyStore::commit_key(proto::ApiKey key) {
   // Taken from the clock, so that revisions keep increasing after etcd is restored from a snapshot.
   const uint64_t unix_time_us =
       std::chrono::system_clock::now().time_since_epoch() / std::chrono::microseconds(1);
-  key->set_revision(std::max(table_.get_revision() + 1, unix_time_us));
+  key.set_revision(std::max({table_.get_revision() + 1, key.revision(), unix_time_us}));
   const auto etcd_revision =
       etcd_.commit({.conditions = {{std::string(kRevisionKey), etcd_revision_}},
-                    .writes = {{std::string(kRevisionKey), std::to_string(key->revision())},
-                               {std::string(kKeyPrefix) + key->name(), key->SerializeAsString()}}});
+                    .writes = {{std::string(kRevisionKey), std::to_string(key.revision())},
+                               {std::string(kKeyPrefix) + key.name(), key.SerializeAsString()}}});
   if (!etcd_revision) {
     check_time_ = {};
     return make_error(ErrorCode::kUnavailable, "etcd has not confirmed the change: {}",
                       etcd_revision.error().message);
   }
-  spdlog::info("API key {} is {}", key->name(), key->is_revoked() ? "revoked" : "created");
+  spdlog::info("API key {} is {}", key.name(), key.is_revoked() ? "revoked" : "created");
   proto::KeyTableUpdate update;
-  update.set_base_revision(table_.get_revision());
-  update.set_revision(key->revision());
-  *update.add_keys() = std::move(*key);
-  table_.apply_update(update);
+  update.set_revision(key.revision());
+  *update.add_keys() = std::move(key);
+  table_.merge_update(update);
   etcd_revision_ = *etcd_revision;
   return {};
 }

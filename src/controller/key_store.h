@@ -1,4 +1,4 @@
-// Keeps the API keys in etcd, and serves them to the gateways.
+// Keeps the API keys in etcd, and serves them to the members.
 #pragma once
 
 #include "common/thread_pool.h"
@@ -18,7 +18,8 @@ class KeyStore {
   // These run on thread_.
   Result<proto::KeyTableUpdate> handle_request(const proto::KeyTableRequest& request, TimePoint arrival_time);
   Status reload_if_changed();
-  Status commit_change(const proto::KeyTableRequest& request);
+  Status recover_lost_keys(const proto::KeyTableRequest& request);
+  Status commit_key(proto::ApiKey key);
 
   EtcdClient& etcd_;
   KeyTable table_;

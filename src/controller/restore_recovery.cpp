@@ -1,5 +1,7 @@
 #include "controller/restore_recovery.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "replication/configuration.h"
@@ -16,7 +18,9 @@ bool is_lost(const proto::ShardConfiguration& known, const ClusterModel& model) 
     return false;
   }
   const std::optional<proto::ShardRecord>& record = model.shards[known.shard()].record;
-  return !record || is_newer(known, record->configuration());
+  // An epoch that builds on an older activation belongs to a history that has been replaced.
+  return !record || (is_newer(known, record->configuration()) &&
+                     known.activated().epoch() >= record->configuration().activated().epoch());
 }
 
 }  // namespace
@@ -41,7 +45,7 @@ void RestoreRecovery::collect_lost_decisions(const ClusterModel& model,
 }
 
 Decision RestoreRecovery::plan_recovery(const ClusterModel& model) const {
-  Decision decision;
+  Decision decision{.is_recovery = true};
   Epoch last_epoch = model.cluster.epoch_floor();
   for (const ShardState& shard : model.shards) {
     last_epoch = std::max(last_epoch, shard.route.epoch());
@@ -91,9 +95,44 @@ bool has_later_epoch(const proto::ReplicaReport& report, const proto::ShardConfi
   return std::max(report.epoch(), report.last_epoch()) > configuration.epoch();
 }
 
-Epoch compute_epoch_floor(const proto::ClusterRecord& cluster, const proto::ShardConfiguration& configuration,
-                          const ReplicaReports& reports) {
-  Epoch floor = cluster.epoch_floor();
+bool has_later_epoch(const ReplicaReports& reports, const proto::ShardConfiguration& configuration) {
+  return std::ranges::any_of(reports,
+                             [&](const auto& entry) { return has_later_epoch(entry.second, configuration); });
+}
+
+void track_inheritance(ShardState& shard, const proto::ShardConfiguration& next, bool is_inherited) {
+  if (is_inherited || !shard.record || next.epoch() != shard.record->configuration().epoch()) {
+    shard.is_epoch_inherited = is_inherited;
+  }
+  shard.is_activation_uncertain = !is_activated(next) && (is_inherited || shard.is_activation_uncertain);
+}
+
+std::string check_unconfirmed_configuration(const ShardState& shard) {
+  const MemberList& members = shard.record->configuration().activated().members();
+  std::vector<std::string> voters;
+  size_t reported_count = 0;
+  for (const proto::ShardMember& member : members) {
+    if (member.is_voter()) {
+      voters.push_back(member.node());
+      reported_count += shard.reported_nodes.count(member.node());
+    }
+  }
+  if (!shard.is_epoch_inherited || voters.empty() || reported_count >= compute_majority(members)) {
+    return {};
+  }
+  return fmt::format("waiting for reports from a majority of [{}]", fmt::join(voters, ", "));
+}
+
+Epoch compute_epoch_floor(const ClusterModel& model, const ShardState& shard, const ReplicaReports& reports) {
+  const proto::ShardConfiguration& configuration = shard.record->configuration();
+  Epoch floor = model.cluster.epoch_floor();
+  // A node that has not reported may be the only one to have logged an epoch that etcd has lost. A shard
+  // issues far fewer than one epoch a millisecond, so the time exceeds all of them.
+  if (shard.is_epoch_inherited &&
+      std::ranges::any_of(list_hosting_nodes(configuration),
+                          [&](const auto& node) { return !shard.reported_nodes.contains(node); })) {
+    floor = std::max(floor, model.unix_time_ms);
+  }
   for (const auto& [node, report] : reports) {
     if (has_later_epoch(report, configuration)) {
       floor = std::max(floor, std::max(report.epoch(), report.last_epoch()) + kRollbackEpochGap);
@@ -104,17 +143,20 @@ Epoch compute_epoch_floor(const proto::ClusterRecord& cluster, const proto::Shar
 
 std::string check_stale_configuration(const proto::ShardConfiguration& configuration,
                                       const ReplicaReports& reports) {
-  bool is_stale = false;
-  for (const auto& [node, report] : reports) {
-    is_stale |= has_later_epoch(report, configuration);
-    if (has_later_epoch(report, configuration) && find_member(configuration.members(), node) == nullptr) {
-      return fmt::format("etcd was rolled back to before a move to {}: restore a newer snapshot", node);
+  if (!has_later_epoch(reports, configuration)) {
+    return {};
+  }
+  LogPoint voter_log_end;
+  for (const proto::ShardMember& member : configuration.members()) {
+    if (const auto report = reports.find(member.node()); report != reports.end()) {
+      voter_log_end = std::max(voter_log_end, member.is_voter() ? get_log_end(report->second) : LogPoint{});
+    } else if (member.is_voter()) {
+      return fmt::format("etcd was rolled back: waiting for the log of {}", member.node());
     }
   }
-  for (const proto::ShardMember& member : configuration.members()) {
-    const auto report = reports.find(member.node());
-    if (is_stale && member.is_voter() && (report == reports.end() || report->second.last_epoch() == 0)) {
-      return fmt::format("etcd was rolled back: waiting for the log of {}", member.node());
+  for (const auto& [node, report] : reports) {
+    if (report.last_epoch() > configuration.epoch() && get_log_end(report) > voter_log_end) {
+      return fmt::format("etcd was rolled back to before a move to {}: restore a newer snapshot", node);
     }
   }
   return {};

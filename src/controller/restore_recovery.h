@@ -1,7 +1,9 @@
 // Recovers the decisions that etcd has lost, when it was restored from an older snapshot.
 //
 // Members learn only committed decisions. So a member that knows a newer one than etcd shows that etcd was
-// rolled back, or that this controller is deposed, in which case it can commit nothing.
+// rolled back, or that this controller is deposed, in which case it can commit nothing. Nodes keep each
+// shard's newest configuration on disk, also after its replica has moved away. Every activation involves a
+// member of any majority of the previous voters, so a majority's reports reveal a lost one.
 #pragma once
 
 #include <map>
@@ -36,12 +38,20 @@ class RestoreRecovery {
 // Whether the replica has seen a later epoch than the configuration's.
 bool has_later_epoch(const proto::ReplicaReport& report, const proto::ShardConfiguration& configuration);
 
-// Returns the least number that the shard's next epoch may have. It is zero unless etcd has been rolled back.
-Epoch compute_epoch_floor(const proto::ClusterRecord& cluster, const proto::ShardConfiguration& configuration,
-                          const ReplicaReports& reports);
+bool has_later_epoch(const ReplicaReports& reports, const proto::ShardConfiguration& configuration);
 
-// For nodes that have restarted since, and so have only their logs. If a replica is ahead of the
-// configuration, the in-sync set is unknown, and planning is safe only once every voter has reported a log.
+// Call it before next replaces the shard's configuration. is_inherited means that this term did not plan it.
+void track_inheritance(ShardState& shard, const proto::ShardConfiguration& next, bool is_inherited);
+
+// An inherited configuration may be changed only after a majority of its voters has reported no newer one.
+// Returns why the shard has to wait, or an empty string.
+std::string check_unconfirmed_configuration(const ShardState& shard);
+
+// Returns a number above every epoch of the shard that etcd may have lost, or zero if it has lost none.
+Epoch compute_epoch_floor(const ClusterModel& model, const ShardState& shard, const ReplicaReports& reports);
+
+// For a node whose stored view is behind its log, or damaged. If a replica is ahead of the
+// configuration, the in-sync set is unknown, and planning is safe only once every voter has reported.
 // Returns why the shard has to wait, or an empty string.
 std::string check_stale_configuration(const proto::ShardConfiguration& configuration,
                                       const ReplicaReports& reports);

@@ -9,6 +9,8 @@ using namespace std::chrono_literals;
 
 constexpr Duration kPollInterval = 250ms;
 constexpr size_t kPolledPeerCount = 3;
+// The table on disk is used once this many nodes, or a majority, know of no newer one.
+constexpr size_t kMaxConfirmingNodeCount = 8;
 constexpr Duration kCallTimeout = 2s;
 constexpr Duration kChangeTimeout = 10s;
 // These two keep the delay of a revocation under five seconds, also on a gateway that was paused.
@@ -22,6 +24,7 @@ KeyCache::KeyCache(std::string own_name, EventLoop& loop, ControlClient& control
     : own_name_(std::move(own_name)),
       loop_(loop),
       control_client_(control_client),
+      keys_(control_client.get_keys()),
       rpc_(loop, std::move(tls)) {}
 
 void KeyCache::register_methods(RpcServer& server) {
@@ -29,7 +32,7 @@ void KeyCache::register_methods(RpcServer& server) {
       [this](auto /*request*/, auto respond) {
         refresh([this, respond = std::move(respond)](const Status& status) mutable {
           proto::KeyRevision reply;
-          reply.set_revision(table_.get_revision());
+          reply.set_revision(keys_.get_revision());
           respond(status.map([&] { return reply; }));
         });
       });
@@ -39,7 +42,7 @@ void KeyCache::register_methods(RpcServer& server) {
 Status KeyCache::check_freshness() const {
   const TimePoint now = Clock::now();
   if (!is_loaded_ || (stale_since_ && now - *stale_since_ > kMaxStaleTime) ||
-      (table_.get_revision() != 0 && now - confirmation_time_ > kMaxUnconfirmedTime)) {
+      (keys_.get_revision() != 0 && now - confirmation_time_ > kMaxUnconfirmedTime)) {
     return make_error(ErrorCode::kUnavailable, "{} has not reached a controller to get the current API keys",
                       own_name_);
   }
@@ -47,48 +50,25 @@ Status KeyCache::check_freshness() const {
 }
 
 void KeyCache::refresh(Callback<void(Status)> on_done) {
-  loop_.dispatch([this, on_done = std::move(on_done)]() mutable {
-    refresh_waiters_.push_back(std::move(on_done));
-    start_fetch();
-  });
-}
-
-void KeyCache::start_fetch() {
-  if (std::exchange(is_fetching_, true)) {
-    return;
-  }
-  // Another term may follow a restore of etcd, after which revisions are not comparable.
-  const ClusterViewPointer view = control_client_.get_view();
-  const uint64_t term = view ? view->term : 0;
-  proto::KeyTableRequest request;
-  request.set_base_revision(term == fetched_term_ ? table_.get_revision() : 0);
-  auto apply_reply = [this, term, start_time = Clock::now(), waiters = std::exchange(refresh_waiters_, {})](
-                         const Result<proto::KeyTableUpdate>& update) mutable {
-    if (update) {
-      const std::unique_lock lock(mutex_);
-      table_.apply_update(*update);
-      is_loaded_ = true;
-      confirmation_time_ = std::max(confirmation_time_, start_time);
-      stale_since_ = stale_since_ < start_time ? std::nullopt : stale_since_;
-      fetched_term_ = term;
-    }
-    is_fetching_ = false;
-    for (auto& waiter : waiters) {
-      if (waiter) {
-        waiter(update.map([](const proto::KeyTableUpdate&) {}));
-      }
-    }
-    if (!refresh_waiters_.empty()) {
-      start_fetch();
-    }
-  };
-  control_client_.call_controller<proto::KeyTableUpdate>(
-      request, kCallTimeout,
-      [this, apply_reply = std::move(apply_reply)](Result<proto::KeyTableUpdate> update) mutable {
-        loop_.post([apply_reply = std::move(apply_reply), update = std::move(update)]() mutable {
-          apply_reply(update);
+  control_client_.synchronize_keys(
+      [this, start_time = Clock::now(), on_done = std::move(on_done)](Status status) mutable {
+        loop_.post([this, start_time, status = std::move(status), on_done = std::move(on_done)]() mutable {
+          if (status) {
+            record_fetch(start_time);
+          }
+          if (on_done) {
+            on_done(std::move(status));
+          }
         });
       });
+}
+
+void KeyCache::record_fetch(TimePoint start_time) {
+  const std::unique_lock lock(mutex_);
+  // After a restore of etcd, the controller's table is incomplete until a member has sent its copy back.
+  is_loaded_ |= keys_.get_revision() >= control_client_.get_reported_key_revision();
+  confirmation_time_ = std::max(confirmation_time_, start_time);
+  stale_since_ = stale_since_ < start_time ? std::nullopt : stale_since_;
 }
 
 void KeyCache::poll_members() {
@@ -96,7 +76,7 @@ void KeyCache::poll_members() {
   if (!view) {
     return;
   }
-  start_fetch();
+  refresh();
   const std::vector<std::string> addresses = view->list_peer_addresses(own_name_);
   for (size_t count = std::min(kPolledPeerCount, addresses.size()); count > 0; --count) {
     exchange_revision(addresses[next_peer_index_++ % addresses.size()]);
@@ -105,25 +85,42 @@ void KeyCache::poll_members() {
 
 void KeyCache::exchange_revision(const std::string& address) {
   proto::KeyRevision request;
-  request.set_revision(table_.get_revision());
+  request.set_revision(keys_.get_revision());
   rpc_.call<proto::KeyRevision>(address, request, kCallTimeout,
-                                [this, start_time = Clock::now()](Result<proto::KeyRevision> reply) {
+                                [this, address, start_time = Clock::now()](Result<proto::KeyRevision> reply) {
                                   if (!reply) {
                                     return;
                                   }
                                   const std::unique_lock lock(mutex_);
-                                  if (reply->revision() <= table_.get_revision()) {
+                                  if (reply->revision() <= keys_.get_revision()) {
                                     confirmation_time_ = std::max(confirmation_time_, start_time);
+                                    record_stored_table_confirmation(address);
                                   } else if (!stale_since_) {
                                     stale_since_ = Clock::now();
                                   }
                                 });
 }
 
+void KeyCache::record_stored_table_confirmation(const std::string& address) {
+  const ClusterViewPointer view = control_client_.get_view();
+  if (is_loaded_ || stale_since_ || view->term != 0) {
+    return;
+  }
+  confirming_addresses_.insert(address);
+  size_t node_count = 0;
+  size_t confirming_count = 0;
+  for (const auto& [name, member] : view->members) {
+    if (member.role() == proto::ROLE_NODE) {
+      ++node_count;
+      confirming_count += confirming_addresses_.count(member.address());
+    }
+  }
+  is_loaded_ = confirming_count >= std::min(node_count / 2 + 1, kMaxConfirmingNodeCount);
+}
+
 void KeyCache::commit_change(proto::KeyTableRequest change,
                              Callback<void(Result<std::vector<std::string>>)> on_done) {
-  change.set_base_revision(
-      read_table([](const KeyTable& table) { return table.get_revision(); }).value_or(0));
+  change.set_base_revision(keys_.get_revision());
   control_client_.call_controller<proto::KeyTableUpdate>(
       change, kChangeTimeout,
       [this, on_done = std::move(on_done)](Result<proto::KeyTableUpdate> update) mutable {

@@ -1,14 +1,14 @@
-// A gateway's copy of the API keys, and the protocol that bounds how stale it can be.
+// The protocol that bounds how stale a gateway's copy of the API keys can be.
 #pragma once
 
 #include <optional>
+#include <set>
 #include <shared_mutex>
 #include <string>
 #include <vector>
 
 #include "metadata/control_client.h"
 #include "rpc/client.h"
-#include "security/key_table.h"
 
 namespace driftless {
 
@@ -33,34 +33,33 @@ class KeyCache {
   template <typename Reader>
   [[nodiscard]] auto read_table(Reader read) const {
     const std::shared_lock lock(mutex_);
-    return check_freshness().map([&] { return read(table_); });
+    return check_freshness().map([&] { return keys_.read_table(read); });
   }
 
  private:
   Status check_freshness() const;  // Requires mutex_.
 
   // These run on the loop.
-  void start_fetch();
+  void record_fetch(TimePoint start_time);
   void exchange_revision(const std::string& address);
+  void record_stored_table_confirmation(const std::string& address);  // Requires mutex_.
   void poll_members();
   void announce_change(uint64_t revision, Callback<void(Result<std::vector<std::string>>)> on_done);
 
   const std::string own_name_;
   EventLoop& loop_;
   ControlClient& control_client_;
+  const KeyReplica& keys_;
   RpcClient rpc_;
 
   // Written on the loop under the exclusive lock, and read elsewhere under the shared lock.
   mutable std::shared_mutex mutex_;
-  KeyTable table_;
   bool is_loaded_ = false;
   TimePoint confirmation_time_;  // When the last request was sent whose reply showed no newer revision.
   std::optional<TimePoint> stale_since_;  // When a member first reported a newer revision.
 
   // Used on the loop only.
-  bool is_fetching_ = false;
-  std::vector<Callback<void(Status)>> refresh_waiters_;
-  uint64_t fetched_term_ = 0;
+  std::set<std::string> confirming_addresses_;  // Until is_loaded_.
   size_t next_peer_index_ = 0;
 };
 

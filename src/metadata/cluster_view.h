@@ -33,8 +33,16 @@ struct ClusterView {
   std::vector<std::string> list_peer_addresses(std::string_view own_name) const;
 
   void apply_update(const proto::ViewUpdate& update);
-  // Sets the fields that tell the controller what this view holds. request.base_sequence must be set.
+  // Stores the configuration in its shard's assignment, and returns true, if it is newer than the one there.
+  bool apply_configuration(const proto::ShardConfiguration& configuration);
+  // Returns an update of no term, which turns an empty view into this one.
+  proto::ViewUpdate to_update() const;
+
+  // Sets the fields that tell the controller which update this view needs. request.base_sequence must be set.
   void describe_in(proto::HeartbeatRequest& request) const;
+  // Adds the decisions in this view that the controller may lack: all of them to a complete report, and
+  // otherwise those that are newer than it has sent. current_view holds what it has sent, and may be null.
+  void add_known_decisions(const ClusterView* current_view, proto::HeartbeatRequest& request) const;
 };
 
 using ClusterViewPointer = std::shared_ptr<const ClusterView>;

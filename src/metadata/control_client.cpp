@@ -25,6 +25,7 @@ constexpr Duration kHeartbeatTimeout = 1s;
 constexpr Duration kRetryInterval = 100ms;
 constexpr Duration kDisconnectionTimeout = 3s;
 constexpr Duration kClusterStateTimeout = 1s;
+constexpr Duration kKeyTimeout = 2s;
 
 }  // namespace
 
@@ -43,7 +44,9 @@ class ControlClient::State {
     auto cluster_id = read_cluster_id(options_.data_directory);
     DRIFTLESS_RETURN_IF_ERROR(cluster_id);
     loop_.post([this, cluster_id = std::move(*cluster_id), advertised_address] {
-      cluster_id_ = cluster_id;
+      if (!cluster_id.empty()) {
+        load_state(cluster_id);
+      }
       member_.set_name(options_.name);
       member_.set_role(options_.role);
       member_.set_address(advertised_address);
@@ -61,6 +64,26 @@ class ControlClient::State {
   }
 
   bool is_connected() const { return is_connected_; }
+
+  ViewStore& get_view_store() { return view_store_; }
+  const KeyReplica& get_keys() const { return keys_; }
+  uint64_t get_reported_key_revision() const { return reported_key_revision_; }
+
+  void synchronize_keys(Callback<void(Status)> on_done) {
+    loop_.post([this, on_done = std::move(on_done)]() mutable { keys_.synchronize(std::move(on_done)); });
+  }
+
+  // Returns the greatest revision that this member has, or has heard of and not fetched yet.
+  uint64_t exchange_key_revision(uint64_t peer_revision) {
+    const uint64_t revision = keys_.get_revision();
+    if (peer_revision > heard_key_revision_) {
+      heard_key_revision_ = peer_revision;
+    }
+    if (peer_revision != revision) {
+      are_keys_stale_ = true;
+    }
+    return std::max<uint64_t>(revision, heard_key_revision_);
+  }
 
   void request_heartbeat() {
     if (!is_heartbeat_requested_.exchange(true)) {
@@ -102,6 +125,35 @@ class ControlClient::State {
   }
 
  private:
+  void load_state(const std::string& cluster_id) {
+    cluster_id_ = cluster_id;
+    view_store_.load(cluster_id);
+    keys_.load(cluster_id);
+  }
+
+  void synchronize_stale_keys() {
+    if (cluster_id_.empty() || is_synchronizing_keys_ || !are_keys_stale_.exchange(false)) {
+      return;
+    }
+    is_synchronizing_keys_ = true;
+    keys_.synchronize([this, heard_revision = heard_key_revision_.load()](const Status& status) mutable {
+      is_synchronizing_keys_ = false;
+      if (status) {
+        heard_key_revision_.compare_exchange_strong(heard_revision, 0);
+      } else {
+        are_keys_stale_ = true;
+      }
+    });
+  }
+
+  void request_keys(const proto::KeyTableRequest& request,
+                    Callback<void(Result<proto::KeyTableUpdate>)> on_reply) {
+    call_controller(get_method_id<proto::KeyTableRequest>(), request.SerializeAsString(), kKeyTimeout,
+                    [on_reply = std::move(on_reply)](Result<std::string_view> payload) mutable {
+                      on_reply(payload.and_then(parse_message<proto::KeyTableUpdate>));
+                    });
+  }
+
   // Replaces the timer that is pending. interval counts from the start of the last heartbeat.
   void schedule_heartbeat(Duration interval) {
     loop_.post_after(std::max(Duration::zero(), last_heartbeat_time_ + interval - Clock::now()),
@@ -131,6 +183,10 @@ class ControlClient::State {
     if (view_) {
       view_->describe_in(request);
     }
+    view_store_.add_known_decisions(view_.get(), request);
+    request.set_key_revision(keys_.get_revision());
+    view_store_.retry_write();
+    keys_.retry_write();
     const std::string address = addresses[failure_count_ % addresses.size()];
     rpc_.call<proto::HeartbeatResponse>(
         address, request, kHeartbeatTimeout, [this, address](Result<proto::HeartbeatResponse> response) {
@@ -152,6 +208,7 @@ class ControlClient::State {
     encoder_.acknowledge_heartbeat();
     if (response.has_totals()) {
       totals_ = response.totals();
+      reported_key_revision_ = response.key_revision();
     }
     for (const proto::IncidentReceipt& receipt : response.stored_incidents()) {
       if (options_.on_incident_stored) {
@@ -165,8 +222,17 @@ class ControlClient::State {
     // From then on the controller of any other cluster refuses this member's heartbeats.
     if (cluster_id_.empty()) {
       DRIFTLESS_RETURN_IF_ERROR(write_cluster_id(options_.data_directory, update.settings().cluster_id()));
-      cluster_id_ = update.settings().cluster_id();
+      load_state(update.settings().cluster_id());
     }
+    if (!view_ || view_->term != update.term()) {
+      are_keys_stale_ = true;
+    }
+    view_store_.record_update(update);
+    publish_view(update);
+    return {};
+  }
+
+  void publish_view(const proto::ViewUpdate& update) {
     auto view = view_ ? std::make_shared<ClusterView>(*view_) : std::make_shared<ClusterView>();
     view->apply_update(update);
     {
@@ -183,7 +249,17 @@ class ControlClient::State {
     if (options_.on_view) {
       options_.on_view(view_, changed_shards);
     }
-    return {};
+  }
+
+  // Routes are hints, so old ones can cost an answer but never make it wrong.
+  void publish_stored_routes() {
+    if (const proto::ViewUpdate update = view_store_.to_update(); !update.routes().empty()) {
+      spdlog::warn("no controller is reachable: using the stored routes");
+      publish_view(update);
+      if (options_.on_connection_change) {
+        options_.on_connection_change(false);
+      }
+    }
   }
 
   void handle_success(const std::string& address) {
@@ -194,6 +270,7 @@ class ControlClient::State {
     last_success_time_ = Clock::now();
     consecutive_failure_count_ = 0;
     set_connected(true);
+    synchronize_stale_keys();
     is_idle_ = true;
     schedule_heartbeat(is_heartbeat_requested_ ? kMinHeartbeatInterval : kHeartbeatInterval);
   }
@@ -202,6 +279,9 @@ class ControlClient::State {
     const TimePoint now = Clock::now();
     if (now - last_success_time_ > kDisconnectionTimeout) {
       set_connected(false);
+      if (!view_ && options_.role == proto::ROLE_GATEWAY) {
+        publish_stored_routes();
+      }
       TimePoint& next_log_time = next_log_times_[address];
       if (now >= next_log_time) {
         spdlog::warn("heartbeat to controller {} failed: {}", address, error.message);
@@ -227,6 +307,11 @@ class ControlClient::State {
   std::atomic<bool> is_connected_ = false;
   std::atomic<bool> is_heartbeat_requested_ = false;
   std::atomic<uint64_t> round_ = 0;
+  std::atomic<bool> are_keys_stale_ = false;
+  std::atomic<uint64_t> heard_key_revision_ = 0;  // From a gateway, since the last synchronization.
+  std::atomic<uint64_t> reported_key_revision_ = 0;
+  ViewStore view_store_{options_.data_directory};
+  KeyReplica keys_{options_.data_directory, std::bind_front(&State::request_keys, this)};
   mutable std::mutex view_mutex_;
   ClusterViewPointer view_;  // Written on the loop's thread, with view_mutex_ held.
 
@@ -239,6 +324,7 @@ class ControlClient::State {
   size_t failure_count_ = 0;  // Selects the controller to call.
   size_t consecutive_failure_count_ = 0;
   uint64_t timer_count_ = 0;
+  bool is_synchronizing_keys_ = false;
   bool is_idle_ = false;  // True between a successful heartbeat and the next.
   TimePoint last_heartbeat_time_;
   TimePoint last_success_time_ = Clock::now();
@@ -258,9 +344,9 @@ void ControlClient::register_methods(RpcServer& server) {
       [this](const proto::HeartbeatPrompt& prompt) { state_->handle_prompt(prompt); });
   // Every member relays the revision of the API keys, for gateways that cannot reach a controller.
   server.register_method<proto::KeyRevision, proto::KeyRevision>(
-      [greatest = proto::KeyRevision()](auto request, auto respond) mutable {
-        greatest.set_revision(std::max(greatest.revision(), request.revision()));
-        respond(greatest);
+      [this](proto::KeyRevision message, auto respond) {
+        message.set_revision(state_->exchange_key_revision(message.revision()));
+        respond(message);
       });
 }
 
@@ -278,6 +364,22 @@ ClusterViewPointer ControlClient::get_view() const {
 
 bool ControlClient::is_connected() const {
   return state_->is_connected();
+}
+
+ViewStore& ControlClient::get_view_store() {
+  return state_->get_view_store();
+}
+
+const KeyReplica& ControlClient::get_keys() const {
+  return state_->get_keys();
+}
+
+void ControlClient::synchronize_keys(Callback<void(Status)> on_done) {
+  state_->synchronize_keys(std::move(on_done));
+}
+
+uint64_t ControlClient::get_reported_key_revision() const {
+  return state_->get_reported_key_revision();
 }
 
 void ControlClient::request_heartbeat() {

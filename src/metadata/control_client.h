@@ -7,7 +7,8 @@
 #include <string>
 #include <vector>
 
-#include "metadata/cluster_view.h"
+#include "metadata/key_replica.h"
+#include "metadata/view_store.h"
 #include "rpc/server.h"
 
 namespace driftless {
@@ -18,7 +19,8 @@ struct ControlClientOptions {
   std::string name;
   proto::MemberRole role = proto::ROLE_NODE;
   std::vector<std::string> controller_addresses;
-  // Holds the file "cluster-id". A member never accepts a view of another cluster than its first.
+  // Holds the files "cluster-id", "view" and "keys". A member never accepts a view of another cluster than
+  // its first.
   std::filesystem::path data_directory;
   TlsContextPointer tls;
 
@@ -32,7 +34,8 @@ struct ControlClientOptions {
   Callback<void(bool is_connected) const> on_connection_change;
 };
 
-// Thread-safe. While no controller answers, the last view stays in force.
+// Thread-safe. While no controller answers, the last view stays in force. A gateway that has none
+// after three seconds uses the one on its disk, whose term is zero.
 class ControlClient {
  public:
   explicit ControlClient(ControlClientOptions options);
@@ -49,6 +52,14 @@ class ControlClient {
   ClusterViewPointer get_view() const;
   // False before the first reply, and after three seconds without one.
   bool is_connected() const;
+
+  ViewStore& get_view_store();
+
+  const KeyReplica& get_keys() const;
+  // See KeyReplica::synchronize. on_done runs on the client's thread.
+  void synchronize_keys(Callback<void(Status)> on_done);
+  // On a gateway: the greatest revision of the API keys that a live member has reported to the controller.
+  uint64_t get_reported_key_revision() const;
 
   // Sends a heartbeat within a few milliseconds. Call it when a report has changed in more than its counts,
   // or when the view seems stale. Calls are coalesced, so it is cheap to call often.

@@ -23,7 +23,7 @@ NodeInstance::NodeInstance(NodeOptions options, bool is_database_corrupt, Failur
                                .tls = options_.tls,
                                .get_queueing_delay = [this] { return scan_engine_.get_queueing_delay(); },
                                .on_change = [this] { control_.request_heartbeat(); }}),
-      host_(options_, loop_, vector_manager_, is_database_corrupt,
+      host_(options_, loop_, vector_manager_, control_.get_view_store(), is_database_corrupt,
             {.on_failure = std::move(on_failure),
              .request_heartbeat = [this] { control_.request_heartbeat(); }}),
       write_service_(host_, loop_, options_.scan.thread_count),

@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 
+#include "metadata/view_store.h"
 #include "node/node_storage.h"
 #include "node/peer_links.h"
 #include "node/replica_data.h"
@@ -20,6 +21,7 @@ struct ReplicaEnvironment {
   const NodeOptions& options;
   EventLoop& loop;
   VectorManager& vector_manager;
+  ViewStore& view_store;
   // Runs on any thread. The node then closes all replicas and reopens its database.
   FailureHandler on_failure;
   // The driver has actions to take, or a report to publish, or has finished its removal.

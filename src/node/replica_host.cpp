@@ -27,17 +27,21 @@ void run_on_loop(EventLoop& loop, Callback<void()> task) {
 }  // namespace
 
 ReplicaHost::ReplicaHost(const NodeOptions& options, EventLoop& loop, VectorManager& vector_manager,
-                         bool is_database_corrupt, ReplicaHostCallbacks callbacks)
+                         ViewStore& view_store, bool is_database_corrupt, ReplicaHostCallbacks callbacks)
     : is_database_corrupt_(is_database_corrupt),
       request_heartbeat_(std::move(callbacks.request_heartbeat)),
       environment_{.options = options,
                    .loop = loop,
                    .vector_manager = vector_manager,
+                   .view_store = view_store,
                    .on_failure = std::move(callbacks.on_failure),
                    .on_actions_pending = [this](auto driver) { schedule_actions(std::move(driver)); },
                    .on_report_changed =
                        [this](const ReplicaDriver& driver) {
                          publish_report(driver);
+                         if (const Replica* replica = driver.get_replica()) {
+                           environment_.view_store.record_configuration(replica->get_configuration());
+                         }
                          request_heartbeat_();
                        },
                    .on_removed = [this](const ReplicaDriver& driver) { erase_replica(driver); }} {}

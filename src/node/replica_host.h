@@ -24,7 +24,7 @@ class ReplicaHost {
  public:
   // If is_database_corrupt, it replaces the database by an empty one once other nodes hold all its data.
   ReplicaHost(const NodeOptions& options, EventLoop& loop, VectorManager& vector_manager,
-              bool is_database_corrupt, ReplicaHostCallbacks callbacks);
+              ViewStore& view_store, bool is_database_corrupt, ReplicaHostCallbacks callbacks);
 
   // Serves ReplicationBatch and SnapshotRequest.
   void register_methods(RpcServer& server);

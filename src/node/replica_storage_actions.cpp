@@ -200,8 +200,12 @@ void ReplicaDriver::install_snapshot(const std::string& source_node) {
 void ReplicaDriver::remove_replica() {
   spdlog::info("shard {}: deleting the replica, which has moved to another node", to_underlying(shard_));
   stop();
+  // Without its log, this configuration is the node's only evidence that the shard has had later epochs.
+  environment_.view_store.record_configuration(replica_->get_configuration());
   close_data([this] {
-    if (environment_.storage->database->remove_shard(shard_)) {
+    if (const Status status = environment_.view_store.sync(); !status) {
+      environment_.on_failure(status.error());
+    } else if (environment_.storage->database->remove_shard(shard_)) {
       environment_.loop.post([this, self = shared_from_this()] { environment_.on_removed(*this); });
     }
   });

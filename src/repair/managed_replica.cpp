@@ -209,6 +209,11 @@ bool ManagedReplica::run_scrub_step() {
          (source_comparison_.run_comparison_step() || std::ranges::any_of(list_spaces(), run_scrubber));
 }
 
+bool ManagedReplica::run_text_scrub_step() {
+  const Activity activity(*this);
+  return activity && text_scrubber_.run_step();
+}
+
 void ManagedReplica::inject_fault(const ReplicaFault& fault, Responder<proto::FaultResponse> respond) {
   const auto reply = std::make_shared<FaultReply>(std::move(respond));
   const Activity activity(*this);
@@ -251,6 +256,19 @@ Result<proto::VectorCopyResponse> ManagedReplica::read_vectors(const proto::Vect
     return make_closed_error(context_->shard);
   }
   return read_donor_vectors(*vectors, request);
+}
+
+Result<proto::StoredPassage> ManagedReplica::read_text(const proto::TextCopyRequest& request) {
+  const Activity activity(*this);
+  if (!activity) {
+    return make_closed_error(context_->shard);
+  }
+  auto passage = context_->store->fetch_passage(request.version());
+  DRIFTLESS_RETURN_IF_ERROR(passage);
+  if (!*passage) {
+    return make_error(ErrorCode::kNotFound, "shard {} has no version {}", request.shard(), request.version());
+  }
+  return std::move(**passage);
 }
 
 void ManagedReplica::open_space(const proto::SpaceState& state, uint64_t applied_position,

@@ -11,6 +11,7 @@
 #include "repair/scrubber.h"
 #include "repair/source_comparison.h"
 #include "repair/space_vectors.h"
+#include "repair/text_scrubber.h"
 #include "repair/vector_copy.h"
 #include "repair/vector_replica.h"
 #include "rpc/server.h"
@@ -33,11 +34,13 @@ class ManagedReplica final : public VectorReplica {
   // Each does one step of background work, and returns false if there was none.
   bool run_work_step(const proto::SpaceSettings& settings);
   bool run_scrub_step();
+  bool run_text_scrub_step();
 
   // These block.
   void inject_fault(const ReplicaFault& fault, Responder<proto::FaultResponse> respond);
   [[nodiscard]] Result<proto::VectorCheckResponse> check_vectors(const proto::VectorCheckRequest& request);
   [[nodiscard]] Result<proto::VectorCopyResponse> read_vectors(const proto::VectorCopyRequest& request);
+  [[nodiscard]] Result<proto::StoredPassage> read_text(const proto::TextCopyRequest& request);
 
   const SourceComparison& get_source_comparison() const { return source_comparison_; }
 
@@ -71,6 +74,7 @@ class ManagedReplica final : public VectorReplica {
 
   const std::shared_ptr<ReplicaContext> context_;
   SourceComparison source_comparison_{*context_};
+  TextScrubber text_scrubber_{*context_};
   // When the next space change may be proposed. Shared with the callback of the proposal.
   const std::shared_ptr<std::atomic<TimePoint>> next_proposal_time_ =
       std::make_shared<std::atomic<TimePoint>>();

@@ -13,7 +13,7 @@ namespace {
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(50);
 constexpr Duration kDelaySampleInterval = std::chrono::milliseconds(10);
-// One step per interval limits the scrub to about 10,000 vectors a second on a node.
+// One step per interval limits the scrub to about 10,000 vectors and 1,300 texts a second on a node.
 constexpr Duration kScrubStepInterval = std::chrono::milliseconds(50);
 constexpr size_t kMaxQueuedRequestCount = 1024;
 
@@ -179,8 +179,15 @@ class VectorManager::State {
       return;
     }
     next_scrub_time_ = Clock::now() + kScrubStepInterval;
+    run_next_step(replicas, next_scrub_index_, &ManagedReplica::run_scrub_step);
+    run_next_step(replicas, next_text_scrub_index_, &ManagedReplica::run_text_scrub_step);
+  }
+
+  // Runs step on the next replica, in rotation, that has work for it.
+  void run_next_step(std::span<const std::shared_ptr<ManagedReplica>> replicas, size_t& next_index,
+                     bool (ManagedReplica::*step)()) {
     for (size_t attempt = 0; attempt < replicas.size(); ++attempt) {
-      if (replicas[next_scrub_index_++ % replicas.size()]->run_scrub_step()) {
+      if (std::invoke(step, *replicas[next_index++ % replicas.size()])) {
         budget_.pace();
         return;
       }
@@ -203,6 +210,7 @@ class VectorManager::State {
   // Used by the poller only.
   TimePoint next_scrub_time_{};
   size_t next_scrub_index_ = 0;
+  size_t next_text_scrub_index_ = 0;
 
   ThreadPool request_pool_{"repair-serve", 2};
   std::vector<std::jthread> workers_;
@@ -233,6 +241,9 @@ void VectorManager::register_methods(RpcServer& server) {
                  Responder<proto::SourceTreeResponse> respond) {
         respond(replica.get_source_comparison().get_hashes(request));
       });
+  state_->register_method<proto::TextCopyRequest, proto::StoredPassage>(
+      server, [](ManagedReplica& replica, const proto::TextCopyRequest& request,
+                 Responder<proto::StoredPassage> respond) { respond(replica.read_text(request)); });
   state_->register_method<proto::VectorCopyRequest, proto::VectorCopyResponse>(
       server, [this](ManagedReplica& replica, const proto::VectorCopyRequest& request,
                      Responder<proto::VectorCopyResponse> respond) {

@@ -30,24 +30,19 @@ NodeList list_voters(const MemberList& members) {
   return nodes;
 }
 
-LogPoint get_log_end(const proto::ReplicaReport& report) {
-  return {report.last_epoch(), report.last_position()};
-}
-
 enum class StallPolicy : uint8_t { kAvoid, kIgnore };
 
 // Safety rests on three rules:
 // 1. The primary holds every committed entry (list_safe_primaries).
 // 2. The in-sync set is a majority of the voters (build_configuration).
-// 3. The voters differ by at most one from those of the last activated epoch, and only once that activation
-// is
-//    published (list_voter_sets), so that a read quorum of any earlier epoch meets a member that knows
-//    better.
+// 3. The voters differ by at most one from those of the last activated epoch, and only once that
+//    activation is published (list_voter_sets), so that a read quorum of any earlier epoch includes a member
+//    that knows of it.
 // Everything else is preference.
 class Planner {
  public:
   Planner(const proto::ShardConfiguration& current, const ReplicaReports& reports,
-          const NodeList& desired_nodes, StallPolicy stall_policy)
+          const NodeList& desired_nodes, ActivationHistory history, StallPolicy stall_policy)
       : current_(current), activated_(current.activated()), reports_(reports), desired_nodes_(desired_nodes) {
     if (is_named_incarnation_alive(current.primary()) &&
         find_report(current.primary())->epoch() == current.epoch()) {
@@ -56,7 +51,10 @@ class Planner {
     if (stall_policy == StallPolicy::kIgnore) {
       primary_report_.clear_stalled_nodes();
     }
-    recovered_primary_ = find_recovered_primary();
+    if (history == ActivationHistory::kUncertain) {
+      required_primary_ = find_later_log();
+    }
+    recovered_primary_ = required_primary_ ? required_primary_ : find_recovered_primary();
   }
 
   ShardPlan plan() const {
@@ -150,6 +148,23 @@ class Planner {
     return best_node;
   }
 
+  // Returns the voter with the most complete log among those that go beyond the activated epoch. Such a log
+  // holds every entry of that epoch, and may hold later committed ones that the serving nodes lack.
+  std::optional<std::string> find_later_log() const {
+    std::optional<std::string> best_node;
+    const auto rank_node = [&](const std::string& node) {
+      return std::pair(get_log_end(*find_report(node)), node == current_.primary());
+    };
+    for (const auto& node : list_base_voters()) {
+      const auto* report = find_report(node);
+      if (report != nullptr && report->last_epoch() > activated_.epoch() &&
+          (!best_node || rank_node(node) > rank_node(*best_node))) {
+        best_node = node;
+      }
+    }
+    return best_node;
+  }
+
   NodeList sort_by_preference(NodeList nodes) const {
     std::stable_sort(nodes.begin(), nodes.end(), [&](const std::string& left, const std::string& right) {
       return std::find(desired_nodes_.begin(), desired_nodes_.end(), left) <
@@ -160,6 +175,9 @@ class Planner {
 
   // Returns the live nodes that hold every committed entry, the best choice first.
   NodeList list_safe_primaries() const {
+    if (required_primary_) {
+      return {*required_primary_};
+    }
     NodeList nodes;
     const auto add_node = [&](const std::string& node) {
       if (!contains(nodes, node)) {
@@ -259,7 +277,7 @@ class Planner {
       }
       if (is_replacement && node == current_.primary() && is_named_incarnation_alive(node)) {
         // Swapping the roles within a pair changes neither the link nor the disks that it depends on.
-        if (majority > 2) {
+        if (majority > 2 || required_primary_) {
           reserve_nodes.push_back(node);
         }
         continue;
@@ -351,6 +369,7 @@ class Planner {
   // Empty unless the current primary is alive and has reported in the current epoch.
   proto::ReplicaReport primary_report_;
   std::optional<std::string> recovered_primary_;
+  std::optional<std::string> required_primary_;
 };
 
 }  // namespace
@@ -368,12 +387,12 @@ proto::ShardConfiguration create_initial_configuration(ShardId shard, const std:
 }
 
 ShardPlan plan_configuration(const proto::ShardConfiguration& current, const ReplicaReports& reports,
-                             const std::vector<std::string>& desired_nodes) {
+                             const std::vector<std::string>& desired_nodes, ActivationHistory history) {
   DRIFTLESS_CHECK(!desired_nodes.empty());
-  ShardPlan plan = Planner(current, reports, desired_nodes, StallPolicy::kAvoid).plan();
+  ShardPlan plan = Planner(current, reports, desired_nodes, history, StallPolicy::kAvoid).plan();
   if (!plan.configuration && !plan.reason.empty()) {
     // If no majority is free of stalled members, a slow epoch is better than none.
-    if (auto fallback = Planner(current, reports, desired_nodes, StallPolicy::kIgnore).plan();
+    if (auto fallback = Planner(current, reports, desired_nodes, history, StallPolicy::kIgnore).plan();
         fallback.configuration) {
       return fallback;
     }

@@ -25,12 +25,20 @@ namespace driftless {
 // the controller takes over, and after the initial configuration is sent, until all members have reported.
 using ReplicaReports = std::map<std::string, proto::ReplicaReport, std::less<>>;
 
+inline LogPoint get_log_end(const proto::ReplicaReport& report) {
+  return {report.last_epoch(), report.last_position()};
+}
+
 struct ShardPlan {
   // Unset if the configuration stays as it is.
   std::optional<proto::ShardConfiguration> configuration;
   // For the log: why the configuration changes, or why the shard cannot commit writes. Otherwise empty.
   std::string reason;
 };
+
+// Whether an epoch after the last recorded activation may have been activated too, in a part of etcd's
+// history that a restore has lost.
+enum class ActivationHistory : uint8_t { kComplete, kUncertain };
 
 // Returns epoch 1, which has no primary and makes the nodes create their replicas and report.
 proto::ShardConfiguration create_initial_configuration(ShardId shard, const std::vector<std::string>& nodes);
@@ -39,7 +47,8 @@ proto::ShardConfiguration create_initial_configuration(ShardId shard, const std:
 // role. To rebuild or move a replica, replace its node there; it may change at any time. To spread primaries,
 // also after a failure, vary the order among shards.
 ShardPlan plan_configuration(const proto::ShardConfiguration& current, const ReplicaReports& reports,
-                             const std::vector<std::string>& desired_nodes);
+                             const std::vector<std::string>& desired_nodes,
+                             ActivationHistory history = ActivationHistory::kComplete);
 
 // Whether the epoch is activated, its members are exactly desired_nodes and all in sync, and the first is the
 // primary. Such a configuration changes only after a failure.

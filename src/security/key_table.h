@@ -1,4 +1,4 @@
-// A copy of the cluster's API keys, on a controller or a gateway.
+// A copy of the cluster's API keys, in memory.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -23,6 +23,8 @@ struct KeyGrant {
 class KeyTable {
  public:
   uint64_t get_revision() const { return revision_; }
+  // Equal for tables with the same names, secrets and revocations, whatever their revisions.
+  uint64_t get_digest() const { return digest_; }
   // By name, revoked keys included.
   const std::map<std::string, proto::ApiKey>& get_keys() const { return keys_; }
 
@@ -32,12 +34,18 @@ class KeyTable {
   // Returns the record that the request's change has to store, without its revision.
   [[nodiscard]] Result<proto::ApiKey> plan_change(const proto::KeyTableRequest& request) const;
 
+  // Whether key is a creation or a revocation that this table does not have.
+  bool lacks_change(const proto::ApiKey& key) const;
+
   proto::KeyTableUpdate collect_update(uint64_t base_revision) const;
-  // update.base_revision is zero, or this table's revision.
-  void apply_update(const proto::KeyTableUpdate& update);
+  // Adds the update's keys and revocations, and undoes none.
+  void merge_update(const proto::KeyTableUpdate& update);
 
  private:
+  void store_key(const proto::ApiKey& key);
+
   uint64_t revision_ = 0;
+  uint64_t digest_ = 0;
   std::map<std::string, proto::ApiKey> keys_;
   absl::flat_hash_map<std::string, std::shared_ptr<const KeyGrant>> grants_by_secret_hash_;
 };

@@ -3,6 +3,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -44,6 +45,16 @@ struct StoredVector {
   Code code{};
   bool operator==(const StoredVector&) const = default;
 };
+
+struct TextCheck {
+  // Where the next check begins, or zero if this one has reached the last text.
+  Version next_version = 0;
+  // Ascending. Either empty, or all the damaged texts of one pack.
+  std::vector<Version> damaged_versions;
+};
+
+// Serialized proto::StoredPassage rows by version. An empty row erases the text of a superseded version.
+using TextReplacements = std::map<Version, std::string>;
 
 // An insert has only `current`, a delete only `previous`, and an edit both. A digest update has both,
 // with equal versions and no text. A delete of an unknown ID makes no change.

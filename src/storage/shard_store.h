@@ -97,6 +97,12 @@ class ShardStore {
   // Packs are files of texts, which are faster to read than rows. Writing one takes some 10 ms.
   virtual bool has_pack_to_write() const = 0;
   [[nodiscard]] virtual Status write_next_pack() = 0;
+
+  // Verifies the checksums of about text_count versions from begin. Unlike a read, it does not treat a
+  // damaged text in a pack as a failure of the database.
+  [[nodiscard]] virtual Result<TextCheck> check_texts(Version begin, size_t text_count) const = 0;
+  // Rewrites one pack durably. replacements covers the damaged_versions of a check.
+  [[nodiscard]] virtual Status replace_texts(const TextReplacements& replacements) = 0;
 };
 
 }  // namespace driftless

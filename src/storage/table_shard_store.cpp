@@ -115,6 +115,15 @@ class TableShardStore final : public ShardStore {
     return texts_.write_next_pack(get_last_version());
   }
 
+  Result<TextCheck> check_texts(Version begin, size_t text_count) const override {
+    return texts_.check_texts(begin, text_count);
+  }
+
+  Status replace_texts(const TextReplacements& replacements) override {
+    const std::lock_guard lock(maintenance_mutex_);
+    return texts_.rewrite_pack(replacements.begin()->first / kPackVersionCount, replacements);
+  }
+
  private:
   Version get_last_version() const {
     const std::lock_guard lock(state_mutex_);

@@ -126,18 +126,31 @@ Result<std::string_view> TextPack::read_row(size_t slot) const {
   return read_block(offsets_[slot], offsets_[slot + 1] - offsets_[slot], get_version(slot));
 }
 
+bool TextPack::is_row_intact(size_t slot) const {
+  std::string_view content;
+  return try_read_block(offsets_[slot], offsets_[slot + 1] - offsets_[slot], get_version(slot), content).ok();
+}
+
 Result<std::string_view> TextPack::read_block(uint64_t offset, size_t size_bytes, uint64_t seed) const {
+  std::string_view content;
+  return tables_.check_status(try_read_block(offset, size_bytes, seed, content)).map([&] { return content; });
+}
+
+rocksdb::Status TextPack::try_read_block(uint64_t offset, size_t size_bytes, uint64_t seed,
+                                         std::string_view& content) const {
   thread_local std::string buffer;
   buffer.resize(std::max(buffer.size(), size_bytes));
   rocksdb::Slice block;
-  DRIFTLESS_RETURN_IF_ERROR(tables_.check_status(file_->Read(offset, size_bytes, &block, buffer.data())));
-  const std::string_view content(block.data(), block.size() - std::min(block.size(), kChecksumBytes));
+  if (rocksdb::Status status = file_->Read(offset, size_bytes, &block, buffer.data()); !status.ok()) {
+    return status;
+  }
+  content = {block.data(), block.size() - std::min(block.size(), kChecksumBytes)};
   if (block.size() != size_bytes ||
       hash_bytes(content, seed) != decode_trailing_number(block.ToStringView())) {
-    return tables_.report_corruption(
+    return rocksdb::Status::Corruption(
         fmt::format("checksum mismatch in {}: offset={}, size={}", path_, offset, size_bytes));
   }
-  return content;
+  return rocksdb::Status::OK();
 }
 
 Result<std::unique_ptr<TextPackWriter>> TextPackWriter::create(const Tables& tables, ShardId shard,

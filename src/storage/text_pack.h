@@ -37,10 +37,14 @@ class TextPack {
 
   // Returns the serialized StoredPassage. It is valid until this thread's next call.
   [[nodiscard]] Result<std::string_view> read_row(size_t slot) const;
+  // Whether read_row would succeed. It reports no failure to the database.
+  bool is_row_intact(size_t slot) const;
 
  private:
   TextPack(const Tables& tables, ShardId shard, uint64_t pack_index);
   [[nodiscard]] Status read_directory();
+  rocksdb::Status try_read_block(uint64_t offset, size_t size_bytes, uint64_t seed,
+                                 std::string_view& content) const;
   [[nodiscard]] Result<std::string_view> read_block(uint64_t offset, size_t size_bytes, uint64_t seed) const;
 
   const Tables& tables_;

@@ -3,11 +3,23 @@
 #include <algorithm>
 #include <map>
 
+#include "storage/shard_store.h"
+
 namespace driftless {
 namespace {
 
 // A pack is rewritten at once when one in this many of its texts is purged.
 constexpr size_t kRewriteDivisor = 4;
+
+std::vector<Version> list_damaged_versions(const TextPack& pack, VersionRange range) {
+  std::vector<Version> versions;
+  for (Version version = range.begin; version < range.end; ++version) {
+    if (const auto slot = pack.find_slot(version); slot && !pack.is_row_intact(*slot)) {
+      versions.push_back(version);
+    }
+  }
+  return versions;
+}
 
 }  // namespace
 
@@ -61,6 +73,30 @@ Status TextStore::read_row(Version version, std::string& row) const {
   return read_packed_row(*packs, version).map([&](std::optional<std::string_view> packed) {
     row = packed.value_or("");
   });
+}
+
+Result<TextCheck> TextStore::check_texts(Version begin, size_t text_count) const {
+  const std::shared_ptr<const PackList> packs = get_packs();
+  const uint64_t pack_index = begin / kPackVersionCount;
+  if (pack_index >= packs->size()) {
+    // RocksDB verifies the blocks that the cursor reads.
+    RowCursor rows =
+        tables_.create_cursor(Table::kTexts, make_version_key(shard_, begin), Key(shard_).get_prefix_end());
+    for (size_t count = 0; rows.has_row() && count < text_count; ++count) {
+      rows.advance();
+    }
+    DRIFTLESS_RETURN_IF_ERROR(tables_.check_status(rows.get_status()));
+    return TextCheck{.next_version = rows.has_row() ? decode_trailing_number(rows.get_key()) : 0};
+  }
+  const TextPack& pack = *(*packs)[pack_index];
+  const VersionRange pack_range{pack_index * kPackVersionCount, (pack_index + 1) * kPackVersionCount};
+  const Version end =
+      pack.get_text_count() == 0 ? pack_range.end : std::min(begin + text_count, pack_range.end);
+  if (list_damaged_versions(pack, {begin, end}).empty()) {
+    return TextCheck{.next_version = end};
+  }
+  return TextCheck{.next_version = pack_range.end,
+                   .damaged_versions = list_damaged_versions(pack, pack_range)};
 }
 
 Result<proto::SupersededVersions> TextStore::read_purged_versions(uint64_t pack_index) const {
@@ -148,7 +184,7 @@ Status TextStore::create_pack(uint64_t pack_index) {
   return batch.write();
 }
 
-Status TextStore::rewrite_pack(uint64_t pack_index) {
+Status TextStore::rewrite_pack(uint64_t pack_index, const TextReplacements& replacements) {
   Result<proto::SupersededVersions> purged = read_purged_versions(pack_index);
   DRIFTLESS_RETURN_IF_ERROR(purged);
   std::ranges::sort(*purged->mutable_versions());
@@ -159,9 +195,15 @@ Status TextStore::rewrite_pack(uint64_t pack_index) {
   const std::shared_ptr<const TextPack> pack = (*get_packs())[pack_index];
   for (size_t slot = 0; slot < pack->get_text_count(); ++slot) {
     const Version version = pack->get_version(slot);
-    if (!std::ranges::binary_search(purged->versions(), version)) {
-      DRIFTLESS_RETURN_IF_ERROR(pack->read_row(slot).and_then(
-          [&](std::string_view row) { return (*writer)->append_row(version, row); }));
+    if (std::ranges::binary_search(purged->versions(), version)) {
+      continue;
+    }
+    const auto replacement = replacements.find(version);
+    const Result<std::string_view> row =
+        replacement == replacements.end() ? pack->read_row(slot) : std::string_view(replacement->second);
+    DRIFTLESS_RETURN_IF_ERROR(row);
+    if (!row->empty()) {
+      DRIFTLESS_RETURN_IF_ERROR((*writer)->append_row(version, *row));
     }
   }
   DRIFTLESS_RETURN_IF_ERROR(publish_pack(**writer));

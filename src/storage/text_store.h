@@ -9,6 +9,7 @@
 #include <set>
 #include <span>
 
+#include "storage/passage_record.h"
 #include "storage/text_pack.h"
 
 namespace driftless {
@@ -34,6 +35,8 @@ class TextStore {
   std::shared_ptr<const PackList> get_packs() const;
   // See ShardStore::fetch_serialized_passage.
   [[nodiscard]] Status read_row(Version version, std::string& row) const;
+  // See ShardStore::check_texts.
+  [[nodiscard]] Result<TextCheck> check_texts(Version begin, size_t text_count) const;
 
   // Adds the deletion of the texts to batch, which the caller writes before its next call.
   [[nodiscard]] Status purge_texts(std::span<const Version> versions, RowBatch& batch);
@@ -43,10 +46,11 @@ class TextStore {
   bool has_pack_to_write(Version last_version) const;
   // Creates or rewrites one pack, if there is one to write.
   [[nodiscard]] Status write_next_pack(Version last_version);
+  // Writes the pack again, without its purged texts.
+  [[nodiscard]] Status rewrite_pack(uint64_t pack_index, const TextReplacements& replacements = {});
 
  private:
   [[nodiscard]] Status create_pack(uint64_t pack_index);
-  [[nodiscard]] Status rewrite_pack(uint64_t pack_index);
   [[nodiscard]] Status publish_pack(TextPackWriter& writer);
   [[nodiscard]] Result<proto::SupersededVersions> read_purged_versions(uint64_t pack_index) const;
   void record_purged_count(uint64_t pack_index, size_t purged_count, const TextPack& pack);

@@ -22,10 +22,11 @@ replace_text() {
 }
 
 # Runs the simulator on the edited sources, reports the outcome under the name $1, and restores them.
+# Further arguments are passed to the simulator.
 check_removal() {
   cmake --build build --target simulate simulator_test >build.log || { cat build.log >&2; exit 2; }
   local status=0
-  build/tests/simulator/simulate --count "$seed_count" >seeds.log 2>&1 || status=1
+  build/tests/simulator/simulate --count "$seed_count" "${@:2}" >seeds.log 2>&1 || status=1
   build/tests/simulator/simulator_test --gtest_filter='-RandomRun.*' >tests.log 2>&1 || status=1
   echo "== $1: $([[ $status == 1 ]] && echo caught || echo MISSED)"
   sed -n 's/^seed [0-9]*: \([^:]*\).*/\1/p' seeds.log | sort | uniq -c
@@ -63,6 +64,9 @@ check_removal "recorded activation before commit"
 
 replace_text replication/planner.cpp 'activated_.epoch() == 0 || !is_published' 'activated_.epoch() == 0 || (false && is_published)'
 check_removal "published activation before a membership change"
+
+replace_text replication/planner.cpp 'required_primary_ = find_later_log();' ''
+check_removal "preferring a log beyond the activated epoch after a restore of etcd" --restore-etcd
 
 replace_text repair/repair_tracker.cpp 'std::max(required_position_, position)' '0 * position'
 check_removal "catching up with the log before a repaired index serves"

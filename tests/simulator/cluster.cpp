@@ -90,7 +90,8 @@ bool Cluster::run_until(const std::function<bool()>& condition, SimulatedTime ti
 }
 
 bool Cluster::can_lose_disk(const std::string& node) const {
-  return lost_disks_.contains(node) || lost_disks_.size() < options_.replica_count / 2;
+  return !options_.has_etcd_restores &&
+         (lost_disks_.contains(node) || lost_disks_.size() < options_.replica_count / 2);
 }
 
 void Cluster::replace_disk(const std::string& node, const DiskImage& image) {
@@ -141,6 +142,13 @@ void Cluster::record_configuration(const proto::ShardConfiguration& configuratio
             "lost write: epoch {} is activated, but {} lacks the applied position {}", configuration_.epoch(),
             node, checker_.get_applied_position());
   }
+}
+
+void Cluster::restore_configuration(const proto::ShardConfiguration& configuration) {
+  if (scheduler_.is_tracing()) {
+    scheduler_.write_trace("etcd, restored: {}", describe_configuration(configuration));
+  }
+  configuration_ = configuration;
 }
 
 void Cluster::check_transition(const proto::ShardConfiguration& next) {

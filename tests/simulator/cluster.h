@@ -24,6 +24,8 @@ struct ClusterOptions {
   size_t controller_count = 1;
   // Selects create_coordinator_control_plane() instead of create_planner_control_plane().
   bool has_coordinator = false;
+  // Random runs then restore etcd from old snapshots, and lose no disk. Requires has_coordinator.
+  bool has_etcd_restores = false;
   ReplicaOptions replica;
   SimulatedTime failure_timeout = std::chrono::seconds(1);
   SimulatedTime max_snapshot_duration = std::chrono::milliseconds(100);
@@ -83,6 +85,8 @@ class Cluster {
   // The remaining methods serve Node and ControlPlane.
   Incarnation allocate_incarnation() { return ++last_incarnation_; }
   void record_configuration(const proto::ShardConfiguration& configuration);
+  // Like record_configuration, for one that etcd has held before.
+  void restore_configuration(const proto::ShardConfiguration& configuration);
   // Requires that the entry is durable on a majority, of which some disks may since have been lost.
   void check_durability(LogPoint point);
 

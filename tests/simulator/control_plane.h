@@ -1,6 +1,7 @@
 // The controllers and etcd of a simulated cluster.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -22,6 +23,12 @@ class ControlPlane {
   // Called on the node, periodically and after a change. report is unset if it has no replica.
   virtual void send_heartbeat(const std::string& node, const std::optional<proto::ReplicaReport>& report) = 0;
   virtual void restart_controller(size_t controller_index) = 0;
+
+  // Called on the node for each configuration that its replica learns. is_removal makes it durable at once.
+  virtual void store_configuration(const std::string& /*node*/,
+                                   const proto::ShardConfiguration& /*configuration*/, bool /*is_removal*/) {}
+  // Returns a function that restores etcd to its present content, or null if that is not modelled.
+  virtual std::function<void()> save_etcd_snapshot() { return nullptr; }
 
   virtual const std::vector<std::string>& get_desired_nodes() const = 0;
   virtual void set_desired_nodes(std::vector<std::string> nodes) = 0;

@@ -15,6 +15,7 @@ namespace {
 constexpr std::chrono::milliseconds kControllerTickInterval{50};
 constexpr std::chrono::seconds kLeaseDuration{1};
 constexpr std::chrono::seconds kRequestTimeout{1};
+constexpr std::chrono::milliseconds kViewWriteDelay{20};
 constexpr std::chrono::seconds kRebuildTimeout{3};
 
 // One term of one controller. It may outlive its lease, but then etcd refuses its decisions.
@@ -29,6 +30,8 @@ struct Agent {
   uint64_t incarnation = 0;
   ReportEncoder encoder;
   ClusterView view;
+  // What the node's ViewStore holds in memory.
+  ClusterView stored_view;
   size_t failure_count = 0;
   // Zero if no heartbeat is in flight.
   uint64_t awaited_sequence = 0;
@@ -52,10 +55,7 @@ class CoordinatorControlPlane : public ControlPlane {
   }
 
   void send_heartbeat(const std::string& node, const std::optional<proto::ReplicaReport>& report) override {
-    Agent& agent = agents_[node];
-    if (agent.incarnation != cluster_.get_node(node).get_start_count()) {
-      agent = {.incarnation = cluster_.get_node(node).get_start_count()};
-    }
+    Agent& agent = get_agent(node);
     agent.is_heartbeat_requested = agent.awaited_sequence != 0;
     if (agent.is_heartbeat_requested) {
       return;
@@ -79,6 +79,29 @@ class CoordinatorControlPlane : public ControlPlane {
   }
 
   void restart_controller(size_t controller_index) override { terms_[controller_index].reset(); }
+
+  void store_configuration(const std::string& node, const proto::ShardConfiguration& configuration,
+                           bool is_removal) override {
+    Agent& agent = get_agent(node);
+    if (agent.stored_view.apply_configuration(configuration)) {
+      schedule_view_write(node);
+    }
+    if (is_removal) {
+      durable_views_[node].apply_configuration(configuration);
+    }
+  }
+
+  std::function<void()> save_etcd_snapshot() override {
+    return [this, records = records_, desired_nodes = desired_nodes_,
+            configuration = cluster_.get_configuration()] {
+      records_ = records;
+      desired_nodes_ = desired_nodes;
+      cluster_.restore_configuration(configuration);
+      ++leader_term_;
+      std::ranges::fill(terms_, nullptr);
+    };
+  }
+
   const std::vector<std::string>& get_desired_nodes() const override { return desired_nodes_; }
 
   // Edits the record in etcd, which ends the term.
@@ -94,6 +117,25 @@ class CoordinatorControlPlane : public ControlPlane {
   }
 
  private:
+  Agent& get_agent(const std::string& node) {
+    Agent& agent = agents_[node];
+    if (agent.incarnation != cluster_.get_node(node).get_start_count()) {
+      agent = {.incarnation = cluster_.get_node(node).get_start_count(), .stored_view = durable_views_[node]};
+    }
+    return agent;
+  }
+
+  void schedule_view_write(const std::string& name) {
+    const Agent& agent = agents_[name];
+    cluster_.get_scheduler().schedule_task(kViewWriteDelay, [this, name, incarnation = agent.incarnation,
+                                                             update = agent.stored_view.to_update()] {
+      if (const Node& node = cluster_.get_node(name);
+          node.is_running() && node.get_start_count() == incarnation) {
+        durable_views_[name].apply_update(update);
+      }
+    });
+  }
+
   static proto::HeartbeatRequest build_heartbeat(const std::string& node, Agent& agent,
                                                  const std::optional<proto::ReplicaReport>& report) {
     proto::MemberReport member_report;
@@ -107,6 +149,7 @@ class CoordinatorControlPlane : public ControlPlane {
     request.mutable_member()->set_is_alive(true);
     request.set_incarnation(agent.incarnation);
     agent.view.describe_in(request);
+    agent.stored_view.add_known_decisions(&agent.view, request);
     return request;
   }
 
@@ -127,6 +170,8 @@ class CoordinatorControlPlane : public ControlPlane {
     }
     if (response->has_update()) {
       agent.view.apply_update(response->update());
+      agent.stored_view.apply_update(response->update());
+      schedule_view_write(name);
       for (const auto& assignment : response->update().assignments()) {
         node.receive_configuration(assignment.configuration());
       }
@@ -231,14 +276,14 @@ class CoordinatorControlPlane : public ControlPlane {
 
   void execute_decision(const Decision& decision) {
     for (const auto& record : decision.written) {
-      store_record(record);
+      store_record(record, decision.is_recovery);
     }
     for (const auto& record : decision.deleted) {
       records_.erase(make_record_key(record));
     }
   }
 
-  void store_record(const proto::StoredRecord& record) {
+  void store_record(const proto::StoredRecord& record, bool is_recovery = false) {
     const auto [entry, is_new] = records_.try_emplace(make_record_key(record));
     const proto::StoredRecord previous = std::exchange(entry->second, record);
     if (!record.has_shard()) {
@@ -246,8 +291,10 @@ class CoordinatorControlPlane : public ControlPlane {
     }
     const proto::ShardRecord& shard = record.shard();
     desired_nodes_.assign(shard.desired_nodes().begin(), shard.desired_nodes().end());
-    if (!is_new &&
-        shard.configuration().SerializeAsString() != previous.shard().configuration().SerializeAsString()) {
+    if (is_recovery) {
+      cluster_.restore_configuration(shard.configuration());
+    } else if (!is_new && shard.configuration().SerializeAsString() !=
+                              previous.shard().configuration().SerializeAsString()) {
       cluster_.record_configuration(shard.configuration());
     }
   }
@@ -258,6 +305,7 @@ class CoordinatorControlPlane : public ControlPlane {
   // Null for a standby controller.
   std::vector<std::shared_ptr<Term>> terms_;
   std::map<std::string, Agent> agents_;
+  std::map<std::string, ClusterView> durable_views_;
 
   // The state of etcd.
   std::map<std::string, proto::StoredRecord> records_;

@@ -235,7 +235,12 @@ void Node::perform_actions() {
   if (actions.has_lost_primary_role) {
     fail_writes();
   }
-  if (process_->replica->get_status().is_removed) {
+  const bool is_removed = process_->replica->get_status().is_removed;
+  if (actions.has_report_changed || is_removed) {
+    cluster_.get_control_plane().store_configuration(name_, process_->replica->get_configuration(),
+                                                     is_removed);
+  }
+  if (is_removed) {
     delete_replica();
   }
   if (actions.has_report_changed) {

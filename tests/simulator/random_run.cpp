@@ -13,14 +13,15 @@ using std::chrono::seconds;
 constexpr seconds kFaultDuration{15};
 constexpr seconds kRecoveryTimeout{30};
 
-ClusterOptions draw_options(uint64_t seed, int trace_level) {
+ClusterOptions draw_options(uint64_t seed, int trace_level, FaultSet fault_set) {
   Random random(~seed);
   ClusterOptions options{
       .seed = seed, .is_tracing = trace_level >= 1, .is_tracing_messages = trace_level >= 2};
   options.replica_count = random.draw_element<size_t>({1, 2, 3, 3, 3, 3, 3, 3, 4, 5, 5, 7});
   options.node_count = options.replica_count + random.draw_below(4);
   options.controller_count = 1 + random.draw_below(2);
-  options.has_coordinator = random.draw_percent(40);
+  options.has_etcd_restores = fault_set == FaultSet::kRestoreEtcd;
+  options.has_coordinator = random.draw_percent(40) || options.has_etcd_restores;
   options.failure_timeout = milliseconds(random.draw_element<int>({300, 500, 1500}));
   options.max_snapshot_duration = milliseconds(random.draw_element<int>({10, 300, 3000}));
   // An entry counts as about 70 bytes, so small limits make trimming, snapshots and flow control common.
@@ -113,6 +114,10 @@ class RandomRun {
           &RandomRun::isolate_group, &RandomRun::cut_peer_links, &RandomRun::degrade_network,
           &RandomRun::disturb_controller, &RandomRun::move_replicas, &RandomRun::drift_node}) {
       faults.insert(faults.end(), random_.draw_element<size_t>({0, 1, 1, 3}), fault);
+    }
+    if (cluster_.get_options().has_etcd_restores) {
+      faults.insert(faults.end(), 3, &RandomRun::restore_etcd);
+      faults.insert(faults.end(), 3, &RandomRun::save_etcd_snapshot);
     }
     const milliseconds max_interval(random_.draw_element<int>({200, 800, 2500}));
     while (cluster_.get_scheduler().get_time() < kFaultDuration) {
@@ -290,6 +295,33 @@ class RandomRun {
     }
   }
 
+  void save_etcd_snapshot() {
+    if (cluster_.get_configuration().activated().epoch() != 0) {
+      etcd_restores_.push_back(cluster_.get_control_plane().save_etcd_snapshot());
+    }
+  }
+
+  // The nodes that know the most are the likeliest to be down.
+  void restore_etcd() {
+    if (etcd_restores_.empty()) {
+      return;
+    }
+    const bool are_all_restarted = random_.draw_percent(50);
+    const std::vector<std::string> serving_nodes = list_serving_nodes(cluster_.get_configuration());
+    for (const auto& name : cluster_.get_node_names()) {
+      const bool stays_down = std::ranges::count(serving_nodes, name) != 0 && random_.draw_percent(70);
+      if (are_all_restarted || stays_down) {
+        cluster_.get_node(name).cut_power();
+      }
+      if (!stays_down) {
+        cluster_.get_node(name).start_process();
+      }
+    }
+    random_.draw_element(etcd_restores_)();
+    heal_links();
+    cluster_.run_for(random_.draw_duration(seconds(6)));
+  }
+
   void move_replicas() {
     std::vector<std::string> candidates = cluster_.get_node_names();
     std::vector<std::string> nodes;
@@ -365,12 +397,13 @@ class RandomRun {
   uint64_t request_count_ = 0;
   std::set<uint64_t> acknowledged_requests_;
   std::map<std::string, std::vector<DiskImage>> disk_copies_;
+  std::vector<std::function<void()>> etcd_restores_;
 };
 
 }  // namespace
 
-RunResult run_seed(uint64_t seed, int trace_level) {
-  Cluster cluster(draw_options(seed, trace_level));
+RunResult run_seed(uint64_t seed, int trace_level, FaultSet fault_set) {
+  Cluster cluster(draw_options(seed, trace_level, fault_set));
   RandomRun run(cluster);
   RunResult result;
   try {

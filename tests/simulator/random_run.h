@@ -15,7 +15,10 @@ struct RunResult {
   uint64_t event_count = 0;
 };
 
+// kRestoreEtcd adds restores of etcd from old snapshots to the faults, in place of lost disks.
+enum class FaultSet : uint8_t { kLoseDisks, kRestoreEtcd };
+
 // trace_level 1 prints faults and configurations to standard error, and 2 prints every message too.
-RunResult run_seed(uint64_t seed, int trace_level = 0);
+RunResult run_seed(uint64_t seed, int trace_level = 0, FaultSet fault_set = FaultSet::kLoseDisks);
 
 }  // namespace driftless::simulator

@@ -21,6 +21,13 @@ TEST(RandomRun, keeps_all_properties_on_fixed_seeds) {
   EXPECT_GT(total.restore_count, 0);
 }
 
+TEST(RandomRun, keeps_all_properties_when_etcd_is_restored) {
+  for (uint64_t seed = 1; seed <= 60; ++seed) {
+    ASSERT_EQ(run_seed(seed, 0, FaultSet::kRestoreEtcd).violation, "")
+        << "replay with: simulate -v --restore-etcd --seed " << seed;
+  }
+}
+
 TEST(RandomRun, replays_identically_from_its_seed) {
   const RunResult first = run_seed(7);
   const RunResult second = run_seed(7);

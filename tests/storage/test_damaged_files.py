@@ -92,6 +92,37 @@ def test_pack_damaged_under_a_running_node_changes_no_answer(cluster, embedder, 
     check_node_is_rebuilt(cluster, "node-0", embedder, passages)
 
 
+def damage_first_texts(cluster, name):
+    """Overwrites some texts of a stopped node, and returns the pack's path and its earlier content."""
+    path = list_files(cluster, name, "000000.pack")[0]
+    content = path.read_bytes()
+    path.write_bytes(b"\xa5" * 20000 + content[20000:])
+    return path, content
+
+
+def test_scrub_replaces_damaged_texts_that_no_request_reads(cluster, embedder, passages):
+    cluster.kill_processes("node-0", signal_number=signal.SIGTERM)
+    path, content = damage_first_texts(cluster, "node-0")
+    cluster.start_processes("node-0")
+    wait_until(lambda: path.read_bytes() == content, "the pack is repaired")
+    cluster.wait_until_verified()
+    check_answers(cluster, embedder, passages)
+    assert "taking all replicas out" not in cluster.read_log("node-0")
+
+
+def test_scrub_keeps_only_replica_in_service(start_cluster, passages):
+    cluster = start_cluster(shards=1, replicas=1, nodes=1, gateways=1, etcd_members=1)
+    cluster.client.load_passages(passages)
+    wait_until(lambda: list_files(cluster, "node-0", "*.pack"), "node-0 has written a pack")
+    cluster.kill_processes("node-0", signal_number=signal.SIGTERM)
+    damage_first_texts(cluster, "node-0")
+    cluster.start_processes("node-0")
+    wait_for_log(cluster, "node-0", "no other replica has supplied it")
+    path = f"/v1/passages/{passages[-1]['id']}"
+    wait_until(lambda: cluster.client.send_request("GET", path).status == 200, "an intact text is returned")
+    assert "taking all replicas out" not in cluster.read_log("node-0")
+
+
 def test_database_of_another_cluster_is_refused_and_kept(cluster, start_cluster, embedder, passages):
     other = start_cluster(shards=1, replicas=1, nodes=1, gateways=1, etcd_members=1)
     for index in range(50):

@@ -23,6 +23,7 @@ struct SimulatedMember {
   bool is_running = true;
   std::function<void(proto::MemberReport&)> edit_report;
   ClusterView view;
+  ClusterView stored_view;
   ReportEncoder encoder;
   proto::HeartbeatResponse last_response;
 };
@@ -49,7 +50,7 @@ class CoordinatorHarness {
     start_term();
   }
 
-  // Starts a new incarnation.
+  // Starts a new incarnation, without a stored view.
   void start_member(const std::string& name, proto::MemberRole role = proto::ROLE_NODE) {
     members[name] = {.role = role, .incarnation = ++incarnation_count_};
   }
@@ -76,6 +77,7 @@ class CoordinatorHarness {
     request.mutable_member()->set_is_alive(true);
     request.set_incarnation(member.incarnation);
     member.view.describe_in(request);
+    member.stored_view.add_known_decisions(&member.view, request);
     request.set_round(coordinator->get_round());
     return request;
   }
@@ -88,6 +90,7 @@ class CoordinatorHarness {
     }
     if (member.last_response.has_update()) {
       member.view.apply_update(member.last_response.update());
+      member.stored_view.apply_update(member.last_response.update());
     }
   }
 

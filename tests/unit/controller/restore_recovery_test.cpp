@@ -52,7 +52,7 @@ TEST_F(RestoreRecoveryTest, skips_epoch_numbers_that_an_unreachable_node_may_kno
   EXPECT_TRUE(is_activated(cluster.records.at("/driftless/state/shards/00000").shard().configuration()));
 }
 
-TEST_F(RestoreRecoveryTest, blocks_moved_shard_and_keeps_its_data_if_nodes_have_restarted) {
+TEST_F(RestoreRecoveryTest, blocks_moved_shard_and_keeps_its_data_if_stored_views_are_lost) {
   for (const std::string node : {"node-0", "node-1", "node-2", "node-3"}) {
     cluster.start_member(node);
     cluster.members[node].edit_report = [this, node](proto::MemberReport& report) {
@@ -60,6 +60,7 @@ TEST_F(RestoreRecoveryTest, blocks_moved_shard_and_keeps_its_data_if_nodes_have_
           *(report.replicas().empty() ? report.add_replicas() : report.mutable_replicas(0))->mutable_log();
       log.set_incarnation(cluster.members[node].incarnation);
       log.set_last_epoch(node == "node-0" ? 0 : lost_route.epoch());
+      log.set_last_position(node == "node-3" ? 20 : 10);
     };
   }
   cluster.run_for(5s);
@@ -68,6 +69,54 @@ TEST_F(RestoreRecoveryTest, blocks_moved_shard_and_keeps_its_data_if_nodes_have_
   EXPECT_THAT(cluster.get_state().at_pointer("/shards/0/blocked_reason").as_string().c_str(),
               HasSubstr("move to node-3"));
   EXPECT_TRUE(cluster.members["node-3"].view.assignments.empty());
+}
+
+TEST_F(RestoreRecoveryTest, recovers_configuration_and_space_from_stored_views) {
+  for (auto& [name, member] : cluster.members) {
+    const ClusterView stored_view = member.stored_view;
+    cluster.start_member(name, member.role);
+    member.stored_view = stored_view;
+  }
+  cluster.run_for(5s);
+  EXPECT_EQ(cluster.get_pending_condition(), "");
+  EXPECT_GT(cluster.get_route(0).epoch(), lost_route.epoch());
+  EXPECT_EQ(cluster.get_route(0).replicas(2).node(), "node-3");
+  EXPECT_EQ(cluster.records.at("/driftless/state/cluster").cluster().spaces().active().space(), 0xb2);
+}
+
+TEST(InheritedEpochTest, next_epoch_exceeds_the_clock_unless_every_replica_has_reported) {
+  for (const bool has_reported : {false, true}) {
+    CoordinatorHarness cluster(1, 3, 3);
+    cluster.run_for(2s);
+    cluster.start_term();
+    cluster.run_for(has_reported ? 1s : 0s);
+    cluster.members["node-1"].is_running = false;
+    cluster.run_for(4s);
+    EXPECT_FALSE(cluster.get_route(0).replicas(1).is_serving());
+    EXPECT_EQ(cluster.get_route(0).epoch() > 2000, !has_reported);
+  }
+}
+
+TEST(InheritedEpochTest, waits_for_majority_of_voters_that_could_have_activated_a_later_epoch) {
+  ShardState shard{.record = proto::ShardRecord(), .is_epoch_inherited = true, .reported_nodes = {"a", "b"}};
+  *shard.record->mutable_configuration()->mutable_activated()->mutable_members() =
+      create_initial_configuration(ShardId{0}, {"a", "b", "c", "d"}).members();
+  EXPECT_THAT(check_unconfirmed_configuration(shard), HasSubstr("majority of [a, b, c, d]"));
+  shard.reported_nodes.insert("d");
+  EXPECT_EQ(check_unconfirmed_configuration(shard), "");
+}
+
+TEST(NewTermTest, keeps_gateway_that_has_not_reported_until_the_failure_timeout) {
+  CoordinatorHarness cluster(1, 3, 3);
+  cluster.run_for(2s);
+  cluster.members["gateway-0"].is_running = false;
+  cluster.start_term();
+  cluster.run_for(500ms);
+  const ClusterView& view = cluster.members["node-0"].view;
+  ASSERT_FALSE(cluster.coordinator->is_warming_up());
+  EXPECT_TRUE(view.members.at("gateway-0").is_alive());
+  cluster.run_for(2s);
+  EXPECT_FALSE(view.members.at("gateway-0").is_alive());
 }
 
 TEST(StaleConfigurationTest, waits_for_every_voter_once_a_log_is_ahead) {

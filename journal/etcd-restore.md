@@ -1,0 +1,44 @@
+# Surviving a restore of etcd
+
+## Problem
+
+A restored etcd names an old replica set, old in-sync members and old API keys. The first version took newer decisions
+back from running members only. Two cases were known to fail:
+
+- A shard has moved from {A, B, C} to {C, D, E}. A was down throughout and keeps its old log; B has deleted its replica.
+  With C, D and E down, A and B are a majority of the snapshot's voters, and A's log became the shard's.
+- Gateways replaced their keys by the controller's, so a revoked key worked again. A snapshot from before the first key
+  opened a cluster without TLS to everyone.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Detect the restore from etcd's cluster ID, Raft term or Raft index | Not built. None of them changes when a data directory or a machine image is copied back. |
+| Wait for every node after each change of controller | Not built. One dead node would block failover. |
+| Count no empty log towards a majority in a new term | Not built. It cannot tell a moved replica from a replaced disk, so it blocks shards that could recover. |
+| Make a configuration durable before a replica acts in it | Not built. It puts an fsync into every failover, and reads would wait for a slow disk. |
+| Keep the view on disk, written in the background, and synced only before a replica is deleted | Chosen. The same file gives a gateway its routes while the controllers are down. |
+
+The log covers the milliseconds by which the file lags: a log beyond the activated epoch shows that a later epoch may have
+committed. Three rules in the controller use this evidence; `docs/controller.md` lists them.
+
+Keys only ever get created or revoked, so two tables merge without conflict. Keeping the table on gateways alone was
+rejected, because their directories are documented as disposable. Keeping only a revision number on the nodes was rejected,
+because the cluster would then refuse every request with no way to repair it.
+
+## Evidence
+
+`simulate --restore-etcd` restores random snapshots while most in-sync nodes are down. The view reaches the disk 20 ms
+after a change, ten times the usual log sync.
+
+| Removed | Result on 4,000 seeds |
+|---|---|
+| The stored view | Shards that never converge, and an assertion failure at seed 3246 |
+| Preferring a log beyond the activated epoch | 55 failing seeds |
+| The clock as a floor for epochs | None fails. Found by reasoning; a unit test covers it. |
+| Waiting for a majority of an inherited configuration | None fails. Found by reasoning (four voters that shrink to three in two ways); a unit test covers it. |
+
+The first version failed 6 of 15,000 seeds, all by blocking. Four had two replicas, where the planner refused to swap the
+primary role within a pair even when the other log was the only safe one. One waited for a voter that had never had a log,
+and one for a move that had not yet put any entry beyond the old replica.

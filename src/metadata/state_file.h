@@ -1,0 +1,49 @@
+// The small files in which a member keeps what it has learned from the controllers.
+#pragma once
+
+#include <atomic>
+#include <filesystem>
+#include <mutex>
+#include <optional>
+#include <string>
+
+#include "common/result.h"
+#include "common/thread_pool.h"
+
+namespace driftless {
+
+// Appends a line with the XXH3-64 of content, and replaces the file atomically and durably.
+[[nodiscard]] Status write_checksummed_file(const std::filesystem::path& path, std::string_view content);
+
+// Returns nothing if the file is missing, or does not match its checksum.
+[[nodiscard]] Result<std::optional<std::string>> read_checksummed_file(const std::filesystem::path& path);
+
+// A checksummed file that follows a value in memory. Thread-safe.
+class StateFile {
+ public:
+  // serialize returns the current value, and may run on any thread until this object is destroyed.
+  StateFile(std::filesystem::path path, Callback<std::string() const> serialize);
+  // Writes a pending change.
+  ~StateFile();
+
+  // Call it first. Returns nothing unless the file is intact and belongs to cluster_id.
+  [[nodiscard]] std::optional<std::string> load(std::string_view cluster_id);
+
+  // Call it after the value has changed. Changes that arrive during one write share the next.
+  void schedule_write();
+  // Schedules a write if the last one has failed.
+  void retry_write();
+  // Blocks until the current value is durable.
+  [[nodiscard]] Status sync();
+
+ private:
+  const std::filesystem::path path_;
+  const Callback<std::string() const> serialize_;
+  std::atomic<bool> is_dirty_ = false;
+  std::atomic<bool> has_failed_ = false;
+  std::mutex write_mutex_;
+  std::string header_;  // Guarded by write_mutex_.
+  ThreadPool writer_{"state-file", 1};
+};
+
+}  // namespace driftless
