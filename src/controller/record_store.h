@@ -1,6 +1,7 @@
 // Reads and changes the durable state on behalf of one term.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <string>
 #include <vector>
@@ -26,14 +27,17 @@ class RecordStore {
   [[nodiscard]] Status commit(const Decision& decision);
 
   // Call it periodically. Discards etcd's history from before the previous call, which bounds the size of its
-  // database. The current values are never affected.
+  // database. The first call keeps kInheritedRevisionCount revisions, so that short terms compact too.
+  // The current values are never affected.
   [[nodiscard]] Status compact_history();
 
  private:
+  static constexpr EtcdRevision kInheritedRevisionCount = 1000;
+
   EtcdClient& etcd_;
   const EtcdRevision leader_revision_;
   EtcdRevision last_revision_;
-  EtcdRevision compactable_revision_ = 0;
+  EtcdRevision compactable_revision_ = std::max<EtcdRevision>(0, leader_revision_ - kInheritedRevisionCount);
   EtcdRevision compacted_revision_ = 0;
   std::map<std::string, EtcdRevision> revisions_;
 };

@@ -90,7 +90,9 @@ Status TextPack::read_directory() {
                       path_, kPackFormatVersion, directory->format_version());
   }
 
-  relative_versions_.assign(directory->relative_versions().begin(), directory->relative_versions().end());
+  if (directory->relative_versions_size() != kPackVersionCount) {
+    relative_versions_.assign(directory->relative_versions().begin(), directory->relative_versions().end());
+  }
   offsets_.reserve(directory->block_sizes_size() + 1);
   uint64_t offset = 0;
   offsets_.push_back(0);
@@ -99,7 +101,7 @@ Status TextPack::read_directory() {
   }
   if (ShardId{directory->shard()} != shard_ ||
       directory->pack_index() != first_version_ / kPackVersionCount ||
-      offsets_.size() != relative_versions_.size() + 1 || offset != directory_offset) {
+      directory->block_sizes_size() != directory->relative_versions_size() || offset != directory_offset) {
     return tables_.report_corruption(fmt::format("{} has the directory of another pack", path_));
   }
   return {};

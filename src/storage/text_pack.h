@@ -31,8 +31,10 @@ class TextPack {
   [[nodiscard]] static Result<std::shared_ptr<const TextPack>> open(const Tables& tables, ShardId shard,
                                                                     uint64_t pack_index);
 
-  size_t get_text_count() const { return relative_versions_.size(); }
-  Version get_version(size_t slot) const { return first_version_ + relative_versions_[slot]; }
+  size_t get_text_count() const { return offsets_.size() - 1; }
+  Version get_version(size_t slot) const {
+    return first_version_ + (relative_versions_.empty() ? slot : relative_versions_[slot]);
+  }
   std::optional<size_t> find_slot(Version version) const;
 
   // Returns the serialized StoredPassage. It is valid until this thread's next call.
@@ -52,7 +54,7 @@ class TextPack {
   const Version first_version_;
   const std::string path_;
   std::unique_ptr<rocksdb::RandomAccessFile> file_;  // Null if the pack is empty.
-  std::vector<uint16_t> relative_versions_;          // Ascending.
+  std::vector<uint16_t> relative_versions_;          // Ascending. Empty if the pack has every version.
   std::vector<uint32_t> offsets_;                    // One more than texts.
 };
 

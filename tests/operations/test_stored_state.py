@@ -39,7 +39,9 @@ def create_keys_and_revoke_one(cluster, before_revocation):
     send_request = cluster.client.send_request
     admin = send_request("POST", "/v1/keys", {"name": "root", "role": "admin"}).expect_json()["secret"]
     headers = {"Authorization": f"Bearer {admin}"}
-    reader = send_request("POST", "/v1/keys", {"name": "ann", "role": "read"}, headers).expect_json()["secret"]
+    reader = send_request("POST", "/v1/keys", {"name": "ann", "role": "read"}, headers).expect_json()[
+        "secret"
+    ]
     before_revocation()
     wait_until(
         lambda: cluster.client.send_request("DELETE", "/v1/keys/ann", None, headers).status == 200,

@@ -169,6 +169,17 @@ TEST(RecordStoreTest, compacts_history_from_before_previous_call) {
   EXPECT_EQ(store.load_records().value().at(0).cluster().shard_count(), 3);
 }
 
+TEST(RecordStoreTest, first_compaction_discards_history_of_earlier_terms) {
+  EtcdServer server;
+  const auto etcd = server.create_client();
+  const EtcdRevision revision = etcd->commit({{}, {{std::string(kLeaderKey), "leader"}}}).value();
+  ASSERT_TRUE(RecordStore(*etcd, revision + 1000).compact_history());
+  const auto client = HttpClient::create(server.get_loop(), server.get_url()).value();
+  const std::string body = fmt::format(R"({{"key":"AA==","revision":{}}})", revision - 1);
+  EXPECT_THAT(client->send_blocking({"POST", "/v3/kv/range", body}, 10s).value().body,
+              testing::HasSubstr("compacted"));
+}
+
 TEST(RecordFormatTest, refuses_other_version_and_misplaced_record) {
   proto::StoredRecord record = make_decision(1).written.front();
   EXPECT_TRUE(parse_record({make_record_key(record), serialize_record(record)}));

@@ -72,6 +72,16 @@ TEST_F(EtcdClientTest, deletes_key_when_its_lease_ends) {
   EXPECT_TRUE(wait_until([&] { return !etcd->get_entry("expired").value(); }));
 }
 
+TEST_F(EtcdClientTest, lists_page_of_largest_api_keys_beyond_four_mebibytes) {
+  const std::string value(size_t{256} << 10, 'x');
+  for (int index = 0; index < 18; ++index) {
+    ASSERT_TRUE(etcd->commit({{}, {{fmt::format("large/{}", index), value}}}));
+  }
+  const auto entries = etcd->list_entries("large/");
+  ASSERT_TRUE(entries) << entries.error().message;
+  EXPECT_EQ(entries->size(), 18);
+}
+
 TEST_F(EtcdClientTest, keeps_revisions_through_compaction_and_restart) {
   const EtcdRevision old_revision = etcd->commit({{}, {{"old", "1"}}}).value();
   const EtcdRevision new_revision = etcd->commit({{}, {{"new", "1"}}}).value();
