@@ -12,8 +12,8 @@ cmake --build build-fuzz --target fuzzers
 run_fuzzer() {
   mkdir -p "build-fuzz/$1.corpus"
   local exit_code=0
-  "build-fuzz/tests/fuzz/$1" -max_total_time="$2" -dict=tests/fuzz/parsers.dict -artifact_prefix="build-fuzz/$1." \
-    "build-fuzz/$1.corpus" tests/fuzz/seeds 2>"build-fuzz/$1.log" || exit_code=$?
+  "build-fuzz/tests/fuzz/$1" -max_total_time="$2" -len_control=0 -dict=tests/fuzz/parsers.dict \
+    -artifact_prefix="build-fuzz/$1." "build-fuzz/$1.corpus" tests/fuzz/seeds 2>"build-fuzz/$1.log" || exit_code=$?
   echo "$1: $(tail -n 1 "build-fuzz/$1.log")"
   return "$exit_code"
 }

@@ -70,7 +70,7 @@ Result<BundleHeader> parse_header(std::string_view bytes) {
 template <typename Array>
 void consume_array(std::string_view& input, Array& array) {
   const std::span<std::byte> output = std::as_writable_bytes(std::span(array));
-  std::ranges::copy(std::as_bytes(std::span(input)).first(output.size()), output.begin());
+  std::copy_n(std::as_bytes(std::span(input)).data(), output.size(), output.data());
   input.remove_prefix(output.size());
 }
 

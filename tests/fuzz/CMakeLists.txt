@@ -9,3 +9,9 @@ foreach(source ${sources})
   target_link_options(${name} PRIVATE -fsanitize=fuzzer)
   add_dependencies(fuzzers ${name})
 endforeach()
+
+# Coverage of the hash functions guides no fuzzer, and tracing their loops halves the rate of bundle_fuzzer.
+if(DRIFTLESS_SANITIZERS MATCHES fuzzer)
+  set_source_files_properties(${PROJECT_SOURCE_DIR}/src/common/hash.cpp TARGET_DIRECTORY driftless_common
+                              PROPERTIES COMPILE_OPTIONS -fno-sanitize=fuzzer-no-link)
+endif()

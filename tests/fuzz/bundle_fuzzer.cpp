@@ -1,11 +1,13 @@
-// Model bundles: the default one with some bytes replaced and its checksum repaired, then used on a text.
+// Model bundles: the default one with some fields replaced and its checksum repaired. If it is accepted, it
+// embeds a text that holds every character whose table entry was replaced.
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include <cstring>
 
 #include "common/hash.h"
-#include "embedding/embedder.h"
 #include "embedding/model_builder.h"
+#include "embedding/model_contents.h"
+#include "embedding/pipeline.h"
 
 namespace driftless {
 namespace {
@@ -13,37 +15,95 @@ namespace {
 // From the table of the bundle format in docs/embedding.md.
 constexpr size_t kWordLengthOffset = 12;
 constexpr size_t kChecksumOffset = 16;
+constexpr size_t kReplacementCountOffset = 48;
 constexpr size_t kHeaderBytes = 88;
-constexpr size_t kCharacterTableOffset = kHeaderBytes + 65536 * 130 + 128 * 128;
+constexpr size_t kRowWeightsOffset = kHeaderBytes + kRowCount * kDimensionCount;
+constexpr size_t kEntriesOffset = kRowWeightsOffset + kRowCount * 2 + kDimensionCount * kDimensionCount;
+constexpr size_t kReplacementsOffset = kEntriesOffset + CharacterTable::kEntryCount * sizeof(uint32_t);
+
+enum class Edit {
+  kHeaderByte,
+  kAnyByte,
+  kRowWeight,
+  kEntry,
+  kReplacement,
+  kAnchorBoundary,
+  kMaxValue = kAnchorBoundary
+};
+
+uint32_t load_field(std::string_view bytes, size_t offset) {
+  uint32_t value = 0;
+  std::memcpy(&value, &bytes[offset], sizeof(value));
+  return value;
+}
+
+template <typename Value>
+void store_field(std::string& bytes, size_t offset, Value value) {
+  std::memcpy(&bytes[offset], &value, sizeof(value));
+}
+
+// Appends to text the character that reaches the edited field, if there is one.
+void apply_edit(FuzzedDataProvider& provider, uint32_t replacement_count, std::string& bytes,
+                std::string& text) {
+  const auto choose_index = [&](size_t count) {
+    return provider.ConsumeIntegralInRange<uint32_t>(0, count - 1);
+  };
+  const auto store_entry = [&](uint32_t entry) {
+    const uint32_t code_point = choose_index(CharacterTable::kEntryCount);
+    store_field(bytes, kEntriesOffset + code_point * sizeof(uint32_t), entry);
+    append_utf8(code_point, text);
+  };
+  const auto value = provider.ConsumeIntegral<uint32_t>();
+  switch (provider.ConsumeEnum<Edit>()) {
+    case Edit::kHeaderByte:
+      return store_field(bytes, choose_index(kHeaderBytes), static_cast<uint8_t>(value));
+    case Edit::kAnyByte:
+      return store_field(bytes, choose_index(bytes.size()), static_cast<uint8_t>(value));
+    case Edit::kRowWeight:
+      return store_field(bytes, kRowWeightsOffset + 2 * choose_index(kRowCount),
+                         static_cast<uint16_t>(value >> 21));
+    case Edit::kEntry: {  // Any class and length, ending at most 4 before or 1 after the last replacement.
+      const uint32_t length = (value >> 2) & CharacterTable::kMaxReplacementLength;
+      return store_entry((replacement_count + 1 - choose_index(6) - length) << 8 | (value & 0xFF));
+    }
+    case Edit::kReplacement: {
+      const uint32_t index = choose_index(replacement_count);
+      store_field(bytes, kReplacementsOffset + index * sizeof(uint32_t), value >> 3);
+      return store_entry(index << 8 | choose_index(CharacterTable::kMaxReplacementLength + 1) << 2 |
+                         to_underlying(CharacterClass::kReplaced));
+    }
+    case Edit::kAnchorBoundary: {  // Keeps the sum of the anchor lengths, modulo 2^32.
+      const size_t offset = kReplacementsOffset + replacement_count * sizeof(uint32_t) +
+                            kAnchorCount * sizeof(Code) + choose_index(kAnchorCount - 1) * sizeof(uint32_t);
+      store_field(bytes, offset, load_field(bytes, offset) + value);
+      store_field(bytes, offset + sizeof(uint32_t), load_field(bytes, offset + sizeof(uint32_t)) - value);
+    }
+  }
+}
 
 void check_bundle(FuzzedDataProvider& provider) {
-  static const ModelBundlePointer original = load_model_or_default({}).value();
-  std::string bytes(original->get_bytes());
-  // Most bytes are weights, for which any value is valid, so the header and the character table get more.
-  const std::pair<size_t, size_t> regions[] = {{0, kHeaderBytes},
-                                               {kCharacterTableOffset, kCharacterTableOffset + 2048},
-                                               {kCharacterTableOffset, bytes.size()},
-                                               {0, bytes.size()}};
-  for (int count = provider.ConsumeIntegralInRange(0, 8); count > 0; --count) {
-    const auto [begin, end] = provider.PickValueInArray(regions);
-    bytes[provider.ConsumeIntegralInRange(begin, end - 1)] = provider.ConsumeIntegral<char>();
+  static const std::string original(load_model_or_default({}).value()->get_bytes());
+  static std::string bytes;
+  bytes = original;
+  std::string text = provider.ConsumeRandomLengthString(32);
+  const int edit_count = provider.ConsumeIntegralInRange(0, 16);
+  for (int index = 0; index < edit_count && provider.remaining_bytes() > 0; ++index) {
+    apply_edit(provider, load_field(original, kReplacementCountOffset), bytes, text);
   }
-  uint32_t max_word_length = 0;
-  std::memcpy(&max_word_length, &bytes[kWordLengthOffset], sizeof(max_word_length));
-  const uint64_t checksum =
-      hash_bytes(std::string_view(bytes).substr(kChecksumOffset + sizeof(checksum)), max_word_length);
-  std::memcpy(&bytes[kChecksumOffset], &checksum, sizeof(checksum));
+  store_field(bytes, kChecksumOffset,
+              hash_bytes(std::string_view(bytes).substr(kChecksumOffset + sizeof(uint64_t)),
+                         load_field(bytes, kWordLengthOffset)));
 
-  const bool is_unchanged = bytes == original->get_bytes();
-  const auto bundle = ModelBundle::parse(std::move(bytes));
-  DRIFTLESS_CHECK(bundle || !is_unchanged);
-  if (bundle) {
-    const Embedder embedder(*bundle);
-    for (const std::string& text :
-         {provider.ConsumeRemainingBytesAsString(), std::string((*bundle)->get_anchor_texts()[0])}) {
-      const Code code = embedder.embed_text(text);
-      DRIFTLESS_CHECK(!is_unchanged || code == embedder.embed_text(text, Precision::kExact));
-    }
+  // ModelBundle::parse only adds hashes of the accepted contents, which would take most of the time.
+  const Result<ModelContents> contents = parse_model_contents(bytes);
+  DRIFTLESS_CHECK(contents || edit_count > 0);
+  if (contents) {
+    const std::string_view texts[] = {text, contents->anchor_texts.front()};
+    std::array<Code, 2> codes;
+    const Pipeline pipeline(contents->parameters, list_embedding_kernels().back());
+    pipeline.embed_fast(texts, codes, /*tolerance=*/0);
+    pipeline.embed_exact(texts, codes);
+    contents->parameters.tokenizer.characters->normalize_text(text);
   }
 }
 
