@@ -27,7 +27,7 @@ uint32_t Segment::append_row(std::string_view id, const RowValues& values, std::
   attributes_[row].id_end = id_byte_count_;
   term_index_.add_row(row, terms);
   if (row_count_ == kMaxCapacity) {
-    term_index_.shrink_to_fit();
+    term_index_.seal();
   }
   return row;
 }

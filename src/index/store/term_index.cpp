@@ -82,13 +82,62 @@ void TermIndex::add_row(uint16_t row, std::span<const Term> terms) {
   }
 }
 
-void TermIndex::shrink_to_fit() {
-  const std::unique_lock lock(mutex_);
-  row_terms_.shrink_to_fit();
-  entries_.shrink_to_fit();
-  for (TermEntry& entry : entries_) {
-    entry.rows.shrink_to_fit();
+std::vector<uint32_t> TermIndex::sort_entries() const {
+  std::vector<const Field*> fields;
+  fields.reserve(fields_.size());
+  for (const auto& [name, field] : fields_) {
+    fields.push_back(&field);
   }
+  // Fields with few values get the indexes that have short varints.
+  std::ranges::sort(fields, {}, [](const Field* field) { return field->entry_indexes.size(); });
+  std::vector<uint32_t> order;
+  order.reserve(entries_.size());
+  std::vector<std::pair<std::string_view, uint32_t>> values;
+  for (const Field* field : fields) {
+    values.assign(field->entry_indexes.begin(), field->entry_indexes.end());
+    std::ranges::sort(values);
+    for (const auto& [value, entry_index] : values) {
+      order.push_back(entry_index);
+    }
+  }
+  return order;
+}
+
+// Only this thread writes, so it reads without the lock, and searches wait for the swaps alone.
+void TermIndex::seal() {
+  SealedTerms sealed;
+  std::vector<uint32_t> sealed_indexes(entries_.size());
+  for (uint32_t sealed_index = 0; const uint32_t entry_index : sort_entries()) {
+    const TermEntry& entry = entries_[entry_index];
+    sealed.add_term(entry.term, entry.rows, entry.bitmap);
+    sealed_indexes[entry_index] = sealed_index++;
+  }
+  sealed.finish();
+
+  std::vector<uint8_t> row_terms;
+  std::vector<uint32_t> row_term_offsets;
+  row_term_offsets.reserve(row_term_offsets_.size());
+  const uint8_t* cursor = row_terms_.data();
+  for (size_t row = 0; cursor != row_terms_.data() + row_terms_.size(); ++row) {
+    if (row % kRowsPerOffset == 0) {
+      row_term_offsets.push_back(row_terms.size());
+    }
+    const uint32_t term_count = read_varint(cursor);
+    append_varint(row_terms, term_count);
+    for (uint32_t index = 0; index < term_count; ++index) {
+      append_varint(row_terms, sealed_indexes[read_varint(cursor)]);
+    }
+  }
+  row_terms.shrink_to_fit();
+
+  std::vector<TermEntry> released_entries;
+  absl::flat_hash_map<std::string, Field> released_fields;
+  const std::unique_lock lock(mutex_);
+  sealed_ = std::move(sealed);
+  row_terms_.swap(row_terms);
+  row_term_offsets_.swap(row_term_offsets);
+  entries_.swap(released_entries);
+  fields_.swap(released_fields);
 }
 
 std::vector<Term> TermIndex::get_terms(size_t row) const {
@@ -101,7 +150,8 @@ std::vector<Term> TermIndex::get_terms(size_t row) const {
   }
   std::vector<Term> terms(read_varint(cursor));
   for (Term& term : terms) {
-    term = entries_[read_varint(cursor)].term;
+    const uint32_t index = read_varint(cursor);
+    term = sealed_ ? sealed_->get_term(index) : entries_[index].term;
   }
   return terms;
 }
@@ -149,6 +199,10 @@ RowBitmap TermIndex::find_accepted_rows(const Filter& filter, size_t row_count) 
 
 RowBitmap TermIndex::find_matching_rows(const Condition& condition, size_t row_count) const {
   RowBitmap matching(row_count);
+  if (sealed_) {
+    sealed_->insert_matching_rows(condition, row_count, matching);
+    return matching;
+  }
   const auto field = fields_.find(condition.field);
   if (field == fields_.end()) {
     return matching;

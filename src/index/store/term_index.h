@@ -5,6 +5,7 @@
 
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <shared_mutex>
 #include <span>
 #include <string>
@@ -12,6 +13,7 @@
 
 #include "common/filter.h"
 #include "index/store/row_bitmap.h"
+#include "index/store/sealed_terms.h"
 
 namespace driftless {
 
@@ -27,8 +29,8 @@ class TermIndex {
   // Rows are added in order, starting at 0.
   void add_row(uint16_t row, std::span<const Term> terms);
 
-  // Releases the spare capacity, once no more rows will be added.
-  void shrink_to_fit();
+  // Converts the terms to SealedTerms. The thread that adds the rows calls it after the last one.
+  void seal();
 
   std::vector<Term> get_terms(size_t row) const;
 
@@ -58,6 +60,8 @@ class TermIndex {
   };
 
   uint32_t find_or_add_entry(const Term& term);
+  // Returns the indexes in entries_ in the order of SealedTerms.
+  std::vector<uint32_t> sort_entries() const;
   RowBitmap find_accepted_rows(const Filter& filter, size_t row_count) const;
   RowBitmap find_matching_rows(const Condition& condition, size_t row_count) const;
 
@@ -66,9 +70,10 @@ class TermIndex {
   mutable std::vector<CachedSelection> cache_;
 
   mutable std::shared_mutex mutex_;
+  std::optional<SealedTerms> sealed_;  // Replaces entries_ and fields_.
   std::vector<TermEntry> entries_;
   absl::flat_hash_map<std::string, Field> fields_;
-  // For each row, its term count and then its indexes in entries_, as base-128 varints.
+  // For each row, its term count and then its indexes in entries_ or sealed_, as base-128 varints.
   std::vector<uint8_t> row_terms_;
   // The offset in row_terms_ of every kRowsPerOffset-th row.
   std::vector<uint32_t> row_term_offsets_;

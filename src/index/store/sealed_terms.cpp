@@ -1,0 +1,106 @@
+#include "index/store/sealed_terms.h"
+
+#include <algorithm>
+
+#include "common/types.h"
+
+namespace driftless {
+
+void SealedTerms::add_term(const Term& term, std::span<const uint16_t> rows, const RowBitmap& dense_rows) {
+  const auto term_index = static_cast<uint32_t>(value_offsets_.size() - 1);
+  if (field_indexes_.try_emplace(term.field, fields_.size()).second) {
+    fields_.push_back({.name = term.field, .begin_term_index = term_index});
+  }
+  fields_.back().end_term_index = term_index + 1;
+  values_ += term.value;
+  value_offsets_.push_back(values_.size());
+  rows_.insert(rows_.end(), rows.begin(), rows.end());
+  row_offsets_.push_back(rows_.size());
+  if (rows.empty()) {
+    dense_rows_[term_index] = dense_rows;
+  }
+}
+
+void SealedTerms::finish() {
+  fields_.shrink_to_fit();
+  values_.shrink_to_fit();
+  value_offsets_.shrink_to_fit();
+  rows_.shrink_to_fit();
+  row_offsets_.shrink_to_fit();
+  for (Field& field : fields_) {
+    for (const Range::Kind kind : {Range::Kind::kNumber, Range::Kind::kDate}) {
+      field.ordered_values[to_underlying(kind)] = order_values(field, kind);
+    }
+  }
+}
+
+SealedTerms::OrderedValues SealedTerms::order_values(const Field& field, Range::Kind kind) const {
+  std::vector<std::pair<double, uint32_t>> pairs;
+  for (uint32_t term_index = field.begin_term_index; term_index < field.end_term_index; ++term_index) {
+    if (const std::optional<double> point = Range::parse_point(kind, get_value(term_index))) {
+      pairs.emplace_back(*point, term_index);
+    }
+  }
+  std::ranges::stable_sort(pairs, {}, &std::pair<double, uint32_t>::first);
+  OrderedValues ordered;
+  ordered.points.reserve(pairs.size());
+  ordered.term_indexes.reserve(pairs.size());
+  for (const auto& [point, term_index] : pairs) {
+    ordered.points.push_back(point);
+    ordered.term_indexes.push_back(term_index);
+  }
+  return ordered;
+}
+
+std::string_view SealedTerms::get_value(uint32_t term_index) const {
+  return {values_.data() + value_offsets_[term_index], values_.data() + value_offsets_[term_index + 1]};
+}
+
+Term SealedTerms::get_term(uint32_t term_index) const {
+  const Field& field = *std::ranges::upper_bound(fields_, term_index, {}, &Field::end_term_index);
+  return {field.name, std::string(get_value(term_index))};
+}
+
+void SealedTerms::insert_rows(uint32_t term_index, size_t row_count, RowBitmap& target) const {
+  const uint32_t begin = row_offsets_[term_index];
+  const uint32_t end = row_offsets_[term_index + 1];
+  if (begin == end) {
+    target.unite(dense_rows_.at(term_index));
+  }
+  for (uint32_t offset = begin; offset < end && rows_[offset] < row_count; ++offset) {
+    target.insert(rows_[offset]);
+  }
+}
+
+void SealedTerms::insert_matching_rows(const Condition& condition, size_t row_count,
+                                       RowBitmap& target) const {
+  const auto field_index = field_indexes_.find(condition.field);
+  if (field_index == field_indexes_.end()) {
+    return;
+  }
+  const Field& field = fields_[field_index->second];
+  if (condition.range) {
+    const auto& [points, term_indexes] = field.ordered_values[to_underlying(condition.range->kind)];
+    const auto end = std::ranges::upper_bound(points, condition.range->maximum) - points.begin();
+    for (auto index = std::ranges::lower_bound(points, condition.range->minimum) - points.begin();
+         index < end; ++index) {
+      insert_rows(term_indexes[index], row_count, target);
+    }
+    return;
+  }
+  // An offset's position in value_offsets_ is its term's index.
+  const auto get_index = [this](const uint32_t& offset) {
+    return static_cast<uint32_t>(&offset - value_offsets_.data());
+  };
+  const auto read_value = [&](const uint32_t& offset) { return get_value(get_index(offset)); };
+  const std::span offsets(value_offsets_.data() + field.begin_term_index,
+                          value_offsets_.data() + field.end_term_index);
+  for (const std::string_view value : condition.values) {
+    const auto found = std::ranges::lower_bound(offsets, value, {}, read_value);
+    if (found != offsets.end() && read_value(*found) == value) {
+      insert_rows(get_index(*found), row_count, target);
+    }
+  }
+}
+
+}  // namespace driftless
