@@ -29,7 +29,7 @@ def format_date(day: int) -> str:
 def read_passages(path: Path, count: int) -> Iterator[Passage]:
     with path.open() as file:
         for record in map(json.loads, itertools.islice(file, count)):
-            metadata = {
+            metadata: dict[str, int | str] = {
                 "amount": random.randrange(MAX_AMOUNT),
                 "signed": format_date(random.randrange(DAY_COUNT)),
             }

@@ -37,7 +37,7 @@ def main() -> None:
         "--disable-component-update",
         *sandbox_flags,
     ]:
-        options.add_argument(flag)
+        options.arguments.append(flag)
     with webdriver.Chrome(service=Service(str(shutil.which("chromedriver"))), options=options) as driver:
         driver.execute_cdp_cmd("Performance.enable", {})
         start_s = time.perf_counter()
