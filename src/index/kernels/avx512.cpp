@@ -39,6 +39,10 @@ constexpr size_t kWidth = 16;
   return sums;
 }
 
+[[DRIFTLESS_KERNEL]] Ints add_small_products(Ints sums, Ints small_bytes, const int32_t& signed_bytes) {
+  return add_broadcast_products(sums, small_bytes, signed_bytes);
+}
+
 [[DRIFTLESS_KERNEL]] uint32_t compare_at_most(Ints left, Ints right) {
   return _mm512_cmple_epi32_mask(__m512i(left), __m512i(right));
 }
@@ -136,6 +140,7 @@ template <size_t kRowCount>
 
 #include "index/kernels/cluster_filter.inc"
 #include "index/kernels/products.inc"
+#include "index/kernels/sketching.inc"
 
 }  // namespace
 

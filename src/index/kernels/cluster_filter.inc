@@ -1,17 +1,19 @@
 // The kernels that compare sketches. See vectors.inc and sketch.h.
 //
-// A block's sketches stay in registers while a list of queries passes by. The loop only records which rows
-// remain; the lists are shortened afterwards, a vector at a time. Each stage runs over many blocks before the
-// next begins, so that it knows which blocks to prefetch.
+// Each stage runs over a list of pairs that is ordered by block. A block's sketches stay in registers while its
+// queries pass by. The loop only records which rows remain, and the list is shortened afterwards, a vector at a
+// time. So no branch depends on a score, and a stage knows which blocks to prefetch.
 //
-// A pair's score is (biased row . query) - |row|^2 / 2, so that its sketch distance is offset - 2 * score.
+// A pair's score is (row . query) - |row|^2 / 2, so that its sketch distance is at least offset - 2 * score.
 
-using QueryList = FilterWorkspace::QueryList;
-
-// Bounds the lists, and keeps the sketches that later stages read again in the second-level cache.
-constexpr size_t kChunkTileCount = 64;
-constexpr size_t kPrefetchTileCount = 3;
-constexpr size_t kPrefetchBlockCount = 6;
+constexpr int kBlockShift = FilterWorkspace::kBlockShift;
+// The tiles that go through the stages together. Pairs count their blocks from the first of them.
+constexpr size_t kChunkTileCount = (size_t{1} << (32 - kBlockShift)) / kTileBlockCount;
+// A chunk ends early at this many pairs in stage 0, so that the lists and sums stay in the second-level cache.
+constexpr size_t kChunkPairCount = 3072;
+constexpr size_t kMaxTilePairCount = kChunkPairCount + FilterWorkspace::kMaxPanelCount * kLaneCount + kLaneCount;
+constexpr size_t kPrefetchTileCount = 4;
+constexpr size_t kPrefetchBlockCount = 12;
 
 [[DRIFTLESS_KERNEL]] void set_limits(const ClusterSketches& cluster, const Lanes<int32_t>& max_distances,
                                      SketchPanel& panel) {
@@ -20,11 +22,15 @@ constexpr size_t kPrefetchBlockCount = 6;
     const Ints distances = load(max_distances, part);
     const Floats radii =
         compute_square_roots(__builtin_convertvector(select_maximum(distances, Ints{}), Floats)) * kSketchScale;
+    Floats product_errors = {};
 #pragma GCC unroll 8
     for (size_t stage = 0; stage < kStageCount; ++stage) {
       const Floats widened = radii + load(panel.errors[stage], part) + cluster.max_errors[stage];
+      if (stage > 0) {
+        product_errors += load(panel.packed_errors[stage], part) * cluster.max_level_norms[stage];
+      }
       // Sketch distances are integers, so rounding down loses nothing.
-      const Ints limits = __builtin_convertvector(widened * widened * kRoundingMargin, Ints);
+      const Ints limits = __builtin_convertvector((widened * widened + 2 * product_errors) * kRoundingMargin, Ints);
       store((load(panel.offsets[stage], part) - limits) >> 1, panel.min_scores[stage], part);
       if (stage == 0) {
         store(distances < 0 ? distances : limits, panel.max_box_distances, part);
@@ -33,43 +39,44 @@ constexpr size_t kPrefetchBlockCount = 6;
   }
 }
 
-template <size_t kStage>
-[[DRIFTLESS_KERNEL, gnu::always_inline]] inline void prefetch_block(const ClusterSketches& cluster,
-                                                                    size_t block) {
-  constexpr size_t kStoredGroupCount = get_stored_group_count(kStage);
-  prefetch(&cluster.squared_norms[kStage][block]);
-  if (kStage == kLastStage) {
-    prefetch(&cluster.tags[block]);
-  }
+template <size_t kCount>
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline void prefetch_groups(const Lanes<int32_t>* groups) {
 #pragma GCC unroll 16
-  for (size_t group = 0; group < kStoredGroupCount; ++group) {
-    prefetch(&cluster.groups[kStage][block * kStoredGroupCount + group]);
+  for (size_t group = 0; group < kCount; ++group) {
+    prefetch(&groups[group]);
   }
 }
 
-// Lists the queries that are near enough to box, and returns their count.
-[[DRIFTLESS_KERNEL]] inline size_t filter_box(const TileBox& box, std::span<const SketchPanel> panels,
-                                              uint32_t* query_offsets) {
-  Ints offsets = {};
+[[DRIFTLESS_KERNEL]] inline Ints get_lane_numbers() {
+  Ints numbers = {};
+#pragma GCC unroll 16
   for (size_t lane = 0; lane < kWidth; ++lane) {
-    offsets[lane] = static_cast<int32_t>(lane * sizeof(int32_t));
+    numbers[lane] = static_cast<int32_t>(lane);
   }
+  return numbers;
+}
+
+// Pairs block with the queries that are near enough to box, and returns their count.
+[[DRIFTLESS_KERNEL]] inline size_t filter_box(const TileBox& box, size_t block, std::span<const SketchPanel> panels,
+                                              uint32_t* pairs, PrefetchStream& stream) {
+  Ints offsets = get_lane_numbers() * static_cast<int32_t>(sizeof(int32_t)) + static_cast<int32_t>(block << kBlockShift);
   size_t count = 0;
   for (const SketchPanel& panel : panels) {
 #pragma GCC unroll 4
     for (size_t part = 0; part < kPartCount; ++part) {
       Ints distances = {};
 #pragma GCC unroll 8
-      for (size_t group = 0; group < kBoxGroupCount; ++group) {
-        const auto bytes = Bytes(load(panel.groups[group], part));
+      for (size_t group = 0; group < kFineGroupCount; ++group) {
+        const auto bytes = Bytes(load(panel.fine_groups[group], part));
         const UnsignedBytes gaps = UnsignedBytes(select_maximum(bytes, Bytes(broadcast(&box.minimums[group])))) -
                                    UnsignedBytes(select_minimum(bytes, Bytes(broadcast(&box.maximums[group]))));
         distances = add_products(distances, Ints(gaps), Ints(select_minimum(gaps, UnsignedBytes{} + 127)));
       }
       count += store_selected(offsets + static_cast<int32_t>(part * sizeof(Ints)),
-                              compare_at_most(distances, load(panel.max_box_distances, part)), query_offsets + count);
+                              compare_at_most(distances, load(panel.max_box_distances, part)), pairs + count);
     }
     offsets += static_cast<int32_t>(sizeof(SketchPanel));
+    stream.advance();
   }
   return count;
 }
@@ -79,115 +86,190 @@ template <size_t kStage>
   return *reinterpret_cast<const int32_t*>(query + member_offset + index * sizeof(Lanes<int32_t>));
 }
 
-// The sketches of kBlockCount consecutive blocks, up to kStage.
-template <size_t kStage, size_t kBlockCount>
-struct BlockRegisters {
-  static constexpr size_t kVectorCount = kBlockCount * kPartCount;
+// Returns one bit per row of a block that has to be examined further.
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline uint16_t compute_row_mask(Ints min_score, const Ints* scores) {
+  uint32_t mask = 0;
+#pragma GCC unroll 4
+  for (size_t part = 0; part < kPartCount; ++part) {
+    mask |= compare_at_most(min_score, scores[part]) << (part * kWidth);
+  }
+  return mask;
+}
 
-  [[DRIFTLESS_KERNEL, gnu::always_inline]] BlockRegisters(const ClusterSketches& cluster, size_t first_block) {
+// The sketches of one tile in stage 0.
+class TileRegisters {
+ public:
+  [[DRIFTLESS_KERNEL, gnu::always_inline]] static void prefetch_sketches(const ClusterSketches& chunk, size_t first_block) {
+    prefetch(&chunk.squared_norms[first_block]);
+    prefetch(&chunk.squared_norms[first_block + kTileBlockCount / 2]);
+    prefetch_groups<kTileBlockCount * kFineGroupCount>(&chunk.groups[0][first_block * kFineGroupCount]);
+  }
+
+  [[DRIFTLESS_KERNEL, gnu::always_inline]] TileRegisters(const ClusterSketches& chunk, size_t first_block) {
 #pragma GCC unroll 16
     for (size_t vector = 0; vector < kVectorCount; ++vector) {
       const size_t block = first_block + vector / kPartCount;
       const size_t part = vector % kPartCount;
-      initial_scores[vector] =
-          load_unsigned_shorts(&cluster.squared_norms[kStage][block][part * kWidth]) * (-kNormStep / 2);
+      initial_scores_[vector] = load_unsigned_shorts(&chunk.squared_norms[block][part * kWidth]) * (-kNormStep / 2);
 #pragma GCC unroll 8
-      for (size_t stage = 0; stage <= kStage; ++stage) {
-        const Lanes<int32_t>* stored = &cluster.groups[stage][block * get_stored_group_count(stage)];
-        const size_t group_count = kStageGroupCounts[stage] - get_first_group(stage);
-#pragma GCC unroll 16
-        for (size_t group = 0; group < group_count; ++group) {
-          Ints bytes = load(stored[stage == kLastStage ? group / 2 : group], part);
-          if (stage == kLastStage && group < kPackedGroupCount) {
-            const GroupPacking& packing = cluster.packings[group];
-            const auto levels = UnsignedShorts(bytes >> (group % 2 * 4) & 0x0F0F0F0F);
-            bytes = Ints(levels * UnsignedShorts(broadcast(&packing.steps)) + UnsignedShorts(broadcast(&packing.offsets)));
-          }
-          groups[get_first_group(stage) + group][vector] = bytes;
-        }
+      for (size_t group = 0; group < kFineGroupCount; ++group) {
+        groups_[group][vector] = load(chunk.groups[0][block * kFineGroupCount + group], part);
       }
     }
   }
 
-  [[DRIFTLESS_KERNEL, gnu::always_inline]] void compute_scores(const char* query, Ints* scores) const {
-    // A single vector alternates between two sums, to shorten the chain of dependent instructions.
-    Ints odd_sums = {};
-#pragma GCC unroll 16
-    for (size_t vector = 0; vector < kVectorCount; ++vector) {
-      scores[vector] = initial_scores[vector];
-    }
+  // The masks of the blocks are kMaxTilePairCount apart.
+  [[DRIFTLESS_KERNEL, gnu::always_inline]] void compute_row_masks(const char* query, uint16_t* row_masks) const {
+    Ints scores[kVectorCount];
 #pragma GCC unroll 8
-    for (size_t stage = 0; stage <= kStage; ++stage) {
-      const size_t end_group = kStageGroupCounts[stage];
+    for (size_t group = 0; group < kFineGroupCount; ++group) {
+      const Ints bytes = broadcast(&read_lane(query, offsetof(SketchPanel, fine_groups), group));
 #pragma GCC unroll 16
-      for (size_t group = get_first_group(stage); group < end_group; ++group) {
-        const bool is_masked = stage < kStage && group + 1 == end_group;
-        const int32_t& bytes = is_masked ? read_lane(query, offsetof(SketchPanel, masked_groups), stage)
-                                         : read_lane(query, offsetof(SketchPanel, groups), group);
-        if constexpr (kVectorCount > 1) {
-#pragma GCC unroll 16
-          for (size_t vector = 0; vector < kVectorCount; ++vector) {
-            scores[vector] = add_products(scores[vector], groups[group][vector], broadcast(&bytes));
-          }
-        } else if (group % 2 == 0) {
-          scores[0] = add_broadcast_products(scores[0], groups[group][0], bytes);
-        } else {
-          odd_sums = add_broadcast_products(odd_sums, groups[group][0], bytes);
-        }
+      for (size_t vector = 0; vector < kVectorCount; ++vector) {
+        scores[vector] = add_products(group == 0 ? initial_scores_[vector] : scores[vector], groups_[group][vector], bytes);
       }
     }
-    scores[0] += odd_sums;
-  }
-
-  // For each query of a list and each block, sets one bit per row that has to be examined further.
-  [[DRIFTLESS_KERNEL, gnu::always_inline]] void compute_row_masks(const char* panels, std::span<const uint32_t> query_offsets,
-                                                                  uint16_t* row_masks) const {
-    for (size_t index = 0; index < query_offsets.size(); ++index) {
-      const char* query = panels + query_offsets[index];
-      Ints scores[kVectorCount];
-      compute_scores(query, scores);
-      const Ints min_score = broadcast(&read_lane(query, offsetof(SketchPanel, min_scores), kStage));
+    const Ints min_score = broadcast(&read_lane(query, offsetof(SketchPanel, min_scores), 0));
 #pragma GCC unroll 4
-      for (size_t block = 0; block < kBlockCount; ++block) {
-        uint32_t mask = 0;
-#pragma GCC unroll 4
-        for (size_t part = 0; part < kPartCount; ++part) {
-          mask |= compare_at_most(min_score, scores[block * kPartCount + part]) << (part * kWidth);
-        }
-        row_masks[block * query_offsets.size() + index] = mask;
-      }
+    for (size_t block = 0; block < kTileBlockCount; ++block) {
+      row_masks[block * kMaxTilePairCount] = compute_row_mask(min_score, &scores[block * kPartCount]);
     }
   }
 
-  Ints initial_scores[kVectorCount];
-  Ints groups[kStageGroupCounts[kStage]][kVectorCount];
+ private:
+  static constexpr size_t kVectorCount = kTileBlockCount * kPartCount;
+
+  Ints initial_scores_[kVectorCount];
+  Ints groups_[kFineGroupCount][kVectorCount];
 };
 
-// Runs a stage on lists that are each for kBlockCount blocks, and stores all row masks back to back.
-template <size_t kStage, size_t kBlockCount>
-[[DRIFTLESS_KERNEL, gnu::noinline]] void run_stage(const ClusterSketches& cluster, const char* panels,
-                                                   std::span<const QueryList> lists, FilterWorkspace& workspace) {
-  constexpr size_t kPrefetchListCount = kBlockCount == 1 ? kPrefetchBlockCount : kPrefetchTileCount;
-  const uint32_t* const query_offsets = workspace.query_offsets[kStage].data();
-  uint16_t* row_masks = workspace.row_masks.data();
-  for (size_t index = 0; index < lists.size() + kPrefetchListCount; ++index) {
-    if (index < lists.size()) {
+// What kStage adds to the sketches of one block, unpacked. Stage 1 repeats the fine groups, because stage 0
+// has too many pairs to keep their sums.
+template <size_t kStage>
+class BlockRegisters {
+ public:
+  [[DRIFTLESS_KERNEL, gnu::always_inline]] static void prefetch_sketches(const ClusterSketches& chunk, size_t block) {
+    prefetch_groups<kStoredGroupCount>(&chunk.groups[kStage][block * kStoredGroupCount]);
+  }
+
+  [[DRIFTLESS_KERNEL, gnu::always_inline]] BlockRegisters(const ClusterSketches& chunk, size_t block) {
+    const Lanes<int32_t>* stored = &chunk.groups[kStage][block * kStoredGroupCount];
+    const int32_t shift = chunk.level_shifts[kStage];
+    const Ints level_bits = Ints{} + (0x0F0F0F0F << shift);
 #pragma GCC unroll 4
-      for (size_t block = 0; block < kBlockCount; ++block) {
-        prefetch_block<kStage>(cluster, lists[index].block + block);
+    for (size_t part = 0; part < kPartCount; ++part) {
+#pragma GCC unroll 8
+      for (size_t group = 0; group < kRepeatedGroupCount; ++group) {
+        fine_groups_[group][part] = load(chunk.groups[0][block * kFineGroupCount + group], part);
       }
-    }
-    if (index >= kPrefetchListCount) {
-      const auto [block, begin, count] = lists[index - kPrefetchListCount];
-      BlockRegisters<kStage, kBlockCount>(cluster, block).compute_row_masks(panels, {query_offsets + begin, count}, row_masks);
-      row_masks += count * kBlockCount;
+#pragma GCC unroll 16
+      for (size_t group = 0; group < kPackedGroupCount; group += 2) {
+        const auto bits = UnsignedInts(load(stored[group / 2], part));
+        packed_groups_[group][part] = Ints(bits << shift) & level_bits;
+        packed_groups_[group + 1][part] = Ints(bits >> (4 - shift)) & level_bits;
+      }
+      trailers_[part] = load(stored[kStoredGroupCount - 1], part);
     }
   }
-  workspace.block_pair_counts[kStage] += row_masks - workspace.row_masks.data();
-}
+
+  // Stage 1 sets sums, and later stages add to them.
+  [[DRIFTLESS_KERNEL, gnu::always_inline]] void compute_scores(const char* query, Lanes<int32_t>& sums, Ints* scores) const {
+#pragma GCC unroll 4
+    for (size_t part = 0; part < kPartCount; ++part) {
+      // Two sums shorten the chain of dependent instructions.
+      Ints chains[2] = {kStage == 1 ? Ints{} : load(sums, part), Ints{}};
+#pragma GCC unroll 8
+      for (size_t group = 0; group < kRepeatedGroupCount; ++group) {
+        chains[group % 2] = add_broadcast_products(chains[group % 2], fine_groups_[group][part],
+            group + 1 == kFineGroupCount ? read_lane(query, offsetof(SketchPanel, masked_group), 0)
+                                         : read_lane(query, offsetof(SketchPanel, fine_groups), group));
+      }
+#pragma GCC unroll 16
+      for (size_t group = 0; group < kPackedGroupCount; ++group) {
+        chains[group % 2] = add_small_products(chains[group % 2], packed_groups_[group][part],
+                                               read_lane(query, offsetof(SketchPanel, packed_groups), kFirstPackedGroup + group));
+      }
+      scores[part] = chains[0] + chains[1];
+      if (kStage + 1 < kStageCount) {
+        store(scores[part], sums, part);
+      }
+      scores[part] = add_broadcast_products(scores[part], trailers_[part], read_lane(query, offsetof(SketchPanel, trailers), kStage));
+    }
+  }
+
+ private:
+  static constexpr size_t kStoredGroupCount = get_stored_group_count(kStage);
+  static constexpr size_t kRepeatedGroupCount = kStage == 1 ? kFineGroupCount : 0;
+  static constexpr size_t kPackedGroupCount = kStageAxisCounts[kStage] / kGroupSize;
+  static constexpr size_t kFirstPackedGroup = get_first_packed_axis(kStage) / kGroupSize;
+
+  Ints fine_groups_[kFineGroupCount][kPartCount];
+  Ints packed_groups_[kPackedGroupCount][kPartCount];
+  Ints trailers_[kPartCount];
+};
 
 constexpr uint32_t make_lane_mask(size_t count, size_t max_count) {
   return (uint32_t{1} << std::min(count, max_count)) - 1;
+}
+
+[[DRIFTLESS_KERNEL]] inline Ints load_list(const uint32_t* elements) {
+  Ints vector;
+  std::memcpy(&vector, elements, sizeof(vector));
+  return vector;
+}
+
+// Lists where each run of pairs with one block ends, and returns the number of runs.
+[[DRIFTLESS_KERNEL]] inline size_t find_runs(std::span<uint32_t> pairs, uint32_t* run_ends) {
+  if (pairs.empty()) {
+    return 0;
+  }
+  size_t run_count = 0;
+  for (size_t index = 0; index + 1 < pairs.size(); index += kWidth) {
+    const auto changes = Ints(UnsignedInts(load_list(&pairs[index]) ^ load_list(&pairs[index + 1])) >> kBlockShift);
+    run_count += store_selected(get_lane_numbers() + static_cast<int32_t>(index + 1),
+                                compare_at_most(Ints{} + 1, changes) & make_lane_mask(pairs.size() - 1 - index, kWidth), run_ends + run_count);
+  }
+  run_ends[run_count] = pairs.size();
+  return run_count + 1;
+}
+
+// Sets the row masks of the stage's pairs.
+template <size_t kStage>
+[[DRIFTLESS_KERNEL, gnu::noinline]] void run_stage(const ClusterSketches chunk, const char* panels, size_t run_count,
+                                                   FilterWorkspace& workspace) {
+  using Registers = std::conditional_t<kStage == 0, TileRegisters, BlockRegisters<kStage>>;
+  constexpr size_t kPrefetchRunCount = kStage == 0 ? kPrefetchTileCount : kPrefetchBlockCount;
+  const uint32_t* const pairs = workspace.pairs[kStage].data();
+  const uint32_t* const run_ends = workspace.run_ends.data();
+  const uint32_t* const sum_indexes = workspace.sum_indexes.data();
+  Lanes<int32_t>* const sums = workspace.sums.data();
+  uint16_t* const row_masks = workspace.row_masks.data();
+  PrefetchStream stream = workspace.stream;
+  size_t index = 0;
+  for (size_t run = 0; run < run_count + kPrefetchRunCount; ++run) {
+    if (run < run_count) {
+      Registers::prefetch_sketches(chunk, pairs[run_ends[run] - 1] >> kBlockShift);
+    }
+    if (run < kPrefetchRunCount) {
+      continue;
+    }
+    const Registers registers(chunk, pairs[index] >> kBlockShift);
+    const size_t end = run_ends[run - kPrefetchRunCount];
+    do {
+      const char* query = panels + FilterWorkspace::get_query_offset(pairs[index]);
+      if constexpr (kStage == 0) {
+        registers.compute_row_masks(query, &row_masks[index]);
+      } else {
+        Ints scores[kPartCount];
+        registers.compute_scores(query, sums[kStage == 1 ? index : sum_indexes[index]], scores);
+        row_masks[index] = compute_row_mask(broadcast(&read_lane(query, offsetof(SketchPanel, min_scores), kStage)), scores);
+      }
+      if (kStage < 2) {
+ stream.advance();
+}
+    } while (++index < end);
+  }
+  workspace.stream = stream;
 }
 
 // Returns one bit for each of the first `count` row masks, up to kWidth.
@@ -195,94 +277,106 @@ constexpr uint32_t make_lane_mask(size_t count, size_t max_count) {
   return compare_at_most(Ints{} + 1, load_unsigned_shorts(row_masks)) & make_lane_mask(count, kWidth);
 }
 
-// Makes the next stage's lists from the row masks of this one: one per block that any query still needs.
-template <size_t kStage, size_t kBlockCount>
-[[DRIFTLESS_KERNEL, gnu::noinline]] std::span<const QueryList> shorten_lists(std::span<const QueryList> lists,
-                                                                            FilterWorkspace& workspace) {
-  const uint32_t* const input = workspace.query_offsets[kStage].data();
-  const uint16_t* row_masks = workspace.row_masks.data();
-  uint32_t* const output = workspace.query_offsets[kStage + 1].data();
-  QueryList* const output_lists = workspace.lists[kStage + 1].data();
-  size_t list_count = 0;
-  uint32_t end = 0;
-  for (const auto [first_block, begin, count] : lists) {
-    for (uint32_t block = first_block; block < first_block + kBlockCount; ++block, row_masks += count) {
-      const uint32_t output_begin = end;
-      for (uint32_t index = 0; index < count; index += kWidth) {
-        Ints offsets;
-        std::memcpy(&offsets, input + begin + index, sizeof(offsets));
-        end += store_selected(offsets, find_nonzero_masks(row_masks + index, count - index), output + end);
+// Lists the pairs of stage 1, from those of stage 0 and their row masks, and returns their count.
+[[DRIFTLESS_KERNEL, gnu::noinline]] size_t split_tiles(size_t run_count, FilterWorkspace& workspace) {
+  const uint32_t* const input = workspace.pairs[0].data();
+  const uint16_t* const row_masks = workspace.row_masks.data();
+  uint32_t* const output = workspace.pairs[1].data();
+  size_t count = 0;
+  PrefetchStream stream = workspace.stream;
+  size_t begin = 0;
+  for (const size_t end : std::span(workspace.run_ends).first(run_count)) {
+    for (size_t block = 0; block < kTileBlockCount; ++block) {
+      for (size_t index = begin; index < end; index += kWidth) {
+        count += store_selected(load_list(input + index) | static_cast<int32_t>(block << kBlockShift),
+                                find_nonzero_masks(&row_masks[block * kMaxTilePairCount + index], end - index), output + count);
       }
-      output_lists[list_count] = {block, output_begin, end - output_begin};
-      list_count += end != output_begin ? 1 : 0;
+      stream.advance();
     }
+    begin = end;
   }
-  return {output_lists, list_count};
+  workspace.stream = stream;
+  return count;
 }
 
-[[DRIFTLESS_KERNEL, gnu::noinline]] void append_candidates(const ClusterSketches& cluster, std::span<const QueryList> lists,
+// Lists the pairs of kStage that have a row left, for the next stage, and returns their count. After the last
+// stage, sum_indexes are the indexes of their row masks.
+template <size_t kStage>
+[[DRIFTLESS_KERNEL, gnu::noinline]] size_t shorten_list(size_t pair_count, FilterWorkspace& workspace) {
+  constexpr bool kKeepsSumIndexes = kStage > 1 && kStage + 1 < kStageCount;
+  const uint32_t* const input = workspace.pairs[kStage].data();
+  const uint16_t* const row_masks = workspace.row_masks.data();
+  uint32_t* const output = workspace.pairs[kStage + 1].data();
+  uint32_t* const sum_indexes = workspace.sum_indexes.data();
+  size_t count = 0;
+  for (size_t index = 0; index < pair_count; index += kWidth) {
+    const uint32_t lanes = find_nonzero_masks(row_masks + index, pair_count - index);
+    store_selected(kKeepsSumIndexes ? load_list(sum_indexes + index) : get_lane_numbers() + static_cast<int32_t>(index), lanes, sum_indexes + count);
+    count += store_selected(load_list(input + index), lanes, output + count);
+  }
+  return count;
+}
+
+[[DRIFTLESS_KERNEL, gnu::noinline]] void append_candidates(const ClusterSketches& chunk, size_t pair_count,
                                                            FilterWorkspace& workspace) {
-  const uint16_t* row_masks = workspace.row_masks.data();
+  const std::span<const uint32_t> pairs(workspace.pairs.back().data(), pair_count);
+  for (const uint32_t pair : pairs) {
+    prefetch(&chunk.tags[pair >> kBlockShift]);
+  }
   size_t end = workspace.candidate_count;
-  for (const auto [block, begin, count] : lists) {
-    if (const size_t capacity = end + count * kLaneCount; workspace.candidate_tags.size() < capacity) {
-      workspace.candidate_tags.resize(2 * capacity);
-      workspace.candidate_queries.resize(2 * capacity);
+  if (const size_t capacity = end + pair_count * kLaneCount; workspace.candidate_tags.size() < capacity) {
+    workspace.candidate_tags.resize(2 * capacity);
+    workspace.candidate_queries.resize(2 * capacity);
+  }
+  for (size_t index = 0; index < pair_count; ++index) {
+    const size_t block = pairs[index] >> kBlockShift;
+    const uint32_t rows = workspace.row_masks[workspace.sum_indexes[index]] &
+                          make_lane_mask(chunk.row_count - std::min(chunk.row_count, block * kLaneCount), kLaneCount);
+    const Ints query = Ints{} + static_cast<int32_t>(FilterWorkspace::get_query(pairs[index]));
+    for (size_t part = 0; part < kPartCount; ++part) {
+      std::memcpy(&workspace.candidate_queries[end], &query, sizeof(query));
+      end += store_selected(load(chunk.tags[block], part), rows >> (part * kWidth), &workspace.candidate_tags[end]);
     }
-    const uint32_t real_rows = make_lane_mask(cluster.row_count - std::min(cluster.row_count, block * kLaneCount), kLaneCount);
-    for (uint32_t first = 0; first < count; first += kWidth) {
-      for (uint32_t lanes = find_nonzero_masks(row_masks + first, count - first); lanes != 0; lanes &= lanes - 1) {
-        const size_t index = first + std::countr_zero(lanes);
-        const uint32_t offset = workspace.query_offsets[kLastStage][begin + index];
-        const Ints query = Ints{} + static_cast<int32_t>(FilterWorkspace::get_query(offset));
-        for (size_t part = 0; part < kPartCount; ++part) {
-          std::memcpy(&workspace.candidate_queries[end], &query, sizeof(query));
-          end += store_selected(load(cluster.tags[block], part), (row_masks[index] & real_rows) >> (part * kWidth), &workspace.candidate_tags[end]);
-        }
-      }
-    }
-    row_masks += count;
   }
   workspace.candidate_count = end;
 }
 
 template <size_t kStage>
-[[DRIFTLESS_KERNEL]] void run_stages(const ClusterSketches& cluster, const char* panels,
-                                     std::span<const QueryList> lists, FilterWorkspace& workspace) {
-  constexpr size_t kBlockCount = kStage == 0 ? kTileBlockCount : 1;
-  run_stage<kStage, kBlockCount>(cluster, panels, lists, workspace);
-  if constexpr (kStage == kLastStage) {
-    append_candidates(cluster, lists, workspace);
+[[DRIFTLESS_KERNEL]] void run_stages(const ClusterSketches& chunk, const char* panels, size_t pair_count,
+                                     FilterWorkspace& workspace) {
+  if constexpr (kStage == kStageCount) {
+    append_candidates(chunk, pair_count, workspace);
   } else {
-    run_stages<kStage + 1>(cluster, panels, shorten_lists<kStage, kBlockCount>(lists, workspace), workspace);
+    const size_t run_count = find_runs({workspace.pairs[kStage].data(), pair_count}, workspace.run_ends.data());
+    run_stage<kStage>(chunk, panels, run_count, workspace);
+    workspace.block_pair_counts[kStage] += kStage == 0 ? pair_count * kTileBlockCount : pair_count;
+    run_stages<kStage + 1>(chunk, panels, kStage == 0 ? split_tiles(run_count, workspace) : shorten_list<kStage>(pair_count, workspace), workspace);
   }
 }
 
 [[DRIFTLESS_KERNEL]] void filter_cluster(const ClusterSketches& cluster, std::span<SketchPanel> panels,
                                          const Lanes<int32_t>* max_distances, FilterWorkspace& workspace) {
-  constexpr size_t kChunkBlockCount = kChunkTileCount * kTileBlockCount;
-  if (const size_t capacity = (kChunkBlockCount * panels.size() + 1) * kLaneCount; workspace.row_masks.size() < capacity) {
-    workspace.row_masks.resize(capacity);
-    workspace.query_offsets.fill(std::vector<uint32_t>(capacity));
-    workspace.lists.fill(std::vector<QueryList>(kChunkBlockCount));
+  if (constexpr size_t kCapacity = kMaxTilePairCount * kTileBlockCount; workspace.row_masks.empty()) {
+    workspace.pairs.fill(std::vector<uint32_t>(kCapacity));
+    workspace.run_ends.resize(kChunkTileCount * kTileBlockCount + kLaneCount);
+    workspace.sums.resize(kCapacity);
+    workspace.sum_indexes.resize(kCapacity);
+    workspace.row_masks.resize(kCapacity);
   }
   workspace.candidate_count = 0;
   for (size_t panel = 0; panel < panels.size(); ++panel) {
     set_limits(cluster, max_distances[panel], panels[panel]);
   }
   const auto* panel_bytes = reinterpret_cast<const char*>(panels.data());
-  const size_t tile_count = get_tile_count(cluster.row_count);
-  for (size_t first_tile = 0; first_tile < tile_count; first_tile += kChunkTileCount) {
-    QueryList* const lists = workspace.lists[0].data();
-    size_t list_count = 0;
-    uint32_t end = 0;
-    for (size_t tile = first_tile; tile < std::min(tile_count, first_tile + kChunkTileCount); ++tile) {
-      const auto count = static_cast<uint32_t>(filter_box(cluster.boxes[tile], panels, &workspace.query_offsets[0][end]));
-      lists[list_count] = {static_cast<uint32_t>(tile * kTileBlockCount), end, count};
-      list_count += count != 0 ? 1 : 0;
-      end += count;
+  for (size_t first_tile = 0, tile = 0; first_tile < get_tile_count(cluster.row_count); first_tile += tile) {
+    const ClusterSketches chunk = cluster.select_tiles(first_tile, kChunkTileCount);
+    size_t pair_count = 0;
+    PrefetchStream stream = workspace.stream;
+    for (tile = 0; tile < get_tile_count(chunk.row_count) && pair_count <= kChunkPairCount; ++tile) {
+      pair_count += filter_box(chunk.boxes[tile], tile * kTileBlockCount, panels, &workspace.pairs[0][pair_count], stream);
     }
-    run_stages<0>(cluster, panel_bytes, {lists, list_count}, workspace);
+    workspace.stream = stream;
+    run_stages<0>(chunk, panel_bytes, pair_count, workspace);
   }
 }
 
@@ -295,11 +389,12 @@ template <size_t kStage>
   }
   auto stripe = stripes.begin();
   for (size_t block = 0; block < block_count; ++block) {
-    const size_t upcoming_block = std::min(block + 2 * kPrefetchBlockCount, block_count - 1);
-    prefetch_block<0>(cluster, upcoming_block);
-    prefetch_block<1>(cluster, upcoming_block);
+    const size_t upcoming_block = std::min(block + kPrefetchBlockCount, block_count - 1);
+    prefetch_groups<kFineGroupCount>(&cluster.groups[0][upcoming_block * kFineGroupCount]);
+    BlockRegisters<1>::prefetch_sketches(cluster, upcoming_block);
+    Lanes<int32_t> sums;
     Ints scores[kPartCount];
-    BlockRegisters<1, 1>(cluster, block).compute_scores(query, scores);
+    BlockRegisters<1>(cluster, block).compute_scores(query, sums, scores);
     for (size_t part = 0; part < kPartCount; ++part) {
       const Ints best_scores = load(stripe->scores, part);
       store(scores[part] > best_scores ? Ints{} + static_cast<int32_t>(block) : load(stripe->blocks, part),

@@ -48,10 +48,11 @@ struct Kernels {
   // Returns the index of each lane's nearest row. The row count is a multiple of kProductRowCount.
   Lanes<int32_t> (*find_nearest_rows)(const RowRange& rows, const QueryPanel& panel);
 
-  void (*compute_sketches)(const ClusterAxes& axes, std::span<const QueryPanel> panels,
-                           SketchPanel* sketches);
+  void (*compute_sketches)(const ClusterAxes& axes, std::span<const QueryPanel> panels, SketchPanel* sketches,
+                           PrefetchStream& stream);
 
   // Sets the workspace's candidates to a superset of the pairs within the query's maximum distance.
+  // Takes up to FilterWorkspace::kMaxPanelCount panels.
   void (*filter_cluster)(const ClusterSketches& cluster, std::span<SketchPanel> panels,
                          const Lanes<int32_t>* max_distances, FilterWorkspace& workspace);
 

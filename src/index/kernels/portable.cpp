@@ -23,8 +23,12 @@ Ints add_products(Ints sums, Ints unsigned_bytes, Ints signed_bytes) {
          (Ints(UnsignedInts(odd) << 16) >> 16) + (odd >> 16);
 }
 
-[[maybe_unused]] Ints add_broadcast_products(Ints sums, Ints unsigned_bytes, const int32_t& signed_bytes) {
+Ints add_broadcast_products(Ints sums, Ints unsigned_bytes, const int32_t& signed_bytes) {
   return add_products(sums, unsigned_bytes, broadcast(&signed_bytes));
+}
+
+Ints add_small_products(Ints sums, Ints small_bytes, const int32_t& signed_bytes) {
+  return add_broadcast_products(sums, small_bytes, signed_bytes);
 }
 
 uint32_t compare_at_most(Ints left, Ints right) {
@@ -72,6 +76,7 @@ void scan_rows(const RowRange& rows, std::span<const QueryPanel> panels, const L
 
 #include "index/kernels/cluster_filter.inc"
 #include "index/kernels/products.inc"
+#include "index/kernels/sketching.inc"
 
 }  // namespace
 

@@ -7,11 +7,11 @@ namespace driftless {
 namespace {
 
 constexpr size_t kMaxSampleCount = 4096;
-// The axes are shrunk so that this share of any code's squared norm is left for the residual. That bounds the
-// float32 error of the residual's square root.
+// The axes are shrunk so that this share of any code's squared distance from the center is left for the
+// residual. That bounds the float32 error of the residual's square root.
 constexpr double kMinResidualShare = 1e-3;
 
-// Returns the sum of the outer products of a sample of codes. Transposing kDimensionCount codes gives one
+// Returns the mean of the outer products of a sample of codes. Transposing kDimensionCount codes gives one
 // "code" per dimension, whose dot products the kernels compute.
 Eigen::MatrixXf compute_second_moments(std::span<const Code> codes, const Kernels& kernels) {
   const size_t stride = (codes.size() + kMaxSampleCount - 1) / kMaxSampleCount;
@@ -34,7 +34,42 @@ Eigen::MatrixXf compute_second_moments(std::span<const Code> codes, const Kernel
           Eigen::Map<const Eigen::Matrix<int32_t, kLaneCount, kDimensionCount>>(products.front().data());
     }
   }
-  return moments.cast<float>();
+  const size_t sample_count = (codes.size() + stride - 1) / stride;
+  return moments.cast<float>() / static_cast<float>(sample_count);
+}
+
+Code compute_mean(std::span<const Code> codes) {
+  std::array<int32_t, kDimensionCount> sums{};
+  for (const Code& code : codes) {
+    for (size_t dimension = 0; dimension < kDimensionCount; ++dimension) {
+      sums[dimension] += code[dimension];
+    }
+  }
+  Code mean;
+  std::ranges::transform(sums, mean.begin(), [&](int32_t sum) {
+    return static_cast<int8_t>(std::lrint(sum / static_cast<double>(codes.size())));
+  });
+  return mean;
+}
+
+// Spreads the levels of each packed coordinate over its variance. Larger levels make a query's bytes smaller,
+// so that they are rounded more and clamped less.
+void choose_levels(const Eigen::VectorXf& variances, ClusterAxes& axes) {
+  constexpr float kStepInDeviations = 0.37F;
+  constexpr float kMinStep = 0.25F;
+  constexpr float kMaxMultiplier = 1.6F;
+  const auto get_step = [&](size_t index) {
+    const float variance = std::max(0.F, variances[static_cast<Eigen::Index>(kFineAxisCount + index)]);
+    return std::max(kMinStep, kStepInDeviations * kSketchScale * std::sqrt(variance));
+  };
+  for (size_t stage = 1; stage < kStageCount; ++stage) {
+    const size_t first = get_first_packed_axis(stage);
+    const int shift = std::clamp(std::ilogb(get_step(first) / kMaxMultiplier) + 1, 0, kMaxLevelShift);
+    axes.level_shifts[stage] = shift;
+    for (size_t index = first; index < get_first_packed_axis(stage + 1); ++index) {
+      axes.multipliers[index] = std::ldexp(get_step(index), -shift);
+    }
+  }
 }
 
 }  // namespace
@@ -42,11 +77,15 @@ Eigen::MatrixXf compute_second_moments(std::span<const Code> codes, const Kernel
 ClusterAxes fit_cluster_axes(std::span<const Code> codes, const Kernels& kernels) {
   const Eigen::SelfAdjointEigenSolver<Eigen::MatrixXf> solver(compute_second_moments(codes, kernels));
   Eigen::MatrixXd targets = Eigen::MatrixXd::Identity(kDimensionCount, kAxisCount);
+  Eigen::VectorXf variances = Eigen::VectorXf::Zero(kDimensionCount);
   if (solver.info() == Eigen::Success) {
+    variances = solver.eigenvalues().reverse();
     targets = solver.eigenvectors().rightCols(kAxisCount).rowwise().reverse().cast<double>();
   }
   using CodeVector = Eigen::Matrix<int8_t, kDimensionCount, 1>;
-  if (targets.col(0).dot(Eigen::Map<const CodeVector>(codes.front().data()).cast<double>()) < 0) {
+  const Code center_code = compute_mean(codes);
+  const Eigen::VectorXd center = Eigen::Map<const CodeVector>(center_code.data()).cast<double>();
+  if (targets.col(0).dot(center) < 0) {
     targets.col(0) *= -1;
   }
 
@@ -72,7 +111,12 @@ ClusterAxes fit_cluster_axes(std::span<const Code> codes, const Kernels& kernels
     Eigen::Map<CodeVector>(direction.data()) = rounded.col(axis).cast<int8_t>();
     axes.directions[axis] = add_bias(direction);
     axes.scales[axis] = static_cast<float>(scale / rounded.col(axis).norm());
+    axes.center_products[axis] = static_cast<int32_t>(rounded.col(axis).dot(center));
   }
+  axes.directions.back() = add_bias(center_code);
+  axes.center_products.back() = compute_squared_norm(center_code);
+  axes.first_offset = axes.scales[0] * static_cast<float>(axes.center_products[0]) - 127;
+  choose_levels(variances, axes);
   return axes;
 }
 

@@ -3,22 +3,18 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
-#include <cstring>
 
 #include "index/layout/cluster_axes.h"
-#include "index/layout/sketch_packing.h"
+#include "index/layout/row_sketch.h"
 
 namespace driftless {
 namespace {
 
 // Fewer copies of a code cost less as separate rows than through a list.
 constexpr size_t kMinDuplicateCount = 8;
-constexpr size_t kSplitByteCount = kBoxGroupCount * kGroupSize;
+constexpr size_t kSplitByteCount = kFineGroupCount * kGroupSize;
 
-struct SketchedRow {
-  SketchBytes bytes;
-  StoredGroups stored_groups;
-  std::array<uint16_t, kStageCount> squared_norms;
+struct SketchedRow : RowSketch {
   LayoutEntry entry;
 };
 
@@ -65,31 +61,15 @@ std::vector<LayoutEntry> group_duplicates(std::span<const LayoutEntry> members,
 
 std::vector<SketchedRow> sketch_rows(std::span<const Code> codes, std::span<const LayoutEntry> entries,
                                      const Kernels& kernels, Cluster& cluster) {
-  std::vector<SketchedRow> rows(codes.size());
-  SketchPanel panel;
-  for (size_t index = 0; index < rows.size(); ++index) {
-    const size_t lane = index % kLaneCount;
-    if (lane == 0) {
-      const QueryPanel code_panel = make_panel(codes.subspan(index));
-      kernels.compute_sketches(*cluster.axes, {&code_panel, 1}, &panel);
+  std::vector<SketchedRow> rows;
+  rows.reserve(codes.size());
+  for (size_t first = 0; first < codes.size(); first += kLaneCount) {
+    const auto part = codes.subspan(first, std::min(kLaneCount, codes.size() - first));
+    const std::array<RowSketch, kLaneCount> sketches =
+        make_row_sketches(part, *cluster.axes, kernels, cluster.sketches);
+    for (size_t lane = 0; lane < part.size(); ++lane) {
+      rows.push_back({sketches[lane], entries[first + lane]});
     }
-    SketchedRow& row = rows[index];
-    row.entry = entries[index];
-    for (size_t group = 0; group < kSketchGroupCount; ++group) {
-      std::memcpy(&row.bytes[group * kGroupSize], &panel.groups[group][lane], kGroupSize);
-    }
-    for (size_t stage = 0; stage < kStageCount; ++stage) {
-      row.squared_norms[stage] = std::min<int32_t>(panel.squared_norms[stage][lane] / kNormStep, UINT16_MAX);
-      cluster.sketches.max_errors[stage] =
-          std::max(cluster.sketches.max_errors[stage], panel.errors[stage][lane]);
-    }
-  }
-  std::vector<SketchBytes> sketches(rows.size());
-  std::ranges::transform(rows, sketches.begin(), &SketchedRow::bytes);
-  const PackedSketches packed = pack_sketches(sketches);
-  cluster.sketches.packings = packed.packings;
-  for (size_t index = 0; index < rows.size(); ++index) {
-    rows[index].stored_groups = packed.rows[index];
   }
   return rows;
 }
@@ -103,7 +83,7 @@ void order_rows(std::span<const SketchedRow*> rows) {
   std::array<float, kSplitByteCount> variances{};
   for (const SketchedRow* row : rows) {
     for (size_t byte = 0; byte < kSplitByteCount; ++byte) {
-      const auto value = static_cast<float>(row->bytes[byte]);
+      const auto value = static_cast<float>(row->fine_bytes[byte]);
       sums[byte] += value;
       variances[byte] += value * value;
     }
@@ -119,7 +99,7 @@ void order_rows(std::span<const SketchedRow*> rows) {
   const size_t unit = rows.size() > kTileRowCount ? kTileRowCount : kLaneCount;
   const size_t middle = (rows.size() + unit) / (2 * unit) * unit;
   std::ranges::nth_element(rows, rows.begin() + static_cast<ptrdiff_t>(middle), {},
-                           [&](const SketchedRow* row) { return row->bytes[widest]; });
+                           [&](const SketchedRow* row) { return row->fine_bytes[widest]; });
   order_rows(rows.first(middle));
   order_rows(rows.subspan(middle));
 }
@@ -131,8 +111,8 @@ TileBox compute_box(std::span<const SketchedRow* const> rows) {
   maximums.fill(INT8_MIN);
   for (const SketchedRow* row : rows) {
     for (size_t byte = 0; byte < kSplitByteCount; ++byte) {
-      minimums[byte] = std::min(minimums[byte], row->bytes[byte]);
-      maximums[byte] = std::max(maximums[byte], row->bytes[byte]);
+      minimums[byte] = std::min(minimums[byte], row->fine_bytes[byte]);
+      maximums[byte] = std::max(maximums[byte], row->fine_bytes[byte]);
     }
   }
   return {std::bit_cast<decltype(TileBox::minimums)>(minimums),
@@ -144,29 +124,32 @@ void store_rows(std::span<const SketchedRow* const> rows, const ClusterSlot& slo
   SketchStorage& storage = *slot.storage;
   TileBox* boxes = &storage.boxes[slot.first_tile];
   Lanes<uint32_t>* entries = &storage.entries[slot.first_tile * kTileBlockCount];
+  BlockNorms* norms = &storage.squared_norms[slot.first_tile * kTileBlockCount];
   for (size_t tile = 0; tile < get_tile_count(rows.size()); ++tile) {
     boxes[tile] = compute_box(rows.subspan(tile * kTileRowCount, kTileRowCount));
   }
   for (size_t index = 0; index < rows.size(); ++index) {
     entries[index / kLaneCount][index % kLaneCount] = std::bit_cast<uint32_t>(rows[index]->entry);
+    norms[index / kLaneCount][index % kLaneCount] = rows[index]->squared_norm;
   }
   cluster.sketches.boxes = boxes;
   cluster.sketches.tags = entries;
+  cluster.sketches.squared_norms = norms;
 
   for (size_t stage = 0; stage < kStageCount; ++stage) {
+    const size_t first_group = get_first_stored_group(stage);
     const size_t group_count = get_stored_group_count(stage);
-    Lanes<int32_t>* groups = &storage.groups[stage][slot.first_tile * kTileBlockCount * group_count];
-    BlockNorms* norms = &storage.squared_norms[stage][slot.first_tile * kTileBlockCount];
+    Lanes<int32_t>* groups =
+        &storage.groups[slot.first_tile * kTileBlockCount * get_first_stored_group(kStageCount) +
+                        rows.size() / kLaneCount * first_group];
     for (size_t index = 0; index < rows.size(); ++index) {
       const size_t block = index / kLaneCount;
-      norms[block][index % kLaneCount] = rows[index]->squared_norms[stage];
       for (size_t group = 0; group < group_count; ++group) {
         groups[block * group_count + group][index % kLaneCount] =
-            rows[index]->stored_groups[get_first_group(stage) + group];
+            rows[index]->stored_groups[first_group + group];
       }
     }
     cluster.sketches.groups[stage] = groups;
-    cluster.sketches.squared_norms[stage] = norms;
   }
 }
 
@@ -194,6 +177,7 @@ Cluster build_cluster(std::span<const LayoutEntry> members, std::span<const Segm
   const std::vector<LayoutEntry> entries = group_duplicates(members, segments, codes, cluster);
   cluster.axes = &(slot.storage->axes[slot.cluster_index] = fit_cluster_axes(codes, kernels));
   cluster.sketches.row_count = entries.size();
+  cluster.sketches.level_shifts = cluster.axes->level_shifts;
 
   const std::vector<SketchedRow> rows = sketch_rows(codes, entries, kernels, cluster);
   std::vector<const SketchedRow*> ordered(rows.size());

@@ -15,11 +15,10 @@ uint64_t Cluster::compute_checksum() const {
   add_array(sketches.boxes, tile_count);
   add_array(sketches.tags, block_count);
   add_array(&sketches.max_errors, 1);
-  add_array(&sketches.packings, 1);
-  for (size_t stage = 0; stage < kStageCount; ++stage) {
-    add_array(sketches.groups[stage], block_count * get_stored_group_count(stage));
-    add_array(sketches.squared_norms[stage], block_count);
-  }
+  add_array(&sketches.max_level_norms, 1);
+  add_array(&sketches.level_shifts, 1);
+  add_array(sketches.squared_norms, block_count);
+  add_array(sketches.groups[0], block_count * get_first_stored_group(kStageCount));
   for (const std::vector<LayoutEntry>& list : duplicate_lists) {
     add_array(list.data(), list.size());
   }
@@ -29,12 +28,8 @@ uint64_t Cluster::compute_checksum() const {
 SketchStorage::SketchStorage(size_t cluster_count, size_t tile_count)
     : axes(cluster_count, PageSize::kHuge),
       boxes(tile_count, PageSize::kHuge),
-      entries(tile_count * kTileBlockCount, PageSize::kHuge) {
-  const size_t block_count = tile_count * kTileBlockCount;
-  for (size_t stage = 0; stage < kStageCount; ++stage) {
-    groups.emplace_back(block_count * get_stored_group_count(stage), PageSize::kHuge);
-    squared_norms.emplace_back(block_count, PageSize::kHuge);
-  }
-}
+      entries(tile_count * kTileBlockCount, PageSize::kHuge),
+      squared_norms(tile_count * kTileBlockCount, PageSize::kHuge),
+      groups(tile_count * kTileBlockCount * get_first_stored_group(kStageCount), PageSize::kHuge) {}
 
 }  // namespace driftless

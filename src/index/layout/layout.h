@@ -2,7 +2,6 @@
 #pragma once
 
 #include <bit>
-#include <deque>
 #include <memory>
 #include <vector>
 
@@ -56,8 +55,8 @@ struct SketchStorage {
   MappedArray<ClusterAxes> axes;
   MappedArray<TileBox> boxes;
   MappedArray<Lanes<uint32_t>> entries;
-  std::deque<MappedArray<Lanes<int32_t>>> groups;  // One per stage, like squared_norms.
-  std::deque<MappedArray<BlockNorms>> squared_norms;
+  MappedArray<BlockNorms> squared_norms;
+  MappedArray<Lanes<int32_t>> groups;
 };
 
 struct PositionRange {

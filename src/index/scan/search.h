@@ -101,7 +101,7 @@ struct ScanWorkspace {
   const Kernels& kernels;
   ComparisonBatch comparisons;
   FilterWorkspace filter;
-  std::vector<SketchPanel> sketches;
+  std::vector<SketchPanel> sketches{FilterWorkspace::kMaxPanelCount};
   std::vector<Stripe> stripes;
   std::vector<Lanes<int32_t>> max_distances;
   std::vector<RowMatch> matches;

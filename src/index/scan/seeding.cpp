@@ -71,8 +71,7 @@ void offer_promising_rows(Search& search, const NearCluster& near, SketchPanel& 
                           ScanWorkspace& workspace) {
   const size_t row_count = near.cluster->sketches.row_count;
   // The bound assumes that the residuals are parallel. A shorter one gives a better guess of the distance.
-  int8_t& residual =
-      reinterpret_cast<int8_t*>(&sketches.groups[kStageGroupCounts[1] - 1][lane])[kGroupSize - 1];
+  int8_t& residual = reinterpret_cast<int8_t*>(&sketches.trailers[1][lane])[kResidualByte];
   residual = static_cast<int8_t>((residual + 127) * kResidualCosine - 127);
 
   const size_t hit_count = search.query.k * (search.accepted_rows == nullptr ? 1 : 2);
@@ -87,18 +86,6 @@ void offer_promising_rows(Search& search, const NearCluster& near, SketchPanel& 
     }
   }
   workspace.comparisons.offer_rows(workspace.kernels);
-}
-
-// Returns one tile of a cluster, as a cluster.
-ClusterSketches select_tile(ClusterSketches sketches, size_t tile) {
-  sketches.row_count = std::min(kTileRowCount, sketches.row_count - tile * kTileRowCount);
-  sketches.boxes += tile;
-  sketches.tags += tile * kTileBlockCount;
-  for (size_t stage = 0; stage < kStageCount; ++stage) {
-    sketches.groups[stage] += tile * kTileBlockCount * get_stored_group_count(stage);
-    sketches.squared_norms[stage] += tile * kTileBlockCount;
-  }
-  return sketches;
 }
 
 // Runs the bounds on some tiles. Always the same ones, so that they tend to be cached.
@@ -120,8 +107,9 @@ void estimate_survival(const SearchPanels& panels, std::span<const LayoutView* c
     const Cluster& cluster =
         layout.clusters[(position - skipped_row_count) * layout.clusters.size() / layout.row_count];
     const ClusterSketches tile =
-        select_tile(cluster.sketches, sample % get_tile_count(cluster.sketches.row_count));
-    workspace.kernels.compute_sketches(*cluster.axes, panels.get_panels(), workspace.sketches.data());
+        cluster.sketches.select_tiles(sample % get_tile_count(cluster.sketches.row_count), 1);
+    workspace.kernels.compute_sketches(*cluster.axes, panels.get_panels(), workspace.sketches.data(),
+                                       filter.stream);
     filter.block_pair_counts = {};
     workspace.kernels.filter_cluster(tile, {workspace.sketches.data(), 1}, workspace.max_distances.data(),
                                      workspace.filter);
@@ -129,9 +117,9 @@ void estimate_survival(const SearchPanels& panels, std::span<const LayoutView* c
          std::span(workspace.filter.candidate_queries).first(workspace.filter.candidate_count)) {
       ++candidate_counts[lane];
     }
-    for (const uint32_t offset :
-         std::span(filter.query_offsets.back()).first(filter.block_pair_counts.back())) {
-      last_stage_counts[FilterWorkspace::get_query(offset)] += kLaneCount;
+    for (const uint32_t pair :
+         std::span(filter.pairs[kStageCount - 1]).first(filter.block_pair_counts.back())) {
+      last_stage_counts[FilterWorkspace::get_query(pair)] += kLaneCount;
     }
     sampled_row_count += tile.row_count;
   }
@@ -146,7 +134,7 @@ void estimate_survival(const SearchPanels& panels, std::span<const LayoutView* c
 // 0.15.
 double estimate_pruned_cost(const Search& search, const Kernels& kernels) {
   return search.candidate_share * kCandidateNs +
-         (0.15 + 2.15 * search.last_stage_share) * kernels.comparison_ns;
+         (0.3 + 1.2 * search.last_stage_share) * kernels.comparison_ns;
 }
 
 }  // namespace
@@ -164,7 +152,6 @@ void seed_searches(std::span<Search* const> searches, ScanWorkspace& workspace) 
   const SearchPanels panels({searches.begin(), searches.end()});
   const std::vector<NearClusters> nearest = find_nearest_clusters(
       panels, layouts, std::min(kMaxSeedClusterCount, 1 + layout_row_count / kRowsPerSeedCluster), workspace);
-  workspace.sketches.resize(std::max<size_t>(workspace.sketches.size(), 1));
   bool is_any_hard = false;
   for (size_t lane = 0; lane < searches.size(); ++lane) {
     Search& search = *searches[lane];
@@ -173,7 +160,9 @@ void seed_searches(std::span<Search* const> searches, ScanWorkspace& workspace) 
       if (search.collector.get_max_distance() * kSeedClusterFactor < cluster_count++ * squared_norm) {
         break;
       }
-      workspace.kernels.compute_sketches(*near.cluster->axes, panels.get_panels(), workspace.sketches.data());
+      PrefetchStream stream(near.cluster->sketches.groups[0], near.cluster->sketches.groups[1]);
+      workspace.kernels.compute_sketches(*near.cluster->axes, panels.get_panels(), workspace.sketches.data(),
+                                         stream);
       offer_promising_rows(search, near, workspace.sketches.front(), lane, workspace);
     }
     search.collector.forget_rows();

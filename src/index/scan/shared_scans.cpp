@@ -45,26 +45,39 @@ void LayoutScan::add_search(Search& search, const LayoutView& view) {
 void LayoutScan::run(std::span<const Cluster> clusters, ScanWorkspace& workspace) {
   std::call_once(panels_flag_, [&] { panels_.emplace(searches_); });
   const std::span<const QueryPanel> panels = panels_->get_panels();
-  workspace.sketches.resize(std::max(workspace.sketches.size(), panels.size()));
-  FilterWorkspace& filter = workspace.filter;
+  // Equal parts, if one call of the kernel cannot take all.
+  const size_t part_count = (panels.size() - 1) / FilterWorkspace::kMaxPanelCount + 1;
   for (const Cluster& cluster : clusters) {
     prefetch_boxes(cluster.sketches);
-    workspace.kernels.compute_sketches(*cluster.axes, panels, workspace.sketches.data());
+    // Most blocks of the last stage are needed by no search.
+    workspace.filter.stream = {cluster.sketches.groups[0], cluster.sketches.groups.back()};
     panels_->read_max_distances(workspace.max_distances);
-    workspace.kernels.filter_cluster(cluster.sketches, {workspace.sketches.data(), panels.size()},
-                                     workspace.max_distances.data(), filter);
-    for (size_t index = 0; index < filter.candidate_count; ++index) {
-      const uint32_t query = filter.candidate_queries[index];
-      workspace.comparisons.add_entry(*searches_[query], *views_[query], cluster,
-                                      std::bit_cast<LayoutEntry>(filter.candidate_tags[index]));
-    }
-    if (workspace.comparisons.get_row_count() >= kMinComparisonCount) {
-      workspace.comparisons.offer_rows(workspace.kernels);
+    for (size_t part = 0; part < part_count; ++part) {
+      search_cluster(cluster, panels.size() * part / part_count, panels.size() * (part + 1) / part_count,
+                     workspace);
     }
     workspace.covered_pair_count += cluster.sketches.row_count * searches_.size();
-    workspace.candidate_count += filter.candidate_count;
   }
   workspace.comparisons.offer_rows(workspace.kernels);
+}
+
+void LayoutScan::search_cluster(const Cluster& cluster, size_t first_panel, size_t end_panel,
+                                ScanWorkspace& workspace) const {
+  const std::span<SketchPanel> sketches = std::span(workspace.sketches).first(end_panel - first_panel);
+  FilterWorkspace& filter = workspace.filter;
+  workspace.kernels.compute_sketches(*cluster.axes,
+                                     panels_->get_panels().subspan(first_panel, sketches.size()),
+                                     sketches.data(), filter.stream);
+  workspace.kernels.filter_cluster(cluster.sketches, sketches, &workspace.max_distances[first_panel], filter);
+  for (size_t index = 0; index < filter.candidate_count; ++index) {
+    const size_t query = first_panel * kLaneCount + filter.candidate_queries[index];
+    workspace.comparisons.add_entry(*searches_[query], *views_[query], cluster,
+                                    std::bit_cast<LayoutEntry>(filter.candidate_tags[index]));
+  }
+  if (workspace.comparisons.get_row_count() >= kMinComparisonCount) {
+    workspace.comparisons.offer_rows(workspace.kernels);
+  }
+  workspace.candidate_count += filter.candidate_count;
 }
 
 }  // namespace driftless

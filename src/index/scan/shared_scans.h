@@ -33,6 +33,9 @@ class LayoutScan {
   void run(std::span<const Cluster> clusters, ScanWorkspace& workspace);
 
  private:
+  void search_cluster(const Cluster& cluster, size_t first_panel, size_t end_panel,
+                      ScanWorkspace& workspace) const;
+
   std::vector<Search*> searches_;
   std::vector<const LayoutView*> views_;
   std::once_flag panels_flag_;

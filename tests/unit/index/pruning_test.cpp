@@ -157,8 +157,8 @@ TEST_P(PruningTest, keeps_a_row_at_exactly_the_maximum_distance) {
   queries[1].fill(-127);
   SketchPanel sketches;
   const QueryPanel panel = make_panel(queries);
-  kernels.compute_sketches(*cluster.axes, {&panel, 1}, &sketches);
   FilterWorkspace workspace;
+  kernels.compute_sketches(*cluster.axes, {&panel, 1}, &sketches, workspace.stream);
   for (uint32_t row = 0; row < cluster.sketches.row_count; ++row) {
     LayoutEntry entry = cluster.get_entry(row);
     entry = entry.is_duplicate_list() ? cluster.duplicate_lists[entry.get_list_index()].front() : entry;
@@ -225,7 +225,7 @@ TEST(LayoutTest, is_rebuilt_after_a_bit_flips_in_a_sketch) {
   };
   const LayoutPointer original = get_layout_after_maintenance();
   EXPECT_EQ(get_layout_after_maintenance(), original);
-  original->storage->groups[1][0][0] ^= 1;
+  original->storage->groups[0][0] ^= 1;
   const LayoutPointer rebuilt = get_layout_after_maintenance();
   EXPECT_NE(rebuilt, original);
   EXPECT_EQ(rebuilt->row_count, 900);
