@@ -211,6 +211,10 @@ void ReplicaDriver::fence(FenceCallback on_fenced) {
   schedule_actions();
 }
 
+std::optional<Epoch> ReplicaDriver::find_caught_up_epoch() const {
+  return is_running() && data_ && !is_indexing_ ? replica_->find_caught_up_epoch() : std::nullopt;
+}
+
 void ReplicaDriver::finish_reads(FenceId last_fence, const Result<ReplicaDataPointer>& outcome) {
   static prometheus::Histogram& fence_latency =
       get_latency_histogram("node_fence_seconds", "Time from a read's arrival to the end of its fence");

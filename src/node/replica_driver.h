@@ -66,6 +66,11 @@ class ReplicaDriver : public std::enable_shared_from_this<ReplicaDriver> {
   void propose(std::string payload, TimePoint deadline, WriteCallback on_applied);
   // on_fenced gets data that holds every write acknowledged before this call.
   void fence(FenceCallback on_fenced);
+  // If it is set, a read may use get_data() at once. Its result is valid if a fence that starts now succeeds,
+  // and get_activated_epoch() is then still this epoch.
+  std::optional<Epoch> find_caught_up_epoch() const;
+  // Requires is_running().
+  Epoch get_activated_epoch() const { return replica_->get_configuration().activated().epoch(); }
 
   ShardId get_shard() const { return shard_; }
   bool is_primary() const { return is_running() && replica_->get_status().is_primary; }

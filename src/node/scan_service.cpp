@@ -1,5 +1,7 @@
 #include "node/scan_service.h"
 
+#include <atomic>
+
 #include "common/elapsed_time.h"
 #include "common/metrics.h"
 #include "node/scan_messages.h"
@@ -10,7 +12,10 @@ namespace {
 // Shards that are fenced wait for the others for at most this fraction of the request's timeout.
 constexpr int kStragglerTimeoutDivisor = 4;
 
-// One request. It belongs to the loop's thread until the scan starts, and then to the scan's callback.
+// One request. It belongs to the loop's thread until its fences have ended, and then to the scan's callback.
+//
+// If all its replicas have applied their logs, the scan starts at once, and the fences only have to confirm
+// it. Otherwise, or if they do not, the scan follows the fences.
 class ScanOperation : public std::enable_shared_from_this<ScanOperation> {
  public:
   ScanOperation(ScanEngine& engine, const proto::ScanRequest& request, std::vector<IndexQuery> queries,
@@ -27,11 +32,60 @@ class ScanOperation : public std::enable_shared_from_this<ScanOperation> {
     }
   }
 
-  void fence_shards(EventLoop& loop, const ReplicaHost& host) {
+  void start(EventLoop& loop, const ReplicaHost& host) {
+    for (ShardScan& shard : shards_) {
+      shard.driver = host.find_replica(shard.shard);
+    }
+    start_early_scan();
+    fence_shards(loop);
+  }
+
+ private:
+  struct ShardScan {
+    ShardId shard{};
+    ReplicaDriver* driver = nullptr;  // Valid in start(), and in the callback of its fence.
+    std::optional<Epoch> caught_up_epoch;
+    bool is_fenced = false;
+    std::shared_ptr<VectorReplica> vectors;
+    tl::expected<ScanLease, proto::ExclusionReason> lease = tl::unexpected(proto::EXCLUSION_UNREACHABLE);
+  };
+
+  void start_early_scan() {
+    for (ShardScan& shard : shards_) {
+      if (shard.driver != nullptr && shard.driver->is_serving()) {
+        shard.caught_up_epoch = shard.driver->find_caught_up_epoch();
+        if (!shard.caught_up_epoch || shard.driver->is_fence_stalled(start_time_)) {
+          return;
+        }
+      }
+    }
+    for (ShardScan& shard : shards_) {
+      if (shard.caught_up_epoch) {
+        acquire_lease(shard, *shard.driver->get_data());
+      }
+    }
+    is_early_scan_valid_ = try_submit_scan([self = shared_from_this()](ScanResult result) {
+      self->early_result_ = std::move(result);
+      self->join_early_scan();
+    });
+  }
+
+  void join_early_scan() {
+    if (--early_scan_pending_count_ == 0) {
+      on_scanned(early_result_);
+    }
+  }
+
+  void acquire_lease(ShardScan& shard, const ReplicaData& data) const {
+    shard.vectors = data.vectors;
+    shard.lease = shard.vectors->acquire_lease(space_);
+  }
+
+  void fence_shards(EventLoop& loop) {
     // The extra count keeps a fence that fails at once from starting the scan.
     unfenced_count_ = awaited_count_ = shards_.size() + 1;
     for (size_t index = 0; index < shards_.size(); ++index) {
-      ReplicaDriver* driver = host.find_replica(shards_[index].shard);
+      ReplicaDriver* driver = shards_[index].driver;
       if (driver == nullptr || !driver->is_serving()) {
         shards_[index].lease =
             tl::unexpected(driver == nullptr ? proto::EXCLUSION_UNREACHABLE : proto::EXCLUSION_UNVERIFIED);
@@ -49,30 +103,29 @@ class ScanOperation : public std::enable_shared_from_this<ScanOperation> {
       loop.post_after((deadline_ - start_time_) / kStragglerTimeoutDivisor, [weak_self = weak_from_this()] {
         if (const std::shared_ptr<ScanOperation> self = weak_self.lock()) {
           self->has_straggler_timeout_expired_ = true;
-          self->start_scan_if_ready();
+          self->end_fences_if_ready();
         }
       });
     }
   }
 
- private:
-  struct ShardScan {
-    ShardId shard{};
-    std::shared_ptr<VectorReplica> vectors;
-    tl::expected<ScanLease, proto::ExclusionReason> lease = tl::unexpected(proto::EXCLUSION_UNREACHABLE);
-  };
-
   void on_fenced(size_t index, bool is_awaited, const Result<ReplicaDataPointer>& data) {
-    if (has_scan_started_) {
+    if (have_fences_ended_) {
       return;
     }
     ShardScan& shard = shards_[index];
     if (data) {
-      shard.vectors = (*data)->vectors;
-      shard.lease = shard.vectors->acquire_lease(space_);
+      shard.is_fenced = true;
+      if (!is_early_scan_valid_ || shard.caught_up_epoch != shard.driver->get_activated_epoch()) {
+        is_early_scan_valid_ = false;
+        acquire_lease(shard, **data);
+      }
       has_lease_ = has_lease_ || shard.lease;
-    } else if (data.error().code == ErrorCode::kOverloaded) {
-      shard.lease = tl::unexpected(proto::EXCLUSION_OVERLOADED);
+    } else {
+      is_early_scan_valid_ = is_early_scan_valid_ && !shard.lease;
+      shard.lease =
+          tl::unexpected(data.error().code == ErrorCode::kOverloaded ? proto::EXCLUSION_OVERLOADED
+                                                                     : proto::EXCLUSION_UNREACHABLE);
     }
     count_fence(is_awaited);
   }
@@ -80,18 +133,37 @@ class ScanOperation : public std::enable_shared_from_this<ScanOperation> {
   void count_fence(bool is_awaited) {
     --unfenced_count_;
     awaited_count_ -= is_awaited ? 1 : 0;
-    start_scan_if_ready();
+    end_fences_if_ready();
   }
 
-  void start_scan_if_ready() {
-    if (!has_scan_started_ &&
-        (unfenced_count_ == 0 || (has_lease_ && (awaited_count_ == 0 || has_straggler_timeout_expired_)))) {
-      has_scan_started_ = true;
+  void end_fences_if_ready() {
+    if (have_fences_ended_ ||
+        (unfenced_count_ != 0 && !(has_lease_ && (awaited_count_ == 0 || has_straggler_timeout_expired_)))) {
+      return;
+    }
+    have_fences_ended_ = true;
+    for (ShardScan& shard : shards_) {
+      if (shard.lease && !shard.is_fenced) {
+        shard.lease = tl::unexpected(proto::EXCLUSION_UNREACHABLE);
+        is_early_scan_valid_ = false;
+      }
+    }
+    if (is_early_scan_valid_) {
+      join_early_scan();
+    } else {
       submit_scan();
     }
   }
 
   void submit_scan() {
+    if (!try_submit_scan(
+            [self = shared_from_this()](const ScanResult& result) { self->on_scanned(result); })) {
+      send_reply(std::vector<IndexHits>(queries_.size()));
+    }
+  }
+
+  // Returns false, and drops on_result, if there is nothing to scan.
+  bool try_submit_scan(Callback<void(ScanResult)> on_result) {
     std::vector<IndexSnapshotPointer> snapshots;
     for (const ShardScan& shard : shards_) {
       if (shard.lease) {
@@ -99,11 +171,10 @@ class ScanOperation : public std::enable_shared_from_this<ScanOperation> {
       }
     }
     if (snapshots.empty() || queries_.empty()) {
-      send_reply(std::vector<IndexHits>(queries_.size()));
-      return;
+      return false;
     }
-    engine_.submit(std::move(snapshots), queries_, deadline_,
-                   [self = shared_from_this()](const ScanResult& result) { self->on_scanned(result); });
+    engine_.submit(std::move(snapshots), queries_, deadline_, std::move(on_result));
+    return true;
   }
 
   void on_scanned(const ScanResult& result) {
@@ -142,6 +213,7 @@ class ScanOperation : public std::enable_shared_from_this<ScanOperation> {
       }
     }
     encode_scan_hits(queries_, hits, response_);
+    response_.set_elapsed_us((Clock::now() - start_time_) / std::chrono::microseconds(1));
     respond_(std::move(response_));
     query_counter.Increment(static_cast<double>(hits.size()));
     latency.Observe(get_elapsed_seconds(start_time_));
@@ -156,12 +228,16 @@ class ScanOperation : public std::enable_shared_from_this<ScanOperation> {
   proto::ScanResponse response_;
   std::vector<ShardScan> shards_;
 
+  ScanResult early_result_;
+  std::atomic<int> early_scan_pending_count_ = 2;  // Its result, and its confirmation by the fences.
+
   // These stay with the loop's thread.
   size_t unfenced_count_ = 0;
   size_t awaited_count_ = 0;  // The unfenced shards that were not stalled when the request arrived.
   bool has_lease_ = false;
   bool has_straggler_timeout_expired_ = false;
-  bool has_scan_started_ = false;
+  bool have_fences_ended_ = false;
+  bool is_early_scan_valid_ = false;
 };
 
 }  // namespace
@@ -175,7 +251,7 @@ void register_scan_method(RpcServer& server, EventLoop& loop, ReplicaHost& host,
           return;
         }
         std::make_shared<ScanOperation>(engine, request, std::move(*queries), std::move(respond))
-            ->fence_shards(loop, host);
+            ->start(loop, host);
       });
 }
 

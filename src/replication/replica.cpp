@@ -113,6 +113,15 @@ class Replica::State {
     return quorum_.start_fence();
   }
 
+  // An entry is committed only once it is in the log of every in-sync member, so only a later epoch can have
+  // applied an entry that this log lacks. The fence rules out such an epoch.
+  std::optional<Epoch> find_caught_up_epoch() const {
+    if (quorum_.is_member() && applied_position_ == log_.get_last_position()) {
+      return configuration_.activated().epoch();
+    }
+    return std::nullopt;
+  }
+
   void on_log_written() { log_.on_written(); }
   void on_log_read(LogSlice slice) { log_.on_read(std::move(slice)); }
 
@@ -351,6 +360,10 @@ bool Replica::is_proposal_window_full() const {
 
 Result<FenceId> Replica::start_fence() {
   return state_->start_fence();
+}
+
+std::optional<Epoch> Replica::find_caught_up_epoch() const {
+  return state_->find_caught_up_epoch();
 }
 
 void Replica::on_log_written() {

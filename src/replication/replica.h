@@ -3,6 +3,7 @@
 
 #include <chrono>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "common/result.h"
@@ -57,6 +58,10 @@ class Replica {
   // the applied state holds every entry that any replica had applied before this call. All calls between two
   // take_actions() share one fence. Fails with kUnavailable unless is_serving.
   [[nodiscard]] Result<FenceId> start_fence();
+  // Lets a read run beside its fence. Returns the activated epoch if the replica is in sync and has applied
+  // its whole log. The state that is applied now then satisfies a fence that starts now, provided that the
+  // fence completes in that same activated epoch.
+  std::optional<Epoch> find_caught_up_epoch() const;
 
   // Completions of the storage actions.
   void on_log_written();

@@ -43,6 +43,9 @@ check_removal "fsync before a backup's acknowledgement"
 replace_text replication/read_quorum.cpp 'compute_majority_value(&Peer::confirmed_fence, sent_fence_)' 'sent_fence_'
 check_removal "read fence"
 
+replace_text replication/replica.cpp 'applied_position_ == log_.get_last_position()' 'true'
+check_removal "applied log before a read that runs beside its fence"
+
 replace_text replication/planner.cpp 'is_in_sync(activated_.members(), node, report->incarnation())' \
   'contains(list_serving_nodes(current_), node)'
 check_removal "incarnation check"

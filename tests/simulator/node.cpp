@@ -216,7 +216,9 @@ void Node::submit_read(CompletionCallback callback) {
   run_task([this, callback = std::move(callback)] {
     if (process_->replica) {
       if (const auto fence = process_->replica->start_fence()) {
-        process_->reads.push_back({*fence, cluster_.get_checker().get_applied_position(), callback});
+        process_->reads.push_back({*fence, cluster_.get_checker().get_applied_position(), callback,
+                                   process_->replica->find_caught_up_epoch(),
+                                   process_->replica->get_status().applied_position});
         return;
       }
     }
@@ -339,6 +341,10 @@ void Node::finish_reads(FenceId fence, bool is_complete) {
     process_->reads.pop_front();
     if (is_complete) {
       cluster_.get_checker().check_read(name_, disk_.get_current_image().applied, read.required_position);
+      require(read.caught_up_epoch != process_->replica->get_configuration().activated().epoch() ||
+                  read.initial_position >= read.required_position,
+              "stale early read: {} served position {}, but position {} was applied before the read began",
+              name_, read.initial_position, read.required_position);
       ++cluster_.get_statistics().read_count;
     }
     read.callback(is_complete);

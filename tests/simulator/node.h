@@ -61,6 +61,9 @@ class Node {
     FenceId fence = 0;
     LogPosition required_position = 0;
     CompletionCallback callback;
+    // If the fence completes in this activated epoch, the read uses the state at initial_position.
+    std::optional<Epoch> caught_up_epoch;
+    LogPosition initial_position = 0;
   };
 
   struct Process {
