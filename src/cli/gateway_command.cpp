@@ -47,8 +47,13 @@ void add_search_options(CLI::App& command, SearchOptions& options) {
   add_milliseconds_option(command, "--aggregation-tick-ms", options.aggregation_tick,
                           "The same for the scans that this gateway aggregates");
   command
-      .add_option("--aggregation-nodes", options.aggregation_node_count,
+      .add_option("--aggregation-nodes", options.aggregation.min_node_count,
                   "From this many nodes on, the gateways divide the shards among them")
+      ->capture_default_str();
+  command
+      .add_option("--aggregators", options.aggregation.max_aggregator_count,
+                  "At most this many gateways, the first by name, own a slice of the shards")
+      ->check(CLI::PositiveNumber)
       ->capture_default_str();
   const std::map<std::string, ReplicaChoice> choices{{"fewest-nodes", ReplicaChoice::kFewestNodes},
                                                      {"spread", ReplicaChoice::kSpread}};

@@ -19,7 +19,7 @@ std::map<uint32_t, std::vector<uint32_t>> group_shards(const Topology& topology)
 }  // namespace
 
 TopologyPointer build_aggregation_topology(const Topology& topology, std::string_view own_name,
-                                           const Topology* previous) {
+                                           size_t max_aggregator_count, const Topology* previous) {
   auto tier = std::make_shared<Topology>(Topology{.is_aggregation_tier = true});
   for (const auto& [name, member] : topology.view->members) {
     if (member.role() == proto::ROLE_GATEWAY && (member.is_alive() || name == own_name)) {
@@ -35,14 +35,15 @@ TopologyPointer build_aggregation_topology(const Topology& topology, std::string
   tier->inherit_loads(previous);
 
   tier->shards.resize(topology.shards.size());
-  std::vector<size_t> slice_sizes(gateway_count);
+  const auto aggregator_count = static_cast<uint32_t>(std::min<size_t>(gateway_count, max_aggregator_count));
+  std::vector<size_t> slice_sizes(aggregator_count);
   size_t assigned_count = 0;
   for (const auto& [node, shards] : group_shards(topology)) {
-    const auto owner = static_cast<uint32_t>(assigned_count * gateway_count / topology.shards.size());
+    const auto owner = static_cast<uint32_t>(assigned_count * aggregator_count / topology.shards.size());
     assigned_count += shards.size();
     slice_sizes[owner] += shards.size();
-    // This gateway comes last, so that a search needs no other.
-    std::vector<uint32_t> gateways{owner, (owner + 1) % gateway_count};
+    // The owner, its stand-in, and this gateway, so that a search needs no other.
+    std::vector<uint32_t> gateways{owner, (owner + 1) % std::max(aggregator_count, 2U)};
     if (std::ranges::count(gateways, own_index) == 0) {
       gateways.push_back(own_index);
     }

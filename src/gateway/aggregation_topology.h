@@ -9,6 +9,6 @@ namespace driftless {
 // replica is the gateway that owns its slice; the others stand in for it. Gateways with equal views agree on
 // the owners. previous may be null.
 TopologyPointer build_aggregation_topology(const Topology& topology, std::string_view own_name,
-                                           const Topology* previous);
+                                           size_t max_aggregator_count, const Topology* previous);
 
 }  // namespace driftless

@@ -60,7 +60,7 @@ Gateway::Gateway(GatewayOptions options)
               .model_directory = options_.data_directory / "models",
               .tls = options_.tls,
               .on_change = [this] { control_client_.request_heartbeat(); }}),
-      topology_source_(options_.name, options_.search.aggregation_node_count,
+      topology_source_(options_.name, options_.search.aggregation,
                        [this] { control_client_.request_heartbeat(); }),
       context_{*loops_.front(), select_http_loops(loops_), *workers_, read_client_, write_client_,
                drift_,          topology_source_},

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "gateway/stage_metrics.h"
+
 namespace driftless {
 namespace {
 
@@ -15,7 +17,7 @@ class ScanRound : public ShardFanOut {
  public:
   ScanRound(FanOutContext context, SpaceId space, std::vector<ScanPlan> plans,
             Callback<void(ScanOutcome)> on_outcome)
-      : ShardFanOut(std::move(context)),
+      : ShardFanOut(std::move(context), RequestKind::kScan),
         space_(space),
         plans_(std::move(plans)),
         serialized_queries_(build_scan_request(space_, plans_).SerializeAsString()),
@@ -35,25 +37,33 @@ class ScanRound : public ShardFanOut {
     get_context().rpc_client.call_serialized(
         address, get_method_id<proto::ScanRequest>(), serialized_queries_ + node_fields.SerializeAsString(),
         timeout, [self = share_as<ScanRound>(), attempt_index](Result<std::string_view> payload) {
-          self->complete_attempt(attempt_index, payload.and_then([&](std::string_view bytes) {
-            return self->store_response(attempt_index, bytes);
-          }));
+          self->receive_response(attempt_index, payload.and_then(parse_message<proto::ScanResponse>));
         });
   }
 
-  Result<std::vector<ShardExclusion>> store_response(size_t attempt_index, std::string_view payload) {
+  void receive_response(size_t attempt_index, Result<proto::ScanResponse> response) {
+    std::optional<Duration> node_time;
+    if (response && response->elapsed_us() != 0) {
+      node_time = std::chrono::microseconds(response->elapsed_us());
+      observe_stage(SearchStage::kNetwork, get_attempts()[attempt_index].request.start_time + *node_time);
+    }
+    complete_attempt(attempt_index, response.and_then([&](proto::ScanResponse& message) {
+      return store_response(attempt_index, message);
+    }),
+                     node_time);
+  }
+
+  Result<std::vector<ShardExclusion>> store_response(size_t attempt_index, proto::ScanResponse& response) {
     std::vector<ShardExclusion> refusals;
     if (is_finished()) {
       return refusals;
     }
-    Result<proto::ScanResponse> response = parse_message<proto::ScanResponse>(payload);
-    DRIFTLESS_RETURN_IF_ERROR(response);
-    for (const proto::ExcludedShard& excluded : response->excluded()) {
+    for (const proto::ExcludedShard& excluded : response.excluded()) {
       refusals.push_back({ShardId{excluded.shard()}, excluded.reason()});
     }
     if (refusals.size() < get_attempts()[attempt_index].shards.size()) {
-      DRIFTLESS_RETURN_IF_ERROR(validate_scan_response(*response, space_, plans_));
-      responses_[attempt_index] = std::move(*response);
+      DRIFTLESS_RETURN_IF_ERROR(validate_scan_response(response, space_, plans_));
+      responses_[attempt_index] = std::move(response);
     }
     return refusals;
   }
@@ -87,7 +97,7 @@ class ScanRound : public ShardFanOut {
 class FetchRound : public ShardFanOut {
  public:
   FetchRound(FanOutContext context, Callback<void()> on_done)
-      : ShardFanOut(std::move(context)), on_done_(std::move(on_done)) {}
+      : ShardFanOut(std::move(context), RequestKind::kTextRead), on_done_(std::move(on_done)) {}
 
   void start_hits(std::span<SearchHit* const> hits) {
     std::vector<uint32_t> shards;
@@ -105,43 +115,74 @@ class FetchRound : public ShardFanOut {
   }
 
  private:
+  struct Transfer {
+    size_t attempt_index = 0;
+    std::string address;
+    TimePoint deadline;
+    std::vector<SearchHit*> remaining_hits;
+  };
+
   void send_attempt(size_t attempt_index, const std::string& address, Duration timeout) override {
+    Transfer transfer{attempt_index, address, Clock::now() + timeout};
     proto::FetchRequest request;
     for (const uint32_t shard : get_attempts()[attempt_index].shards) {
-      for (const SearchHit* hit : hits_by_shard_[shard]) {
-        proto::PassageReference& reference = *request.add_passages();
-        reference.set_shard(shard);
-        reference.set_id(hit->id);
-        reference.set_version(hit->version);
+      for (SearchHit* hit : hits_by_shard_[shard]) {
+        transfer.remaining_hits.push_back(hit);
+        add_reference(request, shard, *hit);
       }
     }
+    request_passages(request, std::move(transfer));
+  }
+
+  static void add_reference(proto::FetchRequest& request, uint32_t shard, const SearchHit& hit) {
+    proto::PassageReference& reference = *request.add_passages();
+    reference.set_shard(shard);
+    reference.set_id(hit.id);
+    reference.set_version(hit.version);
+  }
+
+  void request_passages(const proto::FetchRequest& request, Transfer transfer) {
+    const std::string address = transfer.address;
+    const Duration timeout = transfer.deadline - Clock::now();
     get_context().rpc_client.call<proto::FetchResponse>(
         address, request, timeout,
-        [self = share_as<FetchRound>(), attempt_index](Result<proto::FetchResponse> response) {
-          self->complete_attempt(attempt_index, response.map([&](proto::FetchResponse& passages) {
-            return self->store_passages(attempt_index, passages);
-          }));
+        [self = share_as<FetchRound>(),
+         transfer = std::move(transfer)](Result<proto::FetchResponse> response) mutable {
+          self->receive_passages(std::move(transfer), std::move(response));
         });
   }
 
-  std::vector<ShardExclusion> store_passages(size_t attempt_index, proto::FetchResponse& response) {
-    std::vector<ShardExclusion> refusals;
-    if (is_finished()) {
-      return refusals;
+  void receive_passages(Transfer transfer, Result<proto::FetchResponse> response) {
+    if (!response || is_finished()) {  // The hits of a finished round may be gone.
+      complete_attempt(transfer.attempt_index,
+                       response.map([](const auto&) { return std::vector<ShardExclusion>(); }));
+      return;
     }
-    int passage_index = 0;
-    for (const uint32_t shard : get_attempts()[attempt_index].shards) {
-      bool is_complete = true;
-      for (SearchHit* hit : hits_by_shard_[shard]) {
-        if (passage_index < response.passages_size() &&
-            response.passages(passage_index).version() == hit->version) {
-          hit->text = std::move(*response.mutable_passages(passage_index)->mutable_text());
-          hit->metadata = std::move(*response.mutable_passages(passage_index)->mutable_metadata());
-        }
-        is_complete &= !hit->text.empty();
-        ++passage_index;
+    std::vector<SearchHit*>& hits = transfer.remaining_hits;
+    const int received_count = std::min(response->passages_size(), static_cast<int>(hits.size()));
+    for (int index = 0; index < received_count; ++index) {
+      if (proto::StoredPassage& passage = *response->mutable_passages(index);
+          passage.version() == hits[index]->version) {
+        hits[index]->text = std::move(*passage.mutable_text());
+        hits[index]->metadata = std::move(*passage.mutable_metadata());
       }
-      if (!is_complete) {
+    }
+    hits.erase(hits.begin(), hits.begin() + received_count);
+    if (received_count == 0 || hits.empty()) {
+      complete_attempt(transfer.attempt_index, list_incomplete_shards(transfer.attempt_index));
+      return;
+    }
+    proto::FetchRequest request;
+    for (const SearchHit* hit : hits) {
+      add_reference(request, to_underlying(get_context().topology->find_shard(hit->id)), *hit);
+    }
+    request_passages(request, std::move(transfer));
+  }
+
+  std::vector<ShardExclusion> list_incomplete_shards(size_t attempt_index) {
+    std::vector<ShardExclusion> refusals;
+    for (const uint32_t shard : get_attempts()[attempt_index].shards) {
+      if (std::ranges::any_of(hits_by_shard_[shard], &std::string::empty, &SearchHit::text)) {
         refusals.push_back({ShardId{shard}, proto::EXCLUSION_UNVERIFIED});
       }
     }
@@ -157,7 +198,7 @@ class FetchRound : public ShardFanOut {
 class GetRound : public ShardFanOut {
  public:
   GetRound(FanOutContext context, Callback<void(Result<proto::GetResponse>)> on_reply)
-      : ShardFanOut(std::move(context)), on_reply_(std::move(on_reply)) {}
+      : ShardFanOut(std::move(context), RequestKind::kTextRead), on_reply_(std::move(on_reply)) {}
 
   void start_passage(std::string id) {
     request_.set_shard(to_underlying(get_context().topology->find_shard(id)));

@@ -18,10 +18,16 @@ enum class ReplicaChoice {
   kSpread,       // Each node gets few shards, and mostly the same ones, so its pass over memory is short.
 };
 
-// Assigns each of shards to one node, and prefers lightly loaded nodes.
+// Both functions assign each of shards to one node, and prefer lightly loaded nodes.
 // candidate_masks is indexed by shard. It has a bit for each replica that may be chosen, at least one for
 // each of shards, and none for the other shards.
-std::vector<NodeAssignment> choose_replicas(const Topology& topology, std::span<const uint32_t> shards,
-                                            std::vector<uint32_t> candidate_masks, ReplicaChoice choice);
+
+// A node that would finish well after the others passes some of its shards to other replicas.
+std::vector<NodeAssignment> choose_scan_replicas(const Topology& topology, std::span<const uint32_t> shards,
+                                                 std::span<const uint32_t> candidate_masks,
+                                                 ReplicaChoice choice);
+
+std::vector<NodeAssignment> choose_text_replicas(const Topology& topology, std::span<const uint32_t> shards,
+                                                 std::span<const uint32_t> candidate_masks);
 
 }  // namespace driftless

@@ -1,6 +1,7 @@
 #include "gateway/scan_aggregator.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "gateway/stage_metrics.h"
 
@@ -8,6 +9,9 @@ namespace driftless {
 namespace {
 
 constexpr size_t kMaxRunningQueryCount = 16384;
+// The requesting gateway fetches the texts that are too late or too large for the reply.
+constexpr std::chrono::milliseconds kMaxFetchDuration{100};
+constexpr size_t kFullReplyTextBytes = size_t{1} << 20;
 
 Result<std::shared_ptr<const SearchRequest>> decode_query(const proto::ScanQuery& query,
                                                           const proto::ScanRequest& message) {
@@ -43,7 +47,21 @@ Result<std::vector<ScanPlan>> plan_queries(const proto::ScanRequest& message, co
   return plans;
 }
 
-proto::ScanResponse encode_response(SpaceId space, std::span<const MergedHits> results,
+// Moves the leading texts of each query's hits into response.
+void encode_texts(std::span<MergedHits> results, proto::ScanResponse& response) {
+  size_t text_bytes = 0;
+  for (MergedHits& result : results) {
+    auto hit = result.hits.begin();
+    for (; hit != result.hits.end() && !hit->text.empty() && text_bytes < kFullReplyTextBytes; ++hit) {
+      text_bytes += hit->text.size() + hit->metadata.size();
+      response.add_texts(std::move(hit->text));
+      response.add_metadata(std::move(hit->metadata));
+    }
+    response.add_text_counts(hit - result.hits.begin());
+  }
+}
+
+proto::ScanResponse encode_response(SpaceId space, std::span<MergedHits> results,
                                     std::span<const ShardExclusion> excluded) {
   proto::ScanResponse response;
   response.set_space(to_underlying(space));
@@ -53,6 +71,9 @@ proto::ScanResponse encode_response(SpaceId space, std::span<const MergedHits> r
     shard.set_reason(exclusion.reason);
   }
   for (const MergedHits& result : results) {
+    if (!result.is_complete) {
+      response.add_tied_queries(response.hit_counts_size());
+    }
     response.add_hit_counts(result.hits.size());
     for (const SearchHit& hit : result.hits) {
       response.add_distances(hit.distance);
@@ -65,6 +86,7 @@ proto::ScanResponse encode_response(SpaceId space, std::span<const MergedHits> r
       }
     }
   }
+  encode_texts(results, response);
   return response;
 }
 
@@ -73,7 +95,8 @@ proto::ScanResponse encode_response(SpaceId space, std::span<const MergedHits> r
 ScanAggregator::ScanAggregator(const GatewayContext& context, const SearchOptions& options)
     : context_(context),
       replica_choice_(options.replica_choice),
-      hedge_policy_(options.hedge_budget_ratio),
+      scan_hedge_policy_(options.hedge_budget_ratio),
+      fetch_hedge_policy_(options.hedge_budget_ratio),
       queue_(context.cluster_loop, options.aggregation_tick,
              std::bind_front(&ScanAggregator::flush_jobs, this)) {}
 
@@ -103,8 +126,11 @@ void ScanAggregator::accept_request(const proto::ScanRequest& request,
   std::vector<uint32_t> shards(request.shards().begin(), request.shards().end());
   std::ranges::sort(shards);
   shards.erase(std::ranges::unique(shards).begin(), shards.end());
-  queue_.push({SpaceId{request.space()}, std::move(shards), std::move(*plans),
-               Clock::now() + std::chrono::milliseconds(request.timeout_ms()), std::move(respond)});
+  std::vector<uint32_t> text_counts;
+  std::ranges::transform(request.queries(), std::back_inserter(text_counts), &proto::ScanQuery::text_count);
+  queue_.push({SpaceId{request.space()}, std::move(shards), std::move(*plans), std::move(text_counts),
+               Clock::now() + std::chrono::milliseconds(request.timeout_ms()), std::move(respond)},
+              request.queries_size());
 }
 
 void ScanAggregator::flush_jobs(std::vector<Job> jobs) {
@@ -130,40 +156,63 @@ void ScanAggregator::scan_jobs(std::vector<Job> jobs, const TopologyPointer& top
   for (const Job& job : jobs) {
     task.plans.insert(task.plans.end(), job.plans.begin(), job.plans.end());
   }
-  const FanOutContext context{context_.cluster_loop, context_.read_client, hedge_policy_, topology,
+  const FanOutContext context{context_.cluster_loop, context_.read_client, scan_hedge_policy_, topology,
                               jobs.front().deadline, replica_choice_};
-  scan_shards(context, std::move(task),
-              [this, jobs = std::move(jobs), start_time = Clock::now()](const ScanOutcome& outcome) mutable {
-                observe_stage(SearchStage::kAggregate, start_time);
-                queue_.record_batch(outcome.request_count, Clock::now() - start_time);
-                std::span<const MergedHits> remaining = outcome.results;
-                for (Job& job : jobs) {
-                  const auto results = remaining.first(job.plans.size());
-                  remaining = remaining.subspan(results.size());
-                  complete_job(std::move(job), results, outcome.excluded);
-                }
-              });
+  scan_shards(
+      context, std::move(task),
+      [this, topology, jobs = std::move(jobs), start_time = Clock::now()](ScanOutcome outcome) mutable {
+        observe_stage(SearchStage::kAggregate, start_time);
+        queue_.record_batch(outcome.request_count, Clock::now() - start_time);
+        std::vector<Job> scanned_jobs;
+        auto result = std::make_move_iterator(outcome.results.begin());
+        for (Job& job : jobs) {
+          const auto query_count = std::ssize(job.plans);
+          job.results.assign(result, result + query_count);
+          result += query_count;
+          if (widen_job(job)) {
+            queue_.push(std::move(job), query_count);
+          } else {
+            scanned_jobs.push_back(std::move(job));
+          }
+        }
+        fetch_texts(std::move(scanned_jobs), std::move(outcome.excluded), topology);
+      });
 }
 
 // One reply has one list of excluded shards, so all of a job's queries are repeated together.
-void ScanAggregator::complete_job(Job job, std::span<const MergedHits> results,
-                                  std::span<const ShardExclusion> excluded) {
-  if (std::ranges::all_of(results, &MergedHits::is_complete)) {
-    respond_to_job(job, encode_response(job.space, results, excluded));
-    return;
+bool ScanAggregator::widen_job(Job& job) {
+  bool is_widened = false;
+  for (size_t index = 0; index < job.plans.size(); ++index) {
+    is_widened |= !job.results[index].is_complete && widen_scan(job.plans[index]);
   }
-  for (size_t index = 0; index < results.size(); ++index) {
-    if (const Status status = results[index].is_complete ? Status() : widen_scan(job.plans[index]); !status) {
-      respond_to_job(job, tl::unexpected(status.error()));
-      return;
-    }
-  }
-  queue_.push(std::move(job));
+  return is_widened;
 }
 
-void ScanAggregator::respond_to_job(Job& job, Result<proto::ScanResponse> response) {
-  running_query_count_ -= job.plans.size();
-  job.respond(std::move(response));
+void ScanAggregator::fetch_texts(std::vector<Job> jobs, std::vector<ShardExclusion> excluded,
+                                 const TopologyPointer& topology) {
+  const TimePoint start_time = Clock::now();
+  TimePoint deadline = start_time + kMaxFetchDuration;
+  std::vector<SearchHit*> best_hits;
+  for (Job& job : jobs) {
+    deadline = std::min(deadline, job.deadline);
+    for (size_t index = 0; index < job.plans.size(); ++index) {
+      for (SearchHit& hit : job.results[index].hits | std::views::take(job.text_counts[index])) {
+        best_hits.push_back(&hit);
+      }
+    }
+  }
+  if (deadline <= start_time) {
+    best_hits.clear();
+  }
+  // Moving jobs leaves their hits at the same addresses.
+  fetch_hits({context_.cluster_loop, context_.read_client, fetch_hedge_policy_, topology, deadline},
+             best_hits, [this, start_time, jobs = std::move(jobs), excluded = std::move(excluded)]() mutable {
+               observe_stage(SearchStage::kPrefetch, start_time);
+               for (Job& job : jobs) {
+                 running_query_count_ -= job.plans.size();
+                 job.respond(encode_response(job.space, job.results, excluded));
+               }
+             });
 }
 
 }  // namespace driftless

@@ -2,6 +2,7 @@
 //
 // Without it, every gateway sends each batch to a third of all nodes, so a gateway's messages grow with the
 // cluster and a node's with the number of gateways. With it, a node gets one stream of large batches.
+// An aggregator also fetches the texts of its best hits, in one request per node for the whole batch.
 #pragma once
 
 #include <memory>
@@ -27,19 +28,24 @@ class ScanAggregator {
     SpaceId space{};
     std::vector<uint32_t> shards;
     std::vector<ScanPlan> plans;
+    std::vector<uint32_t> text_counts;  // One per plan.
     TimePoint deadline;
     Responder<proto::ScanResponse> respond;
+    std::vector<MergedHits> results;  // Of its last scan.
   };
 
   void accept_request(const proto::ScanRequest& request, Responder<proto::ScanResponse> respond);
   void flush_jobs(std::vector<Job> jobs);
   void scan_jobs(std::vector<Job> jobs, const TopologyPointer& topology);
-  void complete_job(Job job, std::span<const MergedHits> results, std::span<const ShardExclusion> excluded);
-  void respond_to_job(Job& job, Result<proto::ScanResponse> response);
+  // Returns false if the job needs no further scan.
+  static bool widen_job(Job& job);
+  void fetch_texts(std::vector<Job> jobs, std::vector<ShardExclusion> excluded,
+                   const TopologyPointer& topology);
 
   const GatewayContext& context_;
   const ReplicaChoice replica_choice_;
-  HedgePolicy hedge_policy_;
+  HedgePolicy scan_hedge_policy_;
+  HedgePolicy fetch_hedge_policy_;
   TickQueue<Job> queue_;
   size_t running_query_count_ = 0;
 };

@@ -24,6 +24,13 @@ bool has_consistent_arrays(const proto::ScanResponse& response, std::span<const 
              std::accumulate(response.id_lengths().begin(), response.id_lengths().end(), size_t{0});
 }
 
+bool has_consistent_texts(const proto::ScanResponse& response) {
+  const auto& counts = response.text_counts();
+  return (counts.empty() || std::ranges::equal(counts, response.hit_counts(), std::less_equal())) &&
+         response.texts_size() == std::accumulate(counts.begin(), counts.end(), int64_t{0}) &&
+         response.metadata_size() == response.texts_size();
+}
+
 }  // namespace
 
 Status validate_scan_response(const proto::ScanResponse& response, SpaceId space,
@@ -32,7 +39,7 @@ Status validate_scan_response(const proto::ScanResponse& response, SpaceId space
     return make_error(ErrorCode::kSpaceMismatch, "scan reply in another space: expected={}, actual={}",
                       format_space_id(space), format_space_id(SpaceId{response.space()}));
   }
-  if (!has_consistent_arrays(response, plans)) {
+  if (!has_consistent_arrays(response, plans) || !has_consistent_texts(response)) {
     return make_error(ErrorCode::kCorruption, "the arrays of a scan reply do not fit its {} queries",
                       plans.size());
   }
@@ -52,6 +59,7 @@ std::optional<ScanMerger::Position> ScanMerger::read_candidates(const ScanPlan& 
   for (Reader& reader : readers_) {
     const proto::ScanResponse& response = *reader.scan.response;
     const uint32_t hit_count = response.hit_counts(query_index_);
+    const uint32_t text_count = response.text_counts().empty() ? 0 : response.text_counts(query_index_);
     for (uint32_t rank = 0; rank < hit_count; ++rank, ++reader.hit_index) {
       const std::string_view id(response.ids().data() + reader.id_offset,
                                 response.id_lengths(reader.hit_index));
@@ -59,6 +67,10 @@ std::optional<ScanMerger::Position> ScanMerger::read_candidates(const ScanPlan& 
       candidates_.push_back({{response.distances(reader.hit_index), id},
                              response.versions(reader.hit_index),
                              reader.scan.node});
+      if (rank < text_count) {
+        candidates_.back().text = response.texts(reader.text_index);
+        candidates_.back().metadata = response.metadata(reader.text_index++);
+      }
       if (plan.request->collapse) {
         candidates_.back().text_hash = response.text_hashes(reader.collapsed_hit_index);
         candidates_.back().copy_count = response.copy_counts(reader.collapsed_hit_index++);
@@ -97,7 +109,13 @@ void ScanMerger::collapse_candidates(const std::optional<SearchCursor>& cursor) 
 
 MergedHits ScanMerger::merge_next_query(const ScanPlan& plan) {
   const SearchRequest& request = *plan.request;
+  const bool has_too_many_ties = std::ranges::any_of(readers_, [&](const Reader& reader) {
+    return std::ranges::count(reader.scan.response->tied_queries(), query_index_) != 0;
+  });
   const std::optional<Position> truncation = read_candidates(plan);
+  if (has_too_many_ties) {
+    return {.is_complete = false, .has_too_many_ties = true};
+  }
   if (request.collapse) {
     collapse_candidates(request.cursor);
   }
@@ -121,7 +139,9 @@ MergedHits ScanMerger::merge_next_query(const ScanPlan& plan) {
                            .version = candidate.version,
                            .node = candidate.node,
                            .text_hash = candidate.text_hash,
-                           .copy_count = candidate.copy_count});
+                           .copy_count = candidate.copy_count,
+                           .text = std::string(candidate.text),
+                           .metadata = std::string(candidate.metadata)});
   }
   return result;
 }

@@ -19,9 +19,11 @@ struct NodeScan {
 };
 
 struct MergedHits {
-  std::vector<SearchHit> hits;  // Without text and metadata. Empty unless is_complete.
+  std::vector<SearchHit> hits;  // Only an aggregator's hits may have a text. Empty unless is_complete.
   // False if a hit that a node left out, beyond node_k, could change the result.
   bool is_complete = true;
+  // An aggregator has found that no node_k completes it.
+  bool has_too_many_ties = false;
 };
 
 // Reads the replies query by query. They must cover disjoint shards, and outlive this object.
@@ -38,6 +40,7 @@ class ScanMerger {
     NodeScan scan;
     int hit_index = 0;
     int collapsed_hit_index = 0;
+    int text_index = 0;
     size_t id_offset = 0;
   };
   struct Candidate {
@@ -46,6 +49,8 @@ class ScanMerger {
     std::optional<uint32_t> node;
     uint64_t text_hash = 0;
     uint64_t copy_count = 0;
+    std::string_view text;
+    std::string_view metadata;
   };
 
   // Fills candidates_. Returns the least last position of the replies that are full, and so may be truncated.

@@ -10,6 +10,8 @@ namespace {
 
 // A repeated scan doubles a search's latency, so it has to stay far out of the 99th percentile.
 constexpr double kMaxRepetitionProbability = 2e-4;
+// Of a search that needs a fetch after the aggregators' replies, which adds one round trip.
+constexpr double kMaxFetchProbability = 0.05;
 // Extra hits that usually take a collapsed scan past the texts that tie with the k-th or with the cursor.
 constexpr uint32_t kTieSlackCount = 4;
 constexpr uint32_t kWideningFactor = 8;
@@ -17,16 +19,16 @@ constexpr uint32_t kMaxNodeK = 65536;
 constexpr size_t kMaxBatchHitCount = 2560;
 constexpr size_t kMaxBatchRequestBytes = size_t{1} << 20;
 
-// Returns the least count such that some node rarely holds that many of the top k. A node's count is
-// binomial, and a union bound covers the 1 / node_share nodes.
-uint32_t compute_node_k(uint32_t k, double node_share) {
+// Returns the least count, up to k + 1, such that some node holds that many of the top k with at most
+// max_probability. A node's count is binomial, and a union bound covers the 1 / node_share nodes.
+uint32_t compute_rare_count(uint32_t k, double node_share, double max_probability) {
   if (node_share > 0.5) {
-    return k;
+    return k + 1;
   }
   double probability = std::pow(1 - node_share, k);  // Of exactly `count`.
   double tail_probability = 1;                       // Of at least `count`.
   uint32_t count = 0;
-  for (; count < k && tail_probability > kMaxRepetitionProbability * node_share; ++count) {
+  for (; count <= k && tail_probability > max_probability * node_share; ++count) {
     tail_probability -= probability;
     probability *= node_share / (1 - node_share) * (k - count) / (count + 1);
   }
@@ -37,17 +39,27 @@ uint32_t compute_node_k(uint32_t k, double node_share) {
 
 ScanPlan plan_scan(std::shared_ptr<const SearchRequest> request, const Code& code, double max_node_share) {
   // Every node may hold a copy of each of the top k texts.
-  const uint32_t node_k = request->collapse ? std::min(kMaxNodeK, request->k + kTieSlackCount)
-                                            : compute_node_k(request->k, max_node_share);
+  const uint32_t node_k =
+      request->collapse
+          ? std::min(kMaxNodeK, request->k + kTieSlackCount)
+          : std::min(request->k, compute_rare_count(request->k, max_node_share, kMaxRepetitionProbability));
   return {std::move(request), code, node_k};
+}
+
+uint32_t compute_text_count(uint32_t k, double max_slice_share) {
+  return compute_rare_count(k, max_slice_share, kMaxFetchProbability) - 1;
+}
+
+Error make_tie_error() {
+  return {
+      ErrorCode::kInvalidArgument,
+      fmt::format("collapse is true, and about {} or more distinct texts on one node have the same distance",
+                  kMaxNodeK)};
 }
 
 Status widen_scan(ScanPlan& plan) {
   if (plan.node_k == kMaxNodeK) {
-    return make_error(
-        ErrorCode::kInvalidArgument,
-        "collapse is true, and about {} or more distinct texts on one node have the same distance",
-        kMaxNodeK);
+    return tl::unexpected(make_tie_error());
   }
   plan.node_k = plan.request->collapse ? std::min(kMaxNodeK, kWideningFactor * plan.node_k) : plan.request->k;
   return {};
@@ -76,6 +88,7 @@ proto::ScanRequest build_scan_request(SpaceId space, std::span<const ScanPlan> p
     proto::ScanQuery& query = *message.add_queries();
     query.set_code(plan.code.data(), plan.code.size());
     query.set_k(plan.node_k);
+    query.set_text_count(plan.text_count);
     query.set_collapse(request.collapse);
     if (request.cursor) {
       // A text's smallest ID may be on another node, so only the merge can place it relative to the cursor.

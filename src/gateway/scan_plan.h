@@ -13,14 +13,21 @@ struct ScanPlan {
   Code code{};
   // The hits that each node returns at most. The merge detects if that was too few.
   uint32_t node_k = 0;
+  // The hits whose texts each aggregator adds to its reply.
+  uint32_t text_count = 0;
 };
 
 // IDs are hashed to shards, so a node with a small share of the shards rarely holds many of the top k, and
 // is asked for fewer. max_node_share is the largest fraction of the shards that one node hosts.
 ScanPlan plan_scan(std::shared_ptr<const SearchRequest> request, const Code& code, double max_node_share);
 
+// Returns a text_count with which few searches need a fetch of their own.
+uint32_t compute_text_count(uint32_t k, double max_slice_share);
+
 // Raises node_k after an incomplete merge. Fails with kInvalidArgument at its limit.
 [[nodiscard]] Status widen_scan(ScanPlan& plan);
+// The failure of widen_scan.
+Error make_tie_error();
 
 // Decides which queries may share a batch, which runs until the deadline of its first.
 class BatchLimit {

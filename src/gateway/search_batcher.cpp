@@ -33,8 +33,9 @@ struct SearchBatcher::Batch {
   std::vector<EmbeddedSearch> searches;  // Sorted by deadline.
   TopologyPointer topology;
   ScanOutcome scan;
-  Status confirmation;
-  int pending_stage_count = 2;  // The confirmation, and the scan with its fetch.
+  std::optional<Status> confirmation;
+  std::vector<bool> awaits_fetch;  // Per search: whether the fetch has pointers to its hits.
+  bool is_fetched = false;
 
   TimePoint get_deadline() const { return searches.front().deadline; }
 };
@@ -48,7 +49,7 @@ SearchBatcher::SearchBatcher(const GatewayContext& context, const SearchOptions&
       queue_(context.cluster_loop, options.tick, std::bind_front(&SearchBatcher::flush_searches, this)) {}
 
 void SearchBatcher::submit(EmbeddedSearch search) {
-  queue_.push(std::move(search));
+  queue_.push(std::move(search), 1);
 }
 
 void SearchBatcher::flush_searches(std::vector<EmbeddedSearch> searches) {
@@ -110,7 +111,7 @@ void SearchBatcher::confirm_codes(const std::shared_ptr<Batch>& batch) {
         context_.cluster_loop.dispatch([batch, start_time, status = std::move(status)] {
           observe_stage(SearchStage::kConfirm, start_time);
           batch->confirmation = status;
-          complete_stage(*batch);
+          deliver_answers(*batch);
         });
       });
 }
@@ -121,11 +122,11 @@ void SearchBatcher::repeat_truncated_searches(Batch& batch) {
       continue;
     }
     EmbeddedSearch& search = batch.searches[index];
-    if (const Status status = widen_scan(search.plan); status) {
+    if (batch.scan.results[index].has_too_many_ties || !widen_scan(search.plan)) {
+      search.on_answer(tl::unexpected(make_tie_error()));
+    } else {
       search.submission_time = Clock::now();
       submit(std::move(search));
-    } else {
-      search.on_answer(tl::unexpected(status.error()));
     }
   }
 }
@@ -133,36 +134,45 @@ void SearchBatcher::repeat_truncated_searches(Batch& batch) {
 void SearchBatcher::fetch_winners(const std::shared_ptr<Batch>& batch) {
   std::vector<SearchHit*> winners;
   for (MergedHits& result : batch->scan.results) {
+    const size_t previous_count = winners.size();
     for (SearchHit& hit : result.hits) {
-      winners.push_back(&hit);
+      if (hit.text.empty()) {
+        winners.push_back(&hit);
+      }
     }
+    batch->awaits_fetch.push_back(winners.size() != previous_count);
   }
-  fetch_hits({context_.cluster_loop, context_.read_client, fetch_hedge_policy_, batch->topology,
-              batch->get_deadline()},
-             winners, [batch, start_time = Clock::now()] {
-               observe_stage(SearchStage::kFetch, start_time);
-               complete_stage(*batch);
-             });
+  if (!winners.empty()) {
+    fetch_hits({context_.cluster_loop, context_.read_client, fetch_hedge_policy_, batch->topology,
+                batch->get_deadline()},
+               winners, [batch, start_time = Clock::now()] {
+                 observe_stage(SearchStage::kFetch, start_time);
+                 batch->is_fetched = true;
+                 deliver_answers(*batch);
+               });
+  }
+  deliver_answers(*batch);
 }
 
-void SearchBatcher::complete_stage(Batch& batch) {
-  if (--batch.pending_stage_count != 0) {
+void SearchBatcher::deliver_answers(Batch& batch) {
+  if (!batch.confirmation) {
     return;
   }
-  for (size_t index = 0; index < batch.searches.size(); ++index) {
+  for (size_t index = 0; index < batch.scan.results.size(); ++index) {
     EmbeddedSearch& search = batch.searches[index];
-    std::vector<SearchHit>& hits = batch.scan.results[index].hits;
-    if (!batch.scan.results[index].is_complete) {
+    MergedHits& result = batch.scan.results[index];
+    if (!result.is_complete || !search.on_answer || (!batch.is_fetched && batch.awaits_fetch[index])) {
       continue;
     }
-    if (!batch.confirmation) {
-      search.on_answer(tl::unexpected(batch.confirmation.error()));
-    } else if (std::ranges::any_of(hits, &std::string::empty, &SearchHit::text)) {
-      search.on_answer(make_error(ErrorCode::kConflict, "no replica returned the text of a scanned version"));
+    auto on_answer = std::exchange(search.on_answer, nullptr);
+    if (!*batch.confirmation) {
+      on_answer(tl::unexpected(batch.confirmation->error()));
+    } else if (std::ranges::any_of(result.hits, &std::string::empty, &SearchHit::text)) {
+      on_answer(make_error(ErrorCode::kConflict, "no replica returned the text of a scanned version"));
     } else {
       const auto shard_count = static_cast<uint32_t>(batch.topology->shards.size());
-      search.on_answer(UnverifiedAnswer{{std::move(hits), search.space, shard_count, batch.scan.excluded},
-                                        batch.topology});
+      on_answer(UnverifiedAnswer{{std::move(result.hits), search.space, shard_count, batch.scan.excluded},
+                                 batch.topology});
     }
   }
 }

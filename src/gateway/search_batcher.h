@@ -45,7 +45,8 @@ class SearchBatcher {
   void confirm_codes(const std::shared_ptr<Batch>& batch);
   void repeat_truncated_searches(Batch& batch);
   void fetch_winners(const std::shared_ptr<Batch>& batch);
-  static void complete_stage(Batch& batch);
+  // Answers the searches that have all that they need. Call it after each stage.
+  static void deliver_answers(Batch& batch);
 
   const GatewayContext& context_;
   const ReplicaChoice replica_choice_;

@@ -12,11 +12,9 @@ struct SearchOptions {
   // that it aggregates for all gateways. Unset, each grows with the requests and the latency of a batch.
   std::optional<Duration> tick;
   std::optional<Duration> aggregation_tick;
-  // From this many nodes on, each live gateway scans one slice of the shards for all of them.
-  size_t aggregation_node_count = 32;
+  AggregationOptions aggregation;
   // kSpread shortens each node's pass, but triples its messages and per-query work, and was slower on
-  // one-core
-  // nodes. Try it where nodes have idle cores and messages are cheap. See journal/replica-choice.md.
+  // one-core nodes. Try it where nodes have idle cores and messages are cheap. See journal/replica-choice.md.
   ReplicaChoice replica_choice = ReplicaChoice::kFewestNodes;
   // The long-run limit of hedges per request to a node.
   double hedge_budget_ratio = 0.1;

@@ -124,6 +124,9 @@ void SearchService::start_attempt(OperationPointer operation) {
   const double node_share = (tier && !operation->is_direct ? tier : *topology)->max_node_share;
   EmbeddedSearch search{plan_scan(operation->request, operation->query_code, node_share), space,
                         operation->get_deadline(), operation->is_direct, operation->avoided_replicas};
+  if (tier && !operation->is_direct) {
+    search.plan.text_count = compute_text_count(operation->request->k, node_share);
+  }
   search.on_answer = [this, operation = std::move(operation)](Result<UnverifiedAnswer> result) mutable {
     EventLoop& loop = operation->loop;
     loop.dispatch([this, operation = std::move(operation), result = std::move(result)]() mutable {

@@ -11,6 +11,11 @@ namespace {
 using std::chrono::milliseconds;
 
 constexpr milliseconds kRetryBackoff{5};
+// After the hedge delay, a round is checked whenever its age has grown by this fraction.
+constexpr int kHedgeCheckDivisor = 4;
+// A round of at least this many requests is not hedged while most of them are open. The cause is then common
+// to them, such as a stall of this gateway, and hedges would only add load.
+constexpr size_t kMinComparedAttemptCount = 6;
 // The wait, beyond the hedge delay, for a shard that has no live majority according to the controller.
 constexpr milliseconds kUnreachableShardTimeout{20};
 
@@ -21,8 +26,9 @@ prometheus::Counter& get_request_counter(const std::string& kind) {
 
 }  // namespace
 
-ShardFanOut::ShardFanOut(FanOutContext context)
+ShardFanOut::ShardFanOut(FanOutContext context, RequestKind kind)
     : context_(std::move(context)),
+      kind_(kind),
       start_time_(Clock::now()),
       shard_states_(context_.topology->shards.size()) {}
 
@@ -90,6 +96,11 @@ uint32_t ShardFanOut::get_replica_bit(uint32_t shard, uint32_t node) const {
   return 1U << (std::ranges::find(nodes, node) - nodes.begin());
 }
 
+NodeLoad& ShardFanOut::get_load(uint32_t node) const {
+  NodeLoads& loads = *context_.topology->nodes[node].loads;
+  return kind_ == RequestKind::kScan ? loads.scans : loads.text_reads;
+}
+
 void ShardFanOut::dispatch_shards(std::span<const uint32_t> shards) {
   const Duration remaining = context_.deadline - Clock::now();
   std::vector<uint32_t> reachable;
@@ -126,8 +137,11 @@ void ShardFanOut::dispatch_group(std::span<const uint32_t> shards, Duration time
   for (const uint32_t shard : shards) {
     candidate_masks[shard] = get_candidate_mask(shard);
   }
+  // A hedge or retry is late already, so it is worth the messages to all free replicas.
+  const ReplicaChoice choice = attempts_.empty() ? context_.replica_choice : ReplicaChoice::kSpread;
   for (NodeAssignment& assignment :
-       choose_replicas(*context_.topology, shards, std::move(candidate_masks), context_.replica_choice)) {
+       kind_ == RequestKind::kScan ? choose_scan_replicas(*context_.topology, shards, candidate_masks, choice)
+                                   : choose_text_replicas(*context_.topology, shards, candidate_masks)) {
     start_attempt(assignment.node, std::move(assignment.shards), timeout);
   }
 }
@@ -139,27 +153,26 @@ void ShardFanOut::start_attempt(uint32_t node, std::vector<uint32_t> shards, Dur
     shard_states_[shard].used_replicas |= get_replica_bit(shard, node);
     ++shard_states_[shard].pending_count;
   }
-  const TimePoint now = Clock::now();
-  const NodeRoute& route = context_.topology->nodes[node];
-  route.load->record_request(now);
+  const NodeLoad::Request request =
+      get_load(node).record_request(Clock::now(), kind_ == RequestKind::kScan ? shards.size() : 1);
   context_.hedge_policy.record_request();
-  attempts_.push_back({.node = node, .shards = std::move(shards), .start_time = now});
-  send_attempt(attempts_.size() - 1, route.address, timeout);
+  attempts_.push_back({.node = node, .shards = std::move(shards), .request = request});
+  send_attempt(attempts_.size() - 1, context_.topology->nodes[node].address, timeout);
 }
 
-void ShardFanOut::complete_attempt(size_t attempt_index,
-                                   const Result<std::vector<ShardExclusion>>& refusals) {
+void ShardFanOut::complete_attempt(size_t attempt_index, const Result<std::vector<ShardExclusion>>& refusals,
+                                   std::optional<Duration> node_time) {
   Attempt& attempt = attempts_[attempt_index];
   attempt.is_pending = false;
   const TimePoint now = Clock::now();
-  NodeLoad& load = *context_.topology->nodes[attempt.node].load;
+  NodeLoad& load = get_load(attempt.node);
   if (refusals) {
-    load.record_reply(now, now - attempt.start_time);
-    context_.hedge_policy.record_latency(now - attempt.start_time);
+    load.record_reply(now, attempt.request, node_time);
+    context_.hedge_policy.record_latency(now - attempt.request.start_time);
   } else {
     static prometheus::Counter& failed_counter = get_request_counter("failed");
     failed_counter.Increment();
-    load.record_failure(now);
+    load.record_failure(now, attempt.request);
   }
   if (is_finished_) {
     return;
@@ -246,7 +259,9 @@ void ShardFanOut::schedule_hedging() {
     return;
   }
   const Duration delay = std::min(context_.hedge_policy.get_delay(), (context_.deadline - start_time_) / 4);
-  context_.loop.post_after(std::max<Duration>(delay, milliseconds(1)), [weak_self = weak_from_this()] {
+  const Duration elapsed = Clock::now() - start_time_;
+  const Duration interval = elapsed < delay ? delay - elapsed : elapsed / kHedgeCheckDivisor;
+  context_.loop.post_after(std::max<Duration>(interval, milliseconds(1)), [weak_self = weak_from_this()] {
     if (const auto self = weak_self.lock(); self && !self->is_finished_) {
       self->hedge_slow_attempts();
       self->schedule_hedging();
@@ -257,11 +272,15 @@ void ShardFanOut::schedule_hedging() {
 void ShardFanOut::hedge_slow_attempts() {
   static prometheus::Counter& hedged_counter = get_request_counter("hedged");
   const TimePoint now = Clock::now();
+  const size_t pending_count = std::ranges::count_if(attempts_, &Attempt::is_pending);
+  const bool has_common_delay =
+      attempts_.size() >= kMinComparedAttemptCount && 2 * pending_count > attempts_.size();
   std::vector<uint32_t> slow_shards;
   for (Attempt& attempt : attempts_) {
     // Past a quarter of the timeout the budget no longer applies: the alternative is a partial answer.
-    const bool is_urgent = now - attempt.start_time >= (context_.deadline - start_time_) / 4;
-    const bool is_slow = now - attempt.start_time >= context_.hedge_policy.get_delay();
+    const bool is_urgent = now - attempt.request.start_time >= (context_.deadline - start_time_) / 4;
+    const bool is_slow =
+        !has_common_delay && now - attempt.request.start_time >= context_.hedge_policy.get_delay();
     const auto has_alternative = [&](uint32_t shard) {
       return shard_states_[shard].is_open && get_candidate_mask(shard) != 0;
     };

@@ -33,16 +33,17 @@ class ShardFanOut : public std::enable_shared_from_this<ShardFanOut> {
   void avoid_replica(const ReplicaName& replica);
 
  protected:
+  enum class RequestKind { kScan, kTextRead };
   struct Attempt {
     uint32_t node = 0;
     std::vector<uint32_t> shards;  // Those requested, and after the reply those served.
-    TimePoint start_time;
+    NodeLoad::Request request;
     bool is_pending = true;
     bool is_hedged = false;
     bool is_accepted = false;
   };
 
-  explicit ShardFanOut(FanOutContext context);
+  ShardFanOut(FanOutContext context, RequestKind kind);
 
   // Lets the fan-out choose the replicas.
   void start(std::vector<uint32_t> shards);
@@ -51,7 +52,8 @@ class ShardFanOut : public std::enable_shared_from_this<ShardFanOut> {
 
   // Sends the request, and later calls complete_attempt with the requested shards that were not served.
   virtual void send_attempt(size_t attempt_index, const std::string& address, Duration timeout) = 0;
-  void complete_attempt(size_t attempt_index, const Result<std::vector<ShardExclusion>>& refusals);
+  void complete_attempt(size_t attempt_index, const Result<std::vector<ShardExclusion>>& refusals,
+                        std::optional<Duration> node_time = std::nullopt);
   // Runs once, when each shard is served or excluded, and by the deadline at the latest.
   virtual void finish(std::vector<ShardExclusion> excluded) = 0;
 
@@ -78,6 +80,7 @@ class ShardFanOut : public std::enable_shared_from_this<ShardFanOut> {
   void close_shard(uint32_t shard);
   uint32_t get_candidate_mask(uint32_t shard) const;
   uint32_t get_replica_bit(uint32_t shard, uint32_t node) const;
+  NodeLoad& get_load(uint32_t node) const;
   void dispatch_shards(std::span<const uint32_t> shards);
   void dispatch_group(std::span<const uint32_t> shards, Duration timeout);
   void start_attempt(uint32_t node, std::vector<uint32_t> shards, Duration timeout);
@@ -89,6 +92,7 @@ class ShardFanOut : public std::enable_shared_from_this<ShardFanOut> {
   void finish_if_complete();
 
   FanOutContext context_;
+  RequestKind kind_;
   TimePoint start_time_;
   std::vector<ShardState> shard_states_;  // Indexed by shard.
   std::vector<uint32_t> requested_shards_;

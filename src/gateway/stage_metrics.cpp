@@ -10,7 +10,8 @@ namespace driftless {
 void observe_stage(SearchStage stage, TimePoint start_time) {
   static const std::vector<prometheus::Histogram*> histograms = [] {
     std::vector<prometheus::Histogram*> result;
-    for (const char* name : {"embed", "tick", "scan", "aggregate", "confirm", "fetch", "verify", "total"}) {
+    for (const char* name : {"embed", "tick", "scan", "aggregate", "network", "prefetch", "confirm", "fetch",
+                             "verify", "total"}) {
       result.push_back(&get_latency_histogram("search_stage_seconds", "Duration of each stage of a search.",
                                               {{"stage", name}}));
     }

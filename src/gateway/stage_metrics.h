@@ -5,8 +5,20 @@
 
 namespace driftless {
 
-// kScan, kAggregate, kConfirm and kFetch are observed once per batch, and the others once per search.
-enum class SearchStage { kEmbed, kTick, kScan, kAggregate, kConfirm, kFetch, kVerify, kTotal };
+// kEmbed, kTick, kVerify and kTotal are observed once per search, kNetwork once per scan request to a node,
+// and the others once per batch.
+enum class SearchStage {
+  kEmbed,
+  kTick,
+  kScan,
+  kAggregate,
+  kNetwork,
+  kPrefetch,
+  kConfirm,
+  kFetch,
+  kVerify,
+  kTotal
+};
 
 // Records the time from start_time until now.
 void observe_stage(SearchStage stage, TimePoint start_time);

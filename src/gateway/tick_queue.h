@@ -18,14 +18,22 @@ class TickQueue {
   TickQueue(EventLoop& loop, std::optional<Duration> fixed_tick, Callback<void(std::vector<Item>)> on_flush)
       : loop_(loop), fixed_tick_(fixed_tick), on_flush_(std::move(on_flush)) {}
 
-  void push(Item item) {
+  void push(Item item, size_t query_count) {
+    // A scan costs the same for any batch up to the next multiple of kScanLaneCount.
+    if (query_count_ != 0 &&
+        (query_count_ + query_count - 1) / kScanLaneCount > (query_count_ - 1) / kScanLaneCount &&
+        3 * (Clock::now() - last_flush_time_) >= 2 * get_tick()) {
+      flush_items();
+    }
     if (items_.empty()) {
-      loop_.post_after(last_flush_time_ + get_tick() - Clock::now(), [this] {
-        last_flush_time_ = Clock::now();
-        on_flush_(std::exchange(items_, {}));
+      loop_.post_after(last_flush_time_ + get_tick() - Clock::now(), [this, flush_count = flush_count_] {
+        if (flush_count == flush_count_) {
+          flush_items();
+        }
       });
     }
     items_.push_back(std::move(item));
+    query_count_ += query_count;
   }
 
   void record_batch(size_t request_count, Duration latency) {
@@ -41,6 +49,15 @@ class TickQueue {
   static constexpr int kTicksPerLatency = 12;
   static constexpr int kSmoothingDivisor = 8;
 
+  static constexpr size_t kScanLaneCount = 16;
+
+  void flush_items() {
+    last_flush_time_ = Clock::now();
+    ++flush_count_;
+    query_count_ = 0;
+    on_flush_(std::exchange(items_, {}));
+  }
+
   Duration get_tick() const {
     const Duration tick = std::max<Duration>(kBaseTick + kTickPerRequest * request_count_,
                                              smoothed_latency_ / kTicksPerLatency);
@@ -51,7 +68,9 @@ class TickQueue {
   const std::optional<Duration> fixed_tick_;
   Callback<void(std::vector<Item>)> on_flush_;
   std::vector<Item> items_;  // If not empty, a flush is scheduled.
+  size_t query_count_ = 0;
   TimePoint last_flush_time_;
+  uint64_t flush_count_ = 0;
   size_t request_count_ = 0;
   Duration smoothed_latency_{};
 };

@@ -85,22 +85,22 @@ uint32_t Topology::add_replica(uint32_t shard, uint32_t node) {
 }
 
 void Topology::inherit_loads(const Topology* previous) {
-  absl::flat_hash_map<std::string, std::shared_ptr<NodeLoad>> loads_by_address;
+  absl::flat_hash_map<std::string, std::shared_ptr<NodeLoads>> loads_by_address;
   if (previous != nullptr) {
     for (const NodeRoute& node : previous->nodes) {
-      loads_by_address[node.address] = node.load;
+      loads_by_address[node.address] = node.loads;
     }
   }
   for (NodeRoute& node : nodes) {
-    const std::shared_ptr<NodeLoad>& load = loads_by_address[node.address];
-    node.load = load ? load : std::make_shared<NodeLoad>();
+    const std::shared_ptr<NodeLoads>& loads = loads_by_address[node.address];
+    node.loads = loads ? loads : std::make_shared<NodeLoads>();
   }
 }
 
-TopologySource::TopologySource(std::string own_name, size_t aggregation_node_count,
+TopologySource::TopologySource(std::string own_name, AggregationOptions aggregation,
                                Callback<void() const> request_refresh)
     : own_name_(std::move(own_name)),
-      aggregation_node_count_(aggregation_node_count),
+      aggregation_(aggregation),
       request_refresh_(std::move(request_refresh)) {}
 
 void TopologySource::update(const ClusterViewPointer& view, bool is_controller_connected) {
@@ -131,9 +131,10 @@ void TopologySource::update(const ClusterViewPointer& view, bool is_controller_c
   }
   topology->max_node_share =
       static_cast<double>(max_replica_count) / static_cast<double>(view->routes.size());
-  if (topology->nodes.size() >= aggregation_node_count_) {
-    topology->aggregation_tier = build_aggregation_topology(
-        *topology, own_name_, previous ? previous->aggregation_tier.get() : nullptr);
+  if (topology->nodes.size() >= aggregation_.min_node_count) {
+    topology->aggregation_tier =
+        build_aggregation_topology(*topology, own_name_, aggregation_.max_aggregator_count,
+                                   previous ? previous->aggregation_tier.get() : nullptr);
   }
   const std::lock_guard lock(mutex_);
   topology_ = std::move(topology);

@@ -24,12 +24,17 @@ struct ReplicaName {
   std::string node_name;
 };
 
+struct NodeLoads {
+  NodeLoad scans;       // A unit is a shard.
+  NodeLoad text_reads;  // A unit is a request.
+};
+
 struct NodeRoute {
   std::string name;
   std::string address;
   std::vector<HostedReplica> replicas;
   // Shared with earlier topologies. Use it on the cluster loop only.
-  std::shared_ptr<NodeLoad> load;
+  std::shared_ptr<NodeLoads> loads;
 };
 
 struct ShardRoute {
@@ -64,11 +69,19 @@ struct Topology {
 
 using TopologyPointer = std::shared_ptr<const Topology>;
 
+struct AggregationOptions {
+  // From this many nodes on, each aggregator scans one slice of the shards for all gateways.
+  size_t min_node_count = 32;
+  // The aggregators are the first live gateways by name.
+  size_t max_aggregator_count = 8;
+};
+
 // Holds the current topology. Thread-safe.
 class TopologySource {
  public:
   // request_refresh asks for a newer view. It must be thread-safe, and cheap to call often.
-  TopologySource(std::string own_name, size_t aggregation_node_count, Callback<void() const> request_refresh);
+  TopologySource(std::string own_name, AggregationOptions aggregation,
+                 Callback<void() const> request_refresh);
 
   void update(const ClusterViewPointer& view, bool is_controller_connected);
   // Fails with kUnavailable until a view with shards has arrived.
@@ -77,7 +90,7 @@ class TopologySource {
 
  private:
   const std::string own_name_;
-  const size_t aggregation_node_count_;
+  const AggregationOptions aggregation_;
   const Callback<void() const> request_refresh_;
   mutable std::mutex mutex_;
   TopologyPointer topology_;

@@ -4,13 +4,14 @@
 
 #include "common/elapsed_time.h"
 #include "common/metrics.h"
-#include "rpc/frame.h"
 
 namespace driftless {
 namespace {
 
 constexpr size_t kMaxQueuedReadCount = 4096;
 constexpr size_t kTypicalPassageBytes = 1024;
+// A reply ends with the passage that reaches this size, so that scan replies do not queue long behind it.
+constexpr size_t kFullReplyBytes = size_t{1} << 20;
 
 Result<proto::GetResponse> read_passage(const ReplicaData& data, const std::string& id) {
   Result<std::optional<proto::StoredPassage>> passage = data.store->find_passage(id);
@@ -45,7 +46,7 @@ Result<std::string> fetch_passages(const ReplicaHost& host, std::string_view pay
                       payload.size());
   }
   std::string response;
-  response.reserve(request.passages_size() * kTypicalPassageBytes);
+  response.reserve(std::min(request.passages_size() * kTypicalPassageBytes, kFullReplyBytes));
   std::string row;
   ReplicaDataPointer data;
   for (const proto::PassageReference& reference : request.passages()) {
@@ -57,9 +58,8 @@ Result<std::string> fetch_passages(const ReplicaHost& host, std::string_view pay
       DRIFTLESS_RETURN_IF_ERROR(data->store->fetch_serialized_passage(reference.version(), row));
     }
     append_passage(response, row);
-    if (response.size() > kMaxFramePayloadBytes) {
-      return make_error(ErrorCode::kTooLarge, "{} passages exceed the reply limit of {} bytes",
-                        request.passages_size(), kMaxFramePayloadBytes);
+    if (response.size() >= kFullReplyBytes) {
+      break;
     }
   }
   return response;

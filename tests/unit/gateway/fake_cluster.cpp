@@ -20,6 +20,19 @@ std::string get_node_name(size_t node) {
   return fmt::format("node-{}", node);
 }
 
+void add_tied_hits(uint32_t hit_count, proto::ScanResponse& response) {
+  response.add_hit_counts(hit_count);
+  for (uint32_t index = 0; index < hit_count; ++index) {
+    const std::string id = fmt::format("{:06}", index);
+    response.add_distances(1);
+    response.add_versions(1);
+    response.add_id_lengths(id.size());
+    response.mutable_ids()->append(id);
+    response.add_text_hashes(index);
+    response.add_copy_counts(1);
+  }
+}
+
 }  // namespace
 
 FakeCluster::FakeCluster(uint32_t shard_count, size_t node_count, size_t gateway_count)
@@ -63,14 +76,15 @@ FakeCluster::FakeCluster(uint32_t shard_count, size_t node_count, size_t gateway
 void FakeCluster::start_gateway(size_t index) {
   const std::string name = fmt::format("gateway-{}", index);
   std::filesystem::create_directories(directory_ / name);
-  gateways_[index] = std::make_unique<Gateway>(GatewayOptions{.name = name,
-                                                              .http_address = "127.0.0.1:0",
-                                                              .rpc_address = "127.0.0.1:0",
-                                                              .data_directory = directory_ / name,
-                                                              .controller_addresses = {controller_address_},
-                                                              .loop_count = 2,
-                                                              .worker_count = 2,
-                                                              .search = {.aggregation_node_count = 1}});
+  gateways_[index] =
+      std::make_unique<Gateway>(GatewayOptions{.name = name,
+                                               .http_address = "127.0.0.1:0",
+                                               .rpc_address = "127.0.0.1:0",
+                                               .data_directory = directory_ / name,
+                                               .controller_addresses = {controller_address_},
+                                               .loop_count = 2,
+                                               .worker_count = 2,
+                                               .search = {.aggregation = {.min_node_count = 1}}});
   Gateway& gateway = *gateways_[index];
   gateway.get_router().set_authorizer([](const HttpRequest& request, Role) -> Result<Caller> {
     return Caller{.mandatory_filter = std::string(find_header(request.headers, "Test-Filter"))};
@@ -165,6 +179,10 @@ Result<proto::ScanResponse> FakeCluster::handle_scan(size_t node, const proto::S
     }
   }
   for (const proto::ScanQuery& query : request.queries()) {
+    if (behavior.has_endless_ties && query.collapse()) {
+      add_tied_hits(query.k(), response);
+      continue;
+    }
     const Filter filter =
         parse_filter_text(query.filter_number() == 0 ? "" : request.filters(query.filter_number() - 1))
             .value();
@@ -200,10 +218,12 @@ Result<proto::ScanResponse> FakeCluster::handle_scan(size_t node, const proto::S
   return response;
 }
 
-Result<proto::FetchResponse> FakeCluster::handle_fetch(size_t /*node*/, const proto::FetchRequest& request) {
+Result<proto::FetchResponse> FakeCluster::handle_fetch(size_t node, const proto::FetchRequest& request) {
   proto::FetchResponse response;
   for (const proto::PassageReference& reference : request.passages()) {
-    *response.add_passages() = state_.history.at(reference.version());
+    if (std::cmp_less(response.passages_size(), state_.behaviors[node].max_fetched_count)) {
+      *response.add_passages() = state_.history.at(reference.version());
+    }
   }
   return response;
 }

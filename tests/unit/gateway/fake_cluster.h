@@ -24,6 +24,8 @@ struct NodeBehavior {
   std::map<uint32_t, proto::ExclusionReason> excluded_shards;
   bool reports_other_space = false;
   bool halves_distances = false;
+  size_t max_fetched_count = SIZE_MAX;  // Per reply.
+  bool has_endless_ties = false;  // Fills each reply to a query with collapse with tied, distinct texts.
 };
 
 struct ClusterState {

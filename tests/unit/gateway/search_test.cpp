@@ -105,6 +105,22 @@ TEST_P(SearchTest, fetches_from_another_replica_when_the_scanning_one_stalls) {
   expect_full_answers();
 }
 
+TEST_P(SearchTest, continues_a_fetch_whose_reply_ends_early) {
+  update_all_nodes([](NodeBehavior& behavior) { behavior.max_fetched_count = 2; });
+  const JsonResponse response = cluster.search({{"query", kQuery}, {"k", 100}, {"timeout_ms", kTimeoutMs}});
+  EXPECT_EQ(list_hits(response), cluster.scan_exhaustively(kQuery, 100));
+}
+
+TEST_P(SearchTest, rejects_a_collapse_with_too_many_ties) {
+  update_all_nodes([](NodeBehavior& behavior) { behavior.has_endless_ties = true; });
+  const JsonResponse response =
+      cluster.search({{"query", kQuery}, {"collapse", true}, {"timeout_ms", 60000}});
+  ASSERT_EQ(response.status, 400) << response.body;
+  EXPECT_THAT(response.body.at("error").at("message").as_string().c_str(),
+              HasSubstr("65536 or more distinct texts"));
+  expect_full_answers(1);
+}
+
 TEST_P(SearchTest, rejects_mixed_space_merge) {
   cluster.update([](ClusterState& state) { state.behaviors[2].reports_other_space = true; });
   expect_full_answers();

@@ -53,6 +53,18 @@ TEST(NodeTest, serves_acknowledged_writes_from_every_replica) {
   EXPECT_EQ(fetched.passages(1).version(), 0);
 }
 
+TEST(NodeTest, ends_a_large_fetch_reply_early) {
+  TestCluster cluster(1, 3);
+  ASSERT_TRUE(cluster.write(cluster.make_write(0, {{"a", std::string(60'000, 'a')}})));
+  proto::FetchRequest fetch;
+  for (int index = 0; index < 1000; ++index) {
+    fetch.add_passages()->set_version(1);
+  }
+  const auto fetched = cluster.call<proto::FetchResponse>(0, fetch).value();
+  ASSERT_EQ(fetched.passages_size(), 18);  // The first count that reaches 1 MiB.
+  EXPECT_EQ(fetched.passages(17).text().size(), 60'000);
+}
+
 TEST(NodeTest, refuses_invalid_requests_without_applying_them) {
   TestCluster cluster(1, 3);
   proto::WriteRequest request = cluster.make_write(0, {{"a", "indemnity"}});
