@@ -1,6 +1,7 @@
 #include "gateway/shard_fan_out.h"
 
 #include <algorithm>
+#include <bit>
 #include <map>
 
 #include "common/metrics.h"
@@ -13,6 +14,8 @@ using std::chrono::milliseconds;
 constexpr milliseconds kRetryBackoff{5};
 // After the hedge delay, a round is checked whenever its age has grown by this fraction.
 constexpr int kHedgeCheckDivisor = 4;
+// A request is hedged only if another replica is expected to need less than its age divided by this.
+constexpr double kMinHedgeSpeedup = 2;
 // A round of at least this many requests is not hedged while most of them are open. The cause is then common
 // to them, such as a stall of this gateway, and hedges would only add load.
 constexpr size_t kMinComparedAttemptCount = 6;
@@ -269,6 +272,25 @@ void ShardFanOut::schedule_hedging() {
   });
 }
 
+// If the other replicas are about as slow, the cause is their load. Hedges would double it, and so keep the
+// group overloaded after any burst.
+bool ShardFanOut::has_faster_replica(const Attempt& attempt, TimePoint now) const {
+  const Duration age = now - attempt.request.start_time;
+  const bool is_last_chance = 2 * age >= context_.deadline - start_time_;
+  const double max_seconds = std::chrono::duration<double>(age).count() / kMinHedgeSpeedup;
+  for (const uint32_t shard : attempt.shards) {
+    const std::vector<uint32_t>& nodes = context_.topology->shards[shard].replica_nodes;
+    for (uint32_t mask = shard_states_[shard].is_open ? get_candidate_mask(shard) : 0; mask != 0;
+         mask &= mask - 1) {
+      const LatencyEstimate estimate = get_load(nodes[std::countr_zero(mask)]).estimate_latency(now);
+      if (is_last_chance || estimate.compute_seconds(attempt.request.unit_count) <= max_seconds) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
 void ShardFanOut::hedge_slow_attempts() {
   static prometheus::Counter& hedged_counter = get_request_counter("hedged");
   const TimePoint now = Clock::now();
@@ -277,16 +299,12 @@ void ShardFanOut::hedge_slow_attempts() {
       attempts_.size() >= kMinComparedAttemptCount && 2 * pending_count > attempts_.size();
   std::vector<uint32_t> slow_shards;
   for (Attempt& attempt : attempts_) {
+    const Duration age = now - attempt.request.start_time;
     // Past a quarter of the timeout the budget no longer applies: the alternative is a partial answer.
-    const bool is_urgent = now - attempt.request.start_time >= (context_.deadline - start_time_) / 4;
-    const bool is_slow =
-        !has_common_delay && now - attempt.request.start_time >= context_.hedge_policy.get_delay();
-    const auto has_alternative = [&](uint32_t shard) {
-      return shard_states_[shard].is_open && get_candidate_mask(shard) != 0;
-    };
+    const bool is_urgent = age >= (context_.deadline - start_time_) / 4;
+    const bool is_slow = !has_common_delay && age >= context_.hedge_policy.get_delay();
     if (attempt.is_pending && !attempt.is_hedged && (is_slow || is_urgent) &&
-        std::ranges::any_of(attempt.shards, has_alternative) &&
-        (is_urgent || context_.hedge_policy.try_acquire_hedge())) {
+        has_faster_replica(attempt, now) && (is_urgent || context_.hedge_policy.try_acquire_hedge())) {
       attempt.is_hedged = true;
       hedged_counter.Increment();
       slow_shards.insert(slow_shards.end(), attempt.shards.begin(), attempt.shards.end());

@@ -88,6 +88,7 @@ class ShardFanOut : public std::enable_shared_from_this<ShardFanOut> {
   void record_refusal(const ShardExclusion& refusal, uint32_t node, bool is_retryable);
   void retry_after_backoff(std::vector<uint32_t> shards);
   void schedule_hedging();
+  bool has_faster_replica(const Attempt& attempt, TimePoint now) const;
   void hedge_slow_attempts();
   void finish_if_complete();
 
