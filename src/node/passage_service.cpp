@@ -104,16 +104,17 @@ void PassageService::handle_get(proto::GetRequest request, Responder<proto::GetR
     respond(make_error(ErrorCode::kUnavailable, "this node has no replica of shard {}", request.shard()));
     return;
   }
-  driver->fence([this, id = std::move(*request.mutable_id()),
-                 respond = std::move(respond)](Result<ReplicaDataPointer> data) mutable {
-    if (!data) {
-      respond(tl::unexpected(data.error()));
-      return;
-    }
-    submit_read<proto::GetResponse>(std::move(respond), [data = std::move(*data), id = std::move(id)] {
-      return read_passage(*data, id);
-    });
-  });
+  driver->fence(
+      FenceWidth::kAllPeers, [this, id = std::move(*request.mutable_id()),
+                              respond = std::move(respond)](Result<ReplicaDataPointer> data) mutable {
+        if (!data) {
+          respond(tl::unexpected(data.error()));
+          return;
+        }
+        submit_read<proto::GetResponse>(std::move(respond), [data = std::move(*data), id = std::move(id)] {
+          return read_passage(*data, id);
+        });
+      });
 }
 
 }  // namespace driftless

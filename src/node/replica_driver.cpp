@@ -193,14 +193,14 @@ void ReplicaDriver::fail_writes(std::string_view reason) {
   }
 }
 
-void ReplicaDriver::fence(FenceCallback on_fenced) {
+void ReplicaDriver::fence(FenceWidth width, FenceCallback on_fenced) {
   if (waiting_reads_.size() >= kMaxWaitingReadCount) {
     on_fenced(make_error(ErrorCode::kOverloaded, "{} reads are waiting for shard {}", waiting_reads_.size(),
                          to_underlying(shard_)));
     return;
   }
   const Result<FenceId> fence =
-      is_running() ? replica_->start_fence()
+      is_running() ? replica_->start_fence(width)
                    : make_error(ErrorCode::kUnavailable, "the replica of shard {} is not running",
                                 to_underlying(shard_));
   if (!fence) {
@@ -209,6 +209,14 @@ void ReplicaDriver::fence(FenceCallback on_fenced) {
   }
   waiting_reads_.push_back({*fence, Clock::now(), std::move(on_fenced)});
   schedule_actions();
+}
+
+void ReplicaDriver::widen_fences(TimePoint start_time) {
+  const auto later_read = std::ranges::upper_bound(waiting_reads_, start_time, {}, &WaitingRead::start_time);
+  if (is_running() && later_read != waiting_reads_.begin()) {
+    replica_->widen_fence(std::prev(later_read)->fence);
+    schedule_actions();
+  }
 }
 
 std::optional<Epoch> ReplicaDriver::find_caught_up_epoch() const {

@@ -65,7 +65,9 @@ class ReplicaDriver : public std::enable_shared_from_this<ReplicaDriver> {
   // A write that is not logged by deadline is dropped.
   void propose(std::string payload, TimePoint deadline, WriteCallback on_applied);
   // on_fenced gets data that holds every write acknowledged before this call.
-  void fence(FenceCallback on_fenced);
+  void fence(FenceWidth width, FenceCallback on_fenced);
+  // Asks all peers for the fences that started by start_time and still lack a majority.
+  void widen_fences(TimePoint start_time);
   // If it is set, a read may use get_data() at once. Its result is valid if a fence that starts now succeeds,
   // and get_activated_epoch() is then still this epoch.
   std::optional<Epoch> find_caught_up_epoch() const;

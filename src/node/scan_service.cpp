@@ -12,15 +12,35 @@ namespace {
 // Shards that are fenced wait for the others for at most this fraction of the request's timeout.
 constexpr int kStragglerTimeoutDivisor = 4;
 
+constexpr Duration kMinWideningDelay = std::chrono::milliseconds(2);
+constexpr Duration kMaxWideningDelay = std::chrono::milliseconds(20);
+constexpr int kSmoothingDivisor = 16;
+
+// What the requests share. Except for the engine, use it on the loop's thread.
+struct ScanService {
+  EventLoop& loop;
+  ReplicaHost& host;
+  ScanEngine& engine;
+  Duration mean_fence_duration{};
+
+  // Returns how long a fence waits for its first peers before it asks the others.
+  Duration get_widening_delay() const {
+    return std::clamp(2 * mean_fence_duration, kMinWideningDelay, kMaxWideningDelay);
+  }
+  void record_fence(Duration duration) {
+    mean_fence_duration += (std::min(duration, kMaxWideningDelay) - mean_fence_duration) / kSmoothingDivisor;
+  }
+};
+
 // One request. It belongs to the loop's thread until its fences have ended, and then to the scan's callback.
 //
 // If all its replicas have applied their logs, the scan starts at once, and the fences only have to confirm
 // it. Otherwise, or if they do not, the scan follows the fences.
 class ScanOperation : public std::enable_shared_from_this<ScanOperation> {
  public:
-  ScanOperation(ScanEngine& engine, const proto::ScanRequest& request, std::vector<IndexQuery> queries,
+  ScanOperation(ScanService& service, const proto::ScanRequest& request, std::vector<IndexQuery> queries,
                 Responder<proto::ScanResponse> respond)
-      : engine_(engine),
+      : service_(service),
         space_{request.space()},
         deadline_(start_time_ + std::chrono::milliseconds(request.timeout_ms())),
         queries_(std::move(queries)),
@@ -32,12 +52,12 @@ class ScanOperation : public std::enable_shared_from_this<ScanOperation> {
     }
   }
 
-  void start(EventLoop& loop, const ReplicaHost& host) {
+  void start() {
     for (ShardScan& shard : shards_) {
-      shard.driver = host.find_replica(shard.shard);
+      shard.driver = service_.host.find_replica(shard.shard);
     }
     start_early_scan();
-    fence_shards(loop);
+    fence_shards();
   }
 
  private:
@@ -81,7 +101,9 @@ class ScanOperation : public std::enable_shared_from_this<ScanOperation> {
     shard.lease = shard.vectors->acquire_lease(space_);
   }
 
-  void fence_shards(EventLoop& loop) {
+  void fence_shards() {
+    // Beside a scan, a slow peer costs less than the messages to all peers.
+    const FenceWidth width = is_early_scan_valid_ ? FenceWidth::kFewestPeers : FenceWidth::kAllPeers;
     // The extra count keeps a fence that fails at once from starting the scan.
     unfenced_count_ = awaited_count_ = shards_.size() + 1;
     for (size_t index = 0; index < shards_.size(); ++index) {
@@ -94,19 +116,38 @@ class ScanOperation : public std::enable_shared_from_this<ScanOperation> {
       }
       const bool is_awaited = !driver->is_fence_stalled(start_time_);
       awaited_count_ -= is_awaited ? 0 : 1;
-      driver->fence([self = shared_from_this(), index, is_awaited](const Result<ReplicaDataPointer>& data) {
-        self->on_fenced(index, is_awaited, data);
-      });
+      driver->fence(width,
+                    [self = shared_from_this(), index, is_awaited](const Result<ReplicaDataPointer>& data) {
+                      self->on_fenced(index, is_awaited, data);
+                    });
     }
     count_fence(true);
-    if (unfenced_count_ > 1) {
-      loop.post_after((deadline_ - start_time_) / kStragglerTimeoutDivisor, [weak_self = weak_from_this()] {
-        if (const std::shared_ptr<ScanOperation> self = weak_self.lock()) {
-          self->has_straggler_timeout_expired_ = true;
-          self->end_fences_if_ready();
-        }
-      });
+    if (!have_fences_ended_) {
+      service_.loop.post_after(std::min(service_.get_widening_delay(), get_straggler_timeout()),
+                               [weak_self = weak_from_this(), fence_time = Clock::now()] {
+                                 if (const auto self = weak_self.lock(); self && !self->have_fences_ended_) {
+                                   self->widen_fences(fence_time);
+                                 }
+                               });
     }
+  }
+
+  Duration get_straggler_timeout() const { return (deadline_ - start_time_) / kStragglerTimeoutDivisor; }
+
+  void widen_fences(TimePoint fence_time) {
+    for (const ShardScan& shard : shards_) {
+      if (ReplicaDriver* driver = service_.host.find_replica(shard.shard);
+          driver != nullptr && !shard.is_fenced) {
+        driver->widen_fences(fence_time);
+      }
+    }
+    service_.loop.post_after(start_time_ + get_straggler_timeout() - Clock::now(),
+                             [weak_self = weak_from_this()] {
+                               if (const std::shared_ptr<ScanOperation> self = weak_self.lock()) {
+                                 self->has_straggler_timeout_expired_ = true;
+                                 self->end_fences_if_ready();
+                               }
+                             });
   }
 
   void on_fenced(size_t index, bool is_awaited, const Result<ReplicaDataPointer>& data) {
@@ -142,6 +183,7 @@ class ScanOperation : public std::enable_shared_from_this<ScanOperation> {
       return;
     }
     have_fences_ended_ = true;
+    service_.record_fence(Clock::now() - start_time_);
     for (ShardScan& shard : shards_) {
       if (shard.lease && !shard.is_fenced) {
         shard.lease = tl::unexpected(proto::EXCLUSION_UNREACHABLE);
@@ -173,7 +215,7 @@ class ScanOperation : public std::enable_shared_from_this<ScanOperation> {
     if (snapshots.empty() || queries_.empty()) {
       return false;
     }
-    engine_.submit(std::move(snapshots), queries_, deadline_, std::move(on_result));
+    service_.engine.submit(std::move(snapshots), queries_, deadline_, std::move(on_result));
     return true;
   }
 
@@ -219,7 +261,7 @@ class ScanOperation : public std::enable_shared_from_this<ScanOperation> {
     latency.Observe(get_elapsed_seconds(start_time_));
   }
 
-  ScanEngine& engine_;
+  ScanService& service_;
   const SpaceId space_;
   const TimePoint start_time_ = Clock::now();
   const TimePoint deadline_;
@@ -244,14 +286,14 @@ class ScanOperation : public std::enable_shared_from_this<ScanOperation> {
 
 void register_scan_method(RpcServer& server, EventLoop& loop, ReplicaHost& host, ScanEngine& engine) {
   server.register_method<proto::ScanRequest, proto::ScanResponse>(
-      [&](const proto::ScanRequest& request, Responder<proto::ScanResponse> respond) {
+      [service = std::make_unique<ScanService>(ScanService{loop, host, engine})](
+          const proto::ScanRequest& request, Responder<proto::ScanResponse> respond) {
         Result<std::vector<IndexQuery>> queries = decode_scan_queries(request);
         if (!queries) {
           respond(tl::unexpected(queries.error()));
           return;
         }
-        std::make_shared<ScanOperation>(engine, request, std::move(*queries), std::move(respond))
-            ->start(loop, host);
+        std::make_shared<ScanOperation>(*service, request, std::move(*queries), std::move(respond))->start();
       });
 }
 

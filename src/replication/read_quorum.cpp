@@ -1,6 +1,7 @@
 #include "replication/read_quorum.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "common/result.h"
@@ -28,6 +29,8 @@ void ReadQuorum::set_activated_epoch(const proto::ActivatedEpoch& activated, con
       peers_.push_back({.node = member.node(), .incarnation = member.incarnation()});
     }
   }
+  // Each node starts with its successor by name, so the shards of a group share one message.
+  std::ranges::sort(peers_, {}, [&](const Peer& peer) { return std::pair(peer.node < node, peer.node); });
   raise_committed_position(activated.position());
   is_retransmission_due_ = true;
 }
@@ -76,12 +79,20 @@ void ReadQuorum::observe_message(const std::string& sender_node, const proto::Re
   raise_committed_position(message.committed_position());
   if (message.has_fence_response()) {
     peer->confirmed_fence = std::max(peer->confirmed_fence, message.fence_response().round());
+    if (peer->confirmed_fence > confirmed_fence_) {
+      std::rotate(peers_.begin(), peer, peer + 1);
+    }
     confirm_fences();
   }
 }
 
-FenceId ReadQuorum::start_fence() {
+void ReadQuorum::widen_fence(FenceId fence) {
+  is_retransmission_due_ |= fence > confirmed_fence_;
+}
+
+FenceId ReadQuorum::start_fence(FenceWidth width) {
   DRIFTLESS_CHECK(is_member_);
+  needs_all_peers_ |= width == FenceWidth::kAllPeers;
   started_fence_ = sent_fence_ + 1;
   return started_fence_;
 }
@@ -131,9 +142,11 @@ void ReadQuorum::collect_actions(LogPosition applied_position, ReplicaActions& a
       committed_position_ > std::max(published_position_, sent_committed_position_);
   if (started_fence_ > sent_fence_ ||
       (is_waiting_for_peers() && (is_retransmission_due_ || has_position_to_publish))) {
+    const bool asks_all_peers =
+        std::exchange(needs_all_peers_, false) || is_retransmission_due_ || has_position_to_publish;
     sent_fence_ = started_fence_;
     sent_committed_position_ = committed_position_;
-    for (const auto& peer : peers_) {
+    for (const auto& peer : peers_ | std::views::take(asks_all_peers ? peers_.size() : majority_ - 1)) {
       auto& outgoing = actions.messages.emplace_back(OutgoingMessage{.node = peer.node});
       outgoing.message.set_receiver_incarnation(peer.incarnation);
       outgoing.message.mutable_fence_request()->set_round(sent_fence_);

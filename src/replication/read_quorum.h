@@ -39,7 +39,8 @@ class ReadQuorum {
   void observe_message(const std::string& sender_node, const proto::ReplicationMessage& message);
 
   // Requires is_member().
-  FenceId start_fence();
+  FenceId start_fence(FenceWidth width);
+  void widen_fence(FenceId fence);
   void tick();
   // Adds fence requests, with only their receiver and body set, and finished fences.
   void collect_actions(LogPosition applied_position, ReplicaActions& actions);
@@ -69,7 +70,7 @@ class ReadQuorum {
   Epoch activated_epoch_ = 0;
   bool is_member_ = false;
   size_t majority_ = 1;
-  std::vector<Peer> peers_;
+  std::vector<Peer> peers_;  // In the order in which FenceWidth::kFewestPeers selects them.
 
   // published_position_ <= committed_position_.
   LogPosition committed_position_;
@@ -85,6 +86,7 @@ class ReadQuorum {
   // The committed position in the last requests.
   LogPosition sent_committed_position_ = 0;
   bool is_retransmission_due_ = false;
+  bool needs_all_peers_ = false;  // Of the fence that is started and not sent yet.
   uint32_t waiting_ticks_ = 0;
 };
 

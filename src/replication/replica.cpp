@@ -104,14 +104,16 @@ class Replica::State {
                            options_.proposal_window_entry_count;
   }
 
-  Result<FenceId> start_fence() {
+  Result<FenceId> start_fence(FenceWidth width) {
     if (!quorum_.is_member()) {
       return make_error(ErrorCode::kUnavailable,
                         "the replica of shard {} on node {} is not in sync: epoch={}", to_underlying(shard_),
                         node_, configuration_.epoch());
     }
-    return quorum_.start_fence();
+    return quorum_.start_fence(width);
   }
+
+  void widen_fence(FenceId fence) { quorum_.widen_fence(fence); }
 
   // An entry is committed only once it is in the log of every in-sync member, so only a later epoch can have
   // applied an entry that this log lacks. The fence rules out such an epoch.
@@ -358,8 +360,12 @@ bool Replica::is_proposal_window_full() const {
   return state_->is_proposal_window_full();
 }
 
-Result<FenceId> Replica::start_fence() {
-  return state_->start_fence();
+Result<FenceId> Replica::start_fence(FenceWidth width) {
+  return state_->start_fence(width);
+}
+
+void Replica::widen_fence(FenceId fence) {
+  state_->widen_fence(fence);
 }
 
 std::optional<Epoch> Replica::find_caught_up_epoch() const {

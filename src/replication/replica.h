@@ -57,7 +57,9 @@ class Replica {
   // Call it after a read has arrived. ReplicaActions later completes or fails the fence; once it is complete,
   // the applied state holds every entry that any replica had applied before this call. All calls between two
   // take_actions() share one fence. Fails with kUnavailable unless is_serving.
-  [[nodiscard]] Result<FenceId> start_fence();
+  [[nodiscard]] Result<FenceId> start_fence(FenceWidth width = FenceWidth::kAllPeers);
+  // Asks all peers, unless the fence has a majority. Without this call, that happens after two ticks.
+  void widen_fence(FenceId fence);
   // Lets a read run beside its fence. Returns the activated epoch if the replica is in sync and has applied
   // its whole log. The state that is applied now then satisfies a fence that starts now, provided that the
   // fence completes in that same activated epoch.

@@ -53,4 +53,10 @@ struct StoredReplicaState {
   LogPosition applied_position = 0;
 };
 
+// The peers that a fence asks first. Any majority confirms it.
+enum class FenceWidth : uint8_t {
+  kAllPeers,
+  kFewestPeers,  // Just enough for a majority: those that were the first to confirm an earlier fence.
+};
+
 }  // namespace driftless

@@ -212,10 +212,10 @@ void Node::submit_write(const std::string& request_id, CompletionCallback callba
   });
 }
 
-void Node::submit_read(CompletionCallback callback) {
-  run_task([this, callback = std::move(callback)] {
+void Node::submit_read(CompletionCallback callback, FenceWidth width) {
+  run_task([this, width, callback = std::move(callback)] {
     if (process_->replica) {
-      if (const auto fence = process_->replica->start_fence()) {
+      if (const auto fence = process_->replica->start_fence(width)) {
         process_->reads.push_back({*fence, cluster_.get_checker().get_applied_position(), callback,
                                    process_->replica->find_caught_up_epoch(),
                                    process_->replica->get_status().applied_position});

@@ -45,7 +45,7 @@ class Node {
   bool is_verified() const { return process_ && process_->vectors && process_->vectors->is_verified(); }
 
   void submit_write(const std::string& request_id, CompletionCallback callback);
-  void submit_read(CompletionCallback callback);
+  void submit_read(CompletionCallback callback, FenceWidth width = FenceWidth::kAllPeers);
   void receive_configuration(const proto::ShardConfiguration& configuration);
   void send_report();
   // Runs task in the current process, if there is one, once it is not paused.

@@ -101,7 +101,11 @@ class RandomRun {
 
   // A read right after an acknowledgement is the most likely to be stale.
   void schedule_immediate_read() {
-    cluster_.get_scheduler().schedule_task({}, [this] { draw_node().submit_read([](bool) {}); });
+    cluster_.get_scheduler().schedule_task({}, [this] {
+      Node& node = draw_node();
+      node.submit_read([](bool) {},
+                       ++immediate_read_count_ % 2 == 0 ? FenceWidth::kFewestPeers : FenceWidth::kAllPeers);
+    });
   }
 
   void inject_faults() {
@@ -395,6 +399,7 @@ class RandomRun {
   SimulatedTime request_interval_;
   bool is_workload_running_ = true;
   uint64_t request_count_ = 0;
+  uint64_t immediate_read_count_ = 0;
   std::set<uint64_t> acknowledged_requests_;
   std::map<std::string, std::vector<DiskImage>> disk_copies_;
   std::vector<std::function<void()>> etcd_restores_;
