@@ -9,6 +9,8 @@ namespace driftless {
 namespace {
 
 constexpr size_t kMaxRunningQueryCount = 16384;
+// Each batch costs every group of nodes a pass over its memory, and some ten messages.
+constexpr std::chrono::milliseconds kBaseTick{4};
 // The requesting gateway fetches the texts that are too late or too large for the reply.
 constexpr std::chrono::milliseconds kMaxFetchDuration{100};
 constexpr size_t kFullReplyTextBytes = size_t{1} << 20;
@@ -97,7 +99,7 @@ ScanAggregator::ScanAggregator(const GatewayContext& context, const SearchOption
       replica_choice_(options.replica_choice),
       scan_hedge_policy_(options.hedge_budget_ratio),
       fetch_hedge_policy_(options.hedge_budget_ratio),
-      queue_(context.cluster_loop, options.aggregation_tick,
+      queue_(context.cluster_loop, options.aggregation_tick, kBaseTick,
              std::bind_front(&ScanAggregator::flush_jobs, this)) {}
 
 void ScanAggregator::register_methods(RpcServer& server) {

@@ -9,6 +9,7 @@
 namespace driftless {
 namespace {
 
+constexpr std::chrono::microseconds kBaseTick{500};
 // The part of a search's remaining time that a slow scan leaves to the fetch: a quarter, up to this much.
 constexpr std::chrono::milliseconds kMaxFetchReserve{100};
 // A hedge to another aggregator costs a batch on each of the slice's nodes.
@@ -46,7 +47,8 @@ SearchBatcher::SearchBatcher(const GatewayContext& context, const SearchOptions&
       aggregator_hedge_policy_(options.hedge_budget_ratio / kAggregatorHedgeCost),
       scan_hedge_policy_(options.hedge_budget_ratio),
       fetch_hedge_policy_(options.hedge_budget_ratio),
-      queue_(context.cluster_loop, options.tick, std::bind_front(&SearchBatcher::flush_searches, this)) {}
+      queue_(context.cluster_loop, options.tick, kBaseTick,
+             std::bind_front(&SearchBatcher::flush_searches, this)) {}
 
 void SearchBatcher::submit(EmbeddedSearch search) {
   queue_.push(std::move(search), 1);

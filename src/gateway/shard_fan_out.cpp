@@ -15,7 +15,7 @@ constexpr milliseconds kRetryBackoff{5};
 // After the hedge delay, a round is checked whenever its age has grown by this fraction.
 constexpr int kHedgeCheckDivisor = 4;
 // A request is hedged only if another replica is expected to need less than its age divided by this.
-constexpr double kMinHedgeSpeedup = 2;
+constexpr double kMinHedgeSpeedup = 1.5;
 // A round of at least this many requests is not hedged while most of them are open. The cause is then common
 // to them, such as a stall of this gateway, and hedges would only add load.
 constexpr size_t kMinComparedAttemptCount = 6;

@@ -13,10 +13,11 @@ namespace driftless {
 template <typename Item>
 class TickQueue {
  public:
-  // Without fixed_tick, the tick grows with the requests that a batch costs, and with its latency: a slow
-  // scan hardly notices a longer wait, and fewer messages leave it more processor time.
-  TickQueue(EventLoop& loop, std::optional<Duration> fixed_tick, Callback<void(std::vector<Item>)> on_flush)
-      : loop_(loop), fixed_tick_(fixed_tick), on_flush_(std::move(on_flush)) {}
+  // Without fixed_tick, the tick grows from base_tick with the requests that a batch costs, and with its
+  // latency: a slow scan hardly notices a longer wait, and fewer messages leave it more processor time.
+  TickQueue(EventLoop& loop, std::optional<Duration> fixed_tick, Duration base_tick,
+            Callback<void(std::vector<Item>)> on_flush)
+      : loop_(loop), fixed_tick_(fixed_tick), base_tick_(base_tick), on_flush_(std::move(on_flush)) {}
 
   void push(Item item, size_t query_count) {
     // A scan costs the same for any batch up to the next multiple of kScanLaneCount.
@@ -43,7 +44,6 @@ class TickQueue {
   }
 
  private:
-  static constexpr std::chrono::microseconds kBaseTick{500};
   static constexpr std::chrono::microseconds kTickPerRequest{250};
   static constexpr std::chrono::milliseconds kMaxTick{10};
   static constexpr int kTicksPerLatency = 12;
@@ -59,13 +59,14 @@ class TickQueue {
   }
 
   Duration get_tick() const {
-    const Duration tick = std::max<Duration>(kBaseTick + kTickPerRequest * request_count_,
+    const Duration tick = std::max<Duration>(base_tick_ + kTickPerRequest * request_count_,
                                              smoothed_latency_ / kTicksPerLatency);
     return fixed_tick_.value_or(std::min<Duration>(tick, kMaxTick));
   }
 
   EventLoop& loop_;
   const std::optional<Duration> fixed_tick_;
+  const Duration base_tick_;
   Callback<void(std::vector<Item>)> on_flush_;
   std::vector<Item> items_;  // If not empty, a flush is scheduled.
   size_t query_count_ = 0;

@@ -108,6 +108,14 @@ TEST_F(Counterexample, paused_backup_with_pending_write_blocks_no_read) {
   expect_recovery_with({"x"});
 }
 
+TEST_F(Counterexample, fence_turns_to_the_other_peer_when_its_first_is_paused) {
+  start_cluster();
+  EXPECT_TRUE(read_from("a", milliseconds(5), FenceWidth::kFewestPeers));
+  get_node("b").pause_process();
+  EXPECT_TRUE(read_from("a", 3 * kReplicaTickInterval, FenceWidth::kFewestPeers));
+  EXPECT_TRUE(read_from("a", milliseconds(5), FenceWidth::kFewestPeers));
+}
+
 TEST_F(Counterexample, paused_primary_with_pending_write_blocks_no_read) {
   start_cluster();
   const LogPosition position = get_image("b").get_last_position();

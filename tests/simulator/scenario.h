@@ -57,8 +57,9 @@ class Scenario : public testing::Test {
                            timeout);
   }
 
-  bool read_from(const std::string& node, SimulatedTime timeout = seconds(2)) {
-    return wait_for_result([&](auto callback) { get_node(node).submit_read(callback); }, timeout);
+  bool read_from(const std::string& node, SimulatedTime timeout = seconds(2),
+                 FenceWidth width = FenceWidth::kAllPeers) {
+    return wait_for_result([&](auto callback) { get_node(node).submit_read(callback, width); }, timeout);
   }
 
   bool write_to_primary(const std::string& request_id) {
