@@ -73,17 +73,7 @@ class ControlClient::State {
     loop_.post([this, on_done = std::move(on_done)]() mutable { keys_.synchronize(std::move(on_done)); });
   }
 
-  // Returns the greatest revision that this member has, or has heard of and not fetched yet.
-  uint64_t exchange_key_revision(uint64_t peer_revision) {
-    const uint64_t revision = keys_.get_revision();
-    if (peer_revision > heard_key_revision_) {
-      heard_key_revision_ = peer_revision;
-    }
-    if (peer_revision != revision) {
-      are_keys_stale_ = true;
-    }
-    return std::max<uint64_t>(revision, heard_key_revision_);
-  }
+  uint64_t exchange_key_revision(uint64_t peer_revision) { return keys_.exchange_revision(peer_revision); }
 
   void request_heartbeat() {
     if (!is_heartbeat_requested_.exchange(true)) {
@@ -129,21 +119,6 @@ class ControlClient::State {
     cluster_id_ = cluster_id;
     view_store_.load(cluster_id);
     keys_.load(cluster_id);
-  }
-
-  void synchronize_stale_keys() {
-    if (cluster_id_.empty() || is_synchronizing_keys_ || !are_keys_stale_.exchange(false)) {
-      return;
-    }
-    is_synchronizing_keys_ = true;
-    keys_.synchronize([this, heard_revision = heard_key_revision_.load()](const Status& status) mutable {
-      is_synchronizing_keys_ = false;
-      if (status) {
-        heard_key_revision_.compare_exchange_strong(heard_revision, 0);
-      } else {
-        are_keys_stale_ = true;
-      }
-    });
   }
 
   void request_keys(const proto::KeyTableRequest& request,
@@ -225,7 +200,7 @@ class ControlClient::State {
       load_state(update.settings().cluster_id());
     }
     if (!view_ || view_->term != update.term()) {
-      are_keys_stale_ = true;
+      keys_.mark_stale();
     }
     view_store_.record_update(update);
     publish_view(update);
@@ -270,7 +245,9 @@ class ControlClient::State {
     last_success_time_ = Clock::now();
     consecutive_failure_count_ = 0;
     set_connected(true);
-    synchronize_stale_keys();
+    if (view_) {
+      keys_.synchronize_if_stale();
+    }
     is_idle_ = true;
     schedule_heartbeat(is_heartbeat_requested_ ? kMinHeartbeatInterval : kHeartbeatInterval);
   }
@@ -307,8 +284,6 @@ class ControlClient::State {
   std::atomic<bool> is_connected_ = false;
   std::atomic<bool> is_heartbeat_requested_ = false;
   std::atomic<uint64_t> round_ = 0;
-  std::atomic<bool> are_keys_stale_ = false;
-  std::atomic<uint64_t> heard_key_revision_ = 0;  // From a gateway, since the last synchronization.
   std::atomic<uint64_t> reported_key_revision_ = 0;
   ViewStore view_store_{options_.data_directory};
   KeyReplica keys_{options_.data_directory, std::bind_front(&State::request_keys, this)};
@@ -324,7 +299,6 @@ class ControlClient::State {
   size_t failure_count_ = 0;  // Selects the controller to call.
   size_t consecutive_failure_count_ = 0;
   uint64_t timer_count_ = 0;
-  bool is_synchronizing_keys_ = false;
   bool is_idle_ = false;  // True between a successful heartbeat and the next.
   TimePoint last_heartbeat_time_;
   TimePoint last_success_time_ = Clock::now();

@@ -24,6 +24,31 @@ void KeyReplica::synchronize(Callback<void(Status)> on_done) {
   start_exchange();
 }
 
+void KeyReplica::synchronize_if_stale() {
+  if (!next_waiters_.empty() || !is_stale_.exchange(false)) {
+    return;
+  }
+  synchronize([this, heard_revision = heard_revision_.load()](const Status& status) mutable {
+    if (status) {
+      heard_revision_.compare_exchange_strong(heard_revision, 0);
+    } else {
+      mark_stale();
+    }
+  });
+}
+
+uint64_t KeyReplica::exchange_revision(uint64_t peer_revision) {
+  uint64_t heard_revision = heard_revision_;
+  while (heard_revision < peer_revision &&
+         !heard_revision_.compare_exchange_weak(heard_revision, peer_revision)) {
+  }
+  const uint64_t revision = get_revision();
+  if (peer_revision != revision) {
+    mark_stale();
+  }
+  return std::max({revision, heard_revision, peer_revision});
+}
+
 void KeyReplica::start_exchange() {
   if (!waiters_.empty() || next_waiters_.empty()) {
     return;

@@ -12,8 +12,8 @@ namespace driftless {
 // The copy never forgets a key or a revocation. If the controller's table lacks one, etcd has been restored
 // from an older snapshot, and the copy is sent back.
 //
-// read_table and get_revision are thread-safe. Use the other methods on one thread, on which the replies of
-// call_controller arrive too.
+// read_table, get_revision and exchange_revision are thread-safe. Use the other methods on one thread, on
+// which the replies of call_controller arrive too.
 class KeyReplica {
  public:
   using ControllerCall =
@@ -28,6 +28,14 @@ class KeyReplica {
   // When on_done gets success, this copy has every change that was committed before the call, and etcd has
   // every change in this copy. Calls that arrive during one exchange share the next.
   void synchronize(Callback<void(Status)> on_done);
+
+  // Starts a synchronization after mark_stale(), after a peer has named another revision, and after a
+  // failure.
+  void synchronize_if_stale();
+  void mark_stale() { is_stale_ = true; }
+
+  // Returns the greatest revision that this member has, or has heard of and not fetched yet.
+  uint64_t exchange_revision(uint64_t peer_revision);
 
   template <typename Reader>
   auto read_table(Reader read) const {
@@ -46,6 +54,8 @@ class KeyReplica {
   ControllerCall call_controller_;
   std::vector<Callback<void(Status)>> waiters_;       // Wait for the exchange in progress.
   std::vector<Callback<void(Status)>> next_waiters_;  // Arrived after it started.
+  std::atomic<bool> is_stale_ = false;
+  std::atomic<uint64_t> heard_revision_ = 0;  // From a peer, since the last synchronization.
   mutable std::shared_mutex mutex_;
   KeyTable table_;  // Written under the exclusive lock.
   StateFile file_;
