@@ -1,6 +1,7 @@
 #include "index/store/sealed_terms.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "common/types.h"
 
@@ -59,6 +60,35 @@ std::string_view SealedTerms::get_value(uint32_t term_index) const {
 Term SealedTerms::get_term(uint32_t term_index) const {
   const Field& field = *std::ranges::upper_bound(fields_, term_index, {}, &Field::end_term_index);
   return {field.name, std::string(get_value(term_index))};
+}
+
+void SealedTerms::invert_rows() const {
+  const auto visit_pairs = [this](auto visit) {
+    for (uint32_t term_index = 0; term_index + 1 < row_offsets_.size(); ++term_index) {
+      for (uint32_t offset = row_offsets_[term_index]; offset < row_offsets_[term_index + 1]; ++offset) {
+        visit(rows_[offset], term_index);
+      }
+    }
+    for (const auto& [term_index, bitmap] : dense_rows_) {
+      bitmap.visit_rows(kMaxRowCount, [&, index = term_index](size_t row) { visit(row, index); });
+    }
+  };
+  row_term_offsets_.resize(kMaxRowCount + 1);
+  visit_pairs([this](size_t row, uint32_t /*term_index*/) { ++row_term_offsets_[row]; });
+  // Each offset starts at the end of its row, and moves to the beginning as the row is filled.
+  std::partial_sum(row_term_offsets_.begin(), row_term_offsets_.end(), row_term_offsets_.begin());
+  row_term_indexes_.resize(row_term_offsets_.back());
+  visit_pairs(
+      [this](size_t row, uint32_t term_index) { row_term_indexes_[--row_term_offsets_[row]] = term_index; });
+}
+
+std::vector<Term> SealedTerms::get_terms(size_t row) const {
+  std::call_once(inversion_flag_, &SealedTerms::invert_rows, this);
+  std::vector<Term> terms;
+  for (uint32_t offset = row_term_offsets_[row]; offset < row_term_offsets_[row + 1]; ++offset) {
+    terms.push_back(get_term(row_term_indexes_[offset]));
+  }
+  return terms;
 }
 
 void SealedTerms::insert_rows(uint32_t term_index, size_t row_count, RowBitmap& target) const {

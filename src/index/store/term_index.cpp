@@ -11,7 +11,7 @@ constexpr size_t kRowsPerOffset = 16;
 constexpr size_t kCacheCapacity = 8;
 constexpr size_t kMinCachedRowCount = 1024;
 constexpr size_t kMaxCachedValueCount = 256;
-constexpr size_t kMaxRowCount = size_t{1} << 16;
+constexpr size_t kMaxRowCount = SealedTerms::kMaxRowCount;
 
 void append_varint(std::vector<uint8_t>& bytes, uint32_t value) {
   for (; value >= 0x80; value >>= 7) {
@@ -82,66 +82,35 @@ void TermIndex::add_row(uint16_t row, std::span<const Term> terms) {
   }
 }
 
-std::vector<uint32_t> TermIndex::sort_entries() const {
-  std::vector<const Field*> fields;
-  fields.reserve(fields_.size());
-  for (const auto& [name, field] : fields_) {
-    fields.push_back(&field);
-  }
-  // Fields with few values get the indexes that have short varints.
-  std::ranges::sort(fields, {}, [](const Field* field) { return field->entry_indexes.size(); });
-  std::vector<uint32_t> order;
-  order.reserve(entries_.size());
+// Only this thread writes, so it reads without the lock, and searches wait for the exchange alone.
+void TermIndex::seal() {
+  auto sealed = std::make_unique<SealedTerms>();
   std::vector<std::pair<std::string_view, uint32_t>> values;
-  for (const Field* field : fields) {
-    values.assign(field->entry_indexes.begin(), field->entry_indexes.end());
+  for (const auto& [name, field] : fields_) {
+    values.assign(field.entry_indexes.begin(), field.entry_indexes.end());
     std::ranges::sort(values);
     for (const auto& [value, entry_index] : values) {
-      order.push_back(entry_index);
+      const TermEntry& entry = entries_[entry_index];
+      sealed->add_term(entry.term, entry.rows, entry.bitmap);
     }
   }
-  return order;
-}
-
-// Only this thread writes, so it reads without the lock, and searches wait for the swaps alone.
-void TermIndex::seal() {
-  SealedTerms sealed;
-  std::vector<uint32_t> sealed_indexes(entries_.size());
-  for (uint32_t sealed_index = 0; const uint32_t entry_index : sort_entries()) {
-    const TermEntry& entry = entries_[entry_index];
-    sealed.add_term(entry.term, entry.rows, entry.bitmap);
-    sealed_indexes[entry_index] = sealed_index++;
-  }
-  sealed.finish();
-
-  std::vector<uint8_t> row_terms;
-  std::vector<uint32_t> row_term_offsets;
-  row_term_offsets.reserve(row_term_offsets_.size());
-  const uint8_t* cursor = row_terms_.data();
-  for (size_t row = 0; cursor != row_terms_.data() + row_terms_.size(); ++row) {
-    if (row % kRowsPerOffset == 0) {
-      row_term_offsets.push_back(row_terms.size());
-    }
-    const uint32_t term_count = read_varint(cursor);
-    append_varint(row_terms, term_count);
-    for (uint32_t index = 0; index < term_count; ++index) {
-      append_varint(row_terms, sealed_indexes[read_varint(cursor)]);
-    }
-  }
-  row_terms.shrink_to_fit();
+  sealed->finish();
 
   std::vector<TermEntry> released_entries;
   absl::flat_hash_map<std::string, Field> released_fields;
   const std::unique_lock lock(mutex_);
   sealed_ = std::move(sealed);
-  row_terms_.swap(row_terms);
-  row_term_offsets_.swap(row_term_offsets);
   entries_.swap(released_entries);
   fields_.swap(released_fields);
+  row_terms_ = std::vector<uint8_t>();
+  row_term_offsets_ = std::vector<uint32_t>();
 }
 
 std::vector<Term> TermIndex::get_terms(size_t row) const {
   const std::shared_lock lock(mutex_);
+  if (sealed_) {
+    return sealed_->get_terms(row);
+  }
   const uint8_t* cursor = &row_terms_[row_term_offsets_[row / kRowsPerOffset]];
   for (size_t skipped = 0; skipped < row % kRowsPerOffset; ++skipped) {
     for (uint32_t remaining = read_varint(cursor); remaining > 0; --remaining) {
@@ -150,8 +119,7 @@ std::vector<Term> TermIndex::get_terms(size_t row) const {
   }
   std::vector<Term> terms(read_varint(cursor));
   for (Term& term : terms) {
-    const uint32_t index = read_varint(cursor);
-    term = sealed_ ? sealed_->get_term(index) : entries_[index].term;
+    term = entries_[read_varint(cursor)].term;
   }
   return terms;
 }

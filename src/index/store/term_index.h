@@ -5,7 +5,6 @@
 
 #include <memory>
 #include <mutex>
-#include <optional>
 #include <shared_mutex>
 #include <span>
 #include <string>
@@ -32,6 +31,7 @@ class TermIndex {
   // Converts the terms to SealedTerms. The thread that adds the rows calls it after the last one.
   void seal();
 
+  // In any order. A term that the row repeats may be returned once.
   std::vector<Term> get_terms(size_t row) const;
 
   // Returns which of the first row_count rows filter accepts. It must have a condition.
@@ -60,8 +60,6 @@ class TermIndex {
   };
 
   uint32_t find_or_add_entry(const Term& term);
-  // Returns the indexes in entries_ in the order of SealedTerms.
-  std::vector<uint32_t> sort_entries() const;
   RowBitmap find_accepted_rows(const Filter& filter, size_t row_count) const;
   RowBitmap find_matching_rows(const Condition& condition, size_t row_count) const;
 
@@ -70,10 +68,10 @@ class TermIndex {
   mutable std::vector<CachedSelection> cache_;
 
   mutable std::shared_mutex mutex_;
-  std::optional<SealedTerms> sealed_;  // Replaces entries_ and fields_.
+  std::unique_ptr<const SealedTerms> sealed_;  // Replaces all the members below.
   std::vector<TermEntry> entries_;
   absl::flat_hash_map<std::string, Field> fields_;
-  // For each row, its term count and then its indexes in entries_ or sealed_, as base-128 varints.
+  // For each row, its term count and then its indexes in entries_, as base-128 varints.
   std::vector<uint8_t> row_terms_;
   // The offset in row_terms_ of every kRowsPerOffset-th row.
   std::vector<uint32_t> row_term_offsets_;

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <random>
+#include <set>
 
 namespace driftless {
 namespace {
@@ -34,8 +35,9 @@ TEST(TermIndexTest, equals_filter_on_each_row_before_and_after_sealing) {
     sealed_index.add_row(row, rows[row]);
   }
   sealed_index.seal();
-  for (size_t row = 0; row < kRowCount; row += 7) {
-    ASSERT_EQ(sealed_index.get_terms(row), rows[row]);
+  for (size_t row = 0; row < kRowCount; ++row) {
+    const std::vector<Term> terms = sealed_index.get_terms(row);
+    ASSERT_EQ(std::set(terms.begin(), terms.end()), std::set(rows[row].begin(), rows[row].end()));
   }
 
   const std::string amount = std::ranges::find(rows, 4, &std::vector<Term>::size)->at(1).value;
