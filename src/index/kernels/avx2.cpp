@@ -28,13 +28,8 @@ constexpr size_t kWidth = 8;
           Ints(_mm256_madd_epi16(__m256i(left >> 8), __m256i(right >> 8))));
 }
 
-[[DRIFTLESS_KERNEL]] Ints add_broadcast_products(Ints sums, Ints unsigned_bytes,
-                                                 const int32_t& signed_bytes) {
-  return add_products(sums, unsigned_bytes, broadcast(&signed_bytes));
-}
-
-[[DRIFTLESS_KERNEL]] Ints add_small_products(Ints sums, Ints small_bytes, const int32_t& signed_bytes) {
-  const __m256i pair_sums = _mm256_maddubs_epi16(__m256i(small_bytes), __m256i(broadcast(&signed_bytes)));
+[[DRIFTLESS_KERNEL]] Ints add_small_products(Ints sums, Ints small_bytes, Ints signed_bytes) {
+  const __m256i pair_sums = _mm256_maddubs_epi16(__m256i(small_bytes), __m256i(signed_bytes));
   return sums + Ints(_mm256_madd_epi16(pair_sums, _mm256_set1_epi16(1)));
 }
 

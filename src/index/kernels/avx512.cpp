@@ -33,14 +33,8 @@ constexpr size_t kWidth = 16;
   return sums;
 }
 
-[[DRIFTLESS_KERNEL]] Ints add_broadcast_products(Ints sums, Ints unsigned_bytes,
-                                                 const int32_t& signed_bytes) {
-  asm("vpdpbusd %2%{1to16%}, %1, %0" : "+v"(sums) : "v"(unsigned_bytes), "m"(signed_bytes));
-  return sums;
-}
-
-[[DRIFTLESS_KERNEL]] Ints add_small_products(Ints sums, Ints small_bytes, const int32_t& signed_bytes) {
-  return add_broadcast_products(sums, small_bytes, signed_bytes);
+[[DRIFTLESS_KERNEL]] Ints add_small_products(Ints sums, Ints small_bytes, Ints signed_bytes) {
+  return add_products(sums, small_bytes, signed_bytes);
 }
 
 [[DRIFTLESS_KERNEL]] uint32_t compare_at_most(Ints left, Ints right) {

@@ -11,9 +11,12 @@ constexpr int kBlockShift = FilterWorkspace::kBlockShift;
 constexpr size_t kChunkTileCount = (size_t{1} << (32 - kBlockShift)) / kTileBlockCount;
 // A chunk ends early at this many pairs in stage 0, so that the lists and sums stay in the second-level cache.
 constexpr size_t kChunkPairCount = 3072;
-constexpr size_t kMaxTilePairCount = kChunkPairCount + FilterWorkspace::kMaxPanelCount * kLaneCount + kLaneCount;
-constexpr size_t kPrefetchTileCount = 4;
-constexpr size_t kPrefetchBlockCount = 12;
+// The length of the lists, and the distance between the row masks of a pair's blocks.
+constexpr size_t kMaxPairCount = (kChunkPairCount + (FilterWorkspace::kMaxPanelCount + 1) * kLaneCount) * kTileBlockCount;
+// The blocks of a pair in each stage. More share the loads of a query, but fewer pairs are ruled out.
+constexpr std::array<size_t, kStageCount> kPairBlockCounts = {kTileBlockCount, 2, 2, 1};
+static_assert(kPairBlockCounts.back() == 1);
+constexpr size_t kPrefetchBlockCount = 16;
 
 [[DRIFTLESS_KERNEL]] void set_limits(const ClusterSketches& cluster, const Lanes<int32_t>& max_distances,
                                      SketchPanel& panel) {
@@ -118,9 +121,7 @@ class TileRegisters {
     }
   }
 
-  // The masks of the blocks are kMaxTilePairCount apart.
-  [[DRIFTLESS_KERNEL, gnu::always_inline]] void compute_row_masks(const char* query, uint16_t* row_masks) const {
-    Ints scores[kVectorCount];
+  [[DRIFTLESS_KERNEL, gnu::always_inline]] void compute_scores(const char* query, Ints* scores) const {
 #pragma GCC unroll 8
     for (size_t group = 0; group < kFineGroupCount; ++group) {
       const Ints bytes = broadcast(&read_lane(query, offsetof(SketchPanel, fine_groups), group));
@@ -128,11 +129,6 @@ class TileRegisters {
       for (size_t vector = 0; vector < kVectorCount; ++vector) {
         scores[vector] = add_products(group == 0 ? initial_scores_[vector] : scores[vector], groups_[group][vector], bytes);
       }
-    }
-    const Ints min_score = broadcast(&read_lane(query, offsetof(SketchPanel, min_scores), 0));
-#pragma GCC unroll 4
-    for (size_t block = 0; block < kTileBlockCount; ++block) {
-      row_masks[block * kMaxTilePairCount] = compute_row_mask(min_score, &scores[block * kPartCount]);
     }
   }
 
@@ -143,57 +139,66 @@ class TileRegisters {
   Ints groups_[kFineGroupCount][kVectorCount];
 };
 
-// What kStage adds to the sketches of one block, unpacked. Stage 1 repeats the fine groups, because stage 0
-// has too many pairs to keep their sums.
-template <size_t kStage>
+// What kStage adds to the sketches of consecutive blocks, unpacked. Stage 1 repeats the fine groups, because
+// stage 0 has too many pairs to keep their sums.
+template <size_t kStage, size_t kBlockCount>
 class BlockRegisters {
  public:
-  [[DRIFTLESS_KERNEL, gnu::always_inline]] static void prefetch_sketches(const ClusterSketches& chunk, size_t block) {
-    prefetch_groups<kStoredGroupCount>(&chunk.groups[kStage][block * kStoredGroupCount]);
+  static constexpr size_t kVectorCount = kBlockCount * kPartCount;
+
+  [[DRIFTLESS_KERNEL, gnu::always_inline]] static void prefetch_sketches(const ClusterSketches& chunk, size_t first_block) {
+    prefetch_groups<kBlockCount * kStoredGroupCount>(&chunk.groups[kStage][first_block * kStoredGroupCount]);
   }
 
-  [[DRIFTLESS_KERNEL, gnu::always_inline]] BlockRegisters(const ClusterSketches& chunk, size_t block) {
-    const Lanes<int32_t>* stored = &chunk.groups[kStage][block * kStoredGroupCount];
+  [[DRIFTLESS_KERNEL, gnu::always_inline]] BlockRegisters(const ClusterSketches& chunk, size_t first_block) {
     const int32_t shift = chunk.level_shifts[kStage];
     const Ints level_bits = Ints{} + (0x0F0F0F0F << shift);
-#pragma GCC unroll 4
-    for (size_t part = 0; part < kPartCount; ++part) {
+#pragma GCC unroll 8
+    for (size_t vector = 0; vector < kVectorCount; ++vector) {
+      const size_t block = first_block + vector / kPartCount;
+      const size_t part = vector % kPartCount;
+      const Lanes<int32_t>* stored = &chunk.groups[kStage][block * kStoredGroupCount];
 #pragma GCC unroll 8
       for (size_t group = 0; group < kRepeatedGroupCount; ++group) {
-        fine_groups_[group][part] = load(chunk.groups[0][block * kFineGroupCount + group], part);
+        groups_[group][vector] = load(chunk.groups[0][block * kFineGroupCount + group], part);
       }
 #pragma GCC unroll 16
       for (size_t group = 0; group < kPackedGroupCount; group += 2) {
         const auto bits = UnsignedInts(load(stored[group / 2], part));
-        packed_groups_[group][part] = Ints(bits << shift) & level_bits;
-        packed_groups_[group + 1][part] = Ints(bits >> (4 - shift)) & level_bits;
+        groups_[kRepeatedGroupCount + group][vector] = Ints(bits << shift) & level_bits;
+        groups_[kRepeatedGroupCount + group + 1][vector] = Ints(bits >> (4 - shift)) & level_bits;
       }
-      trailers_[part] = load(stored[kStoredGroupCount - 1], part);
+      trailers_[vector] = load(stored[kStoredGroupCount - 1], part);
     }
   }
 
-  // Stage 1 sets sums, and later stages add to them.
-  [[DRIFTLESS_KERNEL, gnu::always_inline]] void compute_scores(const char* query, Lanes<int32_t>& sums, Ints* scores) const {
-#pragma GCC unroll 4
-    for (size_t part = 0; part < kPartCount; ++part) {
-      // Two sums shorten the chain of dependent instructions.
-      Ints chains[2] = {kStage == 1 ? Ints{} : load(sums, part), Ints{}};
+  // Stage 1 sets the blocks' sums, and later stages add to them.
+  [[DRIFTLESS_KERNEL, gnu::always_inline]] void compute_scores(const char* query, Lanes<int32_t>* sums, Ints* scores) const {
+    // Two sums per vector shorten the chain of dependent instructions.
+    Ints chains[2][kVectorCount];
 #pragma GCC unroll 8
-      for (size_t group = 0; group < kRepeatedGroupCount; ++group) {
-        chains[group % 2] = add_broadcast_products(chains[group % 2], fine_groups_[group][part],
-            group + 1 == kFineGroupCount ? read_lane(query, offsetof(SketchPanel, masked_group), 0)
-                                         : read_lane(query, offsetof(SketchPanel, fine_groups), group));
+    for (size_t vector = 0; vector < kVectorCount; ++vector) {
+      chains[0][vector] = kStage == 1 ? Ints{} : load(sums[vector / kPartCount], vector % kPartCount);
+      chains[1][vector] = Ints{};
+    }
+#pragma GCC unroll 32
+    for (size_t group = 0; group < kRepeatedGroupCount + kPackedGroupCount; ++group) {
+      const Ints bytes = broadcast(&read_query_group(query, group));
+#pragma GCC unroll 8
+      for (size_t vector = 0; vector < kVectorCount; ++vector) {
+        Ints& chain = chains[group % 2][vector];
+        chain = group < kRepeatedGroupCount ? add_products(chain, groups_[group][vector], bytes)
+                                            : add_small_products(chain, groups_[group][vector], bytes);
       }
-#pragma GCC unroll 16
-      for (size_t group = 0; group < kPackedGroupCount; ++group) {
-        chains[group % 2] = add_small_products(chains[group % 2], packed_groups_[group][part],
-                                               read_lane(query, offsetof(SketchPanel, packed_groups), kFirstPackedGroup + group));
-      }
-      scores[part] = chains[0] + chains[1];
+    }
+    const Ints trailer = broadcast(&read_lane(query, offsetof(SketchPanel, trailers), kStage));
+#pragma GCC unroll 8
+    for (size_t vector = 0; vector < kVectorCount; ++vector) {
+      scores[vector] = chains[0][vector] + chains[1][vector];
       if (kStage + 1 < kStageCount) {
-        store(scores[part], sums, part);
+        store(scores[vector], sums[vector / kPartCount], vector % kPartCount);
       }
-      scores[part] = add_broadcast_products(scores[part], trailers_[part], read_lane(query, offsetof(SketchPanel, trailers), kStage));
+      scores[vector] = add_products(scores[vector], trailers_[vector], trailer);
     }
   }
 
@@ -201,11 +206,17 @@ class BlockRegisters {
   static constexpr size_t kStoredGroupCount = get_stored_group_count(kStage);
   static constexpr size_t kRepeatedGroupCount = kStage == 1 ? kFineGroupCount : 0;
   static constexpr size_t kPackedGroupCount = kStageAxisCounts[kStage] / kGroupSize;
-  static constexpr size_t kFirstPackedGroup = get_first_packed_axis(kStage) / kGroupSize;
 
-  Ints fine_groups_[kFineGroupCount][kPartCount];
-  Ints packed_groups_[kPackedGroupCount][kPartCount];
-  Ints trailers_[kPartCount];
+  [[DRIFTLESS_KERNEL, gnu::always_inline]] static const int32_t& read_query_group(const char* query, size_t group) {
+    if (group >= kRepeatedGroupCount) {
+      return read_lane(query, offsetof(SketchPanel, packed_groups), get_first_packed_axis(kStage) / kGroupSize + group - kRepeatedGroupCount);
+    }
+    return group + 1 == kFineGroupCount ? read_lane(query, offsetof(SketchPanel, masked_group), 0)
+                                        : read_lane(query, offsetof(SketchPanel, fine_groups), group);
+  }
+
+  Ints groups_[kRepeatedGroupCount + kPackedGroupCount][kVectorCount];
+  Ints trailers_[kVectorCount];
 };
 
 constexpr uint32_t make_lane_mask(size_t count, size_t max_count) {
@@ -237,11 +248,12 @@ constexpr uint32_t make_lane_mask(size_t count, size_t max_count) {
 template <size_t kStage>
 [[DRIFTLESS_KERNEL, gnu::noinline]] void run_stage(const ClusterSketches chunk, const char* panels, size_t run_count,
                                                    FilterWorkspace& workspace) {
-  using Registers = std::conditional_t<kStage == 0, TileRegisters, BlockRegisters<kStage>>;
-  constexpr size_t kPrefetchRunCount = kStage == 0 ? kPrefetchTileCount : kPrefetchBlockCount;
+  constexpr size_t kBlockCount = kPairBlockCounts[kStage];
+  using Registers = std::conditional_t<kStage == 0, TileRegisters, BlockRegisters<kStage, kBlockCount>>;
+  constexpr size_t kPrefetchRunCount = kPrefetchBlockCount / kBlockCount;
   const uint32_t* const pairs = workspace.pairs[kStage].data();
   const uint32_t* const run_ends = workspace.run_ends.data();
-  const uint32_t* const sum_indexes = workspace.sum_indexes.data();
+  const uint32_t* const sum_indexes = workspace.sum_indexes[kStage].data();
   Lanes<int32_t>* const sums = workspace.sums.data();
   uint16_t* const row_masks = workspace.row_masks.data();
   PrefetchStream stream = workspace.stream;
@@ -257,39 +269,50 @@ template <size_t kStage>
     const size_t end = run_ends[run - kPrefetchRunCount];
     do {
       const char* query = panels + FilterWorkspace::get_query_offset(pairs[index]);
+      Ints scores[kBlockCount * kPartCount];
       if constexpr (kStage == 0) {
-        registers.compute_row_masks(query, &row_masks[index]);
+        registers.compute_scores(query, scores);
       } else {
-        Ints scores[kPartCount];
-        registers.compute_scores(query, sums[kStage == 1 ? index : sum_indexes[index]], scores);
-        row_masks[index] = compute_row_mask(broadcast(&read_lane(query, offsetof(SketchPanel, min_scores), kStage)), scores);
+        registers.compute_scores(query, &sums[kStage == 1 ? index * kBlockCount : sum_indexes[index]], scores);
+      }
+      const Ints min_score = broadcast(&read_lane(query, offsetof(SketchPanel, min_scores), kStage));
+#pragma GCC unroll 4
+      for (size_t block = 0; block < kBlockCount; ++block) {
+        row_masks[block * kMaxPairCount + index] = compute_row_mask(min_score, &scores[block * kPartCount]);
       }
       if (kStage < 2) {
- stream.advance();
-}
+        stream.advance();
+      }
     } while (++index < end);
   }
   workspace.stream = stream;
 }
 
-// Returns one bit for each of the first `count` row masks, up to kWidth.
-[[DRIFTLESS_KERNEL]] inline uint32_t find_nonzero_masks(const uint16_t* row_masks, size_t count) {
-  return compare_at_most(Ints{} + 1, load_unsigned_shorts(row_masks)) & make_lane_mask(count, kWidth);
+// Returns one bit for each of the first `count` pairs, up to kWidth, that has a row left in kBlockCount blocks.
+template <size_t kBlockCount>
+[[DRIFTLESS_KERNEL]] inline uint32_t find_remaining_pairs(const uint16_t* row_masks, size_t count) {
+  Ints masks = {};
+#pragma GCC unroll 4
+  for (size_t block = 0; block < kBlockCount; ++block) {
+    masks |= load_unsigned_shorts(row_masks + block * kMaxPairCount);
+  }
+  return compare_at_most(Ints{} + 1, masks) & make_lane_mask(count, kWidth);
 }
 
 // Lists the pairs of stage 1, from those of stage 0 and their row masks, and returns their count.
 [[DRIFTLESS_KERNEL, gnu::noinline]] size_t split_tiles(size_t run_count, FilterWorkspace& workspace) {
+  constexpr size_t kBlockCount = kPairBlockCounts[1];
   const uint32_t* const input = workspace.pairs[0].data();
   const uint16_t* const row_masks = workspace.row_masks.data();
   uint32_t* const output = workspace.pairs[1].data();
-  size_t count = 0;
   PrefetchStream stream = workspace.stream;
+  size_t count = 0;
   size_t begin = 0;
   for (const size_t end : std::span(workspace.run_ends).first(run_count)) {
-    for (size_t block = 0; block < kTileBlockCount; ++block) {
+    for (size_t block = 0; block < kTileBlockCount; block += kBlockCount) {
       for (size_t index = begin; index < end; index += kWidth) {
         count += store_selected(load_list(input + index) | static_cast<int32_t>(block << kBlockShift),
-                                find_nonzero_masks(&row_masks[block * kMaxTilePairCount + index], end - index), output + count);
+                                find_remaining_pairs<kBlockCount>(&row_masks[block * kMaxPairCount + index], end - index), output + count);
       }
       stream.advance();
     }
@@ -303,16 +326,24 @@ template <size_t kStage>
 // stage, sum_indexes are the indexes of their row masks.
 template <size_t kStage>
 [[DRIFTLESS_KERNEL, gnu::noinline]] size_t shorten_list(size_t pair_count, FilterWorkspace& workspace) {
-  constexpr bool kKeepsSumIndexes = kStage > 1 && kStage + 1 < kStageCount;
-  const uint32_t* const input = workspace.pairs[kStage].data();
+  constexpr bool kIsLast = kStage + 1 == kStageCount;
+  constexpr size_t kInputBlockCount = kPairBlockCounts[kStage];
+  constexpr size_t kBlockCount = kIsLast ? 1 : kPairBlockCounts[kStage + 1];
+  const uint32_t* const pairs = workspace.pairs[kStage].data();
+  const uint32_t* const sum_indexes = workspace.sum_indexes[kStage].data();
   const uint16_t* const row_masks = workspace.row_masks.data();
-  uint32_t* const output = workspace.pairs[kStage + 1].data();
-  uint32_t* const sum_indexes = workspace.sum_indexes.data();
+  uint32_t* const next_pairs = workspace.pairs[kStage + 1].data();
+  uint32_t* const next_sum_indexes = workspace.sum_indexes[kStage + 1].data();
   size_t count = 0;
   for (size_t index = 0; index < pair_count; index += kWidth) {
-    const uint32_t lanes = find_nonzero_masks(row_masks + index, pair_count - index);
-    store_selected(kKeepsSumIndexes ? load_list(sum_indexes + index) : get_lane_numbers() + static_cast<int32_t>(index), lanes, sum_indexes + count);
-    count += store_selected(load_list(input + index), lanes, output + count);
+    const Ints indexes = kStage == 1 || kIsLast ? (get_lane_numbers() + static_cast<int32_t>(index)) * static_cast<int32_t>(kInputBlockCount)
+                                                : load_list(sum_indexes + index);
+#pragma GCC unroll 4
+    for (size_t block = 0; block < kInputBlockCount; block += kBlockCount) {
+      const uint32_t lanes = find_remaining_pairs<kBlockCount>(&row_masks[block * kMaxPairCount + index], pair_count - index);
+      store_selected(indexes + static_cast<int32_t>(block), lanes, next_sum_indexes + count);
+      count += store_selected(load_list(pairs + index) | static_cast<int32_t>(block << kBlockShift), lanes, next_pairs + count);
+    }
   }
   return count;
 }
@@ -330,7 +361,7 @@ template <size_t kStage>
   }
   for (size_t index = 0; index < pair_count; ++index) {
     const size_t block = pairs[index] >> kBlockShift;
-    const uint32_t rows = workspace.row_masks[workspace.sum_indexes[index]] &
+    const uint32_t rows = workspace.row_masks[workspace.sum_indexes.back()[index]] &
                           make_lane_mask(chunk.row_count - std::min(chunk.row_count, block * kLaneCount), kLaneCount);
     const Ints query = Ints{} + static_cast<int32_t>(FilterWorkspace::get_query(pairs[index]));
     for (size_t part = 0; part < kPartCount; ++part) {
@@ -349,19 +380,19 @@ template <size_t kStage>
   } else {
     const size_t run_count = find_runs({workspace.pairs[kStage].data(), pair_count}, workspace.run_ends.data());
     run_stage<kStage>(chunk, panels, run_count, workspace);
-    workspace.block_pair_counts[kStage] += kStage == 0 ? pair_count * kTileBlockCount : pair_count;
+    workspace.block_pair_counts[kStage] += pair_count * kPairBlockCounts[kStage];
     run_stages<kStage + 1>(chunk, panels, kStage == 0 ? split_tiles(run_count, workspace) : shorten_list<kStage>(pair_count, workspace), workspace);
   }
 }
 
 [[DRIFTLESS_KERNEL]] void filter_cluster(const ClusterSketches& cluster, std::span<SketchPanel> panels,
                                          const Lanes<int32_t>* max_distances, FilterWorkspace& workspace) {
-  if (constexpr size_t kCapacity = kMaxTilePairCount * kTileBlockCount; workspace.row_masks.empty()) {
-    workspace.pairs.fill(std::vector<uint32_t>(kCapacity));
-    workspace.run_ends.resize(kChunkTileCount * kTileBlockCount + kLaneCount);
-    workspace.sums.resize(kCapacity);
-    workspace.sum_indexes.resize(kCapacity);
-    workspace.row_masks.resize(kCapacity);
+  if (workspace.row_masks.empty()) {
+    workspace.pairs.fill(std::vector<uint32_t>(kMaxPairCount));
+    workspace.run_ends.resize(kMaxPairCount);
+    workspace.sums.resize(kMaxPairCount);
+    workspace.sum_indexes.fill(std::vector<uint32_t>(kMaxPairCount));
+    workspace.row_masks.resize(kTileBlockCount * kMaxPairCount);
   }
   workspace.candidate_count = 0;
   for (size_t panel = 0; panel < panels.size(); ++panel) {
@@ -391,10 +422,10 @@ template <size_t kStage>
   for (size_t block = 0; block < block_count; ++block) {
     const size_t upcoming_block = std::min(block + kPrefetchBlockCount, block_count - 1);
     prefetch_groups<kFineGroupCount>(&cluster.groups[0][upcoming_block * kFineGroupCount]);
-    BlockRegisters<1>::prefetch_sketches(cluster, upcoming_block);
+    BlockRegisters<1, 1>::prefetch_sketches(cluster, upcoming_block);
     Lanes<int32_t> sums;
     Ints scores[kPartCount];
-    BlockRegisters<1>(cluster, block).compute_scores(query, sums, scores);
+    BlockRegisters<1, 1>(cluster, block).compute_scores(query, &sums, scores);
     for (size_t part = 0; part < kPartCount; ++part) {
       const Ints best_scores = load(stripe->scores, part);
       store(scores[part] > best_scores ? Ints{} + static_cast<int32_t>(block) : load(stripe->blocks, part),

@@ -23,12 +23,8 @@ Ints add_products(Ints sums, Ints unsigned_bytes, Ints signed_bytes) {
          (Ints(UnsignedInts(odd) << 16) >> 16) + (odd >> 16);
 }
 
-Ints add_broadcast_products(Ints sums, Ints unsigned_bytes, const int32_t& signed_bytes) {
-  return add_products(sums, unsigned_bytes, broadcast(&signed_bytes));
-}
-
-Ints add_small_products(Ints sums, Ints small_bytes, const int32_t& signed_bytes) {
-  return add_broadcast_products(sums, small_bytes, signed_bytes);
+Ints add_small_products(Ints sums, Ints small_bytes, Ints signed_bytes) {
+  return add_products(sums, small_bytes, signed_bytes);
 }
 
 uint32_t compare_at_most(Ints left, Ints right) {

@@ -145,7 +145,7 @@ struct ClusterSketches {
 
 // The reusable memory of Kernels::filter_cluster, and its output.
 struct FilterWorkspace {
-  // A pair is a block and a query. Its low bits are the bytes from the first SketchPanel to the query's lane.
+  // A pair is a query and some blocks. Its low bits are the bytes from the first SketchPanel to the query's lane.
   static constexpr int kBlockShift = 24;
   static constexpr size_t kMaxPanelCount = 32;
   static_assert(kMaxPanelCount * sizeof(SketchPanel) < size_t{1} << kBlockShift);
@@ -158,12 +158,12 @@ struct FilterWorkspace {
 
   PrefetchStream stream;  // Optional input: what to read meanwhile.
 
-  // The input of each stage, and then the pairs that remain. Those of stage 0 stand for whole tiles.
+  // The input of each stage, and then the pairs that remain.
   std::array<std::vector<uint32_t>, kStageCount + 1> pairs;
   std::vector<uint32_t> run_ends;  // Of the current stage: where the pairs of each block end.
-  // The dot products so far, which a stage passes on to the next, and where each current pair has them.
+  // The dot products so far, which a stage passes on to the next, and where each pair has them.
   std::vector<Lanes<int32_t>> sums;
-  std::vector<uint32_t> sum_indexes;
+  std::array<std::vector<uint32_t>, kStageCount + 1> sum_indexes;
   std::vector<uint16_t> row_masks;  // The output of the latest stage: one bit per row that remains.
 
   // Output: the pairs that no bound has ruled out. The vectors may be longer than candidate_count.

@@ -3,8 +3,7 @@
 // files, which are written once in these terms.
 //
 //   add_products(sums, unsigned_bytes, signed_bytes)   adds the dot product of each lane's four bytes
-//   add_broadcast_products(...)                        the same, with one int32_t of signed bytes
-//   add_small_products(...)                            that again, for unsigned bytes below 128
+//   add_small_products(...)                            the same, for unsigned bytes below 128
 //   compare_at_most(left, right)                       returns one bit per lane
 //   compute_square_roots(values)
 //   load_unsigned_shorts(values)

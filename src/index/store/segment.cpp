@@ -11,6 +11,7 @@ Segment::Segment(uint64_t number, size_t capacity, PageSize page_size)
       codes_(capacity, page_size),
       squared_norms_(capacity),
       attributes_(capacity),
+      deleted_bits_(capacity / kWordBits + 1),
       id_bytes_(capacity * kMaxIdBytes) {
   DRIFTLESS_CHECK(capacity > 0 && capacity <= kMaxCapacity);
 }
@@ -34,6 +35,7 @@ uint32_t Segment::append_row(std::string_view id, const RowValues& values, std::
 
 void Segment::delete_row(uint32_t row) {
   attributes_[row].deletion_number.store(++deletion_count_, std::memory_order_relaxed);
+  deleted_bits_[row / kWordBits].fetch_or(uint64_t{1} << (row % kWordBits), std::memory_order_relaxed);
 }
 
 RowValues Segment::get_values(uint32_t row) const {

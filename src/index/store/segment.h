@@ -40,6 +40,9 @@ class Segment {
 
   // True if row was among the first deletion_count rows to be deleted.
   bool is_deleted(uint32_t row, uint32_t deletion_count) const {
+    if ((deleted_bits_[row / kWordBits].load(std::memory_order_relaxed) >> (row % kWordBits) & 1) == 0) {
+      return false;
+    }
     const uint32_t deletion_number = attributes_[row].deletion_number.load(std::memory_order_relaxed);
     return deletion_number != 0 && deletion_number <= deletion_count;
   }
@@ -57,6 +60,8 @@ class Segment {
   const TermIndex& get_term_index() const { return term_index_; }
 
  private:
+  static constexpr size_t kWordBits = 64;
+
   struct Attributes {
     Version version;
     uint64_t text_hash;
@@ -68,6 +73,8 @@ class Segment {
   MappedArray<BiasedCode> codes_;
   MappedArray<int32_t> squared_norms_;
   MappedArray<Attributes> attributes_;
+  // One bit per row with a deletion number. Unlike the attributes, these stay in the cache.
+  std::vector<std::atomic<uint64_t>> deleted_bits_;
   MappedArray<char> id_bytes_;
   TermIndex term_index_;
   uint32_t row_count_ = 0;
