@@ -13,9 +13,6 @@ constexpr size_t kChunkTileCount = (size_t{1} << (32 - kBlockShift)) / kTileBloc
 constexpr size_t kChunkPairCount = 3072;
 // The length of the lists, and the distance between the row masks of a pair's blocks.
 constexpr size_t kMaxPairCount = (kChunkPairCount + (FilterWorkspace::kMaxPanelCount + 1) * kLaneCount) * kTileBlockCount;
-// The blocks of a pair in each stage. More share the loads of a query, but fewer pairs are ruled out.
-constexpr std::array<size_t, kStageCount> kPairBlockCounts = {kTileBlockCount, 2, 2, 1};
-static_assert(kPairBlockCounts.back() == 1);
 constexpr size_t kPrefetchBlockCount = 16;
 
 [[DRIFTLESS_KERNEL]] void set_limits(const ClusterSketches& cluster, const Lanes<int32_t>& max_distances,

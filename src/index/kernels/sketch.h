@@ -74,6 +74,10 @@ constexpr size_t get_stored_group_count(size_t stage) {
 inline constexpr size_t kTileBlockCount = 4;
 inline constexpr size_t kTileRowCount = kTileBlockCount * kLaneCount;
 
+// The blocks that each stage compares with a query at once. More share its loads, but are ruled out less.
+inline constexpr std::array<size_t, kStageCount> kPairBlockCounts = {kTileBlockCount, 2, 2, 1};
+static_assert(kPairBlockCounts.back() == 1);
+
 constexpr size_t get_tile_count(size_t row_count) {
   return (row_count + kTileRowCount - 1) / kTileRowCount;
 }
@@ -145,7 +149,8 @@ struct ClusterSketches {
 
 // The reusable memory of Kernels::filter_cluster, and its output.
 struct FilterWorkspace {
-  // A pair is a query and some blocks. Its low bits are the bytes from the first SketchPanel to the query's lane.
+  // A pair is a query and some blocks. Its low bits are the bytes from the first SketchPanel to the query's
+  // lane.
   static constexpr int kBlockShift = 24;
   static constexpr size_t kMaxPanelCount = 32;
   static_assert(kMaxPanelCount * sizeof(SketchPanel) < size_t{1} << kBlockShift);

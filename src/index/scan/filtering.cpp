@@ -40,6 +40,7 @@ void apply_filter(FilterGroup& group, ScanWorkspace& workspace) {
   if (accepted_row_count > std::max(kMinListedRowCount, total_row_count / kRowsPerListedRow)) {
     for (Search* search : group.searches) {
       search->accepted_rows = &group.accepted_rows;
+      search->accepted_share = static_cast<double>(accepted_row_count) / static_cast<double>(total_row_count);
     }
     return;
   }

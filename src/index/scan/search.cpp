@@ -14,8 +14,7 @@ void offer_duplicates(Search& search, const LayoutView& layout, std::span<const 
       distance = compute_distance(search.query.code, remove_bias(view->segment->get_code(row)));
     }
     if (*distance > search.collector.get_max_distance() ||
-        (search.passes_filter(*view, row) && is_row_visible(*view, row) &&
-         !search.collector.offer_row(*distance, *view->segment, row))) {
+        (search.accepts_row(*view, row) && !search.collector.offer_row(*distance, *view->segment, row))) {
       return;
     }
   }

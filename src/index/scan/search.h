@@ -27,13 +27,13 @@ struct Search {
         snapshots(index_snapshots),
         collector(index_query) {}
 
-  bool passes_filter(const SegmentView& view, uint32_t row) const {
-    return accepted_rows == nullptr ||
-           (row < view.row_count && accepted_rows->at(view.segment.get())->bitmap.contains(row));
+  // True if the row is visible and passes the filter. That takes longer than computing its distance.
+  bool accepts_row(const SegmentView& view, uint32_t row) const {
+    return is_row_visible(view, row) &&
+           (accepted_rows == nullptr || accepted_rows->at(view.segment.get())->bitmap.contains(row));
   }
-  // Offers a row that passes the filter, if it is near enough and visible.
   void offer_row(int32_t distance, const SegmentView& view, uint32_t row) {
-    if (distance <= collector.get_max_distance() && is_row_visible(view, row)) {
+    if (distance <= collector.get_max_distance() && accepts_row(view, row)) {
       collector.offer_row(distance, *view.segment, row);
     }
   }
@@ -43,12 +43,13 @@ struct Search {
   std::span<const IndexSnapshotPointer> snapshots;
   HitCollector collector;
   const AcceptedRows* accepted_rows = nullptr;  // Null without a filter.
+  double accepted_share = 1;
   SearchMethod method = SearchMethod::kPruned;
 
   bool is_seeded = false;
-  // Estimated by seeding, unless the search is clearly easy: the shares of rows that reach the last stage,
+  // Estimated by seeding, unless the search is clearly easy: the shares of rows that reach kSampledStage,
   // and that no bound rules out.
-  double last_stage_share = 0;
+  double stage_share = 0;
   double candidate_share = 0;
 };
 
@@ -65,12 +66,11 @@ class ComparisonBatch {
     pairs_[row_count_] = {&view.segment->get_code(row), &search.code};
     targets_[row_count_++] = {&search, &view, row};
   }
-  // Adds the row of entry if it passes the filter. The rows of a duplicate list are offered at once.
+  // Adds the row of entry. The rows of a duplicate list are offered at once.
   void add_entry(Search& search, const LayoutView& layout, const Cluster& cluster, LayoutEntry entry) {
     if (entry.is_duplicate_list()) {
       offer_duplicates(search, layout, cluster.duplicate_lists[entry.get_list_index()]);
-    } else if (const SegmentView* view = layout.segments[entry.get_segment_index()];
-               view != nullptr && search.passes_filter(*view, entry.get_row())) {
+    } else if (const SegmentView* view = layout.segments[entry.get_segment_index()]; view != nullptr) {
       add_row(search, *view, entry.get_row());
     }
   }

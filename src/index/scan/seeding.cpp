@@ -21,12 +21,13 @@ constexpr double kResidualCosine = 0.35;
 // The bounds work well enough below this multiple of the query's squared norm, so sampling is skipped.
 constexpr double kMaxEasyDistanceRatio = 0.6;
 constexpr size_t kSampledTileCount = 32;
+constexpr size_t kSampledStage = 2;
 
 // Costs in nanoseconds per row, for choose_search_methods.
 // Reading a code from memory takes 10, but a pass lasts until the last search that joined it has finished.
 constexpr double kPassNs = 18;
-constexpr double kSketchPassNs = 6;  // Reading the sketches.
-constexpr double kCandidateNs = 25;  // Comparing a candidate.
+constexpr double kSketchPassNs = 7;  // Reading the sketches.
+constexpr double kCandidateNs = 35;  // Comparing a candidate.
 
 struct NearCluster {
   bool operator<(const NearCluster& other) const { return distance < other.distance; }
@@ -74,7 +75,7 @@ void offer_promising_rows(Search& search, const NearCluster& near, SketchPanel& 
   int8_t& residual = reinterpret_cast<int8_t*>(&sketches.trailers[1][lane])[kResidualByte];
   residual = static_cast<int8_t>((residual + 127) * kResidualCosine - 127);
 
-  const size_t hit_count = search.query.k * (search.accepted_rows == nullptr ? 1 : 2);
+  const auto hit_count = static_cast<size_t>(search.query.k / search.accepted_share);
   workspace.stripes.resize(
       get_panel_count(std::min(row_count, hit_count * kSeedRowsPerHit + kExtraSeedRowCount)));
   workspace.kernels.find_promising_rows(near.cluster->sketches, sketches, lane, workspace.stripes);
@@ -94,7 +95,7 @@ void estimate_survival(const SearchPanels& panels, std::span<const LayoutView* c
   panels.read_max_distances(workspace.max_distances);
   FilterWorkspace& filter = workspace.filter;
   const auto earlier_pair_counts = filter.block_pair_counts;
-  Lanes<int32_t> last_stage_counts{};
+  Lanes<int32_t> stage_counts{};
   Lanes<int32_t> candidate_counts{};
   size_t sampled_row_count = 0;
   auto view = layouts.begin();
@@ -118,23 +119,23 @@ void estimate_survival(const SearchPanels& panels, std::span<const LayoutView* c
       ++candidate_counts[lane];
     }
     for (const uint32_t pair :
-         std::span(filter.pairs[kStageCount - 1]).first(filter.block_pair_counts.back())) {
-      last_stage_counts[FilterWorkspace::get_query(pair)] += kLaneCount;
+         std::span(filter.pairs[kSampledStage])
+             .first(filter.block_pair_counts[kSampledStage] / kPairBlockCounts[kSampledStage])) {
+      stage_counts[FilterWorkspace::get_query(pair)] += kLaneCount * kPairBlockCounts[kSampledStage];
     }
     sampled_row_count += tile.row_count;
   }
   filter.block_pair_counts = earlier_pair_counts;
   for (size_t lane = 0; Search * search : panels.get_searches()) {
-    search->last_stage_share = last_stage_counts[lane] / static_cast<double>(sampled_row_count);
+    search->stage_share = stage_counts[lane] / static_cast<double>(sampled_row_count);
     search->candidate_share = candidate_counts[lane++] / static_cast<double>(sampled_row_count);
   }
 }
 
-// In nanoseconds per row, as measured: running all stages costs about 2.3 comparisons, and an easy search
-// 0.15.
+// In nanoseconds per row, as measured: running all stages costs about 1.6 comparisons, and an easy search
+// 0.35.
 double estimate_pruned_cost(const Search& search, const Kernels& kernels) {
-  return search.candidate_share * kCandidateNs +
-         (0.3 + 1.2 * search.last_stage_share) * kernels.comparison_ns;
+  return search.candidate_share * kCandidateNs + (0.35 + 1.25 * search.stage_share) * kernels.comparison_ns;
 }
 
 }  // namespace

@@ -29,9 +29,7 @@ void SegmentScan::run(ScanWorkspace& workspace) const {
     workspace.kernels.scan_rows(segment.get_rows(begin, end), panels.get_panels(),
                                 workspace.max_distances.data(), workspace.matches);
     for (const auto [row, query, distance] : workspace.matches) {
-      if (searches_[query]->passes_filter(*views_[query], begin + row)) {
-        searches_[query]->offer_row(distance, *views_[query], begin + row);
-      }
+      searches_[query]->offer_row(distance, *views_[query], begin + row);
     }
   });
   workspace.scanned_pair_count += (end_row_ - first_row_) * searches_.size();
