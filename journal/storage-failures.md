@@ -44,3 +44,18 @@ The first version moved a corrupt database aside at once if the cluster had more
 all replicas, that discards every copy. Now a node waits until each of its shards has an activated epoch whose in-sync set
 excludes it, which proves that a majority has all acknowledged writes. Otherwise it reopens the database. The price: a
 corrupt node does not help to restore a majority while a second node is down, until an operator moves its database away.
+
+## Memory
+
+A heap profile of a node with 5 million passages, after the load:
+
+| Holder | MiB | Grows with the passages |
+|---|---|---|
+| Memtables | 79 | No: at most 128 |
+| Model | 34 | No |
+| Pack directories | 24 | Yes |
+| RocksDB's filter and index blocks, which stay outside the block cache | 11 | Yes |
+
+So storage takes about 7 bytes a passage. Moving the filters into the cache was not tried: it could save two of those, and
+every put reads them. The heap had 264 MiB in use and 375 MiB resident, because jemalloc purges an arena only when a thread
+uses it. With its background thread the node went from 1,575 to 1,467 MiB, in one run each.

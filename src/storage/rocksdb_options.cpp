@@ -9,7 +9,7 @@
 
 #include <array>
 
-#include "storage/tables.h"
+#include "storage/table_id.h"
 
 namespace driftless {
 namespace {
@@ -20,16 +20,16 @@ constexpr std::array<const char*, kTableCount> kFamilyNames = {"default", "log",
 
 class DatabaseListener : public rocksdb::EventListener {
  public:
-  explicit DatabaseListener(const Tables& tables) : tables_(tables) {}
+  explicit DatabaseListener(DatabaseCallbacks callbacks) : callbacks_(std::move(callbacks)) {}
 
   // RocksDB has just switched to a new write-ahead log file, and writers still wait. Recovery cannot tell
   // that a file has lost whole records at its end, and would replay the next file after that gap. So the old
   // file is made durable before the new one gets a record.
-  void OnMemTableSealed(const rocksdb::MemTableInfo& /*info*/) override { std::ignore = tables_.sync(); }
+  void OnMemTableSealed(const rocksdb::MemTableInfo& /*info*/) override { callbacks_.sync_log(); }
 
   // Flushes and compactions find full disks and damaged files too.
   void OnBackgroundError(rocksdb::BackgroundErrorReason /*reason*/, rocksdb::Status* status) override {
-    std::ignore = tables_.check_status(*status);
+    callbacks_.report_error(*status);
   }
 
   // After a failed sync, only reopening the database shows what the disk holds.
@@ -39,7 +39,7 @@ class DatabaseListener : public rocksdb::EventListener {
   }
 
  private:
-  const Tables& tables_;
+  const DatabaseCallbacks callbacks_;
 };
 
 // Sends RocksDB's warnings to the node's log, instead of a file that would need space on a full disk.
@@ -103,7 +103,7 @@ rocksdb::ColumnFamilyOptions make_family_options(Table table, std::shared_ptr<ro
 
 }  // namespace
 
-rocksdb::DBOptions make_database_options(const Tables& tables, std::function<void()> pace_compaction) {
+rocksdb::DBOptions make_database_options(const DatabaseCallbacks& callbacks) {
   rocksdb::DBOptions options;
   options.create_if_missing = true;
   options.create_missing_column_families = true;
@@ -121,9 +121,9 @@ rocksdb::DBOptions make_database_options(const Tables& tables, std::function<voi
   options.max_background_jobs = 2;
   options.info_log = std::make_shared<WarningLogger>();
   options.stats_dump_period_sec = 0;
-  options.listeners.push_back(std::make_shared<DatabaseListener>(tables));
-  if (pace_compaction) {
-    options.rate_limiter = std::make_shared<CompactionPacer>(std::move(pace_compaction));
+  options.listeners.push_back(std::make_shared<DatabaseListener>(callbacks));
+  if (callbacks.pace_compaction) {
+    options.rate_limiter = std::make_shared<CompactionPacer>(callbacks.pace_compaction);
   }
   return options;
 }

@@ -8,10 +8,14 @@
 
 namespace driftless {
 
-class Tables;
+// These run on RocksDB's threads.
+struct DatabaseCallbacks {
+  std::function<void()> sync_log;
+  std::function<void(const rocksdb::Status&)> report_error;
+  std::function<void()> pace_compaction;  // May be null. See DatabaseHooks.
+};
 
-// pace_compaction may be null. See DatabaseHooks.
-rocksdb::DBOptions make_database_options(const Tables& tables, std::function<void()> pace_compaction);
+rocksdb::DBOptions make_database_options(const DatabaseCallbacks& callbacks);
 
 // Returns one descriptor for each Table, in their order.
 std::vector<rocksdb::ColumnFamilyDescriptor> make_family_descriptors();

@@ -70,7 +70,11 @@ Tables::Tables(FailureHandler on_failure)
 
 Result<std::shared_ptr<Tables>> Tables::open(const std::filesystem::path& directory, DatabaseHooks hooks) {
   std::shared_ptr<Tables> tables(new Tables(std::move(hooks.on_failure)));
-  rocksdb::DBOptions options = make_database_options(*tables, std::move(hooks.pace_compaction));
+  rocksdb::DBOptions options = make_database_options(
+      {.sync_log = [self = tables.get()] { std::ignore = self->sync(); },
+       .report_error =
+           [self = tables.get()](const rocksdb::Status& status) { std::ignore = self->check_status(status); },
+       .pace_compaction = std::move(hooks.pace_compaction)});
   options.env = tables->environment_.get();
   std::error_code ignored;  // Opening then reports the cause.
   std::filesystem::create_directories(directory, ignored);

@@ -1,4 +1,4 @@
-// The RocksDB column families and the layout of their keys. Private to this module.
+// The open RocksDB database, and the layout of its keys. Private to this module.
 #pragma once
 
 #include <rocksdb/db.h>
@@ -12,22 +12,11 @@
 #include "common/result.h"
 #include "common/types.h"
 #include "storage/database_hooks.h"
+#include "storage/table_id.h"
 
 namespace driftless {
 
 class FailStopFileSystem;
-
-// The numbers appear in snapshot chunks: append only. Except in kNode, every key starts with the shard.
-enum class Table : uint32_t {
-  kNode = 0,
-  kLog = 1,
-  kState = 2,
-  kIds = 3,
-  kRecords = 4,
-  kTexts = 5,
-  kVectors = 6,
-};
-inline constexpr size_t kTableCount = 7;
 
 // The byte after the shard in keys of Table::kState.
 enum class StateRow : char {
