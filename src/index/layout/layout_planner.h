@@ -5,7 +5,7 @@
 #include <span>
 
 #include "index/layout/layout.h"
-#include "index/shard_index.h"
+#include "index/shard_index_options.h"
 
 namespace driftless {
 

@@ -89,6 +89,11 @@ void offer_promising_rows(Search& search, const NearCluster& near, SketchPanel& 
   workspace.comparisons.offer_rows(workspace.kernels);
 }
 
+bool is_hard(const Search& search) {
+  return search.collector.get_max_distance() >
+         kMaxEasyDistanceRatio * compute_squared_norm(search.query.code);
+}
+
 // Runs the bounds on some tiles. Always the same ones, so that they tend to be cached.
 void estimate_survival(const SearchPanels& panels, std::span<const LayoutView* const> layouts,
                        size_t layout_row_count, ScanWorkspace& workspace) {
@@ -126,9 +131,12 @@ void estimate_survival(const SearchPanels& panels, std::span<const LayoutView* c
     sampled_row_count += tile.row_count;
   }
   filter.block_pair_counts = earlier_pair_counts;
-  for (size_t lane = 0; Search * search : panels.get_searches()) {
-    search->stage_share = stage_counts[lane] / static_cast<double>(sampled_row_count);
-    search->candidate_share = candidate_counts[lane++] / static_cast<double>(sampled_row_count);
+  // An easy search has all its candidates in a few tiles, and one of those in the sample would mislead.
+  for (size_t lane = 0; lane < panels.get_searches().size(); ++lane) {
+    if (Search& search = *panels.get_searches()[lane]; is_hard(search)) {
+      search.stage_share = stage_counts[lane] / static_cast<double>(sampled_row_count);
+      search.candidate_share = candidate_counts[lane] / static_cast<double>(sampled_row_count);
+    }
   }
 }
 
@@ -168,7 +176,7 @@ void seed_searches(std::span<Search* const> searches, ScanWorkspace& workspace) 
     }
     search.collector.forget_rows();
     search.is_seeded = true;
-    is_any_hard |= search.collector.get_max_distance() > kMaxEasyDistanceRatio * squared_norm;
+    is_any_hard |= is_hard(search);
   }
   if (is_any_hard) {
     estimate_survival(panels, layouts, layout_row_count, workspace);
@@ -189,11 +197,12 @@ void choose_search_methods(std::span<Search* const> new_searches, std::span<Sear
   double pruned_cost = 0;
   for (size_t count = 1; count <= hardest_first.size(); ++count) {
     pruned_cost += estimate_pruned_cost(*hardest_first[count - 1], kernels);
-    if (count == hardest_first.size()) {
-      pruned_cost += kSketchPassNs;
-    }
-    const double lane_count = static_cast<double>(get_panel_count(count) * kLaneCount);
-    const double saving = pruned_cost - std::max(kPassNs, lane_count * kernels.comparison_ns);
+    const double comparison_cost =
+        static_cast<double>(get_panel_count(count) * kLaneCount) * kernels.comparison_ns;
+    // Unless it replaces the pass over the sketches, a pass over the codes delays all other searches.
+    const double saving = count == hardest_first.size()
+                              ? pruned_cost + kSketchPassNs - std::max(kPassNs, comparison_cost)
+                              : pruned_cost - kPassNs - comparison_cost;
     if (saving > best_saving) {
       best_saving = saving;
       best_count = count;

@@ -1,0 +1,24 @@
+// The sizes at which a ShardIndex divides its rows and builds layouts.
+#pragma once
+
+#include <cstddef>
+
+#include "index/instruction_set.h"
+
+namespace driftless {
+
+struct ShardIndexOptions {
+  size_t segment_capacity = size_t{1} << 16;  // Rows; this is also the maximum.
+  // A smaller index gets no layouts: its k-th distances are so large that pruning gains nothing.
+  size_t min_pruned_row_count = 400'000;
+  // Rows without a layout are scanned exhaustively, until there are this many.
+  size_t min_layout_row_count = 2048;
+  // A rebuild holds the old and the new layout in memory, at 86 bytes a row.
+  size_t max_layout_row_count = 7'000'000;
+  size_t cluster_row_count = 4000;
+  // While rows arrive in bulk and nobody searches, a layout would be obsolete before it is used.
+  bool defers_layouts_during_load = true;
+  InstructionSet instruction_set = get_supported_instruction_sets().back();
+};
+
+}  // namespace driftless
