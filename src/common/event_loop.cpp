@@ -33,6 +33,7 @@ struct EventLoop::State {
 EventLoop::EventLoop(std::string thread_name) : state_(std::make_unique<State>()) {
   state_->thread = std::thread([&context = state_->context, thread_name = std::move(thread_name)] {
     set_thread_name(thread_name);
+    shorten_time_slice();
     context.run();
   });
 }

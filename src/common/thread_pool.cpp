@@ -2,13 +2,18 @@
 
 #include <pthread.h>
 #include <sched.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 namespace driftless {
 
-ThreadPool::ThreadPool(const std::string& thread_name, size_t thread_count) {
+ThreadPool::ThreadPool(const std::string& thread_name, size_t thread_count, void (*initialize_thread)()) {
   for (size_t index = 0; index < thread_count; ++index) {
-    threads_.emplace_back([this, thread_name] {
+    threads_.emplace_back([this, thread_name, initialize_thread] {
       set_thread_name(thread_name);
+      if (initialize_thread != nullptr) {
+        initialize_thread();
+      }
       run_tasks();
     });
   }
@@ -71,6 +76,21 @@ Duration get_thread_cpu_time() {
   timespec time{};
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
   return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
+void shorten_time_slice() {
+  // The first version of struct sched_attr, which glibc does not declare.
+  struct {
+    uint32_t size, policy;
+    uint64_t flags;
+    int32_t nice;
+    uint32_t priority;
+    uint64_t runtime_ns, deadline_ns, period_ns;
+  } attributes{};
+  if (syscall(SYS_sched_getattr, 0, &attributes, sizeof(attributes), 0) == 0) {
+    attributes.runtime_ns = 100'000;  // The least that Linux allows.
+    syscall(SYS_sched_setattr, 0, &attributes, 0);
+  }
 }
 
 void set_thread_name(const std::string& name) {

@@ -15,7 +15,8 @@ namespace driftless {
 // Starts tasks in submission order. Thread-safe. Callers bound the work that they submit.
 class ThreadPool {
  public:
-  ThreadPool(const std::string& thread_name, size_t thread_count);
+  // Each thread first calls initialize_thread, if it is set.
+  ThreadPool(const std::string& thread_name, size_t thread_count, void (*initialize_thread)() = nullptr);
   ~ThreadPool();
 
   void submit(Callback<void()> task);
@@ -38,6 +39,10 @@ size_t get_core_count();
 
 // Returns the processor time that the calling thread has used.
 Duration get_thread_cpu_time();
+
+// Lets the calling thread preempt busy ones when it wakes up, without a larger share of the processor.
+// It has no effect before Linux 6.12.
+void shorten_time_slice();
 
 // Names the calling thread for profilers. Linux keeps 15 characters.
 void set_thread_name(const std::string& name);

@@ -69,7 +69,7 @@ Result<std::string> fetch_passages(const ReplicaHost& host, std::string_view pay
 
 // At least two threads, so that one read from a cold disk does not stop all others.
 PassageService::PassageService(ReplicaHost& host, size_t thread_count)
-    : host_(host), read_pool_("passage-read", std::max<size_t>(thread_count, 2)) {}
+    : host_(host), read_pool_("passage-read", std::max<size_t>(thread_count, 2), shorten_time_slice) {}
 
 void PassageService::register_methods(RpcServer& server) {
   server.register_method<proto::GetRequest, proto::GetResponse>(
