@@ -42,3 +42,9 @@ after a change, ten times the usual log sync.
 The first version failed 6 of 15,000 seeds, all by blocking. Four had two replicas, where the planner refused to swap the
 primary role within a pair even when the other log was the only safe one. One waited for a voter that had never had a log,
 and one for a move that had not yet put any entry beyond the old replica.
+
+The second version failed 7 of 30,000. Six blocked on a new replica's log although the configuration named that replica.
+Seed 11553 was a real hole: a node reported a lost epoch and then failed, the controller forgot the report, and it issued
+smaller epochs. When the node returned, its old log looked like the newest. The controller now remembers the greatest
+reported epoch for the whole term. The earlier jump of a million epochs went too: it could take epochs beyond the clock,
+which a second restore would then not exceed.

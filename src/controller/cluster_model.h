@@ -63,6 +63,8 @@ struct ShardState {
   bool is_activation_uncertain = false;
   // The nodes that have reported a replica of the shard in this term.
   std::set<std::string> reported_nodes;
+  // The greatest epoch that their configurations or logs have had.
+  uint64_t max_reported_epoch = 0;
 
   bool has_serving_majority() const;
 };

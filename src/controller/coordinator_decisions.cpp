@@ -132,10 +132,10 @@ bool Coordinator::plan_shard(uint32_t shard, Decision& decision) {
   }
 
   const auto& desired_nodes = state.record->desired_nodes();
-  state.is_activation_uncertain |= has_later_epoch(reports, configuration);
+  state.is_activation_uncertain |= has_later_epoch(state);
   ShardPlan plan{.reason = check_unconfirmed_configuration(state)};
   if (plan.reason.empty()) {
-    plan.reason = check_stale_configuration(configuration, reports);
+    plan.reason = check_stale_configuration(state, reports);
   }
   if (plan.reason.empty()) {
     plan = plan_configuration(
@@ -148,7 +148,7 @@ bool Coordinator::plan_shard(uint32_t shard, Decision& decision) {
   if (plan.configuration) {
     if (plan.configuration->epoch() != configuration.epoch()) {
       plan.configuration->set_epoch(
-          std::max(plan.configuration->epoch(), compute_epoch_floor(model_, state, reports)));
+          std::max(plan.configuration->epoch(), compute_epoch_floor(model_, state)));
     }
     decision.log_lines.push_back(fmt::format("shard {}: {}", shard, plan.reason));
     proto::ShardRecord& record = *decision.written.emplace_back().mutable_shard();

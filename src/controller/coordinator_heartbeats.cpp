@@ -122,7 +122,10 @@ void Coordinator::apply_report(MemberState& sender, const proto::HeartbeatReques
     }
     are_grants_stale_ |= stored.vectors().needs_repair_grant() != status.vectors().needs_repair_grant();
     stored = status;
-    model_.shards[shard].reported_nodes.insert(request.member().name());
+    ShardState& state = model_.shards[shard];
+    state.reported_nodes.insert(request.member().name());
+    state.max_reported_epoch =
+        std::max({state.max_reported_epoch, status.log().epoch(), status.log().last_epoch()});
     changed_shards.insert(shard);
     if (!sender.assignment_versions.contains(shard)) {
       publish_assignment(shard, request.member().name());

@@ -9,10 +9,6 @@
 namespace driftless {
 namespace {
 
-// A lost epoch may be known only to an unreachable node. Its number must not be issued again, or two
-// different log entries could have the same epoch and position.
-constexpr Epoch kRollbackEpochGap = 1000000;
-
 bool is_lost(const proto::ShardConfiguration& known, const ClusterModel& model) {
   if (known.shard() >= model.shards.size()) {
     return false;
@@ -46,15 +42,8 @@ void RestoreRecovery::collect_lost_decisions(const ClusterModel& model,
 
 Decision RestoreRecovery::plan_recovery(const ClusterModel& model) const {
   Decision decision{.is_recovery = true};
-  Epoch last_epoch = model.cluster.epoch_floor();
-  for (const ShardState& shard : model.shards) {
-    last_epoch = std::max(last_epoch, shard.route.epoch());
-  }
-  for (const auto& [shard, configuration] : configurations_) {
-    last_epoch = std::max(last_epoch, configuration.epoch());
-  }
   proto::ClusterRecord& cluster = *decision.written.emplace_back().mutable_cluster() = model.cluster;
-  cluster.set_epoch_floor(last_epoch + kRollbackEpochGap);
+  cluster.set_epoch_floor(std::max(cluster.epoch_floor(), model.unix_time_ms));
   if (spaces_) {
     *cluster.mutable_spaces() = *spaces_;
     cluster.set_is_target_published(is_target_published_);
@@ -95,9 +84,8 @@ bool has_later_epoch(const proto::ReplicaReport& report, const proto::ShardConfi
   return std::max(report.epoch(), report.last_epoch()) > configuration.epoch();
 }
 
-bool has_later_epoch(const ReplicaReports& reports, const proto::ShardConfiguration& configuration) {
-  return std::ranges::any_of(reports,
-                             [&](const auto& entry) { return has_later_epoch(entry.second, configuration); });
+bool has_later_epoch(const ShardState& shard) {
+  return shard.max_reported_epoch > shard.record->configuration().epoch();
 }
 
 void track_inheritance(ShardState& shard, const proto::ShardConfiguration& next, bool is_inherited) {
@@ -123,29 +111,21 @@ std::string check_unconfirmed_configuration(const ShardState& shard) {
   return fmt::format("waiting for reports from a majority of [{}]", fmt::join(voters, ", "));
 }
 
-Epoch compute_epoch_floor(const ClusterModel& model, const ShardState& shard, const ReplicaReports& reports) {
-  const proto::ShardConfiguration& configuration = shard.record->configuration();
-  Epoch floor = model.cluster.epoch_floor();
-  // A node that has not reported may be the only one to have logged an epoch that etcd has lost. A shard
-  // issues far fewer than one epoch a millisecond, so the time exceeds all of them.
-  if (shard.is_epoch_inherited &&
-      std::ranges::any_of(list_hosting_nodes(configuration),
-                          [&](const auto& node) { return !shard.reported_nodes.contains(node); })) {
-    floor = std::max(floor, model.unix_time_ms);
-  }
-  for (const auto& [node, report] : reports) {
-    if (has_later_epoch(report, configuration)) {
-      floor = std::max(floor, std::max(report.epoch(), report.last_epoch()) + kRollbackEpochGap);
-    }
-  }
-  return floor;
+Epoch compute_epoch_floor(const ClusterModel& model, const ShardState& shard) {
+  const Epoch floor = std::max(model.cluster.epoch_floor(), shard.max_reported_epoch + 1);
+  const auto has_reported = [&](const std::string& node) { return shard.reported_nodes.contains(node); };
+  const bool may_have_lost_epochs =
+      has_later_epoch(shard) ||
+      (shard.is_epoch_inherited &&
+       !std::ranges::all_of(list_hosting_nodes(shard.record->configuration()), has_reported));
+  return may_have_lost_epochs ? std::max(floor, model.unix_time_ms) : floor;
 }
 
-std::string check_stale_configuration(const proto::ShardConfiguration& configuration,
-                                      const ReplicaReports& reports) {
-  if (!has_later_epoch(reports, configuration)) {
+std::string check_stale_configuration(const ShardState& shard, const ReplicaReports& reports) {
+  if (!has_later_epoch(shard)) {
     return {};
   }
+  const proto::ShardConfiguration& configuration = shard.record->configuration();
   LogPoint voter_log_end;
   for (const proto::ShardMember& member : configuration.members()) {
     if (const auto report = reports.find(member.node()); report != reports.end()) {
@@ -154,8 +134,10 @@ std::string check_stale_configuration(const proto::ShardConfiguration& configura
       return fmt::format("etcd was rolled back: waiting for the log of {}", member.node());
     }
   }
+  const std::vector<std::string> hosting_nodes = list_hosting_nodes(configuration);
   for (const auto& [node, report] : reports) {
-    if (report.last_epoch() > configuration.epoch() && get_log_end(report) > voter_log_end) {
+    if (std::ranges::count(hosting_nodes, node) == 0 && report.last_epoch() > configuration.epoch() &&
+        get_log_end(report) > voter_log_end) {
       return fmt::format("etcd was rolled back to before a move to {}: restore a newer snapshot", node);
     }
   }

@@ -38,7 +38,8 @@ class RestoreRecovery {
 // Whether the replica has seen a later epoch than the configuration's.
 bool has_later_epoch(const proto::ReplicaReport& report, const proto::ShardConfiguration& configuration);
 
-bool has_later_epoch(const ReplicaReports& reports, const proto::ShardConfiguration& configuration);
+// The same for any report of this term, also of a node that has failed since.
+bool has_later_epoch(const ShardState& shard);
 
 // Call it before next replaces the shard's configuration. is_inherited means that this term did not plan it.
 void track_inheritance(ShardState& shard, const proto::ShardConfiguration& next, bool is_inherited);
@@ -47,13 +48,14 @@ void track_inheritance(ShardState& shard, const proto::ShardConfiguration& next,
 // Returns why the shard has to wait, or an empty string.
 std::string check_unconfirmed_configuration(const ShardState& shard);
 
-// Returns a number above every epoch of the shard that etcd may have lost, or zero if it has lost none.
-Epoch compute_epoch_floor(const ClusterModel& model, const ShardState& shard, const ReplicaReports& reports);
+// Returns a number above every epoch that etcd may have lost. If one were issued again, two different log
+// entries could have the same epoch and position. A lost epoch may be known only to an unreachable node, but
+// a shard issues far fewer than one a millisecond, so the Unix time exceeds it.
+Epoch compute_epoch_floor(const ClusterModel& model, const ShardState& shard);
 
 // For a node whose stored view is behind its log, or damaged. If a replica is ahead of the
 // configuration, the in-sync set is unknown, and planning is safe only once every voter has reported.
 // Returns why the shard has to wait, or an empty string.
-std::string check_stale_configuration(const proto::ShardConfiguration& configuration,
-                                      const ReplicaReports& reports);
+std::string check_stale_configuration(const ShardState& shard, const ReplicaReports& reports);
 
 }  // namespace driftless

@@ -120,15 +120,19 @@ TEST(NewTermTest, keeps_gateway_that_has_not_reported_until_the_failure_timeout)
 }
 
 TEST(StaleConfigurationTest, waits_for_every_voter_once_a_log_is_ahead) {
-  const proto::ShardConfiguration configuration = create_initial_configuration(ShardId{0}, {"a", "b", "c"});
+  ShardState shard{.record = proto::ShardRecord(), .max_reported_epoch = 1};
+  *shard.record->mutable_configuration() = create_initial_configuration(ShardId{0}, {"a", "b", "c"});
   ReplicaReports reports;
   reports["a"].set_last_epoch(1);
   reports["b"].set_last_epoch(1);
-  EXPECT_EQ(check_stale_configuration(configuration, reports), "");
+  EXPECT_EQ(check_stale_configuration(shard, reports), "");
   reports["b"].set_last_epoch(5);
-  EXPECT_THAT(check_stale_configuration(configuration, reports), HasSubstr("log of c"));
+  shard.max_reported_epoch = 5;
+  EXPECT_THAT(check_stale_configuration(shard, reports), HasSubstr("log of c"));
   reports["c"].set_last_epoch(1);
-  EXPECT_EQ(check_stale_configuration(configuration, reports), "");
+  EXPECT_EQ(check_stale_configuration(shard, reports), "");
+  reports.erase("b");
+  EXPECT_THAT(check_stale_configuration(shard, reports), HasSubstr("log of b"));
 }
 
 }  // namespace
