@@ -16,7 +16,10 @@ from pathlib import Path
 from .administrator import Administrator
 from .checker import Checker
 from .dataset import fit_models, generate_texts
-from .workload import Settings, open_worker, run_client_process, run_final_process
+from .fault_injector import FaultInjector
+from .pair_monitor import PairMonitor
+from .scenario import SCENARIOS
+from .workload import Settings, run_client_process, run_final_process, run_load_process
 
 CLIENT_PROCESS_COUNT = 4
 
@@ -26,6 +29,7 @@ def parse_arguments():
     parser.add_argument(
         "--output-directory", type=Path, required=True, help="a new directory for records and logs"
     )
+    parser.add_argument("--scenario", choices=SCENARIOS, default="direct")
     parser.add_argument("--seed", type=int, default=1, help="fixes the random choices, not the timing")
     parser.add_argument("--duration-s", type=float, default=300)
     parser.add_argument("--binary", default=os.environ.get("DRIFTLESS_BINARY", "build/driftless"))
@@ -36,7 +40,13 @@ def parse_arguments():
         help="audit this empty cluster, which has fault injection enabled. The audit injects only drift and "
         "upgrades: start your own faults when it prints 'load started', and undo them within --duration-s.",
     )
-    return parser.parse_args()
+    parser.add_argument(
+        "--node-metrics", nargs="+", default=[], metavar="URL", help="with --gateways: each node's /metrics"
+    )
+    arguments = parser.parse_args()
+    if arguments.gateways and SCENARIOS[arguments.scenario].has_layouts and not arguments.node_metrics:
+        parser.error(f"--scenario {arguments.scenario} with --gateways needs --node-metrics")
+    return arguments
 
 
 def start_processes(function, settings, argument):
@@ -58,20 +68,31 @@ def join_processes(processes):
     ]
 
 
-def record_history(settings, administrator, run_fault_round, duration_s):
+def record_history(settings, administrator, run_fault_round, metrics_urls, duration_s):
     """Run the load and the faults, then read everything. Return the violations of liveness."""
-    with open_worker(settings, "load") as worker:
-        worker.load_passages()
+    if violations := join_processes(start_processes(run_load_process, settings, CLIENT_PROCESS_COUNT)):
+        return violations
     stop_event = multiprocessing.Event()
     processes = start_processes(run_client_process, settings, stop_event)
+    pair_monitor = PairMonitor(metrics_urls)
+
+    def wait_for_layouts():
+        if settings.scenario.has_layouts:
+            pair_monitor.wait_until_pruned(settings.scenario.recovery_timeout_s)
+            administrator.log_event("pruned", pair_monitor.get_counts())
+
     try:
         administrator.check_jitter()
+        wait_for_layouts()
         print("load started", flush=True)
         deadline = time.monotonic() + duration_s
         while time.monotonic() < deadline:
             run_fault_round()
+            wait_for_layouts()
         state = administrator.wait_until_healthy(is_upgrade_allowed=False)
         administrator.log_event("final_state", state)
+        wait_for_layouts()
+        administrator.pair_counts = pair_monitor.get_counts()
         if administrator.fault_counts["drift"] and not state["drift_alarm_count"]:
             raise AssertionError("drift_alarm_count is 0 after drifts")
     except (AssertionError, TimeoutError) as error:
@@ -99,7 +120,7 @@ def main():
         # A deployed cluster is audited without tests/support.
         from support.network import ISOLATION_PREFIX
 
-        from .deployment import Deployment, FaultInjector, list_names
+        from .deployment import Deployment
 
         if "DRIFTLESS_AUDIT_ISOLATED" not in os.environ:
             os.environ["DRIFTLESS_AUDIT_ISOLATED"] = "1"
@@ -107,29 +128,37 @@ def main():
     directory = arguments.output_directory.resolve()
     directory.mkdir(parents=True)
     generator = random.Random(arguments.seed)
-    texts = generate_texts(arguments.seed)
+    scenario = SCENARIOS[arguments.scenario]
+    texts = generate_texts(arguments.seed, scenario.text_count)
     model_paths, codes = fit_models(arguments.binary, texts, directory)
     if arguments.gateways:
         gateways = dict(gateway.split("=", 1) for gateway in arguments.gateways)
+        metrics_urls = arguments.node_metrics
     else:
-        deployment = Deployment(arguments.binary, directory)
-        gateways = dict(zip(list_names("gateway"), deployment.urls, strict=True))
+        deployment = Deployment(arguments.binary, directory, scenario)
+        metrics_urls = deployment.metrics_urls
+        gateways = dict(zip(deployment.list_names("gateway"), deployment.urls, strict=True))
     urls = list(gateways.values())
 
     with open(directory / "faults.jsonl", "w") as log_file:
         administrator = Administrator(
-            urls, list(gateways), random.Random(generator.random()), model_paths, log_file
+            urls, list(gateways), random.Random(generator.random()), model_paths, log_file, scenario
         )
+        administrator.prepare_cluster()
         if arguments.gateways:
             run_fault_round = functools.partial(administrator.run_api_faults, 15)
         else:
-            run_fault_round = FaultInjector(deployment, administrator, generator).run_round
-        administrator.prepare_cluster()
+            fault_injector = FaultInjector(deployment, administrator, generator)
+            fault_injector.save_etcd_snapshot()
+            run_fault_round = fault_injector.run_round
+        administrator.revoke_key()
         settings = Settings(
-            urls, administrator.secrets, texts, administrator.shard_count, arguments.seed, directory
+            urls, administrator.secrets, texts, administrator.shard_count, arguments.seed, directory, scenario
         )
         (directory / "secrets.json").write_text(json.dumps(administrator.secrets))
-        violations = record_history(settings, administrator, run_fault_round, arguments.duration_s)
+        violations = record_history(
+            settings, administrator, run_fault_round, metrics_urls, arguments.duration_s
+        )
     if not arguments.gateways and not violations:
         deployment.kill_processes(deployment.names)
 
@@ -141,6 +170,7 @@ def main():
     summary = {
         "counts": dict(sorted(counts.items())),
         "faults": administrator.fault_counts,
+        "index_pairs": administrator.pair_counts,
         "violations": collections.Counter(violation["kind"] for violation in violations),
     }
     (directory / "summary.json").write_text(json.dumps(summary, indent=2))

@@ -7,7 +7,6 @@ import time
 from .client import Client
 from .dataset import RARE_WORDS, WALL
 
-RECOVERY_TIMEOUT_S = 120
 # Longer than the controller's failure timeout, so that a state from before a crash does not count.
 STABLE_PERIOD_S = 2.5
 DRIFTS = [
@@ -34,15 +33,17 @@ def is_healthy(state):
 
 
 class Administrator:
-    def __init__(self, urls, gateway_names, generator, model_paths, log_file):
+    def __init__(self, urls, gateway_names, generator, model_paths, log_file, scenario):
         self.secrets = {}
         self.fault_counts = collections.Counter()
+        self.pair_counts = {}
         self.shard_count = 0
         self._client = Client(urls, generator, self.secrets)
         self._gateway_names = gateway_names
         self._generator = generator
         self._model_paths = model_paths
         self._log_file = log_file
+        self._scenario = scenario
 
     def log_event(self, event, detail):
         entry = {"time": time.monotonic(), "utc": time.strftime("%T", time.gmtime()), "event": event}
@@ -66,6 +67,8 @@ class Administrator:
             ("revoked", {"role": "read"}),
         ):
             self.secrets[name] = self._require_success("POST", "/v1/keys", {"name": name, **fields})["secret"]
+
+    def revoke_key(self):
         self._require_success("DELETE", "/v1/keys/revoked")
         time.sleep(5)  # The documented bound on a revocation.
 
@@ -79,11 +82,12 @@ class Administrator:
     def run_api_faults(self, duration_s):
         """Inject drifts and change the model, at random times."""
         deadline = time.monotonic() + duration_s
-        if self._generator.random() < 0.6:
+        upgrade_probability = self._scenario.upgrade_probability
+        if self._generator.random() < upgrade_probability:
             self.change_model()
         while time.monotonic() < deadline:
-            (self.change_model if self._generator.random() < 0.1 else self.inject_drift)()
-            time.sleep(self._generator.uniform(0, 3))
+            (self.change_model if self._generator.random() < upgrade_probability / 6 else self.inject_drift)()
+            time.sleep(self._generator.uniform(0, self._scenario.max_drift_interval_s))
 
     def inject_drift(self):
         """Drift a replica, a shard, a gateway, or a gateway and a shard identically."""
@@ -91,7 +95,7 @@ class Administrator:
         drift = {**generator.choice(DRIFTS), "seed": generator.randint(1, 1000)}
         shard = {
             "shard": generator.randrange(self.shard_count),
-            "stored_fraction": generator.choice([0, 0.1, 1]),
+            "stored_fraction": generator.choice(self._scenario.stored_fractions),
         }
         gateway = {"gateway": generator.choice(self._gateway_names)}
         targets = generator.choice(
@@ -133,12 +137,14 @@ class Administrator:
             if time.monotonic() - unhealthy_time > STABLE_PERIOD_S:
                 self.log_event("healthy", {"recovery_s": round(unhealthy_time - start, 1)})
                 return state
-            if time.monotonic() - start > RECOVERY_TIMEOUT_S:
-                raise TimeoutError(f"no recovery within {RECOVERY_TIMEOUT_S} s: {json.dumps(state)}")
+            if time.monotonic() - start > self._scenario.recovery_timeout_s:
+                raise TimeoutError(
+                    f"no recovery within {self._scenario.recovery_timeout_s} s: {json.dumps(state)}"
+                )
             time.sleep(0.2)
 
     def _require_success(self, method, path, body=None):
-        deadline = time.monotonic() + RECOVERY_TIMEOUT_S
+        deadline = time.monotonic() + self._scenario.recovery_timeout_s
         while (response := self._client.send_request(method, path, body, timeout_s=30)).status != 200:
             if 400 <= response.status < 429 or time.monotonic() > deadline:
                 raise AssertionError(f"{method} {path} returned {response.status}: {response.body}")

@@ -7,8 +7,8 @@ import subprocess
 import numpy as np
 import xxhash
 
-TEXT_COUNT = 4000
-ID_COUNT = 20000
+# The models are fitted on these first texts, and many passages share each of them.
+COMMON_TEXT_COUNT = 4000
 RARE_WORDS = ["estoppel", "novation", "usufruct"]
 ID_PREFIXES = ["doc-", "Doc/", "a b?%#", "é", "\uff5e", "\U0001f4c4"]
 METADATA = [
@@ -56,12 +56,12 @@ def compute_shard(passage_id, shard_count):
     return shard
 
 
-def generate_ids():
-    return [f"{ID_PREFIXES[index % len(ID_PREFIXES)]}{index}" for index in range(ID_COUNT)]
+def generate_ids(id_count):
+    return [f"{ID_PREFIXES[index % len(ID_PREFIXES)]}{index}" for index in range(id_count)]
 
 
-def generate_texts(seed):
-    """Return TEXT_COUNT distinct texts, with the case, punctuation and Unicode forms that drifts affect."""
+def generate_texts(seed, text_count):
+    """Return text_count distinct texts, with the case, punctuation and Unicode forms that drifts affect."""
     generator = random.Random(seed)
     syllables = [
         "ter",
@@ -85,23 +85,29 @@ def generate_texts(seed):
         "".join(generator.choices(syllables, k=generator.randint(1, 4))) for _ in range(1500)
     ] + RARE_WORDS
     topics = [generator.sample(words, 60) + RARE_WORDS[: index % 4] for index in range(100)]
-    return [
-        " ".join(generator.choices(generator.choice(topics), k=generator.randint(4, 30))) + f" §{index}."
-        for index in range(TEXT_COUNT)
-    ]
+    word_lists = []
+    for index in range(text_count):
+        if index >= COMMON_TEXT_COUNT and generator.random() < 0.5:
+            # Near duplicates give small distances and ties, for which pruning bounds are tight.
+            word_list = list(generator.choice(word_lists))
+            word_list[generator.randrange(len(word_list))] = generator.choice(words)
+        else:
+            word_list = generator.choices(generator.choice(topics), k=generator.randint(4, 30))
+        word_lists.append(word_list)
+    return [" ".join(word_list) + f" §{index}." for index, word_list in enumerate(word_lists)]
 
 
 def fit_models(binary, texts, directory):
-    """Fit two models on texts. Return their bundle paths and the texts' codes, both by space ID."""
-    text_path = directory / "texts.jsonl"
-    text_path.write_text(
-        "".join(json.dumps({"id": index, "text": text}) + "\n" for index, text in enumerate(texts))
-    )
+    """Fit two models. Return their bundle paths and the codes of texts, both by space ID."""
+    text_path, common_text_path = directory / "texts.jsonl", directory / "common-texts.jsonl"
+    lines = [json.dumps({"id": index, "text": text}) + "\n" for index, text in enumerate(texts)]
+    text_path.write_text("".join(lines))
+    common_text_path.write_text("".join(lines[:COMMON_TEXT_COUNT]))
     model_paths, codes = {}, {}
     for seed in (1, 2):
         model_path, code_path = directory / f"{seed}.model", directory / f"{seed}.codes"
         subprocess.check_output(
-            [binary, "model", "fit", text_path, "--output", model_path, "--seed", str(seed)]
+            [binary, "model", "fit", common_text_path, "--output", model_path, "--seed", str(seed)]
         )
         subprocess.check_output(
             [binary, "model", "embed", "--model", model_path, text_path, "--output", code_path]

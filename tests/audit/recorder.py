@@ -18,10 +18,10 @@ def build_passage_path(passage_id):
 class Recorder:
     """Appends JSON Lines to output. A text of the dataset is recorded as its index, any other in full."""
 
-    def __init__(self, client, texts, output):
+    def __init__(self, client, texts, text_indexes, output):
         self._client = client
         self._texts = texts
-        self._text_indexes = {text: index for index, text in enumerate(texts)}
+        self._text_indexes = text_indexes
         self._output = output
 
     def send_write(self, lines, is_bulk, idempotency_key=None, key="admin"):

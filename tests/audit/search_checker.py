@@ -1,11 +1,15 @@
 """Checks that each answer is the exact top k of states that the IDs can have had during its search."""
 
+from concurrent.futures import ThreadPoolExecutor
+from math import inf
+
 import numpy as np
 
 from .dataset import FILTERS, METADATA, compute_shard, is_inside_wall
 
 EXCLUSION_REASONS = {"unverified", "drifted", "repairing", "overloaded", "unreachable"}
 BATCH_SIZE = 200
+THREAD_COUNT = 4
 STATE_TYPE = [
     ("id", "i8"),
     ("shard", "i8"),
@@ -16,11 +20,21 @@ STATE_TYPE = [
 ]
 
 
-def compute_distances(codes):
-    """Return the squared Euclidean distance of each pair of codes. float64 holds these integers exactly."""
-    vectors = codes.astype(np.float64)
-    norms = (vectors * vectors).sum(axis=1)
-    return (norms[:, None] + norms[None, :] - 2 * vectors @ vectors.T).astype(np.int32)
+def compute_distances(vectors, norms, queries):
+    """Yield the squared Euclidean distances from each query to all texts.
+
+    Every intermediate value is an integer below 128 * 256² < 2²⁴, which float32 holds exactly.
+    """
+    for query, products in zip(queries, (-2 * vectors[queries]) @ vectors.T, strict=True):
+        yield (products + norms + norms[query]).astype(np.int32)
+
+
+def select_states_of_ids(states, ids):
+    """Return all states of the distinct ids. The columns of states are sorted by ID."""
+    starts = np.searchsorted(states["id"], ids, "left")
+    counts = np.searchsorted(states["id"], ids, "right") - starts
+    rows = np.arange(counts.sum()) + np.repeat(starts - (np.cumsum(counts) - counts), counts)
+    return {name: column[rows] for name, column in states.items()}
 
 
 class SearchChecker:
@@ -32,7 +46,8 @@ class SearchChecker:
         self._shards = {passage_id: compute_shard(passage_id, shard_count) for passage_id in self._ids}
         self._shard_count = shard_count
         self._report = report
-        self._distances = {space: compute_distances(space_codes) for space, space_codes in codes.items()}
+        self._vectors = {space: space_codes.astype(np.float32) for space, space_codes in codes.items()}
+        self._norms = {space: (vectors * vectors).sum(axis=1) for space, vectors in self._vectors.items()}
         self._filter_masks = np.array(
             [[predicate(metadata) for metadata in METADATA] for _, predicate in FILTERS]
         )
@@ -42,20 +57,31 @@ class SearchChecker:
             + (write.metadata, write.visible_from, write.visible_until)
             for write in writes
         ]
-        self._states = np.array(rows, dtype=STATE_TYPE)
+        states = np.array(rows, dtype=STATE_TYPE)
+        order = np.argsort(states["id"])
+        self._states = {name: states[name][order] for name, _ in STATE_TYPE}
 
     def check_searches(self, records):
         records = sorted(records, key=lambda record: record["start"])
-        for offset in range(0, len(records), BATCH_SIZE):
-            batch = records[offset : offset + BATCH_SIZE]
-            last_end = max(record["end"] for record in batch)
-            states = self._states[
-                (self._states["from"] <= last_end) & (self._states["until"] >= batch[0]["start"])
-            ]
-            columns = {name: np.ascontiguousarray(states[name]) for name, _ in STATE_TYPE}
-            for record in batch:
-                violation = self._check_shard_report(record) or self._check_hits(record)
-                violation = violation or self._check_completeness(record, columns)
+        batches = [records[offset : offset + BATCH_SIZE] for offset in range(0, len(records), BATCH_SIZE)]
+        with ThreadPoolExecutor(THREAD_COUNT) as executor:
+            list(executor.map(self._check_batch, batches))
+
+    def _check_batch(self, batch):
+        last_end = max(record["end"] for record in batch)
+        is_visible = (self._states["from"] <= last_end) & (self._states["until"] >= batch[0]["start"])
+        states = {name: column[is_visible] for name, column in self._states.items()}
+        for space in {record["reply"]["space"] for record in batch}:
+            records = [record for record in batch if record["reply"]["space"] == space]
+            if space not in self._vectors:
+                for record in records:
+                    self._report("wrong_space", space, record)
+                continue
+            queries = [record["query"] for record in records]
+            distance_rows = compute_distances(self._vectors[space], self._norms[space], queries)
+            for record, distances in zip(records, distance_rows, strict=True):
+                violation = self._check_shard_report(record) or self._check_hits(record, distances)
+                violation = violation or self._check_completeness(record, distances, states)
                 if violation:
                     self._report(*violation, record)
 
@@ -79,13 +105,13 @@ class SearchChecker:
             return "hit_from_excluded_shard", str(shards)
         return None
 
-    def _check_hits(self, record):
+    def _check_hits(self, record, text_distances):
         reply, after = record["reply"], record["after"]
         hits = reply["hits"]
-        if reply["space"] not in self._distances or (after and after["space"] != reply["space"]):
+        if after and after["space"] != reply["space"]:
             return "wrong_space", reply["space"]
         for hit in hits:
-            distance = int(self._distances[reply["space"]][record["query"], hit["text"]])
+            distance = int(text_distances[hit["text"]])
             if hit["distance"] != distance or abs(hit["score"] - (1 - distance / (2 * 127**2))) > 1e-4:
                 return "wrong_distance", f"{hit}, expected distance {distance}"
             if not FILTERS[record["filter"]][1](hit["metadata"]):
@@ -100,19 +126,28 @@ class SearchChecker:
             return "invalid_hit_list", f"{len(hits)} hits with next_cursor {reply['next_cursor']}"
         return None
 
-    def _check_completeness(self, record, states):
+    def _check_completeness(self, record, text_distances, states):
         """Find an ID that is not a hit, although each of its possible states belongs in the answer."""
         reply, id_count = record["reply"], len(self._ids)
         hits = reply["hits"]
-        is_visible = (states["from"] <= record["end"]) & (states["until"] >= record["start"])
-        state_counts = np.bincount(states["id"][is_visible], minlength=id_count)
         metadata_mask = self._filter_masks[record["filter"]] & (self._wall_mask | (record["key"] != "walled"))
+        distance_limit = hits[-1]["distance"] if len(hits) == record["k"] else inf
+        # Only an ID with a state that passes the filter and the limit can belong in the answer.
+        rows = np.flatnonzero((text_distances <= distance_limit).take(states["text"]))
+        states = select_states_of_ids(
+            states, np.unique(states["id"][rows[metadata_mask[states["metadata"][rows]]]])
+        )
+        is_visible = (states["from"] <= record["end"]) & (states["until"] >= record["start"])
+        visible_ids, visible_counts = np.unique(states["id"][is_visible], return_counts=True)
+
+        def count_states(ids):
+            return visible_counts[np.searchsorted(visible_ids, ids)]
+
         is_eligible = is_visible & (states["text"] >= 0) & metadata_mask[states["metadata"]]
         for entry in reply["shards"]["excluded"]:
             is_eligible &= states["shard"] != entry["shard"]
-        distances = self._distances[reply["space"]][record["query"]][states["text"]]
-        if len(hits) == record["k"]:
-            is_eligible &= distances <= hits[-1]["distance"]
+        distances = text_distances[states["text"]]
+        is_eligible &= distances <= distance_limit
         ids, texts = states["id"][is_eligible], states["text"][is_eligible]
         positions = distances[is_eligible].astype(np.int64) * id_count + ids
         is_required = np.ones(len(ids), bool)
@@ -124,12 +159,12 @@ class SearchChecker:
             is_copy = texts == hit["text"]
             is_required &= ~(is_copy & (ids > self._id_ranks[hit["id"]]))
             copy_ids, copy_state_counts = np.unique(ids[is_copy], return_counts=True)
-            minimum_count = int((copy_state_counts == state_counts[copy_ids]).sum())
+            minimum_count = int((copy_state_counts == count_states(copy_ids)).sum())
             if not max(minimum_count, 1) <= hit["copy_count"] <= len(copy_ids):
                 return "wrong_copy_count", f"{hit}, expected {minimum_count} to {len(copy_ids)}"
         required_ids, required_counts = np.unique(ids[is_required], return_counts=True)
         missing_ids = {
-            self._ids[rank] for rank in required_ids[required_counts == state_counts[required_ids]]
+            self._ids[rank] for rank in required_ids[required_counts == count_states(required_ids)]
         }
         missing_ids -= {hit["id"] for hit in hits}
         return ("missing_hit", str(sorted(missing_ids)[:10])) if missing_ids else None

@@ -11,15 +11,18 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from .client import Client
-from .dataset import FILTERS, METADATA, TEXT_COUNT, generate_ids, is_inside_wall
+from .dataset import COMMON_TEXT_COUNT, FILTERS, METADATA, generate_ids, is_inside_wall
 from .recorder import Recorder, is_unapplied
+from .scenario import Scenario
 
 THREADS_PER_PROCESS = 12
 FINAL_TIMEOUT_S = 120
-IDS = generate_ids()
+BULK_LINE_COUNT = 1000
+# The final exports hold every ID. At most this many are also read one by one.
+FINAL_GET_COUNT = 20_000
 # Only the initial load writes HIDDEN_IDS, so the key with a wall may never change them.
-HIDDEN_IDS, MUTABLE_IDS = IDS[:20], IDS[20:]
-HOT_IDS = MUTABLE_IDS[:48]
+HIDDEN_IDS = generate_ids(20)
+HOT_IDS = generate_ids(len(HIDDEN_IDS) + 48)[len(HIDDEN_IDS) :]
 # A write without an idempotency key can stay unknown forever, which weakens the check of its ID.
 UNKEYED_IDS = HOT_IDS[:8]
 HIDDEN_METADATA_INDEX = next(index for index, metadata in enumerate(METADATA) if not is_inside_wall(metadata))
@@ -34,6 +37,12 @@ class Settings:
     shard_count: int
     seed: int
     directory: Path
+    scenario: Scenario
+
+    def __post_init__(self):
+        self.ids = generate_ids(self.scenario.id_count)
+        self.mutable_ids = self.ids[len(HIDDEN_IDS) :]
+        self.text_indexes = {text: index for index, text in enumerate(self.texts)}
 
 
 @dataclass
@@ -49,19 +58,36 @@ class Worker:
     def __init__(self, settings, name, output):
         self._generator = random.Random(f"{settings.seed}-{name}")
         client = Client(settings.urls, self._generator, settings.secrets)
-        self._recorder = Recorder(client, settings.texts, output)
-        self._shard_count = settings.shard_count
+        self._recorder = Recorder(client, settings.texts, settings.text_indexes, output)
+        self._settings = settings
         self._tags = (f"{name}.{serial}" for serial in itertools.count())
         self._pending_writes = collections.deque()
         self._resolved_writes = collections.deque(maxlen=300)
 
-    def load_passages(self):
-        for offset in range(0, len(IDS), 1000):
-            lines = [self._create_line(passage_id) for passage_id in IDS[offset : offset + 1000]]
+    def load_passages(self, worker_index, worker_count):
+        ids = self._settings.ids
+        for offset in range(0, len(ids), BULK_LINE_COUNT)[worker_index::worker_count]:
+            lines = [self._create_line(passage_id) for passage_id in ids[offset : offset + BULK_LINE_COUNT]]
             for line in lines:
                 if line["id"] in HIDDEN_IDS:
                     line["metadata"] = HIDDEN_METADATA_INDEX
             self._pending_writes.append(KeyedWrite(lines, True, set(range(len(lines)))))
+            self.resolve_pending_writes()
+
+    def run_mass_edits(self, stop_event):
+        """Replace or delete the passages in the order of the load, so that segments and layouts lose rows."""
+        ids = self._settings.mutable_ids
+        offsets = itertools.cycle(range(0, len(ids), BULK_LINE_COUNT))
+        while not stop_event.is_set():
+            if not self._pending_writes:
+                offset = next(offsets)
+                lines = [
+                    self._create_line(passage_id, 0.1)
+                    for passage_id in ids[offset : offset + BULK_LINE_COUNT]
+                ]
+                self._pending_writes.append(KeyedWrite(lines, True, set(range(len(lines)))))
+            self._attempt_write(self._pending_writes.popleft())
+            time.sleep(0.3)
         self.resolve_pending_writes()
 
     def run_writes(self, stop_event):
@@ -77,21 +103,21 @@ class Worker:
                 self._attempt_write(self._pending_writes.popleft())
             else:
                 self._generator.choices(list(actions), actions.values())[0]()
-            time.sleep(0.02)
+            time.sleep(2 * self._settings.scenario.think_time_s)
         self.resolve_pending_writes()
 
     def run_reads(self, stop_event):
         while not stop_event.is_set():
             choice = self._generator.random()
-            if choice < 0.001:
-                self._recorder.send_export(self._generator.randrange(self._shard_count))
+            if choice < 20 / len(self._settings.ids):  # An export's cost grows with the number of IDs.
+                self._recorder.send_export(self._generator.randrange(self._settings.shard_count))
             elif choice < 0.03:
                 self._recorder.send_get(self._choose_id(), self._generator.choice(["revoked", "anonymous"]))
             elif choice < 0.4:
                 self._recorder.send_get(self._choose_id(), self._choose_key())
             else:
-                self._search_randomly(self._generator.randrange(TEXT_COUNT))
-            time.sleep(0.01)
+                self._search_randomly(self._choose_text())
+            time.sleep(self._settings.scenario.think_time_s)
 
     def resolve_pending_writes(self):
         deadline = time.monotonic() + FINAL_TIMEOUT_S
@@ -105,14 +131,15 @@ class Worker:
     def read_final_state(self, worker_index, worker_count):
         """Get this worker's share of the IDs, export its share of the shards, and search with full answers."""
         send_get, send_search = self._recorder.send_get, self._recorder.send_search
-        requests = [(send_get, passage_id) for passage_id in IDS[worker_index::worker_count]]
+        ids = self._settings.ids[:FINAL_GET_COUNT]
+        requests = [(send_get, passage_id) for passage_id in ids[worker_index::worker_count]]
         requests += [
             (self._recorder.send_export, shard)
-            for shard in range(worker_index, self._shard_count, worker_count)
+            for shard in range(worker_index, self._settings.shard_count, worker_count)
         ]
         requests += [
             (send_search, query, 20, 0, {"allow_partial": False})
-            for query in range(worker_index, TEXT_COUNT, worker_count)
+            for query in range(worker_index, COMMON_TEXT_COUNT, worker_count)
         ]
         deadline = time.monotonic() + FINAL_TIMEOUT_S
         for send_request, *arguments in requests:
@@ -121,15 +148,19 @@ class Worker:
                     raise TimeoutError(f"a final read still fails after {FINAL_TIMEOUT_S} s: {record}")
 
     def _choose_id(self):
-        return self._generator.choice(HOT_IDS if self._generator.random() < 0.4 else MUTABLE_IDS)
+        return self._generator.choice(
+            HOT_IDS if self._generator.random() < 0.4 else self._settings.mutable_ids
+        )
+
+    def _choose_text(self):
+        is_common = self._generator.random() < 0.2
+        return self._generator.randrange(COMMON_TEXT_COUNT if is_common else len(self._settings.texts))
 
     def _choose_key(self):
         return "walled" if self._generator.random() < 0.2 else "admin"
 
     def _create_line(self, passage_id, delete_probability=0.0):
-        text = (
-            None if self._generator.random() < delete_probability else self._generator.randrange(TEXT_COUNT)
-        )
+        text = None if self._generator.random() < delete_probability else self._choose_text()
         metadata_index = self._generator.randrange(len(METADATA))
         return {"tag": next(self._tags), "id": passage_id, "text": text, "metadata": metadata_index}
 
@@ -203,12 +234,20 @@ def open_worker(settings, name):
         yield Worker(settings, name, output)
 
 
+def run_load_process(settings, process_index, process_count):
+    with open_worker(settings, f"load{process_index}") as worker:
+        worker.load_passages(process_index, process_count)
+
+
 def run_client_process(settings, process_index, stop_event):
     """Run half of the threads as writers and half as readers, until stop_event is set."""
 
     def run_thread(thread_index):
         with open_worker(settings, f"p{process_index}t{thread_index}") as worker:
-            (worker.run_writes if thread_index % 2 else worker.run_reads)(stop_event)
+            if settings.scenario.has_layouts and (process_index, thread_index) == (0, 1):
+                worker.run_mass_edits(stop_event)
+            else:
+                (worker.run_writes if thread_index % 2 else worker.run_reads)(stop_event)
 
     with ThreadPoolExecutor(THREADS_PER_PROCESS) as executor:
         list(executor.map(run_thread, range(THREADS_PER_PROCESS)))

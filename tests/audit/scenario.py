@@ -1,0 +1,40 @@
+"""The cluster sizes and workloads that an audit can run."""
+
+from dataclasses import dataclass
+
+
+@dataclass(frozen=True)
+class Scenario:
+    shard_count: int = 8
+    node_count: int = 5
+    id_count: int = 20_000
+    text_count: int = 4000
+    gateway_arguments: tuple = ()
+    # A reader sleeps for this time between operations, and a writer for twice as long.
+    think_time_s: float = 0.01
+    max_drift_interval_s: float = 3
+    stored_fractions: tuple = (0, 0.1, 1)
+    upgrade_probability: float = 0.6
+    recovery_timeout_s: float = 120
+    # Adds mass edits, and requires that searches use layouts after each round of faults.
+    has_layouts: bool = False
+
+
+SCENARIOS = {
+    "direct": Scenario(),
+    # Gateways scan for each other, which by default needs 32 nodes.
+    "aggregated": Scenario(gateway_arguments=("--aggregation-nodes=2",)),
+    # A replica gets layouts from 400,000 rows. From a million rows, a search joins a scan at any sector.
+    "large": Scenario(
+        shard_count=2,
+        node_count=4,
+        id_count=1_100_000,
+        text_count=400_000,
+        think_time_s=0.1,
+        max_drift_interval_s=8,
+        stored_fractions=(0, 0.001, 0.001, 0.02, 0.02, 0.3),
+        upgrade_probability=0.15,
+        recovery_timeout_s=300,
+        has_layouts=True,
+    ),
+}
