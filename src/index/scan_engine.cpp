@@ -6,8 +6,8 @@
 
 #include "common/metrics.h"
 #include "common/thread_pool.h"
+#include "index/scan/method_choice.h"
 #include "index/scan/scan_step.h"
-#include "index/scan/seeding.h"
 #include "index/scan/task_queue.h"
 
 namespace driftless {

@@ -86,14 +86,25 @@ template <size_t kCount>
   return *reinterpret_cast<const int32_t*>(query + member_offset + index * sizeof(Lanes<int32_t>));
 }
 
-// Returns one bit per row of a block that has to be examined further.
+// Returns one bit per lane in which any of kBlockCount blocks has a row that has to be examined further.
+template <size_t kBlockCount>
 [[DRIFTLESS_KERNEL, gnu::always_inline]] inline uint16_t compute_row_mask(Ints min_score, const Ints* scores) {
   uint32_t mask = 0;
 #pragma GCC unroll 4
   for (size_t part = 0; part < kPartCount; ++part) {
-    mask |= compare_at_most(min_score, scores[part]) << (part * kWidth);
+    Ints max_scores = scores[part];
+#pragma GCC unroll 4
+    for (size_t block = 1; block < kBlockCount; ++block) {
+      max_scores = select_maximum(max_scores, scores[block * kPartCount + part]);
+    }
+    mask |= compare_at_most(min_score, max_scores) << (part * kWidth);
   }
   return mask;
+}
+
+// Returns the blocks that share a row mask in a stage: those of a pair in the next.
+constexpr size_t get_mask_block_count(size_t stage) {
+  return stage + 1 == kStageCount ? 1 : kPairBlockCounts[stage + 1];
 }
 
 // The sketches of one tile in stage 0.
@@ -246,6 +257,7 @@ template <size_t kStage>
 [[DRIFTLESS_KERNEL, gnu::noinline]] void run_stage(const ClusterSketches chunk, const char* panels, size_t run_count,
                                                    FilterWorkspace& workspace) {
   constexpr size_t kBlockCount = kPairBlockCounts[kStage];
+  constexpr size_t kMaskBlockCount = get_mask_block_count(kStage);
   using Registers = std::conditional_t<kStage == 0, TileRegisters, BlockRegisters<kStage, kBlockCount>>;
   constexpr size_t kPrefetchRunCount = kPrefetchBlockCount / kBlockCount;
   const uint32_t* const pairs = workspace.pairs[kStage].data();
@@ -274,8 +286,8 @@ template <size_t kStage>
       }
       const Ints min_score = broadcast(&read_lane(query, offsetof(SketchPanel, min_scores), kStage));
 #pragma GCC unroll 4
-      for (size_t block = 0; block < kBlockCount; ++block) {
-        row_masks[block * kMaxPairCount + index] = compute_row_mask(min_score, &scores[block * kPartCount]);
+      for (size_t block = 0; block < kBlockCount; block += kMaskBlockCount) {
+        row_masks[block * kMaxPairCount + index] = compute_row_mask<kMaskBlockCount>(min_score, &scores[block * kPartCount]);
       }
       if (kStage < 2) {
         stream.advance();
@@ -285,20 +297,14 @@ template <size_t kStage>
   workspace.stream = stream;
 }
 
-// Returns one bit for each of the first `count` pairs, up to kWidth, that has a row left in kBlockCount blocks.
-template <size_t kBlockCount>
+// Returns one bit for each of the first `count` pairs, up to kWidth, that has a row left.
 [[DRIFTLESS_KERNEL]] inline uint32_t find_remaining_pairs(const uint16_t* row_masks, size_t count) {
-  Ints masks = {};
-#pragma GCC unroll 4
-  for (size_t block = 0; block < kBlockCount; ++block) {
-    masks |= load_unsigned_shorts(row_masks + block * kMaxPairCount);
-  }
-  return compare_at_most(Ints{} + 1, masks) & make_lane_mask(count, kWidth);
+  return compare_at_most(Ints{} + 1, load_unsigned_shorts(row_masks)) & make_lane_mask(count, kWidth);
 }
 
 // Lists the pairs of stage 1, from those of stage 0 and their row masks, and returns their count.
 [[DRIFTLESS_KERNEL, gnu::noinline]] size_t split_tiles(size_t run_count, FilterWorkspace& workspace) {
-  constexpr size_t kBlockCount = kPairBlockCounts[1];
+  constexpr size_t kBlockCount = get_mask_block_count(0);
   const uint32_t* const input = workspace.pairs[0].data();
   const uint16_t* const row_masks = workspace.row_masks.data();
   uint32_t* const output = workspace.pairs[1].data();
@@ -309,7 +315,7 @@ template <size_t kBlockCount>
     for (size_t block = 0; block < kTileBlockCount; block += kBlockCount) {
       for (size_t index = begin; index < end; index += kWidth) {
         count += store_selected(load_list(input + index) | static_cast<int32_t>(block << kBlockShift),
-                                find_remaining_pairs<kBlockCount>(&row_masks[block * kMaxPairCount + index], end - index), output + count);
+                                find_remaining_pairs(&row_masks[block * kMaxPairCount + index], end - index), output + count);
       }
       stream.advance();
     }
@@ -325,7 +331,7 @@ template <size_t kStage>
 [[DRIFTLESS_KERNEL, gnu::noinline]] size_t shorten_list(size_t pair_count, FilterWorkspace& workspace) {
   constexpr bool kIsLast = kStage + 1 == kStageCount;
   constexpr size_t kInputBlockCount = kPairBlockCounts[kStage];
-  constexpr size_t kBlockCount = kIsLast ? 1 : kPairBlockCounts[kStage + 1];
+  constexpr size_t kBlockCount = get_mask_block_count(kStage);
   const uint32_t* const pairs = workspace.pairs[kStage].data();
   const uint32_t* const sum_indexes = workspace.sum_indexes[kStage].data();
   const uint16_t* const row_masks = workspace.row_masks.data();
@@ -337,7 +343,7 @@ template <size_t kStage>
                                                 : load_list(sum_indexes + index);
 #pragma GCC unroll 4
     for (size_t block = 0; block < kInputBlockCount; block += kBlockCount) {
-      const uint32_t lanes = find_remaining_pairs<kBlockCount>(&row_masks[block * kMaxPairCount + index], pair_count - index);
+      const uint32_t lanes = find_remaining_pairs(&row_masks[block * kMaxPairCount + index], pair_count - index);
       store_selected(indexes + static_cast<int32_t>(block), lanes, next_sum_indexes + count);
       count += store_selected(load_list(pairs + index) | static_cast<int32_t>(block << kBlockShift), lanes, next_pairs + count);
     }

@@ -23,12 +23,6 @@ constexpr double kMaxEasyDistanceRatio = 0.6;
 constexpr size_t kSampledTileCount = 32;
 constexpr size_t kSampledStage = 2;
 
-// Costs in nanoseconds per row, for choose_search_methods.
-// Reading a code from memory takes 10, but a pass lasts until the last search that joined it has finished.
-constexpr double kPassNs = 18;
-constexpr double kSketchPassNs = 7;  // Reading the sketches.
-constexpr double kCandidateNs = 35;  // Comparing a candidate.
-
 struct NearCluster {
   bool operator<(const NearCluster& other) const { return distance < other.distance; }
 
@@ -140,12 +134,6 @@ void estimate_survival(const SearchPanels& panels, std::span<const LayoutView* c
   }
 }
 
-// In nanoseconds per row, as measured: running all stages costs about 1.6 comparisons, and an easy search
-// 0.35.
-double estimate_pruned_cost(const Search& search, const Kernels& kernels) {
-  return search.candidate_share * kCandidateNs + (0.35 + 1.25 * search.stage_share) * kernels.comparison_ns;
-}
-
 }  // namespace
 
 void seed_searches(std::span<Search* const> searches, ScanWorkspace& workspace) {
@@ -180,38 +168,6 @@ void seed_searches(std::span<Search* const> searches, ScanWorkspace& workspace) 
   }
   if (is_any_hard) {
     estimate_survival(panels, layouts, layout_row_count, workspace);
-  }
-}
-
-void choose_search_methods(std::span<Search* const> new_searches, std::span<Search* const> running_searches,
-                           const Kernels& kernels) {
-  std::vector<Search*> hardest_first;
-  for (const std::span<Search* const> searches : {new_searches, running_searches}) {
-    std::ranges::copy_if(searches, std::back_inserter(hardest_first),
-                         [](const Search* search) { return search->is_seeded; });
-  }
-  std::ranges::sort(hardest_first, std::greater(),
-                    [&](const Search* search) { return estimate_pruned_cost(*search, kernels); });
-  size_t best_count = 0;
-  double best_saving = 0;
-  double pruned_cost = 0;
-  for (size_t count = 1; count <= hardest_first.size(); ++count) {
-    pruned_cost += estimate_pruned_cost(*hardest_first[count - 1], kernels);
-    const double comparison_cost =
-        static_cast<double>(get_panel_count(count) * kLaneCount) * kernels.comparison_ns;
-    // Unless it replaces the pass over the sketches, a pass over the codes delays all other searches.
-    const double saving = count == hardest_first.size()
-                              ? pruned_cost + kSketchPassNs - std::max(kPassNs, comparison_cost)
-                              : pruned_cost - kPassNs - comparison_cost;
-    if (saving > best_saving) {
-      best_saving = saving;
-      best_count = count;
-    }
-  }
-  for (Search* search : std::span(hardest_first).first(best_count)) {
-    if (std::ranges::count(new_searches, search) > 0) {
-      search->method = SearchMethod::kExhaustive;
-    }
   }
 }
 

@@ -18,6 +18,7 @@ enum class Distribution {
   kExtreme,      // Far beyond unit length, where sketches clamp and stored norms saturate.
   kMixedNorms,   // From the zero vector to the longest.
   kFewDistinct,  // Long duplicate lists.
+  kHeavyTailed,  // Near one center, with outliers that exceed the packed levels and a query's bytes.
   kCount,
 };
 
@@ -42,6 +43,9 @@ class CodeGenerator {
         return add_noise({}, [](size_t dimension) { return dimension % 2 == 0 ? 5000 : 0; });
       case Distribution::kMixedNorms:
         return generate_uniform_code(random_, (1 << random_() % 8) - 1);
+      case Distribution::kHeavyTailed:
+        return add_noise(centers_[0],
+                         [this](size_t dimension) { return random_() % 200 == 0 ? 110 : 1 + dimension % 3; });
       default:
         return centers_[random_() % centers_.size()];
     }
@@ -192,6 +196,28 @@ TEST(LayoutTest, rules_out_most_rows_of_clustered_data) {
   const ScanStatistics statistics = engine.get_statistics();
   EXPECT_EQ(statistics.covered_pair_count, 20 * 10'000);
   EXPECT_LT(statistics.candidate_count, statistics.covered_pair_count / 50);
+}
+
+TEST(LayoutTest, searches_more_queries_than_one_kernel_call_takes) {
+  CodeGenerator generator(Distribution::kClustered, 1);
+  MirroredIndex mirrored({.min_pruned_row_count = 0, .defers_layouts_during_load = false});
+  for (int row = 0; row < 3000; ++row) {
+    mirrored.put(std::to_string(row), generator.generate_code());
+  }
+  mirrored.finish_maintenance();
+  std::vector<IndexQuery> queries(FilterWorkspace::kMaxPanelCount * kLaneCount + 20);
+  std::ranges::generate(queries, [&] { return IndexQuery{generator.generate_code()}; });
+  // With these, most pairs pass all stages, which fills the lists.
+  for (IndexQuery& query : std::span(queries).first(queries.size() / 2 - 16)) {
+    query.k = 400;
+  }
+  ScanEngine engine({.falls_back_to_exhaustive_scan = false});
+  const std::vector<IndexHits> hits = engine.search({mirrored.index.get_snapshot()}, queries).value();
+  for (size_t index = 0; index < queries.size(); index += 7) {
+    ASSERT_EQ(hits[index], search_reference(mirrored.reference, queries[index])) << "index=" << index;
+  }
+  engine.stop();
+  EXPECT_EQ(engine.get_statistics().covered_pair_count, queries.size() * 3000);
 }
 
 TEST(LayoutTest, scans_exhaustively_where_bounds_fail) {
