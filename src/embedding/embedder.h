@@ -1,7 +1,6 @@
 // Turns text into codes. docs/embedding.md specifies the algorithm.
 #pragma once
 
-#include <array>
 #include <memory>
 #include <span>
 #include <string_view>
@@ -9,26 +8,18 @@
 
 #include "common/result.h"
 #include "common/types.h"
+#include "embedding/embedding_kernel.h"
 #include "embedding/model_bundle.h"
 
 namespace driftless {
 
 struct ModelParameters;
 
-// The float64 output before rounding. Its length is 1 unless the embedder's scale has drifted.
-using EmbeddingVector = std::array<double, kDimensionCount>;
-
 // Both give the same codes on a healthy machine.
 enum class Precision {
   kFast,   // float32, recomputed in float64 if a component is within the tolerance of a rounding boundary.
   kExact,  // float64.
 };
-
-// The instruction set of the arithmetic. All give the same codes.
-enum class EmbeddingKernel { kPortable, kAvx2, kAvx512 };
-
-// Returns the kernels that this processor can run, with the fastest last.
-std::vector<EmbeddingKernel> list_embedding_kernels();
 
 // One embedder instance. Immutable, and so thread-safe; cheap to copy. Instances share the bundle's weight
 // table until a fault (embedder_fault.h) gives one its own copy. Every text has a code, also if it is blank

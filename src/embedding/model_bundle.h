@@ -11,14 +11,12 @@
 #include "common/result.h"
 #include "common/types.h"
 #include "embedding/anchor_tree.h"
+#include "embedding/bundle_limits.h"
 
 namespace driftless {
 
 struct ModelContents;
 struct ModelChecksums;
-
-inline constexpr size_t kAnchorCount = 10000;
-inline constexpr size_t kMaxBundleBytes = size_t{32} << 20;
 
 class ModelBundle;
 using ModelBundlePointer = std::shared_ptr<const ModelBundle>;

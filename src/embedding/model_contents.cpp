@@ -5,8 +5,8 @@
 #include <numeric>
 
 #include "common/hash.h"
+#include "embedding/bundle_limits.h"
 #include "embedding/byte_view.h"
-#include "embedding/model_bundle.h"
 
 namespace driftless {
 namespace {

@@ -4,7 +4,7 @@
 #include <span>
 #include <string_view>
 
-#include "embedding/embedder.h"
+#include "embedding/embedding_kernel.h"
 #include "embedding/model_checksums.h"
 #include "embedding/model_parameters.h"
 
