@@ -4,7 +4,8 @@
 ([baseline.md](baseline.md)). The target was 4,000, and the aim 10,000.
 
 **Choice.** A secondary index of clustered 64-byte sketches along each cluster's own axes, filtered in three
-stages, on a circular scan. [docs/index.md](../docs/index.md) describes it.
+stages, on a circular scan. [sketch-stages.md](sketch-stages.md) continues this entry with the present sketches, which
+[docs/index.md](../docs/index.md) describes.
 
 All figures are for the 5-million corpus and the keyword and clause mix, on AMD EPYC (Zen 5) virtual cores.
 Rates come from `search_benchmark` on four cores of a machine that other jobs kept at a load of 20 to 150, where
@@ -99,7 +100,7 @@ on in runs meant to have it off. It takes 1 to 3% of the queries, in both arms o
 The index alone reaches 3,300 to 4,100 queries/s with 128 in flight, and the node about 3,000. But the capacity at
 p99 ≤ 50 ms is only 1,300 to 1,440, where the p50 is near 20 ms. The tail was not profiled. The likely cause is the
 hardest queries: each adds 10 ms or more to the pass that all others share. Tuning went by the index's mean rate,
-and the p99 through HTTP was measured too late to act on. It is the first thing to fix.
+and the p99 through HTTP was measured too late to act on.
 
 The 50% filter was expected to cost a tenth, as the shares of the stages suggest, and cost 38% in one run of the
 index alone. That was not profiled either. Each candidate looks up its segment's bitmap in a hash table.

@@ -88,6 +88,14 @@ def order_rows(coordinates: Matrix, indexes: NDArray[np.int64]) -> NDArray[np.in
     return np.concatenate([order_rows(coordinates, half) for half in (ordered[:middle], ordered[middle:])])
 
 
+def order_tile_rows(rows: Matrix, axes: Matrix) -> Matrix:
+    """Returns whole blocks of a cluster's rows, ordered as the index orders them."""
+    rows = rows[: len(rows) // BLOCK_ROW_COUNT * BLOCK_ROW_COUNT]
+    weights = np.array([2] + [1] * 14 + [3], np.float32)
+    ordered: Matrix = rows[order_rows(make_sketches(rows @ axes, 15) * weights, np.arange(len(rows)))]
+    return ordered
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("corpus")

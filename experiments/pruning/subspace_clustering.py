@@ -15,7 +15,7 @@ from bound_survival import (
     fit_axes,
     fit_centroids,
     make_sketches,
-    order_rows,
+    order_tile_rows,
     read_codes,
 )
 from numpy.typing import NDArray
@@ -29,11 +29,8 @@ def print_survival(
 ) -> None:
     counts = np.zeros(4)
     for cluster in range(CLUSTER_COUNT):
-        members = rows[labels == cluster]
-        members = members[: len(members) // BLOCK_ROW_COUNT * BLOCK_ROW_COUNT]
-        axes = fit_axes(members)
-        weights = np.array([2] + [1] * 14 + [3], np.float32)
-        members = members[order_rows(make_sketches(members @ axes, 15) * weights, np.arange(len(members)))]
+        axes = fit_axes(rows[labels == cluster])
+        members = order_tile_rows(rows[labels == cluster], axes)
         for index, length in enumerate((1, 15, 30, 88)):
             sketches = make_sketches(queries @ axes, length), make_sketches(members @ axes, length)
             survives = (compute_distances(*sketches) <= limits).reshape(len(queries), -1, BLOCK_ROW_COUNT)
