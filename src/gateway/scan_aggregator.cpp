@@ -196,7 +196,7 @@ void ScanAggregator::fetch_texts(std::vector<Job> jobs, std::vector<ShardExclusi
   TimePoint deadline = start_time + kMaxFetchDuration;
   std::vector<SearchHit*> best_hits;
   for (Job& job : jobs) {
-    deadline = std::min(deadline, job.deadline);
+    deadline = std::min(deadline, start_time + (job.deadline - start_time) / 2);
     for (size_t index = 0; index < job.plans.size(); ++index) {
       for (SearchHit& hit : job.results[index].hits | std::views::take(job.text_counts[index])) {
         best_hits.push_back(&hit);
