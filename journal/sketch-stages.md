@@ -61,7 +61,9 @@ At 2,500 queries/s, the p99 of single seconds was 34 to 54 ms, but 80 and 125 ms
 three coincided with a pass over all codes. The engine started one whenever the 16 hardest searches seemed to cost
 a little more than it, and then further searches joined because it was under way. Easy queries took part by mistake:
 one sampled tile of near-duplicates made them look hard. A second pass now has to pay for its memory and its
-comparisons in full, and only hard searches get an estimate.
+comparisons in full, and only hard searches get an estimate. The rule for scanning instead of pruning altogether
+first went by the searches' mean cost. Three hard ones among 35 were enough for that, and two seconds in sixty still
+had a p99 of 56 and 72 ms. It now goes by the median.
 
 ## Wrong guesses
 

@@ -12,8 +12,8 @@ constexpr double kRunningPassNs = 11;    // If that pass is under way anyway.
 constexpr double kFirstStagePassNs = 4;  // Reading the sketches that even easy searches need.
 constexpr double kLaterStagePassNs = 9;  // Reading all others.
 constexpr double kCandidateNs = 35;      // Comparing a candidate.
-// In comparisons: the least mean cost of pruned searches at which all of them are scanned instead.
-constexpr double kMinReplacedCost = 0.85;
+// In comparisons: the least median cost of pruned searches at which all of them are scanned instead.
+constexpr double kMinReplacedCost = 0.7;
 
 // In nanoseconds per row, as measured: running all stages costs about 1.6 comparisons, and an easy search
 // 0.35.
@@ -30,12 +30,15 @@ size_t count_exhaustive_searches(std::span<Search* const> hardest_first, const K
   double max_stage_share = 0;
   bool is_pass_running = false;
   for (size_t count = 0; const Search* search : hardest_first) {
-    pruned_cost += estimate_pruned_cost(*search, kernels);
+    const double cost = estimate_pruned_cost(*search, kernels);
+    pruned_cost += cost;
     comparison_cost = static_cast<double>(get_panel_count(++count) * kLaneCount) * kernels.comparison_ns;
     max_stage_share = std::max(max_stage_share, search->stage_share);
     is_pass_running |= search->method == SearchMethod::kExhaustive;
-    // Beside the pass over the sketches, this one delays all other searches.
-    if (const double saving = pruned_cost - kPassNs - comparison_cost; saving > best_saving) {
+    // Beside the pass over the sketches, this one delays all other searches. A cheap search would get a free
+    // lane, but prolong it.
+    if (const double saving = pruned_cost - kPassNs - comparison_cost;
+        saving > best_saving && cost > kernels.comparison_ns) {
       best_saving = saving;
       best_count = count;
     }
@@ -44,7 +47,8 @@ size_t count_exhaustive_searches(std::span<Search* const> hardest_first, const K
   const double saving = pruned_cost + kFirstStagePassNs + max_stage_share * kLaterStagePassNs -
                         std::max(is_pass_running ? kRunningPassNs : kPassNs, comparison_cost);
   const bool are_most_hard =
-      pruned_cost > kMinReplacedCost * kernels.comparison_ns * static_cast<double>(hardest_first.size());
+      !hardest_first.empty() && estimate_pruned_cost(*hardest_first[hardest_first.size() / 2], kernels) >
+                                    kMinReplacedCost * kernels.comparison_ns;
   return are_most_hard && saving > best_saving ? hardest_first.size() : best_count;
 }
 
