@@ -59,3 +59,10 @@ of 5 million passages on three machines, under 1,000 searches a second, had a p9
 - **The switch came before the layouts.** A replica now reports the target space as ready only when its maintenance has been idle for 2 s.
 
 Upgrades still miss 50 ms on those machines.
+
+## A pause charged as work
+
+One round of the fault test took 119 s to verify every replica, where the others took 4 to 12 s. Answers stayed full. Two
+nodes had been paused for 12 s while a wiped one was copying vectors from them. A donor charged the wall time of its read, and
+12 s at the floor of 0.1 cores is 120 s without any background work on that node. The cause is inferred from this arithmetic,
+and was not reproduced. The donor now charges processor time, and no charge exceeds 50 ms.

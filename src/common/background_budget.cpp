@@ -21,7 +21,8 @@ constexpr Seconds kMeanTime{0.15};
 constexpr Seconds kBaselineTime{2.0};
 // A stalled observer must not turn one sample into a large step.
 constexpr Seconds kMaxObservationGap{0.05};
-// Bounds the charge for a thread that did other work since its previous call of pace().
+// Bounds one charge, and so the pause that it causes. A larger amount is not one unit of work: the thread has
+// done other work since its previous call of pace(), or the measurement spans a stall.
 constexpr Duration kMaxCharge = std::chrono::milliseconds(50);
 
 void update_average(double& average, double sample, Seconds elapsed, Seconds time_constant) {
@@ -62,6 +63,7 @@ void BackgroundBudget::observe_queueing_delay(Duration delay, TimePoint now) {
 }
 
 Duration BackgroundBudget::charge(Duration work, TimePoint now) {
+  work = std::min(work, kMaxCharge);
   const std::lock_guard lock(mutex_);
   unobserved_work_ += work;
   // The time during which the work ran counts toward its cost. Earlier idle time earns no credit.

@@ -247,9 +247,9 @@ void VectorManager::register_methods(RpcServer& server) {
   state_->register_method<proto::VectorCopyRequest, proto::VectorCopyResponse>(
       server, [this](ManagedReplica& replica, const proto::VectorCopyRequest& request,
                      Responder<proto::VectorCopyResponse> respond) {
-        const TimePoint start = Clock::now();
+        const Duration start_cpu_time = get_thread_cpu_time();
         auto response = replica.read_vectors(request);
-        state_->run_after_charge(Clock::now() - start,
+        state_->run_after_charge(get_thread_cpu_time() - start_cpu_time,
                                  [respond = std::move(respond), response = std::move(response)]() mutable {
                                    respond(std::move(response));
                                  });

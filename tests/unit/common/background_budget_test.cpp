@@ -59,6 +59,12 @@ TEST_F(BackgroundBudgetTest, pauses_hold_work_to_the_rate_and_idle_time_earns_no
   }
 }
 
+TEST_F(BackgroundBudgetTest, charge_that_spans_a_stall_does_not_stop_background_work) {
+  BackgroundBudget budget({.max_cores = 0.1, .min_cores = 0.1});
+  EXPECT_LE(budget.charge(milliseconds(12000), now), milliseconds(500));
+  EXPECT_LE(budget.charge(milliseconds(1), now), milliseconds(500));
+}
+
 TEST_F(BackgroundBudgetTest, pace_reports_the_stop) {
   BackgroundBudget budget({});
   EXPECT_TRUE(budget.pace());
