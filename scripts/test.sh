@@ -9,8 +9,8 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 
 core_count=$(nproc)
-# A test cluster has about ten processes.
-cluster_count=$(((core_count + 3) / 4))
+# A test cluster has about ten processes. They often wait for timers, so two clusters share even two cores.
+cluster_count=$((core_count > 4 ? (core_count + 3) / 4 : 2))
 
 # Arguments: build directory, sanitizers, pytest marker expression.
 build_and_test() {
