@@ -81,7 +81,7 @@ class Recorder:
         passages, parameters, start = {}, {"shard": shard}, None
         while True:
             response = self._client.send_request(
-                "GET", "/v1/export/passages?" + urllib.parse.urlencode(parameters)
+                "GET", "/v1/export/passages?" + urllib.parse.urlencode(parameters), timeout_s=4
             )
             response.start = start = start or response.start
             if response.status != 200:

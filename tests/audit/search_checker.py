@@ -29,12 +29,12 @@ def compute_distances(vectors, norms, queries):
         yield (products + norms + norms[query]).astype(np.int32)
 
 
-def select_states_of_ids(states, ids):
-    """Return all states of the distinct ids. The columns of states are sorted by ID."""
-    starts = np.searchsorted(states["id"], ids, "left")
-    counts = np.searchsorted(states["id"], ids, "right") - starts
+def select_rows(table, name, values):
+    """Return the rows of table whose column name, by which it is sorted, has one of the distinct values."""
+    starts = np.searchsorted(table[name], values, "left")
+    counts = np.searchsorted(table[name], values, "right") - starts
     rows = np.arange(counts.sum()) + np.repeat(starts - (np.cumsum(counts) - counts), counts)
-    return {name: column[rows] for name, column in states.items()}
+    return {column_name: column[rows] for column_name, column in table.items()}
 
 
 class SearchChecker:
@@ -60,6 +60,8 @@ class SearchChecker:
         states = np.array(rows, dtype=STATE_TYPE)
         order = np.argsort(states["id"])
         self._states = {name: states[name][order] for name, _ in STATE_TYPE}
+        order = np.argsort(states["text"])
+        self._states_by_text = {name: states[name][order] for name in ("text", "id", "metadata")}
 
     def check_searches(self, records):
         records = sorted(records, key=lambda record: record["start"])
@@ -131,11 +133,15 @@ class SearchChecker:
         reply, id_count = record["reply"], len(self._ids)
         hits = reply["hits"]
         metadata_mask = self._filter_masks[record["filter"]] & (self._wall_mask | (record["key"] != "walled"))
+        if not metadata_mask.any() or not reply["shards"]["searched"]:
+            return None  # _check_hits and _check_shard_report have rejected any hit.
         distance_limit = hits[-1]["distance"] if len(hits) == record["k"] else inf
         # Only an ID with a state that passes the filter and the limit can belong in the answer.
-        rows = np.flatnonzero((text_distances <= distance_limit).take(states["text"]))
-        states = select_states_of_ids(
-            states, np.unique(states["id"][rows[metadata_mask[states["metadata"][rows]]]])
+        near_states = select_rows(
+            self._states_by_text, "text", np.flatnonzero(text_distances <= distance_limit)
+        )
+        states = select_rows(
+            states, "id", np.unique(near_states["id"][metadata_mask[near_states["metadata"]]])
         )
         is_visible = (states["from"] <= record["end"]) & (states["until"] >= record["start"])
         visible_ids, visible_counts = np.unique(states["id"][is_visible], return_counts=True)
