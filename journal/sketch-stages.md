@@ -80,3 +80,10 @@ At 96 in flight, with busy sibling threads, a query takes about 1,100 µs: stage
 stage 3 115, projection 170, candidates 110, boxes and lists 90, and seeding 45. No part stands out. Knowing the true
 k-th distance in advance would remove 3 to 12% of the pairs of each stage. Projecting only the queries that reach a
 stage is estimated at 5%.
+
+## Layouts during a load
+
+A load of 5 million passages had fallen to 46,000 to 56,000 a second. A profile showed layouts being rebuilt all
+through it. They are deferred only while nobody searches, and the scrub and the warm-up check took a scan lease just
+to learn the replica's state. Without that, 2 million passages loaded at 97,000 a second instead of 76,000, in one run
+each.

@@ -316,12 +316,15 @@ bool ManagedReplica::run_maintenance_step(OpenSpace& space) {
 }
 
 void ManagedReplica::update_warm_up(OpenSpace& space, SpaceId active_space, bool is_busy) {
-  const bool is_verified = space.vectors->acquire_lease().has_value();
-  const TimePoint now = Clock::now();
   std::unique_lock lock(mutex_);
   if (!space.is_warming_up) {
     return;
   }
+  lock.unlock();
+  // The lease keeps the index from deferring the layouts that the warm-up waits for.
+  const bool is_verified = space.vectors->acquire_lease().has_value();
+  const TimePoint now = Clock::now();
+  lock.lock();
   if (!is_verified) {
     space.last_unverified_time = now;
   }

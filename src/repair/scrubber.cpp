@@ -7,7 +7,7 @@ namespace driftless {
 bool Scrubber::run_step(SpaceVectors& vectors) {
   static prometheus::Counter& scrubbed_vectors = get_counter("scrubbed_vectors_total", "Vectors scrubbed.");
   const std::unique_lock lock(mutex_, std::try_to_lock);
-  if (!lock || (next_version_ == 0 && Clock::now() < next_pass_time_) || !vectors.acquire_lease()) {
+  if (!lock || (next_version_ == 0 && Clock::now() < next_pass_time_) || !vectors.is_verified()) {
     return false;
   }
   const auto view = vectors.create_view();

@@ -363,6 +363,11 @@ bool SpaceVectors::publish() {
   return is_changed;
 }
 
+bool SpaceVectors::is_verified() const {
+  const std::lock_guard lock(published_mutex_);
+  return published_report_.state() == proto::REPLICA_VERIFIED;
+}
+
 tl::expected<ScanLease, proto::ExclusionReason> SpaceVectors::acquire_lease() const {
   const std::lock_guard lock(published_mutex_);
   switch (published_report_.state()) {

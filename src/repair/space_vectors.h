@@ -68,6 +68,8 @@ class SpaceVectors : public std::enable_shared_from_this<SpaceVectors> {
   // Runs `update` under the lock, and publishes the state that results.
   void update_tracker(absl::FunctionRef<void(RepairTracker&)> update);
 
+  bool is_verified() const;
+  // Counts as a search, which makes the index build layouts even during a bulk load.
   [[nodiscard]] tl::expected<ScanLease, proto::ExclusionReason> acquire_lease() const;
   bool is_lease_valid(const ScanLease& lease) const;
   // Appends this space. Never waits for a writer.

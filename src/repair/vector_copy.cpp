@@ -67,7 +67,7 @@ Result<proto::VectorCopyResponse> read_donor_vectors(SpaceVectors& vectors,
                       VersionSet::kChunkSize);
   }
   const auto view = vectors.create_view();
-  if (!view || !vectors.acquire_lease()) {
+  if (!view || !vectors.is_verified()) {
     return make_error(ErrorCode::kUnavailable, "the replica of shard {} is not verified", request.shard());
   }
   proto::VectorCopyResponse response;
