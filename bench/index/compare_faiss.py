@@ -1,7 +1,8 @@
 """Measures the index beside FAISS IndexFlatIP, on the same vectors and the cores of the affinity mask.
 
 Run it with a Python that has faiss and numpy, such as Debian's with python3-faiss and libopenblas0-pthread.
-FAISS is measured with each OpenBLAS kernel and batch size, and its best rate counts.
+FAISS is measured with each OpenBLAS kernel and batch size, and the index with two batch sizes.
+The best rates count.
 """
 
 import argparse
@@ -19,7 +20,7 @@ from numpy.typing import NDArray
 SCRIPT_DIRECTORY = Path(__file__).resolve().parent
 SEARCH_BENCHMARK = SCRIPT_DIRECTORY.parents[1] / "build/bench/search_benchmark"
 FAISS_BATCH_SIZES = (96, 384, 1024)
-INDEX_BATCH_SIZE = 128
+INDEX_BATCH_SIZES = (128, 256)
 
 
 def read_vectors(path: Path) -> NDArray[np.float32]:
@@ -78,15 +79,14 @@ def main() -> None:
     faiss_rates = {kernel: measure_faiss_on_all_cores(directory, kernel) for kernel in list_blas_kernels()}
     best_faiss_rate = max(max(rates.values()) for rates in faiss_rates.values())
     command = [SEARCH_BENCHMARK, directory / "corpus.codes", directory / "mix.codes", "--query-count=20000"]
-    index_rate = json.loads(subprocess.check_output([*command, f"--batch={INDEX_BATCH_SIZE}"]))[
-        "queries_per_s"
-    ]
+    output = subprocess.check_output([*command, "--batch", ",".join(map(str, INDEX_BATCH_SIZES))])
+    index_rates = {line["batch"]: line["queries_per_s"] for line in map(json.loads, output.splitlines())}
     report = {
         "cores": len(os.sched_getaffinity(0)),
         "faiss_version": faiss.__version__,
         "faiss_queries_per_s": faiss_rates,
-        "driftless_queries_per_s": index_rate,
-        "ratio": round(index_rate / best_faiss_rate, 1),
+        "driftless_queries_per_s": index_rates,
+        "ratio": round(max(index_rates.values()) / best_faiss_rate, 1),
     }
     print(json.dumps(report))
 
