@@ -1,6 +1,6 @@
 """Checks that each answer is the exact top k of states that the IDs can have had during its search."""
 
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor
 from math import inf
 
 import numpy as np
@@ -9,7 +9,7 @@ from .dataset import FILTERS, METADATA, compute_shard, is_inside_wall
 
 EXCLUSION_REASONS = {"unverified", "drifted", "repairing", "overloaded", "unreachable"}
 BATCH_SIZE = 200
-THREAD_COUNT = 4
+PROCESS_COUNT = 4
 STATE_TYPE = [
     ("id", "i8"),
     ("shard", "i8"),
@@ -35,6 +35,16 @@ def select_rows(table, name, values):
     counts = np.searchsorted(table[name], values, "right") - starts
     rows = np.arange(counts.sum()) + np.repeat(starts - (np.cumsum(counts) - counts), counts)
     return {column_name: column[rows] for column_name, column in table.items()}
+
+
+def set_worker_checker(checker):
+    """Keep the checker that a forked worker has inherited, so that no task has to copy it."""
+    global worker_checker
+    worker_checker = checker
+
+
+def check_batch_in_worker(batch):
+    return list(worker_checker.check_batch(batch))
 
 
 class SearchChecker:
@@ -66,18 +76,20 @@ class SearchChecker:
     def check_searches(self, records):
         records = sorted(records, key=lambda record: record["start"])
         batches = [records[offset : offset + BATCH_SIZE] for offset in range(0, len(records), BATCH_SIZE)]
-        with ThreadPoolExecutor(THREAD_COUNT) as executor:
-            list(executor.map(self._check_batch, batches))
+        with ProcessPoolExecutor(PROCESS_COUNT, initializer=set_worker_checker, initargs=(self,)) as executor:
+            for violations in executor.map(check_batch_in_worker, batches):
+                for violation in violations:
+                    self._report(*violation)
 
-    def _check_batch(self, batch):
+    def check_batch(self, batch):
+        """Yield (kind, detail, record) for each violation in batch, which is sorted by start."""
         last_end = max(record["end"] for record in batch)
         is_visible = (self._states["from"] <= last_end) & (self._states["until"] >= batch[0]["start"])
         states = {name: column[is_visible] for name, column in self._states.items()}
         for space in {record["reply"]["space"] for record in batch}:
             records = [record for record in batch if record["reply"]["space"] == space]
             if space not in self._vectors:
-                for record in records:
-                    self._report("wrong_space", space, record)
+                yield from (("wrong_space", space, record) for record in records)
                 continue
             queries = [record["query"] for record in records]
             distance_rows = compute_distances(self._vectors[space], self._norms[space], queries)
@@ -85,7 +97,7 @@ class SearchChecker:
                 violation = self._check_shard_report(record) or self._check_hits(record, distances)
                 violation = violation or self._check_completeness(record, distances, states)
                 if violation:
-                    self._report(*violation, record)
+                    yield (*violation, record)
 
     def _compute_position(self, hit):
         """Return an integer that orders hits by distance, then by ID as UTF-8 bytes."""
