@@ -1,0 +1,49 @@
+# A reliable and affordable test pipeline
+
+## `cluster up` returned before a gateway had its settings
+
+`test_up_changes_fault_injection_of_running_cluster` failed once on an idle 32-core machine, after passing on busy ones.
+`cluster up` restarts the controllers for a changed flag, and waits for the active one to report no pending condition.
+A new term knew only the nodes, which have records in etcd. If the nodes and the command were faster than a gateway's
+next heartbeat, nothing was pending, while `/readyz` answered 200 from the gateway's old view.
+
+| Option | Verdict |
+|---|---|
+| Poll for the 403 in the test | Hides the defect: a user who disables fault injection has the same window. |
+| Compare the term in each gateway's `/readyz` | A new field for one caller, and no cover for standby controllers. |
+| Require each process of `cluster.json` to be alive in the controller's state | Chosen. The pending condition then covers its view version. |
+
+The regression test holds one gateway's heartbeats in a proxy, so it fails on the old binary without relying on timing.
+Key revocation and upgrades walk the same member list, so a new term now also learns the gateways from its members.
+
+## clang-tidy
+
+It was the largest part of a run. Processor time for `src/gateway/fault_routes.cpp`:
+
+| Option | Seconds | Verdict |
+|---|---|---|
+| Version 16 | 14.3 | Two thirds go into matching declarations in system headers. |
+| Version 16 with one check | 5.2 | The cost of parsing. |
+| Version 16 with `-fdelayed-template-parsing` | 7.4 | Skips our own templates where they are not instantiated. |
+| One translation unit for each module | Not measured | Names in anonymous namespaces collide. |
+| Version 22 | 5.0 | Chosen: it skips system headers, and has more checks. The whole stage takes 632 s on two cores. |
+
+Four new checks are off: enum sizes, constant seeds, throwing static initializers, and `string_view::data()`, which it
+reported in calls that pass a length.
+
+## The bundle fuzzer
+
+It ran 2,840 inputs in ten minutes, and a changed character entry was hardly ever in the text that it then embedded.
+
+| Change | Inputs a second, on shared cores |
+|---|---|
+| Parse the contents only, without the bundle's digests | 8 |
+| Also copy arrays with `memmove`, since `ranges::copy` of `std::byte` was a byte loop | 20 |
+| Also no coverage tracing in the hash functions | 39 |
+
+Each edit now adds the character that reaches it to the text. As a control, `CharacterTable::validate` was made to
+accept an entry that ends one past the replacements. With offsets drawn from the last 256 replacements, 3,690 inputs
+missed that. With the entry's end drawn within four of the limit, about 510 inputs found it.
+
+Ten minutes each on e5dff76 found nothing: 31,488 bundles, 1,732,841 texts, 1,181,314 filters, 5,611,241 frames and
+51,760 stored records.
