@@ -57,5 +57,5 @@ saturate. One gateway's round trips took 4.5 ms and another's 20 ms under the sa
 | Ticks of 8 and 10 ms | p50 150 ms, p99 917 ms, with a stall of unknown cause |
 | k = 1, which removes nine tenths of the fetches | p50 94 ms against 205 ms for k = 10 in the next run |
 
-Each row is one run of about 8 s, and repeated runs differed by a factor of two. Not tried: scanning while the fence is in
-flight, fencing with one peer first, and fetching through the aggregators. Fetches are over half of a gateway's requests.
+Each row is one run of about 8 s, and repeated runs differed by a factor of two. [tail-latency.md](tail-latency.md) continues from here: the saturated groups
+turned out to be caused by hedging.

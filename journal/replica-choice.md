@@ -40,6 +40,8 @@ cost more than the shorter pass saved, and one slow machine delays every batch u
 
 ## Hedging
 
+[tail-latency.md](tail-latency.md) has the later latency model, and the condition that a hedge must be expected to help.
+
 The delay began as 1.5 times the 95th percentile. With a budget of 10%, that spent almost none of it, and hedged after some
 35 ms. The delay is now the percentile at which hedges take half of the budget. The runs were too noisy to show a gain. A
 hedged reply can cover other shards than the original, and a merged reply cannot be split, so a reply is accepted only if it
