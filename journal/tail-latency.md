@@ -34,9 +34,9 @@ and 7 ms. Each variant removes one change. Three alternating runs of 7 s, in ms:
 | Never split a slow group | 35, 40, 38 | 56, 77, 73 | No gain from splitting here |
 | No flush at multiples of 16 queries | 40, 42, 37 | 64, 65, 60 | The flush loses here. It also shortens the batches from 42 queries to 32. |
 
-The last two results came after the wide runs, which had both changes on, so they are still on. On 400 nodes, single runs
-with split thresholds of 1.0, 1.2 and 1.5 could not be told apart. The flush should be compared at equal batch sizes, and
-removed unless it wins.
+The last two results came after the width and depth runs, which had both changes on. The flush was then removed; commit
+`fac6fd6` has it in `src/gateway/tick_queue.h`. The split stays: on 400 nodes, single runs with thresholds of 1.0, 1.2 and
+1.5 could not be told apart.
 
 All changes together, on one idle Zen 3 machine with 400 shards at 2,000 searches/s, in three alternating runs: p99 fell from
 109, 101 and 169 ms to 86, 80 and 83 ms. That comparison includes the index changes of the same period.

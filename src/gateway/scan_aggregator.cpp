@@ -131,8 +131,7 @@ void ScanAggregator::accept_request(const proto::ScanRequest& request,
   std::vector<uint32_t> text_counts;
   std::ranges::transform(request.queries(), std::back_inserter(text_counts), &proto::ScanQuery::text_count);
   queue_.push({SpaceId{request.space()}, std::move(shards), std::move(*plans), std::move(text_counts),
-               Clock::now() + std::chrono::milliseconds(request.timeout_ms()), std::move(respond)},
-              request.queries_size());
+               Clock::now() + std::chrono::milliseconds(request.timeout_ms()), std::move(respond)});
 }
 
 void ScanAggregator::flush_jobs(std::vector<Job> jobs) {
@@ -172,7 +171,7 @@ void ScanAggregator::scan_jobs(std::vector<Job> jobs, const TopologyPointer& top
           job.results.assign(result, result + query_count);
           result += query_count;
           if (widen_job(job)) {
-            queue_.push(std::move(job), query_count);
+            queue_.push(std::move(job));
           } else {
             scanned_jobs.push_back(std::move(job));
           }

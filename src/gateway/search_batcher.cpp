@@ -51,7 +51,7 @@ SearchBatcher::SearchBatcher(const GatewayContext& context, const SearchOptions&
              std::bind_front(&SearchBatcher::flush_searches, this)) {}
 
 void SearchBatcher::submit(EmbeddedSearch search) {
-  queue_.push(std::move(search), 1);
+  queue_.push(std::move(search));
 }
 
 void SearchBatcher::flush_searches(std::vector<EmbeddedSearch> searches) {

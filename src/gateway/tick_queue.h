@@ -19,22 +19,14 @@ class TickQueue {
             Callback<void(std::vector<Item>)> on_flush)
       : loop_(loop), fixed_tick_(fixed_tick), base_tick_(base_tick), on_flush_(std::move(on_flush)) {}
 
-  void push(Item item, size_t query_count) {
-    // A scan costs the same for any batch up to the next multiple of kScanLaneCount.
-    if (query_count_ != 0 &&
-        (query_count_ + query_count - 1) / kScanLaneCount > (query_count_ - 1) / kScanLaneCount &&
-        3 * (Clock::now() - last_flush_time_) >= 2 * get_tick()) {
-      flush_items();
-    }
+  void push(Item item) {
     if (items_.empty()) {
-      loop_.post_after(last_flush_time_ + get_tick() - Clock::now(), [this, flush_count = flush_count_] {
-        if (flush_count == flush_count_) {
-          flush_items();
-        }
+      loop_.post_after(last_flush_time_ + get_tick() - Clock::now(), [this] {
+        last_flush_time_ = Clock::now();
+        on_flush_(std::exchange(items_, {}));
       });
     }
     items_.push_back(std::move(item));
-    query_count_ += query_count;
   }
 
   void record_batch(size_t request_count, Duration latency) {
@@ -49,15 +41,6 @@ class TickQueue {
   static constexpr int kTicksPerLatency = 12;
   static constexpr int kSmoothingDivisor = 8;
 
-  static constexpr size_t kScanLaneCount = 16;
-
-  void flush_items() {
-    last_flush_time_ = Clock::now();
-    ++flush_count_;
-    query_count_ = 0;
-    on_flush_(std::exchange(items_, {}));
-  }
-
   Duration get_tick() const {
     const Duration tick = std::max<Duration>(base_tick_ + kTickPerRequest * request_count_,
                                              smoothed_latency_ / kTicksPerLatency);
@@ -69,9 +52,7 @@ class TickQueue {
   const Duration base_tick_;
   Callback<void(std::vector<Item>)> on_flush_;
   std::vector<Item> items_;  // If not empty, a flush is scheduled.
-  size_t query_count_ = 0;
   TimePoint last_flush_time_;
-  uint64_t flush_count_ = 0;
   size_t request_count_ = 0;
   Duration smoothed_latency_{};
 };
