@@ -55,7 +55,8 @@ of 5 million passages on three machines, under 1,000 searches a second, had a p9
   it. Eight proposals of 1,024 digests were in flight. Now there are two of 256.
 - **Missing layouts sustained themselves.** Without layouts, scans are several times slower, so queries wait, the budget stays
   at its floor, and the layouts come late. After a whole-shard repair under that load, p99 stayed between 80 and 148 ms for 40 s. Index
-  maintenance is now charged a quarter of its time. We did not repeat that repair run.
+  maintenance is now charged a quarter of its time. A later run with one replica, on one machine and with a
+  faster index, had 66 to 111 ms for 25 s. That is still above 50 ms, and the two runs differ in too much to credit the change.
 - **The switch came before the layouts.** A replica now reports the target space as ready only when its maintenance has been idle for 2 s.
 
 Upgrades still miss 50 ms on those machines.
