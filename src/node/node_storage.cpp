@@ -27,9 +27,25 @@ Status quarantine_directory(const std::filesystem::path& directory) {
 }  // namespace
 
 bool is_node_redundant(const ClusterView& view, std::string_view node_name) {
-  return std::ranges::none_of(view.assignments, [&](const auto& assignment) {
-    return std::ranges::count(list_serving_nodes(assignment.second.configuration()), node_name) != 0;
-  });
+  return std::ranges::all_of(
+      view.assignments, [&](const auto& entry) { return is_replica_redundant(entry.second, node_name); });
+}
+
+bool is_replica_redundant(const proto::ShardAssignment& assignment, std::string_view node_name) {
+  return std::ranges::count(list_serving_nodes(assignment.configuration()), node_name) == 0;
+}
+
+std::set<ShardId> find_damaged_shards(Database& database, std::span<const ShardId> shards) {
+  std::set<ShardId> damaged_shards;
+  for (const ShardId shard : shards) {
+    if (const auto store = database.open_shard(shard);
+        !store && store.error().code == ErrorCode::kCorruption) {
+      spdlog::error("shard {}: the replica stays closed until the shard has a majority without it: {}",
+                    to_underlying(shard), store.error().message);
+      damaged_shards.insert(shard);
+    }
+  }
+  return damaged_shards;
 }
 
 Result<std::unique_ptr<Database>> open_node_database(const NodeOptions& options,

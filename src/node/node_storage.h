@@ -2,6 +2,8 @@
 #pragma once
 
 #include <memory>
+#include <set>
+#include <span>
 
 #include "metadata/cluster_view.h"
 #include "node/log_writer.h"
@@ -13,6 +15,12 @@ namespace driftless {
 // Whether every shard in the view has an activated epoch without this node in its in-sync set, so that
 // other nodes hold all acknowledged writes.
 bool is_node_redundant(const ClusterView& view, std::string_view node_name);
+
+// The same for one shard.
+bool is_replica_redundant(const proto::ShardAssignment& assignment, std::string_view node_name);
+
+// Returns the shards whose stores cannot be opened because their own files or rows are corrupt.
+std::set<ShardId> find_damaged_shards(Database& database, std::span<const ShardId> shards);
 
 // Opens <data directory>/database for the cluster. If should_quarantine, it first renames that directory to
 // database.corrupt, and so starts empty.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <atomic>
 #include <future>
 
 #include "common/metrics.h"
@@ -97,8 +98,15 @@ void ReplicaHost::quarantine_when_redundant(TimePoint deadline) {
 void ReplicaHost::open_storage(bool should_quarantine) {
   environment_.maintenance_pool.submit(
       [this, should_quarantine, cluster_id = environment_.view->settings.cluster_id()] {
+        // While it is set, corruption concerns one shard, and does not take the node out of service.
+        const auto is_checking_shards = std::make_shared<std::atomic<bool>>(false);
+        const auto on_failure = [is_checking_shards, report = environment_.on_failure](const Error& error) {
+          if (!*is_checking_shards || error.code != ErrorCode::kCorruption) {
+            report(error);
+          }
+        };
         auto database = open_node_database(environment_.options, cluster_id, should_quarantine,
-                                           {.on_failure = environment_.on_failure, .pace_compaction = [this] {
+                                           {.on_failure = on_failure, .pace_compaction = [this] {
                                               environment_.vector_manager.get_budget().pace();
                                             }});
         auto stored_shards = database.and_then([](const auto& opened) { return opened->list_shards(); });
@@ -106,32 +114,60 @@ void ReplicaHost::open_storage(bool should_quarantine) {
           environment_.on_failure(stored_shards.error());
           return;
         }
-        environment_.loop.post(
-            [this, database = std::move(*database), shards = std::move(*stored_shards)]() mutable {
-              environment_.storage = std::make_unique<NodeStorage>(
-                  std::move(database), environment_.view->settings.cluster_id(),
-                  environment_.vector_manager.get_budget(), environment_.loop, environment_.options.tls);
-              // A shard that has moved meanwhile is reported too, and learns from the reply that it may be
-              // deleted.
-              for (const ShardId shard : shards) {
-                open_replica(shard);
-              }
-              for (const auto& [shard, assignment] : environment_.view->assignments) {
-                apply_assignment(shard);
-              }
-              environment_.loop.post_periodically(kReplicaTickInterval, [this] { tick_replicas(); });
-              environment_.loop.post_periodically(kPurgeInterval, [this] { purge_replicas(); });
-            });
+        *is_checking_shards = is_database_corrupt_;
+        auto damaged_shards =
+            is_database_corrupt_ ? find_damaged_shards(**database, *stored_shards) : std::set<ShardId>();
+        *is_checking_shards = false;
+        environment_.loop.post([this, database = std::move(*database), shards = std::move(*stored_shards),
+                                damaged_shards = std::move(damaged_shards)]() mutable {
+          damaged_shards_ = std::move(damaged_shards);
+          environment_.storage = std::make_unique<NodeStorage>(
+              std::move(database), environment_.view->settings.cluster_id(),
+              environment_.vector_manager.get_budget(), environment_.loop, environment_.options.tls);
+          // A shard that has moved meanwhile is reported too, and learns from the reply that it may be
+          // deleted.
+          for (const ShardId shard : shards) {
+            open_replica(shard);
+          }
+          for (const auto& [shard, assignment] : environment_.view->assignments) {
+            apply_assignment(shard);
+          }
+          environment_.loop.post_periodically(kReplicaTickInterval, [this] { tick_replicas(); });
+          environment_.loop.post_periodically(kPurgeInterval, [this] { purge_replicas(); });
+        });
       });
 }
 
 void ReplicaHost::open_replica(ShardId shard) {
-  if (!is_stopped_) {
+  if (!is_stopped_ && !damaged_shards_.contains(shard)) {
     drivers_.emplace(shard, std::make_shared<ReplicaDriver>(environment_, shard)).first->second->open();
   }
 }
 
+void ReplicaHost::discard_damaged_replica(ShardId shard) {
+  const auto assignment = environment_.view->assignments.find(shard);
+  if (assignment == environment_.view->assignments.end() ||
+      !is_replica_redundant(assignment->second, environment_.options.name) ||
+      !discarding_shards_.insert(shard).second) {
+    return;
+  }
+  spdlog::error("shard {}: deleting the damaged replica, which is rebuilt from other nodes",
+                to_underlying(shard));
+  environment_.maintenance_pool.submit([this, shard] {
+    if (environment_.storage->database->remove_shard(shard)) {
+      environment_.loop.post([this, shard] {
+        damaged_shards_.erase(shard);
+        apply_assignment(shard);
+      });
+    }
+  });
+}
+
 void ReplicaHost::apply_assignment(ShardId shard) {
+  if (damaged_shards_.contains(shard)) {
+    discard_damaged_replica(shard);
+    return;
+  }
   if (ReplicaDriver* driver = find_replica(shard)) {
     driver->refresh_assignment();
     return;

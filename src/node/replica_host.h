@@ -23,6 +23,7 @@ struct ReplicaHostCallbacks {
 class ReplicaHost {
  public:
   // If is_database_corrupt, it replaces the database by an empty one once other nodes hold all its data.
+  // Until then it runs the replicas that it can open, and replaces each of the others on the same condition.
   ReplicaHost(const NodeOptions& options, EventLoop& loop, VectorManager& vector_manager,
               ViewStore& view_store, bool is_database_corrupt, ReplicaHostCallbacks callbacks);
 
@@ -50,6 +51,7 @@ class ReplicaHost {
   void quarantine_when_redundant(TimePoint deadline);
   void open_storage(bool should_quarantine);
   void open_replica(ShardId shard);
+  void discard_damaged_replica(ShardId shard);
   void apply_assignment(ShardId shard);
   void schedule_actions(std::shared_ptr<ReplicaDriver> driver);
   void tick_replicas();
@@ -62,6 +64,9 @@ class ReplicaHost {
   bool is_stopped_ = false;
   ReplicaEnvironment environment_;
   absl::flat_hash_map<ShardId, std::shared_ptr<ReplicaDriver>> drivers_;
+  // Replicas that cannot be opened in a corrupt database that was kept, and those of them being deleted.
+  std::set<ShardId> damaged_shards_;
+  std::set<ShardId> discarding_shards_;
   std::vector<std::shared_ptr<ReplicaDriver>> drivers_with_actions_;
 
   mutable std::mutex published_mutex_;

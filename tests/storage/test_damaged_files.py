@@ -123,6 +123,30 @@ def test_scrub_keeps_only_replica_in_service(start_cluster, passages):
     assert "taking all replicas out" not in cluster.read_log("node-0")
 
 
+def test_damaged_pack_of_one_shard_does_not_block_another_that_needs_the_node(start_cluster, embedder):
+    cluster = start_cluster(shards=2, nodes=4)
+    blocked_nodes, damaged_nodes = (
+        {replica["node"] for replica in shard["replicas"]}
+        for shard in cluster.client.get_cluster_state()["shards"]
+    )
+    damaged_node, other_node = sorted(blocked_nodes & damaged_nodes)
+    # Shard 0 then has only those two in sync, and needs both after their restart. Shard 1 needs only one.
+    cluster.kill_processes(*(blocked_nodes - damaged_nodes))
+    passages = generate_passages(18000, seed=5)
+    cluster.client.load_passages(passages)
+    pack_path = get_database(cluster, damaged_node) / "texts" / "1" / "000000.pack"
+    wait_until(pack_path.exists, f"{pack_path} is written")
+    # A kill could undo the row that names the pack, and the damage would then go unnoticed.
+    cluster.kill_processes(damaged_node, other_node, signal_number=signal.SIGTERM)
+    truncate_file(pack_path)
+
+    cluster.start_processes(*sorted(blocked_nodes))
+    wait_for_log(cluster, damaged_node, "shard 1: deleting the damaged replica")
+    cluster.wait_until_verified()
+    check_answers(cluster, embedder, passages)
+    assert not get_database(cluster, damaged_node).with_suffix(".corrupt").exists()
+
+
 def test_database_of_another_cluster_is_refused_and_kept(cluster, start_cluster, embedder, passages):
     other = start_cluster(shards=1, replicas=1, nodes=1, gateways=1, etcd_members=1)
     for index in range(50):
