@@ -59,3 +59,14 @@ A heap profile of a node with 5 million passages, after the load:
 So storage takes about 7 bytes a passage. Moving the filters into the cache was not tried: it could save two of those, and
 every put reads them. The heap had 264 MiB in use and 375 MiB resident, because jemalloc purges an arena only when a thread
 uses it. With its background thread the node went from 1,575 to 1,467 MiB, in one run each.
+
+## One damaged pack blocked other shards
+
+The audit flipped a bit in a pack's directory, and then killed every process while two other shards had only two replicas in
+sync. The node kept its database for the sake of those shards, failed on the pack at every start, and so never stayed up for
+their activation.
+
+A kept database is now checked shard by shard, and only the replicas that cannot be opened stay closed. On the blocked disks
+the cluster was healthy after 7.4 s. Opening such a replica with an unreadable pack, for the scrub to refill, was not built:
+reads of that pack would fail the node before the scrub had finished. So a shard that needs the damaged replica itself still
+waits for an operator.
