@@ -65,6 +65,19 @@ comparisons in full, and only hard searches get an estimate. The rule for scanni
 first went by the searches' mean cost. Three hard ones among 35 were enough for that, and two seconds in sixty still
 had a p99 of 56 and 72 ms. It now goes by the median.
 
+## All changes together
+
+Alternating runs of `281838a` and this design.
+
+| Measure | Before | After |
+|---|---|---|
+| Capacity through HTTP at p99 ≤ 50 ms, one Zen 5 machine | 1,394, 953, 1,751 | 3,200, 3,632, 4,680 |
+| Another | 1,394, 1,543, 1,292 | 3,042, 2,892, 4,123 |
+| The index alone, 128 in flight, Zen 5 | 4,147, 4,328, 4,210 | 6,094, 5,069, 4,991 |
+| The same on an idle Zen 3 (AVX2), before the last tuning | 1,004, 1,024, 782 | 1,303, 1,440, 1,431 |
+
+The figures through HTTP include the changes to the node and the gateway of [tail-latency.md](tail-latency.md).
+
 ## Wrong guesses
 
 - The flat loop was expected to take 9 cycles a pair, from its 17 loads at two a cycle. It took 13 to 15 in the
@@ -86,4 +99,4 @@ stage is estimated at 5%.
 A load of 5 million passages had fallen to 46,000 to 56,000 a second. A profile showed layouts being rebuilt all
 through it. They are deferred only while nobody searches, and the scrub and the warm-up check took a scan lease just
 to learn the replica's state. Without that, 2 million passages loaded at 97,000 a second instead of 76,000, in one run
-each.
+each. On two further machines, 5 million took 103 and 96 s before, and 72 and 66 s after.
