@@ -31,6 +31,11 @@ It was the largest part of a run. Processor time for `src/gateway/fault_routes.c
 Four new checks are off: enum sizes, constant seeds, throwing static initializers, and `string_view::data()`, which it
 reported in calls that pass a length.
 
+## Two cores
+
+A whole run from a fresh clone with an empty compiler cache passed in 5,688 s (f9ca27d), of which the cluster tests took
+1,610 s, one at a time. Two at a time, they took 983 s (e5dff76, one run each).
+
 ## The bundle fuzzer
 
 It ran 2,840 inputs in ten minutes, and a changed character entry was hardly ever in the text that it then embedded.
