@@ -48,3 +48,16 @@ Seed 11553 was a real hole: a node reported a lost epoch and then failed, the co
 smaller epochs. When the node returned, its old log looked like the newest. The controller now remembers the greatest
 reported epoch for the whole term. The earlier jump of a million epochs went too: it could take epochs beyond the clock,
 which a second restore would then not exceed.
+
+## Stored routes were reported as the cluster's state
+
+`test_restore_of_etcd_waits_for_nodes_to_which_shard_has_moved` failed once: `GET /v1/cluster` listed three stopped nodes as
+`verified`. A gateway that reaches no controller for 3 s loads its stored routes, and it formatted those as its last known
+state, with a `passage_count` of 0. Starting the controller 3.5 s after the gateway reproduces it. No search was affected,
+because routes are only hints.
+
+| Option | Verdict |
+|---|---|
+| Let the test wait for `active_controller` | Hides the defect: an operator would see the same wrong states and count. |
+| Store the totals too, and mark every replica `unreachable` | Wrong the other way, while the gateway answers searches from those replicas. |
+| Answer 503 until a controller has sent a view | Chosen. A gateway without stored routes already does so. |

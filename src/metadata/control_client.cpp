@@ -108,7 +108,7 @@ class ControlClient::State {
 
   // Runs on the loop's thread.
   Result<std::string> format_last_state() const {
-    if (!view_) {
+    if (!has_received_view_) {
       return make_error(ErrorCode::kUnavailable, "{} has not reached a controller yet", options_.name);
     }
     return boost::json::serialize(format_cluster_state(*view_, totals_));
@@ -203,6 +203,7 @@ class ControlClient::State {
       keys_.mark_stale();
     }
     view_store_.record_update(update);
+    has_received_view_ = true;
     publish_view(update);
     return {};
   }
@@ -295,6 +296,8 @@ class ControlClient::State {
   std::string cluster_id_;
   ReportEncoder encoder_;
   proto::ClusterTotals totals_;
+  // False while view_ holds the stored routes, which have no totals and replica states of unknown age.
+  bool has_received_view_ = false;
   std::string active_address_;
   size_t failure_count_ = 0;  // Selects the controller to call.
   size_t consecutive_failure_count_ = 0;

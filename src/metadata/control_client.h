@@ -68,7 +68,7 @@ class ControlClient {
   void set_controller_addresses(std::vector<std::string> addresses);
 
   // On a gateway: yields the body of GET /v1/cluster. It comes from the controller, which first collects
-  // fresh reports, or else from the last view. Fails with kUnavailable only before the first view.
+  // fresh reports, or else from the last view. Fails with kUnavailable until a controller has sent a view.
   void fetch_cluster_state(Callback<void(Result<std::string>)> on_state);
 
   // Calls a method of the active controller. on_reply runs on the client's thread.

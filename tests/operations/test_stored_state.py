@@ -121,6 +121,10 @@ def test_gateway_restarts_while_controllers_are_down(loaded_cluster, sample_orac
     cluster.wait_for_full_answers()
     sample_oracle.check_search(cluster.client, "notice")
     cluster.client.put_passage("a", "text")
+    # The stored routes tell neither which replicas serve now nor how many passages exist.
+    assert cluster.client.send_request("GET", "/v1/cluster").status == 503
+    cluster.start_all()
+    assert cluster.client.get_cluster_state()["passage_count"] > 0
 
 
 def test_gateway_with_outdated_stored_keys_refuses_requests(start_cluster):
