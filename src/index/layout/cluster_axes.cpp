@@ -3,6 +3,8 @@
 #include <Eigen/Eigenvalues>
 #include <algorithm>
 
+#include "index/layout/code_sum.h"
+
 namespace driftless {
 namespace {
 
@@ -39,17 +41,11 @@ Eigen::MatrixXf compute_second_moments(std::span<const Code> codes, const Kernel
 }
 
 Code compute_mean(std::span<const Code> codes) {
-  std::array<int32_t, kDimensionCount> sums{};
+  CodeSum sum;
   for (const Code& code : codes) {
-    for (size_t dimension = 0; dimension < kDimensionCount; ++dimension) {
-      sums[dimension] += code[dimension];
-    }
+    sum.add_code(code);
   }
-  Code mean;
-  std::ranges::transform(sums, mean.begin(), [&](int32_t sum) {
-    return static_cast<int8_t>(std::lrint(sum / static_cast<double>(codes.size())));
-  });
-  return mean;
+  return sum.compute_mean();
 }
 
 // Spreads the levels of each packed coordinate over its variance. Larger levels make a query's bytes smaller,

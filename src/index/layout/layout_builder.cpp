@@ -1,7 +1,6 @@
 #include "index/layout/layout_builder.h"
 
 #include <algorithm>
-#include <cmath>
 
 #include "common/hash.h"
 #include "index/layout/cluster_builder.h"
@@ -158,9 +157,7 @@ void LayoutBuilder::train_centroids(size_t step) {
   const std::vector<uint32_t> nearest = find_nearest_centroids(codes);
   const std::lock_guard lock(mutex_);
   for (size_t index = 0; index < codes.size(); ++index) {
-    CentroidSum& sum = sums_[nearest[index]];
-    std::ranges::transform(sum.components, codes[index], sum.components.begin(), std::plus());
-    ++sum.count;
+    sums_[nearest[index]].add_code(codes[index]);
   }
 }
 
@@ -168,10 +165,8 @@ void LayoutBuilder::train_centroids(size_t step) {
 void LayoutBuilder::update_centroids() {
   std::vector<Code> centroids = draw_codes(sample_count_, sums_.size());
   for (size_t index = 0; index < sums_.size(); ++index) {
-    if (const CentroidSum sum = std::exchange(sums_[index], {}); sum.count > 0) {
-      std::ranges::transform(sum.components, centroids[index].begin(), [&](int32_t component) {
-        return static_cast<int8_t>(std::lrint(static_cast<float>(component) / static_cast<float>(sum.count)));
-      });
+    if (const CodeSum sum = std::exchange(sums_[index], {}); !sum.empty()) {
+      centroids[index] = sum.compute_mean();
     }
   }
   set_centroids(std::move(centroids));

@@ -4,6 +4,7 @@
 #include <mutex>
 #include <vector>
 
+#include "index/layout/code_sum.h"
 #include "index/layout/layout.h"
 #include "index/shard_index_options.h"
 
@@ -24,11 +25,6 @@ class LayoutBuilder {
 
  private:
   enum class Phase { kCollect, kTrain, kAssign, kBuild, kDone };
-
-  struct CentroidSum {
-    std::array<int32_t, kDimensionCount> components{};
-    int32_t count = 0;
-  };
 
   // These need no lock.
   void collect_rows(size_t segment_index);
@@ -63,7 +59,7 @@ class LayoutBuilder {
   size_t step_row_count_ = 0;
   size_t sample_count_ = 0;
   size_t iteration_ = 0;
-  std::vector<CentroidSum> sums_;                  // Guarded by mutex_.
+  std::vector<CodeSum> sums_;                      // Guarded by mutex_.
   std::vector<std::vector<LayoutEntry>> members_;  // By centroid. Guarded by mutex_ during kAssign.
   std::vector<size_t> first_tiles_;                // By cluster.
 };
