@@ -93,6 +93,7 @@ void estimate_survival(const SearchPanels& panels, std::span<const LayoutView* c
                        size_t layout_row_count, ScanWorkspace& workspace) {
   panels.read_max_distances(workspace.max_distances);
   FilterWorkspace& filter = workspace.filter;
+  filter.stream = {};  // The last scan's stream may point into a layout that no longer exists.
   const auto earlier_pair_counts = filter.block_pair_counts;
   Lanes<int32_t> stage_counts{};
   Lanes<int32_t> candidate_counts{};
