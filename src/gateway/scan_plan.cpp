@@ -57,12 +57,12 @@ Error make_tie_error() {
                   kMaxNodeK)};
 }
 
-Status widen_scan(ScanPlan& plan) {
+bool widen_scan(ScanPlan& plan) {
   if (plan.node_k == kMaxNodeK) {
-    return tl::unexpected(make_tie_error());
+    return false;
   }
   plan.node_k = plan.request->collapse ? std::min(kMaxNodeK, kWideningFactor * plan.node_k) : plan.request->k;
-  return {};
+  return true;
 }
 
 BatchLimit::BatchLimit(std::span<const ScanPlan> first_plans, TimePoint first_deadline)

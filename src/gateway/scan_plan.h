@@ -24,9 +24,9 @@ ScanPlan plan_scan(std::shared_ptr<const SearchRequest> request, const Code& cod
 // Returns a text_count with which few searches need a fetch of their own.
 uint32_t compute_text_count(uint32_t k, double max_slice_share);
 
-// Raises node_k after an incomplete merge. Fails with kInvalidArgument at its limit.
-[[nodiscard]] Status widen_scan(ScanPlan& plan);
-// The failure of widen_scan.
+// Raises node_k after an incomplete merge. Returns false if node_k is at its limit.
+[[nodiscard]] bool widen_scan(ScanPlan& plan);
+// The error of a search whose scan cannot be widened.
 Error make_tie_error();
 
 // Decides which queries may share a batch, which runs until the deadline of its first.

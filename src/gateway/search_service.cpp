@@ -121,10 +121,11 @@ void SearchService::start_attempt(OperationPointer operation) {
   observe_stage(SearchStage::kEmbed, start_time);
   operation->query_code = codes->front();
   const TopologyPointer& tier = (*topology)->aggregation_tier;
-  const double node_share = (tier && !operation->is_direct ? tier : *topology)->max_node_share;
+  const bool is_aggregated = tier && !operation->is_direct;
+  const double node_share = (is_aggregated ? tier : *topology)->max_node_share;
   EmbeddedSearch search{plan_scan(operation->request, operation->query_code, node_share), space,
                         operation->get_deadline(), operation->is_direct, operation->avoided_replicas};
-  if (tier && !operation->is_direct) {
+  if (is_aggregated) {
     search.plan.text_count = compute_text_count(operation->request->k, node_share);
   }
   search.on_answer = [this, operation = std::move(operation)](Result<UnverifiedAnswer> result) mutable {
