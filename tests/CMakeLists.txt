@@ -1,14 +1,18 @@
 find_package(GTest REQUIRED)
 find_library(RAPIDCHECK_LIBRARY rapidcheck REQUIRED)
 
+add_library(test_main STATIC unit/main.cpp)
+target_link_libraries(test_main PUBLIC driftless_common GTest::gmock)
+
 # Each directory unit/<module> is one executable, <module>_test, linked to that module.
 file(GLOB module_directories CONFIGURE_DEPENDS LIST_DIRECTORIES true unit/*)
+list(FILTER module_directories EXCLUDE REGEX "\\.cpp$")
 foreach(directory ${module_directories})
   cmake_path(GET directory FILENAME module)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${directory}/*.cpp)
   add_executable(${module}_test ${sources})
   target_include_directories(${module}_test PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
-  target_link_libraries(${module}_test PRIVATE driftless_${module} GTest::gmock_main ${RAPIDCHECK_LIBRARY})
+  target_link_libraries(${module}_test PRIVATE driftless_${module} test_main ${RAPIDCHECK_LIBRARY})
   add_test(NAME ${module}_test COMMAND ${module}_test)
 endforeach()
 
