@@ -70,3 +70,10 @@ A kept database is now checked shard by shard, and only the replicas that cannot
 the cluster was healthy after 7.4 s. Opening such a replica with an unreadable pack, for the scrub to refill, was not built:
 reads of that pack would fail the node before the scrub had finished. So a shard that needs the damaged replica itself still
 waits for an operator.
+
+## Choosing the table that a test damages
+
+`test_node_with_damaged_file_is_rebuilt` damages a killed node's largest table, and failed 4 of 80 runs. A kill can leave a
+table that the manifest does not name, and RocksDB rightly ignores damage to it. Stopping the node with SIGTERM made the test
+pass, but no longer covered a crash. The test now kills the node, and takes the largest table that `ldb manifest_dump`
+lists. It passed 112 of 112 runs, in 8 of which the largest file was an unused one.

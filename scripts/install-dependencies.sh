@@ -14,7 +14,7 @@ if [[ "${1:-build}" == test ]]; then
     clang-22 clang-format clang-tidy-22 libclang-rt-22-dev git iproute2 libbenchmark-dev libgmock-dev libgtest-dev librapidcheck-dev mypy
     python3-numpy python3-pytest python3-pytest-xdist python3-xxhash python3-venv util-linux
     chromium chromium-driver fonts-dejavu-core python3-build python3-jsonschema python3-pip python3-selenium
-    python3-setuptools python3-wheel dpkg-dev fakeroot file systemd
+    python3-setuptools python3-wheel dpkg-dev fakeroot file rocksdb-tools systemd
   )
 fi
 

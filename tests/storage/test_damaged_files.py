@@ -1,8 +1,10 @@
 """A damaged or foreign database takes its node out with a clear error, and never changes an answer."""
 
 import os
+import re
 import shutil
 import signal
+import subprocess
 
 import pytest
 from support.corpus import generate_passages, make_queries
@@ -31,6 +33,20 @@ def get_database(cluster, name):
 
 def list_files(cluster, name, pattern):
     return list(get_database(cluster, name).rglob(pattern))
+
+
+def list_used_files(cluster, name, pattern):
+    """Like list_files, without the tables that a kill has left and that the manifest does not name."""
+    paths = list_files(cluster, name, pattern)
+    if pattern != "*.sst":
+        return paths
+    directory = paths[0].parent
+    manifest_path = directory / (directory / "CURRENT").read_text().strip()
+    manifest = subprocess.check_output(
+        ["ldb", "manifest_dump", "--hex", f"--path={manifest_path}"], text=True
+    )
+    table_numbers = {int(number) for number in re.findall(r"^ (\d+):\d+\[", manifest, re.MULTILINE)}
+    return [path for path in paths if int(path.stem) in table_numbers]
 
 
 def truncate_file(path):
@@ -74,9 +90,8 @@ def test_node_with_damaged_file_is_rebuilt(cluster, embedder, passages, pattern,
     cluster.kill_processes("node-0")
     cluster.start_processes("node-0")
     cluster.wait_until_verified()
-    # A kill can leave a table file that the database does not use, and damage to it would go unnoticed.
-    cluster.kill_processes("node-0", signal_number=signal.SIGTERM)
-    damage(max(list_files(cluster, "node-0", pattern), key=os.path.getsize))
+    cluster.kill_processes("node-0")
+    damage(max(list_used_files(cluster, "node-0", pattern), key=os.path.getsize))
     cluster.start_processes("node-0")
     check_node_is_rebuilt(cluster, "node-0", embedder, passages)
 
