@@ -148,7 +148,7 @@ def main():
         if arguments.gateways:
             run_fault_round = functools.partial(administrator.run_api_faults, 15)
         else:
-            fault_injector = FaultInjector(deployment, administrator, generator)
+            fault_injector = FaultInjector(deployment, administrator, generator, scenario.has_restores)
             fault_injector.save_etcd_snapshot()
             run_fault_round = fault_injector.run_round
         administrator.revoke_key()

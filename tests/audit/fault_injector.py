@@ -14,10 +14,11 @@ RESTORE_ROUND_INTERVAL = 3
 class FaultInjector:
     """Injects overlapping faults in rounds. A round loses at most one node's disk, and ends with full recovery."""
 
-    def __init__(self, deployment, administrator, generator):
+    def __init__(self, deployment, administrator, generator, has_restores):
         self._deployment = deployment
         self._administrator = administrator
         self._generator = generator
+        self._has_restores = has_restores
         self._lost_node = self._drained_node = None
         # A damaged text can stay undetected, so that disk counts as lost until it is replaced.
         self._is_disk_corrupt = False
@@ -31,13 +32,15 @@ class FaultInjector:
     def run_round(self):
         deployment, administrator = self._deployment, self._administrator
         self._round_count += 1
-        is_restore_round = self._round_count % RESTORE_ROUND_INTERVAL == 0
+        is_restore_round = self._has_restores and self._round_count % RESTORE_ROUND_INTERVAL == 0
         if self._is_disk_corrupt and is_restore_round:
             self._lose_disk(self._lost_node)
             administrator.wait_until_healthy()
         if not self._is_disk_corrupt:
             self._lost_node = self._generator.choice(deployment.list_names("node"))
-        disk_actions = {lambda: self._lose_disk(self._choose_disk()): 3, self._corrupt_texts: 1}
+        disk_actions = {lambda: self._lose_disk(self._choose_disk()): 3}
+        if self._has_restores:
+            disk_actions[self._corrupt_texts] = 1
         actions = {
             self._kill_processes: 3,
             self._kill_all_processes: 0.4,

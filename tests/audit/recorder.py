@@ -18,11 +18,12 @@ def build_passage_path(passage_id):
 class Recorder:
     """Appends JSON Lines to output. A text of the dataset is recorded as its index, any other in full."""
 
-    def __init__(self, client, texts, text_indexes, output):
+    def __init__(self, client, texts, text_indexes, output, export_timeout_s):
         self._client = client
         self._texts = texts
         self._text_indexes = text_indexes
         self._output = output
+        self._export_timeout_s = export_timeout_s
 
     def send_write(self, lines, is_bulk, idempotency_key=None, key="admin"):
         """Send one attempt, and return each line's status.
@@ -81,7 +82,9 @@ class Recorder:
         passages, parameters, start = {}, {"shard": shard}, None
         while True:
             response = self._client.send_request(
-                "GET", "/v1/export/passages?" + urllib.parse.urlencode(parameters), timeout_s=4
+                "GET",
+                "/v1/export/passages?" + urllib.parse.urlencode(parameters),
+                timeout_s=self._export_timeout_s,
             )
             response.start = start = start or response.start
             if response.status != 200:

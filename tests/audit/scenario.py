@@ -18,12 +18,17 @@ class Scenario:
     recovery_timeout_s: float = 120
     # Adds mass edits, and requires that searches use layouts after each round of faults.
     has_layouts: bool = False
+    # Adds corrupt text packs, and rounds that restore a snapshot of etcd.
+    has_restores: bool = False
+    # The timeout of one page of an export. None selects the client's default.
+    export_timeout_s: float | None = None
 
 
 SCENARIOS = {
     "direct": Scenario(),
+    "restores": Scenario(has_restores=True),
     # Gateways scan for each other, which by default needs 32 nodes.
-    "aggregated": Scenario(gateway_arguments=("--aggregation-nodes=2",)),
+    "aggregated": Scenario(gateway_arguments=("--aggregation-nodes=2",), has_restores=True),
     # A replica gets layouts from 400,000 rows. From a million rows, a search joins a scan at any sector.
     "large": Scenario(
         shard_count=2,
@@ -36,5 +41,7 @@ SCENARIOS = {
         upgrade_probability=0.15,
         recovery_timeout_s=300,
         has_layouts=True,
+        has_restores=True,
+        export_timeout_s=4,
     ),
 }

@@ -58,7 +58,9 @@ class Worker:
     def __init__(self, settings, name, output):
         self._generator = random.Random(f"{settings.seed}-{name}")
         client = Client(settings.urls, self._generator, settings.secrets)
-        self._recorder = Recorder(client, settings.texts, settings.text_indexes, output)
+        self._recorder = Recorder(
+            client, settings.texts, settings.text_indexes, output, settings.scenario.export_timeout_s
+        )
         self._settings = settings
         self._tags = (f"{name}.{serial}" for serial in itertools.count())
         self._pending_writes = collections.deque()
