@@ -159,25 +159,26 @@ void ScanAggregator::scan_jobs(std::vector<Job> jobs, const TopologyPointer& top
   }
   const FanOutContext context{context_.cluster_loop, context_.read_client, scan_hedge_policy_, topology,
                               jobs.front().deadline, replica_choice_};
-  scan_shards(
-      context, std::move(task),
-      [this, topology, jobs = std::move(jobs), start_time = Clock::now()](ScanOutcome outcome) mutable {
-        observe_stage(SearchStage::kAggregate, start_time);
-        queue_.record_batch(outcome.request_count, Clock::now() - start_time);
-        std::vector<Job> scanned_jobs;
-        auto result = std::make_move_iterator(outcome.results.begin());
-        for (Job& job : jobs) {
-          const auto query_count = std::ssize(job.plans);
-          job.results.assign(result, result + query_count);
-          result += query_count;
-          if (widen_job(job)) {
-            queue_.push(std::move(job));
-          } else {
-            scanned_jobs.push_back(std::move(job));
-          }
-        }
-        fetch_texts(std::move(scanned_jobs), std::move(outcome.excluded), topology);
-      });
+  const size_t shard_count = task.shards.size();
+  scan_shards(context, std::move(task),
+              [this, topology, shard_count, jobs = std::move(jobs),
+               start_time = Clock::now()](ScanOutcome outcome) mutable {
+                observe_stage(SearchStage::kAggregate, start_time);
+                queue_.record_batch(outcome.request_count, shard_count, Clock::now() - start_time);
+                std::vector<Job> scanned_jobs;
+                auto result = std::make_move_iterator(outcome.results.begin());
+                for (Job& job : jobs) {
+                  const auto query_count = std::ssize(job.plans);
+                  job.results.assign(result, result + query_count);
+                  result += query_count;
+                  if (widen_job(job)) {
+                    queue_.push(std::move(job));
+                  } else {
+                    scanned_jobs.push_back(std::move(job));
+                  }
+                }
+                fetch_texts(std::move(scanned_jobs), std::move(outcome.excluded), topology);
+              });
 }
 
 // One reply has one list of excluded shards, so all of a job's queries are repeated together.

@@ -86,12 +86,14 @@ void SearchBatcher::start_batch(std::vector<EmbeddedSearch> searches, const Topo
   }
   const TimePoint scan_deadline = batch->get_deadline() - std::min<Duration>(remaining / 4, kMaxFetchReserve);
   const bool is_aggregated = topology->aggregation_tier && !first.is_direct;
+  // An aggregator has its own tick for the shards that it scans.
+  const size_t direct_shard_count = is_aggregated ? 0 : task.shards.size();
   scan_shards({context_.cluster_loop, context_.read_client,
                is_aggregated ? aggregator_hedge_policy_ : scan_hedge_policy_,
                is_aggregated ? topology->aggregation_tier : topology, scan_deadline, replica_choice_},
-              std::move(task), [this, batch, start_time](ScanOutcome outcome) {
+              std::move(task), [this, batch, start_time, direct_shard_count](ScanOutcome outcome) {
                 observe_stage(SearchStage::kScan, start_time);
-                queue_.record_batch(outcome.request_count, Clock::now() - start_time);
+                queue_.record_batch(outcome.request_count, direct_shard_count, Clock::now() - start_time);
                 batch->scan = std::move(outcome);
                 repeat_truncated_searches(*batch);
                 fetch_winners(batch);

@@ -9,7 +9,7 @@ namespace driftless {
 
 struct SearchOptions {
   // The least time between two batches of this gateway's own searches, and between two batches of the scans
-  // that it aggregates for all gateways. Unset, each grows with the requests and the latency of a batch.
+  // that it aggregates for all gateways. Unset, each grows with the cost and the latency of a batch.
   std::optional<Duration> tick;
   std::optional<Duration> aggregation_tick;
   AggregationOptions aggregation;
