@@ -68,13 +68,14 @@ class Worker:
 
     def load_passages(self, worker_index, worker_count):
         ids = self._settings.ids
+        deadline = time.monotonic() + self._settings.scenario.recovery_timeout_s
         for offset in range(0, len(ids), BULK_LINE_COUNT)[worker_index::worker_count]:
             lines = [self._create_line(passage_id) for passage_id in ids[offset : offset + BULK_LINE_COUNT]]
             for line in lines:
                 if line["id"] in HIDDEN_IDS:
                     line["metadata"] = HIDDEN_METADATA_INDEX
             self._pending_writes.append(KeyedWrite(lines, True, set(range(len(lines)))))
-            self.resolve_pending_writes()
+            self.resolve_pending_writes(deadline)
 
     def run_mass_edits(self, stop_event):
         """Replace or delete the passages in the order of the load, so that segments and layouts lose rows."""
@@ -121,13 +122,11 @@ class Worker:
                 self._search_randomly(self._choose_text())
             time.sleep(self._settings.scenario.think_time_s)
 
-    def resolve_pending_writes(self):
-        deadline = time.monotonic() + FINAL_TIMEOUT_S
+    def resolve_pending_writes(self, deadline=None):
+        deadline = deadline or time.monotonic() + FINAL_TIMEOUT_S
         while self._pending_writes:
             if time.monotonic() > deadline:
-                raise TimeoutError(
-                    f"{len(self._pending_writes)} writes are unresolved after {FINAL_TIMEOUT_S} s"
-                )
+                raise TimeoutError(f"{len(self._pending_writes)} writes are unresolved at their deadline")
             self._attempt_write(self._pending_writes.popleft())
 
     def read_final_state(self, worker_index, worker_count):
