@@ -61,3 +61,6 @@ because routes are only hints.
 | Let the test wait for `active_controller` | Hides the defect: an operator would see the same wrong states and count. |
 | Store the totals too, and mark every replica `unreachable` | Wrong the other way, while the gateway answers searches from those replicas. |
 | Answer 503 until a controller has sent a view | Chosen. A gateway without stored routes already does so. |
+
+A review found that the 503 broke `driftless backup` in that state, because it took the shard count from the cluster state.
+The model export now carries that count in a header.

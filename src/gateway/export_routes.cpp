@@ -121,9 +121,13 @@ void handle_model_export(const GatewayContext& context, const ApiRequest& reques
         const Result<ModelBundlePointer> bundle = topology.and_then([&](const TopologyPointer& current) {
           return context.drift.load_model(current->view->settings.spaces().active());
         });
-        respond(bundle ? HttpResponse{.body = std::string((*bundle)->get_bytes()),
-                                      .content_type = "application/octet-stream"}
-                       : make_error_response(bundle.error()));
+        if (!bundle) {
+          respond(make_error_response(bundle.error()));
+          return;
+        }
+        respond({.body = std::string((*bundle)->get_bytes()),
+                 .content_type = "application/octet-stream",
+                 .headers = {{"Driftless-Shard-Count", std::to_string((*topology)->shards.size())}}});
       });
 }
 

@@ -113,8 +113,9 @@ def test_restore_of_etcd_keeps_keys_and_revocations(start_cluster, tmp_path, sna
     assert get_search_status(cluster.client, revoked) == 401
 
 
-def test_gateway_restarts_while_controllers_are_down(loaded_cluster, sample_oracle):
+def test_gateway_restarts_while_controllers_are_down(loaded_cluster, sample_oracle, tmp_path):
     cluster = loaded_cluster
+    passage_count = cluster.client.get_cluster_state()["passage_count"] + 1
     cluster.kill_processes("gateway-0", signal_number=signal.SIGTERM)
     cluster.kill_processes(*cluster.list_names("controller", "etcd"))
     cluster.start_processes("gateway-0")
@@ -123,8 +124,9 @@ def test_gateway_restarts_while_controllers_are_down(loaded_cluster, sample_orac
     cluster.client.put_passage("a", "text")
     # The stored routes tell neither which replicas serve now nor how many passages exist.
     assert cluster.client.send_request("GET", "/v1/cluster").status == 503
+    assert cluster.run_command("backup", tmp_path / "backup").stdout.startswith(f"{passage_count} passages")
     cluster.start_all()
-    assert cluster.client.get_cluster_state()["passage_count"] > 0
+    assert cluster.client.get_cluster_state()["passage_count"] == passage_count
 
 
 def test_gateway_with_outdated_stored_keys_refuses_requests(start_cluster):

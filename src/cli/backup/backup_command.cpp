@@ -73,18 +73,16 @@ Status export_passages(GatewayClient& client, const BackupOptions& options, uint
 Status create_backup(GatewayClient& client, const BackupOptions& options) {
   ProgressBar progress("passages");
   BackupManifest manifest{.start_time = fmt::format("{:%FT%TZ}", fmt::gmtime(std::time(nullptr)))};
-  const Result<uint32_t> shard_count = fetch_shard_count(client);
-  DRIFTLESS_RETURN_IF_ERROR(shard_count);
-  const Result<ModelBundlePointer> model = fetch_active_model(client);
-  DRIFTLESS_RETURN_IF_ERROR(model);
+  const Result<ExportSettings> settings = fetch_export_settings(client);
+  DRIFTLESS_RETURN_IF_ERROR(settings);
   DRIFTLESS_RETURN_IF_ERROR(create_empty_directory(options.directory));
   const Result<BackupFile> model_file =
-      write_backup_file(options.directory, "model.bin", (*model)->get_bytes());
+      write_backup_file(options.directory, "model.bin", settings->model->get_bytes());
   DRIFTLESS_RETURN_IF_ERROR(model_file);
   manifest.model = *model_file;
-  manifest.space = format_space_id((*model)->get_space());
+  manifest.space = format_space_id(settings->model->get_space());
 
-  const Status exported = export_passages(client, options, *shard_count, progress, manifest);
+  const Status exported = export_passages(client, options, settings->shard_count, progress, manifest);
   progress.clear();
   if (!exported) {
     return make_error(exported.error().code, "the backup in {} is incomplete: {}", options.directory.string(),

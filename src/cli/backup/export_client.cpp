@@ -1,5 +1,7 @@
 #include "cli/backup/export_client.h"
 
+#include <charconv>
+
 namespace driftless {
 namespace {
 
@@ -14,9 +16,18 @@ Result<HttpResponse> fetch_with_retries(GatewayClient& client, const std::string
 
 }  // namespace
 
-Result<ModelBundlePointer> fetch_active_model(GatewayClient& client) {
-  return fetch_with_retries(client, "/v1/export/model").and_then([](HttpResponse response) {
-    return ModelBundle::parse(std::move(response.body));
+Result<ExportSettings> fetch_export_settings(GatewayClient& client) {
+  Result<HttpResponse> response = fetch_with_retries(client, "/v1/export/model");
+  DRIFTLESS_RETURN_IF_ERROR(response);
+  const std::string_view header = find_header(response->headers, "Driftless-Shard-Count");
+  uint32_t shard_count = 0;
+  std::from_chars(header.data(), header.data() + header.size(), shard_count);
+  if (shard_count == 0) {
+    return make_error(ErrorCode::kUnavailable, "Driftless-Shard-Count is \"{}\": expected a positive integer",
+                      header);
+  }
+  return ModelBundle::parse(std::move(response->body)).map([shard_count](ModelBundlePointer model) {
+    return ExportSettings{std::move(model), shard_count};
   });
 }
 

@@ -20,8 +20,13 @@ struct ExportPage {
   std::optional<ExportCursor> next;
 };
 
-// Returns the bundle of the space that queries run in.
-[[nodiscard]] Result<ModelBundlePointer> fetch_active_model(GatewayClient& client);
+struct ExportSettings {
+  ModelBundlePointer model;  // Of the space that queries run in.
+  uint32_t shard_count = 0;
+};
+
+// Unlike the cluster state, this needs no controller.
+[[nodiscard]] Result<ExportSettings> fetch_export_settings(GatewayClient& client);
 [[nodiscard]] Result<ExportPage> fetch_page(GatewayClient& client, const ExportCursor& cursor);
 
 }  // namespace driftless
