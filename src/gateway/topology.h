@@ -2,7 +2,6 @@
 #pragma once
 
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
@@ -74,26 +73,6 @@ struct AggregationOptions {
   size_t min_node_count = 32;
   // The aggregators are the first live gateways by name.
   size_t max_aggregator_count = 8;
-};
-
-// Holds the current topology. Thread-safe.
-class TopologySource {
- public:
-  // request_refresh asks for a newer view. It must be thread-safe, and cheap to call often.
-  TopologySource(std::string own_name, AggregationOptions aggregation,
-                 Callback<void() const> request_refresh);
-
-  void update(const ClusterViewPointer& view, bool is_controller_connected);
-  // Fails with kUnavailable until a view with shards has arrived.
-  [[nodiscard]] Result<TopologyPointer> get_topology() const;
-  void request_refresh() const { request_refresh_(); }
-
- private:
-  const std::string own_name_;
-  const AggregationOptions aggregation_;
-  const Callback<void() const> request_refresh_;
-  mutable std::mutex mutex_;
-  TopologyPointer topology_;
 };
 
 // Returns the reason that tells more about a shard whose replicas gave both.

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "common/filter.h"
+#include "common/result.h"
 #include "common/types.h"
 
 namespace driftless {
@@ -46,5 +47,8 @@ struct IndexHit {
 
 // The hits of one query, ordered by distance and then by ID.
 using IndexHits = std::vector<IndexHit>;
+
+// One entry per query, in the order of submission.
+using ScanResult = Result<std::vector<IndexHits>>;
 
 }  // namespace driftless

@@ -30,9 +30,6 @@ struct ScanStatistics {
   uint64_t candidate_count = 0;             // Which no bound ruled out.
 };
 
-// One entry per query, in the order of submission.
-using ScanResult = Result<std::vector<IndexHits>>;
-
 // Thread-safe. Concurrent submissions share their passes over memory.
 class ScanEngine {
  public:

@@ -8,18 +8,11 @@
 #include <vector>
 
 #include "index/row.h"
+#include "index/store/segment_view.h"
 
 namespace driftless {
 
-class Segment;
 struct Layout;
-
-// The state of one segment at the time of a snapshot. Later appends and deletions are invisible.
-struct SegmentView {
-  std::shared_ptr<const Segment> segment;
-  uint32_t row_count = 0;  // Including deleted rows.
-  uint32_t deletion_count = 0;
-};
 
 struct LayoutView {
   std::shared_ptr<const Layout> layout;

@@ -3,8 +3,6 @@
 
 #include <boost/asio/ssl/context.hpp>
 
-#include "rpc/transport_security.h"
-
 namespace driftless {
 
 class TlsContext {

@@ -1,3 +1,5 @@
+#include "rpc/transport_security.h"
+
 #include "rpc/tls_context.h"
 
 namespace driftless {

@@ -4,8 +4,9 @@
 #include <deque>
 #include <vector>
 
+#include "index/query.h"
 #include "index/scan/filtering.h"
-#include "index/scan_engine.h"
+#include "index/snapshot.h"
 
 namespace driftless {
 

@@ -8,6 +8,7 @@
 
 #include "index/layout/layout.h"
 #include "index/scan/hit_collector.h"
+#include "index/snapshot.h"
 
 namespace driftless {
 

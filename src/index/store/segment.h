@@ -8,8 +8,8 @@
 
 #include "index/kernels/kernels.h"
 #include "index/row.h"
-#include "index/snapshot.h"
 #include "index/store/mapped_array.h"
+#include "index/store/segment_view.h"
 #include "index/store/term_index.h"
 
 namespace driftless {

@@ -1,0 +1,31 @@
+// Turns each cluster view into a Topology.
+#pragma once
+
+#include <mutex>
+#include <string>
+
+#include "gateway/topology.h"
+
+namespace driftless {
+
+// Holds the current topology. Thread-safe.
+class TopologySource {
+ public:
+  // request_refresh asks for a newer view. It must be thread-safe, and cheap to call often.
+  TopologySource(std::string own_name, AggregationOptions aggregation,
+                 Callback<void() const> request_refresh);
+
+  void update(const ClusterViewPointer& view, bool is_controller_connected);
+  // Fails with kUnavailable until a view with shards has arrived.
+  [[nodiscard]] Result<TopologyPointer> get_topology() const;
+  void request_refresh() const { request_refresh_(); }
+
+ private:
+  const std::string own_name_;
+  const AggregationOptions aggregation_;
+  const Callback<void() const> request_refresh_;
+  mutable std::mutex mutex_;
+  TopologyPointer topology_;
+};
+
+}  // namespace driftless

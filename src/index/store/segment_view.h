@@ -1,0 +1,18 @@
+// The part of a segment that a reader may see.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+
+namespace driftless {
+
+class Segment;
+
+// The state of one segment at the time of a snapshot. Later appends and deletions are invisible.
+struct SegmentView {
+  std::shared_ptr<const Segment> segment;
+  uint32_t row_count = 0;  // Including deleted rows.
+  uint32_t deletion_count = 0;
+};
+
+}  // namespace driftless
