@@ -106,10 +106,55 @@ The lower budget followed from a real effect: gateways avoid a node that repairs
 stays at the ceiling. But it only made the phase with one replica longer. Not tried: keeping a node's other shards away from it
 while it is some shard's only replica.
 
-A burst of 3,500 single writes/s raises p99 on large shards from 70 to over 200 ms. That was not profiled.
+A burst of 3,500 single writes/s raises p99 on large shards from 70 to over 200 ms; [below](#a-write-burst) is its profile.
 
 The processor time per search outside the scan did not fall: about 170 µs on a gateway before and after, and 95 µs for
 ten text reads on a node, mostly in the kernel's page cache lookup and copy.
 
 An earlier stall of 1.9 s was not explained, and did not recur after the change to hedging: the slowest search then took
 0.83 s, in a storm.
+
+## Many small shards on one machine
+
+On an idle 32-core Zen 5, 400 shards on 12 processes gave a p99 of 35 to 68 ms at 6,000 searches/s, as the host's speed varied.
+A profile had the machine 85% busy, and batches of 8 queries. A node's 100 shards are too small for a search to join a pass, so
+each batch cost 100 fences and a pass over 64 MB, with half of the kernel's 16 lanes empty.
+
+| `--tick-ms`, two runs of 10 s | p99, ms | Idle |
+|---|---|---|
+| The default, about 2.7 | 68, 48 | 19% |
+| The default without hedging | 47, 47 | 19% |
+| 4 | 47, 36 | 25% |
+| 5 | 44, 34 | 28% |
+| 5, with `spread` | 38, 35 | 28% |
+| 6 | 30, 28 | 33% |
+| 7 | 32, 29 | 38% |
+| 8 | 27, 26 | 43% |
+| 10 | 28, 28 | 49% |
+
+A larger share of the scan's latency was not tried as the rule, because it would also delay searches of one large shard, which
+join the pass that is under way. The tick now grows by 15 µs per shard, which gives about 8 ms here and hardly changes a small
+cluster. Three alternating runs of each commit, with p99 per 10 s:
+
+| Machine | Before | After |
+|---|---|---|
+| Zen 5, 6,000 searches/s | 48 to 56, 44 to 47, 41 to 48 ms | 23 to 25, 23 to 24, 22 to 23 ms |
+| Zen 3, 2,000 searches/s | 100, 87, 156 ms | 86, 114, 92 ms: no gain |
+| Zen 3, full answers/s of 6,000 offered | 2,988, 2,938, 2,682 | 2,844, 3,158, 2,952: no gain |
+
+## A write burst
+
+One shard of 5 million passages with three four-core replicas on one idle Zen 5 took 6,000 searches/s, and for 10 s a quarter of
+the cluster's burst: 875 single writes/s. Two runs each, in ms per 2.5 s:
+
+| Replicas | p50 | p99 | p50 in the burst | p99 in the burst |
+|---|---|---|---|---|
+| Three | 16 to 18 | 25 to 30 | 26 to 31 | 43 to 54 |
+| Two | 16 to 28 | 24 to 44 | 37 to 41 | 60 to 81 |
+
+In the burst, the nodes are 3% idle, and applying, logging and compacting take 13% of their cores. A write takes 14 ms, so a
+replica has almost never applied its whole log, and by the code each scan then follows its fence instead of running beside it.
+Two replicas that are already near their capacity cannot absorb both.
+
+A slice of 0.1 ms for the apply threads, with or without the log writer, gave a median of 20 to 32 ms against 22 to 32 ms in three
+alternating runs. That is within the noise, so it was not kept.
