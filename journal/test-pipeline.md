@@ -52,3 +52,13 @@ missed that. With the entry's end drawn within four of the limit, about 510 inpu
 
 Ten minutes each on e5dff76 found nothing: 31,488 bundles, 1,732,841 texts, 1,181,314 filters, 5,611,241 frames and
 51,760 stored records.
+
+## ThreadSanitizer and RocksDB
+
+With only `race:librocksdb.so`, three snapshot tests and a restore timed out: a replica took 10 s to store a chunk of 1 MiB. One
+run also reported the scrub's read of a value in a memtable, because the stack of RocksDB's write could not be restored and so
+matched no suppression. With `called_from_lib:librocksdb.so` too, those four tests pass in 60 to 125 s.
+
+Of 372 cluster tests on 24 cores, six at a time, 370 then passed. The load into 16 shards exceeded the write timeout. One
+controller reported a read in `ASN1_STRING_cmp` against an allocation in another thread's handshake. Both were inside OpenSSL,
+which appears to fill a shared certificate's cached fields under a lock and to test them with an atomic, so that function is suppressed.

@@ -145,6 +145,7 @@ std::vector<rocksdb::ColumnFamilyDescriptor> make_family_descriptors() {
 // accesses. Without called_from_lib, it records RocksDB's calls of memcpy and memcmp: matching each against
 // the suppressions takes so long that writes time out, and a read of a memtable's value is reported.
 extern "C" const char* __tsan_default_suppressions() {
-  return "called_from_lib:librocksdb.so\nrace:librocksdb.so\nrace:spdlog::details::registry::registry\n";
+  return "called_from_lib:librocksdb.so\nrace:librocksdb.so\nrace:spdlog::details::registry::registry\nrace:"
+         "ASN1_STRING_cmp\n";
 }
 #endif
