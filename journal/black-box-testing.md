@@ -39,6 +39,7 @@ None had a violation. Answers are full and partial ones, all checked.
 | 8 | 28ae209 | All faults; 90,000 passages, aggregation tier | 49,368 | 106 |
 | 11 | e3b7b01 | The defaults: 30 minutes, all faults | 1,363,403 | 571 |
 | 12 | 96eecbf | The defaults, for 16 minutes, after the harness fix below | 820,111 | 341 |
+| 1 | 7ca3e93 | The defaults: 30 minutes, all faults | 1,501,211 | 646 |
 
 Seed 11 had 1,048,794 full answers and 125,181 acknowledged writes, and recovered within 8.2 s after each of its 50
 rounds, including a fixed wait of 3 s.
