@@ -26,9 +26,11 @@ class Scenario:
 
 SCENARIOS = {
     "direct": Scenario(),
-    "restores": Scenario(has_restores=True),
+    "restores": Scenario(has_restores=True, export_timeout_s=4),
     # Gateways scan for each other, which by default needs 32 nodes.
-    "aggregated": Scenario(gateway_arguments=("--aggregation-nodes=2",), has_restores=True),
+    "aggregated": Scenario(
+        gateway_arguments=("--aggregation-nodes=2",), has_restores=True, export_timeout_s=4
+    ),
     # A replica gets layouts from 400,000 rows. From a million rows, a search joins a scan at any sector.
     "large": Scenario(
         shard_count=2,

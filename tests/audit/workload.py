@@ -4,6 +4,7 @@ import collections
 import contextlib
 import gzip
 import itertools
+import math
 import random
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -122,8 +123,8 @@ class Worker:
                 self._search_randomly(self._choose_text())
             time.sleep(self._settings.scenario.think_time_s)
 
-    def resolve_pending_writes(self, deadline=None):
-        deadline = deadline or time.monotonic() + FINAL_TIMEOUT_S
+    def resolve_pending_writes(self, deadline=math.inf):
+        deadline = min(deadline, time.monotonic() + FINAL_TIMEOUT_S)
         while self._pending_writes:
             if time.monotonic() > deadline:
                 raise TimeoutError(f"{len(self._pending_writes)} writes are unresolved at their deadline")
