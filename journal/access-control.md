@@ -44,3 +44,9 @@ handshakes run on the event loop, and their delay makes more requests find none 
 The wrong guess was that a handshake costs 1 ms. The test machine's OpenSSL configuration prefers P-384, which takes 6 ms.
 Forcing X25519 was rejected, because the choice of groups is the administrator's policy. A separate handshake thread would
 keep handshakes off the loop altogether, and is the next step if connection rates matter.
+
+## The cost at 7ca3e93
+
+Six alternating runs took 962, 961, 955, 992, 849 and 989 µs an answer without security, and 1,024, 995, 1,039, 914, 1,046 and
+1,036 µs with it. The medians differ by 7%, against 3% in three earlier runs; the first three pairs ran beside other benchmarks.
+The secured p99 per second was 397 and 101 ms while connections opened, and then 6 to 16 ms in nine of ten seconds and 40 ms in one.

@@ -100,3 +100,22 @@ A load of 5 million passages had fallen to 46,000 to 56,000 a second. A profile 
 through it. They are deferred only while nobody searches, and the scrub and the warm-up check took a scan lease just
 to learn the replica's state. Without that, 2 million passages loaded at 97,000 a second instead of 76,000, in one run
 each. On two further machines, 5 million took 103 and 96 s before, and 72 and 66 s after.
+
+## k = 100 through HTTP
+
+A profile at 1,000 queries/s (58516f8, Zen 5) had the gateway's core 81% busy. Embedding the hits for the result witness took 36% of
+that core, and no other function over 4%. The node's four cores spent 64% on scans and 12% on text reads. Half the rate of k = 10 would
+leave 4.2 µs a hit on the gateway, and the witness alone takes 3.6. It guards against drift, so it stays, and nothing was changed.
+
+## A capacity that fell to a third
+
+One machine gave 4,734 queries/s at 58516f8, and 1,439 at 7ca3e93 about 85 minutes later. The first guess was a regression. Both
+binaries then ran on the same data and cores at 2,000 queries/s, twice each:
+
+| Commit | p50, ms | p99, ms |
+|---|---|---|
+| 58516f8, in the first run | 12 | 23 |
+| 58516f8, later | 29, 36 | 51, 55 |
+| 7ca3e93, later | 22, 23 | 43, 36 |
+
+The plain scan did 2.5, 2.6 and 1.6 billion comparisons/s on three cores at that time. So the host had slowed down.

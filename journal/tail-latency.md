@@ -158,3 +158,15 @@ Two replicas that are already near their capacity cannot absorb both.
 
 A slice of 0.1 ms for the apply threads, with or without the log writer, gave a median of 20 to 32 ms against 22 to 32 ms in three
 alternating runs. That is within the noise, so it was not kept.
+
+## Separate machines at 7ca3e93
+
+| p99 at 6,000 searches/s | Earlier, on other machines | 7ca3e93 |
+|---|---|---|
+| Depth, healthy, with a tick of 6 ms | 57 to 60 ms | 43 to 46 ms |
+| Depth, write burst and a lost machine | 231 ms | 141 ms |
+| Width, with one aggregator on a slow machine | | 176 to 615 ms |
+| Width, without it | 111 to 149 ms | 132 to 241 ms |
+
+Neither difference can be assigned to the code, because the commits did not run on the same machines. For width, the flush was removed
+in between, and an aggregator's tick grew by 0.6 ms. Alternating the two commits on one cluster would settle it.
