@@ -1,7 +1,7 @@
 // Divides the shards among the gateways, for the aggregation tier (scan_aggregator.h).
 #pragma once
 
-#include "gateway/topology.h"
+#include "gateway/routing/topology.h"
 
 namespace driftless {
 

@@ -4,8 +4,8 @@
 
 #include <future>
 
-#include "gateway/admin_routes.h"
-#include "gateway/routes.h"
+#include "gateway/api/admin_routes.h"
+#include "gateway/api/routes.h"
 #include "rpc/stream.h"
 
 namespace driftless {

@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "common/thread_pool.h"
-#include "gateway/access_control.h"
-#include "gateway/router.h"
+#include "gateway/access/access_control.h"
+#include "gateway/api/router.h"
 #include "gateway/scan_aggregator.h"
 #include "gateway/search_service.h"
 #include "metadata/control_client.h"

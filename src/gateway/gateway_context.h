@@ -6,7 +6,7 @@
 #include "common/event_loop.h"
 #include "common/thread_pool.h"
 #include "drift/drift_service.h"
-#include "gateway/topology_source.h"
+#include "gateway/routing/topology_source.h"
 #include "rpc/client.h"
 
 namespace driftless {

@@ -4,7 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "gateway/topology.h"
+#include "gateway/routing/topology.h"
 
 namespace driftless {
 

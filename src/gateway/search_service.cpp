@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <map>
 
-#include "gateway/search_cursor.h"
-#include "gateway/search_json.h"
+#include "gateway/api/search_cursor.h"
+#include "gateway/api/search_json.h"
 #include "gateway/stage_metrics.h"
 
 namespace driftless {

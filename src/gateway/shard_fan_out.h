@@ -8,8 +8,8 @@
 
 #include "common/event_loop.h"
 #include "gateway/replica_choice.h"
+#include "gateway/routing/topology.h"
 #include "gateway/search_types.h"
-#include "gateway/topology.h"
 #include "rpc/client.h"
 
 namespace driftless {

@@ -2,7 +2,7 @@
 #include "common/filter.h"
 #include "common/json.h"
 #include "common/line_reader.h"
-#include "gateway/search_json.h"
+#include "gateway/api/search_json.h"
 #include "security/api_key.h"
 
 namespace driftless {

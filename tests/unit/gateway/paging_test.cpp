@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "common/hash.h"
-#include "gateway/search_cursor.h"
+#include "gateway/api/search_cursor.h"
 #include "unit/gateway/fake_cluster.h"
 
 namespace driftless {

@@ -1,4 +1,4 @@
-#include "gateway/shard_write.h"
+#include "gateway/write/shard_write.h"
 
 #include <algorithm>
 

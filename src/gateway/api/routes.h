@@ -1,8 +1,8 @@
 // The groups of routes that a gateway serves, one source file each. The arguments must outlive the server.
 #pragma once
 
+#include "gateway/api/router.h"
 #include "gateway/gateway_context.h"
-#include "gateway/router.h"
 
 namespace driftless {
 

@@ -1,10 +1,10 @@
 #include <iterator>
 
 #include "common/json.h"
+#include "gateway/api/routes.h"
+#include "gateway/api/search_json.h"
 #include "gateway/read_rounds.h"
-#include "gateway/routes.h"
-#include "gateway/search_json.h"
-#include "gateway/shard_write.h"
+#include "gateway/write/shard_write.h"
 
 namespace driftless {
 namespace {

@@ -4,7 +4,7 @@
 #include <string_view>
 #include <vector>
 
-#include "gateway/shard_write.h"
+#include "gateway/write/shard_write.h"
 
 namespace driftless {
 

@@ -1,4 +1,4 @@
-#include "gateway/search_cursor.h"
+#include "gateway/api/search_cursor.h"
 
 #include <absl/strings/escaping.h>
 

@@ -8,8 +8,8 @@
 
 #include "common/filter.h"
 #include "common/passage.h"
+#include "gateway/api/router.h"
 #include "gateway/gateway_context.h"
-#include "gateway/router.h"
 #include "proto/write.pb.h"
 
 namespace driftless {

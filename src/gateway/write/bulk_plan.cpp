@@ -1,4 +1,4 @@
-#include "gateway/bulk_plan.h"
+#include "gateway/write/bulk_plan.h"
 
 #include "common/hash.h"
 #include "common/line_reader.h"

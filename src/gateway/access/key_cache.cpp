@@ -1,4 +1,4 @@
-#include "gateway/key_cache.h"
+#include "gateway/access/key_cache.h"
 
 #include <mutex>
 

@@ -3,8 +3,8 @@
 
 #include <filesystem>
 
-#include "gateway/key_cache.h"
-#include "gateway/router.h"
+#include "gateway/access/key_cache.h"
+#include "gateway/api/router.h"
 #include "security/audit_log.h"
 
 namespace driftless {

@@ -2,8 +2,8 @@
 #include <iterator>
 
 #include "common/json.h"
-#include "gateway/bulk_plan.h"
-#include "gateway/routes.h"
+#include "gateway/api/routes.h"
+#include "gateway/write/bulk_plan.h"
 
 namespace driftless {
 namespace {

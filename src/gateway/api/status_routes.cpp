@@ -1,7 +1,7 @@
 #include "common/json.h"
 #include "common/metrics.h"
-#include "gateway/key_cache.h"
-#include "gateway/routes.h"
+#include "gateway/access/key_cache.h"
+#include "gateway/api/routes.h"
 #include "metadata/control_client.h"
 
 namespace driftless {

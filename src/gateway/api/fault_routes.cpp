@@ -1,7 +1,7 @@
 #include "common/json.h"
 #include "embedding/embedder_fault.h"
-#include "gateway/json_fields.h"
-#include "gateway/routes.h"
+#include "gateway/api/json_fields.h"
+#include "gateway/api/routes.h"
 
 namespace driftless {
 namespace {

@@ -1,4 +1,4 @@
-#include "gateway/topology.h"
+#include "gateway/routing/topology.h"
 
 #include <absl/container/flat_hash_map.h>
 

@@ -1,7 +1,7 @@
 #include "common/hash.h"
 #include "common/json.h"
-#include "gateway/key_cache.h"
-#include "gateway/routes.h"
+#include "gateway/access/key_cache.h"
+#include "gateway/api/routes.h"
 #include "security/api_key.h"
 #include "security/audit_log.h"
 

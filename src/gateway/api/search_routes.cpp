@@ -1,6 +1,6 @@
 #include "common/json.h"
-#include "gateway/routes.h"
-#include "gateway/search_json.h"
+#include "gateway/api/routes.h"
+#include "gateway/api/search_json.h"
 #include "gateway/search_service.h"
 
 namespace driftless {

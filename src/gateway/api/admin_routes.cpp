@@ -1,11 +1,11 @@
-#include "gateway/admin_routes.h"
+#include "gateway/api/admin_routes.h"
 
 #include <boost/url/parse_query.hpp>
 
 #include "common/json.h"
 #include "common/text.h"
 #include "embedding/model_bundle.h"
-#include "gateway/json_fields.h"
+#include "gateway/api/json_fields.h"
 #include "metadata/cluster_state.h"
 #include "metadata/control_client.h"
 #include "proto/admin.pb.h"

@@ -1,4 +1,4 @@
-#include "gateway/access_control.h"
+#include "gateway/access/access_control.h"
 
 #include <boost/beast/core/string.hpp>
 

@@ -1,4 +1,4 @@
-#include "gateway/json_fields.h"
+#include "gateway/api/json_fields.h"
 
 #include <charconv>
 #include <cmath>

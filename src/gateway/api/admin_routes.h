@@ -1,7 +1,7 @@
 // The routes that the active controller answers: upgrades, drains and the incident history.
 #pragma once
 
-#include "gateway/router.h"
+#include "gateway/api/router.h"
 
 namespace driftless {
 

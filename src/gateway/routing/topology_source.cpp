@@ -1,4 +1,4 @@
-#include "gateway/topology_source.h"
+#include "gateway/routing/topology_source.h"
 
 #include <absl/container/flat_hash_map.h>
 

@@ -4,7 +4,7 @@
 #include <mutex>
 #include <string>
 
-#include "gateway/topology.h"
+#include "gateway/routing/topology.h"
 
 namespace driftless {
 

@@ -1,4 +1,4 @@
-#include "gateway/router.h"
+#include "gateway/api/router.h"
 
 #include <optional>
 

@@ -1,6 +1,6 @@
 #include <map>
 
-#include "gateway/routes.h"
+#include "gateway/api/routes.h"
 
 namespace driftless {
 namespace {

@@ -3,8 +3,8 @@
 #include <limits>
 
 #include "common/text.h"
-#include "gateway/json_fields.h"
-#include "gateway/routes.h"
+#include "gateway/api/json_fields.h"
+#include "gateway/api/routes.h"
 #include "proto/backup.pb.h"
 
 namespace driftless {

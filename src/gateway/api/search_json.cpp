@@ -1,4 +1,4 @@
-#include "gateway/search_json.h"
+#include "gateway/api/search_json.h"
 
 #include <fmt/compile.h>
 
@@ -8,8 +8,8 @@
 #include "common/json.h"
 #include "common/limits.h"
 #include "common/passage.h"
-#include "gateway/json_fields.h"
-#include "gateway/search_cursor.h"
+#include "gateway/api/json_fields.h"
+#include "gateway/api/search_cursor.h"
 
 namespace driftless {
 namespace {
