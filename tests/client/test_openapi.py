@@ -103,6 +103,9 @@ def call_passage_operations(api):
         "putPassage",
         "getPassage",
         "deletePassage",
+        "putPassageByQuery",
+        "getPassageByQuery",
+        "deletePassageByQuery",
     ):
         api.call_operation(operation_id)
     api.call_operation("getPassage", status=404)

@@ -128,15 +128,38 @@ void handle_get(const GatewayContext& context, const std::shared_ptr<HedgePolicy
   context.cluster_loop.dispatch([read = std::move(read)] { attempt_read(read); });
 }
 
+Result<std::string> parse_id_query(std::string_view query_string) {
+  constexpr std::string_view kPrefix = "id=";
+  if (!query_string.starts_with(kPrefix) || query_string.find('&') != std::string_view::npos) {
+    return make_error(ErrorCode::kInvalidArgument, "the query string must be id=ID, with ID percent-encoded");
+  }
+  std::string encoded_id(query_string.substr(kPrefix.size()));
+  std::ranges::replace(encoded_id, '+', ' ');
+  return decode_percent(encoded_id);
+}
+
+// Proxies normalize paths, which changes an ID such as "a/../b". They forward a query string unchanged.
+void add_id_routes(Router& router, const std::string& method, Role role, const auto& handler) {
+  router.add_route({method, "/v1/passages/{id}", role, handler});
+  router.add_route({method, "/v1/passage", role, [handler](ApiRequest request, HttpResponder respond) {
+                      Result<std::string> id = parse_id_query(request.query_string);
+                      if (!id) {
+                        respond(make_error_response(id.error()));
+                        return;
+                      }
+                      request.path_parameter = std::move(*id);
+                      handler(std::move(request), std::move(respond));
+                    }});
+}
+
 }  // namespace
 
 void add_passage_routes(Router& router, const GatewayContext& context) {
-  const std::string path = "/v1/passages/{id}";
-  router.add_route({"PUT", path, Role::kWrite, std::bind_front(handle_write, std::cref(context))});
-  router.add_route({"DELETE", path, Role::kWrite, std::bind_front(handle_write, std::cref(context))});
-  router.add_route(
-      {"GET", path, Role::kRead,
-       std::bind_front(handle_get, std::cref(context), std::make_shared<HedgePolicy>(kGetHedgeBudgetRatio))});
+  add_id_routes(router, "PUT", Role::kWrite, std::bind_front(handle_write, std::cref(context)));
+  add_id_routes(router, "DELETE", Role::kWrite, std::bind_front(handle_write, std::cref(context)));
+  add_id_routes(
+      router, "GET", Role::kRead,
+      std::bind_front(handle_get, std::cref(context), std::make_shared<HedgePolicy>(kGetHedgeBudgetRatio)));
 }
 
 }  // namespace driftless

@@ -36,7 +36,8 @@ def convert_reply(model: type[Model], reply: JsonObject) -> Model:
 
 
 def make_passage_path(passage_id: str) -> str:
-    return "/v1/passages/" + quote(passage_id, safe="")
+    """The ID is a query parameter, because a proxy may normalize a path such as a/../b."""
+    return "/v1/passage?id=" + quote(passage_id, safe="")
 
 
 class Client:
@@ -107,7 +108,7 @@ class Client:
                 StoredPassage, self._transport.send_request(Request("GET", make_passage_path(passage_id)))
             )
         except RequestError as error:
-            if error.code == "not_found":
+            if error.code == "not_found" and "no passage has" in str(error):  # An unknown path is an error.
                 return None
             raise
 

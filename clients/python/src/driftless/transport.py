@@ -2,10 +2,11 @@
 
 import http.client
 import json
-import queue
+import os
 import random
 import ssl
 import time
+from collections import deque
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from urllib.parse import urlsplit
@@ -46,7 +47,7 @@ class Attempt:
 
 
 class Gateway:
-    """The keep-alive connections to one gateway. Thread-safe."""
+    """The keep-alive connections to one gateway. Safe across threads and across fork."""
 
     def __init__(self, url: str, ssl_context: ssl.SSLContext | None, headers: dict[str, str]) -> None:
         self._address = urlsplit(url)
@@ -55,7 +56,8 @@ class Gateway:
         self._url = url
         self._ssl_context = ssl_context
         self._headers = headers
-        self._idle_connections: queue.LifoQueue[http.client.HTTPConnection] = queue.LifoQueue()
+        # A forked process must not use its parent's sockets. There is no lock, which fork could copy while held.
+        self._idle_connections_by_pid: dict[int, deque[http.client.HTTPConnection]] = {}
 
     def send_request(self, request: Request) -> Attempt:
         try:
@@ -77,17 +79,23 @@ class Gateway:
             self.close()  # The idle connections are probably broken too.
             return Attempt(failure=f"{self._url}: {error!r}", is_outcome_unknown=True)
         if not response.will_close:
-            self._idle_connections.put(connection)
+            self._get_idle_connections().append(connection)
         return self._parse_response(response, body)
 
     def close(self) -> None:
         while (connection := self._pop_idle_connection()) is not None:
             connection.close()
 
+    def _get_idle_connections(self) -> deque[http.client.HTTPConnection]:
+        pid = os.getpid()
+        if pid not in self._idle_connections_by_pid:
+            self._idle_connections_by_pid = {pid: deque()}
+        return self._idle_connections_by_pid[pid]
+
     def _pop_idle_connection(self) -> http.client.HTTPConnection | None:
         try:
-            return self._idle_connections.get_nowait()
-        except queue.Empty:
+            return self._get_idle_connections().pop()
+        except IndexError:
             return None
 
     def _acquire_connection(self) -> http.client.HTTPConnection:
