@@ -40,10 +40,10 @@ class Cluster:
     A list repeats its flag. As a context manager it starts the cluster, and calls close() on exit.
     """
 
-    def __init__(self, directory, **options):
+    def __init__(self, directory, base_port=None, **options):
         self.directory = Path(directory).resolve()
         self.options = options
-        self._ports = PortRange()
+        self._ports = PortRange([base_port]) if base_port else PortRange()
         self._stopped_names = set()
         self._clients = {}
 

@@ -23,14 +23,14 @@ def is_port_free(port):
 class PortRange:
     """Owns PORTS_PER_RANGE ports from base_port until release() or the exit of this process."""
 
-    def __init__(self):
-        self.base_port = wait_until(self._reserve_range, "a port range is free")
+    def __init__(self, base_ports=BASE_PORTS):
+        self.base_port = wait_until(lambda: self._reserve_range(base_ports), "a port range is free")
 
     def release(self):
         self._lock.close()
 
-    def _reserve_range(self):
-        for base_port in random.SystemRandom().sample(BASE_PORTS, len(BASE_PORTS)):
+    def _reserve_range(self, base_ports):
+        for base_port in random.SystemRandom().sample(base_ports, len(base_ports)):
             # An abstract socket name is a lock that the kernel releases when its owner dies.
             self._lock = socket.socket(socket.AF_UNIX)
             try:

@@ -1,0 +1,81 @@
+"""A cluster directory and a backup that the released commit 41f7d39 wrote open whole."""
+
+import json
+import shutil
+import tarfile
+from pathlib import Path
+
+import pytest
+from support.binary import run_driftless
+from support.client import Client
+from support.cluster import Cluster
+from support.waiting import wait_until
+
+ARCHIVE_PATH = Path(__file__).with_name("41f7d39.tar.xz")
+
+
+@pytest.fixture
+def released_directory(tmp_path):
+    directory = tmp_path / "released"
+    with tarfile.open(ARCHIVE_PATH) as archive:
+        archive.extractall(directory)
+    run_driftless("model", "create", "--output", tmp_path / "model")
+    for path in [*directory.rglob("*.model"), directory / "backup/model.bin"]:
+        shutil.copyfile(tmp_path / "model", path)
+    return directory
+
+
+@pytest.fixture
+def expected(released_directory):
+    return json.loads((released_directory / "expected.json").read_text())
+
+
+def create_client(cluster, secret):
+    return Client(cluster.urls[0], headers={"Authorization": f"Bearer {secret}"})
+
+
+def check_contents(client, expected, fields):
+    def select_fields(passage):
+        return passage and [passage.get(field) for field in ("id", "text", "metadata", "distance", *fields)]
+
+    for passage_id, passage in expected["passages"].items():
+        assert select_fields(client.get_passage(passage_id)) == select_fields(passage)
+    for query, hits in expected["hits"].items():
+        answer = client.search(query)
+        assert (answer["partial"], answer["space"]) == (False, expected["space"])
+        assert list(map(select_fields, answer["hits"])) == list(map(select_fields, hits))
+    live_ids = {passage_id for passage_id, passage in expected["passages"].items() if passage}
+    assert {hit["id"] for hit in client.search("agreement", k=1000)["hits"]} == live_ids
+
+
+def check_keys(cluster, secrets):
+    for client in (cluster.client, create_client(cluster, secrets["revoked"])):
+        client.send_request("POST", "/v1/search", {"query": "edge case"}).expect_error(401)
+    hits = create_client(cluster, secrets["walled"]).search("edge case", k=100)["hits"]
+    assert {hit["id"] for hit in hits} == {f"edge-{index}" for index in (2, *range(5, 14))}
+
+
+def test_a_released_cluster_opens_whole(released_directory, expected):
+    with Cluster(released_directory / "cluster", expected["base_port"]) as cluster:
+        client = create_client(cluster, expected["secrets"]["admin"])
+        check_contents(client, expected, ["version", "shard"])
+        check_keys(cluster, expected["secrets"])
+        incidents = client.send_request("GET", "/v1/incidents").expect_json()["incidents"]
+        assert len(incidents) == expected["incident_count"] > 0
+
+        # The migrated files take writes, open again, and supply the snapshot for an empty disk.
+        client.put_passage("new", "Written after the upgrade")
+        client.delete_passage("new")
+        cluster.stop_all()
+        shutil.rmtree(cluster.get_data_directory("node-2"))
+        cluster.start_all()
+        wait_until(lambda: not client.search("agreement")["partial"], "answers are full")
+        check_contents(client, expected, ["version", "shard"])
+        check_keys(cluster, expected["secrets"])
+
+
+def test_a_released_backup_restores_whole(released_directory, expected, start_cluster):
+    cluster = start_cluster(shards=3, gateways=1)
+    secret = cluster.run_command("key", "create", "root", "--role", "admin").stdout.strip()
+    cluster.run_command("restore", released_directory / "backup", "--api-key", secret)
+    check_contents(create_client(cluster, secret), expected, [])
