@@ -70,7 +70,7 @@ Gateway::Gateway(GatewayOptions options)
       access_control_(make_access_options(options_), key_cache_),
       rpc_server_(rpc_loop_, options_.tls),
       http_server_(context_.http_loops, std::bind_front(&Router::dispatch_request, &router_),
-                   options_.http_tls) {
+                   options_.http_tls, std::bind_front(&Router::check_head, &router_)) {
   router_.set_authorizer(std::bind_front(&AccessControl::authorize_request, &access_control_));
   add_key_routes(router_, key_cache_);
   add_search_routes(router_, context_, search_service_);

@@ -96,8 +96,10 @@ class ScanRound : public ShardFanOut {
 
 class FetchRound : public ShardFanOut {
  public:
-  FetchRound(FanOutContext context, Callback<void()> on_done)
-      : ShardFanOut(std::move(context), RequestKind::kTextRead), on_done_(std::move(on_done)) {}
+  FetchRound(FanOutContext context, MemoryReservation* memory, Callback<void(Status)> on_done)
+      : ShardFanOut(std::move(context), RequestKind::kTextRead),
+        memory_(memory),
+        on_done_(std::move(on_done)) {}
 
   void start_hits(std::span<SearchHit* const> hits) {
     std::vector<uint32_t> shards;
@@ -153,7 +155,13 @@ class FetchRound : public ShardFanOut {
   }
 
   void receive_passages(Transfer transfer, Result<proto::FetchResponse> response) {
-    if (!response || is_finished()) {  // The hits of a finished round may be gone.
+    if (response && on_done_ && memory_ != nullptr) {
+      if (const Status status = memory_->try_grow(response->ByteSizeLong()); !status) {
+        hits_by_shard_.clear();
+        std::exchange(on_done_, nullptr)(status);
+      }
+    }
+    if (!response || !on_done_) {  // The hits of a finished round may be gone.
       complete_attempt(transfer.attempt_index,
                        response.map([](const auto&) { return std::vector<ShardExclusion>(); }));
       return;
@@ -189,10 +197,15 @@ class FetchRound : public ShardFanOut {
     return refusals;
   }
 
-  void finish(std::vector<ShardExclusion> /*excluded*/) override { std::exchange(on_done_, nullptr)(); }
+  void finish(std::vector<ShardExclusion> /*excluded*/) override {
+    if (on_done_) {
+      std::exchange(on_done_, nullptr)({});
+    }
+  }
 
   absl::flat_hash_map<uint32_t, std::vector<SearchHit*>> hits_by_shard_;
-  Callback<void()> on_done_;
+  MemoryReservation* memory_;
+  Callback<void(Status)> on_done_;
 };
 
 class GetRound : public ShardFanOut {
@@ -239,8 +252,9 @@ void scan_shards(FanOutContext context, ScanTask task, Callback<void(ScanOutcome
   round->start(std::move(task.shards));
 }
 
-void fetch_hits(FanOutContext context, std::span<SearchHit* const> hits, Callback<void()> on_done) {
-  std::make_shared<FetchRound>(std::move(context), std::move(on_done))->start_hits(hits);
+void fetch_hits(FanOutContext context, std::span<SearchHit* const> hits, MemoryReservation* memory,
+                Callback<void(Status)> on_done) {
+  std::make_shared<FetchRound>(std::move(context), memory, std::move(on_done))->start_hits(hits);
 }
 
 void read_passage(FanOutContext context, std::string id,

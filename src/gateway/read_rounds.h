@@ -27,8 +27,10 @@ struct ScanOutcome {
 void scan_shards(FanOutContext context, ScanTask task, Callback<void(ScanOutcome)> on_outcome);
 
 // Fills in the text and metadata of the hits, at their versions. Those that no replica returns keep an empty
-// text. The hits must stay valid until on_done runs.
-void fetch_hits(FanOutContext context, std::span<SearchHit* const> hits, Callback<void()> on_done);
+// text. The hits must stay valid until on_done runs. The round ends early if memory, which may be null,
+// cannot grow by the texts.
+void fetch_hits(FanOutContext context, std::span<SearchHit* const> hits, MemoryReservation* memory,
+                Callback<void(Status)> on_done);
 
 // Reads the current version of one passage from any replica that can fence.
 void read_passage(FanOutContext context, std::string id, Callback<void(Result<proto::GetResponse>)> on_reply);

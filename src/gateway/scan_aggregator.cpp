@@ -207,14 +207,16 @@ void ScanAggregator::fetch_texts(std::vector<Job> jobs, std::vector<ShardExclusi
     best_hits.clear();
   }
   // Moving jobs leaves their hits at the same addresses.
-  fetch_hits({context_.cluster_loop, context_.read_client, fetch_hedge_policy_, topology, deadline},
-             best_hits, [this, start_time, jobs = std::move(jobs), excluded = std::move(excluded)]() mutable {
-               observe_stage(SearchStage::kPrefetch, start_time);
-               for (Job& job : jobs) {
-                 running_query_count_ -= job.plans.size();
-                 job.respond(encode_response(job.space, job.results, excluded));
-               }
-             });
+  fetch_hits(
+      {context_.cluster_loop, context_.read_client, fetch_hedge_policy_, topology, deadline}, best_hits,
+      nullptr,
+      [this, start_time, jobs = std::move(jobs), excluded = std::move(excluded)](const Status&) mutable {
+        observe_stage(SearchStage::kPrefetch, start_time);
+        for (Job& job : jobs) {
+          running_query_count_ -= job.plans.size();
+          job.respond(encode_response(job.space, job.results, excluded));
+        }
+      });
 }
 
 }  // namespace driftless

@@ -36,7 +36,7 @@ struct SearchBatcher::Batch {
   ScanOutcome scan;
   std::optional<Status> confirmation;
   std::vector<bool> awaits_fetch;  // Per search: whether the fetch has pointers to its hits.
-  bool is_fetched = false;
+  std::optional<Status> fetch;
 
   TimePoint get_deadline() const { return searches.front().deadline; }
 };
@@ -147,11 +147,14 @@ void SearchBatcher::fetch_winners(const std::shared_ptr<Batch>& batch) {
     batch->awaits_fetch.push_back(winners.size() != previous_count);
   }
   if (!winners.empty()) {
+    // The search is answered only after the round, so its reservation can cover the whole batch.
+    const auto first_index = std::ranges::find(batch->awaits_fetch, true) - batch->awaits_fetch.begin();
     fetch_hits({context_.cluster_loop, context_.read_client, fetch_hedge_policy_, batch->topology,
                 batch->get_deadline()},
-               winners, [batch, start_time = Clock::now()] {
+               winners, batch->searches[first_index].plan.request->memory.get(),
+               [batch, start_time = Clock::now()](const Status& status) {
                  observe_stage(SearchStage::kFetch, start_time);
-                 batch->is_fetched = true;
+                 batch->fetch = status;
                  deliver_answers(*batch);
                });
   }
@@ -165,12 +168,14 @@ void SearchBatcher::deliver_answers(Batch& batch) {
   for (size_t index = 0; index < batch.scan.results.size(); ++index) {
     EmbeddedSearch& search = batch.searches[index];
     MergedHits& result = batch.scan.results[index];
-    if (!result.is_complete || !search.on_answer || (!batch.is_fetched && batch.awaits_fetch[index])) {
+    if (!result.is_complete || !search.on_answer || (!batch.fetch && batch.awaits_fetch[index])) {
       continue;
     }
     auto on_answer = std::exchange(search.on_answer, nullptr);
     if (!*batch.confirmation) {
       on_answer(tl::unexpected(batch.confirmation->error()));
+    } else if (batch.awaits_fetch[index] && !*batch.fetch) {
+      on_answer(tl::unexpected(batch.fetch->error()));
     } else if (std::ranges::any_of(result.hits, &std::string::empty, &SearchHit::text)) {
       on_answer(make_error(ErrorCode::kConflict, "no replica returned the text of a scanned version"));
     } else {

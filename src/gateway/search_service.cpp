@@ -139,7 +139,8 @@ void SearchService::start_attempt(OperationPointer operation) {
 }
 
 void SearchService::receive_answer(OperationPointer operation, Result<UnverifiedAnswer> result) {
-  if (!result && result.error().code == ErrorCode::kInvalidArgument) {
+  if (!result &&
+      (result.error().code == ErrorCode::kInvalidArgument || result.error().code == ErrorCode::kOverloaded)) {
     complete(std::move(operation), tl::unexpected(result.error()));
     return;
   }
@@ -172,6 +173,10 @@ void SearchService::receive_answer(OperationPointer operation, Result<Unverified
 // Runs on any thread.
 void SearchService::verify_winners(OperationPointer operation, UnverifiedAnswer result) {
   const TimePoint start_time = Clock::now();
+  if (operation->request->cancellation.stop_requested()) {
+    complete(std::move(operation), make_error(ErrorCode::kUnavailable, "the client has disconnected"));
+    return;
+  }
   const auto mismatches = find_mismatches(context_.drift, result.answer, operation->query_code);
   observe_stage(SearchStage::kVerify, start_time);
   if (!mismatches) {
@@ -215,13 +220,15 @@ void SearchService::report_mismatches(OperationPointer operation, const Unverifi
 }
 
 void SearchService::retry(OperationPointer operation, const Error& cause) {
-  if (Clock::now() + 2 * kRetryBackoff >= operation->get_deadline()) {
+  if (Clock::now() + 2 * kRetryBackoff >= operation->get_deadline() ||
+      operation->request->cancellation.stop_requested()) {
     const auto error = make_error(cause.code == ErrorCode::kTimeout ? cause.code : ErrorCode::kUnavailable,
                                   "no verified answer within timeout_ms={}: {}",
                                   operation->request->timeout.count(), cause.message);
     complete(std::move(operation), error);
     return;
   }
+  operation->request->memory->resize(0);
   EventLoop& loop = operation->loop;
   loop.post_after(kRetryBackoff, [this, operation = std::move(operation)]() mutable {
     start_attempt(std::move(operation));

@@ -4,9 +4,11 @@
 #include <chrono>
 #include <cstdint>
 #include <optional>
+#include <stop_token>
 #include <string>
 #include <vector>
 
+#include "common/memory_budget.h"
 #include "common/types.h"
 #include "proto/search.pb.h"
 
@@ -28,6 +30,9 @@ struct SearchRequest {
   std::optional<SearchCursor> cursor;
   bool allow_partial = true;
   std::chrono::milliseconds timeout{1000};
+  std::stop_token cancellation;
+  // Grows by the texts of the hits as they arrive.
+  std::shared_ptr<MemoryReservation> memory;
 };
 
 struct SearchHit {

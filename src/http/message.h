@@ -1,11 +1,13 @@
 // HTTP requests and responses, independent of the library that parses them.
 #pragma once
 
+#include <stop_token>
 #include <string>
 #include <string_view>
 #include <utility>
 #include <vector>
 
+#include "common/memory_budget.h"
 #include "common/result.h"
 
 namespace driftless {
@@ -21,6 +23,10 @@ struct HttpRequest {
   std::string body;
   HttpHeaders headers;
   bool has_client_certificate = false;  // Set by the server. See Stream::has_peer_certificate.
+  // The server requests a stop when the client has closed the connection.
+  std::stop_token disconnect;
+  // A handler grows it as it collects a large response, and must not use it after responding.
+  std::shared_ptr<MemoryReservation> response_memory;
 };
 
 struct HttpResponse {

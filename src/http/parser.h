@@ -14,6 +14,7 @@ template <typename Message>
 class HttpParser final : public boost::beast::http::basic_parser<std::is_same_v<Message, HttpRequest>> {
  public:
   static constexpr uint32_t kMaxHeaderBytes = 32 << 10;
+  static constexpr size_t kMaxFieldCount = 256;
 
   explicit HttpParser(size_t max_body_bytes) : max_body_bytes_(max_body_bytes) {
     this->header_limit(kMaxHeaderBytes);
@@ -21,9 +22,27 @@ class HttpParser final : public boost::beast::http::basic_parser<std::is_same_v<
   }
 
   // Consumes what it can of buffer, and stops at the end of the message.
-  [[nodiscard]] Status consume(ReceiveBuffer& buffer) {
+  [[nodiscard]] Status consume(ReceiveBuffer& buffer) { return consume_until(buffer, &HttpParser::is_done); }
+  // Stops at the end of the head.
+  [[nodiscard]] Status consume_head(ReceiveBuffer& buffer) {
+    return consume_until(buffer, &HttpParser::is_header_done);
+  }
+
+  // Lowers the limit, between the head and the body. Fails if Content-Length exceeds it.
+  [[nodiscard]] Status limit_body(size_t max_body_bytes) {
+    max_body_bytes_ = std::min(max_body_bytes_, max_body_bytes);
+    return this->content_length().value_or(0) > max_body_bytes_ ? make_body_limit_error() : Status();
+  }
+
+  Message& get_message() { return message_; }
+
+ private:
+  using SystemError = boost::system::error_code;
+  using Text = boost::beast::string_view;
+
+  Status consume_until(ReceiveBuffer& buffer, bool (HttpParser::*is_finished)() const) {
     namespace http = boost::beast::http;
-    while (!this->is_done() && !buffer.get_data().empty()) {
+    while (!(this->*is_finished)() && !buffer.get_data().empty()) {
       SystemError error;
       const std::string_view data = buffer.get_data();
       buffer.consume(this->put(boost::asio::const_buffer(data.data(), data.size()), error));
@@ -32,12 +51,12 @@ class HttpParser final : public boost::beast::http::basic_parser<std::is_same_v<
         break;
       }
       if (error == http::error::body_limit) {
-        return make_error(ErrorCode::kTooLarge, "the body is larger than the limit of {} bytes ({} MiB)",
-                          max_body_bytes_, max_body_bytes_ >> 20);
+        return make_body_limit_error();
       }
       if (error == http::error::header_limit || error == http::error::need_more) {
-        return make_error(ErrorCode::kTooLarge, "the header is larger than the limit of {} bytes",
-                          kMaxHeaderBytes);
+        return make_error(ErrorCode::kTooLarge,
+                          "the header is larger than the limit of {} bytes or {} fields", kMaxHeaderBytes,
+                          kMaxFieldCount);
       }
       if (error) {
         return make_error(ErrorCode::kInvalidArgument, "invalid HTTP message: {}", error.message());
@@ -46,11 +65,10 @@ class HttpParser final : public boost::beast::http::basic_parser<std::is_same_v<
     return {};
   }
 
-  Message& get_message() { return message_; }
-
- private:
-  using SystemError = boost::system::error_code;
-  using Text = boost::beast::string_view;
+  Status make_body_limit_error() const {
+    return make_error(ErrorCode::kTooLarge, "the body is larger than the limit of {} bytes ({} MiB)",
+                      max_body_bytes_, max_body_bytes_ >> 20);
+  }
 
   void on_request_impl(boost::beast::http::verb, Text method, Text target, int, SystemError&) override {
     if constexpr (std::is_same_v<Message, HttpRequest>) {
@@ -63,7 +81,11 @@ class HttpParser final : public boost::beast::http::basic_parser<std::is_same_v<
       message_.status = status;
     }
   }
-  void on_field_impl(boost::beast::http::field, Text name, Text value, SystemError&) override {
+  void on_field_impl(boost::beast::http::field, Text name, Text value, SystemError& error) override {
+    if (message_.headers.size() == kMaxFieldCount) {
+      error = boost::beast::http::error::header_limit;
+      return;
+    }
     message_.headers.emplace_back(name, value);
   }
   void on_header_impl(SystemError&) override {}
@@ -71,7 +93,11 @@ class HttpParser final : public boost::beast::http::basic_parser<std::is_same_v<
     constexpr uint64_t kMaxReservedBytes = 4 << 20;
     message_.body.reserve(std::min(body_bytes.value_or(0), kMaxReservedBytes));
   }
-  size_t on_body_impl(Text body, SystemError&) override {
+  size_t on_body_impl(Text body, SystemError& error) override {
+    if (message_.body.size() + body.size() > max_body_bytes_) {
+      error = boost::beast::http::error::body_limit;
+      return 0;
+    }
     message_.body.append(body);
     return body.size();
   }

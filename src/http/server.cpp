@@ -1,208 +1,121 @@
 #include "http/server.h"
 
-#include <atomic>
-#include <boost/beast/core/string.hpp>
-#include <boost/beast/http/status.hpp>
-#include <optional>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include <algorithm>
+#include <list>
 
 #include "common/limits.h"
-#include "http/parser.h"
-#include "rpc/stream.h"
+#include "http/session.h"
 
 namespace driftless {
 namespace {
 
-// Bodies up to kUncountedBodyBytes are always accepted, so that bulk uploads cannot starve searches.
-constexpr size_t kBodyBudgetBytes = 4 * kMaxRequestBodyBytes;
-constexpr size_t kUncountedBodyBytes = size_t{128} << 10;
-
-// A connection that waits for its peer and makes no progress for this long is closed.
-constexpr auto kIdleTimeout = std::chrono::minutes(10);
-constexpr auto kTransferTimeout = std::chrono::seconds(30);
+constexpr size_t kRequestBudgetBytes = 6 * kMaxRequestBodyBytes;
+constexpr size_t kResponseBudgetBytes = size_t{512} << 20;
+constexpr size_t kMaxConnectionCount = 16384;
+constexpr std::chrono::milliseconds kTimeoutCheckInterval{500};
+constexpr std::chrono::minutes kLogInterval{1};
 
 // A TLS handshake takes a loop up to 6 ms. Unpaced, handshakes delay the requests on open
 // connections, clients react by opening more connections, and the server never recovers.
 constexpr Duration kMaxHandshakeInterval = std::chrono::milliseconds(40);
 
-struct SharedState {
-  HttpHandler handler;
-  std::atomic<size_t> counted_body_bytes = 0;
-};
+// Leaves a quarter of the process's descriptors to its files and its other connections.
+size_t get_connection_limit() {
+  rlimit open_files{};
+  getrlimit(RLIMIT_NOFILE, &open_files);
+  return std::min<size_t>(open_files.rlim_cur / 4 * 3, kMaxConnectionCount);
+}
 
-// Serves the requests of one connection, one at a time.
-class HttpSession : public std::enable_shared_from_this<HttpSession> {
+// The sessions of one loop. Used on that loop's thread only.
+class SessionList {
  public:
-  HttpSession(EventLoop& loop, size_t loop_index, std::weak_ptr<SharedState> server,
-              std::unique_ptr<Stream> stream)
-      : loop_(loop), loop_index_(loop_index), server_(std::move(server)), stream_(std::move(stream)) {}
-  ~HttpSession() { set_counted_body_bytes(0); }
+  explicit SessionList(size_t loop_count) : loop_count_(loop_count) {}
 
-  void start() {
-    start_request();
-    schedule_timeout_check();
+  static Task<void> run_session(std::shared_ptr<SessionList> list, std::shared_ptr<HttpSession> session) {
+    const auto entry = list->sessions_.insert(list->sessions_.end(), session);
+    list->enforce_connection_limit();
+    co_await session->serve_requests();
+    list->sessions_.erase(entry);
+  }
+
+  void close_timed_out_sessions() const {
+    const TimePoint now = Clock::now();
+    for (const std::weak_ptr<HttpSession>& entry : sessions_) {
+      if (const auto session = entry.lock(); session && session->has_timed_out(now)) {
+        session->close();
+      }
+    }
   }
 
  private:
-  void start_request() {
-    parser_.emplace(kMaxRequestBodyBytes);
-    has_sent_continue_ = false;
-    parse_request();
-  }
-
-  void parse_request() {
-    const auto server = server_.lock();
-    if (!server) {
+  // Closes the session that has waited longest for a request. If all others are busy, that is the newest.
+  void enforce_connection_limit() {
+    const size_t connection_limit = get_connection_limit();
+    if (sessions_.size() * loop_count_ <= connection_limit) {
       return;
     }
-    const Status status = parser_->consume(buffer_).and_then([&] { return count_body_bytes(*server); });
-    HttpRequest& request = parser_->get_message();
-    if (!status) {
-      request = {};
-      write_response(make_error_response(status.error()));
-    } else if (parser_->is_done()) {
-      is_head_request_ = request.method == "HEAD";
-      request.has_client_certificate = stream_->has_peer_certificate();
-      deadline_ = TimePoint::max();
-      server->handler(loop_index_, std::move(request),
-                      [self = shared_from_this()](HttpResponse response) mutable {
-                        EventLoop& loop = self->loop_;
-                        loop.dispatch([self = std::move(self), response = std::move(response)]() mutable {
-                          self->write_response(std::move(response));
-                        });
-                      });
-    } else if (parser_->is_header_done() && !std::exchange(has_sent_continue_, true) &&
-               boost::beast::iequals(find_header(request.headers, "Expect"), "100-continue")) {
-      write_then("HTTP/1.1 100 Continue\r\n\r\n", {}, &HttpSession::parse_request);
-    } else {
-      read_then(parser_->got_some() ? kTransferTimeout : kIdleTimeout, &HttpSession::parse_request);
+    std::ranges::min_element(sessions_, {},
+                             [](const std::weak_ptr<HttpSession>& entry) {
+                               const auto session = entry.lock();
+                               return session ? session->get_wait_start_time() : TimePoint::max();
+                             })
+        ->lock()
+        ->close();
+    if (const TimePoint now = Clock::now(); now >= next_log_time_) {
+      next_log_time_ = now + kLogInterval;
+      spdlog::warn(
+          "closing idle HTTP connections: the limit is {} (3/4 of the limit on open files, at most {})",
+          connection_limit, kMaxConnectionCount);
     }
   }
 
-  Status count_body_bytes(const SharedState& server) {
-    const size_t body_bytes = parser_->get_message().body.size();
-    if (body_bytes > kUncountedBodyBytes) {
-      set_counted_body_bytes(body_bytes);
-      if (server.counted_body_bytes > kBodyBudgetBytes) {
-        return make_error(ErrorCode::kOverloaded, "the bodies of requests in progress exceed {} bytes",
-                          kBodyBudgetBytes);
-      }
-    }
-    return {};
-  }
-
-  void set_counted_body_bytes(size_t byte_count) {
-    if (byte_count != counted_body_bytes_) {
-      if (const auto server = server_.lock()) {
-        server->counted_body_bytes += byte_count - counted_body_bytes_;
-      }
-      counted_body_bytes_ = byte_count;
-    }
-  }
-
-  void write_response(HttpResponse response) {
-    namespace http = boost::beast::http;
-    set_counted_body_bytes(0);
-    const bool keep_alive = parser_->is_done() && parser_->keep_alive();
-    response_head_ =
-        fmt::format("HTTP/1.1 {} {}\r\nContent-Type: {}\r\nConnection: {}\r\n", response.status,
-                    std::string_view(http::obsolete_reason(http::int_to_status(response.status))),
-                    response.content_type, keep_alive ? "keep-alive" : "close");
-    append_header_lines(response_head_, response.headers, response.body.size());
-    response_body_ = std::exchange(is_head_request_, false) ? "" : std::move(response.body);
-    write_then(response_head_, response_body_, &HttpSession::finish_response);
-  }
-
-  void finish_response() {
-    std::string().swap(response_body_);
-    if (!parser_->is_done()) {
-      discard_deadline_ = Clock::now() + kTransferTimeout;
-      discard_input();
-    } else if (parser_->keep_alive()) {
-      start_request();
-    }
-  }
-
-  // Closing a socket with unread input resets it, and the client would lose the error response.
-  void discard_input() {
-    buffer_.consume(buffer_.get_data().size());
-    if (Clock::now() < discard_deadline_) {
-      read_then(std::chrono::seconds(1), &HttpSession::discard_input);
-    }
-  }
-
-  void read_then(Duration timeout, void (HttpSession::*next_step)()) {
-    deadline_ = Clock::now() + timeout;
-    stream_->read_some(buffer_.prepare_read(),
-                       [self = shared_from_this(), next_step](Result<size_t> read_bytes) {
-                         if (read_bytes) {
-                           self->buffer_.commit_read(*read_bytes);
-                           (*self.*next_step)();
-                         }
-                       });
-  }
-
-  void write_then(std::string_view head, std::string_view body, void (HttpSession::*next_step)()) {
-    deadline_ = Clock::now() + kIdleTimeout;
-    stream_->write(head, body, [self = shared_from_this(), next_step](Status status) {
-      if (status) {
-        (*self.*next_step)();
-      }
-    });
-  }
-
-  void schedule_timeout_check() {
-    loop_.post_after(std::chrono::seconds(2), [weak_self = weak_from_this()] {
-      const auto self = weak_self.lock();
-      if (self && Clock::now() >= self->deadline_) {
-        self->stream_->close();
-      } else if (self) {
-        self->schedule_timeout_check();
-      }
-    });
-  }
-
-  EventLoop& loop_;
-  const size_t loop_index_;
-  const std::weak_ptr<SharedState> server_;
-  const std::unique_ptr<Stream> stream_;
-  ReceiveBuffer buffer_;
-  std::optional<HttpParser<HttpRequest>> parser_;
-  std::string response_head_;
-  std::string response_body_;
-  TimePoint deadline_;
-  TimePoint discard_deadline_;
-  size_t counted_body_bytes_ = 0;
-  bool has_sent_continue_ = false;
-  bool is_head_request_ = false;
+  const size_t loop_count_;
+  std::list<std::weak_ptr<HttpSession>> sessions_;
+  TimePoint next_log_time_;
 };
 
 }  // namespace
 
-struct HttpServer::State : SharedState {
+struct HttpServer::State : HttpService {
   std::vector<EventLoop*> loops;
   TlsContextPointer tls;
-  std::unique_ptr<Listener> listener;
 };
 
-HttpServer::HttpServer(std::vector<EventLoop*> loops, HttpHandler handler, TlsContextPointer tls)
-    : state_(std::make_shared<State>()) {
-  state_->loops = std::move(loops);
-  state_->handler = std::move(handler);
-  state_->tls = std::move(tls);
-}
+HttpServer::HttpServer(std::vector<EventLoop*> loops, HttpHandler handler, TlsContextPointer tls,
+                       HttpHeadCheck check_head)
+    : state_(std::make_shared<State>(
+          State{{std::move(handler), std::move(check_head),
+                 std::make_shared<MemoryBudget>("bodies of the requests", kRequestBudgetBytes),
+                 std::make_shared<MemoryBudget>("responses", kResponseBudgetBytes)},
+                std::move(loops),
+                std::move(tls)})) {}
 
 HttpServer::~HttpServer() = default;
 
 Result<std::string> HttpServer::listen(const std::string& address) {
-  const auto accept = [loops = state_->loops, server = std::weak_ptr<SharedState>(state_)](
-                          size_t loop_index, std::unique_ptr<Stream> stream) {
-    std::make_shared<HttpSession>(*loops[loop_index], loop_index, server, std::move(stream))->start();
+  std::vector<std::shared_ptr<SessionList>> session_lists;
+  for (EventLoop* loop : state_->loops) {
+    session_lists.push_back(std::make_shared<SessionList>(state_->loops.size()));
+    loop->post_periodically(kTimeoutCheckInterval,
+                            [list = session_lists.back()] { list->close_timed_out_sessions(); });
+  }
+  const auto accept = [session_lists, weak_state = std::weak_ptr(state_)](size_t loop_index,
+                                                                          std::unique_ptr<Stream> stream) {
+    if (const auto state = weak_state.lock()) {
+      spawn_task(
+          *state->loops[loop_index],
+          SessionList::run_session(session_lists[loop_index],
+                                   std::make_shared<HttpSession>(loop_index, state, std::move(stream))));
+    }
   };
   auto listener = Listener::create(address, state_->loops, state_->tls, accept,
                                    state_->tls ? kMaxHandshakeInterval : Duration::zero());
   DRIFTLESS_RETURN_IF_ERROR(listener);
-  state_->listener = std::move(*listener);
-  return state_->listener->get_address();
+  listener_ = std::move(*listener);
+  return listener_->get_address();
 }
 
 }  // namespace driftless

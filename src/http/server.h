@@ -12,17 +12,24 @@
 
 namespace driftless {
 
+class Listener;
+
 // Sends the response. Call it once, from any thread.
 using HttpResponder = Callback<void(HttpResponse)>;
 
 // Runs on loops[loop_index], the loop that owns the connection, and must not block.
 using HttpHandler = std::function<void(size_t loop_index, HttpRequest, HttpResponder)>;
 
-// Spreads connections over the loops. Answers a body above kMaxRequestBodyBytes with 413 itself, and with
-// 429 when the bodies of unanswered requests exceed its memory budget.
+// Runs like the handler, but before a body is read. Returns the body's limit in bytes, or the refusal.
+using HttpHeadCheck = std::function<tl::expected<size_t, HttpResponse>(const HttpRequest& head)>;
+
+// Spreads connections over the loops. It answers 413 itself for a body above its limit, which is at most
+// kMaxRequestBodyBytes, and 429 when requests or responses exceed their memory budget. It closes the
+// connections of slow clients when a budget runs low, and idle ones when descriptors do.
 class HttpServer {
  public:
-  HttpServer(std::vector<EventLoop*> loops, HttpHandler handler, TlsContextPointer tls = nullptr);
+  HttpServer(std::vector<EventLoop*> loops, HttpHandler handler, TlsContextPointer tls = nullptr,
+             HttpHeadCheck check_head = nullptr);
   ~HttpServer();
 
   // Binds "host:port" and returns the bound address. Port 0 selects a free port.
@@ -31,6 +38,7 @@ class HttpServer {
  private:
   struct State;
   std::shared_ptr<State> state_;
+  std::unique_ptr<Listener> listener_;
 };
 
 }  // namespace driftless

@@ -144,7 +144,8 @@ void handle_incidents(ControlClient& control_client, const ApiRequest& request, 
 
 void add_admin_routes(Router& router, ControlClient& control_client) {
   const auto bind_client = [&](auto handler) { return std::bind_front(handler, std::ref(control_client)); };
-  router.add_route({"POST", "/v1/space/upgrade", Role::kAdmin, bind_client(handle_upgrade)});
+  router.add_route(
+      {"POST", "/v1/space/upgrade", Role::kAdmin, bind_client(handle_upgrade), kMaxRequestBodyBytes});
   router.add_route({"DELETE", "/v1/space/upgrade", Role::kAdmin, bind_client(handle_abort)});
   router.add_route({"PUT", "/v1/drains/{name}", Role::kAdmin, bind_client(handle_drain)});
   router.add_route({"DELETE", "/v1/drains/{name}", Role::kAdmin, bind_client(handle_drain)});

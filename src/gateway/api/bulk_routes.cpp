@@ -159,7 +159,8 @@ void handle_bulk(const GatewayContext& context, ApiRequest request, HttpResponde
 }  // namespace
 
 void add_bulk_routes(Router& router, const GatewayContext& context) {
-  router.add_route({"POST", "/v1/bulk", Role::kWrite, std::bind_front(handle_bulk, std::cref(context))});
+  router.add_route({"POST", "/v1/bulk", Role::kWrite, std::bind_front(handle_bulk, std::cref(context)),
+                    kMaxRequestBodyBytes});
 }
 
 }  // namespace driftless

@@ -46,9 +46,8 @@ void Router::set_authorizer(Authorizer authorizer) {
   authorizer_ = std::move(authorizer);
 }
 
-void Router::dispatch_request(size_t loop_index, HttpRequest request, HttpResponder respond) const {
-  const std::string_view target = request.target;
-  const std::string_view path = target.substr(0, target.find('?'));
+tl::expected<Router::Match, HttpResponse> Router::match_request(const HttpRequest& request) const {
+  const std::string_view path = std::string_view(request.target).substr(0, request.target.find('?'));
   std::string allowed_methods;
   for (const Route& route : routes_) {
     const auto encoded_parameter = match_path(route.path, path);
@@ -62,21 +61,33 @@ void Router::dispatch_request(size_t loop_index, HttpRequest request, HttpRespon
     Result<Caller> caller = authorizer_ ? authorizer_(request, route.role) : Caller{};
     Result<std::string> parameter = decode_percent(*encoded_parameter);
     if (!caller || !parameter) {
-      respond(make_error_response(caller ? parameter.error() : caller.error()));
-      return;
+      return tl::unexpected(make_error_response(caller ? parameter.error() : caller.error()));
     }
-    if (caller->audit) {
-      respond = [audit = caller->audit, respond = std::move(respond)](HttpResponse response) mutable {
-        respond(audit->finish(std::move(response)));
-      };
-    }
-    std::string query_string(target.substr(std::min(path.size() + 1, target.size())));
-    route.handler(
-        {loop_index, std::move(request), std::move(*parameter), std::move(query_string), std::move(*caller)},
-        std::move(respond));
+    return Match{&route, std::move(*parameter), std::move(*caller)};
+  }
+  return tl::unexpected(make_no_route_response(request.method, path, allowed_methods));
+}
+
+tl::expected<size_t, HttpResponse> Router::check_head(const HttpRequest& head) const {
+  return match_request(head).map([](const Match& match) { return match.route->max_body_bytes; });
+}
+
+void Router::dispatch_request(size_t loop_index, HttpRequest request, HttpResponder respond) const {
+  tl::expected<Match, HttpResponse> match = match_request(request);
+  if (!match) {
+    respond(std::move(match.error()));
     return;
   }
-  respond(make_no_route_response(request.method, path, allowed_methods));
+  if (match->caller.audit) {
+    respond = [audit = match->caller.audit, respond = std::move(respond)](HttpResponse response) mutable {
+      respond(audit->finish(std::move(response)));
+    };
+  }
+  const size_t query_start = request.target.find('?');
+  std::string query_string = query_start == std::string::npos ? "" : request.target.substr(query_start + 1);
+  match->route->handler({loop_index, std::move(request), std::move(match->path_parameter),
+                         std::move(query_string), std::move(match->caller)},
+                        std::move(respond));
 }
 
 HttpResponse make_json_response(Result<std::string> body) {

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "common/limits.h"
 #include "common/result.h"
 #include "http/server.h"
 #include "security/audit_log.h"
@@ -42,21 +43,34 @@ struct Route {
   std::string path;  // Literal, or a prefix followed by one parameter: "/v1/passages/{id}".
   Role role = Role::kAdmin;
   ApiHandler handler;
+  size_t max_body_bytes = kMaxJsonBodyBytes;
 };
 
-// Identifies the sender of a request, or refuses it. Called for every route, also with Role::kNone.
+// Identifies the sender of a request, or refuses it. Called for every route, also with Role::kNone, and
+// both before and after a body is read, since a key may be revoked during a long upload.
 using Authorizer = std::function<Result<Caller>(const HttpRequest&, Role required_role)>;
 
-// Configure it before the server listens. After that, dispatch_request is thread-safe.
+// Configure it before the server listens. After that, the const methods are thread-safe.
 class Router {
  public:
   void add_route(Route route);
   // Without an authorizer, every request has an unrestricted caller.
   void set_authorizer(Authorizer authorizer);
 
+  // The server's HttpHeadCheck and HttpHandler.
+  tl::expected<size_t, HttpResponse> check_head(const HttpRequest& head) const;
   void dispatch_request(size_t loop_index, HttpRequest request, HttpResponder respond) const;
 
  private:
+  struct Match {
+    const Route* route = nullptr;
+    std::string path_parameter;
+    Caller caller;
+  };
+
+  // Returns the route that the request's sender may call, or the refusal.
+  tl::expected<Match, HttpResponse> match_request(const HttpRequest& request) const;
+
   std::vector<Route> routes_;
   Authorizer authorizer_;
 };

@@ -16,8 +16,6 @@ namespace {
 
 namespace json = boost::json;
 
-// Holds the longest query with every byte escaped, and a large filter. It is parsed on an event loop.
-constexpr size_t kMaxSearchBodyBytes = size_t{2} << 20;
 constexpr uint32_t kMaxTimeoutMs = 60000;
 constexpr double kScoreDivisor = 2.0 * 127 * 127;
 
@@ -113,10 +111,6 @@ void append_hit(std::string& output, const SearchHit& hit, bool shows_version) {
 }  // namespace
 
 Result<SearchRequest> parse_search_request(std::string_view body, std::string_view mandatory_filter) {
-  if (body.size() > kMaxSearchBodyBytes) {
-    return make_error(ErrorCode::kTooLarge, "the search body has {} bytes: the limit is {}, and {} for query",
-                      body.size(), kMaxSearchBodyBytes, kMaxQueryBytes);
-  }
   const Result<json::value> document = parse_json(body);
   DRIFTLESS_RETURN_IF_ERROR(document);
   if (!document->is_object()) {
@@ -170,18 +164,24 @@ void append_passage_content(std::string& output, std::string_view text, std::str
   output += metadata.empty() ? "{}" : metadata;
 }
 
-std::string format_search_answer(const SearchAnswer& answer, Duration elapsed, bool shows_versions) {
+Result<std::string> format_search_answer(const SearchAnswer& answer, Duration elapsed, bool shows_versions,
+                                         MemoryReservation& memory) {
   constexpr size_t kOverheadBytes = 160;
   size_t expected_bytes = kOverheadBytes;
   for (const SearchHit& hit : answer.hits) {
     expected_bytes += kOverheadBytes + hit.id.size() + hit.text.size() + hit.metadata.size();
   }
+  const size_t answer_bytes = memory.get_byte_count();
+  DRIFTLESS_RETURN_IF_ERROR(memory.try_grow(expected_bytes));
   std::string output;
   output.reserve(expected_bytes);
   output += R"({"hits":[)";
   for (const SearchHit& hit : answer.hits) {
     output += &hit == answer.hits.data() ? "" : ",";
     append_hit(output, hit, shows_versions);
+    if (output.size() > expected_bytes) {  // An escaped character takes up to six bytes.
+      DRIFTLESS_RETURN_IF_ERROR(memory.try_resize(answer_bytes + output.size()));
+    }
   }
   const auto elapsed_us = std::chrono::duration_cast<std::chrono::microseconds>(elapsed).count();
   fmt::format_to(

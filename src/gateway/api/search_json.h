@@ -12,7 +12,9 @@ namespace driftless {
 [[nodiscard]] Result<SearchRequest> parse_search_request(std::string_view body,
                                                          std::string_view mandatory_filter);
 
-std::string format_search_answer(const SearchAnswer& answer, Duration elapsed, bool shows_versions = true);
+// Fails if memory cannot grow by the size of the result.
+[[nodiscard]] Result<std::string> format_search_answer(const SearchAnswer& answer, Duration elapsed,
+                                                       bool shows_versions, MemoryReservation& memory);
 
 // Appends `,"version":...`, with null unless is_shown.
 void append_version(std::string& output, Version version, bool is_shown);

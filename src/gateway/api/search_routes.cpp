@@ -28,17 +28,19 @@ void handle_search(const GatewayContext& context, SearchService& search_service,
   if (request.caller.audit) {
     request.caller.audit->add_string("query", search->query);
   }
-  search_service.search(*context.http_loops[request.loop_index], std::move(*search),
-                        [start_time, caller = std::move(request.caller),
-                         respond = std::move(respond)](Result<SearchAnswer> result) mutable {
-                          respond(make_json_response(result.map([&](const SearchAnswer& answer) {
-                            if (caller.audit) {
-                              audit_answer(*caller.audit, answer);
-                            }
-                            return format_search_answer(answer, Clock::now() - start_time,
-                                                        caller.may_see_versions());
-                          })));
-                        });
+  search->cancellation = request.http.disconnect;
+  search->memory = request.http.response_memory;
+  search_service.search(
+      *context.http_loops[request.loop_index], std::move(*search),
+      [start_time, memory = request.http.response_memory, caller = std::move(request.caller),
+       respond = std::move(respond)](Result<SearchAnswer> result) mutable {
+        respond(make_json_response(result.and_then([&](const SearchAnswer& answer) {
+          if (caller.audit) {
+            audit_answer(*caller.audit, answer);
+          }
+          return format_search_answer(answer, Clock::now() - start_time, caller.may_see_versions(), *memory);
+        })));
+      });
 }
 
 }  // namespace

@@ -1,0 +1,220 @@
+#include "http/session.h"
+
+#include <fmt/compile.h>
+
+#include <boost/beast/core/string.hpp>
+#include <boost/beast/http/status.hpp>
+
+#include "common/limits.h"
+
+namespace driftless {
+namespace {
+
+constexpr std::chrono::minutes kIdleTimeout{10};
+// Between two reads of one request, and for the unread input of a refused request.
+constexpr std::chrono::seconds kReadTimeout{30};
+// For a whole request or response, while its memory budget is under pressure.
+constexpr std::chrono::seconds kContendedTransferTimeout{2};
+// Reserved before a handler runs, so that no work starts while unread responses fill the budget.
+constexpr size_t kMinResponseBytes = 1024;
+
+}  // namespace
+
+HttpSession::HttpSession(size_t loop_index, const std::shared_ptr<const HttpService>& service,
+                         std::unique_ptr<Stream> stream)
+    : loop_index_(loop_index),
+      service_(service),
+      stream_(std::move(stream)),
+      request_memory_(service->request_budget),
+      response_memory_(std::make_shared<MemoryReservation>(service->response_budget)) {}
+
+Task<void> HttpSession::serve_requests() {
+  for (bool keeps_alive = true; keeps_alive;) {
+    Parser parser(kMaxRequestBodyBytes);
+    std::optional<HttpResponse> response = co_await receive_request(parser);
+    if (service_.expired() || (!response && !parser.is_done())) {
+      break;
+    }
+    const bool omits_body = parser.get_message().method == "HEAD";
+    if (HttpRequest request = std::move(parser.get_message()); !response) {
+      response = co_await run_handler(std::move(request));
+    }
+    request_memory_.resize(0);
+    keeps_alive = parser.is_done() && parser.keep_alive();
+    bool is_open = co_await send_response(std::move(*response), omits_body, keeps_alive);
+    keeps_alive = keeps_alive && is_open;
+    if (!parser.is_done()) {
+      // Closing a socket with unread input resets it, and the client would lose the error response.
+      enter_phase(Phase::kDraining);
+      while (is_open) {
+        buffer_.consume(buffer_.get_data().size());
+        is_open = co_await read_input();
+      }
+    }
+  }
+  close();
+}
+
+Task<std::optional<HttpResponse>> HttpSession::receive_request(Parser& parser) {
+  enter_phase(Phase::kIdle);
+  bool has_checked_expectation = false;
+  for (bool is_open = true; is_open;) {
+    if (std::optional<HttpResponse> refusal = parse_input(parser); refusal || parser.is_done()) {
+      co_return refusal;
+    }
+    if (phase_ == Phase::kIdle && parser.got_some()) {
+      enter_phase(Phase::kReceiving);
+    }
+    if (parser.is_header_done() && !std::exchange(has_checked_expectation, true) &&
+        boost::beast::iequals(find_header(parser.get_message().headers, "Expect"), "100-continue")) {
+      is_open = co_await write_output("HTTP/1.1 100 Continue\r\n\r\n", "");
+    } else {
+      is_open = co_await read_input();
+    }
+  }
+  co_return std::nullopt;
+}
+
+std::optional<HttpResponse> HttpSession::parse_input(Parser& parser) {
+  if (!parser.is_header_done()) {
+    if (const Status status = parser.consume_head(buffer_); !status) {
+      return make_error_response(status.error());
+    }
+    if (!parser.is_header_done()) {
+      return std::nullopt;
+    }
+    if (std::optional<HttpResponse> refusal = accept_head(parser)) {
+      std::ignore = parser.consume(buffer_);  // If the whole body has arrived, the connection stays usable.
+      return refusal;
+    }
+  }
+  const Status status =
+      parser.consume(buffer_)
+          .and_then([&] { return request_memory_.try_resize(parser.get_message().body.size()); })
+          .and_then([&] { return response_memory_->try_resize(parser.is_done() ? kMinResponseBytes : 0); });
+  return status ? std::nullopt : std::optional(make_error_response(status.error()));
+}
+
+std::optional<HttpResponse> HttpSession::accept_head(Parser& parser) {
+  HttpRequest& request = parser.get_message();
+  request.has_client_certificate = stream_->has_peer_certificate();
+  request.disconnect = disconnect_.get_token();
+  request.response_memory = response_memory_;
+  const auto service = service_.lock();
+  if (!service || !service->check_head || parser.is_done()) {
+    return std::nullopt;
+  }
+  tl::expected<size_t, HttpResponse> max_body_bytes = service->check_head(request);
+  if (!max_body_bytes) {
+    return std::move(max_body_bytes.error());
+  }
+  const Status status = parser.limit_body(*max_body_bytes);
+  return status ? std::nullopt : std::optional(make_error_response(status.error()));
+}
+
+Task<HttpResponse> HttpSession::run_handler(HttpRequest request) {
+  enter_phase(Phase::kHandling);
+  // This read notices a disconnect. Behind a pipelined request it would let the buffer grow without limit.
+  if (buffer_.get_data().empty()) {
+    start_read();
+  }
+  co_return co_await await_callback<HttpResponse>([&](HttpResponder respond) {
+    if (const auto service = service_.lock()) {
+      service->handler(loop_index_, std::move(request), std::move(respond));
+    }
+  });
+}
+
+Task<bool> HttpSession::send_response(HttpResponse response, bool omits_body, bool keeps_alive) {
+  namespace http = boost::beast::http;
+  enter_phase(Phase::kSending);
+  std::string head =
+      fmt::format(FMT_COMPILE("HTTP/1.1 {} {}\r\nContent-Type: {}\r\nConnection: {}\r\n"), response.status,
+                  std::string_view(http::obsolete_reason(http::int_to_status(response.status))),
+                  response.content_type, keeps_alive ? "keep-alive" : "close");
+  append_header_lines(head, response.headers, response.body.size());
+  response_memory_->resize(response.body.size());
+  const bool is_written = co_await write_output(head, omits_body ? "" : std::string_view(response.body));
+  response_memory_->resize(0);
+  co_return is_written;
+}
+
+Task<bool> HttpSession::write_output(std::string_view head, std::string_view body) {
+  const Status status = co_await await_callback<Status>(
+      [&](Callback<void(Status)> on_written) { stream_->write(head, body, std::move(on_written)); });
+  co_return status.has_value();
+}
+
+Task<bool> HttpSession::read_input() {
+  if (disconnect_.stop_requested()) {
+    co_return false;
+  }
+  co_return co_await await_callback<bool>([&](Callback<void(bool)> on_read) {
+    start_read();
+    *on_read_.lock() = std::move(on_read);
+  });
+}
+
+void HttpSession::start_read() {
+  if (!on_read_.expired()) {
+    return;
+  }
+  auto on_read = std::make_shared<Callback<void(bool)>>();
+  on_read_ = on_read;
+  stream_->read_some(buffer_.prepare_read(),
+                     [self = shared_from_this(), on_read = std::move(on_read)](Result<size_t> read_bytes) {
+                       self->on_read_.reset();
+                       if (read_bytes) {
+                         self->buffer_.commit_read(*read_bytes);
+                         self->last_read_time_ = Clock::now();
+                       } else {
+                         self->disconnect_.request_stop();
+                       }
+                       if (*on_read) {
+                         (*on_read)(read_bytes.has_value());
+                       }
+                     });
+}
+
+void HttpSession::enter_phase(Phase phase) {
+  if (phase_ != Phase::kClosed) {
+    phase_ = phase;
+    phase_start_time_ = last_read_time_ = Clock::now();
+  }
+}
+
+TimePoint HttpSession::get_wait_start_time() const {
+  const bool is_waiting = phase_ == Phase::kIdle || phase_ == Phase::kReceiving || phase_ == Phase::kDraining;
+  return is_waiting ? phase_start_time_ : TimePoint::max();
+}
+
+bool HttpSession::has_timed_out(TimePoint now) const {
+  const Duration elapsed = now - phase_start_time_;
+  const auto holds_contended_memory = [&](const MemoryReservation& memory) {
+    return elapsed >= kContendedTransferTimeout && memory.get_byte_count() != 0 &&
+           memory.get_budget().is_under_pressure();
+  };
+  switch (phase_) {
+    case Phase::kIdle:
+      return elapsed >= kIdleTimeout;
+    case Phase::kReceiving:
+      return now - last_read_time_ >= kReadTimeout || holds_contended_memory(request_memory_);
+    case Phase::kSending:
+      return elapsed >= kIdleTimeout || holds_contended_memory(*response_memory_);
+    case Phase::kDraining:
+      return elapsed >= kReadTimeout || now - last_read_time_ >= kContendedTransferTimeout;
+    case Phase::kHandling:
+    case Phase::kClosed:
+      break;
+  }
+  return false;
+}
+
+void HttpSession::close() {
+  phase_ = Phase::kClosed;
+  stream_->close();
+  request_memory_.resize(0);
+  response_memory_->resize(0);
+}
+
+}  // namespace driftless

@@ -1,0 +1,69 @@
+// Serves the requests of one HTTP connection, one at a time. Private to this module.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <stop_token>
+
+#include "common/coroutine.h"
+#include "http/parser.h"
+#include "http/server.h"
+#include "rpc/stream.h"
+
+namespace driftless {
+
+// What the sessions of one server share.
+struct HttpService {
+  HttpHandler handler;
+  HttpHeadCheck check_head;
+  std::shared_ptr<MemoryBudget> request_budget;
+  std::shared_ptr<MemoryBudget> response_budget;
+};
+
+// Create it with std::make_shared, and use it on its loop's thread only.
+class HttpSession : public std::enable_shared_from_this<HttpSession> {
+ public:
+  HttpSession(size_t loop_index, const std::shared_ptr<const HttpService>& service,
+              std::unique_ptr<Stream> stream);
+
+  // Returns when the connection has closed, or the service is gone.
+  Task<void> serve_requests();
+  // Precondition: no handler is running.
+  void close();
+
+  // Returns since when it has waited for a complete request, or TimePoint::max() if it is serving one.
+  TimePoint get_wait_start_time() const;
+  // Whether the client has made no progress for too long, or is slow and holds memory that others need.
+  bool has_timed_out(TimePoint now) const;
+
+ private:
+  enum class Phase { kIdle, kReceiving, kHandling, kSending, kDraining, kClosed };
+  using Parser = HttpParser<HttpRequest>;
+
+  // Returns the response that refuses the request, if any. Otherwise parser is done, or the client is gone.
+  Task<std::optional<HttpResponse>> receive_request(Parser& parser);
+  std::optional<HttpResponse> parse_input(Parser& parser);
+  std::optional<HttpResponse> accept_head(Parser& parser);
+  Task<HttpResponse> run_handler(HttpRequest request);
+  Task<bool> send_response(HttpResponse response, bool omits_body, bool keeps_alive);
+  Task<bool> write_output(std::string_view head, std::string_view body);
+  // Returns false at the end of the input.
+  Task<bool> read_input();
+  void start_read();
+  void enter_phase(Phase phase);
+
+  const size_t loop_index_;
+  const std::weak_ptr<const HttpService> service_;
+  const std::shared_ptr<Stream> stream_;
+  ReceiveBuffer buffer_;
+  // The continuation of the read in progress, which owns it. It is null while nothing awaits that read.
+  std::weak_ptr<Callback<void(bool)>> on_read_;
+  std::stop_source disconnect_;
+  MemoryReservation request_memory_;
+  const std::shared_ptr<MemoryReservation> response_memory_;
+  Phase phase_ = Phase::kIdle;
+  TimePoint phase_start_time_ = Clock::now();
+  TimePoint last_read_time_;
+};
+
+}  // namespace driftless

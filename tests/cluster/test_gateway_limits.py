@@ -1,0 +1,81 @@
+"""Slow, idle and greedy clients must not keep a gateway from serving the others."""
+
+import contextlib
+import json
+import resource
+import socket
+from urllib.parse import urlsplit
+
+import pytest
+from support.client import Client
+from support.waiting import wait_until
+
+MEBIBYTE = 1 << 20
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(shards=1, nodes=1, gateways=1, controllers=1, etcd_members=1)
+
+
+@pytest.fixture
+def connect(cluster):
+    address = urlsplit(cluster.urls[0])
+    with contextlib.ExitStack() as stack:
+        yield lambda: stack.enter_context(socket.create_connection((address.hostname, address.port), 60))
+
+
+def format_head(request_line, header):
+    return f"{request_line} HTTP/1.1\r\nHost: localhost\r\n{header}\r\n\r\n".encode()
+
+
+def read_status(connection):
+    return int(connection.recv(12, socket.MSG_WAITALL).split()[1])
+
+
+def test_requests_are_refused_before_their_bodies_arrive(cluster, connect):
+    def send_head(request_line, body_bytes):
+        connection = connect()
+        connection.sendall(format_head(request_line, f"Content-Length: {body_bytes}"))
+        return read_status(connection)
+
+    assert send_head("PUT /v1/passages/a", 2 * MEBIBYTE + 1) == 413
+    assert send_head("POST /v1/unknown", 100) == 404
+    chunked = connect()
+    chunked.sendall(format_head("POST /v1/search", "Transfer-Encoding: chunked") + b"400000\r\n")
+    chunked.sendall(b" " * 3 * MEBIBYTE)
+    assert read_status(chunked) == 413
+    cluster.client.send_request("POST", "/v1/keys", {"name": "root", "role": "admin"}).expect_json()
+    assert send_head("POST /v1/bulk", 64 * MEBIBYTE) == 401
+
+
+def test_stalled_uploads_lose_their_memory_to_other_clients(cluster, connect):
+    for _ in range(6):
+        with contextlib.suppress(ConnectionError):
+            head = format_head("POST /v1/bulk", f"Content-Length: {64 * MEBIBYTE}")
+            connect().sendall(head + b"\n" * (64 * MEBIBYTE - 1))
+    passages = [{"id": str(index), "text": "audit " * 1000} for index in range(1000)]
+    wait_until(lambda: cluster.client.send_bulk(passages).status == 200, "an accepted upload", timeout_s=20)
+
+
+def test_unread_answers_are_bounded_and_then_dropped(cluster, connect):
+    # JSON escapes each control character as six bytes, so an answer has about 120 MB.
+    passages = [{"id": str(index), "text": "audit" + "\x01" * 65_000} for index in range(300)]
+    cluster.client.load_passages(passages, batch_size=100)
+    search = {"query": "audit", "k": 300, "timeout_ms": 60_000}
+    body = json.dumps(search).encode()
+    connections = [connect() for _ in range(24)]
+    for connection in connections:
+        connection.sendall(format_head("POST /v1/search", f"Content-Length: {len(body)}") + body)
+    assert {read_status(connection) for connection in connections} == {200, 429}
+    wait_until(lambda: cluster.client.send_request("POST", "/v1/search", search).status == 200, "an answer")
+
+
+def test_idle_connections_yield_their_descriptors(cluster, connect):
+    resource.prlimit(cluster.get_process("gateway-0")["pid"], resource.RLIMIT_NOFILE, (256, 256))
+    connections = [connect() for _ in range(300)]
+    client = Client(cluster.urls[0], timeout_s=30)
+    client.put_passage("a", "audit rights")
+    assert [hit["id"] for hit in client.search("audit")["hits"]] == ["a"]
+    assert connections[0].recv(1) == b""
+    assert "limit on open files" in cluster.read_log("gateway-0")
