@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <charconv>
 
-#include "common/filter.h"
+#include "common/json.h"
 #include "common/line_reader.h"
 #include "common/text.h"
 
@@ -17,9 +17,12 @@ constexpr size_t kMaxPassageBytes = 8192;
 constexpr std::string_view kIdPrefix = "passage-";
 
 std::string get_document_name(const Passage& passage) {
-  const std::vector<Term> terms = extract_terms(passage.metadata);
-  const auto term = std::ranges::find(terms, "contract", &Term::field);
-  return term == terms.end() ? passage.id : term->value;
+  const auto metadata = parse_json(passage.metadata);
+  const boost::json::value* contract = metadata ? metadata->as_object().if_contains("contract") : nullptr;
+  if (contract == nullptr || contract->is_null()) {
+    return passage.id;
+  }
+  return contract->is_string() ? std::string(contract->get_string()) : format_json(*contract);
 }
 
 // Returns the first word boundary from position on, or the first character boundary if no word ends soon.

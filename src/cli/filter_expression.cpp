@@ -1,39 +1,95 @@
 #include "cli/filter_expression.h"
 
+#include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
+
 #include <algorithm>
 #include <array>
 
 namespace driftless {
+namespace {
 
 namespace json = boost::json;
 
-Result<json::object> parse_filter_expressions(std::string_view flag,
-                                              const std::vector<std::string>& expressions) {
+struct Expression {
+  std::string_view field;
+  std::string_view operator_name;
+  std::string value;
+  bool is_quoted = false;
+};
+
+bool starts_with_quote(std::string_view text) {
+  return std::ranges::any_of(std::array{"\"", "'", "`", "\u2018", "\u201C", "\u201E", "\u00AB"},
+                             [&](const char* quote) { return text.starts_with(quote); });
+}
+
+// A comma before a space is part of a name, as in "Acme, Inc.".
+bool resembles_syntax(const std::string& value) {
+  return value.starts_with('[') || value.starts_with('{') ||
+         absl::StrReplaceAll(value, {{", ", ""}}).find_first_of(",;|*=") != std::string::npos;
+}
+
+Result<Expression> parse_expression(std::string_view flag, std::string_view text) {
   // An operator comes before its prefixes.
   static constexpr std::array<std::pair<std::string_view, std::string_view>, 6> kOperators{
       {{"!=", "none_of"}, {">=", "gte"}, {"<=", "lte"}, {"=", "any_of"}, {">", "gt"}, {"<", "lt"}}};
+  const auto make_syntax_error = [&] {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "{} must be FIELD=VALUE or FIELD=\"JSON STRING\", or use !=, <, <=, > or >=, got \"{}\"", flag, text);
+  };
+  const size_t field_length = std::min({text.find_first_of("=<>"), text.find("!="), text.size()});
+  const std::string_view field = trim_white_space(text.substr(0, field_length));
+  const auto* found = std::ranges::find_if(
+      kOperators, [&](const auto& entry) { return text.substr(field_length).starts_with(entry.first); });
+  if (found == kOperators.end() || field.empty() || starts_with_quote(field) ||
+      absl::StrContains("~:!^*", field.back())) {
+    return make_syntax_error();
+  }
+  const std::string_view value = trim_white_space(text.substr(field_length + found->first.size()));
+  if (const auto quoted = parse_json(value); quoted && quoted->is_string()) {
+    return Expression{field, found->second, std::string(quoted->get_string()), true};
+  }
+  if (value.empty() || starts_with_quote(value) || absl::StrContains("=<>~", value.front())) {
+    return make_syntax_error();
+  }
+  return Expression{field, found->second, std::string(value)};
+}
+
+}  // namespace
+
+Result<json::object> parse_filter_expressions(std::string_view flag,
+                                              const std::vector<std::string>& expressions) {
   json::object filter;
-  for (const std::string_view expression : expressions) {
-    const size_t field_length =
-        std::min({expression.find_first_of("=<>"), expression.find("!="), expression.size()});
-    const std::string_view remainder = expression.substr(field_length);
-    const auto* found = std::ranges::find_if(
-        kOperators, [&](const auto& entry) { return remainder.starts_with(entry.first); });
-    if (field_length == 0 || found == kOperators.end()) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "{} must be FIELD=VALUE, or use !=, <, <=, > or >=, got \"{}\"", flag, expression);
-    }
-    const auto& [symbol, name] = *found;
-    const std::string_view value = remainder.substr(symbol.size());
-    json::object& operators =
-        filter.emplace(expression.substr(0, field_length), json::object()).first->value().as_object();
+  for (const std::string_view text : expressions) {
+    const Result<Expression> expression = parse_expression(flag, text);
+    DRIFTLESS_RETURN_IF_ERROR(expression);
+    const auto& [field, name, value, is_quoted] = *expression;
+    json::object& operators = filter.emplace(field, json::object()).first->value().as_object();
     if (name.ends_with("_of")) {
       operators.emplace(name, json::array()).first->value().as_array().emplace_back(value);
     } else if (!operators.emplace(name, value).second) {
-      return make_error(ErrorCode::kInvalidArgument, "{} \"{}\" repeats a bound", flag, expression);
+      return make_error(ErrorCode::kInvalidArgument, "{} \"{}\" repeats a bound", flag, text);
     }
   }
   return filter;
+}
+
+Result<json::object> parse_deny_expressions(const std::vector<std::string>& expressions) {
+  json::object deny;
+  for (const std::string_view text : expressions) {
+    const Result<Expression> expression = parse_expression("--deny", text);
+    if (!expression || expression->operator_name != "any_of" ||
+        (!expression->is_quoted && resembles_syntax(expression->value))) {
+      return make_error(
+          ErrorCode::kInvalidArgument,
+          "--deny must be FIELD=VALUE with one literal value, got \"{}\"; repeat --deny for each "
+          "value, and quote one that contains ,;|*= as in --deny 'client=\"A*Star\"'",
+          text);
+    }
+    deny.emplace(expression->field, json::array()).first->value().as_array().emplace_back(expression->value);
+  }
+  return deny;
 }
 
 }  // namespace driftless

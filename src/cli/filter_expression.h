@@ -8,9 +8,14 @@
 
 namespace driftless {
 
-// Each expression is a field, one of = != < <= > >=, and a value. Several = or != of one field form a list.
-// Returns the API's filter object. flag names the option in error messages.
+// Each expression is a field, one of = != < <= > >=, and a value, which may be quoted as a JSON string.
+// Several = or != of one field form a list. Returns the API's filter object. flag names the option in error
+// messages.
 [[nodiscard]] Result<boost::json::object> parse_filter_expressions(
     std::string_view flag, const std::vector<std::string>& expressions);
+
+// Parses FIELD=VALUE expressions into a key's `deny` object. A misread one would hide nothing, so an unquoted
+// value that resembles a list, a pattern or a second condition is an error.
+[[nodiscard]] Result<boost::json::object> parse_deny_expressions(const std::vector<std::string>& expressions);
 
 }  // namespace driftless

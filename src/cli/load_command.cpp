@@ -17,6 +17,16 @@ uint64_t get_file_size(const std::string& file) {
   return error ? 0 : size_bytes;
 }
 
+// Every line of a JSON array or of indented JSON would be rejected, so the first one ends the load.
+Status check_json_lines(std::string_view file, std::string_view first_line) {
+  const std::string_view text = trim_white_space(first_line);
+  if (text != "{" && text != "[" && !text.starts_with("[{")) {
+    return {};
+  }
+  return make_error(ErrorCode::kInvalidArgument, "{} is {}, expected JSON Lines: convert it with jq -c '{}'",
+                    file, text == "{" ? "indented JSON" : "a JSON array", text == "{" ? "." : ".[]");
+}
+
 }  // namespace
 
 Status load_files(GatewayClient& client, const LoadOptions& options) {
@@ -40,17 +50,23 @@ Status load_files(GatewayClient& client, const LoadOptions& options) {
   uint64_t completed_bytes = 0;
   Status read_status;
   for (auto file = options.files.begin(); file != options.files.end() && read_status; ++file) {
+    bool is_file_start = true;
     read_status = visit_file_lines(*file, [&](const InputLine& line) -> Status {
       ++submitted_count;
       progress.update(
           sender.get_acknowledged_count(),
           total_bytes == 0 ? 0 : static_cast<double>(completed_bytes + line.file_offset) / total_bytes);
-      const auto parsed = parse_passage_line(line.text);
+      const auto parsed = parse_passage_line(line.text, {.ignored_fields = options.ignored_fields});
+      const bool is_first_line = std::exchange(is_file_start, false);
       if (!parsed) {
         report_rejection({*file, line.number}, parsed.error().message);
-        return {};
+        return is_first_line ? check_json_lines(*file, line.text) : Status();
       }
-      return sender.add_line(parsed->passage.id, line.text, {*file, line.number});
+      return sender.add_line(parsed->passage.id,
+                             parsed->is_delete || options.ignored_fields.empty()
+                                 ? line.text
+                                 : std::string_view(format_passage_line(parsed->passage)),
+                             {*file, line.number});
     });
     completed_bytes += get_file_size(*file);
   }
@@ -79,6 +95,10 @@ void add_load_command(CLI::App& app) {
   command->add_option("--concurrency", options->concurrency, "Bulk requests in flight")
       ->check(CLI::Range(1, 64))
       ->capture_default_str();
+  command
+      ->add_option("--ignore-field", options->ignored_fields,
+                   "Top-level field to drop, instead of keeping it as metadata or refusing it; repeatable")
+      ->allow_extra_args(false);
   set_client_callback(*command, [options](GatewayClient& client) { return load_files(client, *options); });
 }
 

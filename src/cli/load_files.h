@@ -11,6 +11,7 @@ namespace driftless {
 struct LoadOptions {
   std::vector<std::string> files;
   size_t concurrency = 8;
+  std::vector<std::string> ignored_fields;
 };
 
 // Prints progress, each rejected line and a summary. Succeeds only if every line was acknowledged.

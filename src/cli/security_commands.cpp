@@ -27,15 +27,8 @@ void warn_of_unconfirmed_gateways(const json::object& response) {
 Status create_key(GatewayClient& client, const KeyOptions& options) {
   const auto allow = parse_filter_expressions("--allow", options.allow_expressions);
   DRIFTLESS_RETURN_IF_ERROR(allow);
-  auto deny = parse_filter_expressions("--deny", options.deny_expressions);
+  const auto deny = parse_deny_expressions(options.deny_expressions);
   DRIFTLESS_RETURN_IF_ERROR(deny);
-  for (auto& [field, operators] : *deny) {
-    if (operators.as_object().size() != 1 || !operators.as_object().contains("any_of")) {
-      return make_error(ErrorCode::kInvalidArgument, "--deny of {} must be FIELD=VALUE",
-                        std::string_view(field));
-    }
-    operators = json::value(operators.at("any_of"));
-  }
   const json::object definition{
       {"name", options.name}, {"role", options.role}, {"allow", *allow}, {"deny", *deny}};
   return client.request_json({"POST", "/v1/keys", json::serialize(definition)})
@@ -51,7 +44,7 @@ void print_keys(const json::object& response) {
         fmt::format("{:<24} {}", key.at("name").as_string().c_str(),
                     key.at("revoked").as_bool() ? "revoked" : key.at("role").as_string().c_str());
     for (const char* field : {"allow", "deny"}) {
-      line += key.at(field).is_null() ? "" : fmt::format("  {} {}", field, json::serialize(key.at(field)));
+      line += key.at(field).is_null() ? "" : fmt::format("  {} {}", field, format_json(key.at(field)));
     }
     fmt::print("{}\n", make_printable(line));
   }

@@ -1,49 +1,27 @@
-// Metadata terms, and filters over them.
+// Filters over metadata terms.
 #pragma once
 
 #include <boost/json/fwd.hpp>
-#include <optional>
 #include <span>
-#include <string>
 #include <string_view>
 #include <vector>
 
 #include "common/result.h"
+#include "common/term.h"
 
 namespace driftless {
 
-// One value of one metadata field, as text: the number 7 and the string "7" are the same term.
-// A list gives one term per element, and null gives none.
-struct Term {
-  std::string field;
-  std::string value;
-  auto operator<=>(const Term&) const = default;
-};
+// Like none_of, but with TextMatch::kFolded for the field and the values. A key's `deny` uses it.
+inline constexpr std::string_view kDenyOperator = "none_of_folded";
 
-// metadata is Passage::metadata: a validated JSON object, or empty.
-std::vector<Term> extract_terms(std::string_view metadata);
-
-// A closed interval of numbers, or of ISO 8601 dates as seconds since 1970.
-struct Range {
-  enum class Kind { kNumber, kDate };
-  Kind kind = Kind::kNumber;
-  double minimum = 0;
-  double maximum = 0;
-
-  // Returns the number or the date that text stands for, if any.
-  static std::optional<double> parse_point(Kind kind, std::string_view text);
-  bool contains(std::optional<double> point) const { return point && *point >= minimum && *point <= maximum; }
-  bool operator==(const Range&) const = default;
-};
-
-// A passage satisfies a condition when "some term of `field` matches" differs from `negated`.
+// A passage satisfies a condition when "some field in `fields` has a term in `intervals`" differs from
+// `negated`.
 struct Condition {
-  std::string field;
-  std::vector<std::string> values;  // Sorted. Ignored if range is set.
-  std::optional<Range> range;
+  TermInterval fields;                  // One field, except in a deny, which covers all its spellings.
+  std::vector<TermInterval> intervals;  // Sorted and disjoint.
   bool negated = false;
 
-  bool matches_value(std::string_view value) const;
+  bool matches_term(std::string_view term) const;
   bool operator==(const Condition&) const = default;
 };
 
@@ -51,14 +29,23 @@ struct Condition {
 struct Filter {
   std::vector<Condition> conditions;
 
-  bool matches(std::span<const Term> terms) const;
+  bool matches(std::span<const FieldTerms> fields) const;
   bool operator==(const Filter&) const = default;
 };
 
-// Parses the API's filter object, or an array of such objects, which all have to hold.
+// Parses a client's filter: an object, or an array of objects that all have to hold. Merges the exclusions of
+// each field, drops conditions that others imply, and enforces the limits on values and conditions.
 [[nodiscard]] Result<Filter> parse_filter(const boost::json::value& value);
 
-// Parses the same as JSON text, which is how filters travel between processes. Empty text accepts all.
+// Parses JSON text, which is how filters travel between processes. Empty text accepts all. It enforces no
+// limits, because the text is a conjunction of filters that were accepted earlier.
 [[nodiscard]] Result<Filter> parse_filter_text(std::string_view text);
+
+// Validates a client's filter as parse_filter does. Returns compact JSON text, or empty text if it accepts
+// all.
+[[nodiscard]] Result<std::string> serialize_filter(const boost::json::value& value);
+
+// Returns the conjunction of two texts that have the form of serialize_filter's.
+std::string combine_filters(std::string_view first, std::string_view second);
 
 }  // namespace driftless

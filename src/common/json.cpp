@@ -7,6 +7,12 @@
 namespace driftless {
 namespace {
 
+namespace json = boost::json;
+
+const json::value* find_number_literal(const json::value& value) {
+  return value.is_object() ? value.get_object().if_contains(kNumberLiteralKey) : nullptr;
+}
+
 bool needs_escape(char character) {
   return static_cast<unsigned char>(character) < 0x20 || character == '"' || character == '\\';
 }
@@ -36,16 +42,19 @@ std::string_view remove_byte_order_mark(std::string_view text) {
   return text.starts_with("\xEF\xBB\xBF") ? text.substr(3) : text;
 }
 
-Result<boost::json::value> parse_json(std::string_view text, boost::json::storage_ptr storage) {
+Result<json::value> parse_json(std::string_view text, json::storage_ptr storage, size_t max_value_count) {
   if (text.starts_with("\xFF\xFE") || text.starts_with("\xFE\xFF")) {
     return make_error(ErrorCode::kInvalidArgument, "invalid JSON: the encoding is UTF-16, expected UTF-8");
   }
   text = remove_byte_order_mark(text);
-  boost::json::basic_parser<JsonHandler> parser({}, std::move(storage));
-  boost::json::error_code error;
+  json::basic_parser<JsonHandler> parser({}, std::move(storage), max_value_count);
+  json::error_code error;
   const size_t offset = parser.write_some(false, text.data(), text.size(), error);
   if (!error && offset < text.size()) {
-    error = boost::json::error::extra_data;
+    error = json::error::extra_data;
+  }
+  if (const std::string& refusal = parser.handler().get_refusal(); !refusal.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "invalid JSON: {}", refusal);
   }
   if (error) {
     return make_error(ErrorCode::kInvalidArgument, "invalid JSON at byte {}: {}", offset + 1,
@@ -75,8 +84,59 @@ void append_json_string(std::string& output, std::string_view text) {
   output += '"';
 }
 
-std::string abbreviate_json(const boost::json::value& value) {
-  return abbreviate_text(boost::json::serialize(value), 80);
+bool is_json_number(const json::value& value) {
+  return value.is_number() || find_number_literal(value) != nullptr;
+}
+
+bool is_json_object(const json::value& value) {
+  return value.is_object() && !is_json_number(value);
+}
+
+bool is_json_scalar(const json::value& value) {
+  return value.is_primitive() || is_json_number(value);
+}
+
+void append_json(std::string& output, const json::value& value) {
+  if (value.is_string()) {
+    append_json_string(output, value.get_string());
+  } else if (value.is_double()) {
+    output += format_double(value.get_double());
+  } else if (const json::value* literal = find_number_literal(value)) {
+    output += literal->get_string();
+  } else if (const json::array* array = value.if_array()) {
+    output += '[';
+    for (const json::value& element : *array) {
+      output += &element == array->begin() ? "" : ",";
+      append_json(output, element);
+    }
+    output += ']';
+  } else if (const json::object* object = value.if_object()) {
+    output += '{';
+    for (const json::key_value_pair& member : *object) {
+      output += &member == object->begin() ? "" : ",";
+      append_json_string(output, member.key());
+      output += ':';
+      append_json(output, member.value());
+    }
+    output += '}';
+  } else {
+    output += json::serialize(value);
+  }
+}
+
+std::string format_json(const json::value& value) {
+  std::string output;
+  append_json(output, value);
+  return output;
+}
+
+std::span<const json::value> view_elements(const json::value& value) {
+  return value.is_array() ? std::span(value.get_array().data(), value.get_array().size())
+                          : std::span(&value, 1);
+}
+
+std::string abbreviate_json(const json::value& value) {
+  return abbreviate_text(format_json(value), 80);
 }
 
 }  // namespace driftless

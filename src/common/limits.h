@@ -10,6 +10,8 @@ inline constexpr size_t kMaxTextBytes = size_t{64} << 10;
 inline constexpr size_t kMaxQueryBytes = size_t{64} << 10;
 inline constexpr size_t kMaxMetadataBytes = size_t{16} << 10;
 inline constexpr size_t kMaxFilterValueCount = 10000;
+inline constexpr size_t kMaxFilterConditionCount = 64;
+inline constexpr size_t kMaxDocumentBytes = size_t{16} << 20;
 inline constexpr size_t kMaxResultCount = 1000;
 // Holds the longest query or passage with every byte escaped, and a large filter.
 inline constexpr size_t kMaxJsonBodyBytes = size_t{2} << 20;

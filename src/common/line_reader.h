@@ -27,6 +27,7 @@ using LineVisitor = Callback<Status(const InputLine&)>;
 [[nodiscard]] Status visit_file_lines(const std::filesystem::path& path, LineVisitor visitor);
 
 // Visits each passage of the files, in order. A bad line is an error that names its file and number.
+// It serves commands that store nothing, so it ignores extra fields.
 [[nodiscard]] Status visit_passages(std::span<const std::filesystem::path> paths,
                                     Callback<Status(Passage)> visitor);
 

@@ -1,9 +1,11 @@
 // Passages, and their validation. Files and HTTP bodies go through the same functions.
 #pragma once
 
+#include <span>
 #include <string>
 #include <string_view>
 
+#include "common/limits.h"
 #include "common/result.h"
 #include "common/text.h"
 
@@ -21,11 +23,19 @@ struct PassageLine {
   bool is_delete = false;
 };
 
+// Fields other than id, text, metadata and delete are extra. Unless ignored, they join the metadata or are
+// refused.
+struct PassageSyntax {
+  std::span<const std::string> ignored_fields;
+  bool ignores_all_extra_fields = false;
+  size_t max_text_bytes = kMaxTextBytes;
+};
+
 // Checks that id is valid UTF-8 of 1 to kMaxIdBytes bytes.
 [[nodiscard]] Status validate_id(std::string_view id);
 
 // Parses {"id" or "_id", "text", "metadata"} or {"id", "delete": true}. An integer ID becomes its digits.
-[[nodiscard]] Result<PassageLine> parse_passage_line(std::string_view line);
+[[nodiscard]] Result<PassageLine> parse_passage_line(std::string_view line, const PassageSyntax& syntax = {});
 
 // Parses {"text", "metadata"}, the body of a PUT for id.
 [[nodiscard]] Result<Passage> parse_passage_body(std::string_view id, std::string_view body);

@@ -1,20 +1,12 @@
 #include "common/text.h"
 
+#include <absl/strings/ascii.h>
 #include <utf8proc.h>
+
+#include <algorithm>
 
 namespace driftless {
 namespace {
-
-constexpr int32_t kInvalidCodePoint = -1;
-
-// Removes the first character, or one invalid byte, from the non-empty text.
-int32_t consume_code_point(std::string_view& text) {
-  int32_t code_point = kInvalidCodePoint;
-  const auto length = utf8proc_iterate(reinterpret_cast<const uint8_t*>(text.data()),
-                                       static_cast<utf8proc_ssize_t>(text.size()), &code_point);
-  text.remove_prefix(length > 0 ? length : 1);
-  return length > 0 ? code_point : kInvalidCodePoint;
-}
 
 bool is_white_space(int32_t code_point) {
   const auto category = utf8proc_category(code_point);
@@ -24,6 +16,46 @@ bool is_white_space(int32_t code_point) {
 }
 
 }  // namespace
+
+int32_t consume_code_point(std::string_view& text) {
+  int32_t code_point = kInvalidCodePoint;
+  const auto length = utf8proc_iterate(reinterpret_cast<const uint8_t*>(text.data()),
+                                       static_cast<utf8proc_ssize_t>(text.size()), &code_point);
+  text.remove_prefix(length > 0 ? length : 1);
+  return length > 0 ? code_point : kInvalidCodePoint;
+}
+
+std::optional<char> consume_any_of(std::string_view& text, std::string_view characters) {
+  for (const char character : characters) {
+    if (text.starts_with(character)) {
+      text.remove_prefix(1);
+      return character;
+    }
+  }
+  return std::nullopt;
+}
+
+std::string_view consume_digits(std::string_view& text, size_t max_count) {
+  const std::string_view prefix = text.substr(0, max_count);
+  const std::string_view digits(prefix.begin(), std::ranges::find_if_not(prefix, absl::ascii_isdigit));
+  text.remove_prefix(digits.size());
+  return digits;
+}
+
+std::string_view trim_white_space(std::string_view text) {
+  for (std::string_view rest = text; !rest.empty() && is_white_space(consume_code_point(rest));) {
+    text = rest;
+  }
+  for (size_t offset = text.size(); offset-- > 0;) {
+    if ((text[offset] & 0xC0) != 0x80) {
+      if (!is_blank(text.substr(offset))) {
+        break;
+      }
+      text = text.substr(0, offset);
+    }
+  }
+  return text;
+}
 
 bool is_valid_utf8(std::string_view text) {
   while (!text.empty()) {

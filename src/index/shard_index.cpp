@@ -150,7 +150,7 @@ void ShardIndex::reserve(size_t row_count) {
 }
 
 void ShardIndex::put(const IndexRow& row) {
-  const std::vector<Term> terms = extract_terms(row.metadata);
+  const std::vector<FieldTerms> terms = extract_terms(row.metadata);
   const std::lock_guard lock(state_->mutex);
   state_->record_change();
   state_->rows.put(row.id, row.values, terms);

@@ -40,13 +40,37 @@ Status parse_role(const json::value& value, proto::ApiKey& key) {
   return {};
 }
 
-Status parse_wall(std::string_view field, const json::value& value, std::string& filter_text) {
-  if (!value.is_null() && !value.is_object()) {
-    return make_error(ErrorCode::kInvalidArgument, "{} must be an object, got {}", field,
+json::object make_deny_filter(json::object deny) {
+  for (auto& [field, values] : deny) {
+    values = json::object{{kDenyOperator, values}};
+  }
+  return deny;
+}
+
+// Refuses whatever would hide nothing.
+Status parse_deny(const json::value& value, proto::ApiKey& key) {
+  if (!is_json_object(value)) {
+    return make_error(ErrorCode::kInvalidArgument, "deny must be an object, got {}", abbreviate_json(value));
+  }
+  for (const auto& [field, values] : value.get_object()) {
+    if (is_blank(field) || view_elements(values).empty()) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "deny needs a field and at least one value, got \"{}\": {}",
+                        abbreviate_text(field, 80), abbreviate_json(values));
+    }
+  }
+  DRIFTLESS_RETURN_IF_ERROR(parse_filter(make_deny_filter(value.get_object())));
+  key.set_deny_filter(value.get_object().empty() ? "" : format_json(value));
+  return {};
+}
+
+Status parse_allow(const json::value& value, proto::ApiKey& key) {
+  if (view_elements(value).empty() || !std::ranges::all_of(view_elements(value), is_json_object)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "allow must be an object or a non-empty list of objects, got {}",
                       abbreviate_json(value));
   }
-  filter_text = value.is_null() || value.get_object().empty() ? "" : json::serialize(value);
-  return {};
+  return serialize_filter(value).map([&](const std::string& text) { key.set_allow_filter(text); });
 }
 
 Status parse_field(std::string_view field, const json::value& value, proto::ApiKey& key) {
@@ -57,8 +81,7 @@ Status parse_field(std::string_view field, const json::value& value, proto::ApiK
     return parse_role(value, key);
   }
   if (field == "allow" || field == "deny") {
-    return parse_wall(field, value,
-                      field == "allow" ? *key.mutable_allow_filter() : *key.mutable_deny_filter());
+    return value.is_null() ? Status() : (field == "allow" ? parse_allow : parse_deny)(value, key);
   }
   // Ignoring a misspelled "deny" would create a key without its wall.
   return make_error(ErrorCode::kInvalidArgument, "unknown field \"{}\": expected name, role, allow or deny",
@@ -92,9 +115,7 @@ Result<proto::ApiKey> parse_key_definition(std::string_view body) {
   for (const auto& [field, value] : *fields) {
     DRIFTLESS_RETURN_IF_ERROR(parse_field(field, value, key));
   }
-  const std::string mandatory_filter = build_mandatory_filter(key);
-  DRIFTLESS_RETURN_IF_ERROR(parse_filter_text(mandatory_filter));
-  if (key.role() == proto::KEY_ROLE_ADMIN && !mandatory_filter.empty()) {
+  if (key.role() == proto::KEY_ROLE_ADMIN && !build_mandatory_filter(key).empty()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "an admin key cannot have allow or deny, since it can create other keys");
   }
@@ -114,18 +135,9 @@ std::string_view get_role_name(proto::KeyRole role) {
 }
 
 std::string build_mandatory_filter(const proto::ApiKey& key) {
-  json::array conjunction;
-  if (!key.allow_filter().empty()) {
-    conjunction.push_back(parse_json(key.allow_filter()).value());
-  }
-  if (!key.deny_filter().empty()) {
-    json::value denied = parse_json(key.deny_filter()).value();
-    for (auto& [field, values] : denied.as_object()) {
-      values = json::object{{"none_of", values}};
-    }
-    conjunction.push_back(std::move(denied));
-  }
-  return conjunction.empty() ? "" : json::serialize(conjunction);
+  const json::value deny = parse_optional_filter(key.deny_filter());
+  return combine_filters(key.allow_filter(),
+                         deny.is_null() ? "" : format_json(make_deny_filter(deny.as_object())));
 }
 
 }  // namespace driftless

@@ -73,6 +73,34 @@ def test_file_variant_loads_like_clean_file(cluster, passages, model_path, embed
     assert (tmp_path / "codes").read_bytes() == expected_codes.tobytes()
 
 
+def test_load_keeps_extra_fields_and_refuses_objects_unless_ignored(cluster, passages, tmp_path):
+    lines = [
+        {"id": passage["id"], "text": passage["text"], "payload": {}, "vector": [1]} | passage["metadata"]
+        for passage in passages
+    ]
+    path = write_passages(tmp_path / "export.jsonl", lines)
+    result = cluster.run_command("load", path, check=False)
+    assert result.returncode != 0 and "--ignore-field payload" in result.stderr
+    assert list_stored_passages(cluster, passages) == []
+    cluster.run_command("load", "--ignore-field", "payload", "--ignore-field", "vector", path)
+    assert list_stored_passages(cluster, passages) == passages
+
+
+@pytest.mark.parametrize(
+    ("content", "cause"),
+    [
+        (gzip.compress(b"") + b"{}", "trailing data"),
+        (b"%PDF-1.7", "pdftotext"),
+        (b"[\n{},\n{}\n]", "JSON array"),
+    ],
+    ids=["trailing_data", "pdf", "array"],
+)
+def test_load_names_an_unsupported_format(cluster, tmp_path, content, cause):
+    (tmp_path / "input").write_bytes(content)
+    result = cluster.run_command("load", tmp_path / "input", check=False)
+    assert result.returncode != 0 and cause in result.stderr and len(result.stderr.splitlines()) <= 2
+
+
 def test_load_accepts_numeric_ids(cluster, tmp_path):
     ids = [0, 42, -7, 2**53 + 1, 2**64 - 1]
     path = write_passages(

@@ -9,7 +9,7 @@ namespace driftless {
 namespace {
 
 // Applies each line's filter to the last passage before it.
-Status check_line(std::vector<Term>& terms, const InputLine& line) {
+Status check_line(std::vector<FieldTerms>& terms, const InputLine& line) {
   if (const auto parsed = parse_passage_line(line.text); parsed && !parsed->is_delete) {
     const Passage reparsed = parse_passage_line(format_passage_line(parsed->passage)).value().passage;
     DRIFTLESS_CHECK(reparsed.id == parsed->passage.id && reparsed.text == parsed->passage.text);
@@ -18,7 +18,7 @@ Status check_line(std::vector<Term>& terms, const InputLine& line) {
   }
   if (const auto filter = parse_filter_text(line.text)) {
     // Filters travel to the nodes serialized, and must mean the same there.
-    const auto forwarded = parse_filter_text(boost::json::serialize(parse_json(line.text).value()));
+    const auto forwarded = parse_filter_text(format_json(parse_json(line.text).value()));
     DRIFTLESS_CHECK(forwarded && forwarded->matches(terms) == filter->matches(terms));
   }
   if (const auto request = parse_search_request(line.text, R"([{"a":{"none_of":1}}])")) {
@@ -34,7 +34,7 @@ Status check_line(std::vector<Term>& terms, const InputLine& line) {
 }  // namespace driftless
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
-  std::vector<driftless::Term> terms;
+  std::vector<driftless::FieldTerms> terms;
   DRIFTLESS_CHECK(driftless::visit_buffer_lines({reinterpret_cast<const char*>(data), size},
                                                 std::bind_front(driftless::check_line, std::ref(terms))));
   return 0;

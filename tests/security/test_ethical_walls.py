@@ -13,12 +13,15 @@ HIDDEN_METADATA = [
     {"office": "paris", "matter": 7},
     {"office": "london"},
     {},
+    {"office": "paris", "client": " ACME\u00a0"},
+    {"office": "paris", "Client": "Acme"},
+    {"office": "paris", "matter": "7.0"},
 ]
 HIDDEN = [
     {
         "id": f"hidden-{index}",
         "text": TEXT if index % 2 else f"{TEXT} Secret {index}.",
-        "metadata": HIDDEN_METADATA[index % 5],
+        "metadata": HIDDEN_METADATA[index % len(HIDDEN_METADATA)],
     }
     for index in range(100)
 ]
@@ -73,7 +76,7 @@ def test_paging_ends_with_the_visible_passages(secured, walled):
 
 def test_get_treats_hidden_passage_as_unknown(walled):
     unknown_message = walled.send_request("GET", "/v1/passages/hidden-x").expect_error(404)
-    for index in range(5):
+    for index in range(len(HIDDEN_METADATA)):
         message = walled.send_request("GET", f"/v1/passages/hidden-{index}").expect_error(404)
         assert message == unknown_message.replace("hidden-x", f"hidden-{index}")
 
@@ -103,6 +106,55 @@ def test_writes_cannot_change_or_create_hidden_passages(secured, walled):
     secured.admin.send_request("GET", "/v1/passages/new").expect_error(404)
 
 
+@pytest.mark.parametrize("index", range(len(HIDDEN_METADATA)))
+def test_writes_obey_every_spelling_of_a_denied_value(walled, index):
+    walled.send_request("DELETE", f"/v1/passages/hidden-{index}").expect_error(403)
+    walled.send_request("PUT", "/v1/passages/new", {"text": TEXT} | HIDDEN_METADATA[index]).expect_error(403)
+
+
+@pytest.mark.parametrize(
+    "walls",
+    [
+        '"deny": {"client": "acme", "client": "other"}',
+        '"deny": {"client": "acme"}, "deny": {"matter": 7}',
+        '"deny": {"client": []}',
+        '"deny": {"client": null}',
+        '"deny": {"client": {"any_of": ["acme"]}}',
+        '"deny": ["client=acme"]',
+        '"allow": []',
+    ],
+)
+def test_malformed_wall_is_refused(secured, walls):
+    body = f'{{"name": "malformed", "role": "read", {walls}}}'
+    secured.admin.send_request("POST", "/v1/keys", body).expect_error(400)
+
+
+def test_deny_expression_hides_its_value_or_is_refused(secured, walled):
+    def create_key(name, expression):
+        flags = ["--role", "read", "--deny", expression, "--tls-directory", secured.tls_directory]
+        return secured.cluster.run_command("key", "create", name, *flags, check=False)
+
+    for index, expression in enumerate(["client = acme", 'client="acme"', "CLIENT=Acme"]):
+        assert (
+            secured.connect(create_key(f"reader-{index}", expression).stdout.strip()).get_passage("hidden-0")
+            is None
+        )
+    for suffix in [
+        "==acme",
+        "=>acme",
+        "~=acme",
+        "!=acme",
+        "=",
+        "='acme'",
+        "=acme,other",
+        '=["acme"]',
+        "=acm*",
+        "=acme matter=7",
+    ]:
+        result = create_key("malformed", "client" + suffix)
+        assert result.returncode != 0 and "--deny must be" in result.stderr, suffix
+
+
 def test_versions_do_not_reveal_the_number_of_writes(walled):
     assert walled.put_passage("visible-0", TEXT, {"office": "paris"}) is None
     assert walled.delete_passage("unknown") is None
@@ -126,5 +178,7 @@ def test_no_other_endpoint_reveals_content_or_counts(secured, walled):
                 if name.endswith(("_count", "_seconds"))
             }
             assert counts <= {"drift_alarm_count", "replica_count"}, path
+        elif path == "/v1/passage":
+            walled.send_request("GET", path + "?id=hidden-0").expect_error(404)
         elif path == "/metrics" or path.startswith("/v1/"):
             response.expect_error(403)

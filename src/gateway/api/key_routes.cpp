@@ -17,7 +17,7 @@ void commit_and_respond(KeyCache& keys, proto::KeyTableRequest change, json::obj
                                             Result<std::vector<std::string>> unconfirmed_names) mutable {
     respond(make_json_response(unconfirmed_names.map([&](const std::vector<std::string>& names) {
       body["unconfirmed_gateways"] = json::value_from(names);
-      return json::serialize(body);
+      return format_json(body);
     })));
   });
 }
@@ -30,7 +30,7 @@ void handle_create(KeyCache& keys, const ApiRequest& request, HttpResponder resp
   }
   json::object body = format_key(*key);
   if (request.caller.audit) {
-    request.caller.audit->add_json("created_key", json::serialize(body));
+    request.caller.audit->add_json("created_key", format_json(body));
   }
   const std::string secret = generate_key_secret();
   body["secret"] = secret;
@@ -53,7 +53,7 @@ void handle_list(KeyCache& keys, const ApiRequest& /*request*/, HttpResponder re
     for (const auto& [name, key] : table.get_keys()) {
       entries.push_back(format_key(key));
     }
-    return json::serialize(json::object{{"keys", std::move(entries)}});
+    return format_json(json::object{{"keys", std::move(entries)}});
   })));
 }
 

@@ -34,29 +34,6 @@ Result<std::string> parse_query(const json::value& value) {
   return std::string(query);
 }
 
-Result<std::string> serialize_filter(const json::value& value) {
-  return parse_filter(value).map([&](const Filter& filter) {
-    return filter.conditions.empty() ? std::string() : json::serialize(value);
-  });
-}
-
-// Each argument is a filter object or an array of them. first may be empty.
-std::string combine_filters(std::string_view first, std::string_view second) {
-  if (first.empty()) {
-    return std::string(second);
-  }
-  json::array conjunction;
-  for (const std::string_view text : {first, second}) {
-    json::value filter = parse_json(text).value();
-    if (json::array* elements = filter.if_array()) {
-      conjunction.insert(conjunction.end(), elements->begin(), elements->end());
-    } else {
-      conjunction.push_back(std::move(filter));
-    }
-  }
-  return json::serialize(conjunction);
-}
-
 template <typename Target, typename Value>
 Status assign_result(Target& target, Result<Value> result) {
   return result.map([&](Value& value) { target = Target(std::move(value)); });
@@ -129,11 +106,7 @@ Result<SearchRequest> parse_search_request(std::string_view body, std::string_vi
     DRIFTLESS_RETURN_IF_ERROR(assign_result(
         request.cursor, parse_cursor(cursor->is_string() ? cursor->get_string().subview() : "", request)));
   }
-  if (!mandatory_filter.empty()) {
-    request.filter = combine_filters(request.filter, mandatory_filter);
-    // A node refuses the whole batch if the conjunction exceeds the limit on values.
-    DRIFTLESS_RETURN_IF_ERROR(parse_filter_text(request.filter));
-  }
+  request.filter = combine_filters(request.filter, mandatory_filter);
   return request;
 }
 

@@ -30,7 +30,7 @@ size_t RowStore::get_table_index(std::string_view id) {
 }
 
 RowStore::RowAddress RowStore::append_row(std::string_view id, const RowValues& values,
-                                          std::span<const Term> terms) {
+                                          std::span<const FieldTerms> terms) {
   if (!append_slot_) {
     const size_t slot = std::ranges::find(slots_, nullptr) - slots_.begin();
     DRIFTLESS_CHECK(slot <= std::numeric_limits<uint16_t>::max());
@@ -49,7 +49,7 @@ RowStore::RowAddress RowStore::append_row(std::string_view id, const RowValues& 
   return address;
 }
 
-void RowStore::put(std::string_view id, const RowValues& values, std::span<const Term> terms) {
+void RowStore::put(std::string_view id, const RowValues& values, std::span<const FieldTerms> terms) {
   IdTable& table = id_tables_[get_table_index(id)];
   table.prefetch(id);
   const RowAddress address = append_row(id, values, terms);

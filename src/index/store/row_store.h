@@ -20,7 +20,7 @@ class RowStore {
   RowStore& operator=(const RowStore&) = delete;
 
   void reserve(size_t row_count);
-  void put(std::string_view id, const RowValues& values, std::span<const Term> terms);
+  void put(std::string_view id, const RowValues& values, std::span<const FieldTerms> terms);
   bool erase(std::string_view id);
   bool replace_code(std::string_view id, const Code& code);
   std::optional<RowValues> find(std::string_view id) const;
@@ -58,7 +58,7 @@ class RowStore {
   using IdTable = absl::flat_hash_set<RowAddress, IdHash, IdEqual>;
 
   static size_t get_table_index(std::string_view id);
-  RowAddress append_row(std::string_view id, const RowValues& values, std::span<const Term> terms);
+  RowAddress append_row(std::string_view id, const RowValues& values, std::span<const FieldTerms> terms);
   const RowAddress* find_entry(std::string_view id) const;
   // Deletes the row that entry, an element of an ID table, points to, and points it to address.
   void redirect_entry(const RowAddress& entry, RowAddress address);

@@ -28,29 +28,6 @@ void SealedTerms::finish() {
   value_offsets_.shrink_to_fit();
   rows_.shrink_to_fit();
   row_offsets_.shrink_to_fit();
-  for (Field& field : fields_) {
-    for (const Range::Kind kind : {Range::Kind::kNumber, Range::Kind::kDate}) {
-      field.ordered_values[to_underlying(kind)] = order_values(field, kind);
-    }
-  }
-}
-
-SealedTerms::OrderedValues SealedTerms::order_values(const Field& field, Range::Kind kind) const {
-  std::vector<std::pair<double, uint32_t>> pairs;
-  for (uint32_t term_index = field.begin_term_index; term_index < field.end_term_index; ++term_index) {
-    if (const std::optional<double> point = Range::parse_point(kind, get_value(term_index))) {
-      pairs.emplace_back(*point, term_index);
-    }
-  }
-  std::ranges::stable_sort(pairs, {}, &std::pair<double, uint32_t>::first);
-  OrderedValues ordered;
-  ordered.points.reserve(pairs.size());
-  ordered.term_indexes.reserve(pairs.size());
-  for (const auto& [point, term_index] : pairs) {
-    ordered.points.push_back(point);
-    ordered.term_indexes.push_back(term_index);
-  }
-  return ordered;
 }
 
 std::string_view SealedTerms::get_value(uint32_t term_index) const {
@@ -82,11 +59,12 @@ void SealedTerms::invert_rows() const {
       [this](size_t row, uint32_t term_index) { row_term_indexes_[--row_term_offsets_[row]] = term_index; });
 }
 
-std::vector<Term> SealedTerms::get_terms(size_t row) const {
+std::vector<FieldTerms> SealedTerms::get_terms(size_t row) const {
   std::call_once(inversion_flag_, &SealedTerms::invert_rows, this);
-  std::vector<Term> terms;
+  std::vector<FieldTerms> terms;
   for (uint32_t offset = row_term_offsets_[row]; offset < row_term_offsets_[row + 1]; ++offset) {
-    terms.push_back(get_term(row_term_indexes_[offset]));
+    const Term term = get_term(row_term_indexes_[offset]);
+    terms.push_back({term.field, {term.value}});
   }
   return terms;
 }
@@ -104,31 +82,22 @@ void SealedTerms::insert_rows(uint32_t term_index, size_t row_count, RowBitmap& 
 
 void SealedTerms::insert_matching_rows(const Condition& condition, size_t row_count,
                                        RowBitmap& target) const {
-  const auto field_index = field_indexes_.find(condition.field);
-  if (field_index == field_indexes_.end()) {
-    return;
-  }
-  const Field& field = fields_[field_index->second];
-  if (condition.range) {
-    const auto& [points, term_indexes] = field.ordered_values[to_underlying(condition.range->kind)];
-    const auto end = std::ranges::upper_bound(points, condition.range->maximum) - points.begin();
-    for (auto index = std::ranges::lower_bound(points, condition.range->minimum) - points.begin();
-         index < end; ++index) {
-      insert_rows(term_indexes[index], row_count, target);
-    }
-    return;
-  }
   // An offset's position in value_offsets_ is its term's index.
   const auto get_index = [this](const uint32_t& offset) {
     return static_cast<uint32_t>(&offset - value_offsets_.data());
   };
   const auto read_value = [&](const uint32_t& offset) { return get_value(get_index(offset)); };
-  const std::span offsets(value_offsets_.data() + field.begin_term_index,
-                          value_offsets_.data() + field.end_term_index);
-  for (const std::string_view value : condition.values) {
-    const auto found = std::ranges::lower_bound(offsets, value, {}, read_value);
-    if (found != offsets.end() && read_value(*found) == value) {
-      insert_rows(get_index(*found), row_count, target);
+  for (const Field& field : fields_) {
+    if (!condition.fields.contains(field.name)) {
+      continue;
+    }
+    const std::span offsets(value_offsets_.data() + field.begin_term_index,
+                            value_offsets_.data() + field.end_term_index);
+    for (const TermInterval& interval : condition.intervals) {
+      for (auto found = std::ranges::lower_bound(offsets, std::string_view(interval.begin), {}, read_value);
+           found != offsets.end() && read_value(*found) < interval.end; ++found) {
+        insert_rows(get_index(*found), row_count, target);
+      }
     }
   }
 }

@@ -14,8 +14,12 @@
 
 namespace driftless {
 
-// A distinct value takes its own bytes and 8 more, or 20 more if it is a number or a date. A range visits
-// only the values inside it.
+struct Term {
+  std::string field;
+  std::string value;
+};
+
+// A distinct value takes its own bytes and 8 more. A range visits only the values inside it.
 class SealedTerms {
  public:
   static constexpr size_t kMaxRowCount = size_t{1} << 16;
@@ -27,25 +31,17 @@ class SealedTerms {
 
   // The first call inverts the arrays, and the result is kept. Rows are read only to move them, after which
   // the segment is usually released.
-  std::vector<Term> get_terms(size_t row) const;
+  std::vector<FieldTerms> get_terms(size_t row) const;
   // Inserts the rows below row_count that have a term which condition matches. Ignores condition.negated.
   void insert_matching_rows(const Condition& condition, size_t row_count, RowBitmap& target) const;
 
  private:
-  // The values of one field that are of one Range::Kind, by ascending point.
-  struct OrderedValues {
-    std::vector<double> points;
-    std::vector<uint32_t> term_indexes;
-  };
-
   struct Field {
     std::string name;
     uint32_t begin_term_index = 0;
     uint32_t end_term_index = 0;
-    std::array<OrderedValues, 2> ordered_values;  // By Range::Kind.
   };
 
-  OrderedValues order_values(const Field& field, Range::Kind kind) const;
   Term get_term(uint32_t term_index) const;
   void invert_rows() const;
   std::string_view get_value(uint32_t term_index) const;

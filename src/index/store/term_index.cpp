@@ -60,23 +60,23 @@ uint32_t TermIndex::find_or_add_entry(const Term& term) {
   const auto [position, inserted] = field.entry_indexes.try_emplace(term.value, entries_.size());
   if (inserted) {
     entries_.push_back({term});
-    for (const Range::Kind kind : {Range::Kind::kNumber, Range::Kind::kDate}) {
-      if (const std::optional<double> point = Range::parse_point(kind, term.value)) {
-        field.points[to_underlying(kind)].emplace_back(*point, position->second);
-      }
-    }
   }
   return position->second;
 }
 
-void TermIndex::add_row(uint16_t row, std::span<const Term> terms) {
+void TermIndex::add_row(uint16_t row, std::span<const FieldTerms> terms) {
   const std::unique_lock lock(mutex_);
   if (row % kRowsPerOffset == 0) {
     row_term_offsets_.push_back(row_terms_.size());
   }
-  append_varint(row_terms_, terms.size());
-  for (const Term& term : terms) {
-    const uint32_t entry_index = find_or_add_entry(term);
+  std::vector<uint32_t> entry_indexes;
+  for (const FieldTerms& field : terms) {
+    for (const std::string& value : field.terms) {
+      entry_indexes.push_back(find_or_add_entry({field.field, value}));
+    }
+  }
+  append_varint(row_terms_, entry_indexes.size());
+  for (const uint32_t entry_index : entry_indexes) {
     entries_[entry_index].add_row(row);
     append_varint(row_terms_, entry_index);
   }
@@ -106,7 +106,7 @@ void TermIndex::seal() {
   row_term_offsets_ = std::vector<uint32_t>();
 }
 
-std::vector<Term> TermIndex::get_terms(size_t row) const {
+std::vector<FieldTerms> TermIndex::get_terms(size_t row) const {
   const std::shared_lock lock(mutex_);
   if (sealed_) {
     return sealed_->get_terms(row);
@@ -117,9 +117,10 @@ std::vector<Term> TermIndex::get_terms(size_t row) const {
       read_varint(cursor);
     }
   }
-  std::vector<Term> terms(read_varint(cursor));
-  for (Term& term : terms) {
-    term = entries_[read_varint(cursor)].term;
+  std::vector<FieldTerms> terms(read_varint(cursor));
+  for (FieldTerms& field : terms) {
+    const Term& term = entries_[read_varint(cursor)].term;
+    field = {term.field, {term.value}};
   }
   return terms;
 }
@@ -136,7 +137,7 @@ std::shared_ptr<const RowSelection> TermIndex::evaluate_filter(const Filter& fil
   selection->row_count = selection->bitmap.count_rows();
   size_t value_count = 0;
   for (const Condition& condition : filter.conditions) {
-    value_count += std::max<size_t>(1, condition.values.size());
+    value_count += std::max<size_t>(1, condition.intervals.size());
   }
   if (selection->row_count >= kMinCachedRowCount && value_count <= kMaxCachedValueCount) {
     lock.lock();
@@ -171,22 +172,15 @@ RowBitmap TermIndex::find_matching_rows(const Condition& condition, size_t row_c
     sealed_->insert_matching_rows(condition, row_count, matching);
     return matching;
   }
-  const auto field = fields_.find(condition.field);
-  if (field == fields_.end()) {
-    return matching;
-  }
-  if (condition.range) {
-    for (const auto& [point, entry_index] : field->second.points[to_underlying(condition.range->kind)]) {
-      if (condition.range->contains(point)) {
-        entries_[entry_index].insert_rows(row_count, matching);
-      }
+  for (const auto& [name, field] : fields_) {
+    if (!condition.fields.contains(name)) {
+      continue;
     }
-    return matching;
-  }
-  for (const std::string& value : condition.values) {
-    if (const auto position = field->second.entry_indexes.find(value);
-        position != field->second.entry_indexes.end()) {
-      entries_[position->second].insert_rows(row_count, matching);
+    for (const TermInterval& interval : condition.intervals) {
+      for (auto entry = field.entry_indexes.lower_bound(interval.begin);
+           entry != field.entry_indexes.end() && entry->first < interval.end; ++entry) {
+        entries_[entry->second].insert_rows(row_count, matching);
+      }
     }
   }
   return matching;

@@ -1,6 +1,7 @@
 // The metadata of one segment: from term to rows, and from row to terms.
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <memory>
@@ -26,13 +27,13 @@ struct RowSelection {
 class TermIndex {
  public:
   // Rows are added in order, starting at 0.
-  void add_row(uint16_t row, std::span<const Term> terms);
+  void add_row(uint16_t row, std::span<const FieldTerms> terms);
 
   // Converts the terms to SealedTerms. The thread that adds the rows calls it after the last one.
   void seal();
 
   // In any order. A term that the row repeats may be returned once.
-  std::vector<Term> get_terms(size_t row) const;
+  std::vector<FieldTerms> get_terms(size_t row) const;
 
   // Returns which of the first row_count rows filter accepts. It must have a condition.
   std::shared_ptr<const RowSelection> evaluate_filter(const Filter& filter, size_t row_count) const;
@@ -48,9 +49,7 @@ class TermIndex {
   };
 
   struct Field {
-    absl::flat_hash_map<std::string, uint32_t> entry_indexes;  // By value: the index in entries_.
-    // For each Range::Kind, the values that are of that kind, and their indexes in entries_.
-    std::array<std::vector<std::pair<double, uint32_t>>, 2> points;
+    absl::btree_map<std::string, uint32_t> entry_indexes;  // By value: the index in entries_.
   };
 
   struct CachedSelection {

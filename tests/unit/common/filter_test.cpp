@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "common/json.h"
+
 namespace driftless {
 namespace {
 
@@ -9,6 +11,10 @@ using testing::HasSubstr;
 
 bool matches(std::string_view filter, std::string_view metadata) {
   return parse_filter_text(filter).value().matches(extract_terms(metadata));
+}
+
+bool matches_value(std::string_view name, std::string_view operand, std::string_view value) {
+  return matches(fmt::format(R"({{"a":{{"{}":{}}}}})", name, operand), fmt::format(R"({{"a":{}}})", value));
 }
 
 TEST(FilterTest, requires_every_equality) {
@@ -46,6 +52,128 @@ TEST(FilterTest, treats_a_date_bound_as_its_whole_day) {
   EXPECT_TRUE(matches(filter, R"({"a":"2024-02-29T23:59:59.5"})"));
   EXPECT_FALSE(matches(filter, R"({"a":"2024-03-01"})"));
   EXPECT_FALSE(matches(filter, R"({"a":"2024-02-30"})"));
+}
+
+// The rows ascend, and the values of one row are equal.
+void expect_order(const std::vector<std::vector<std::string>>& rows, std::string_view quote) {
+  std::vector<std::pair<size_t, std::string>> values;
+  for (size_t rank = 0; rank < rows.size(); ++rank) {
+    for (const std::string& value : rows[rank]) {
+      values.emplace_back(rank, fmt::format("{0}{1}{0}", quote, value));
+    }
+  }
+  for (const auto& [rank, value] : values) {
+    for (const auto& [operand_rank, operand] : values) {
+      SCOPED_TRACE(fmt::format("value={}, operand={}", value, operand));
+      EXPECT_EQ(matches_value("any_of", operand, value), rank == operand_rank);
+      EXPECT_EQ(matches_value(kDenyOperator, operand, value), rank != operand_rank);
+      EXPECT_EQ(matches_value("gt", operand, value), rank > operand_rank);
+      EXPECT_EQ(matches_value("gte", operand, value), rank >= operand_rank);
+      EXPECT_EQ(matches_value("lt", operand, value), rank < operand_rank);
+      EXPECT_EQ(matches_value("lte", operand, value), rank <= operand_rank);
+    }
+  }
+}
+
+TEST(FilterTest, orders_numbers_exactly) {
+  expect_order({{"-1e300"},
+                {"-9007199254740993"},
+                {"-9007199254740992"},
+                {"-1.01"},
+                {"-1"},
+                {"-5e-324"},
+                {"0", "-0", "-0.0", "0e5"},
+                {"5e-324"},
+                {"0.1", "1E-1"},
+                {"0.10000000000000000001"},
+                {"7", "7.0", "7e0", "70e-1", R"("7.00")"},
+                {"7.001"},
+                {"9007199254740992"},
+                {"9007199254740993", "9007199254740993.0"},
+                {"100000000000000000000", "1e+20"},
+                {"100000000000000000001"}},
+               "");
+}
+
+TEST(FilterTest, orders_times_in_every_spelling) {
+  expect_order(
+      {{"0001-01-01T00:00Z"},
+       {"1969-12-31T23:59:59.5Z"},
+       {"2016-12-31T23:59:59.999Z"},
+       {"2016-12-31T23:59:60Z"},
+       {"2017-01-01T00:00:00Z", "2016-12-31T24:00"},
+       {"2024-03-01T10:00Z", "2024-03-01 10:00:00", "2024-03-01t10z", "2024-03-01 12:00:00+02",
+        "2024-03-01T15:30+0530", "2024-02-29T23:00:00.000-11:00", "20240301T100000Z", "2024-061T10:00",
+        "2024-W09-5T10:00", "2024-03-01 10:00:00 UTC", "2024-03-01 11:00:00.0000000 +01:00",
+        "2024-03-01 11:00:00 +0100 CET", "2024-03-01T11:00+01:00[Europe/Paris]"},
+       {"2024-03-01T10:00:00.000000001Z"},
+       {"2024-03-01T10:00:00.5", "2024-03-01 10:00:00,500"},
+       {"9999-12-31 23:59:59"}},
+      "\"");
+}
+
+TEST(FilterTest, reads_a_date_as_its_period_and_an_invalid_one_as_text) {
+  const std::string_view filter = R"({"a":{"gte":"2024-03","lte":"2024-03-01"}})";
+  for (const char* date : {"2024-03-01", "20240301", "2024-061", "2024W095", "2024-03"}) {
+    EXPECT_TRUE(matches(filter, fmt::format(R"({{"a":"{}"}})", date))) << date;
+  }
+  for (const char* text : {"2024-02-30", "2024-03-01T25:00", "2024-03-01 10:00 EST", "2024-03-01 draft"}) {
+    EXPECT_FALSE(matches(filter, fmt::format(R"({{"a":"{}"}})", text))) << text;
+  }
+  EXPECT_TRUE(matches_value("any_of", R"("2024-03-01")", R"("2024-03-01 10:00")"));
+}
+
+TEST(FilterTest, keeps_identifiers_apart_that_resemble_equal_numbers_or_dates) {
+  for (const auto& [operand, value] : {std::pair{R"("1.1")", R"("1.10")"},
+                                       {"7", R"("007")"},
+                                       {R"("007")", "7"},
+                                       {R"("1e3")", R"("1000")"},
+                                       {R"("2024-061")", R"("2024-03")"}}) {
+    EXPECT_FALSE(matches_value("any_of", operand, value)) << operand;
+    EXPECT_TRUE(matches_value(kDenyOperator, operand, value)) << operand;
+    EXPECT_TRUE(matches_value("any_of", operand, operand)) << operand;
+  }
+}
+
+TEST(FilterTest, equates_nfc_and_nfd_in_values_and_fields) {
+  EXPECT_TRUE(matches(R"({"soci\u00e9t\u00e9":"Zu\u0308rich"})", R"({"socie\u0301te\u0301":"Z\u00fcrich"})"));
+  EXPECT_TRUE(matches_value("any_of", R"("\ud55c q\u0323\u0307")", R"("\u1112\u1161\u11ab q\u0307\u0323")"));
+  EXPECT_TRUE(matches(R"([{"\u00e9":1},{"\u00e9":2}])", R"({"\u00e9":1,"e\u0301":2})"));
+}
+
+TEST(FilterTest, deny_hides_variants_that_equality_keeps_apart) {
+  for (const auto& [left, right] : {std::pair{R"("acme")", R"(" ACME\t")"},
+                                    {R"("acme")", R"("\u00a0\uff21c\u200bme")"},
+                                    {R"("Stra\u00dfe")", R"("STRASSE")"},
+                                    {R"("\u0130\u015e I")", R"("i\u015f \u0131")"},
+                                    {"7", R"(" 7.0 ")"},
+                                    {R"("7")", R"("\uff17")"},
+                                    {R"("007")", R"("007 ")"},
+                                    {"true", R"("True")"},
+                                    {R"("2024-03")", R"("2024-03 ")"}}) {
+    EXPECT_FALSE(matches_value("any_of", left, right)) << right;
+    EXPECT_FALSE(matches_value(kDenyOperator, left, right)) << right;
+    EXPECT_FALSE(matches_value(kDenyOperator, right, left)) << right;
+  }
+  const std::string_view wall = R"({"client":{"none_of_folded":"acme"}})";
+  EXPECT_FALSE(matches(wall, R"({"client":"other","Client ":"acme"})"));
+  EXPECT_TRUE(matches(wall, R"({"client":["acme ltd","acm"],"clients":"acme"})"));
+}
+
+TEST(FilterTest, merges_the_conditions_of_a_field_and_limits_the_rest) {
+  const auto parse_repeated = [](int count, std::string_view format) {
+    boost::json::array conditions;
+    for (int index = 0; index < count; ++index) {
+      conditions.push_back(parse_json(fmt::format(fmt::runtime(format), index)).value());
+    }
+    return parse_filter(conditions);
+  };
+  EXPECT_EQ(parse_repeated(10000, R"({{"a":{{"gte":{}}}}})").value(),
+            parse_filter_text(R"({"a":{"gte":9999}})").value());
+  EXPECT_EQ(parse_repeated(10000, R"({{"a":{{"none_of":{}}}}})")->conditions.size(), 1);
+  EXPECT_EQ(parse_repeated(64, R"({{"a":{}}})")->conditions.size(), 64);
+  EXPECT_THAT(parse_repeated(65, R"({{"a":{}}})").error().message, HasSubstr("limit of 64"));
+  EXPECT_TRUE(matches(R"([{"a":{"gt":10}},{"a":{"lt":2}}])", R"({"a":[1,11]})"));
 }
 
 TEST(FilterTest, names_the_field_in_errors) {

@@ -39,6 +39,48 @@ TEST(PassageTest, names_the_field_and_the_limit) {
   }
 }
 
+TEST(PassageTest, keeps_extra_fields_as_metadata) {
+  EXPECT_EQ(
+      parse_passage_line(R"({"id":1,"text":"a","client":"acme","version":[2],"b":1,"metadata":{"b":1}})")
+          ->passage.metadata,
+      R"({"b":1,"client":"acme","version":[2]})");
+  EXPECT_EQ(parse_passage_body("1", R"({"id":1,"text":"a","version":2})")->metadata, R"({"version":2})");
+  EXPECT_EQ(
+      parse_passage_body("1", R"({"id":"1","text":"a","metadata":{"b":1},"version":2,"shard":0})")->metadata,
+      R"({"b":1})");
+}
+
+TEST(PassageTest, refuses_by_name_what_it_cannot_keep) {
+  const std::vector<std::string> ignored_fields{"payload", "vector", "chunks", "client"};
+  for (const std::string_view member : {R"("payload":{"client":"acme"})", R"("vector":[0.5])",
+                                        R"("chunks":[{}])", R"("client":"a","metadata":{"client":"b"})"}) {
+    const std::string line = fmt::format(R"({{"id":"a","text":"a",{}}})", member);
+    const std::string quoted_field(member.substr(0, member.find(':')));
+    EXPECT_THAT(parse_passage_line(line).error().message, HasSubstr(quoted_field));
+    EXPECT_THAT(parse_passage_body("a", line).error().message, HasSubstr(quoted_field));
+    EXPECT_TRUE(parse_passage_line(line, {.ignored_fields = ignored_fields}));
+  }
+  EXPECT_THAT(parse_passage_body("a", R"({"id":"b","text":"a"})").error().message, HasSubstr("in the path"));
+}
+
+TEST(PassageTest, stores_numbers_exactly) {
+  const std::string metadata =
+      R"({"a":[1,1.0,-0.0,2.5,1e+100,9007199254740993,-123456789012345678901,0.10000000000000000001]})";
+  EXPECT_EQ(parse_passage_body("a", R"({"text":"a","metadata":)" + metadata + "}")->metadata, metadata);
+  EXPECT_FALSE(parse_passage_body("a", R"({"text":"a","metadata":123456789012345678901})"));
+}
+
+TEST(JsonTest, refuses_a_duplicate_key_at_any_depth) {
+  EXPECT_THAT(parse_json(R"([{"b":{"a":1,"c":{},"\u0061":2}}])").error().message,
+              HasSubstr("duplicate key \"a\""));
+  EXPECT_TRUE(parse_json(R"({"a":{"a":1},"b":[{"a":1},{"a":2}]})"));
+}
+
+TEST(JsonTest, stops_at_max_value_count) {
+  EXPECT_TRUE(parse_json("[1,{}]", {}, 3));
+  EXPECT_THAT(parse_json("[1,{},2]", {}, 3).error().message, HasSubstr("limit of 3"));
+}
+
 TEST(JsonTest, escapes_every_ascii_character_at_every_offset) {
   for (int character = 0; character < 128; ++character) {
     for (size_t offset = 0; offset < 40; ++offset) {
@@ -55,7 +97,7 @@ TEST(JsonTest, reads_floating_point_numbers_exactly) {
   std::mt19937_64 generator(1);
   for (int count = 0; count < 10000; ++count) {
     const double number = std::ldexp(std::generate_canonical<double, 53>(generator) - 0.5, count % 200 - 100);
-    ASSERT_EQ(parse_json(fmt::format("{:.17e}", number)).value().as_double(), number);
+    ASSERT_EQ(parse_json(fmt::format("{}", number)).value().to_number<double>(), number);
   }
   EXPECT_FALSE(parse_json(R"({"a":1e999})"));
 }
@@ -90,6 +132,18 @@ TEST_F(LineReaderTest, reads_plain_and_gzip_files_as_users_save_them) {
   EXPECT_THAT(read_lines().value(), expected);
   write_gzip(content);
   EXPECT_THAT(read_lines().value(), expected);
+}
+
+TEST_F(LineReaderTest, reads_every_gzip_member_and_refuses_other_trailing_data) {
+  write_gzip("one\n");
+  const std::string member = read_file(path_).value();
+  const std::string padding(3, '\0');
+  ASSERT_TRUE(write_file_atomically(path_, member + member + padding + member + padding));
+  EXPECT_THAT(read_lines().value(), ElementsAre(Pair(1, "one"), Pair(2, "one"), Pair(3, "one")));
+  for (const char* trailer : {"two\n", "\x1F", "\x1Ftwo"}) {
+    ASSERT_TRUE(write_file_atomically(path_, member + trailer));
+    EXPECT_THAT(read_lines().error().message, HasSubstr("gzip"));
+  }
 }
 
 TEST_F(LineReaderTest, reports_a_truncated_gzip_file) {

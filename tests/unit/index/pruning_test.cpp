@@ -79,8 +79,8 @@ ShardIndexOptions make_options(InstructionSet instruction_set) {
 
 IndexQuery generate_query(const Code& code, const ReferenceIndex& reference, std::mt19937_64& random) {
   const std::vector<std::shared_ptr<const Filter>> filters = {
-      nullptr, nullptr, make_filter({{"part", {"0"}, std::nullopt, true}}),
-      make_filter({{"part", {"1", "2"}}}), make_filter({{"rare", {"1"}}})};
+      nullptr, nullptr, make_filter(R"({"part":{"none_of":0}})"), make_filter(R"({"part":["1", "2"]})"),
+      make_filter(R"({"rare":["1"]})")};
   const std::array<uint32_t, 4> hit_counts = {1, 10, 10, 300};
   IndexQuery query{code, hit_counts[random() % hit_counts.size()], filters[random() % filters.size()]};
   query.collapse = random() % 4 == 0;
@@ -187,7 +187,7 @@ TEST(LayoutTest, rules_out_most_rows_of_clustered_data) {
   mirrored.finish_maintenance();
   std::vector<IndexQuery> queries(20);
   std::ranges::generate(queries, [&] {
-    return IndexQuery{generator.generate_code(), 10, make_filter({{"half", {"1"}}})};
+    return IndexQuery{generator.generate_code(), 10, make_filter(R"({"half":["1"]})")};
   });
   ScanEngine engine({});
   EXPECT_EQ(engine.search({mirrored.index.get_snapshot()}, queries).value()[0],

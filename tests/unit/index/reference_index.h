@@ -19,7 +19,7 @@ inline void PrintTo(const IndexHit& hit, std::ostream* stream) {
 
 struct ReferenceRow {
   RowValues values;
-  std::vector<Term> terms;
+  std::vector<FieldTerms> terms;
 };
 using ReferenceIndex = std::map<std::string, ReferenceRow>;
 
@@ -99,8 +99,8 @@ inline Code generate_uniform_code(std::mt19937_64& random, int limit = 127) {
   return code;
 }
 
-inline std::shared_ptr<const Filter> make_filter(std::vector<Condition> conditions) {
-  return std::make_shared<const Filter>(Filter{std::move(conditions)});
+inline std::shared_ptr<const Filter> make_filter(std::string_view text) {
+  return std::make_shared<const Filter>(parse_filter_text(text).value());
 }
 
 }  // namespace driftless

@@ -81,7 +81,7 @@ TEST(ScanEngineTest, searches_that_join_a_pass_at_any_sector_see_every_row_once)
     if (row % 100 == 0) {
       mirrored.finish_maintenance();
       const IndexQuery query{generate_uniform_code(random, 2), row % 200 == 0 ? 5U : 2000U,
-                             row % 300 == 0 ? make_filter({{"part", {"1"}}}) : nullptr};
+                             row % 300 == 0 ? make_filter(R"({"part":["1"]})") : nullptr};
       cases.emplace_back(mirrored.index.get_snapshot(), query, search_reference(mirrored.reference, query));
     }
   }
@@ -107,7 +107,7 @@ TEST(ScanEngineTest, answers_every_submission_when_stopped_under_load) {
     std::vector<std::future<ScanResult>> futures(20);
     std::ranges::generate(futures, [&] {
       return submit_queries(engine, {mirrored.index.get_snapshot()},
-                            {{.filter = make_filter({{"kind", {"clause"}}})}});
+                            {{.filter = make_filter(R"({"kind":["clause"]})")}});
     });
     futures[attempt % futures.size()].wait();
     engine.stop();

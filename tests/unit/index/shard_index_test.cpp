@@ -67,11 +67,11 @@ std::string generate_metadata(std::mt19937_64& random) {
 IndexQuery generate_query(std::mt19937_64& random) {
   const std::vector<std::shared_ptr<const Filter>> filters = {
       nullptr,
-      make_filter({{"half", {"1"}}}),
-      make_filter({{"matter", {"m1", "m7"}}}),
-      make_filter({{"half", {"0"}}, {"tags", {"t2"}, std::nullopt, true}}),
-      make_filter({{"half", {}, Range{Range::Kind::kNumber, 0.5, 2}}}),
-      make_filter({{"absent", {"x"}}})};
+      make_filter(R"({"half":["1"]})"),
+      make_filter(R"({"matter":["m1", "m7"]})"),
+      make_filter(R"({"half":0,"tags":{"none_of":"t2"}})"),
+      make_filter(R"({"half":{"gte":0.5,"lte":2}})"),
+      make_filter(R"({"absent":["x"]})")};
   IndexQuery query{generate_uniform_code(random, 1), static_cast<uint32_t>(1 + random() % 40),
                    filters[random() % filters.size()]};
   if (random() % 4 == 0) {
@@ -136,8 +136,8 @@ TEST(ShardIndexTest, repeated_broad_filters_follow_appends_and_old_snapshots) {
   MirroredIndex mirrored;
   ScanEngine engine({});
   const std::vector<std::shared_ptr<const Filter>> filters = {
-      make_filter({{"office", {"0"}}}), make_filter({{"office", {"0"}, std::nullopt, true}}),
-      make_filter({{"signed", {}, Range{Range::Kind::kDate, 1.6e9, 1.7e9}}})};
+      make_filter(R"({"office":["0"]})"), make_filter(R"({"office":{"none_of":0}})"),
+      make_filter(R"({"signed":{"gte":"2020-09-14","lte":"2023-11-14"}})")};
   std::vector<std::tuple<IndexSnapshotPointer, IndexQuery, IndexHits>> cases;
   for (int row = 1; row <= 10'000; ++row) {
     mirrored.put(std::to_string(row), generate_uniform_code(random),
@@ -184,7 +184,7 @@ TEST(ShardIndexTest, concurrent_edits_never_hide_or_duplicate_a_row) {
     }
   });
   ScanEngine engine({.thread_count = 2});
-  const IndexQuery query{.k = 1000, .filter = make_filter({{"kind", {"clause"}}})};
+  const IndexQuery query{.k = 1000, .filter = make_filter(R"({"kind":["clause"]})")};
   for (int search = 0; search < 200; ++search) {
     std::vector<std::string> ids =
         get_ids(engine.search({mirrored.index.get_snapshot()}, {query}).value()[0]);

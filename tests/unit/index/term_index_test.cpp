@@ -11,22 +11,33 @@ namespace {
 constexpr size_t kRowCount = 65536;
 
 // Unique, sparse and dense values, lists with repeated elements, mixed kinds, and rows without terms.
-std::vector<Term> draw_terms(std::mt19937& random) {
+std::vector<FieldTerms> draw_terms(std::mt19937& random) {
   if (random() % 20 == 0) {
     return {};
   }
-  std::vector<Term> terms{{"office", random() % 3 == 0 ? "" : "paris"},
-                          {"amount", std::to_string(static_cast<int>(random() % 2000000) - 1000000)},
-                          {"signed", fmt::format("20{:02}-0{}-15", random() % 30, 1 + random() % 9)}};
+  std::string tags = "null";
   for (size_t count = random() % 4; count > 0; --count) {
-    terms.push_back({"tags", std::array{"7", "7.0", "12", "x", "2020-01-01"}[random() % 5]});
+    tags += fmt::format(",\"{}\"", std::array{"7", "7.0", "12", "x", "2020-01-01"}[random() % 5]);
   }
-  return terms;
+  return extract_terms(fmt::format(R"({{"office":"{}","amount":{},"signed":"20{:02}-0{}-15","tags":[{}]}})",
+                                   random() % 3 == 0 ? "" : "paris",
+                                   static_cast<int>(random() % 20000) - 10000, random() % 30,
+                                   1 + random() % 9, tags));
+}
+
+std::set<std::string> flatten_terms(const std::vector<FieldTerms>& fields) {
+  std::set<std::string> flattened;
+  for (const FieldTerms& field : fields) {
+    for (const std::string& term : field.terms) {
+      flattened.insert(field.field + term);
+    }
+  }
+  return flattened;
 }
 
 TEST(TermIndexTest, equals_filter_on_each_row_before_and_after_sealing) {
   std::mt19937 random(1);
-  std::vector<std::vector<Term>> rows(kRowCount);
+  std::vector<std::vector<FieldTerms>> rows(kRowCount);
   TermIndex open_index;
   TermIndex sealed_index;
   for (size_t row = 0; row < kRowCount; ++row) {
@@ -36,11 +47,10 @@ TEST(TermIndexTest, equals_filter_on_each_row_before_and_after_sealing) {
   }
   sealed_index.seal();
   for (size_t row = 0; row < kRowCount; ++row) {
-    const std::vector<Term> terms = sealed_index.get_terms(row);
-    ASSERT_EQ(std::set(terms.begin(), terms.end()), std::set(rows[row].begin(), rows[row].end()));
+    ASSERT_EQ(flatten_terms(sealed_index.get_terms(row)), flatten_terms(rows[row]));
   }
 
-  const std::string amount = std::ranges::find(rows, 4, &std::vector<Term>::size)->at(1).value;
+  const std::string amount = "77";
   for (const std::string& text : std::vector<std::string>{
            R"({"office": ""})", R"({"office": {"none_of": ["paris", "rome"]}})", R"({"absent": 1})",
            R"({"amount": {"gte": -5000, "lt": 300000}})", R"({"amount": {"gt": 9, "lt": 3}})",

@@ -1,0 +1,128 @@
+#include "common/input_file.h"
+
+#define ZLIB_CONST
+#include <unistd.h>
+#include <zlib.h>
+
+#include <array>
+#include <cstdio>
+#include <cstring>
+#include <memory>
+#include <optional>
+
+namespace driftless {
+namespace {
+
+constexpr size_t kBlockBytes = size_t{1} << 20;
+constexpr std::string_view kGzipSignature = "\x1F\x8B";
+
+// gzread() is of no use here: it takes anything after a member that is not gzip for the end of the file.
+class GzipDecoder {
+ public:
+  explicit GzipDecoder(std::string path) : path_(std::move(path)) {
+    DRIFTLESS_CHECK(inflateInit2(&stream_, 16 + MAX_WBITS) == Z_OK);
+  }
+  GzipDecoder(const GzipDecoder&) = delete;
+  GzipDecoder& operator=(const GzipDecoder&) = delete;
+  ~GzipDecoder() { inflateEnd(&stream_); }
+
+  Status decode_block(std::string_view input, uint64_t file_offset, BlockVisitor visitor) {
+    while (!input.empty()) {
+      if (!is_inside_member_ && input.front() == '\0') {
+        input.remove_prefix(1);  // Block devices and tar pad with zeros.
+        continue;
+      }
+      if (!is_inside_member_ && input.front() != kGzipSignature.front()) {
+        return make_error(ErrorCode::kInvalidArgument,
+                          "{}: trailing data at byte {} follows a gzip member, but is not gzip", path_,
+                          file_offset - input.size() + 1);
+      }
+      stream_.next_in = reinterpret_cast<const Bytef*>(input.data());
+      stream_.avail_in = input.size();
+      stream_.next_out = reinterpret_cast<Bytef*>(output_.data());
+      stream_.avail_out = output_.size();
+      const int result = inflate(&stream_, Z_NO_FLUSH);
+      if (result != Z_OK && result != Z_STREAM_END) {
+        return make_error(ErrorCode::kIoError, "{}: corrupt gzip data: {}", path_,
+                          stream_.msg == nullptr ? zError(result) : stream_.msg);
+      }
+      input.remove_prefix(input.size() - stream_.avail_in);
+      DRIFTLESS_RETURN_IF_ERROR(
+          visitor({output_.data(), output_.size() - stream_.avail_out}, file_offset - input.size()));
+      is_inside_member_ = result == Z_OK;
+      if (!is_inside_member_) {
+        inflateReset(&stream_);
+      }
+    }
+    return {};
+  }
+
+  Status check_end_of_file() const {
+    if (is_inside_member_) {
+      return make_error(ErrorCode::kIoError, "{}: truncated gzip data: unexpected end of file", path_);
+    }
+    return {};
+  }
+
+ private:
+  std::string path_;
+  z_stream stream_{};
+  std::string output_ = std::string(kBlockBytes, '\0');
+  bool is_inside_member_ = false;
+};
+
+Status check_signature(const std::filesystem::path& path, std::string_view first_block) {
+  static constexpr auto kUnsupportedFormats = std::to_array<std::pair<std::string_view, std::string_view>>({
+      {"\x28\xB5\x2F\xFD", "compressed with zstd"},
+      {"\xFD\x37zXZ", "compressed with xz"},
+      {"BZh9", "compressed with bzip2"},
+      {"PK\x03\x04", "a zip archive or an Office file (convert Word files with pandoc)"},
+      {"%PDF-", "a PDF (convert it with pdftotext)"},
+      {"PAR1\x15", "in Parquet format"},
+      {"\xFF\xFE", "in UTF-16"},
+      {"\xFE\xFF", "in UTF-16"},
+  });
+  for (const auto& [signature, description] : kUnsupportedFormats) {
+    if (first_block.starts_with(signature)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "{}:1: the file is {}, expected UTF-8 text, plain or gzip", path.string(),
+                        description);
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Status visit_file_blocks(const std::filesystem::path& path, BlockVisitor visitor) {
+  const std::unique_ptr<FILE, decltype(&std::fclose)> file(
+      path == "-" ? fdopen(dup(STDIN_FILENO), "rb") : std::fopen(path.c_str(), "rbe"), std::fclose);
+  if (!file) {
+    return make_error(ErrorCode::kIoError, "cannot open {}: {}", path.string(), std::strerror(errno));
+  }
+  bool is_first_block = true;
+  const auto visit_content = [&](std::string_view block, uint64_t file_offset) -> Status {
+    if (std::exchange(is_first_block, false)) {
+      DRIFTLESS_RETURN_IF_ERROR(check_signature(path, block));
+    }
+    return visitor(block, file_offset);
+  };
+  std::optional<GzipDecoder> decoder;
+  std::string buffer(kBlockBytes, '\0');
+  uint64_t file_offset = 0;
+  while (const size_t read_bytes = std::fread(buffer.data(), 1, buffer.size(), file.get())) {
+    const std::string_view block(buffer.data(), read_bytes);
+    if (file_offset == 0 && block.starts_with(kGzipSignature)) {
+      decoder.emplace(path.string());
+    }
+    file_offset += read_bytes;
+    DRIFTLESS_RETURN_IF_ERROR(decoder ? decoder->decode_block(block, file_offset, visit_content)
+                                      : visit_content(block, file_offset));
+  }
+  if (std::ferror(file.get()) != 0) {
+    return make_error(ErrorCode::kIoError, "cannot read {}: {}", path.string(), std::strerror(errno));
+  }
+  return decoder ? decoder->check_end_of_file() : Status();
+}
+
+}  // namespace driftless

@@ -1,0 +1,20 @@
+// Reads a user's text file, plain or gzip.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <cstdint>
+#include <filesystem>
+#include <string_view>
+
+#include "common/result.h"
+
+namespace driftless {
+
+// file_offset counts the bytes of the file, as stored, that have been read. An error stops the iteration.
+using BlockVisitor = absl::FunctionRef<Status(std::string_view block, uint64_t file_offset)>;
+
+// Visits the whole content, through all gzip members, or fails. "-" is standard input.
+[[nodiscard]] Status visit_file_blocks(const std::filesystem::path& path, BlockVisitor visitor);
+
+}  // namespace driftless

@@ -1,0 +1,26 @@
+// Dates and times as ISO 8601, RFC 3339 and SQL databases write them.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+namespace driftless {
+
+struct Timestamp {
+  int64_t unix_seconds = 0;
+  // The digits after the point, without trailing zeros. In a leap second, ':' precedes them, which sorts
+  // last.
+  std::string fraction;
+  // The length of the day or month that the text names. 0 if it names an instant.
+  int64_t period_seconds = 0;
+  // True for 2024-03, 2024-061 and 20240301, which are just as often identifiers.
+  bool is_ambiguous = false;
+};
+
+// Parses a calendar, ordinal or week date in basic or extended format, with an optional time and offset.
+// Without an offset, it is in UTC. Letters in text must be lowercase.
+std::optional<Timestamp> parse_timestamp(std::string_view text);
+
+}  // namespace driftless
