@@ -25,11 +25,13 @@ using namespace std::chrono_literals;
 // Its passage counts change in every heartbeat, as they do under writes.
 class SimulatedMember {
  public:
-  SimulatedMember(const std::string& name, proto::MemberRole role, const Manifest& manifest, EventLoop& loop)
+  SimulatedMember(const std::string& name, proto::MemberRole role, const Manifest& manifest, EventLoop& loop,
+                  const RpcCredentials& credentials)
       : client({.name = name,
                 .role = role,
                 .controller_addresses = manifest.list_addresses("controller"),
                 .data_directory = std::filesystem::path(manifest.options.directory) / name,
+                .credentials = credentials,
                 .collect_report = [this, name] { return collect_report(name); },
                 .on_view =
                     [this](const ClusterViewPointer& /*view*/, std::span<const ShardId> shards) {
@@ -37,7 +39,7 @@ class SimulatedMember {
                         client.request_heartbeat();
                       }
                     }}),
-        server_(loop) {
+        server_(loop, credentials) {
     std::filesystem::create_directories(std::filesystem::path(manifest.options.directory) / name);
     client.register_methods(server_);
     DRIFTLESS_CHECK(client.start(server_.listen("127.0.0.1:0").value()));
@@ -91,7 +93,7 @@ class Benchmark {
         if (process.role == "node" || process.role == "gateway") {
           members_.try_emplace(process.name, process.name,
                                process.role == "node" ? proto::ROLE_NODE : proto::ROLE_GATEWAY, manifest_,
-                               loop_);
+                               loop_, credentials_);
         }
       }
       wait_until([&] {
@@ -182,7 +184,8 @@ class Benchmark {
 
   const Manifest manifest_;
   EventLoop loop_{"benchmark"};
-  RpcClient rpc_{loop_};
+  RpcCredentials credentials_;
+  RpcClient rpc_{loop_, credentials_};
   const std::unique_ptr<EtcdClient> etcd_ =
       EtcdClient::create(loop_, manifest_.list_addresses("etcd", "http://")).value();
   std::map<std::string, ProcessIdentity> processes_;

@@ -26,7 +26,7 @@ Status run_controller(ControllerArguments& arguments) {
   options.advertised_address = server.advertised_address;
   options.data_directory = server.data_directory;
   options.model_path = server.model_path;
-  options.tls = server.tls;
+  options.credentials.tls = server.tls;
   const auto controller = Controller::start(options);
   DRIFTLESS_RETURN_IF_ERROR(controller);
   return serve_until_terminated(server);

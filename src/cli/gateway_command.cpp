@@ -82,7 +82,7 @@ Status run_gateway(GatewayArguments& arguments) {
                    .data_directory = server.data_directory,
                    .model_path = server.model_path,
                    .controller_addresses = server.controller_addresses,
-                   .tls = server.tls,
+                   .credentials = {.tls = server.tls},
                    .http_tls = *http_tls,
                    .loop_count = arguments.loop_count,
                    .worker_count = arguments.worker_count,

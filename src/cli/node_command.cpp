@@ -29,7 +29,7 @@ Status run_node(NodeCommandOptions& command_options) {
       .controller_addresses = server.controller_addresses,
       .data_directory = server.data_directory,
       .model_path = server.model_path,
-      .tls = server.tls,
+      .credentials = {.tls = server.tls},
       .scan = {.thread_count = command_options.thread_count, .instruction_set = *instruction_set},
       .replication = {.max_retained_bytes = command_options.max_log_mebibytes << 20},
       .is_repair_throttled = !command_options.is_repair_unthrottled,

@@ -35,6 +35,10 @@ std::string_view get_error_name(ErrorCode code) {
       return "corruption";
     case ErrorCode::kIoError:
       return "io_error";
+    case ErrorCode::kPreconditionFailed:
+      return "precondition_failed";
+    case ErrorCode::kClusterMismatch:
+      return "cluster_mismatch";
     case ErrorCode::kInternal:
       break;
   }

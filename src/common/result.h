@@ -28,6 +28,9 @@ enum class ErrorCode : uint8_t {
   kCorruption = 13,
   kIoError = 14,
   kInternal = 15,
+  kPreconditionFailed = 16,
+  kClusterMismatch = 17,  // The peer belongs to another cluster; a write was not applied.
+  kLast = kClusterMismatch,
 };
 
 struct Error {

@@ -77,6 +77,7 @@ Status ActiveTerm::load_records() {
     records->push_back(std::move(*record));
   }
   const proto::ClusterRecord& cluster = records->front().cluster();
+  options_.credentials.membership.set_cluster_id(cluster.cluster_id());
   spdlog::info("active for cluster {}: shard_count={} replica_count={} space={}", cluster.cluster_id(),
                cluster.shard_count(), cluster.replica_count(),
                format_space_id(SpaceId{cluster.spaces().active().space()}));

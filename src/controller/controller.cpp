@@ -61,7 +61,7 @@ class Controller::State {
   }
 
   Status start() {
-    auto etcd = EtcdClient::create(etcd_loop_, options_.etcd_urls, options_.tls);
+    auto etcd = EtcdClient::create(etcd_loop_, options_.etcd_urls, options_.credentials.tls);
     DRIFTLESS_RETURN_IF_ERROR(etcd);
     etcd_ = std::move(*etcd);
     key_store_.emplace(*etcd_, server_);
@@ -96,6 +96,8 @@ class Controller::State {
     control_.register_methods(server_);
     register_admin_methods(
         server_, [this] { return find_term(); }, drift_, bundle_worker_);
+    server_.allow_without_membership<proto::HeartbeatRequest>();
+    server_.allow_without_membership<proto::ClusterStateRequest>();  // For `cluster up`.
     server_.register_method<proto::HeartbeatRequest, proto::HeartbeatResponse>(
         [this](auto request, auto respond) {
           const auto term = find_term();
@@ -119,7 +121,7 @@ class Controller::State {
     return {.name = options_.name,
             .role = proto::ROLE_CONTROLLER,
             .data_directory = options_.data_directory,
-            .tls = options_.tls,
+            .credentials = options_.credentials,
             .collect_report =
                 [this] {
                   proto::MemberReport report;
@@ -206,14 +208,14 @@ class Controller::State {
 
   EventLoop loop_{"rpc"};
   EventLoop etcd_loop_{"etcd"};
-  RpcServer server_{loop_, options_.tls};
-  RpcClient rpc_{loop_, options_.tls};
+  RpcServer server_{loop_, options_.credentials};
+  RpcClient rpc_{loop_, options_.credentials};
   std::unique_ptr<EtcdClient> etcd_;
   std::optional<KeyStore> key_store_;
   ControlClient control_{make_member_options()};
   DriftService drift_{{.process_name = options_.name,
                        .model_directory = options_.data_directory / "models",
-                       .tls = options_.tls,
+                       .credentials = options_.credentials,
                        .on_change = [this] { control_.request_heartbeat(); }}};
 
   ThreadPool bundle_worker_{"bundles", 1};

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "controller/coordinator.h"
-#include "rpc/transport_security.h"
+#include "rpc/credentials.h"
 
 namespace driftless {
 
@@ -20,7 +20,7 @@ struct ControllerOptions {
   std::string advertised_address;
   std::filesystem::path data_directory;
   std::vector<std::string> etcd_urls;
-  TlsContextPointer tls;
+  RpcCredentials credentials;
 
   // These apply only when this controller creates the cluster. An empty path means the default model.
   std::filesystem::path model_path;

@@ -43,7 +43,7 @@ struct DriftService::State {
       : options(std::move(service_options)),
         incidents(options.process_name, [this] { notify_change(); }),
         store(options.model_directory),
-        peers(options.tls),
+        peers(options.credentials),
         witness_pool("drift-witness", options.witness_thread_count),
         registry(
             incidents, [this](const proto::ModelReference& model) { return load_model(model); },

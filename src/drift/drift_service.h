@@ -25,7 +25,7 @@ struct DriftServiceOptions {
   std::string process_name;
   // Holds the pristine bundles, such as <data directory>/models.
   std::filesystem::path model_directory;
-  TlsContextPointer tls;
+  RpcCredentials credentials;
   // The threads that witness large batches for other processes.
   size_t witness_thread_count = 1;
   // Runs when a model becomes usable, or a report or an incident changes. Any thread; must not block.

@@ -92,7 +92,7 @@ class PeerClient::HedgedCall : public std::enable_shared_from_this<HedgedCall> {
   std::string last_error_ = "no peer was asked";
 };
 
-PeerClient::PeerClient(const TlsContextPointer& tls) : client_(loop_, tls) {}
+PeerClient::PeerClient(const RpcCredentials& credentials) : client_(loop_, credentials) {}
 
 void PeerClient::request_digests(EventLoop& loop, RpcClient& client,
                                  std::shared_ptr<const proto::WitnessRequest> request, Duration timeout,

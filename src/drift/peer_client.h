@@ -22,7 +22,7 @@ struct WitnessReply {
 // Thread-safe. Every call tries a few randomly chosen peers, and fails with kUnavailable if none answers.
 class PeerClient {
  public:
-  explicit PeerClient(const TlsContextPointer& tls);
+  explicit PeerClient(const RpcCredentials& credentials);
   ~PeerClient() { stop(); }
 
   void set_peers(std::vector<std::string> addresses) { selector_.set_peers(std::move(addresses)); }

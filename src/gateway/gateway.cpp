@@ -43,7 +43,7 @@ std::unique_ptr<ThreadPool> create_workers(size_t worker_count) {
 AccessOptions make_access_options(const GatewayOptions& options) {
   const auto address = split_address(options.http_address);
   return {.audit_directory = options.data_directory / "audit",
-          .uses_tls = options.tls != nullptr,
+          .uses_tls = options.credentials.tls != nullptr,
           .listens_on_loopback = address && is_loopback_host(address->host)};
 }
 
@@ -53,12 +53,12 @@ Gateway::Gateway(GatewayOptions options)
     : options_(std::move(options)),
       loops_(create_loops(options_.loop_count)),
       workers_(create_workers(options_.worker_count)),
-      read_client_(*loops_.front(), options_.tls),
-      write_client_(*loops_.front(), options_.tls),
+      read_client_(*loops_.front(), options_.credentials),
+      write_client_(*loops_.front(), options_.credentials),
       control_client_(make_control_options()),
       drift_({.process_name = options_.name,
               .model_directory = options_.data_directory / "models",
-              .tls = options_.tls,
+              .credentials = options_.credentials,
               .on_change = [this] { control_client_.request_heartbeat(); }}),
       topology_source_(options_.name, options_.search.aggregation,
                        [this] { control_client_.request_heartbeat(); }),
@@ -66,9 +66,9 @@ Gateway::Gateway(GatewayOptions options)
                drift_,          topology_source_},
       search_service_(context_, options_.search),
       scan_aggregator_(context_, options_.search),
-      key_cache_(options_.name, rpc_loop_, control_client_, options_.tls),
+      key_cache_(options_.name, rpc_loop_, control_client_, options_.credentials),
       access_control_(make_access_options(options_), key_cache_),
-      rpc_server_(rpc_loop_, options_.tls),
+      rpc_server_(rpc_loop_, options_.credentials),
       http_server_(context_.http_loops, std::bind_front(&Router::dispatch_request, &router_),
                    options_.http_tls, std::bind_front(&Router::check_head, &router_)) {
   router_.set_authorizer(std::bind_front(&AccessControl::authorize_request, &access_control_));
@@ -104,7 +104,7 @@ ControlClientOptions Gateway::make_control_options() {
       .role = proto::ROLE_GATEWAY,
       .controller_addresses = options_.controller_addresses,
       .data_directory = options_.data_directory,
-      .tls = options_.tls,
+      .credentials = options_.credentials,
       .collect_report =
           [this] {
             proto::MemberReport report;

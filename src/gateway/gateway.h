@@ -23,8 +23,8 @@ struct GatewayOptions {
   std::filesystem::path data_directory;
   std::filesystem::path model_path;  // May be empty: a missing model is fetched from a peer.
   std::vector<std::string> controller_addresses;
-  TlsContextPointer tls;
-  TlsContextPointer http_tls;  // For clients, which need no certificate. Set if and only if tls is.
+  RpcCredentials credentials;
+  TlsContextPointer http_tls;  // For clients, which need no certificate. Set if RPC uses TLS.
   // Event loops. With more than one, the first talks to the nodes and the others serve HTTP.
   size_t loop_count = 1;
   size_t worker_count = 1;

@@ -31,6 +31,8 @@ int get_http_status(ErrorCode code) {
       return 404;
     case ErrorCode::kConflict:
       return 409;
+    case ErrorCode::kPreconditionFailed:
+      return 412;
     case ErrorCode::kTooLarge:
       return 413;
     case ErrorCode::kOverloaded:
@@ -40,6 +42,7 @@ int get_http_status(ErrorCode code) {
     case ErrorCode::kDrifted:
     case ErrorCode::kUnavailable:
     case ErrorCode::kTimeout:
+    case ErrorCode::kClusterMismatch:
       return 503;
     case ErrorCode::kCorruption:
     case ErrorCode::kIoError:
@@ -73,7 +76,7 @@ Error parse_error_response(const HttpResponse& response) {
     return error;
   }
   error.message = message->get_string();
-  for (uint8_t number = 1; number <= to_underlying(ErrorCode::kInternal); ++number) {
+  for (uint8_t number = 1; number <= to_underlying(ErrorCode::kLast); ++number) {
     if (get_error_name(ErrorCode{number}) == code->get_string()) {
       error.code = ErrorCode{number};
     }

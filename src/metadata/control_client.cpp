@@ -64,6 +64,7 @@ class ControlClient::State {
   }
 
   bool is_connected() const { return is_connected_; }
+  bool is_cluster_replaced() const { return has_cluster_mismatch_ && !is_connected_; }
 
   ViewStore& get_view_store() { return view_store_; }
   const KeyReplica& get_keys() const { return keys_; }
@@ -119,6 +120,7 @@ class ControlClient::State {
     cluster_id_ = cluster_id;
     view_store_.load(cluster_id);
     keys_.load(cluster_id);
+    options_.credentials.membership.set_cluster_id(cluster_id);
   }
 
   void request_keys(const proto::KeyTableRequest& request,
@@ -243,6 +245,7 @@ class ControlClient::State {
       spdlog::info("the active controller is {}", address);
     }
     active_address_ = address;
+    has_cluster_mismatch_ = false;
     last_success_time_ = Clock::now();
     consecutive_failure_count_ = 0;
     set_connected(true);
@@ -255,6 +258,7 @@ class ControlClient::State {
 
   void handle_failure(const std::string& address, const Error& error) {
     const TimePoint now = Clock::now();
+    has_cluster_mismatch_ = has_cluster_mismatch_ || error.code == ErrorCode::kClusterMismatch;
     if (now - last_success_time_ > kDisconnectionTimeout) {
       set_connected(false);
       if (!view_ && options_.role == proto::ROLE_GATEWAY) {
@@ -283,6 +287,7 @@ class ControlClient::State {
   ControlClientOptions options_;
   const uint64_t incarnation_ = generate_random_id();
   std::atomic<bool> is_connected_ = false;
+  std::atomic<bool> has_cluster_mismatch_ = false;  // Since the last successful heartbeat.
   std::atomic<bool> is_heartbeat_requested_ = false;
   std::atomic<uint64_t> round_ = 0;
   std::atomic<uint64_t> reported_key_revision_ = 0;
@@ -308,7 +313,7 @@ class ControlClient::State {
   std::map<std::string, TimePoint> next_log_times_;
 
   EventLoop loop_{"control"};
-  RpcClient rpc_{loop_, options_.tls};
+  RpcClient rpc_{loop_, options_.credentials};
 };
 
 ControlClient::ControlClient(ControlClientOptions options)
@@ -341,6 +346,10 @@ ClusterViewPointer ControlClient::get_view() const {
 
 bool ControlClient::is_connected() const {
   return state_->is_connected();
+}
+
+bool ControlClient::is_cluster_replaced() const {
+  return state_->is_cluster_replaced();
 }
 
 ViewStore& ControlClient::get_view_store() {

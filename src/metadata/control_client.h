@@ -22,7 +22,7 @@ struct ControlClientOptions {
   // Holds the files "cluster-id", "view" and "keys". A member never accepts a view of another cluster than
   // its first.
   std::filesystem::path data_directory;
-  TlsContextPointer tls;
+  RpcCredentials credentials;
 
   // Returns the complete, current report, before every heartbeat. The client sends only what has changed.
   Callback<proto::MemberReport() const> collect_report;
@@ -52,6 +52,8 @@ class ControlClient {
   ClusterViewPointer get_view() const;
   // False before the first reply, and after three seconds without one.
   bool is_connected() const;
+  // Whether it is not connected, and a controller address belongs to another cluster.
+  bool is_cluster_replaced() const;
 
   ViewStore& get_view_store();
 

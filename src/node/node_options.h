@@ -7,7 +7,7 @@
 
 #include "index/scan_engine.h"
 #include "replication/replica_options.h"
-#include "rpc/transport_security.h"
+#include "rpc/credentials.h"
 
 namespace driftless {
 
@@ -18,7 +18,7 @@ struct NodeOptions {
   std::vector<std::string> controller_addresses;
   std::filesystem::path data_directory;
   std::filesystem::path model_path;  // Seeds the model store. May be empty.
-  TlsContextPointer tls;
+  RpcCredentials credentials;
 
   // scan.thread_count is also the size of the pools for writes and for background work.
   ScanEngineOptions scan;

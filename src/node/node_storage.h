@@ -31,10 +31,10 @@ std::set<ShardId> find_damaged_shards(Database& database, std::span<const ShardI
 
 struct NodeStorage {
   NodeStorage(std::unique_ptr<Database> opened_database, const std::string& cluster_id,
-              BackgroundBudget& budget, EventLoop& loop, const TlsContextPointer& tls)
+              BackgroundBudget& budget, EventLoop& loop, const RpcCredentials& credentials)
       : database(std::move(opened_database)),
         log_writer(*database),
-        snapshots(*database, cluster_id, budget, loop, tls) {}
+        snapshots(*database, cluster_id, budget, loop, credentials) {}
 
   std::unique_ptr<Database> database;
   LogWriter log_writer;

@@ -14,8 +14,10 @@ namespace driftless {
 // acknowledgements do not queue behind them.
 class PeerLinks {
  public:
-  PeerLinks(EventLoop& loop, std::string node_name, const TlsContextPointer& tls)
-      : node_name_(std::move(node_name)), appends_{RpcClient(loop, tls)}, signals_{RpcClient(loop, tls)} {}
+  PeerLinks(EventLoop& loop, std::string node_name, const RpcCredentials& credentials)
+      : node_name_(std::move(node_name)),
+        appends_{RpcClient(loop, credentials)},
+        signals_{RpcClient(loop, credentials)} {}
 
   void enqueue(OutgoingMessage outgoing);
   // Sends what has been enqueued. Drops the messages to nodes that the view lacks.

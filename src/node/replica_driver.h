@@ -32,7 +32,7 @@ struct ReplicaEnvironment {
   ClusterViewPointer view;
   bool is_controller_connected = false;
   std::unique_ptr<NodeStorage> storage;
-  PeerLinks peers{loop, options.name, options.tls};
+  PeerLinks peers{loop, options.name, options.credentials};
   ThreadPool apply_pool{"apply", options.scan.thread_count};
   // Opens and closes replicas, and reads logs.
   ThreadPool maintenance_pool{"maintenance", 2};

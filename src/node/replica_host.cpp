@@ -123,7 +123,7 @@ void ReplicaHost::open_storage(bool should_quarantine) {
           damaged_shards_ = std::move(damaged_shards);
           environment_.storage = std::make_unique<NodeStorage>(
               std::move(database), environment_.view->settings.cluster_id(),
-              environment_.vector_manager.get_budget(), environment_.loop, environment_.options.tls);
+              environment_.vector_manager.get_budget(), environment_.loop, environment_.options.credentials);
           // A shard that has moved meanwhile is reported too, and learns from the reply that it may be
           // deleted.
           for (const ShardId shard : shards) {

@@ -16,11 +16,11 @@ constexpr auto kTransferIdleTimeout = std::chrono::seconds(30);
 }  // namespace
 
 SnapshotTransfers::SnapshotTransfers(Database& database, std::string cluster_id, BackgroundBudget& budget,
-                                     EventLoop& loop, TlsContextPointer tls)
+                                     EventLoop& loop, RpcCredentials credentials)
     : database_(database),
       cluster_id_(std::move(cluster_id)),
       budget_(budget),
-      client_(loop, std::move(tls)) {}
+      client_(loop, std::move(credentials)) {}
 
 void SnapshotTransfers::serve_chunk(ReplicaDataPointer data, proto::SnapshotRequest request,
                                     Responder<proto::SnapshotChunk> respond) {

@@ -19,7 +19,7 @@ namespace driftless {
 class SnapshotTransfers {
  public:
   SnapshotTransfers(Database& database, std::string cluster_id, BackgroundBudget& budget, EventLoop& loop,
-                    TlsContextPointer tls);
+                    RpcCredentials credentials);
 
   void serve_chunk(ReplicaDataPointer data, proto::SnapshotRequest request,
                    Responder<proto::SnapshotChunk> respond);

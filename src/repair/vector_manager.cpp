@@ -29,7 +29,7 @@ class VectorManager::State {
   State(DriftService& drift, VectorManagerOptions options)
       : options_(std::move(options)),
         budget_(make_budget_options(options_)),
-        rpc_(loop_, options_.tls),
+        rpc_(loop_, options_.credentials),
         node_{drift,
               budget_,
               rpc_,

@@ -23,7 +23,7 @@ struct VectorManagerOptions {
   // Off, repair always re-embeds, which takes more processor time but none of another node's, and no network.
   // See journal/repair-method.md.
   bool may_copy_vectors = true;
-  TlsContextPointer tls;
+  RpcCredentials credentials;
   // ScanEngine::get_queueing_delay.
   Callback<Duration() const> get_queueing_delay;
   // Runs when some replica's state has changed. Any thread; must not block.

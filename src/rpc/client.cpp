@@ -19,7 +19,7 @@ using ReplyCallback = Callback<void(Result<std::string_view>)>;
 // Used on the loop's thread only, except for shut_down.
 class RpcClient::Channels : public std::enable_shared_from_this<Channels> {
  public:
-  Channels(EventLoop& loop, TlsContextPointer tls) : loop_(loop), tls_(std::move(tls)) {}
+  Channels(EventLoop& loop, RpcCredentials credentials) : loop_(loop), credentials_(std::move(credentials)) {}
 
   EventLoop& get_loop() { return loop_; }
 
@@ -87,13 +87,13 @@ class RpcClient::Channels : public std::enable_shared_from_this<Channels> {
     }
     // shut_down closes every connection before it releases this object, and a closed one calls no handler.
     auto connection = std::make_shared<RpcConnection>(
-        loop_,
+        loop_, credentials_.membership,
         [this](RpcConnection&, const Frame& frame) {
           finish_call(frame.call_id, frame.error ? make_error(*frame.error, "{}", frame.payload)
                                                  : Result<std::string_view>(frame.payload));
         },
         [this, address](const Error& reason) { remove_channel(address, reason); });
-    connect_stream(loop_, address, tls_, [connection](Result<std::unique_ptr<Stream>> stream) {
+    connect_stream(loop_, address, credentials_.tls, [connection](Result<std::unique_ptr<Stream>> stream) {
       if (stream) {
         connection->start(std::move(*stream));
       } else {
@@ -106,6 +106,13 @@ class RpcClient::Channels : public std::enable_shared_from_this<Channels> {
 
   void remove_channel(const std::string& address, const Error& reason) {
     const std::unique_ptr<Channel> channel = std::move(channels_.extract(address).mapped());
+    const ErrorCode code = reason.code == ErrorCode::kClusterMismatch ? reason.code : ErrorCode::kUnavailable;
+    std::string message = reason.message;
+    if (is_peer_incompatible(reason)) {
+      log_refused_connection(address, message);
+    } else if (channel->connection->is_awaiting_greeting()) {
+      message += "; the peer sent no greeting, so it may run an older release or have other TLS settings";
+    }
     std::set<uint64_t> failed_call_ids;
     for (const auto& [call_id, call] : calls_) {
       if (call.channel == channel.get()) {
@@ -113,8 +120,7 @@ class RpcClient::Channels : public std::enable_shared_from_this<Channels> {
       }
     }
     for (const uint64_t call_id : failed_call_ids) {
-      finish_call(call_id, make_error(ErrorCode::kUnavailable, "connection to {} failed: {}", address,
-                                      reason.message));
+      finish_call(call_id, make_error(code, "connection to {} failed: {}", address, message));
     }
   }
 
@@ -157,7 +163,7 @@ class RpcClient::Channels : public std::enable_shared_from_this<Channels> {
   }
 
   EventLoop& loop_;
-  const TlsContextPointer tls_;
+  const RpcCredentials credentials_;
   absl::flat_hash_map<std::string, std::unique_ptr<Channel>> channels_;
   absl::flat_hash_map<uint64_t, Call> calls_;
   std::set<std::pair<TimePoint, uint64_t>> deadlines_;
@@ -166,8 +172,8 @@ class RpcClient::Channels : public std::enable_shared_from_this<Channels> {
   std::atomic<bool> is_shut_down_ = false;
 };
 
-RpcClient::RpcClient(EventLoop& loop, TlsContextPointer tls)
-    : channels_(std::make_shared<Channels>(loop, std::move(tls))) {}
+RpcClient::RpcClient(EventLoop& loop, RpcCredentials credentials)
+    : channels_(std::make_shared<Channels>(loop, std::move(credentials))) {}
 
 RpcClient::~RpcClient() {
   channels_->shut_down();

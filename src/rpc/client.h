@@ -7,18 +7,19 @@
 
 #include "common/blocking.h"
 #include "common/event_loop.h"
+#include "rpc/credentials.h"
 #include "rpc/message.h"
-#include "rpc/transport_security.h"
 
 namespace driftless {
 
 // Thread-safe. Keeps one connection per address ("host:port"), opened on first use and reopened after a
 // failure. Requests to one address are sent in call order, and those of one loop iteration share a write.
-// Nothing is retried. A failed connection gives kUnavailable, a missed timeout kTimeout, and a full send
-// queue kOverloaded. Use a separate client for bulk transfers, which would delay small requests.
+// Nothing is retried. A failed connection gives kUnavailable, a peer of another cluster kClusterMismatch, a
+// missed timeout kTimeout, and a full send queue kOverloaded. Use a separate client for bulk transfers, which
+// would delay small requests.
 class RpcClient {
  public:
-  explicit RpcClient(EventLoop& loop, TlsContextPointer tls = nullptr);
+  explicit RpcClient(EventLoop& loop, RpcCredentials credentials = {});
   ~RpcClient();
 
   // Runs on_reply once, on the loop's thread, and never before call returns to a caller on that thread.

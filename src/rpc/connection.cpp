@@ -1,25 +1,54 @@
 #include "rpc/connection.h"
 
+#include <spdlog/spdlog.h>
+
 namespace driftless {
 namespace {
 
 constexpr size_t kMaxIdleWriteBufferBytes = size_t{4} << 20;
+constexpr auto kRefusalLogInterval = std::chrono::seconds(5);
+
+// The first frame in each direction. It shows the sender's version and cluster to a peer that gets no reply.
+constexpr Frame kGreeting{};
+
+Status check_cluster(ClusterTag own_cluster, ClusterTag peer_cluster) {
+  if (own_cluster != peer_cluster && own_cluster != ClusterTag::kNone && peer_cluster != ClusterTag::kNone) {
+    return make_error(ErrorCode::kClusterMismatch,
+                      "the peer belongs to another cluster than this process's data directory");
+  }
+  return {};
+}
 
 }  // namespace
 
-RpcConnection::RpcConnection(EventLoop& loop, FrameHandler on_frame, CloseHandler on_closed)
-    : loop_(loop), on_frame_(std::move(on_frame)), on_closed_(std::move(on_closed)) {}
+void log_refused_connection(std::string_view peer, std::string_view reason) {
+  static std::atomic<TimePoint> next_log_time;
+  if (const TimePoint now = Clock::now(); now >= next_log_time.load()) {
+    next_log_time = now + kRefusalLogInterval;
+    spdlog::error("no RPC connection with {}: {}", peer, reason);
+  }
+}
+
+RpcConnection::RpcConnection(EventLoop& loop, ClusterMembership membership, FrameHandler on_frame,
+                             CloseHandler on_closed)
+    : loop_(loop),
+      membership_(std::move(membership)),
+      on_frame_(std::move(on_frame)),
+      on_closed_(std::move(on_closed)) {
+  send(kGreeting);
+}
 
 void RpcConnection::start(std::unique_ptr<Stream> stream) {
   if (!is_closed_) {
     stream_ = std::move(stream);
+    write_frames();  // First, so that a peer that is refused has the greeting to tell it why.
     read_frames();
-    schedule_write();
   }
 }
 
-void RpcConnection::send(const Frame& frame) {
+void RpcConnection::send(Frame frame) {
   if (!is_closed_) {
+    frame.sender_cluster = membership_.get_tag();
     append_frame(queued_frames_, frame);
     schedule_write();
   }
@@ -59,7 +88,11 @@ Status RpcConnection::dispatch_frames() {
     if (!*frame) {
       break;
     }
-    on_frame_(*this, **frame);
+    const bool is_greeting = !std::exchange(has_received_frame_, true);
+    DRIFTLESS_RETURN_IF_ERROR(check_cluster(membership_.get_tag(), (*frame)->sender_cluster));
+    if (!is_greeting) {
+      on_frame_(*this, **frame);
+    }
   }
   receive_buffer_.consume(receive_buffer_.get_data().size() - input.size());
   return {};

@@ -10,22 +10,24 @@
 
 namespace driftless {
 
-// Used on its loop's thread only. Keeps itself alive while its stream is open.
+// Used on its loop's thread only. Keeps itself alive while its stream is open. No frame from a member of
+// another cluster reaches the handler: it closes the connection with kClusterMismatch.
 class RpcConnection : public std::enable_shared_from_this<RpcConnection> {
  public:
   using FrameHandler = Callback<void(RpcConnection&, const Frame&)>;
   using CloseHandler = Callback<void(const Error&)>;
 
-  RpcConnection(EventLoop& loop, FrameHandler on_frame, CloseHandler on_closed);
+  RpcConnection(EventLoop& loop, ClusterMembership membership, FrameHandler on_frame, CloseHandler on_closed);
 
-  // Starts reading, and sends the frames queued so far.
+  // Starts reading, and sends a greeting and the frames queued so far.
   void start(std::unique_ptr<Stream> stream);
   // Queues the frame. The frames of one loop iteration share a write.
-  void send(const Frame& frame);
+  void send(Frame frame);
   // Drops the queue and runs on_closed, once.
   void close(const Error& reason);
 
   size_t get_queued_bytes() const { return queued_frames_.size(); }
+  bool is_awaiting_greeting() const { return stream_ && !has_received_frame_; }
 
  private:
   void read_frames();
@@ -34,6 +36,7 @@ class RpcConnection : public std::enable_shared_from_this<RpcConnection> {
   void write_frames();
 
   EventLoop& loop_;
+  const ClusterMembership membership_;
   FrameHandler on_frame_;
   CloseHandler on_closed_;
   std::unique_ptr<Stream> stream_;
@@ -42,6 +45,15 @@ class RpcConnection : public std::enable_shared_from_this<RpcConnection> {
   std::string frames_in_flight_;
   bool is_writing_ = false;
   bool is_closed_ = false;
+  bool has_received_frame_ = false;
 };
+
+// Whether the peer has another protocol, RPC version or cluster, which only an operator can correct.
+inline bool is_peer_incompatible(const Error& close_reason) {
+  return close_reason.code == ErrorCode::kCorruption || close_reason.code == ErrorCode::kClusterMismatch;
+}
+
+// Rate-limited, because a refused peer reconnects.
+void log_refused_connection(std::string_view peer, std::string_view reason);
 
 }  // namespace driftless

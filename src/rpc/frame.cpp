@@ -1,13 +1,12 @@
 #include "rpc/frame.h"
 
 #include <bit>
-#include <cstring>
 
 namespace driftless {
 namespace {
 
 constexpr uint16_t kMagic = 0x4C44;  // "DL"
-constexpr uint8_t kFormatVersion = 1;
+constexpr uint8_t kFormatVersion = 2;
 
 struct [[gnu::packed]] FrameHeader {
   uint16_t magic;
@@ -16,8 +15,9 @@ struct [[gnu::packed]] FrameHeader {
   uint32_t payload_bytes;
   uint32_t method;
   uint64_t call_id;
+  uint64_t sender_cluster;
 };
-static_assert(std::endian::native == std::endian::little && sizeof(FrameHeader) == 20);
+static_assert(std::endian::native == std::endian::little && sizeof(FrameHeader) == 28);
 
 }  // namespace
 
@@ -28,20 +28,23 @@ void append_frame(std::string& output, const Frame& frame) {
                            frame.error ? to_underlying(*frame.error) : uint8_t{0},
                            static_cast<uint32_t>(frame.payload.size()),
                            to_underlying(frame.method),
-                           frame.call_id};
+                           frame.call_id,
+                           to_underlying(frame.sender_cluster)};
   output.append(reinterpret_cast<const char*>(&header), sizeof(header));
   output.append(frame.payload);
 }
 
 Result<std::optional<Frame>> consume_frame(std::string_view& input) {
-  FrameHeader header{};
-  if (input.size() < sizeof(header)) {
-    return std::nullopt;
+  // The version is checked before the header is complete, because the header of version 1 is shorter.
+  FrameHeader header{.magic = kMagic, .format_version = kFormatVersion};
+  input.copy(reinterpret_cast<char*>(&header), sizeof(header));
+  if (header.magic != kMagic) {
+    return make_error(ErrorCode::kCorruption, "the peer does not speak the Driftless RPC protocol");
   }
-  std::memcpy(&header, input.data(), sizeof(header));
-  if (header.magic != kMagic || header.format_version != kFormatVersion) {
-    return make_error(ErrorCode::kCorruption, "the peer does not speak version {} of the RPC protocol",
-                      kFormatVersion);
+  if (const int peer_version = header.format_version; peer_version != kFormatVersion) {
+    return make_error(ErrorCode::kCorruption,
+                      "RPC version mismatch: expected={}, actual={}; all processes must run the same release",
+                      kFormatVersion, peer_version);
   }
   const size_t payload_bytes = header.payload_bytes;
   if (payload_bytes > kMaxFramePayloadBytes) {
@@ -53,7 +56,8 @@ Result<std::optional<Frame>> consume_frame(std::string_view& input) {
   }
   Frame frame{.method = MethodId{header.method},
               .call_id = header.call_id,
-              .payload = input.substr(sizeof(header), payload_bytes)};
+              .payload = input.substr(sizeof(header), payload_bytes),
+              .sender_cluster = ClusterTag{header.sender_cluster}};
   if (header.error_code != 0) {
     frame.error = ErrorCode{header.error_code};
   }

@@ -5,6 +5,7 @@
 #include <string>
 #include <string_view>
 
+#include "rpc/credentials.h"
 #include "rpc/message.h"
 
 namespace driftless {
@@ -16,6 +17,7 @@ struct Frame {
   uint64_t call_id = 0;            // Zero in a request that has no reply.
   std::optional<ErrorCode> error;  // Set in a failed reply, whose payload is the error message.
   std::string_view payload;
+  ClusterTag sender_cluster{};
 };
 
 // frame.payload has at most kMaxFramePayloadBytes.

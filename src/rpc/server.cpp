@@ -1,6 +1,7 @@
 #include "rpc/server.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "rpc/connection.h"
 
@@ -28,8 +29,8 @@ void send_reply(RpcConnection& connection, uint64_t call_id, Result<std::string>
 
 class RpcServer::Dispatcher {
  public:
-  Dispatcher(EventLoop& event_loop, TlsContextPointer tls_context)
-      : loop(event_loop), tls(std::move(tls_context)) {}
+  Dispatcher(EventLoop& event_loop, RpcCredentials own_credentials)
+      : loop(event_loop), credentials(std::move(own_credentials)) {}
 
   void dispatch_request(RpcConnection& connection, const Frame& request) {
     Responder<std::string> respond = [&loop = loop, weak_connection = connection.weak_from_this(),
@@ -43,6 +44,12 @@ class RpcServer::Dispatcher {
         }
       });
     };
+    if (request.sender_cluster != credentials.membership.get_tag() &&
+        !methods_without_membership.contains(request.method)) {
+      respond(make_error(ErrorCode::kUnavailable, "the {} has not joined the cluster yet",
+                         request.sender_cluster == ClusterTag::kNone ? "caller" : "peer"));
+      return;
+    }
     const auto handler = handlers.find(request.method);
     if (handler == handlers.end()) {
       respond(make_error(ErrorCode::kUnavailable, "this process has no RPC method {:08x}",
@@ -53,13 +60,14 @@ class RpcServer::Dispatcher {
   }
 
   EventLoop& loop;
-  const TlsContextPointer tls;
+  const RpcCredentials credentials;
   absl::flat_hash_map<MethodId, Callback<void(std::string_view, Responder<std::string>)>> handlers;
+  absl::flat_hash_set<MethodId> methods_without_membership;
   std::unique_ptr<Listener> listener;
 };
 
-RpcServer::RpcServer(EventLoop& loop, TlsContextPointer tls)
-    : dispatcher_(std::make_shared<Dispatcher>(loop, std::move(tls))) {}
+RpcServer::RpcServer(EventLoop& loop, RpcCredentials credentials)
+    : dispatcher_(std::make_shared<Dispatcher>(loop, std::move(credentials))) {}
 
 RpcServer::~RpcServer() = default;
 
@@ -69,9 +77,14 @@ void RpcServer::register_serialized(MethodId method,
   DRIFTLESS_CHECK(dispatcher_->handlers.emplace(method, std::move(handler)).second);
 }
 
+void RpcServer::allow_without_membership(MethodId method) {
+  DRIFTLESS_CHECK(!dispatcher_->listener);
+  dispatcher_->methods_without_membership.insert(method);
+}
+
 Result<std::string> RpcServer::listen(const std::string& address) {
-  const auto accept = [&loop = dispatcher_->loop, weak_dispatcher = std::weak_ptr(dispatcher_)](
-                          size_t, std::unique_ptr<Stream> stream) {
+  const auto accept = [&loop = dispatcher_->loop, membership = dispatcher_->credentials.membership,
+                       weak_dispatcher = std::weak_ptr(dispatcher_)](size_t, std::unique_ptr<Stream> stream) {
     auto on_frame = [weak_dispatcher](RpcConnection& connection, const Frame& request) {
       if (const auto dispatcher = weak_dispatcher.lock()) {
         dispatcher->dispatch_request(connection, request);
@@ -79,9 +92,15 @@ Result<std::string> RpcServer::listen(const std::string& address) {
         connection.close({ErrorCode::kUnavailable, "server shut down"});
       }
     };
-    std::make_shared<RpcConnection>(loop, std::move(on_frame), [](const Error&) {})->start(std::move(stream));
+    const auto on_closed = [](const Error& reason) {
+      if (is_peer_incompatible(reason)) {
+        log_refused_connection("a caller", reason.message);
+      }
+    };
+    std::make_shared<RpcConnection>(loop, membership, std::move(on_frame), on_closed)
+        ->start(std::move(stream));
   };
-  auto listener = Listener::create(address, {&dispatcher_->loop}, dispatcher_->tls, accept);
+  auto listener = Listener::create(address, {&dispatcher_->loop}, dispatcher_->credentials.tls, accept);
   DRIFTLESS_RETURN_IF_ERROR(listener);
   dispatcher_->listener = std::move(*listener);
   return dispatcher_->listener->get_address();

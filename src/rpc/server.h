@@ -6,8 +6,8 @@
 #include <string_view>
 
 #include "common/event_loop.h"
+#include "rpc/credentials.h"
 #include "rpc/message.h"
-#include "rpc/transport_security.h"
 
 namespace driftless {
 
@@ -16,10 +16,10 @@ template <typename Response>
 using Responder = Callback<void(Result<Response>)>;
 
 // Handlers run on the loop's thread, in arrival order per connection, and must not block.
-// Register all handlers before listen().
+// They get only requests from members of this process's cluster. Register all handlers before listen().
 class RpcServer {
  public:
-  explicit RpcServer(EventLoop& loop, TlsContextPointer tls = nullptr);
+  explicit RpcServer(EventLoop& loop, RpcCredentials credentials = {});
   ~RpcServer();
 
   template <typename Request, typename Response>
@@ -53,10 +53,18 @@ class RpcServer {
   // The payload is valid during the handler's call.
   void register_serialized(MethodId method, Callback<void(std::string_view, Responder<std::string>)> handler);
 
+  // Serves the method also while the caller or this process has not joined a cluster.
+  template <typename Request>
+  void allow_without_membership() {
+    allow_without_membership(get_method_id<Request>());
+  }
+
   // Binds "host:port" and returns the bound address. Port 0 selects a free port.
   [[nodiscard]] Result<std::string> listen(const std::string& address);
 
  private:
+  void allow_without_membership(MethodId method);
+
   class Dispatcher;
   std::shared_ptr<Dispatcher> dispatcher_;
 };

@@ -1,6 +1,7 @@
 #include "rpc/stream.h"
 
 #include <netinet/tcp.h>
+#include <spdlog/spdlog.h>
 
 #include <boost/asio/connect.hpp>
 #include <boost/asio/ip/tcp.hpp>
@@ -25,6 +26,7 @@ constexpr auto kConnectTimeout = std::chrono::seconds(3);
 constexpr auto kHandshakeTimeout = std::chrono::seconds(10);
 constexpr int kAcceptBurstCount = 2;
 constexpr auto kAcceptRetryDelay = std::chrono::milliseconds(50);
+constexpr auto kAcceptErrorLogInterval = std::chrono::seconds(10);
 
 // Without these limits, a connection that a partition cut would stay in retransmission backoff for minutes
 // after the network heals, and a connection from a dead machine would stay open.
@@ -212,6 +214,10 @@ struct AcceptLoop : std::enable_shared_from_this<AcceptLoop> {
         return;
       }
       if (error) {  // Typically the file descriptor limit.
+        if (const TimePoint now = Clock::now(); now >= self->next_log_time) {
+          self->next_log_time = now + kAcceptErrorLogInterval;
+          spdlog::error("cannot accept connections: {}", error.message());
+        }
         self->loops[0]->post_after(kAcceptRetryDelay, [self] { self->accept_next(); });
         return;
       }
@@ -235,6 +241,7 @@ struct AcceptLoop : std::enable_shared_from_this<AcceptLoop> {
   Duration max_accept_interval{};
   Duration last_cpu_time{};
   TimePoint next_accept_time;
+  TimePoint next_log_time;
 };
 
 class TcpListener final : public Listener {

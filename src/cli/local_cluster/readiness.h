@@ -28,7 +28,7 @@ class ReadinessProbe {
   const Manifest& manifest_;
   TlsContextPointer tls_;
   EventLoop loop_{"readiness"};
-  RpcClient rpc_{loop_, tls_};
+  RpcClient rpc_{loop_, {.tls = tls_}};
 };
 
 }  // namespace driftless

@@ -20,12 +20,12 @@ constexpr Duration kMaxUnconfirmedTime = 3s;
 }  // namespace
 
 KeyCache::KeyCache(std::string own_name, EventLoop& loop, ControlClient& control_client,
-                   TlsContextPointer tls)
+                   RpcCredentials credentials)
     : own_name_(std::move(own_name)),
       loop_(loop),
       control_client_(control_client),
       keys_(control_client.get_keys()),
-      rpc_(loop, std::move(tls)) {}
+      rpc_(loop, std::move(credentials)) {}
 
 void KeyCache::register_methods(RpcServer& server) {
   server.register_method<proto::KeyRefreshRequest, proto::KeyRevision>(

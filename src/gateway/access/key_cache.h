@@ -18,7 +18,7 @@ namespace driftless {
 class KeyCache {
  public:
   // Stop loop and control_client before destroying this object.
-  KeyCache(std::string own_name, EventLoop& loop, ControlClient& control_client, TlsContextPointer tls);
+  KeyCache(std::string own_name, EventLoop& loop, ControlClient& control_client, RpcCredentials credentials);
 
   void register_methods(RpcServer& server);
 

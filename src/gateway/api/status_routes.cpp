@@ -50,8 +50,14 @@ void handle_liveness(const ApiRequest& /*request*/, HttpResponder respond) {
   respond({.body = R"({"status":"alive"})"});
 }
 
-void handle_readiness(const GatewayContext& context, const KeyCache& keys, const ApiRequest& /*request*/,
-                      HttpResponder respond) {
+void handle_readiness(const GatewayContext& context, const ControlClient& control_client,
+                      const KeyCache& keys, const ApiRequest& /*request*/, HttpResponder respond) {
+  if (control_client.is_cluster_replaced()) {
+    respond(make_error_response(
+        {ErrorCode::kClusterMismatch,
+         "the controllers belong to another cluster than this gateway's data directory"}));
+    return;
+  }
   respond(make_json_response(context.topology_source.get_topology().and_then(
       [&](const TopologyPointer& topology) -> Result<std::string> {
         if (!context.drift.is_ready(topology->search_space)) {
@@ -70,8 +76,9 @@ void add_status_routes(Router& router, const GatewayContext& context, ControlCli
       {"GET", "/v1/cluster", Role::kRead, std::bind_front(handle_cluster_state, std::ref(control_client))});
   router.add_route({"GET", "/metrics", Role::kRead, handle_metrics});
   router.add_route({"GET", "/healthz", Role::kNone, handle_liveness});
-  router.add_route({"GET", "/readyz", Role::kNone,
-                    std::bind_front(handle_readiness, std::cref(context), std::cref(keys))});
+  router.add_route(
+      {"GET", "/readyz", Role::kNone,
+       std::bind_front(handle_readiness, std::cref(context), std::cref(control_client), std::cref(keys))});
 }
 
 }  // namespace driftless

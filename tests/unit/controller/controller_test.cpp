@@ -25,6 +25,7 @@ class TestMember {
                 .role = role,
                 .controller_addresses = std::move(controller_addresses),
                 .data_directory = directory / name,
+                .credentials = credentials,
                 .collect_report = [this, name] {
                   const ClusterViewPointer view = client.get_view();
                   return view ? make_ideal_report(*view, name, 1) : proto::MemberReport();
@@ -38,11 +39,12 @@ class TestMember {
     loop_.stop();
   }
 
+  RpcCredentials credentials;
   ControlClient client;
 
  private:
   EventLoop loop_{"member"};
-  RpcServer server_{loop_};
+  RpcServer server_{loop_, credentials};
 };
 
 class ControllerTest : public testing::Test {

@@ -41,11 +41,13 @@ FakeCluster::FakeCluster(uint32_t shard_count, size_t node_count, size_t gateway
                  ("gateway-" + encode_hex(generate_random_bytes(8)))),
       embedder_(get_default_model()),
       witness_({.process_name = "controller", .model_directory = directory_ / "witness"}) {
+  credentials_.membership.set_cluster_id("test");
   state_.behaviors.resize(node_count);
   *spaces_.mutable_active() = witness_.add_model(*get_default_model()).value();
   spaces_.set_revision(1);
   witness_.set_spaces(spaces_);
   witness_.register_methods(controller_server_);
+  controller_server_.allow_without_membership<proto::HeartbeatRequest>();
   controller_server_.register_method<proto::HeartbeatRequest, proto::HeartbeatResponse>(
       [this](const proto::HeartbeatRequest& request, Responder<proto::HeartbeatResponse> respond) {
         respond(handle_heartbeat(request));
@@ -56,7 +58,7 @@ FakeCluster::FakeCluster(uint32_t shard_count, size_t node_count, size_t gateway
       });
   controller_address_ = controller_server_.listen("127.0.0.1:0").value();
   for (size_t node = 0; node < node_count; ++node) {
-    node_servers_.push_back(std::make_unique<RpcServer>(loop_));
+    node_servers_.push_back(std::make_unique<RpcServer>(loop_, credentials_));
     witness_.register_methods(*node_servers_.back());
     serve_method(node, &FakeCluster::handle_scan);
     serve_method(node, &FakeCluster::handle_fetch);

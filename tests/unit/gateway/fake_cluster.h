@@ -95,7 +95,8 @@ class FakeCluster {
   proto::SpaceSettings spaces_;
   EventLoop loop_{"fake-cluster"};
   DriftService witness_;
-  RpcServer controller_server_{loop_};
+  RpcCredentials credentials_;
+  RpcServer controller_server_{loop_, credentials_};
   std::string controller_address_;
   std::vector<std::unique_ptr<RpcServer>> node_servers_;
   std::vector<std::string> node_addresses_;

@@ -32,6 +32,7 @@ TestCluster::TestCluster(uint32_t shard_count, int node_count, const ReplicaOpti
       addresses_(node_count),
       shards_(shard_count) {
   settings_.set_cluster_id("test");
+  credentials_.membership.set_cluster_id("test");
   settings_.set_shard_count(shard_count);
   settings_.set_replica_count(3);
   *settings_.mutable_spaces()->mutable_active() = drift_.add_model(*get_default_model()).value();
@@ -41,6 +42,7 @@ TestCluster::TestCluster(uint32_t shard_count, int node_count, const ReplicaOpti
     shards_[shard].configuration = create_initial_configuration(ShardId{shard}, shards_[shard].desired_nodes);
   }
   drift_.register_methods(server_);
+  server_.allow_without_membership<proto::HeartbeatRequest>();
   server_.register_method<proto::HeartbeatRequest, proto::HeartbeatResponse>(
       [this](const proto::HeartbeatRequest& request, Responder<proto::HeartbeatResponse> respond) {
         respond(handle_heartbeat(request));

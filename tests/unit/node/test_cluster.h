@@ -60,8 +60,9 @@ class TestCluster {
   const ReplicaOptions replication_;
   TemporaryDirectory directory_;
   EventLoop loop_{"test-controller"};
-  RpcServer server_{loop_};
-  RpcClient client_{loop_};
+  RpcCredentials credentials_;
+  RpcServer server_{loop_, credentials_};
+  RpcClient client_{loop_, credentials_};
   DriftService drift_;
   std::string controller_address_;
   proto::ClusterSettings settings_;

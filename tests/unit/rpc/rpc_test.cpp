@@ -30,7 +30,10 @@ class RpcTest : public testing::Test {
 
   void start_server(const std::string& address) {
     server_loop_ = std::make_unique<EventLoop>("server");
-    server_ = std::make_unique<RpcServer>(*server_loop_);
+    server_ = std::make_unique<RpcServer>(*server_loop_, server_credentials_);
+    server_->allow_without_membership<proto::GetResponse>();
+    server_->register_method<proto::GetResponse, StoredPassage>(
+        [](const proto::GetResponse&, Responder<StoredPassage> respond) { respond(StoredPassage()); });
     server_->register_method<StoredPassage, StoredPassage>(
         [count = uint64_t{0}](StoredPassage request, Responder<StoredPassage> respond) mutable {
           request.set_version(++count);
@@ -54,7 +57,9 @@ class RpcTest : public testing::Test {
   }
 
   EventLoop client_loop_{"client"};
-  RpcClient client_{client_loop_};
+  RpcCredentials client_credentials_;
+  RpcCredentials server_credentials_;
+  RpcClient client_{client_loop_, client_credentials_};
   std::unique_ptr<EventLoop> server_loop_;
   std::unique_ptr<RpcServer> server_;
   std::string address_;
@@ -101,6 +106,34 @@ TEST_F(RpcTest, reconnects_after_a_server_restart) {
 TEST_F(RpcTest, refuses_an_unknown_method_and_a_port_in_use) {
   EXPECT_FALSE(client_.call_blocking<StoredPassage>(address_, proto::GetRequest(), 30s));
   EXPECT_EQ(RpcServer(client_loop_).listen(address_).error().code, ErrorCode::kIoError);
+}
+
+TEST_F(RpcTest, refuses_a_peer_of_another_cluster) {
+  server_credentials_.membership.set_cluster_id("new");
+  client_credentials_.membership.set_cluster_id("old");
+  EXPECT_EQ(call(make_request("a")).error().code, ErrorCode::kClusterMismatch);
+  EXPECT_FALSE(client_.call_blocking<StoredPassage>(address_, proto::GetResponse(), 30s));
+  client_credentials_.membership.set_cluster_id("new");
+  EXPECT_EQ(call(make_request("a")).value().version(), 1);
+}
+
+TEST_F(RpcTest, checks_the_cluster_of_a_peer_that_joins_on_an_open_connection) {
+  client_credentials_.membership.set_cluster_id("old");
+  EXPECT_TRUE(client_.call_blocking<StoredPassage>(address_, proto::GetResponse(), 30s));
+  EXPECT_EQ(call(make_request("a")).error().message, "the peer has not joined the cluster yet");
+  server_credentials_.membership.set_cluster_id("new");
+  EXPECT_FALSE(call(make_request("a")));
+}
+
+TEST_F(RpcTest, serves_only_designated_methods_to_a_caller_without_a_cluster) {
+  server_credentials_.membership.set_cluster_id("new");
+  EXPECT_EQ(call(make_request("a")).error().message, "the caller has not joined the cluster yet");
+  EXPECT_TRUE(client_.call_blocking<StoredPassage>(address_, proto::GetResponse(), 30s));
+}
+
+TEST(FrameTest, names_both_versions_from_the_first_three_bytes) {
+  std::string_view input = "DL\x01";
+  EXPECT_TRUE(consume_frame(input).error().message.starts_with("RPC version mismatch: expected=2, actual=1"));
 }
 
 TEST(FrameTest, waits_for_the_whole_frame_and_rejects_other_protocols) {
