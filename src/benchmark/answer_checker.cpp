@@ -3,14 +3,16 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
-#include <mutex>
 
+#include "common/mutex.h"
 #include "common/parallel.h"
+#include "common/text.h"
 
 namespace driftless {
 namespace {
 
 constexpr uint64_t kChunkPassageCount = 128;
+constexpr size_t kMaxQuotedBytes = 200;
 
 using WideCode = std::array<int16_t, kDimensionCount>;
 
@@ -34,9 +36,6 @@ void compute_distances(const WideCode& query, std::span<const WideCode> codes, u
   }
 }
 
-// The revision of a passage, or nothing if it does not exist.
-using PassageState = std::optional<uint64_t>;
-
 // An answer is right if each hit is a possible state of its passage, and each other passage has a possible
 // state in which it would not be a hit. That needs no top-k selection, and judges overlapping writes per ID.
 class AnswerChecker {
@@ -46,7 +45,9 @@ class AnswerChecker {
       : corpus_(corpus), embedder_(embedder), samples_(samples), errors_(samples.size()) {
     end_index_ = corpus.get_options().passage_count;
     for (const WriteRecord& write : writes) {
-      writes_[write.passage_index] = &write;
+      if (write.outcome != Outcome::kRefused && write.outcome != Outcome::kDropped) {
+        writes_[write.passage_index].push_back(&write);
+      }
       end_index_ = std::max(end_index_, write.passage_index + 1);
     }
     for (const SampledAnswer& sample : samples) {
@@ -54,43 +55,53 @@ class AnswerChecker {
     }
   }
 
-  std::vector<std::string> find_errors() {
+  std::vector<std::string> find_errors(CorpusPart part) {
     run_in_parallel(samples_.size(), 1, [&](size_t sample, size_t) { check_hits(sample); });
-    run_in_parallel(end_index_, kChunkPassageCount,
-                    [&](size_t begin, size_t count) { check_omissions(begin, begin + count); });
+    const uint64_t begin = end_index_ * part.index / part.count;
+    run_in_parallel(
+        end_index_ * (part.index + 1) / part.count - begin, kChunkPassageCount,
+        [&](size_t offset, size_t count) { check_omissions(begin + offset, begin + offset + count); });
+    const MutexLock lock(mutex_);
     std::erase(errors_, "");
     return std::move(errors_);
   }
 
  private:
   void report_error(size_t sample, std::string_view id, std::string_view problem) {
-    const std::lock_guard lock(mutex_);
-    errors_[sample] = fmt::format("query \"{}\": {} {}", samples_[sample].query.text, id, problem);
+    const MutexLock lock(mutex_);
+    errors_[sample] = fmt::format("query {} \"{}\": {} {}", samples_[sample].query.index,
+                                  abbreviate_text(samples_[sample].query.text, kMaxQuotedBytes), id, problem);
   }
 
-  std::vector<PassageState> list_possible_states(uint64_t index, const SampledAnswer& sample) const {
-    const PassageState initial = index < corpus_.get_options().passage_count ? PassageState(0) : std::nullopt;
+  std::span<const WriteRecord* const> get_writes(uint64_t index) const {
     const auto entry = writes_.find(index);
-    if (entry == writes_.end()) {
-      return {initial};
-    }
-    const WriteRecord& write = *entry->second;
-    if (write.outcome == Outcome::kRefused || write.outcome == Outcome::kDropped ||
-        write.scheduled_time > sample.reply_time) {
-      return {initial};
-    }
-    const PassageState written = write.kind == WriteKind::kDelete
-                                     ? std::nullopt
-                                     : PassageState(write.kind == WriteKind::kEdit ? 1 : 0);
-    if (write.outcome == Outcome::kFull && write.reply_time < sample.scheduled_time) {
-      return {written};
-    }
-    return {initial, written};
+    return entry == writes_.end() ? std::span<const WriteRecord* const>() : entry->second;
   }
 
-  bool is_searched(uint64_t index, const SampledAnswer& sample) const {
+  // A state is impossible once a write that began after its acknowledgement is itself acknowledged.
+  std::vector<PassageState> list_possible_states(uint64_t index, const SampledAnswer& sample) const {
+    std::optional<TimePoint> last_visible_start;
+    for (const WriteRecord* write : get_writes(index)) {
+      if (write->outcome == Outcome::kFull && write->reply_time < sample.scheduled_time) {
+        last_visible_start = write->scheduled_time;
+      }
+    }
+    std::vector<PassageState> states;
+    if (!last_visible_start) {
+      states.push_back(index < corpus_.get_options().passage_count ? PassageState(0) : std::nullopt);
+    }
+    for (const WriteRecord* write : get_writes(index)) {
+      const bool is_overwritten = write->outcome == Outcome::kFull && write->reply_time < last_visible_start;
+      if (!is_overwritten && write->scheduled_time <= sample.reply_time) {
+        states.push_back(write->state);
+      }
+    }
+    return states;
+  }
+
+  bool is_searched(uint64_t index, const PassageLabels& labels, const SampledAnswer& sample) const {
     const Answer& answer = sample.answer;
-    return sample.query.accepts(corpus_.generate_labels(index)) &&
+    return sample.query.filter.accepts(labels) &&
            (answer.excluded_shards.empty() ||
             std::ranges::count(answer.excluded_shards,
                                to_underlying(compute_shard(Corpus::format_id(index), answer.shard_count))) ==
@@ -115,7 +126,7 @@ class AnswerChecker {
           (rank > 0 &&
            std::tie(hit.distance, hit.id) < std::tie(hits[rank - 1].distance, hits[rank - 1].id))) {
         report_error(sample_index, hit.id, "is repeated or out of order");
-      } else if (!index || !is_searched(*index, sample)) {
+      } else if (!index || !is_searched(*index, corpus_.generate_labels(*index), sample)) {
         report_error(sample_index, hit.id, "is not among the searched passages");
       } else if (std::ranges::none_of(list_possible_states(*index, sample), matches_hit)) {
         report_error(sample_index, hit.id, "is deleted or stale, or has the wrong text or distance");
@@ -125,12 +136,20 @@ class AnswerChecker {
 
   // Checks that no answer omits a passage with an index in [begin, end).
   void check_omissions(uint64_t begin, uint64_t end) {
-    std::vector<std::pair<uint64_t, uint64_t>> revisions;  // Passage index and revision.
+    std::vector<std::pair<uint64_t, uint64_t>> revisions;  // Passage index and revision, ascending.
     std::vector<WideCode> codes;
+    std::vector<PassageLabels> labels;
     for (uint64_t index = begin; index < end; ++index) {
-      for (uint64_t revision = 0; revision <= writes_.count(index); ++revision) {
+      const auto add_revision = [&](uint64_t revision) {
         revisions.emplace_back(index, revision);
         codes.push_back(widen_code(embedder_.embed_text(corpus_.generate_text(index, revision))));
+      };
+      labels.push_back(corpus_.generate_labels(index));
+      add_revision(0);
+      for (const WriteRecord* write : get_writes(index)) {
+        if (write->state) {
+          add_revision(*write->state);
+        }
       }
     }
     std::vector<uint32_t> distances(codes.size());
@@ -141,13 +160,14 @@ class AnswerChecker {
       const uint32_t max_distance = has_k_hits ? hits.back().distance : std::numeric_limits<uint32_t>::max();
       compute_distances(widen_code(query_codes_[sample_index]), codes, distances.data());
       for (size_t position = 0; position < codes.size(); ++position) {
-        const auto [index, revision] = revisions[position];
-        if (distances[position] > max_distance || !is_searched(index, sample)) {
+        const uint64_t index = revisions[position].first;
+        if (distances[position] > max_distance || !is_searched(index, labels[index - begin], sample)) {
           continue;
         }
         const std::string id = Corpus::format_id(index);
-        const auto must_be_hit = [&, first_position = position - revision](const PassageState& state) {
-          return state && (!has_k_hits || std::tie(distances[first_position + *state], id) <
+        const auto must_be_hit = [&](const PassageState& state) {
+          const auto revision = std::ranges::lower_bound(revisions, std::pair(index, state.value_or(0)));
+          return state && (!has_k_hits || std::tie(distances[revision - revisions.begin()], id) <
                                               std::tie(max_distance, hits.back().id));
         };
         if (std::ranges::count(hits, id, &AnswerHit::id) == 0 &&
@@ -162,21 +182,21 @@ class AnswerChecker {
   const Embedder& embedder_;
   std::span<const SampledAnswer> samples_;
   std::vector<Code> query_codes_;
-  absl::flat_hash_map<uint64_t, const WriteRecord*> writes_;  // By passage index.
+  absl::flat_hash_map<uint64_t, std::vector<const WriteRecord*>> writes_;  // By passage index.
   uint64_t end_index_;
-  std::mutex mutex_;
-  std::vector<std::string> errors_;  // One per sample, and empty if it is right. Guarded by mutex_.
+  Mutex mutex_;
+  std::vector<std::string> errors_ GUARDED_BY(mutex_);  // One per sample, and empty if it is right.
 };
 
 }  // namespace
 
 std::vector<std::string> check_answers(const Corpus& corpus, const Embedder& embedder,
                                        std::span<const SampledAnswer> samples,
-                                       const std::deque<WriteRecord>& writes) {
+                                       const std::deque<WriteRecord>& writes, CorpusPart part) {
   if (samples.empty()) {
     return {};
   }
-  return AnswerChecker(corpus, embedder, samples, writes).find_errors();
+  return AnswerChecker(corpus, embedder, samples, writes).find_errors(part);
 }
 
 }  // namespace driftless

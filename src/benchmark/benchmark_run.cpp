@@ -2,8 +2,9 @@
 
 #include <cmath>
 
-#include "benchmark/answer_checker.h"
+#include "benchmark/answer_log.h"
 #include "benchmark/statistics.h"
+#include "common/file.h"
 #include "common/json.h"
 
 namespace driftless {
@@ -13,11 +14,19 @@ constexpr double kMinFullShare = 0.999;
 constexpr double kCapacityGrowthFactor = 1.5;
 constexpr double kCapacityPrecision = 1.04;
 constexpr size_t kMaxCapacityStepCount = 16;
-constexpr size_t kMaxReportedErrorCount = 5;
 
 double convert_to_unix_time(TimePoint time) {
   const auto since_epoch = std::chrono::system_clock::now().time_since_epoch() - (Clock::now() - time);
   return std::chrono::duration<double>(since_epoch).count();
+}
+
+boost::json::object format_kinds(std::span<const char* const> names,
+                                 std::span<const RequestStatistics> statistics, double duration_s) {
+  boost::json::object kinds;
+  for (size_t kind = 0; kind < names.size(); ++kind) {
+    kinds[names[kind]] = statistics[kind].format_json(duration_s);
+  }
+  return kinds;
 }
 
 // Runs the steps of options, and appends one report for each. Returns whether the last met the objective.
@@ -51,6 +60,9 @@ bool run_steps(LoadGenerator& generator, const RunOptions& options, boost::json:
     report["rate"] = std::llround(rate);
     report["start_unix_s"] = convert_to_unix_time(begin);
     report["meets_objective"] = meets_objective;
+    report["query_kinds"] = format_kinds(kQueryKindNames, total.searches_by_kind, options.duration_s);
+    report["filter_kinds"] =
+        format_kinds(kFilterKindNames, total.searches_by_filter_kind, options.duration_s);
     report["windows"] = summarize_windows(options.window_s);
     if (options.timeline_step_s > 0) {
       report["timeline"] = summarize_windows(options.timeline_step_s);
@@ -76,32 +88,6 @@ double find_capacity(LoadGenerator& generator, RunOptions options, boost::json::
     }
   }
   return passed_rate;
-}
-
-Status check_samples(const Corpus& corpus, const Embedder& embedder, const LoadGenerator& generator,
-                     boost::json::object& report) {
-  const SpaceId space = embedder.get_bundle()->get_space();
-  std::vector<SampledAnswer> samples = generator.get_samples();
-  const size_t other_space_count =
-      std::erase_if(samples, [&](const SampledAnswer& sample) { return sample.answer.space != space; });
-  fmt::print(stderr, "checking {} answers against {} passages\n", samples.size(),
-             corpus.get_options().passage_count);
-  std::vector<std::string> errors = check_answers(corpus, embedder, samples, generator.get_writes());
-  const size_t wrong_count = errors.size();
-  errors.resize(std::min(wrong_count, kMaxReportedErrorCount));
-  report["check"] = {{"checked", samples.size()},
-                     {"wrong", wrong_count},
-                     {"in_other_space", other_space_count},
-                     {"examples", boost::json::value_from(errors)}};
-  if (wrong_count > 0) {
-    return make_error(ErrorCode::kInternal, "{} of {} checked answers are wrong", wrong_count,
-                      samples.size());
-  }
-  if (samples.empty() && other_space_count > 0) {
-    return make_error(ErrorCode::kSpaceMismatch, "the cluster answers in space {}, but --model has space {}",
-                      format_space_id(generator.get_samples().front().answer.space), format_space_id(space));
-  }
-  return {};
 }
 
 }  // namespace
@@ -141,7 +127,10 @@ Result<RunReport> run_benchmark(const Corpus& corpus, const Embedder& embedder,
   report.json["request_errors"] = boost::json::value_from(generator.get_error_messages());
 
   const Status restored = generator.restore_corpus();
-  const Status checked = check_samples(corpus, embedder, generator, report.json);
+  const AnswerLog log{generator.get_samples(), generator.get_writes()};
+  const Status checked = options.answer_log_path.empty()
+                             ? check_answer_log(corpus, embedder, log, {}, report.json)
+                             : write_file_atomically(options.answer_log_path, format_answer_log(log));
   report.status = checked ? restored : checked;
   return report;
 }

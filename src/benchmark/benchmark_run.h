@@ -24,6 +24,8 @@ struct RunOptions {
   bool find_capacity = false;
   // The objective: this p99, with 99.9% of answers full.
   double max_p99_ms = 50;
+  // If set, the sampled answers are saved there instead of being checked.
+  std::filesystem::path answer_log_path;
 };
 
 // Splits the warm-up and the steps into intervals with constant rates.

@@ -1,34 +1,69 @@
 #include "benchmark/corpus_writer.h"
 
 #include <algorithm>
+#include <future>
 
 #include "common/parallel.h"
 
 namespace driftless {
+namespace {
 
-Result<CorpusSummary> write_corpus(const Corpus& corpus, uint64_t begin, uint64_t end, std::ostream& output) {
-  constexpr size_t kTaskPassageCount = 1024;
-  constexpr size_t kBatchTaskCount = 32;
-  std::vector<uint64_t> text_hashes(end - std::min(begin, end));
-  std::atomic<uint64_t> text_bytes = 0;
-  std::array<std::string, kBatchTaskCount> buffers;
-  for (uint64_t batch_begin = begin; batch_begin < end; batch_begin += kTaskPassageCount * kBatchTaskCount) {
-    const size_t batch_size = std::min(kTaskPassageCount * kBatchTaskCount, end - batch_begin);
-    run_in_parallel(batch_size, kTaskPassageCount, [&](size_t offset, size_t count) {
-      std::string& buffer = buffers[offset / kTaskPassageCount];
-      for (uint64_t index = batch_begin + offset; index < batch_begin + offset + count; ++index) {
-        const Passage passage = corpus.generate_passage(index);
-        text_hashes[index - begin] = hash_bytes(passage.text);
-        text_bytes += passage.text.size();
-        buffer += format_passage_line(passage);
-        buffer += '\n';
+constexpr size_t kChunkPassageCount = 1024;
+constexpr size_t kBatchChunkCount = 32;
+
+struct Chunk {
+  std::string lines;
+  std::vector<uint64_t> text_hashes;
+  uint64_t text_bytes = 0;
+};
+
+Chunk generate_chunk(const Corpus& corpus, const PassageSelection& selection, uint64_t begin, uint64_t end) {
+  Chunk chunk;
+  for (uint64_t index = begin; index < end; ++index) {
+    const ShardId shard = compute_shard(Corpus::format_id(index), selection.shard_count);
+    if (std::ranges::count(selection.shards, to_underlying(shard)) > 0) {
+      const Passage passage = corpus.generate_passage(index);
+      chunk.text_hashes.push_back(hash_bytes(passage.text));
+      chunk.text_bytes += passage.text.size();
+      chunk.lines += format_passage_line(passage);
+      chunk.lines += '\n';
+    }
+  }
+  return chunk;
+}
+
+}  // namespace
+
+Result<CorpusSummary> write_corpus(const Corpus& corpus, const PassageSelection& selection,
+                                   std::ostream& output) {
+  if (std::ranges::max(selection.shards) >= selection.shard_count) {
+    return make_error(ErrorCode::kInvalidArgument, "shard {} does not exist: the shard count is {}",
+                      std::ranges::max(selection.shards), selection.shard_count);
+  }
+  const size_t chunk_index_count =
+      kChunkPassageCount * std::max<size_t>(1, selection.shard_count / selection.shards.size());
+  const size_t batch_index_count = chunk_index_count * kBatchChunkCount;
+  const auto generate_batch = [&](uint64_t begin) {
+    std::vector<Chunk> chunks(kBatchChunkCount);
+    run_in_parallel(std::min(batch_index_count, selection.end - std::min(begin, selection.end)),
+                    chunk_index_count, [&](size_t offset, size_t count) {
+                      chunks[offset / chunk_index_count] =
+                          generate_chunk(corpus, selection, begin + offset, begin + offset + count);
+                    });
+    return chunks;
+  };
+  std::vector<uint64_t> text_hashes;
+  uint64_t text_bytes = 0;
+  auto next_batch = std::async(std::launch::async, generate_batch, selection.begin);
+  for (uint64_t begin = selection.begin; begin < selection.end; begin += batch_index_count) {
+    const std::vector<Chunk> chunks = next_batch.get();
+    next_batch = std::async(std::launch::async, generate_batch, begin + batch_index_count);
+    for (const Chunk& chunk : chunks) {
+      if (!(output << chunk.lines << std::flush)) {
+        return make_error(ErrorCode::kIoError, "cannot write the output, near passage {}", begin);
       }
-    });
-    for (std::string& buffer : buffers) {
-      if (!(output << buffer << std::flush)) {
-        return make_error(ErrorCode::kIoError, "cannot write the output, near passage {}", batch_begin);
-      }
-      buffer.clear();
+      text_hashes.insert(text_hashes.end(), chunk.text_hashes.begin(), chunk.text_hashes.end());
+      text_bytes += chunk.text_bytes;
     }
   }
   std::ranges::sort(text_hashes);

@@ -13,8 +13,16 @@ struct CorpusSummary {
   uint64_t text_bytes = 0;
 };
 
-// Writes the passages with an index in [begin, end), in order. Uses 8 bytes of memory per passage.
-[[nodiscard]] Result<CorpusSummary> write_corpus(const Corpus& corpus, uint64_t begin, uint64_t end,
+// The passages with an index in [begin, end) that belong to one of `shards`.
+struct PassageSelection {
+  uint64_t begin = 0;
+  uint64_t end = 0;
+  uint32_t shard_count = 1;
+  std::vector<uint32_t> shards = {0};
+};
+
+// Writes them in order. Uses 8 bytes of memory per written passage.
+[[nodiscard]] Result<CorpusSummary> write_corpus(const Corpus& corpus, const PassageSelection& selection,
                                                  std::ostream& output);
 
 }  // namespace driftless

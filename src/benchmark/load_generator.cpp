@@ -1,6 +1,7 @@
 #include "benchmark/load_generator.h"
 
 #include <cmath>
+#include <set>
 #include <thread>
 
 #include "common/json.h"
@@ -86,7 +87,8 @@ TimePoint LoadGenerator::run_phases(std::span<const LoadPhase> phases) {
 
 void LoadGenerator::send_search(TimePoint scheduled_time) {
   BenchmarkQuery query = generate_query(corpus_, options_.queries, searches_.size());
-  SearchRecord& record = searches_.emplace_back(SearchRecord{{scheduled_time}, hash_bytes(query.text)});
+  SearchRecord& record = searches_.emplace_back(
+      SearchRecord{{scheduled_time}, hash_bytes(query.text), query.kind, query.filter_kind});
   if (searches_in_flight_ >= options_.max_in_flight) {
     return;
   }
@@ -111,23 +113,29 @@ void LoadGenerator::send_search(TimePoint scheduled_time) {
       });
 }
 
-void LoadGenerator::send_write(TimePoint scheduled_time) {
-  WriteRecord& record = writes_.emplace_back(WriteRecord{{scheduled_time}});
-  const double choice = random_.draw_fraction();
-  record.passage_index = random_.draw_integer(0, corpus_.get_options().passage_count - 1);
-  if (choice < kEditShare + kDeleteShare && written_indexes_.insert(record.passage_index).second) {
-    record.kind = choice < kEditShare ? WriteKind::kEdit : WriteKind::kDelete;
-  } else {
-    record.passage_index = next_insert_index_++;
+uint64_t LoadGenerator::draw_written_index() {
+  const CorpusOptions& options = corpus_.get_options();
+  if (!corpus_.is_mixed()) {
+    return random_.draw_integer(0, options.passage_count - 1);
   }
+  return RandomStream(options.seed, RandomPurpose::kWrittenPassage,
+                      random_.draw_zipf_rank(options.passage_count))
+      .draw_integer(0, options.passage_count - 1);
+}
+
+void LoadGenerator::send_write(TimePoint scheduled_time) {
+  const double choice = random_.draw_fraction();
+  WriteRecord& record = writes_.emplace_back(
+      WriteRecord{{scheduled_time},
+                  choice < kDeleteShare + kEditShare ? draw_written_index() : next_insert_index_++,
+                  choice < kDeleteShare ? std::nullopt : PassageState(writes_.size() + 1)});
   if (writes_in_flight_ >= options_.max_in_flight) {
     return;
   }
   ++writes_in_flight_;
-  const Passage passage =
-      corpus_.generate_passage(record.passage_index, record.kind == WriteKind::kEdit ? 1 : 0);
+  const Passage passage = corpus_.generate_passage(record.passage_index, record.state.value_or(0));
   HttpRequest request{"DELETE", "/v1/passages/" + passage.id};
-  if (record.kind != WriteKind::kDelete) {
+  if (record.state) {
     request.method = "PUT";
     request.body = fmt::format(R"({{"metadata":{},"text":)", passage.metadata);
     append_json_string(request.body, passage.text);
@@ -154,7 +162,7 @@ Outcome LoadGenerator::classify_response(const Result<HttpResponse>& response) {
 }
 
 void LoadGenerator::record_error(const std::string& message) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (error_messages_.size() < kMaxErrorMessageCount && std::ranges::count(error_messages_, message) == 0) {
     error_messages_.push_back(message);
   }
@@ -162,7 +170,7 @@ void LoadGenerator::record_error(const std::string& message) {
 
 // Reservoir sampling.
 void LoadGenerator::offer_sample(SampledAnswer sample) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const uint64_t position = sample_random_.draw_integer(0, answer_count_++);
   if (samples_.size() < options_.sample_count) {
     samples_.push_back(std::move(sample));
@@ -172,13 +180,17 @@ void LoadGenerator::offer_sample(SampledAnswer sample) {
 }
 
 Status LoadGenerator::restore_corpus() {
-  for (size_t begin = 0; begin < writes_.size(); begin += kRestoreBatchLineCount) {
+  std::set<uint64_t> written_indexes;
+  for (const WriteRecord& write : writes_) {
+    written_indexes.insert(write.passage_index);
+  }
+  while (!written_indexes.empty()) {
     std::string body;
-    for (size_t index = begin; index < std::min(writes_.size(), begin + kRestoreBatchLineCount); ++index) {
-      const WriteRecord& write = writes_[index];
-      body += write.kind == WriteKind::kInsert
-                  ? fmt::format(R"({{"id":"{}","delete":true}})", Corpus::format_id(write.passage_index))
-                  : format_passage_line(corpus_.generate_passage(write.passage_index));
+    for (size_t line = 0; line < kRestoreBatchLineCount && !written_indexes.empty(); ++line) {
+      const uint64_t index = written_indexes.extract(written_indexes.begin()).value();
+      body += index < corpus_.get_options().passage_count
+                  ? format_passage_line(corpus_.generate_passage(index))
+                  : fmt::format(R"({{"id":"{}","delete":true}})", Corpus::format_id(index));
       body += '\n';
     }
     Status status = send_bulk(choose_client(), body);

@@ -1,15 +1,13 @@
 // Sends searches and writes open-loop: on a Poisson schedule that does not wait for replies.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
 #include <atomic>
 #include <deque>
 #include <memory>
-#include <mutex>
 #include <vector>
 
 #include "benchmark/records.h"
+#include "common/mutex.h"
 #include "http/client.h"
 
 namespace driftless {
@@ -48,14 +46,21 @@ class LoadGenerator {
   // Both are ordered by scheduled time.
   const std::deque<SearchRecord>& get_searches() const { return searches_; }
   const std::deque<WriteRecord>& get_writes() const { return writes_; }
-  const std::vector<SampledAnswer>& get_samples() const { return samples_; }
+  std::vector<SampledAnswer> get_samples() const {
+    const MutexLock lock(mutex_);
+    return samples_;
+  }
   // Examples of failed requests.
-  const std::vector<std::string>& get_error_messages() const { return error_messages_; }
+  std::vector<std::string> get_error_messages() const {
+    const MutexLock lock(mutex_);
+    return error_messages_;
+  }
 
  private:
   LoadGenerator(const Corpus& corpus, LoadOptions options);
 
   void send_search(TimePoint scheduled_time);
+  uint64_t draw_written_index();
   void send_write(TimePoint scheduled_time);
   HttpClient& choose_client() { return *clients_[random_.draw_integer(0, clients_.size() - 1)]; }
   Outcome classify_response(const Result<HttpResponse>& response);
@@ -72,14 +77,13 @@ class LoadGenerator {
   std::deque<WriteRecord> writes_;
   std::atomic<size_t> searches_in_flight_ = 0;
   std::atomic<size_t> writes_in_flight_ = 0;
-  absl::flat_hash_set<uint64_t> written_indexes_;
   uint64_t next_insert_index_;
 
-  std::mutex mutex_;  // Guards the members below while requests are in flight.
-  RandomStream sample_random_;
-  uint64_t answer_count_ = 0;
-  std::vector<SampledAnswer> samples_;
-  std::vector<std::string> error_messages_;
+  mutable Mutex mutex_;
+  RandomStream sample_random_ GUARDED_BY(mutex_);
+  uint64_t answer_count_ GUARDED_BY(mutex_) = 0;
+  std::vector<SampledAnswer> samples_ GUARDED_BY(mutex_);
+  std::vector<std::string> error_messages_ GUARDED_BY(mutex_);
 };
 
 }  // namespace driftless

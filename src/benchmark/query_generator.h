@@ -6,31 +6,46 @@
 #include <string>
 
 #include "benchmark/corpus.h"
+#include "benchmark/filter_generator.h"
 
 namespace driftless {
 
-enum class FilterField { kNone, kMatter, kOffice };
+enum class QueryKind {
+  kKeywords,
+  kClause,
+  kOffTopic,
+  kQuestion,
+  kPartyName,
+  kLongClause,
+  kTwoTopics,
+  kOtherLanguage
+};
+inline constexpr std::array kQueryKindNames = {"keywords",   "clause",      "off-topic",  "question",
+                                               "party-name", "long-clause", "two-topics", "other-language"};
 
+// Each member that is set replaces that part of the corpus's profile.
 struct QueryOptions {
   uint64_t seed = 1;
-  // The weights of keyword, pasted-clause and off-topic queries.
-  std::array<double, 3> mix = {45, 45, 10};
-  FilterField filter_field = FilterField::kNone;
-  uint32_t k = 10;
+  std::vector<double> mix;  // The weights of the first kinds of QueryKind.
+  std::optional<uint32_t> k;
+  std::optional<FilterKind> filter_kind;   // Other than kNone, it needs the mixed corpus.
+  std::optional<LabelField> filter_field;  // Every search asks for one random value of it.
+  std::array<double, 2> selectivity_range = {1e-5, 0.5};
 };
 
 struct BenchmarkQuery {
-  bool accepts(const PassageLabels& labels) const;
   std::string format_request_body(uint64_t timeout_ms) const;
 
   std::string text;
   uint32_t k = 10;
-  FilterField filter_field = FilterField::kNone;
-  uint64_t filter_value = 0;
+  LabelFilter filter;
+  QueryKind kind = QueryKind::kKeywords;
+  FilterKind filter_kind = FilterKind::kNone;
+  uint64_t index = 0;  // The argument of generate_query.
 };
 
-// One query in ten repeats one of 1,000 popular queries, by Zipf's law, and the others are drawn afresh. If
-// the corpus has identical passages, one clause query in ten is an excerpt of their text.
+// One query in ten repeats the text of one of 1,000 popular queries, by Zipf's law. If the corpus has
+// identical passages or boilerplate, one clause query in ten is an excerpt of their text.
 BenchmarkQuery generate_query(const Corpus& corpus, const QueryOptions& options, uint64_t query_index);
 
 }  // namespace driftless

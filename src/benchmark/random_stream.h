@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <cmath>
 #include <cstdint>
 #include <span>
 
@@ -10,7 +11,22 @@
 namespace driftless {
 
 // Keeps the numbers of different uses of one seed independent.
-enum class RandomPurpose : uint64_t { kPassageText, kPassageMetadata, kQuery, kPopularQuery, kSchedule };
+enum class RandomPurpose : uint64_t {
+  kPassageText,
+  kPassageMetadata,
+  kQuery,
+  kPopularQuery,
+  kSchedule,
+  kQueryOptions,
+  kContract,
+  kBoilerplate,
+  kWrittenPassage
+};
+
+// Maps a uniform fraction to a rank in [1, rank_count], with a probability of about 1 / rank.
+inline uint64_t compute_zipf_rank(double fraction, uint64_t rank_count) {
+  return static_cast<uint64_t>(std::pow(rank_count + 1, fraction));
+}
 
 class RandomStream {
  public:
@@ -27,6 +43,7 @@ class RandomStream {
   }
   // Uniform in [0, 1).
   double draw_fraction() { return static_cast<double>(draw_bits() >> 11) * 0x1p-53; }
+  uint64_t draw_zipf_rank(uint64_t rank_count) { return compute_zipf_rank(draw_fraction(), rank_count); }
 
   template <typename Range>
   const auto& draw_element(const Range& elements) {

@@ -24,16 +24,18 @@ struct RequestRecord {
 
 struct SearchRecord : RequestRecord {
   uint64_t text_hash = 0;
+  QueryKind kind = QueryKind::kKeywords;
+  FilterKind filter_kind = FilterKind::kNone;
   std::vector<uint32_t> excluded_shards;
 };
 
-enum class WriteKind { kInsert, kEdit, kDelete };
+// The revision of a passage, or nothing if it does not exist.
+using PassageState = std::optional<uint64_t>;
 
-// A run writes each passage at most once. An insert stores revision 0, and an edit revision 1. kFull means
-// acknowledged, kRefused and kDropped mean not applied, and otherwise the effect is unknown.
+// kFull means acknowledged, kRefused and kDropped mean not applied, and otherwise the effect is unknown.
 struct WriteRecord : RequestRecord {
-  WriteKind kind = WriteKind::kInsert;
   uint64_t passage_index = 0;
+  PassageState state;
 };
 
 struct AnswerHit {

@@ -90,6 +90,8 @@ IntervalStatistics::IntervalStatistics(const std::deque<SearchRecord>& search_re
   std::set<uint32_t> shards;
   for (const SearchRecord& record : select_records(search_records, begin, duration_s)) {
     searches.add_request(record);
+    searches_by_kind[to_underlying(record.kind)].add_request(record);
+    searches_by_filter_kind[to_underlying(record.filter_kind)].add_request(record);
     text_hashes.insert(record.text_hash);
     shards.insert(record.excluded_shards.begin(), record.excluded_shards.end());
   }

@@ -38,6 +38,8 @@ struct IntervalStatistics {
 
   double duration_s;
   RequestStatistics searches;
+  std::array<RequestStatistics, kQueryKindNames.size()> searches_by_kind;
+  std::array<RequestStatistics, kFilterKindNames.size()> searches_by_filter_kind;
   RequestStatistics writes;
   uint64_t distinct_query_count = 0;
   std::vector<uint32_t> excluded_shards;  // Of any partial answer, ascending.

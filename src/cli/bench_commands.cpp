@@ -1,11 +1,14 @@
+#include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
 #include <iostream>
 
+#include "benchmark/answer_log.h"
 #include "benchmark/benchmark_run.h"
 #include "benchmark/corpus_writer.h"
 #include "cli/client_options.h"
 #include "cli/commands.h"
+#include "common/file.h"
 #include "common/json.h"
 #include "embedding/model_builder.h"
 
@@ -15,18 +18,21 @@ namespace {
 struct BenchArguments {
   std::vector<std::filesystem::path> files;
   CorpusOptions corpus;
-  uint64_t begin = 0;
+  PassageSelection selection;
   std::optional<uint64_t> end;
   uint64_t query_count = 1000;
   std::filesystem::path model;
   ClientOptions client;
   LoadOptions load;
   RunOptions run;
+  CorpusPart part;
+  bool prints_requests = false;
 };
 
 Status print_corpus(const Corpus& corpus, const BenchArguments& arguments) {
-  const Result<CorpusSummary> summary = write_corpus(
-      corpus, arguments.begin, arguments.end.value_or(arguments.corpus.passage_count), std::cout);
+  PassageSelection selection = arguments.selection;
+  selection.end = arguments.end.value_or(arguments.corpus.passage_count);
+  const Result<CorpusSummary> summary = write_corpus(corpus, selection, std::cout);
   DRIFTLESS_RETURN_IF_ERROR(summary);
   const auto divisor = static_cast<double>(std::max<uint64_t>(1, summary->passage_count));
   fmt::print(stderr, "{} passages, {:.0f} bytes of text on average, {} exact duplicates ({:.4f}%)\n",
@@ -36,8 +42,11 @@ Status print_corpus(const Corpus& corpus, const BenchArguments& arguments) {
 }
 
 Status print_sources(const Corpus& corpus, const BenchArguments& /*arguments*/) {
-  for (size_t index = 0; index < corpus.get_source_count(); ++index) {
-    fmt::print("{}\n", format_passage_line({fmt::format("source-{}", index), corpus.get_source_text(index)}));
+  size_t index = 0;
+  for (const Source& source : corpus.get_sources().sources) {
+    if (source.is_fitted || !corpus.is_mixed()) {
+      fmt::print("{}\n", format_passage_line({fmt::format("source-{}", index++), source.text}));
+    }
   }
   return {};
 }
@@ -45,7 +54,9 @@ Status print_sources(const Corpus& corpus, const BenchArguments& /*arguments*/) 
 Status print_queries(const Corpus& corpus, const BenchArguments& arguments) {
   for (uint64_t index = 0; index < arguments.query_count; ++index) {
     const BenchmarkQuery query = generate_query(corpus, arguments.load.queries, index);
-    fmt::print("{}\n", format_passage_line({fmt::format("query-{}", index), query.text}));
+    fmt::print("{}\n", arguments.prints_requests
+                           ? query.format_request_body(arguments.load.timeout_ms)
+                           : format_passage_line({fmt::format("query-{}", index), query.text}));
   }
   return {};
 }
@@ -64,6 +75,22 @@ Status run_load(const Corpus& corpus, const BenchArguments& arguments) {
   return report->status;
 }
 
+Status check_saved_answers(const Corpus& corpus, const BenchArguments& arguments) {
+  if (arguments.part.index >= arguments.part.count) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--part is {}: expected less than --part-count, which is {}", arguments.part.index,
+                      arguments.part.count);
+  }
+  const Result<ModelBundlePointer> bundle = load_model_or_default(arguments.model);
+  DRIFTLESS_RETURN_IF_ERROR(bundle);
+  const Result<AnswerLog> log = read_file(arguments.run.answer_log_path).and_then(parse_answer_log);
+  DRIFTLESS_RETURN_IF_ERROR(log);
+  boost::json::object report;
+  Status status = check_answer_log(corpus, Embedder(*bundle), *log, arguments.part, report);
+  fmt::print("{}\n", boost::json::serialize(report));
+  return status;
+}
+
 // Adds a subcommand that takes the options that define a corpus, and runs action on that corpus.
 CLI::App& add_corpus_command(CLI::App& parent, const std::string& name, const std::string& description,
                              const std::shared_ptr<BenchArguments>& arguments,
@@ -77,7 +104,19 @@ CLI::App& add_corpus_command(CLI::App& parent, const std::string& name, const st
   command.add_option("--seed", arguments->corpus.seed, "Seed of the corpus");
   command.add_option("--identical-count", arguments->corpus.identical_count,
                      "Give the first this many passages one text");
+  command
+      .add_option_function<std::string>(
+          "--profile",
+          [arguments](const std::string& name) {
+            arguments->corpus.profile = name == "mixed" ? Profile::kMixed : Profile::kBasic;
+          },
+          "The corpus and the traffic; by default basic")
+      ->check(CLI::IsMember({"basic", "mixed"}));
   command.callback([arguments, action] {
+    if (arguments->load.queries.filter_kind > FilterKind::kNone &&
+        arguments->corpus.profile != Profile::kMixed) {
+      throw CLI::RequiresError("--filter-kind", "--profile mixed");
+    }
     exit_on_error(Corpus::load(arguments->files, arguments->corpus).and_then([&](const Corpus& corpus) {
       return action(corpus, *arguments);
     }));
@@ -85,12 +124,45 @@ CLI::App& add_corpus_command(CLI::App& parent, const std::string& name, const st
   return command;
 }
 
+// Adds an option that takes one of `names`, and passes its index to on_choice.
+void add_choice(CLI::App& command, const std::string& name, std::span<const char* const> names,
+                const std::string& description, const std::function<void(int)>& on_choice) {
+  const std::vector<std::string> choices(names.begin(), names.end());
+  command
+      .add_option_function<std::string>(
+          name,
+          [=](const std::string& choice) { on_choice(std::ranges::find(choices, choice) - choices.begin()); },
+          description)
+      ->check(CLI::IsMember(choices));
+}
+
 void add_query_options(CLI::App& command, QueryOptions& options) {
   command.add_option("--query-seed", options.seed, "Seed of the queries and the schedule");
-  command.add_option("--mix", options.mix, "Weights of keyword, pasted-clause and off-topic queries")
+  command
+      .add_option("--mix", options.mix,
+                  fmt::format("Weights of the query kinds {}", fmt::join(kQueryKindNames, ", ")))
       ->delimiter(',')
-      ->check(CLI::NonNegativeNumber)
-      ->default_str("45,45,10");
+      ->expected(1, kQueryKindNames.size())
+      ->allow_extra_args(false)
+      ->check(CLI::NonNegativeNumber);
+  add_choice(command, "--query-kind", kQueryKindNames, "Send only this kind of query", [&options](int kind) {
+    options.mix.assign(kind, 0);
+    options.mix.push_back(1);
+  });
+  command.add_option("--k", options.k, "Hits per search")->check(CLI::PositiveNumber);
+  add_choice(command, "--filter-kind", kFilterKindNames, "Give every search this kind of filter",
+             [&options](int kind) { options.filter_kind = FilterKind{kind}; });
+  command
+      .add_option("--selectivity", options.selectivity_range,
+                  "Lowest and highest share that a filter selects")
+      ->delimiter(',')
+      ->check(CLI::Range(1e-6, 0.5));
+  add_choice(command, "--filter-field", std::array{"none", "matter", "office"},
+             "Filter each search by a random value: matter matches 0.1%, and office 50%",
+             [&options](int choice) {
+               options.filter_kind = FilterKind::kNone;
+               options.filter_field = choice == 0 ? std::nullopt : std::optional(LabelField{choice - 1});
+             });
 }
 
 void add_run_options(CLI::App& command, BenchArguments& arguments) {
@@ -124,18 +196,13 @@ void add_run_options(CLI::App& command, BenchArguments& arguments) {
   add_non_negative("--burst-start", run.burst_start_s, "Seconds from the first step to the burst");
   add_non_negative("--burst-duration", run.burst_duration_s, "Seconds that the burst lasts");
   add_query_options(command, load.queries);
-  add_positive("--k", load.queries.k, "Hits per search");
-  const std::map<std::string, FilterField> fields = {
-      {"none", FilterField::kNone}, {"matter", FilterField::kMatter}, {"office", FilterField::kOffice}};
-  command
-      .add_option("--filter-field", load.queries.filter_field,
-                  "Filter each search by a random value: matter matches 0.1%, and office 50%")
-      ->transform(CLI::CheckedTransformer(fields));
   add_positive("--timeout-ms", load.timeout_ms, "timeout_ms of each search");
   add_positive("--threads", load.thread_count, "Threads for connections");
   add_positive("--max-in-flight", load.max_in_flight,
                "Beyond this many open requests, new ones count as misses");
   add_non_negative("--check-count", load.sample_count, "Answers to check against an exhaustive scan");
+  command.add_option("--answer-log", run.answer_log_path,
+                     "Save those answers for `bench check`, instead of checking them");
 }
 
 }  // namespace
@@ -147,20 +214,34 @@ void add_bench_commands(CLI::App& app) {
 
   CLI::App& corpus =
       add_corpus_command(bench, "corpus", "Print a spliced corpus as JSON Lines", arguments, print_corpus);
-  corpus.add_option("--begin", arguments->begin, "Index of the first passage to print");
+  corpus.add_option("--begin", arguments->selection.begin, "Index of the first passage to print");
   corpus.add_option("--end", arguments->end, "Index after the last passage to print; by default --count");
+  CLI::Option* shard_count =
+      corpus.add_option("--shard-count", arguments->selection.shard_count, "Shards of the cluster");
+  shard_count->needs(
+      corpus.add_option("--shards", arguments->selection.shards, "Print only the passages of these shards")
+          ->delimiter(',')
+          ->allow_extra_args(false)
+          ->needs(shard_count));
 
-  add_corpus_command(bench, "sources", "Print the real passages that the corpus is spliced from", arguments,
-                     print_sources);
+  add_corpus_command(bench, "sources", "Print the real passages to fit a model on", arguments, print_sources);
 
   CLI::App& queries = add_corpus_command(bench, "queries", "Print the queries of a run as JSON Lines",
                                          arguments, print_queries);
   queries.add_option("--query-count", arguments->query_count, "Queries to print");
+  queries.add_flag("--requests", arguments->prints_requests, "Print the bodies of POST /v1/search");
   add_query_options(queries, arguments->load.queries);
 
   add_run_options(add_corpus_command(bench, "run", "Send open-loop load to a cluster that holds the corpus",
                                      arguments, run_load),
                   *arguments);
+
+  CLI::App& check = add_corpus_command(bench, "check", "Check saved answers against a part of the corpus",
+                                       arguments, check_saved_answers);
+  check.add_option("--answer-log", arguments->run.answer_log_path, "File from `bench run`")->required();
+  check.add_option("--model", arguments->model, "The cluster's model");
+  check.add_option("--part", arguments->part.index, "The part to check, from 0");
+  check.add_option("--part-count", arguments->part.count, "Parts that the corpus is divided into");
 }
 
 }  // namespace driftless

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "benchmark/answer_log.h"
 #include "unit/benchmark/sample_corpus.h"
 
 namespace driftless {
@@ -18,7 +19,9 @@ class AnswerCheckerTest : public testing::Test {
     return {query, make_time(10), make_time(20), {.hits = cluster.search(query.text, query.k)}};
   }
   bool is_accepted(const SampledAnswer& sample, const std::deque<WriteRecord>& writes = {}) const {
-    return check_answers(corpus, cluster.embedder, {&sample, 1}, writes).empty();
+    const AnswerLog log = parse_answer_log(format_answer_log({{sample}, writes})).value();
+    return check_answers(corpus, cluster.embedder, log.samples, log.writes, {0, 2}).empty() &&
+           check_answers(corpus, cluster.embedder, log.samples, log.writes, {1, 2}).empty();
   }
 
   Corpus corpus = create_sample_corpus({.passage_count = 300});
@@ -47,23 +50,32 @@ TEST_F(AnswerCheckerTest, judges_a_write_by_its_timing_and_outcome) {
   cluster.put(corpus.generate_passage(5, 1));
   const SampledAnswer edited = search();
   cluster.rows.erase(Corpus::format_id(5));
-  for (const auto& [kind, after] :
-       {std::pair(WriteKind::kEdit, edited), std::pair(WriteKind::kDelete, search())}) {
+  for (const auto& [state, after] :
+       {std::pair(PassageState(1), edited), std::pair(PassageState(), search())}) {
     // Send second, reply second, outcome, and whether the old and the new state are allowed.
     for (const auto& [sent, replied, outcome, allows_old, allows_new] :
          {std::tuple(1, 2, Outcome::kFull, false, true), std::tuple(9, 11, Outcome::kFull, true, true),
           std::tuple(21, 22, Outcome::kFull, true, false), std::tuple(1, 2, Outcome::kTimeout, true, true),
           std::tuple(1, 2, Outcome::kRefused, true, false)}) {
-      const WriteRecord write{{make_time(sent), make_time(replied), outcome}, kind, 5};
+      const WriteRecord write{{make_time(sent), make_time(replied), outcome}, 5, state};
       EXPECT_EQ(is_accepted(before, {write}), allows_old);
       EXPECT_EQ(is_accepted(after, {write}), allows_new);
     }
   }
 }
 
+TEST_F(AnswerCheckerTest, orders_two_writes_of_one_passage_unless_they_overlap) {
+  cluster.put(corpus.generate_passage(5, 1));
+  query.text = corpus.generate_text(5, 1);
+  const WriteRecord edit{{make_time(1), make_time(3), Outcome::kFull}, 5, 1};
+  EXPECT_TRUE(is_accepted(search(), {edit, {{make_time(2), make_time(5), Outcome::kFull}, 5, std::nullopt}}));
+  EXPECT_FALSE(
+      is_accepted(search(), {edit, {{make_time(4), make_time(5), Outcome::kFull}, 5, std::nullopt}}));
+}
+
 TEST_F(AnswerCheckerTest, requires_an_acknowledged_insert) {
   query.text = corpus.generate_text(300);
-  const WriteRecord write{{make_time(1), make_time(2), Outcome::kFull}, WriteKind::kInsert, 300};
+  const WriteRecord write{{make_time(1), make_time(2), Outcome::kFull}, 300, 0};
   EXPECT_FALSE(is_accepted(search(), {write}));
   cluster.put(corpus.generate_passage(300));
   EXPECT_TRUE(is_accepted(search(), {write}));
@@ -83,10 +95,11 @@ TEST_F(AnswerCheckerTest, checks_a_partial_answer_over_the_searched_shards) {
 }
 
 TEST_F(AnswerCheckerTest, applies_the_filter) {
-  query.filter_field = FilterField::kOffice;
+  query.filter = {{{LabelField::kOffice, LabelCondition::Operator::kAnyOf, {0}}}};
   EXPECT_FALSE(is_accepted(search()));
   std::erase_if(cluster.rows, [&](const auto& row) {
-    return corpus.generate_labels(*Corpus::parse_id(row.first)).office != 0;
+    return corpus.generate_labels(*Corpus::parse_id(row.first)).values[to_underlying(LabelField::kOffice)] !=
+           0;
   });
   EXPECT_TRUE(is_accepted(search()));
 }

@@ -12,7 +12,7 @@ namespace {
 
 std::string write_range(const Corpus& corpus, uint64_t begin, uint64_t end) {
   std::ostringstream output;
-  EXPECT_EQ(write_corpus(corpus, begin, end, output).value().passage_count, end - begin);
+  EXPECT_EQ(write_corpus(corpus, {begin, end}, output).value().passage_count, end - begin);
   return output.str();
 }
 
@@ -23,10 +23,24 @@ TEST(CorpusTest, parts_add_up_to_the_whole_and_depend_on_the_seed) {
   EXPECT_NE(write_range(create_sample_corpus({.seed = 2}), 0, 50), write_range(corpus, 0, 50));
 }
 
+TEST(CorpusTest, writes_only_the_selected_shards) {
+  const Corpus corpus = create_sample_corpus({});
+  std::string expected;
+  for (uint64_t index = 0; index < 5000; ++index) {
+    if (to_underlying(compute_shard(Corpus::format_id(index), 4)) % 2 == 1) {
+      expected += format_passage_line(corpus.generate_passage(index)) + '\n';
+    }
+  }
+  std::ostringstream output;
+  ASSERT_TRUE(write_corpus(corpus, {0, 5000, 4, {1, 3}}, output));
+  EXPECT_TRUE(output.str() == expected);
+}
+
 TEST(CorpusTest, counts_exact_duplicates) {
   std::ostringstream output;
   EXPECT_EQ(
-      write_corpus(create_sample_corpus({.identical_count = 7}), 0, 500, output).value().duplicate_count, 6);
+      write_corpus(create_sample_corpus({.identical_count = 7}), {0, 500}, output).value().duplicate_count,
+      6);
 }
 
 TEST(CorpusTest, queries_share_no_document_with_the_corpus_and_are_mostly_distinct) {
@@ -59,14 +73,14 @@ TEST(CorpusTest, splices_text_without_spaces_at_character_boundaries) {
   for (int index = 0; index < 100; ++index) {
     text += "合同é";
   }
-  const Corpus corpus = Corpus::create({{{"a", text}, {"b", text}, {"c", "x"}}}, {}).value();
+  const Corpus corpus(SourceSet::create({{{"a", text}, {"b", text}, {"c", "x"}}}, 1).value(), {});
   for (uint64_t index = 0; index < 200; ++index) {
     EXPECT_TRUE(parse_passage_line(format_passage_line(corpus.generate_passage(index))).has_value());
   }
 }
 
 TEST(CorpusTest, rejects_a_single_document) {
-  EXPECT_EQ(Corpus::create({{{"a", "text"}}}, {}).error().code, ErrorCode::kInvalidArgument);
+  EXPECT_EQ(SourceSet::create({{{"a", "text"}}}, 1).error().code, ErrorCode::kInvalidArgument);
 }
 
 }  // namespace

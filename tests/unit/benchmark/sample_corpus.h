@@ -20,7 +20,7 @@ inline Corpus create_sample_corpus(const CorpusOptions& options) {
       passage.text += fmt::format("{}{}w{}document{}", word == 0 ? "" : " ", index, word, index % 20);
     }
   }
-  return Corpus::create({passages}, options).value();
+  return {SourceSet::create({passages}, options.seed).value(), options};
 }
 
 // The state of a cluster, searched by sorting.

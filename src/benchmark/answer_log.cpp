@@ -1,0 +1,121 @@
+#include "benchmark/answer_log.h"
+
+#include "common/json.h"
+
+namespace driftless {
+namespace {
+
+namespace json = boost::json;
+
+constexpr int kFormatVersion = 1;
+constexpr size_t kMaxReportedErrorCount = 5;
+
+// A record is stored as the array of these fields.
+auto tie_fields(LabelCondition& value) {
+  return std::tie(value.field, value.comparison, value.values);
+}
+auto tie_fields(BenchmarkQuery& value) {
+  return std::tie(value.index, value.text, value.k, value.filter.conditions, value.filter.contract_type);
+}
+auto tie_fields(AnswerHit& value) {
+  return std::tie(value.id, value.distance, value.text_hash);
+}
+auto tie_fields(Answer& value) {
+  return std::tie(value.space, value.is_partial, value.shard_count, value.excluded_shards, value.hits);
+}
+auto tie_fields(SampledAnswer& value) {
+  return std::tie(value.query, value.scheduled_time, value.reply_time, value.answer);
+}
+auto tie_fields(WriteRecord& value) {
+  return std::tie(value.scheduled_time, value.reply_time, value.outcome, value.passage_index, value.state);
+}
+auto tie_fields(AnswerLog& value) {
+  return std::tie(value.samples, value.writes);
+}
+
+template <typename Value>
+json::value encode_value(Value& value) {
+  if constexpr (requires { tie_fields(value); }) {
+    return std::apply([](auto&... fields) { return json::array{encode_value(fields)...}; },
+                      tie_fields(value));
+  } else if constexpr (requires { value.emplace_back(); }) {
+    json::array elements;
+    for (auto& element : value) {
+      elements.push_back(encode_value(element));
+    }
+    return elements;
+  } else if constexpr (std::is_same_v<Value, TimePoint>) {
+    return value.time_since_epoch().count();
+  } else if constexpr (std::is_enum_v<Value>) {
+    return to_underlying(value);
+  } else {
+    return json::value_from(value);
+  }
+}
+
+template <typename Value>
+void decode_value(const json::value& input, Value& value) {
+  if constexpr (requires { tie_fields(value); }) {
+    size_t index = 0;
+    std::apply([&](auto&... fields) { (decode_value(input.at(index++), fields), ...); }, tie_fields(value));
+  } else if constexpr (requires { value.emplace_back(); }) {
+    for (const json::value& element : input.as_array()) {
+      decode_value(element, value.emplace_back());
+    }
+  } else if constexpr (std::is_same_v<Value, TimePoint>) {
+    value = TimePoint(Duration(input.to_number<Duration::rep>()));
+  } else if constexpr (std::is_enum_v<Value>) {
+    value = Value{input.to_number<std::underlying_type_t<Value>>()};
+  } else {
+    value = json::value_to<Value>(input);
+  }
+}
+
+}  // namespace
+
+std::string format_answer_log(AnswerLog log) {
+  return json::serialize(json::object{{"format_version", kFormatVersion}, {"log", encode_value(log)}});
+}
+
+Result<AnswerLog> parse_answer_log(std::string_view text) {
+  try {
+    const json::value root = json::parse(text);
+    if (root.at("format_version") != kFormatVersion) {
+      return make_error(ErrorCode::kInvalidArgument, "the answer log has format_version {}: expected {}",
+                        json::serialize(root.at("format_version")), kFormatVersion);
+    }
+    AnswerLog log;
+    decode_value(root.at("log"), log);
+    return log;
+  } catch (const std::exception& exception) {
+    return make_error(ErrorCode::kInvalidArgument, "malformed answer log: {}", exception.what());
+  }
+}
+
+Status check_answer_log(const Corpus& corpus, const Embedder& embedder, const AnswerLog& log, CorpusPart part,
+                        boost::json::object& report) {
+  const SpaceId space = embedder.get_bundle()->get_space();
+  std::vector<SampledAnswer> samples = log.samples;
+  const size_t other_space_count =
+      std::erase_if(samples, [&](const SampledAnswer& sample) { return sample.answer.space != space; });
+  fmt::print(stderr, "checking {} answers against {} passages\n", samples.size(),
+             corpus.get_options().passage_count / part.count);
+  std::vector<std::string> errors = check_answers(corpus, embedder, samples, log.writes, part);
+  const size_t wrong_count = errors.size();
+  errors.resize(std::min(wrong_count, kMaxReportedErrorCount));
+  report["check"] = {{"checked", samples.size()},
+                     {"wrong", wrong_count},
+                     {"in_other_space", other_space_count},
+                     {"examples", boost::json::value_from(errors)}};
+  if (wrong_count > 0) {
+    return make_error(ErrorCode::kInternal, "{} of {} checked answers are wrong", wrong_count,
+                      samples.size());
+  }
+  if (samples.empty() && other_space_count > 0) {
+    return make_error(ErrorCode::kSpaceMismatch, "the cluster answers in space {}, but --model has space {}",
+                      format_space_id(log.samples.front().answer.space), format_space_id(space));
+  }
+  return {};
+}
+
+}  // namespace driftless
