@@ -1,0 +1,1 @@
+"""Starts, loads, measures and checks a cluster on separate machines."""
