@@ -1,5 +1,6 @@
 #include "node/export_service.h"
 
+#include "common/hash.h"
 #include "common/metrics.h"
 #include "common/passage.h"
 
@@ -20,8 +21,9 @@ Result<proto::ExportResponse> read_page(const ReplicaData& data, Version after_v
   proto::ExportResponse page;
   std::string& lines = *page.mutable_lines();
   size_t paced_bytes = 0;
-  DRIFTLESS_RETURN_IF_ERROR(data.store->create_view()->visit_texts(
-      {.begin = after_version + 1}, [&](PassageRecord& record, std::string_view text) {
+  const std::shared_ptr<const ShardView> view = data.store->create_view();
+  DRIFTLESS_RETURN_IF_ERROR(
+      view->visit_texts({.begin = after_version + 1}, [&](PassageRecord& record, std::string_view text) {
         lines += format_passage_line({std::move(record.id), std::string(text), std::move(record.metadata)});
         lines += '\n';
         if (lines.size() - paced_bytes < kPacingIntervalBytes) {
@@ -38,6 +40,8 @@ Result<proto::ExportResponse> read_page(const ReplicaData& data, Version after_v
     return make_error(ErrorCode::kUnavailable, "the replica of shard {} was discarded during the export",
                       to_underlying(data.store->get_shard()));
   }
+  page.set_digest(hash_bytes(lines));
+  page.set_passage_count(view->get_state().passage_count());
   byte_counter.Increment(static_cast<double>(lines.size()));
   return page;
 }

@@ -54,7 +54,7 @@ Result<proto::SnapshotChunk> SnapshotTransfers::read_chunk(const ReplicaData& da
   }
   found->second.last_request_time = Clock::now();
   Result<proto::SnapshotChunk> chunk = found->second.reader->read_chunk(kChunkSizeBytes);
-  if (!chunk || chunk->is_last()) {
+  if (!chunk || chunk->has_end()) {
     transfers_.erase(found);
   }
   return chunk;

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "common/hash.h"
-
 namespace driftless {
 namespace {
 
@@ -36,12 +34,6 @@ Result<PassageBatch> read_passages(const ShardView& view, std::span<const Versio
           }
           return true;
         }));
-  }
-  for (size_t index = 0; index < batch.records.size(); ++index) {
-    if (hash_bytes(batch.texts[index]) != batch.records[index].text_hash) {
-      return make_error(ErrorCode::kCorruption, "the stored text of version {} differs from its hash",
-                        batch.records[index].version);
-    }
   }
   return batch;
 }

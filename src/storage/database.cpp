@@ -1,5 +1,9 @@
 #include "storage/database.h"
 
+#include <spdlog/spdlog.h>
+
+#include "storage/migration.h"
+#include "storage/row_cursor.h"
 #include "storage/snapshot.h"
 #include "storage/store_rows.h"
 #include "storage/table_shard_store.h"
@@ -64,7 +68,15 @@ Status Database::check_format() {
   const auto identity = read_identity(*tables_);
   DRIFTLESS_RETURN_IF_ERROR(identity);
   if (!*identity) {
+    if (std::error_code ignored; exists(get_pack_root(*tables_), ignored)) {
+      return tables_->report_corruption("the database has packs but no rows");
+    }
     return write_identity(*tables_, "", "");
+  }
+  if ((*identity)->format_version() == 1) {
+    spdlog::info("migrating the database from format version 1 to {}", kDatabaseFormatVersion);
+    DRIFTLESS_RETURN_IF_ERROR(add_row_summaries(*tables_));
+    return write_identity(*tables_, (*identity)->cluster_id(), (*identity)->node_name());
   }
   if ((*identity)->format_version() != kDatabaseFormatVersion) {
     return make_error(ErrorCode::kInvalidArgument, "database format version mismatch: expected={}, actual={}",
@@ -95,14 +107,14 @@ Result<std::vector<ShardId>> Database::list_shards() const {
 
 Result<std::vector<ShardId>> Database::list_shards(std::string_view condition) const {
   std::vector<ShardId> shards;
-  const Key prefix = Key().append(kShardListPrefix);
-  RowCursor rows = tables_->create_cursor(Table::kNode, prefix, prefix.get_prefix_end());
-  for (; rows.has_row(); rows.advance()) {
-    if (rows.get_value() == condition) {
-      shards.push_back(ShardId{static_cast<uint32_t>(decode_trailing_number(rows.get_key()))});
-    }
-  }
-  DRIFTLESS_RETURN_IF_ERROR(tables_->check_status(rows.get_status()));
+  DRIFTLESS_RETURN_IF_ERROR(visit_rows({*tables_, Table::kNode, Key().append(kShardListPrefix)},
+                                       [&](std::string_view key, std::string_view value) {
+                                         if (value == condition) {
+                                           shards.push_back(
+                                               ShardId{static_cast<uint32_t>(decode_trailing_number(key))});
+                                         }
+                                         return Status();
+                                       }));
   return shards;
 }
 
@@ -118,7 +130,7 @@ std::unique_ptr<ShardLog> Database::open_log(ShardId shard) const {
 Status Database::remove_shard(ShardId shard) {
   RowBatch batch(*tables_);
   batch.remove(Table::kNode, make_shard_list_key(shard));
-  for (uint32_t table = to_underlying(Table::kLog); table < kTableCount; ++table) {
+  for (uint32_t table = to_underlying(Table::kLog); table < to_underlying(Table::kSummaries); ++table) {
     batch.remove_prefix(Table{table}, Key(shard));
   }
   DRIFTLESS_RETURN_IF_ERROR(batch.write());

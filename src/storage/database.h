@@ -12,13 +12,14 @@
 
 namespace driftless {
 
-inline constexpr uint32_t kDatabaseFormatVersion = 1;
+inline constexpr uint32_t kDatabaseFormatVersion = 2;
 
 // Thread-safe. The objects that it returns must not be used after its destruction. Writes of all shards form
 // one sequence: a crash leaves a prefix of it, which includes everything before the last sync().
 class Database {
  public:
-  // Creates the directory if it is missing. Fails with kInvalidArgument for another format version.
+  // Creates the directory if it is missing, and migrates an older format. Fails with kInvalidArgument for a
+  // newer one.
   [[nodiscard]] static Result<std::unique_ptr<Database>> open(const std::filesystem::path& directory,
                                                               DatabaseHooks hooks = {});
   ~Database();

@@ -176,6 +176,11 @@ Result<std::optional<PassageRecord>> EntryApplier::find_current_record(const std
   return reader_.read_record(stored_version);
 }
 
+void EntryApplier::remove_record(const PassageRecord& record) {
+  const Key key = make_version_key(shard_, record.version);
+  batch_.remove(Table::kRecords, key, summarize_row(key.view(), encode_record(record)));
+}
+
 void EntryApplier::write_changes() {
   proto::SupersededVersions superseded;
   proto::StoredPassage passage;
@@ -184,10 +189,9 @@ void EntryApplier::write_changes() {
     if (const std::optional<PassageRecord>& record = change.previous) {
       state_.set_passage_count(state_.passage_count() - 1);
       superseded.add_versions(record->version);
-      batch_.remove(Table::kRecords, make_version_key(shard_, record->version));
-      if (!change.current) {
-        batch_.remove(Table::kIds, Key(shard_).append(record->id));
-      }
+      remove_record(*record);
+      const Key id_key = std::move(Key(shard_).append(record->id));
+      batch_.remove(Table::kIds, id_key, summarize_row(id_key.view(), Key().append(record->version).view()));
     }
     if (const std::optional<PassageRecord>& record = change.current) {
       state_.set_passage_count(state_.passage_count() + 1);
@@ -197,9 +201,9 @@ void EntryApplier::write_changes() {
       passage.set_metadata(record->metadata);
       passage.SerializeToString(&value);
       const Key key = make_version_key(shard_, record->version);
-      batch_.put(Table::kTexts, key, value);
-      batch_.put(Table::kRecords, key, encode_record(*record));
-      batch_.put(Table::kIds, Key(shard_).append(record->id), Key().append(record->version).view());
+      batch_.insert(Table::kTexts, key, value);
+      batch_.insert(Table::kRecords, key, encode_record(*record));
+      batch_.insert(Table::kIds, Key(shard_).append(record->id), Key().append(record->version).view());
     }
   }
   if (!superseded.versions().empty()) {
@@ -282,7 +286,8 @@ Status EntryApplier::update_digests(const proto::DigestUpdate& update) {
     });
     current.digests.erase(obsolete.begin(), obsolete.end());
     current.digests.push_back({space, update.code_digests(index)});
-    batch_.put(Table::kRecords, make_version_key(shard_, current.version), encode_record(current));
+    remove_record(**previous);
+    batch_.insert(Table::kRecords, make_version_key(shard_, current.version), encode_record(current));
     applied_.changes.push_back({.previous = std::move(*previous), .current = std::move(current)});
   }
   return {};

@@ -29,6 +29,7 @@ class EntryApplier final : private RequestStore {
                                        std::span<const uint64_t> text_hashes);
   [[nodiscard]] Result<std::optional<PassageRecord>> find_current_record(const std::string& id,
                                                                          Version stored_version) const;
+  void remove_record(const PassageRecord& record);
   void write_changes();
   bool accept_settings_revision(uint64_t revision);
   void open_space(const proto::OpenSpace& request);

@@ -9,15 +9,8 @@ using rocksdb::IOStatus;
 
 class FailStopFile final : public rocksdb::FSWritableFileOwnerWrapper {
  public:
-  FailStopFile(FailStopFileSystem& file_system, std::string path, std::unique_ptr<FSWritableFile> file)
-      : FSWritableFileOwnerWrapper(std::move(file)), file_system_(file_system), path_(std::move(path)) {}
-
-  // No manifest on the disk names an incomplete table, which may hold all the space that was left.
-  ~FailStopFile() override {
-    if (is_incomplete_ && path_.ends_with(".sst")) {
-      file_system_.target()->DeleteFile(path_, {}, nullptr).PermitUncheckedError();
-    }
-  }
+  FailStopFile(FailStopFileSystem& file_system, std::unique_ptr<FSWritableFile> file)
+      : FSWritableFileOwnerWrapper(std::move(file)), file_system_(file_system) {}
 
   IOStatus Append(const rocksdb::Slice& data, const IOOptions& options, IODebugContext* context) override {
     return write([&] { return target()->Append(data, options, context); });
@@ -45,15 +38,11 @@ class FailStopFile final : public rocksdb::FSWritableFileOwnerWrapper {
 
  private:
   IOStatus write(absl::FunctionRef<IOStatus()> operation) {
-    if (!file_system_.try_write(operation)) {
-      is_incomplete_ = true;
-    }
+    file_system_.try_write(operation);
     return IOStatus::OK();
   }
 
   FailStopFileSystem& file_system_;
-  const std::string path_;
-  std::atomic<bool> is_incomplete_ = false;
 };
 
 }  // namespace
@@ -83,26 +72,25 @@ bool FailStopFileSystem::try_write(absl::FunctionRef<IOStatus()> operation) {
   return false;
 }
 
-IOStatus FailStopFileSystem::open_file(const std::string& path,
-                                       std::unique_ptr<rocksdb::FSWritableFile>& file,
+IOStatus FailStopFileSystem::open_file(std::unique_ptr<rocksdb::FSWritableFile>& file,
                                        absl::FunctionRef<IOStatus()> open) {
   if (!try_write(open)) {
     return get_failure();
   }
-  file = std::make_unique<FailStopFile>(*this, path, std::move(file));
+  file = std::make_unique<FailStopFile>(*this, std::move(file));
   return IOStatus::OK();
 }
 
 IOStatus FailStopFileSystem::NewWritableFile(const std::string& path, const rocksdb::FileOptions& options,
                                              std::unique_ptr<rocksdb::FSWritableFile>* file,
                                              IODebugContext* context) {
-  return open_file(path, *file, [&] { return target()->NewWritableFile(path, options, file, context); });
+  return open_file(*file, [&] { return target()->NewWritableFile(path, options, file, context); });
 }
 
 IOStatus FailStopFileSystem::ReopenWritableFile(const std::string& path, const rocksdb::FileOptions& options,
                                                 std::unique_ptr<rocksdb::FSWritableFile>* file,
                                                 IODebugContext* context) {
-  return open_file(path, *file, [&] { return target()->ReopenWritableFile(path, options, file, context); });
+  return open_file(*file, [&] { return target()->ReopenWritableFile(path, options, file, context); });
 }
 
 IOStatus FailStopFileSystem::RenameFile(const std::string& source, const std::string& destination,

@@ -12,6 +12,8 @@
 #include <functional>
 #include <mutex>
 
+#include "storage/synced_prefix.h"
+
 namespace driftless {
 
 // Thread-safe.
@@ -19,7 +21,7 @@ class FailStopFileSystem final : public rocksdb::FileSystemWrapper {
  public:
   // on_failure runs once, on the thread whose write failed.
   explicit FailStopFileSystem(std::function<void(const rocksdb::Status&)> on_failure)
-      : FileSystemWrapper(rocksdb::FileSystem::Default()), on_failure_(std::move(on_failure)) {}
+      : FileSystemWrapper(create_marking_file_system()), on_failure_(std::move(on_failure)) {}
 
   // Returns the first failure, or OK.
   rocksdb::IOStatus get_failure() const;
@@ -39,7 +41,7 @@ class FailStopFileSystem final : public rocksdb::FileSystemWrapper {
                                rocksdb::IODebugContext* context) override;
 
  private:
-  rocksdb::IOStatus open_file(const std::string& path, std::unique_ptr<rocksdb::FSWritableFile>& file,
+  rocksdb::IOStatus open_file(std::unique_ptr<rocksdb::FSWritableFile>& file,
                               absl::FunctionRef<rocksdb::IOStatus()> open);
 
   const std::function<void(const rocksdb::Status&)> on_failure_;

@@ -1,22 +1,25 @@
 #include "storage/rocksdb_options.h"
 
 #include <rocksdb/cache.h>
+#include <rocksdb/convenience.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/listener.h>
+#include <rocksdb/merge_operator.h>
 #include <rocksdb/rate_limiter.h>
 #include <rocksdb/table.h>
 #include <spdlog/spdlog.h>
 
 #include <array>
 
+#include "common/result.h"
 #include "storage/table_id.h"
 
 namespace driftless {
 namespace {
 
 constexpr size_t kMebibyte = size_t{1} << 20;
-constexpr std::array<const char*, kTableCount> kFamilyNames = {"default", "log",   "state",  "ids",
-                                                               "records", "texts", "vectors"};
+constexpr std::array<const char*, kTableCount> kFamilyNames = {"default", "log",   "state",   "ids",
+                                                               "records", "texts", "vectors", "summaries"};
 
 class DatabaseListener : public rocksdb::EventListener {
  public:
@@ -96,6 +99,8 @@ rocksdb::ColumnFamilyOptions make_family_options(Table table, std::shared_ptr<ro
   } else if (table == Table::kRecords || table == Table::kVectors) {
     // These are read mostly in ranges.
     table_options.block_size = size_t{16} << 10;
+  } else if (table == Table::kSummaries) {
+    DRIFTLESS_CHECK(rocksdb::MergeOperator::CreateFromString({}, "uint64add", &options.merge_operator).ok());
   }
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table_options));
   return options;
@@ -103,24 +108,27 @@ rocksdb::ColumnFamilyOptions make_family_options(Table table, std::shared_ptr<ro
 
 }  // namespace
 
-rocksdb::DBOptions make_database_options(const DatabaseCallbacks& callbacks) {
+rocksdb::DBOptions make_read_only_options() {
   rocksdb::DBOptions options;
-  options.create_if_missing = true;
-  options.create_missing_column_families = true;
   // Recovery keeps a prefix of the writes. The stricter modes would refuse the holes that a power loss
   // leaves in the unsynced tail.
   options.wal_recovery_mode = rocksdb::WALRecoveryMode::kPointInTimeRecovery;
+  // A closed log file that is missing or too short is then an error, and not a silent gap.
+  options.track_and_verify_wals_in_manifest = true;
+  options.info_log = std::make_shared<WarningLogger>();
+  options.stats_dump_period_sec = 0;
+  return options;
+}
+
+rocksdb::DBOptions make_database_options(const DatabaseCallbacks& callbacks) {
+  rocksdb::DBOptions options = make_read_only_options();
   options.db_write_buffer_size = 128 * kMebibyte;
   options.max_total_wal_size = 256 * kMebibyte;
   // Large bursts of dirty pages would delay the log's fsync.
   options.bytes_per_sync = kMebibyte;
   options.allow_fallocate = false;
   options.max_bgerror_resume_count = 0;
-  // A closed log file that is missing or too short is then an error, and not a silent gap.
-  options.track_and_verify_wals_in_manifest = true;
   options.max_background_jobs = 2;
-  options.info_log = std::make_shared<WarningLogger>();
-  options.stats_dump_period_sec = 0;
   options.listeners.push_back(std::make_shared<DatabaseListener>(callbacks));
   if (callbacks.pace_compaction) {
     options.rate_limiter = std::make_shared<CompactionPacer>(callbacks.pace_compaction);

@@ -15,6 +15,7 @@ struct DatabaseCallbacks {
   std::function<void()> pace_compaction;  // May be null. See DatabaseHooks.
 };
 
+rocksdb::DBOptions make_read_only_options();
 rocksdb::DBOptions make_database_options(const DatabaseCallbacks& callbacks);
 
 // Returns one descriptor for each Table, in their order.

@@ -1,5 +1,6 @@
 #include "storage/shard_log.h"
 
+#include "storage/row_cursor.h"
 #include "storage/store_rows.h"
 
 namespace driftless {
@@ -14,70 +15,83 @@ Result<StoredReplicaState> ShardLog::load_state() {
     state.trimmed = {(*start)->epoch(), (*start)->position()};
   }
 
-  trimmed_position_ = last_position_ = state.trimmed.position;
-  RowCursor rows = tables_.create_cursor(Table::kLog, Key(shard_).append(last_position_ + 1),
-                                         Key(shard_).get_prefix_end());
-  for (; rows.has_row(); rows.advance()) {
-    if (decode_trailing_number(rows.get_key()) != ++last_position_) {
-      return tables_.report_corruption(
-          fmt::format("the log of shard {} lacks entry {}", to_underlying(shard_), last_position_));
-    }
-    const auto entry = tables_.parse_row<proto::LogEntry>(rows.get_value());
-    DRIFTLESS_RETURN_IF_ERROR(entry);
-    state.entries.push_back({entry->epoch(), entry->payload().size()});
-  }
-  DRIFTLESS_RETURN_IF_ERROR(tables_.check_status(rows.get_status()));
-  if (state.applied_position < trimmed_position_ || state.applied_position > last_position_) {
+  std::deque<uint64_t> digests;
+  DRIFTLESS_RETURN_IF_ERROR(visit_rows(
+      {tables_, Table::kLog, Key(shard_)}, [&](std::string_view key, std::string_view value) -> Status {
+        digests.push_back(summarize_row(key, value).digest);
+        if (decode_trailing_number(key) != state.trimmed.position + digests.size()) {
+          return tables_.report_corruption(fmt::format("the log of shard {} lacks entry {}",
+                                                       to_underlying(shard_),
+                                                       state.trimmed.position + digests.size()));
+        }
+        return tables_.parse_row<proto::LogEntry>(value).map([&](const proto::LogEntry& entry) {
+          state.entries.push_back({entry.epoch(), entry.payload().size()});
+        });
+      }));
+  const MutexLock lock(mutex_);
+  trimmed_position_ = state.trimmed.position;
+  digests_ = std::move(digests);
+  if (state.applied_position < trimmed_position_ || state.applied_position > get_last_position()) {
     return tables_.report_corruption(
         fmt::format("shard {} has applied_position={} outside its log: trimmed_position={}, last_position={}",
-                    to_underlying(shard_), state.applied_position, trimmed_position_, last_position_));
+                    to_underlying(shard_), state.applied_position, trimmed_position_, get_last_position()));
   }
   return state;
 }
 
 Status ShardLog::write_entries(const LogSlice& slice) {
-  DRIFTLESS_CHECK(slice.first_position > trimmed_position_ && slice.first_position <= last_position_ + 1);
   RowBatch batch(tables_);
-  LogPosition position = slice.first_position;
+  MutexLock lock(mutex_);
+  DRIFTLESS_CHECK(slice.first_position > trimmed_position_ &&
+                  slice.first_position <= get_last_position() + 1);
+  for (; get_last_position() >= slice.first_position; digests_.pop_back()) {
+    batch.remove(Table::kLog, Key(shard_).append(get_last_position()), {1, digests_.back()});
+  }
   std::string value;
   for (const LogEntryPointer& entry : slice.entries) {
     entry->SerializeToString(&value);
-    batch.put(Table::kLog, Key(shard_).append(position++), value);
+    digests_.push_back(batch.insert(Table::kLog, Key(shard_).append(get_last_position() + 1), value).digest);
   }
-  for (; position <= last_position_; ++position) {
-    batch.remove(Table::kLog, Key(shard_).append(position));
-  }
-  last_position_ = slice.get_last_position();
+  lock.unlock();
   return batch.write();
 }
 
 // Deletes single keys: most entries are still in the memtable, whose flush then drops them, and range
 // tombstones would slow down every read.
 Status ShardLog::trim_entries(LogPoint last_trimmed) {
-  DRIFTLESS_CHECK(last_trimmed.position >= trimmed_position_ && last_trimmed.position <= last_position_);
   RowBatch batch(tables_);
-  while (trimmed_position_ < last_trimmed.position) {
-    batch.remove(Table::kLog, Key(shard_).append(++trimmed_position_));
+  MutexLock lock(mutex_);
+  DRIFTLESS_CHECK(last_trimmed.position >= trimmed_position_ && last_trimmed.position <= get_last_position());
+  for (; trimmed_position_ < last_trimmed.position; digests_.pop_front()) {
+    batch.remove(Table::kLog, Key(shard_).append(++trimmed_position_), {1, digests_.front()});
   }
+  lock.unlock();
   put_log_start(batch, shard_, last_trimmed);
   return batch.write();
 }
 
 Result<LogSlice> ShardLog::read_entries(LogRange range) const {
-  LogSlice slice{.first_position = range.first_position};
-  RowCursor rows = tables_.create_cursor(Table::kLog, Key(shard_).append(range.first_position),
-                                         Key(shard_).append(range.last_position + 1));
-  for (; rows.has_row(); rows.advance()) {
-    auto entry = tables_.parse_row<proto::LogEntry>(rows.get_value());
-    DRIFTLESS_RETURN_IF_ERROR(entry);
-    slice.entries.push_back(std::make_shared<const proto::LogEntry>(std::move(*entry)));
-  }
-  DRIFTLESS_RETURN_IF_ERROR(tables_.check_status(rows.get_status()));
-  if (slice.get_last_position() != range.last_position) {
+  MutexLock lock(mutex_);
+  if (range.first_position <= trimmed_position_ || range.last_position > get_last_position()) {
     return tables_.report_corruption(fmt::format("the log of shard {} lacks entries between {} and {}",
                                                  to_underlying(shard_), range.first_position,
                                                  range.last_position));
   }
+  RowSummary expected;
+  for (LogPosition position = range.first_position; position <= range.last_position; ++position) {
+    expected += {1, digests_[position - trimmed_position_ - 1]};
+  }
+  lock.unlock();
+
+  LogSlice slice{.first_position = range.first_position};
+  DRIFTLESS_RETURN_IF_ERROR(
+      visit_rows({tables_, Table::kLog, Key(shard_).append(range.first_position),
+                  Key(shard_).append(range.last_position + 1), expected},
+                 [&](std::string_view /*key*/, std::string_view value) {
+                   return tables_.parse_row<proto::LogEntry>(value).map([&](proto::LogEntry entry) {
+                     slice.entries.push_back(std::make_shared<const proto::LogEntry>(std::move(entry)));
+                   });
+                 }));
   return slice;
 }
 

@@ -1,8 +1,10 @@
 // The stored part of one replica's log.
 #pragma once
 
+#include <deque>
 #include <memory>
 
+#include "common/mutex.h"
 #include "common/result.h"
 #include "common/types.h"
 #include "replication/replica_actions.h"
@@ -27,10 +29,16 @@ class ShardLog {
   [[nodiscard]] Result<LogSlice> read_entries(LogRange range) const;
 
  private:
+  LogPosition get_last_position() const EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    return trimmed_position_ + digests_.size();
+  }
+
   const Tables& tables_;
   const ShardId shard_;
-  LogPosition trimmed_position_ = 0;
-  LogPosition last_position_ = 0;
+  mutable Mutex mutex_;
+  LogPosition trimmed_position_ GUARDED_BY(mutex_) = 0;
+  // The RowSummary::digest of each entry after trimmed_position_.
+  std::deque<uint64_t> digests_ GUARDED_BY(mutex_);
 };
 
 }  // namespace driftless

@@ -26,7 +26,8 @@ struct VersionRange {
 
 // An immutable view at one log position, vectors included. Thread-safe and cheap to create. It keeps
 // deleted rows on disk, so release it within minutes. Visitors get ascending versions of live passages,
-// may move from the record, and return false to stop. Reads block on the disk.
+// may move from the record, and return false to stop. Reads block on the disk. A visit that
+// succeeds has skipped no passage, and each text has matched its record's hash.
 class ShardView {
  public:
   virtual ~ShardView() = default;

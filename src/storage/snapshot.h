@@ -5,9 +5,15 @@
 
 namespace driftless {
 
+// In the order of the transfer, which begins with the packs. The receiver derives Table::kIds from the
+// records.
+inline constexpr std::array kSnapshotTables = {Table::kState, Table::kTexts, Table::kRecords,
+                                               Table::kVectors};
+
 std::unique_ptr<SnapshotReader> create_snapshot_reader(std::unique_ptr<const PinnedShard> pinned);
 
-// Writes the chunks into a shard that has no rows, up to the last one. Only the packs are synced.
+// Writes the chunks into a shard that has no rows, up to the last one, and verifies that they are complete.
+// Only the packs are synced.
 [[nodiscard]] Status write_snapshot_chunks(const Tables& tables, ShardId shard,
                                            Callback<Result<proto::SnapshotChunk>()>& fetch_chunk);
 

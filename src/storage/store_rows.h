@@ -3,8 +3,8 @@
 
 #include "replication/types.h"
 #include "storage/passage_record.h"
+#include "storage/row_batch.h"
 #include "storage/shard_store.h"
-#include "storage/tables.h"
 
 namespace driftless {
 

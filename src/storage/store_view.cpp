@@ -1,9 +1,19 @@
 #include "storage/store_view.h"
 
+#include "common/hash.h"
+#include "common/mutex.h"
+#include "storage/row_cursor.h"
 #include "storage/store_rows.h"
 
 namespace driftless {
 namespace {
+
+// The rows of one group of records, which have matched its summary.
+struct RecordGroup {
+  Version first_version = 0;
+  std::vector<std::pair<Version, std::string>> rows;
+};
+using RecordGroupPointer = std::shared_ptr<const RecordGroup>;
 
 class StoreView final : public ShardView {
  public:
@@ -28,63 +38,85 @@ class StoreView final : public ShardView {
   }
 
   Status visit_records(VersionRange range, Callback<bool(PassageRecord&)> visitor) const override {
-    RowCursor records = create_version_cursor(Table::kRecords, range);
-    for (; records.has_row(); records.advance()) {
-      auto record = reader_.decode_record(decode_trailing_number(records.get_key()), records.get_value());
-      DRIFTLESS_RETURN_IF_ERROR(record);
-      if (!visitor(*record)) {
-        break;
+    const Version end = std::min(range.end, get_state().last_version() + 1);
+    for (Version begin = range.begin; begin < end; begin += kGroupVersionCount - begin % kGroupVersionCount) {
+      const Result<RecordGroupPointer> group = read_record_group(begin - begin % kGroupVersionCount);
+      DRIFTLESS_RETURN_IF_ERROR(group);
+      for (const auto& [version, value] : (*group)->rows) {
+        if (version < begin || version >= end) {
+          continue;
+        }
+        Result<PassageRecord> record = reader_.decode_record(version, value);
+        DRIFTLESS_RETURN_IF_ERROR(record);
+        if (!visitor(*record)) {
+          return {};
+        }
       }
     }
-    return tables_.check_status(records.get_status());
+    return {};
   }
 
   Status visit_vectors(SpaceId space, VersionRange range,
                        Callback<bool(PassageRecord&, const StoredVector*)> visitor) const override {
-    RowCursor vectors = tables_.create_cursor(Table::kVectors, make_vector_key(shard_, space, range.begin),
-                                              make_vector_key(shard_, space, range.end), snapshot_);
+    RowCursor vectors(tables_, Table::kVectors, make_vector_key(shard_, space, range.begin),
+                      make_vector_key(shard_, space, range.end), std::nullopt, snapshot_);
+    Result<std::optional<StoredVector>> vector;
     DRIFTLESS_RETURN_IF_ERROR(visit_records(range, [&](PassageRecord& record) {
-      if (!vectors.advance_to_version(record.version)) {
-        return vectors.get_status().ok() && visitor(record, nullptr);
-      }
-      const std::optional<StoredVector> vector = decode_vector(record.version, vectors.get_value());
-      return visitor(record, vector ? &*vector : nullptr);
+      // Only a point lookup tells a missing vector from one that the cursor has skipped.
+      vector = vectors.advance_to_version(record.version) ? decode_vector(record.version, vectors.get_value())
+                                                          : find_vector(space, record.version);
+      return vector && visitor(record, *vector ? &**vector : nullptr);
     }));
-    return tables_.check_status(vectors.get_status());
+    DRIFTLESS_RETURN_IF_ERROR(vector);
+    return vectors.finish();
   }
 
   Status visit_texts(VersionRange range,
                      Callback<bool(PassageRecord&, std::string_view)> visitor) const override {
-    const Version packed_end = pinned_->packs->size() * kPackVersionCount;
-    RowCursor texts = create_version_cursor(
-        Table::kTexts, {std::max(range.begin, packed_end), std::max(range.end, packed_end)});
-    const auto read_row = [&](Version version) -> Result<std::optional<std::string_view>> {
-      if (version < packed_end) {
-        return read_packed_row(*pinned_->packs, version);
-      }
-      if (texts.advance_to_version(version)) {
-        return texts.get_value();
-      }
-      return tables_.check_status(texts.get_status()).map([] { return std::optional<std::string_view>(); });
-    };
     proto::StoredPassage passage;
     Status status;
     DRIFTLESS_RETURN_IF_ERROR(visit_records(range, [&](PassageRecord& record) {
-      status = read_row(record.version).and_then([&](std::optional<std::string_view> row) -> Status {
-        if (!row || !passage.ParseFromArray(row->data(), static_cast<int>(row->size()))) {
-          return tables_.report_corruption(fmt::format("live version {} has no text", record.version));
-        }
-        return {};
-      });
+      status = read_passage(record, passage);
       return status && visitor(record, passage.text());
     }));
     return status;
   }
 
  private:
-  RowCursor create_version_cursor(Table table, VersionRange range) const {
-    return tables_.create_cursor(table, make_version_key(shard_, range.begin),
-                                 make_version_key(shard_, range.end), snapshot_);
+  // Keeps the last group, because callers read one group in several short ranges.
+  Result<RecordGroupPointer> read_record_group(Version first_version) const {
+    if (const MutexLock lock(mutex_); last_group_ && last_group_->first_version == first_version) {
+      return last_group_;
+    }
+    auto group = std::make_shared<RecordGroup>(RecordGroup{.first_version = first_version});
+    DRIFTLESS_RETURN_IF_ERROR(
+        visit_rows({tables_, Table::kRecords, make_version_group_prefix(shard_, first_version), snapshot_},
+                   [&](std::string_view key, std::string_view value) {
+                     group->rows.emplace_back(decode_trailing_number(key), value);
+                     return Status();
+                   }));
+    const MutexLock lock(mutex_);
+    return last_group_ = std::move(group);
+  }
+
+  Status read_passage(const PassageRecord& record, proto::StoredPassage& passage) const {
+    rocksdb::PinnableSlice value;
+    std::string_view row;
+    if (record.version / kPackVersionCount < pinned_->packs->size()) {
+      const auto packed_row = read_packed_row(*pinned_->packs, record.version);
+      DRIFTLESS_RETURN_IF_ERROR(packed_row);
+      row = packed_row->value_or("");
+    } else {
+      DRIFTLESS_RETURN_IF_ERROR(
+          tables_.read_row(Table::kTexts, make_version_key(shard_, record.version), value, snapshot_));
+      row = value.ToStringView();
+    }
+    if (!passage.ParseFromArray(row.data(), static_cast<int>(row.size())) ||
+        hash_bytes(passage.text()) != record.text_hash) {
+      return tables_.report_corruption(
+          fmt::format("the text of live version {} is missing or differs from its hash", record.version));
+    }
+    return {};
   }
 
   std::unique_ptr<const PinnedShard> pinned_;
@@ -92,6 +124,8 @@ class StoreView final : public ShardView {
   const ShardId shard_ = pinned_->shard;
   const rocksdb::Snapshot* snapshot_ = pinned_->snapshot.get();
   StoreReader reader_{tables_, shard_, snapshot_};
+  mutable Mutex mutex_;
+  mutable RecordGroupPointer last_group_ GUARDED_BY(mutex_);
 };
 
 }  // namespace

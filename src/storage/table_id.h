@@ -6,7 +6,8 @@
 
 namespace driftless {
 
-// The numbers appear in snapshot chunks: append only. Except in kNode, every key starts with the shard.
+// The numbers appear in snapshot chunks: append only. Except in kNode and kSummaries, every key starts with
+// the shard.
 enum class Table : uint32_t {
   kNode = 0,
   kLog = 1,
@@ -15,7 +16,8 @@ enum class Table : uint32_t {
   kRecords = 4,
   kTexts = 5,
   kVectors = 6,
+  kSummaries = 7,
 };
-inline constexpr size_t kTableCount = 7;
+inline constexpr size_t kTableCount = 8;
 
 }  // namespace driftless

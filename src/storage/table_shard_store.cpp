@@ -4,6 +4,7 @@
 #include <shared_mutex>
 
 #include "storage/entry_applier.h"
+#include "storage/row_cursor.h"
 #include "storage/snapshot.h"
 
 namespace driftless {
@@ -99,13 +100,20 @@ class TableShardStore final : public ShardStore {
     if (end_position <= purge_begin_position_) {
       return {};
     }
-    RowCursor rows = tables_.create_cursor(Table::kState, make_superseded_key(purge_begin_position_),
-                                           make_superseded_key(end_position));
-    while (rows.has_row()) {
-      DRIFTLESS_RETURN_IF_ERROR(purge_batch(rows, state));
+    std::vector<uint64_t> positions;
+    DRIFTLESS_RETURN_IF_ERROR(visit_rows({tables_, Table::kState, Key(shard_, StateRow::kSuperseded)},
+                                         [&](std::string_view key, std::string_view /*value*/) {
+                                           if (const uint64_t position = decode_trailing_number(key);
+                                               position < end_position) {
+                                             positions.push_back(position);
+                                           }
+                                           return Status();
+                                         }));
+    while (!positions.empty()) {
+      DRIFTLESS_RETURN_IF_ERROR(purge_batch(positions, state));
     }
     purge_begin_position_ = end_position;
-    return tables_.check_status(rows.get_status());
+    return {};
   }
 
   bool has_pack_to_write() const override { return texts_.has_pack_to_write(get_last_version()); }
@@ -116,7 +124,7 @@ class TableShardStore final : public ShardStore {
   }
 
   Result<TextCheck> check_texts(Version begin, size_t text_count) const override {
-    return texts_.check_texts(begin, text_count);
+    return begin > get_last_version() ? TextCheck() : texts_.check_texts(begin, text_count);
   }
 
   Status replace_texts(const TextReplacements& replacements) override {
@@ -135,18 +143,18 @@ class TableShardStore final : public ShardStore {
     return std::make_unique<PinnedShard>(tables_, shard_, get_state(), texts_);
   }
 
-  Key make_superseded_key(uint64_t position) const {
-    return Key(shard_, StateRow::kSuperseded).append(position);
-  }
-
-  Status purge_batch(RowCursor& rows, const proto::ShardState& state) {
+  // Purges the versions that some of the log positions superseded, and removes those positions from the list.
+  Status purge_batch(std::vector<uint64_t>& positions, const proto::ShardState& state) {
     RowBatch batch(tables_);
     std::vector<Version> versions;
-    for (; rows.has_row() && versions.size() < kPurgeBatchVersionCount; rows.advance()) {
-      const auto superseded = tables_.parse_row<proto::SupersededVersions>(rows.get_value());
+    for (; !positions.empty() && versions.size() < kPurgeBatchVersionCount; positions.pop_back()) {
+      const Key key = Key(shard_, StateRow::kSuperseded).append(positions.back());
+      const auto superseded = tables_.read_message<proto::SupersededVersions>(Table::kState, key);
       DRIFTLESS_RETURN_IF_ERROR(superseded);
-      versions.insert(versions.end(), superseded->versions().begin(), superseded->versions().end());
-      batch.remove(Table::kState, Key().append(rows.get_key()));
+      if (*superseded) {
+        versions.insert(versions.end(), (*superseded)->versions().begin(), (*superseded)->versions().end());
+      }
+      batch.remove(Table::kState, key);
     }
     for (const proto::SpaceState& space : state.open_spaces()) {
       for (const Version version : versions) {
@@ -178,6 +186,20 @@ class TableShardStore final : public ShardStore {
 Result<std::shared_ptr<ShardStore>> open_table_shard_store(const Tables& tables, ShardId shard) {
   Result<proto::ShardState> state = StoreReader(tables, shard).read_state();
   DRIFTLESS_RETURN_IF_ERROR(state);
+  // A release without summaries may have installed an incomplete snapshot.
+  const Result<RowSummary> ids = read_summary(tables, Table::kIds, Key(shard));
+  DRIFTLESS_RETURN_IF_ERROR(ids);
+  RowSummary records;
+  for (Version version = 0; version <= state->last_version(); version += kGroupVersionCount) {
+    const auto group = read_summary(tables, Table::kRecords, make_version_group_prefix(shard, version));
+    DRIFTLESS_RETURN_IF_ERROR(group);
+    records += *group;
+  }
+  if (ids->row_count != state->passage_count() || records.row_count != state->passage_count()) {
+    return tables.report_corruption(
+        fmt::format("shard {} has passage_count={}, but id_count={} and record_count={}",
+                    to_underlying(shard), state->passage_count(), ids->row_count, records.row_count));
+  }
   auto store = std::make_shared<TableShardStore>(tables, shard, std::move(*state));
   DRIFTLESS_RETURN_IF_ERROR(store->open_packs());
   return store;

@@ -11,7 +11,8 @@ namespace driftless {
 namespace {
 
 Error convert_error(const rocksdb::Status& status) {
-  const bool is_damaged = status.IsCorruption() || status.IsPathNotFound() || status.IsNotFound();
+  const bool is_damaged =
+      status.IsCorruption() || status.IsPathNotFound() || status.IsNotFound() || status.IsNotSupported();
   return {is_damaged ? ErrorCode::kCorruption : ErrorCode::kIoError, "storage failed: " + status.ToString()};
 }
 
@@ -44,24 +45,6 @@ uint64_t decode_trailing_number(std::string_view bytes) {
                                      sizeof(uint64_t));
 }
 
-RowCursor::RowCursor(rocksdb::DB& database, rocksdb::ColumnFamilyHandle* family,
-                     const rocksdb::Snapshot* snapshot, const Key& begin, Key end)
-    : end_(std::move(end)), end_slice_(end_) {
-  rocksdb::ReadOptions options;
-  options.snapshot = snapshot;
-  options.iterate_upper_bound = &end_slice_;
-  options.fill_cache = false;
-  iterator_.reset(database.NewIterator(options, family));
-  iterator_->Seek(begin);
-}
-
-bool RowCursor::advance_to_version(Version version) {
-  while (has_row() && decode_trailing_number(get_key()) < version) {
-    advance();
-  }
-  return has_row() && decode_trailing_number(get_key()) == version;
-}
-
 Tables::Tables(FailureHandler on_failure)
     : on_failure_(std::move(on_failure)),
       file_system_(std::make_shared<FailStopFileSystem>(
@@ -76,26 +59,19 @@ Result<std::shared_ptr<Tables>> Tables::open(const std::filesystem::path& direct
            [self = tables.get()](const rocksdb::Status& status) { std::ignore = self->check_status(status); },
        .pace_compaction = std::move(hooks.pace_compaction)});
   options.env = tables->environment_.get();
-  std::error_code ignored;  // Opening then reports the cause.
-  std::filesystem::create_directories(directory, ignored);
-  rocksdb::DB* database = nullptr;
-  const rocksdb::Status status =
-      rocksdb::DB::Open(options, directory, make_family_descriptors(), &tables->families_, &database);
-  tables->database_.reset(database);
-  DRIFTLESS_RETURN_IF_ERROR(tables->check_status(status));
+  const Status status = tables->check_status(open_database_directory(directory, options, tables->opened_));
+  if (!status) {
+    tables.reset();
+    if (status.error().code == ErrorCode::kIoError) {
+      remove_orphan_tables(directory);
+    }
+    return tl::unexpected(status.error());
+  }
   return tables;
 }
 
 void Tables::stop_background_work() {
-  rocksdb::CancelAllBackgroundWork(database_.get(), /*wait=*/true);
-}
-
-Tables::~Tables() {
-  if (database_) {
-    for (rocksdb::ColumnFamilyHandle* family : families_) {
-      database_->DestroyColumnFamilyHandle(family).PermitUncheckedError();
-    }
-  }
+  rocksdb::CancelAllBackgroundWork(&get_database(), /*wait=*/true);
 }
 
 Status Tables::check_status(const rocksdb::Status& status) const {
@@ -116,7 +92,7 @@ Result<bool> Tables::read_row(Table table, const Key& key, rocksdb::PinnableSlic
                               const rocksdb::Snapshot* snapshot) const {
   rocksdb::ReadOptions options;
   options.snapshot = snapshot;
-  const rocksdb::Status status = database_->Get(options, get_family(table), key, &value);
+  const rocksdb::Status status = get_database().Get(options, get_family(table), key, &value);
   if (status.IsNotFound()) {
     return false;
   }
@@ -124,24 +100,11 @@ Result<bool> Tables::read_row(Table table, const Key& key, rocksdb::PinnableSlic
 }
 
 Status Tables::write(rocksdb::WriteBatch& batch) const {
-  return check_status(database_->Write(rocksdb::WriteOptions(), &batch));
+  return check_status(get_database().Write(rocksdb::WriteOptions(), &batch));
 }
 
 Status Tables::sync() const {
-  return check_status(database_->SyncWAL());
-}
-
-// A batch without a size limit refuses only keys and values of 4 GiB.
-void RowBatch::put(Table table, const Key& key, std::string_view value) {
-  DRIFTLESS_CHECK(batch_.Put(tables_.get_family(table), key, value).ok());
-}
-
-void RowBatch::remove(Table table, const Key& key) {
-  DRIFTLESS_CHECK(batch_.Delete(tables_.get_family(table), key).ok());
-}
-
-void RowBatch::remove_range(Table table, const Key& begin, const Key& end) {
-  DRIFTLESS_CHECK(batch_.DeleteRange(tables_.get_family(table), begin, end).ok());
+  return check_status(get_database().SyncWAL());
 }
 
 }  // namespace driftless

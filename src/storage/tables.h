@@ -3,6 +3,7 @@
 
 #include <rocksdb/db.h>
 
+#include <array>
 #include <filesystem>
 #include <memory>
 #include <optional>
@@ -11,6 +12,7 @@
 
 #include "common/result.h"
 #include "common/types.h"
+#include "storage/database_directory.h"
 #include "storage/database_hooks.h"
 #include "storage/table_id.h"
 
@@ -27,6 +29,10 @@ enum class StateRow : char {
   kSuperseded = 'g',     // By log position.
   kPack = 'p',           // By pack index.
 };
+// All but kLogStart.
+inline constexpr std::array kSnapshotStateRows = {StateRow::kShardState, StateRow::kRequestRecord,
+                                                  StateRow::kRequestId, StateRow::kSuperseded,
+                                                  StateRow::kPack};
 
 // Builds a key. Numbers are big-endian, so that keys sort as the numbers do.
 class Key {
@@ -67,39 +73,18 @@ inline Key make_shard_list_key(ShardId shard) {
   return std::move(Key().append(kShardListPrefix).append(to_underlying(shard)));
 }
 
-// Iterates over [begin, end) without filling the block cache.
-class RowCursor {
- public:
-  RowCursor(rocksdb::DB& database, rocksdb::ColumnFamilyHandle* family, const rocksdb::Snapshot* snapshot,
-            const Key& begin, Key end);
-  RowCursor(const RowCursor&) = delete;
-  RowCursor& operator=(const RowCursor&) = delete;
-
-  bool has_row() const { return iterator_->Valid(); }
-  std::string_view get_key() const { return iterator_->key().ToStringView(); }
-  std::string_view get_value() const { return iterator_->value().ToStringView(); }
-  void advance() { iterator_->Next(); }
-  // For keys that end in a version: advances to it, and returns whether it has a row.
-  bool advance_to_version(Version version);
-  rocksdb::Status get_status() const { return iterator_->status(); }
-
- private:
-  Key end_;
-  rocksdb::Slice end_slice_;
-  std::unique_ptr<rocksdb::Iterator> iterator_;
-};
-
 // The open database. Thread-safe. A null snapshot reads the latest state.
 class Tables : public std::enable_shared_from_this<Tables> {
  public:
   [[nodiscard]] static Result<std::shared_ptr<Tables>> open(const std::filesystem::path& directory,
                                                             DatabaseHooks hooks);
-  ~Tables();
   // Waits for the flushes and compactions in progress, and starts no more.
   void stop_background_work();
 
-  rocksdb::DB& get_database() const { return *database_; }
-  rocksdb::ColumnFamilyHandle* get_family(Table table) const { return families_[to_underlying(table)]; }
+  rocksdb::DB& get_database() const { return *opened_.database; }
+  rocksdb::ColumnFamilyHandle* get_family(Table table) const {
+    return opened_.families[to_underlying(table)].get();
+  }
 
   // Converts a RocksDB status, and reports an error to the failure handler. After any failed write to the
   // disk, every status is an error.
@@ -133,11 +118,6 @@ class Tables : public std::enable_shared_from_this<Tables> {
     return parse_row<Message>(value.ToStringView());
   }
 
-  RowCursor create_cursor(Table table, const Key& begin, Key end,
-                          const rocksdb::Snapshot* snapshot = nullptr) const {
-    return {*database_, get_family(table), snapshot, begin, std::move(end)};
-  }
-
   // Atomic. It survives a crash of the process, and a power loss only after the next sync().
   [[nodiscard]] Status write(rocksdb::WriteBatch& batch) const;
   // Makes all earlier writes durable, without blocking other writers.
@@ -149,8 +129,7 @@ class Tables : public std::enable_shared_from_this<Tables> {
   FailureHandler on_failure_;
   std::shared_ptr<FailStopFileSystem> file_system_;
   std::unique_ptr<rocksdb::Env> environment_;
-  std::unique_ptr<rocksdb::DB> database_;
-  std::vector<rocksdb::ColumnFamilyHandle*> families_;
+  OpenedDatabase opened_;
 };
 
 // A RocksDB snapshot, which keeps the database open until it is released.
@@ -167,23 +146,6 @@ class PinnedSnapshot {
  private:
   std::shared_ptr<const Tables> tables_;
   const rocksdb::Snapshot* snapshot_;
-};
-
-// A batch of changes to the tables.
-class RowBatch {
- public:
-  explicit RowBatch(const Tables& tables, size_t reserved_bytes = 0)
-      : tables_(tables), batch_(reserved_bytes) {}
-
-  void put(Table table, const Key& key, std::string_view value);
-  void remove(Table table, const Key& key);
-  void remove_range(Table table, const Key& begin, const Key& end);
-  void remove_prefix(Table table, const Key& prefix) { remove_range(table, prefix, prefix.get_prefix_end()); }
-  [[nodiscard]] Status write() { return tables_.write(batch_); }
-
- private:
-  const Tables& tables_;
-  rocksdb::WriteBatch batch_;
 };
 
 }  // namespace driftless

@@ -63,6 +63,9 @@ class TextPackWriter {
   [[nodiscard]] static Result<std::unique_ptr<TextPackWriter>> create(const Tables& tables, ShardId shard,
                                                                       uint64_t pack_index);
 
+  // Deletes an unfinished file, which may hold the last free disk space.
+  ~TextPackWriter() { rocksdb::Env::Default()->DeleteFile(get_temporary_path()).PermitUncheckedError(); }
+
   uint64_t get_pack_index() const { return directory_.pack_index(); }
   // Versions must ascend, and lie in the pack's range. row is a serialized StoredPassage.
   [[nodiscard]] Status append_row(Version version, std::string_view row);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "storage/row_cursor.h"
 #include "storage/shard_store.h"
 
 namespace driftless {
@@ -35,8 +36,7 @@ Result<std::optional<std::string_view>> read_packed_row(const PackList& packs, V
 Status TextStore::open_packs() {
   auto packs = std::make_shared<PackList>();
   std::set<std::filesystem::path> paths;
-  const Key prefix(shard_, StateRow::kPack);
-  RowCursor rows = tables_.create_cursor(Table::kState, prefix, prefix.get_prefix_end());
+  RowCursor rows(tables_, Table::kState, Key(shard_, StateRow::kPack));
   for (; rows.has_row(); rows.advance()) {
     const uint64_t pack_index = packs->size();
     const auto purged = tables_.parse_row<proto::SupersededVersions>(rows.get_value());
@@ -47,7 +47,7 @@ Status TextStore::open_packs() {
     packs->push_back(std::move(*pack));
     paths.insert(get_pack_path(tables_, shard_, pack_index));
   }
-  DRIFTLESS_RETURN_IF_ERROR(tables_.check_status(rows.get_status()));
+  DRIFTLESS_RETURN_IF_ERROR(rows.finish());
   packs_ = std::move(packs);
   remove_other_files(get_pack_directory(tables_, shard_), paths);
   return {};
@@ -79,14 +79,9 @@ Result<TextCheck> TextStore::check_texts(Version begin, size_t text_count) const
   const std::shared_ptr<const PackList> packs = get_packs();
   const uint64_t pack_index = begin / kPackVersionCount;
   if (pack_index >= packs->size()) {
-    // RocksDB verifies the blocks that the cursor reads.
-    RowCursor rows =
-        tables_.create_cursor(Table::kTexts, make_version_key(shard_, begin), Key(shard_).get_prefix_end());
-    for (size_t count = 0; rows.has_row() && count < text_count; ++count) {
-      rows.advance();
-    }
-    DRIFTLESS_RETURN_IF_ERROR(tables_.check_status(rows.get_status()));
-    return TextCheck{.next_version = rows.has_row() ? decode_trailing_number(rows.get_key()) : 0};
+    DRIFTLESS_RETURN_IF_ERROR(
+        RowCursor(tables_, Table::kTexts, make_version_group_prefix(shard_, begin)).finish());
+    return TextCheck{.next_version = (begin / kGroupVersionCount + 1) * kGroupVersionCount};
   }
   const TextPack& pack = *(*packs)[pack_index];
   const VersionRange pack_range{pack_index * kPackVersionCount, (pack_index + 1) * kPackVersionCount};
@@ -169,18 +164,18 @@ Status TextStore::write_next_pack(Version last_version) {
 Status TextStore::create_pack(uint64_t pack_index) {
   const auto writer = TextPackWriter::create(tables_, shard_, pack_index);
   DRIFTLESS_RETURN_IF_ERROR(writer);
-  const Key begin = make_version_key(shard_, pack_index * kPackVersionCount);
-  const Key end = make_version_key(shard_, (pack_index + 1) * kPackVersionCount);
-  RowCursor rows = tables_.create_cursor(Table::kTexts, begin, end);
-  for (; rows.has_row(); rows.advance()) {
-    DRIFTLESS_RETURN_IF_ERROR(
-        (*writer)->append_row(decode_trailing_number(rows.get_key()), rows.get_value()));
+  const Version begin = pack_index * kPackVersionCount;
+  const Version end = begin + kPackVersionCount;
+  for (Version version = begin; version < end; version += kGroupVersionCount) {
+    DRIFTLESS_RETURN_IF_ERROR(visit_rows({tables_, Table::kTexts, make_version_group_prefix(shard_, version)},
+                                         [&](std::string_view key, std::string_view value) {
+                                           return (*writer)->append_row(decode_trailing_number(key), value);
+                                         }));
   }
-  DRIFTLESS_RETURN_IF_ERROR(tables_.check_status(rows.get_status()));
   DRIFTLESS_RETURN_IF_ERROR(publish_pack(**writer));
   RowBatch batch(tables_);
   batch.put(Table::kState, make_pack_key(shard_, pack_index), "");
-  batch.remove_range(Table::kTexts, begin, end);
+  batch.remove_version_groups(Table::kTexts, shard_, begin, end);
   return batch.write();
 }
 

@@ -10,6 +10,7 @@
 #include <span>
 
 #include "storage/passage_record.h"
+#include "storage/row_batch.h"
 #include "storage/text_pack.h"
 
 namespace driftless {

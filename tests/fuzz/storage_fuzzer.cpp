@@ -21,7 +21,7 @@ std::vector<proto::SnapshotChunk> create_valid_rows() {
   DRIFTLESS_CHECK(storage.store->write_vectors(kFirstSpace, {&vector, 1}));
   const auto reader = storage.store->create_snapshot_reader();
   std::vector<proto::SnapshotChunk> chunks;
-  while (chunks.empty() || !chunks.back().is_last()) {
+  while (chunks.empty() || !chunks.back().has_end()) {
     chunks.push_back(reader->read_chunk(4096).value());
   }
   return chunks;

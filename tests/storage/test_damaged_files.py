@@ -83,7 +83,14 @@ def check_node_is_rebuilt(cluster, name, embedder, passages):
 
 @pytest.mark.parametrize(
     ("pattern", "damage"),
-    [("*.pack", os.unlink), ("*.sst", os.unlink), ("*.sst", truncate_file), ("MANIFEST-*", overwrite_file)],
+    [
+        ("*.pack", os.unlink),
+        ("*.sst", os.unlink),
+        ("*.sst", truncate_file),
+        ("MANIFEST-*", overwrite_file),
+        ("CURRENT", os.unlink),
+        ("*.log", truncate_file),
+    ],
 )
 def test_node_with_damaged_file_is_rebuilt(cluster, embedder, passages, pattern, damage):
     # The first restart writes the tables, which were in memory until then.
@@ -94,6 +101,25 @@ def test_node_with_damaged_file_is_rebuilt(cluster, embedder, passages, pattern,
     damage(max(list_used_files(cluster, "node-0", pattern), key=os.path.getsize))
     cluster.start_processes("node-0")
     check_node_is_rebuilt(cluster, "node-0", embedder, passages)
+
+
+@pytest.mark.parametrize(("pattern", "damage"), [("CURRENT", os.unlink), ("*.log", truncate_file)])
+def test_only_replica_returns_with_its_restored_file(start_cluster, embedder, passages, pattern, damage):
+    cluster = start_cluster(shards=1, replicas=1, nodes=1, gateways=1, etcd_members=1)
+    cluster.client.load_passages(passages)
+    wait_until(lambda: list_files(cluster, "node-0", "*.pack"), "node-0 has written a pack")
+    cluster.kill_processes("node-0")
+    path = max(list_files(cluster, "node-0", pattern), key=os.path.getsize)
+    content = path.read_bytes()
+    damage(path)
+    cluster.start_processes("node-0")
+    wait_until(lambda: cluster.read_log("node-0").count("taking all replicas out") >= 2, "node-0 has retried")
+    assert path.name in cluster.read_log("node-0")
+    cluster.kill_processes("node-0")
+    path.write_bytes(content)
+    cluster.start_processes("node-0")
+    cluster.wait_until_verified()
+    check_answers(cluster, embedder, passages)
 
 
 def test_pack_damaged_under_a_running_node_changes_no_answer(cluster, embedder, passages):

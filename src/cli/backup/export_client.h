@@ -12,6 +12,7 @@ namespace driftless {
 struct ExportCursor {
   uint32_t shard = 0;
   std::string after = "0";
+  uint64_t line_count = 0;  // Of the shard's earlier pages.
 };
 
 struct ExportPage {
@@ -27,6 +28,8 @@ struct ExportSettings {
 
 // Unlike the cluster state, this needs no controller.
 [[nodiscard]] Result<ExportSettings> fetch_export_settings(GatewayClient& client);
+// Fails with kCorruption if the page is damaged, or if it is the last one and the shard has more passages
+// than its pages had lines.
 [[nodiscard]] Result<ExportPage> fetch_page(GatewayClient& client, const ExportCursor& cursor);
 
 }  // namespace driftless

@@ -92,9 +92,12 @@ void request_page(std::unique_ptr<PageExport> state, size_t address_index, const
           return;
         }
         HttpResponse response{.body = std::move(*page->mutable_lines()),
-                              .content_type = "application/x-ndjson"};
+                              .content_type = "application/x-ndjson",
+                              .headers = {{"Driftless-Page-Digest", fmt::format("{:016x}", page->digest())}}};
         if (page->next_after_version() != 0) {
           response.headers.emplace_back("Driftless-Next-Cursor", std::to_string(page->next_after_version()));
+        } else {
+          response.headers.emplace_back("Driftless-Passage-Count", std::to_string(page->passage_count()));
         }
         state->respond(std::move(response));
       });

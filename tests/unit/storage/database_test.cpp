@@ -60,7 +60,6 @@ TEST(DatabaseTest, recovers_a_state_that_matches_its_position_from_any_log_prefi
         {{std::to_string(index % 9), std::string(200 + index, 'x')}, {std::to_string(index % 5), ""}}));
     expected_by_position.push_back(read_all_texts(*original.store));
   }
-  ASSERT_TRUE(original.database->sync());
 
   for (int tenth = 1; tenth <= 10; ++tenth) {
     TestStorage copy;

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <fstream>
 #include <map>
 
 #include "common/hash.h"
@@ -53,6 +54,12 @@ inline std::map<std::string, std::string> read_all_texts(const ShardStore& store
     return texts.emplace(record.id, text).second;
   }));
   return texts;
+}
+
+inline void flip_bit(const std::filesystem::path& path, uint64_t offset) {
+  std::fstream file(path);
+  const int byte = file.seekg(static_cast<std::streamoff>(offset)).get();
+  file.seekp(static_cast<std::streamoff>(offset)).put(static_cast<char>(byte ^ 1));
 }
 
 // One replica's files.

@@ -1,0 +1,195 @@
+#include "storage/row_batch.h"
+#include "unit/storage/storage_fixture.h"
+
+namespace driftless {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr int kPassageCount = 3000;
+
+std::string make_id(int number) {
+  return fmt::format("{:05}-{}", number, encode_hex(compute_sha256(std::to_string(number))));
+}
+
+// Passage n has version n.
+class CompleteReadTest : public testing::Test, protected TestStorage {
+ protected:
+  void SetUp() override {
+    commit(make_open_space(kFirstSpace));
+    Edits edits;
+    for (int number = 1; number <= kPassageCount; ++number) {
+      edits.emplace_back(make_id(number), "text");
+    }
+    commit(make_write("first", edits));
+  }
+
+  // Runs edit on the closed database. Writes to RocksDB itself leave the summaries as they are.
+  void edit_tables(const std::function<void(const Tables&, rocksdb::DB&)>& edit) {
+    close();
+    const std::shared_ptr<Tables> tables = Tables::open(get_path(), {}).value();
+    edit(*tables, tables->get_database());
+  }
+
+  void remove_row(Table table, const Key& key) {
+    edit_tables([&](const Tables& tables, rocksdb::DB& raw) {
+      ASSERT_TRUE(raw.Delete({}, tables.get_family(table), key).ok());
+    });
+    database = Database::open(get_path()).value();
+  }
+
+  // Splits the table into small files on the bottom level, and returns the path of the second.
+  std::filesystem::path split_table(Table table) {
+    rocksdb::ColumnFamilyMetaData metadata;
+    edit_tables([&](const Tables& tables, rocksdb::DB& raw) {
+      ASSERT_TRUE(raw.SetOptions(tables.get_family(table), {{"target_file_size_base", "20000"}}).ok());
+      ASSERT_TRUE(compact_table(tables, table).ok() && compact_table(tables, table).ok());
+      raw.GetColumnFamilyMetaData(tables.get_family(table), &metadata);
+    });
+    reopen();
+    return get_path() / metadata.levels.back().files.at(1).relative_filename;
+  }
+
+  static rocksdb::Status compact_table(const Tables& tables, Table table) {
+    rocksdb::CompactRangeOptions options;
+    options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForce;
+    return tables.get_database().CompactRange(options, tables.get_family(table), nullptr, nullptr);
+  }
+
+  Status copy_to(TestStorage& target) {
+    const auto reader = store->create_snapshot_reader();
+    const Status status =
+        target.database->install_snapshot(kShard, [&] { return reader->read_chunk(30'000); });
+    target.reopen_shard();
+    return status;
+  }
+
+  Status visit_records(VersionRange range) {
+    return store->create_view()->visit_records(range, [](PassageRecord&) { return true; });
+  }
+
+  int count_failed_lookups() {
+    int failed_count = 0;
+    for (int number = 1; number <= kPassageCount; ++number) {
+      const auto record = store->create_view()->find_record(make_id(number));
+      EXPECT_TRUE(!record || record->has_value()) << number;
+      failed_count += record ? 0 : 1;
+    }
+    return failed_count;
+  }
+};
+
+TEST_F(CompleteReadTest, fails_at_a_damaged_first_block_of_a_records_table) {
+  flip_bit(split_table(Table::kRecords), 100);
+  EXPECT_EQ(visit_records({}).error().code, ErrorCode::kCorruption);
+  TestStorage target;
+  EXPECT_EQ(copy_to(target).error().code, ErrorCode::kCorruption);
+  EXPECT_EQ(target.store->get_state().passage_count(), 0);
+  EXPECT_GT(count_failed_lookups(), 0);
+}
+
+TEST_F(CompleteReadTest, copies_all_ids_although_their_table_is_damaged) {
+  flip_bit(split_table(Table::kIds), 100);
+  EXPECT_GT(count_failed_lookups(), 0);
+  TestStorage target;
+  ASSERT_TRUE(copy_to(target));
+  for (int number = 1; number <= kPassageCount; ++number) {
+    ASSERT_EQ(target.store->find_passage(make_id(number)).value().value().version(), number);
+  }
+}
+
+TEST_F(CompleteReadTest, keeps_a_damaged_table_through_a_compaction) {
+  const std::filesystem::path path = split_table(Table::kRecords);
+  commit(make_write("", {{make_id(1), "edited"}}));
+  flip_bit(path, 100);
+  edit_tables([](const Tables& tables, rocksdb::DB&) {
+    EXPECT_TRUE(compact_table(tables, Table::kRecords).IsCorruption());
+  });
+  flip_bit(path, 100);
+  reopen();
+  EXPECT_EQ(read_all_texts(*store).size(), kPassageCount);
+}
+
+TEST_F(CompleteReadTest, shows_no_record_of_a_group_with_a_missing_row) {
+  remove_row(Table::kRecords, make_version_key(kShard, 1000));
+  reopen();
+  EXPECT_TRUE(visit_records({0, 768}));
+  EXPECT_TRUE(visit_records({.begin = 1024}));
+  const Status status = store->create_view()->visit_records({.begin = 900}, [](PassageRecord&) {
+    ADD_FAILURE();
+    return false;
+  });
+  EXPECT_THAT(status.error().message, HasSubstr("expected row_count=256"));
+}
+
+TEST_F(CompleteReadTest, detects_a_changed_row_by_its_digest) {
+  edit_tables([](const Tables& tables, rocksdb::DB& raw) {
+    ASSERT_TRUE(raw.Put({}, tables.get_family(Table::kRecords), make_version_key(kShard, 5), "").ok());
+  });
+  reopen();
+  EXPECT_EQ(visit_records({}).error().code, ErrorCode::kCorruption);
+}
+
+TEST_F(CompleteReadTest, detects_a_missing_end_of_the_log) {
+  ASSERT_TRUE(log->write_entries({3, {std::make_shared<proto::LogEntry>()}}));
+  remove_row(Table::kLog, Key(kShard).append(3));
+  EXPECT_EQ(database->open_log(kShard)->load_state().error().code, ErrorCode::kCorruption);
+}
+
+TEST_F(CompleteReadTest, writes_no_pack_that_lacks_a_text) {
+  commit(make_write("", Edits(6000, {"edited", "text"})));
+  remove_row(Table::kTexts, make_version_key(kShard, 77));
+  reopen();
+  EXPECT_EQ(store->write_next_pack().error().code, ErrorCode::kCorruption);
+  EXPECT_TRUE(store->fetch_passage(78).value());
+}
+
+TEST_F(CompleteReadTest, rejects_a_snapshot_that_lacks_any_chunk) {
+  std::vector<proto::SnapshotChunk> chunks;
+  for (const auto reader = store->create_snapshot_reader(); chunks.empty() || !chunks.back().has_end();) {
+    if (auto chunk = reader->read_chunk(100'000).value(); chunk.has_end() || chunk.keys_size() > 0) {
+      chunks.push_back(std::move(chunk));
+    }
+  }
+  TestStorage target;
+  for (size_t lost_index = 0; lost_index + 1 < chunks.size(); ++lost_index) {
+    size_t index = 0;
+    EXPECT_FALSE(target.database->install_snapshot(kShard, [&] {
+      index += index == lost_index ? 1 : 0;
+      return chunks.at(index++);
+    }));
+  }
+  EXPECT_EQ(target.failure_count, 0);
+}
+
+class MigrationTest : public CompleteReadTest {
+ protected:
+  void downgrade_database() {
+    edit_tables([](const Tables& tables, rocksdb::DB& raw) {
+      proto::DatabaseIdentity identity;
+      identity.set_format_version(1);
+      ASSERT_TRUE(raw.Put({}, kIdentityKey, identity.SerializeAsString()).ok());
+      ASSERT_TRUE(raw.DropColumnFamily(tables.get_family(Table::kSummaries)).ok());
+    });
+    remove_all(get_path() / "synced");
+  }
+};
+
+TEST_F(MigrationTest, adds_summaries_that_later_writes_keep_right) {
+  downgrade_database();
+  reopen();
+  commit(make_write("second", {{make_id(1), ""}, {make_id(2), "edited"}}));
+  TestStorage target;
+  ASSERT_TRUE(copy_to(target));
+  EXPECT_EQ(read_all_texts(*target.store).size(), kPassageCount - 1);
+}
+
+TEST_F(MigrationTest, refuses_a_shard_that_was_copied_incompletely) {
+  remove_row(Table::kRecords, make_version_key(kShard, 9));
+  downgrade_database();
+  EXPECT_THAT(Database::open(get_path()).value()->open_shard(kShard).error().message,
+              HasSubstr("record_count=2999"));
+}
+
+}  // namespace
+}  // namespace driftless
