@@ -91,7 +91,7 @@ class TimestampParser {
     const int minute = read_sexagesimal(59);
     const size_t size_before_second = text_.size();
     const int second = read_sexagesimal(60);
-    timestamp_.fraction = second == 60 ? ":" : "";
+    timestamp_.fraction.assign(second == 60 ? 1 : 0, ':');
     if (text_.size() < size_before_second && consume_any_of(text_, ".,")) {
       const std::string_view digits = consume_digits(text_);
       is_valid_ &= !digits.empty();
