@@ -37,6 +37,7 @@ def parse_machine() -> Machine:
     add("--node-hosts", nargs="+", required=True)
     add("--gateway-hosts", nargs="+", required=True)
     add("--driftless", default="driftless", help="the binary; etcd must be on PATH")
+    add("--server-driftless", help="another binary for the servers, to compare versions")
     add("--model", type=Path, required=True)
     add("--files", nargs="+", type=Path, required=True, help="passage files to splice")
     add("--count", type=int, required=True, help="passages in all shards together")

@@ -12,7 +12,7 @@ from .machine import Machine, fetch_json
 
 def start_server(machine: Machine, service: str, role: str, name: str, *options: object) -> None:
     command = [
-        machine.driftless,
+        machine.server_driftless or machine.driftless,
         role,
         f"--name={name}",
         f"--listen={machine.get_address(service, machine.bind_address)}",

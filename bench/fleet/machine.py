@@ -33,6 +33,7 @@ class Machine:
     node_hosts: list[str]
     gateway_hosts: list[str]
     driftless: str
+    server_driftless: str | None
     model: Path
     files: list[Path]
     count: int
