@@ -26,7 +26,6 @@ struct Arguments {
   size_t filter_modulus = 1;
   std::string kernel = "auto";
   bool exhaustive = false;
-  bool always_prunes = false;
   bool knows_threshold = false;
   size_t check_count = 128;
   ShardIndexOptions index{.min_pruned_row_count = 0, .defers_layouts_during_load = false};
@@ -110,11 +109,12 @@ std::vector<IndexHits> search_in_batches(ScanEngine& engine, const Snapshots& sn
     }
     std::promise<void> promise;
     in_flight.push_back(promise.get_future());
-    engine.submit(snapshots, {part.begin(), part.end()}, TimePoint::max(),
-                  [&hits, first, promise = std::move(promise)](ScanResult result) mutable {
-                    std::ranges::move(result.value(), &hits[first]);
-                    promise.set_value();
-                  });
+    engine.submit_batch(snapshots, {part.begin(), part.end()}, TimePoint::max(),
+                        [&hits, first, promise = std::move(promise)](QueryResults results) mutable {
+                          std::ranges::transform(results, &hits[first],
+                                                 [](const auto& result) { return result.value(); });
+                          promise.set_value();
+                        });
   }
   std::ranges::for_each(in_flight, &std::future<void>::wait);
   return hits;
@@ -125,8 +125,7 @@ bool measure_queries(const std::string& path, const Arguments& arguments, const 
                      const Snapshots& exhaustive_snapshots) {
   const ScanEngineOptions options{.thread_count = get_core_count(),
                                   .instruction_set = arguments.index.instruction_set,
-                                  .max_queueing_delay = Duration::max(),
-                                  .falls_back_to_exhaustive_scan = !arguments.always_prunes};
+                                  .max_queueing_delay = Duration::max()};
   std::vector<IndexQuery> queries = read_queries(path, arguments);
   ScanEngine reference_engine({.thread_count = get_core_count(), .max_queueing_delay = Duration::max()});
   const std::vector<IndexHits> expected =
@@ -202,7 +201,6 @@ int main(int argc, char** argv) {
   app.add_option("--filter-modulus", arguments.filter_modulus,
                  "Filter each query to one passage in this many");
   app.add_option("--kernel", arguments.kernel, "auto, avx512-vnni, avx2 or portable");
-  app.add_flag("--always-prune", arguments.always_prunes, "Never fall back to the exhaustive scan");
   app.add_flag("--exhaustive", arguments.exhaustive, "Build no layouts");
   app.add_flag("--known-threshold", arguments.knows_threshold,
                "Give each query its k-th distance: the limit of seeding");

@@ -1,6 +1,7 @@
 // What a search asks of the index, and what it gets.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <limits>
 #include <memory>
@@ -20,10 +21,13 @@ struct ResultPosition {
   std::string id;
 };
 
+// With collapse, the most distinct texts that a result can have at one distance.
+inline constexpr size_t kMaxTiedTextCount = 65536;
+
 struct IndexQuery {
   Code code{};
   uint32_t k = 10;  // At least 1.
-  // Applied before the top k are chosen. Null accepts all rows. Equal filters share one evaluation.
+  // Applied before the top k are chosen. Null accepts all rows.
   std::shared_ptr<const Filter> filter;
   // Rows with a greater distance are not returned.
   uint32_t max_distance = std::numeric_limits<uint32_t>::max();
@@ -33,6 +37,11 @@ struct IndexQuery {
   // smaller ID of the same text, so IDs cannot decide a tie here. The result therefore has all hits at the
   // distance of `after`, which do not count toward k, and all hits that tie with the k-th.
   bool collapse = false;
+  // From encode_field(), or empty. Rows with the same terms in this field give one hit: the first in the
+  // order of results. Rows without the field count singly. `after` and `collapse` are then ignored.
+  std::string group_field;
+  // Optional. The search ends soon after it becomes true.
+  std::shared_ptr<const std::atomic<bool>> is_cancelled;
 };
 
 struct IndexHit {
@@ -41,6 +50,7 @@ struct IndexHit {
   Version version = 0;
   uint64_t text_hash = 0;
   uint32_t copy_count = 1;  // With collapse: the rows with this text that pass the filter.
+  uint64_t group_key = 0;   // With group_field: the wrapping sum of hash_term() over the terms of that field.
 
   bool operator==(const IndexHit&) const = default;
 };
@@ -48,7 +58,10 @@ struct IndexHit {
 // The hits of one query, ordered by distance and then by ID.
 using IndexHits = std::vector<IndexHit>;
 
-// One entry per query, in the order of submission.
+using QueryCallback = Callback<void(size_t query_index, Result<IndexHits> hits) const>;
+
+// Both have one entry per query, in the order of submission.
+using QueryResults = std::vector<Result<IndexHits>>;
 using ScanResult = Result<std::vector<IndexHits>>;
 
 }  // namespace driftless

@@ -15,11 +15,6 @@ struct ScanEngineOptions {
   InstructionSet instruction_set = get_supported_instruction_sets().back();
   // A submission is refused while get_queueing_delay() exceeds this.
   Duration max_queueing_delay = std::chrono::milliseconds(100);
-  // Over at least this many rows, a search joins the pass that is under way. Shorter passes are awaited.
-  size_t min_sector_row_count = 1'000'000;
-  // Off, searches use layouts even where the bounds fail, which is many times slower for random vectors. For
-  // tests and benchmarks; see journal/pruned-search.md.
-  bool falls_back_to_exhaustive_scan = true;
 };
 
 // Counts of pairs of a row and a query.
@@ -36,14 +31,18 @@ class ScanEngine {
   explicit ScanEngine(const ScanEngineOptions& options);
   ~ScanEngine();
 
-  // Finds each query's exact top k over the union of snapshots, which must hold different IDs.
-  // Runs on_result once, on a scan thread or, for a refusal, on the calling thread; it must not block.
-  // Errors: kSpaceMismatch if the snapshots' spaces differ, kInvalidArgument for k = 0, kOverloaded,
-  // kTimeout if deadline passed before the scan began, and kUnavailable after stop().
+  // Finds each query's exact top k over the union of snapshots, which must hold different IDs. Runs on_result
+  // once per query, as soon as that query has ended: on the scan threads, possibly on several at once, or for
+  // a refusal on the calling thread. It must not block. Errors: kSpaceMismatch if the snapshots' spaces
+  // differ, kInvalidArgument for k = 0, kOverloaded, kTimeout at the deadline or after a cancellation,
+  // kTooLarge beyond kMaxTiedTextCount, and kUnavailable after stop().
   void submit(std::vector<IndexSnapshotPointer> snapshots, std::vector<IndexQuery> queries,
-              TimePoint deadline, Callback<void(ScanResult)> on_result);
+              TimePoint deadline, QueryCallback on_result);
+  // The same, with one callback after the last query.
+  void submit_batch(std::vector<IndexSnapshotPointer> snapshots, std::vector<IndexQuery> queries,
+                    TimePoint deadline, Callback<void(QueryResults)> on_results);
 
-  // Submits without a deadline, and waits for the result.
+  // Submits without a deadline, and waits for all results or returns the first error.
   [[nodiscard]] ScanResult search(std::vector<IndexSnapshotPointer> snapshots,
                                   std::vector<IndexQuery> queries);
 
@@ -53,7 +52,7 @@ class ScanEngine {
   // Returns the totals since construction. Work that has just finished may be missing.
   ScanStatistics get_statistics() const;
 
-  // Fails the waiting submissions, completes the running ones, and joins the threads.
+  // Fails the unfinished queries, and joins the threads.
   void stop();
 
  private:

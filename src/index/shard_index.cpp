@@ -67,6 +67,31 @@ struct ShardIndex::State {
     load_detector.record_write();
   }
 
+  // Runs one merge with the lock released. Returns false if none is due.
+  bool merge_term_tables(std::unique_lock<std::mutex>& lock) {
+    const std::optional<TermMerge> merge = is_merging_terms ? std::nullopt : rows.plan_term_merge();
+    if (!merge) {
+      return false;
+    }
+    is_merging_terms = true;
+    lock.unlock();
+    const TermTable::Pointer merged = std::ranges::all_of(merge->tables, &TermTable::verify_checksum)
+                                          ? TermTable::concatenate_tables(merge->tables)
+                                          : nullptr;
+    lock.lock();
+    is_merging_terms = false;
+    if (merged) {
+      merge->segment->get_term_writer().replace_tables(merge->tables, merged);
+      publish_maintenance();
+    }
+    return true;
+  }
+
+  IndexSnapshotPointer get_snapshot() {
+    const std::lock_guard lock(snapshot_mutex);
+    return snapshot;
+  }
+
   void start_layout_if_needed() {
     if (builder || (options.defers_layouts_during_load && load_detector.is_loading())) {
       return;
@@ -123,6 +148,7 @@ struct ShardIndex::State {
   std::mutex mutex;  // Guards the members from here to snapshot_mutex.
   RowStore rows;
   bool has_unpublished_changes = false;
+  bool is_merging_terms = false;
   std::vector<LayoutPointer> layouts;  // Ordered by position.
   std::shared_ptr<LayoutBuilder> builder;
   size_t checked_cluster_count = 0;
@@ -131,6 +157,7 @@ struct ShardIndex::State {
 
   std::mutex snapshot_mutex;
   IndexSnapshotPointer snapshot;  // Guarded by snapshot_mutex.
+  std::atomic<size_t> term_check_count = 0;
 };
 
 ShardIndex::ShardIndex(SpaceId space, const ShardIndexOptions& options)
@@ -150,22 +177,20 @@ void ShardIndex::reserve(size_t row_count) {
 }
 
 void ShardIndex::put(const IndexRow& row) {
-  const std::vector<FieldTerms> terms = extract_terms(row.metadata);
-  const std::lock_guard lock(state_->mutex);
+  RowTerms terms = extract_terms(row.metadata);
+  std::unique_lock lock(state_->mutex);
   state_->record_change();
-  state_->rows.put(row.id, row.values, terms);
+  state_->rows.put(row.id, row.values, std::move(terms));
+  // Small tables repeat their terms, so a load that outruns the maintenance has to help it.
+  if (state_->rows.has_term_merge_backlog()) {
+    state_->merge_term_tables(lock);
+  }
 }
 
 bool ShardIndex::erase(std::string_view id) {
   const std::lock_guard lock(state_->mutex);
   state_->record_change();
   return state_->rows.erase(id);
-}
-
-bool ShardIndex::replace_code(std::string_view id, const Code& code) {
-  const std::lock_guard lock(state_->mutex);
-  state_->record_change();
-  return state_->rows.replace_code(id, code);
 }
 
 void ShardIndex::publish() {
@@ -178,6 +203,16 @@ std::optional<RowValues> ShardIndex::find(std::string_view id) const {
   return state_->rows.find(id);
 }
 
+bool ShardIndex::holds_row(const IndexRow& row) const {
+  const RowTerms terms = extract_terms(row.metadata);
+  const std::lock_guard lock(state_->mutex);
+  return state_->rows.holds_row(row.id, row.values, terms);
+}
+
+std::vector<std::pair<std::string, Version>> ShardIndex::find_rows_with_damaged_terms() {
+  return state_->get_snapshot()->find_rows_with_damaged_terms(state_->term_check_count++);
+}
+
 size_t ShardIndex::get_row_count() const {
   const std::lock_guard lock(state_->mutex);
   return state_->rows.get_row_count();
@@ -185,12 +220,14 @@ size_t ShardIndex::get_row_count() const {
 
 IndexSnapshotPointer ShardIndex::get_snapshot() const {
   state_->load_detector.record_search();
-  const std::lock_guard lock(state_->snapshot_mutex);
-  return state_->snapshot;
+  return state_->get_snapshot();
 }
 
 bool ShardIndex::run_maintenance_step() {
   std::unique_lock lock(state_->mutex);
+  if (state_->merge_term_tables(lock)) {
+    return true;
+  }
   if (state_->rows.run_compaction_step()) {
     state_->publish_maintenance();
     return true;

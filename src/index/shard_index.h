@@ -27,19 +27,23 @@ class ShardIndex {
   void put(const IndexRow& row);
   // Returns false if id is unknown.
   bool erase(std::string_view id);
-  // Changes only the code of a row. Returns false if id is unknown.
-  bool replace_code(std::string_view id, const Code& code);
   // Makes all changes so far visible to get_snapshot(), atomically. Costs about a microsecond.
   void publish();
 
-  // These two include unpublished changes.
+  // These three include unpublished changes.
   std::optional<RowValues> find(std::string_view id) const;
+  // True if the index holds exactly this row, with the terms of its metadata.
+  bool holds_row(const IndexRow& row) const;
   size_t get_row_count() const;
+
+  // Verifies the checksums of the next segment's term tables. Returns the ID and the version of each
+  // published row in any table that has failed. Filters reject those rows until they are put again.
+  std::vector<std::pair<std::string, Version>> find_rows_with_damaged_terms();
 
   // Returns the state at the last publish(). Never waits for a writer, and never returns null.
   IndexSnapshotPointer get_snapshot() const;
 
-  // Does 1 to 5 ms of compaction or layout building, which never changes a search result.
+  // Does one step of compaction, term table merging or layout building, which never changes a search result.
   // Returns false if there is nothing to do for now; call it again some 100 ms later. Memory use and search
   // speed depend on these calls. Several threads may call it at once, beside the writer.
   bool run_maintenance_step();

@@ -1,6 +1,7 @@
 #include "index/snapshot.h"
 
 #include "index/layout/layout.h"
+#include "index/terms/filter_evaluation.h"
 
 namespace driftless {
 
@@ -9,15 +10,16 @@ IndexSnapshot::IndexSnapshot(SpaceId space, std::vector<SegmentView> segments,
     : space_(space), segments_(std::move(segments)) {
   auto view = segments_.begin();
   for (const LayoutPointer& layout : layouts) {
-    std::vector<const SegmentView*> views;
-    views.reserve(layout->segment_numbers.size());
+    std::vector<uint32_t> indexes;
+    indexes.reserve(layout->segment_numbers.size());
     for (const uint64_t number : layout->segment_numbers) {
       while (view != segments_.end() && view->segment->get_number() < number) {
         ++view;
       }
-      views.push_back(view != segments_.end() && view->segment->get_number() == number ? &*view : nullptr);
+      const bool exists = view != segments_.end() && view->segment->get_number() == number;
+      indexes.push_back(exists ? view - segments_.begin() : LayoutView::kDroppedSegment);
     }
-    layouts_.push_back({layout, std::move(views)});
+    layouts_.push_back({layout, std::move(indexes)});
   }
 }
 
@@ -38,6 +40,46 @@ void IndexSnapshot::visit_rows(
       }
     }
   }
+}
+
+Status IndexSnapshot::visit_matching_rows(
+    const Filter& filter, TimePoint deadline,
+    absl::FunctionRef<void(std::string_view id, Version version)> visitor) const {
+  WorkCost cost{};
+  for (const SegmentView& view : segments_) {
+    FilterEvaluation evaluation(filter, *view.terms, view.row_count);
+    while (Clock::now() <= deadline && !evaluation.is_finished()) {
+      evaluation.run_step(cost);
+    }
+    if (Clock::now() > deadline) {
+      return make_error(ErrorCode::kTimeout, "the deadline passed while a filter was evaluated");
+    }
+    evaluation.take_accepted_rows().visit_rows([&](uint32_t row) {
+      if (is_row_visible(view, row)) {
+        visitor(view.segment->get_id(row), view.segment->get_version(row));
+      }
+    });
+  }
+  return {};
+}
+
+std::vector<std::pair<std::string, Version>> IndexSnapshot::find_rows_with_damaged_terms(
+    size_t check_number) const {
+  std::vector<std::pair<std::string, Version>> rows;
+  for (const SegmentView& view : segments_) {
+    const bool is_due = &view == &segments_[check_number % segments_.size()];
+    for (const auto& [first_row, table] : view.terms->get_parts()) {
+      if (is_due ? table->verify_checksum() : !table->is_damaged()) {
+        continue;
+      }
+      for (uint32_t row = first_row; row < first_row + table->get_row_count(); ++row) {
+        if (is_row_visible(view, row)) {
+          rows.emplace_back(view.segment->get_id(row), view.segment->get_version(row));
+        }
+      }
+    }
+  }
+  return rows;
 }
 
 }  // namespace driftless

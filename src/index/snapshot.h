@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "common/filter.h"
 #include "index/row.h"
 #include "index/store/segment_view.h"
 
@@ -15,9 +16,10 @@ namespace driftless {
 struct Layout;
 
 struct LayoutView {
+  static constexpr uint32_t kDroppedSegment = UINT32_MAX;  // By compaction.
+
   std::shared_ptr<const Layout> layout;
-  // For each of the layout's segments, its view in the same snapshot, or null if compaction has dropped it.
-  std::vector<const SegmentView*> segments;
+  std::vector<uint32_t> segment_indexes;  // For each of the layout's segments, its index in the snapshot.
 };
 
 // Thread-safe. It outlives its index, and keeps replaced segments in memory: hold it for seconds at most.
@@ -34,6 +36,12 @@ class IndexSnapshot {
   size_t get_row_count() const;
   // Visits the rows that are not deleted, in no particular order.
   void visit_rows(absl::FunctionRef<void(std::string_view id, const RowValues& values)> visitor) const;
+  // Visits those of them that filter accepts. Fails with kTimeout, having visited only some, at the deadline.
+  [[nodiscard]] Status visit_matching_rows(
+      const Filter& filter, TimePoint deadline,
+      absl::FunctionRef<void(std::string_view id, Version version)> visitor) const;
+  // See ShardIndex. Verifies the segment at check_number modulo the segment count.
+  std::vector<std::pair<std::string, Version>> find_rows_with_damaged_terms(size_t check_number) const;
 
   const std::vector<SegmentView>& get_segments() const { return segments_; }
   const std::vector<LayoutView>& get_layouts() const { return layouts_; }

@@ -31,9 +31,24 @@ Result<std::vector<IndexQuery>> decode_scan_queries(const proto::ScanRequest& re
   return queries;
 }
 
-void encode_scan_hits(std::span<const IndexQuery> queries, std::span<const IndexHits> hits,
+Status find_scan_failure(const QueryResults& results) {
+  for (const Result<IndexHits>& result : results) {
+    if (!result && result.error().code != ErrorCode::kTooLarge) {
+      return tl::unexpected(result.error());
+    }
+  }
+  return {};
+}
+
+void encode_scan_hits(std::span<const IndexQuery> queries, const QueryResults& results,
                       proto::ScanResponse& response) {
-  for (const IndexHits& query_hits : hits) {
+  for (const Result<IndexHits>& result : results) {
+    if (!result) {
+      response.add_tied_queries(response.hit_counts_size());
+      response.add_hit_counts(0);
+      continue;
+    }
+    const IndexHits& query_hits = *result;
     const bool is_collapsed = queries[response.hit_counts_size()].collapse;
     response.add_hit_counts(query_hits.size());
     for (const IndexHit& hit : query_hits) {

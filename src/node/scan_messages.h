@@ -11,8 +11,11 @@ namespace driftless {
 
 [[nodiscard]] Result<std::vector<IndexQuery>> decode_scan_queries(const proto::ScanRequest& request);
 
-// hits has one entry per query.
-void encode_scan_hits(std::span<const IndexQuery> queries, std::span<const IndexHits> hits,
+// Returns the first error that a reply cannot report for its query alone.
+Status find_scan_failure(const QueryResults& results);
+
+// Requires that find_scan_failure finds none.
+void encode_scan_hits(std::span<const IndexQuery> queries, const QueryResults& results,
                       proto::ScanResponse& response);
 
 }  // namespace driftless

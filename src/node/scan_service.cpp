@@ -84,7 +84,7 @@ class ScanOperation : public std::enable_shared_from_this<ScanOperation> {
         acquire_lease(shard, *shard.driver->get_data());
       }
     }
-    is_early_scan_valid_ = try_submit_scan([self = shared_from_this()](ScanResult result) {
+    is_early_scan_valid_ = try_submit_scan([self = shared_from_this()](QueryResults result) {
       self->early_result_ = std::move(result);
       self->join_early_scan();
     });
@@ -199,13 +199,13 @@ class ScanOperation : public std::enable_shared_from_this<ScanOperation> {
 
   void submit_scan() {
     if (!try_submit_scan(
-            [self = shared_from_this()](const ScanResult& result) { self->on_scanned(result); })) {
-      send_reply(std::vector<IndexHits>(queries_.size()));
+            [self = shared_from_this()](const QueryResults& result) { self->on_scanned(result); })) {
+      send_reply(QueryResults(queries_.size()));
     }
   }
 
   // Returns false, and drops on_result, if there is nothing to scan.
-  bool try_submit_scan(Callback<void(ScanResult)> on_result) {
+  bool try_submit_scan(Callback<void(QueryResults)> on_result) {
     std::vector<IndexSnapshotPointer> snapshots;
     for (const ShardScan& shard : shards_) {
       if (shard.lease) {
@@ -215,11 +215,12 @@ class ScanOperation : public std::enable_shared_from_this<ScanOperation> {
     if (snapshots.empty() || queries_.empty()) {
       return false;
     }
-    service_.engine.submit(std::move(snapshots), queries_, deadline_, std::move(on_result));
+    service_.engine.submit_batch(std::move(snapshots), queries_, deadline_, std::move(on_result));
     return true;
   }
 
-  void on_scanned(const ScanResult& result) {
+  void on_scanned(const QueryResults& results) {
+    const Status result = find_scan_failure(results);
     if (!result && result.error().code != ErrorCode::kOverloaded &&
         result.error().code != ErrorCode::kTimeout) {
       respond_(tl::unexpected(result.error()));
@@ -234,13 +235,13 @@ class ScanOperation : public std::enable_shared_from_this<ScanOperation> {
     }
     // The hits of a drifted shard may have displaced others, so the remaining shards are scanned again.
     if (is_result_valid) {
-      send_reply(*result);
+      send_reply(results);
     } else {
       submit_scan();
     }
   }
 
-  void send_reply(std::span<const IndexHits> hits) {
+  void send_reply(const QueryResults& hits) {
     static prometheus::Histogram& latency =
         get_latency_histogram("node_scan_seconds", "Time from a scan request's arrival to its reply");
     static prometheus::Counter& query_counter = get_counter("node_queries_total", "Queries in scan requests");
@@ -270,7 +271,7 @@ class ScanOperation : public std::enable_shared_from_this<ScanOperation> {
   proto::ScanResponse response_;
   std::vector<ShardScan> shards_;
 
-  ScanResult early_result_;
+  QueryResults early_result_;
   std::atomic<int> early_scan_pending_count_ = 2;  // Its result, and its confirmation by the fences.
 
   // These stay with the loop's thread.

@@ -1,4 +1,4 @@
-// Rereads a replica's vectors, on disk and in memory, and compares them with the logged digests.
+// Compares a replica's vectors, on disk and in memory, and its indexed metadata with the logged records.
 #pragma once
 
 #include <mutex>
@@ -11,6 +11,8 @@ namespace driftless {
 class Scrubber {
  public:
   static constexpr size_t kStepPassageCount = 512;
+  // Independent of the passes, the term tables of one segment are verified this often.
+  static constexpr Duration kTermCheckInterval = std::chrono::milliseconds(200);
 
   // The start-up load checks every vector, so the first pass is due one period later.
   explicit Scrubber(Duration period) : period_(period), next_pass_time_(Clock::now() + period) {}
@@ -22,6 +24,7 @@ class Scrubber {
   const Duration period_;
   std::mutex mutex_;
   TimePoint next_pass_time_;
+  TimePoint next_term_check_time_;
   Version next_version_ = 0;  // Zero between passes.
 };
 

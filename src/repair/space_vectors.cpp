@@ -242,7 +242,7 @@ void SpaceVectors::index_rows(std::span<const VectorRow> rows, const std::vector
       is_index_changed_ = true;
       ++indexed_count;
     } else {
-      discard_row(record, Detector::kVectorStore, "a new vector");
+      discard_row(record.id, record.version, Detector::kVectorStore, "a new vector");
     }
   }
   if (incident_ && source == VectorSource::kReembedded) {
@@ -253,8 +253,8 @@ void SpaceVectors::index_rows(std::span<const VectorRow> rows, const std::vector
 }
 
 bool SpaceVectors::is_intact(const PassageRecord& record, const StoredVector* stored) const {
-  const std::optional<RowValues> indexed = index_.find(record.id);
-  return indexed && stored && *indexed == RowValues{record.version, record.text_hash, stored->code} &&
+  return stored &&
+         index_.holds_row({record.id, {record.version, record.text_hash, stored->code}, record.metadata}) &&
          stored->measured_space == get_space() &&
          compute_code_digest(stored->code) == record.find_digest(get_space());
 }
@@ -284,18 +284,32 @@ Result<size_t> SpaceVectors::check_versions(std::span<const Version> versions, D
       write_rows({&row, 1}, VectorSource::kRewrite);  // An earlier write failed, which is not drift.
       continue;
     }
-    discard_row(**record, detector, "the stored vector");
+    discard_row((*record)->id, version, detector, "the stored vector or indexed row");
     ++damaged_count;
   }
   return damaged_count;
 }
 
-void SpaceVectors::discard_row(const PassageRecord& record, Detector detector, std::string_view subject) {
-  is_index_changed_ |= index_.erase(record.id);
-  tracker_.get_pending().insert(record.version);
-  note_drift({detector, incident_ ? std::string()
-                                  : fmt::format("{} of version {} differs from its logged digest", subject,
-                                                record.version)});
+void SpaceVectors::check_next_term_tables() {
+  const auto rows = index_.find_rows_with_damaged_terms();
+  if (rows.empty()) {
+    return;
+  }
+  const Transaction transaction(*this);
+  for (const auto& [id, version] : rows) {
+    if (const std::optional<RowValues> indexed = index_.find(id); indexed && indexed->version == version) {
+      discard_row(id, version, Detector::kScrub, "the term table");
+    }
+  }
+}
+
+void SpaceVectors::discard_row(std::string_view id, Version version, Detector detector,
+                               std::string_view subject) {
+  is_index_changed_ |= index_.erase(id);
+  tracker_.get_pending().insert(version);
+  note_drift({detector, incident_
+                            ? std::string()
+                            : fmt::format("{} of version {} differs from its digest", subject, version)});
   incident_->set_damaged_vector_count(incident_->damaged_vector_count() + 1);
 }
 
@@ -351,15 +365,21 @@ bool SpaceVectors::publish() {
     report.set_measured_space(incident_->measured_space());
   }
 
-  const std::lock_guard lock(published_mutex_);
-  if (std::exchange(is_index_changed_, false)) {
+  // Publishing the index can wait for its maintenance, so searches must not wait for that. This order keeps
+  // them from seeing an incomplete index in the verified state.
+  if (report.state() == proto::REPLICA_VERIFIED && std::exchange(is_index_changed_, false)) {
     index_.publish();
   }
+  std::unique_lock lock(published_mutex_);
   const bool is_changed =
       report.state() != published_report_.state() || tracker_.needs_repair_grant() != published_needs_grant_;
   published_report_ = std::move(report);
   published_needs_grant_ = tracker_.needs_repair_grant();
   published_drift_count_ = drift_count_;
+  lock.unlock();
+  if (std::exchange(is_index_changed_, false)) {
+    index_.publish();
+  }
   return is_changed;
 }
 

@@ -54,11 +54,15 @@ class SpaceVectors : public std::enable_shared_from_this<SpaceVectors> {
   // differs is tagged with its own space and left out of the index, and the replica becomes drifted.
   void store_rows(std::span<const VectorRow> rows, VectorSource source);
 
-  // True if the index and the disk both hold the vector that the record's digest names.
+  // True if the index and the disk both hold the vector that the record's digest names, and the index its
+  // metadata.
   bool is_intact(const PassageRecord& record, const StoredVector* stored) const;
   // Checks these versions again with writes held off, and queues the damaged ones for repair. Returns their
   // number.
   [[nodiscard]] Result<size_t> check_versions(std::span<const Version> versions, Detector detector);
+
+  // Verifies some of the index's term tables, and queues the rows of damaged ones for repair.
+  void check_next_term_tables();
 
   void record_drift(const DriftEvidence& evidence);
   // A pending version has a wrong vector on disk. That is a new incident unless one is open.
@@ -84,7 +88,7 @@ class SpaceVectors : public std::enable_shared_from_this<SpaceVectors> {
   std::vector<bool> write_rows(std::span<const VectorRow> rows, VectorSource source);
   // These require mutex_.
   void index_rows(std::span<const VectorRow> rows, const std::vector<bool>& matches, VectorSource source);
-  void discard_row(const PassageRecord& record, Detector detector, std::string_view subject);
+  void discard_row(std::string_view id, Version version, Detector detector, std::string_view subject);
   void note_drift(const DriftEvidence& evidence);
   // Returns true if the state changed.
   bool publish();
@@ -103,7 +107,7 @@ class SpaceVectors : public std::enable_shared_from_this<SpaceVectors> {
   uint64_t drift_count_ = 0;
   bool is_index_changed_ = false;
 
-  // Searches see the state and the index change together.
+  // Searches take this lock, so it is held only to copy values.
   mutable std::mutex published_mutex_;
   proto::SpaceReport published_report_;
   bool published_needs_grant_ = false;

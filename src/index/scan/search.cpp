@@ -2,50 +2,51 @@
 
 namespace driftless {
 
-void offer_duplicates(Search& search, const LayoutView& layout, std::span<const LayoutEntry> entries) {
-  std::optional<int32_t> distance;
-  for (const LayoutEntry entry : entries) {
-    const SegmentView* view = layout.segments[entry.get_segment_index()];
-    const uint32_t row = entry.get_row();
-    if (view == nullptr) {
-      continue;
+void RowBacklog::push_chunk(const Chunk& chunk) {
+  constexpr size_t kMaxChunkRowCount = 4096;
+  const MutexLock lock(mutex_);
+  for (std::span<const SearchRow> rows = chunk.rows; !rows.empty();) {
+    const std::span<const SearchRow> part = rows.first(std::min(kMaxChunkRowCount, rows.size()));
+    chunks_.push_back({.rows = {part.begin(), part.end()}});
+    rows = rows.subspan(part.size());
+  }
+  if (!chunk.duplicates.empty()) {
+    chunks_.push_back({.duplicates = chunk.duplicates});
+  }
+  is_empty_.store(chunks_.empty(), std::memory_order_relaxed);
+}
+
+RowBacklog::Chunk RowBacklog::pop_chunk() {
+  const MutexLock lock(mutex_);
+  Chunk chunk = std::move(chunks_.back());
+  chunks_.pop_back();
+  is_empty_.store(chunks_.empty(), std::memory_order_relaxed);
+  return chunk;
+}
+
+Search::Search(IndexQuery index_query, std::span<const IndexSnapshotPointer> snapshots)
+    : code(add_bias(index_query.code)), query(std::move(index_query)), collector(query) {
+  for (const IndexSnapshotPointer& snapshot : snapshots) {
+    RowPosition uncovered_begin = 0;
+    for (const LayoutView& view : snapshot->get_layouts()) {
+      layouts.push_back({&view, static_cast<uint32_t>(segments.size())});
+      uncovered_begin = view.layout->positions.end;
     }
-    if (!distance) {
-      distance = compute_distance(search.query.code, remove_bias(view->segment->get_code(row)));
+    const size_t first_segment = segments.size();
+    for (const SegmentView& view : snapshot->get_segments()) {
+      segments.push_back(&view);
+      row_count += view.row_count;
     }
-    if (*distance > search.collector.get_max_distance() ||
-        (search.accepts_row(*view, row) && !search.collector.offer_row(*distance, *view->segment, row))) {
-      return;
+    for (auto segment = static_cast<uint32_t>(segments.size()); segment-- > first_segment;) {
+      const uint32_t first_row = find_row(*segments[segment], uncovered_begin);
+      if (first_row == segments[segment]->row_count) {
+        break;
+      }
+      first_uncovered_rows.push_back({segment, first_row});
     }
   }
-}
-
-void ComparisonBatch::grow() {
-  pairs_.resize(2 * row_count_ + 1);
-  targets_.resize(pairs_.size());
-  distances_.resize(pairs_.size());
-}
-
-void ComparisonBatch::offer_rows(const Kernels& kernels) {
-  kernels.compute_distances({pairs_.data(), row_count_}, distances_.data());
-  for (size_t index = 0; index < row_count_; ++index) {
-    targets_[index].search->offer_row(distances_[index], *targets_[index].view, targets_[index].row);
-  }
-  row_count_ = 0;
-}
-
-SearchPanels::SearchPanels(std::vector<Search*> searches)
-    : searches_(std::move(searches)), panels_(get_panel_count(searches_.size())) {
-  for (size_t index = 0; index < searches_.size(); ++index) {
-    panels_[index / kLaneCount].set_query(index % kLaneCount, searches_[index]->query.code);
-  }
-}
-
-void SearchPanels::read_max_distances(std::vector<Lanes<int32_t>>& max_distances) const {
-  max_distances.resize(panels_.size());
-  max_distances.back().fill(kNoDistance);
-  for (size_t index = 0; index < searches_.size(); ++index) {
-    max_distances[index / kLaneCount][index % kLaneCount] = searches_[index]->collector.get_max_distance();
+  if (query.filter && !query.filter->conditions.empty()) {
+    filter.emplace(*query.filter, segments);
   }
 }
 

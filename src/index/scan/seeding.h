@@ -1,12 +1,11 @@
-// Prepares searches for a pruned scan, which is only as fast as its maximum distances are tight.
+// Gives a search a maximum distance near its final one, before the shared scan.
 #pragma once
 
-#include "index/scan/search.h"
+#include "index/scan/scan_workspace.h"
 
 namespace driftless {
 
-// For up to kLaneCount searches of the same snapshots: lowers the maximum distance to that of the k-th
-// of some promising rows in the nearest clusters, and estimates how well the bounds will work.
-void seed_searches(std::span<Search* const> searches, ScanWorkspace& workspace);
+// Compares promising rows of the nearest clusters. The collector keeps none of them. Returns the cost.
+WorkCost seed_search(Search& search, ScanWorkspace& workspace);
 
 }  // namespace driftless

@@ -3,79 +3,91 @@
 namespace driftless {
 namespace {
 
-// Fewer rows at a time would not hide the latency of memory.
-constexpr size_t kMinComparisonCount = 512;
-
-[[gnu::always_inline]] inline void prefetch_boxes(const ClusterSketches& sketches) {
-  for (size_t tile = 0; tile < get_tile_count(sketches.row_count); tile += 2) {
-    __builtin_prefetch(&sketches.boxes[tile]);
+void make_panels(std::span<const ScanParticipant> participants, ScanWorkspace& workspace) {
+  workspace.panels.resize(get_panel_count(participants.size()));
+  for (size_t index = 0; index < participants.size(); ++index) {
+    workspace.panels[index / kLaneCount].set_query(index % kLaneCount,
+                                                   participants[index].share.search->query.code);
   }
+}
+
+void read_max_distances(std::span<const ScanParticipant> participants, ScanWorkspace& workspace) {
+  workspace.max_distances.resize(get_panel_count(participants.size()));
+  workspace.max_distances.back().fill(kNoDistance);
+  for (size_t index = 0; index < participants.size(); ++index) {
+    workspace.max_distances[index / kLaneCount][index % kLaneCount] =
+        participants[index].share.search->collector.get_max_distance();
+  }
+}
+
+uint32_t get_segment_index(const ScanParticipant& participant) {
+  return participant.share.search->first_uncovered_rows[participant.source_index].segment;
+}
+
+const SegmentView& get_view(const ScanParticipant& participant) {
+  return *participant.share.search->segments[get_segment_index(participant)];
 }
 
 }  // namespace
 
-void SegmentScan::add_search(Search& search, const SegmentView& view) {
-  end_row_ = std::max(end_row_, view.row_count);
-  searches_.push_back(&search);
-  views_.push_back(&view);
-}
-
-void SegmentScan::run(ScanWorkspace& workspace) const {
-  const Segment& segment = *views_.front()->segment;
-  const SearchPanels panels(searches_);
-  visit_chunks(first_row_, end_row_, [&](size_t begin, size_t end) {
-    panels.read_max_distances(workspace.max_distances);
+// Distance limits tighten between chunks. These start small, because at first every row matches, and grow to
+// fill the first-level cache.
+void scan_segment_rows(std::span<ScanParticipant> participants, size_t begin, size_t end,
+                       ScanWorkspace& workspace) {
+  constexpr size_t kFirstChunkRowCount = 16;
+  constexpr size_t kMaxChunkRowCount = 256;
+  const SegmentView& longest_view = get_view(*std::ranges::max_element(
+      participants, {}, [](const ScanParticipant& participant) { return get_view(participant).row_count; }));
+  end = std::min<size_t>(end, longest_view.row_count);
+  make_panels(participants, workspace);
+  for (size_t first_row = begin, end_row = 0; first_row < end; first_row = end_row) {
+    end_row =
+        std::min(end, first_row + std::clamp(first_row - begin, kFirstChunkRowCount, kMaxChunkRowCount));
+    read_max_distances(participants, workspace);
     workspace.matches.clear();
-    workspace.kernels.scan_rows(segment.get_rows(begin, end), panels.get_panels(),
+    workspace.kernels.scan_rows(longest_view.segment->get_rows(first_row, end_row), workspace.panels,
                                 workspace.max_distances.data(), workspace.matches);
     for (const auto [row, query, distance] : workspace.matches) {
-      searches_[query]->offer_row(distance, *views_[query], begin + row);
+      participants[query].share.offer_row(
+          distance, {get_segment_index(participants[query]), static_cast<uint32_t>(first_row + row)});
     }
-  });
-  workspace.scanned_pair_count += (end_row_ - first_row_) * searches_.size();
-}
-
-void LayoutScan::add_search(Search& search, const LayoutView& view) {
-  searches_.push_back(&search);
-  views_.push_back(&view);
-}
-
-void LayoutScan::run(std::span<const Cluster> clusters, ScanWorkspace& workspace) {
-  std::call_once(panels_flag_, [&] { panels_.emplace(searches_); });
-  const std::span<const QueryPanel> panels = panels_->get_panels();
-  // Equal parts, if one call of the kernel cannot take all.
-  const size_t part_count = (panels.size() - 1) / FilterWorkspace::kMaxPanelCount + 1;
-  for (const Cluster& cluster : clusters) {
-    prefetch_boxes(cluster.sketches);
-    // Most blocks of the last stage are needed by no search.
-    workspace.filter.stream = {cluster.sketches.groups[0], cluster.sketches.groups.back()};
-    panels_->read_max_distances(workspace.max_distances);
-    for (size_t part = 0; part < part_count; ++part) {
-      search_cluster(cluster, panels.size() * part / part_count, panels.size() * (part + 1) / part_count,
-                     workspace);
-    }
-    workspace.covered_pair_count += cluster.sketches.row_count * searches_.size();
   }
-  workspace.comparisons.offer_rows(workspace.kernels);
+  workspace.scanned_pair_count += (end - begin) * participants.size();
 }
 
-void LayoutScan::search_cluster(const Cluster& cluster, size_t first_panel, size_t end_panel,
-                                ScanWorkspace& workspace) const {
-  const std::span<SketchPanel> sketches = std::span(workspace.sketches).first(end_panel - first_panel);
+void scan_layout_clusters(std::span<ScanParticipant> participants, size_t begin, size_t end,
+                          ScanWorkspace& workspace) {
+  const auto get_layout = [](const ScanParticipant& participant) -> const SearchLayout& {
+    return participant.share.search->layouts[participant.source_index];
+  };
+  make_panels(participants, workspace);
+  const std::span<const QueryPanel> panels = workspace.panels;
   FilterWorkspace& filter = workspace.filter;
-  workspace.kernels.compute_sketches(*cluster.axes,
-                                     panels_->get_panels().subspan(first_panel, sketches.size()),
-                                     sketches.data(), filter.stream);
-  workspace.kernels.filter_cluster(cluster.sketches, sketches, &workspace.max_distances[first_panel], filter);
-  for (size_t index = 0; index < filter.candidate_count; ++index) {
-    const size_t query = first_panel * kLaneCount + filter.candidate_queries[index];
-    workspace.comparisons.add_entry(*searches_[query], *views_[query], cluster,
-                                    std::bit_cast<LayoutEntry>(filter.candidate_tags[index]));
+  for (const Cluster& cluster :
+       std::span(get_layout(participants.front()).view->layout->clusters).subspan(begin, end - begin)) {
+    for (size_t tile = 0; tile < get_tile_count(cluster.sketches.row_count); tile += 2) {
+      __builtin_prefetch(&cluster.sketches.boxes[tile]);
+    }
+    // Most blocks of the last stage are needed by no search.
+    filter.stream = {cluster.sketches.groups[0], cluster.sketches.groups.back()};
+    read_max_distances(participants, workspace);
+    for (size_t first = 0; first < panels.size(); first += FilterWorkspace::kMaxPanelCount) {
+      const std::span<SketchPanel> sketches =
+          std::span(workspace.sketches)
+              .first(std::min(FilterWorkspace::kMaxPanelCount, panels.size() - first));
+      workspace.kernels.compute_sketches(*cluster.axes, panels.subspan(first, sketches.size()),
+                                         sketches.data(), filter.stream);
+      workspace.kernels.filter_cluster(cluster.sketches, sketches, &workspace.max_distances[first], filter);
+      for (size_t index = 0; index < filter.candidate_count; ++index) {
+        ScanParticipant& participant = participants[first * kLaneCount + filter.candidate_queries[index]];
+        workspace.verifier.add_entry(participant.share, get_layout(participant), cluster,
+                                     std::bit_cast<LayoutEntry>(filter.candidate_tags[index]));
+      }
+      workspace.candidate_count += filter.candidate_count;
+    }
+    workspace.covered_pair_count += cluster.sketches.row_count * participants.size();
   }
-  if (workspace.comparisons.get_row_count() >= kMinComparisonCount) {
-    workspace.comparisons.offer_rows(workspace.kernels);
-  }
-  workspace.candidate_count += filter.candidate_count;
+  workspace.verifier.flush_rows();
 }
 
 }  // namespace driftless

@@ -2,12 +2,14 @@
 
 #include <algorithm>
 #include <limits>
+#include <ranges>
 
 namespace driftless {
 namespace {
 
 constexpr int kIdTableBits = 8;
-constexpr size_t kCompactionStepRowCount = 1024;
+constexpr size_t kCompactionStepBytes = size_t{128} << 10;
+constexpr size_t kMaxUnmergedTableCount = 256;
 // A segment is compacted when one row in this many is deleted, and one in kCapacityPerDeletion of its
 // capacity. The second condition keeps a small index from being rewritten after every few edits.
 constexpr size_t kRowsPerDeletion = 5;
@@ -29,8 +31,7 @@ size_t RowStore::get_table_index(std::string_view id) {
   return hash_bytes(id) >> (std::numeric_limits<size_t>::digits - kIdTableBits);
 }
 
-RowStore::RowAddress RowStore::append_row(std::string_view id, const RowValues& values,
-                                          std::span<const FieldTerms> terms) {
+RowStore::RowAddress RowStore::append_row(std::string_view id, const RowValues& values, RowTerms terms) {
   if (!append_slot_) {
     const size_t slot = std::ranges::find(slots_, nullptr) - slots_.begin();
     DRIFTLESS_CHECK(slot <= std::numeric_limits<uint16_t>::max());
@@ -41,18 +42,18 @@ RowStore::RowAddress RowStore::append_row(std::string_view id, const RowValues& 
     slots_by_age_.push_back(slot);
     append_slot_ = slot;
   }
-  const RowAddress address{*append_slot_,
-                           static_cast<uint16_t>(slots_[*append_slot_]->append_row(id, values, terms))};
+  const RowAddress address{
+      *append_slot_, static_cast<uint16_t>(slots_[*append_slot_]->append_row(id, values, std::move(terms)))};
   if (address.row == segment_capacity_ - 1) {
     append_slot_.reset();
   }
   return address;
 }
 
-void RowStore::put(std::string_view id, const RowValues& values, std::span<const FieldTerms> terms) {
+void RowStore::put(std::string_view id, const RowValues& values, RowTerms terms) {
   IdTable& table = id_tables_[get_table_index(id)];
   table.prefetch(id);
-  const RowAddress address = append_row(id, values, terms);
+  const RowAddress address = append_row(id, values, std::move(terms));
   const auto [entry, inserted] = table.insert(address);
   if (inserted) {
     ++row_count_;
@@ -85,15 +86,16 @@ const RowStore::RowAddress* RowStore::find_entry(std::string_view id) const {
   return entry == table.end() ? nullptr : &*entry;
 }
 
-bool RowStore::replace_code(std::string_view id, const Code& code) {
+bool RowStore::holds_row(std::string_view id, const RowValues& values, const RowTerms& terms) const {
   const RowAddress* entry = find_entry(id);
   if (entry == nullptr) {
     return false;
   }
   const Segment& segment = *slots_[entry->slot];
-  const RowValues values{segment.get_version(entry->row), segment.get_text_hash(entry->row), code};
-  redirect_entry(*entry, append_row(id, values, segment.get_term_index().get_terms(entry->row)));
-  return true;
+  const uint32_t row = entry->row;
+  return segment.get_values(row) == values && !segment.is_deleted(row, segment.get_deletion_count()) &&
+         *segment.get_rows(row, row + 1).squared_norms == compute_squared_norm(values.code) &&
+         segment.get_term_index()->get_terms(row) == terms;
 }
 
 std::optional<RowValues> RowStore::find(std::string_view id) const {
@@ -108,9 +110,25 @@ std::vector<SegmentView> RowStore::get_views() const {
   std::vector<SegmentView> views;
   views.reserve(slots_by_age_.size());
   for (const uint16_t slot : slots_by_age_) {
-    views.push_back({slots_[slot], slots_[slot]->get_row_count(), slots_[slot]->get_deletion_count()});
+    views.push_back({slots_[slot], slots_[slot]->get_row_count(), slots_[slot]->get_deletion_count(),
+                     slots_[slot]->get_term_index()});
   }
   return views;
+}
+
+std::optional<TermMerge> RowStore::plan_term_merge() const {
+  for (const uint16_t slot : std::views::reverse(slots_by_age_)) {
+    const std::shared_ptr<Segment>& segment = slots_[slot];
+    if (auto tables = segment->get_term_index()->plan_merge(segment->is_full()); !tables.empty()) {
+      return TermMerge{segment, std::move(tables)};
+    }
+  }
+  return std::nullopt;
+}
+
+bool RowStore::has_term_merge_backlog() const {
+  return !append_slot_ && !slots_by_age_.empty() &&
+         slots_[slots_by_age_.back()]->get_term_index()->get_parts().size() > kMaxUnmergedTableCount;
 }
 
 std::optional<uint16_t> RowStore::choose_slot_to_compact() const {
@@ -139,7 +157,7 @@ bool RowStore::run_compaction_step() {
     }
   }
   const Segment& segment = *slots_[*compaction_slot_];
-  for (size_t moved_count = 0; moved_count < kCompactionStepRowCount; ++compaction_row_) {
+  for (size_t moved_bytes = 0; moved_bytes < kCompactionStepBytes; ++compaction_row_) {
     if (compaction_row_ == segment.get_row_count()) {
       std::erase(slots_by_age_, *compaction_slot_);
       slots_[*compaction_slot_].reset();
@@ -147,8 +165,13 @@ bool RowStore::run_compaction_step() {
       break;
     }
     if (!segment.is_deleted(compaction_row_, segment.get_deletion_count())) {
-      replace_code(segment.get_id(compaction_row_), segment.get_values(compaction_row_).code);
-      ++moved_count;
+      if (segment.get_term_index()->is_row_damaged(compaction_row_)) {
+        return false;  // The scrub is about to delete the row.
+      }
+      const std::string_view id = segment.get_id(compaction_row_);
+      RowTerms terms = segment.get_term_index()->get_terms(compaction_row_);
+      moved_bytes += sizeof(RowValues) + estimate_size_bytes(terms);
+      put(id, segment.get_values(compaction_row_), std::move(terms));
     }
   }
   return true;

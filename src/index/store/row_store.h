@@ -12,6 +12,12 @@
 
 namespace driftless {
 
+// Term tables of one segment that are to be concatenated.
+struct TermMerge {
+  std::shared_ptr<Segment> segment;
+  std::vector<TermTable::Pointer> tables;
+};
+
 // An edit deletes the old row and appends a new one. Not thread-safe.
 class RowStore {
  public:
@@ -20,10 +26,11 @@ class RowStore {
   RowStore& operator=(const RowStore&) = delete;
 
   void reserve(size_t row_count);
-  void put(std::string_view id, const RowValues& values, std::span<const FieldTerms> terms);
+  void put(std::string_view id, const RowValues& values, RowTerms terms);
   bool erase(std::string_view id);
-  bool replace_code(std::string_view id, const Code& code);
   std::optional<RowValues> find(std::string_view id) const;
+  // True if everything that a search reads about the row of id agrees with values and terms.
+  bool holds_row(std::string_view id, const RowValues& values, const RowTerms& terms) const;
   size_t get_row_count() const { return row_count_; }
 
   // Returns the current state of all segments, oldest first.
@@ -32,6 +39,11 @@ class RowStore {
   // Moves some rows out of a segment with many deletions, and drops it once empty. Returns false if there
   // is no such segment.
   bool run_compaction_step();
+
+  // Returns the merge of the newest segment that needs one.
+  std::optional<TermMerge> plan_term_merge() const;
+  // True if the last append filled a segment of which hardly any term tables have been merged.
+  bool has_term_merge_backlog() const;
 
  private:
   struct RowAddress {
@@ -58,7 +70,7 @@ class RowStore {
   using IdTable = absl::flat_hash_set<RowAddress, IdHash, IdEqual>;
 
   static size_t get_table_index(std::string_view id);
-  RowAddress append_row(std::string_view id, const RowValues& values, std::span<const FieldTerms> terms);
+  RowAddress append_row(std::string_view id, const RowValues& values, RowTerms terms);
   const RowAddress* find_entry(std::string_view id) const;
   // Deletes the row that entry, an element of an ID table, points to, and points it to address.
   void redirect_entry(const RowAddress& entry, RowAddress address);

@@ -8,6 +8,7 @@ namespace driftless {
 
 Segment::Segment(uint64_t number, size_t capacity, PageSize page_size)
     : number_(number),
+      capacity_(capacity),
       codes_(capacity, page_size),
       squared_norms_(capacity),
       attributes_(capacity),
@@ -16,8 +17,7 @@ Segment::Segment(uint64_t number, size_t capacity, PageSize page_size)
   DRIFTLESS_CHECK(capacity > 0 && capacity <= kMaxCapacity);
 }
 
-uint32_t Segment::append_row(std::string_view id, const RowValues& values,
-                             std::span<const FieldTerms> terms) {
+uint32_t Segment::append_row(std::string_view id, const RowValues& values, RowTerms terms) {
   DRIFTLESS_CHECK(id.size() <= kMaxIdBytes);
   const uint32_t row = row_count_++;
   codes_[row] = add_bias(values.code);
@@ -27,9 +27,9 @@ uint32_t Segment::append_row(std::string_view id, const RowValues& values,
   attributes_[row].version = values.version;
   attributes_[row].text_hash = values.text_hash;
   attributes_[row].id_end = id_byte_count_;
-  term_index_.add_row(row, terms);
-  if (row_count_ == kMaxCapacity) {
-    term_index_.seal();
+  terms_.append_row(std::move(terms));
+  if (is_full()) {
+    terms_.flush_buffer();
   }
   return row;
 }

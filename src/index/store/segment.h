@@ -10,7 +10,7 @@
 #include "index/row.h"
 #include "index/store/mapped_array.h"
 #include "index/store/segment_view.h"
-#include "index/store/term_index.h"
+#include "index/terms/term_index.h"
 
 namespace driftless {
 
@@ -30,13 +30,16 @@ class Segment {
   RowPosition get_position(uint32_t row) const { return (number_ << kRowBits) + row; }
 
   // Returns the new row's number. Requires that the segment is not full.
-  uint32_t append_row(std::string_view id, const RowValues& values, std::span<const FieldTerms> terms);
+  uint32_t append_row(std::string_view id, const RowValues& values, RowTerms terms);
   // Requires that row is not deleted yet.
   void delete_row(uint32_t row);
 
   // For the writer. Readers take these from their view.
   uint32_t get_row_count() const { return row_count_; }
   uint32_t get_deletion_count() const { return deletion_count_; }
+  const TermIndex::Pointer& get_term_index() const { return terms_.get_index(); }
+  TermIndexWriter& get_term_writer() { return terms_; }
+  bool is_full() const { return row_count_ == capacity_; }
 
   // True if row was among the first deletion_count rows to be deleted.
   bool is_deleted(uint32_t row, uint32_t deletion_count) const {
@@ -57,7 +60,6 @@ class Segment {
   RowRange get_rows(size_t first_row, size_t end_row) const {
     return {&codes_[first_row], &squared_norms_[first_row], end_row - first_row};
   }
-  const TermIndex& get_term_index() const { return term_index_; }
 
  private:
   static constexpr size_t kWordBits = 64;
@@ -70,13 +72,14 @@ class Segment {
   };
 
   uint64_t number_;
+  size_t capacity_;
   MappedArray<BiasedCode> codes_;
   MappedArray<int32_t> squared_norms_;
   MappedArray<Attributes> attributes_;
   // One bit per row with a deletion number. Unlike the attributes, these stay in the cache.
   std::vector<std::atomic<uint64_t>> deleted_bits_;
   MappedArray<char> id_bytes_;
-  TermIndex term_index_;
+  TermIndexWriter terms_;
   uint32_t row_count_ = 0;
   uint32_t deletion_count_ = 0;
   uint32_t id_byte_count_ = 0;

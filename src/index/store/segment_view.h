@@ -7,12 +7,14 @@
 namespace driftless {
 
 class Segment;
+class TermIndex;
 
 // The state of one segment at the time of a snapshot. Later appends and deletions are invisible.
 struct SegmentView {
   std::shared_ptr<const Segment> segment;
   uint32_t row_count = 0;  // Including deleted rows.
   uint32_t deletion_count = 0;
+  std::shared_ptr<const TermIndex> terms;
 };
 
 }  // namespace driftless

@@ -84,6 +84,7 @@ IndexQuery generate_query(const Code& code, const ReferenceIndex& reference, std
   const std::array<uint32_t, 4> hit_counts = {1, 10, 10, 300};
   IndexQuery query{code, hit_counts[random() % hit_counts.size()], filters[random() % filters.size()]};
   query.collapse = random() % 4 == 0;
+  query.group_field = random() % 6 == 0 ? encode_field("rare") : "";
   if (const IndexHits hits = search_reference(reference, query); !hits.empty()) {
     const IndexHit& hit = hits[random() % hits.size()];
     if (random() % 4 == 0) {
@@ -102,9 +103,8 @@ TEST_P(PruningTest, never_drops_a_true_result) {
   std::mt19937_64 random(seed);
   CodeGenerator generator(static_cast<Distribution>(seed % to_underlying(Distribution::kCount)), seed);
   MirroredIndex mirrored(make_options(instruction_set));
-  ScanEngine engine({.instruction_set = instruction_set, .falls_back_to_exhaustive_scan = false});
-  ScanEngine default_engine(
-      {.thread_count = 2, .instruction_set = instruction_set, .min_sector_row_count = 0});
+  ScanEngine engine({.instruction_set = instruction_set});
+  ScanEngine parallel_engine({.thread_count = 2, .instruction_set = instruction_set});
   // Layouts are split, merged, built across writes, left with dropped segments, and rebuilt.
   for (const auto& [put_count, erase_count, step_count] :
        {std::tuple(1500, 0, 1000), std::tuple(100, 100, 3), std::tuple(150, 200, 1000),
@@ -128,7 +128,7 @@ TEST_P(PruningTest, never_drops_a_true_result) {
       std::ranges::generate(
           queries, [&] { return generate_query(generator.generate_code(), mirrored.reference, random); });
       const ScanResult result = engine.search({snapshot}, queries);
-      ASSERT_EQ(default_engine.search({snapshot}, queries).value(), result.value());
+      ASSERT_EQ(parallel_engine.search({snapshot}, queries).value(), result.value());
       for (size_t index = 0; index < queries.size(); ++index) {
         ASSERT_EQ(result.value()[index], search_reference(mirrored.reference, queries[index]));
       }
@@ -211,29 +211,13 @@ TEST(LayoutTest, searches_more_queries_than_one_kernel_call_takes) {
   for (IndexQuery& query : std::span(queries).first(queries.size() / 2 - 16)) {
     query.k = 400;
   }
-  ScanEngine engine({.falls_back_to_exhaustive_scan = false});
+  ScanEngine engine({});
   const std::vector<IndexHits> hits = engine.search({mirrored.index.get_snapshot()}, queries).value();
   for (size_t index = 0; index < queries.size(); index += 7) {
     ASSERT_EQ(hits[index], search_reference(mirrored.reference, queries[index])) << "index=" << index;
   }
   engine.stop();
   EXPECT_EQ(engine.get_statistics().covered_pair_count, queries.size() * 3000);
-}
-
-TEST(LayoutTest, scans_exhaustively_where_bounds_fail) {
-  CodeGenerator generator(Distribution::kIsotropic, 1);
-  MirroredIndex mirrored({.min_pruned_row_count = 0, .defers_layouts_during_load = false});
-  for (int row = 0; row < 5000; ++row) {
-    mirrored.put(std::to_string(row), generator.generate_code());
-  }
-  mirrored.finish_maintenance();
-  std::vector<IndexQuery> queries(32);
-  std::ranges::generate(queries, [&] { return IndexQuery{generator.generate_code()}; });
-  ScanEngine engine({});
-  EXPECT_EQ(engine.search({mirrored.index.get_snapshot()}, queries).value()[0],
-            search_reference(mirrored.reference, queries[0]));
-  engine.stop();
-  EXPECT_EQ(engine.get_statistics().scanned_pair_count, 32 * 5000);
 }
 
 TEST(LayoutTest, is_rebuilt_after_a_bit_flips_in_a_sketch) {

@@ -6,6 +6,7 @@
 #include <map>
 #include <ostream>
 #include <random>
+#include <set>
 
 #include "common/hash.h"
 #include "index/query.h"
@@ -45,6 +46,27 @@ inline IndexHits collapse_hits(const IndexHits& hits, const IndexQuery& query) {
   return groups;
 }
 
+// hits are in the order of results.
+inline IndexHits group_hits(const IndexHits& hits, const ReferenceIndex& rows, const IndexQuery& query) {
+  IndexHits groups;
+  std::set<FieldTerms> seen_values;
+  for (IndexHit hit : hits) {
+    const std::vector<FieldTerms>& fields = rows.at(hit.id).terms;
+    if (const auto field = std::ranges::find(fields, query.group_field, &FieldTerms::field);
+        field != fields.end()) {
+      if (!seen_values.insert(*field).second) {
+        continue;
+      }
+      for (const std::string& term : field->terms) {
+        hit.group_key += hash_term(term);
+      }
+    }
+    groups.push_back(hit);
+  }
+  groups.resize(std::min<size_t>(groups.size(), query.k));
+  return groups;
+}
+
 inline IndexHits search_reference(const ReferenceIndex& rows, const IndexQuery& query) {
   IndexHits hits;
   for (const auto& [id, row] : rows) {
@@ -54,6 +76,9 @@ inline IndexHits search_reference(const ReferenceIndex& rows, const IndexQuery& 
     }
   }
   std::ranges::stable_sort(hits, {}, &IndexHit::distance);
+  if (!query.group_field.empty()) {
+    return group_hits(hits, rows, query);
+  }
   if (query.collapse) {
     return collapse_hits(hits, query);
   }

@@ -12,14 +12,16 @@ namespace {
 
 using std::chrono::milliseconds;
 
-std::future<ScanResult> submit_queries(ScanEngine& engine, std::vector<IndexSnapshotPointer> snapshots,
-                                       std::vector<IndexQuery> queries,
-                                       TimePoint deadline = TimePoint::max()) {
-  std::promise<ScanResult> promise;
-  std::future<ScanResult> future = promise.get_future();
-  engine.submit(
-      std::move(snapshots), std::move(queries), deadline,
-      [promise = std::move(promise)](ScanResult result) mutable { promise.set_value(std::move(result)); });
+using FutureHits = std::future<Result<IndexHits>>;
+
+FutureHits submit_query(ScanEngine& engine, std::vector<IndexSnapshotPointer> snapshots,
+                        const IndexQuery& query, TimePoint deadline = TimePoint::max()) {
+  auto promise = std::make_unique<std::promise<Result<IndexHits>>>();
+  FutureHits future = promise->get_future();
+  engine.submit(std::move(snapshots), {query}, deadline,
+                [promise = std::move(promise)](size_t, Result<IndexHits> hits) {
+                  promise->set_value(std::move(hits));
+                });
   return future;
 }
 
@@ -28,11 +30,11 @@ std::promise<void> block_engine(ScanEngine& engine) {
   std::promise<void> release;
   std::promise<void> blocked;
   std::future<void> is_blocked = blocked.get_future();
-  engine.submit({}, {}, TimePoint::max(),
-                [blocked = std::move(blocked), released = release.get_future()](ScanResult) mutable {
-                  blocked.set_value();
-                  released.wait();
-                });
+  engine.submit_batch({}, {{}}, TimePoint::max(),
+                      [blocked = std::move(blocked), released = release.get_future()](QueryResults) mutable {
+                        blocked.set_value();
+                        released.wait();
+                      });
   is_blocked.wait();
   return release;
 }
@@ -42,7 +44,7 @@ TEST(ScanEngineTest, shared_round_keeps_each_submission_to_its_snapshots) {
   ScanEngine engine({.max_queueing_delay = Duration::max()});
   std::promise<void> release = block_engine(engine);
   std::array<MirroredIndex, 3> shards;
-  std::vector<std::pair<std::future<ScanResult>, IndexHits>> searches;
+  std::vector<std::pair<FutureHits, IndexHits>> searches;
   for (int submission = 0; submission < 40; ++submission) {
     std::vector<IndexSnapshotPointer> snapshots;
     ReferenceIndex merged;
@@ -57,11 +59,11 @@ TEST(ScanEngineTest, shared_round_keeps_each_submission_to_its_snapshots) {
       }
     }
     const IndexQuery query{generate_uniform_code(random, 1), 20};
-    searches.emplace_back(submit_queries(engine, snapshots, {query}), search_reference(merged, query));
+    searches.emplace_back(submit_query(engine, snapshots, query), search_reference(merged, query));
   }
   release.set_value();
   for (auto& [future, expected] : searches) {
-    EXPECT_EQ(future.get().value()[0], expected);
+    EXPECT_EQ(future.get().value(), expected);
   }
 }
 
@@ -72,8 +74,7 @@ TEST(ScanEngineTest, searches_that_join_a_pass_at_any_sector_see_every_row_once)
                           .min_layout_row_count = 300,
                           .cluster_row_count = 100,
                           .defers_layouts_during_load = false});
-  // Some snapshots are below the limit, so that whole passes and sectors share steps.
-  ScanEngine engine({.thread_count = 3, .max_queueing_delay = Duration::max(), .min_sector_row_count = 1000});
+  ScanEngine engine({.thread_count = 3, .max_queueing_delay = Duration::max()});
   std::vector<std::tuple<IndexSnapshotPointer, IndexQuery, IndexHits>> cases;
   for (int row = 1; row <= 2000; ++row) {
     mirrored.put(std::to_string(row), generate_uniform_code(random, 2),
@@ -103,17 +104,17 @@ TEST(ScanEngineTest, answers_every_submission_when_stopped_under_load) {
   }
   mirrored.index.publish();
   for (int attempt = 0; attempt < 30; ++attempt) {
-    ScanEngine engine({.thread_count = 3, .max_queueing_delay = Duration::max(), .min_sector_row_count = 0});
-    std::vector<std::future<ScanResult>> futures(20);
+    ScanEngine engine({.thread_count = 3, .max_queueing_delay = Duration::max()});
+    std::vector<FutureHits> futures(20);
     std::ranges::generate(futures, [&] {
-      return submit_queries(engine, {mirrored.index.get_snapshot()},
-                            {{.filter = make_filter(R"({"kind":["clause"]})")}});
+      return submit_query(engine, {mirrored.index.get_snapshot()},
+                          {.filter = make_filter(R"({"kind":["clause"]})")});
     });
     futures[attempt % futures.size()].wait();
     engine.stop();
-    for (std::future<ScanResult>& future : futures) {
-      const ScanResult result = future.get();
-      EXPECT_TRUE(result ? result->at(0).size() == 10 : result.error().code == ErrorCode::kUnavailable);
+    for (FutureHits& future : futures) {
+      const Result<IndexHits> result = future.get();
+      EXPECT_TRUE(result ? result->size() == 10 : result.error().code == ErrorCode::kUnavailable);
     }
   }
 }
@@ -132,14 +133,14 @@ TEST(ScanEngineTest, rejects_invalid_queries) {
 
 TEST(ScanEngineTest, drops_expired_submission) {
   ScanEngine engine({});
-  EXPECT_EQ(submit_queries(engine, {}, {{}}, Clock::now() - milliseconds(1)).get().error().code,
+  EXPECT_EQ(submit_query(engine, {}, {}, Clock::now() - milliseconds(1)).get().error().code,
             ErrorCode::kTimeout);
 }
 
 TEST(ScanEngineTest, refuses_while_overloaded_and_recovers) {
   ScanEngine engine({.max_queueing_delay = milliseconds(1)});
   std::promise<void> release = block_engine(engine);
-  std::future<ScanResult> waiting = submit_queries(engine, {}, {{}});
+  FutureHits waiting = submit_query(engine, {}, {});
   std::this_thread::sleep_for(milliseconds(3));
   EXPECT_GE(engine.get_queueing_delay(), milliseconds(3));
   EXPECT_EQ(engine.search({}, {{}}).error().code, ErrorCode::kOverloaded);

@@ -77,6 +77,9 @@ IndexQuery generate_query(std::mt19937_64& random) {
   if (random() % 4 == 0) {
     query.max_distance = 150;
   }
+  if (random() % 3 == 0) {
+    query.group_field = encode_field(std::array{"half", "matter", "tags", "absent"}[random() % 4]);
+  }
   return query;
 }
 
@@ -94,15 +97,10 @@ TEST_P(ReferenceModelTest, old_and_new_snapshots_match_after_random_operations) 
     const bool exists = mirrored.reference.contains(id);
     ASSERT_EQ(mirrored.index.find(id), exists ? std::optional(mirrored.reference[id].values) : std::nullopt);
     const uint64_t choice = random() % 20;
-    if (choice < 12) {
+    if (choice < 15) {
       mirrored.put(id, code, generate_metadata(random));
-    } else if (choice < 16) {
-      ASSERT_EQ(mirrored.index.erase(id), mirrored.reference.erase(id) == 1);
     } else if (choice < 19) {
-      ASSERT_EQ(mirrored.index.replace_code(id, code), exists);
-      if (exists) {
-        mirrored.reference[id].values.code = code;
-      }
+      ASSERT_EQ(mirrored.index.erase(id), mirrored.reference.erase(id) == 1);
     } else {
       mirrored.index.run_maintenance_step();
     }

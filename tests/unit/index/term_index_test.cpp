@@ -1,17 +1,18 @@
-#include "index/store/term_index.h"
+#include "index/terms/term_index.h"
 
 #include <gtest/gtest.h>
 
 #include <random>
-#include <set>
+
+#include "index/terms/filter_evaluation.h"
+#include "unit/index/reference_index.h"
+#include "unit/index/term_test_peer.h"
 
 namespace driftless {
 namespace {
 
-constexpr size_t kRowCount = 65536;
-
-// Unique, sparse and dense values, lists with repeated elements, mixed kinds, and rows without terms.
-std::vector<FieldTerms> draw_terms(std::mt19937& random) {
+// Sparse and dense values, lists with repeated elements, mixed kinds, and rows without terms.
+RowTerms generate_terms(std::mt19937& random) {
   if (random() % 20 == 0) {
     return {};
   }
@@ -20,56 +21,115 @@ std::vector<FieldTerms> draw_terms(std::mt19937& random) {
     tags += fmt::format(",\"{}\"", std::array{"7", "7.0", "12", "x", "2020-01-01"}[random() % 5]);
   }
   return extract_terms(fmt::format(R"({{"office":"{}","amount":{},"signed":"20{:02}-0{}-15","tags":[{}]}})",
-                                   random() % 3 == 0 ? "" : "paris",
-                                   static_cast<int>(random() % 20000) - 10000, random() % 30,
-                                   1 + random() % 9, tags));
+                                   random() % 3 == 0 ? "" : "paris", static_cast<int>(random() % 6000) - 3000,
+                                   random() % 30, 1 + random() % 9, tags));
 }
 
-std::set<std::string> flatten_terms(const std::vector<FieldTerms>& fields) {
-  std::set<std::string> flattened;
-  for (const FieldTerms& field : fields) {
-    for (const std::string& term : field.terms) {
-      flattened.insert(field.field + term);
-    }
+void merge_tables(TermIndexWriter& writer, bool is_segment_full) {
+  for (auto tables = writer.get_index()->plan_merge(is_segment_full); !tables.empty();
+       tables = writer.get_index()->plan_merge(is_segment_full)) {
+    writer.replace_tables(tables, TermTable::concatenate_tables(tables));
   }
-  return flattened;
 }
 
-TEST(TermIndexTest, equals_filter_on_each_row_before_and_after_sealing) {
-  std::mt19937 random(1);
-  std::vector<std::vector<FieldTerms>> rows(kRowCount);
-  TermIndex open_index;
-  TermIndex sealed_index;
-  for (size_t row = 0; row < kRowCount; ++row) {
-    rows[row] = draw_terms(random);
-    open_index.add_row(row, rows[row]);
-    sealed_index.add_row(row, rows[row]);
+void expect_index_equals_rows(const TermIndex& index, std::span<const RowTerms> rows) {
+  WorkCost cost{};
+  for (uint32_t row = 0; row < rows.size(); ++row) {
+    ASSERT_EQ(index.get_terms(row), rows[row]);
   }
-  sealed_index.seal();
-  for (size_t row = 0; row < kRowCount; ++row) {
-    ASSERT_EQ(flatten_terms(sealed_index.get_terms(row)), flatten_terms(rows[row]));
-  }
-
-  const std::string amount = "77";
-  for (const std::string& text : std::vector<std::string>{
-           R"({"office": ""})", R"({"office": {"none_of": ["paris", "rome"]}})", R"({"absent": 1})",
-           R"({"amount": {"gte": -5000, "lt": 300000}})", R"({"amount": {"gt": 9, "lt": 3}})",
-           fmt::format(R"({{"amount": {{"gte": {0}, "lte": {0}}}}})", amount),
-           fmt::format(R"({{"amount": ["!", {}, "z"]}})", amount),
-           R"({"signed": {"gt": "2010-03-15", "lte": "2012-09-15"}, "tags": {"lte": 7}})",
-           R"({"tags": {"gte": "2020-01-01"}})", R"({"tags": ["7.0", "x"]})"}) {
+  for (const char* text :
+       {"", R"({"office": ""})", R"({"office": {"none_of": ["paris", "rome"]}})", R"({"absent": 1})",
+        R"({"absent": {"none_of": 1}})", R"({"office": []})", R"({"amount": {"gte": -500, "lt": 2000}})",
+        R"({"amount": {"gt": 9, "lt": 3}})", R"({"amount": ["!", -3000, 77, 78, 2999, "z"]})",
+        R"({"amount": [5, 6, 7], "signed": {"gte": "2005-01-01"}, "tags": {"none_of": ["x", 12]}})",
+        R"({"signed": {"gt": "2010-03-15", "lte": "2012-09-15"}, "tags": {"lte": 7}})",
+        R"({"tags": {"gte": "2020-01-01"}})", R"({"tags": ["7.0", "x"], "office": {"none_of": ""}})"}) {
     const Filter filter = parse_filter_text(text).value();
-    // A search that began before the segment was full sees fewer rows.
-    for (const size_t row_count : {size_t{1000}, kRowCount}) {
-      const auto open_selection = open_index.evaluate_filter(filter, row_count);
-      const auto sealed_selection = sealed_index.evaluate_filter(filter, row_count);
-      for (size_t row = 0; row < row_count; ++row) {
-        const bool expected = filter.matches(rows[row]);
-        ASSERT_EQ(open_selection->bitmap.contains(row), expected) << text << " at row " << row;
-        ASSERT_EQ(sealed_selection->bitmap.contains(row), expected) << text << " at row " << row;
-      }
+    FilterEvaluation evaluation(filter, index, rows.size());
+    while (!evaluation.is_finished()) {
+      evaluation.run_step(cost);
+    }
+    const RowBitmap accepted_rows = evaluation.take_accepted_rows();
+    size_t expected_count = 0;
+    for (uint32_t row = 0; row < rows.size(); ++row) {
+      const bool expected = filter.matches(rows[row]);
+      expected_count += expected ? 1 : 0;
+      ASSERT_EQ(accepted_rows.contains(row), expected) << text << " row=" << row;
+      ASSERT_EQ(index.matches_filter(filter, row, cost), expected) << text << " row=" << row;
+    }
+    EXPECT_EQ(evaluation.get_accepted_row_count(), expected_count) << text;
+    EXPECT_EQ(accepted_rows.count_rows(), expected_count) << text;
+  }
+}
+
+TEST(TermIndexTest, every_version_equals_filter_on_each_row) {
+  std::mt19937 random(1);
+  std::vector<RowTerms> rows;
+  std::vector<std::pair<TermIndex::Pointer, size_t>> versions;
+  TermIndexWriter writer;
+  while (rows.size() < 65536) {
+    writer.append_row(rows.emplace_back(generate_terms(random)));
+    if (random() % 300 == 0) {
+      writer.flush_buffer();
+    }
+    if (rows.size() % 4000 == 0) {
+      merge_tables(writer, /*is_segment_full=*/false);
+    }
+    if (rows.size() == 5 || rows.size() == 1000 || rows.size() == 9001) {
+      versions.emplace_back(writer.get_index(), rows.size());
     }
   }
+  writer.flush_buffer();
+  merge_tables(writer, /*is_segment_full=*/true);
+  EXPECT_EQ(writer.get_index()->get_parts().size(), 1);
+  versions.emplace_back(writer.get_index(), rows.size());
+  for (const auto& [index, row_count] : versions) {
+    expect_index_equals_rows(*index, std::span(rows).first(row_count));
+  }
+}
+
+TEST(TermIndexTest, memory_is_proportional_to_metadata_with_long_names_and_lists) {
+  std::string values = "0";
+  for (int value = 1; value < 1800; ++value) {
+    values += fmt::format(",{}", value);
+  }
+  TermIndexWriter writer;
+  size_t input_bytes = 0;
+  for (int row = 0; row < 40; ++row) {
+    const std::string metadata = fmt::format(R"({{"{:08000}":[{}]}})", row, values);
+    input_bytes += metadata.size();
+    writer.append_row(extract_terms(metadata));
+  }
+  size_t table_bytes = 0;
+  for (const TermIndex::Part& part : writer.get_index()->get_parts()) {
+    table_bytes += part.table->get_size_bytes();
+  }
+  EXPECT_GT(writer.get_index()->get_first_buffered_row(), 35);
+  EXPECT_LT(table_bytes, 5 * input_bytes);
+}
+
+TEST(TermIndexTest, damaged_table_passes_no_wall_and_names_its_rows) {
+  MirroredIndex mirrored({.segment_capacity = 100});
+  for (int row = 0; row < 150; ++row) {
+    mirrored.put(std::to_string(row), Code{}, fmt::format(R"({{"matter":{}}})", row % 50));
+  }
+  mirrored.erase("3");
+  mirrored.index.publish();
+  const auto count_visible_rows = [&] {
+    size_t row_count = 0;
+    EXPECT_TRUE(mirrored.index.get_snapshot()->visit_matching_rows(
+        *make_filter(R"({"matter":{"none_of":0}})"), TimePoint::max(),
+        [&](std::string_view, Version) { ++row_count; }));
+    return row_count;
+  };
+  EXPECT_EQ(count_visible_rows(), 146);
+  for (int segment = 0; segment < 2; ++segment) {
+    EXPECT_TRUE(mirrored.index.find_rows_with_damaged_terms().empty());
+  }
+  TermTestPeer::flip_posting_bit(
+      *mirrored.index.get_snapshot()->get_segments()[0].terms->get_parts()[0].table);
+  EXPECT_EQ(mirrored.index.find_rows_with_damaged_terms().size(), 99);
+  EXPECT_EQ(count_visible_rows(), 49);
 }
 
 }  // namespace

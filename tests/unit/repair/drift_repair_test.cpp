@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include "unit/index/term_test_peer.h"
 #include "unit/repair/test_shard.h"
 
 namespace driftless {
@@ -136,6 +137,42 @@ TEST(VectorReplica, background_scrub_finds_a_vector_that_changes_on_disk) {
   const proto::DriftIncident incident = shard.wait_for_repair();
   EXPECT_EQ(incident.detector(), "scrub");
   EXPECT_EQ(incident.reembedded_vector_count(), 1);
+}
+
+TEST(VectorReplica, background_scrub_repairs_metadata_that_changes_in_memory) {
+  for (const bool is_buffered : {false, true}) {
+    TestShard shard(1, std::chrono::milliseconds(10));
+    shard.write({{"unknown", std::nullopt}});
+    ASSERT_TRUE(shard.wait_until_exact());
+    TestShard::Writes writes;
+    for (int index = 0; index < 130; ++index) {
+      writes.emplace_back(std::to_string(index), "text");
+    }
+    proto::WriteBatch batch = shard.make_batch(writes);
+    for (proto::Mutation& mutation : *batch.mutable_mutations()) {
+      mutation.set_metadata(R"({"client":"acme"})");
+    }
+    shard.log_batch(batch);
+    const auto get_snapshot = [&] {
+      EXPECT_TRUE(shard.wait_until_exact());
+      return shard.get_node().replica->acquire_lease(get_reference_space()).value().snapshot;
+    };
+    const TermIndex::Pointer terms = get_snapshot()->get_segments().at(0).terms;
+    if (is_buffered) {
+      TermTestPeer::flip_buffered_term_bit(*terms);
+    } else {
+      TermTestPeer::flip_posting_bit(*terms->get_parts()[0].table);
+    }
+
+    const proto::DriftIncident incident = shard.wait_for_repair();
+    EXPECT_EQ(incident.detector(), "scrub");
+    EXPECT_EQ(incident.damaged_vector_count(), is_buffered ? 1 : 128);
+    size_t match_count = 0;
+    EXPECT_TRUE(get_snapshot()->visit_matching_rows(parse_filter_text(R"({"client":"acme"})").value(),
+                                                    TimePoint::max(),
+                                                    [&](std::string_view, Version) { ++match_count; }));
+    EXPECT_EQ(match_count, writes.size());
+  }
 }
 
 TEST(VectorReplica, check_request_finds_only_a_damaged_vector) {

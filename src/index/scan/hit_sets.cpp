@@ -1,0 +1,145 @@
+#include "index/scan/hit_sets.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+namespace driftless {
+namespace {
+
+class NearestRows : public HitSet {
+ public:
+  explicit NearestRows(size_t hit_count) : hit_count_(hit_count) {}
+
+  bool add_entry(const HitEntry& entry) override {
+    if (heap_.size() == hit_count_) {
+      if (!(entry < heap_.front())) {
+        return false;
+      }
+      std::pop_heap(heap_.begin(), heap_.end());
+      heap_.pop_back();
+    }
+    heap_.push_back(entry);
+    std::push_heap(heap_.begin(), heap_.end());
+    return true;
+  }
+
+  std::optional<int32_t> get_max_distance() const override {
+    return heap_.size() == hit_count_ ? std::optional(heap_.front().distance) : std::nullopt;
+  }
+
+  Result<std::vector<HitEntry>> list_entries() const override { return heap_; }
+
+ private:
+  const size_t hit_count_;
+  std::vector<HitEntry> heap_;  // The worst entry is first.
+};
+
+// A text is dropped only when its distance exceeds the maximum for good, so the others miss no copy.
+class NearestTexts : public HitSet {
+ public:
+  explicit NearestTexts(const IndexQuery& query)
+      : hit_count_(query.k), cursor_distance_(query.after ? int64_t{query.after->distance} : -1) {}
+
+  bool add_entry(const HitEntry& entry) override {
+    TiedTexts& texts = texts_[entry.distance];
+    if (texts.size() > kMaxTiedTextCount) {
+      return false;
+    }
+    const auto [position, is_new] = texts.try_emplace(entry.segment->get_text_hash(entry.row), entry);
+    if (!is_new) {
+      const uint32_t copy_count = position->second.copy_count + 1;
+      position->second = std::min(position->second, entry);
+      position->second.copy_count = copy_count;
+    } else if (entry.distance != cursor_distance_) {
+      ++counted_text_count_;
+      if (const size_t last_count = texts_.rbegin()->second.size();
+          counted_text_count_ - last_count >= hit_count_) {
+        counted_text_count_ -= last_count;
+        texts_.erase(std::prev(texts_.end()));
+      }
+    }
+    return true;
+  }
+
+  std::optional<int32_t> get_max_distance() const override {
+    return counted_text_count_ >= hit_count_ ? std::optional(texts_.rbegin()->first) : std::nullopt;
+  }
+
+  Result<std::vector<HitEntry>> list_entries() const override {
+    std::vector<HitEntry> entries;
+    for (const auto& [distance, texts] : texts_) {
+      if (texts.size() > kMaxTiedTextCount) {
+        return make_error(ErrorCode::kTooLarge, "more than {} distinct texts have the distance {}",
+                          kMaxTiedTextCount, distance);
+      }
+      for (const auto& [text_hash, entry] : texts) {
+        entries.push_back(entry);
+      }
+    }
+    return entries;
+  }
+
+ private:
+  using TiedTexts = absl::flat_hash_map<uint64_t, HitEntry>;  // By text hash, the entry with the smallest ID.
+
+  const size_t hit_count_;
+  const int64_t cursor_distance_;
+  std::map<int32_t, TiedTexts> texts_;  // By distance.
+  size_t counted_text_count_ = 0;       // The texts beyond cursor_distance_.
+};
+
+// A group that was dropped returns only with a row that is nearer than all its earlier ones.
+class NearestGroups : public HitSet {
+ public:
+  explicit NearestGroups(size_t hit_count) : hit_count_(hit_count) {}
+
+  bool add_entry(const HitEntry& entry) override {
+    if (entries_.size() == hit_count_ && !(entry < *entries_.rbegin())) {
+      return false;
+    }
+    if (const auto group = groups_.find(entry.group_key); group != groups_.end()) {
+      if (!(entry < *group->second)) {
+        return true;
+      }
+      entries_.erase(group->second);
+    } else if (entries_.size() == hit_count_) {
+      groups_.erase(entries_.rbegin()->group_key);
+      entries_.erase(std::prev(entries_.end()));
+    }
+    const auto position = entries_.insert(entry).first;
+    if (entry.group_key != 0) {
+      groups_[entry.group_key] = position;
+    }
+    return true;
+  }
+
+  std::optional<int32_t> get_max_distance() const override {
+    return entries_.size() == hit_count_ ? std::optional(entries_.rbegin()->distance) : std::nullopt;
+  }
+
+  Result<std::vector<HitEntry>> list_entries() const override {
+    return std::vector(entries_.begin(), entries_.end());
+  }
+
+ private:
+  const size_t hit_count_;
+  std::set<HitEntry> entries_;
+  absl::flat_hash_map<uint64_t, std::set<HitEntry>::iterator> groups_;  // By group key, except 0.
+};
+
+}  // namespace
+
+std::unique_ptr<HitSet> make_hit_set(const IndexQuery& query) {
+  if (!query.group_field.empty()) {
+    return std::make_unique<NearestGroups>(query.k);
+  }
+  if (query.collapse) {
+    return std::make_unique<NearestTexts>(query);
+  }
+  return std::make_unique<NearestRows>(query.k);
+}
+
+}  // namespace driftless

@@ -1,0 +1,57 @@
+// One search's filter over its segments.
+#pragma once
+
+#include <atomic>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "index/store/segment.h"
+#include "index/terms/filter_evaluation.h"
+
+namespace driftless {
+
+// A row, by the index of its segment among those of a search.
+struct SearchRow {
+  uint32_t segment;
+  uint32_t row;
+};
+
+// Tests single rows by their terms, until bitmaps of the accepted rows have been built. The const methods are
+// thread-safe, also beside one thread that builds the bitmaps. The arguments must outlive it.
+class RowFilter {
+ public:
+  RowFilter(const Filter& filter, std::span<const SegmentView* const> segments);
+
+  // Tests a sample of the row_count rows of the segments.
+  double estimate_accepted_share(size_t row_count, WorkCost& cost) const;
+
+  // Continues to build the bitmaps until cost reaches max_cost.
+  void build_bitmaps(WorkCost& cost, WorkCost max_cost);
+  bool has_all_bitmaps() const { return get_bitmap_count() == segments_.size(); }
+  // These require has_all_bitmaps(), and include deleted rows. A segment without accepted rows has no bitmap.
+  size_t get_accepted_row_count() const { return accepted_row_count_; }
+  const std::optional<RowBitmap>& get_bitmap(size_t segment) const { return bitmaps_[segment]; }
+
+  // True if the row's segment has been evaluated, and the row was rejected.
+  bool is_rejected_by_bitmap(SearchRow row) const {
+    return row.segment < get_bitmap_count() &&
+           !(bitmaps_[row.segment] && bitmaps_[row.segment]->contains(row.row));
+  }
+  bool accepts_row(SearchRow row, WorkCost& cost) const;
+  // Returns the cost of all calls of accepts_row that found no bitmap.
+  WorkCost get_row_test_cost() const { return WorkCost(row_test_cost_ns_.load(std::memory_order_relaxed)); }
+
+ private:
+  size_t get_bitmap_count() const { return bitmap_count_.load(std::memory_order_acquire); }
+
+  const Filter& filter_;
+  const std::span<const SegmentView* const> segments_;
+  std::vector<std::optional<RowBitmap>> bitmaps_;  // By segment. The first bitmap_count_ are immutable.
+  std::atomic<size_t> bitmap_count_ = 0;
+  size_t accepted_row_count_ = 0;
+  std::optional<FilterEvaluation> evaluation_;  // Of the next segment.
+  mutable std::atomic<int64_t> row_test_cost_ns_ = 0;
+};
+
+}  // namespace driftless

@@ -1,0 +1,28 @@
+// The memory that one scan thread reuses from task to task.
+#pragma once
+
+#include <vector>
+
+#include "index/scan/row_verifier.h"
+
+namespace driftless {
+
+struct ScanWorkspace {
+  explicit ScanWorkspace(const Kernels& scan_kernels) : kernels(scan_kernels), verifier(scan_kernels) {}
+
+  const Kernels& kernels;
+  RowVerifier verifier;
+  FilterWorkspace filter;
+  std::vector<SketchPanel> sketches{FilterWorkspace::kMaxPanelCount};
+  std::vector<Stripe> stripes;
+  std::vector<QueryPanel> panels;
+  std::vector<Lanes<int32_t>> max_distances;
+  std::vector<RowMatch> matches;
+
+  // Counts since the engine last took them.
+  uint64_t scanned_pair_count = 0;
+  uint64_t covered_pair_count = 0;
+  uint64_t candidate_count = 0;
+};
+
+}  // namespace driftless

@@ -1,0 +1,267 @@
+#include "index/scan/scheduler.h"
+
+#include "index/scan/search_steps.h"
+
+namespace driftless {
+namespace {
+
+using std::chrono::microseconds;
+using std::chrono::milliseconds;
+
+// More ordinary searches at once would share the sectors hardly any better.
+constexpr size_t kMaxOrdinaryCount = 384;
+constexpr size_t kMaxWaitingCount = 16384;
+constexpr size_t kMaxExpensiveCount = 256;
+
+constexpr WorkCost kMaxStepCost = microseconds(300);
+constexpr WorkCost kMaxSectorCostPerSearch = microseconds(100);
+
+// The allowance of a search. The work of the bounds is not charged, because an exhaustive scan limits it.
+constexpr WorkCost kBaseAllowance = milliseconds(3);
+constexpr size_t kRowsPerAllowanceNanosecond = 2;
+// Covers encoding the hit and reading its text.
+constexpr WorkCost kHitCost = microseconds(8);
+
+// Beside ordinary searches, the expensive ones get one part in this many of the threads' time.
+constexpr int kExpensiveShareDivisor = 16;
+constexpr WorkCost kMaxExpensiveBudget = milliseconds(4);
+// The expensive searches that run at once, beside ordinary ones and without them.
+constexpr size_t kContendedRunnableCount = 4;
+constexpr size_t kUncontendedRunnableCount = 48;
+
+constexpr Duration kAbandonmentCheckInterval = milliseconds(1);
+
+std::optional<Error> check_abandonment(const ScheduledSearch& search, TimePoint now) {
+  if (now > search.submission->deadline) {
+    return Error{ErrorCode::kTimeout, "the deadline passed before the scan ended"};
+  }
+  if (const auto& flag = search.search.query.is_cancelled; flag && flag->load(std::memory_order_relaxed)) {
+    return Error{ErrorCode::kTimeout, "the scan was cancelled"};
+  }
+  return std::nullopt;
+}
+
+WorkCost get_hit_cost(const Search& search) {
+  return kHitCost * std::min<int64_t>(search.query.k, search.row_count);
+}
+
+// Returns one member's share of reading the sector, plus about the most that its bounds can cost.
+WorkCost estimate_sector_cost(const Sector& sector) {
+  constexpr double kTypicalClusterRowCount = 4000;
+  constexpr double kReadNs = 4;
+  constexpr double kComparisonNs = 0.4;
+  const double row_count =
+      static_cast<double>(sector.end - sector.begin) * (sector.is_layout ? kTypicalClusterRowCount : 1);
+  return WorkCost(static_cast<int64_t>(
+      row_count * (kComparisonNs + kReadNs / static_cast<double>(sector.members.size()))));
+}
+
+}  // namespace
+
+ScheduledSearch::ScheduledSearch(std::shared_ptr<Submission> owner, size_t index, IndexQuery query)
+    : submission(std::move(owner)),
+      query_index(index),
+      search(std::move(query), submission->snapshots),
+      allowance(kBaseAllowance + WorkCost(search.row_count / kRowsPerAllowanceNanosecond)) {}
+
+void ScheduledSearch::deliver_result() {
+  submission->on_result(query_index, error ? tl::unexpected(*error) : search.collector.make_hits());
+}
+
+void ScanTask::run_work(ScanWorkspace& workspace) {
+  participants.clear();
+  for (const auto [member, source_index] : sector.members) {
+    participants.push_back(
+        {{&member->search, is_step ? kMaxStepCost : kMaxSectorCostPerSearch}, source_index});
+  }
+  if (is_step) {
+    run_search_step(participants.front().share, workspace);
+  } else if (sector.is_layout) {
+    scan_layout_clusters(participants, sector.begin, sector.end, workspace);
+  } else {
+    scan_segment_rows(participants, sector.begin, sector.end, workspace);
+  }
+  for (ScanParticipant& participant : participants) {
+    participant.share.move_deferred_rows_to_backlog();
+  }
+}
+
+Scheduler::Scheduler(size_t thread_count, Duration max_queueing_delay)
+    : thread_count_(thread_count), max_queueing_delay_(max_queueing_delay) {}
+
+Duration Scheduler::get_queueing_delay(TimePoint now) const {
+  const auto step = std::ranges::find_if(steps_, [](const ScheduledSearch* search) {
+    return search->last_step_round == 0 && !search->is_expensive();
+  });
+  if (step != steps_.end()) {
+    return now - (*step)->submission->arrival_time;
+  }
+  return waiting_.empty() ? Duration::zero() : now - waiting_.front()->submission->arrival_time;
+}
+
+Status Scheduler::check_capacity(TimePoint now) const {
+  if (const Duration delay = get_queueing_delay(now);
+      delay > max_queueing_delay_ || waiting_.size() >= kMaxWaitingCount) {
+    return make_error(ErrorCode::kOverloaded, "{} queries have been waiting for a scan for up to {} ms",
+                      waiting_.size(), delay / milliseconds(1));
+  }
+  return {};
+}
+
+void Scheduler::add_search(std::unique_ptr<ScheduledSearch> search) {
+  waiting_.push_back(std::move(search));
+}
+
+bool Scheduler::take_task(TimePoint now, ScanTask& task) {
+  fail_abandoned_searches(now);
+  while (!waiting_.empty() && active_.size() - expensive_.size() < kMaxOrdinaryCount) {
+    admit_search(now);
+  }
+  const WorkCost min_allowance = compute_min_runnable_allowance(now);
+  const auto is_runnable = [&](const ScheduledSearch* search) {
+    return expensive_.empty() || search->allowance >= min_allowance;
+  };
+  const auto take_step = [&] {
+    const auto step = std::ranges::find_if(steps_, [&](const ScheduledSearch* search) {
+      return search->last_step_round != round_ && is_runnable(search);
+    });
+    if (step == steps_.end()) {
+      return false;
+    }
+    (*step)->last_step_round = round_;
+    task.is_step = true;
+    task.sector.members = {{*step, 0}};
+    steps_.erase(step);
+    return true;
+  };
+  if (take_step()) {
+    return true;
+  }
+  ++round_;
+  task.is_step = false;
+  return ring_.take_sector(is_runnable, task.sector) || take_step();
+}
+
+void Scheduler::admit_search(TimePoint now) {
+  ScheduledSearch& search = *active_.emplace_back(std::move(waiting_.front()));
+  waiting_.pop_front();
+  search.error = check_abandonment(search, now);
+  charge_search(search, get_hit_cost(search.search));
+  advance_search(search);
+}
+
+// The expensive searches that have cost the least run first, so none of them can block the others.
+WorkCost Scheduler::compute_min_runnable_allowance(TimePoint now) {
+  const Duration elapsed =
+      std::min<Duration>(now - std::exchange(last_refill_time_, now), std::chrono::seconds(1));
+  expensive_budget_ =
+      std::min(kMaxExpensiveBudget,
+               expensive_budget_ + elapsed * static_cast<int64_t>(thread_count_) / kExpensiveShareDivisor);
+  if (expensive_.empty() || (has_ordinary_searches() && expensive_budget_ <= WorkCost::zero())) {
+    return WorkCost::zero();
+  }
+  const size_t count = std::min(
+      expensive_.size(), has_ordinary_searches() ? kContendedRunnableCount : kUncontendedRunnableCount);
+  const auto last = expensive_.begin() + static_cast<ptrdiff_t>(count - 1);
+  std::ranges::nth_element(expensive_, last, std::greater(), &ScheduledSearch::allowance);
+  return (*last)->allowance;
+}
+
+void Scheduler::finish_task(const ScanTask& task) {
+  for (size_t index = 0; index < task.participants.size(); ++index) {
+    ScheduledSearch& search = *task.sector.members[index].search;
+    WorkCost cost = task.participants[index].share.cost;
+    if (task.is_step) {
+      search.has_step = false;
+    } else {
+      --search.unfinished_sector_count;
+    }
+    if (search.is_expensive()) {
+      cost += task.is_step ? WorkCost::zero() : estimate_sector_cost(task.sector);
+      spend_expensive_budget(cost);
+    }
+    charge_search(search, cost);
+    advance_search(search);
+  }
+}
+
+void Scheduler::spend_expensive_budget(WorkCost cost) {
+  if (has_ordinary_searches()) {
+    expensive_budget_ -= cost;
+  }
+}
+
+void Scheduler::charge_search(ScheduledSearch& search, WorkCost cost) {
+  const bool was_expensive = search.is_expensive();
+  search.allowance -= cost;
+  if (was_expensive || !search.is_expensive()) {
+    return;
+  }
+  // Distinct allowances keep searches of equal cost from all being runnable at once.
+  search.allowance -= WorkCost(expensive_.size());
+  expensive_.push_back(&search);
+  if (expensive_.size() > kMaxExpensiveCount) {
+    set_error(search, {ErrorCode::kOverloaded,
+                       fmt::format("{} expensive searches are already active", kMaxExpensiveCount)});
+  }
+}
+
+void Scheduler::advance_search(ScheduledSearch& search) {
+  if (search.has_step) {
+    return;
+  }
+  if (!search.error && needs_search_step(search.search)) {
+    search.has_step = true;
+    steps_.push_back(&search);
+    return;
+  }
+  if (!search.error && search.search.phase == Search::Phase::kScanning &&
+      !std::exchange(search.has_joined_ring, true)) {
+    search.unfinished_sector_count = ring_.add_search(&search, search.search);
+  }
+  if (search.unfinished_sector_count > 0) {
+    return;
+  }
+  const auto position = std::ranges::find(active_, &search, &std::unique_ptr<ScheduledSearch>::get);
+  finished_.push_back(std::move(*position));
+  active_.erase(position);
+  if (std::erase(expensive_, &search) > 0 && !search.error) {
+    spend_expensive_budget(get_hit_cost(search.search));
+  }
+}
+
+void Scheduler::set_error(ScheduledSearch& search, Error error) {
+  if (search.error) {
+    return;
+  }
+  search.error = std::move(error);
+  search.unfinished_sector_count -= ring_.remove_search(&search);
+  if (std::erase(steps_, &search) > 0) {
+    search.has_step = false;
+  }
+}
+
+void Scheduler::fail_searches(absl::FunctionRef<std::optional<Error>(const ScheduledSearch&)> get_error) {
+  // Backwards, because advance_search may erase the element.
+  for (size_t index = active_.size(); index-- > 0;) {
+    ScheduledSearch& search = *active_[index];
+    if (std::optional<Error> error = get_error(search)) {
+      set_error(search, std::move(*error));
+      advance_search(search);
+    }
+  }
+}
+
+void Scheduler::fail_abandoned_searches(TimePoint now) {
+  if (now >= next_abandonment_check_time_) {
+    next_abandonment_check_time_ = now + kAbandonmentCheckInterval;
+    fail_searches([&](const ScheduledSearch& search) { return check_abandonment(search, now); });
+  }
+}
+
+void Scheduler::fail_all_searches(const Error& error) {
+  std::ranges::move(std::exchange(waiting_, {}), std::back_inserter(active_));
+  fail_searches([&](const ScheduledSearch&) { return error; });
+}
+
+}  // namespace driftless

@@ -1,0 +1,101 @@
+// Decides what each scan thread does next. It has no threads, locks or clock of its own.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include "index/scan/scan_ring.h"
+#include "index/scan/shared_scans.h"
+
+namespace driftless {
+
+// What the queries of one call of ScanEngine::submit share.
+struct Submission {
+  std::vector<IndexSnapshotPointer> snapshots;
+  TimePoint arrival_time;
+  TimePoint deadline;
+  QueryCallback on_result;
+};
+
+struct ScheduledSearch {
+  ScheduledSearch(std::shared_ptr<Submission> owner, size_t index, IndexQuery query);
+
+  // Runs the submission's callback.
+  void deliver_result();
+  bool is_expensive() const { return allowance < WorkCost::zero(); }
+
+  const std::shared_ptr<Submission> submission;
+  const size_t query_index;
+  Search search;
+
+  // These belong to the Scheduler.
+  WorkCost allowance;  // What the search may still cost.
+  size_t unfinished_sector_count = 0;
+  uint64_t last_step_round = 0;
+  bool has_step = false;  // Queued or running.
+  bool has_joined_ring = false;
+  std::optional<Error> error;
+};
+
+using ScheduledSearches = std::vector<std::unique_ptr<ScheduledSearch>>;
+
+// A step of one search, or a sector of the shared scan.
+struct ScanTask {
+  void run_work(ScanWorkspace& workspace);
+
+  bool is_step = false;
+  Sector sector;                              // Of a step, only the single member is set.
+  std::vector<ScanParticipant> participants;  // One per member.
+};
+
+// A round starts one step of each search that needs one, and then one sector. While any ordinary search is
+// active, all expensive ones together get a fixed small share of the threads.
+class Scheduler {
+ public:
+  Scheduler(size_t thread_count, Duration max_queueing_delay);
+
+  // Fails with kOverloaded if no more searches should be added.
+  Status check_capacity(TimePoint now) const;
+  void add_search(std::unique_ptr<ScheduledSearch> search);
+
+  // Sets task and returns true, unless nothing can run before a search is added or a task is finished.
+  bool take_task(TimePoint now, ScanTask& task);
+  void finish_task(const ScanTask& task);
+  // Returns the searches that have a result or an error, and that no task refers to.
+  ScheduledSearches take_finished_searches() { return std::exchange(finished_, {}); }
+
+  void fail_all_searches(const Error& error);
+  bool has_searches() const { return !waiting_.empty() || !active_.empty(); }
+  // Returns how long the oldest search that has not started has waited, or zero.
+  Duration get_queueing_delay(TimePoint now) const;
+
+ private:
+  void fail_abandoned_searches(TimePoint now);
+  void fail_searches(absl::FunctionRef<std::optional<Error>(const ScheduledSearch&)> get_error);
+  // Withdraws the search's work that has not started.
+  void set_error(ScheduledSearch& search, Error error);
+  // Returns the least allowance with which a search may run now.
+  WorkCost compute_min_runnable_allowance(TimePoint now);
+  void admit_search(TimePoint now);
+  void spend_expensive_budget(WorkCost cost);
+  void charge_search(ScheduledSearch& search, WorkCost cost);
+  // Queues whatever the search needs next, or finishes it.
+  void advance_search(ScheduledSearch& search);
+  bool has_ordinary_searches() const { return active_.size() > expensive_.size() || !waiting_.empty(); }
+
+  const size_t thread_count_;
+  const Duration max_queueing_delay_;
+  std::deque<std::unique_ptr<ScheduledSearch>> waiting_;
+  ScheduledSearches active_;
+  std::vector<ScheduledSearch*> expensive_;  // A subset of active_.
+  std::deque<ScheduledSearch*> steps_;
+  ScanRing ring_;
+  ScheduledSearches finished_;
+  uint64_t round_ = 1;
+  WorkCost expensive_budget_{};  // A token bucket.
+  TimePoint last_refill_time_;
+  TimePoint next_abandonment_check_time_;
+};
+
+}  // namespace driftless

@@ -1,0 +1,100 @@
+#include "index/scan/search_steps.h"
+
+#include "index/scan/seeding.h"
+
+namespace driftless {
+namespace {
+
+using Phase = Search::Phase;
+
+// Fetching one row costs about as much as a pruned search spends on this many.
+constexpr size_t kRowsPerListedRow = 60;
+constexpr size_t kMinListedRowCount = 256;
+// Without bitmaps, a search spends about this much on testing rows per hit, divided by the accepted share.
+constexpr double kRowTestNsPerHit = 4000;
+
+double estimate_bitmap_cost_ns(const Search& search) {
+  return static_cast<double>(search.row_count) * (0.04 + 0.5 * std::min(0.25, search.accepted_share));
+}
+
+// True once testing single rows has cost as much as the bitmaps would. That happens when the filter rejects
+// most rows near the query.
+bool needs_late_bitmaps(const Search& search) {
+  return search.filter && !search.filter->has_all_bitmaps() &&
+         static_cast<double>(search.filter->get_row_test_cost().count()) > estimate_bitmap_cost_ns(search);
+}
+
+Phase plan_search(Search& search, WorkCost& cost) {
+  if (!search.filter) {
+    return Phase::kSeeding;
+  }
+  search.accepted_share = search.filter->estimate_accepted_share(search.row_count, cost);
+  return kRowTestNsPerHit * search.query.k < estimate_bitmap_cost_ns(search) * search.accepted_share
+             ? Phase::kSeeding
+             : Phase::kFiltering;
+}
+
+Phase build_bitmaps(Search& search, SearchShare& share) {
+  search.filter->build_bitmaps(share.cost, share.max_cost);
+  if (!search.filter->has_all_bitmaps()) {
+    return Phase::kFiltering;
+  }
+  const size_t accepted_row_count = search.filter->get_accepted_row_count();
+  if (accepted_row_count <= std::max(kMinListedRowCount, search.row_count / kRowsPerListedRow)) {
+    return accepted_row_count == 0 ? Phase::kListed : Phase::kListing;
+  }
+  search.accepted_share = static_cast<double>(accepted_row_count) / static_cast<double>(search.row_count);
+  return Phase::kSeeding;
+}
+
+Phase list_next_segment(Search& search, SearchShare& share, ScanWorkspace& workspace) {
+  const auto segment = static_cast<uint32_t>(search.next_listed_segment++);
+  if (const std::optional<RowBitmap>& bitmap = search.filter->get_bitmap(segment)) {
+    bitmap->visit_rows([&](uint32_t row) { workspace.verifier.add_row(share, {segment, row}); });
+  }
+  if (search.next_listed_segment < search.segments.size()) {
+    return Phase::kListing;
+  }
+  workspace.scanned_pair_count += search.filter->get_accepted_row_count();
+  return Phase::kListed;
+}
+
+void verify_backlog_chunk(Search& search, SearchShare& share, ScanWorkspace& workspace) {
+  const RowBacklog::Chunk chunk = search.backlog.pop_chunk();
+  for (const SearchRow row : chunk.rows) {
+    workspace.verifier.add_row(share, row);
+  }
+  for (const DuplicateRows& duplicates : chunk.duplicates) {
+    share.offer_duplicates(duplicates);
+  }
+}
+
+}  // namespace
+
+bool needs_search_step(const Search& search) {
+  return (search.phase != Phase::kListed && search.phase != Phase::kScanning) || !search.backlog.is_empty() ||
+         needs_late_bitmaps(search);
+}
+
+void run_search_step(SearchShare& share, ScanWorkspace& workspace) {
+  Search& search = *share.search;
+  while (!share.is_exhausted() && needs_search_step(search)) {
+    if (search.phase == Phase::kPlanning) {
+      search.phase = plan_search(search, share.cost);
+    } else if (search.phase == Phase::kFiltering) {
+      search.phase = build_bitmaps(search, share);
+    } else if (search.phase == Phase::kListing) {
+      search.phase = list_next_segment(search, share, workspace);
+    } else if (search.phase == Phase::kSeeding) {
+      share.cost += seed_search(search, workspace);
+      search.phase = Phase::kScanning;
+    } else if (needs_late_bitmaps(search)) {
+      search.filter->build_bitmaps(share.cost, share.max_cost);
+    } else {
+      verify_backlog_chunk(search, share, workspace);
+    }
+  }
+  workspace.verifier.flush_rows();
+}
+
+}  // namespace driftless

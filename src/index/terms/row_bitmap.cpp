@@ -1,0 +1,48 @@
+#include "index/terms/row_bitmap.h"
+
+namespace driftless {
+
+RowBitmap::RowBitmap(size_t row_count, bool is_full) : words_(row_count / kWordBits + 2) {
+  if (is_full) {
+    std::fill_n(words_.begin(), row_count / kWordBits, ~uint64_t{0});
+    words_[row_count / kWordBits] = (uint64_t{1} << (row_count % kWordBits)) - 1;
+  }
+}
+
+void RowBitmap::insert_bits(std::span<const std::byte> bits) {
+  const std::span<std::byte> bytes = std::as_writable_bytes(std::span(words_));
+  std::transform(bits.begin(), bits.end(), bytes.begin(), bytes.begin(), std::bit_or());
+}
+
+// The last word of a bitmap is always empty, so the carry of the one before it has a destination.
+void RowBitmap::insert_shifted(const RowBitmap& other, size_t offset) {
+  uint64_t* word = &words_[offset / kWordBits];
+  const size_t shift = offset % kWordBits;
+  uint64_t carry = 0;
+  for (const uint64_t bits : other.words_) {
+    *word++ |= bits << shift | carry;
+    carry = bits >> 1 >> (kWordBits - 1 - shift);
+  }
+}
+
+void RowBitmap::intersect(const RowBitmap& other, bool is_negated) {
+  const uint64_t inversion = is_negated ? ~uint64_t{0} : 0;
+  std::transform(words_.begin(), words_.end(), other.words_.begin(), words_.begin(),
+                 [=](uint64_t left, uint64_t right) { return left & (right ^ inversion); });
+}
+
+// The baseline instruction set has no population count. Unlike std::popcount, this form is vectorized.
+size_t RowBitmap::count_rows() const {
+  size_t row_count = 0;
+  for (uint64_t bits : words_) {
+    bits -= bits >> 1 & 0x5555555555555555;
+    bits = (bits & 0x3333333333333333) + (bits >> 2 & 0x3333333333333333);
+    bits = (bits + (bits >> 4)) & 0x0F0F0F0F0F0F0F0F;
+    bits += bits >> 8;
+    bits += bits >> 16;
+    row_count += (bits + (bits >> 32)) & 0x7F;
+  }
+  return row_count;
+}
+
+}  // namespace driftless

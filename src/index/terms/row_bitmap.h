@@ -1,0 +1,47 @@
+// A set of the rows of one segment or term table.
+#pragma once
+
+#include <algorithm>
+#include <bit>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+namespace driftless {
+
+class RowBitmap {
+ public:
+  RowBitmap() = default;
+  // Holds either none or all of the rows below row_count.
+  explicit RowBitmap(size_t row_count, bool is_full = false);
+
+  bool contains(size_t row) const { return (words_[row / kWordBits] >> (row % kWordBits) & 1) != 0; }
+  void insert(size_t row) { words_[row / kWordBits] |= uint64_t{1} << (row % kWordBits); }
+  void erase(size_t row) { words_[row / kWordBits] &= ~(uint64_t{1} << (row % kWordBits)); }
+
+  // Inserts row i if bit i of bits is set.
+  void insert_bits(std::span<const std::byte> bits);
+  // Inserts each row of other, plus offset. This bitmap must be large enough.
+  void insert_shifted(const RowBitmap& other, size_t offset);
+  // Keeps the rows whose membership in other, which has the same size, differs from is_negated.
+  void intersect(const RowBitmap& other, bool is_negated);
+
+  size_t count_rows() const;
+
+  // Calls visit with each row, in order. It may erase that row.
+  template <typename Visitor>
+  void visit_rows(const Visitor& visit) const {
+    for (size_t first_row = 0; uint64_t bits : words_) {
+      for (; bits != 0; bits &= bits - 1) {
+        visit(static_cast<uint32_t>(first_row + std::countr_zero(bits)));
+      }
+      first_row += kWordBits;
+    }
+  }
+
+ private:
+  static constexpr size_t kWordBits = 64;
+  std::vector<uint64_t> words_;
+};
+
+}  // namespace driftless

@@ -1,0 +1,148 @@
+#include "index/terms/term_index.h"
+
+#include <algorithm>
+
+namespace driftless {
+namespace {
+
+constexpr size_t kMaxBufferedBytes = size_t{256} << 10;
+// Bounds the time of one merge, and of evaluating one condition on one table.
+constexpr size_t kMaxMergeInputBytes = size_t{16} << 20;
+// In a segment that still grows, this many tables of similar size are merged.
+constexpr size_t kMergeFanIn = 8;
+
+constexpr WorkCost kRowAccessCost{200};
+constexpr WorkCost kTermAccessCost{25};
+
+size_t count_terms(const RowTerms& fields) {
+  size_t term_count = 0;
+  for (const FieldTerms& field : fields) {
+    term_count += field.terms.size();
+  }
+  return term_count;
+}
+
+}  // namespace
+
+size_t estimate_size_bytes(const RowTerms& terms) {
+  size_t size_bytes = 0;
+  for (const FieldTerms& field : terms) {
+    size_bytes += sizeof(field) + field.field.size();
+    for (const std::string& term : field.terms) {
+      size_bytes += sizeof(std::string) + term.size();
+    }
+  }
+  return size_bytes;
+}
+
+const TermIndex::Part* TermIndex::find_part(uint32_t row) const {
+  return row >= first_buffered_row_
+             ? nullptr
+             : &*std::prev(std::ranges::upper_bound(parts_, row, {}, &Part::first_row));
+}
+
+bool TermIndex::is_row_damaged(uint32_t row) const {
+  const Part* part = find_part(row);
+  return part != nullptr && part->table->is_damaged();
+}
+
+RowTerms TermIndex::get_terms(uint32_t row) const {
+  if (const Part* part = find_part(row)) {
+    return part->table->is_damaged() ? RowTerms() : part->table->get_terms(row - part->first_row);
+  }
+  return (*buffer_)[row - first_buffered_row_];
+}
+
+uint64_t TermIndex::compute_group_key(std::string_view field, uint32_t row, WorkCost& cost) const {
+  if (const Part* part = find_part(row)) {
+    if (part->table->is_damaged()) {
+      return 0;
+    }
+    cost += kTermAccessCost * part->table->count_terms(row - part->first_row);
+    return part->table->compute_group_key(field, row - part->first_row);
+  }
+  const RowTerms& fields = (*buffer_)[row - first_buffered_row_];
+  cost += kTermAccessCost * count_terms(fields);
+  uint64_t key = 0;
+  if (const auto entry = std::ranges::find(fields, field, &FieldTerms::field); entry != fields.end()) {
+    for (const std::string& term : entry->terms) {
+      key += hash_term(term);
+    }
+  }
+  return key;
+}
+
+bool TermIndex::matches_filter(const Filter& filter, uint32_t row, WorkCost& cost) const {
+  const Part* part = find_part(row);
+  if (part == nullptr) {
+    const RowTerms& fields = (*buffer_)[row - first_buffered_row_];
+    cost += kRowAccessCost + kTermAccessCost * count_terms(fields) * filter.conditions.size();
+    return filter.matches(fields);
+  }
+  const TermTable& table = *part->table;
+  cost += kRowAccessCost;
+  return !table.is_damaged() && std::ranges::all_of(filter.conditions, [&](const Condition& condition) {
+    cost += kTermAccessCost * table.count_terms(row - part->first_row);
+    return table.satisfies_condition(condition, row - part->first_row);
+  });
+}
+
+std::vector<TermTable::Pointer> TermIndex::plan_merge(bool is_segment_full) const {
+  const size_t min_table_count = is_segment_full ? 2 : kMergeFanIn;
+  for (size_t first = 0; first + min_table_count <= parts_.size(); ++first) {
+    std::vector<TermTable::Pointer> tables;
+    size_t size_bytes = 0;
+    size_t row_count = 0;
+    for (const Part& part : std::span(parts_).subspan(first)) {
+      size_bytes += part.table->get_size_bytes();
+      if (size_bytes > kMaxMergeInputBytes || part.table->is_damaged()) {
+        break;
+      }
+      row_count += part.table->get_row_count();
+      tables.push_back(part.table);
+    }
+    // The second condition bounds how often a row is rewritten.
+    if (tables.size() >= min_table_count &&
+        (is_segment_full || row_count >= kMergeFanIn / 2 * tables.front()->get_row_count())) {
+      return tables;
+    }
+  }
+  return {};
+}
+
+void TermIndexWriter::append_row(RowTerms terms) {
+  buffered_bytes_ += estimate_size_bytes(terms);
+  (*index_->buffer_)[buffered_row_count_++] = std::move(terms);
+  if (buffered_row_count_ == index_->buffer_->size() || buffered_bytes_ >= kMaxBufferedBytes) {
+    flush_buffer();
+  }
+}
+
+void TermIndexWriter::flush_buffer() {
+  if (buffered_row_count_ == 0) {
+    return;
+  }
+  auto replacement = std::make_shared<TermIndex>();
+  replacement->parts_.reserve(index_->parts_.size() + 1);
+  replacement->parts_ = index_->parts_;
+  replacement->parts_.push_back(
+      {index_->first_buffered_row_,
+       TermTable::build_from_rows(std::span(*index_->buffer_).first(buffered_row_count_))});
+  replacement->first_buffered_row_ = index_->first_buffered_row_ + buffered_row_count_;
+  index_ = std::move(replacement);
+  buffered_row_count_ = 0;
+  buffered_bytes_ = 0;
+}
+
+void TermIndexWriter::replace_tables(std::span<const TermTable::Pointer> sources, TermTable::Pointer merged) {
+  auto replacement = std::make_shared<TermIndex>(*index_);
+  std::vector<TermIndex::Part>& parts = replacement->parts_;
+  const auto first = std::ranges::find(parts, sources.front(), &TermIndex::Part::table);
+  DRIFTLESS_CHECK(parts.end() - first >= std::ssize(sources));
+  first->table = std::move(merged);
+  parts.erase(first + 1, first + std::ssize(sources));
+  parts.shrink_to_fit();
+  index_ = std::move(replacement);
+}
+
+}  // namespace driftless

@@ -1,0 +1,69 @@
+// The metadata of one segment: a sequence of term tables, and a short buffer of the newest rows.
+#pragma once
+
+#include <array>
+#include <memory>
+#include <vector>
+
+#include "index/terms/term_table.h"
+#include "index/work_cost.h"
+
+namespace driftless {
+
+// Readers take no lock. A change of the tables creates a new TermIndex, and an append writes only to an
+// element of the buffer that no reader's row count covers yet.
+class TermIndex {
+ public:
+  using Pointer = std::shared_ptr<const TermIndex>;
+
+  struct Part {
+    uint32_t first_row = 0;
+    TermTable::Pointer table;
+  };
+
+  std::span<const Part> get_parts() const { return parts_; }
+  uint32_t get_first_buffered_row() const { return first_buffered_row_; }
+
+  // True if the row is in a table that failed its checksum. Such a row has no terms, and passes no filter.
+  bool is_row_damaged(uint32_t row) const;
+  RowTerms get_terms(uint32_t row) const;
+  // Returns the wrapping sum of hash_term() over the row's terms in field, which is from encode_field().
+  uint64_t compute_group_key(std::string_view field, uint32_t row, WorkCost& cost) const;
+  bool matches_filter(const Filter& filter, uint32_t row, WorkCost& cost) const;
+
+  // Returns consecutive tables that should be concatenated, or none.
+  std::vector<TermTable::Pointer> plan_merge(bool is_segment_full) const;
+
+ private:
+  friend class TermIndexWriter;
+  friend class TermTestPeer;
+  using Buffer = std::array<RowTerms, 128>;
+
+  // Returns null for a buffered row.
+  const Part* find_part(uint32_t row) const;
+
+  std::vector<Part> parts_;
+  uint32_t first_buffered_row_ = 0;
+  std::shared_ptr<Buffer> buffer_ = std::make_shared<Buffer>();
+};
+
+// Not thread-safe. Every call takes time in proportion to its input, plus about a millisecond at most.
+class TermIndexWriter {
+ public:
+  const TermIndex::Pointer& get_index() const { return index_; }
+
+  void append_row(RowTerms terms);
+  // Moves the buffered rows to a table.
+  void flush_buffer();
+  // Replaces sources, a result of plan_merge(), with their concatenation. Merges must not overlap in time.
+  void replace_tables(std::span<const TermTable::Pointer> sources, TermTable::Pointer merged);
+
+ private:
+  TermIndex::Pointer index_ = std::make_shared<TermIndex>();
+  size_t buffered_row_count_ = 0;
+  size_t buffered_bytes_ = 0;
+};
+
+size_t estimate_size_bytes(const RowTerms& terms);
+
+}  // namespace driftless

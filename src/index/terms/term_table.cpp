@@ -1,0 +1,132 @@
+#include "index/terms/term_table.h"
+
+#include <ranges>
+
+namespace driftless {
+namespace {
+
+template <typename Element>
+uint64_t hash_elements(const std::vector<Element>& elements, uint64_t seed) {
+  return hash_bytes({reinterpret_cast<const char*>(elements.data()), elements.size() * sizeof(Element)},
+                    seed);
+}
+
+}  // namespace
+
+size_t TermTable::get_size_bytes() const {
+  return field_names_.get_size_bytes() + field_offsets_.get_size_bytes() + terms_.get_size_bytes() +
+         row_offsets_.get_size_bytes() + row_ordinals_.get_size_bytes() + posting_offsets_.get_size_bytes() +
+         std::span(postings_).size_bytes();
+}
+
+RowTerms TermTable::get_terms(uint32_t row) const {
+  RowTerms fields;
+  uint32_t field_end = 0;
+  for (const uint32_t index : std::views::iota(row_offsets_[row], row_offsets_[row + 1])) {
+    const uint32_t ordinal = row_ordinals_[index];
+    if (ordinal >= field_end) {
+      const uint32_t field =
+          *std::ranges::partition_point(std::views::iota(0U, field_count_),
+                                        [&](uint32_t other) { return field_offsets_[other + 1] <= ordinal; });
+      field_end = field_offsets_[field + 1];
+      fields.push_back({std::string(field_names_[field])});
+    }
+    fields.back().terms.emplace_back(terms_[ordinal]);
+  }
+  return fields;
+}
+
+uint64_t TermTable::compute_group_key(std::string_view field, uint32_t row) const {
+  const uint32_t field_index = field_names_.find_lower_bound(0, field_count_, field);
+  if (field_index == field_count_ || field_names_[field_index] != field) {
+    return 0;
+  }
+  const OrdinalRange terms{field_offsets_[field_index], field_offsets_[field_index + 1]};
+  uint64_t key = 0;
+  for (const uint32_t index : std::views::iota(row_offsets_[row], row_offsets_[row + 1])) {
+    if (const uint32_t ordinal = row_ordinals_[index]; ordinal >= terms.begin && ordinal < terms.end) {
+      key += hash_term(terms_[ordinal]);
+    }
+  }
+  return key;
+}
+
+OrdinalRange TermTable::find_fields(const TermInterval& names) const {
+  const uint32_t begin = field_names_.find_lower_bound(0, field_count_, names.begin);
+  return {begin, field_names_.find_near_lower_bound(begin, field_count_, names.end)};
+}
+
+bool TermTable::satisfies_condition(const Condition& condition, uint32_t row) const {
+  const auto indexes = std::views::iota(row_offsets_[row], row_offsets_[row + 1]);
+  const OrdinalRange fields = find_fields(condition.fields);
+  const OrdinalRange terms{field_offsets_[fields.begin], field_offsets_[fields.end]};
+  return condition.negated != std::ranges::any_of(indexes, [&](uint32_t index) {
+           const uint32_t ordinal = row_ordinals_[index];
+           return ordinal >= terms.begin && ordinal < terms.end && condition.matches_term(terms_[ordinal]);
+         });
+}
+
+// Skips alternately in the intervals and in the terms, so the shorter list bounds the iteration count.
+std::vector<OrdinalRange> TermTable::find_terms(const Condition& condition) const {
+  std::vector<OrdinalRange> ranges;
+  const OrdinalRange fields = find_fields(condition.fields);
+  for (uint32_t field = fields.begin; field < fields.end; ++field) {
+    auto interval = condition.intervals.begin();
+    for (uint32_t ordinal = field_offsets_[field], end = field_offsets_[field + 1]; ordinal < end;
+         ++interval) {
+      if (interval != condition.intervals.begin()) {
+        interval = std::partition_point(interval, condition.intervals.end(), [&](const TermInterval& other) {
+          return other.end <= terms_[ordinal];
+        });
+      }
+      if (interval == condition.intervals.end()) {
+        break;
+      }
+      const uint32_t begin = terms_.find_lower_bound(ordinal, end, interval->begin);
+      ordinal = terms_.find_near_lower_bound(begin, end, interval->end);
+      if (begin < ordinal) {
+        ranges.push_back({begin, ordinal});
+      }
+    }
+  }
+  return ranges;
+}
+
+size_t TermTable::count_postings(OrdinalRange terms) const {
+  return posting_offsets_[terms.end] - posting_offsets_[terms.begin];
+}
+
+void TermTable::insert_rows(OrdinalRange terms, RowBitmap& rows) const {
+  const auto get_postings = [&](OrdinalRange range) {
+    return std::span(postings_).subspan(posting_offsets_[range.begin], count_postings(range));
+  };
+  for (auto bitmap = std::ranges::lower_bound(bitmap_ordinals_, terms.begin);; ++bitmap) {
+    const uint32_t list_end = bitmap == bitmap_ordinals_.end() ? terms.end : std::min(terms.end, *bitmap);
+    for (const uint16_t row : get_postings({terms.begin, list_end})) {
+      rows.insert(row);
+    }
+    if (list_end == terms.end) {
+      return;
+    }
+    terms.begin = list_end + 1;
+    rows.insert_bits(std::as_bytes(get_postings({list_end, terms.begin})));
+  }
+}
+
+uint64_t TermTable::compute_checksum() const {
+  uint64_t checksum = uint64_t{row_count_} << 32 | field_count_;
+  for (const PackedArray* array : {&field_offsets_, &row_offsets_, &row_ordinals_, &posting_offsets_}) {
+    checksum = array->compute_checksum(checksum);
+  }
+  checksum = terms_.compute_checksum(field_names_.compute_checksum(checksum));
+  return hash_elements(postings_, hash_elements(bitmap_ordinals_, checksum));
+}
+
+bool TermTable::verify_checksum() const {
+  if (compute_checksum() != checksum_) {
+    is_damaged_.store(true, std::memory_order_relaxed);
+  }
+  return !is_damaged();
+}
+
+}  // namespace driftless

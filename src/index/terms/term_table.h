@@ -1,0 +1,78 @@
+// The metadata of consecutive rows, in immutable arrays: from term to rows, and from row to terms.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "common/filter.h"
+#include "index/terms/packed_array.h"
+#include "index/terms/row_bitmap.h"
+
+namespace driftless {
+
+using RowTerms = std::vector<FieldTerms>;
+
+// The distinct terms of a table are numbered in the order of their field, and then of their bytes.
+struct OrdinalRange {
+  uint32_t begin = 0;
+  uint32_t end = 0;
+};
+
+// Thread-safe. A field name is stored once. A distinct term takes its bytes and about 5 more, and each of its
+// occurrences about 4.
+class TermTable {
+ public:
+  using Pointer = std::shared_ptr<const TermTable>;
+
+  // Both take at most 65,536 rows.
+  static Pointer build_from_rows(std::span<const RowTerms> rows);
+  static Pointer concatenate_tables(std::span<const Pointer> tables);
+
+  uint32_t get_row_count() const { return row_count_; }
+  size_t get_size_bytes() const;
+
+  size_t count_terms(uint32_t row) const { return row_offsets_[row + 1] - row_offsets_[row]; }
+  RowTerms get_terms(uint32_t row) const;
+  // Returns the wrapping sum of hash_term() over the row's terms in field.
+  uint64_t compute_group_key(std::string_view field, uint32_t row) const;
+  bool satisfies_condition(const Condition& condition, uint32_t row) const;
+
+  // Returns the terms in the fields and intervals of condition.
+  std::vector<OrdinalRange> find_terms(const Condition& condition) const;
+  // Returns the number of array elements that insert_rows reads.
+  size_t count_postings(OrdinalRange terms) const;
+  // Inserts the rows that have one of the terms.
+  void insert_rows(OrdinalRange terms, RowBitmap& rows) const;
+
+  // Compares the arrays with the checksum from their construction. After a mismatch, is_damaged() is true,
+  // and the arrays must not be read.
+  bool verify_checksum() const;
+  bool is_damaged() const { return is_damaged_.load(std::memory_order_relaxed); }
+
+ private:
+  friend class TermTableBuilder;
+  friend class TermTestPeer;
+
+  OrdinalRange find_fields(const TermInterval& names) const;
+  // A posting list of this length is a bitmap. A shorter one holds row numbers.
+  size_t get_bitmap_length() const { return row_count_ / 16 + 1; }
+  uint64_t compute_checksum() const;
+
+  uint32_t row_count_ = 0;
+  uint32_t field_count_ = 0;
+  mutable std::atomic<bool> is_damaged_ = false;
+  // In each array of offsets, item i owns the elements from offset i up to offset i + 1.
+  PackedStrings field_names_;
+  PackedArray field_offsets_;  // Into terms_.
+  PackedStrings terms_;
+  PackedArray row_offsets_;
+  PackedArray row_ordinals_;  // Ascending within a row.
+  PackedArray posting_offsets_;
+  std::vector<uint16_t> postings_;
+  std::vector<uint32_t> bitmap_ordinals_;  // Ascending: the terms whose posting lists are bitmaps.
+  uint64_t checksum_ = 0;
+};
+
+}  // namespace driftless

@@ -1,0 +1,145 @@
+#include "index/scan/scheduler.h"
+
+#include <gtest/gtest.h>
+
+#include "unit/index/reference_index.h"
+
+namespace driftless {
+namespace {
+
+using std::chrono::microseconds;
+using std::chrono::milliseconds;
+
+// Runs a one-thread scheduler on a clock that advances by the estimated cost of each task.
+class SchedulerTest : public testing::Test {
+ protected:
+  struct Outcome {
+    std::optional<Result<IndexHits>> hits;
+    Duration latency{};
+  };
+
+  // Rows with one code and distinct texts, and some with long lists of values.
+  static void SetUpTestSuite() {
+    std::mt19937_64 random(1);
+    ShardIndex index(SpaceId{1}, {.min_pruned_row_count = 0, .defers_layouts_during_load = false});
+    for (uint64_t row = 0; row < kMaxTiedTextCount + 1; ++row) {
+      index.put({fmt::format("tied-{}", row), {row, row, Code{}}, row % 2 == 0 ? R"({"even":true})" : ""});
+    }
+    for (uint64_t row = 0; row < 2000; ++row) {
+      std::string values = "0";
+      for (int count = 0; count < 100; ++count) {
+        values += fmt::format(",{}", random() % 100'000);
+      }
+      index.put({std::to_string(row),
+                 {row, row, generate_uniform_code(random, 19)},
+                 fmt::format(R"({{"amount":[{}]}})", values)});
+    }
+    index.publish();
+    while (index.run_maintenance_step()) {
+    }
+    snapshot = index.get_snapshot();
+    ordinary_query = {.code = index.find("7")->code, .k = 1};
+  }
+
+  static std::vector<IndexQuery> make_expensive_queries() {
+    std::string ranges = R"([{"amount":{"gte":0}})";
+    for (int index = 1; index < 60; ++index) {
+      ranges += fmt::format(R"(,{{"amount":{{"gte":{},"lt":{}}}}})", index, 90'000 + index);
+    }
+    return {{.filter = make_filter(R"({"even":true})"), .collapse = true},
+            {.filter = make_filter(ranges + "]")}};
+  }
+
+  const Outcome& submit_query(const IndexQuery& query, Duration timeout = std::chrono::hours(1)) {
+    Outcome& outcome = outcomes_.emplace_back();
+    auto submission = std::make_shared<Submission>(Submission{
+        {snapshot}, now_, now_ + timeout, [&outcome, this, start = now_](size_t, Result<IndexHits> hits) {
+          outcome = {std::move(hits), now_ - start};
+        }});
+    scheduler_.add_search(std::make_unique<ScheduledSearch>(std::move(submission), 0, query));
+    return outcome;
+  }
+
+  Outcome run_until_finished(const Outcome& outcome) {
+    for (ScanTask task; !outcome.hits;) {
+      if (scheduler_.take_task(now_, task)) {
+        task.run_work(*workspace_);
+        now_ += microseconds(200);
+        for (const ScanParticipant& participant : task.participants) {
+          now_ += participant.share.cost;
+        }
+        scheduler_.finish_task(task);
+      }
+      for (const auto& search : scheduler_.take_finished_searches()) {
+        search->deliver_result();
+      }
+    }
+    return outcome;
+  }
+
+  static inline IndexSnapshotPointer snapshot;
+  static inline IndexQuery ordinary_query;
+  Scheduler scheduler_{1, Duration::max()};
+
+ private:
+  TimePoint now_ = TimePoint() + std::chrono::hours(1);
+  std::deque<Outcome> outcomes_;
+  std::unique_ptr<ScanWorkspace> workspace_ =
+      std::make_unique<ScanWorkspace>(get_kernels(get_supported_instruction_sets().back()));
+};
+
+TEST_F(SchedulerTest, ordinary_searches_overtake_expensive_ones_which_still_finish) {
+  for (const IndexQuery& query : make_expensive_queries()) {
+    const Outcome& alone = run_until_finished(submit_query(query));
+    const Outcome& contended = submit_query(query);
+    size_t ordinary_count = 0;
+    for (; !contended.hits; ++ordinary_count) {
+      const Outcome& ordinary = run_until_finished(submit_query(ordinary_query));
+      ASSERT_EQ(ordinary.hits->value().at(0).id, "7");
+      ASSERT_LT(ordinary.latency, milliseconds(3));
+    }
+    EXPECT_GT(ordinary_count, 1);
+    EXPECT_EQ(contended.hits->value(), alone.hits->value());
+  }
+}
+
+TEST_F(SchedulerTest, many_expensive_searches_share_one_budget) {
+  const Duration baseline = run_until_finished(submit_query(ordinary_query)).latency;
+  for (int count = 0; count < 100; ++count) {
+    submit_query({.k = 1000, .collapse = true});
+  }
+  Duration total{};
+  for (int count = 0; count < 500; ++count) {
+    total += run_until_finished(submit_query(ordinary_query)).latency;
+  }
+  EXPECT_LT(total / 500, baseline * 12 / 10);
+}
+
+TEST_F(SchedulerTest, stops_a_running_search_at_its_deadline) {
+  for (const IndexQuery& query : make_expensive_queries()) {
+    const Outcome& outcome = run_until_finished(submit_query(query, milliseconds(1)));
+    EXPECT_EQ(outcome.hits->error().code, ErrorCode::kTimeout);
+    EXPECT_LT(outcome.latency, milliseconds(3));
+    EXPECT_FALSE(scheduler_.has_searches());
+  }
+}
+
+TEST_F(SchedulerTest, stops_a_cancelled_search) {
+  IndexQuery query = make_expensive_queries().back();
+  const auto is_cancelled = std::make_shared<std::atomic<bool>>(false);
+  query.is_cancelled = is_cancelled;
+  const Outcome& outcome = submit_query(query);
+  run_until_finished(submit_query(ordinary_query));
+  *is_cancelled = true;
+  EXPECT_EQ(run_until_finished(outcome).hits->error().code, ErrorCode::kTimeout);
+}
+
+TEST_F(SchedulerTest, returns_tied_texts_only_up_to_the_limit) {
+  const Outcome& beyond_limit = submit_query({.collapse = true});
+  const Outcome& within_limit = submit_query(make_expensive_queries().front());
+  EXPECT_EQ(run_until_finished(beyond_limit).hits->error().code, ErrorCode::kTooLarge);
+  EXPECT_EQ(run_until_finished(within_limit).hits->value().size(), kMaxTiedTextCount / 2 + 1);
+}
+
+}  // namespace
+}  // namespace driftless
