@@ -49,6 +49,23 @@ CLI::App& add_node_subcommand(CLI::App& parent, const std::string& command_name,
   return command;
 }
 
+void add_remove_subcommand(CLI::App& parent) {
+  CLI::App& command = *parent.add_subcommand("remove", "Forget nodes that are drained and stopped, or lost");
+  const auto names = std::make_shared<std::vector<std::string>>();
+  command.add_option("name", *names, "Names of the nodes")->required();
+  const CLI::Option* lost_flag = command.add_flag("--lost")->description(
+      "Declare that their disks are gone for good: no shard waits for them, and their replicas are rebuilt");
+  set_client_callback(command, [names, lost_flag](GatewayClient& client) -> Status {
+    for (const std::string& name : *names) {
+      const std::string target = "/v1/nodes/" + encode_percent(name) + (*lost_flag ? "?lost=true" : "");
+      DRIFTLESS_RETURN_IF_ERROR(send_command(client, {.method = "DELETE", .target = target}));
+      fmt::print("{} is {}\n", name,
+                 *lost_flag ? "declared lost, and is removed once its replicas are rebuilt" : "removed");
+    }
+    return {};
+  });
+}
+
 }  // namespace
 
 void add_nodes_commands(CLI::App& app) {
@@ -59,8 +76,7 @@ void add_nodes_commands(CLI::App& app) {
       ->description("Return when the node hosts no replica");
   add_node_subcommand(nodes, "undrain", "Let a node host replicas again", {"DELETE", "/v1/drains/"},
                       "is no longer draining");
-  add_node_subcommand(nodes, "remove", "Forget a drained and stopped node", {"DELETE", "/v1/nodes/"},
-                      "is removed");
+  add_remove_subcommand(nodes);
 }
 
 }  // namespace driftless

@@ -58,6 +58,9 @@ void print_members(std::string_view role, const json::array& members) {
     if (!member.at("alive").as_bool()) {
       notes += fmt::format("; {} is dead", format_text(member.at("name")));
     }
+    if (member.as_object().contains("lost") && member.at("lost").as_bool()) {
+      notes += fmt::format("; the disk of {} is declared lost", format_text(member.at("name")));
+    }
     if (member.as_object().contains("draining") && member.at("draining").as_bool()) {
       notes += fmt::format("; {} is draining, {} replicas left", format_text(member.at("name")),
                            format_count(member.at("replica_count")));
@@ -91,6 +94,9 @@ void print_state(const json::object& state) {
     fmt::print("{}\n", line.erase(line.find_last_not_of(' ') + 1));
     if (const json::value* reason = shard.as_object().if_contains("blocked_reason")) {
       fmt::print("       cannot commit writes: {}\n", format_text(*reason));
+    }
+    if (const json::value* command = shard.as_object().if_contains("unblock_command")) {
+      fmt::print("       to give up the disks that it waits for: {}\n", format_text(*command));
     }
   }
 }

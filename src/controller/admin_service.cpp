@@ -1,5 +1,6 @@
 #include "controller/admin_service.h"
 
+#include "controller/lost_nodes.h"
 #include "controller/replica_moves.h"
 #include "controller/upgrade_plan.h"
 
@@ -78,10 +79,11 @@ void register_admin_methods(RpcServer& server, const TermFinder& find_term, Drif
                                         [](const ClusterModel& model, const auto& request) {
                                           return plan_drain(model, request.node(), request.is_draining());
                                         });
-  register_command<proto::NodeRemovalRequest>(server, find_term,
-                                              [](const ClusterModel& model, const auto& request) {
-                                                return plan_node_removal(model, request.node());
-                                              });
+  register_command<proto::NodeRemovalRequest>(
+      server, find_term, [](const ClusterModel& model, const auto& request) {
+        return request.is_lost() ? plan_node_loss(model, request.node())
+                                 : plan_node_removal(model, request.node());
+      });
 }
 
 }  // namespace driftless

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/text.h"
 #include "controller/placement.h"
 #include "replication/configuration.h"
 
@@ -47,6 +48,14 @@ const proto::ReplicaStatus* ClusterModel::find_replica(std::string_view node, ui
   }
   const auto replica = member->second.replicas.find(shard);
   return replica == member->second.replicas.end() ? nullptr : &replica->second;
+}
+
+Result<const MemberState*> ClusterModel::find_node(std::string_view name) const {
+  const auto found = members.find(name);
+  if (found == members.end() || !found->second.record) {
+    return make_error(ErrorCode::kNotFound, "no node has the name \"{}\"", abbreviate_text(name, 100));
+  }
+  return &found->second;
 }
 
 bool ClusterModel::is_alive(std::string_view name) const {
@@ -106,8 +115,7 @@ proto::ShardRoute ClusterModel::compute_route(uint32_t shard) const {
     }
     const auto* report = find_space_report(status->vectors().spaces(), cluster.spaces().active().space());
     replica.set_measured_space(report == nullptr ? 0 : report->measured_space());
-    replica.set_is_serving(
-        is_in_sync(configuration.activated().members(), node, status->log().incarnation()));
+    replica.set_is_serving(is_serving_member(configuration, node, status->log().incarnation()));
     replica.set_state(replica.is_serving() ? compare_with_reference(report) : proto::REPLICA_RECOVERING);
   }
   return route;

@@ -10,6 +10,7 @@
 #include "common/types.h"
 #include "proto/control.pb.h"
 #include "proto/controller.pb.h"
+#include "replication/types.h"
 
 namespace driftless {
 
@@ -34,10 +35,12 @@ struct MemberState {
   // A dead node's last reports are kept, but not used.
   std::map<uint32_t, proto::ReplicaStatus> replicas;
   proto::EmbedderReport embedder;
+  bool has_corrupt_database = false;
   // The shards that the node hosts, has hosted or has reported in this term, with their last change.
   std::map<uint32_t, ViewVersion> assignment_versions;
 
   bool is_node() const { return member.role() == proto::ROLE_NODE; }
+  bool is_lost() const { return record && record->is_lost(); }
   bool is_reporting() const { return member.is_alive() && sequence > 0; }
 };
 
@@ -55,6 +58,10 @@ struct ShardState {
   std::set<std::string> repair_grants;
   // The planner's reason why the shard cannot commit writes, or empty.
   std::string blocked_reason;
+  // Declaring these nodes lost would end that wait.
+  std::vector<std::string> awaited_nodes;
+  // The last entry that any replica has reported as applied. The CommitRecord follows it.
+  LogPoint committed;
 
   // A term cannot tell whether etcd was restored before it began. These fields guard against that case.
   // Whether the record's epoch was read from etcd or from a member, and not issued by this term.
@@ -83,6 +90,8 @@ struct ClusterModel {
 
   // Returns null unless the node is alive and runs a replica of the shard.
   const proto::ReplicaStatus* find_replica(std::string_view node, uint32_t shard) const;
+  // Fails unless the node is registered.
+  [[nodiscard]] Result<const MemberState*> find_node(std::string_view name) const;
   bool is_alive(std::string_view name) const;
   void update_passage_count(uint32_t shard);
   proto::ClusterTotals compute_totals() const;

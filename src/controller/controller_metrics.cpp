@@ -29,7 +29,10 @@ void publish_shard_metrics(const ClusterModel& model) {
     condition_counts["excluded"] += searchable_count == 0 ? 1 : 0;
     condition_counts["degraded"] += searchable_count < model.cluster.replica_count() ? 1 : 0;
     condition_counts["unwritable"] +=
-        shard.has_serving_majority() && is_activated(shard.record->configuration()) ? 0 : 1;
+        shard.has_serving_majority() && (is_activated(shard.record->configuration()) ||
+                                         is_eviction_pending(shard.record->configuration()))
+            ? 0
+            : 1;
     condition_counts["moving"] += shard.record && !list_incoming_nodes(*shard.record).empty() ? 1 : 0;
     grant_count += shard.repair_grants.size();
   }

@@ -74,6 +74,7 @@ class Coordinator {
   std::vector<std::string> choose_initial_nodes() const;
   Decision plan_urgent_decision();
   Decision plan_periodic_decision();
+  void plan_commit_record(Decision& decision);
   void plan_shards(Decision& decision);
   // Returns false if the shard has to be planned again even if nothing changes.
   bool plan_shard(uint32_t shard, Decision& decision);
@@ -98,6 +99,8 @@ class Coordinator {
   ViewVersion view_version_ = 1;
   ViewVersion member_removal_version_ = 1;
   Duration next_periodic_time_{};
+  Duration next_commit_record_time_{};
+  bool has_unrecorded_commits_ = false;
   uint64_t round_;  // Starts at term_, so that the rounds of different terms differ.
   bool is_warming_up_ = true;
   bool has_unplanned_changes_ = true;

@@ -4,8 +4,10 @@
 #include <algorithm>
 
 #include "controller/coordinator.h"
+#include "controller/lost_nodes.h"
 #include "controller/placement.h"
 #include "controller/replica_moves.h"
+#include "controller/shard_planning.h"
 #include "controller/upgrade_plan.h"
 #include "replication/configuration.h"
 #include "replication/planner.h"
@@ -17,6 +19,7 @@ namespace {
 constexpr Duration kStartTimeout = std::chrono::seconds(2);
 // Of the checks that read every shard.
 constexpr Duration kPeriodicInterval = std::chrono::milliseconds(100);
+constexpr Duration kCommitRecordInterval = std::chrono::milliseconds(500);
 
 // A replica that has caught up with the log may still be loading its model or its vectors.
 bool removes_last_searchable_replica(const proto::ShardRoute& route, const proto::ShardConfiguration& next) {
@@ -52,6 +55,9 @@ Decision Coordinator::plan_periodic_decision() {
   }
   next_periodic_time_ = model_.observed_time + kPeriodicInterval;
   Decision decision = plan_upgrade_step(model_);
+  if (decision.get_record_count() == 0) {
+    decision = plan_lost_node_cleanup(model_);
+  }
   return decision.get_record_count() > 0 ? decision : plan_replica_moves(model_, options_.rebuild_timeout);
 }
 
@@ -62,6 +68,7 @@ Decision Coordinator::plan_urgent_decision() {
     const std::vector<std::string> nodes = choose_initial_nodes();
     cluster.mutable_initial_nodes()->Assign(nodes.begin(), nodes.end());
   } else {
+    plan_commit_record(decision);
     plan_shards(decision);
   }
   cluster.set_drift_alarm_count(cluster.drift_alarm_count() + incidents_.plan_writes(decision));
@@ -97,6 +104,17 @@ std::vector<std::string> Coordinator::choose_initial_nodes() const {
   return nodes;
 }
 
+void Coordinator::plan_commit_record(Decision& decision) {
+  if (model_.observed_time < next_commit_record_time_ || !std::exchange(has_unrecorded_commits_, false)) {
+    return;
+  }
+  next_commit_record_time_ = model_.observed_time + kCommitRecordInterval;
+  proto::CommitRecord& record = *decision.written.emplace_back().mutable_commits();
+  for (const ShardState& shard : model_.shards) {
+    *record.add_points() = encode_log_point(shard.committed);
+  }
+}
+
 void Coordinator::plan_shards(Decision& decision) {
   // One record of the capacity is left for the cluster record.
   for (auto shard = unplanned_shards_.begin();
@@ -116,12 +134,7 @@ bool Coordinator::plan_shard(uint32_t shard, Decision& decision) {
   }
 
   const proto::ShardConfiguration& configuration = state.record->configuration();
-  ReplicaReports reports;
-  for (const std::string& node : state.subscribers) {
-    if (const proto::ReplicaStatus* status = model_.find_replica(node, shard)) {
-      reports[node] = status->log();
-    }
-  }
+  const ReplicaReports reports = collect_replica_reports(model_, state);
   const auto is_starting = [&](const proto::ShardMember& member) {
     return model_.is_alive(member.node()) && !reports.contains(member.node());
   };
@@ -133,15 +146,7 @@ bool Coordinator::plan_shard(uint32_t shard, Decision& decision) {
 
   const auto& desired_nodes = state.record->desired_nodes();
   state.is_activation_uncertain |= has_later_epoch(state);
-  ShardPlan plan{.reason = check_unconfirmed_configuration(state)};
-  if (plan.reason.empty()) {
-    plan.reason = check_stale_configuration(state, reports);
-  }
-  if (plan.reason.empty()) {
-    plan = plan_configuration(
-        configuration, reports, {desired_nodes.begin(), desired_nodes.end()},
-        state.is_activation_uncertain ? ActivationHistory::kUncertain : ActivationHistory::kComplete);
-  }
+  ShardPlan plan = plan_shard_configuration(model_, state, reports);
   if (plan.configuration && removes_last_searchable_replica(state.route, *plan.configuration)) {
     return false;
   }
@@ -158,6 +163,8 @@ bool Coordinator::plan_shard(uint32_t shard, Decision& decision) {
   } else if (!plan.reason.empty() && plan.reason != state.blocked_reason) {
     spdlog::info("shard {}: {}", shard, plan.reason);
   }
+  state.awaited_nodes =
+      plan.reason.empty() ? std::vector<std::string>() : list_awaited_nodes(model_, state, reports);
   state.blocked_reason = std::move(plan.reason);
   return true;
 }
@@ -218,7 +225,11 @@ void Coordinator::apply_record(const proto::StoredRecord& record, bool is_inheri
       prompt_members();
     }
   } else if (record.has_node()) {
-    add_node(record.node().name(), record.node().address()).record = record.node();
+    MemberState& state = add_node(record.node().name(), record.node().address());
+    state.record = record.node();
+    for (const auto& [shard, version] : state.assignment_versions) {
+      unplanned_shards_.insert(shard);
+    }
   } else if (record.has_shard()) {
     const proto::ShardConfiguration& configuration = record.shard().configuration();
     ShardState& state = model_.shards.at(configuration.shard());
@@ -228,6 +239,9 @@ void Coordinator::apply_record(const proto::StoredRecord& record, bool is_inheri
     }
     std::ranges::move(list_hosting_nodes(configuration),
                       std::inserter(state.subscribers, state.subscribers.end()));
+    if (!configuration.forked_node().empty()) {
+      state.subscribers.insert(configuration.forked_node());
+    }
     for (const std::string& node : state.subscribers) {
       add_node(node, "");  // Its record is missing if etcd was restored to before its registration.
       publish_assignment(configuration.shard(), node);
@@ -235,6 +249,11 @@ void Coordinator::apply_record(const proto::StoredRecord& record, bool is_inheri
     handle_shard_change(configuration.shard());
   } else if (record.has_incident()) {
     incidents_.apply_write(record.incident());
+  } else if (record.has_commits()) {
+    for (int shard = 0; shard < record.commits().points_size(); ++shard) {
+      LogPoint& committed = model_.shards.at(shard).committed;
+      committed = std::max(committed, decode_log_point(record.commits().points(shard)));
+    }
   }
 }
 

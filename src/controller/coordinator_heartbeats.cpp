@@ -95,6 +95,12 @@ Result<proto::HeartbeatResponse> Coordinator::handle_heartbeat(const proto::Hear
 void Coordinator::apply_report(MemberState& sender, const proto::HeartbeatRequest& request) {
   sender.embedder = request.report().embedder();
   std::set<uint32_t> changed_shards;
+  if (const bool is_corrupt = request.report().has_corrupt_database();
+      std::exchange(sender.has_corrupt_database, is_corrupt) != is_corrupt) {
+    for (const auto& [shard, version] : sender.assignment_versions) {
+      changed_shards.insert(shard);
+    }
+  }
   for (auto replica = sender.replicas.begin();
        request.base_sequence() == 0 && replica != sender.replicas.end();) {
     changed_shards.insert(replica->first);
@@ -114,7 +120,15 @@ void Coordinator::apply_report(MemberState& sender, const proto::HeartbeatReques
     }
     const auto [entry, is_new] = sender.replicas.try_emplace(shard);
     proto::ReplicaStatus& stored = entry->second;
-    // Under writes nearly every report differs only in this, which needs neither a route nor a plan.
+    ShardState& state = model_.shards[shard];
+    if (const LogPoint applied = decode_log_point(status.log().applied()); applied > state.committed) {
+      state.committed = applied;
+      has_unrecorded_commits_ = true;
+    }
+    // Under writes nearly every report differs only in these, which need neither a route nor a plan.
+    if (status.log().has_applied()) {
+      *stored.mutable_log()->mutable_applied() = status.log().applied();
+    }
     stored.set_passage_count(status.passage_count());
     if (!is_new && stored.SerializeAsString() == status.SerializeAsString()) {
       model_.update_passage_count(shard);
@@ -122,7 +136,6 @@ void Coordinator::apply_report(MemberState& sender, const proto::HeartbeatReques
     }
     are_grants_stale_ |= stored.vectors().needs_repair_grant() != status.vectors().needs_repair_grant();
     stored = status;
-    ShardState& state = model_.shards[shard];
     state.reported_nodes.insert(request.member().name());
     state.max_reported_epoch =
         std::max({state.max_reported_epoch, status.log().epoch(), status.log().last_epoch()});

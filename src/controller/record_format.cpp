@@ -14,6 +14,8 @@ std::string make_record_key(const proto::StoredRecord& record) {
       return fmt::format("{}shards/{:05}", kStatePrefix, record.shard().configuration().shard());
     case proto::StoredRecord::kIncident:
       return fmt::format("{}incidents/{}", kStatePrefix, record.incident().id());
+    case proto::StoredRecord::kCommits:
+      return fmt::format("{}commits", kStatePrefix);
     default:
       return {};
   }
@@ -27,9 +29,10 @@ std::string serialize_record(proto::StoredRecord record) {
 Result<proto::StoredRecord> parse_record(const EtcdEntry& entry) {
   proto::StoredRecord record;
   const bool is_parsed = record.ParseFromString(entry.value);
-  if (is_parsed && record.format_version() != kRecordFormatVersion) {
-    return make_error(ErrorCode::kCorruption, "etcd key {} has format_version {}, but this program reads {}",
-                      entry.key, record.format_version(), kRecordFormatVersion);
+  if (is_parsed && (record.format_version() == 0 || record.format_version() > kRecordFormatVersion)) {
+    return make_error(ErrorCode::kCorruption,
+                      "etcd key {} has format_version {}, but this program reads 1 to {}", entry.key,
+                      record.format_version(), kRecordFormatVersion);
   }
   if (!is_parsed || make_record_key(record) != entry.key) {
     return make_error(ErrorCode::kCorruption, "etcd key {} does not hold a valid record", entry.key);

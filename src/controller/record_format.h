@@ -9,7 +9,8 @@
 
 namespace driftless {
 
-inline constexpr uint32_t kRecordFormatVersion = 1;
+// Version 2 only added fields and a key, so records of version 1 are read as they are.
+inline constexpr uint32_t kRecordFormatVersion = 2;
 inline constexpr std::string_view kLeaderKey = "/driftless/leader";
 // Of every other key.
 inline constexpr std::string_view kStatePrefix = "/driftless/state/";
@@ -18,7 +19,7 @@ std::string make_record_key(const proto::StoredRecord& record);
 
 std::string serialize_record(proto::StoredRecord record);
 
-// Refuses another format version, and a record that does not belong under the entry's key.
+// Refuses an unknown format version, and a record that does not belong under the entry's key.
 [[nodiscard]] Result<proto::StoredRecord> parse_record(const EtcdEntry& entry);
 
 }  // namespace driftless

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <optional>
 
-#include "common/text.h"
 #include "replication/configuration.h"
 #include "replication/planner.h"
 
@@ -38,7 +37,8 @@ class MovePlanner {
         NodeLoad& load = loads_[name];
         load.is_displaced =
             state.record->is_draining() ||
-            (!state.member.is_alive() && model.observed_time - state.last_heartbeat_time > rebuild_timeout);
+            (!state.member.is_alive() &&
+             (state.is_lost() || model.observed_time - state.last_heartbeat_time > rebuild_timeout));
         load.is_eligible = state.is_reporting() && !load.is_displaced;
       }
     }
@@ -199,14 +199,6 @@ class MovePlanner {
   Decision decision_;
 };
 
-Result<const MemberState*> find_node(const ClusterModel& model, const std::string& node) {
-  const auto found = model.members.find(node);
-  if (found == model.members.end() || !found->second.record) {
-    return make_error(ErrorCode::kNotFound, "no node has the name \"{}\"", abbreviate_text(node, 100));
-  }
-  return &found->second;
-}
-
 }  // namespace
 
 Decision plan_replica_moves(const ClusterModel& model, Duration rebuild_timeout) {
@@ -238,6 +230,9 @@ std::map<std::string, size_t> count_hosted_replicas(const ClusterModel& model) {
     for (const proto::ReplicaRoute& replica : shard.route.replicas()) {
       nodes.insert(replica.node());
     }
+    if (const std::string& forked_node = shard.record->configuration().forked_node(); !forked_node.empty()) {
+      nodes.insert(forked_node);
+    }
     for (const std::string& node : nodes) {
       ++counts[node];
     }
@@ -246,7 +241,7 @@ std::map<std::string, size_t> count_hosted_replicas(const ClusterModel& model) {
 }
 
 Result<Decision> plan_drain(const ClusterModel& model, const std::string& node, bool is_draining) {
-  const auto state = find_node(model, node);
+  const auto state = model.find_node(node);
   DRIFTLESS_RETURN_IF_ERROR(state);
   const auto remaining_count = std::ranges::count_if(model.members, [&](const auto& entry) {
     return entry.first != node && entry.second.record && !entry.second.record->is_draining();
@@ -263,11 +258,13 @@ Result<Decision> plan_drain(const ClusterModel& model, const std::string& node, 
 }
 
 Result<Decision> plan_node_removal(const ClusterModel& model, const std::string& node) {
-  const auto state = find_node(model, node);
+  const auto state = model.find_node(node);
   DRIFTLESS_RETURN_IF_ERROR(state);
   if (const size_t replica_count = count_hosted_replicas(model)[node]; replica_count > 0) {
-    return make_error(ErrorCode::kConflict, "{} still hosts {} replicas: drain it first", node,
-                      replica_count);
+    return make_error(
+        ErrorCode::kConflict,
+        "{} still hosts {} replicas: drain it first, or add --lost if its disk is gone for good", node,
+        replica_count);
   }
   if ((*state)->member.is_alive()) {
     return make_error(ErrorCode::kConflict, "{} is still running: stop it first", node);

@@ -95,14 +95,16 @@ void track_inheritance(ShardState& shard, const proto::ShardConfiguration& next,
   shard.is_activation_uncertain = !is_activated(next) && (is_inherited || shard.is_activation_uncertain);
 }
 
-std::string check_unconfirmed_configuration(const ShardState& shard) {
+std::string check_unconfirmed_configuration(const ShardState& shard,
+                                            std::span<const std::string> lost_nodes) {
   const MemberList& members = shard.record->configuration().activated().members();
   std::vector<std::string> voters;
   size_t reported_count = 0;
   for (const proto::ShardMember& member : members) {
     if (member.is_voter()) {
       voters.push_back(member.node());
-      reported_count += shard.reported_nodes.count(member.node());
+      const bool is_declared_lost = std::ranges::count(lost_nodes, member.node()) != 0;
+      reported_count += is_declared_lost || shard.reported_nodes.contains(member.node()) ? 1 : 0;
     }
   }
   if (!shard.is_epoch_inherited || voters.empty() || reported_count >= compute_majority(members)) {
@@ -121,7 +123,8 @@ Epoch compute_epoch_floor(const ClusterModel& model, const ShardState& shard) {
   return may_have_lost_epochs ? std::max(floor, model.unix_time_ms) : floor;
 }
 
-std::string check_stale_configuration(const ShardState& shard, const ReplicaReports& reports) {
+std::string check_stale_configuration(const ShardState& shard, const ReplicaReports& reports,
+                                      std::span<const std::string> lost_nodes) {
   if (!has_later_epoch(shard)) {
     return {};
   }
@@ -130,7 +133,7 @@ std::string check_stale_configuration(const ShardState& shard, const ReplicaRepo
   for (const proto::ShardMember& member : configuration.members()) {
     if (const auto report = reports.find(member.node()); report != reports.end()) {
       voter_log_end = std::max(voter_log_end, member.is_voter() ? get_log_end(report->second) : LogPoint{});
-    } else if (member.is_voter()) {
+    } else if (member.is_voter() && std::ranges::count(lost_nodes, member.node()) == 0) {
       return fmt::format("etcd was rolled back: waiting for the log of {}", member.node());
     }
   }

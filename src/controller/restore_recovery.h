@@ -8,6 +8,7 @@
 
 #include <map>
 #include <optional>
+#include <span>
 
 #include "controller/cluster_model.h"
 #include "controller/decision.h"
@@ -45,8 +46,9 @@ bool has_later_epoch(const ShardState& shard);
 void track_inheritance(ShardState& shard, const proto::ShardConfiguration& next, bool is_inherited);
 
 // An inherited configuration may be changed only after a majority of its voters has reported no newer one.
-// Returns why the shard has to wait, or an empty string.
-std::string check_unconfirmed_configuration(const ShardState& shard);
+// lost_nodes count as such. Returns why the shard has to wait, or an empty string.
+std::string check_unconfirmed_configuration(const ShardState& shard,
+                                            std::span<const std::string> lost_nodes = {});
 
 // Returns a number above every epoch that etcd may have lost. If one were issued again, two different log
 // entries could have the same epoch and position. A lost epoch may be known only to an unreachable node, but
@@ -54,8 +56,9 @@ std::string check_unconfirmed_configuration(const ShardState& shard);
 Epoch compute_epoch_floor(const ClusterModel& model, const ShardState& shard);
 
 // For a node whose stored view is behind its log, or damaged. If a replica is ahead of the
-// configuration, the in-sync set is unknown, and planning is safe only once every voter has reported.
-// Returns why the shard has to wait, or an empty string.
-std::string check_stale_configuration(const ShardState& shard, const ReplicaReports& reports);
+// configuration, the in-sync set is unknown, and planning is safe only once every voter has reported or is
+// lost. Returns why the shard has to wait, or an empty string.
+std::string check_stale_configuration(const ShardState& shard, const ReplicaReports& reports,
+                                      std::span<const std::string> lost_nodes = {});
 
 }  // namespace driftless

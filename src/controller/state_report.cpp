@@ -1,5 +1,7 @@
 #include "controller/state_report.h"
 
+#include <fmt/format.h>
+
 #include "common/json.h"
 #include "controller/replica_moves.h"
 #include "controller/upgrade_plan.h"
@@ -63,6 +65,10 @@ void add_shard_details(const ClusterModel& model, const ShardState& shard, json:
   if (!shard.blocked_reason.empty()) {
     details["blocked_reason"] = shard.blocked_reason;
   }
+  if (!shard.awaited_nodes.empty()) {
+    details["unblock_command"] =
+        fmt::format("driftless nodes remove {} --lost", fmt::join(shard.awaited_nodes, " "));
+  }
   for (int index = 0; index < shard.route.replicas_size(); ++index) {
     const proto::ReplicaRoute& replica = shard.route.replicas(index);
     const proto::ReplicaStatus* status = model.find_replica(replica.node(), shard.route.shard());
@@ -85,6 +91,7 @@ void add_node_details(const ClusterModel& model, json::array& nodes) {
     const std::string name(node.at("name").as_string());
     const auto& record = model.members.at(name).record;
     node.as_object()["draining"] = record && record->is_draining();
+    node.as_object()["lost"] = record && record->is_lost();
     node.as_object()["replica_count"] = replica_counts[name];
   }
 }

@@ -19,8 +19,6 @@ constexpr double kMinHedgeSpeedup = 1.5;
 // A round of at least this many requests is not hedged while most of them are open. The cause is then common
 // to them, such as a stall of this gateway, and hedges would only add load.
 constexpr size_t kMinComparedAttemptCount = 6;
-// The wait, beyond the hedge delay, for a shard that has no live majority according to the controller.
-constexpr milliseconds kUnreachableShardTimeout{20};
 
 prometheus::Counter& get_request_counter(const std::string& kind) {
   return get_counter("gateway_node_requests_total", "Read requests to nodes, and those hedged or failed.",
@@ -125,8 +123,7 @@ void ShardFanOut::dispatch_shards(std::span<const uint32_t> shards) {
     }
   }
   dispatch_group(reachable, remaining);
-  dispatch_group(unreachable,
-                 std::min(remaining, kUnreachableShardTimeout + context_.hedge_policy.get_delay()));
+  dispatch_group(unreachable, remaining);
   if (!postponed.empty()) {
     retry_after_backoff(std::move(postponed));
   }
@@ -239,9 +236,8 @@ void ShardFanOut::record_refusal(const ShardExclusion& refusal, uint32_t node, b
   const uint32_t shard = to_underlying(refusal.shard);
   ShardState& state = shard_states_[shard];
   state.reason = select_exclusion_reason(state.reason, refusal.reason);
-  if (context_.topology->shards[shard].expected_exclusion) {
-    close_shard(shard);  // One replica has confirmed the controller's view.
-  } else if (is_retryable) {
+  // If the controller expects the exclusion, each replica is asked once. It may be the one that is cut off.
+  if (is_retryable && !context_.topology->shards[shard].expected_exclusion) {
     state.retryable_replicas |= get_replica_bit(shard, node);
   }
 }
@@ -309,6 +305,19 @@ void ShardFanOut::hedge_slow_attempts() {
       hedged_counter.Increment();
       slow_shards.insert(slow_shards.end(), attempt.shards.begin(), attempt.shards.end());
     }
+  }
+  for (const uint32_t shard : requested_shards_) {
+    const ShardRoute& route = context_.topology->shards[shard];
+    if (route.expected_exclusion != proto::EXCLUSION_UNREACHABLE) {
+      continue;
+    }
+    // The shard is given up early only if this gateway's own requests confirm the controller's view.
+    const size_t responsive_count = std::ranges::count_if(
+        route.replica_nodes, [&](uint32_t node) { return !get_load(node).is_unresponsive(now); });
+    if (2 * responsive_count < route.replica_nodes.size()) {
+      close_shard(shard);
+    }
+    slow_shards.push_back(shard);
   }
   dispatch_shards(slow_shards);
   finish_if_complete();

@@ -32,6 +32,7 @@ proto::HeartbeatRequest ReportEncoder::encode_report(proto::MemberReport report)
   for (const auto& [shard, serialized] : base_replicas) {
     request.add_closed_shards(shard);
   }
+  delta.set_has_corrupt_database(report.has_corrupt_database());
   delta.mutable_embedder()->Swap(report.mutable_embedder());
   for (int index = 0; index < std::min(report.incidents_size(), kMaxIncidentCount); ++index) {
     delta.add_incidents()->Swap(report.mutable_incidents(index));

@@ -8,7 +8,8 @@
 namespace driftless {
 namespace {
 
-constexpr uint32_t kStateFileFormatVersion = 1;
+// Version 2 only added fields, so a file of version 1 is read as it is.
+constexpr uint32_t kStateFileFormatVersion = 2;
 constexpr size_t kChecksumLineBytes = 17;
 
 std::string append_checksum(std::string_view content) {
@@ -45,13 +46,15 @@ StateFile::~StateFile() {
 
 std::optional<std::string> StateFile::load(std::string_view cluster_id) {
   const std::lock_guard lock(write_mutex_);
-  header_ =
-      fmt::format("driftless {} {}\n{}\n", path_.filename().string(), kStateFileFormatVersion, cluster_id);
+  const auto format_header = [&](uint32_t version) {
+    return fmt::format("driftless {} {}\n{}\n", path_.filename().string(), version, cluster_id);
+  };
+  header_ = format_header(kStateFileFormatVersion);
   remove_temporary_files(path_);
   const auto content = read_checksummed_file(path_);
   if (!content) {
     spdlog::error("{}", content.error().message);
-  } else if (*content && (*content)->starts_with(header_)) {
+  } else if (*content && ((*content)->starts_with(header_) || (*content)->starts_with(format_header(1)))) {
     return (*content)->substr(header_.size());
   } else if (*content) {
     spdlog::error("{} is not of format version {} and cluster {}, and will be written again", path_.string(),

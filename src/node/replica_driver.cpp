@@ -8,7 +8,6 @@
 #include "common/elapsed_time.h"
 #include "common/metrics.h"
 #include "common/random_id.h"
-#include "replication/configuration.h"
 
 namespace driftless {
 namespace {
@@ -127,7 +126,7 @@ void ReplicaDriver::update_vector_role() {
   const ClusterView& view = *environment_.view;
   const auto assignment = view.assignments.find(shard_);
   ReplicaRole role{
-      .is_primary = is_primary() && is_activated(replica_->get_configuration()),
+      .is_primary = is_primary() && is_serving(),
       .may_repair = !environment_.is_controller_connected ||
                     (assignment != view.assignments.end() && assignment->second.has_repair_grant())};
   for (const proto::ShardMember& member : replica_->get_configuration().members()) {

@@ -251,6 +251,7 @@ void ReplicaHost::collect_statuses(proto::MemberReport& report) const {
   std::unique_lock lock(published_mutex_);
   const std::map<ShardId, PublishedReplica> replicas = published_;
   lock.unlock();
+  report.set_has_corrupt_database(is_database_corrupt_);
   for (const auto& [shard, replica] : replicas) {
     proto::ReplicaStatus& status = *report.add_replicas();
     *status.mutable_log() = replica.report;

@@ -1,6 +1,7 @@
 #include "replication/configuration.h"
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 namespace driftless {
@@ -27,6 +28,36 @@ size_t compute_majority(const MemberList& members) {
 
 bool is_activated(const proto::ShardConfiguration& configuration) {
   return configuration.epoch() != 0 && configuration.activated().epoch() == configuration.epoch();
+}
+
+bool is_eviction_pending(const proto::ShardConfiguration& configuration) {
+  const MemberList& activated_members = configuration.activated().members();
+  bool has_evicted_member = false;
+  for (const auto& previous : activated_members) {
+    const auto* member = find_member(configuration.members(), previous.node());
+    if (member == nullptr || member->is_voter() != previous.is_voter()) {
+      return false;
+    }
+    has_evicted_member |= previous.is_in_sync() && !member->is_in_sync();
+  }
+  return has_evicted_member && std::ranges::all_of(configuration.members(), [&](const auto& member) {
+           return !member.is_in_sync() ||
+                  is_serving_member(configuration, member.node(), member.incarnation());
+         });
+}
+
+bool is_dropped_by(LogPoint applied, const proto::LogPoint& recovery) {
+  return applied.epoch < recovery.epoch() && applied.position >= recovery.position();
+}
+
+bool is_forked(const proto::ShardConfiguration& configuration, LogPoint applied) {
+  return std::ranges::any_of(configuration.recoveries(), std::bind_front(is_dropped_by, applied));
+}
+
+bool is_serving_member(const proto::ShardConfiguration& configuration, std::string_view node,
+                       Incarnation incarnation) {
+  return configuration.forked_node().empty() &&
+         is_in_sync(configuration.activated().members(), node, incarnation);
 }
 
 bool is_newer(const proto::ShardConfiguration& left, const proto::ShardConfiguration& right) {

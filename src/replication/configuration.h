@@ -22,6 +22,21 @@ size_t compute_majority(const MemberList& members);
 // Whether the current epoch is activated, so that writes commit.
 bool is_activated(const proto::ShardConfiguration& configuration);
 
+// Whether the current epoch's activation would only take members out of the in-sync set. Reads do not need
+// such an activation, and a recovery has more disks to choose from without it, so it waits for a write.
+bool is_eviction_pending(const proto::ShardConfiguration& configuration);
+
+// Whether a replica that has applied the log up to `applied` holds entries that the epoch with the no-op
+// `recovery` dropped. That takes a majority of old disks.
+bool is_dropped_by(LogPoint applied, const proto::LogPoint& recovery);
+
+// The same for any of the configuration's recoveries.
+bool is_forked(const proto::ShardConfiguration& configuration, LogPoint applied);
+
+// Whether the incarnation serves reads.
+bool is_serving_member(const proto::ShardConfiguration& configuration, std::string_view node,
+                       Incarnation incarnation);
+
 // Whether left supersedes right.
 bool is_newer(const proto::ShardConfiguration& left, const proto::ShardConfiguration& right);
 

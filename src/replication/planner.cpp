@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 #include "replication/configuration.h"
@@ -14,6 +15,7 @@ using NodeList = std::vector<std::string>;
 
 // A recovery admits the replicas within this many entries of the longest log at once.
 constexpr LogPosition kRecoveryAdmissionLag = 64;
+constexpr int kMaxRecordedRecoveryCount = 16;
 
 template <typename Container>
 bool contains(const Container& nodes, const std::string& node) {
@@ -38,12 +40,17 @@ enum class StallPolicy : uint8_t { kAvoid, kIgnore };
 // 3. The voters differ by at most one from those of the last activated epoch, and only once that
 //    activation is published (list_voter_sets), so that a read quorum of any earlier epoch includes a member
 //    that knows of it.
-// Everything else is preference.
+// Everything else is preference. Only the operator overrides rules 1 and 3, by declaring disks lost.
 class Planner {
  public:
   Planner(const proto::ShardConfiguration& current, const ReplicaReports& reports,
-          const NodeList& desired_nodes, ActivationHistory history, StallPolicy stall_policy)
-      : current_(current), activated_(current.activated()), reports_(reports), desired_nodes_(desired_nodes) {
+          const NodeList& desired_nodes, const ShardEvidence& evidence, StallPolicy stall_policy)
+      : current_(current),
+        activated_(current.activated()),
+        reports_(reports),
+        desired_nodes_(desired_nodes),
+        evidence_(evidence),
+        forked_node_(find_forked_node()) {
     if (is_named_incarnation_alive(current.primary()) &&
         find_report(current.primary())->epoch() == current.epoch()) {
       primary_report_ = *find_report(current.primary());
@@ -51,14 +58,20 @@ class Planner {
     if (stall_policy == StallPolicy::kIgnore) {
       primary_report_.clear_stalled_nodes();
     }
-    if (history == ActivationHistory::kUncertain) {
+    if (forked_node_) {
+      required_primary_ = forked_node_;
+    } else if (evidence.history == ActivationHistory::kUncertain) {
       required_primary_ = find_later_log();
     }
     recovered_primary_ = required_primary_ ? required_primary_ : find_recovered_primary();
   }
 
   ShardPlan plan() const {
-    if (!is_activated(current_) && !current_.primary().empty() && is_in_sync_set_healthy()) {
+    if (forked_node_ &&
+        (find_report(*forked_node_) == nullptr || !are_all_lost(list_serving_nodes(current_)))) {
+      return halt_shard();
+    }
+    if (needs_activation() && is_in_sync_set_healthy()) {
       return primary_report_.prepared_position() != 0 ? activate_epoch() : ShardPlan{};
     }
     const NodeList primaries = list_safe_primaries();
@@ -78,9 +91,59 @@ class Planner {
   }
 
  private:
+  bool has_forked_log(const proto::ReplicaReport& report) const {
+    return is_forked(current_, decode_log_point(report.applied()));
+  }
+
+  // A forked log that the operator has given up counts as absent.
   const proto::ReplicaReport* find_report(const std::string& node) const {
     const auto report = reports_.find(node);
-    return report == reports_.end() ? nullptr : &report->second;
+    return report == reports_.end() ||
+                   (contains(evidence_.lost_nodes, node) && has_forked_log(report->second))
+               ? nullptr
+               : &report->second;
+  }
+
+  // A node that reports is judged by its log, whatever the operator has declared.
+  bool is_lost(const std::string& node) const {
+    return contains(evidence_.lost_nodes, node) && find_report(node) == nullptr;
+  }
+
+  bool are_all_lost(const NodeList& nodes) const {
+    return std::ranges::all_of(nodes, [&](const auto& node) { return is_lost(node); });
+  }
+
+  std::optional<std::string> find_forked_node() const {
+    for (const auto& [node, report] : reports_) {
+      if (has_forked_log(report) && !is_lost(node)) {
+        return node;
+      }
+    }
+    const std::string& node = current_.forked_node();
+    return node.empty() || find_report(node) != nullptr || is_lost(node) ? std::nullopt : std::optional(node);
+  }
+
+  // Both branches may hold acknowledged writes, so only the operator can give one up.
+  ShardPlan halt_shard() const {
+    ShardPlan plan{.reason = fmt::format(
+                       "{} holds acknowledged writes that [{}] lack, because they restarted from old disks",
+                       *forked_node_, fmt::join(list_serving_nodes(current_), ", "))};
+    if (current_.forked_node().empty() || !current_.primary().empty()) {
+      plan.configuration = current_;
+      plan.configuration->set_epoch(current_.epoch() + 1);
+      plan.configuration->clear_primary();
+      plan.configuration->set_forked_node(*forked_node_);
+    }
+    return plan;
+  }
+
+  bool needs_activation() const {
+    if (is_activated(current_) || current_.primary().empty() ||
+        current_.forked_node() != forked_node_.value_or("")) {
+      return false;
+    }
+    return !is_eviction_pending(current_) || primary_report_.has_waiting_write() ||
+           evidence_.has_corrupt_member;
   }
 
   bool is_named_incarnation_alive(const std::string& node) const {
@@ -116,7 +179,23 @@ class Planner {
     next.mutable_activated()->set_epoch(current_.epoch());
     *next.mutable_activated()->mutable_members() = current_.members();
     next.mutable_activated()->set_position(primary_report_.prepared_position());
+    next.clear_forked_node();
+    if (activated_.epoch() != 0 && !is_serving(current_.primary())) {
+      record_recovery(next);
+    }
     return {std::move(next), fmt::format("activated epoch {}", current_.epoch())};
+  }
+
+  void record_recovery(proto::ShardConfiguration& next) const {
+    auto& recoveries = *next.mutable_recoveries();
+    // A forked primary's log becomes the shard's history.
+    const LogPoint applied = decode_log_point(primary_report_.applied());
+    recoveries.erase(std::ranges::find_if(recoveries, std::bind_front(is_dropped_by, applied)),
+                     recoveries.end());
+    if (recoveries.size() == kMaxRecordedRecoveryCount) {
+      recoveries.erase(recoveries.begin());
+    }
+    *recoveries.Add() = encode_log_point({next.epoch(), next.activated().position()});
   }
 
   // Before the first activation nothing is committed, so any replica set will do.
@@ -126,12 +205,14 @@ class Planner {
 
   // Returns the restarted node with the most complete log, once a majority of the voters has restarted and
   // all of those were in sync. One of their disks is then intact, and the old epoch can commit nothing more.
+  // A lost node counts as one that has restarted with an empty disk.
   std::optional<std::string> find_recovered_primary() const {
     const NodeList nodes = activated_.epoch() == 0 ? desired_nodes_ : list_serving_nodes(current_);
     std::optional<std::string> best_node;
     size_t report_count = 0;
     for (const auto& node : sort_by_preference(nodes)) {
       const auto* report = find_report(node);
+      report_count += is_lost(node) ? 1 : 0;
       // A report that predates the activated epoch may be a delayed one of an earlier incarnation.
       if (report == nullptr || is_serving(node) || report->epoch() < activated_.epoch()) {
         continue;
@@ -141,11 +222,15 @@ class Planner {
         best_node = node;
       }
     }
-    if (report_count <= list_base_voters().size() / 2 ||
-        get_log_end(*find_report(*best_node)) < LogPoint{activated_.epoch(), activated_.position()}) {
+    if (!best_node || report_count <= list_base_voters().size() / 2 ||
+        get_log_end(*find_report(*best_node)) < get_committed_point()) {
       return std::nullopt;
     }
     return best_node;
+  }
+
+  LogPoint get_committed_point() const {
+    return std::max(evidence_.committed, LogPoint{activated_.epoch(), activated_.position()});
   }
 
   // Returns the voter with the most complete log among those that go beyond the activated epoch. Such a log
@@ -214,7 +299,15 @@ class Planner {
 
   // Returns the replica sets that the next epoch may have, the best choice first.
   std::vector<NodeList> list_voter_sets() const {
+    if (forked_node_) {
+      return {{*forked_node_}};
+    }
     const NodeList base = list_base_voters();
+    NodeList remaining_voters = base;
+    std::erase_if(remaining_voters, [&](const auto& node) { return is_lost(node); });
+    if (remaining_voters.size() <= base.size() / 2) {
+      return {remaining_voters};
+    }
     const bool is_published = std::any_of(reports_.begin(), reports_.end(), [&](const auto& entry) {
       return entry.second.activated_epoch() == activated_.epoch() && entry.second.is_activation_published();
     });
@@ -307,6 +400,7 @@ class Planner {
     nodes.insert(nodes.end(), desired_nodes_.begin(), desired_nodes_.end());
     proto::ShardConfiguration next = current_;
     next.set_primary(primary);
+    next.set_forked_node(forked_node_.value_or(""));
     next.clear_members();
     // Members keep their order, which users see.
     NodeList ordered_nodes = list_hosting_nodes(current_);
@@ -357,15 +451,17 @@ class Planner {
     }
     return fmt::format(
         "no live replica is known to hold every acknowledged write: waiting for {} of [{}] to report, one of "
-        "them with a log that reaches epoch {}",
+        "them with a log that reaches position {} of epoch {}",
         compute_majority(activated_.members()), fmt::join(list_serving_nodes(current_), ", "),
-        activated_.epoch());
+        get_committed_point().position, get_committed_point().epoch);
   }
 
   const proto::ShardConfiguration& current_;
   const proto::ActivatedEpoch& activated_;
   const ReplicaReports& reports_;
   const NodeList& desired_nodes_;
+  const ShardEvidence& evidence_;
+  const std::optional<std::string> forked_node_;
   // Empty unless the current primary is alive and has reported in the current epoch.
   proto::ReplicaReport primary_report_;
   std::optional<std::string> recovered_primary_;
@@ -387,12 +483,12 @@ proto::ShardConfiguration create_initial_configuration(ShardId shard, const std:
 }
 
 ShardPlan plan_configuration(const proto::ShardConfiguration& current, const ReplicaReports& reports,
-                             const std::vector<std::string>& desired_nodes, ActivationHistory history) {
+                             const std::vector<std::string>& desired_nodes, const ShardEvidence& evidence) {
   DRIFTLESS_CHECK(!desired_nodes.empty());
-  ShardPlan plan = Planner(current, reports, desired_nodes, history, StallPolicy::kAvoid).plan();
+  ShardPlan plan = Planner(current, reports, desired_nodes, evidence, StallPolicy::kAvoid).plan();
   if (!plan.configuration && !plan.reason.empty()) {
     // If no majority is free of stalled members, a slow epoch is better than none.
-    if (auto fallback = Planner(current, reports, desired_nodes, history, StallPolicy::kIgnore).plan();
+    if (auto fallback = Planner(current, reports, desired_nodes, evidence, StallPolicy::kIgnore).plan();
         fallback.configuration) {
       return fallback;
     }

@@ -3,7 +3,7 @@
 // The driver stores each result by compare-and-swap against the configuration that it was planned from, and
 // reveals it to no one before etcd has committed it. It then sends it to list_hosting_nodes(), and to every
 // other node that still reports the shard, which thereby learns that it may delete its replica. Writes pause
-// from a new epoch until the replicas learn of its activation, which is the next result, so plan and send as
+// from a new epoch until the replicas learn of its activation, so plan and send as
 // soon as a report changes. Reads do not pause.
 //
 // Safety needs nothing else: reports may be stale, failure detection may be wrong, and several controllers
@@ -40,6 +40,17 @@ struct ShardPlan {
 // history that a restore has lost.
 enum class ActivationHistory : uint8_t { kComplete, kUncertain };
 
+// What the controller knows about a shard besides its configuration and its reports.
+struct ShardEvidence {
+  ActivationHistory history = ActivationHistory::kComplete;
+  // The greatest ReplicaReport::applied that was ever reported, or any earlier point.
+  LogPoint committed;
+  // The nodes whose disks the operator has declared lost.
+  std::vector<std::string> lost_nodes;
+  // A member's disk is known to be corrupt, and is rebuilt only after its eviction.
+  bool has_corrupt_member = false;
+};
+
 // Returns epoch 1, which has no primary and makes the nodes create their replicas and report.
 proto::ShardConfiguration create_initial_configuration(ShardId shard, const std::vector<std::string>& nodes);
 
@@ -48,7 +59,7 @@ proto::ShardConfiguration create_initial_configuration(ShardId shard, const std:
 // also after a failure, vary the order among shards.
 ShardPlan plan_configuration(const proto::ShardConfiguration& current, const ReplicaReports& reports,
                              const std::vector<std::string>& desired_nodes,
-                             ActivationHistory history = ActivationHistory::kComplete);
+                             const ShardEvidence& evidence = {});
 
 // Whether the epoch is activated, its members are exactly desired_nodes and all in sync, and the first is the
 // primary. Such a configuration changes only after a failure.

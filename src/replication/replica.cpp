@@ -105,7 +105,7 @@ class Replica::State {
   }
 
   Result<FenceId> start_fence(FenceWidth width) {
-    if (!quorum_.is_member()) {
+    if (!is_serving()) {
       return make_error(ErrorCode::kUnavailable,
                         "the replica of shard {} on node {} is not in sync: epoch={}", to_underlying(shard_),
                         node_, configuration_.epoch());
@@ -182,6 +182,8 @@ class Replica::State {
     report.set_epoch(configuration_.epoch());
     report.set_activated_epoch(configuration_.activated().epoch());
     report.set_is_activation_published(is_activation_published());
+    *report.mutable_applied() = encode_log_point(log_.get_point(applied_position_));
+    report.set_has_waiting_write(has_waiting_write());
     if (!quorum_.is_member()) {
       report.set_last_epoch(log_.get_last_point().epoch);
       report.set_last_position(log_.get_last_position());
@@ -194,10 +196,10 @@ class Replica::State {
 
   ReplicaStatus get_status() const {
     return {.is_primary = primary_.has_value(),
-            .is_serving = quorum_.is_member(),
-            .is_removed = configuration_.epoch() != 0 &&
-                          find_member(configuration_.members(), node_) == nullptr &&
-                          find_member(configuration_.activated().members(), node_) == nullptr,
+            .is_serving = is_serving(),
+            .is_removed =
+                configuration_.epoch() != 0 && find_member(configuration_.members(), node_) == nullptr &&
+                find_member(configuration_.activated().members(), node_) == nullptr && !has_forked_log(),
             .last_position = log_.get_last_position(),
             .applied_position = applied_position_};
   }
@@ -206,7 +208,18 @@ class Replica::State {
 
  private:
   enum class SnapshotPhase : uint8_t { kNone, kRequested, kInstalling };
-  using ReportSignature = std::tuple<Epoch, Epoch, bool, uint64_t>;
+  using ReportSignature = std::tuple<Epoch, Epoch, bool, bool, uint64_t>;
+
+  bool is_serving() const { return quorum_.is_member() && configuration_.forked_node().empty(); }
+
+  // Such a log may be the only copy of acknowledged writes, so it is neither replaced nor deleted.
+  bool has_forked_log() const { return is_forked(configuration_, log_.get_point(applied_position_)); }
+
+  // The no-ops of many epochs can fill the proposal window, and then a write waits without being logged.
+  bool has_waiting_write() const {
+    return primary_ && !is_activated(configuration_) &&
+           (log_.has_payload_after(quorum_.get_published_position()) || is_proposal_window_full());
+  }
 
   void assign_role() {
     const bool was_primary = primary_.has_value();
@@ -219,9 +232,9 @@ class Replica::State {
     // every epoch that they accepted. That is why no epoch needs to be stored.
     const auto* member = find_member(configuration_.members(), node_);
     if (member != nullptr && member->incarnation() == incarnation_ && !configuration_.primary().empty()) {
-      if (configuration_.primary() != node_) {
+      if (configuration_.primary() != node_ && !has_forked_log()) {
         backup_.emplace(log_, quorum_);
-      } else if (snapshot_phase_ == SnapshotPhase::kNone) {
+      } else if (configuration_.primary() == node_ && snapshot_phase_ == SnapshotPhase::kNone) {
         primary_.emplace(configuration_, log_, quorum_, options_);
       }
     }
@@ -306,7 +319,7 @@ class Replica::State {
 
   ReportSignature compute_report_signature() const {
     return {configuration_.epoch(), configuration_.activated().epoch(), is_activation_published(),
-            primary_ ? primary_->compute_report_signature() : 0};
+            has_waiting_write(), primary_ ? primary_->compute_report_signature() : 0};
   }
 
   const ShardId shard_;

@@ -27,6 +27,17 @@ struct LogPoint {
   auto operator<=>(const LogPoint&) const = default;
 };
 
+inline LogPoint decode_log_point(const proto::LogPoint& point) {
+  return {point.epoch(), point.position()};
+}
+
+inline proto::LogPoint encode_log_point(LogPoint point) {
+  proto::LogPoint message;
+  message.set_epoch(point.epoch);
+  message.set_position(point.position);
+  return message;
+}
+
 // Entries are immutable, so any thread may read them.
 using LogEntryPointer = std::shared_ptr<const proto::LogEntry>;
 

@@ -92,7 +92,7 @@ TEST_F(Availability, rebuilds_dead_replica_on_another_node) {
 TEST_F(Availability, catches_up_from_log_after_short_absence_and_trims_afterwards) {
   start_cluster({.replica = {.min_retained_bytes = 200}});
   get_node("c").cut_power();
-  wait_for_serving_nodes({"a", "b"});
+  evict_all_but({"a", "b"});
   for (int index = 0; index < 100; ++index) {
     ASSERT_TRUE(write_to("a", std::to_string(index)));
   }

@@ -89,8 +89,14 @@ bool Cluster::run_until(const std::function<bool()>& condition, SimulatedTime ti
   return true;
 }
 
+size_t Cluster::count_replicas() const {
+  const size_t voter_count =
+      std::ranges::count_if(configuration_.activated().members(), &proto::ShardMember::is_voter);
+  return has_declared_loss_ ? std::min(voter_count, options_.replica_count) : options_.replica_count;
+}
+
 bool Cluster::can_lose_disk(const std::string& node) const {
-  return !options_.has_etcd_restores &&
+  return !options_.has_etcd_restores && count_replicas() == options_.replica_count &&
          (lost_disks_.contains(node) || lost_disks_.size() < options_.replica_count / 2);
 }
 
@@ -100,6 +106,14 @@ void Cluster::replace_disk(const std::string& node, const DiskImage& image) {
   get_node(node).get_disk().replace_image(image);
   lost_disks_[node] = last_incarnation_;
   ++statistics_.lost_disk_count;
+}
+
+void Cluster::declare_lost(const std::string& node) {
+  scheduler_.write_trace("the operator declares {} lost", node);
+  lost_disks_.emplace(node, last_incarnation_);
+  declared_nodes_.push_back(node);
+  has_declared_loss_ = true;
+  control_plane_->declare_lost(node);
 }
 
 void Cluster::cut_controller_links(const std::string& node) {
@@ -135,6 +149,7 @@ void Cluster::record_configuration(const proto::ShardConfiguration& configuratio
     const auto* member = find_member(configuration_.members(), entry.first);
     return member == nullptr || (member->is_in_sync() && member->incarnation() > entry.second);
   });
+  std::erase_if(declared_nodes_, [&](const auto& node) { return !lost_disks_.contains(node); });
   // The new in-sync members hold everything that was ever applied.
   for (const auto& node : list_serving_nodes(configuration_)) {
     require(lost_disks_.contains(node) ||
@@ -163,7 +178,13 @@ void Cluster::check_transition(const proto::ShardConfiguration& next) {
     const auto& previous = configuration_.activated().members();
     const size_t change_count = count_voters_missing_from(previous, next.members()) +
                                 count_voters_missing_from(next.members(), previous);
-    require(change_count <= 1, "epoch {} changes {} voters", next.epoch(), change_count);
+    const size_t declared_count = std::ranges::count_if(previous, [&](const auto& member) {
+      const auto* next_member = find_member(next.members(), member.node());
+      return member.is_voter() && (next_member == nullptr || !next_member->is_voter()) &&
+             std::ranges::count(declared_nodes_, member.node()) != 0;
+    });
+    require(change_count <= 1 || change_count == declared_count, "epoch {} changes {} voters", next.epoch(),
+            change_count);
     statistics_.membership_change_count += change_count;
   }
 }
@@ -172,9 +193,9 @@ void Cluster::check_durability(LogPoint point) {
   const size_t copy_count = std::count_if(node_names_.begin(), node_names_.end(), [&](const auto& node) {
     return lost_disks_.contains(node) || get_node(node).get_disk().get_durable_image().contains_point(point);
   });
-  require(copy_count > options_.replica_count / 2,
+  require(copy_count > count_replicas() / 2,
           "write not durable: position {} is applied while it is durable on {} of {} replicas",
-          point.position, copy_count, options_.replica_count);
+          point.position, copy_count, count_replicas());
 }
 
 }  // namespace driftless::simulator

@@ -26,6 +26,8 @@ struct ClusterOptions {
   bool has_coordinator = false;
   // Random runs then restore etcd from old snapshots, and lose no disk. Requires has_coordinator.
   bool has_etcd_restores = false;
+  // In random runs, the operator then declares some of the lost disks.
+  bool has_declared_losses = false;
   ReplicaOptions replica;
   SimulatedTime failure_timeout = std::chrono::seconds(1);
   SimulatedTime max_snapshot_duration = std::chrono::milliseconds(100);
@@ -78,6 +80,9 @@ class Cluster {
   bool can_lose_disk(const std::string& node) const;
   // Kills the node and gives it an old or empty disk.
   void replace_disk(const std::string& node, const DiskImage& image);
+  // The operator's `nodes remove --lost`. It lasts as long as the disk counts as lost.
+  void declare_lost(const std::string& node);
+  const std::vector<std::string>& list_declared_nodes() const { return declared_nodes_; }
   // Cuts both directions between nodes and all other nodes and controllers.
   void isolate_nodes(const std::vector<std::string>& nodes);
   void cut_controller_links(const std::string& node);
@@ -91,6 +96,8 @@ class Cluster {
   void check_durability(LogPoint point);
 
  private:
+  // Only declared losses can make it less than the option.
+  size_t count_replicas() const;
   void check_transition(const proto::ShardConfiguration& next);
 
   ClusterOptions options_;
@@ -108,6 +115,8 @@ class Cluster {
   Incarnation last_incarnation_ = 0;
   // For each lost disk, last_incarnation_ at the loss. It is lost until a later incarnation is activated.
   std::map<std::string, Incarnation> lost_disks_;
+  std::vector<std::string> declared_nodes_;
+  bool has_declared_loss_ = false;
 };
 
 }  // namespace driftless::simulator

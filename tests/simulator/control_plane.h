@@ -30,6 +30,9 @@ class ControlPlane {
   // Returns a function that restores etcd to its present content, or null if that is not modelled.
   virtual std::function<void()> save_etcd_snapshot() { return nullptr; }
 
+  // Called when the node has joined Cluster::list_declared_nodes().
+  virtual void declare_lost(const std::string& /*node*/) {}
+
   virtual const std::vector<std::string>& get_desired_nodes() const = 0;
   virtual void set_desired_nodes(std::vector<std::string> nodes) = 0;
 };

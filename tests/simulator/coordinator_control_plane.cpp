@@ -102,6 +102,16 @@ class CoordinatorControlPlane : public ControlPlane {
     };
   }
 
+  // Edits the record in etcd, which ends the term.
+  void declare_lost(const std::string& node) override {
+    for (auto& [key, record] : records_) {
+      if (record.node().name() == node) {
+        record.mutable_node()->set_is_lost(true);
+        end_term();
+      }
+    }
+  }
+
   const std::vector<std::string>& get_desired_nodes() const override { return desired_nodes_; }
 
   // Edits the record in etcd, which ends the term.
@@ -110,13 +120,17 @@ class CoordinatorControlPlane : public ControlPlane {
       if (record.has_shard()) {
         record.mutable_shard()->mutable_desired_nodes()->Assign(nodes.begin(), nodes.end());
         desired_nodes_ = nodes;
-        ++leader_term_;
-        lease_end_time_ = {};
+        end_term();
       }
     }
   }
 
  private:
+  void end_term() {
+    ++leader_term_;
+    lease_end_time_ = {};
+  }
+
   Agent& get_agent(const std::string& node) {
     Agent& agent = agents_[node];
     if (agent.incarnation != cluster_.get_node(node).get_start_count()) {

@@ -10,7 +10,7 @@ TEST_F(Counterexample, restarted_replica_does_not_catch_up_from_isolated_former_
   start_cluster();
   const proto::ShardConfiguration old_configuration = get_configuration();
   cluster->isolate_nodes({"a"});
-  wait_for_serving_nodes({"b", "c"});
+  evict_all_but({"b", "c"});
   ASSERT_TRUE(write_to("b", "x"));
 
   cluster->replace_disk("c", {});
@@ -157,7 +157,7 @@ TEST_F(Counterexample, stale_configuration_does_not_delete_readmitted_replica) {
 TEST_F(Counterexample, slow_disk_in_last_majority_delays_writes_without_stopping_them) {
   start_cluster();
   get_node("c").cut_power();
-  wait_for_serving_nodes({"a", "b"});
+  evict_all_but({"a", "b"});
   const Epoch epoch = get_configuration().epoch();
   get_node("a").set_max_disk_delay(seconds(8));
   for (const auto& request_id : {"x", "y", "z"}) {

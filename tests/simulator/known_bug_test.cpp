@@ -9,7 +9,7 @@ using KnownBug = Scenario;
 TEST_F(KnownBug, stale_copy_is_not_promoted) {
   start_cluster();
   get_node("c").cut_power();
-  wait_for_serving_nodes({"a", "b"});
+  evict_all_but({"a", "b"});
   ASSERT_TRUE(write_to("a", "x"));
   get_node("a").cut_power();
   cluster->replace_disk("b", {});
@@ -30,7 +30,7 @@ TEST_F(KnownBug, reordered_or_retried_put_does_not_follow_its_delete) {
   get_node("a").submit_write("put", [](bool) {});
   ASSERT_TRUE(write_to("a", "delete"));
   get_node("a").cut_power();
-  wait_for_serving_nodes({"b", "c"});
+  evict_all_but({"b", "c"}, "put");
   ASSERT_TRUE(write_to("b", "put"));
 
   for (const auto& node : {"b", "c"}) {
@@ -84,7 +84,7 @@ TEST_F(KnownBug, rapid_failovers_leave_no_divergent_logs) {
 TEST_F(KnownBug, delayed_admission_does_not_admit_emptied_replica) {
   start_cluster();
   get_node("c").cut_power();
-  wait_for_serving_nodes({"a", "b"});
+  evict_all_but({"a", "b"});
   get_node("c").start_process();
   wait_until([&] { return find_member(get_configuration().activated().members(), "c")->is_in_sync(); });
 
@@ -103,7 +103,7 @@ TEST_F(KnownBug, last_replica_standing_neither_commits_nor_truncates_others) {
   start_cluster();
   const DiskImage old_image = get_node("a").get_disk().get_durable_image();
   get_node("c").cut_power();
-  wait_for_serving_nodes({"a", "b"});
+  evict_all_but({"a", "b"});
   ASSERT_TRUE(write_to("a", "x"));
   get_node("b").cut_power();
   EXPECT_FALSE(write_to("a", "y", seconds(10)));

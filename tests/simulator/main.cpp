@@ -29,14 +29,18 @@ int main(int argc, char** argv) {
   uint64_t seed_count = 1;
   unsigned thread_count = std::thread::hardware_concurrency();
   int trace_level = 0;
-  bool has_etcd_restores = false;
+  FaultSet fault_set = FaultSet::kLoseDisks;
   CLI::App app("Runs the replication simulator");
   app.add_option("--seed", first_seed, "The first seed")->capture_default_str();
   app.add_option("--count", seed_count, "The number of seeds")->capture_default_str();
   app.add_option("--threads", thread_count, "The number of threads")->check(CLI::PositiveNumber);
   app.add_flag("-v", trace_level, "Trace faults and configurations; -vv traces messages too");
-  app.add_flag("--restore-etcd", has_etcd_restores,
-               "Restore etcd from old snapshots, instead of losing disks");
+  app.add_flag_callback(
+      "--declare-lost", [&] { fault_set = FaultSet::kDeclareLostDisks; },
+      "Let the operator declare some of the lost disks");
+  app.add_flag_callback(
+      "--restore-etcd", [&] { fault_set = FaultSet::kRestoreEtcd; },
+      "Restore etcd from old snapshots, instead of losing disks");
   CLI11_PARSE(app, argc, argv);
   std::signal(SIGABRT, print_abort_message);
 
@@ -47,8 +51,7 @@ int main(int argc, char** argv) {
   const auto run_seeds = [&] {
     for (uint64_t seed = next_seed++; seed < first_seed + seed_count; seed = next_seed++) {
       abort_message = fmt::format("seed {}: aborted\n", seed);
-      const RunResult result = driftless::simulator::run_seed(
-          seed, trace_level, has_etcd_restores ? FaultSet::kRestoreEtcd : FaultSet::kLoseDisks);
+      const RunResult result = driftless::simulator::run_seed(seed, trace_level, fault_set);
       const std::lock_guard lock(mutex);
       total.statistics += result.statistics;
       total.event_count += result.event_count;

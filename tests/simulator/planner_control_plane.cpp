@@ -22,6 +22,7 @@ class Controller {
 
   void restart_process() {
     reports_.clear();
+    committed_ = {};
     configuration_ = cluster_.get_configuration();
   }
 
@@ -37,6 +38,7 @@ class Controller {
       send_configuration(node);
     }
     reports_[node] = *report;
+    committed_ = std::max(committed_, decode_log_point(report->applied()));
     plan_shard();
   }
 
@@ -63,7 +65,9 @@ class Controller {
     std::erase_if(reports_, [&](const auto& entry) {
       return time - heartbeat_times_[entry.first] > cluster_.get_options().failure_timeout;
     });
-    ShardPlan plan = plan_configuration(configuration_, reports_, cluster_.get_desired_nodes());
+    ShardPlan plan =
+        plan_configuration(configuration_, reports_, cluster_.get_desired_nodes(),
+                           {.committed = committed_, .lost_nodes = cluster_.list_declared_nodes()});
     if (!plan.configuration && !is_newer(cluster_.get_configuration(), configuration_)) {
       return;
     }
@@ -92,6 +96,7 @@ class Controller {
   std::string name_;
   proto::ShardConfiguration configuration_;
   ReplicaReports reports_;
+  LogPoint committed_;
   std::map<std::string, SimulatedTime> heartbeat_times_;
   // The earliest time at which a new etcd request may be sent.
   SimulatedTime next_request_time_{0};

@@ -21,6 +21,7 @@ ClusterOptions draw_options(uint64_t seed, int trace_level, FaultSet fault_set) 
   options.node_count = options.replica_count + random.draw_below(4);
   options.controller_count = 1 + random.draw_below(2);
   options.has_etcd_restores = fault_set == FaultSet::kRestoreEtcd;
+  options.has_declared_losses = fault_set == FaultSet::kDeclareLostDisks;
   options.has_coordinator = random.draw_percent(40) || options.has_etcd_restores;
   options.failure_timeout = milliseconds(random.draw_element<int>({300, 500, 1500}));
   options.max_snapshot_duration = milliseconds(random.draw_element<int>({10, 300, 3000}));
@@ -123,6 +124,9 @@ class RandomRun {
       faults.insert(faults.end(), 3, &RandomRun::restore_etcd);
       faults.insert(faults.end(), 3, &RandomRun::save_etcd_snapshot);
     }
+    if (cluster_.get_options().has_declared_losses) {
+      faults.insert(faults.end(), 3, &RandomRun::declare_lost_disk);
+    }
     const milliseconds max_interval(random_.draw_element<int>({200, 800, 2500}));
     while (cluster_.get_scheduler().get_time() < kFaultDuration) {
       if (random_.draw_percent(30)) {
@@ -187,6 +191,14 @@ class RandomRun {
     const bool is_empty = copies.empty() || random_.draw_percent(30);
     cluster_.replace_disk(node.get_name(), is_empty ? DiskImage{} : random_.draw_element(copies));
     schedule_start(node);
+  }
+
+  void declare_lost_disk() {
+    const std::string& name = draw_node().get_name();
+    if (cluster_.can_lose_disk(name)) {
+      cluster_.replace_disk(name, {});
+      cluster_.declare_lost(name);
+    }
   }
 
   // Makes a recovery choose between the committed log and a branch that lost to it.

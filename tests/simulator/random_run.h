@@ -16,7 +16,7 @@ struct RunResult {
 };
 
 // kRestoreEtcd adds restores of etcd from old snapshots to the faults, in place of lost disks.
-enum class FaultSet : uint8_t { kLoseDisks, kRestoreEtcd };
+enum class FaultSet : uint8_t { kLoseDisks, kDeclareLostDisks, kRestoreEtcd };
 
 // trace_level 1 prints faults and configurations to standard error, and 2 prints every message too.
 RunResult run_seed(uint64_t seed, int trace_level = 0, FaultSet fault_set = FaultSet::kLoseDisks);

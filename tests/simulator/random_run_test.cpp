@@ -28,6 +28,13 @@ TEST(RandomRun, keeps_all_properties_when_etcd_is_restored) {
   }
 }
 
+TEST(RandomRun, keeps_all_properties_when_disks_are_declared_lost) {
+  for (uint64_t seed = 1; seed <= 60; ++seed) {
+    ASSERT_EQ(run_seed(seed, 0, FaultSet::kDeclareLostDisks).violation, "")
+        << "replay with: simulate -v --declare-lost --seed " << seed;
+  }
+}
+
 TEST(RandomRun, replays_identically_from_its_seed) {
   const RunResult first = run_seed(7);
   const RunResult second = run_seed(7);

@@ -51,6 +51,17 @@ class Scenario : public testing::Test {
     });
   }
 
+  // Sends the write that makes the controller evict the failed members.
+  void evict_all_but(const NodeList& nodes, const std::string& request_id = "eviction") {
+    wait_until([&] {
+      const auto& configuration = get_configuration();
+      const Replica* primary = get_node(configuration.primary()).get_replica();
+      return is_eviction_pending(configuration) && primary != nullptr && primary->get_status().is_primary;
+    });
+    start_write(get_configuration().primary(), request_id);
+    wait_for_serving_nodes(nodes);
+  }
+
   // These return whether the request succeeds within timeout.
   bool write_to(const std::string& node, const std::string& request_id, SimulatedTime timeout = seconds(1)) {
     return wait_for_result([&](auto callback) { get_node(node).submit_write(request_id, callback); },

@@ -65,7 +65,15 @@ void handle_drain(ControlClient& control_client, const ApiRequest& request, Http
 }
 
 void handle_removal(ControlClient& control_client, const ApiRequest& request, HttpResponder respond) {
+  const std::string_view query = request.query_string;
+  if (!query.empty() && query != "lost=true" && query != "lost=false") {
+    respond(make_json_response(make_error(ErrorCode::kInvalidArgument,
+                                          "the query string is \"{}\": expected lost=true or lost=false",
+                                          make_printable(abbreviate_text(query, 40)))));
+    return;
+  }
   proto::NodeRemovalRequest removal;
+  removal.set_is_lost(query == "lost=true");
   removal.set_node(make_printable(request.path_parameter));
   forward_command(control_client, removal, std::move(respond));
 }

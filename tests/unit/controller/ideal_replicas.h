@@ -18,7 +18,7 @@ inline void add_verified_spaces(const proto::SpaceSettings& settings,
   }
 }
 
-// Every replica is verified, has caught up, and holds 10 passages.
+// Every replica is verified, has caught up, holds 10 passages, and is being written to.
 inline proto::MemberReport make_ideal_report(const ClusterView& view, const std::string& name,
                                              Incarnation incarnation) {
   proto::MemberReport report;
@@ -40,6 +40,7 @@ inline proto::MemberReport make_ideal_report(const ClusterView& view, const std:
     log.set_last_position(configuration.activated().position());
     log.set_is_activation_published(true);
     if (configuration.primary() == name) {
+      log.set_has_waiting_write(!is_activated(configuration));
       log.set_prepared_position(configuration.epoch());
       for (const proto::ShardMember& member : configuration.members()) {
         if (!member.is_in_sync()) {

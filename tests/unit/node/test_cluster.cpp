@@ -127,7 +127,9 @@ proto::HeartbeatResponse TestCluster::handle_heartbeat(const proto::HeartbeatReq
         reports[name] = status->second.log();
       }
     }
-    shard.configuration = plan_configuration(shard.configuration, reports, shard.desired_nodes)
+    const ShardEvidence evidence{.has_corrupt_member =
+                                     request.report().has_corrupt_database() && !reports.contains(sender)};
+    shard.configuration = plan_configuration(shard.configuration, reports, shard.desired_nodes, evidence)
                               .configuration.value_or(shard.configuration);
     proto::ShardAssignment& assignment = *update.add_assignments();
     *assignment.mutable_configuration() = shard.configuration;

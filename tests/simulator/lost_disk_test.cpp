@@ -1,0 +1,140 @@
+// Lost and old disks, up to a majority of them, and the operator's part in the recovery.
+#include "simulator/scenario.h"
+
+namespace driftless::simulator {
+namespace {
+
+class LostDisk : public Scenario {
+ protected:
+  void SetUp() override { start_cluster({.has_coordinator = true, .replica = {.min_retained_bytes = 0}}); }
+
+  void expect_no_service() {
+    cluster->run_for(seconds(8));
+    for (const auto& node : {"a", "b", "c"}) {
+      EXPECT_FALSE(read_from(node)) << node;
+      EXPECT_FALSE(write_to(node, "refused")) << node;
+    }
+  }
+
+  // Writes "x", stops all nodes after report_delay, and starts "a" and "b" on disks from before the write.
+  void roll_back_majority(SimulatedTime report_delay) {
+    cluster->run_for(seconds(1));
+    const DiskImage old_image = get_image("a");
+    for (const auto& node : report_delay == SimulatedTime{} ? cluster->get_node_names() : NodeList{}) {
+      cluster->cut_controller_links(node);
+    }
+    ASSERT_TRUE(write_to("a", "x"));
+    cluster->run_for(report_delay + milliseconds(50));
+    get_node("c").kill_process();
+    cluster->get_control_plane().restart_controller(0);
+    for (const auto& node : {"a", "b"}) {
+      cluster->replace_disk(node, old_image);
+      get_node(node).start_process();
+    }
+    cluster->get_network().restore_links();
+  }
+
+  // "a" and "b" recover without "x", of which no controller has heard, and take "y". Then "c" returns.
+  void fork_history() {
+    const Checker common_history = cluster->get_checker();
+    roll_back_majority({});
+    history_of_c = std::exchange(cluster->get_checker(), common_history);
+    wait_for_serving_nodes({"a", "b"});
+    for (const auto& request_id : {"y", "y2", "y3"}) {
+      ASSERT_TRUE(write_to_primary(request_id));
+    }
+    get_node("c").start_process();
+    expect_no_service();
+    ASSERT_EQ(get_configuration().forked_node(), "c");
+  }
+
+  void lose_for_good(const std::string& node) {
+    cluster->replace_disk(node, {});
+    cluster->declare_lost(node);
+  }
+
+  Checker history_of_c;
+};
+
+TEST_F(LostDisk, two_old_disks_wait_for_the_intact_third) {
+  roll_back_majority(seconds(1));
+  expect_no_service();
+  expect_recovery_with({"x"});
+}
+
+TEST_F(LostDisk, declaration_does_not_restart_a_log_that_lacks_recorded_commits) {
+  roll_back_majority(seconds(1));
+  cluster->declare_lost("c");
+  expect_no_service();
+  expect_recovery_with({"x"});
+}
+
+TEST_F(LostDisk, forked_log_is_kept_and_halts_the_shard_until_it_is_declared_lost) {
+  fork_history();
+  get_node("c").kill_process();
+  expect_no_service();
+  get_node("c").start_process();
+  cluster->declare_lost("c");
+  wait_for_serving_nodes({"a", "b"});
+  EXPECT_TRUE(write_to_primary("z"));
+  cluster->run_for(seconds(5));
+  EXPECT_TRUE(get_image("c").applied.requests.contains("x"));
+  cluster->replace_disk("c", {});
+  expect_recovery_with({"y", "z"});
+}
+
+TEST_F(LostDisk, forked_log_becomes_the_history_when_the_others_are_declared_lost) {
+  fork_history();
+  lose_for_good("a");
+  lose_for_good("b");
+  cluster->get_checker() = history_of_c;
+  wait_for_serving_nodes({"c"});
+  expect_recovery_with({"x"});
+}
+
+TEST_F(LostDisk, idle_shard_keeps_an_absent_member_and_recovers_with_it) {
+  get_node("a").cut_power();
+  cluster->run_for(seconds(3));
+  EXPECT_TRUE(read_from("b"));
+  cluster->replace_disk("b", {});
+  restart_node("c");
+  get_node("a").start_process();
+  wait_for_serving_nodes({"a", "c"});
+  EXPECT_TRUE(write_to_primary("x"));
+  expect_recovery_with({"initial", "x"});
+}
+
+TEST_F(LostDisk, first_write_evicts_a_dead_member_without_another_timeout) {
+  get_node("a").cut_power();
+  cluster->run_for(seconds(2));
+  EXPECT_EQ(list_serving_nodes(get_configuration()), (NodeList{"a", "b", "c"}));
+  EXPECT_TRUE(write_to(get_configuration().primary(), "x", milliseconds(30)));
+  EXPECT_EQ(list_serving_nodes(get_configuration()), (NodeList{"b", "c"}));
+}
+
+TEST_F(LostDisk, last_in_sync_disk_is_trusted_once_the_other_is_declared_lost) {
+  get_node("a").cut_power();
+  evict_all_but({"b", "c"});
+  ASSERT_TRUE(write_to_primary("x"));
+  cluster->replace_disk("b", {});
+  restart_node("c");
+  get_node("a").start_process();
+  expect_no_service();
+  cluster->declare_lost("b");
+  wait_for_serving_nodes({"a", "c"});
+  expect_recovery_with({"x"});
+}
+
+TEST_F(LostDisk, single_survivor_serves_once_the_majority_is_declared_lost) {
+  lose_for_good("a");
+  cluster->replace_disk("b", {});
+  restart_node("c");
+  expect_no_service();
+  cluster->declare_lost("b");
+  wait_for_serving_nodes({"c"});
+  EXPECT_TRUE(read_from("c"));
+  expect_recovery_with({"initial"});
+}
+
+}  // namespace
+}  // namespace driftless::simulator
