@@ -77,6 +77,15 @@ Result<boost::json::object> GatewayClient::request_json(HttpRequest request, Dur
   return std::move(body->get_object());
 }
 
+Result<HttpResponse> GatewayClient::send_with_retries(const HttpRequest& request) {
+  Result<HttpResponse> response;
+  DRIFTLESS_RETURN_IF_ERROR(retry_transient_errors([&] {
+    response = send(request);
+    return response.map([](const HttpResponse& /*success*/) {});
+  }));
+  return response;
+}
+
 Status retry_transient_errors(const std::function<Status()>& attempt) {
   using namespace std::chrono_literals;
   const TimePoint deadline = Clock::now() + 60s;

@@ -47,6 +47,8 @@ class GatewayClient {
   // The same, for a response whose body is a JSON object.
   [[nodiscard]] Result<boost::json::object> request_json(HttpRequest request,
                                                          Duration timeout = kDefaultTimeout);
+  // Like send, with retry_transient_errors. The request must be idempotent.
+  [[nodiscard]] Result<HttpResponse> send_with_retries(const HttpRequest& request);
 
  private:
   EventLoop loop_{"client"};

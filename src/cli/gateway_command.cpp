@@ -25,6 +25,7 @@ Result<TlsContextPointer> load_http_tls_context(const GatewayArguments& argument
   }
   TlsOptions options = make_member_tls_options(arguments.server.tls_directory);
   options.requires_peer_certificate = false;
+  options.accepts_metrics_certificate = true;
   if (!arguments.http_certificate_file.empty()) {
     options.certificate_file = arguments.http_certificate_file;
     options.key_file = arguments.http_key_file;

@@ -91,7 +91,9 @@ void add_certificate_commands(CLI::App& app) {
   create.add_option("--days", request->validity_days, "Validity")
       ->check(CLI::Range(1, 3650))
       ->capture_default_str();
-  create.callback([request] { exit_on_error(issue_member_certificate(*request)); });
+  create.add_flag("--metrics-only", request->is_metrics_only,
+                  "Create metrics.crt and metrics.key, with which Prometheus can read nothing but metrics");
+  create.callback([request] { exit_on_error(issue_certificate(*request)); });
 }
 
 }  // namespace

@@ -114,8 +114,15 @@ Status prepare_server(ServerOptions& options) {
 }
 
 Status serve_until_terminated(const ServerOptions& options) {
+  Result<TlsContextPointer> tls;
+  if (!options.tls_directory.empty()) {
+    TlsOptions tls_options = make_member_tls_options(options.tls_directory);
+    tls_options.accepts_metrics_certificate = true;
+    tls = load_tls_context(tls_options);
+    DRIFTLESS_RETURN_IF_ERROR(tls);
+  }
   EventLoop loop("metrics");
-  HttpServer server({&loop}, serve_metrics, options.tls);
+  HttpServer server({&loop}, serve_metrics, *tls);
   Status status;
   if (!options.metrics_address.empty()) {
     status = server.listen(options.metrics_address).map([](const std::string& /*address*/) {});

@@ -87,8 +87,8 @@ Result<proto::HeartbeatResponse> Coordinator::handle_heartbeat(const proto::Hear
   }
   if (sender.member.role() == proto::ROLE_GATEWAY) {
     *response.mutable_totals() = model_.compute_totals();
-    response.set_key_revision(model_.compute_key_revision());
   }
+  response.set_key_revision(model_.compute_key_revision());
   return response;
 }
 

@@ -39,9 +39,12 @@ Result<proto::KeyTableUpdate> KeyStore::handle_request(const proto::KeyTableRequ
   DRIFTLESS_RETURN_IF_ERROR(recover_lost_keys(request));
   if (request.change_case() != proto::KeyTableRequest::CHANGE_NOT_SET) {
     DRIFTLESS_RETURN_IF_ERROR(
-        table_.plan_change(request).and_then([this](const auto& key) { return commit_key(key); }));
+        table_.plan_change(request).and_then(std::bind_front(&KeyStore::commit_keys, this)));
   }
-  return table_.collect_update(request.base_revision());
+  is_verified_ |= request.has_verified_digest() && request.verified_digest() == table_.get_digest();
+  proto::KeyTableUpdate update = table_.collect_update(request.base_revision());
+  update.set_is_verified(is_verified_);
+  return update;
 }
 
 Status KeyStore::reload_if_changed() {
@@ -49,6 +52,9 @@ Status KeyStore::reload_if_changed() {
   const auto revision_entry = etcd_.get_entry(kRevisionKey);
   DRIFTLESS_RETURN_IF_ERROR(revision_entry);
   const EtcdRevision etcd_revision = *revision_entry ? (*revision_entry)->revision : 0;
+  if (etcd_revision != etcd_revision_ || Clock::now() - check_time_ > kKeyVerificationLifetime) {
+    is_verified_ = false;
+  }
   if (etcd_revision != etcd_revision_) {
     const auto entries = etcd_.list_entries(kKeyPrefix);
     DRIFTLESS_RETURN_IF_ERROR(entries);
@@ -73,30 +79,37 @@ Status KeyStore::recover_lost_keys(const proto::KeyTableRequest& request) {
   for (const proto::ApiKey& key : request.known_keys()) {
     if (table_.lacks_change(key)) {
       spdlog::warn("etcd was rolled back: recovering API key {} from a member", key.name());
-      DRIFTLESS_RETURN_IF_ERROR(commit_key(key));
+      DRIFTLESS_RETURN_IF_ERROR(commit_keys({key}));
     }
   }
   return {};
 }
 
-Status KeyStore::commit_key(proto::ApiKey key) {
+Status KeyStore::commit_keys(std::vector<proto::ApiKey> keys) {
+  if (keys.empty()) {
+    return {};
+  }
   // Taken from the clock, so that revisions keep increasing after etcd is restored from a snapshot.
   const uint64_t unix_time_us =
       std::chrono::system_clock::now().time_since_epoch() / std::chrono::microseconds(1);
-  key.set_revision(std::max({table_.get_revision() + 1, key.revision(), unix_time_us}));
-  const auto etcd_revision =
-      etcd_.commit({.conditions = {{std::string(kRevisionKey), etcd_revision_}},
-                    .writes = {{std::string(kRevisionKey), std::to_string(key.revision())},
-                               {std::string(kKeyPrefix) + key.name(), key.SerializeAsString()}}});
+  proto::KeyTableUpdate update;
+  update.set_revision(std::max({table_.get_revision() + 1, keys.front().revision(), unix_time_us}));
+  EtcdTransaction transaction{.conditions = {{std::string(kRevisionKey), etcd_revision_}},
+                              .writes = {{std::string(kRevisionKey), std::to_string(update.revision())}}};
+  for (proto::ApiKey& key : keys) {
+    key.set_revision(update.revision());
+    transaction.writes.push_back({std::string(kKeyPrefix) + key.name(), key.SerializeAsString()});
+    *update.add_keys() = std::move(key);
+  }
+  const auto etcd_revision = etcd_.commit(transaction);
   if (!etcd_revision) {
     check_time_ = {};
     return make_error(ErrorCode::kUnavailable, "etcd has not confirmed the change: {}",
                       etcd_revision.error().message);
   }
-  spdlog::info("API key {} is {}", key.name(), key.is_revoked() ? "revoked" : "created");
-  proto::KeyTableUpdate update;
-  update.set_revision(key.revision());
-  *update.add_keys() = std::move(key);
+  for (const proto::ApiKey& key : update.keys()) {
+    spdlog::info("API key {} is {}", key.name(), key.is_revoked() ? "revoked" : "created");
+  }
   table_.merge_update(update);
   etcd_revision_ = *etcd_revision;
   return {};

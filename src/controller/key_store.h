@@ -19,12 +19,14 @@ class KeyStore {
   Result<proto::KeyTableUpdate> handle_request(const proto::KeyTableRequest& request, TimePoint arrival_time);
   Status reload_if_changed();
   Status recover_lost_keys(const proto::KeyTableRequest& request);
-  Status commit_key(proto::ApiKey key);
+  Status commit_keys(std::vector<proto::ApiKey> keys);
 
   EtcdClient& etcd_;
   KeyTable table_;
   EtcdRevision etcd_revision_ = 0;  // Of the revision key, when table_ was current.
   TimePoint check_time_;            // table_ has every change that was committed before this time.
+  // Whether a gateway's verified table has equalled table_, and etcd has been read without a gap since.
+  bool is_verified_ = false;
   ThreadPool thread_{"keys", 1};
 };
 

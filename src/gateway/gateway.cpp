@@ -123,7 +123,7 @@ void Gateway::apply_view(const ClusterViewPointer& view) {
   drift_.set_peers(view->list_peer_addresses(options_.name));
   drift_.set_spaces(view->settings.spaces());
   if (view->generation == 1) {
-    key_cache_.refresh();
+    key_cache_.renew_lease();
   }
   topology_source_.update(view, true);
 }

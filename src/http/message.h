@@ -9,6 +9,7 @@
 
 #include "common/memory_budget.h"
 #include "common/result.h"
+#include "rpc/transport_security.h"
 
 namespace driftless {
 
@@ -22,7 +23,7 @@ struct HttpRequest {
   std::string target;  // Path and query, percent-encoded.
   std::string body;
   HttpHeaders headers;
-  bool has_client_certificate = false;  // Set by the server. See Stream::has_peer_certificate.
+  PeerCertificate client_certificate = PeerCertificate::kNone;
   // The server requests a stop when the client has closed the connection.
   std::stop_token disconnect;
   // A handler grows it as it collects a large response, and must not use it after responding.

@@ -67,14 +67,11 @@ class ControlClient::State {
   bool is_cluster_replaced() const { return has_cluster_mismatch_ && !is_connected_; }
 
   ViewStore& get_view_store() { return view_store_; }
-  const KeyReplica& get_keys() const { return keys_; }
-  uint64_t get_reported_key_revision() const { return reported_key_revision_; }
+  KeyReplica& get_keys() { return keys_; }
 
   void synchronize_keys(Callback<void(Status)> on_done) {
     loop_.post([this, on_done = std::move(on_done)]() mutable { keys_.synchronize(std::move(on_done)); });
   }
-
-  uint64_t exchange_key_revision(uint64_t peer_revision) { return keys_.exchange_revision(peer_revision); }
 
   void request_heartbeat() {
     if (!is_heartbeat_requested_.exchange(true)) {
@@ -161,7 +158,7 @@ class ControlClient::State {
       view_->describe_in(request);
     }
     view_store_.add_known_decisions(view_.get(), request);
-    request.set_key_revision(keys_.get_revision());
+    request.set_key_revision(keys_.get_summary().revision());
     view_store_.retry_write();
     keys_.retry_write();
     const std::string address = addresses[failure_count_ % addresses.size()];
@@ -185,7 +182,9 @@ class ControlClient::State {
     encoder_.acknowledge_heartbeat();
     if (response.has_totals()) {
       totals_ = response.totals();
-      reported_key_revision_ = response.key_revision();
+    }
+    if (response.key_revision() > keys_.get_summary().revision()) {
+      keys_.mark_stale();
     }
     for (const proto::IncidentReceipt& receipt : response.stored_incidents()) {
       if (options_.on_incident_stored) {
@@ -290,7 +289,6 @@ class ControlClient::State {
   std::atomic<bool> has_cluster_mismatch_ = false;  // Since the last successful heartbeat.
   std::atomic<bool> is_heartbeat_requested_ = false;
   std::atomic<uint64_t> round_ = 0;
-  std::atomic<uint64_t> reported_key_revision_ = 0;
   ViewStore view_store_{options_.data_directory};
   KeyReplica keys_{options_.data_directory, std::bind_front(&State::request_keys, this)};
   mutable std::mutex view_mutex_;
@@ -324,12 +322,8 @@ ControlClient::~ControlClient() = default;
 void ControlClient::register_methods(RpcServer& server) {
   server.register_notification<proto::HeartbeatPrompt>(
       [this](const proto::HeartbeatPrompt& prompt) { state_->handle_prompt(prompt); });
-  // Every member relays the revision of the API keys, for gateways that cannot reach a controller.
-  server.register_method<proto::KeyRevision, proto::KeyRevision>(
-      [this](proto::KeyRevision message, auto respond) {
-        message.set_revision(state_->exchange_key_revision(message.revision()));
-        respond(message);
-      });
+  server.register_method<proto::KeyPollRequest, proto::KeyTableSummary>(
+      std::bind_front(&KeyReplica::handle_poll, &get_keys()));
 }
 
 Status ControlClient::start(const std::string& advertised_address) {
@@ -356,16 +350,12 @@ ViewStore& ControlClient::get_view_store() {
   return state_->get_view_store();
 }
 
-const KeyReplica& ControlClient::get_keys() const {
+KeyReplica& ControlClient::get_keys() {
   return state_->get_keys();
 }
 
 void ControlClient::synchronize_keys(Callback<void(Status)> on_done) {
   state_->synchronize_keys(std::move(on_done));
-}
-
-uint64_t ControlClient::get_reported_key_revision() const {
-  return state_->get_reported_key_revision();
 }
 
 void ControlClient::request_heartbeat() {

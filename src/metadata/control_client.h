@@ -57,11 +57,9 @@ class ControlClient {
 
   ViewStore& get_view_store();
 
-  const KeyReplica& get_keys() const;
+  KeyReplica& get_keys();
   // See KeyReplica::synchronize. on_done runs on the client's thread.
   void synchronize_keys(Callback<void(Status)> on_done);
-  // On a gateway: the greatest revision of the API keys that a live member has reported to the controller.
-  uint64_t get_reported_key_revision() const;
 
   // Sends a heartbeat within a few milliseconds. Call it when a report has changed in more than its counts,
   // or when the view seems stale. Calls are coalesced, so it is cheap to call often.

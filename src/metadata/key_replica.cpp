@@ -10,13 +10,28 @@ KeyReplica::KeyReplica(const std::filesystem::path& data_directory, ControllerCa
 void KeyReplica::load(std::string_view cluster_id) {
   proto::KeyTableUpdate update;
   if (const auto content = file_.load(cluster_id); content && update.ParseFromString(*content)) {
-    const std::unique_lock lock(mutex_);
+    const WriterLock lock(mutex_);
     table_.merge_update(update);
   }
+  is_loaded_ = true;
 }
 
-uint64_t KeyReplica::get_revision() const {
-  return read_table([](const KeyTable& table) { return table.get_revision(); });
+proto::KeyTableSummary KeyReplica::get_summary() const {
+  const ReaderLock lock(mutex_);
+  proto::KeyTableSummary summary;
+  summary.set_revision(table_.get_revision());
+  summary.set_digest(table_.get_digest());
+  return summary;
+}
+
+TimePoint KeyReplica::get_verification_time() const {
+  const ReaderLock lock(mutex_);
+  return verification_time_;
+}
+
+void KeyReplica::record_verification(TimePoint time) {
+  const WriterLock lock(mutex_);
+  verification_time_ = std::max(verification_time_, time);
 }
 
 void KeyReplica::synchronize(Callback<void(Status)> on_done) {
@@ -28,25 +43,39 @@ void KeyReplica::synchronize_if_stale() {
   if (!next_waiters_.empty() || !is_stale_.exchange(false)) {
     return;
   }
-  synchronize([this, heard_revision = heard_revision_.load()](const Status& status) mutable {
-    if (status) {
-      heard_revision_.compare_exchange_strong(heard_revision, 0);
-    } else {
+  synchronize([this](const Status& status) {
+    if (!status) {
       mark_stale();
     }
   });
 }
 
-uint64_t KeyReplica::exchange_revision(uint64_t peer_revision) {
-  uint64_t heard_revision = heard_revision_;
-  while (heard_revision < peer_revision &&
-         !heard_revision_.compare_exchange_weak(heard_revision, peer_revision)) {
+void KeyReplica::handle_poll(const proto::KeyPollRequest& request,
+                             Callback<void(Result<proto::KeyTableSummary>)> respond) {
+  if (!is_loaded_) {
+    respond(make_error(ErrorCode::kUnavailable, "the node has not joined the cluster yet"));
+    return;
   }
-  const uint64_t revision = get_revision();
-  if (peer_revision != revision) {
-    mark_stale();
+  {
+    // Before the table is read, so that a concurrent update either is seen or lists this gateway.
+    const WriterLock lock(mutex_);
+    lease_holders_[request.gateway_name()] = {request.gateway_address(), Clock::now()};
   }
-  return std::max({revision, heard_revision, peer_revision});
+  if (!request.has_update()) {
+    respond(get_summary());
+    return;
+  }
+  merge_update(request.update());
+  proto::KeyTableSummary summary = get_summary();
+  const WriterLock lock(mutex_);
+  std::erase_if(lease_holders_,
+                [](const auto& entry) { return Clock::now() - entry.second.poll_time > kKeyLeaseDuration; });
+  for (const auto& [name, holder] : lease_holders_) {
+    (*summary.mutable_lease_holders())[name] = holder.address;
+  }
+  file_.schedule_sync([summary, respond = std::move(respond)](const Status& status) mutable {
+    respond(status.map([&] { return summary; }));
+  });
 }
 
 void KeyReplica::start_exchange() {
@@ -55,31 +84,43 @@ void KeyReplica::start_exchange() {
   }
   waiters_.swap(next_waiters_);
   proto::KeyTableRequest request;
-  request.set_base_revision(table_.get_revision());
-  send_request(request);
+  request.set_base_revision(get_summary().revision());
+  send_request(std::move(request));
 }
 
-void KeyReplica::send_request(const proto::KeyTableRequest& request) {
-  call_controller_(request, [this, has_sent_keys = !request.known_keys().empty()](
+void KeyReplica::send_request(proto::KeyTableRequest request) {
+  const TimePoint start_time = Clock::now();
+  if (start_time - get_verification_time() < kKeyVerificationLifetime) {
+    request.set_verified_digest(get_summary().digest());
+  }
+  call_controller_(request, [this, start_time, has_sent_keys = !request.known_keys().empty()](
                                 const Result<proto::KeyTableUpdate>& update) {
     if (!update) {
       finish_exchange(tl::unexpected(update.error()));
-    } else if (merge_update(*update)) {
+      return;
+    }
+    if (merge_update(*update)) {
+      if (update->is_verified()) {
+        record_verification(start_time);
+      }
       finish_exchange({});
-    } else if (has_sent_keys || table_.get_keys().empty()) {
+      return;
+    }
+    proto::KeyTableRequest complete_request;
+    *complete_request.mutable_known_keys() =
+        read_table([](const KeyTable& table) { return table.collect_update(0); }).keys();
+    if (has_sent_keys || complete_request.known_keys().empty()) {
       finish_exchange(
           make_error(ErrorCode::kConflict, "the controller has not stored this member's API keys"));
     } else {
-      proto::KeyTableRequest complete_request;
-      complete_request.mutable_known_keys()->Swap(table_.collect_update(0).mutable_keys());
-      send_request(complete_request);
+      send_request(std::move(complete_request));
     }
   });
 }
 
 bool KeyReplica::merge_update(const proto::KeyTableUpdate& update) {
+  const WriterLock lock(mutex_);
   if (!update.keys().empty() || update.revision() != table_.get_revision()) {
-    const std::unique_lock lock(mutex_);
     table_.merge_update(update);
     file_.schedule_write();
   }

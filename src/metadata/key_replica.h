@@ -1,9 +1,10 @@
 // A member's copy of the API keys, in memory and in the file "keys" of its data directory.
 #pragma once
 
-#include <shared_mutex>
+#include <map>
 #include <vector>
 
+#include "common/mutex.h"
 #include "metadata/state_file.h"
 #include "security/key_table.h"
 
@@ -12,8 +13,8 @@ namespace driftless {
 // The copy never forgets a key or a revocation. If the controller's table lacks one, etcd has been restored
 // from an older snapshot, and the copy is sent back.
 //
-// read_table, get_revision and exchange_revision are thread-safe. Use the other methods on one thread, on
-// which the replies of call_controller arrive too.
+// Use load, synchronize and synchronize_if_stale on one thread, on which the replies of call_controller
+// arrive too. The other methods are thread-safe.
 class KeyReplica {
  public:
   using ControllerCall =
@@ -29,24 +30,29 @@ class KeyReplica {
   // every change in this copy. Calls that arrive during one exchange share the next.
   void synchronize(Callback<void(Status)> on_done);
 
-  // Starts a synchronization after mark_stale(), after a peer has named another revision, and after a
-  // failure.
+  // Starts a synchronization after mark_stale(), and after a failure.
   void synchronize_if_stale();
   void mark_stale() { is_stale_ = true; }
 
-  // Returns the greatest revision that this member has, or has heard of and not fetched yet.
-  uint64_t exchange_revision(uint64_t peer_revision);
+  // On a node: answers a gateway.
+  void handle_poll(const proto::KeyPollRequest& request,
+                   Callback<void(Result<proto::KeyTableSummary>)> respond);
+
+  // This copy has every change that was acknowledged before the returned time. A quorum of the nodes proves
+  // that, or a controller to which a gateway has passed that proof. etcd alone does not: it may be restored.
+  TimePoint get_verification_time() const;
+  void record_verification(TimePoint time);
 
   template <typename Reader>
   auto read_table(Reader read) const {
-    const std::shared_lock lock(mutex_);
+    const ReaderLock lock(mutex_);
     return read(table_);
   }
-  uint64_t get_revision() const;
+  proto::KeyTableSummary get_summary() const;
 
  private:
   void start_exchange();
-  void send_request(const proto::KeyTableRequest& request);
+  void send_request(proto::KeyTableRequest request);
   // Returns whether the two tables are now equal.
   bool merge_update(const proto::KeyTableUpdate& update);
   void finish_exchange(const Status& status);
@@ -55,9 +61,16 @@ class KeyReplica {
   std::vector<Callback<void(Status)>> waiters_;       // Wait for the exchange in progress.
   std::vector<Callback<void(Status)>> next_waiters_;  // Arrived after it started.
   std::atomic<bool> is_stale_ = false;
-  std::atomic<uint64_t> heard_revision_ = 0;  // From a peer, since the last synchronization.
-  mutable std::shared_mutex mutex_;
-  KeyTable table_;  // Written under the exclusive lock.
+  std::atomic<bool> is_loaded_ = false;
+
+  struct LeaseHolder {
+    std::string address;
+    TimePoint poll_time;
+  };
+  mutable SharedMutex mutex_;
+  KeyTable table_ GUARDED_BY(mutex_);
+  TimePoint verification_time_ GUARDED_BY(mutex_) = Clock::now() - kKeyVerificationLifetime;
+  std::map<std::string, LeaseHolder> lease_holders_ GUARDED_BY(mutex_);
   StateFile file_;
 };
 

@@ -76,6 +76,10 @@ void StateFile::retry_write() {
   }
 }
 
+void StateFile::schedule_sync(Callback<void(Status)> on_done) {
+  writer_.submit([this, on_done = std::move(on_done)]() mutable { on_done(sync()); });
+}
+
 Status StateFile::sync() {
   const std::lock_guard lock(write_mutex_);
   if (!is_dirty_.exchange(false) && !has_failed_) {

@@ -35,6 +35,8 @@ class StateFile {
   void retry_write();
   // Blocks until the current value is durable.
   [[nodiscard]] Status sync();
+  // The same without blocking. on_done runs on the writer's thread.
+  void schedule_sync(Callback<void(Status)> on_done);
 
  private:
   const std::filesystem::path path_;

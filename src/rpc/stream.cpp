@@ -74,12 +74,11 @@ class SocketStream final : public Stream {
     socket_.lowest_layer().close(ignored);
   }
 
-  bool has_peer_certificate() override {
+  PeerCertificate get_peer_certificate() override {
     if constexpr (std::is_same_v<Socket, TlsSocket>) {
-      return SSL_get0_peer_certificate(socket_.native_handle()) != nullptr &&
-             SSL_get_verify_result(socket_.native_handle()) == X509_V_OK;
+      return classify_peer_certificate(*socket_.native_handle());
     }
-    return false;
+    return PeerCertificate::kNone;
   }
 
   Socket& get_socket() { return socket_; }

@@ -26,8 +26,7 @@ class Stream {
   // Fails the operations in progress.
   virtual void close() = 0;
 
-  // Whether the peer has presented a certificate that the TLS context's authority has signed.
-  virtual bool has_peer_certificate() = 0;
+  virtual PeerCertificate get_peer_certificate() = 0;
 };
 
 // Connects to "host:port". Runs on_connected later, on the loop's thread, where this must be called too.

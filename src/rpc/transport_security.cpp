@@ -1,10 +1,42 @@
 #include "rpc/transport_security.h"
 
+#include <openssl/x509v3.h>
+
 #include "rpc/tls_context.h"
 
 namespace driftless {
+namespace {
 
 namespace ssl = boost::asio::ssl;
+
+bool is_metrics_certificate(const X509* certificate) {
+  static const ASN1_OBJECT* const metrics_usage = OBJ_txt2obj(kMetricsKeyUsageOid, /*no_name=*/1);
+  const std::unique_ptr<EXTENDED_KEY_USAGE, decltype(&EXTENDED_KEY_USAGE_free)> usages(
+      static_cast<EXTENDED_KEY_USAGE*>(X509_get_ext_d2i(certificate, NID_ext_key_usage, nullptr, nullptr)),
+      EXTENDED_KEY_USAGE_free);
+  return usages && sk_ASN1_OBJECT_num(usages.get()) == 1 &&
+         OBJ_cmp(sk_ASN1_OBJECT_value(usages.get(), 0), metrics_usage) == 0;
+}
+
+// OpenSSL calls it for each error, and continues with the signature and the validity period after a success.
+int accept_metrics_purpose(int is_verified, X509_STORE_CTX* store) {
+  if (is_verified == 0 && X509_STORE_CTX_get_error(store) == X509_V_ERR_INVALID_PURPOSE &&
+      X509_STORE_CTX_get_error_depth(store) == 0 && is_metrics_certificate(X509_STORE_CTX_get0_cert(store))) {
+    X509_STORE_CTX_set_error(store, X509_V_OK);
+    return 1;
+  }
+  return is_verified;
+}
+
+}  // namespace
+
+PeerCertificate classify_peer_certificate(const SSL& connection) {
+  const X509* certificate = SSL_get0_peer_certificate(&connection);
+  if (certificate == nullptr || SSL_get_verify_result(&connection) != X509_V_OK) {
+    return PeerCertificate::kNone;
+  }
+  return is_metrics_certificate(certificate) ? PeerCertificate::kMetrics : PeerCertificate::kMember;
+}
 
 TlsOptions make_member_tls_options(const std::filesystem::path& tls_directory) {
   return {.authority_file = tls_directory / kAuthorityCertificateFile,
@@ -19,8 +51,10 @@ Result<TlsContextPointer> load_tls_context(const TlsOptions& options) {
   // A server that verifies clients fails resumed sessions unless they have a context ID.
   const unsigned char session_context_id = 1;
   SSL_CTX_set_session_id_context(context.native_handle(), &session_context_id, 1);
-  context.set_verify_mode(ssl::verify_peer |
-                          (options.requires_peer_certificate ? ssl::verify_fail_if_no_peer_cert : 0));
+  SSL_CTX_set_verify(
+      context.native_handle(),
+      SSL_VERIFY_PEER | (options.requires_peer_certificate ? SSL_VERIFY_FAIL_IF_NO_PEER_CERT : 0),
+      options.accepts_metrics_certificate ? accept_metrics_purpose : nullptr);
   std::filesystem::path current_file = options.authority_file;
   try {
     if (current_file.empty()) {

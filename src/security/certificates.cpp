@@ -128,22 +128,25 @@ Result<std::string> format_alternative_names(const std::vector<std::string>& hos
 
 }  // namespace
 
-Status issue_member_certificate(const CertificateRequest& request) {
+Status issue_certificate(const CertificateRequest& request) {
   const auto alternative_names = format_alternative_names(request.hosts);
   DRIFTLESS_RETURN_IF_ERROR(alternative_names);
   fs::create_directories(request.authority_directory);
   const auto authority = load_or_create_authority(request.authority_directory);
   DRIFTLESS_RETURN_IF_ERROR(authority);
-  const Identity member = create_identity("Driftless member", request.validity_days,
-                                          {{NID_basic_constraints, "critical,CA:FALSE"},
-                                           {NID_key_usage, "critical,digitalSignature"},
-                                           {NID_ext_key_usage, "serverAuth,clientAuth"},
-                                           {NID_subject_alt_name, *alternative_names}},
-                                          &*authority);
+  const bool is_member = !request.is_metrics_only;
+  const Identity identity =
+      create_identity(is_member ? "Driftless member" : "Driftless metrics", request.validity_days,
+                      {{NID_basic_constraints, "critical,CA:FALSE"},
+                       {NID_key_usage, "critical,digitalSignature"},
+                       {NID_ext_key_usage, is_member ? "serverAuth,clientAuth" : kMetricsKeyUsageOid},
+                       {NID_subject_alt_name, *alternative_names}},
+                      &*authority);
   const fs::path& directory = request.output_directory;
   fs::create_directories(directory);
   DRIFTLESS_RETURN_IF_ERROR(write_certificate(*authority, directory / kAuthorityCertificateFile));
-  return write_identity(member, directory / kMemberCertificateFile, directory / kMemberKeyFile);
+  return write_identity(identity, directory / (is_member ? kMemberCertificateFile : kMetricsCertificateFile),
+                        directory / (is_member ? kMemberKeyFile : kMetricsKeyFile));
 }
 
 }  // namespace driftless

@@ -12,13 +12,15 @@ namespace driftless {
 struct CertificateRequest {
   // Holds the authority's certificate and key, which are created if both are absent.
   std::filesystem::path authority_directory;
-  // Becomes a TLS directory: the authority's certificate, and a new member certificate and key.
+  // Becomes a TLS directory: the authority's certificate, and a new certificate and key.
   std::filesystem::path output_directory;
   // The names and IP addresses of the machine. Its loopback names are added.
   std::vector<std::string> hosts;
   int validity_days = 825;
+  // Issues a client certificate that may read only metrics, instead of a member certificate.
+  bool is_metrics_only = false;
 };
 
-[[nodiscard]] Status issue_member_certificate(const CertificateRequest& request);
+[[nodiscard]] Status issue_certificate(const CertificateRequest& request);
 
 }  // namespace driftless

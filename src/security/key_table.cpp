@@ -19,7 +19,18 @@ std::shared_ptr<const KeyGrant> KeyTable::find_grant(std::string_view secret) co
   return found == grants_by_secret_hash_.end() ? nullptr : found->second;
 }
 
-Result<proto::ApiKey> KeyTable::plan_change(const proto::KeyTableRequest& request) const {
+Result<std::vector<proto::ApiKey>> KeyTable::list_changed_keys(const proto::KeyTableRequest& request) const {
+  if (request.has_imported_keys()) {
+    std::vector<proto::ApiKey> keys;
+    for (const proto::ApiKey& imported : request.imported_keys().keys()) {
+      // A known key is stored again, so that a repeated import announces it again. Only a revocation changes
+      // it.
+      const auto known = keys_.find(imported.name());
+      proto::ApiKey& key = keys.emplace_back(known == keys_.end() ? imported : known->second);
+      key.set_is_revoked(lacks_change(imported) ? imported.is_revoked() : key.is_revoked());
+    }
+    return keys;
+  }
   const std::string& name = request.has_created_key() ? request.created_key().name() : request.revoked_name();
   const auto existing = keys_.find(name);
   if (request.has_created_key() && existing != keys_.end()) {
@@ -30,16 +41,30 @@ Result<proto::ApiKey> KeyTable::plan_change(const proto::KeyTableRequest& reques
   }
   proto::ApiKey key = request.has_created_key() ? request.created_key() : existing->second;
   key.set_is_revoked(!request.has_created_key());
+  return std::vector{std::move(key)};
+}
 
-  const auto is_administrator = [](const proto::ApiKey& candidate) {
-    return candidate.role() == proto::KEY_ROLE_ADMIN && !candidate.is_revoked();
-  };
-  const bool has_other_administrator = std::ranges::any_of(
-      keys_, [&](const auto& entry) { return entry.first != name && is_administrator(entry.second); });
-  if (!has_other_administrator && !is_administrator(key)) {
+Result<std::vector<proto::ApiKey>> KeyTable::plan_change(const proto::KeyTableRequest& request) const {
+  auto changed_keys = list_changed_keys(request);
+  DRIFTLESS_RETURN_IF_ERROR(changed_keys);
+  absl::flat_hash_map<std::string_view, const proto::ApiKey*> keys_by_secret_hash;
+  for (const auto& [name, key] : keys_) {
+    keys_by_secret_hash[key.secret_sha256()] = &key;
+  }
+  for (const proto::ApiKey& key : *changed_keys) {
+    const proto::ApiKey* previous = std::exchange(keys_by_secret_hash[key.secret_sha256()], &key);
+    // Revoking one of the two names would leave the secret valid.
+    if (previous != nullptr && previous->name() != key.name()) {
+      return make_error(ErrorCode::kConflict, "the keys \"{}\" and \"{}\" have the same secret", key.name(),
+                        previous->name());
+    }
+  }
+  if (std::ranges::none_of(keys_by_secret_hash, [](const auto& entry) {
+        return entry.second->role() == proto::KEY_ROLE_ADMIN && !entry.second->is_revoked();
+      })) {
     return make_error(ErrorCode::kConflict, "the cluster would have no admin key: create one first");
   }
-  return key;
+  return changed_keys;
 }
 
 bool KeyTable::lacks_change(const proto::ApiKey& key) const {
@@ -54,7 +79,7 @@ proto::KeyTableUpdate KeyTable::collect_update(uint64_t base_revision) const {
   update.set_base_revision(base_revision > revision_ ? 0 : base_revision);
   update.set_revision(revision_);
   update.set_digest(digest_);
-  if (update.base_revision() != revision_) {
+  if (update.base_revision() != revision_ || revision_ == 0) {
     for (const auto& [name, key] : keys_) {
       if (key.revision() > update.base_revision()) {
         *update.add_keys() = key;
@@ -71,7 +96,11 @@ void KeyTable::merge_update(const proto::KeyTableUpdate& update) {
       store_key(key);
     }
   }
-  revision_ = digest_ == update.digest() ? update.revision() : std::max(revision_, update.revision());
+  if (digest_ == update.digest()) {
+    revision_ = update.revision();
+  } else if (update.base_revision() <= revision_) {
+    revision_ = std::max(revision_, update.revision());
+  }
 }
 
 void KeyTable::store_key(const proto::ApiKey& key) {

@@ -6,11 +6,23 @@
 #include <map>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "common/result.h"
+#include "common/types.h"
 #include "proto/access.pb.h"
 
 namespace driftless {
+
+// A gateway uses its table for this long after it was last verified to be current.
+inline constexpr Duration kKeyLeaseDuration = std::chrono::seconds(3);
+// For this long, a verified table proves that etcd's equal one is complete. It spans a controller failover,
+// but not a key change followed by a restore of etcd.
+inline constexpr Duration kKeyVerificationLifetime = std::chrono::seconds(10);
+
+// The limits of one import keep it within those of an etcd transaction.
+inline constexpr size_t kMaxImportedKeyCount = 100;
+inline constexpr size_t kMaxKeyImportBytes = size_t{1} << 20;
 
 // What a valid secret entitles its holder to.
 struct KeyGrant {
@@ -31,17 +43,19 @@ class KeyTable {
   // Returns null for an unknown or revoked secret.
   std::shared_ptr<const KeyGrant> find_grant(std::string_view secret) const;
 
-  // Returns the record that the request's change has to store, without its revision.
-  [[nodiscard]] Result<proto::ApiKey> plan_change(const proto::KeyTableRequest& request) const;
+  // Returns the records that the request's change has to store, without their revisions.
+  [[nodiscard]] Result<std::vector<proto::ApiKey>> plan_change(const proto::KeyTableRequest& request) const;
 
   // Whether key is a creation or a revocation that this table does not have.
   bool lacks_change(const proto::ApiKey& key) const;
 
   proto::KeyTableUpdate collect_update(uint64_t base_revision) const;
-  // Adds the update's keys and revocations, and undoes none.
+  // Adds the update's keys and revocations, and undoes none. The revision stays if earlier changes are
+  // missing.
   void merge_update(const proto::KeyTableUpdate& update);
 
  private:
+  Result<std::vector<proto::ApiKey>> list_changed_keys(const proto::KeyTableRequest& request) const;
   void store_key(const proto::ApiKey& key);
 
   uint64_t revision_ = 0;

@@ -133,7 +133,7 @@ DAMAGES = [
     ("manifest.json", lambda path: path.unlink(), "not a complete backup"),
     ("manifest.json", lambda path: path.write_text("[]"), "wrong type"),
     ("manifest.json", lambda path: edit_manifest(path, passage_files=[]), "checksum does not match"),
-    ("manifest.json", lambda path: edit_manifest(path, format_version=2), "format_version is 2"),
+    ("manifest.json", lambda path: edit_manifest(path, format_version=3), "format_version is 3"),
 ]
 
 

@@ -159,6 +159,7 @@ def call_key_operations(api):
     api.headers = {"Authorization": f"Bearer {admin_secret}"}
     restricted_secret = api.call_operation("createKey")["secret"]
     api.call_operation("listKeys")
+    api.call_operation("importKeys", api.call_operation("exportKeys"))
     api.headers = {"Authorization": f"Bearer {restricted_secret}"}
     for operation_id in ("putPassage", "getPassage", "search", "getClusterState", "listIncidents"):
         api.call_operation(operation_id)

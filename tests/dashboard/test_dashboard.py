@@ -124,3 +124,10 @@ def test_asks_for_an_api_key_and_respects_its_filter(browser, start_cluster):
     wait_for_count(browser, "#key-form[hidden]", 1)
     search_until(browser, "notice", "Full answer")
     assert read_texts(browser, ".hit-id") == ["visible"]
+
+    cluster.run_command("key", "revoke", "ann", "--api-key", admin_secret)
+    wait_for_count(browser, "#key-form:not([hidden])", 1)
+    assert read_texts(browser, ".hit-id") == []
+    submit_form(browser, "api-key", admin_secret)
+    wait_for_count(browser, "#key-form[hidden]", 1)
+    assert read_texts(browser, ".hit-id, #search-status") == [""]

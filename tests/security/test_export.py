@@ -3,9 +3,9 @@
 import pytest
 
 
-@pytest.mark.parametrize("path", ["/v1/export/passages?shard=0", "/v1/export/model"])
+@pytest.mark.parametrize("path", ["/v1/export/passages?shard=0", "/v1/export/model", "/v1/export/keys"])
 def test_export_needs_an_admin_key(secured, path):
-    name = "export-model" if path.endswith("model") else "export-passages"
+    name = "export-" + path.split("/")[3].split("?")[0]
     secured.connect().send_request("GET", path).expect_error(401)
     secured.connect(secured.create_key(name, "write")).send_request("GET", path).expect_error(403)
     assert secured.admin.send_request("GET", path).status == 200

@@ -30,6 +30,15 @@ def foreign_tls_directory(tmp_path):
     return tmp_path / "tls"
 
 
+def check_handshake_is_refused(context, port):
+    connection = socket.create_connection(("127.0.0.1", port), timeout=30)
+    with (
+        pytest.raises(ssl.SSLError, match="alert"),
+        context.wrap_socket(connection, server_hostname="127.0.0.1") as stream,
+    ):
+        stream.recv(1)
+
+
 @pytest.mark.parametrize("has_foreign_certificate", [False, True])
 def test_internal_ports_refuse_clients_without_member_certificate(
     secured, foreign_tls_directory, has_foreign_certificate
@@ -39,12 +48,41 @@ def test_internal_ports_refuse_clients_without_member_certificate(
         context.load_cert_chain(foreign_tls_directory / "member.crt", foreign_tls_directory / "member.key")
     for process in secured.cluster.read_manifest()["processes"]:
         for port in process["ports"][1 if process["role"] == "gateway" else 0 :]:
-            connection = socket.create_connection(("127.0.0.1", port), timeout=30)
-            with (
-                pytest.raises(ssl.SSLError, match="alert"),
-                context.wrap_socket(connection, server_hostname="127.0.0.1") as stream,
-            ):
-                stream.recv(1)
+            check_handshake_is_refused(context, port)
+
+
+def create_metrics_context(secured, authority_directory, output_directory):
+    run_driftless(
+        "certificates",
+        "create",
+        "--metrics-only",
+        "--authority",
+        authority_directory,
+        "--output",
+        output_directory,
+    )
+    context = secured.create_ssl_context()
+    context.load_cert_chain(output_directory / "metrics.crt", output_directory / "metrics.key")
+    return context
+
+
+def test_metrics_certificate_reads_only_metrics(secured, tmp_path):
+    authority_directory = next(secured.cluster.directory.rglob("ca.key")).parent
+    context = create_metrics_context(secured, authority_directory, tmp_path / "own")
+    foreign_context = create_metrics_context(secured, tmp_path / "authority", tmp_path / "foreign")
+    for process in secured.cluster.read_manifest()["processes"]:
+        http_ports = {"etcd": [], "gateway": process["ports"][:1]}.get(process["role"], process["ports"][1:])
+        for port in process["ports"]:
+            url = f"https://127.0.0.1:{port}"
+            if port in http_ports:
+                assert b"driftless_" in Client(url, ssl_context=context).send_request("GET", "/metrics").body
+            check_handshake_is_refused(foreign_context if port in http_ports else context, port)
+
+    client = Client(secured.cluster.urls[0], ssl_context=context)
+    paths = client.send_request("GET", "/openapi.json").expect_json()["paths"]
+    for path in filter(lambda path: path.startswith("/v1/"), paths):
+        for method in paths[path].keys() & {"get", "put", "post", "delete"}:
+            client.send_request(method.upper(), path).expect_error(403)
 
 
 def test_gateway_with_tls_refuses_plain_http(secured):

@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 
 #include "cli/backup/export_client.h"
+#include "cli/backup/key_backup.h"
 #include "cli/backup/passage_writer.h"
 #include "cli/commands.h"
 #include "cli/progress_bar.h"
@@ -70,6 +71,13 @@ Status export_passages(GatewayClient& client, const BackupOptions& options, uint
       [&](std::vector<BackupFile> files) { manifest.passage_files = std::move(files); });
 }
 
+Status save_keys(GatewayClient& client, const fs::path& directory, BackupManifest& manifest) {
+  return export_keys(client)
+      .and_then(
+          [&](const std::string& lines) { return write_backup_file(directory, "api-keys.ndjson", lines); })
+      .map([&](BackupFile file) { manifest.keys = std::move(file); });
+}
+
 Status create_backup(GatewayClient& client, const BackupOptions& options) {
   ProgressBar progress("passages");
   BackupManifest manifest{.start_time = fmt::format("{:%FT%TZ}", fmt::gmtime(std::time(nullptr)))};
@@ -82,7 +90,11 @@ Status create_backup(GatewayClient& client, const BackupOptions& options) {
   manifest.model = *model_file;
   manifest.space = format_space_id(settings->model->get_space());
 
-  const Status exported = export_passages(client, options, settings->shard_count, progress, manifest);
+  // The keys come last, so that they are at least as new as every passage that they protect.
+  const Status exported =
+      export_passages(client, options, settings->shard_count, progress, manifest).and_then([&] {
+        return save_keys(client, options.directory, manifest);
+      });
   progress.clear();
   if (!exported) {
     return make_error(exported.error().code, "the backup in {} is incomplete: {}", options.directory.string(),
@@ -98,7 +110,8 @@ Status create_backup(GatewayClient& client, const BackupOptions& options) {
 
 void add_backup_command(CLI::App& app) {
   auto options = std::make_shared<BackupOptions>();
-  CLI::App* command = app.add_subcommand("backup", "Copy the passages and the model of a running cluster");
+  CLI::App* command =
+      app.add_subcommand("backup", "Copy the passages, model and API keys of a running cluster");
   command->add_option("directory", options->directory, "A new or empty directory")->required();
   command->add_option("--concurrency", options->concurrency, "Shards that are read at a time")
       ->check(CLI::Range(1, 64))

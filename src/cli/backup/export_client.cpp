@@ -6,21 +6,9 @@
 #include "common/hash.h"
 
 namespace driftless {
-namespace {
-
-Result<HttpResponse> fetch_with_retries(GatewayClient& client, const std::string& target) {
-  Result<HttpResponse> response;
-  DRIFTLESS_RETURN_IF_ERROR(retry_transient_errors([&] {
-    response = client.send({.target = target});
-    return response.map([](const HttpResponse& /*success*/) {});
-  }));
-  return response;
-}
-
-}  // namespace
 
 Result<ExportSettings> fetch_export_settings(GatewayClient& client) {
-  Result<HttpResponse> response = fetch_with_retries(client, "/v1/export/model");
+  Result<HttpResponse> response = client.send_with_retries({.target = "/v1/export/model"});
   DRIFTLESS_RETURN_IF_ERROR(response);
   const std::string_view header = find_header(response->headers, "Driftless-Shard-Count");
   uint32_t shard_count = 0;
@@ -35,8 +23,8 @@ Result<ExportSettings> fetch_export_settings(GatewayClient& client) {
 }
 
 Result<ExportPage> fetch_page(GatewayClient& client, const ExportCursor& cursor) {
-  Result<HttpResponse> response = fetch_with_retries(
-      client, fmt::format("/v1/export/passages?shard={}&after={}", cursor.shard, cursor.after));
+  Result<HttpResponse> response = client.send_with_retries(
+      {.target = fmt::format("/v1/export/passages?shard={}&after={}", cursor.shard, cursor.after)});
   DRIFTLESS_RETURN_IF_ERROR(response);
   ExportPage page{.lines = std::move(response->body)};
   const std::string_view expected_digest = find_header(response->headers, "Driftless-Page-Digest");

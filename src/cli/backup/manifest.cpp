@@ -31,8 +31,9 @@ Result<BackupManifest> parse_manifest(std::string_view text) try {
   Result<json::value> document = parse_json(text);
   DRIFTLESS_RETURN_IF_ERROR(document);
   json::object& fields = document->as_object();
-  if (fields.at("format_version") != kBackupFormatVersion) {
-    return make_error(ErrorCode::kInvalidArgument, "format_version is {}, but this release reads {}",
+  const bool has_keys = fields.at("format_version") == kBackupFormatVersion;
+  if (!has_keys && fields.at("format_version") != 1) {
+    return make_error(ErrorCode::kInvalidArgument, "format_version is {}, but this release reads 1 and {}",
                       abbreviate_json(fields.at("format_version")), kBackupFormatVersion);
   }
   const json::value checksum = fields.at(kChecksumField);
@@ -44,6 +45,9 @@ Result<BackupManifest> parse_manifest(std::string_view text) try {
                           .space = json::value_to<std::string>(fields.at("space")),
                           .line_count = json::value_to<uint64_t>(fields.at("line_count")),
                           .model = parse_file(fields.at("model"))};
+  if (has_keys) {
+    manifest.keys = parse_file(fields.at("keys"));
+  }
   for (const json::value& file : fields.at("passage_files").as_array()) {
     manifest.passage_files.push_back(parse_file(file));
   }
@@ -89,6 +93,7 @@ Status write_manifest(const std::filesystem::path& directory, const BackupManife
                       {"space", manifest.space},
                       {"line_count", manifest.line_count},
                       {"model", format_file(manifest.model)},
+                      {"keys", format_file(manifest.keys.value())},
                       {"passage_files", std::move(passage_files)}};
   const std::string checksum = compute_checksum(json::serialize(fields));
   fields[kChecksumField] = checksum;
@@ -108,6 +113,9 @@ Result<BackupManifest> verify_backup(const std::filesystem::path& directory) {
   }
   std::vector<BackupFile> files = manifest->passage_files;
   files.push_back(manifest->model);
+  if (manifest->keys) {
+    files.push_back(*manifest->keys);
+  }
   std::vector<Status> outcomes(files.size());
   run_in_parallel(files.size(), 1, [&](size_t index, size_t /*count*/) {
     outcomes[index] = verify_file(directory, files[index]);

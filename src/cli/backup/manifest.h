@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -9,7 +10,7 @@
 
 namespace driftless {
 
-inline constexpr uint32_t kBackupFormatVersion = 1;
+inline constexpr uint32_t kBackupFormatVersion = 2;
 
 struct BackupFile {
   std::string name;
@@ -23,6 +24,8 @@ struct BackupManifest {
   std::string space;
   uint64_t line_count = 0;
   BackupFile model;
+  // The API keys. Unset in format 1.
+  std::optional<BackupFile> keys;
   // In the order of loading: a later line for one ID replaces an earlier one.
   std::vector<BackupFile> passage_files;
 };

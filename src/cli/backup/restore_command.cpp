@@ -1,17 +1,20 @@
 #include <CLI/CLI.hpp>
 
 #include "cli/backup/export_client.h"
+#include "cli/backup/key_backup.h"
 #include "cli/backup/manifest.h"
 #include "cli/commands.h"
 #include "cli/load_files.h"
 #include "cli/space_commands.h"
 #include "common/file.h"
 #include "common/json.h"
+#include "security/key_export.h"
 
 namespace driftless {
 namespace {
 
 struct RestoreOptions {
+  ClientOptions client;
   std::filesystem::path directory;
   bool is_verification_only = false;
   bool is_merge = false;
@@ -53,7 +56,22 @@ Status restore_model(GatewayClient& client, const RestoreOptions& options, const
   });
 }
 
-Status restore_backup(GatewayClient& client, const RestoreOptions& options) {
+Status restore_keys(KeyInstaller& installer, const RestoreOptions& options, const BackupManifest& manifest) {
+  if (!manifest.keys) {
+    fmt::print("a backup of format 1 holds no API keys{}\n",
+               installer.is_cluster_open() ? ", and this cluster needs none" : "");
+    return {};
+  }
+  const Result<ParsedKeys> keys = read_file(options.directory / manifest.keys->name).map(parse_key_lines);
+  DRIFTLESS_RETURN_IF_ERROR(keys);
+  // An earlier release accepted walls that this one refuses. They must not block the passages.
+  for (const Error& error : keys->errors) {
+    fmt::print(stderr, "not restored from {}: {}\n", manifest.keys->name, make_printable(error.message));
+  }
+  return installer.install_keys(keys->list);
+}
+
+Status restore_backup(const RestoreOptions& options) {
   const Result<BackupManifest> manifest = verify_backup(options.directory);
   DRIFTLESS_RETURN_IF_ERROR(manifest);
   fmt::print("verified the backup of {}: {} passages in space {}\n", make_printable(manifest->start_time),
@@ -61,15 +79,20 @@ Status restore_backup(GatewayClient& client, const RestoreOptions& options) {
   if (options.is_verification_only) {
     return {};
   }
+  Result<KeyInstaller> installer = KeyInstaller::connect(options.client);
+  DRIFTLESS_RETURN_IF_ERROR(installer);
   if (!options.is_merge) {
-    DRIFTLESS_RETURN_IF_ERROR(check_cluster_is_empty(client));
+    DRIFTLESS_RETURN_IF_ERROR(check_cluster_is_empty(installer->get_client()));
   }
-  DRIFTLESS_RETURN_IF_ERROR(restore_model(client, options, *manifest));
+  DRIFTLESS_RETURN_IF_ERROR(restore_model(installer->get_client(), options, *manifest));
+  DRIFTLESS_RETURN_IF_ERROR(restore_keys(*installer, options, *manifest));
   LoadOptions load_options;
   for (const BackupFile& file : manifest->passage_files) {
     load_options.files.push_back(options.directory / file.name);
   }
-  return load_files(client, load_options);
+  const Status loaded = load_files(installer->get_client(), load_options);
+  const Status revoked = installer->revoke_temporary_key();
+  return loaded ? revoked : loaded;
 }
 
 }  // namespace
@@ -83,8 +106,8 @@ void add_restore_command(CLI::App& app) {
   command->add_flag("--verify-only", options->is_verification_only, "Check the checksums; needs no cluster");
   command->add_flag("--merge", options->is_merge,
                     "Accept a cluster with passages, and overwrite those that the backup also has");
-  set_client_callback(*command,
-                      [options](GatewayClient& client) { return restore_backup(client, *options); });
+  add_client_options(*command, options->client);
+  command->callback([options] { exit_on_error(restore_backup(*options)); });
 }
 
 }  // namespace driftless

@@ -236,7 +236,7 @@ Result<Manifest> start_cluster(const ClusterUpRequest& request) {
   }
   if (const fs::path tls_directory = options.get_tls_directory();
       options.uses_tls && !fs::exists(tls_directory / kMemberCertificateFile)) {
-    DRIFTLESS_RETURN_IF_ERROR(issue_member_certificate({tls_directory, tls_directory}));
+    DRIFTLESS_RETURN_IF_ERROR(issue_certificate({tls_directory, tls_directory}));
   }
   if (const Status status = run_until_ready(*manifest, request.timeout); !status) {
     if (is_new) {

@@ -18,34 +18,66 @@ std::string_view find_bearer_token(const HttpRequest& request) {
   return boost::beast::iequals(value.substr(0, kScheme.size()), kScheme) ? value.substr(kScheme.size()) : "";
 }
 
+std::string_view get_path(const HttpRequest& request) {
+  return std::string_view(request.target).substr(0, request.target.find('?'));
+}
+
+// What an operator needs in order to see that most nodes are gone, and to remove them. It returns no passage.
+bool is_recovery_request(const HttpRequest& request) {
+  const std::string_view path = get_path(request);
+  return path == "/v1/cluster" || path == "/v1/incidents" || path == "/metrics" ||
+         path.starts_with("/v1/nodes/") || path.starts_with("/v1/drains/");
+}
+
+// No key can have these names.
+std::shared_ptr<const KeyGrant> make_certificate_grant(const HttpRequest& request) {
+  if (request.client_certificate == PeerCertificate::kMember) {
+    return std::make_shared<KeyGrant>(KeyGrant{"(member certificate)", proto::KEY_ROLE_ADMIN});
+  }
+  return std::make_shared<KeyGrant>(KeyGrant{"(metrics certificate)", get_path(request) == "/metrics"
+                                                                          ? proto::KEY_ROLE_READ
+                                                                          : proto::KEY_ROLE_NONE});
+}
+
 }  // namespace
 
-Result<Caller> AccessControl::authorize_request(const HttpRequest& request, Role required_role) {
-  DRIFTLESS_RETURN_IF_ERROR(check_request_origin(request));
+Result<std::shared_ptr<const KeyGrant>> AccessControl::authenticate_request(
+    const HttpRequest& request) const {
   const std::string_view secret = find_bearer_token(request);
-  const auto lookup = keys_.read_table([&](const KeyTable& table) {
-    return std::pair(table.get_revision() != 0, secret.empty() ? nullptr : table.find_grant(secret));
-  });
-  auto [has_keys, grant] = lookup.value_or(std::pair(false, nullptr));
-  const bool needs_credentials = has_keys || options_.uses_tls;
-  if (lookup && !needs_credentials && options_.listens_on_loopback) {
-    DRIFTLESS_RETURN_IF_ERROR(check_loopback_host(request));
+  if (secret.empty() && request.client_certificate != PeerCertificate::kNone) {
+    return make_certificate_grant(request);
   }
-  if (required_role == Role::kNone) {
-    return Caller{};
+  const bool may_be_anonymous = secret.empty() && !options_.uses_tls;
+  const auto lookup = keys_.read_table([&](const KeyTable& table) {
+    return std::pair(table.get_keys().empty(), secret.empty() ? nullptr : table.find_grant(secret));
+  });
+  if (may_be_anonymous &&
+      (lookup ? lookup->first : is_recovery_request(request) && keys_.is_unverified_table_empty())) {
+    if (options_.listens_on_loopback) {
+      DRIFTLESS_RETURN_IF_ERROR(check_loopback_host(request));
+    }
+    return nullptr;
   }
   DRIFTLESS_RETURN_IF_ERROR(lookup);
-  if (!needs_credentials && secret.empty()) {
-    return Caller{};
-  }
-  if (secret.empty() && request.has_client_certificate) {
-    // No key can have this name.
-    grant = std::make_shared<KeyGrant>(KeyGrant{"(member certificate)", proto::KEY_ROLE_ADMIN});
-  }
-  if (!grant) {
+  if (!lookup->second) {
     return make_error(ErrorCode::kUnauthenticated, "{}",
                       secret.empty() ? "the request needs the header Authorization: Bearer API_KEY"
                                      : "the API key is unknown or revoked");
+  }
+  return lookup->second;
+}
+
+Result<Caller> AccessControl::authorize_request(const HttpRequest& request, Role required_role) {
+  DRIFTLESS_RETURN_IF_ERROR(check_request_origin(request));
+  const auto authentication = authenticate_request(request);
+  const bool has_foreign_host = !authentication && authentication.error().code == ErrorCode::kForbidden;
+  if (required_role == Role::kNone && !has_foreign_host) {
+    return Caller{};
+  }
+  DRIFTLESS_RETURN_IF_ERROR(authentication);
+  const KeyGrant* grant = authentication->get();
+  if (grant == nullptr) {
+    return Caller{};
   }
   auto audit = std::make_shared<AuditRecord>(audit_log_, grant->name, request);
   if (const auto role = static_cast<proto::KeyRole>(required_role); grant->role < role) {

@@ -26,6 +26,9 @@ class AccessControl {
   [[nodiscard]] Result<Caller> authorize_request(const HttpRequest& request, Role required_role);
 
  private:
+  // Returns null for a request without credentials to a cluster that needs none.
+  Result<std::shared_ptr<const KeyGrant>> authenticate_request(const HttpRequest& request) const;
+
   const AccessOptions options_;
   const KeyCache& keys_;
   AuditLog audit_log_;

@@ -1,21 +1,27 @@
 #include "gateway/access/key_cache.h"
 
-#include <mutex>
+#include <fmt/format.h>
+
+#include "common/text.h"
 
 namespace driftless {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kPollInterval = 250ms;
-constexpr size_t kPolledPeerCount = 3;
-// The table on disk is used once this many nodes, or a majority, know of no newer one.
-constexpr size_t kMaxConfirmingNodeCount = 8;
-constexpr Duration kCallTimeout = 2s;
+constexpr Duration kRenewalInterval = 250ms;
+// The nodes are polled when the controller has not renewed the lease for this long.
+constexpr Duration kNodePollDelay = 750ms;
 constexpr Duration kChangeTimeout = 10s;
-// These two keep the delay of a revocation under five seconds, also on a gateway that was paused.
-constexpr Duration kMaxStaleTime = 1s;
-constexpr Duration kMaxUnconfirmedTime = 3s;
+
+std::string describe_missing_quorum(const KeyPoll& poll) {
+  if (poll.failed_names.empty()) {
+    return "no node has registered";
+  }
+  return fmt::format("{} of {} nodes do not answer ({})", poll.failed_names.size(),
+                     poll.failed_names.size() + poll.summaries.size(),
+                     abbreviate_text(fmt::to_string(fmt::join(poll.failed_names, ", ")), 200));
+}
 
 }  // namespace
 
@@ -25,144 +31,166 @@ KeyCache::KeyCache(std::string own_name, EventLoop& loop, ControlClient& control
       loop_(loop),
       control_client_(control_client),
       keys_(control_client.get_keys()),
-      rpc_(loop, std::move(credentials)) {}
+      poller_(own_name_, loop, std::move(credentials)) {}
 
 void KeyCache::register_methods(RpcServer& server) {
-  server.register_method<proto::KeyRefreshRequest, proto::KeyRevision>(
+  server.register_method<proto::KeyRefreshRequest, proto::KeyTableSummary>(
       [this](auto /*request*/, auto respond) {
-        refresh([this, respond = std::move(respond)](const Status& status) mutable {
-          proto::KeyRevision reply;
-          reply.set_revision(keys_.get_revision());
-          respond(status.map([&] { return reply; }));
+        fetch_changes([this, respond = std::move(respond)](const Status& status) mutable {
+          respond(status.map([this] { return keys_.get_summary(); }));
         });
       });
-  loop_.post_periodically(kPollInterval, [this] { poll_members(); });
+  loop_.post_periodically(kRenewalInterval, [this] { renew_lease(); });
 }
 
-Status KeyCache::check_freshness() const {
-  const TimePoint now = Clock::now();
-  if (!is_loaded_ || (stale_since_ && now - *stale_since_ > kMaxStaleTime) ||
-      (keys_.get_revision() != 0 && now - confirmation_time_ > kMaxUnconfirmedTime)) {
-    return make_error(ErrorCode::kUnavailable, "{} has not reached a controller to get the current API keys",
-                      own_name_);
+Status KeyCache::check_lease() const {
+  if (Clock::now() - keys_.get_verification_time() < kKeyLeaseDuration) {
+    return {};
   }
-  return {};
+  const MutexLock lock(mutex_);
+  return make_error(ErrorCode::kUnavailable, "{} cannot verify that its API keys are current: {}", own_name_,
+                    poll_failure_.empty() ? "it has not reached the other processes" : poll_failure_);
 }
 
-void KeyCache::refresh(Callback<void(Status)> on_done) {
+bool KeyCache::has_keys() const {
+  return keys_.read_table([](const KeyTable& table) { return !table.get_keys().empty(); });
+}
+
+bool KeyCache::is_unverified_table_empty() const {
+  const MutexLock lock(mutex_);
+  return Clock::now() - std::min(fetch_time_, agreement_time_) < kKeyLeaseDuration && !has_keys();
+}
+
+void KeyCache::renew_lease() {
+  loop_.dispatch([this] {
+    const ClusterViewPointer view = control_client_.get_view();
+    if (!view) {
+      return;
+    }
+    fetch_changes([](const Status& /*status*/) {});
+    if (Clock::now() - keys_.get_verification_time() > kNodePollDelay) {
+      verify_with_nodes(view);
+    }
+  });
+}
+
+void KeyCache::fetch_changes(Callback<void(Status)> on_done) {
   control_client_.synchronize_keys(
       [this, start_time = Clock::now(), on_done = std::move(on_done)](Status status) mutable {
-        loop_.post([this, start_time, status = std::move(status), on_done = std::move(on_done)]() mutable {
-          if (status) {
-            record_fetch(start_time);
-          }
-          if (on_done) {
-            on_done(std::move(status));
-          }
-        });
+        if (status) {
+          const MutexLock lock(mutex_);
+          fetch_time_ = start_time;
+        }
+        loop_.post(std::bind_front(std::move(on_done), std::move(status)));
       });
 }
 
-void KeyCache::record_fetch(TimePoint start_time) {
-  const std::unique_lock lock(mutex_);
-  // After a restore of etcd, the controller's table is incomplete until a member has sent its copy back.
-  is_loaded_ |= keys_.get_revision() >= control_client_.get_reported_key_revision();
-  confirmation_time_ = std::max(confirmation_time_, start_time);
-  stale_since_ = stale_since_ < start_time ? std::nullopt : stale_since_;
-}
-
-void KeyCache::poll_members() {
-  const ClusterViewPointer view = control_client_.get_view();
-  if (!view) {
-    return;
-  }
-  refresh();
-  const std::vector<std::string> addresses = view->list_peer_addresses(own_name_);
-  for (size_t count = std::min(kPolledPeerCount, addresses.size()); count > 0; --count) {
-    exchange_revision(addresses[next_peer_index_++ % addresses.size()]);
-  }
-}
-
-void KeyCache::exchange_revision(const std::string& address) {
-  proto::KeyRevision request;
-  request.set_revision(keys_.get_revision());
-  rpc_.call<proto::KeyRevision>(address, request, kCallTimeout,
-                                [this, address, start_time = Clock::now()](Result<proto::KeyRevision> reply) {
-                                  if (!reply) {
-                                    return;
-                                  }
-                                  const std::unique_lock lock(mutex_);
-                                  if (reply->revision() <= keys_.get_revision()) {
-                                    confirmation_time_ = std::max(confirmation_time_, start_time);
-                                    record_stored_table_confirmation(address);
-                                  } else if (!stale_since_) {
-                                    stale_since_ = Clock::now();
-                                  }
-                                });
-}
-
-void KeyCache::record_stored_table_confirmation(const std::string& address) {
-  const ClusterViewPointer view = control_client_.get_view();
-  if (is_loaded_ || stale_since_ || view->term != 0) {
-    return;
-  }
-  confirming_addresses_.insert(address);
-  size_t node_count = 0;
-  size_t confirming_count = 0;
-  for (const auto& [name, member] : view->members) {
-    if (member.role() == proto::ROLE_NODE) {
-      ++node_count;
-      confirming_count += confirming_addresses_.count(member.address());
+void KeyCache::verify_with_nodes(const ClusterViewPointer& view) {
+  const auto evaluate_poll = [this, view, start_time = Clock::now(),
+                              start_digest = keys_.get_summary().digest()](const KeyPoll& poll) {
+    const proto::KeyTableSummary own_summary = keys_.get_summary();
+    std::string failure;
+    for (const auto& [name, summary] : poll.summaries) {
+      if (summary.digest() == own_summary.digest() || summary.digest() == start_digest) {
+        continue;
+      }
+      // One node suffices, because those that agree may all have old disks.
+      failure = fmt::format("{} has other keys, and no controller has merged them yet", name);
+      if (summary.revision() < own_summary.revision()) {
+        poller_.update_node(*view, name,
+                            keys_.read_table([](const KeyTable& table) { return table.collect_update(0); }));
+      }
     }
-  }
-  is_loaded_ = confirming_count >= std::min(node_count / 2 + 1, kMaxConfirmingNodeCount);
+    const MutexLock lock(mutex_);
+    if (failure.empty()) {
+      agreement_time_ = std::max(agreement_time_, start_time);
+      failure = poll.has_read_quorum() ? "" : describe_missing_quorum(poll);
+    }
+    if (failure.empty()) {
+      keys_.record_verification(start_time);
+    }
+    poll_failure_ = std::move(failure);
+  };
+  poller_.poll_nodes(*view, nullptr, evaluate_poll);
 }
 
-void KeyCache::commit_change(proto::KeyTableRequest change,
-                             Callback<void(Result<std::vector<std::string>>)> on_done) {
-  change.set_base_revision(keys_.get_revision());
+void KeyCache::commit_change(proto::KeyTableRequest change, ChangeCallback on_done) {
+  change.set_base_revision(keys_.get_summary().revision());
+  loop_.post([this, change = std::move(change), on_done = std::move(on_done)]() mutable {
+    const ClusterViewPointer view = control_client_.get_view();
+    if (!view) {
+      on_done(make_error(ErrorCode::kUnavailable, "{} has not reached a controller yet", own_name_));
+      return;
+    }
+    if (!change.has_created_key() || has_keys()) {
+      send_change(change, /*is_restriction=*/!change.has_created_key(), std::move(on_done));
+      return;
+    }
+    // The first key restricts access too. Its quorum is checked beforehand, because an error after the commit
+    // would lose the secret.
+    poller_.poll_nodes(*view, nullptr,
+                       [this, change, on_done = std::move(on_done)](const KeyPoll& poll) mutable {
+                         if (poll.has_write_quorum()) {
+                           send_change(change, /*is_restriction=*/true, std::move(on_done));
+                         } else {
+                           on_done(make_error(ErrorCode::kUnavailable,
+                                              "the first API key needs a majority of the nodes, but {}",
+                                              describe_missing_quorum(poll)));
+                         }
+                       });
+  });
+}
+
+void KeyCache::send_change(const proto::KeyTableRequest& change, bool is_restriction,
+                           ChangeCallback on_done) {
+  auto announce_update = [this, is_restriction, is_repeatable = !change.has_created_key(),
+                          on_done = std::move(on_done)](const Result<proto::KeyTableUpdate>& update) mutable {
+    if (!update) {
+      on_done(tl::unexpected(update.error()));
+    } else if (is_restriction) {
+      announce_restriction(*update, is_repeatable, std::move(on_done));
+    } else {
+      poller_.poll_nodes(*control_client_.get_view(), &*update, [](const KeyPoll& /*poll*/) {});
+      refresh_gateways({}, std::move(on_done));
+    }
+  };
   control_client_.call_controller<proto::KeyTableUpdate>(
       change, kChangeTimeout,
-      [this, on_done = std::move(on_done)](Result<proto::KeyTableUpdate> update) mutable {
-        loop_.post([this, update = std::move(update), on_done = std::move(on_done)]() mutable {
-          if (update) {
-            announce_change(update->revision(), std::move(on_done));
-          } else {
-            on_done(tl::unexpected(update.error()));
-          }
-        });
+      [this, announce_update = std::move(announce_update)](Result<proto::KeyTableUpdate> update) mutable {
+        loop_.post(std::bind_front(std::move(announce_update), std::move(update)));
       });
 }
 
-void KeyCache::announce_change(uint64_t revision, Callback<void(Result<std::vector<std::string>>)> on_done) {
-  struct Announcement {
-    Callback<void(Result<std::vector<std::string>>)> on_done;
-    std::vector<std::string> unconfirmed_names;
-    size_t pending_count = 0;
-  };
-  const auto announcement = std::make_shared<Announcement>(std::move(on_done));
-  const auto expect_confirmation = [&](const std::string& name) {
-    ++announcement->pending_count;
-    return [announcement, name](const auto& reply) {
-      if (!reply) {
-        announcement->unconfirmed_names.push_back(name);
-      }
-      if (--announcement->pending_count == 0) {
-        announcement->on_done(std::move(announcement->unconfirmed_names));
-      }
-    };
-  };
-  proto::KeyRevision notice;
-  notice.set_revision(revision);
-  const ClusterViewPointer view = control_client_.get_view();
-  for (const auto& [name, member] : view->members) {
-    rpc_.send(member.address(), notice);
-    if (member.role() == proto::ROLE_GATEWAY && name != own_name_) {
-      rpc_.call<proto::KeyRevision>(member.address(), proto::KeyRefreshRequest(), kCallTimeout,
-                                    expect_confirmation(name));
+void KeyCache::announce_restriction(const proto::KeyTableUpdate& update, bool is_repeatable,
+                                    ChangeCallback on_done) {
+  auto end_leases = [this, is_repeatable, on_done = std::move(on_done)](const KeyPoll& poll) mutable {
+    Status outcome;
+    if (is_repeatable && !poll.has_write_quorum()) {
+      outcome =
+          make_error(ErrorCode::kUnavailable,
+                     "the change is stored, but {}, and a gateway that reaches only them still uses the "
+                     "old API keys: repeat the request when they are back",
+                     describe_missing_quorum(poll));
     }
-  }
-  refresh(expect_confirmation(own_name_));
+    AddressesByName lease_holders;
+    for (const auto& [name, summary] : poll.summaries) {
+      lease_holders.insert(summary.lease_holders().begin(), summary.lease_holders().end());
+    }
+    refresh_gateways(
+        std::move(lease_holders), [this, outcome, expiry_time = Clock::now() + kKeyLeaseDuration,
+                                   on_done = std::move(on_done)](std::vector<std::string> names) mutable {
+          loop_.post_after(names.empty() ? Duration::zero() : expiry_time - Clock::now(),
+                           std::bind_front(std::move(on_done), outcome.map([&] { return names; })));
+        });
+  };
+  poller_.poll_nodes(*control_client_.get_view(), &update, std::move(end_leases));
+}
+
+void KeyCache::refresh_gateways(AddressesByName gateways, Callback<void(std::vector<std::string>)> on_done) {
+  gateways.merge(list_member_addresses(*control_client_.get_view(), proto::ROLE_GATEWAY));
+  poller_.refresh_gateways(gateways, [on_done = std::move(on_done)](KeyPoll poll) mutable {
+    on_done(std::move(poll.failed_names));
+  });
 }
 
 }  // namespace driftless

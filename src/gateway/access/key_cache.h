@@ -1,66 +1,63 @@
-// The protocol that bounds how stale a gateway's copy of the API keys can be.
+// A gateway's lease on its copy of the API keys, and the changes that end other gateways' leases.
 #pragma once
 
-#include <optional>
-#include <set>
-#include <shared_mutex>
 #include <string>
 #include <vector>
 
+#include "common/mutex.h"
+#include "gateway/access/key_poller.h"
 #include "metadata/control_client.h"
-#include "rpc/client.h"
 
 namespace driftless {
 
-// Polls the controller for changes. It also exchanges the table's revision with other members, so that a
-// gateway that is cut off from the controllers notices a change that it cannot fetch, and stops accepting
-// keys. While nothing changes, it works without the controllers. Thread-safe.
+// The table, even an empty one, is used for kKeyLeaseDuration after it was verified. The controller renews
+// the lease. At a start, and while the controller cannot, a read quorum of the nodes does. A change that
+// restricts access is acknowledged once a write quorum has it and the older leases have ended. Thread-safe.
 class KeyCache {
  public:
+  // Gets the names of the gateways that have not confirmed the change. Runs on the loop.
+  using ChangeCallback = Callback<void(Result<std::vector<std::string>>)>;
+
   // Stop loop and control_client before destroying this object.
   KeyCache(std::string own_name, EventLoop& loop, ControlClient& control_client, RpcCredentials credentials);
 
+  // Also starts to renew the lease periodically.
   void register_methods(RpcServer& server);
+  void renew_lease();
 
-  // Fetches the changes that were committed before this call. on_done runs on the loop.
-  void refresh(Callback<void(Status)> on_done = nullptr);
+  void commit_change(proto::KeyTableRequest change, ChangeCallback on_done);
 
-  // Commits a change, and tells the other members. on_done gets the names of the gateways that have not
-  // confirmed it, and runs on the loop.
-  void commit_change(proto::KeyTableRequest change, Callback<void(Result<std::vector<std::string>>)> on_done);
-
-  // Returns read(table), or kUnavailable if the table is not loaded or may be stale.
+  // Returns read(table), or kUnavailable without a lease.
   template <typename Reader>
   [[nodiscard]] auto read_table(Reader read) const {
-    const std::shared_lock lock(mutex_);
-    return check_freshness().map([&] { return keys_.read_table(read); });
+    return check_lease().map([&] { return keys_.read_table(read); });
   }
 
+  // Whether etcd and the reachable nodes, which may be too few for a lease, have no key.
+  bool is_unverified_table_empty() const;
+
  private:
-  Status check_freshness() const;  // Requires mutex_.
+  Status check_lease() const;
+  bool has_keys() const;
 
   // These run on the loop.
-  void record_fetch(TimePoint start_time);
-  void exchange_revision(const std::string& address);
-  void record_stored_table_confirmation(const std::string& address);  // Requires mutex_.
-  void poll_members();
-  void announce_change(uint64_t revision, Callback<void(Result<std::vector<std::string>>)> on_done);
+  void fetch_changes(Callback<void(Status)> on_done);
+  void verify_with_nodes(const ClusterViewPointer& view);
+  void send_change(const proto::KeyTableRequest& change, bool is_restriction, ChangeCallback on_done);
+  void announce_restriction(const proto::KeyTableUpdate& update, bool is_repeatable, ChangeCallback on_done);
+  void refresh_gateways(AddressesByName gateways, Callback<void(std::vector<std::string>)> on_done);
 
   const std::string own_name_;
   EventLoop& loop_;
   ControlClient& control_client_;
-  const KeyReplica& keys_;
-  RpcClient rpc_;
+  KeyReplica& keys_;
+  KeyPoller poller_;
 
-  // Written on the loop under the exclusive lock, and read elsewhere under the shared lock.
-  mutable std::shared_mutex mutex_;
-  bool is_loaded_ = false;
-  TimePoint confirmation_time_;  // When the last request was sent whose reply showed no newer revision.
-  std::optional<TimePoint> stale_since_;  // When a member first reported a newer revision.
-
-  // Used on the loop only.
-  std::set<std::string> confirming_addresses_;  // Until is_loaded_.
-  size_t next_peer_index_ = 0;
+  mutable Mutex mutex_;
+  TimePoint fetch_time_ GUARDED_BY(mutex_) = Clock::now() - kKeyLeaseDuration;
+  // The start of the last poll in which no node had another table.
+  TimePoint agreement_time_ GUARDED_BY(mutex_) = Clock::now() - kKeyLeaseDuration;
+  std::string poll_failure_ GUARDED_BY(mutex_);
 };
 
 }  // namespace driftless

@@ -4,6 +4,7 @@
 #include "gateway/api/routes.h"
 #include "security/api_key.h"
 #include "security/audit_log.h"
+#include "security/key_export.h"
 
 namespace driftless {
 namespace {
@@ -57,6 +58,37 @@ void handle_list(KeyCache& keys, const ApiRequest& /*request*/, HttpResponder re
   })));
 }
 
+void handle_export(KeyCache& keys, const ApiRequest& /*request*/, HttpResponder respond) {
+  const Result<std::string> lines = keys.read_table([](const KeyTable& table) {
+    std::string text;
+    for (const auto& [name, key] : table.get_keys()) {
+      text += format_key_line(key);
+    }
+    return text;
+  });
+  respond(lines ? HttpResponse{.body = *lines, .content_type = "application/x-ndjson"}
+                : make_error_response(lines.error()));
+}
+
+void handle_import(KeyCache& keys, const ApiRequest& request, HttpResponder respond) {
+  auto [list, errors] = parse_key_lines(request.http.body);
+  if (std::cmp_greater(list.keys_size(), kMaxImportedKeyCount)) {
+    errors.push_back({ErrorCode::kTooLarge, fmt::format("the import has {} keys, the limit is {}", list.keys_size(), kMaxImportedKeyCount)});
+  }
+  if (!errors.empty()) {
+    respond(make_error_response(errors.front()));
+    return;
+  }
+  if (request.caller.audit) {
+    json::array entries;
+    std::ranges::transform(list.keys(), std::back_inserter(entries), format_key);
+    request.caller.audit->add_json("imported_keys", format_json(entries));
+  }
+  proto::KeyTableRequest change;
+  *change.mutable_imported_keys() = std::move(list);
+  commit_and_respond(keys, std::move(change), {}, std::move(respond));
+}
+
 }  // namespace
 
 void add_key_routes(Router& router, KeyCache& keys) {
@@ -64,6 +96,8 @@ void add_key_routes(Router& router, KeyCache& keys) {
   router.add_route({"GET", "/v1/keys", Role::kAdmin, std::bind_front(handle_list, std::ref(keys))});
   router.add_route(
       {"DELETE", "/v1/keys/{name}", Role::kAdmin, std::bind_front(handle_revoke, std::ref(keys))});
+  router.add_route({"GET", "/v1/export/keys", Role::kAdmin, std::bind_front(handle_export, std::ref(keys))});
+  router.add_route({"POST", "/v1/import/keys", Role::kAdmin, std::bind_front(handle_import, std::ref(keys)), kMaxKeyImportBytes});
 }
 
 }  // namespace driftless

@@ -24,8 +24,10 @@ export function renderList(id, data, createChild) {
 // Counts are null for an API key with a filter.
 export const formatCount = (count) => count?.toLocaleString("en") ?? "hidden";
 
+// The reload discards everything that the previous key has fetched or is fetching.
 export function storeApiKey(key) {
   sessionStorage.setItem("driftless-api-key", key);
+  location.reload();
 }
 
 // Returns the response, or throws an Error with the gateway's message and status.

@@ -10,6 +10,9 @@ const POLL_INTERVAL_MS = 1000;
 function renderConnectionError(error) {
   document.body.classList.toggle("stale", error !== null);
   getElement("key-form").hidden = error?.status !== 401;
+  if (error?.status === 401) {
+    getElement("hits").replaceChildren();
+  }
   Object.assign(getElement("connection-error"), {
     hidden: error === null,
     textContent: error && `The state below is not current: ${error.message}`,

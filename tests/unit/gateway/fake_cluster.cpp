@@ -54,7 +54,9 @@ FakeCluster::FakeCluster(uint32_t shard_count, size_t node_count, size_t gateway
       });
   controller_server_.register_method<proto::KeyTableRequest, proto::KeyTableUpdate>(
       [](const proto::KeyTableRequest&, Responder<proto::KeyTableUpdate> respond) {
-        respond(proto::KeyTableUpdate());
+        proto::KeyTableUpdate update;
+        update.set_is_verified(true);
+        respond(update);
       });
   controller_address_ = controller_server_.listen("127.0.0.1:0").value();
   for (size_t node = 0; node < node_count; ++node) {

@@ -42,7 +42,7 @@ class KeyReplicaTest : public testing::Test {
     bool is_synchronized = false;
     replica->synchronize([&](const Status& status) { is_synchronized = status.has_value(); });
     ASSERT_TRUE(is_synchronized);
-    ASSERT_EQ(replica->get_revision(), controller_table.get_revision());
+    ASSERT_EQ(replica->get_summary().revision(), controller_table.get_revision());
   }
 
   bool is_accepted(std::string_view secret) const {

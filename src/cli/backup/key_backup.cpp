@@ -1,0 +1,119 @@
+#include "cli/backup/key_backup.h"
+
+#include <deque>
+#include <set>
+
+#include "common/hash.h"
+#include "security/api_key.h"
+#include "security/key_export.h"
+#include "security/key_table.h"
+
+namespace driftless {
+namespace {
+
+bool is_active_admin(const proto::ApiKey& key) {
+  return key.role() == proto::KEY_ROLE_ADMIN && !key.is_revoked();
+}
+
+// Imports and removes as many of the first keys as one request may hold.
+Status import_batch(GatewayClient& client, std::deque<proto::ApiKey>& keys) {
+  std::string body;
+  for (size_t key_count = 0; key_count < kMaxImportedKeyCount && !keys.empty(); ++key_count) {
+    const std::string line = format_key_line(keys.front());
+    if (!body.empty() && body.size() + line.size() > kMaxKeyImportBytes) {
+      break;
+    }
+    body += line;
+    keys.pop_front();
+  }
+  DRIFTLESS_RETURN_IF_ERROR(client.send_with_retries({"POST", "/v1/import/keys", body}));
+  return {};
+}
+
+Status report_name_conflicts(GatewayClient& client, const proto::KeyList& list) {
+  const auto installed = export_keys(client).map(parse_key_lines);
+  DRIFTLESS_RETURN_IF_ERROR(installed);
+  std::set<std::string> secret_hashes;
+  for (const proto::ApiKey& key : installed->list.keys()) {
+    secret_hashes.insert(key.secret_sha256());
+  }
+  size_t restored_count = 0;
+  for (const proto::ApiKey& key : list.keys()) {
+    if (secret_hashes.contains(key.secret_sha256())) {
+      ++restored_count;
+    } else {
+      fmt::print(stderr, "API key {} is not restored: the cluster has another key of that name\n",
+                 key.name());
+    }
+  }
+  fmt::print("{} API keys restored\n", restored_count);
+  return {};
+}
+
+}  // namespace
+
+Result<std::string> export_keys(GatewayClient& client) {
+  return client.send_with_retries({.target = "/v1/export/keys"}).map([](HttpResponse response) {
+    return std::move(response.body);
+  });
+}
+
+Result<KeyInstaller> KeyInstaller::connect(const ClientOptions& options) {
+  KeyInstaller installer;
+  installer.options_ = options;
+  // An open cluster refuses every key, also one that the backup is about to install.
+  DRIFTLESS_RETURN_IF_ERROR(installer.use_secret(""));
+  installer.is_cluster_open_ =
+      options.tls_directory.empty() && installer.client_->send({.target = "/v1/cluster"});
+  if (!installer.is_cluster_open_) {
+    DRIFTLESS_RETURN_IF_ERROR(installer.use_secret(options.api_key));
+  }
+  return installer;
+}
+
+Status KeyInstaller::use_secret(const std::string& secret) {
+  ClientOptions options = options_;
+  options.api_key = secret;
+  return GatewayClient::create(options).map([this](auto client) { client_ = std::move(client); });
+}
+
+Status KeyInstaller::install_keys(const proto::KeyList& list) {
+  if (list.keys().empty()) {
+    return {};
+  }
+  // The first request needs an admin key, and the key with which the others are sent.
+  std::deque<proto::ApiKey> keys(list.keys().begin(), list.keys().end());
+  std::string secret = options_.api_key;
+  const auto is_own_key = [secret_hash = compute_sha256(secret)](const proto::ApiKey& key) {
+    return is_active_admin(key) && key.secret_sha256() == secret_hash;
+  };
+  std::ranges::stable_partition(keys, is_active_admin);
+  std::ranges::stable_partition(keys, is_own_key);
+  if (is_cluster_open_) {
+    proto::ApiKey temporary_key;
+    if (!is_own_key(keys.front())) {
+      secret = generate_key_secret();
+      temporary_key.set_name("restore-" + encode_hex(generate_random_bytes(4)));
+      temporary_key.set_role(proto::KEY_ROLE_ADMIN);
+      temporary_key.set_secret_sha256(compute_sha256(secret));
+      keys.push_front(temporary_key);
+    }
+    DRIFTLESS_RETURN_IF_ERROR(import_batch(*client_, keys));
+    is_cluster_open_ = false;
+    temporary_key_name_ = temporary_key.name();
+    DRIFTLESS_RETURN_IF_ERROR(use_secret(secret));
+  }
+  while (!keys.empty()) {
+    DRIFTLESS_RETURN_IF_ERROR(import_batch(*client_, keys));
+  }
+  return report_name_conflicts(*client_, list);
+}
+
+Status KeyInstaller::revoke_temporary_key() {
+  if (!temporary_key_name_.empty()) {
+    DRIFTLESS_RETURN_IF_ERROR(client_->send_with_retries({"DELETE", "/v1/keys/" + temporary_key_name_}));
+  }
+  return {};
+}
+
+}  // namespace driftless

@@ -1,0 +1,46 @@
+// Asks other members for their copies of the API keys.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "metadata/cluster_view.h"
+#include "proto/access.pb.h"
+#include "rpc/client.h"
+
+namespace driftless {
+
+using AddressesByName = std::map<std::string, std::string>;
+
+AddressesByName list_member_addresses(const ClusterView& view, proto::MemberRole role);
+
+struct KeyPoll {
+  std::map<std::string, proto::KeyTableSummary> summaries;  // By name.
+  std::vector<std::string> failed_names;
+
+  // A change is stored on more than half of the nodes, so any half includes one that has it.
+  bool has_write_quorum() const { return summaries.size() > failed_names.size() || failed_names.empty(); }
+  bool has_read_quorum() const { return summaries.size() >= failed_names.size() && !summaries.empty(); }
+};
+
+// Use it on the loop's thread. on_done runs there, once every member has replied or timed out.
+class KeyPoller {
+ public:
+  KeyPoller(std::string own_name, EventLoop& loop, RpcCredentials credentials)
+      : own_name_(std::move(own_name)), rpc_(loop, std::move(credentials)) {}
+
+  // Each node first stores update, unless it is null.
+  void poll_nodes(const ClusterView& view, const proto::KeyTableUpdate* update,
+                  Callback<void(KeyPoll)> on_done);
+  void update_node(const ClusterView& view, const std::string& name, const proto::KeyTableUpdate& update);
+  // Makes each gateway fetch the table from the controller.
+  void refresh_gateways(const AddressesByName& gateways, Callback<void(KeyPoll)> on_done);
+
+ private:
+  proto::KeyPollRequest make_request(const ClusterView& view, const proto::KeyTableUpdate* update) const;
+
+  const std::string own_name_;
+  RpcClient rpc_;
+};
+
+}  // namespace driftless

@@ -1,0 +1,73 @@
+#include "security/key_export.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_split.h>
+
+#include <set>
+
+#include "common/hash.h"
+#include "common/json.h"
+#include "security/api_key.h"
+
+namespace driftless {
+namespace {
+
+namespace json = boost::json;
+
+Result<proto::ApiKey> parse_key_line(std::string_view line) {
+  Result<json::value> document = parse_json(line);
+  DRIFTLESS_RETURN_IF_ERROR(document);
+  if (!is_json_object(*document)) {
+    return make_error(ErrorCode::kInvalidArgument, "a key must be an object, got {}",
+                      abbreviate_json(*document));
+  }
+  json::object& fields = document->get_object();
+  const json::value hash = fields["secret_sha256"];
+  const json::value is_revoked = fields["revoked"];
+  if (!hash.is_string() || hash.get_string().size() != 64 ||
+      !std::ranges::all_of(hash.get_string(), absl::ascii_isxdigit)) {
+    return make_error(ErrorCode::kInvalidArgument, "secret_sha256 must be 64 hexadecimal digits, got {}",
+                      abbreviate_json(hash));
+  }
+  if (!is_revoked.is_bool()) {
+    return make_error(ErrorCode::kInvalidArgument, "revoked must be a boolean, got {}",
+                      abbreviate_json(is_revoked));
+  }
+  fields.erase("secret_sha256");
+  fields.erase("revoked");
+  return parse_key_definition(format_json(*document)).map([&](proto::ApiKey key) {
+    key.set_secret_sha256(absl::HexStringToBytes(hash.get_string().c_str()));
+    key.set_is_revoked(is_revoked.get_bool());
+    return key;
+  });
+}
+
+}  // namespace
+
+std::string format_key_line(const proto::ApiKey& key) {
+  json::object fields = format_key(key);
+  fields["secret_sha256"] = encode_hex(key.secret_sha256());
+  return format_json(fields) + '\n';
+}
+
+ParsedKeys parse_key_lines(std::string_view lines) {
+  ParsedKeys parsed;
+  std::set<std::string> names;
+  for (const auto line :
+       absl::StrSplit(absl::string_view(lines.data(), lines.size()), '\n', absl::SkipWhitespace())) {
+    Result<proto::ApiKey> key = parse_key_line({line.data(), line.size()});
+    if (key && !names.insert(key->name()).second) {
+      key = make_error(ErrorCode::kInvalidArgument, "the name \"{}\" is repeated", key->name());
+    }
+    if (key) {
+      *parsed.list.add_keys() = std::move(*key);
+    } else {
+      const size_t key_number = parsed.list.keys_size() + parsed.errors.size() + 1;
+      parsed.errors.push_back({key.error().code, fmt::format("key {}: {}", key_number, key.error().message)});
+    }
+  }
+  return parsed;
+}
+
+}  // namespace driftless
