@@ -13,6 +13,8 @@
 
 namespace driftless {
 
+class Stream;
+
 using HttpHeaders = std::vector<std::pair<std::string, std::string>>;
 
 // Returns the value of the header, ignoring the case of name, or an empty view.
@@ -26,6 +28,8 @@ struct HttpRequest {
   PeerCertificate client_certificate = PeerCertificate::kNone;
   // The server requests a stop when the client has closed the connection.
   std::stop_token disconnect;
+  // Set by the server. Unlike `disconnect`, it shows a close that the event loop has not processed yet.
+  std::weak_ptr<const Stream> connection;
   // A handler grows it as it collects a large response, and must not use it after responding.
   std::shared_ptr<MemoryReservation> response_memory;
 };

@@ -98,6 +98,7 @@ std::optional<HttpResponse> HttpSession::parse_input(Parser& parser) {
 std::optional<HttpResponse> HttpSession::accept_head(Parser& parser) {
   HttpRequest& request = parser.get_message();
   request.client_certificate = stream_->get_peer_certificate();
+  request.connection = stream_;
   request.disconnect = disconnect_.get_token();
   request.response_memory = response_memory_;
   const auto service = service_.lock();

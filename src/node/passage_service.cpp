@@ -104,6 +104,10 @@ void PassageService::handle_get(proto::GetRequest request, Responder<proto::GetR
     respond(make_error(ErrorCode::kUnavailable, "this node has no replica of shard {}", request.shard()));
     return;
   }
+  if (const Status status = host_.check_shard_of_id(request.id(), driver->get_shard()); !status) {
+    respond(tl::unexpected(status.error()));
+    return;
+  }
   driver->fence(
       FenceWidth::kAllPeers, [this, id = std::move(*request.mutable_id()),
                               respond = std::move(respond)](Result<ReplicaDataPointer> data) mutable {

@@ -185,6 +185,16 @@ ReplicaDriver* ReplicaHost::find_replica(ShardId shard) const {
   return found == drivers_.end() ? nullptr : found->second.get();
 }
 
+Status ReplicaHost::check_shard_of_id(std::string_view passage_id, ShardId shard) const {
+  const ShardId expected_shard = compute_shard(passage_id, environment_.view->settings.shard_count());
+  if (shard != expected_shard) {
+    return make_error(ErrorCode::kClusterMismatch,
+                      "an ID was sent to the wrong shard: expected={}, actual={}",
+                      to_underlying(expected_shard), to_underlying(shard));
+  }
+  return {};
+}
+
 // Waits for the rest of this loop iteration, so that its requests share fences, messages and log writes.
 void ReplicaHost::schedule_actions(std::shared_ptr<ReplicaDriver> driver) {
   drivers_with_actions_.push_back(std::move(driver));

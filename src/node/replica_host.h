@@ -34,6 +34,8 @@ class ReplicaHost {
 
   // Returns null unless this node hosts the shard.
   ReplicaDriver* find_replica(ShardId shard) const;
+  // Fails unless passage_id belongs to shard. Requires that this node hosts the shard.
+  [[nodiscard]] Status check_shard_of_id(std::string_view passage_id, ShardId shard) const;
 
   // These two are thread-safe, and never block.
   ReplicaDataPointer find_data(ShardId shard) const;

@@ -23,8 +23,8 @@ Result<std::string> check_and_encode(VectorReplica& vectors, proto::WriteBatch b
   return record.SerializeAsString();
 }
 
-tl::unexpected<Error> make_not_primary_error(ShardId shard) {
-  return make_error(ErrorCode::kNotPrimary, "this node is not the primary of shard {}", to_underlying(shard));
+uint64_t get_epoch(const ReplicaDriver& driver) {
+  return driver.get_replica()->get_configuration().epoch();
 }
 
 }  // namespace
@@ -34,10 +34,79 @@ WriteService::WriteService(ReplicaHost& host, EventLoop& loop, size_t thread_cou
     : host_(host), loop_(loop), check_pool_("write-check", thread_count + 1) {}
 
 void WriteService::register_methods(RpcServer& server) {
+  server.register_method<proto::WriteTicketRequest, proto::WriteTicket>(
+      [this](const proto::WriteTicketRequest& request, Responder<proto::WriteTicket> respond) {
+        respond(issue_ticket(request));
+      });
+  server.register_notification<proto::WriteTicket>([this](const proto::WriteTicket& ticket) {
+    if (claim_ticket(ticket)) {
+      finish_ticket(ticket, [] {});
+    }
+  });
   server.register_method<proto::WriteRequest, proto::WriteResponse>(
       [this](proto::WriteRequest request, Responder<proto::WriteResponse> respond) {
         handle_write(std::move(request), std::move(respond));
       });
+}
+
+Result<ReplicaDriver*> WriteService::find_primary(ShardId shard) const {
+  ReplicaDriver* driver = host_.find_replica(shard);
+  if (driver == nullptr || !driver->is_primary() || !driver->get_data()) {
+    return make_error(ErrorCode::kNotPrimary, "this node is not the primary of shard {}",
+                      to_underlying(shard));
+  }
+  return driver;
+}
+
+Result<proto::WriteTicket> WriteService::issue_ticket(const proto::WriteTicketRequest& request) {
+  return find_primary(ShardId{request.shard()}).map([&](const ReplicaDriver* driver) {
+    ShardWrites& writes = shards_[driver->get_shard()];
+    run_ready_actions(writes);
+    const TimePoint expiry_time = Clock::now() + std::chrono::milliseconds(request.hold_ms());
+    proto::WriteTicket ticket;
+    ticket.set_shard(request.shard());
+    ticket.set_epoch(get_epoch(*driver));
+    ticket.set_number(to_underlying(writes.sequencer.issue_ticket(expiry_time)));
+    return ticket;
+  });
+}
+
+bool WriteService::claim_ticket(const proto::WriteTicket& ticket) {
+  const auto writes = shards_.find(ShardId{ticket.shard()});
+  return writes != shards_.end() && writes->second.sequencer.claim_ticket(TicketNumber{ticket.number()});
+}
+
+void WriteService::finish_ticket(const proto::WriteTicket& ticket, Callback<void()> action) {
+  ShardWrites& writes = shards_.at(ShardId{ticket.shard()});
+  writes.sequencer.set_action(TicketNumber{ticket.number()}, std::move(action));
+  run_ready_actions(writes);
+}
+
+void WriteService::run_ready_actions(ShardWrites& writes) {
+  const TimePoint now = Clock::now();
+  const std::optional<TimePoint> expiry_time = writes.sequencer.run_ready_actions(now);
+  if (expiry_time && !std::exchange(writes.has_timer, true)) {
+    loop_.post_after(*expiry_time - now, [this, &writes] {
+      writes.has_timer = false;
+      run_ready_actions(writes);
+    });
+  }
+}
+
+Result<ReplicaDataPointer> WriteService::admit_write(const proto::WriteRequest& request) const {
+  const ShardId shard{request.ticket().shard()};
+  const Result<ReplicaDriver*> driver = find_primary(shard);
+  DRIFTLESS_RETURN_IF_ERROR(driver);
+  for (const proto::Mutation& mutation : request.batch().mutations()) {
+    DRIFTLESS_RETURN_IF_ERROR(host_.check_shard_of_id(mutation.id(), shard));
+  }
+  const size_t shard_bytes = shards_.at(shard).pending_bytes;
+  if (shard_bytes >= kMaxShardPendingBytes || (shard_bytes > 0 && pending_bytes_ >= kMaxPendingBytes)) {
+    return make_error(ErrorCode::kOverloaded,
+                      "too many pending writes: shard_bytes={} (limit {}), node_bytes={} (limit {})",
+                      shard_bytes, kMaxShardPendingBytes, pending_bytes_, kMaxPendingBytes);
+  }
+  return (*driver)->get_data();
 }
 
 void WriteService::handle_write(proto::WriteRequest request, Responder<proto::WriteResponse> respond) {
@@ -45,30 +114,27 @@ void WriteService::handle_write(proto::WriteRequest request, Responder<proto::Wr
       get_latency_histogram("node_write_seconds", "Time from a write batch's arrival to its reply");
   static prometheus::Counter& mutation_counter =
       get_counter("node_mutations_total", "Puts and deletes that this node acknowledged as a primary");
-  const ShardId shard{request.shard()};
-  const ReplicaDriver* driver = host_.find_replica(shard);
-  if (driver == nullptr || !driver->is_primary() || !driver->get_data()) {
-    respond(make_not_primary_error(shard));
+  if (!claim_ticket(request.ticket())) {
+    respond(make_error(ErrorCode::kConflict, "the write arrived after its ticket was revoked"));
     return;
   }
-  size_t& shard_pending_bytes = pending_bytes_by_shard_[shard];
-  if (shard_pending_bytes >= kMaxShardPendingBytes ||
-      (shard_pending_bytes > 0 && pending_bytes_ >= kMaxPendingBytes)) {
-    respond(make_error(ErrorCode::kOverloaded,
-                       "too many pending writes: shard_bytes={} (limit {}), node_bytes={} (limit {})",
-                       shard_pending_bytes, kMaxShardPendingBytes, pending_bytes_, kMaxPendingBytes));
+  Result<ReplicaDataPointer> data = admit_write(request);
+  if (!data) {
+    finish_ticket(request.ticket(), [] {});
+    respond(tl::unexpected(data.error()));
     return;
   }
+  const ShardId shard{request.ticket().shard()};
   const size_t size_bytes = request.ByteSizeLong() + kRequestOverheadBytes;
   pending_bytes_ += size_bytes;
-  shard_pending_bytes += size_bytes;
+  shards_.at(shard).pending_bytes += size_bytes;
   const TimePoint start = Clock::now();
   const TimePoint deadline = start + std::chrono::milliseconds(request.timeout_ms());
 
   auto on_applied = [this, shard, size_bytes, start,
                      respond = std::move(respond)](Result<std::vector<Version>> outcome) mutable {
     pending_bytes_ -= size_bytes;
-    pending_bytes_by_shard_[shard] -= size_bytes;
+    shards_.at(shard).pending_bytes -= size_bytes;
     latency.Observe(get_elapsed_seconds(start));
     respond(outcome.map([](const std::vector<Version>& versions) {
       mutation_counter.Increment(static_cast<double>(versions.size()));
@@ -77,25 +143,30 @@ void WriteService::handle_write(proto::WriteRequest request, Responder<proto::Wr
       return response;
     }));
   };
-  check_pool_.submit([this, shard, deadline, data = driver->get_data(),
+  check_pool_.submit([this, ticket = request.ticket(), deadline, data = std::move(*data),
                       batch = std::move(*request.mutable_batch()),
                       on_applied = std::move(on_applied)]() mutable {
-    loop_.post([this, shard, deadline, payload = check_and_encode(*data->vectors, std::move(batch), deadline),
-                on_applied = std::move(on_applied)]() mutable {
-      propose_write(shard, std::move(payload), deadline, std::move(on_applied));
+    auto log_write = [this, ticket, deadline,
+                      payload = check_and_encode(*data->vectors, std::move(batch), deadline),
+                      on_applied = std::move(on_applied)]() mutable {
+      propose_write(ticket, std::move(payload), deadline, std::move(on_applied));
+    };
+    loop_.post([this, ticket, log_write = std::move(log_write)]() mutable {
+      finish_ticket(ticket, std::move(log_write));
     });
   });
 }
 
-void WriteService::propose_write(ShardId shard, Result<std::string> payload, TimePoint deadline,
-                                 ReplicaDriver::WriteCallback on_applied) {
-  ReplicaDriver* driver = host_.find_replica(shard);
-  if (!payload) {
-    on_applied(tl::unexpected(payload.error()));
-  } else if (driver == nullptr) {
-    on_applied(make_not_primary_error(shard));
+void WriteService::propose_write(const proto::WriteTicket& ticket, Result<std::string> payload,
+                                 TimePoint deadline, ReplicaDriver::WriteCallback on_applied) {
+  const Result<ReplicaDriver*> driver = find_primary(ShardId{ticket.shard()});
+  if (!payload || !driver) {
+    on_applied(tl::unexpected(payload ? driver.error() : payload.error()));
+  } else if (get_epoch(**driver) != ticket.epoch()) {  // Another primary may have logged writes meanwhile.
+    on_applied(make_error(ErrorCode::kNotPrimary, "ticket epoch mismatch: expected={}, actual={}",
+                          get_epoch(**driver), ticket.epoch()));
   } else {
-    driver->propose(std::move(*payload), deadline, std::move(on_applied));
+    (*driver)->propose(std::move(*payload), deadline, std::move(on_applied));
   }
 }
 

@@ -1,11 +1,13 @@
 // Serves WriteRequest: checks the witness's digests, logs the batch, and replies once it is applied.
 #pragma once
 
+#include "common/random_id.h"
 #include "node/replica_host.h"
+#include "replication/write_sequencer.h"
 
 namespace driftless {
 
-// Used on the loop's thread, except for stop(). Concurrent requests may be logged in any order.
+// Used on the loop's thread, except for stop(). Writes are logged in ticket order.
 class WriteService {
  public:
   WriteService(ReplicaHost& host, EventLoop& loop, size_t thread_count);
@@ -14,14 +16,28 @@ class WriteService {
   void stop() { check_pool_.stop(); }
 
  private:
+  struct ShardWrites {
+    WriteSequencer sequencer{TicketNumber{generate_random_id() / 2}};
+    size_t pending_bytes = 0;
+    bool has_timer = false;
+  };
+
+  // Fails unless this node is the shard's primary.
+  [[nodiscard]] Result<ReplicaDriver*> find_primary(ShardId shard) const;
+  [[nodiscard]] Result<proto::WriteTicket> issue_ticket(const proto::WriteTicketRequest& request);
+  bool claim_ticket(const proto::WriteTicket& ticket);
+  // Runs action when the earlier tickets are done. The ticket must be claimed.
+  void finish_ticket(const proto::WriteTicket& ticket, Callback<void()> action);
+  void run_ready_actions(ShardWrites& writes);
+  [[nodiscard]] Result<ReplicaDataPointer> admit_write(const proto::WriteRequest& request) const;
   void handle_write(proto::WriteRequest request, Responder<proto::WriteResponse> respond);
-  void propose_write(ShardId shard, Result<std::string> payload, TimePoint deadline,
+  void propose_write(const proto::WriteTicket& ticket, Result<std::string> payload, TimePoint deadline,
                      ReplicaDriver::WriteCallback on_applied);
 
   ReplicaHost& host_;
   EventLoop& loop_;
   size_t pending_bytes_ = 0;  // Of the requests that have no reply yet.
-  absl::flat_hash_map<ShardId, size_t> pending_bytes_by_shard_;
+  std::map<ShardId, ShardWrites> shards_;
   ThreadPool check_pool_;
 };
 

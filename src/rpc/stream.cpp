@@ -1,6 +1,7 @@
 #include "rpc/stream.h"
 
 #include <netinet/tcp.h>
+#include <poll.h>
 #include <spdlog/spdlog.h>
 
 #include <boost/asio/connect.hpp>
@@ -10,6 +11,7 @@
 #include <boost/asio/write.hpp>
 #include <charconv>
 
+#include "common/mutex.h"
 #include "common/thread_pool.h"
 #include "rpc/tls_context.h"
 
@@ -70,8 +72,24 @@ class SocketStream final : public Stream {
   }
 
   void close() override {
+    const MutexLock lock(descriptor_mutex_);
+    descriptor_ = -1;
     SystemError ignored;
     socket_.lowest_layer().close(ignored);
+  }
+
+  bool has_peer_closed() const override {
+    const MutexLock lock(descriptor_mutex_);
+    pollfd request{.fd = descriptor_, .events = POLLRDHUP};
+    return descriptor_ < 0 || poll(&request, 1, 0) != 0;
+  }
+
+  Duration get_receive_age() const override {
+    const MutexLock lock(descriptor_mutex_);
+    tcp_info information{};
+    socklen_t size = sizeof(information);
+    getsockopt(descriptor_, IPPROTO_TCP, TCP_INFO, &information, &size);
+    return std::chrono::milliseconds(information.tcpi_last_data_recv);
   }
 
   PeerCertificate get_peer_certificate() override {
@@ -85,6 +103,8 @@ class SocketStream final : public Stream {
 
  private:
   Socket socket_;
+  mutable Mutex descriptor_mutex_;
+  int descriptor_ GUARDED_BY(descriptor_mutex_) = socket_.lowest_layer().native_handle();
 };
 
 // Turns a connected socket into a stream, after the TLS handshake if tls is set. expected_host is the name

@@ -26,6 +26,11 @@ class Stream {
   // Fails the operations in progress.
   virtual void close() = 0;
 
+  // These two query the kernel, and are thread-safe.
+  virtual bool has_peer_closed() const = 0;
+  // Returns the time since the last byte arrived, whether or not it has been read.
+  virtual Duration get_receive_age() const = 0;
+
   virtual PeerCertificate get_peer_certificate() = 0;
 };
 

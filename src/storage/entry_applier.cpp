@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/hash.h"
+#include "replication/write_condition.h"
 
 namespace driftless {
 namespace {
@@ -135,9 +136,12 @@ Status EntryApplier::apply_mutations(proto::WriteBatch& write, const Filter& acc
     Result<std::optional<PassageRecord>> previous =
         find_current_record(mutation.id(), (*stored_versions)[index]);
     DRIFTLESS_RETURN_IF_ERROR(previous);
-    if (*previous && !access_filter.conditions.empty() &&
-        !access_filter.matches(extract_terms((*previous)->metadata))) {
-      applied_.versions->push_back(0);
+    std::optional<CurrentPassage> current;
+    if (const std::optional<PassageRecord>& record = *previous) {
+      current = {record->version, record->text_hash, record->metadata};
+    }
+    if (const auto skip_reason = find_skip_reason(mutation.condition(), access_filter, current)) {
+      applied_.versions->push_back(*skip_reason);
       continue;
     }
     state_.set_last_version(state_.last_version() + 1);

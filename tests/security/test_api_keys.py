@@ -95,6 +95,15 @@ def test_audit_log_records_key_query_space_and_ids(secured):
     assert (refusal["method"], refusal["path"], refusal["status"]) == ("DELETE", "/v1/passages/a", 403)
 
 
+def test_audit_log_records_the_ids_of_a_bulk_request(secured):
+    client = secured.connect(secured.create_key("loader", "write", deny={"client": "acme"}))
+    walled_line = {"id": "walled", "text": "venue", "metadata": {"client": "acme"}}
+    client.send_bulk([{"id": 'put "1"', "text": "venue"}, {"id": "old", "delete": True}, walled_line, {}])
+    (line,) = read_audit_lines(secured, "loader")
+    assert line["ids"] == ['put "1"', "old", "walled"]
+    assert (line["deleted_ids"], line["unacknowledged_ids"]) == (["old"], ["walled"])
+
+
 def test_answer_is_withheld_if_the_audit_log_cannot_be_written(private_secured):
     audit_directory = private_secured.cluster.get_data_directory("gateway-1") / "audit"
     audit_directory.write_text("not a directory")

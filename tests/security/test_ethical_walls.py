@@ -182,3 +182,28 @@ def test_no_other_endpoint_reveals_content_or_counts(secured, walled):
             walled.send_request("GET", path + "?id=hidden-0").expect_error(404)
         elif path == "/metrics" or path.startswith("/v1/"):
             response.expect_error(403)
+
+
+def test_conditions_reveal_no_version_and_no_hidden_passage(secured, walled):
+    def delete_passage(passage_id, header, tag):
+        return walled.send_request("DELETE", f"/v1/passages/{passage_id}", None, {header: tag})
+
+    def get_tag(client, passage_id):
+        return client.send_request("GET", f"/v1/passages/{passage_id}").headers["ETag"]
+
+    for tag in ("*", '"0"', get_tag(secured.admin, "hidden-0")):
+        messages = {
+            delete_passage(name, "If-Match", tag).expect_error(412) for name in ("hidden-0", "absent")
+        }
+        assert len(messages) == 1
+        delete_passage("hidden-0", "If-None-Match", tag).expect_error(403)
+
+    body = {"text": "first", "metadata": {"office": "paris"}}
+    first_tag = walled.send_request("PUT", "/v1/passages/edited", body).headers["ETag"]
+    assert get_tag(walled, "edited") == first_tag != get_tag(secured.admin, "edited")
+    delete_passage("edited", "If-Match", get_tag(secured.admin, "edited")).expect_error(412)
+    edit = walled.send_request(
+        "PUT", "/v1/passages/edited", body | {"text": "second"}, {"If-Match": first_tag}
+    )
+    delete_passage("edited", "If-Match", first_tag).expect_error(412)
+    delete_passage("edited", "If-Match", edit.headers["ETag"]).expect_json()

@@ -2,16 +2,36 @@
 #include <iterator>
 
 #include "common/json.h"
+#include "gateway/api/entity_tags.h"
 #include "gateway/api/routes.h"
 #include "gateway/write/bulk_plan.h"
+#include "gateway/write/shard_write.h"
 
 namespace driftless {
 namespace {
 
 constexpr size_t kMaxConcurrentShardCount = 64;
 
-std::string format_bulk_result(size_t acknowledged_count, std::vector<LineError> errors) {
-  std::ranges::sort(errors, {}, &LineError::line_number);
+// plan.errors is sorted by line number.
+void add_audit_fields(const BulkPlan& plan, AuditRecord& audit) {
+  const auto add_ids = [&](std::string_view name, const auto& includes_line) {
+    std::string ids = "[";
+    for (const AuditedLine& line : plan.audited_lines) {
+      if (includes_line(line)) {
+        ids += ids.size() > 1 ? "," : "";
+        append_json_string(ids, line.id);
+      }
+    }
+    audit.add_json(name, ids += ']');
+  };
+  add_ids("ids", [](const AuditedLine&) { return true; });
+  add_ids("deleted_ids", [](const AuditedLine& line) { return line.is_delete; });
+  add_ids("unacknowledged_ids", [&](const AuditedLine& line) {
+    return std::ranges::binary_search(plan.errors, line.line_number, {}, &LineError::line_number);
+  });
+}
+
+std::string format_bulk_result(size_t acknowledged_count, std::span<const LineError> errors) {
   std::string output = fmt::format(R"({{"acknowledged":{},"errors":[)", acknowledged_count);
   for (const LineError& line : errors) {
     fmt::format_to(std::back_inserter(output), R"({}{{"line":{},"status":{},"code":"{}","message":)",
@@ -27,8 +47,10 @@ std::string format_bulk_result(size_t acknowledged_count, std::vector<LineError>
 // Writes each shard's batches one after another, while a worker witnesses the next. Runs on the cluster loop.
 class BulkWrite : public std::enable_shared_from_this<BulkWrite> {
  public:
-  BulkWrite(const GatewayContext& context, BulkPlan plan, HttpResponder respond)
+  BulkWrite(const GatewayContext& context, const ApiRequest& request, BulkPlan plan, HttpResponder respond)
       : context_(context),
+        connection_(request.http.connection),
+        audit_(request.caller.audit),
         plan_(std::move(plan)),
         streams_(plan_.batches.size()),
         respond_(std::move(respond)) {}
@@ -48,7 +70,7 @@ class BulkWrite : public std::enable_shared_from_this<BulkWrite> {
 
  private:
   // The progress of one shard: completed_count <= witnessed_count <= completed_count + 2.
-  struct Stream {
+  struct ShardProgress {
     size_t witnessed_count = 0;
     size_t completed_count = 0;
     bool is_witnessing = false;
@@ -73,7 +95,7 @@ class BulkWrite : public std::enable_shared_from_this<BulkWrite> {
   }
 
   void advance_stream(uint32_t shard) {
-    Stream& stream = streams_[shard];
+    ShardProgress& stream = streams_[shard];
     std::vector<BulkBatch>& batches = plan_.batches[shard];
     if (stream.error || stream.completed_count == batches.size()) {
       if (!stream.is_witnessing) {
@@ -88,7 +110,7 @@ class BulkWrite : public std::enable_shared_from_this<BulkWrite> {
     }
     if (!stream.is_writing && stream.completed_count < stream.witnessed_count) {
       stream.is_writing = true;
-      write_to_shard(context_, ShardId{shard}, std::move(batches[stream.completed_count].batch),
+      write_to_shard(context_, ShardId{shard}, std::move(batches[stream.completed_count].batch), connection_,
                      OverloadPolicy::kWait,
                      [self = shared_from_this(), shard](Result<proto::WriteResponse> result) {
                        self->record_result(shard, result);
@@ -98,7 +120,7 @@ class BulkWrite : public std::enable_shared_from_this<BulkWrite> {
   }
 
   void record_result(uint32_t shard, const Result<proto::WriteResponse>& result) {
-    Stream& stream = streams_[shard];
+    ShardProgress& stream = streams_[shard];
     stream.is_writing = false;
     if (!result) {
       stream.error = result.error();
@@ -106,10 +128,10 @@ class BulkWrite : public std::enable_shared_from_this<BulkWrite> {
     }
     const std::vector<uint64_t>& line_numbers = plan_.batches[shard][stream.completed_count++].line_numbers;
     for (size_t index = 0; index < line_numbers.size(); ++index) {
-      if (result->versions(static_cast<int>(index)) != 0) {
+      if (const Status status = check_mutation_applied(result->versions(static_cast<int>(index)))) {
         ++acknowledged_count_;
       } else {
-        plan_.errors.push_back({line_numbers[index], make_hidden_passage_error()});
+        plan_.errors.push_back({line_numbers[index], status.error()});
       }
     }
   }
@@ -123,12 +145,18 @@ class BulkWrite : public std::enable_shared_from_this<BulkWrite> {
         }
       }
     }
-    respond_({.body = format_bulk_result(acknowledged_count_, std::move(plan_.errors))});
+    std::ranges::sort(plan_.errors, {}, &LineError::line_number);
+    if (audit_) {
+      add_audit_fields(plan_, *audit_);
+    }
+    respond_({.body = format_bulk_result(acknowledged_count_, plan_.errors)});
   }
 
   const GatewayContext& context_;
+  const std::weak_ptr<const Stream> connection_;
+  const std::shared_ptr<AuditRecord> audit_;
   BulkPlan plan_;
-  std::vector<Stream> streams_;  // Indexed by shard.
+  std::vector<ShardProgress> streams_;  // Indexed by shard.
   HttpResponder respond_;
   uint32_t next_shard_ = 0;
   size_t active_count_ = 0;
@@ -138,6 +166,7 @@ class BulkWrite : public std::enable_shared_from_this<BulkWrite> {
 Result<BulkPlan> plan_request(const GatewayContext& context, const ApiRequest& request) {
   const Result<TopologyPointer> topology = context.topology_source.get_topology();
   DRIFTLESS_RETURN_IF_ERROR(topology);
+  DRIFTLESS_RETURN_IF_ERROR(refuse_write_condition(request));
   return parse_write_origin(request).and_then([&](const WriteOrigin& origin) {
     return plan_bulk(request.http.body, (*topology)->shards.size(), origin);
   });
@@ -151,7 +180,7 @@ void handle_bulk(const GatewayContext& context, ApiRequest request, HttpResponde
       respond(make_error_response(plan.error()));
       return;
     }
-    auto write = std::make_shared<BulkWrite>(context, std::move(*plan), std::move(respond));
+    auto write = std::make_shared<BulkWrite>(context, request, std::move(*plan), std::move(respond));
     context.cluster_loop.post([write = std::move(write)] { write->start_next_shards(); });
   });
 }

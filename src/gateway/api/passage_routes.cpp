@@ -1,10 +1,12 @@
 #include <iterator>
 
 #include "common/json.h"
+#include "gateway/api/entity_tags.h"
 #include "gateway/api/routes.h"
 #include "gateway/api/search_json.h"
 #include "gateway/read_rounds.h"
 #include "gateway/write/shard_write.h"
+#include "replication/write_condition.h"
 
 namespace driftless {
 namespace {
@@ -13,11 +15,18 @@ constexpr std::chrono::seconds kGetTimeout{3};
 constexpr std::chrono::milliseconds kGetRetryBackoff{20};
 constexpr double kGetHedgeBudgetRatio = 0.1;
 
-std::string format_version(std::string_view id, Version version, bool shows_version) {
-  std::string output = R"({"id":)";
-  append_json_string(output, id);
-  append_version(output, version, shows_version);
-  return output + '}';
+HttpResponse make_write_response(const ApiRequest& request, Version version, uint64_t content_hash) {
+  if (const Status status = check_mutation_applied(version); !status) {
+    return make_error_response(status.error());
+  }
+  HttpResponse response{.body = R"({"id":)"};
+  append_json_string(response.body, request.path_parameter);
+  append_version(response.body, version, request.caller.may_see_versions());
+  response.body += '}';
+  if (request.http.method == "PUT") {
+    response.headers.emplace_back("ETag", format_entity_tag(request.caller, version, content_hash));
+  }
+  return response;
 }
 
 Result<proto::WriteBatch> build_batch(const ApiRequest& request) {
@@ -32,7 +41,12 @@ Result<proto::WriteBatch> build_batch(const ApiRequest& request) {
   DRIFTLESS_RETURN_IF_ERROR(passage);
   proto::WriteBatch batch;
   DRIFTLESS_RETURN_IF_ERROR(add_mutation(batch, {std::move(*passage), is_delete}, *mandatory_filter));
-  identify_batch(batch, *origin, 0);
+  Result<proto::WriteCondition> condition = parse_write_condition(request);
+  DRIFTLESS_RETURN_IF_ERROR(condition);
+  if (condition->ByteSizeLong() != 0) {
+    *batch.mutable_mutations(0)->mutable_condition() = std::move(*condition);
+  }
+  identify_batch(batch, *origin, hash_mutation(batch.mutations(0)), 0);
   return batch;
 }
 
@@ -44,15 +58,14 @@ void write_passage(const GatewayContext& context, ApiRequest request, HttpRespon
     return;
   }
   const ShardId shard = (*topology)->find_shard(request.path_parameter);
-  write_to_shard(context, shard, std::move(*batch), OverloadPolicy::kRefuse,
-                 [id = std::move(request.path_parameter), shows_version = request.caller.may_see_versions(),
-                  respond = std::move(respond)](Result<proto::WriteResponse> result) mutable {
-                   if (result && result->versions(0) == 0) {
-                     result = tl::unexpected(make_hidden_passage_error());
-                   }
-                   respond(make_json_response(result.map([&](const proto::WriteResponse& response) {
-                     return format_version(id, response.versions(0), shows_version);
-                   })));
+  const proto::Mutation& mutation = batch->mutations(0);
+  const uint64_t content_hash = compute_content_hash(hash_bytes(mutation.text()), mutation.metadata());
+  const std::weak_ptr<const Stream> connection = request.http.connection;
+  write_to_shard(context, shard, std::move(*batch), connection, OverloadPolicy::kRefuse,
+                 [request = std::move(request), content_hash,
+                  respond = std::move(respond)](const Result<proto::WriteResponse>& result) mutable {
+                   respond(result ? make_write_response(request, result->versions(0), content_hash)
+                                  : make_error_response(result.error()));
                  });
 }
 
@@ -67,8 +80,8 @@ void handle_write(const GatewayContext& context, ApiRequest request, HttpRespond
 }
 
 // A passage that the caller may not see is reported like an unknown one.
-Result<std::string> format_passage(const proto::GetResponse& response, const ApiRequest& request,
-                                   const Topology& topology) {
+Result<HttpResponse> make_passage_response(const proto::GetResponse& response, const ApiRequest& request,
+                                           const Topology& topology) {
   const Result<Filter> mandatory_filter = parse_filter_text(request.caller.mandatory_filter);
   DRIFTLESS_RETURN_IF_ERROR(mandatory_filter);
   const proto::StoredPassage& passage = response.passage();
@@ -83,7 +96,10 @@ Result<std::string> format_passage(const proto::GetResponse& response, const Api
   fmt::format_to(std::back_inserter(output), R"(,"shard":{},"space":"{}"}})",
                  to_underlying(topology.find_shard(request.path_parameter)),
                  format_space_id(topology.search_space));
-  return output;
+  const uint64_t content_hash = compute_content_hash(hash_bytes(passage.text()), passage.metadata());
+  return HttpResponse{
+      .body = std::move(output),
+      .headers = {{"ETag", format_entity_tag(request.caller, passage.version(), content_hash)}}};
 }
 
 struct PassageRead {
@@ -102,7 +118,8 @@ void attempt_read(const std::shared_ptr<PassageRead>& read) {
       {context.cluster_loop, context.read_client, *read->hedge_policy, topology, read->deadline},
       read->request.path_parameter, [read, topology](Result<proto::GetResponse> response) {
         if (response) {
-          read->respond(make_json_response(format_passage(*response, read->request, *topology)));
+          Result<HttpResponse> reply = make_passage_response(*response, read->request, *topology);
+          read->respond(reply ? std::move(*reply) : make_error_response(reply.error()));
         } else if (response.error().code == ErrorCode::kOverloaded) {
           read->respond(make_error_response(response.error()));
         } else if (Clock::now() + 2 * kGetRetryBackoff < read->deadline) {

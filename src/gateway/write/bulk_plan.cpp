@@ -11,10 +11,15 @@ namespace {
 constexpr size_t kMaxBatchPayloadBytes = size_t{512} << 10;
 constexpr size_t kMaxBatchMutationCount = 1024;
 
-Status add_line(BulkPlan& plan, const InputLine& input, const Filter& mandatory_filter) {
+// Returns the mutation that it has added.
+Result<const proto::Mutation*> add_line(BulkPlan& plan, const InputLine& input,
+                                        const Filter& mandatory_filter, bool is_audited) {
   Result<PassageLine> line = parse_passage_line(input.text);
   DRIFTLESS_RETURN_IF_ERROR(line);
   const Passage& passage = line->passage;
+  if (is_audited) {
+    plan.audited_lines.push_back({input.number, passage.id, line->is_delete});
+  }
   const size_t payload_bytes = passage.id.size() + passage.text.size() + passage.metadata.size();
   std::vector<BulkBatch>& batches =
       plan.batches[to_underlying(compute_shard(passage.id, plan.batches.size()))];
@@ -26,7 +31,7 @@ Status add_line(BulkPlan& plan, const InputLine& input, const Filter& mandatory_
   DRIFTLESS_RETURN_IF_ERROR(add_mutation(batch.batch, std::move(*line), mandatory_filter));
   batch.line_numbers.push_back(input.number);
   batch.payload_bytes += payload_bytes;
-  return {};
+  return &*batch.batch.mutations().rbegin();
 }
 
 }  // namespace
@@ -36,9 +41,13 @@ Result<BulkPlan> plan_bulk(std::string_view body, uint32_t shard_count, const Wr
   DRIFTLESS_RETURN_IF_ERROR(mandatory_filter);
   BulkPlan plan;
   plan.batches.resize(shard_count);
+  uint64_t request_hash = 0;
   DRIFTLESS_RETURN_IF_ERROR(visit_buffer_lines(body, [&](const InputLine& input) -> Status {
-    if (Status status = add_line(plan, input, *mandatory_filter); !status) {
-      plan.errors.push_back({input.number, std::move(status.error())});
+    if (auto mutation = add_line(plan, input, *mandatory_filter, origin.caller.audit != nullptr)) {
+      request_hash = hash_mutation(**mutation, request_hash);
+    } else {
+      request_hash = hash_bytes(input.text, request_hash);
+      plan.errors.push_back({input.number, std::move(mutation.error())});
     }
     if (plan.errors.size() > kMaxInvalidLineCount) {
       return make_error(
@@ -50,7 +59,7 @@ Result<BulkPlan> plan_bulk(std::string_view body, uint32_t shard_count, const Wr
   for (std::vector<BulkBatch>& batches : plan.batches) {
     std::erase_if(batches, [](const BulkBatch& batch) { return batch.line_numbers.empty(); });
     for (size_t index = 0; index < batches.size(); ++index) {
-      identify_batch(batches[index].batch, origin, index);
+      identify_batch(batches[index].batch, origin, request_hash, index);
     }
   }
   return plan;

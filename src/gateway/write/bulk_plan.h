@@ -4,7 +4,7 @@
 #include <string_view>
 #include <vector>
 
-#include "gateway/write/shard_write.h"
+#include "gateway/write/write_batch.h"
 
 namespace driftless {
 
@@ -19,10 +19,17 @@ struct BulkBatch {
   size_t payload_bytes = 0;
 };
 
+struct AuditedLine {
+  uint64_t line_number = 0;
+  std::string id;
+  bool is_delete = false;
+};
+
 struct BulkPlan {
   // Indexed by shard. A shard's batches have to be applied in order.
   std::vector<std::vector<BulkBatch>> batches;
   std::vector<LineError> errors;
+  std::vector<AuditedLine> audited_lines;  // The lines that could be parsed, if the request is audited.
 };
 
 inline constexpr size_t kMaxInvalidLineCount = 100000;

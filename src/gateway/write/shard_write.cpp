@@ -2,28 +2,21 @@
 
 #include <algorithm>
 
-#include "common/hash.h"
+#include "common/coroutine.h"
+#include "rpc/stream.h"
 
 namespace driftless {
 namespace {
 
 using std::chrono::milliseconds;
 
-constexpr size_t kRequestIdBytes = 16;
-constexpr size_t kMaxIdempotencyKeyBytes = 512;
-constexpr std::chrono::seconds kWriteTimeout{10};
 constexpr milliseconds kMinRetryBackoff{5};
 constexpr milliseconds kMaxRetryBackoff{100};
-// How often a write that waits for one primary looks for a successor.
+// How long the shard's later writes wait for this one. It doubles whenever the batch arrives too late.
+constexpr milliseconds kMinTicketHold{250};
+constexpr milliseconds kMaxTicketHold{4000};
+// How often a call that waits for one primary looks for a successor.
 constexpr milliseconds kPrimaryPollInterval{50};
-
-uint64_t hash_mutations(const proto::WriteBatch& batch) {
-  uint64_t hash = 0;
-  for (const proto::Mutation& mutation : batch.mutations()) {
-    hash = hash_bytes(mutation.metadata(), hash_bytes(mutation.text(), hash_bytes(mutation.id(), hash)));
-  }
-  return hash;
-}
 
 std::vector<uint64_t> list_digests(const proto::WriteBatch& batch) {
   std::vector<uint64_t> digests;
@@ -33,133 +26,161 @@ std::vector<uint64_t> list_digests(const proto::WriteBatch& batch) {
   return digests;
 }
 
-// All methods run on the cluster loop, except witness_again. A worker has the batch only while no request is
-// being built from it.
-class ShardWrite : public std::enable_shared_from_this<ShardWrite> {
+// If the primary has rejected digests that this gateway computes again, its embedder has drifted.
+Status refresh_digests(const GatewayContext& context, proto::WriteBatch& batch,
+                       bool was_rejected_as_drifted) {
+  const std::vector<uint64_t> old_digests = list_digests(batch);
+  DRIFTLESS_RETURN_IF_ERROR(witness_batch(context, batch));
+  if (!was_rejected_as_drifted || list_digests(batch) != old_digests) {
+    return {};
+  }
+  for (const uint64_t space : batch.spaces()) {
+    context.drift.report_drift(SpaceId{space}, {Detector::kWriteWitness, "lost the arbitration of a write"});
+  }
+  return witness_batch(context, batch);
+}
+
+// Returns an empty string while the shard has no primary.
+std::string find_primary_address(const GatewayContext& context, ShardId shard) {
+  const TopologyPointer topology = context.topology_source.get_topology().value();
+  const std::optional<uint32_t>& primary_node = topology->shards[to_underlying(shard)].primary_node;
+  return primary_node ? topology->nodes[*primary_node].address : std::string();
+}
+
+// Fails the call once the shard has another primary, because a paused or isolated one neither replies nor
+// closes its connection.
+template <typename Response>
+void watch_primary(const GatewayContext& context, ShardId shard, const std::string& address,
+                   const std::weak_ptr<Callback<void(Result<Response>)>>& weak_on_reply) {
+  context.cluster_loop.post_after(kPrimaryPollInterval, [&context, shard, address, weak_on_reply] {
+    const auto on_reply = weak_on_reply.lock();
+    if (!on_reply) {
+      return;
+    }
+    if (const std::string successor = find_primary_address(context, shard);
+        successor.empty() || successor == address) {
+      watch_primary<Response>(context, shard, address, weak_on_reply);
+    } else {
+      std::exchange(*on_reply,
+                    nullptr)(make_error(ErrorCode::kUnavailable, "{} lost the primary role", address));
+    }
+  });
+}
+
+// Runs on the cluster loop.
+class ShardWrite {
  public:
   ShardWrite(const GatewayContext& context, ShardId shard, proto::WriteBatch batch,
-             OverloadPolicy overload_policy, Callback<void(Result<proto::WriteResponse>)> on_result)
+             std::weak_ptr<const Stream> client_connection, OverloadPolicy overload_policy)
       : context_(context),
-        overload_policy_(overload_policy),
-        mutation_count_(batch.mutations_size()),
-        on_result_(std::move(on_result)) {
-    request_.set_shard(to_underlying(shard));
+        shard_(shard),
+        client_connection_(std::move(client_connection)),
+        overload_policy_(overload_policy) {
     *request_.mutable_batch() = std::move(batch);
   }
 
-  void start() {
-    if (request_.batch().spaces().empty()) {
-      witness_and_send(false);
-    } else {
-      send_attempt();
+  Task<Result<proto::WriteResponse>> commit_batch() {
+    Error cause{request_.batch().spaces().empty() ? ErrorCode::kSpaceMismatch : ErrorCode::kUnavailable};
+    for (milliseconds backoff = kMinRetryBackoff;; backoff = std::min(2 * backoff, kMaxRetryBackoff)) {
+      Result<proto::WriteResponse> reply = co_await run_attempt(cause.code);
+      if (reply) {
+        co_return reply;
+      }
+      cause = std::move(reply.error());
+      if (!is_retryable(cause.code) || has_client_left()) {
+        break;
+      }
+      if (Clock::now() + backoff >= deadline_) {
+        cause = {cause.code == ErrorCode::kOverloaded ? cause.code : ErrorCode::kUnavailable,
+                 fmt::format("shard {} did not acknowledge the write within {} s: {}", to_underlying(shard_),
+                             kWriteTimeout.count(), cause.message)};
+        break;
+      }
+      context_.topology_source.request_refresh();
+      co_await sleep_for(backoff);
     }
+    if (is_outcome_unknown_) {
+      cause = {ErrorCode::kUnavailable, cause.message + "; the write may still be applied"};
+    }
+    co_return tl::unexpected(std::move(cause));
   }
 
  private:
-  // Returns an empty string while the shard has no primary.
-  std::string find_primary_address() const {
-    const TopologyPointer topology = context_.topology_source.get_topology().value();
-    const std::optional<uint32_t>& primary_node = topology->shards[request_.shard()].primary_node;
-    return primary_node ? topology->nodes[*primary_node].address : std::string();
+  Task<Result<proto::WriteResponse>> run_attempt(ErrorCode previous_error) {
+    if (previous_error == ErrorCode::kSpaceMismatch || previous_error == ErrorCode::kDrifted) {
+      const Status status = co_await compute_digests(previous_error == ErrorCode::kDrifted);
+      if (!status) {
+        co_return make_error(ErrorCode::kSpaceMismatch, "{}", status.error().message);
+      }
+    }
+    const std::string address = find_primary_address(context_, shard_);
+    if (address.empty()) {
+      co_return make_error(ErrorCode::kNotPrimary, "the shard has no primary");
+    }
+    proto::WriteTicketRequest ticket_request;
+    ticket_request.set_shard(to_underlying(shard_));
+    ticket_request.set_hold_ms(ticket_hold_.count());
+    const Result<proto::WriteTicket> ticket =
+        co_await call_primary<proto::WriteTicket>(address, ticket_request);
+    if (!ticket) {
+      co_return tl::unexpected(ticket.error());
+    }
+    // Checked after the ticket was issued. See replication/write_sequencer.h.
+    const Duration remaining = deadline_ - Clock::now();
+    if (remaining <= Duration::zero() || has_client_left()) {
+      context_.write_client.send(address, *ticket);
+      co_return make_error(ErrorCode::kUnavailable,
+                           "the timeout has passed, or the client has closed its connection");
+    }
+    *request_.mutable_ticket() = *ticket;
+    request_.set_timeout_ms(std::chrono::ceil<milliseconds>(remaining).count());
+    Result<proto::WriteResponse> reply = co_await call_primary<proto::WriteResponse>(address, request_);
+    if (reply && reply->versions_size() != request_.batch().mutations_size()) {
+      reply = make_error(ErrorCode::kInternal, "version count mismatch: expected={}, actual={}",
+                         request_.batch().mutations_size(), reply->versions_size());
+    }
+    if (!reply) {
+      record_failure(reply.error().code);
+    }
+    co_return reply;
   }
 
-  void witness_and_send(bool was_rejected_as_drifted) {
-    auto task = [self = shared_from_this(), was_rejected_as_drifted] {
-      const Status status = self->witness_again(was_rejected_as_drifted);
-      self->context_.cluster_loop.dispatch([self, status] {
-        if (status) {
-          self->send_attempt();
-        } else {
-          self->retry({ErrorCode::kSpaceMismatch, status.error().message});
-        }
-      });
+  Task<Status> compute_digests(bool was_rejected_as_drifted) {
+    const auto refresh = [&] {
+      return refresh_digests(context_, *request_.mutable_batch(), was_rejected_as_drifted);
     };
     if (request_.ByteSizeLong() <= kMaxInlineEmbeddingBytes) {
-      task();
-    } else {
-      context_.workers.submit(std::move(task));
+      co_return refresh();
     }
+    co_return co_await await_callback<Status>([&](Callback<void(Status)> on_done) {
+      context_.workers.submit([&refresh, on_done = std::move(on_done)]() mutable { on_done(refresh()); });
+    });
   }
 
-  Status witness_again(bool was_rejected_as_drifted) {
-    const std::vector<uint64_t> old_digests = list_digests(request_.batch());
-    DRIFTLESS_RETURN_IF_ERROR(witness_batch(context_, *request_.mutable_batch()));
-    if (!was_rejected_as_drifted || list_digests(request_.batch()) != old_digests) {
-      return {};
-    }
-    for (const uint64_t space : request_.batch().spaces()) {
-      context_.drift.report_drift(SpaceId{space},
-                                  {Detector::kWriteWitness, "lost the arbitration of a write"});
-    }
-    return witness_batch(context_, *request_.mutable_batch());
-  }
-
-  void send_attempt() {
-    const Duration remaining = deadline_ - Clock::now();
-    if (!on_result_) {
-      return;
-    }
-    const std::string address = find_primary_address();
-    if (address.empty() || remaining <= Duration::zero()) {
-      retry({ErrorCode::kNotPrimary, "the shard has no primary"});
-      return;
-    }
-    request_.set_timeout_ms(std::chrono::ceil<milliseconds>(remaining).count());
-    const uint32_t attempt_number = ++attempt_number_;
-    context_.write_client.call<proto::WriteResponse>(
-        address, request_, remaining,
-        [self = shared_from_this(), attempt_number](Result<proto::WriteResponse> reply) {
-          self->receive_reply(attempt_number, std::move(reply));
-        });
-    poll_primary(attempt_number, address);
-  }
-
-  // A paused or isolated primary neither replies nor closes its connection.
-  void poll_primary(uint32_t attempt_number, std::string address) {
-    context_.cluster_loop.post_after(
-        kPrimaryPollInterval, [weak_self = weak_from_this(), attempt_number, address = std::move(address)] {
-          const auto self = weak_self.lock();
-          if (!self || !self->on_result_ || self->attempt_number_ != attempt_number) {
-            return;
-          }
-          if (const std::string successor = self->find_primary_address();
-              successor.empty() || successor == address) {
-            self->poll_primary(attempt_number, address);
-          } else {
-            self->is_outcome_unknown_ = true;
-            self->send_attempt();
-          }
+  template <typename Response, typename Request>
+  Task<Result<Response>> call_primary(const std::string& address, const Request& request) {
+    return await_callback<Result<Response>>(
+        [this, &address, &request](Callback<void(Result<Response>)> on_done) {
+          const auto on_reply = std::make_shared<Callback<void(Result<Response>)>>(std::move(on_done));
+          context_.write_client.call<Response>(address, request, deadline_ - Clock::now(),
+                                               [on_reply](Result<Response> reply) {
+                                                 if (*on_reply) {
+                                                   std::exchange(*on_reply, nullptr)(std::move(reply));
+                                                 }
+                                               });
+          watch_primary<Response>(context_, shard_, address, on_reply);
         });
   }
 
-  void receive_reply(uint32_t attempt_number, Result<proto::WriteResponse> reply) {
-    if (!on_result_) {
-      return;
-    }
-    if (reply && reply->versions_size() != mutation_count_) {
-      reply = make_error(ErrorCode::kInternal, "version count mismatch: expected={}, actual={}",
-                         mutation_count_, reply->versions_size());
-    }
-    if (reply) {
-      complete(std::move(reply));
-      return;
-    }
-    if (attempt_number != attempt_number_) {
-      return;
-    }
-    ++attempt_number_;  // Ends the polling.
-    switch (reply.error().code) {
+  void record_failure(ErrorCode code) {
+    switch (code) {
+      case ErrorCode::kConflict:
+        ticket_hold_ = std::min(2 * ticket_hold_, kMaxTicketHold);
+        break;
       case ErrorCode::kInvalidArgument:
       case ErrorCode::kTooLarge:
       case ErrorCode::kForbidden:
-        fail(reply.error());
-        return;
       case ErrorCode::kOverloaded:
-        if (overload_policy_ == OverloadPolicy::kRefuse && !is_outcome_unknown_) {
-          fail(reply.error());
-          return;
-        }
-        break;
       case ErrorCode::kNotPrimary:
       case ErrorCode::kSpaceMismatch:
       case ErrorCode::kDrifted:
@@ -167,129 +188,43 @@ class ShardWrite : public std::enable_shared_from_this<ShardWrite> {
       default:
         is_outcome_unknown_ = true;
     }
-    retry(reply.error());
   }
 
-  void retry(const Error& cause) {
-    if (Clock::now() + backoff_ >= deadline_) {
-      fail({cause.code == ErrorCode::kOverloaded ? cause.code : ErrorCode::kUnavailable,
-            fmt::format("shard {} did not acknowledge the write within {} s: {}", request_.shard(),
-                        kWriteTimeout.count(), cause.message)});
-      return;
+  bool is_retryable(ErrorCode code) const {
+    if (code == ErrorCode::kOverloaded) {
+      return overload_policy_ == OverloadPolicy::kWait || is_outcome_unknown_;
     }
-    context_.topology_source.request_refresh();
-    context_.cluster_loop.post_after(backoff_, [self = shared_from_this(), code = cause.code] {
-      if (!self->on_result_) {
-        return;
-      }
-      if (code == ErrorCode::kSpaceMismatch || code == ErrorCode::kDrifted) {
-        self->witness_and_send(code == ErrorCode::kDrifted);
-      } else {
-        self->send_attempt();
-      }
-    });
-    backoff_ = std::min(2 * backoff_, kMaxRetryBackoff);
+    return code != ErrorCode::kInvalidArgument && code != ErrorCode::kTooLarge &&
+           code != ErrorCode::kForbidden;
   }
 
-  void fail(Error error) {
-    if (is_outcome_unknown_) {
-      error = {ErrorCode::kUnavailable, error.message + "; the write may still be applied"};
-    }
-    complete(tl::unexpected(std::move(error)));
-  }
-
-  void complete(Result<proto::WriteResponse> result) {
-    if (on_result_) {
-      std::exchange(on_result_, nullptr)(std::move(result));
-    }
+  bool has_client_left() const {
+    const std::shared_ptr<const Stream> connection = client_connection_.lock();
+    return !connection || connection->has_peer_closed();
   }
 
   const GatewayContext& context_;
+  const ShardId shard_;
+  const std::weak_ptr<const Stream> client_connection_;
   const OverloadPolicy overload_policy_;
-  const int mutation_count_;
   const TimePoint deadline_ = Clock::now() + kWriteTimeout;
   proto::WriteRequest request_;
-  Callback<void(Result<proto::WriteResponse>)> on_result_;  // Null once it has run.
-  uint32_t attempt_number_ = 0;                             // Only this attempt's failure starts another.
-  milliseconds backoff_ = kMinRetryBackoff;
+  milliseconds ticket_hold_ = kMinTicketHold;
   bool is_outcome_unknown_ = false;
 };
 
+Task<> run_write(ShardWrite write, Callback<void(Result<proto::WriteResponse>)> on_result) {
+  on_result(co_await write.commit_batch());
+}
+
 }  // namespace
 
-Result<WriteOrigin> parse_write_origin(const ApiRequest& request) {
-  const std::string_view key = find_header(request.http.headers, "Idempotency-Key");
-  if (key.size() > kMaxIdempotencyKeyBytes) {
-    return make_error(ErrorCode::kInvalidArgument, "Idempotency-Key has {} bytes: the limit is {}",
-                      key.size(), kMaxIdempotencyKeyBytes);
-  }
-  return WriteOrigin{request.caller, std::string(key)};
-}
-
-Status add_mutation(proto::WriteBatch& batch, PassageLine line, const Filter& mandatory_filter) {
-  if (!line.is_delete && !mandatory_filter.conditions.empty() &&
-      !mandatory_filter.matches(extract_terms(line.passage.metadata))) {
-    return make_error(ErrorCode::kForbidden, "metadata does not match the API key's filter");
-  }
-  proto::Mutation& mutation = *batch.add_mutations();
-  mutation.set_id(std::move(line.passage.id));
-  mutation.set_is_delete(line.is_delete);
-  if (!line.is_delete) {
-    mutation.set_text(std::move(line.passage.text));
-    mutation.set_metadata(std::move(line.passage.metadata));
-  }
-  return {};
-}
-
-void identify_batch(proto::WriteBatch& batch, const WriteOrigin& origin, size_t batch_index) {
-  batch.set_access_filter(origin.caller.mandatory_filter);
-  if (origin.idempotency_key.empty()) {
-    batch.set_request_id(generate_random_bytes(kRequestIdBytes));
-    return;
-  }
-  const std::string identity =
-      fmt::format("{} {} {} {}{}", batch_index, hash_mutations(batch), origin.caller.key_name.size(),
-                  origin.caller.key_name, origin.idempotency_key);
-  batch.set_request_id(compute_sha256(identity).substr(0, kRequestIdBytes));
-}
-
-Status witness_batch(const GatewayContext& context, proto::WriteBatch& batch) {
-  const Result<TopologyPointer> topology = context.topology_source.get_topology();
-  DRIFTLESS_RETURN_IF_ERROR(topology);
-  std::vector<proto::Mutation*> puts;
-  std::vector<std::string_view> texts;
-  for (proto::Mutation& mutation : *batch.mutable_mutations()) {
-    mutation.clear_code_digests();
-    if (!mutation.is_delete()) {
-      puts.push_back(&mutation);
-      texts.emplace_back(mutation.text());
-    }
-  }
-  batch.clear_spaces();
-  for (const SpaceId space : (*topology)->write_spaces) {
-    // A shard that has opened a skipped space refuses the batch, which is then witnessed again.
-    if (space != (*topology)->search_space && !context.drift.is_ready(space)) {
-      continue;
-    }
-    const Result<std::vector<Code>> codes = context.drift.embed_verified(space, texts);
-    DRIFTLESS_RETURN_IF_ERROR(codes);
-    batch.add_spaces(to_underlying(space));
-    for (size_t index = 0; index < puts.size(); ++index) {
-      puts[index]->add_code_digests(compute_code_digest((*codes)[index]));
-    }
-  }
-  return {};
-}
-
-Error make_hidden_passage_error() {
-  return {ErrorCode::kForbidden, "the API key may not change the passage with this id"};
-}
-
 void write_to_shard(const GatewayContext& context, ShardId shard, proto::WriteBatch batch,
-                    OverloadPolicy overload_policy, Callback<void(Result<proto::WriteResponse>)> on_result) {
-  context.cluster_loop.dispatch(
-      [write = std::make_shared<ShardWrite>(context, shard, std::move(batch), overload_policy,
-                                            std::move(on_result))] { write->start(); });
+                    std::weak_ptr<const Stream> client_connection, OverloadPolicy overload_policy,
+                    Callback<void(Result<proto::WriteResponse>)> on_result) {
+  spawn_task(context.cluster_loop,
+             run_write({context, shard, std::move(batch), std::move(client_connection), overload_policy},
+                       std::move(on_result)));
 }
 
 }  // namespace driftless

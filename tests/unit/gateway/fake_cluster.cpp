@@ -64,6 +64,7 @@ FakeCluster::FakeCluster(uint32_t shard_count, size_t node_count, size_t gateway
     witness_.register_methods(*node_servers_.back());
     serve_method(node, &FakeCluster::handle_scan);
     serve_method(node, &FakeCluster::handle_fetch);
+    serve_method(node, &FakeCluster::handle_ticket);
     serve_method(node, &FakeCluster::handle_write);
     serve_method(node, &FakeCluster::handle_get);
     serve_method(node, &FakeCluster::handle_vector_check);
@@ -256,16 +257,22 @@ Version FakeCluster::apply_mutation(const proto::Mutation& mutation, const Filte
   return version;
 }
 
-Result<proto::WriteResponse> FakeCluster::handle_write(size_t node, const proto::WriteRequest& request) {
+Result<proto::WriteTicket> FakeCluster::handle_ticket(size_t node, const proto::WriteTicketRequest& request) {
   if (node != (request.shard() + state_.primary_offset) % node_addresses_.size()) {
     return make_error(ErrorCode::kNotPrimary, "not the primary");
   }
+  proto::WriteTicket ticket;
+  ticket.set_shard(request.shard());
+  return ticket;
+}
+
+Result<proto::WriteResponse> FakeCluster::handle_write(size_t node, const proto::WriteRequest& request) {
   const auto [entry, is_new] = state_.applied_requests.try_emplace(
-      fmt::format("{} {}", request.shard(), request.batch().request_id()));
+      fmt::format("{} {}", request.ticket().shard(), request.batch().request_id()));
   if (is_new) {
     const Filter access_filter = parse_filter_text(request.batch().access_filter()).value();
     for (const proto::Mutation& mutation : request.batch().mutations()) {
-      DRIFTLESS_CHECK(compute_shard(mutation.id(), shard_count_) == ShardId{request.shard()});
+      DRIFTLESS_CHECK(compute_shard(mutation.id(), shard_count_) == ShardId{request.ticket().shard()});
       entry->second.add_versions(apply_mutation(mutation, access_filter));
     }
   }

@@ -76,6 +76,7 @@ class FakeCluster {
   void serve_method(size_t node, Result<Response> (FakeCluster::*handler)(size_t, const Request&));
   Result<proto::ScanResponse> handle_scan(size_t node, const proto::ScanRequest& request);
   Result<proto::FetchResponse> handle_fetch(size_t node, const proto::FetchRequest& request);
+  Result<proto::WriteTicket> handle_ticket(size_t node, const proto::WriteTicketRequest& request);
   Result<proto::WriteResponse> handle_write(size_t node, const proto::WriteRequest& request);
   Result<proto::GetResponse> handle_get(size_t node, const proto::GetRequest& request);
   Result<proto::VectorCheckResponse> handle_vector_check(size_t node,

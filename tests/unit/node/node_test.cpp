@@ -36,16 +36,16 @@ TEST(NodeTest, serves_acknowledged_writes_from_every_replica) {
   TestCluster cluster(2, 3);
   for (int round = 0; round < 20; ++round) {
     const std::string text = fmt::format("governing law {}", round);
-    ASSERT_TRUE(cluster.write(cluster.make_write(0, {{"a", text}})));
+    ASSERT_TRUE(cluster.write(cluster.make_write(0, {{"c", text}})));
     ASSERT_TRUE(cluster.write(cluster.make_write(1, {{"b", round % 2 == 0 ? "termination" : ""}})));
-    EXPECT_EQ(scan_ids(cluster, round % 3, text, {0, 1}), round % 2 == 0 ? "ab" : "a");
-    EXPECT_EQ(cluster.get_text((round + 1) % 3, 0, "a").value(), text);
+    EXPECT_EQ(scan_ids(cluster, round % 3, text, {0, 1}), round % 2 == 0 ? "cb" : "c");
+    EXPECT_EQ(cluster.get_text((round + 1) % 3, 0, "c").value(), text);
   }
 
   proto::FetchRequest fetch;
   for (const Version version : {19, 21}) {
     proto::PassageReference& reference = *fetch.add_passages();
-    reference.set_id("a");
+    reference.set_id("c");
     reference.set_version(version);
   }
   const auto fetched = cluster.call<proto::FetchResponse>(0, fetch).value();
@@ -68,12 +68,12 @@ TEST(NodeTest, ends_a_large_fetch_reply_early) {
 TEST(NodeTest, refuses_invalid_requests_without_applying_them) {
   TestCluster cluster(1, 3);
   proto::WriteRequest request = cluster.make_write(0, {{"a", "indemnity"}});
-  EXPECT_EQ(cluster.call<proto::WriteResponse>(1, request).error().code, ErrorCode::kNotPrimary);
+  EXPECT_EQ(cluster.attempt_write(1, request).error().code, ErrorCode::kNotPrimary);
   request.set_timeout_ms(0);
-  EXPECT_EQ(cluster.call<proto::WriteResponse>(0, request).error().code, ErrorCode::kOverloaded);
+  EXPECT_EQ(cluster.attempt_write(0, request).error().code, ErrorCode::kOverloaded);
   request.set_timeout_ms(20'000);
   request.mutable_batch()->mutable_mutations(0)->set_code_digests(0, 1);
-  EXPECT_EQ(cluster.call<proto::WriteResponse>(0, request).error().code, ErrorCode::kDrifted);
+  EXPECT_EQ(cluster.attempt_write(0, request).error().code, ErrorCode::kDrifted);
   EXPECT_EQ(cluster.get_text(0, 0, "a").value(), "");
 
   proto::ScanRequest scan = cluster.make_scan("indemnity", {0, 7});
@@ -82,6 +82,37 @@ TEST(NodeTest, refuses_invalid_requests_without_applying_them) {
   EXPECT_EQ(response.excluded(0).shard(), 7);
   scan.mutable_queries(0)->set_filter_number(1);
   EXPECT_EQ(cluster.call<proto::ScanResponse>(0, scan).error().code, ErrorCode::kInvalidArgument);
+}
+
+TEST(NodeTest, refuses_an_id_of_another_shard) {
+  TestCluster cluster(2, 3);
+  const uint32_t wrong_shard = 1 - to_underlying(compute_shard("a", 2));
+  EXPECT_THAT(cluster.attempt_write(0, cluster.make_write(wrong_shard, {{"a", "venue"}})).error().message,
+              HasSubstr("wrong shard"));
+  EXPECT_THAT(cluster.get_text(0, wrong_shard, "a").error().message, HasSubstr("wrong shard"));
+  EXPECT_EQ(scan_ids(cluster, 0, "venue", {0, 1}), "");
+}
+
+TEST(NodeTest, refuses_a_delayed_put_after_a_later_delete) {
+  TestCluster cluster(1, 3);
+  const auto delayed_put = cluster.add_ticket(0, cluster.make_write(0, {{"a", "draft"}})).value();
+  ASSERT_TRUE(cluster.write(cluster.make_write(0, {{"a", ""}})));
+  EXPECT_EQ(cluster.call<proto::WriteResponse>(0, delayed_put).error().code, ErrorCode::kConflict);
+  EXPECT_EQ(cluster.get_text(0, 0, "a").value(), "");
+}
+
+TEST(NodeTest, refuses_a_delayed_put_after_a_delete_on_another_primary) {
+  TestCluster cluster(1, 3);
+  const auto delayed_put = cluster.add_ticket(0, cluster.make_write(0, {{"a", "draft"}})).value();
+  cluster.set_placement(0, {1, 0, 2});
+  ASSERT_TRUE(wait_until([&] {
+    return cluster.attempt_write(1, cluster.make_write(0, {{"a", ""}})).has_value();
+  }));
+  cluster.set_placement(0, {0, 1, 2});
+  ASSERT_TRUE(wait_until([&] { return cluster.is_settled(); }));
+  EXPECT_THAT(cluster.call<proto::WriteResponse>(0, delayed_put).error().message,
+              HasSubstr("epoch mismatch"));
+  EXPECT_EQ(cluster.get_text(0, 0, "a").value(), "");
 }
 
 TEST(NodeTest, applies_a_write_once_across_failover_and_a_full_restart) {
@@ -104,13 +135,13 @@ TEST(NodeTest, serves_healthy_shards_while_another_has_no_majority) {
   TestCluster cluster(2, 4);
   cluster.set_placement(1, {0, 2, 3});
   ASSERT_TRUE(wait_until([&] { return cluster.is_settled() && !cluster.is_reporting(1, 1); }));
-  ASSERT_TRUE(cluster.write(cluster.make_write(0, {{"a", "audit rights"}})));
+  ASSERT_TRUE(cluster.write(cluster.make_write(0, {{"c", "audit rights"}})));
   ASSERT_TRUE(cluster.write(cluster.make_write(1, {{"b", "audit rights"}})));
-  EXPECT_EQ(scan_ids(cluster, 0, "audit", {0, 1}), "ab");
+  EXPECT_EQ(scan_ids(cluster, 0, "audit", {0, 1}), "bc");
   cluster.stop_node(2);
   cluster.stop_node(3);
   const auto response = cluster.call<proto::ScanResponse>(0, cluster.make_scan("audit", {0, 1})).value();
-  EXPECT_EQ(response.ids(), "a");
+  EXPECT_EQ(response.ids(), "c");
   ASSERT_EQ(response.excluded_size(), 1);
   EXPECT_EQ(response.excluded(0).shard(), 1);
   EXPECT_EQ(cluster.get_text(0, 1, "b").error().code, ErrorCode::kUnavailable);
@@ -120,9 +151,8 @@ TEST(NodeTest, serves_healthy_shards_while_another_has_no_majority) {
   for (int count = 0; count < 3; ++count) {
     cluster.send(0, large_write);
   }
-  EXPECT_THAT(cluster.call<proto::WriteResponse>(0, large_write).error().message,
-              HasSubstr("too many pending writes"));
-  EXPECT_TRUE(cluster.write(cluster.make_write(0, {{"c", "assignment"}})));
+  EXPECT_THAT(cluster.attempt_write(0, large_write).error().message, HasSubstr("too many pending writes"));
+  EXPECT_TRUE(cluster.write(cluster.make_write(0, {{"d", "assignment"}})));
 }
 
 TEST(NodeTest, rebuilds_empty_and_outdated_disks_from_snapshots) {

@@ -164,7 +164,7 @@ bool TestCluster::is_settled() const {
 
 proto::WriteRequest TestCluster::make_write(uint32_t shard, const std::map<std::string, std::string>& texts) {
   proto::WriteRequest request;
-  request.set_shard(shard);
+  request.mutable_ticket()->set_shard(shard);
   request.set_timeout_ms(20'000);
   proto::WriteBatch& batch = *request.mutable_batch();
   batch.set_request_id(generate_random_bytes(16));
@@ -181,11 +181,26 @@ proto::WriteRequest TestCluster::make_write(uint32_t shard, const std::map<std::
   return request;
 }
 
+Result<proto::WriteRequest> TestCluster::add_ticket(int node, proto::WriteRequest request) {
+  proto::WriteTicketRequest ticket_request;
+  ticket_request.set_shard(request.ticket().shard());
+  return call<proto::WriteTicket>(node, ticket_request).map([&](const proto::WriteTicket& ticket) {
+    *request.mutable_ticket() = ticket;
+    return std::move(request);
+  });
+}
+
+Result<proto::WriteResponse> TestCluster::attempt_write(int node, const proto::WriteRequest& request) {
+  return add_ticket(node, request).and_then([&](const proto::WriteRequest& ticketed) {
+    return call<proto::WriteResponse>(node, ticketed);
+  });
+}
+
 Result<proto::WriteResponse> TestCluster::write(const proto::WriteRequest& request) {
   Result<proto::WriteResponse> response;
   size_t attempt = 0;
   EXPECT_TRUE(wait_until([&] {
-    response = call<proto::WriteResponse>(static_cast<int>(attempt++ % nodes_.size()), request);
+    response = attempt_write(static_cast<int>(attempt++ % nodes_.size()), request);
     return response.has_value();
   }));
   return response;

@@ -34,6 +34,9 @@ class TestCluster {
 
   // The text "" stands for a delete.
   proto::WriteRequest make_write(uint32_t shard, const std::map<std::string, std::string>& texts);
+  // The ticket is revoked as soon as a later write waits for it.
+  [[nodiscard]] Result<proto::WriteRequest> add_ticket(int node, proto::WriteRequest request);
+  [[nodiscard]] Result<proto::WriteResponse> attempt_write(int node, const proto::WriteRequest& request);
   // Retries with the same request ID until some primary acknowledges it.
   [[nodiscard]] Result<proto::WriteResponse> write(const proto::WriteRequest& request);
   proto::ScanRequest make_scan(std::string_view query, const std::vector<uint32_t>& shards);
@@ -46,7 +49,9 @@ class TestCluster {
   }
 
   // Does not wait for a reply. A later call arrives after it.
-  void send(int node, const proto::WriteRequest& request) { client_.send(addresses_[node], request); }
+  void send(int node, const proto::WriteRequest& request) {
+    client_.send(addresses_[node], add_ticket(node, request).value());
+  }
 
  private:
   struct ShardRecord {

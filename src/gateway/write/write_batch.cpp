@@ -1,0 +1,101 @@
+#include "gateway/write/write_batch.h"
+
+#include "replication/write_condition.h"
+#include "rpc/stream.h"
+
+namespace driftless {
+namespace {
+
+constexpr size_t kRequestIdBytes = 16;
+constexpr size_t kMaxIdempotencyKeyBytes = 512;
+
+}  // namespace
+
+Result<WriteOrigin> parse_write_origin(const ApiRequest& request) {
+  const std::string_view key = find_header(request.http.headers, "Idempotency-Key");
+  if (key.size() > kMaxIdempotencyKeyBytes) {
+    return make_error(ErrorCode::kInvalidArgument, "Idempotency-Key has {} bytes: the limit is {}",
+                      key.size(), kMaxIdempotencyKeyBytes);
+  }
+  if (const auto connection = request.http.connection.lock();
+      connection && connection->get_receive_age() > kWriteTimeout) {
+    return make_error(ErrorCode::kOverloaded, "the write waited for more than {} s in the gateway",
+                      kWriteTimeout.count());
+  }
+  return WriteOrigin{request.caller, std::string(key)};
+}
+
+Status add_mutation(proto::WriteBatch& batch, PassageLine line, const Filter& mandatory_filter) {
+  if (!line.is_delete && !mandatory_filter.conditions.empty() &&
+      !mandatory_filter.matches(extract_terms(line.passage.metadata))) {
+    return make_error(ErrorCode::kForbidden, "metadata does not match the API key's filter");
+  }
+  proto::Mutation& mutation = *batch.add_mutations();
+  mutation.set_id(std::move(line.passage.id));
+  mutation.set_is_delete(line.is_delete);
+  if (!line.is_delete) {
+    mutation.set_text(std::move(line.passage.text));
+    mutation.set_metadata(std::move(line.passage.metadata));
+  }
+  return {};
+}
+
+uint64_t hash_mutation(const proto::Mutation& mutation, uint64_t seed) {
+  const uint64_t hash =
+      hash_bytes(mutation.metadata(), hash_bytes(mutation.text(), hash_bytes(mutation.id(), seed)));
+  return mutation.has_condition() ? hash_bytes(mutation.condition().SerializeAsString(), hash) : hash;
+}
+
+void identify_batch(proto::WriteBatch& batch, const WriteOrigin& origin, uint64_t request_hash,
+                    size_t batch_index) {
+  batch.set_access_filter(origin.caller.mandatory_filter);
+  if (origin.idempotency_key.empty()) {
+    batch.set_request_id(generate_random_bytes(kRequestIdBytes));
+    return;
+  }
+  const std::string identity =
+      fmt::format("{} {} {} {}{}", batch_index, request_hash, origin.caller.key_name.size(),
+                  origin.caller.key_name, origin.idempotency_key);
+  batch.set_request_id(compute_sha256(identity).substr(0, kRequestIdBytes));
+}
+
+Status witness_batch(const GatewayContext& context, proto::WriteBatch& batch) {
+  const Result<TopologyPointer> topology = context.topology_source.get_topology();
+  DRIFTLESS_RETURN_IF_ERROR(topology);
+  std::vector<proto::Mutation*> puts;
+  std::vector<std::string_view> texts;
+  for (proto::Mutation& mutation : *batch.mutable_mutations()) {
+    mutation.clear_code_digests();
+    if (!mutation.is_delete()) {
+      puts.push_back(&mutation);
+      texts.emplace_back(mutation.text());
+    }
+  }
+  batch.clear_spaces();
+  for (const SpaceId space : (*topology)->write_spaces) {
+    // A shard that has opened a skipped space refuses the batch, which is then witnessed again.
+    if (space != (*topology)->search_space && !context.drift.is_ready(space)) {
+      continue;
+    }
+    const Result<std::vector<Code>> codes = context.drift.embed_verified(space, texts);
+    DRIFTLESS_RETURN_IF_ERROR(codes);
+    batch.add_spaces(to_underlying(space));
+    for (size_t index = 0; index < puts.size(); ++index) {
+      puts[index]->add_code_digests(compute_code_digest((*codes)[index]));
+    }
+  }
+  return {};
+}
+
+Status check_mutation_applied(Version version) {
+  if (version == kHiddenPassageVersion) {
+    return make_error(ErrorCode::kForbidden, "the API key may not change the passage with this id");
+  }
+  if (version == kConditionFailedVersion) {
+    return make_error(ErrorCode::kPreconditionFailed,
+                      "the stored passage does not satisfy If-Match or If-None-Match");
+  }
+  return {};
+}
+
+}  // namespace driftless

@@ -1,0 +1,36 @@
+// Decides whether a mutation is applied. Every replica decides it at the mutation's log position.
+#pragma once
+
+#include <limits>
+#include <optional>
+#include <string_view>
+
+#include "common/filter.h"
+#include "common/hash.h"
+#include "proto/write.pb.h"
+
+namespace driftless {
+
+// What a WriteResponse holds instead of the version of a mutation that was skipped. Request records store
+// these values.
+inline constexpr Version kHiddenPassageVersion = 0;
+inline constexpr Version kConditionFailedVersion = std::numeric_limits<Version>::max();
+
+// Identifies a passage's content to a caller that may not see versions. text_hash is hash_bytes(text).
+inline uint64_t compute_content_hash(uint64_t text_hash, std::string_view metadata) {
+  return hash_bytes(metadata, text_hash);
+}
+
+// The live passage with a mutation's ID.
+struct CurrentPassage {
+  Version version = 0;
+  uint64_t text_hash = 0;
+  std::string_view metadata;
+};
+
+// Returns one of the two values above if the mutation has to be skipped. To condition, a passage that fails
+// access_filter is absent, so the result does not depend on its version or content.
+std::optional<Version> find_skip_reason(const proto::WriteCondition& condition, const Filter& access_filter,
+                                        const std::optional<CurrentPassage>& current);
+
+}  // namespace driftless

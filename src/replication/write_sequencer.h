@@ -1,0 +1,48 @@
+// Makes a primary log its shard's writes in the order of their tickets.
+//
+// A gateway takes a ticket, checks that its client is still connected, and only then sends the write. Any
+// write that begins after that client has left gets a later ticket. The abandoned write is therefore logged
+// before it or never, wherever it was delayed. Time only decides how long later writes wait for it.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "common/types.h"
+
+namespace driftless {
+
+enum class TicketNumber : uint64_t {};
+
+// Does no I/O and reads no clock. Not thread-safe.
+class WriteSequencer {
+ public:
+  // Beyond this many tickets, expired ones are revoked even if no write waits for them.
+  static constexpr size_t kMaxIdleTicketCount = 4096;
+
+  // first_number must be random, so that a ticket of an earlier process is unknown.
+  explicit WriteSequencer(TicketNumber first_number) : next_number_(to_underlying(first_number)) {}
+
+  TicketNumber issue_ticket(TimePoint expiry_time);
+  // The ticket's write has arrived. Returns false if the ticket is unknown, revoked or already claimed.
+  // Otherwise it no longer expires, and needs a call of set_action.
+  [[nodiscard]] bool claim_ticket(TicketNumber number);
+  void set_action(TicketNumber number, Callback<void()> log_write);
+
+  // Runs, in ticket order, the actions that no valid ticket precedes. If one still waits for an unclaimed
+  // ticket, returns when to call again.
+  std::optional<TimePoint> run_ready_actions(TimePoint now);
+
+ private:
+  struct Slot {
+    TimePoint expiry_time;
+    bool is_claimed = false;
+    Callback<void()> action;
+  };
+
+  uint64_t next_number_;
+  std::map<TicketNumber, Slot> slots_;
+  size_t action_count_ = 0;
+};
+
+}  // namespace driftless
