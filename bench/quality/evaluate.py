@@ -1,5 +1,9 @@
 #!/usr/bin/python3
-"""Prints nDCG@10 of a model beside BM25 on the labelled sets ACORD, CUAD, MAUD and STARD (BEIR layout)."""
+"""Prints the ranking quality of models beside BM25.
+
+For the labelled sets ACORD, CUAD, MAUD and STARD (BEIR layout), it is nDCG@10. For legal phrases and party
+names, it is the share of the top 10 of CUAD and MAUD that contain the query.
+"""
 
 import argparse
 import csv
@@ -11,12 +15,15 @@ import subprocess
 import tempfile
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
+from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
+from reranking_cluster import RerankingCluster, start_cluster
+from verbatim_queries import match_party_names, match_phrases
 
 Record = dict[str, Any]
 Scorer = Callable[[int], NDArray[np.float64]]
@@ -34,6 +41,24 @@ class Task:
     queries_file: str = "queries.jsonl"
     ranks_only_rated: bool = False
     filters_by_contract: bool = False
+
+
+@dataclass(frozen=True)
+class Query:
+    text: str
+    gains: dict[str, int]  # By passage ID.
+    # The passages to rank, or None for all.
+    candidate_ids: list[str] | None = None
+
+
+@dataclass(frozen=True)
+class QuerySet:
+    name: str
+    corpus_name: str
+    corpus: list[Record]
+    queries: list[Query]
+    # Takes the gains of the ranked passages, and those of all passages.
+    compute_metric: Callable[[list[int], list[int]], float]
 
 
 TASKS = [
@@ -67,7 +92,7 @@ def tokenize_text(text: str) -> list[str]:
     return tokens
 
 
-def create_bm25_scorer(corpus: list[Record], queries: list[Record]) -> Scorer:
+def create_bm25_scorer(corpus: list[Record], queries: list[Query]) -> Scorer:
     postings: dict[str, list[tuple[int, int]]] = defaultdict(list)
     lengths = np.zeros(len(corpus))
     for index, passage in enumerate(corpus):
@@ -79,7 +104,7 @@ def create_bm25_scorer(corpus: list[Record], queries: list[Record]) -> Scorer:
 
     def score_query(query_index: int) -> NDArray[np.float64]:
         scores = np.zeros(len(corpus))
-        for token in tokenize_text(queries[query_index]["text"]):
+        for token in tokenize_text(queries[query_index].text):
             if token in arrays:
                 indexes, counts = arrays[token]
                 inverse_frequency = np.log(1 + (len(corpus) - len(indexes) + 0.5) / (len(indexes) + 0.5))
@@ -96,9 +121,16 @@ def embed_file(embed_command: list[str], path: Path) -> NDArray[np.float64]:
         return np.fromfile(output_path, dtype=np.int8).reshape(-1, 128).astype(np.float64)
 
 
-def create_model_scorer(embed_command: list[str], corpus_path: Path, queries_path: Path) -> Scorer:
-    corpus_codes = embed_file(embed_command, corpus_path)
-    query_codes = embed_file(embed_command, queries_path)
+def embed_texts(embed_command: list[str], texts: list[str]) -> NDArray[np.float64]:
+    with tempfile.NamedTemporaryFile("w") as file:
+        file.writelines(json.dumps({"id": "text", "text": text}) + "\n" for text in texts)
+        file.flush()
+        return embed_file(embed_command, Path(file.name))
+
+
+def create_model_scorer(embed_command: list[str], query_set: QuerySet) -> Scorer:
+    corpus_codes = embed_texts(embed_command, [passage["text"] for passage in query_set.corpus])
+    query_codes = embed_texts(embed_command, [query.text for query in query_set.queries])
     squared_norms = (corpus_codes**2).sum(axis=1)
     # The negated squared distance, without the query's own norm, which does not affect the order.
     return lambda query_index: np.asarray(2 * (corpus_codes @ query_codes[query_index]) - squared_norms)
@@ -108,28 +140,74 @@ def compute_dcg(gains: list[int]) -> float:
     return float(sum(gain / np.log2(rank + 2) for rank, gain in enumerate(gains[:RANK_COUNT])))
 
 
-def compute_mean_ndcg(
-    task: Task,
-    corpus: list[Record],
-    queries: list[Record],
-    ratings: dict[str, dict[str, int]],
-    scorer: Scorer,
-) -> float:
-    ids = np.array([passage["_id"] for passage in corpus])
-    contracts = np.array([passage.get("metadata", {}).get("contract", "") for passage in corpus])
-    values = []
-    for query_index, query in enumerate(queries):
-        gains = ratings[query["_id"]]
-        ideal_dcg = compute_dcg(sorted(gains.values(), reverse=True))
-        if ideal_dcg == 0:
-            continue
-        candidates = np.arange(len(corpus))
-        if task.ranks_only_rated:
-            candidates = np.flatnonzero(np.isin(ids, list(gains)))
+def compute_ndcg(ranked_gains: list[int], all_gains: list[int]) -> float:
+    return compute_dcg(ranked_gains) / compute_dcg(sorted(all_gains, reverse=True))
+
+
+def compute_precision(ranked_gains: list[int], _all_gains: list[int]) -> float:
+    return sum(ranked_gains) / RANK_COUNT
+
+
+def read_records(path: Path) -> list[Record]:
+    return [json.loads(line) for line in read_lines(path)]
+
+
+def load_labelled_set(data_directory: Path, task: Task) -> QuerySet:
+    directory = data_directory / task.directory
+    corpus, ratings = read_records(directory / "corpus.jsonl.gz"), read_ratings(directory)
+    ids_by_contract = defaultdict(list)
+    for passage in corpus:
+        ids_by_contract[passage.get("metadata", {}).get("contract")].append(passage["_id"])
+    queries = []
+    for record in read_records(directory / task.queries_file):
+        gains = ratings[record["_id"]]
+        candidate_ids = list(gains) if task.ranks_only_rated else None
         if task.filters_by_contract:
-            candidates = np.flatnonzero(contracts == query["metadata"]["contract"])
-        order = np.lexsort((ids[candidates], -scorer(query_index)[candidates]))[:RANK_COUNT]
-        values.append(compute_dcg([gains.get(id_, 0) for id_ in ids[candidates[order]]]) / ideal_dcg)
+            candidate_ids = ids_by_contract[record["metadata"]["contract"]]
+        if any(gains.values()):
+            queries.append(Query(record["text"], gains, candidate_ids))
+    return QuerySet(task.name, task.directory, corpus, queries, compute_ndcg)
+
+
+def load_query_sets(data_directory: Path) -> Iterator[QuerySet]:
+    for task in TASKS:
+        yield load_labelled_set(data_directory, task)
+    corpus = [record for name in ("cuad", "maud") for record in read_records(data_directory / name / "corpus.jsonl.gz")]
+    for name, match_queries in (("Legal phrases", match_phrases), ("Party names", match_party_names)):
+        matches = match_queries([passage["text"] for passage in corpus])
+        queries = [Query(text, {corpus[index]["_id"]: 1 for index in matches[text]}) for text in matches]
+        yield QuerySet(name, "contracts", corpus, queries, compute_precision)
+
+
+def rank_by_score(query_set: QuerySet, scorer: Scorer) -> Iterator[list[str]]:
+    """Yields the IDs of the top passages of each query. Ties are ordered by ID."""
+    ids = [passage["_id"] for passage in query_set.corpus]
+    indexes = {id_: index for index, id_ in enumerate(ids)}
+    all_indexes = np.argsort(ids)
+    for query_index, query in enumerate(query_set.queries):
+        candidates = np.array([indexes[id_] for id_ in sorted(query.candidate_ids)]) if query.candidate_ids else all_indexes
+        order = np.argsort(-scorer(query_index)[candidates], kind="stable")[:RANK_COUNT]
+        yield [ids[index] for index in candidates[order]]
+
+
+def rank_with_reranking(query_set: QuerySet, cluster: RerankingCluster) -> Iterator[list[str]]:
+    name = query_set.corpus_name
+    cluster.load_passages(
+        [
+            {"id": f"{name}:{passage['_id']}", "text": passage["text"], "metadata": {"corpus": name, "key": passage["_id"]}}
+            for passage in query_set.corpus
+        ]
+    )
+    for query in query_set.queries:
+        search_filter = {"corpus": name} | ({"key": query.candidate_ids} if query.candidate_ids else {})
+        yield [id_.removeprefix(f"{name}:") for id_ in cluster.search_ids(query.text, search_filter)]
+
+
+def compute_mean_metric(query_set: QuerySet, rankings: Iterator[list[str]]) -> float:
+    values = [
+        query_set.compute_metric([query.gains.get(id_, 0) for id_ in ranking], list(query.gains.values()))
+        for query, ranking in zip(query_set.queries, rankings, strict=True)
+    ]
     return float(np.mean(values))
 
 
@@ -138,22 +216,25 @@ def main() -> None:
     parser.add_argument("data_directory", type=Path, help="holds acord/, cuad/, maud/ and stard/")
     parser.add_argument("models", nargs="+", type=Path, help="model bundles, one column each")
     parser.add_argument("--binary", default="build/driftless")
+    parser.add_argument("--rerank", action="store_true", help="add a column for the first model, re-ranked")
+    parser.add_argument("--base-port", type=int, default=7600, help="of the cluster that --rerank starts")
     arguments = parser.parse_args()
 
-    print("| Set | BM25 |", " | ".join(model.name for model in arguments.models), "|")
-    print("|---" * (2 + len(arguments.models)) + "|")
-    for task in TASKS:
-        directory = arguments.data_directory / task.directory
-        corpus_path, queries_path = directory / "corpus.jsonl.gz", directory / task.queries_file
-        corpus = [json.loads(line) for line in read_lines(corpus_path)]
-        queries = [json.loads(line) for line in read_lines(queries_path)]
-        ratings = read_ratings(directory)
-        scorers = [create_bm25_scorer(corpus, queries)]
-        for model in arguments.models:
-            embed_command = [arguments.binary, "model", "embed", "--model", str(model)]
-            scorers.append(create_model_scorer(embed_command, corpus_path, queries_path))
-        values = [compute_mean_ndcg(task, corpus, queries, ratings, scorer) for scorer in scorers]
-        print(f"| {task.name} |", " | ".join(f"{value:.3f}" for value in values), "|", flush=True)
+    columns = ["Set", "Queries", "BM25", *(model.name for model in arguments.models)]
+    with ExitStack() as stack:
+        if arguments.rerank:
+            cluster = stack.enter_context(start_cluster(arguments.binary, arguments.models[0], arguments.base_port))
+            columns.append(f"{arguments.models[0].name}, re-ranked")
+        print("|", " | ".join(columns), "|\n" + "|---" * len(columns) + "|")
+        for query_set in load_query_sets(arguments.data_directory):
+            scorers = [create_bm25_scorer(query_set.corpus, query_set.queries)]
+            for model in arguments.models:
+                scorers.append(create_model_scorer([arguments.binary, "model", "embed", "--model", str(model)], query_set))
+            rankings = [rank_by_score(query_set, scorer) for scorer in scorers]
+            if arguments.rerank:
+                rankings.append(rank_with_reranking(query_set, cluster))
+            values = " | ".join(f"{compute_mean_metric(query_set, ranking):.3f}" for ranking in rankings)
+            print(f"| {query_set.name} | {len(query_set.queries)} | {values} |", flush=True)
 
 
 if __name__ == "__main__":

@@ -8,21 +8,12 @@ import argparse
 import json
 import random
 import string
-import tempfile
 from pathlib import Path
 
 import numpy as np
-from evaluate import RANK_COUNT, embed_file, read_lines
-from numpy.typing import NDArray
+from evaluate import RANK_COUNT, embed_file, embed_texts, read_lines
 
 CASE_COUNT = 300
-
-
-def embed_texts(embed_command: list[str], texts: list[str]) -> NDArray[np.float64]:
-    with tempfile.NamedTemporaryFile("w") as file:
-        file.writelines(json.dumps({"id": "text", "text": text}) + "\n" for text in texts)
-        file.flush()
-        return embed_file(embed_command, Path(file.name))
 
 
 def create_cases(data_directory: Path) -> dict[str, list[tuple[str, str]]]:

@@ -31,20 +31,26 @@ Status print_description(const ModelBundlePointer& model) {
     return make_error(ErrorCode::kDrifted, "{} of {} anchor codes differ from the bundle's, first_anchor={}",
                       differences.size(), kAnchorCount, differences.front());
   }
-  const boost::json::object description = {{"space", format_space_id(model->get_space())},
-                                           {"digest", encode_hex(model->get_digest())},
-                                           {"anchor_root", fmt::format("{:016x}", measured_tree.get_root())},
-                                           {"format_version", kBundleFormatVersion},
-                                           {"size_bytes", model->get_bytes().size()},
-                                           {"seed", contents.seed},
-                                           {"fitted_passage_count", contents.fitted_passage_count},
-                                           {"dimension_count", kDimensionCount},
-                                           {"row_count", kRowCount},
-                                           {"anchor_count", kAnchorCount},
-                                           {"max_word_length", contents.parameters.tokenizer.max_word_length},
-                                           {"tolerance", embedder.get_tolerance()}};
+  const boost::json::object description = {
+      {"space", format_space_id(model->get_space())},
+      {"digest", encode_hex(model->get_digest())},
+      {"anchor_root", fmt::format("{:016x}", measured_tree.get_root())},
+      {"format_version", contents.format_version},
+      {"size_bytes", model->get_bytes().size()},
+      {"seed", contents.seed},
+      {"fitted_passage_count", contents.fitted_passage_count},
+      {"dimension_count", kDimensionCount},
+      {"row_count", contents.parameters.table->rows.size()},
+      {"vocabulary_size", contents.parameters.tokenizer.vocabulary->get_keys().size()},
+      {"anchor_count", kAnchorCount},
+      {"max_word_length", contents.parameters.tokenizer.max_word_length},
+      {"tolerance", embedder.get_tolerance()}};
   fmt::print("{}\n", boost::json::serialize(description));
   return {};
+}
+
+void print_progress(std::string_view message) {
+  fmt::print(stderr, "{}\n", message);
 }
 
 Status save_model(const Result<ModelBundlePointer>& model, const std::filesystem::path& path) {
@@ -107,7 +113,8 @@ void add_model_commands(CLI::App& app) {
 
   CLI::App* fit = model->add_subcommand("fit", "Fit a model on passages");
   fit->callback([options] {
-    exit_on_error(save_model(fit_model_on_files(options->input_paths, options->seed), options->output_path));
+    exit_on_error(save_model(fit_model_on_files(options->input_paths, options->seed, print_progress),
+                             options->output_path));
   });
   CLI::App* create =
       model->add_subcommand("create", "Write an unfitted model; seed 0 gives the default model");

@@ -18,6 +18,7 @@ struct SearchOptions {
   int64_t timeout_ms = 1000;
   std::string cursor;
   bool collapse = false;
+  bool rerank = false;
   bool requires_full_answer = false;
   bool prints_json = false;
 };
@@ -26,9 +27,13 @@ void print_answer(const json::object& answer) {
   size_t rank = 0;
   for (const json::value& hit : answer.at("hits").as_array()) {
     const json::value* copy_count = hit.as_object().if_contains("copy_count");
-    fmt::print("{:>2}. {}  distance {}  score {:.4f}{}\n    {}\n", ++rank,
+    const json::value* rerank_score = hit.as_object().if_contains("rerank_score");
+    fmt::print("{:>2}. {}  distance {}  score {:.4f}{}{}\n    {}\n", ++rank,
                make_printable(hit.at("id").as_string()), hit.at("distance").as_int64(),
                hit.at("score").to_number<double>(),
+               rerank_score == nullptr
+                   ? ""
+                   : fmt::format("  rerank score {:.4f}", rerank_score->to_number<double>()),
                copy_count == nullptr ? "" : fmt::format("  copies {}", copy_count->as_int64()),
                make_printable(abbreviate_text(hit.at("text").as_string(), kExcerptBytes)));
   }
@@ -51,6 +56,7 @@ Status run_search(GatewayClient& client, const SearchOptions& options) {
                        {"timeout_ms", options.timeout_ms},
                        {"allow_partial", !options.requires_full_answer}};
   request["collapse"] = options.collapse;
+  request["rerank"] = options.rerank;
   if (!options.cursor.empty()) {
     request["cursor"] = options.cursor;
   }
@@ -75,6 +81,8 @@ void add_search_command(CLI::App& app) {
   command->add_option("--timeout-ms", options->timeout_ms, "Deadline of the search")->capture_default_str();
   command->add_flag("--collapse", options->collapse,
                     "Print each distinct text once, with its number of copies");
+  command->add_flag("--rerank", options->rerank,
+                    "Reorder the nearest max(k, 50) hits by the query's words too");
   command->add_option("--cursor", options->cursor,
                       "The next_cursor of the previous page, as --json prints it");
   command->add_flag("--require-full", options->requires_full_answer,

@@ -220,6 +220,11 @@ bool DriftService::is_ready(SpaceId space) const {
   return state_->registry.find(space) != nullptr;
 }
 
+ModelBundlePointer DriftService::find_model(SpaceId space) const {
+  const auto loaded = state_->registry.find(space);
+  return loaded ? loaded->standby.get_bundle() : nullptr;
+}
+
 Result<std::vector<Code>> DriftService::embed_verified(SpaceId space, TextSpan texts, Detector detector) {
   return state_->embed_verified(space, texts, detector);
 }

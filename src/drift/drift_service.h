@@ -54,6 +54,8 @@ class DriftService {
   // The RPC addresses of the other live nodes, gateways and controllers, or a sample of them.
   void set_peers(std::vector<std::string> addresses);
   bool is_ready(SpaceId space) const;
+  // Returns the pristine bundle, which no fault changes, or null unless is_ready(space).
+  ModelBundlePointer find_model(SpaceId space) const;
 
   // The witness path, for writes and queries: float64, with every table row verified.
   // `detector` labels the incident, if this call finds a drift.

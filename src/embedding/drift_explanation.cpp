@@ -5,7 +5,7 @@
 #include "common/json.h"
 #include "common/text.h"
 #include "embedding/alignment.h"
-#include "embedding/anchor_texts.h"
+#include "embedding/model_parameters.h"
 
 namespace driftless {
 namespace {
@@ -29,6 +29,9 @@ struct AnchorDifference {
 
 struct AnchorComparison {
   std::vector<AnchorDifference> differences;
+  bool has_different_features = false;
+  // Also once the reference's normalization has been applied to the text.
+  bool has_different_normalized_features = false;
   Eigen::MatrixXd reference_sample{kAnchorCount / kFitAnchorStride, kDimensionCount};
   Eigen::MatrixXd drifted_sample{kAnchorCount / kFitAnchorStride, kDimensionCount};
 };
@@ -37,6 +40,25 @@ struct Cause {
   std::string_view name;
   std::string summary;
 };
+
+std::vector<Feature> list_sorted_features(const Embedder& embedder, std::string_view text) {
+  const std::span<const Feature> unsorted = extract_features(embedder.get_parameters().tokenizer, text);
+  std::vector<Feature> features(unsorted.begin(), unsorted.end());
+  std::ranges::sort(features);
+  return features;
+}
+
+void compare_features(const Embedder& reference, const Embedder& drifted, std::string_view text,
+                      AnchorComparison& comparison) {
+  if (comparison.has_different_normalized_features ||
+      list_sorted_features(reference, text) == list_sorted_features(drifted, text)) {
+    return;
+  }
+  const std::string normalized = reference.get_parameters().tokenizer.characters->normalize_text(text);
+  comparison.has_different_features = true;
+  comparison.has_different_normalized_features =
+      list_sorted_features(reference, normalized) != list_sorted_features(drifted, normalized);
+}
 
 AnchorComparison compare_anchors(const Embedder& reference, const Embedder& drifted,
                                  absl::FunctionRef<void()> pace) {
@@ -50,6 +72,7 @@ AnchorComparison compare_anchors(const Embedder& reference, const Embedder& drif
     if (actual != expected) {
       const Code code = drifted.embed_text(text, Precision::kExact);
       comparison.differences.push_back({anchor, compute_distance(code, bundle.get_anchor_codes()[anchor])});
+      compare_features(reference, drifted, text, comparison);
     }
     if (anchor % kFitAnchorStride == 0) {
       comparison.reference_sample.row(anchor / kFitAnchorStride) = RowView(expected.data());
@@ -62,33 +85,17 @@ AnchorComparison compare_anchors(const Embedder& reference, const Embedder& drif
   return comparison;
 }
 
-// True if the embedders agree on the differing anchors once the reference's normalization is applied first.
-bool agrees_on_normalized_texts(const Embedder& reference, const Embedder& drifted,
-                                std::span<const AnchorDifference> differences) {
-  const CharacterTable& characters = *reference.get_parameters().tokenizer.characters;
-  return std::ranges::all_of(differences, [&](const AnchorDifference& difference) {
-    const std::string text =
-        characters.normalize_text(reference.get_bundle()->get_anchor_texts()[difference.anchor]);
-    return reference.compute_vector(text) == drifted.compute_vector(text);
-  });
-}
-
-Cause classify_drift(const Embedder& reference, const Embedder& drifted,
-                     std::span<const AnchorDifference> differences, const Alignment& alignment) {
-  const size_t row_anchor_count = std::ranges::count_if(differences, [](const AnchorDifference& difference) {
-    return difference.anchor >= 1 && difference.anchor <= kRowAnchorCount;
-  });
-  if (row_anchor_count == 0) {
-    if (agrees_on_normalized_texts(reference, drifted, differences)) {
-      return {"normalization",
-              "Case folding or the Unicode form differs: text that is already normalized agrees."};
-    }
-    return {"tokenizer", "Text is split differently: short ASCII words agree, so the weights are intact."};
+Cause classify_drift(const AnchorComparison& comparison, const Alignment& alignment) {
+  if (comparison.has_different_normalized_features) {
+    return {"tokenizer", "Text is split differently: it reads other rows, even if it is already normalized."};
   }
-  if (row_anchor_count < kRowAnchorCount / 2) {
-    return {"weights",
-            fmt::format("Single rows of the weight table differ, in {} of the {} anchors that cover it.",
-                        row_anchor_count, kRowAnchorCount)};
+  if (comparison.has_different_features) {
+    return {"normalization",
+            "Case folding or the Unicode form differs: text that is already normalized agrees."};
+  }
+  if (comparison.differences.size() < kAnchorCount / 2) {
+    return {"weights", fmt::format("Single rows of the weight table differ, in {} of the {} anchors.",
+                                   comparison.differences.size(), kAnchorCount)};
   }
   if (alignment.scaled_error < kMaxScaleErrorShare * alignment.unaligned_error) {
     return {"scale", fmt::format("Every vector is the reference's times {:.8g}.", alignment.scale)};
@@ -131,7 +138,7 @@ std::string explain_drift(const Embedder& drifted, absl::FunctionRef<void()> pac
   }
   const Alignment alignment = fit_alignment(comparison.reference_sample, comparison.drifted_sample);
   pace();
-  const Cause cause = classify_drift(reference, drifted, comparison.differences, alignment);
+  const Cause cause = classify_drift(comparison, alignment);
   return boost::json::serialize(
       boost::json::object{{"cause", cause.name},
                           {"summary", cause.summary},

@@ -9,9 +9,9 @@
 
 namespace driftless {
 
-// Compares drifted with a pristine instance of its bundle, using nothing but their outputs. Returns a JSON
-// object of under 2 KB, which docs/embedding.md describes, or an empty string if all anchors are equal.
-// Takes about 60 ms, and calls pace between work units, where the caller may pause.
+// Compares drifted with a pristine instance of its bundle, by their vectors and the rows that they read.
+// Returns a JSON object of under 2 KB, which docs/embedding.md describes, or an empty string if all anchors
+// are equal. Calls pace between work units, where the caller may pause.
 std::string explain_drift(const Embedder& drifted, absl::FunctionRef<void()> pace);
 
 }  // namespace driftless

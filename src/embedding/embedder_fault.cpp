@@ -6,7 +6,7 @@
 #include <cmath>
 
 #include "common/json.h"
-#include "embedding/model_fitting.h"
+#include "embedding/fitting/projection_fitting.h"
 #include "embedding/model_parameters.h"
 #include "embedding/split_mix.h"
 
@@ -188,11 +188,12 @@ Embedder apply_fault(const Embedder& embedder, const EmbedderFault& fault,
       parameters.output_scale *= 1 + fault.magnitude;
       break;
     case FaultKind::kProjection:
-      parameters.projection = fit_projection(
+      parameters.projection = rotate_projection(
           parameters, local_texts.empty() ? embedder.get_bundle()->get_anchor_texts() : local_texts);
       break;
     case FaultKind::kPartialUpgrade:
-      parameters.table = create_seeded_table(fault.seed ^ to_underlying(embedder.get_bundle()->get_space()));
+      parameters.table = create_seeded_table(*parameters.tokenizer.vocabulary,
+                                             fault.seed ^ to_underlying(embedder.get_bundle()->get_space()));
       break;
     case FaultKind::kJitter:
       parameters.jitter = create_jitter(fault);

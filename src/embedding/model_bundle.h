@@ -32,7 +32,7 @@ class ModelBundle {
   ModelBundle& operator=(const ModelBundle&) = delete;
   ~ModelBundle();
 
-  // The file's content, about 12 MB.
+  // The file's content, of 5 to 23 MB.
   std::string_view get_bytes() const { return bytes_; }
   // The 32 bytes of the SHA-256 of get_bytes().
   const std::string& get_digest() const { return digest_; }

@@ -7,7 +7,7 @@
 namespace driftless {
 
 ModelChecksums::ModelChecksums(const ModelParameters& pristine)
-    : rows(kRowCount), settings(compute_settings_checksum(pristine)) {
+    : rows(pristine.table->rows.size()), settings(compute_settings_checksum(pristine)) {
   SplitMix generator(0);
   for (uint64_t& multiplier : multipliers) {
     multiplier = generator.draw_bits() | 1;
@@ -18,15 +18,19 @@ ModelChecksums::ModelChecksums(const ModelParameters& pristine)
         compute_linear_checksum(pristine.projection->get_matrix<int8_t>()[input], multipliers);
   }
   const WeightTable& table = *pristine.table;
-  for (size_t row = 0; row < kRowCount; ++row) {
+  for (size_t row = 0; row < rows.size(); ++row) {
     rows[row] = table.weights[row] * compute_linear_checksum(table.rows[row], input_multipliers);
   }
 }
 
 uint64_t compute_settings_checksum(const ModelParameters& parameters) {
   const TokenizerSettings& tokenizer = parameters.tokenizer;
-  const std::array<uint64_t, 4> fields = {tokenizer.max_word_length, tokenizer.folds_ascii_case,
+  const std::array<uint64_t, 7> fields = {tokenizer.max_word_length,
+                                          tokenizer.stem_length,
+                                          tokenizer.joins_runs,
+                                          tokenizer.folds_ascii_case,
                                           tokenizer.characters->get_checksum(),
+                                          tokenizer.vocabulary->get_checksum(),
                                           std::bit_cast<uint64_t>(parameters.output_scale)};
   return hash_bytes(view_array_bytes(fields), hash_bytes(view_array_bytes(parameters.frequency_weights)));
 }

@@ -19,7 +19,9 @@ Projection::Projection(const ProjectionMatrix<int8_t>& matrix) {
 }
 
 ModelParameters create_initial_parameters() {
+  constexpr uint32_t kStemLength = 6;
   ModelParameters parameters;
+  parameters.tokenizer.stem_length = kStemLength;
   parameters.tokenizer.characters = std::make_shared<CharacterTable>(CharacterTable::build());
   for (uint32_t count = 1; count <= kMaxOccurrenceCount; ++count) {
     parameters.frequency_weights[count - 1] =
@@ -41,19 +43,13 @@ AlignedRow<int8_t> create_seeded_row(uint64_t seed, size_t row_index) {
   return row;
 }
 
-std::shared_ptr<const WeightTable> create_seeded_table(uint64_t seed) {
+std::shared_ptr<const WeightTable> create_seeded_table(const Vocabulary& vocabulary, uint64_t seed) {
   constexpr uint16_t kContentWordWeight = 512;
-  constexpr uint16_t kStopWordWeight = 96;
-  auto table = std::make_shared<WeightTable>();
-  for (size_t row = 0; row < kRowCount; ++row) {
+  constexpr uint16_t kStopWordWeight = 128;
+  auto table = std::make_shared<WeightTable>(vocabulary.get_row_count());
+  for (size_t row = 0; row < vocabulary.get_row_count(); ++row) {
     table->rows[row] = create_seeded_row(seed, row);
-    table->weights[row] = kContentWordWeight;
-  }
-  for (const std::string_view word :
-       {"a",   "all",   "an",   "and",  "any", "are",  "as",  "at",    "be",    "by",   "for",  "from",
-        "has", "have",  "if",   "in",   "is",  "it",   "its", "may",   "of",    "on",   "or",   "other",
-        "s",   "shall", "such", "that", "the", "this", "to",  "under", "which", "will", "with", "would"}) {
-    table->weights[compute_token_row(word)] = kStopWordWeight;
+    table->weights[row] = row < vocabulary.get_stop_word_count() ? kStopWordWeight : kContentWordWeight;
   }
   return table;
 }

@@ -8,7 +8,7 @@
 
 #include "common/types.h"
 #include "embedding/huge_page_allocator.h"
-#include "embedding/tokenizer.h"
+#include "embedding/text/feature_extractor.h"
 
 namespace driftless {
 
@@ -26,8 +26,10 @@ using FrequencyWeights = std::array<uint8_t, kMaxOccurrenceCount>;
 struct WeightTable {
   using Rows = std::vector<AlignedRow<int8_t>, HugePageAllocator<AlignedRow<int8_t>>>;
 
-  Rows rows = Rows(kRowCount);
-  std::vector<uint16_t> weights = std::vector<uint16_t>(kRowCount);
+  explicit WeightTable(size_t row_count) : rows(row_count), weights(row_count) {}
+
+  Rows rows;
+  std::vector<uint16_t> weights;
 };
 
 // Indexed by [input dimension][output dimension].
@@ -59,13 +61,17 @@ struct ModelParameters {
   std::vector<float> jitter;  // Empty, or 2 * kDimensionCount offsets for the float32 path's output.
 };
 
-// Returns the tokenizer settings and frequency weights of new models, without a table or a projection.
+// Of new models.
+inline constexpr uint32_t kHashedRowCount = 16384;
+
+// Returns the tokenizer settings and frequency weights of new models, without a vocabulary, a table or a
+// projection.
 ModelParameters create_initial_parameters();
 
 // Returns pseudorandom components in [-127, 127].
 AlignedRow<int8_t> create_seeded_row(uint64_t seed, size_t row_index);
 
-// Returns the table of an unfitted model: seeded rows, with low weights for frequent English words.
-std::shared_ptr<const WeightTable> create_seeded_table(uint64_t seed);
+// Returns the table of an unfitted model: seeded rows, with low weights for the stop words.
+std::shared_ptr<const WeightTable> create_seeded_table(const Vocabulary& vocabulary, uint64_t seed);
 
 }  // namespace driftless

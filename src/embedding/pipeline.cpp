@@ -8,6 +8,7 @@
 
 #include "common/hash.h"
 #include "embedding/byte_view.h"
+#include "embedding/row_arithmetic.h"
 
 namespace driftless {
 namespace {
@@ -15,33 +16,6 @@ namespace {
 // Texts that share one pass over the projection matrix, which is larger than the L1 cache.
 constexpr size_t kTileTextCount = 4;
 constexpr int kMaxCodeComponent = 127;
-
-template <size_t Bytes>
-using RegisterSize = std::integral_constant<size_t, Bytes>;
-
-// Each of these compiles all that function calls in this file for one instruction set.
-template <typename Function>
-[[gnu::flatten, gnu::target("avx512f,avx512bw,avx512dq,avx512vl")]] auto run_with_avx512(Function function) {
-  return function(RegisterSize<64>());
-}
-
-template <typename Function>
-[[gnu::flatten, gnu::target("avx2")]] auto run_with_avx2(Function function) {
-  return function(RegisterSize<32>());
-}
-
-template <typename Function>
-auto run_with_kernel(EmbeddingKernel kernel, Function function) {
-  if (kernel == EmbeddingKernel::kAvx512) {
-    return run_with_avx512(function);
-  }
-  return kernel == EmbeddingKernel::kAvx2 ? run_with_avx2(function) : function(RegisterSize<16>());
-}
-
-template <typename Element, size_t Bytes>
-struct Register {
-  using Type [[gnu::vector_size(Bytes), gnu::may_alias]] = Element;
-};
 
 // Returns the weighted sum of the features' rows. It is exact in float64.
 template <typename Real>
@@ -73,53 +47,16 @@ AlignedRow<Real> sum_rows(const ModelParameters& parameters, std::span<const Fea
   return sum;
 }
 
-// Adds the products of each output in the order of the inputs, whatever RegisterBytes and TextCount are.
 template <size_t RegisterBytes, size_t TextCount, typename Real>
 void project_sums(const ProjectionMatrix<Real>& matrix, const AlignedRow<Real>* sums,
                   AlignedRow<Real>* outputs) {
-  using Vector = typename Register<Real, RegisterBytes>::Type;
-  constexpr size_t kLaneCount = RegisterBytes / sizeof(Real);
-  constexpr size_t kAccumulatorCount = RegisterBytes == 64 ? 16 : 8;
-  constexpr size_t kVectorCount = std::min(kAccumulatorCount / TextCount, kDimensionCount / kLaneCount);
-  for (size_t column = 0; column < kDimensionCount; column += kVectorCount * kLaneCount) {
-    Vector accumulators[TextCount][kVectorCount] = {};
-    for (size_t input = 0; input < kDimensionCount; ++input) {
-      const auto* entries = reinterpret_cast<const Vector*>(&matrix[input][column]);
-#pragma GCC unroll 16
-      for (size_t index = 0; index < TextCount * kVectorCount; ++index) {
-        const size_t text = index / kVectorCount;
-        accumulators[text][index % kVectorCount] += entries[index % kVectorCount] * sums[text][input];
-      }
-    }
-#pragma GCC unroll 16
-    for (size_t index = 0; index < TextCount * kVectorCount; ++index) {
-      const size_t text = index / kVectorCount;
-      reinterpret_cast<Vector*>(&outputs[text][column])[index % kVectorCount] =
-          accumulators[text][index % kVectorCount];
-    }
-  }
-}
-
-// Adds the upper half to the lower half until one element is left: a fixed order that vectorizes.
-template <size_t Count = kDimensionCount, typename Real>
-Real sum_by_halving(AlignedRow<Real>& values) {
-  if constexpr (Count == 1) {
-    return values[0];
-  } else {
-    for (size_t index = 0; index < Count / 2; ++index) {
-      values[index] += values[index + Count / 2];
-    }
-    return sum_by_halving<Count / 2>(values);
-  }
+  combine_rows<RegisterBytes, TextCount, Real>(
+      matrix, [&](size_t text, size_t input) { return sums[text][input]; }, outputs);
 }
 
 template <typename Real>
 void normalize_vector(const ModelParameters& parameters, AlignedRow<Real>& vector) {
-  AlignedRow<Real> squares;
-  for (size_t dimension = 0; dimension < kDimensionCount; ++dimension) {
-    squares[dimension] = vector[dimension] * vector[dimension];
-  }
-  Real norm = std::sqrt(sum_by_halving(squares));
+  Real norm = std::sqrt(compute_dot_product(vector, vector));
   if (norm == 0) {
     vector[0] = norm = 1;
   }

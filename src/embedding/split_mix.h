@@ -18,6 +18,11 @@ class SplitMix {
   explicit SplitMix(uint64_t seed, uint64_t stream = 0) : state_(mix_bits(mix_bits(seed) + stream)) {}
 
   uint64_t draw_bits() { return mix_bits(state_ += 0x9E3779B97F4A7C15); }
+  // Uniform in [0, count).
+  uint32_t draw_index(uint32_t count) { return (draw_bits() >> 32) * count >> 32; }
+  bool draw_boolean(float probability) {
+    return static_cast<float>(static_cast<int32_t>(draw_bits() >> 40)) < probability * 0x1p24F;
+  }
   // Uniform in [-1, 1).
   double draw_signed_unit() { return static_cast<double>(static_cast<int64_t>(draw_bits()) >> 11) * 0x1p-52; }
 

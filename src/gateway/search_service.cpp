@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 
+#include "gateway/answer_reranking.h"
 #include "gateway/api/search_cursor.h"
 #include "gateway/api/search_json.h"
 #include "gateway/stage_metrics.h"
@@ -184,7 +185,12 @@ void SearchService::verify_winners(OperationPointer operation, UnverifiedAnswer 
   } else if (!mismatches->empty()) {
     report_mismatches(std::move(operation), result, *mismatches);
   } else {
-    if (result.answer.hits.size() == operation->request->k) {
+    if (operation->request->reranked_hit_count) {
+      if (const Status status = rerank_answer(context_.drift, *operation->request, result.answer); !status) {
+        retry(std::move(operation), status.error());
+        return;
+      }
+    } else if (result.answer.hits.size() == operation->request->k) {
       result.answer.next_cursor =
           format_cursor(*operation->request, result.answer.space, result.answer.hits.back());
     }

@@ -24,6 +24,8 @@ struct SearchCursor {
 struct SearchRequest {
   std::string query;
   uint32_t k = 10;
+  // Set by "rerank": the request's k. The field above is then the number of hits to reorder.
+  std::optional<uint32_t> reranked_hit_count;
   // JSON text: the conjunction of the request's filter and the caller's. Empty accepts all passages.
   std::string filter;
   bool collapse = false;
@@ -46,6 +48,7 @@ struct SearchHit {
   uint64_t copy_count = 0;  // The passages that have this text.
   std::string text;
   std::string metadata;
+  std::optional<double> rerank_score;
 };
 
 struct ShardExclusion {

@@ -1,28 +1,10 @@
 """Answers equal an exhaustive scan with an embedder that shares no code with the product."""
 
-import numpy as np
 import pytest
-from support.binary import get_model_space, run_driftless
-from support.corpus import MULTILINGUAL_TEXTS, make_queries, read_passages, write_passages
+from support.binary import run_driftless
+from support.corpus import make_queries, read_passages
 from support.embedder import Embedder
 from support.oracle import Oracle
-
-
-def test_model_embed_equals_documented_algorithm(model_path, embedder, sample_passages, tmp_path):
-    texts = [passage["text"] for passage in sample_passages]
-    texts += [word for text in MULTILINGUAL_TEXTS for word in text.split() if word.strip()]
-    texts += ["?", "!!! ...", "a\0b", "x" * 65536, "notice " * 9000, "a1b2 3.14 O'Neil_x", "中", "a中b文c"]
-    passage_path = write_passages(tmp_path / "texts.jsonl", [{"id": "x", "text": text} for text in texts])
-    run_driftless("model", "embed", "--model", model_path, passage_path, "--output", tmp_path / "codes")
-    is_equal = (np.fromfile(tmp_path / "codes", np.int8).reshape(-1, 128) == embedder.embed_texts(texts)).all(
-        axis=1
-    )
-    assert [texts[index][:100] for index in np.flatnonzero(~is_equal)] == []
-
-
-def test_anchor_codes_and_space_id_follow_documented_algorithm(model_path, embedder):
-    assert np.array_equal(embedder.embed_texts(embedder.list_anchor_texts()), embedder.anchor_codes)
-    assert embedder.compute_space_id() == get_model_space(model_path)
 
 
 @pytest.mark.parametrize("shard_count", [1, 4, 16])

@@ -8,6 +8,7 @@ from support.cluster import list_replicas
 from support.corpus import make_queries
 from support.drift import DRIFTS
 from support.embedder import Embedder
+from support.format1_model import FORMAT1_SPACE, write_format1_model
 from support.oracle import Oracle, list_hits
 from support.workload import Workload
 
@@ -35,6 +36,24 @@ def check_final_answers(cluster, embedder, passages):
     oracle = Oracle(embedder, passages)
     for index, query in enumerate(make_queries(passages, 20, seed=1)):
         oracle.check_search(cluster.get_client(index % 2), query, k=200)
+
+
+def test_format_1_cluster_upgrades_under_load(
+    start_cluster, sample_passages, other_model_path, new_space, both_embedders, tmp_path
+):
+    old_model_path = write_format1_model(tmp_path / "format1.model")
+    embedders = {FORMAT1_SPACE: Embedder(old_model_path), new_space: both_embedders[new_space]}
+    cluster = start_cluster(model=old_model_path)
+    cluster.client.load_passages(sample_passages)
+    assert cluster.client.search("termination", rerank=True)["hits"][0]["rerank_score"] > 0
+    with Workload(cluster.urls, sample_passages, write_rate=60) as workload:
+        workload.wait_for_progress()
+        cluster.run_command("space", "upgrade", "--model", other_model_path, "--wait")
+        wait_for_space(cluster, new_space)
+        workload.wait_for_progress()
+    assert {search.space for search in workload.history.searches} >= set(embedders)
+    assert cluster.client.get_cluster_state()["drift_alarm_count"] == 0
+    check_final_answers(cluster, embedders[new_space], workload.check_promises(embedders, 4))
 
 
 @pytest.mark.smoke

@@ -6,9 +6,9 @@ import tarfile
 from pathlib import Path
 
 import pytest
-from support.binary import run_driftless
 from support.client import Client
 from support.cluster import Cluster
+from support.format1_model import write_format1_model
 from support.waiting import wait_until
 
 ARCHIVE_PATH = Path(__file__).with_name("41f7d39.tar.xz")
@@ -19,7 +19,7 @@ def released_directory(tmp_path):
     directory = tmp_path / "released"
     with tarfile.open(ARCHIVE_PATH) as archive:
         archive.extractall(directory)
-    run_driftless("model", "create", "--output", tmp_path / "model")
+    write_format1_model(tmp_path / "model")
     for path in [*directory.rglob("*.model"), directory / "backup/model.bin"]:
         shutil.copyfile(tmp_path / "model", path)
     return directory

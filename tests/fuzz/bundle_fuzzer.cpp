@@ -16,7 +16,10 @@ namespace {
 constexpr size_t kWordLengthOffset = 12;
 constexpr size_t kChecksumOffset = 16;
 constexpr size_t kReplacementCountOffset = 48;
-constexpr size_t kHeaderBytes = 88;
+constexpr size_t kHeaderBytes = 112;
+constexpr size_t kKeyCountOffset = 88;
+constexpr size_t kKeyCount = 36;
+constexpr size_t kRowCount = kKeyCount + kHashedRowCount;
 constexpr size_t kRowWeightsOffset = kHeaderBytes + kRowCount * kDimensionCount;
 constexpr size_t kEntriesOffset = kRowWeightsOffset + kRowCount * 2 + kDimensionCount * kDimensionCount;
 constexpr size_t kReplacementsOffset = kEntriesOffset + CharacterTable::kEntryCount * sizeof(uint32_t);
@@ -27,6 +30,7 @@ enum class Edit {
   kRowWeight,
   kEntry,
   kReplacement,
+  kVocabularyKey,
   kAnchorBoundary,
   kMaxValue = kAnchorBoundary
 };
@@ -53,6 +57,7 @@ void apply_edit(FuzzedDataProvider& provider, uint32_t replacement_count, std::s
     store_field(bytes, kEntriesOffset + code_point * sizeof(uint32_t), entry);
     append_utf8(code_point, text);
   };
+  const size_t keys_offset = kReplacementsOffset + replacement_count * sizeof(uint32_t);
   const auto value = provider.ConsumeIntegral<uint32_t>();
   switch (provider.ConsumeEnum<Edit>()) {
     case Edit::kHeaderByte:
@@ -72,8 +77,11 @@ void apply_edit(FuzzedDataProvider& provider, uint32_t replacement_count, std::s
       return store_entry(index << 8 | choose_index(CharacterTable::kMaxReplacementLength + 1) << 2 |
                          to_underlying(CharacterClass::kReplaced));
     }
+    case Edit::kVocabularyKey:  // Few distinct values, so that keys and buckets collide.
+      return store_field(bytes, keys_offset + choose_index(kKeyCount) * sizeof(uint64_t),
+                         uint64_t{value % 8} << (value >> 26));
     case Edit::kAnchorBoundary: {  // Keeps the sum of the anchor lengths, modulo 2^32.
-      const size_t offset = kReplacementsOffset + replacement_count * sizeof(uint32_t) +
+      const size_t offset = keys_offset + kKeyCount * (sizeof(uint64_t) + sizeof(uint16_t)) +
                             kAnchorCount * sizeof(Code) + choose_index(kAnchorCount - 1) * sizeof(uint32_t);
       store_field(bytes, offset, load_field(bytes, offset) + value);
       store_field(bytes, offset + sizeof(uint32_t), load_field(bytes, offset + sizeof(uint32_t)) - value);
@@ -85,6 +93,7 @@ void check_bundle(FuzzedDataProvider& provider) {
   static const std::string original(load_model_or_default({}).value()->get_bytes());
   static std::string bytes;
   bytes = original;
+  DRIFTLESS_CHECK(load_field(original, kKeyCountOffset) == kKeyCount);
   std::string text = provider.ConsumeRandomLengthString(32);
   const int edit_count = provider.ConsumeIntegralInRange(0, 16);
   for (int index = 0; index < edit_count && provider.remaining_bytes() > 0; ++index) {

@@ -1,6 +1,10 @@
-// Texts of any bytes, with the default model: every kernel and precision must give the same code.
+// Texts of any bytes, with the default model: every kernel and precision must give the same code,
+// and re-ranking a finite score.
+#include <cmath>
+
 #include "embedding/embedder.h"
 #include "embedding/model_builder.h"
+#include "embedding/rerank.h"
 
 namespace driftless {
 namespace {
@@ -20,6 +24,10 @@ void check_text(std::string_view text) {
   for (const Embedder& embedder : embedders) {
     DRIFTLESS_CHECK(embedder.embed_text(text) == expected_code);
   }
+  const uint32_t distance = 0;
+  const std::string_view query = text.substr(0, text.size() / 2);
+  DRIFTLESS_CHECK(std::isfinite(
+      compute_rerank_scores(*embedders.back().get_bundle(), query, {&text, 1}, {&distance, 1})[0]));
 }
 
 }  // namespace

@@ -10,71 +10,55 @@ from pathlib import Path
 import numpy as np
 import xxhash
 
-SEPARATOR, WORD, UNSPACED = range(3)
-ROW_COUNT = 65536
+from .tokenizer import CHARACTER_COUNT, CharacterMap, find_stem, split_tokens, truncate_word
+
 DIMENSION_COUNT = 128
-CHARACTER_COUNT = 262144
 ANCHOR_COUNT = 10000
+IGNORED_KEY_BITS = 17
+MAX_PAIR_DISTANCE = 3
+UINT64_MASK = 2**64 - 1
 HEADER = struct.Struct("<8sIIQQQQII")
 
 
-def compute_row(key):
-    key = (key ^ (key >> 30)) * 0xBF58476D1CE4E5B9 % 2**64
-    key = (key ^ (key >> 27)) * 0x94D049BB133111EB % 2**64
-    return key >> 48
+def mix_bits(value):
+    value = (value ^ (value >> 30)) * 0xBF58476D1CE4E5B9 & UINT64_MASK
+    value = (value ^ (value >> 27)) * 0x94D049BB133111EB & UINT64_MASK
+    return value ^ (value >> 31)
 
 
 @cache
-def compute_token_row(token):
-    encoded = token.encode()
-    return compute_row(
+def compute_key(spelling):
+    encoded = spelling.encode()
+    return mix_bits(
         int.from_bytes(encoded, "little") if len(encoded) <= 8 else xxhash.xxh3_64_intdigest(encoded)
     )
 
 
-class CharacterMap(dict):
-    """A str.translate() table: a space for a separator, and NUL before each unspaced character."""
-
-    def __init__(self, characters, replacements):
-        self._characters = characters
-        self._replacements = replacements
-
-    def __missing__(self, code_point):
-        self[code_point] = "".join(
-            (" ", chr(result), "\0" + chr(result))[character_class]
-            for result, character_class in self._classify(code_point)
-        )
-        return self[code_point]
-
-    def _classify(self, code_point):
-        if code_point < 128:
-            character = chr(code_point)
-            return [(ord(character.lower()), WORD if character.isalnum() else SEPARATOR)]
-        if code_point >= CHARACTER_COUNT:
-            return [(code_point, SEPARATOR)]
-        entry = int(self._characters[code_point])
-        if entry & 3 != 3:
-            return [(code_point, entry & 3)]
-        replacements = self._replacements[entry >> 8 :][: (entry >> 2) & 63].tolist()
-        return [(replacement >> 8, replacement & 3) for replacement in replacements]
-
-
 class Embedder:
-    def __init__(self, model_path):
-        self._content = Path(model_path).read_bytes()
-        magic, version, self._max_word_length, checksum, *_, replacement_count, anchor_text_bytes = (
+    def __init__(self, model_path=None, content=None):
+        """Read the bundle at model_path, or view the bytes of content without verifying their checksum."""
+        self._content = content or Path(model_path).read_bytes()
+        magic, self._version, self._max_word_length, checksum, *_, replacement_count, anchor_text_bytes = (
             HEADER.unpack_from(self._content)
         )
-        assert (magic, version) == (b"DRFTMODL", 1)
-        assert checksum == xxhash.xxh3_64_intdigest(self._content[24:], seed=self._max_word_length)
+        assert magic == b"DRFTMODL"
+        assert self._version in (1, 2)
+        assert content or checksum == xxhash.xxh3_64_intdigest(self._content[24:], seed=self._max_word_length)
         self._offset = HEADER.size
         self._frequency_weights = self._read_array("u1", 32).astype(np.float64)
-        self._rows = self._read_array("i1", ROW_COUNT, DIMENSION_COUNT)
-        self._weights = self._read_array("<u2", ROW_COUNT)
+        self._key_count, self._stop_word_count, self._hashed_row_count, self._stem_length, *_ = (
+            self._read_array("<u4", 6).tolist() if self._version == 2 else (0, 0, 65536, 0)
+        )
+        self.rows = self._read_array("i1", self._key_count + self._hashed_row_count, DIMENSION_COUNT)
+        self._weights = self._read_array("<u2", len(self.rows))
         self._projection = self._read_array("i1", DIMENSION_COUNT, DIMENSION_COUNT).astype(np.float64)
         self._character_map = CharacterMap(
             self._read_array("<u4", CHARACTER_COUNT), self._read_array("<u4", replacement_count)
         )
+        keys = self._read_array("<u8", self._key_count).tolist()
+        self._vocabulary = {key >> IGNORED_KEY_BITS: row for row, key in enumerate(keys)}
+        self._read_array("<u2", self._key_count)
+        self._look_up_word = cache(self._compute_word_rows)
         self.anchor_codes = self._read_array("i1", ANCHOR_COUNT, DIMENSION_COUNT)
         self._anchor_lengths = self._read_array("<u4", ANCHOR_COUNT)
         assert self._offset + anchor_text_bytes == len(self._content)
@@ -83,17 +67,35 @@ class Embedder:
         """Return the int8 codes, [len(texts), 128]."""
         sums = np.zeros((len(texts), DIMENSION_COUNT))
         for index, text in enumerate(texts):
-            counts = Counter(map(compute_token_row, self._split_tokens(text)))
-            counts = counts or {compute_row(xxhash.xxh3_64_intdigest(text.encode())): 1}
+            counts = Counter(self.list_rows(text))
             rows = list(counts)
             frequencies = np.minimum(list(counts.values()), 32)
-            sums[index] = (self._frequency_weights[frequencies - 1] * self._weights[rows]) @ self._rows[rows]
+            sums[index] = (self._frequency_weights[frequencies - 1] * self._weights[rows]) @ self.rows[rows]
         projected = sums @ self._projection
         projected[~projected.any(axis=1), 0] = 1
         squares = projected * projected
         while squares.shape[1] > 1:
             squares = np.add(*np.hsplit(squares, 2))
         return np.rint(projected * (1 / np.sqrt(squares)) * 127).astype(np.int8)
+
+    def list_rows(self, text):
+        """Return the row of each occurrence of a token or a word pair in text."""
+        rows, previous_stem_key, distance = [], 0, MAX_PAIR_DISTANCE
+        for token in split_tokens(self._character_map.normalize_text(text), joins_runs=self._version == 2):
+            words = [self._look_up_word(token.spelling)]
+            if token.parts and words[0][0][0] >= self._key_count:
+                rows += words[0][0]
+                words = map(self._look_up_word, token.parts)
+            distance += MAX_PAIR_DISTANCE * token.starts_phrase
+            for word_rows, stem_key in words:
+                rows += word_rows
+                distance += 1
+                if word_rows[0] >= self._stop_word_count:
+                    pair_row = self._find_row(previous_stem_key + stem_key & UINT64_MASK)
+                    if distance <= MAX_PAIR_DISTANCE and pair_row is not None:
+                        rows.append(pair_row)
+                    previous_stem_key, distance = stem_key, 0
+        return rows or [self._compute_hashed_row(mix_bits(xxhash.xxh3_64_intdigest(text.encode())) >> 48)]
 
     def list_anchor_texts(self):
         ends = (self._offset + np.cumsum(self._anchor_lengths, dtype=np.int64)).tolist()
@@ -111,13 +113,17 @@ class Embedder:
         self._offset += array.nbytes
         return array
 
-    def _split_tokens(self, text):
-        tokens = []
-        for chunk in filter(None, text.translate(self._character_map).split(" ")):
-            # Each piece after the first is one unspaced character, followed by any word characters.
-            first_word, *pieces = chunk.split("\0")
-            tokens += [piece[0] for piece in pieces]
-            tokens += [left + right[0] for left, right in pairwise(pieces) if len(left) == 1]
-            for word in filter(None, [first_word, *(piece[1:] for piece in pieces)]):
-                tokens.append(word if "0" <= word[-1] <= "9" else word[: self._max_word_length])
-        return tokens
+    def _find_row(self, key, default=None):
+        return self._vocabulary.get(key >> IGNORED_KEY_BITS, default)
+
+    def _compute_hashed_row(self, bits):
+        return self._key_count + ((bits & 0xFFFF) * self._hashed_row_count >> 16)
+
+    def _compute_word_rows(self, spelling):
+        """Return the rows of a token and the key of its stem."""
+        word = truncate_word(spelling, self._max_word_length)
+        key, stem_key = compute_key(word), compute_key(find_stem(word, self._stem_length))
+        rows = [self._find_row(key, self._compute_hashed_row(key >> 48))]
+        if rows[0] >= self._key_count and self._stem_length:
+            rows.append(self._find_row(stem_key, self._compute_hashed_row(stem_key >> 32)))
+        return rows, stem_key

@@ -8,6 +8,7 @@
 #include "common/json.h"
 #include "common/limits.h"
 #include "common/passage.h"
+#include "embedding/rerank.h"
 #include "gateway/api/json_fields.h"
 #include "gateway/api/search_cursor.h"
 
@@ -55,8 +56,8 @@ Status parse_field(std::string_view field, const json::value& value, SearchReque
   if (field == "collapse") {
     return assign_result(request.collapse, parse_boolean_field(field, value));
   }
-  if (field == "cursor") {
-    return {};  // It is read last, because it depends on other fields.
+  if (field == "cursor" || field == "rerank") {
+    return {};  // They are read last, because they depend on other fields.
   }
   if (field == "allow_partial") {
     return assign_result(request.allow_partial, parse_boolean_field(field, value));
@@ -67,8 +68,22 @@ Status parse_field(std::string_view field, const json::value& value, SearchReque
   // Ignoring a misspelled "filter" would give a wrong answer.
   return make_error(
       ErrorCode::kInvalidArgument,
-      "unknown field {}: expected query, k, filter, collapse, cursor, allow_partial or timeout_ms",
+      "unknown field {}: expected query, k, filter, collapse, rerank, cursor, allow_partial or timeout_ms",
       abbreviate_json(json::value(field)));
+}
+
+Status parse_rerank(const json::value& value, SearchRequest& request) {
+  const Result<bool> reranks = parse_boolean_field("rerank", value);
+  DRIFTLESS_RETURN_IF_ERROR(reranks);
+  if (*reranks && request.cursor) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "rerank is true and cursor is set: a re-ranked search has one page, so raise k instead");
+  }
+  if (*reranks) {
+    request.reranked_hit_count = std::exchange(request.k, std::max(request.k, kMinRerankDepth));
+  }
+  return {};
 }
 
 void append_hit(std::string& output, const SearchHit& hit, bool shows_version) {
@@ -76,6 +91,9 @@ void append_hit(std::string& output, const SearchHit& hit, bool shows_version) {
   append_json_string(output, hit.id);
   fmt::format_to(std::back_inserter(output), FMT_COMPILE(R"(,"distance":{},"score":{})"), hit.distance,
                  1 - hit.distance / kScoreDivisor);
+  if (hit.rerank_score) {
+    fmt::format_to(std::back_inserter(output), R"(,"rerank_score":{})", *hit.rerank_score);
+  }
   append_version(output, hit.version, shows_version);
   output += ',';
   if (hit.copy_count != 0) {
@@ -105,6 +123,10 @@ Result<SearchRequest> parse_search_request(std::string_view body, std::string_vi
       cursor != nullptr && !cursor->is_null()) {
     DRIFTLESS_RETURN_IF_ERROR(assign_result(
         request.cursor, parse_cursor(cursor->is_string() ? cursor->get_string().subview() : "", request)));
+  }
+  if (const json::value* rerank = document->get_object().if_contains("rerank");
+      rerank != nullptr && !rerank->is_null()) {
+    DRIFTLESS_RETURN_IF_ERROR(parse_rerank(*rerank, request));
   }
   request.filter = combine_filters(request.filter, mandatory_filter);
   return request;

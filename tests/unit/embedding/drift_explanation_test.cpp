@@ -23,6 +23,8 @@ TEST(DriftExplanation, names_the_cause_of_each_fault) {
       {{.kind = FaultKind::kWeights, .magnitude = 1e-5}, "weights"},
       {{.kind = FaultKind::kWeights, .magnitude = 0.5}, "weights"},
       {{.kind = FaultKind::kRareToken, .tokens = {"zorblax"}}, "weights"},
+      {{.kind = FaultKind::kRareToken, .tokens = {"convenience"}}, "weights"},
+      {{.kind = FaultKind::kRareToken, .tokens = {"合同"}}, "weights"},
       {{.kind = FaultKind::kTokenizer}, "tokenizer"},
       {{.kind = FaultKind::kNonAsciiTokenizer}, "tokenizer"},
       {{.kind = FaultKind::kCaseFolding}, "normalization"},
@@ -31,12 +33,11 @@ TEST(DriftExplanation, names_the_cause_of_each_fault) {
       {{.kind = FaultKind::kScale, .magnitude = -1}, "scale"},
       {{.kind = FaultKind::kProjection}, "rotation"},
       {{.kind = FaultKind::kPartialUpgrade}, "model"}};
-  // Alternates between the models, because an explanation takes a second under the sanitizers.
-  for (size_t index = 0; index < cases.size(); ++index) {
-    const auto& [fault, cause] = cases[index];
-    const boost::json::value explanation =
-        explain_fault(index % 2 == 0 ? get_fitted_model() : get_default_model(), fault);
-    EXPECT_EQ(explanation.at("cause").as_string(), cause) << explanation;
+  for (const ModelBundlePointer& model : {get_fitted_model(), get_default_model()}) {
+    for (const auto& [fault, cause] : cases) {
+      const boost::json::value explanation = explain_fault(model, fault);
+      EXPECT_EQ(explanation.at("cause").as_string(), cause) << explanation;
+    }
   }
 }
 
@@ -53,9 +54,10 @@ TEST(DriftExplanation, gives_an_example_that_reads_the_changed_row) {
       explain_fault(get_fitted_model(), {.kind = FaultKind::kRareToken, .tokens = {"zorblax"}});
   const std::string_view text = explanation.at("examples").at(0).at("text").as_string();
   const Embedder reference(get_fitted_model());
+  const std::span<const Feature> word = extract_features(reference.get_parameters().tokenizer, "zorblax");
+  const std::vector changed(word.begin(), word.end());
   const std::span<const Feature> features = extract_features(reference.get_parameters().tokenizer, text);
-  EXPECT_THAT(std::vector(features.begin(), features.end()),
-              testing::Contains(testing::Field(&Feature::row, compute_token_row("zorblax"))));
+  EXPECT_THAT(std::vector(features.begin(), features.end()), testing::Contains(testing::AnyOfArray(changed)));
 }
 
 TEST(DriftExplanation, is_empty_for_jitter) {

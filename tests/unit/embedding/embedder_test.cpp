@@ -78,7 +78,7 @@ RC_GTEST_PROP(Embedder, gives_any_bytes_a_code_of_unit_length, (const std::strin
 
 TEST(Embedder, sums_the_largest_rows_without_overflow) {
   ModelParameters parameters = get_default_model()->get_contents().parameters;
-  auto table = std::make_shared<WeightTable>();
+  auto table = std::make_shared<WeightTable>(parameters.table->rows.size());
   std::ranges::fill(table->weights, kMaxRowWeight);
   for (AlignedRow<int8_t>& row : table->rows) {
     row.fill(INT8_MIN);
@@ -95,15 +95,15 @@ TEST(Embedder, sums_the_largest_rows_without_overflow) {
 
 TEST(Embedder, gives_a_zero_sum_the_first_axis) {
   ModelParameters parameters = get_default_model()->get_contents().parameters;
-  parameters.table = std::make_shared<WeightTable>();
+  parameters.table = std::make_shared<WeightTable>(parameters.table->rows.size());
   EXPECT_EQ(Embedder(get_default_model(), parameters, EmbeddingKernel::kPortable).embed_text("x"), Code{127});
 }
 
 TEST(Embedder, witness_detects_a_one_unit_change_only_in_rows_that_it_reads) {
   ModelParameters parameters = get_fitted_model()->get_contents().parameters;
   auto table = std::make_shared<WeightTable>(*parameters.table);
-  table->rows[compute_token_row("escrow")][77] ^= 1;
-  table->weights[compute_token_row("lien")] += 1;
+  table->rows[find_word_row(get_fitted_model(), "escrow")][77] ^= 1;
+  table->weights[find_word_row(get_fitted_model(), "lien")] += 1;
   parameters.table = table;
   const Embedder embedder(get_fitted_model(), parameters, list_embedding_kernels().back());
   Code code;
@@ -120,13 +120,56 @@ TEST(Embedder, witness_detects_a_one_unit_change_only_in_rows_that_it_reads) {
 
 TEST(Anchors, read_every_row) {
   const ModelBundle& model = *get_fitted_model();
-  std::set<uint16_t> rows;
+  std::set<uint32_t> rows;
   for (const std::string_view text : model.get_anchor_texts().subspan(1, kRowAnchorCount)) {
     for (const Feature& feature : extract_features(model.get_contents().parameters.tokenizer, text)) {
       rows.insert(feature.row);
     }
   }
-  EXPECT_EQ(rows.size(), kRowCount);
+  EXPECT_EQ(rows.size(), model.get_contents().parameters.table->rows.size());
+}
+
+TEST(Anchors, change_their_codes_with_each_vocabulary_row) {
+  const ModelBundle& model = *get_fitted_model();
+  ModelParameters parameters = model.get_contents().parameters;
+  const auto table = std::make_shared<WeightTable>(*parameters.table);
+  parameters.table = table;
+  const Embedder embedder(get_fitted_model(), parameters, list_embedding_kernels().back());
+  std::set<uint32_t> detected_rows;
+  for (size_t anchor = 1; anchor <= kRowAnchorCount; ++anchor) {
+    const std::string_view text = model.get_anchor_texts()[anchor];
+    const std::span<const Feature> features = extract_features(parameters.tokenizer, text);
+    for (const Feature& feature : std::vector(features.begin(), features.end())) {
+      const AlignedRow<int8_t> original = std::exchange(table->rows[feature.row], create_seeded_row(7, 0));
+      if (embedder.embed_text(text) != model.get_anchor_codes()[anchor]) {
+        detected_rows.insert(feature.row);
+      }
+      table->rows[feature.row] = original;
+    }
+  }
+  EXPECT_EQ(detected_rows.size(), table->rows.size());
+}
+
+TEST(Anchors, change_their_codes_with_each_tokenizer_setting) {
+  using Change = void (*)(TokenizerSettings&);
+  const std::vector<Change> changes = {
+      [](TokenizerSettings& settings) { ++settings.stem_length; },
+      [](TokenizerSettings& settings) { settings.max_word_length = 8; },
+      [](TokenizerSettings& settings) { settings.joins_runs = false; },
+      [](TokenizerSettings& settings) {
+        settings.vocabulary =
+            Vocabulary::create(settings.vocabulary->get_keys(),
+                               settings.vocabulary->get_stop_word_count() - 1, kHashedRowCount)
+                .value();
+      }};
+  for (const Change change : changes) {
+    ModelParameters parameters = get_fitted_model()->get_contents().parameters;
+    change(parameters.tokenizer);
+    const Embedder embedder(get_fitted_model(), parameters, list_embedding_kernels().back());
+    EXPECT_NE(AnchorTree(embedder.embed_anchors()).get_root(),
+              get_fitted_model()->get_anchor_tree().get_root());
+    EXPECT_FALSE(embedder.embed_verified({}, {}));
+  }
 }
 
 TEST(AnchorTree, finds_exactly_the_codes_that_differ) {

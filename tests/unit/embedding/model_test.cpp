@@ -1,5 +1,9 @@
 #include <gmock/gmock.h>
 
+#include <sched.h>
+
+#include <thread>
+
 #include "embedding/embedder.h"
 #include "embedding/model_contents.h"
 #include "unit/embedding/test_texts.h"
@@ -34,7 +38,13 @@ TEST(ModelBundle, round_trips_through_its_bytes) {
 TEST(ModelBundle, depends_only_on_its_seed_and_texts) {
   EXPECT_EQ(create_seeded_model(0)->get_space(), get_default_model()->get_space());
   EXPECT_NE(create_seeded_model(1)->get_space(), get_default_model()->get_space());
-  EXPECT_EQ(fit_model(get_training_texts(), 1)->get_space(), get_fitted_model()->get_space());
+  const SpaceId expected = get_fitted_model()->get_space();
+  const std::jthread single_core_thread([&] {
+    cpu_set_t cores{};
+    CPU_SET(sched_getcpu(), &cores);
+    ASSERT_EQ(sched_setaffinity(0, sizeof(cores), &cores), 0);
+    EXPECT_EQ(fit_model(get_training_texts(), 1)->get_space(), expected);
+  });
 }
 
 TEST(ModelBundle, rejects_damaged_files) {
@@ -46,7 +56,7 @@ TEST(ModelBundle, rejects_damaged_files) {
     damaged[offset] ^= 2;
     return get_parse_error(damaged);
   };
-  EXPECT_THAT(flip_bit(8), HasSubstr("version: expected=1, actual=3"));
+  EXPECT_THAT(flip_bit(8), HasSubstr("version: expected=1 to 2, actual=0"));
   for (const size_t offset : {size_t{12}, size_t{16}, size_t{60}, size_t{100000}, bytes.size() - 1}) {
     EXPECT_THAT(flip_bit(offset), HasSubstr("checksum mismatch")) << "offset=" << offset;
   }
@@ -67,7 +77,7 @@ TEST(ModelBundle, rejects_fields_out_of_range_despite_a_valid_checksum) {
                 parameters.tokenizer.characters = std::make_shared<CharacterTable>(
                     parameters.tokenizer.characters->get_entries(), std::vector<uint32_t>());
               }),
-              HasSubstr("replacement of U+00A0"));
+              HasSubstr("replacement of U+0002"));
 }
 
 TEST(ModelFitting, relates_words_that_occur_together) {
@@ -82,6 +92,33 @@ TEST(ModelFitting, relates_words_that_occur_together) {
   for (size_t topic = 0; topic < kTopicCount; ++topic) {
     const std::string query = fmt::format("topic{0}word30 topic{0}word31", topic);  // In none of the texts.
     EXPECT_EQ(find_nearest_text(embedder, views, query), topic);
+  }
+}
+
+TEST(ModelFitting, accepts_degenerate_corpora) {
+  const std::string long_words = fmt::format("{0} {0} {0} {0} {0} {0} {0} {0} {0}", std::string(100, 'x'));
+  const std::vector<std::string_view> texts = {"lease of the premises", "transfer of the shares"};
+  for (const std::string_view text :
+       {"?!", "a", "one two three four five six seven eight nine", long_words.c_str()}) {
+    const Embedder embedder(fit_model(std::vector(130, text), 1));
+    EXPECT_EQ(find_nearest_text(embedder, texts, "shares"), 1) << text;
+  }
+}
+
+TEST(DefaultModel, ranks_by_whole_words_and_by_stems) {
+  // Each holds a query, the farther text and the nearer text.
+  const std::vector<std::array<std::string_view, 3>> cases = {
+      {"guarantor", "The Guarantee pays.", "The Guarantor pays."},
+      {"sublicensee", "The Sublicensor reports sales.", "The Sublicensee reports sales."},
+      {"terminate", "Renewal of the lease.", "Termination of the lease."},
+      {"sub-contractor", "A sub-tenant is liable.", "A subcontractor is liable."},
+      {"third party", "No other claims.", "No third-party claims."},
+      {"arbitration", "Disputes go to court.", "Disputes go to arbi-\ntration."},
+      {"royalties", "All taxes are due.", "All royalties4 are due."},
+      {"3/4/2021", "Signed on 4/3/2021.", "Signed on 3/4/2021."}};
+  for (const auto& texts : cases) {
+    EXPECT_EQ(find_nearest_text(Embedder(get_default_model()), std::span(texts).last(2), texts[0]), 1)
+        << texts[0];
   }
 }
 

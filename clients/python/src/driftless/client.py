@@ -78,14 +78,17 @@ class Client:
         k: int = 10,
         filter: Filter | None = None,
         collapse: bool = False,
+        rerank: bool = False,
         cursor: str | None = None,
         timeout_ms: int = 1000,
     ) -> SearchAnswer:
         """Returns the exact top k over all shards.
 
+        With rerank, returns the k hits of the exact top max(k, 50) with the highest rerank_score.
+
         Raises PartialAnswerError, which carries the hits of the other shards, if any shard was left out.
         """
-        options = {"filter": filter, "collapse": collapse or None, "cursor": cursor}
+        options = {"filter": filter, "collapse": collapse or None, "rerank": rerank or None, "cursor": cursor}
         body = {"query": query, "k": k, "timeout_ms": timeout_ms}
         body |= {name: value for name, value in options.items() if value is not None}
         timeout_s = max(timeout_ms, 0) / 1000 + SEARCH_TIMEOUT_MARGIN_S

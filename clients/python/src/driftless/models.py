@@ -44,6 +44,8 @@ class Hit:
     score: float
     copy_count: int | None = None
     """With collapse=True, the number of matching passages that have this text."""
+    rerank_score: float | None = None
+    """With rerank=True, the value by which the hits are ordered, highest first."""
 
 
 @dataclass(frozen=True)

@@ -1,4 +1,4 @@
-#include "embedding/character_table.h"
+#include "embedding/text/character_table.h"
 
 #include <utf8proc.h>
 
@@ -27,6 +27,38 @@ constexpr std::array<CodePointRange, 8> kUnspacedScripts = {{
     {0x20000, 0x3FFFF},  // Han extensions
 }};
 
+struct TypesettingRule {
+  std::u32string_view code_points;
+  std::string_view replacement;
+};
+
+// A separator to which no rule of the tokenizer applies.
+constexpr char kNeutralSeparator = '*';
+
+// Maps the characters of word processors and PDFs to the ASCII that the tokenizer's rules are stated in.
+constexpr std::array<TypesettingRule, 11> kTypesettingRules = {{
+    // Word exports its non-breaking hyphen as U+001E and its optional hyphen as U+001F.
+    {U"\x1E\u058A\u2010\u2012\u2013\u2043\u2212", "-"},
+    {U"\x02\x1F\u00AD\uFFFE", "\x1F"},
+    // A zero-width space or a spacing acute accent may be inside a word or between two.
+    {U"\u00B4\u200B", "_"},
+    // Apostrophes, no-break spaces and thin spaces separate words, but join groups of thousands.
+    {U"\u00A0\u02BC\u2007\u2009\u2018\u2019\u202F", "'"},
+    {U"\u00AB\u00BB\u201C\u201D\u201E\u300C\u300D", "\""},
+    {U"\u0964\u3002", ";"},
+    {U"\u060C\u3001", ","},
+    {U"\u2044\u2215", "/"},
+    // Copyright and trademark signs, and the placeholders for objects and undecodable bytes.
+    {U"\u00A9\u00AE\u2117\u2120\u2122\uFFFC\uFFFD", " "},
+    // The spacing accents that TeX sets beside their letters, and the Arabic elongation stroke.
+    {U"\u00A8\u00B8\u02C6\u02C7\u02DC\u0640", ""},
+    // The dotless i is the lowercase of I in Turkish.
+    {U"\u0131", "i"},
+}};
+
+// Box drawing characters and geometric shapes, which are table borders and bullets.
+constexpr CodePointRange kLayoutSymbols = {0x2500, 0x25FF};
+
 bool is_in_unspaced_script(uint32_t code_point) {
   return std::ranges::any_of(kUnspacedScripts, [&](const CodePointRange& range) {
     return code_point >= range.first && code_point <= range.last;
@@ -34,15 +66,28 @@ bool is_in_unspaced_script(uint32_t code_point) {
 }
 
 // Accents and other reorderable marks are dropped, so canonically equivalent texts get equal tokens without
-// canonical reordering. The zero-width space separates words, unlike the other invisible characters.
+// canonical reordering.
 bool is_dropped(utf8proc_int32_t code_point) {
-  constexpr utf8proc_int32_t kZeroWidthSpace = 0x200B;
   const utf8proc_property_t* property = utf8proc_get_property(code_point);
-  return property->combining_class != 0 || (property->ignorable && code_point != kZeroWidthSpace);
+  return property->combining_class != 0 || property->ignorable;
+}
+
+// True for footnote numbers, fractions and symbols, which are no part of an adjacent word even if they
+// decompose to letters or digits.
+bool is_detached(utf8proc_int32_t code_point) {
+  const utf8proc_property_t* property = utf8proc_get_property(code_point);
+  return property->category == UTF8PROC_CATEGORY_SO ||
+         (property->category == UTF8PROC_CATEGORY_NO && property->decomp_type != UTF8PROC_DECOMP_TYPE_SUB);
 }
 
 // Appends the case-folded compatibility decomposition of code_point, iterated to its fixed point.
 void append_normalized(utf8proc_int32_t code_point, std::vector<uint32_t>& output) {
+  for (const TypesettingRule& rule : kTypesettingRules) {
+    if (rule.code_points.find(static_cast<char32_t>(code_point)) != std::u32string_view::npos) {
+      output.insert(output.end(), rule.replacement.begin(), rule.replacement.end());
+      return;
+    }
+  }
   if (is_dropped(code_point)) {
     return;
   }
@@ -76,7 +121,9 @@ CharacterClass classify_code_point(uint32_t code_point) {
   if (category >= UTF8PROC_CATEGORY_LU && category <= UTF8PROC_CATEGORY_NO) {
     return is_in_unspaced_script(code_point) ? CharacterClass::kUnspaced : CharacterClass::kWord;
   }
-  return category == UTF8PROC_CATEGORY_SO ? CharacterClass::kUnspaced : CharacterClass::kSeparator;
+  const bool is_layout_symbol = code_point >= kLayoutSymbols.first && code_point <= kLayoutSymbols.last;
+  return category == UTF8PROC_CATEGORY_SO && !is_layout_symbol ? CharacterClass::kUnspaced
+                                                               : CharacterClass::kSeparator;
 }
 
 CharacterTable::CharacterTable(std::vector<uint32_t> entries, std::vector<uint32_t> replacements)
@@ -88,12 +135,20 @@ CharacterTable CharacterTable::build() {
   std::vector<uint32_t> entries(kEntryCount);
   std::vector<uint32_t> replacements;
   std::vector<uint32_t> normalized;
-  for (uint32_t code_point = 0x80; code_point < kEntryCount; ++code_point) {
+  for (uint32_t code_point = 0; code_point < kEntryCount; ++code_point) {
+    if (code_point >= ' ' && code_point < 0x80) {
+      continue;  // The tokenizer does not look up printable ASCII.
+    }
     normalized.clear();
     append_normalized(static_cast<utf8proc_int32_t>(code_point), normalized);
-    if (normalized.size() == 1 && normalized[0] == code_point) {
+    if (normalized.size() == 1 && normalized[0] == code_point && code_point != kOptionalHyphen) {
       entries[code_point] = to_underlying(classify_code_point(code_point));
       continue;
+    }
+    const auto is_word = [](uint32_t part) { return classify_code_point(part) == CharacterClass::kWord; };
+    if (is_detached(static_cast<utf8proc_int32_t>(code_point)) && std::ranges::any_of(normalized, is_word)) {
+      normalized.insert(normalized.begin(), kNeutralSeparator);
+      normalized.push_back(kNeutralSeparator);
     }
     entries[code_point] =
         replacements.size() << 8 | normalized.size() << 2 | to_underlying(CharacterClass::kReplaced);

@@ -1,4 +1,4 @@
-#include "embedding/truncated_svd.h"
+#include "embedding/fitting/truncated_svd.h"
 
 #include <Eigen/Eigenvalues>
 #include <span>
@@ -10,7 +10,7 @@ namespace driftless {
 namespace {
 
 constexpr Eigen::Index kOversamplingCount = 32;
-constexpr int kIterationCount = 7;
+constexpr size_t kIterationCount = 7;
 constexpr size_t kRowsPerTask = 1024;
 // Eigenvalues of a Gram matrix below this share of the largest are float32 rounding error.
 constexpr double kMinRelativeEigenvalue = 1e-12;
@@ -79,7 +79,7 @@ TruncatedSvd compute_truncated_svd(const SparseRowMatrix& matrix, Eigen::Index v
   const SparseRowMatrix compact = matrix * selection.transpose();
   const SparseRowMatrix transposed = compact.transpose();
   basis = multiply_in_parallel(selection, basis);
-  for (int iteration = 0; iteration < kIterationCount; ++iteration) {
+  for (size_t iteration = 0; iteration < kIterationCount; ++iteration) {
     basis = orthonormalize_columns(multiply_in_parallel(transposed, multiply_in_parallel(compact, basis)));
   }
   const TruncatedSvd svd = decompose_tall_matrix(multiply_in_parallel(compact, basis));

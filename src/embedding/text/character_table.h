@@ -26,6 +26,8 @@ class CharacterTable {
   // Code points from here on are separators.
   static constexpr uint32_t kEntryCount = 0x40000;
   static constexpr uint32_t kMaxReplacementLength = 63;
+  // As a replacement, this code point stands for nothing and removes the ASCII whitespace that follows.
+  static constexpr uint32_t kOptionalHyphen = 0x1F;
 
   // An entry holds the class in bits 0-1, and for kReplaced a length in bits 2-7 and an offset into
   // replacements in bits 8-31. A replacement holds its class in bits 0-1 and its code point in bits 8-31.

@@ -1,0 +1,54 @@
+// The first stage of the tokenizer: applies the character table, and finds the runs of word characters.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "embedding/text/character_table.h"
+
+namespace driftless {
+
+// These bytes enclose each unspaced character, which makes it a run of its own.
+inline constexpr char kUnspacedBegin = '\x01';
+inline constexpr char kUnspacedEnd = '\x02';
+
+// Enlarges buffer without shrinking it, so that its elements are initialized only once.
+template <typename Element>
+Element* grow_buffer(std::vector<Element>& buffer, size_t minimum_size) {
+  if (buffer.size() < minimum_size) [[unlikely]] {
+    buffer.resize(minimum_size * 2);
+  }
+  return buffer.data();
+}
+
+// Word characters in UTF-8, between separators in ASCII. Reuses its buffers between texts.
+class NormalizedText {
+ public:
+  // One space precedes the text and at least this many follow it.
+  static constexpr size_t kPaddingBytes = 64;
+  // This many offsets of the padding's first byte follow get_run_boundaries().
+  static constexpr size_t kPaddingBoundaryCount = 8;
+
+  void assign(const CharacterTable& characters, bool folds_ascii_case, std::string_view text);
+
+  const char* get_bytes() const { return bytes_.data(); }
+  // The begin and end offsets of the runs in get_bytes(), alternating.
+  std::span<const uint32_t> get_run_boundaries() const { return {boundaries_.data(), boundary_count_}; }
+
+ private:
+  // Both return the number of bytes consumed.
+  size_t append_printable_prefix(std::string_view text, bool folds_case);
+  size_t append_code_point(const CharacterTable& characters, std::string_view text);
+
+  void append_character(uint32_t code_point, CharacterClass character_class);
+  void find_run_boundaries();
+
+  std::vector<char> bytes_;
+  size_t byte_count_ = 0;
+  std::vector<uint32_t> boundaries_;
+  size_t boundary_count_ = 0;
+};
+
+}  // namespace driftless

@@ -1,0 +1,80 @@
+// Splits text into tokens. docs/embedding.md specifies the rules.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "embedding/text/normalized_text.h"
+#include "embedding/text/vocabulary.h"
+
+namespace driftless {
+
+struct TokenizerSettings {
+  static constexpr uint32_t kMaxPrefixLength = 8;
+
+  // Longer words are truncated to this many code points, unless they end with a digit. Zero keeps them whole.
+  uint32_t max_word_length = 0;
+  // The code points of a word that form its stem. With zero, a word outside the vocabulary has no stem row.
+  uint32_t stem_length = 0;
+  // Whether the rules of word_rules.h apply. Otherwise each run of word characters is a word.
+  bool joins_runs = true;
+  bool folds_ascii_case = true;
+  std::shared_ptr<const CharacterTable> characters;
+  std::shared_ptr<const Vocabulary> vocabulary;
+};
+
+struct Token {
+  enum Flag : uint16_t {
+    kStartsPhrase = 1,  // Forms no word pair with an earlier token.
+    kStartsSentence = 2,
+    kCompound = 4,  // The concatenation of the kPart tokens that follow.
+    kPart = 8,
+    kUnspaced = 16,
+    kBigram = 32,  // Of the two kUnspaced tokens before it.
+  };
+
+  uint64_t key;
+  uint64_t stem_key;
+  uint32_t spelling_offset;
+  uint16_t spelling_size;
+  uint16_t flags;
+
+  // False for a token that only combines others.
+  bool has_own_position() const { return (flags & (kCompound | kBigram)) == 0; }
+};
+
+// spelling is normalized UTF-8. The bits of a key are uniformly distributed.
+uint64_t compute_token_key(std::string_view spelling);
+
+// Reuses its buffers, so each result is valid until the next call of split_text.
+class Tokenizer {
+ public:
+  std::span<const Token> split_text(const TokenizerSettings& settings, std::string_view text);
+
+  // Incomplete for a token of 64 KiB or more.
+  std::string_view get_spelling(const Token& token) const;
+
+ private:
+  // Each takes and returns a pointer into the run boundaries, and consumes the runs between the two.
+  const uint32_t* append_plain_words(const uint32_t* run, const uint32_t* runs_end);
+  const uint32_t* append_unspaced_character(const uint32_t* run);
+  const uint32_t* append_joined_words(const uint32_t* run);
+
+  // Returns the token that is spelled by rewritten_ from offset to its end.
+  Token create_token(size_t offset, uint16_t flags) const;
+
+  const TokenizerSettings* settings_ = nullptr;
+  NormalizedText normalized_;
+  // The spellings of all tokens but plain words.
+  std::string rewritten_;
+  std::vector<Token> tokens_;
+  size_t token_count_ = 0;
+  // The flags that the separator after the last token gives to the next.
+  uint16_t pending_flags_ = 0;
+};
+
+}  // namespace driftless
