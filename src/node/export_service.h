@@ -2,8 +2,8 @@
 #pragma once
 
 #include "common/background_budget.h"
-#include "node/replica_host.h"
 #include "proto/backup.pb.h"
+#include "replica/replica_host.h"
 
 namespace driftless {
 

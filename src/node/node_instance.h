@@ -4,8 +4,10 @@
 #include "drift/drift_service.h"
 #include "metadata/control_client.h"
 #include "node/export_service.h"
+#include "node/node_options.h"
 #include "node/passage_service.h"
 #include "node/write_service.h"
+#include "repair/vector_manager.h"
 
 namespace driftless {
 

@@ -1,8 +1,8 @@
 // Serves GetRequest and FetchRequest, which read texts.
 #pragma once
 
-#include "node/replica_host.h"
 #include "proto/search.pb.h"
+#include "replica/replica_host.h"
 
 namespace driftless {
 

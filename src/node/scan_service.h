@@ -2,7 +2,7 @@
 #pragma once
 
 #include "index/scan_engine.h"
-#include "node/replica_host.h"
+#include "replica/replica_host.h"
 
 namespace driftless {
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "common/random_id.h"
-#include "node/replica_host.h"
+#include "replica/replica_host.h"
 #include "replication/write_sequencer.h"
 
 namespace driftless {

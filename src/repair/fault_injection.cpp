@@ -5,7 +5,7 @@
 
 #include "common/hash.h"
 #include "common/json.h"
-#include "repair/passage_batch.h"
+#include "replica/vectors/passage_batch.h"
 
 namespace driftless {
 namespace {

@@ -6,7 +6,7 @@
 #include <string_view>
 
 #include "embedding/embedder_fault.h"
-#include "repair/space_vectors.h"
+#include "replica/vectors/space_vectors.h"
 
 namespace driftless {
 

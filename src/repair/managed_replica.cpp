@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "repair/digest_check.h"
-#include "repair/space_plan.h"
-#include "repair/vector_restore.h"
+#include "repair/backfill/space_plan.h"
+#include "repair/restore/vector_restore.h"
+#include "replica/vectors/digest_check.h"
 
 namespace driftless {
 namespace {

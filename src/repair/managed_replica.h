@@ -6,14 +6,14 @@
 #include <mutex>
 #include <vector>
 
-#include "repair/digest_backfill.h"
+#include "repair/backfill/digest_backfill.h"
 #include "repair/fault_injection.h"
-#include "repair/scrubber.h"
-#include "repair/source_comparison.h"
-#include "repair/space_vectors.h"
-#include "repair/text_scrubber.h"
-#include "repair/vector_copy.h"
-#include "repair/vector_replica.h"
+#include "repair/restore/vector_copy.h"
+#include "repair/scrub/scrubber.h"
+#include "repair/scrub/source_comparison.h"
+#include "repair/scrub/text_scrubber.h"
+#include "replica/vectors/space_vectors.h"
+#include "replica/vectors/vector_replica.h"
 #include "rpc/server.h"
 
 namespace driftless {

@@ -5,8 +5,8 @@
 
 #include "common/background_budget.h"
 #include "drift/drift_service.h"
-#include "repair/repair_tracker.h"
-#include "repair/vector_replica.h"
+#include "replica/vectors/repair_tracker.h"
+#include "replica/vectors/vector_replica.h"
 #include "rpc/server.h"
 #include "storage/shard_store.h"
 

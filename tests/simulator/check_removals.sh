@@ -71,7 +71,7 @@ check_removal "published activation before a membership change"
 replace_text replication/planner.cpp 'required_primary_ = find_later_log();' ''
 check_removal "preferring a log beyond the activated epoch after a restore of etcd" --restore-etcd
 
-replace_text repair/repair_tracker.cpp 'std::max(required_position_, position)' '0 * position'
+replace_text replica/vectors/repair_tracker.cpp 'std::max(required_position_, position)' '0 * position'
 check_removal "catching up with the log before a repaired index serves"
 
 exit $((missed_count > 0))

@@ -6,7 +6,7 @@
 #include <optional>
 #include <vector>
 
-#include "repair/repair_tracker.h"
+#include "replica/vectors/repair_tracker.h"
 #include "simulator/disk.h"
 
 namespace driftless::simulator {

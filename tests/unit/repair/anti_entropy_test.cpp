@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "common/metrics.h"
-#include "repair/source_tree.h"
+#include "repair/scrub/source_tree.h"
 #include "unit/repair/test_shard.h"
 
 namespace driftless {

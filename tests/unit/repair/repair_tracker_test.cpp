@@ -1,4 +1,4 @@
-#include "repair/repair_tracker.h"
+#include "replica/vectors/repair_tracker.h"
 
 #include <gtest/gtest.h>
 

@@ -1,0 +1,160 @@
+#include "repair/restore/vector_restore.h"
+
+#include <algorithm>
+
+#include "common/hash.h"
+#include "replica/vectors/digest_check.h"
+#include "replica/vectors/passage_batch.h"
+
+namespace driftless {
+namespace {
+
+// The restoration of one claimed range. Versions that it does not complete stay pending.
+class RangeRestorer {
+ public:
+  RangeRestorer(SpaceVectors& vectors, const ShardView& view) : vectors_(vectors), view_(view) {}
+
+  // Returns false if the range has to be tried again later. Fails if the store cannot be read.
+  Result<bool> restore(VersionRange range, std::span<const Version> claimed, VectorCopier& copier) {
+    const auto unrestored = load_stored_vectors(range, claimed);
+    DRIFTLESS_RETURN_IF_ERROR(unrestored);
+    if (!unrestored->empty() && !vectors_.get_trusted_embedder()) {
+      return false;
+    }
+    const std::vector<Version> uncopied = copier.copy_vectors(vectors_, *unrestored);
+    for (const std::span<const Version> unit : split_into_work_units(uncopied)) {
+      if (!vectors_.get_replica().node.budget.pace()) {
+        return false;
+      }
+      if (auto is_restored = reembed(unit); !is_restored || !*is_restored) {
+        return is_restored;
+      }
+    }
+    vectors_.count_damage_on_disk(damaged_count_);
+    return true;
+  }
+
+ private:
+  // Indexes the vectors that match their digests. Returns the records whose vector is missing or wrong.
+  Result<std::vector<PassageRecord>> load_stored_vectors(VersionRange range,
+                                                         std::span<const Version> claimed) {
+    const SpaceId space = vectors_.get_space();
+    std::vector<PassageRecord> intact_records;
+    intact_records.reserve(claimed.size());  // The rows point into it.
+    std::vector<VectorRow> rows;
+    std::vector<Version> dead;
+    std::vector<Version> undigested;
+
+    std::vector<PassageRecord> unrestored;
+    auto next_claimed = claimed.begin();
+    DRIFTLESS_RETURN_IF_ERROR(
+        view_.visit_vectors(space, range, [&](PassageRecord& record, const StoredVector* stored) {
+          while (next_claimed != claimed.end() && *next_claimed < record.version) {
+            dead.push_back(*next_claimed++);
+          }
+          if (next_claimed == claimed.end() || *next_claimed != record.version) {
+            return true;
+          }
+          ++next_claimed;
+          const std::optional<uint64_t> digest = record.find_digest(space);
+          if (!digest) {
+            undigested.push_back(record.version);
+          } else if (stored && stored->measured_space == space &&
+                     compute_code_digest(stored->code) == *digest) {
+            rows.push_back({&intact_records.emplace_back(std::move(record)), stored->code});
+          } else {
+            if (stored && damaged_count_++ == 0) {
+              vectors_.record_damage_on_disk(record.version);
+            }
+            unrestored.push_back(std::move(record));
+          }
+          return true;
+        }));
+    dead.insert(dead.end(), next_claimed, claimed.end());
+
+    vectors_.store_rows(rows, VectorSource::kDisk);
+    vectors_.update_tracker([&](RepairTracker& tracker) {
+      for (const Version version : dead) {
+        if (tracker.get_pending().complete(version)) {
+          tracker.require_position(view_.get_state().applied_position());
+        }
+      }
+      for (const Version version : undigested) {
+        if (tracker.get_pending().complete(version)) {
+          tracker.get_undigested().insert(version);
+        }
+      }
+    });
+    return unrestored;
+  }
+
+  Result<bool> reembed(std::span<const Version> versions) {
+    const auto embedder = vectors_.get_trusted_embedder();
+    if (!embedder) {
+      return false;
+    }
+    auto passages = read_passages(view_, versions);
+    DRIFTLESS_RETURN_IF_ERROR(passages);
+    std::vector<VectorRow> rows = compute_rows(*embedder, vectors_.get_replica().node.code_cache,
+                                               passages->view_records(), passages->view_texts());
+    PassageBatch disputed;
+    std::erase_if(rows, [&](const VectorRow& row) {
+      if (compute_code_digest(row.code) == row.record->find_digest(vectors_.get_space())) {
+        return false;
+      }
+      disputed.records.push_back(*row.record);
+      disputed.texts.push_back(passages->texts[row.record - passages->records.data()]);
+      return true;
+    });
+    vectors_.store_rows(rows, VectorSource::kReembedded);
+    if (disputed.records.empty()) {
+      return true;
+    }
+    // Either the embedder or the digest is wrong.
+    if (!embedder->is_drifted()) {
+      const auto arbiter_codes = arbitrate_logged_digests(vectors_, disputed, /*may_forward=*/true);
+      if (arbiter_codes && *arbiter_codes != embedder->embed(disputed.view_texts(), Precision::kExact)) {
+        embedder->mark_drifted({Detector::kVectorStore, "a re-embedded code differs from the arbiter's"});
+      }
+    }
+    return false;
+  }
+
+  SpaceVectors& vectors_;
+  const ShardView& view_;
+  size_t damaged_count_ = 0;
+};
+
+}  // namespace
+
+bool run_restore_step(SpaceVectors& vectors, VectorCopier& copier) {
+  ReplicaContext& replica = vectors.get_replica();
+  std::optional<VersionRange> range;
+  std::vector<Version> claimed;
+  vectors.update_tracker([&](RepairTracker& tracker) {
+    range = tracker.claim_pending(replica.may_repair(), Clock::now());
+    if (range) {
+      claimed = tracker.get_pending().list_claimed(*range);
+    }
+  });
+  if (!range) {
+    return false;
+  }
+
+  // The view is created after the claim, so it is at least as new as every claimed version.
+  const auto view = vectors.create_view();
+  const Result<bool> is_restored =
+      view ? RangeRestorer(vectors, *view).restore(*range, claimed, copier) : false;
+  if (!is_restored) {
+    replica.report_source_damage(is_restored.error());
+  }
+  vectors.update_tracker([&](RepairTracker& tracker) {
+    tracker.get_pending().release(*range);
+    if (!is_restored.value_or(false)) {
+      tracker.postpone(Clock::now());
+    }
+  });
+  return true;
+}
+
+}  // namespace driftless

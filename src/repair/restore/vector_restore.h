@@ -1,0 +1,13 @@
+// Gives pending versions their vectors: at start-up, in a repair and in an upgrade alike.
+#pragma once
+
+#include "repair/restore/vector_copy.h"
+#include "replica/vectors/space_vectors.h"
+
+namespace driftless {
+
+// Restores one range of pending versions from the disk, another replica or their texts. Returns false if none
+// can be restored now. Several threads may call it at once.
+bool run_restore_step(SpaceVectors& vectors, VectorCopier& copier);
+
+}  // namespace driftless

@@ -1,0 +1,31 @@
+// Compares a replica's vectors, on disk and in memory, and its indexed metadata with the logged records.
+#pragma once
+
+#include <mutex>
+
+#include "replica/vectors/space_vectors.h"
+
+namespace driftless {
+
+// Thread-safe.
+class Scrubber {
+ public:
+  static constexpr size_t kStepPassageCount = 512;
+  // Independent of the passes, the term tables of one segment are verified this often.
+  static constexpr Duration kTermCheckInterval = std::chrono::milliseconds(200);
+
+  // The start-up load checks every vector, so the first pass is due one period later.
+  explicit Scrubber(Duration period) : period_(period), next_pass_time_(Clock::now() + period) {}
+
+  // Checks the next kStepPassageCount passages of a verified replica. Returns false if none is due.
+  bool run_step(SpaceVectors& vectors);
+
+ private:
+  const Duration period_;
+  std::mutex mutex_;
+  TimePoint next_pass_time_;
+  TimePoint next_term_check_time_;
+  Version next_version_ = 0;  // Zero between passes.
+};
+
+}  // namespace driftless

@@ -1,0 +1,160 @@
+#include "repair/scrub/source_comparison.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <map>
+#include <numeric>
+
+#include "common/metrics.h"
+
+namespace driftless {
+namespace {
+
+constexpr size_t kBuildStepRecordCount = 2048;
+constexpr Duration kRequestTimeout = std::chrono::milliseconds(250);
+constexpr Duration kApplyLag = std::chrono::milliseconds(200);
+constexpr Duration kRetryDelay = std::chrono::seconds(5);
+
+}  // namespace
+
+SourceComparison::SourceComparison(ReplicaContext& replica)
+    : replica_(replica),
+      initial_view_(replica.store->create_view()),
+      tree_(initial_view_->get_state().applied_position()) {}
+
+void SourceComparison::apply(std::span<const AppliedEntry> entries) {
+  const std::lock_guard lock(tree_mutex_);
+  for (const AppliedEntry& entry : entries) {
+    tree_.apply(entry);
+  }
+}
+
+bool SourceComparison::run_build_step() {
+  const std::unique_lock step_lock(step_mutex_, std::try_to_lock);
+  if (!step_lock || !initial_view_) {
+    return false;
+  }
+  std::vector<PassageRecord> records;
+  Status status = initial_view_->visit_records({.begin = next_version_}, [&](PassageRecord& record) {
+    records.push_back(std::move(record));
+    return records.size() < kBuildStepRecordCount;
+  });
+  initial_record_count_ += records.size();
+  const bool is_complete = records.size() < kBuildStepRecordCount;
+  const uint64_t passage_count = initial_view_->get_state().passage_count();
+  if (status && is_complete && initial_record_count_ != passage_count) {
+    status = make_error(ErrorCode::kCorruption, "passage record count mismatch: expected={}, actual={}",
+                        passage_count, initial_record_count_);
+  }
+  if (!status) {
+    initial_view_.reset();
+    replica_.report_source_damage(status.error());
+    return true;
+  }
+  {
+    const std::lock_guard lock(tree_mutex_);
+    for (const PassageRecord& record : records) {
+      tree_.add_initial_record(record);
+    }
+    is_tree_complete_ = is_complete;
+  }
+  if (is_complete) {
+    initial_view_.reset();
+  } else {
+    next_version_ = records.back().version + 1;
+  }
+  return true;
+}
+
+bool SourceComparison::run_comparison_step() {
+  const std::unique_lock step_lock(step_mutex_, std::try_to_lock);
+  if (!step_lock || Clock::now() < next_comparison_time_) {
+    return false;
+  }
+  std::unique_lock tree_lock(tree_mutex_);
+  if (!is_tree_complete_) {
+    return false;
+  }
+  // The position is chosen one step ahead, so that the other replicas have time to apply it.
+  if (!comparison_position_) {
+    comparison_position_ = tree_.get_position();
+    next_comparison_time_ = Clock::now() + kApplyLag;
+    return false;
+  }
+  tree_lock.unlock();
+  const uint64_t position = *std::exchange(comparison_position_, std::nullopt);
+  next_comparison_time_ = Clock::now() + std::min(kRetryDelay, replica_.node.scrub_period);
+
+  const std::vector<std::string> addresses = replica_.get_peer_addresses();
+  std::map<uint64_t, size_t> differing_root_counts;
+  for (const std::string& address : addresses) {
+    const auto difference = find_difference(address, position);
+    if (!difference) {
+      continue;
+    }
+    if (!*difference) {
+      get_counter("source_comparisons_total", "Merkle comparisons that found equal passage records.")
+          .Increment();
+      next_comparison_time_ = Clock::now() + replica_.node.scrub_period;
+      break;
+    }
+    const std::string description =
+        fmt::format("the passage records of versions {} to {} differ from those of {} at log position {}",
+                    (*difference)->range.begin, (*difference)->range.end - 1, address, position);
+    spdlog::error("shard {}: {}", to_underlying(replica_.shard), description);
+    if (++differing_root_counts[(*difference)->peer_root] > (addresses.size() + 1) / 2) {
+      replica_.report_source_damage({ErrorCode::kCorruption, description});
+    }
+  }
+  return true;
+}
+
+Result<proto::SourceTreeResponse> SourceComparison::get_hashes(
+    const proto::SourceTreeRequest& request) const {
+  const std::lock_guard lock(tree_mutex_);
+  const auto hashes = tree_.get_hashes(request.position(), request.level(), request.first_index());
+  if (!is_tree_complete_ || !hashes) {
+    return make_error(ErrorCode::kUnavailable,
+                      "no tree level {} for log position {}; the applied position is {}", request.level(),
+                      request.position(), tree_.get_position());
+  }
+  proto::SourceTreeResponse response;
+  response.mutable_hashes()->Add(hashes->begin(), hashes->end());
+  return response;
+}
+
+void SourceComparison::close() {
+  const std::lock_guard lock(step_mutex_);
+  initial_view_.reset();
+}
+
+Result<std::optional<SourceComparison::Difference>> SourceComparison::find_difference(
+    const std::string& address, uint64_t position) const {
+  proto::SourceTreeRequest request;
+  request.set_shard(to_underlying(replica_.shard));
+  request.set_position(position);
+  Difference difference;
+  uint64_t differing_index = 0;
+  for (uint32_t level = SourceTree::kLevelCount; level-- > 0;) {
+    request.set_level(level);
+    request.set_first_index(differing_index << SourceTree::kFanOutBits);
+    const auto own = get_hashes(request);
+    DRIFTLESS_RETURN_IF_ERROR(own);
+    const auto other =
+        replica_.node.rpc.call_blocking<proto::SourceTreeResponse>(address, request, kRequestTimeout);
+    DRIFTLESS_RETURN_IF_ERROR(other);
+    const auto mismatch = std::ranges::mismatch(own->hashes(), other->hashes()).in1;
+    if (mismatch == own->hashes().end()) {
+      return std::nullopt;
+    }
+    if (level == SourceTree::kLevelCount - 1) {
+      difference.peer_root = std::accumulate(other->hashes().begin(), other->hashes().end(), uint64_t{0});
+    }
+    differing_index = request.first_index() + (mismatch - own->hashes().begin());
+  }
+  difference.range = SourceTree::get_leaf_range(differing_index);
+  return difference;
+}
+
+}  // namespace driftless

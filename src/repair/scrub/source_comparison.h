@@ -1,0 +1,57 @@
+// Anti-entropy for passage records: finds a replica whose records differ from those that the log produced.
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <span>
+
+#include "repair/scrub/source_tree.h"
+#include "replica/vectors/replica_context.h"
+
+namespace driftless {
+
+// Vectors are checked against the records' digests, so this check completes the chain from the log to the
+// index. Records are never merged between replicas, which could resurrect a delete: a replica that differs
+// from a majority of the shard is rebuilt. Thread-safe.
+class SourceComparison {
+ public:
+  // No apply may be in progress.
+  explicit SourceComparison(ReplicaContext& replica);
+
+  void apply(std::span<const AppliedEntry> entries);
+
+  // Adds the next records that existed at start-up to the tree. Returns false if all have been added.
+  bool run_build_step();
+  // Compares the tree with those of the other replicas, once per scrub period. Blocks on their replies.
+  // Returns false if no comparison is due.
+  bool run_comparison_step();
+
+  [[nodiscard]] Result<proto::SourceTreeResponse> get_hashes(const proto::SourceTreeRequest& request) const;
+
+  // Releases the store.
+  void close();
+
+ private:
+  struct Difference {
+    VersionRange range;  // The first leaf that differs.
+    uint64_t peer_root = 0;
+  };
+
+  Result<std::optional<Difference>> find_difference(const std::string& address, uint64_t position) const;
+
+  ReplicaContext& replica_;
+
+  std::mutex step_mutex_;
+  std::shared_ptr<const ShardView> initial_view_;  // Null once the tree is complete.
+  Version next_version_ = 0;
+  uint64_t initial_record_count_ = 0;
+  TimePoint next_comparison_time_{};
+  std::optional<uint64_t> comparison_position_;
+
+  mutable std::mutex tree_mutex_;
+  SourceTree tree_;
+  bool is_tree_complete_ = false;
+};
+
+}  // namespace driftless

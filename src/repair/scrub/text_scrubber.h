@@ -1,0 +1,34 @@
+// Rereads a replica's texts, and replaces the damaged ones by copies from the other replicas.
+#pragma once
+
+#include <mutex>
+#include <span>
+
+#include "replica/vectors/replica_context.h"
+
+namespace driftless {
+
+// Thread-safe. The first pass starts at once, since the start-up load reads no text.
+class TextScrubber {
+ public:
+  static constexpr size_t kStepTextCount = 64;
+  // A pass starts once in this many periods of the vector scrub.
+  static constexpr int kPeriodFactor = 60;
+
+  explicit TextScrubber(ReplicaContext& replica) : replica_(replica) {}
+
+  // Checks the next kStepTextCount versions. Returns false if none is due.
+  bool run_step();
+
+ private:
+  // Returns false if no peer has supplied some live text. Then nothing is changed.
+  [[nodiscard]] Result<bool> repair_texts(std::span<const Version> damaged_versions);
+  std::optional<proto::StoredPassage> fetch_copy(const PassageRecord& record) const;
+
+  ReplicaContext& replica_;
+  std::mutex mutex_;
+  TimePoint next_pass_time_;
+  Version next_version_ = 0;  // Zero between passes.
+};
+
+}  // namespace driftless

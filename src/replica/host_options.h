@@ -1,0 +1,26 @@
+// The settings and services that a node gives to its replicas.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+
+#include "common/background_budget.h"
+#include "replica/vectors/vector_replica.h"
+#include "replication/replica_options.h"
+#include "rpc/credentials.h"
+#include "storage/shard_store.h"
+
+namespace driftless {
+
+struct ReplicaHostOptions {
+  std::string name;
+  std::filesystem::path data_directory;
+  RpcCredentials credentials;
+  size_t thread_count = 1;
+  ReplicaOptions replication;
+  BackgroundBudget& budget;
+  // Creates a replica's vector side, and starts its background work. Thread-safe.
+  std::function<std::shared_ptr<VectorReplica>(std::shared_ptr<ShardStore>, VectorReplicaHooks)> open_vectors;
+};
+
+}  // namespace driftless

@@ -1,0 +1,44 @@
+#include "replica/io/log_writer.h"
+
+#include <algorithm>
+
+#include "common/elapsed_time.h"
+#include "common/metrics.h"
+
+namespace driftless {
+
+void LogWriter::submit(Callback<Status()> write, Callback<void()> on_durable) {
+  const std::lock_guard lock(mutex_);
+  if (tasks_.empty()) {
+    thread_.submit([this] { commit_group(); });
+  }
+  tasks_.push_back({std::move(write), std::move(on_durable)});
+}
+
+void LogWriter::commit_group() {
+  static prometheus::Histogram& sync_latency =
+      get_latency_histogram("node_log_sync_seconds", "Duration of the fsync of one group of log writes");
+  std::vector<Task> group;
+  {
+    const std::lock_guard lock(mutex_);
+    group.swap(tasks_);
+  }
+  for (Task& task : group) {
+    has_failed_ = has_failed_ || !task.write();
+  }
+  std::erase_if(group, [](const Task& task) { return task.on_durable == nullptr; });
+  if (has_failed_ || group.empty()) {
+    return;
+  }
+  const TimePoint start = Clock::now();
+  has_failed_ = !database_.sync();
+  sync_latency.Observe(get_elapsed_seconds(start));
+  if (has_failed_) {
+    return;
+  }
+  for (Task& task : group) {
+    task.on_durable();
+  }
+}
+
+}  // namespace driftless

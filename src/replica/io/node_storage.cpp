@@ -1,0 +1,69 @@
+#include "replica/io/node_storage.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "replication/configuration.h"
+
+namespace driftless {
+namespace {
+
+Status quarantine_directory(const std::filesystem::path& directory) {
+  const std::filesystem::path quarantine = directory.string() + ".corrupt";
+  spdlog::error("moving the corrupt database to {}; its replicas are rebuilt from other nodes",
+                quarantine.string());
+  std::error_code error;
+  std::filesystem::remove_all(quarantine, error);
+  if (!error) {
+    std::filesystem::rename(directory, quarantine, error);
+  }
+  if (error) {
+    return make_error(ErrorCode::kIoError, "cannot move {}: {}", directory.string(), error.message());
+  }
+  return {};
+}
+
+}  // namespace
+
+bool is_node_redundant(const ClusterView& view, std::string_view node_name) {
+  return std::ranges::all_of(
+      view.assignments, [&](const auto& entry) { return is_replica_redundant(entry.second, node_name); });
+}
+
+bool is_replica_redundant(const proto::ShardAssignment& assignment, std::string_view node_name) {
+  return std::ranges::count(list_serving_nodes(assignment.configuration()), node_name) == 0;
+}
+
+std::set<ShardId> find_damaged_shards(Database& database, std::span<const ShardId> shards) {
+  std::set<ShardId> damaged_shards;
+  for (const ShardId shard : shards) {
+    const auto state =
+        database.open_shard(shard)
+            .and_then([](const std::shared_ptr<ShardStore>& store) {
+              return store->create_view()->visit_records({}, [](PassageRecord& /*record*/) { return true; });
+            })
+            .and_then([&] { return database.open_log(shard)->load_state(); });
+    if (!state && state.error().code == ErrorCode::kCorruption) {
+      spdlog::error("shard {}: the replica stays closed until the shard has a majority without it: {}",
+                    to_underlying(shard), state.error().message);
+      damaged_shards.insert(shard);
+    }
+  }
+  return damaged_shards;
+}
+
+Result<std::unique_ptr<Database>> open_node_database(const ReplicaHostOptions& options,
+                                                     const std::string& cluster_id, bool should_quarantine,
+                                                     DatabaseHooks hooks) {
+  const std::filesystem::path directory = options.data_directory / "database";
+  if (should_quarantine) {
+    DRIFTLESS_RETURN_IF_ERROR(quarantine_directory(directory));
+  }
+  Result<std::unique_ptr<Database>> database = Database::open(directory, std::move(hooks));
+  DRIFTLESS_RETURN_IF_ERROR(database);
+  DRIFTLESS_RETURN_IF_ERROR((*database)->claim_identity(cluster_id, options.name));
+  return database;
+}
+
+}  // namespace driftless

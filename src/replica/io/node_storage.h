@@ -1,0 +1,44 @@
+// A node's open database, with the threads that write to it.
+#pragma once
+
+#include <memory>
+#include <set>
+#include <span>
+
+#include "metadata/cluster_view.h"
+#include "replica/host_options.h"
+#include "replica/io/log_writer.h"
+#include "replica/io/snapshot_transfer.h"
+
+namespace driftless {
+
+// Whether every shard in the view has an activated epoch without this node in its in-sync set, so that
+// other nodes hold all acknowledged writes.
+bool is_node_redundant(const ClusterView& view, std::string_view node_name);
+
+// The same for one shard.
+bool is_replica_redundant(const proto::ShardAssignment& assignment, std::string_view node_name);
+
+// Returns the shards whose stores cannot be opened because their own files or rows are corrupt.
+std::set<ShardId> find_damaged_shards(Database& database, std::span<const ShardId> shards);
+
+// Opens <data directory>/database for the cluster. If should_quarantine, it first renames that directory to
+// database.corrupt, and so starts empty.
+[[nodiscard]] Result<std::unique_ptr<Database>> open_node_database(const ReplicaHostOptions& options,
+                                                                   const std::string& cluster_id,
+                                                                   bool should_quarantine,
+                                                                   DatabaseHooks hooks);
+
+struct NodeStorage {
+  NodeStorage(std::unique_ptr<Database> opened_database, const std::string& cluster_id,
+              BackgroundBudget& budget, EventLoop& loop, const RpcCredentials& credentials)
+      : database(std::move(opened_database)),
+        log_writer(*database),
+        snapshots(*database, cluster_id, budget, loop, credentials) {}
+
+  std::unique_ptr<Database> database;
+  LogWriter log_writer;
+  SnapshotTransfers snapshots;
+};
+
+}  // namespace driftless

@@ -1,0 +1,54 @@
+// Copies a shard's applied state between nodes. The receiver pulls one chunk at a time.
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "common/background_budget.h"
+#include "common/thread_pool.h"
+#include "replica/replica_data.h"
+#include "rpc/client.h"
+#include "rpc/server.h"
+#include "storage/database.h"
+
+namespace driftless {
+
+// Thread-safe.
+class SnapshotTransfers {
+ public:
+  SnapshotTransfers(Database& database, std::string cluster_id, BackgroundBudget& budget, EventLoop& loop,
+                    RpcCredentials credentials);
+
+  void serve_chunk(ReplicaDataPointer data, proto::SnapshotRequest request,
+                   Responder<proto::SnapshotChunk> respond);
+  // Ends the transfers whose receiver has gone silent. Call it every few seconds.
+  void expire_transfers();
+
+  // Replaces the shard by the copy at source_address, and then runs on_finished on a transfer thread. After
+  // an error the shard is empty. Nothing else may write to the shard meanwhile.
+  void install(ShardId shard, std::string source_address, Callback<void(Status)> on_finished);
+
+  void stop();
+
+ private:
+  struct Transfer {
+    std::unique_ptr<SnapshotReader> reader;
+    uint64_t next_chunk_index = 0;
+    TimePoint last_request_time;
+  };
+  [[nodiscard]] Result<proto::SnapshotChunk> read_chunk(const ReplicaData& data,
+                                                        const proto::SnapshotRequest& request);
+
+  Database& database_;
+  const std::string cluster_id_;
+  BackgroundBudget& budget_;
+  RpcClient client_;
+  std::atomic<bool> is_stopping_ = false;
+  std::map<uint64_t, Transfer> transfers_;  // By transfer ID. Used by the sender's thread only.
+  ThreadPool sender_{"snapshot-send", 1};
+  ThreadPool receivers_{"snapshot-receive", 2};
+};
+
+}  // namespace driftless

@@ -1,0 +1,245 @@
+// The state machine's inputs, and the requests that wait for it. replica_storage_actions.cpp has the rest.
+#include "replica/replica_driver.h"
+
+#include <spdlog/spdlog.h>
+
+#include <limits>
+
+#include "common/elapsed_time.h"
+#include "common/metrics.h"
+#include "common/random_id.h"
+
+namespace driftless {
+namespace {
+
+constexpr size_t kMaxWaitingReadCount = 20'000;
+constexpr auto kFenceStallDuration = std::chrono::milliseconds(100);
+
+}  // namespace
+
+void ReplicaDriver::open() {
+  environment_.maintenance_pool.submit([this, self = shared_from_this()] {
+    load_state([this](const StoredReplicaState& stored) {
+      spdlog::info("shard {}: opened with applied_position={}, last_position={}", to_underlying(shard_),
+                   stored.applied_position, stored.trimmed.position + stored.entries.size());
+      replica_ = std::make_unique<Replica>(shard_, environment_.options.name, generate_random_id(), stored,
+                                           environment_.options.replication);
+      refresh_assignment();
+      environment_.on_report_changed(*this);
+    });
+  });
+}
+
+void ReplicaDriver::stop() {
+  is_stopped_ = true;
+  fail_writes("stopped");
+  propose_queued_writes();  // Refuses them.
+  finish_reads(
+      std::numeric_limits<FenceId>::max(),
+      make_error(ErrorCode::kUnavailable, "the replica of shard {} has stopped", to_underlying(shard_)));
+}
+
+void ReplicaDriver::refresh_assignment() {
+  const auto assignment = environment_.view->assignments.find(shard_);
+  if (is_running() && assignment != environment_.view->assignments.end()) {
+    replica_->set_configuration(assignment->second.configuration());
+    update_vector_role();
+    schedule_actions();
+  }
+}
+
+void ReplicaDriver::receive_message(const std::string& sender_node, proto::ReplicationMessage message) {
+  if (is_running()) {
+    replica_->receive_message(sender_node, std::move(message));
+    schedule_actions();
+  }
+}
+
+void ReplicaDriver::tick() {
+  if (is_running()) {
+    replica_->tick();
+    write_next_pack();
+    update_vector_role();
+    schedule_actions();
+  }
+}
+
+void ReplicaDriver::schedule_actions() {
+  if (!std::exchange(has_pending_actions_, true)) {
+    environment_.on_actions_pending(shared_from_this());
+  }
+}
+
+void ReplicaDriver::perform_actions() {
+  has_pending_actions_ = false;
+  if (!is_running()) {
+    return;
+  }
+  propose_queued_writes();
+  ReplicaActions actions = replica_->take_actions();
+  for (OutgoingMessage& message : actions.messages) {
+    environment_.peers.enqueue(std::move(message));
+  }
+  if (actions.failed_fence != 0) {
+    finish_reads(actions.failed_fence,
+                 make_error(ErrorCode::kUnavailable, "no majority of shard {} confirmed the read",
+                            to_underlying(shard_)));
+  }
+  if (is_indexing_) {
+    fence_awaiting_index_ = std::max(fence_awaiting_index_, actions.completed_fence);
+  } else if (data_) {
+    finish_reads(actions.completed_fence, data_);
+  }
+  if (actions.has_lost_primary_role) {
+    fail_writes("lost the primary role");
+  }
+  if (actions.log_write) {
+    write_log(std::move(*actions.log_write));
+  }
+  if (actions.log_trim) {
+    environment_.storage->log_writer.submit(
+        [log = log_, last_trimmed = *actions.log_trim] { return log->trim_entries(last_trimmed); }, nullptr);
+  }
+  if (actions.log_read) {
+    read_log(*actions.log_read);
+  }
+  if (actions.apply) {
+    store_entries(std::move(*actions.apply));
+  }
+  if (actions.snapshot_source) {
+    install_snapshot(*actions.snapshot_source);
+  }
+  if (actions.has_report_changed) {
+    update_vector_role();
+    environment_.on_report_changed(*this);
+  }
+  // A snapshot that is being installed finishes first.
+  if (data_ && replica_->get_status().is_removed) {
+    remove_replica();
+  }
+}
+
+void ReplicaDriver::update_vector_role() {
+  if (!data_) {
+    return;
+  }
+  const ClusterView& view = *environment_.view;
+  const auto assignment = view.assignments.find(shard_);
+  ReplicaRole role{
+      .is_primary = is_primary() && is_serving(),
+      .may_repair = !environment_.is_controller_connected ||
+                    (assignment != view.assignments.end() && assignment->second.has_repair_grant())};
+  for (const proto::ShardMember& member : replica_->get_configuration().members()) {
+    const proto::Member* peer = view.find_member(member.node());
+    if (peer != nullptr && member.node() != environment_.options.name) {
+      role.peer_addresses.push_back(peer->address());
+    }
+  }
+  if (!vector_role_ || vector_role_->is_primary != role.is_primary ||
+      vector_role_->may_repair != role.may_repair || vector_role_->peer_addresses != role.peer_addresses) {
+    vector_role_ = role;
+    data_->vectors->set_role(std::move(role));
+  }
+}
+
+void ReplicaDriver::propose(std::string payload, TimePoint deadline, WriteCallback on_applied) {
+  queued_writes_.push_back({std::move(payload), deadline, std::move(on_applied)});
+  propose_queued_writes();
+  schedule_actions();
+}
+
+void ReplicaDriver::propose_queued_writes() {
+  while (!queued_writes_.empty() && !(is_running() && replica_->is_proposal_window_full())) {
+    QueuedWrite write = std::move(queued_writes_.front());
+    queued_writes_.pop_front();
+    if (Clock::now() > write.deadline) {
+      write.on_applied(
+          make_error(ErrorCode::kOverloaded, "the write's deadline passed before it was logged"));
+      continue;
+    }
+    const Result<LogPoint> point =
+        is_running() ? replica_->propose(std::move(write.payload))
+                     : make_error(ErrorCode::kNotPrimary, "the replica of shard {} is not running",
+                                  to_underlying(shard_));
+    if (point) {
+      waiting_writes_.insert_or_assign(point->position,
+                                       WaitingWrite{point->epoch, std::move(write.on_applied)});
+    } else {
+      write.on_applied(tl::unexpected(point.error()));
+    }
+  }
+}
+
+void ReplicaDriver::complete_writes(StoredBatch batch) {
+  for (size_t index = 0; index < batch.entries.size() && !waiting_writes_.empty(); ++index) {
+    auto write = waiting_writes_.extract(batch.entries[index].position);
+    if (write.empty()) {
+      continue;
+    }
+    write.mapped().on_applied(write.mapped().epoch == batch.slice.entries[index]->epoch()
+                                  ? std::move(batch.entries[index].versions)
+                                  : make_error(ErrorCode::kUnavailable,
+                                               "another primary replaced entry {} of shard {}", write.key(),
+                                               to_underlying(shard_)));
+  }
+}
+
+void ReplicaDriver::fail_writes(std::string_view reason) {
+  for (auto& [position, write] : std::exchange(waiting_writes_, {})) {
+    write.on_applied(make_error(ErrorCode::kUnavailable,
+                                "the replica of shard {} {} before entry {} was applied",
+                                to_underlying(shard_), reason, position));
+  }
+}
+
+void ReplicaDriver::fence(FenceWidth width, FenceCallback on_fenced) {
+  if (waiting_reads_.size() >= kMaxWaitingReadCount) {
+    on_fenced(make_error(ErrorCode::kOverloaded, "{} reads are waiting for shard {}", waiting_reads_.size(),
+                         to_underlying(shard_)));
+    return;
+  }
+  const Result<FenceId> fence =
+      is_running() ? replica_->start_fence(width)
+                   : make_error(ErrorCode::kUnavailable, "the replica of shard {} is not running",
+                                to_underlying(shard_));
+  if (!fence) {
+    on_fenced(tl::unexpected(fence.error()));
+    return;
+  }
+  waiting_reads_.push_back({*fence, Clock::now(), std::move(on_fenced)});
+  schedule_actions();
+}
+
+void ReplicaDriver::widen_fences(TimePoint start_time) {
+  const auto later_read = std::ranges::upper_bound(waiting_reads_, start_time, {}, &WaitingRead::start_time);
+  if (is_running() && later_read != waiting_reads_.begin()) {
+    replica_->widen_fence(std::prev(later_read)->fence);
+    schedule_actions();
+  }
+}
+
+std::optional<Epoch> ReplicaDriver::find_caught_up_epoch() const {
+  return is_running() && data_ && !is_indexing_ ? replica_->find_caught_up_epoch() : std::nullopt;
+}
+
+void ReplicaDriver::finish_reads(FenceId last_fence, const Result<ReplicaDataPointer>& outcome) {
+  static prometheus::Histogram& fence_latency =
+      get_latency_histogram("node_fence_seconds", "Time from a read's arrival to the end of its fence");
+  if (waiting_reads_.empty() || waiting_reads_.front().fence > last_fence) {
+    return;
+  }
+  fence_latency.Observe(get_elapsed_seconds(waiting_reads_.front().start_time));
+  has_last_fence_failed_ = !outcome;
+  while (!waiting_reads_.empty() && waiting_reads_.front().fence <= last_fence) {
+    FenceCallback on_fenced = std::move(waiting_reads_.front().on_fenced);
+    waiting_reads_.pop_front();
+    on_fenced(outcome);
+  }
+}
+
+bool ReplicaDriver::is_fence_stalled(TimePoint now) const {
+  return has_last_fence_failed_ ||
+         (!waiting_reads_.empty() && now - waiting_reads_.front().start_time > kFenceStallDuration);
+}
+
+}  // namespace driftless

@@ -1,0 +1,155 @@
+// Performs the I/O of one replica's state machine, and holds the requests that wait for it.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+
+#include "metadata/view_store.h"
+#include "replica/host_options.h"
+#include "replica/io/node_storage.h"
+#include "replica/io/peer_links.h"
+#include "replica/replica_data.h"
+#include "replication/replica.h"
+
+namespace driftless {
+
+class ReplicaDriver;
+
+// What the replicas of a node share. Except for the thread-safe members, use it on the loop's thread.
+struct ReplicaEnvironment {
+  const ReplicaHostOptions options;
+  EventLoop& loop;
+  ViewStore& view_store;
+  // Runs on any thread. The node then closes all replicas and reopens its database.
+  FailureHandler on_failure;
+  // The driver has actions to take, or a report to publish, or has finished its removal.
+  Callback<void(std::shared_ptr<ReplicaDriver>)> on_actions_pending;
+  Callback<void(const ReplicaDriver&)> on_report_changed;
+  Callback<void(const ReplicaDriver&)> on_removed;
+
+  ClusterViewPointer view;
+  bool is_controller_connected = false;
+  std::unique_ptr<NodeStorage> storage;
+  PeerLinks peers{loop, options.name, options.credentials};
+  ThreadPool apply_pool{"apply", options.thread_count};
+  // Opens and closes replicas, and reads logs.
+  ThreadPool maintenance_pool{"maintenance", 2};
+  // Purges and writes packs, within the background budget.
+  ThreadPool text_pool{"text-packs", 1};
+};
+
+// Used on the loop's thread only, where all its callbacks run too.
+class ReplicaDriver : public std::enable_shared_from_this<ReplicaDriver> {
+ public:
+  using WriteCallback = Callback<void(Result<std::vector<Version>>)>;
+  using FenceCallback = Callback<void(Result<ReplicaDataPointer>)>;
+
+  ReplicaDriver(ReplicaEnvironment& environment, ShardId shard) : environment_(environment), shard_(shard) {}
+
+  // Loads the stored state in the background. Until then, requests fail and messages are dropped.
+  void open();
+  // Fails the waiting requests and all later ones.
+  void stop();
+
+  // Takes this shard's assignment from the environment's view.
+  void refresh_assignment();
+  void receive_message(const std::string& sender_node, proto::ReplicationMessage message);
+  void tick();
+  void purge_superseded_versions();
+  // Call it after on_actions_pending, and then flush the environment's peers.
+  void perform_actions();
+
+  // payload is a proto::LogRecord. on_applied runs once it is durable on the in-sync set and applied here.
+  // A write that is not logged by deadline is dropped.
+  void propose(std::string payload, TimePoint deadline, WriteCallback on_applied);
+  // on_fenced gets data that holds every write acknowledged before this call.
+  void fence(FenceWidth width, FenceCallback on_fenced);
+  // Asks all peers for the fences that started by start_time and still lack a majority.
+  void widen_fences(TimePoint start_time);
+  // If it is set, a read may use get_data() at once. Its result is valid if a fence that starts now succeeds,
+  // and get_activated_epoch() is then still this epoch.
+  std::optional<Epoch> find_caught_up_epoch() const;
+  // Requires is_running().
+  Epoch get_activated_epoch() const { return replica_->get_configuration().activated().epoch(); }
+
+  ShardId get_shard() const { return shard_; }
+  bool is_primary() const { return is_running() && replica_->get_status().is_primary; }
+  bool is_serving() const { return is_running() && replica_->get_status().is_serving; }
+  // Whether reads have been waiting for long, so that a new one probably will too.
+  bool is_fence_stalled(TimePoint now) const;
+  // Null while the replica opens, installs a snapshot or closes.
+  const ReplicaDataPointer& get_data() const { return data_; }
+  // Null until the replica has opened.
+  const Replica* get_replica() const { return replica_.get(); }
+  bool is_running() const { return replica_ != nullptr && !is_stopped_; }
+
+ private:
+  struct StoredBatch {
+    LogSlice slice;
+    std::vector<AppliedEntry> entries;
+  };
+  struct QueuedWrite {
+    std::string payload;
+    TimePoint deadline;
+    WriteCallback on_applied;
+  };
+  struct WaitingWrite {
+    Epoch epoch = 0;
+    WriteCallback on_applied;
+  };
+  struct WaitingRead {
+    FenceId fence = 0;
+    TimePoint start_time;
+    FenceCallback on_fenced;
+  };
+
+  // Blocks, on a worker thread. Then runs on_loaded on the loop's thread, with log_ and data_ set.
+  void load_state(Callback<void(const StoredReplicaState&)> on_loaded);
+  VectorReplicaHooks create_vector_hooks();
+  void schedule_actions();
+  void update_vector_role();
+
+  // Runs work on a thread of pool, and the task that it returns on the loop's thread.
+  void run_storage_action(ThreadPool& pool, Callback<Result<Callback<void()>>()> work);
+  void finish_storage_action(Callback<void()> on_finished);
+  void write_log(LogSlice slice);
+  void read_log(LogRange range);
+  // Applying has two stages, so that one batch is stored while the previous one is indexed. The state machine
+  // counts a batch as applied when its indexing starts; reads and acknowledgements wait for the end.
+  void store_entries(LogSlice slice);
+  void index_stored_batch();
+  void write_next_pack();
+  void install_snapshot(const std::string& source_node);
+  void remove_replica();
+  // Closes data_, and runs on_closed on a worker thread once no storage action is in progress.
+  void close_data(Callback<void()> on_closed);
+
+  void propose_queued_writes();
+  void complete_writes(StoredBatch batch);
+  void fail_writes(std::string_view reason);
+  void finish_reads(FenceId last_fence, const Result<ReplicaDataPointer>& outcome);
+
+  ReplicaEnvironment& environment_;
+  const ShardId shard_;
+  std::unique_ptr<Replica> replica_;
+  std::shared_ptr<ShardLog> log_;
+  ReplicaDataPointer data_;
+  std::optional<ReplicaRole> vector_role_;  // The last one passed to data_.
+  bool is_stopped_ = false;
+  bool has_pending_actions_ = false;
+  bool is_purging_ = false;
+  bool is_writing_pack_ = false;
+  bool has_last_fence_failed_ = false;
+  bool is_indexing_ = false;
+  std::optional<StoredBatch> stored_batch_;  // Waits for the indexing of its predecessor.
+  FenceId fence_awaiting_index_ = 0;
+  size_t storage_action_count_ = 0;
+  Callback<void()> on_storage_idle_;
+  // Not logged yet, because the proposal window is full. The callers bound its size.
+  std::deque<QueuedWrite> queued_writes_;
+  std::map<LogPosition, WaitingWrite> waiting_writes_;
+  std::deque<WaitingRead> waiting_reads_;  // By ascending fence.
+};
+
+}  // namespace driftless

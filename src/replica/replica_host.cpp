@@ -1,0 +1,305 @@
+#include "replica/replica_host.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <atomic>
+#include <future>
+
+#include "common/metrics.h"
+#include "replication/configuration.h"
+
+namespace driftless {
+namespace {
+
+// A superseded text stays readable for one to two intervals, for the searches that scanned it.
+constexpr auto kPurgeInterval = std::chrono::seconds(10);
+constexpr auto kQuarantineTimeout = std::chrono::seconds(5);
+
+void run_on_loop(EventLoop& loop, Callback<void()> task) {
+  std::promise<void> done;
+  loop.post([&] {
+    task();
+    done.set_value();
+  });
+  done.get_future().wait();
+}
+
+}  // namespace
+
+ReplicaHost::ReplicaHost(const ReplicaHostOptions& options, EventLoop& loop, ViewStore& view_store,
+                         bool is_database_corrupt, ReplicaHostCallbacks callbacks)
+    : is_database_corrupt_(is_database_corrupt),
+      request_heartbeat_(std::move(callbacks.request_heartbeat)),
+      environment_{.options = options,
+                   .loop = loop,
+                   .view_store = view_store,
+                   .on_failure = std::move(callbacks.on_failure),
+                   .on_actions_pending = [this](auto driver) { schedule_actions(std::move(driver)); },
+                   .on_report_changed =
+                       [this](const ReplicaDriver& driver) {
+                         publish_report(driver);
+                         if (const Replica* replica = driver.get_replica()) {
+                           environment_.view_store.record_configuration(replica->get_configuration());
+                         }
+                         request_heartbeat_();
+                       },
+                   .on_removed = [this](const ReplicaDriver& driver) { erase_replica(driver); }} {}
+
+void ReplicaHost::register_methods(RpcServer& server) {
+  server.register_notification<proto::ReplicationBatch>([this](proto::ReplicationBatch batch) {
+    for (proto::ReplicationMessage& message : *batch.mutable_messages()) {
+      if (ReplicaDriver* driver = find_replica(ShardId{message.shard()})) {
+        driver->receive_message(batch.sender_node(), std::move(message));
+      }
+    }
+  });
+  server.register_method<proto::SnapshotRequest, proto::SnapshotChunk>(
+      [this](proto::SnapshotRequest request, Responder<proto::SnapshotChunk> respond) {
+        const ReplicaDriver* driver = find_replica(ShardId{request.shard()});
+        if (driver != nullptr && driver->get_data()) {
+          environment_.storage->snapshots.serve_chunk(driver->get_data(), std::move(request),
+                                                      std::move(respond));
+        } else {
+          respond(make_error(ErrorCode::kUnavailable, "this node has no copy of shard {}", request.shard()));
+        }
+      });
+}
+
+void ReplicaHost::set_view(ClusterViewPointer view, std::span<const ShardId> changed_shards) {
+  if (std::exchange(environment_.view, std::move(view)) == nullptr) {
+    if (is_database_corrupt_) {
+      quarantine_when_redundant(Clock::now() + kQuarantineTimeout);
+    } else {
+      open_storage(false);
+    }
+  } else if (environment_.storage) {
+    for (const ShardId shard : changed_shards) {
+      apply_assignment(shard);
+    }
+  }
+}
+
+// If the other replicas are damaged too, this copy may be the best one, and is never given up.
+void ReplicaHost::quarantine_when_redundant(TimePoint deadline) {
+  if (is_node_redundant(*environment_.view, environment_.options.name)) {
+    open_storage(true);
+  } else if (Clock::now() < deadline) {
+    environment_.loop.post_after(kReplicaTickInterval,
+                                 [this, deadline] { quarantine_when_redundant(deadline); });
+  } else {
+    spdlog::error(
+        "keeping the corrupt database, because some of its shards have no majority without this node");
+    open_storage(false);
+  }
+}
+
+void ReplicaHost::open_storage(bool should_quarantine) {
+  environment_.maintenance_pool.submit(
+      [this, should_quarantine, cluster_id = environment_.view->settings.cluster_id()] {
+        // While it is set, corruption concerns one shard, and does not take the node out of service.
+        const auto is_checking_shards = std::make_shared<std::atomic<bool>>(false);
+        const auto on_failure = [is_checking_shards, report = environment_.on_failure](const Error& error) {
+          if (!*is_checking_shards || error.code != ErrorCode::kCorruption) {
+            report(error);
+          }
+        };
+        auto database = open_node_database(
+            environment_.options, cluster_id, should_quarantine,
+            {.on_failure = on_failure, .pace_compaction = [this] { environment_.options.budget.pace(); }});
+        auto stored_shards = database.and_then([](const auto& opened) { return opened->list_shards(); });
+        if (!stored_shards) {
+          environment_.on_failure(stored_shards.error());
+          return;
+        }
+        *is_checking_shards = is_database_corrupt_;
+        auto damaged_shards =
+            is_database_corrupt_ ? find_damaged_shards(**database, *stored_shards) : std::set<ShardId>();
+        *is_checking_shards = false;
+        environment_.loop.post([this, database = std::move(*database), shards = std::move(*stored_shards),
+                                damaged_shards = std::move(damaged_shards)]() mutable {
+          damaged_shards_ = std::move(damaged_shards);
+          environment_.storage = std::make_unique<NodeStorage>(
+              std::move(database), environment_.view->settings.cluster_id(), environment_.options.budget,
+              environment_.loop, environment_.options.credentials);
+          // A shard that has moved meanwhile is reported too, and learns from the reply that it may be
+          // deleted.
+          for (const ShardId shard : shards) {
+            open_replica(shard);
+          }
+          for (const auto& [shard, assignment] : environment_.view->assignments) {
+            apply_assignment(shard);
+          }
+          environment_.loop.post_periodically(kReplicaTickInterval, [this] { tick_replicas(); });
+          environment_.loop.post_periodically(kPurgeInterval, [this] { purge_replicas(); });
+        });
+      });
+}
+
+void ReplicaHost::open_replica(ShardId shard) {
+  if (!is_stopped_ && !damaged_shards_.contains(shard)) {
+    drivers_.emplace(shard, std::make_shared<ReplicaDriver>(environment_, shard)).first->second->open();
+  }
+}
+
+void ReplicaHost::discard_damaged_replica(ShardId shard) {
+  const auto assignment = environment_.view->assignments.find(shard);
+  if (assignment == environment_.view->assignments.end() ||
+      !is_replica_redundant(assignment->second, environment_.options.name) ||
+      !discarding_shards_.insert(shard).second) {
+    return;
+  }
+  spdlog::error("shard {}: deleting the damaged replica, which is rebuilt from other nodes",
+                to_underlying(shard));
+  environment_.maintenance_pool.submit([this, shard] {
+    if (environment_.storage->database->remove_shard(shard)) {
+      environment_.loop.post([this, shard] {
+        damaged_shards_.erase(shard);
+        apply_assignment(shard);
+      });
+    }
+  });
+}
+
+void ReplicaHost::apply_assignment(ShardId shard) {
+  if (damaged_shards_.contains(shard)) {
+    discard_damaged_replica(shard);
+    return;
+  }
+  if (ReplicaDriver* driver = find_replica(shard)) {
+    driver->refresh_assignment();
+    return;
+  }
+  const auto assignment = environment_.view->assignments.find(shard);
+  if (assignment != environment_.view->assignments.end() &&
+      std::ranges::count(list_hosting_nodes(assignment->second.configuration()), environment_.options.name) !=
+          0) {
+    open_replica(shard);
+  }
+}
+
+ReplicaDriver* ReplicaHost::find_replica(ShardId shard) const {
+  const auto found = drivers_.find(shard);
+  return found == drivers_.end() ? nullptr : found->second.get();
+}
+
+Status ReplicaHost::check_shard_of_id(std::string_view passage_id, ShardId shard) const {
+  const ShardId expected_shard = compute_shard(passage_id, environment_.view->settings.shard_count());
+  if (shard != expected_shard) {
+    return make_error(ErrorCode::kClusterMismatch,
+                      "an ID was sent to the wrong shard: expected={}, actual={}",
+                      to_underlying(expected_shard), to_underlying(shard));
+  }
+  return {};
+}
+
+// Waits for the rest of this loop iteration, so that its requests share fences, messages and log writes.
+void ReplicaHost::schedule_actions(std::shared_ptr<ReplicaDriver> driver) {
+  drivers_with_actions_.push_back(std::move(driver));
+  if (drivers_with_actions_.size() > 1) {
+    return;
+  }
+  environment_.loop.post([this] {
+    for (const std::shared_ptr<ReplicaDriver>& pending_driver : std::exchange(drivers_with_actions_, {})) {
+      pending_driver->perform_actions();
+    }
+    environment_.peers.flush(*environment_.view);
+  });
+}
+
+void ReplicaHost::tick_replicas() {
+  static constexpr const char* kHelp = "Replicas on this node, by their role in replication";
+  static prometheus::Gauge& primary_gauge = get_gauge("node_replicas", kHelp, {{"role", "primary"}});
+  static prometheus::Gauge& backup_gauge = get_gauge("node_replicas", kHelp, {{"role", "backup"}});
+  static prometheus::Gauge& recovering_gauge = get_gauge("node_replicas", kHelp, {{"role", "recovering"}});
+  static prometheus::Gauge& lag_gauge =
+      get_gauge("node_unapplied_entries", "Log entries that this node's replicas have not applied yet");
+  double primary_count = 0;
+  double backup_count = 0;
+  double unapplied_count = 0;
+  for (const auto& [shard, driver] : drivers_) {
+    driver->tick();
+    publish_report(*driver);
+    if (driver->is_running()) {
+      const ReplicaStatus status = driver->get_replica()->get_status();
+      primary_count += status.is_primary ? 1 : 0;
+      backup_count += status.is_serving && !status.is_primary ? 1 : 0;
+      unapplied_count += static_cast<double>(status.last_position - status.applied_position);
+    }
+  }
+  primary_gauge.Set(primary_count);
+  backup_gauge.Set(backup_count);
+  recovering_gauge.Set(static_cast<double>(drivers_.size()) - primary_count - backup_count);
+  lag_gauge.Set(unapplied_count);
+}
+
+void ReplicaHost::purge_replicas() {
+  environment_.storage->snapshots.expire_transfers();
+  for (const auto& [shard, driver] : drivers_) {
+    driver->purge_superseded_versions();
+  }
+}
+
+void ReplicaHost::publish_report(const ReplicaDriver& driver) {
+  const std::lock_guard lock(published_mutex_);
+  if (driver.is_running()) {
+    published_[driver.get_shard()] = {driver.get_replica()->get_report(), driver.get_data()};
+  } else {
+    published_.erase(driver.get_shard());
+  }
+}
+
+ReplicaDataPointer ReplicaHost::find_data(ShardId shard) const {
+  const std::lock_guard lock(published_mutex_);
+  const auto found = published_.find(shard);
+  return found == published_.end() ? nullptr : found->second.data;
+}
+
+void ReplicaHost::collect_statuses(proto::MemberReport& report) const {
+  std::unique_lock lock(published_mutex_);
+  const std::map<ShardId, PublishedReplica> replicas = published_;
+  lock.unlock();
+  report.set_has_corrupt_database(is_database_corrupt_);
+  for (const auto& [shard, replica] : replicas) {
+    proto::ReplicaStatus& status = *report.add_replicas();
+    *status.mutable_log() = replica.report;
+    if (replica.data) {
+      *status.mutable_vectors() = replica.data->vectors->get_report();
+      status.set_passage_count(replica.data->store->get_state().passage_count());
+    }
+  }
+}
+
+void ReplicaHost::erase_replica(const ReplicaDriver& driver) {
+  const ShardId shard = driver.get_shard();
+  const auto assignment = environment_.view->assignments.find(shard);
+  // The view may be older than the configuration that removed the replica, or may have added it again.
+  const bool has_newer_assignment =
+      assignment != environment_.view->assignments.end() &&
+      is_newer(assignment->second.configuration(), driver.get_replica()->get_configuration());
+  drivers_.erase(shard);
+  if (has_newer_assignment) {
+    apply_assignment(shard);
+  }
+}
+
+void ReplicaHost::stop() {
+  run_on_loop(environment_.loop, [this] {
+    is_stopped_ = true;
+    for (const auto& [shard, driver] : drivers_) {
+      driver->stop();
+    }
+  });
+  environment_.maintenance_pool.stop();
+  environment_.apply_pool.stop();
+  environment_.text_pool.stop();
+  // The loop may have been handed the database until now.
+  NodeStorage* storage = nullptr;
+  run_on_loop(environment_.loop, [&] { storage = environment_.storage.get(); });
+  if (storage != nullptr) {
+    storage->snapshots.stop();
+    storage->log_writer.stop();
+  }
+}
+
+}  // namespace driftless

@@ -1,0 +1,78 @@
+// The replicas of one node: creates and removes them as the cluster view says, and reports on them.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+#include <memory>
+#include <mutex>
+#include <span>
+
+#include "replica/replica_driver.h"
+#include "rpc/server.h"
+
+namespace driftless {
+
+struct ReplicaHostCallbacks {
+  FailureHandler on_failure;
+  Callback<void()> request_heartbeat;
+};
+
+// Used on the loop's thread, except where noted. It opens the database when the first view has arrived, so
+// that the logs of another cluster are never reported.
+class ReplicaHost {
+ public:
+  // If is_database_corrupt, it replaces the database by an empty one once other nodes hold all its data.
+  // Until then it runs the replicas that it can open, and replaces each of the others on the same condition.
+  ReplicaHost(const ReplicaHostOptions& options, EventLoop& loop, ViewStore& view_store,
+              bool is_database_corrupt, ReplicaHostCallbacks callbacks);
+
+  // Serves ReplicationBatch and SnapshotRequest.
+  void register_methods(RpcServer& server);
+  void set_view(ClusterViewPointer view, std::span<const ShardId> changed_shards);
+  void set_controller_connected(bool is_connected) { environment_.is_controller_connected = is_connected; }
+
+  // Returns null unless this node hosts the shard.
+  ReplicaDriver* find_replica(ShardId shard) const;
+  // Fails unless passage_id belongs to shard. Requires that this node hosts the shard.
+  [[nodiscard]] Status check_shard_of_id(std::string_view passage_id, ShardId shard) const;
+
+  // These two are thread-safe, and never block.
+  ReplicaDataPointer find_data(ShardId shard) const;
+  void collect_statuses(proto::MemberReport& report) const;
+
+  // Fails all requests and joins the worker threads. Call it from another thread, while the loop runs.
+  void stop();
+
+ private:
+  struct PublishedReplica {
+    proto::ReplicaReport report;
+    ReplicaDataPointer data;
+  };
+
+  void quarantine_when_redundant(TimePoint deadline);
+  void open_storage(bool should_quarantine);
+  void open_replica(ShardId shard);
+  void discard_damaged_replica(ShardId shard);
+  void apply_assignment(ShardId shard);
+  void schedule_actions(std::shared_ptr<ReplicaDriver> driver);
+  void tick_replicas();
+  void purge_replicas();
+  void publish_report(const ReplicaDriver& driver);
+  void erase_replica(const ReplicaDriver& driver);
+
+  const bool is_database_corrupt_;
+  Callback<void()> request_heartbeat_;
+  bool is_stopped_ = false;
+  ReplicaEnvironment environment_;
+  absl::flat_hash_map<ShardId, std::shared_ptr<ReplicaDriver>> drivers_;
+  // Replicas that cannot be opened in a corrupt database that was kept, and those of them being deleted.
+  std::set<ShardId> damaged_shards_;
+  std::set<ShardId> discarding_shards_;
+  std::vector<std::shared_ptr<ReplicaDriver>> drivers_with_actions_;
+
+  mutable std::mutex published_mutex_;
+  std::map<ShardId, PublishedReplica> published_;
+};
+
+}  // namespace driftless

@@ -1,0 +1,214 @@
+// The parts of ReplicaDriver that run on worker threads. A failed action never completes: the node restarts.
+#include <spdlog/spdlog.h>
+
+#include "common/elapsed_time.h"
+#include "common/metrics.h"
+#include "replica/replica_driver.h"
+
+namespace driftless {
+
+void ReplicaDriver::load_state(Callback<void(const StoredReplicaState&)> on_loaded) {
+  Database& database = *environment_.storage->database;
+  std::shared_ptr<ShardLog> log = database.open_log(shard_);
+  auto data = std::make_shared<ReplicaData>();
+  Result<StoredReplicaState> stored = database.open_shard(shard_)
+                                          .and_then([&](std::shared_ptr<ShardStore> store) {
+                                            data->store = std::move(store);
+                                            return database.sync();
+                                          })
+                                          .and_then([&] { return log->load_state(); });
+  if (!stored) {
+    environment_.on_failure(stored.error());
+    return;
+  }
+  data->vectors = environment_.options.open_vectors(data->store, create_vector_hooks());
+  environment_.loop.post([this, self = shared_from_this(), log = std::move(log), data = std::move(data),
+                          stored = std::move(*stored), on_loaded = std::move(on_loaded)]() mutable {
+    log_ = std::move(log);
+    data_ = std::move(data);
+    vector_role_.reset();
+    if (!is_stopped_) {
+      on_loaded(stored);
+    }
+  });
+}
+
+VectorReplicaHooks ReplicaDriver::create_vector_hooks() {
+  auto propose_record = [&loop = environment_.loop, weak_self = weak_from_this()](
+                            const proto::LogRecord& record, Callback<void(Status)> on_done) {
+    loop.post([weak_self, payload = record.SerializeAsString(), on_done = std::move(on_done)]() mutable {
+      const std::shared_ptr<ReplicaDriver> self = weak_self.lock();
+      if (!self) {
+        on_done(make_error(ErrorCode::kNotPrimary, "the replica has been removed"));
+        return;
+      }
+      self->propose(std::move(payload), TimePoint::max(),
+                    [on_done = std::move(on_done)](Result<std::vector<Version>> outcome) mutable {
+                      on_done(outcome.map([](const std::vector<Version>& /*versions*/) {}));
+                    });
+    });
+  };
+  return {.propose = std::move(propose_record), .on_source_damage = environment_.on_failure};
+}
+
+void ReplicaDriver::run_storage_action(ThreadPool& pool, Callback<Result<Callback<void()>>()> work) {
+  ++storage_action_count_;
+  pool.submit([this, self = shared_from_this(), work = std::move(work)]() mutable {
+    Result<Callback<void()>> on_finished = work();
+    if (on_finished) {
+      finish_storage_action(std::move(*on_finished));
+    } else {
+      environment_.on_failure(on_finished.error());
+    }
+  });
+}
+
+void ReplicaDriver::finish_storage_action(Callback<void()> on_finished) {
+  environment_.loop.post([this, self = shared_from_this(), on_finished = std::move(on_finished)]() mutable {
+    if (is_running()) {
+      on_finished();
+      schedule_actions();
+    }
+    if (--storage_action_count_ == 0 && on_storage_idle_) {
+      std::exchange(on_storage_idle_, nullptr)();
+    }
+  });
+}
+
+void ReplicaDriver::write_log(LogSlice slice) {
+  ++storage_action_count_;
+  environment_.storage->log_writer.submit(
+      [log = log_, slice = std::move(slice)] { return log->write_entries(slice); },
+      [this, self = shared_from_this()] { finish_storage_action([this] { replica_->on_log_written(); }); });
+}
+
+void ReplicaDriver::read_log(LogRange range) {
+  run_storage_action(environment_.maintenance_pool, [this, log = log_, range] {
+    return log->read_entries(range).map([this](LogSlice slice) -> Callback<void()> {
+      return [this, slice = std::move(slice)]() mutable { replica_->on_log_read(std::move(slice)); };
+    });
+  });
+}
+
+void ReplicaDriver::store_entries(LogSlice slice) {
+  auto store = [this, data = data_, slice = std::move(slice)]() mutable -> Result<Callback<void()>> {
+    static prometheus::Histogram& latency =
+        get_latency_histogram("node_store_seconds", "Time to apply one batch of log entries to the database");
+    const TimePoint start = Clock::now();
+    std::vector<CommittedEntry> entries;
+    entries.reserve(slice.entries.size());
+    for (const LogEntryPointer& entry : slice.entries) {
+      entries.push_back({slice.first_position + entries.size(), entry->epoch(), entry->payload()});
+    }
+    Result<std::vector<AppliedEntry>> applied = data->store->apply(entries);
+    DRIFTLESS_RETURN_IF_ERROR(applied);
+    latency.Observe(get_elapsed_seconds(start));
+    return [this, batch = StoredBatch{std::move(slice), std::move(*applied)}]() mutable {
+      stored_batch_ = std::move(batch);
+      index_stored_batch();
+    };
+  };
+  run_storage_action(environment_.apply_pool, std::move(store));
+}
+
+void ReplicaDriver::index_stored_batch() {
+  if (is_indexing_ || !stored_batch_) {
+    return;
+  }
+  is_indexing_ = true;
+  replica_->on_entries_applied();
+  auto index = [this, data = data_,
+                batch = *std::exchange(stored_batch_, std::nullopt)]() mutable -> Callback<void()> {
+    static prometheus::Histogram& latency =
+        get_latency_histogram("node_index_seconds", "Time to embed and index one batch of log entries");
+    const TimePoint start = Clock::now();
+    data->vectors->apply(batch.entries);
+    latency.Observe(get_elapsed_seconds(start));
+    for (AppliedEntry& entry : batch.entries) {
+      entry.changes.clear();  // Frees the texts on this thread, and not on the loop's.
+    }
+    return [this, data = std::move(data), batch = std::move(batch)]() mutable {
+      is_indexing_ = false;
+      finish_reads(std::exchange(fence_awaiting_index_, 0), data);
+      complete_writes(std::move(batch));
+      index_stored_batch();
+    };
+  };
+  run_storage_action(environment_.apply_pool, std::move(index));
+}
+
+void ReplicaDriver::purge_superseded_versions() {
+  if (!is_running() || !data_ || std::exchange(is_purging_, true)) {
+    return;
+  }
+  run_storage_action(environment_.text_pool, [this, data = data_] {
+    return data->store->purge_superseded_versions().map(
+        [this]() -> Callback<void()> { return [this] { is_purging_ = false; }; });
+  });
+}
+
+void ReplicaDriver::write_next_pack() {
+  if (!data_ || is_writing_pack_ || !data_->store->has_pack_to_write()) {
+    return;
+  }
+  is_writing_pack_ = true;
+  run_storage_action(environment_.text_pool, [this, data = data_]() -> Result<Callback<void()>> {
+    DRIFTLESS_RETURN_IF_ERROR(data->store->write_next_pack());
+    environment_.options.budget.pace();
+    return [this] {
+      is_writing_pack_ = false;
+      write_next_pack();
+    };
+  });
+}
+
+void ReplicaDriver::close_data(Callback<void()> on_closed) {
+  data_->is_discarded = true;
+  on_storage_idle_ = [this, data = std::move(data_), on_closed = std::move(on_closed)]() mutable {
+    environment_.maintenance_pool.submit(
+        [self = shared_from_this(), data = std::move(data), on_closed = std::move(on_closed)]() mutable {
+          data->vectors->close();
+          on_closed();
+        });
+  };
+  // The empty write comes after any trim, which is not counted as a storage action.
+  ++storage_action_count_;
+  environment_.storage->log_writer.submit(
+      [] { return Status(); }, [this, self = shared_from_this()] { finish_storage_action([] {}); });
+  environment_.on_report_changed(*this);
+}
+
+void ReplicaDriver::install_snapshot(const std::string& source_node) {
+  const proto::Member* source = environment_.view->find_member(source_node);
+  close_data([this, address = source == nullptr ? std::string() : source->address()] {
+    environment_.storage->snapshots.install(
+        shard_, address, [this, self = shared_from_this()](Status status) {
+          if (!status) {
+            spdlog::warn("shard {}: the snapshot failed: {}", to_underlying(shard_), status.error().message);
+          }
+          load_state([this](const StoredReplicaState& stored) {
+            spdlog::info("shard {}: the snapshot ended at position {}", to_underlying(shard_),
+                         stored.trimmed.position);
+            replica_->on_snapshot_finished(stored.trimmed);
+            schedule_actions();
+            environment_.on_report_changed(*this);
+          });
+        });
+  });
+}
+
+void ReplicaDriver::remove_replica() {
+  spdlog::info("shard {}: deleting the replica, which has moved to another node", to_underlying(shard_));
+  stop();
+  // Without its log, this configuration is the node's only evidence that the shard has had later epochs.
+  environment_.view_store.record_configuration(replica_->get_configuration());
+  close_data([this] {
+    if (const Status status = environment_.view_store.sync(); !status) {
+      environment_.on_failure(status.error());
+    } else if (environment_.storage->database->remove_shard(shard_)) {
+      environment_.loop.post([this, self = shared_from_this()] { environment_.on_removed(*this); });
+    }
+  });
+}
+
+}  // namespace driftless

@@ -1,0 +1,49 @@
+#include "replica/vectors/passage_batch.h"
+
+#include <algorithm>
+
+namespace driftless {
+namespace {
+
+// Reading past this many unneeded passages costs about as much as a seek.
+constexpr Version kMaxSkippedVersionCount = 16;
+
+}  // namespace
+
+std::vector<const PassageRecord*> PassageBatch::view_records() const {
+  std::vector<const PassageRecord*> pointers(records.size());
+  std::ranges::transform(records, pointers.begin(), [](const PassageRecord& record) { return &record; });
+  return pointers;
+}
+
+Result<PassageBatch> read_passages(const ShardView& view, std::span<const Version> versions) {
+  PassageBatch batch;
+  while (!versions.empty()) {
+    size_t run_length = 1;
+    while (run_length < versions.size() &&
+           versions[run_length] - versions[run_length - 1] <= kMaxSkippedVersionCount) {
+      ++run_length;
+    }
+    const auto run = versions.first(run_length);
+    versions = versions.subspan(run_length);
+    DRIFTLESS_RETURN_IF_ERROR(
+        view.visit_texts({run.front(), run.back() + 1}, [&](PassageRecord& record, std::string_view text) {
+          if (std::ranges::binary_search(run, record.version)) {
+            batch.records.push_back(std::move(record));
+            batch.texts.emplace_back(text);
+          }
+          return true;
+        }));
+  }
+  return batch;
+}
+
+std::vector<std::span<const Version>> split_into_work_units(std::span<const Version> versions) {
+  std::vector<std::span<const Version>> units;
+  for (size_t offset = 0; offset < versions.size(); offset += kWorkUnitPassageCount) {
+    units.push_back(versions.subspan(offset, std::min(kWorkUnitPassageCount, versions.size() - offset)));
+  }
+  return units;
+}
+
+}  // namespace driftless

@@ -1,0 +1,416 @@
+#include "replica/vectors/space_vectors.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "common/hash.h"
+#include "common/metrics.h"
+
+namespace driftless {
+namespace {
+
+void count_stored_vectors(VectorSource source, size_t row_count) {
+  static const auto counters = [] {
+    std::vector<prometheus::Counter*> by_source;
+    for (const char* name : {"write", "disk", "reembedded", "copied", "rewrite"}) {
+      by_source.push_back(&get_counter("indexed_vectors_total",
+                                       "Vectors checked against their logged digests.", {{"source", name}}));
+    }
+    return by_source;
+  }();
+  counters.at(to_underlying(source))->Increment(static_cast<double>(row_count));
+}
+
+}  // namespace
+
+// Holds mutex_. At its end, it publishes the changes, and then runs the callbacks with no lock held.
+class SpaceVectors::Transaction {
+ public:
+  explicit Transaction(SpaceVectors& vectors) : vectors_(vectors), lock_(vectors.mutex_) {}
+  Transaction(const Transaction&) = delete;
+  Transaction& operator=(const Transaction&) = delete;
+
+  ~Transaction() {
+    const bool is_state_changed = vectors_.publish();
+    lock_.unlock();
+    if (is_state_changed) {
+      vectors_.replica_->node.notify_change();
+      vectors_.replica_->node.wake_workers();
+    }
+  }
+
+ private:
+  SpaceVectors& vectors_;
+  std::unique_lock<std::mutex> lock_;
+};
+
+SpaceVectors::SpaceVectors(std::shared_ptr<ReplicaContext> replica, proto::SpaceState space_state,
+                           uint64_t applied_position, Version last_version)
+    : replica_(std::move(replica)),
+      space_state_(std::move(space_state)),
+      index_(SpaceId{space_state_.space()}),
+      tracker_(applied_position, last_version, replica_->node.repair_delay) {
+  index_.reserve(replica_->store->get_state().passage_count());
+  publish();
+}
+
+std::shared_ptr<const ShardView> SpaceVectors::create_view() const {
+  auto view = replica_->store->create_view();
+  const bool is_open =
+      std::ranges::any_of(view->get_state().open_spaces(), [&](const proto::SpaceState& state) {
+        return state.space() == space_state_.space() &&
+               state.opened_after_version() == space_state_.opened_after_version();
+      });
+  return is_open ? view : nullptr;
+}
+
+std::shared_ptr<MonitoredEmbedder> SpaceVectors::get_embedder() const {
+  const std::lock_guard lock(mutex_);
+  return own_embedder_ ? own_embedder_ : replica_->node.drift.find_embedder(get_space());
+}
+
+std::shared_ptr<MonitoredEmbedder> SpaceVectors::get_trusted_embedder() const {
+  const auto embedder = get_embedder();
+  const std::lock_guard lock(mutex_);
+  return tracker_.is_embedder_trusted() && embedder && !embedder->is_drifted() ? embedder : nullptr;
+}
+
+std::shared_ptr<MonitoredEmbedder> SpaceVectors::transform_embedder(
+    absl::FunctionRef<Embedder(const Embedder&)> transform) {
+  const auto current = get_embedder();
+  if (!current) {
+    return nullptr;
+  }
+  auto derived = current->derive(transform(current->get_embedder()),
+                                 [weak_self = weak_from_this()](const DriftEvidence& evidence) {
+                                   if (const auto self = weak_self.lock()) {
+                                     self->record_drift(evidence);
+                                   }
+                                 });
+  {
+    const std::lock_guard lock(mutex_);
+    own_embedder_ = derived;
+  }
+  replica_->node.drift.monitor(derived);
+  return derived;
+}
+
+bool SpaceVectors::run_embedder_step() {
+  NodeContext& node = replica_->node;
+  const auto pace = [&] { node.budget.pace(); };
+  std::unique_lock lock(mutex_);
+  if (tracker_.is_embedder_trusted() || is_diagnosing_) {
+    return false;
+  }
+  if (own_embedder_ && own_embedder_ != diagnosed_embedder_.lock()) {
+    const auto suspect = own_embedder_;
+    diagnosed_embedder_ = suspect;
+    is_diagnosing_ = true;
+    lock.unlock();
+    proto::DriftIncident diagnosis;
+    suspect->diagnose(diagnosis, pace);
+    const Transaction transaction(*this);
+    is_diagnosing_ = false;
+    // A reinstall that began earlier may have ended the incident.
+    if (incident_) {
+      incident_->MergeFrom(diagnosis);
+      node.drift.get_incidents().update(*incident_);
+    }
+    return true;
+  }
+  if (!tracker_.begin_reinstall(Clock::now())) {
+    return false;
+  }
+  own_embedder_.reset();
+  lock.unlock();
+  const auto pristine = node.drift.find_embedder(get_space());
+  const bool has_passed = pristine && pristine->pass_all_anchors(pace);
+
+  const Transaction transaction(*this);
+  if (!has_passed) {
+    note_drift({Detector::kAnchorProbe, "the node's embedder has not passed its anchors"});
+    return true;
+  }
+  if (incident_) {
+    // Without a diagnosis, only vectors were damaged.
+    incident_->set_measured_space(incident_->measured_space() != 0 ? incident_->measured_space()
+                                                                   : space_state_.space());
+    node.drift.get_incidents().update(*incident_);
+  }
+  tracker_.finish_reinstall();
+  return true;
+}
+
+void SpaceVectors::apply(std::span<const PassageChange* const> changes, uint64_t position) {
+  absl::flat_hash_set<Version> superseded;
+  for (const PassageChange* change : changes) {
+    if (change->previous && (!change->current || change->current->version != change->previous->version)) {
+      superseded.insert(change->previous->version);
+    }
+  }
+  // A passage without a vector stays pending, and the background work reads its text from the store.
+  std::vector<Version> deferred;
+  std::vector<const PassageRecord*> records;
+  std::vector<std::string_view> texts;
+  std::vector<const PassageRecord*> stale_records;
+  const auto embedder = changes.empty() ? nullptr : get_trusted_embedder();
+  for (const PassageChange* change : changes) {
+    const auto& [previous, current, text] = *change;
+    const bool is_digest_update = previous && current && previous->version == current->version;
+    if (is_digest_update && previous->find_digest(get_space()) == current->find_digest(get_space())) {
+      continue;
+    }
+    if (previous) {
+      stale_records.push_back(&*previous);
+    }
+    if (!current || superseded.contains(current->version)) {
+      continue;
+    }
+    if (embedder && !is_digest_update && current->find_digest(get_space())) {
+      records.push_back(&*current);
+      texts.push_back(text);
+    } else {
+      deferred.push_back(current->version);
+    }
+  }
+  const std::vector<VectorRow> rows =
+      records.empty() ? std::vector<VectorRow>()
+                      : compute_rows(*embedder, replica_->node.code_cache, records, texts);
+  const std::vector<bool> matches = write_rows(rows, VectorSource::kWrite);
+
+  const Transaction transaction(*this);
+  for (const PassageRecord* record : stale_records) {
+    is_index_changed_ |= index_.erase(record->id);
+    tracker_.get_pending().erase(record->version);
+    tracker_.get_undigested().erase(record->version);
+  }
+  index_rows(rows, matches, VectorSource::kWrite);
+  for (const Version version : deferred) {
+    tracker_.get_pending().insert(version);
+  }
+  tracker_.set_applied_position(position);
+  if (!deferred.empty() && tracker_.is_embedder_trusted()) {
+    replica_->node.wake_workers();
+  }
+}
+
+void SpaceVectors::store_rows(std::span<const VectorRow> rows, VectorSource source) {
+  // The disk comes first: once a version is pending, its repair must not be overwritten by this write.
+  const std::vector<bool> matches = write_rows(rows, source);
+  const Transaction transaction(*this);
+  index_rows(rows, matches, source);
+}
+
+std::vector<bool> SpaceVectors::write_rows(std::span<const VectorRow> rows, VectorSource source) {
+  std::vector<bool> matches;
+  std::vector<StoredVector> vectors;
+  for (const VectorRow& row : rows) {
+    matches.push_back(compute_code_digest(row.code) == row.record->find_digest(get_space()));
+    if (source != VectorSource::kDisk) {
+      vectors.push_back({row.record->version, matches.back() ? get_space() : row.measured_space, row.code});
+    }
+  }
+  count_stored_vectors(source, rows.size());
+  if (!vectors.empty()) {
+    // The index stays right without the disk. The scrub writes missing vectors later.
+    if (const Status written = replica_->store->write_vectors(get_space(), vectors); !written) {
+      spdlog::error("shard {}: cannot store {} vectors: {}", to_underlying(replica_->shard), vectors.size(),
+                    written.error().message);
+    }
+  }
+  return matches;
+}
+
+void SpaceVectors::index_rows(std::span<const VectorRow> rows, const std::vector<bool>& matches,
+                              VectorSource source) {
+  uint64_t indexed_count = 0;
+  for (size_t index = 0; index < rows.size(); ++index) {
+    const PassageRecord& record = *rows[index].record;
+    if (source == VectorSource::kRewrite) {
+      const std::optional<RowValues> indexed = index_.find(record.id);
+      if (!indexed || indexed->version != record.version ||
+          (matches[index] && indexed->code == rows[index].code)) {
+        continue;
+      }
+    } else if (source != VectorSource::kWrite && !tracker_.get_pending().complete(record.version)) {
+      continue;
+    }
+    if (matches[index]) {
+      index_.put({record.id, {record.version, record.text_hash, rows[index].code}, record.metadata});
+      is_index_changed_ = true;
+      ++indexed_count;
+    } else {
+      discard_row(record.id, record.version, Detector::kVectorStore, "a new vector");
+    }
+  }
+  if (incident_ && source == VectorSource::kReembedded) {
+    incident_->set_reembedded_vector_count(incident_->reembedded_vector_count() + indexed_count);
+  } else if (incident_ && source == VectorSource::kCopied) {
+    incident_->set_copied_vector_count(incident_->copied_vector_count() + indexed_count);
+  }
+}
+
+bool SpaceVectors::is_intact(const PassageRecord& record, const StoredVector* stored) const {
+  return stored &&
+         index_.holds_row({record.id, {record.version, record.text_hash, stored->code}, record.metadata}) &&
+         stored->measured_space == get_space() &&
+         compute_code_digest(stored->code) == record.find_digest(get_space());
+}
+
+Result<size_t> SpaceVectors::check_versions(std::span<const Version> versions, Detector detector) {
+  const Transaction transaction(*this);
+  const auto view = create_view();
+  size_t damaged_count = 0;
+  for (const Version version : view ? versions : std::span<const Version>()) {
+    if (tracker_.get_pending().contains(version) || tracker_.get_undigested().contains(version)) {
+      continue;
+    }
+    const auto record = view->find_record(version);
+    DRIFTLESS_RETURN_IF_ERROR(record);
+    const auto stored = view->find_vector(get_space(), version);
+    DRIFTLESS_RETURN_IF_ERROR(stored);
+    if (!*record || is_intact(**record, *stored ? &**stored : nullptr)) {
+      continue;
+    }
+    const std::optional<RowValues> indexed = index_.find((*record)->id);
+    const bool is_indexed = indexed && indexed->version == version;
+    if (!is_indexed && view->get_state().applied_position() > tracker_.get_applied_position()) {
+      continue;  // Its entry may be about to be applied.
+    }
+    if (is_indexed && !*stored && compute_code_digest(indexed->code) == (*record)->find_digest(get_space())) {
+      const VectorRow row{&**record, indexed->code};
+      write_rows({&row, 1}, VectorSource::kRewrite);  // An earlier write failed, which is not drift.
+      continue;
+    }
+    discard_row((*record)->id, version, detector, "the stored vector or indexed row");
+    ++damaged_count;
+  }
+  return damaged_count;
+}
+
+void SpaceVectors::check_next_term_tables() {
+  const auto rows = index_.find_rows_with_damaged_terms();
+  if (rows.empty()) {
+    return;
+  }
+  const Transaction transaction(*this);
+  for (const auto& [id, version] : rows) {
+    if (const std::optional<RowValues> indexed = index_.find(id); indexed && indexed->version == version) {
+      discard_row(id, version, Detector::kScrub, "the term table");
+    }
+  }
+}
+
+void SpaceVectors::discard_row(std::string_view id, Version version, Detector detector,
+                               std::string_view subject) {
+  is_index_changed_ |= index_.erase(id);
+  tracker_.get_pending().insert(version);
+  note_drift({detector, incident_
+                            ? std::string()
+                            : fmt::format("{} of version {} differs from its digest", subject, version)});
+  incident_->set_damaged_vector_count(incident_->damaged_vector_count() + 1);
+}
+
+void SpaceVectors::record_drift(const DriftEvidence& evidence) {
+  const Transaction transaction(*this);
+  note_drift(evidence);
+}
+
+void SpaceVectors::record_damage_on_disk(Version version) {
+  const Transaction transaction(*this);
+  if (!incident_) {
+    note_drift({Detector::kScrub,
+                fmt::format("the vector of version {} on disk differs from its logged digest", version)});
+    is_damage_counted_on_load_ = true;
+  }
+}
+
+void SpaceVectors::count_damage_on_disk(size_t vector_count) {
+  const std::lock_guard lock(mutex_);
+  if (incident_ && is_damage_counted_on_load_) {
+    incident_->set_damaged_vector_count(incident_->damaged_vector_count() + vector_count);
+  }
+}
+
+void SpaceVectors::note_drift(const DriftEvidence& evidence) {
+  tracker_.record_drift(Clock::now());
+  ++drift_count_;
+  if (!incident_) {
+    incident_ = replica_->node.drift.get_incidents().open(replica_->shard, get_space(), evidence);
+    is_damage_counted_on_load_ = false;
+  }
+}
+
+void SpaceVectors::update_tracker(absl::FunctionRef<void(RepairTracker&)> update) {
+  const Transaction transaction(*this);
+  update(tracker_);
+}
+
+bool SpaceVectors::publish() {
+  const TimePoint now = Clock::now();
+  if (!tracker_.is_model_ready() && replica_->node.drift.is_ready(get_space())) {
+    tracker_.set_model_ready();
+  }
+  if (tracker_.settle(now)) {
+    replica_->node.drift.get_incidents().close(*incident_);
+    incident_.reset();
+  }
+  proto::SpaceReport report = tracker_.get_report(replica_->may_repair(), now);
+  report.set_space(space_state_.space());
+  if (tracker_.is_embedder_trusted()) {
+    report.set_measured_space(tracker_.is_model_ready() ? space_state_.space() : 0);
+  } else {
+    report.set_measured_space(incident_->measured_space());
+  }
+
+  // Publishing the index can wait for its maintenance, so searches must not wait for that. This order keeps
+  // them from seeing an incomplete index in the verified state.
+  if (report.state() == proto::REPLICA_VERIFIED && std::exchange(is_index_changed_, false)) {
+    index_.publish();
+  }
+  std::unique_lock lock(published_mutex_);
+  const bool is_changed =
+      report.state() != published_report_.state() || tracker_.needs_repair_grant() != published_needs_grant_;
+  published_report_ = std::move(report);
+  published_needs_grant_ = tracker_.needs_repair_grant();
+  published_drift_count_ = drift_count_;
+  lock.unlock();
+  if (std::exchange(is_index_changed_, false)) {
+    index_.publish();
+  }
+  return is_changed;
+}
+
+bool SpaceVectors::is_verified() const {
+  const std::lock_guard lock(published_mutex_);
+  return published_report_.state() == proto::REPLICA_VERIFIED;
+}
+
+tl::expected<ScanLease, proto::ExclusionReason> SpaceVectors::acquire_lease() const {
+  const std::lock_guard lock(published_mutex_);
+  switch (published_report_.state()) {
+    case proto::REPLICA_VERIFIED:
+      return ScanLease{index_.get_snapshot(), published_drift_count_};
+    case proto::REPLICA_DRIFTED:
+      return tl::unexpected(proto::EXCLUSION_DRIFTED);
+    case proto::REPLICA_REPAIRING:
+      return tl::unexpected(proto::EXCLUSION_REPAIRING);
+    default:
+      return tl::unexpected(proto::EXCLUSION_UNVERIFIED);
+  }
+}
+
+bool SpaceVectors::is_lease_valid(const ScanLease& lease) const {
+  const std::lock_guard lock(published_mutex_);
+  return lease.drift_count == published_drift_count_;
+}
+
+void SpaceVectors::add_to_report(proto::VectorReport& report) const {
+  const std::lock_guard lock(published_mutex_);
+  *report.add_spaces() = published_report_;
+  report.set_needs_repair_grant(report.needs_repair_grant() || published_needs_grant_);
+}
+
+}  // namespace driftless

@@ -1,0 +1,117 @@
+// The vectors of one replica in one space, and the only path by which they reach the disk and the index.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "drift/monitored_embedder.h"
+#include "index/shard_index.h"
+#include "replica/vectors/repair_tracker.h"
+#include "replica/vectors/replica_context.h"
+#include "replica/vectors/vector_row.h"
+
+namespace driftless {
+
+enum class VectorSource {
+  kWrite,       // A passage that is being applied.
+  kDisk,        // A pending version's stored vector.
+  kReembedded,  // A pending version, from its text.
+  kCopied,      // A pending version, from another replica.
+  kRewrite,     // A new code for a passage that is already indexed.
+};
+
+// Thread-safe.
+class SpaceVectors : public std::enable_shared_from_this<SpaceVectors> {
+ public:
+  SpaceVectors(std::shared_ptr<ReplicaContext> replica, proto::SpaceState space_state,
+               uint64_t applied_position, Version last_version);
+
+  SpaceId get_space() const { return index_.get_space(); }
+  ReplicaContext& get_replica() const { return *replica_; }
+  // Returns a view of the store, or null if the store has already retired this space.
+  std::shared_ptr<const ShardView> create_view() const;
+
+  // Returns the replica's embedder: its own after a fault, and otherwise the node's. Null if not loaded.
+  std::shared_ptr<MonitoredEmbedder> get_embedder() const;
+  // The same, but also null from a drift until the reinstall.
+  std::shared_ptr<MonitoredEmbedder> get_trusted_embedder() const;
+  // Gives the replica its own instance, which `transform` derives from the current one. Returns it.
+  std::shared_ptr<MonitoredEmbedder> transform_embedder(
+      absl::FunctionRef<Embedder(const Embedder&)> transform);
+  // After a drift, diagnoses the replica's own embedder or, once that is due, replaces it by the node's and
+  // checks all anchors. Returns false if neither is due.
+  bool run_embedder_step();
+
+  // Applies the changes of consecutive log entries, up to `position`, as one atomic step of the index.
+  void apply(std::span<const PassageChange* const> changes, uint64_t position);
+
+  // Checks each row against its logged digest, and writes it to the disk and to the index. A row that
+  // differs is tagged with its own space and left out of the index, and the replica becomes drifted.
+  void store_rows(std::span<const VectorRow> rows, VectorSource source);
+
+  // True if the index and the disk both hold the vector that the record's digest names, and the index its
+  // metadata.
+  bool is_intact(const PassageRecord& record, const StoredVector* stored) const;
+  // Checks these versions again with writes held off, and queues the damaged ones for repair. Returns their
+  // number.
+  [[nodiscard]] Result<size_t> check_versions(std::span<const Version> versions, Detector detector);
+
+  // Verifies some of the index's term tables, and queues the rows of damaged ones for repair.
+  void check_next_term_tables();
+
+  void record_drift(const DriftEvidence& evidence);
+  // A pending version has a wrong vector on disk. That is a new incident unless one is open.
+  void record_damage_on_disk(Version version);
+  // Adds replaced vectors to the damage of an incident that record_damage_on_disk opened.
+  void count_damage_on_disk(size_t vector_count);
+  // Runs `update` under the lock, and publishes the state that results.
+  void update_tracker(absl::FunctionRef<void(RepairTracker&)> update);
+
+  bool is_verified() const;
+  // Counts as a search, which makes the index build layouts even during a bulk load.
+  [[nodiscard]] tl::expected<ScanLease, proto::ExclusionReason> acquire_lease() const;
+  bool is_lease_valid(const ScanLease& lease) const;
+  // Appends this space. Never waits for a writer.
+  void add_to_report(proto::VectorReport& report) const;
+
+  bool run_index_maintenance() { return index_.run_maintenance_step(); }
+
+ private:
+  class Transaction;
+
+  // Requires no lock. Returns whether each row matches its digest.
+  std::vector<bool> write_rows(std::span<const VectorRow> rows, VectorSource source);
+  // These require mutex_.
+  void index_rows(std::span<const VectorRow> rows, const std::vector<bool>& matches, VectorSource source);
+  void discard_row(std::string_view id, Version version, Detector detector, std::string_view subject);
+  void note_drift(const DriftEvidence& evidence);
+  // Returns true if the state changed.
+  bool publish();
+
+  const std::shared_ptr<ReplicaContext> replica_;
+  const proto::SpaceState space_state_;
+
+  mutable std::mutex mutex_;  // Serializes the writers of the index. Searches never take it.
+  ShardIndex index_;
+  RepairTracker tracker_;
+  std::shared_ptr<MonitoredEmbedder> own_embedder_;
+  std::weak_ptr<MonitoredEmbedder> diagnosed_embedder_;
+  bool is_diagnosing_ = false;
+  std::optional<proto::DriftIncident> incident_;  // Set until the repair is complete.
+  bool is_damage_counted_on_load_ = false;        // Otherwise, damage was counted when it became pending.
+  uint64_t drift_count_ = 0;
+  bool is_index_changed_ = false;
+
+  // Searches take this lock, so it is held only to copy values.
+  mutable std::mutex published_mutex_;
+  proto::SpaceReport published_report_;
+  bool published_needs_grant_ = false;
+  uint64_t published_drift_count_ = 0;
+};
+
+}  // namespace driftless
