@@ -70,7 +70,7 @@ void serve_calls(EventLoop& loop, RpcClient& client, const std::string& address)
       [&](const proto::ScanRequest& request, Responder<proto::ScanResponse> respond) {
         call_all(client, make_direct_calls(request.filters()), [respond = std::move(respond)]() mutable {
           proto::ScanResponse response;
-          response.set_ids(std::string(kPaddingBytes, ' '));
+          response.add_replies()->add_hits()->set_id(std::string(kPaddingBytes, ' '));
           respond(std::move(response));
         });
       });

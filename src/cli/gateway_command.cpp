@@ -62,12 +62,18 @@ void add_search_options(CLI::App& command, SearchOptions& options) {
       .add_option("--replica-choice", options.replica_choice,
                   "How a batch's shards are divided among the nodes")
       ->transform(CLI::CheckedTransformer(choices));
-  command.add_option("--hedge-budget", options.hedge_budget_ratio, "Hedges per request to a node")
+  command
+      .add_option("--hedge-budget", options.hedge_budget_ratio,
+                  "Hedged and retried work, as a fraction of all work")
       ->check(CLI::Range(0.0, 1.0))
       ->capture_default_str();
-  add_milliseconds_option(command, "--target-latency-ms", options.target_latency,
-                          "Refuse some searches while even the fastest take longer")
-      ->default_str(std::to_string(options.target_latency / std::chrono::milliseconds(1)));
+  add_milliseconds_option(
+      command, "--target-latency-ms", options.target_latency,
+      "Under overload, refuse searches so that the others take less (default: twice the objective)");
+  add_milliseconds_option(command, "--latency-objective-ms", options.objective.latency,
+                          "The p99 from which the timers of a search are derived")
+      ->check(CLI::Range(5.0, 60000.0))
+      ->default_str(std::to_string(options.objective.latency / std::chrono::milliseconds(1)));
 }
 
 Status run_gateway(GatewayArguments& arguments) {

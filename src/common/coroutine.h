@@ -14,6 +14,9 @@
 
 #include "common/event_loop.h"
 
+// GCC 12 mistakes the recycling allocator of Asio for a mismatch, in any coroutine that it is inlined into.
+#pragma GCC diagnostic ignored "-Wmismatched-new-delete"
+
 namespace driftless {
 
 template <typename Value = void>

@@ -13,6 +13,8 @@ inline constexpr size_t kMaxFilterValueCount = 10000;
 inline constexpr size_t kMaxFilterConditionCount = 64;
 inline constexpr size_t kMaxDocumentBytes = size_t{16} << 20;
 inline constexpr size_t kMaxResultCount = 1000;
+// With collapse, the most distinct texts that a scan result can have at one distance.
+inline constexpr size_t kMaxTiedTextCount = 65536;
 // Holds the longest query or passage with every byte escaped, and a large filter.
 inline constexpr size_t kMaxJsonBodyBytes = size_t{2} << 20;
 // For bulk writes and model bundles.

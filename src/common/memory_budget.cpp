@@ -5,7 +5,7 @@
 namespace driftless {
 namespace {
 
-constexpr size_t kMaxSmallReservationBytes = size_t{256} << 10;
+constexpr size_t kMaxSmallReservationBytes = size_t{2} << 20;
 
 }  // namespace
 

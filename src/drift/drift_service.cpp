@@ -240,7 +240,7 @@ Result<std::vector<Code>> DriftService::embed_fast(SpaceId space, TextSpan texts
 
 void DriftService::confirm_codes(EventLoop& loop, RpcClient& client, SpaceId space,
                                  std::vector<std::string> texts, std::span<const Code> codes,
-                                 Duration timeout, Callback<void(Status)> on_result) {
+                                 const WitnessOptions& options, Callback<void(Status)> on_result) {
   auto request = std::make_shared<proto::WitnessRequest>();
   request->set_space(to_underlying(space));
   for (std::string& text : texts) {
@@ -266,7 +266,7 @@ void DriftService::confirm_codes(EventLoop& loop, RpcClient& client, SpaceId spa
     };
     respond_from_pool<void>(state_->dispute_pool, std::move(on_result), std::move(settle_dispute));
   };
-  state_->peers.request_digests(loop, client, request, timeout, std::move(on_reply));
+  state_->peers.request_digests(loop, client, request, options, std::move(on_reply));
 }
 
 Result<std::vector<uint64_t>> DriftService::fetch_witnessed_digests(SpaceId space, TextSpan texts,

@@ -13,6 +13,7 @@
 #include "common/types.h"
 #include "drift/incident_log.h"
 #include "drift/monitored_embedder.h"
+#include "drift/peer_client.h"
 #include "embedding/model_bundle.h"
 #include "proto/control.pb.h"
 #include "proto/drift.pb.h"
@@ -69,7 +70,8 @@ class DriftService {
   // `codes` are wrong: embed again and retry. It gets kUnavailable if no process answers within timeout.
   // The call uses the caller's loop and client, so it needs no other thread and shares writes with the scans.
   void confirm_codes(EventLoop& loop, RpcClient& client, SpaceId space, std::vector<std::string> texts,
-                     std::span<const Code> codes, Duration timeout, Callback<void(Status)> on_result);
+                     std::span<const Code> codes, const WitnessOptions& options,
+                     Callback<void(Status)> on_result);
 
   // Returns the digests of the texts' codes as another process computes them, preferably one that is not
   // excluded. Blocks.

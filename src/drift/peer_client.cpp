@@ -3,13 +3,12 @@
 #include <algorithm>
 
 #include "common/hash.h"
+#include "rpc/hedged_call.h"
 
 namespace driftless {
 namespace {
 
 constexpr size_t kMaxAttemptCount = 4;
-// It doubles with each attempt, which limits the extra calls when every peer is slow.
-constexpr Duration kHedgeDelay = std::chrono::milliseconds(8);
 constexpr Duration kBlockingTimeout = std::chrono::seconds(2);
 
 Result<std::vector<uint64_t>> read_digests(const proto::WitnessRequest& request,
@@ -24,81 +23,33 @@ Result<std::vector<uint64_t>> read_digests(const proto::WitnessRequest& request,
 
 }  // namespace
 
-// Used on the loop's thread only.
-class PeerClient::HedgedCall : public std::enable_shared_from_this<HedgedCall> {
- public:
-  HedgedCall(PeerSelector& selector, EventLoop& loop, RpcClient& client,
-             std::shared_ptr<const proto::WitnessRequest> request, Duration timeout,
-             Callback<void(Result<WitnessReply>)> on_result)
-      : selector_(selector),
-        loop_(loop),
-        client_(client),
-        request_(std::move(request)),
-        deadline_(Clock::now() + timeout),
-        addresses_(selector.select(kMaxAttemptCount)),
-        on_result_(std::move(on_result)) {}
-
-  void start_attempt() {
-    const Duration timeout = deadline_ - Clock::now();
-    if (started_count_ == addresses_.size() || timeout <= Duration::zero()) {
-      if (failed_count_ == started_count_) {
-        finish(make_error(ErrorCode::kUnavailable, "none of {} other processes confirmed the code: {}",
-                          started_count_, last_error_));
-      }
-      return;
-    }
-    const size_t attempt = started_count_++;
-    client_.call<proto::WitnessResponse>(
-        addresses_[attempt], *request_, timeout,
-        [self = shared_from_this(), attempt](const Result<proto::WitnessResponse>& response) {
-          self->handle_response(attempt, response);
-        });
-    loop_.post_after(kHedgeDelay * (1 << attempt), [weak_self = weak_from_this(), attempt] {
-      if (const auto self = weak_self.lock();
-          self && self->on_result_ && self->started_count_ == attempt + 1) {
-        self->selector_.penalize(self->addresses_[attempt]);
-        self->start_attempt();
-      }
-    });
-  }
-
- private:
-  void handle_response(size_t attempt, const Result<proto::WitnessResponse>& response) {
-    if (!on_result_) {
-      return;
-    }
-    auto digests = read_digests(*request_, response);
-    if (digests) {
-      finish(WitnessReply{addresses_[attempt], std::move(*digests)});
-      return;
-    }
-    ++failed_count_;
-    last_error_ = digests.error().message;
-    selector_.penalize(addresses_[attempt]);
-    start_attempt();
-  }
-
-  void finish(Result<WitnessReply> result) { std::exchange(on_result_, nullptr)(std::move(result)); }
-
-  PeerSelector& selector_;
-  EventLoop& loop_;
-  RpcClient& client_;
-  const std::shared_ptr<const proto::WitnessRequest> request_;
-  const TimePoint deadline_;
-  const std::vector<std::string> addresses_;
-  Callback<void(Result<WitnessReply>)> on_result_;  // Null once it has run.
-  size_t started_count_ = 0;
-  size_t failed_count_ = 0;
-  std::string last_error_ = "no peer was asked";
-};
-
 PeerClient::PeerClient(const RpcCredentials& credentials) : client_(loop_, credentials) {}
 
 void PeerClient::request_digests(EventLoop& loop, RpcClient& client,
-                                 std::shared_ptr<const proto::WitnessRequest> request, Duration timeout,
+                                 std::shared_ptr<const proto::WitnessRequest> request,
+                                 const WitnessOptions& options,
                                  Callback<void(Result<WitnessReply>)> on_result) {
-  loop.dispatch([call = std::make_shared<HedgedCall>(selector_, loop, client, std::move(request), timeout,
-                                                     std::move(on_result))] { call->start_attempt(); });
+  HedgedRequest call{selector_.select(kMaxAttemptCount, options.fallback_addresses),
+                     get_method_id<proto::WitnessRequest>(),
+                     request->SerializeAsString(),
+                     Clock::now() + options.timeout,
+                     options.hedge_delay,
+                     [this](const std::string& address) { selector_.penalize(address); }};
+  call.addresses.insert(call.addresses.end(), options.fallback_addresses.begin(),
+                        options.fallback_addresses.end());
+  call_hedged(loop, client, std::move(call),
+              [request = std::move(request),
+               on_result = std::move(on_result)](const Result<HedgedReply>& reply) mutable {
+                auto digests = read_digests(*request, reply.and_then([](const HedgedReply& view) {
+                  return parse_message<proto::WitnessResponse>(view.payload);
+                }));
+                if (digests) {
+                  on_result(WitnessReply{std::string(reply->address), std::move(*digests)});
+                } else {
+                  on_result(make_error(ErrorCode::kUnavailable, "no other process confirmed the code: {}",
+                                       digests.error().message));
+                }
+              });
 }
 
 void PeerClient::send_drift_notice(const std::string& address, SpaceId space) {

@@ -14,6 +14,12 @@
 
 namespace driftless {
 
+struct WitnessOptions {
+  Duration timeout{};
+  Duration hedge_delay{};
+  std::span<const std::string> fallback_addresses;  // Asked only after other peers.
+};
+
 struct WitnessReply {
   std::string address;
   std::vector<uint64_t> code_digests;  // One per text of the request.
@@ -29,7 +35,7 @@ class PeerClient {
 
   // Asks a further peer whenever one fails or is slow. on_result runs once, on the loop of `client`.
   void request_digests(EventLoop& loop, RpcClient& client,
-                       std::shared_ptr<const proto::WitnessRequest> request, Duration timeout,
+                       std::shared_ptr<const proto::WitnessRequest> request, const WitnessOptions& options,
                        Callback<void(Result<WitnessReply>)> on_result);
 
   // Tells a witness that it lost an arbitration.
@@ -47,8 +53,6 @@ class PeerClient {
   void stop() { loop_.stop(); }
 
  private:
-  class HedgedCall;
-
   template <typename Value>
   Result<Value> try_peers(std::span<const std::string> excluded,
                           absl::FunctionRef<Result<Value>(const std::string&)> call);

@@ -65,7 +65,7 @@ Gateway::Gateway(GatewayOptions options)
       context_{*loops_.front(), select_http_loops(loops_), *workers_, read_client_, write_client_,
                drift_,          topology_source_},
       search_service_(context_, options_.search),
-      scan_aggregator_(context_, options_.search),
+      scan_aggregator_(context_, rpc_loop_, options_.credentials, options_.search),
       key_cache_(options_.name, rpc_loop_, control_client_, options_.credentials),
       access_control_(make_access_options(options_), key_cache_),
       rpc_server_(rpc_loop_, options_.credentials),

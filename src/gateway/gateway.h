@@ -8,9 +8,9 @@
 
 #include "common/thread_pool.h"
 #include "gateway/access/access_control.h"
+#include "gateway/aggregator/scan_aggregator.h"
 #include "gateway/api/router.h"
-#include "gateway/scan_aggregator.h"
-#include "gateway/search_service.h"
+#include "gateway/search/search_service.h"
 #include "metadata/control_client.h"
 
 namespace driftless {

@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "common/event_loop.h"
+#include "common/coroutine.h"
 #include "common/thread_pool.h"
 #include "drift/drift_service.h"
 #include "gateway/routing/topology_source.h"
@@ -27,6 +27,17 @@ struct GatewayContext {
 };
 
 // Texts up to this total size are embedded on an event loop, and larger ones by a worker.
-inline constexpr size_t kMaxInlineEmbeddingBytes = size_t{96} << 10;
+inline constexpr size_t kMaxInlineEmbeddingBytes = size_t{192} << 10;
+
+// Runs work, which processes byte_count bytes, on a worker if it would occupy an event loop for too long.
+template <typename Work>
+Task<std::invoke_result_t<Work>> run_sized_work(const GatewayContext& context, size_t byte_count, Work work) {
+  if (byte_count <= kMaxInlineEmbeddingBytes) {
+    co_return work();
+  }
+  co_return co_await await_callback<std::invoke_result_t<Work>>([&](auto on_done) {
+    context.workers.submit([&work, on_done = std::move(on_done)]() mutable { on_done(work()); });
+  });
+}
 
 }  // namespace driftless

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "common/filter.h"
+#include "common/limits.h"
 #include "common/result.h"
 #include "common/types.h"
 
@@ -20,9 +21,6 @@ struct ResultPosition {
   uint32_t distance = 0;
   std::string id;
 };
-
-// With collapse, the most distinct texts that a result can have at one distance.
-inline constexpr size_t kMaxTiedTextCount = 65536;
 
 struct IndexQuery {
   Code code{};

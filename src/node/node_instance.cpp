@@ -64,7 +64,7 @@ Result<std::string> NodeInstance::start() {
   write_service_.register_methods(server_);
   passage_service_.register_methods(server_);
   export_service_.register_methods(server_);
-  register_scan_method(server_, loop_, host_, scan_engine_);
+  register_scan_methods(server_, loop_, host_, scan_engine_, passage_service_);
   Result<std::string> address = server_.listen(options_.listen_address);
   DRIFTLESS_RETURN_IF_ERROR(address);
   DRIFTLESS_RETURN_IF_ERROR(

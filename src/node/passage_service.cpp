@@ -3,7 +3,9 @@
 #include <google/protobuf/io/coded_stream.h>
 
 #include "common/elapsed_time.h"
+#include "common/hash.h"
 #include "common/metrics.h"
+#include "search/scan_codec.h"
 
 namespace driftless {
 namespace {
@@ -11,7 +13,7 @@ namespace {
 constexpr size_t kMaxQueuedReadCount = 4096;
 constexpr size_t kTypicalPassageBytes = 1024;
 // A reply ends with the passage that reaches this size, so that scan replies do not queue long behind it.
-constexpr size_t kFullReplyBytes = size_t{1} << 20;
+constexpr size_t kFullReplyBytes = size_t{256} << 10;
 
 Result<proto::GetResponse> read_passage(const ReplicaData& data, const std::string& id) {
   Result<std::optional<proto::StoredPassage>> passage = data.store->find_passage(id);
@@ -82,6 +84,24 @@ void PassageService::register_methods(RpcServer& server) {
           return fetch_passages(host_, payload);
         });
       });
+}
+
+void PassageService::read_texts(std::span<SearchHit> hits, uint32_t text_count, uint32_t shard_count) const {
+  std::string row;
+  proto::StoredPassage passage;
+  size_t total_bytes = 0;
+  for (SearchHit& hit : hits.first(std::min<size_t>(text_count, hits.size()))) {
+    const ReplicaDataPointer data = host_.find_data(compute_shard(hit.id, shard_count));
+    if (!data || !data->store->fetch_serialized_passage(hit.version, row) || !passage.ParseFromString(row)) {
+      continue;
+    }
+    total_bytes += row.size();
+    if (total_bytes > get_max_inline_text_bytes(text_count)) {
+      return;
+    }
+    hit.text = std::move(*passage.mutable_text());
+    hit.metadata = std::move(*passage.mutable_metadata());
+  }
 }
 
 template <typename Response>

@@ -31,37 +31,17 @@ Result<std::vector<IndexQuery>> decode_scan_queries(const proto::ScanRequest& re
   return queries;
 }
 
-Status find_scan_failure(const QueryResults& results) {
-  for (const Result<IndexHits>& result : results) {
-    if (!result && result.error().code != ErrorCode::kTooLarge) {
-      return tl::unexpected(result.error());
-    }
+std::vector<SearchHit> convert_index_hits(const IndexQuery& query, IndexHits hits) {
+  std::vector<SearchHit> result;
+  result.reserve(hits.size());
+  for (IndexHit& hit : hits) {
+    result.push_back({.id = std::move(hit.id),
+                      .distance = hit.distance,
+                      .version = hit.version,
+                      .text_hash = query.collapse ? hit.text_hash : 0,
+                      .copy_count = query.collapse ? hit.copy_count : 0});
   }
-  return {};
-}
-
-void encode_scan_hits(std::span<const IndexQuery> queries, const QueryResults& results,
-                      proto::ScanResponse& response) {
-  for (const Result<IndexHits>& result : results) {
-    if (!result) {
-      response.add_tied_queries(response.hit_counts_size());
-      response.add_hit_counts(0);
-      continue;
-    }
-    const IndexHits& query_hits = *result;
-    const bool is_collapsed = queries[response.hit_counts_size()].collapse;
-    response.add_hit_counts(query_hits.size());
-    for (const IndexHit& hit : query_hits) {
-      response.add_distances(hit.distance);
-      response.add_versions(hit.version);
-      response.add_id_lengths(hit.id.size());
-      response.mutable_ids()->append(hit.id);
-      if (is_collapsed) {
-        response.add_text_hashes(hit.text_hash);
-        response.add_copy_counts(hit.copy_count);
-      }
-    }
-  }
+  return result;
 }
 
 }  // namespace driftless

@@ -1,21 +1,15 @@
 // Converts between the scan RPC's messages and the index's types.
 #pragma once
 
-#include <span>
 #include <vector>
 
 #include "index/query.h"
-#include "proto/search.pb.h"
+#include "search/search_types.h"
 
 namespace driftless {
 
 [[nodiscard]] Result<std::vector<IndexQuery>> decode_scan_queries(const proto::ScanRequest& request);
 
-// Returns the first error that a reply cannot report for its query alone.
-Status find_scan_failure(const QueryResults& results);
-
-// Requires that find_scan_failure finds none.
-void encode_scan_hits(std::span<const IndexQuery> queries, const QueryResults& results,
-                      proto::ScanResponse& response);
+std::vector<SearchHit> convert_index_hits(const IndexQuery& query, IndexHits hits);
 
 }  // namespace driftless

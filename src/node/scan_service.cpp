@@ -1,9 +1,6 @@
 #include "node/scan_service.h"
 
-#include <atomic>
-
-#include "common/elapsed_time.h"
-#include "common/metrics.h"
+#include "node/scan_attempt.h"
 #include "node/scan_messages.h"
 
 namespace driftless {
@@ -15,12 +12,15 @@ constexpr int kStragglerTimeoutDivisor = 4;
 constexpr Duration kMinWideningDelay = std::chrono::milliseconds(2);
 constexpr Duration kMaxWideningDelay = std::chrono::milliseconds(20);
 constexpr int kSmoothingDivisor = 16;
+constexpr std::chrono::milliseconds kStreamCleanupInterval{200};
 
 // What the requests share. Except for the engine, use it on the loop's thread.
 struct ScanService {
   EventLoop& loop;
   ReplicaHost& host;
   ScanEngine& engine;
+  PassageService& passages;
+  absl::flat_hash_map<uint64_t, std::weak_ptr<ScanReplyStream>> reply_streams;  // By scan ID.
   Duration mean_fence_duration{};
 
   // Returns how long a fence waits for its first peers before it asks the others.
@@ -32,23 +32,18 @@ struct ScanService {
   }
 };
 
-// One request. It belongs to the loop's thread until its fences have ended, and then to the scan's callback.
+// One request. It lives on the loop's thread until its fences have ended.
 //
 // If all its replicas have applied their logs, the scan starts at once, and the fences only have to confirm
 // it. Otherwise, or if they do not, the scan follows the fences.
 class ScanOperation : public std::enable_shared_from_this<ScanOperation> {
  public:
-  ScanOperation(ScanService& service, const proto::ScanRequest& request, std::vector<IndexQuery> queries,
-                Responder<proto::ScanResponse> respond)
-      : service_(service),
-        space_{request.space()},
-        deadline_(start_time_ + std::chrono::milliseconds(request.timeout_ms())),
-        queries_(std::move(queries)),
-        respond_(std::move(respond)) {
-    response_.set_space(request.space());
+  ScanOperation(ScanService& service, const proto::ScanRequest& request,
+                std::shared_ptr<const ScanContext> context)
+      : service_(service), space_{request.space()}, context_(std::move(context)) {
     shards_.reserve(request.shards_size());
     for (const uint32_t shard : request.shards()) {
-      shards_.push_back({.shard = ShardId{shard}});
+      shards_.push_back({{.shard = ShardId{shard}}});
     }
   }
 
@@ -61,13 +56,10 @@ class ScanOperation : public std::enable_shared_from_this<ScanOperation> {
   }
 
  private:
-  struct ShardScan {
-    ShardId shard{};
+  struct ShardScan : LeasedShard {
     ReplicaDriver* driver = nullptr;  // Valid in start(), and in the callback of its fence.
     std::optional<Epoch> caught_up_epoch;
     bool is_fenced = false;
-    std::shared_ptr<VectorReplica> vectors;
-    tl::expected<ScanLease, proto::ExclusionReason> lease = tl::unexpected(proto::EXCLUSION_UNREACHABLE);
   };
 
   void start_early_scan() {
@@ -84,16 +76,8 @@ class ScanOperation : public std::enable_shared_from_this<ScanOperation> {
         acquire_lease(shard, *shard.driver->get_data());
       }
     }
-    is_early_scan_valid_ = try_submit_scan([self = shared_from_this()](QueryResults result) {
-      self->early_result_ = std::move(result);
-      self->join_early_scan();
-    });
-  }
-
-  void join_early_scan() {
-    if (--early_scan_pending_count_ == 0) {
-      on_scanned(early_result_);
-    }
+    early_scan_ = start_scan();
+    is_early_scan_valid_ = true;
   }
 
   void acquire_lease(ShardScan& shard, const ReplicaData& data) const {
@@ -132,7 +116,9 @@ class ScanOperation : public std::enable_shared_from_this<ScanOperation> {
     }
   }
 
-  Duration get_straggler_timeout() const { return (deadline_ - start_time_) / kStragglerTimeoutDivisor; }
+  Duration get_straggler_timeout() const {
+    return (context_->deadline - start_time_) / kStragglerTimeoutDivisor;
+  }
 
   void widen_fences(TimePoint fence_time) {
     for (const ShardScan& shard : shards_) {
@@ -191,90 +177,22 @@ class ScanOperation : public std::enable_shared_from_this<ScanOperation> {
       }
     }
     if (is_early_scan_valid_) {
-      join_early_scan();
+      early_scan_->confirm();
     } else {
-      submit_scan();
+      start_scan()->confirm();
     }
   }
 
-  void submit_scan() {
-    if (!try_submit_scan(
-            [self = shared_from_this()](const QueryResults& result) { self->on_scanned(result); })) {
-      send_reply(QueryResults(queries_.size()));
-    }
-  }
-
-  // Returns false, and drops on_result, if there is nothing to scan.
-  bool try_submit_scan(Callback<void(QueryResults)> on_result) {
-    std::vector<IndexSnapshotPointer> snapshots;
-    for (const ShardScan& shard : shards_) {
-      if (shard.lease) {
-        snapshots.push_back(shard.lease->snapshot);
-      }
-    }
-    if (snapshots.empty() || queries_.empty()) {
-      return false;
-    }
-    service_.engine.submit_batch(std::move(snapshots), queries_, deadline_, std::move(on_result));
-    return true;
-  }
-
-  void on_scanned(const QueryResults& results) {
-    const Status result = find_scan_failure(results);
-    if (!result && result.error().code != ErrorCode::kOverloaded &&
-        result.error().code != ErrorCode::kTimeout) {
-      respond_(tl::unexpected(result.error()));
-      return;
-    }
-    bool is_result_valid = result.has_value();
-    for (ShardScan& shard : shards_) {
-      if (shard.lease && (!result || !shard.vectors->is_lease_valid(*shard.lease))) {
-        shard.lease = tl::unexpected(result ? proto::EXCLUSION_DRIFTED : proto::EXCLUSION_OVERLOADED);
-        is_result_valid = false;
-      }
-    }
-    // The hits of a drifted shard may have displaced others, so the remaining shards are scanned again.
-    if (is_result_valid) {
-      send_reply(results);
-    } else {
-      submit_scan();
-    }
-  }
-
-  void send_reply(const QueryResults& hits) {
-    static prometheus::Histogram& latency =
-        get_latency_histogram("node_scan_seconds", "Time from a scan request's arrival to its reply");
-    static prometheus::Counter& query_counter = get_counter("node_queries_total", "Queries in scan requests");
-    static prometheus::Counter& exclusion_counter =
-        get_counter("node_excluded_shards_total", "Shards that this node left out of a scan request");
-    for (const ShardScan& shard : shards_) {
-      if (!shard.lease) {
-        proto::ExcludedShard& excluded = *response_.add_excluded();
-        excluded.set_shard(to_underlying(shard.shard));
-        excluded.set_reason(shard.lease.error());
-        exclusion_counter.Increment();
-      }
-    }
-    encode_scan_hits(queries_, hits, response_);
-    response_.set_elapsed_us((Clock::now() - start_time_) / std::chrono::microseconds(1));
-    respond_(std::move(response_));
-    query_counter.Increment(static_cast<double>(hits.size()));
-    latency.Observe(get_elapsed_seconds(start_time_));
+  std::shared_ptr<ScanAttempt> start_scan() const {
+    return ScanAttempt::start(context_, {shards_.begin(), shards_.end()}, 0, context_->queries.size());
   }
 
   ScanService& service_;
   const SpaceId space_;
   const TimePoint start_time_ = Clock::now();
-  const TimePoint deadline_;
-  const std::vector<IndexQuery> queries_;
-  Responder<proto::ScanResponse> respond_;
-  proto::ScanResponse response_;
+  const std::shared_ptr<const ScanContext> context_;
   std::vector<ShardScan> shards_;
-
-  QueryResults early_result_;
-  std::atomic<int> early_scan_pending_count_ = 2;  // Its result, and its confirmation by the fences.
-
-  // These stay with the loop's thread.
+  std::shared_ptr<ScanAttempt> early_scan_;
   size_t unfenced_count_ = 0;
   size_t awaited_count_ = 0;  // The unfenced shards that were not stalled when the request arrived.
   bool has_lease_ = false;
@@ -283,19 +201,43 @@ class ScanOperation : public std::enable_shared_from_this<ScanOperation> {
   bool is_early_scan_valid_ = false;
 };
 
+void handle_scan(ScanService& service, const proto::ScanRequest& request, const ReplyStream& stream) {
+  Result<std::vector<IndexQuery>> queries = decode_scan_queries(request);
+  if (!queries || queries->empty()) {
+    stream.finish(queries.map([](const auto&) { return std::string(); }));
+    return;
+  }
+  const auto replies = std::make_shared<ScanReplyStream>(service.loop, service.passages,
+                                                         service.host.get_shard_count(), request, stream);
+  service.reply_streams[request.scan_id()] = replies;
+  for (size_t index = 0; index < queries->size(); ++index) {
+    (*queries)[index].is_cancelled = replies->get_cancellation(index);
+  }
+  const TimePoint deadline = Clock::now() + std::chrono::milliseconds(request.timeout_ms());
+  auto context = std::make_shared<const ScanContext>(
+      ScanContext{service.engine, std::move(*queries), deadline, replies});
+  std::make_shared<ScanOperation>(service, request, std::move(context))->start();
+}
+
 }  // namespace
 
-void register_scan_method(RpcServer& server, EventLoop& loop, ReplicaHost& host, ScanEngine& engine) {
-  server.register_method<proto::ScanRequest, proto::ScanResponse>(
-      [service = std::make_unique<ScanService>(ScanService{loop, host, engine})](
-          const proto::ScanRequest& request, Responder<proto::ScanResponse> respond) {
-        Result<std::vector<IndexQuery>> queries = decode_scan_queries(request);
-        if (!queries) {
-          respond(tl::unexpected(queries.error()));
-          return;
-        }
-        std::make_shared<ScanOperation>(*service, request, std::move(*queries), std::move(respond))->start();
+void register_scan_methods(RpcServer& server, EventLoop& loop, ReplicaHost& host, ScanEngine& engine,
+                           PassageService& passages) {
+  const auto service = std::make_shared<ScanService>(ScanService{loop, host, engine, passages});
+  server.register_streamed<proto::ScanRequest>(
+      [service](const proto::ScanRequest& request, const ReplyStream& stream) {
+        handle_scan(*service, request, stream);
       });
+  server.register_notification<proto::ScanCancel>([service](const proto::ScanCancel& message) {
+    if (const auto replies = service->reply_streams[message.scan_id()].lock()) {
+      for (const uint32_t query_index : message.query_indexes()) {
+        replies->cancel_query(query_index);
+      }
+    }
+  });
+  loop.post_periodically(kStreamCleanupInterval, [service] {
+    absl::erase_if(service->reply_streams, [](const auto& entry) { return entry.second.expired(); });
+  });
 }
 
 }  // namespace driftless

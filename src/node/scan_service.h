@@ -2,11 +2,12 @@
 #pragma once
 
 #include "index/scan_engine.h"
-#include "replica/replica_host.h"
+#include "node/passage_service.h"
 
 namespace driftless {
 
 // The arguments must outlive the server's loop.
-void register_scan_method(RpcServer& server, EventLoop& loop, ReplicaHost& host, ScanEngine& engine);
+void register_scan_methods(RpcServer& server, EventLoop& loop, ReplicaHost& host, ScanEngine& engine,
+                           PassageService& passages);
 
 }  // namespace driftless

@@ -32,6 +32,10 @@ class ReplicaHost {
   void set_view(ClusterViewPointer view, std::span<const ShardId> changed_shards);
   void set_controller_connected(bool is_connected) { environment_.is_controller_connected = is_connected; }
 
+  // Of the cluster. Zero before the first view.
+  uint32_t get_shard_count() const {
+    return environment_.view ? environment_.view->settings.shard_count() : 0;
+  }
   // Returns null unless this node hosts the shard.
   ReplicaDriver* find_replica(ShardId shard) const;
   // Fails unless passage_id belongs to shard. Requires that this node hosts the shard.

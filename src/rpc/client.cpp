@@ -1,6 +1,7 @@
 #include "rpc/client.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
 
 #include <atomic>
 #include <set>
@@ -13,6 +14,7 @@ namespace {
 constexpr size_t kMaxQueuedBytes = size_t{64} << 20;
 
 using ReplyCallback = Callback<void(Result<std::string_view>)>;
+using PartCallback = Callback<void(std::string_view)>;
 
 }  // namespace
 
@@ -24,7 +26,7 @@ class RpcClient::Channels : public std::enable_shared_from_this<Channels> {
   EventLoop& get_loop() { return loop_; }
 
   void start_call(const std::string& address, MethodId method, std::string_view payload, TimePoint deadline,
-                  ReplyCallback on_reply) {
+                  ReplyCallback on_reply, PartCallback on_part) {
     if (is_shut_down_) {
       return;
     }
@@ -40,7 +42,7 @@ class RpcClient::Channels : public std::enable_shared_from_this<Channels> {
     const uint64_t call_id = on_reply ? ++last_call_id_ : 0;
     channel.connection->send({.method = method, .call_id = call_id, .payload = payload});
     if (on_reply) {
-      calls_.emplace(call_id, Call{&channel, deadline, std::move(on_reply)});
+      calls_.emplace(call_id, Call{&channel, deadline, std::move(on_reply), std::move(on_part)});
       deadlines_.emplace(deadline, call_id);
       schedule_expiry();
     }
@@ -66,6 +68,7 @@ class RpcClient::Channels : public std::enable_shared_from_this<Channels> {
     const Channel* channel;  // A channel fails its calls before it is destroyed.
     TimePoint deadline;
     ReplyCallback on_reply;
+    PartCallback on_part;
   };
 
   static Status check_capacity(const Channel& channel, size_t payload_bytes) {
@@ -87,11 +90,7 @@ class RpcClient::Channels : public std::enable_shared_from_this<Channels> {
     }
     // shut_down closes every connection before it releases this object, and a closed one calls no handler.
     auto connection = std::make_shared<RpcConnection>(
-        loop_, credentials_.membership,
-        [this](RpcConnection&, const Frame& frame) {
-          finish_call(frame.call_id, frame.error ? make_error(*frame.error, "{}", frame.payload)
-                                                 : Result<std::string_view>(frame.payload));
-        },
+        loop_, credentials_.membership, [this](RpcConnection&, const Frame& frame) { receive_frame(frame); },
         [this, address](const Error& reason) { remove_channel(address, reason); });
     connect_stream(loop_, address, credentials_.tls, [connection](Result<std::unique_ptr<Stream>> stream) {
       if (stream) {
@@ -121,6 +120,16 @@ class RpcClient::Channels : public std::enable_shared_from_this<Channels> {
     }
     for (const uint64_t call_id : failed_call_ids) {
       finish_call(call_id, make_error(code, "connection to {} failed: {}", address, message));
+    }
+  }
+
+  void receive_frame(const Frame& frame) {
+    if (!frame.is_partial) {
+      finish_call(frame.call_id, frame.error ? make_error(*frame.error, "{}", frame.payload)
+                                             : Result<std::string_view>(frame.payload));
+    } else if (const auto entry = calls_.find(frame.call_id);
+               entry != calls_.end() && entry->second.on_part && !is_shut_down_) {
+      entry->second.on_part(frame.payload);
     }
   }
 
@@ -165,7 +174,7 @@ class RpcClient::Channels : public std::enable_shared_from_this<Channels> {
   EventLoop& loop_;
   const RpcCredentials credentials_;
   absl::flat_hash_map<std::string, std::unique_ptr<Channel>> channels_;
-  absl::flat_hash_map<uint64_t, Call> calls_;
+  absl::node_hash_map<uint64_t, Call> calls_;
   std::set<std::pair<TimePoint, uint64_t>> deadlines_;
   std::set<TimePoint> timer_times_;
   uint64_t last_call_id_ = 0;
@@ -180,16 +189,16 @@ RpcClient::~RpcClient() {
 }
 
 void RpcClient::call_serialized(const std::string& address, MethodId method, std::string payload,
-                                Duration timeout, ReplyCallback on_reply) {
+                                Duration timeout, ReplyCallback on_reply, PartCallback on_part) {
   const TimePoint deadline = Clock::now() + timeout;
   EventLoop& loop = channels_->get_loop();
   if (loop.is_current_thread()) {
-    channels_->start_call(address, method, payload, deadline, std::move(on_reply));
+    channels_->start_call(address, method, payload, deadline, std::move(on_reply), std::move(on_part));
     return;
   }
   loop.post([channels = channels_, address, method, payload = std::move(payload), deadline,
-             on_reply = std::move(on_reply)]() mutable {
-    channels->start_call(address, method, payload, deadline, std::move(on_reply));
+             on_reply = std::move(on_reply), on_part = std::move(on_part)]() mutable {
+    channels->start_call(address, method, payload, deadline, std::move(on_reply), std::move(on_part));
   });
 }
 

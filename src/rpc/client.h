@@ -49,8 +49,10 @@ class RpcClient {
   }
 
   // The payload passed to on_reply is valid during that call. A null on_reply asks for no reply.
+  // Before it, on_part gets the parts of a streamed reply.
   void call_serialized(const std::string& address, MethodId method, std::string payload, Duration timeout,
-                       Callback<void(Result<std::string_view>)> on_reply);
+                       Callback<void(Result<std::string_view>)> on_reply,
+                       Callback<void(std::string_view)> on_part = nullptr);
 
  private:
   class Channels;

@@ -7,11 +7,12 @@ namespace {
 
 constexpr uint16_t kMagic = 0x4C44;  // "DL"
 constexpr uint8_t kFormatVersion = 2;
+constexpr uint8_t kPartialReplyStatus = 255;
 
 struct [[gnu::packed]] FrameHeader {
   uint16_t magic;
   uint8_t format_version;
-  uint8_t error_code;
+  uint8_t status;
   uint32_t payload_bytes;
   uint32_t method;
   uint64_t call_id;
@@ -23,9 +24,10 @@ static_assert(std::endian::native == std::endian::little && sizeof(FrameHeader) 
 
 void append_frame(std::string& output, const Frame& frame) {
   DRIFTLESS_CHECK(frame.payload.size() <= kMaxFramePayloadBytes);
+  const uint8_t success_status = frame.is_partial ? kPartialReplyStatus : 0;
   const FrameHeader header{kMagic,
                            kFormatVersion,
-                           frame.error ? to_underlying(*frame.error) : uint8_t{0},
+                           frame.error ? to_underlying(*frame.error) : success_status,
                            static_cast<uint32_t>(frame.payload.size()),
                            to_underlying(frame.method),
                            frame.call_id,
@@ -57,9 +59,10 @@ Result<std::optional<Frame>> consume_frame(std::string_view& input) {
   Frame frame{.method = MethodId{header.method},
               .call_id = header.call_id,
               .payload = input.substr(sizeof(header), payload_bytes),
-              .sender_cluster = ClusterTag{header.sender_cluster}};
-  if (header.error_code != 0) {
-    frame.error = ErrorCode{header.error_code};
+              .sender_cluster = ClusterTag{header.sender_cluster},
+              .is_partial = header.status == kPartialReplyStatus};
+  if (header.status != 0 && !frame.is_partial) {
+    frame.error = ErrorCode{header.status};
   }
   input.remove_prefix(sizeof(header) + payload_bytes);
   return frame;

@@ -11,7 +11,7 @@ namespace {
 // A peer that leaves this many reply bytes unread loses its connection.
 constexpr size_t kMaxQueuedBytes = kMaxFramePayloadBytes;
 
-void send_reply(RpcConnection& connection, uint64_t call_id, Result<std::string> reply) {
+void write_reply(RpcConnection& connection, uint64_t call_id, Result<std::string> reply, bool is_partial) {
   if (connection.get_queued_bytes() > kMaxQueuedBytes) {
     connection.close({ErrorCode::kOverloaded, "the peer does not read its replies"});
     return;
@@ -21,11 +21,23 @@ void send_reply(RpcConnection& connection, uint64_t call_id, Result<std::string>
                        kMaxFramePayloadBytes);
   }
   connection.send(
-      reply ? Frame{.call_id = call_id, .payload = *reply}
+      reply ? Frame{.call_id = call_id, .payload = *reply, .is_partial = is_partial}
             : Frame{.call_id = call_id, .error = reply.error().code, .payload = reply.error().message});
 }
 
 }  // namespace
+
+void ReplyStream::send_reply(Result<std::string> reply, bool is_partial) const {
+  if (call_id_ == 0) {
+    return;
+  }
+  loop_->post(
+      [weak_connection = connection_, call_id = call_id_, reply = std::move(reply), is_partial]() mutable {
+        if (const auto connection = weak_connection.lock()) {
+          write_reply(*connection, call_id, std::move(reply), is_partial);
+        }
+      });
+}
 
 class RpcServer::Dispatcher {
  public:
@@ -33,35 +45,25 @@ class RpcServer::Dispatcher {
       : loop(event_loop), credentials(std::move(own_credentials)) {}
 
   void dispatch_request(RpcConnection& connection, const Frame& request) {
-    Responder<std::string> respond = [&loop = loop, weak_connection = connection.weak_from_this(),
-                                      call_id = request.call_id](Result<std::string> reply) {
-      if (call_id == 0) {
-        return;
-      }
-      loop.dispatch([weak_connection, call_id, reply = std::move(reply)]() mutable {
-        if (const auto open_connection = weak_connection.lock()) {
-          send_reply(*open_connection, call_id, std::move(reply));
-        }
-      });
-    };
+    ReplyStream stream(loop, connection.weak_from_this(), request.call_id);
     if (request.sender_cluster != credentials.membership.get_tag() &&
         !methods_without_membership.contains(request.method)) {
-      respond(make_error(ErrorCode::kUnavailable, "the {} has not joined the cluster yet",
-                         request.sender_cluster == ClusterTag::kNone ? "caller" : "peer"));
+      stream.finish(make_error(ErrorCode::kUnavailable, "the {} has not joined the cluster yet",
+                               request.sender_cluster == ClusterTag::kNone ? "caller" : "peer"));
       return;
     }
     const auto handler = handlers.find(request.method);
     if (handler == handlers.end()) {
-      respond(make_error(ErrorCode::kUnavailable, "this process has no RPC method {:08x}",
-                         to_underlying(request.method)));
+      stream.finish(make_error(ErrorCode::kUnavailable, "this process has no RPC method {:08x}",
+                               to_underlying(request.method)));
       return;
     }
-    handler->second(request.payload, std::move(respond));
+    handler->second(request.payload, std::move(stream));
   }
 
   EventLoop& loop;
   const RpcCredentials credentials;
-  absl::flat_hash_map<MethodId, Callback<void(std::string_view, Responder<std::string>)>> handlers;
+  absl::flat_hash_map<MethodId, Callback<void(std::string_view, ReplyStream)>> handlers;
   absl::flat_hash_set<MethodId> methods_without_membership;
   std::unique_ptr<Listener> listener;
 };
@@ -73,6 +75,13 @@ RpcServer::~RpcServer() = default;
 
 void RpcServer::register_serialized(MethodId method,
                                     Callback<void(std::string_view, Responder<std::string>)> handler) {
+  register_handler(method,
+                   [handler = std::move(handler)](std::string_view payload, ReplyStream stream) mutable {
+                     handler(payload, std::bind_front(&ReplyStream::finish, std::move(stream)));
+                   });
+}
+
+void RpcServer::register_handler(MethodId method, Callback<void(std::string_view, ReplyStream)> handler) {
   DRIFTLESS_CHECK(!dispatcher_->listener);
   DRIFTLESS_CHECK(dispatcher_->handlers.emplace(method, std::move(handler)).second);
 }

@@ -15,6 +15,26 @@ namespace driftless {
 template <typename Response>
 using Responder = Callback<void(Result<Response>)>;
 
+class RpcConnection;
+
+// Sends a reply in several messages, which arrive in the order of the calls. Thread-safe.
+class ReplyStream {
+ public:
+  ReplyStream(EventLoop& loop, std::weak_ptr<RpcConnection> connection, uint64_t call_id)
+      : loop_(&loop), connection_(std::move(connection)), call_id_(call_id) {}
+
+  void send_part(std::string payload) const { send_reply(std::move(payload), true); }
+  // Call it once, after all parts.
+  void finish(Result<std::string> payload) const { send_reply(std::move(payload), false); }
+
+ private:
+  void send_reply(Result<std::string> reply, bool is_partial) const;
+
+  EventLoop* loop_;
+  std::weak_ptr<RpcConnection> connection_;
+  uint64_t call_id_;
+};
+
 // Handlers run on the loop's thread, in arrival order per connection, and must not block.
 // They get only requests from members of this process's cluster. Register all handlers before listen().
 class RpcServer {
@@ -35,6 +55,19 @@ class RpcServer {
           handler(std::move(*request), [respond = std::move(respond)](Result<Response> response) mutable {
             respond(response.map([](const Response& message) { return message.SerializeAsString(); }));
           });
+        });
+  }
+
+  template <typename Request>
+  void register_streamed(Callback<void(const Request&, const ReplyStream&)> handler) {
+    register_handler(
+        get_method_id<Request>(),
+        [handler = std::move(handler)](std::string_view payload, const ReplyStream& stream) mutable {
+          if (const auto request = parse_message<Request>(payload)) {
+            handler(*request, stream);
+          } else {
+            stream.finish(tl::unexpected(request.error()));
+          }
         });
   }
 
@@ -64,6 +97,7 @@ class RpcServer {
 
  private:
   void allow_without_membership(MethodId method);
+  void register_handler(MethodId method, Callback<void(std::string_view, ReplyStream)> handler);
 
   class Dispatcher;
   std::shared_ptr<Dispatcher> dispatcher_;

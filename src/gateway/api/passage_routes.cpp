@@ -4,7 +4,7 @@
 #include "gateway/api/entity_tags.h"
 #include "gateway/api/routes.h"
 #include "gateway/api/search_json.h"
-#include "gateway/read_rounds.h"
+#include "gateway/routing/replica_call.h"
 #include "gateway/write/shard_write.h"
 #include "replication/write_condition.h"
 
@@ -12,8 +12,7 @@ namespace driftless {
 namespace {
 
 constexpr std::chrono::seconds kGetTimeout{3};
-constexpr std::chrono::milliseconds kGetRetryBackoff{20};
-constexpr double kGetHedgeBudgetRatio = 0.1;
+constexpr std::chrono::milliseconds kGetHedgeDelay{15};
 
 HttpResponse make_write_response(const ApiRequest& request, Version version, uint64_t content_hash) {
   if (const Status status = check_mutation_applied(version); !status) {
@@ -102,47 +101,24 @@ Result<HttpResponse> make_passage_response(const proto::GetResponse& response, c
       .headers = {{"ETag", format_entity_tag(request.caller, passage.version(), content_hash)}}};
 }
 
-struct PassageRead {
-  const GatewayContext& context;
-  std::shared_ptr<HedgePolicy> hedge_policy;
-  ApiRequest request;
-  HttpResponder respond;
-  TimePoint deadline = Clock::now() + kGetTimeout;
-};
-
-// Runs on the cluster loop.
-void attempt_read(const std::shared_ptr<PassageRead>& read) {
-  const GatewayContext& context = read->context;
-  const TopologyPointer topology = context.topology_source.get_topology().value();
-  read_passage(
-      {context.cluster_loop, context.read_client, *read->hedge_policy, topology, read->deadline},
-      read->request.path_parameter, [read, topology](Result<proto::GetResponse> response) {
-        if (response) {
-          Result<HttpResponse> reply = make_passage_response(*response, read->request, *topology);
-          read->respond(reply ? std::move(*reply) : make_error_response(reply.error()));
-        } else if (response.error().code == ErrorCode::kOverloaded) {
-          read->respond(make_error_response(response.error()));
-        } else if (Clock::now() + 2 * kGetRetryBackoff < read->deadline) {
-          read->context.cluster_loop.post_after(kGetRetryBackoff, [read] { attempt_read(read); });
-        } else {
-          read->respond(make_error_response(
-              {ErrorCode::kUnavailable, fmt::format("no replica answered within {} s: {}",
-                                                    kGetTimeout.count(), response.error().message)}));
-        }
-      });
-}
-
-void handle_get(const GatewayContext& context, const std::shared_ptr<HedgePolicy>& hedge_policy,
-                ApiRequest request, HttpResponder respond) {
+Task<HttpResponse> handle_get(const GatewayContext& context, ApiRequest request) {
   const Result<TopologyPointer> topology =
       validate_id(request.path_parameter).and_then([&] { return context.topology_source.get_topology(); });
   if (!topology) {
-    respond(make_error_response(topology.error()));
-    return;
+    co_return make_error_response(topology.error());
   }
-  auto read = std::make_shared<PassageRead>(
-      PassageRead{context, hedge_policy, std::move(request), std::move(respond)});
-  context.cluster_loop.dispatch([read = std::move(read)] { attempt_read(read); });
+  const ShardId shard = (*topology)->find_shard(request.path_parameter);
+  proto::GetRequest message;
+  message.set_shard(to_underlying(shard));
+  message.set_id(request.path_parameter);
+  const Result<proto::GetResponse> reply = co_await call_any_replica<proto::GetResponse>(
+      context, shard, message, Clock::now() + kGetTimeout, kGetHedgeDelay);
+  Result<HttpResponse> response = reply.and_then(
+      [&](const proto::GetResponse& found) { return make_passage_response(found, request, **topology); });
+  if (!response) {
+    co_return make_error_response(response.error());
+  }
+  co_return std::move(*response);
 }
 
 Result<std::string> parse_id_query(std::string_view query_string) {
@@ -174,9 +150,8 @@ void add_id_routes(Router& router, const std::string& method, Role role, const a
 void add_passage_routes(Router& router, const GatewayContext& context) {
   add_id_routes(router, "PUT", Role::kWrite, std::bind_front(handle_write, std::cref(context)));
   add_id_routes(router, "DELETE", Role::kWrite, std::bind_front(handle_write, std::cref(context)));
-  add_id_routes(
-      router, "GET", Role::kRead,
-      std::bind_front(handle_get, std::cref(context), std::make_shared<HedgePolicy>(kGetHedgeBudgetRatio)));
+  add_id_routes(router, "GET", Role::kRead,
+                make_coroutine_handler(context.http_loops, std::bind_front(handle_get, std::cref(context))));
 }
 
 }  // namespace driftless

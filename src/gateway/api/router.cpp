@@ -36,7 +36,20 @@ HttpResponse make_no_route_response(std::string_view method, std::string_view pa
   return response;
 }
 
+Task<> send_result(Task<HttpResponse> task, HttpResponder respond) {
+  HttpResponse response = co_await std::move(task);
+  respond(std::move(response));
+}
+
 }  // namespace
+
+ApiHandler make_coroutine_handler(const std::vector<EventLoop*>& loops,
+                                  std::function<Task<HttpResponse>(ApiRequest)> coroutine) {
+  return [&loops, coroutine = std::move(coroutine)](ApiRequest request, HttpResponder respond) {
+    EventLoop& loop = *loops[request.loop_index];
+    spawn_task(loop, send_result(coroutine(std::move(request)), std::move(respond)));
+  };
+}
 
 void Router::add_route(Route route) {
   routes_.push_back(std::move(route));

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "common/coroutine.h"
 #include "common/limits.h"
 #include "common/result.h"
 #include "http/server.h"
@@ -37,6 +38,10 @@ struct ApiRequest {
 
 // Runs on an event loop, and must not block.
 using ApiHandler = std::function<void(ApiRequest, HttpResponder)>;
+
+// Returns a handler that runs a coroutine on the request's loop. loops must outlive it.
+ApiHandler make_coroutine_handler(const std::vector<EventLoop*>& loops,
+                                  std::function<Task<HttpResponse>(ApiRequest)> coroutine);
 
 struct Route {
   std::string method;

@@ -4,7 +4,7 @@
 #include <string>
 #include <string_view>
 
-#include "gateway/search_types.h"
+#include "search/search_types.h"
 
 namespace driftless {
 

@@ -1,7 +1,7 @@
 #include "common/json.h"
 #include "gateway/api/routes.h"
 #include "gateway/api/search_json.h"
-#include "gateway/search_service.h"
+#include "gateway/search/search_service.h"
 
 namespace driftless {
 namespace {
@@ -17,37 +17,41 @@ void audit_answer(AuditRecord& audit, const SearchAnswer& answer) {
   audit.add_json("ids", ids + ']');
 }
 
-void handle_search(const GatewayContext& context, SearchService& search_service, ApiRequest request,
-                   HttpResponder respond) {
+Task<HttpResponse> handle_search(const GatewayContext& context, SearchService& search_service,
+                                 ApiRequest request) {
   const TimePoint start_time = Clock::now();
-  Result<SearchRequest> search = parse_search_request(request.http.body, request.caller.mandatory_filter);
+  const Caller& caller = request.caller;
+  Result<SearchRequest> search = co_await run_sized_work(context, request.http.body.size(), [&] {
+    return parse_search_request(request.http.body, caller.mandatory_filter);
+  });
   if (!search) {
-    respond(make_error_response(search.error()));
-    return;
+    co_return make_error_response(search.error());
   }
-  if (request.caller.audit) {
-    request.caller.audit->add_string("query", search->query);
+  if (caller.audit) {
+    caller.audit->add_string("query", search->query);
   }
   search->cancellation = request.http.disconnect;
   search->memory = request.http.response_memory;
-  search_service.search(
-      *context.http_loops[request.loop_index], std::move(*search),
-      [start_time, memory = request.http.response_memory, caller = std::move(request.caller),
-       respond = std::move(respond)](Result<SearchAnswer> result) mutable {
-        respond(make_json_response(result.and_then([&](const SearchAnswer& answer) {
-          if (caller.audit) {
-            audit_answer(*caller.audit, answer);
-          }
-          return format_search_answer(answer, Clock::now() - start_time, caller.may_see_versions(), *memory);
-        })));
-      });
+  const Result<SearchAnswer> answer = co_await search_service.search(std::move(*search));
+  if (!answer) {
+    co_return make_error_response(answer.error());
+  }
+  if (caller.audit) {
+    audit_answer(*caller.audit, *answer);
+  }
+  co_return co_await run_sized_work(context, count_hit_bytes(answer->hits), [&] {
+    return make_json_response(format_search_answer(*answer, Clock::now() - start_time,
+                                                   caller.may_see_versions(), *request.http.response_memory));
+  });
 }
 
 }  // namespace
 
 void add_search_routes(Router& router, const GatewayContext& context, SearchService& search_service) {
-  router.add_route({"POST", "/v1/search", Role::kRead,
-                    std::bind_front(handle_search, std::cref(context), std::ref(search_service))});
+  router.add_route(
+      {"POST", "/v1/search", Role::kRead,
+       make_coroutine_handler(context.http_loops,
+                              std::bind_front(handle_search, std::cref(context), std::ref(search_service)))});
 }
 
 }  // namespace driftless

@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "gateway/aggregation_topology.h"
-
 namespace driftless {
 namespace {
 
@@ -46,26 +44,41 @@ NodeIndexMap add_nodes(Topology& topology) {
     if (member.role() == proto::ROLE_NODE) {
       node_indexes[name] = topology.nodes.size();
       topology.nodes.push_back({name, member.address()});
+    } else if (member.role() == proto::ROLE_CONTROLLER && member.is_alive()) {
+      topology.controller_addresses.push_back(member.address());
     }
   }
   return node_indexes;
 }
 
 void add_shard(Topology& topology, const proto::ShardRoute& route, const NodeIndexMap& node_indexes) {
-  const auto shard = static_cast<uint32_t>(topology.shards.size());
   ShardRoute& shard_route = topology.shards.emplace_back();
   for (const proto::ReplicaRoute& replica : route.replicas()) {
     const auto entry = node_indexes.find(replica.node());
     if (entry == node_indexes.end()) {
       continue;
     }
-    const uint32_t replica_index = topology.add_replica(shard, entry->second);
+    shard_route.replica_nodes.push_back(entry->second);
     if (replica.is_reachable() && replica.state() == proto::REPLICA_VERIFIED) {
-      shard_route.verified_replicas |= 1U << replica_index;
+      shard_route.verified_replicas |= shard_route.get_replica_bit(entry->second);
     }
     if (replica.node() == route.primary()) {
       shard_route.primary_node = entry->second;
     }
+  }
+}
+
+void add_aggregation_tier(Topology& topology, const std::string& own_name, size_t max_aggregator_count) {
+  std::vector<NodeRoute> gateways;
+  for (const auto& [name, member] : topology.view->members) {
+    if (member.role() == proto::ROLE_GATEWAY && (member.is_alive() || name == own_name)) {
+      gateways.push_back({name, member.address()});
+    }
+  }
+  if (const auto own_entry = std::ranges::find(gateways, own_name, &NodeRoute::name);
+      own_entry != gateways.end()) {
+    topology.aggregation_tier =
+        build_aggregation_tier(topology, gateways, own_entry - gateways.begin(), max_aggregator_count);
   }
 }
 
@@ -90,25 +103,16 @@ void TopologySource::update(const ClusterViewPointer& view, bool is_controller_c
       topology->write_spaces.push_back(SpaceId{space});
     }
   }
-  const TopologyPointer previous = get_topology().value_or(nullptr);
   const NodeIndexMap node_indexes = add_nodes(*topology);
-  topology->inherit_loads(previous.get());
   for (const proto::ShardRoute& route : view->routes) {
     add_shard(*topology, route, node_indexes);
     if (is_controller_connected) {
       topology->shards.back().expected_exclusion = predict_exclusion(route, view->settings.replica_count());
     }
   }
-  size_t max_replica_count = 1;
-  for (const NodeRoute& node : topology->nodes) {
-    max_replica_count = std::max(max_replica_count, node.replicas.size());
-  }
-  topology->max_node_share =
-      static_cast<double>(max_replica_count) / static_cast<double>(view->routes.size());
+  topology->update_max_node_share();
   if (topology->nodes.size() >= aggregation_.min_node_count) {
-    topology->aggregation_tier =
-        build_aggregation_topology(*topology, own_name_, aggregation_.max_aggregator_count,
-                                   previous ? previous->aggregation_tier.get() : nullptr);
+    add_aggregation_tier(*topology, own_name_, aggregation_.max_aggregator_count);
   }
   const std::lock_guard lock(mutex_);
   topology_ = std::move(topology);

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "gateway/routing/topology.h"
+#include "search/search_options.h"
 
 namespace driftless {
 

@@ -25,7 +25,7 @@ class DriftServiceTest : public testing::Test {
   Status confirm_codes(std::span<const Code> codes) {
     std::promise<Status> promise;
     first.get_drift().confirm_codes(first.get_loop(), client, space, {kTexts.begin(), kTexts.end()}, codes,
-                                    std::chrono::seconds(30),
+                                    {std::chrono::seconds(30), std::chrono::milliseconds(8)},
                                     [&](Status status) { promise.set_value(std::move(status)); });
     return promise.get_future().get();
   }

@@ -20,19 +20,6 @@ std::string get_node_name(size_t node) {
   return fmt::format("node-{}", node);
 }
 
-void add_tied_hits(uint32_t hit_count, proto::ScanResponse& response) {
-  response.add_hit_counts(hit_count);
-  for (uint32_t index = 0; index < hit_count; ++index) {
-    const std::string id = fmt::format("{:06}", index);
-    response.add_distances(1);
-    response.add_versions(1);
-    response.add_id_lengths(id.size());
-    response.mutable_ids()->append(id);
-    response.add_text_hashes(index);
-    response.add_copy_counts(1);
-  }
-}
-
 }  // namespace
 
 FakeCluster::FakeCluster(uint32_t shard_count, size_t node_count, size_t gateway_count)
@@ -171,12 +158,13 @@ Result<proto::ScanResponse> FakeCluster::handle_scan(size_t node, const proto::S
   proto::ScanResponse response;
   response.set_space(request.space() + (behavior.reports_other_space ? 1 : 0));
   std::set<ShardId> shards;
+  proto::QueryReply empty_reply;
   for (const uint32_t shard : request.shards()) {
     DRIFTLESS_CHECK((node + node_addresses_.size() - shard % node_addresses_.size()) %
                         node_addresses_.size() <
                     kReplicaCount);
     if (behavior.excluded_shards.contains(shard)) {
-      proto::ExcludedShard& excluded = *response.add_excluded();
+      proto::ExcludedShard& excluded = *empty_reply.add_excluded();
       excluded.set_shard(shard);
       excluded.set_reason(behavior.excluded_shards.at(shard));
     } else {
@@ -184,8 +172,10 @@ Result<proto::ScanResponse> FakeCluster::handle_scan(size_t node, const proto::S
     }
   }
   for (const proto::ScanQuery& query : request.queries()) {
+    empty_reply.set_query_index(response.replies_size());
+    proto::QueryReply& reply = *response.add_replies() = empty_reply;
     if (behavior.has_endless_ties && query.collapse()) {
-      add_tied_hits(query.k(), response);
+      reply.set_has_too_many_ties(true);
       continue;
     }
     const Filter filter =
@@ -207,16 +197,22 @@ Result<proto::ScanResponse> FakeCluster::handle_scan(size_t node, const proto::S
       return is_copy ||
              (query.has_after_distance() && hit <= std::pair(query.after_distance(), query.after_id()));
     });
-    hits.resize(std::min<size_t>(query.k(), hits.size()));
-    response.add_hit_counts(hits.size());
+    size_t counted_hit_count = 0;
     for (const auto& [distance, id] : hits) {
-      response.add_distances(distance);
-      response.add_versions(state_.passages.at(id).version());
-      response.add_id_lengths(id.size());
-      response.mutable_ids()->append(id);
+      // With collapse, the ties with the cursor and with the k-th hit do not count toward k.
+      if (counted_hit_count >= query.k() &&
+          !(query.collapse() && distance == reply.hits().rbegin()->distance())) {
+        break;
+      }
+      counted_hit_count +=
+          query.collapse() && query.has_after_distance() && distance == query.after_distance() ? 0 : 1;
+      proto::ScanHit& hit = *reply.add_hits();
+      hit.set_id(id);
+      hit.set_distance(distance);
+      hit.set_version(state_.passages.at(id).version());
       if (query.collapse()) {
-        response.add_text_hashes(hash_bytes(state_.passages.at(id).text()));
-        response.add_copy_counts(copy_counts.at(state_.passages.at(id).text()));
+        hit.set_text_hash(hash_bytes(state_.passages.at(id).text()));
+        hit.set_copy_count(copy_counts.at(state_.passages.at(id).text()));
       }
     }
   }

@@ -25,7 +25,7 @@ struct NodeBehavior {
   bool reports_other_space = false;
   bool halves_distances = false;
   size_t max_fetched_count = SIZE_MAX;  // Per reply.
-  bool has_endless_ties = false;  // Fills each reply to a query with collapse with tied, distinct texts.
+  bool has_endless_ties = false;        // Reports too many ties for each query with collapse.
 };
 
 struct ClusterState {

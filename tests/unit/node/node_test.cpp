@@ -28,8 +28,13 @@ void write_numbered_passages(TestCluster& cluster, int count) {
 std::string scan_ids(TestCluster& cluster, int node, std::string_view query,
                      const std::vector<uint32_t>& shards) {
   const auto response = cluster.call<proto::ScanResponse>(node, cluster.make_scan(query, shards)).value();
-  EXPECT_THAT(response.excluded(), IsEmpty());
-  return response.ids();
+  EXPECT_THAT(response.replies(0).excluded(), IsEmpty());
+  std::string ids;
+  for (const proto::ScanHit& hit : response.replies(0).hits()) {
+    EXPECT_FALSE(hit.text().empty());
+    ids += hit.id();
+  }
+  return ids;
 }
 
 TEST(NodeTest, serves_acknowledged_writes_from_every_replica) {
@@ -45,7 +50,6 @@ TEST(NodeTest, serves_acknowledged_writes_from_every_replica) {
   proto::FetchRequest fetch;
   for (const Version version : {19, 21}) {
     proto::PassageReference& reference = *fetch.add_passages();
-    reference.set_id("c");
     reference.set_version(version);
   }
   const auto fetched = cluster.call<proto::FetchResponse>(0, fetch).value();
@@ -61,8 +65,8 @@ TEST(NodeTest, ends_a_large_fetch_reply_early) {
     fetch.add_passages()->set_version(1);
   }
   const auto fetched = cluster.call<proto::FetchResponse>(0, fetch).value();
-  ASSERT_EQ(fetched.passages_size(), 18);  // The first count that reaches 1 MiB.
-  EXPECT_EQ(fetched.passages(17).text().size(), 60'000);
+  ASSERT_EQ(fetched.passages_size(), 5);  // The first count that reaches 256 KiB.
+  EXPECT_EQ(fetched.passages(4).text().size(), 60'000);
 }
 
 TEST(NodeTest, refuses_invalid_requests_without_applying_them) {
@@ -77,7 +81,7 @@ TEST(NodeTest, refuses_invalid_requests_without_applying_them) {
   EXPECT_EQ(cluster.get_text(0, 0, "a").value(), "");
 
   proto::ScanRequest scan = cluster.make_scan("indemnity", {0, 7});
-  const auto response = cluster.call<proto::ScanResponse>(0, scan).value();
+  const auto response = cluster.call<proto::ScanResponse>(0, scan).value().replies(0);
   ASSERT_EQ(response.excluded_size(), 1);
   EXPECT_EQ(response.excluded(0).shard(), 7);
   scan.mutable_queries(0)->set_filter_number(1);
@@ -140,8 +144,10 @@ TEST(NodeTest, serves_healthy_shards_while_another_has_no_majority) {
   EXPECT_EQ(scan_ids(cluster, 0, "audit", {0, 1}), "bc");
   cluster.stop_node(2);
   cluster.stop_node(3);
-  const auto response = cluster.call<proto::ScanResponse>(0, cluster.make_scan("audit", {0, 1})).value();
-  EXPECT_EQ(response.ids(), "c");
+  const auto response =
+      cluster.call<proto::ScanResponse>(0, cluster.make_scan("audit", {0, 1})).value().replies(0);
+  ASSERT_EQ(response.hits_size(), 1);
+  EXPECT_EQ(response.hits(0).id(), "c");
   ASSERT_EQ(response.excluded_size(), 1);
   EXPECT_EQ(response.excluded(0).shard(), 1);
   EXPECT_EQ(cluster.get_text(0, 1, "b").error().code, ErrorCode::kUnavailable);

@@ -213,6 +213,7 @@ proto::ScanRequest TestCluster::make_scan(std::string_view query, const std::vec
   request.set_timeout_ms(20'000);
   proto::ScanQuery& scan_query = *request.add_queries();
   scan_query.set_k(10);
+  scan_query.set_text_count(10);
   scan_query.set_code(std::string(view_code_bytes(embed_text(query))));
   return request;
 }

@@ -1,0 +1,37 @@
+// The aggregation tier: scans a slice of the shards on behalf of all gateways.
+//
+// Without it, every gateway sends each batch to a third of all nodes, so a gateway's messages grow with the
+// cluster and a node's with the number of gateways. With it, a node gets one stream of large batches.
+#pragma once
+
+#include <memory>
+
+#include "gateway/search/search_driver.h"
+
+namespace driftless {
+
+class ScanAggregator {
+ public:
+  // loop is that of the RPC server.
+  ScanAggregator(const GatewayContext& context, EventLoop& loop, RpcCredentials credentials,
+                 const SearchOptions& options);
+
+  // Serves ScanRequest as a node does, for any shards. An excluded shard has been tried on all its replicas.
+  void register_methods(RpcServer& server);
+
+ private:
+  struct Scan;
+
+  [[nodiscard]] Status start_scan(const proto::ScanRequest& request, const ReplyStream& stream);
+  static void report_hits(const std::shared_ptr<Scan>& scan, uint32_t query_index, SearchAnswer answer);
+  void finish_query(const std::shared_ptr<Scan>& scan, uint32_t query_index, Result<SearchAnswer> answer,
+                    const SearchTimes& times);
+
+  const GatewayContext& context_;
+  RpcClient client_;
+  SearchDriver driver_;
+  const std::shared_ptr<MemoryBudget> memory_budget_;
+  absl::flat_hash_map<uint64_t, std::shared_ptr<Scan>> scans_;  // By scan ID.
+};
+
+}  // namespace driftless

@@ -1,0 +1,28 @@
+#include "gateway/search/answer_reranking.h"
+
+#include <algorithm>
+
+#include "embedding/rerank.h"
+
+namespace driftless {
+
+Status rerank_answer(const DriftService& drift, const SearchRequest& request, SearchAnswer& answer) {
+  const ModelBundlePointer model = drift.find_model(answer.space);
+  if (!model) {
+    return make_error(ErrorCode::kUnavailable, "the model of space {} is not loaded",
+                      format_space_id(answer.space));
+  }
+  std::vector<std::string_view> texts(answer.hits.size());
+  std::vector<uint32_t> distances(answer.hits.size());
+  std::ranges::transform(answer.hits, texts.begin(), &SearchHit::text);
+  std::ranges::transform(answer.hits, distances.begin(), &SearchHit::distance);
+  const std::vector<double> scores = compute_rerank_scores(*model, request.query, texts, distances);
+  for (size_t index = 0; index < scores.size(); ++index) {
+    answer.hits[index].rerank_score = scores[index];
+  }
+  std::ranges::stable_sort(answer.hits, std::greater(), &SearchHit::rerank_score);
+  answer.hits.resize(std::min<size_t>(answer.hits.size(), request.reranked_hit_count.value()));
+  return {};
+}
+
+}  // namespace driftless

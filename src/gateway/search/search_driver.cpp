@@ -1,0 +1,163 @@
+#include "gateway/search/search_driver.h"
+
+#include "common/hash.h"
+#include "gateway/search/search_metrics.h"
+#include "search/scan_codec.h"
+
+namespace driftless {
+namespace {
+
+Result<std::vector<PassageText>> decode_texts(std::span<const TextReference> references,
+                                              std::string_view payload) {
+  thread_local proto::FetchResponse response;  // Parsing into it again reuses its allocations.
+  if (!response.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) {
+    return make_error(ErrorCode::kCorruption, "cannot parse a FetchResponse from {} bytes", payload.size());
+  }
+  std::vector<PassageText> texts(std::min<size_t>(references.size(), response.passages_size()));
+  for (size_t index = 0; index < texts.size(); ++index) {
+    proto::StoredPassage& passage = *response.mutable_passages(static_cast<int>(index));
+    if (passage.version() == references[index].version) {
+      texts[index] = {std::move(*passage.mutable_text()), std::move(*passage.mutable_metadata())};
+    }
+  }
+  return texts;
+}
+
+}  // namespace
+
+SearchDriver::SearchDriver(const GatewayContext& context, EventLoop& loop, RpcClient& client,
+                           const SearchOptions& options)
+    : context_(context),
+      loop_(loop),
+      client_(client),
+      objective_(options.objective),
+      first_scan_id_(hash_bytes(generate_random_bytes(sizeof(uint64_t)))),
+      coordinator_(options) {}
+
+void SearchDriver::submit(SearchJob job, SearchCallbacks callbacks) {
+  callbacks_.emplace(coordinator_.submit(Clock::now(), std::move(job)), std::move(callbacks));
+  schedule_poll();
+}
+
+void SearchDriver::schedule_poll() {
+  if (!std::exchange(is_poll_scheduled_, true)) {
+    loop_.post([this] { poll_coordinator(); });
+  }
+}
+
+void SearchDriver::poll_coordinator() {
+  is_poll_scheduled_ = false;
+  for (SearchAction& action : coordinator_.poll(Clock::now())) {
+    std::visit([this](auto& alternative) { execute_action(std::move(alternative)); }, action);
+  }
+  if (const TimePoint time = coordinator_.get_wakeup_time(); time < timer_time_) {
+    timer_time_ = time;
+    loop_.post_after(time - Clock::now(), [this, time] {
+      if (timer_time_ == time) {
+        timer_time_ = TimePoint::max();
+        schedule_poll();
+      }
+    });
+  }
+}
+
+void SearchDriver::execute_action(SendScan action) {
+  const TimePoint send_time = Clock::now();
+  if (serialized_plans_.lock() != action.plans) {
+    serialized_plans_ = action.plans;
+    serialized_queries_ = encode_scan_plans(send_time, *action.plans).SerializeAsString();
+  }
+  proto::ScanRequest call_fields;
+  for (const ShardId shard : action.shards) {
+    call_fields.add_shards(to_underlying(shard));
+  }
+  call_fields.set_scan_id(first_scan_id_ + to_underlying(action.call));
+  call_fields.set_objective_us(objective_.latency / std::chrono::microseconds(1));
+  count_node_request(NodeRequestKind::kSent);
+  if (action.purpose == CallPurpose::kRetry) {
+    count_node_request(NodeRequestKind::kHedged);
+  }
+  const auto receive_response = [this, call = action.call, plans = action.plans](std::string_view payload) {
+    schedule_poll();
+    return decode_scan_response(payload, *plans).map([&](DecodedScanResponse response) {
+      coordinator_.receive_scan_replies(Clock::now(), call, std::move(response.replies));
+      return response.elapsed;
+    });
+  };
+  const auto on_reply = [this, call = action.call, send_time,
+                         receive_response](Result<std::string_view> payload) {
+    const Result<Duration> peer_time = payload.and_then(receive_response);
+    if (peer_time) {
+      observe_stage(SearchStage::kNetwork, Clock::now() - send_time - *peer_time);
+    } else {
+      count_node_request(NodeRequestKind::kFailed);
+    }
+    coordinator_.end_scan(Clock::now(), call, peer_time.map([](Duration) {}));
+    schedule_poll();
+  };
+  // Concatenated protobuf messages parse as their union. The queries of an invalid part stay open until the
+  // call ends, and are then retried.
+  client_.call_serialized(
+      action.address, get_method_id<proto::ScanRequest>(),
+      serialized_queries_ + call_fields.SerializeAsString(), action.timeout, on_reply,
+      [receive_response](std::string_view payload) { std::ignore = receive_response(payload); });
+}
+
+void SearchDriver::execute_action(const CancelScan& action) {
+  proto::ScanCancel message;
+  message.set_scan_id(first_scan_id_ + to_underlying(action.call));
+  message.mutable_query_indexes()->Add(action.query_indexes.begin(), action.query_indexes.end());
+  client_.send(action.address, message);
+}
+
+void SearchDriver::execute_action(SendFetch action) {
+  proto::FetchRequest request;
+  for (const auto& [shard, version] : action.references) {
+    proto::PassageReference& reference = *request.add_passages();
+    reference.set_shard(to_underlying(shard));
+    reference.set_version(version);
+  }
+  count_node_request(NodeRequestKind::kSent);
+  client_.call_serialized(
+      action.address, get_method_id<proto::FetchRequest>(), request.SerializeAsString(), action.timeout,
+      [this, call = action.call,
+       references = std::move(action.references)](Result<std::string_view> payload) {
+        if (!payload) {
+          count_node_request(NodeRequestKind::kFailed);
+        }
+        coordinator_.receive_texts(Clock::now(), call,
+                                   payload.and_then(std::bind_front(decode_texts, std::span(references))));
+        schedule_poll();
+      });
+}
+
+void SearchDriver::execute_action(ConfirmCodes action) {
+  count_search_batch(action.searches.size());
+  std::vector<std::string> texts;
+  std::vector<Code> codes;
+  for (const ScanPlan& plan : *action.plans) {
+    texts.push_back(plan.job->request->query);
+    codes.push_back(plan.job->code);
+  }
+  const TopologyPointer topology = context_.topology_source.get_topology().value();
+  context_.drift.confirm_codes(
+      loop_, client_, action.plans->front().job->space, std::move(texts), codes,
+      {action.timeout, objective_.get_witness_hedge_delay(), topology->controller_addresses},
+      [this, searches = std::move(action.searches), start_time = Clock::now()](Status status) mutable {
+        loop_.dispatch([this, searches = std::move(searches), start_time, status = std::move(status)] {
+          observe_stage(SearchStage::kConfirm, Clock::now() - start_time);
+          coordinator_.receive_confirmation(searches, status);
+          schedule_poll();
+        });
+      });
+}
+
+void SearchDriver::execute_action(ReportHits action) {
+  callbacks_.at(action.search).on_hits(std::move(action.answer));
+}
+
+void SearchDriver::execute_action(FinishSearch action) {
+  callbacks_.extract(action.search).mapped().on_finished(std::move(action.answer), action.times);
+}
+
+}  // namespace driftless

@@ -1,0 +1,49 @@
+// Connects a SearchCoordinator to an event loop, an RPC client and the clock.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "gateway/gateway_context.h"
+#include "search/coordinator.h"
+
+namespace driftless {
+
+struct SearchCallbacks {
+  Callback<void(Result<SearchAnswer>, const SearchTimes&)> on_finished;
+  Callback<void(SearchAnswer)> on_hits;  // Only for a slice. See ReportHits.
+};
+
+// Use it on the loop's thread only. Callbacks run there too.
+class SearchDriver {
+ public:
+  SearchDriver(const GatewayContext& context, EventLoop& loop, RpcClient& client,
+               const SearchOptions& options);
+
+  void submit(SearchJob job, SearchCallbacks callbacks);
+
+ private:
+  // The events of one loop iteration share a poll, and so their requests share messages.
+  void schedule_poll();
+  void poll_coordinator();
+  void execute_action(SendScan action);
+  void execute_action(const CancelScan& action);
+  void execute_action(SendFetch action);
+  void execute_action(ConfirmCodes action);
+  void execute_action(ReportHits action);
+  void execute_action(FinishSearch action);
+
+  const GatewayContext& context_;
+  EventLoop& loop_;
+  RpcClient& client_;
+  const LatencyObjective objective_;
+  const uint64_t first_scan_id_;
+  SearchCoordinator coordinator_;
+  absl::flat_hash_map<SearchId, SearchCallbacks> callbacks_;
+  bool is_poll_scheduled_ = false;
+  TimePoint timer_time_ = TimePoint::max();  // Of the earliest timer that is known to be pending.
+  // The plans of the last SendScan, which the other requests of its batch share.
+  std::weak_ptr<const std::vector<ScanPlan>> serialized_plans_;
+  std::string serialized_queries_;
+};
+
+}  // namespace driftless

@@ -1,0 +1,162 @@
+#include "gateway/search/search_service.h"
+
+#include <algorithm>
+
+#include "gateway/api/search_cursor.h"
+#include "gateway/api/search_json.h"
+#include "gateway/search/answer_reranking.h"
+#include "gateway/search/search_metrics.h"
+#include "gateway/search/winner_verification.h"
+
+namespace driftless {
+namespace {
+
+bool is_retryable(const Error& error) {
+  return error.code != ErrorCode::kInvalidArgument && error.code != ErrorCode::kOverloaded &&
+         error.code != ErrorCode::kConflict;
+}
+
+Result<SearchAnswer> complete_answer(const SearchRequest& request, SearchAnswer answer) {
+  if (!answer.excluded.empty() && !request.allow_partial) {
+    const ShardExclusion& first = answer.excluded.front();
+    return make_error(ErrorCode::kUnavailable,
+                      "allow_partial is false, and {} of {} shards are excluded: shard {} is {}",
+                      answer.excluded.size(), answer.shard_count, to_underlying(first.shard),
+                      get_exclusion_name(first.reason));
+  }
+  if (answer.hits.size() == request.k && !request.reranked_hit_count) {
+    answer.next_cursor = format_cursor(request, answer.space, answer.hits.back());
+  }
+  return answer;
+}
+
+SearchOutcome classify_outcome(const Result<SearchAnswer>& answer) {
+  if (answer) {
+    return answer->excluded.empty() ? SearchOutcome::kFull : SearchOutcome::kPartial;
+  }
+  return answer.error().code == ErrorCode::kOverloaded ? SearchOutcome::kRefused : SearchOutcome::kFailed;
+}
+
+// Thread-safe.
+void submit_job(EventLoop& loop, SearchDriver& driver, SearchJob job,
+                Callback<void(Result<SearchAnswer>)> on_answer) {
+  SearchCallbacks callbacks{
+      [on_answer = std::move(on_answer)](Result<SearchAnswer> answer, const SearchTimes& times) mutable {
+        if (answer) {
+          observe_stage(SearchStage::kTick, times.batched - times.submitted);
+          observe_stage(SearchStage::kScan, times.scanned - times.batched);
+          observe_stage(SearchStage::kFetch, Clock::now() - times.scanned);
+        }
+        on_answer(std::move(answer));
+      }};
+  loop.dispatch([&driver, job = std::move(job), callbacks = std::move(callbacks)]() mutable {
+    driver.submit(std::move(job), std::move(callbacks));
+  });
+}
+
+}  // namespace
+
+SearchService::SearchService(const GatewayContext& context, const SearchOptions& options)
+    : context_(context),
+      objective_(options.objective),
+      driver_(context, context.cluster_loop, context.read_client, options),
+      admission_control_(options) {}
+
+Task<Result<SearchAnswer>> SearchService::search(SearchRequest request) {
+  const TimePoint start_time = Clock::now();
+  if (const Status admission = admit_search(); !admission) {
+    const Result<SearchAnswer> refusal = tl::unexpected(admission.error());
+    count_search(classify_outcome(refusal));
+    co_return refusal;
+  }
+  const auto shared_request = std::make_shared<const SearchRequest>(std::move(request));
+  Result<SearchAnswer> answer =
+      co_await search_with_retries(shared_request, start_time + shared_request->timeout);
+  if (answer) {
+    answer = complete_answer(*shared_request, std::move(*answer));
+  }
+  record_result(answer, start_time);
+  co_return answer;
+}
+
+Task<Result<SearchAnswer>> SearchService::search_with_retries(std::shared_ptr<const SearchRequest> request,
+                                                              TimePoint deadline) {
+  SearchJob job{.request = request, .deadline = deadline};
+  for (Duration backoff = objective_.get_check_interval();;
+       backoff = std::min(backoff * 3 / 2, objective_.latency)) {
+    Result<SearchAnswer> answer = co_await attempt_search(job);
+    if (answer || !is_retryable(answer.error())) {
+      co_return answer;
+    }
+    if (Clock::now() + 2 * backoff >= deadline || request->cancellation.stop_requested()) {
+      const Error& cause = answer.error();
+      co_return make_error(cause.code == ErrorCode::kTimeout ? cause.code : ErrorCode::kUnavailable,
+                           "no verified answer within timeout_ms={}: {}", request->timeout.count(),
+                           cause.message);
+    }
+    request->memory->resize(0);
+    co_await sleep_for(backoff);
+  }
+}
+
+Task<Result<SearchAnswer>> SearchService::attempt_search(SearchJob& job) {
+  if (const Status status = embed_query(job); !status) {
+    co_return tl::unexpected(status.error());
+  }
+  Result<SearchAnswer> answer = co_await await_callback<Result<SearchAnswer>>(
+      [&](auto on_answer) { submit_job(context_.cluster_loop, driver_, job, std::move(on_answer)); });
+  if (!answer) {
+    co_return answer;
+  }
+  // After an upgrade, shards retire the space that this attempt ran in.
+  if (!answer->excluded.empty() &&
+      context_.topology_source.get_topology().value()->search_space != job.space) {
+    co_return make_error(ErrorCode::kSpaceMismatch, "the active space changed during the search");
+  }
+  const Status status = co_await run_sized_work(context_, count_hit_bytes(answer->hits), [&] {
+    return verify_winners(context_, job, answer->hits).and_then([&] {
+      return job.request->reranked_hit_count ? rerank_answer(context_.drift, *job.request, *answer)
+                                             : Status();
+    });
+  });
+  co_return status.map([&] { return std::move(*answer); });
+}
+
+Status SearchService::embed_query(SearchJob& job) const {
+  const TimePoint start_time = Clock::now();
+  const TopologyPointer topology = context_.topology_source.get_topology().value();
+  job.routes = topology;
+  job.space = topology->search_space;
+  if (const auto& cursor = job.request->cursor; cursor && cursor->space != job.space) {
+    return make_error(ErrorCode::kConflict,
+                      "cursor is from space {}, but the active space is {}: start again without it",
+                      format_space_id(cursor->space), format_space_id(job.space));
+  }
+  const std::string_view query = job.request->query;
+  const Result<std::vector<Code>> codes =
+      context_.drift.embed_verified(job.space, {&query, 1}, Detector::kQueryWitness);
+  DRIFTLESS_RETURN_IF_ERROR(codes);
+  job.code = codes->front();
+  observe_stage(SearchStage::kEmbed, Clock::now() - start_time);
+  return {};
+}
+
+Status SearchService::admit_search() {
+  DRIFTLESS_RETURN_IF_ERROR(context_.topology_source.get_topology());
+  const MutexLock lock(mutex_);
+  return admission_control_.acquire();
+}
+
+void SearchService::record_result(const Result<SearchAnswer>& answer, TimePoint start_time) {
+  const TimePoint now = Clock::now();
+  count_search(classify_outcome(answer));
+  observe_stage(SearchStage::kTotal, now - start_time);
+  // The latency of an answer that waited for an unreachable shard says nothing about the load.
+  const bool is_representative = answer && std::ranges::count(answer->excluded, proto::EXCLUSION_UNREACHABLE,
+                                                              &ShardExclusion::reason) == 0;
+  const MutexLock lock(mutex_);
+  admission_control_.release(now, is_representative ? std::optional(now - start_time) : std::nullopt);
+  set_search_limit(admission_control_.get_limit());
+}
+
+}  // namespace driftless

@@ -1,0 +1,36 @@
+// Answers searches: admits and embeds the query, has the coordinator find the hits, and verifies them.
+#pragma once
+
+#include "common/coroutine.h"
+#include "common/mutex.h"
+#include "gateway/search/search_driver.h"
+#include "search/admission_control.h"
+
+namespace driftless {
+
+class SearchService {
+ public:
+  SearchService(const GatewayContext& context, const SearchOptions& options);
+
+  // Runs on any loop. Fails with kOverloaded, kTimeout, or kUnavailable, which is also the result of a
+  // partial answer unless the request allows one, and with kConflict for a cursor from another space.
+  Task<Result<SearchAnswer>> search(SearchRequest request);
+
+ private:
+  Task<Result<SearchAnswer>> search_with_retries(std::shared_ptr<const SearchRequest> request,
+                                                 TimePoint deadline);
+  // After a wrong distance, it changes job so that the next attempt avoids the replica.
+  Task<Result<SearchAnswer>> attempt_search(SearchJob& job);
+  // Sets the job's routes, space and code.
+  [[nodiscard]] Status embed_query(SearchJob& job) const;
+  [[nodiscard]] Status admit_search();
+  void record_result(const Result<SearchAnswer>& answer, TimePoint start_time);
+
+  const GatewayContext& context_;
+  const LatencyObjective objective_;
+  SearchDriver driver_;  // Runs on the cluster loop.
+  Mutex mutex_;
+  AdmissionControl admission_control_ GUARDED_BY(mutex_);
+};
+
+}  // namespace driftless

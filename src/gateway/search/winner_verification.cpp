@@ -1,0 +1,80 @@
+#include "gateway/search/winner_verification.h"
+
+#include <spdlog/spdlog.h>
+
+#include <map>
+
+#include "gateway/search/search_metrics.h"
+
+namespace driftless {
+namespace {
+
+constexpr std::chrono::seconds kVectorCheckTimeout{5};
+
+// Returns the hits whose distance differs from the one that their text gives.
+Result<std::vector<const SearchHit*>> find_mismatches(DriftService& drift, const SearchJob& job,
+                                                      std::span<const SearchHit> hits) {
+  std::vector<std::string_view> texts;
+  texts.reserve(hits.size());
+  for (const SearchHit& hit : hits) {
+    texts.emplace_back(hit.text);
+  }
+  const auto compare_distances = [&](const std::vector<Code>& codes) {
+    std::vector<const SearchHit*> mismatches;
+    for (size_t index = 0; index < codes.size(); ++index) {
+      if (compute_distance(job.code, codes[index]) != hits[index].distance) {
+        mismatches.push_back(&hits[index]);
+      }
+    }
+    return mismatches;
+  };
+  auto mismatches = drift.embed_fast(job.space, texts).map(compare_distances);
+  if (mismatches && mismatches->empty()) {
+    return mismatches;
+  }
+  // The witness path finds out whether this gateway's embedder is the one that has drifted.
+  return drift.embed_verified(job.space, texts, Detector::kQueryWitness).map(compare_distances);
+}
+
+// The query's code is confirmed and the winners' codes are verified, so the scanning replicas are suspect.
+void report_mismatches(const GatewayContext& context, SearchJob& job,
+                       std::span<const SearchHit* const> mismatches) {
+  std::map<std::pair<ShardId, uint32_t>, proto::VectorCheckRequest> requests;
+  for (const SearchHit* hit : mismatches) {
+    requests[{job.routes->find_shard(hit->id), hit->replica_index}].add_versions(hit->version);
+  }
+  for (auto& [replica, request] : requests) {
+    const auto [shard, replica_index] = replica;
+    const NodeRoute& node = job.routes->nodes[job.routes->get_route(shard).replica_nodes[replica_index]];
+    spdlog::warn("{} reported wrong distances for {} passages of shard {}", node.name,
+                 request.versions_size(), to_underlying(shard));
+    request.set_shard(to_underlying(shard));
+    request.set_space(to_underlying(job.space));
+    context.read_client.call<proto::VectorCheckResponse>(
+        node.address, request, kVectorCheckTimeout,
+        [&context](const Result<proto::VectorCheckResponse>&) { context.topology_source.request_refresh(); });
+    job.avoided_replicas.push_back({shard, node.name});
+  }
+}
+
+}  // namespace
+
+Status verify_winners(const GatewayContext& context, SearchJob& job, std::span<const SearchHit> hits) {
+  if (job.request->cancellation.stop_requested()) {
+    return make_error(ErrorCode::kTimeout, "the client has disconnected");
+  }
+  const TimePoint start_time = Clock::now();
+  const auto mismatches = find_mismatches(context.drift, job, hits);
+  observe_stage(SearchStage::kVerify, Clock::now() - start_time);
+  DRIFTLESS_RETURN_IF_ERROR(mismatches);
+  if (mismatches->empty()) {
+    return {};
+  }
+  if (!job.get_scan_routes().is_aggregation_tier) {
+    report_mismatches(context, job, *mismatches);
+  }
+  job.is_direct = true;
+  return make_error(ErrorCode::kDrifted, "a replica reported a wrong distance");
+}
+
+}  // namespace driftless

@@ -1,0 +1,85 @@
+#include "node/scan_attempt.h"
+
+#include <algorithm>
+
+#include "node/scan_messages.h"
+
+namespace driftless {
+namespace {
+
+bool has_lost_lease(const LeasedShard& shard) {
+  return shard.lease && !shard.vectors->is_lease_valid(*shard.lease);
+}
+
+}  // namespace
+
+std::shared_ptr<ScanAttempt> ScanAttempt::start(std::shared_ptr<const ScanContext> context,
+                                                std::vector<LeasedShard> shards, size_t first_query_index,
+                                                size_t query_count) {
+  std::vector<IndexSnapshotPointer> snapshots;
+  for (const LeasedShard& shard : shards) {
+    if (shard.lease) {
+      snapshots.push_back(shard.lease->snapshot);
+    }
+  }
+  auto attempt = std::make_shared<ScanAttempt>(context, std::move(shards));
+  const auto on_result = [attempt, first_query_index](size_t index, Result<IndexHits> hits) {
+    attempt->receive_result(first_query_index + index, std::move(hits));
+  };
+  if (snapshots.empty()) {
+    for (size_t index = 0; index < query_count; ++index) {
+      on_result(index, IndexHits());
+    }
+  } else {
+    const auto queries = std::span(context->queries).subspan(first_query_index, query_count);
+    context->engine.submit(std::move(snapshots), {queries.begin(), queries.end()}, context->deadline,
+                           on_result);
+  }
+  return attempt;
+}
+
+void ScanAttempt::confirm() {
+  MutexLock lock(mutex_);
+  is_confirmed_ = true;
+  auto results = std::exchange(withheld_results_, {});
+  lock.unlock();
+  for (auto& [query_index, hits] : results) {
+    send_reply(query_index, std::move(hits));
+  }
+}
+
+void ScanAttempt::receive_result(size_t query_index, Result<IndexHits> hits) {
+  if (const MutexLock lock(mutex_); !is_confirmed_) {
+    withheld_results_.emplace_back(query_index, std::move(hits));
+    return;
+  }
+  send_reply(query_index, std::move(hits));
+}
+
+void ScanAttempt::send_reply(size_t query_index, Result<IndexHits> hits) const {
+  if (std::ranges::any_of(shards_, has_lost_lease)) {
+    // The hits of a drifted shard may have displaced others, so the remaining shards are scanned again.
+    std::vector<LeasedShard> shards = shards_;
+    for (LeasedShard& shard : shards) {
+      if (has_lost_lease(shard)) {
+        shard.lease = tl::unexpected(proto::EXCLUSION_DRIFTED);
+      }
+    }
+    start(context_, std::move(shards), query_index, 1)->confirm();
+    return;
+  }
+  QueryReply reply{.query_index = static_cast<uint32_t>(query_index),
+                   .has_too_many_ties = !hits && hits.error().code == ErrorCode::kTooLarge};
+  for (const LeasedShard& shard : shards_) {
+    if (!shard.lease || !hits) {
+      reply.excluded.push_back(
+          {shard.shard, shard.lease ? get_exclusion_reason(hits.error().code) : shard.lease.error()});
+    }
+  }
+  if (hits) {
+    reply.hits = convert_index_hits(context_->queries[query_index], std::move(*hits));
+  }
+  context_->replies->add_reply(std::move(reply));
+}
+
+}  // namespace driftless

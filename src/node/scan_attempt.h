@@ -1,0 +1,48 @@
+// Scans one fixed set of leased shards, and replies to each query as it ends.
+#pragma once
+
+#include "index/scan_engine.h"
+#include "node/scan_reply_stream.h"
+
+namespace driftless {
+
+// What the attempts of one ScanRequest share.
+struct ScanContext {
+  ScanEngine& engine;
+  std::vector<IndexQuery> queries;
+  TimePoint deadline;
+  std::shared_ptr<ScanReplyStream> replies;
+};
+
+struct LeasedShard {
+  ShardId shard{};
+  std::shared_ptr<VectorReplica> vectors;
+  tl::expected<ScanLease, proto::ExclusionReason> lease = tl::unexpected(proto::EXCLUSION_UNREACHABLE);
+};
+
+// Thread-safe. It withholds its replies until it is confirmed, and sends none if it never is.
+class ScanAttempt {
+ public:
+  // Runs query_count of the context's queries, from first_query_index on.
+  static std::shared_ptr<ScanAttempt> start(std::shared_ptr<const ScanContext> context,
+                                            std::vector<LeasedShard> shards, size_t first_query_index,
+                                            size_t query_count);
+
+  ScanAttempt(std::shared_ptr<const ScanContext> context, std::vector<LeasedShard> shards)
+      : context_(std::move(context)), shards_(std::move(shards)) {}
+
+  // Call it once the read fences have shown that the leases are current.
+  void confirm();
+
+ private:
+  void receive_result(size_t query_index, Result<IndexHits> hits);
+  void send_reply(size_t query_index, Result<IndexHits> hits) const;
+
+  const std::shared_ptr<const ScanContext> context_;
+  const std::vector<LeasedShard> shards_;
+  Mutex mutex_;
+  bool is_confirmed_ GUARDED_BY(mutex_) = false;
+  std::vector<std::pair<size_t, Result<IndexHits>>> withheld_results_ GUARDED_BY(mutex_);
+};
+
+}  // namespace driftless

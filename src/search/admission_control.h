@@ -1,0 +1,46 @@
+// Limits the searches that a gateway runs at once, so that overload is refused instead of queued.
+#pragma once
+
+#include <optional>
+
+#include "search/search_options.h"
+
+namespace driftless {
+
+// A queue is standing if most searches are slow while more arrive than end. The limit then falls to what the
+// measured throughput completes in time, by Little's law. A few expensive searches change nothing, and
+// neither does the backlog of a stall, which drains. Not thread-safe.
+class AdmissionControl {
+ public:
+  static constexpr size_t kMinLimit = 64;
+  static constexpr size_t kMaxLimit = 8192;
+
+  explicit AdmissionControl(const SearchOptions& options);
+
+  // Fails with kOverloaded at the limit. Each success needs one release.
+  [[nodiscard]] Status acquire();
+  // latency is unset for a search whose duration does not reflect the load.
+  void release(TimePoint now, std::optional<Duration> latency);
+  double get_limit() const { return limit_; }
+
+ private:
+  struct Interval {
+    TimePoint start_time;
+    size_t arrival_count = 0;
+    size_t release_count = 0;
+    size_t sample_count = 0;
+    size_t slow_count = 0;
+    bool has_refusal = false;
+  };
+
+  void finish_interval(TimePoint now);
+
+  const Duration median_target_;
+  size_t running_count_ = 0;
+  double limit_ = kMaxLimit;
+  Interval interval_;
+  size_t congested_interval_count_ = 0;  // Consecutive ones.
+  double previous_sustainable_count_ = 0;
+};
+
+}  // namespace driftless

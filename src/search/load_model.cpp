@@ -1,0 +1,93 @@
+#include "search/load_model.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace driftless {
+namespace {
+
+constexpr double kRequestWeight = 0.15;
+constexpr double kMaxSampleRatio = 3;
+// The share of a scan's latency that does not depend on the peer's load: the network, and one pass.
+constexpr double kFixedLatencyShare = 0.5;
+
+}  // namespace
+
+void MovingAverage::add_sample(double sample, double weight) {
+  value_ = value_ == 0 ? sample : std::lerp(value_, std::min(sample, kMaxSampleRatio * value_), weight);
+}
+
+PeerLoad::Request PeerLoad::record_request(TimePoint now, size_t unit_count) {
+  if (open_request_count_++ == 0) {
+    last_progress_time_ = now;
+  }
+  open_unit_count_ += unit_count;
+  return {now, unit_count, open_unit_count_};
+}
+
+void PeerLoad::record_latency(TimePoint now, const Request& request, size_t unit_count) {
+  const double request_share = static_cast<double>(unit_count) / static_cast<double>(request.unit_count);
+  const double weight = request_share * std::max(kRequestWeight, 1 - compute_decay(now));
+  latency_ticks_.add_sample(static_cast<double>((now - request.send_time).count()), weight);
+  concurrent_unit_count_.add_sample(static_cast<double>(request.concurrent_unit_count), weight);
+  last_sample_time_ = now;
+}
+
+void PeerLoad::record_message(TimePoint now) {
+  last_progress_time_ = now;
+  failure_time_.reset();
+}
+
+void PeerLoad::record_end(TimePoint now, bool has_failed) {
+  --open_request_count_;
+  if (has_failed) {
+    failure_time_ = now;
+  } else {
+    record_message(now);
+  }
+}
+
+double PeerLoad::compute_decay(TimePoint now) const {
+  return std::exp2(std::chrono::duration<double>(last_sample_time_ - now) /
+                   objective_.get_recovery_interval());
+}
+
+Duration PeerLoad::get_silence(TimePoint now) const {
+  return open_request_count_ == 0 ? Duration::zero() : now - last_progress_time_;
+}
+
+Duration PeerLoad::get_unresponsive_latency(TimePoint now) const {
+  return failure_time_ ? objective_.get_recovery_interval() : get_silence(now);
+}
+
+Duration PeerLoad::get_latency(TimePoint now) const {
+  // The estimate of an avoided peer decays, so it is tried again, but with only one request at a time.
+  const double ticks = latency_ticks_.get_value() * (open_unit_count_ == 0 ? compute_decay(now) : 1);
+  return std::max(Duration(std::llround(ticks)), get_unresponsive_latency(now));
+}
+
+Duration PeerLoad::estimate_latency(TimePoint now, size_t unit_count) const {
+  // A request that is larger than the peer's usual load must not look slower there than on a busy peer.
+  const double usual_unit_count =
+      std::max(concurrent_unit_count_.get_value(), static_cast<double>(unit_count));
+  const double relative_load = static_cast<double>(open_unit_count_ + unit_count) / usual_unit_count;
+  const double factor = std::lerp(relative_load, 1, kFixedLatencyShare);
+  return std::max(std::chrono::duration_cast<Duration>(get_latency(now) * factor),
+                  get_unresponsive_latency(now));
+}
+
+bool PeerLoad::is_down(TimePoint now) const {
+  const Duration timeout = objective_.get_failure_timeout();
+  return get_silence(now) >= timeout ||
+         (failure_time_ && (open_request_count_ != 0 || now - *failure_time_ < timeout));
+}
+
+bool PeerLoad::try_start_probe(TimePoint now) {
+  if (now < next_probe_time_ || get_unresponsive_latency(now) < objective_.get_silence_timeout()) {
+    return false;
+  }
+  next_probe_time_ = now + objective_.latency;
+  return true;
+}
+
+}  // namespace driftless

@@ -1,0 +1,71 @@
+// What a coordinator has observed of one peer's latency and liveness.
+#pragma once
+
+#include <cmath>
+#include <optional>
+
+#include "search/search_options.h"
+
+namespace driftless {
+
+// A moving average that one outlier hardly moves.
+class MovingAverage {
+ public:
+  // weight, from 0 to 1, is the sample's share of the result.
+  void add_sample(double sample, double weight);
+  // Returns 0 before the first sample.
+  double get_value() const { return value_; }
+
+ private:
+  double value_ = 0;
+};
+
+// A unit of work is one query on one shard.
+class PeerLoad {
+ public:
+  struct Request {
+    TimePoint send_time;
+    size_t unit_count = 0;
+    size_t concurrent_unit_count = 0;  // The peer's open units, with these.
+  };
+
+  explicit PeerLoad(LatencyObjective objective) : objective_(objective) {}
+
+  Request record_request(TimePoint now, size_t unit_count);
+  // Some units of the request have taken until now. Refusals are no samples.
+  void record_latency(TimePoint now, const Request& request, size_t unit_count);
+  // The units are answered, refused or cancelled.
+  void release_units(size_t unit_count) { open_unit_count_ -= unit_count; }
+  void record_message(TimePoint now);
+  // Call it once for each request.
+  void record_end(TimePoint now, bool has_failed);
+
+  Duration get_mean_latency() const { return Duration(std::llround(latency_ticks_.get_value())); }
+  // Returns the recent mean, or more if the peer is silent or has failed.
+  Duration get_latency(TimePoint now) const;
+  // Returns the expected latency of a further request.
+  Duration estimate_latency(TimePoint now, size_t unit_count) const;
+  // Returns for how long the peer has had open requests, and has sent nothing.
+  Duration get_silence(TimePoint now) const;
+  // Whether current evidence says that the peer is dead or cut off.
+  bool is_down(TimePoint now) const;
+  // Returns true if the caller should send an empty request, whose reply would clear a suspicion.
+  bool try_start_probe(TimePoint now);
+
+ private:
+  // Returns the share of the estimate that its age has left.
+  double compute_decay(TimePoint now) const;
+  Duration get_unresponsive_latency(TimePoint now) const;
+
+  const LatencyObjective objective_;
+  MovingAverage latency_ticks_;
+  MovingAverage concurrent_unit_count_;
+  size_t open_unit_count_ = 0;
+  size_t open_request_count_ = 0;
+  TimePoint last_sample_time_;
+  TimePoint last_progress_time_;  // The last message, or the request that ended an idle period.
+  TimePoint next_probe_time_;
+  std::optional<TimePoint> failure_time_;  // Set until the next message.
+};
+
+}  // namespace driftless

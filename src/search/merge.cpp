@@ -1,0 +1,108 @@
+#include "search/merge.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+
+#include "common/limits.h"
+
+namespace driftless {
+namespace {
+
+using Position = std::pair<uint32_t, std::string_view>;  // Distance and ID.
+
+Position get_position(const SearchHit* hit) {
+  return {hit->distance, hit->id};
+}
+
+void keep_first_hits(std::vector<SearchHit*>& hits, size_t count) {
+  const auto end = hits.begin() + static_cast<ptrdiff_t>(std::min(count, hits.size()));
+  std::ranges::partial_sort(hits, end, {}, [](const SearchHit* hit) { return get_position(hit); });
+  hits.erase(end, hits.end());
+}
+
+// Each list has k texts beyond the cursor's distance, and all ties, so it lacks no copy of a winner.
+std::vector<SearchHit*> select_distinct_texts(const SearchJob& job, std::span<HitList> lists) {
+  // Copies with different distances stay apart, so that the verification of the winners sees both.
+  absl::flat_hash_map<std::pair<uint64_t, uint32_t>, size_t> text_indexes;
+  std::vector<SearchHit*> texts;
+  for (HitList& list : lists) {
+    for (SearchHit& hit : list.hits) {
+      const auto [entry, is_new] = text_indexes.try_emplace({hit.text_hash, hit.distance}, texts.size());
+      if (is_new) {
+        texts.push_back(&hit);
+      } else {
+        SearchHit*& first = texts[entry->second];
+        hit.copy_count = first->copy_count += hit.copy_count;
+        first = hit.id < first->id ? &hit : first;
+      }
+    }
+  }
+  const std::optional<SearchCursor>& cursor = job.request->cursor;
+  size_t count = job.request->k;
+  if (job.slice) {
+    // Another slice may have a smaller ID of a text, so IDs cannot decide the ties at either end.
+    const auto count_texts_within = [&](uint32_t distance) {
+      return std::ranges::count_if(texts, [&](const SearchHit* text) { return text->distance <= distance; });
+    };
+    count += cursor ? count_texts_within(cursor->distance) : 0;
+    if (count < texts.size()) {
+      const auto last = texts.begin() + static_cast<ptrdiff_t>(count - 1);
+      std::ranges::nth_element(texts, last, {}, &SearchHit::distance);
+      count = count_texts_within((*last)->distance);
+    }
+  } else if (cursor) {
+    std::erase_if(texts, [&](const SearchHit* text) {
+      return get_position(text) <= Position(cursor->distance, cursor->id);
+    });
+  }
+  keep_first_hits(texts, count);
+  return texts;
+}
+
+bool may_lack_winner(const ScanPlan& plan, const HitList& list, std::span<SearchHit* const> winners) {
+  const bool has_all_winners = winners.size() == plan.job->request->k;
+  if (list.hits.size() >= plan.k) {
+    return !has_all_winners || get_position(&list.hits.back()) < get_position(winners.back());
+  }
+  return list.max_distance && (!has_all_winners || *list.max_distance < winners.back()->distance);
+}
+
+}  // namespace
+
+std::vector<SearchHit*> select_best_hits(std::span<HitList> lists, size_t count) {
+  std::vector<SearchHit*> hits;
+  hits.reserve(count);
+  for (HitList& list : lists) {
+    for (SearchHit& hit : std::span(list.hits).first(std::min(count, list.hits.size()))) {
+      hits.push_back(&hit);
+    }
+  }
+  keep_first_hits(hits, count);
+  return hits;
+}
+
+std::optional<std::vector<SearchHit>> merge_hits(const ScanPlan& plan, std::span<HitList> lists) {
+  const SearchRequest& request = *plan.job->request;
+  const std::vector<SearchHit*> winners =
+      request.collapse ? select_distinct_texts(*plan.job, lists) : select_best_hits(lists, request.k);
+  if (!request.collapse &&
+      std::ranges::any_of(lists, [&](const HitList& list) { return may_lack_winner(plan, list, winners); })) {
+    return std::nullopt;
+  }
+  std::vector<SearchHit> hits;
+  hits.reserve(winners.size());
+  for (SearchHit* winner : winners) {
+    hits.push_back(std::move(*winner));
+  }
+  return hits;
+}
+
+Error make_tie_error() {
+  return {
+      ErrorCode::kInvalidArgument,
+      fmt::format("collapse is true, and about {} or more distinct texts on one node have the same distance",
+                  kMaxTiedTextCount)};
+}
+
+}  // namespace driftless

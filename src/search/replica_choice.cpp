@@ -1,0 +1,148 @@
+#include "search/replica_choice.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+#include <map>
+
+namespace driftless {
+namespace {
+
+// Shards leave their preferred node only for one that is this many times faster. Each further aggregator of
+// a slice multiplies the batches on its nodes, and under kSpread a shard that stays shares passes.
+constexpr double kMinSpeedup = 1.5;
+
+using NodeSet = absl::InlinedVector<uint32_t, 4>;
+
+// Shards that go to the same node.
+struct ShardGroup {
+  NodeSet nodes;
+  std::optional<uint32_t> preferred_node;
+  std::vector<ShardId> shards;
+};
+
+// Returns the groups of shards with equal candidates. Those with the least choice come first.
+std::vector<ShardGroup> group_shards(const RouteTable& routes, std::span<const ShardCandidates> shards,
+                                     bool prefers_primary) {
+  std::vector<ShardGroup> groups;
+  absl::flat_hash_map<std::pair<NodeSet, std::optional<uint32_t>>, size_t> group_indexes;
+  for (const auto& [shard, replicas] : shards) {
+    const ShardRoute& route = routes.get_route(shard);
+    ShardGroup group{.preferred_node = prefers_primary ? route.primary_node : std::nullopt};
+    for (size_t index = 0; index < route.replica_nodes.size(); ++index) {
+      if ((replicas >> index & 1) != 0) {
+        group.nodes.push_back(route.replica_nodes[index]);
+      }
+    }
+    std::ranges::sort(group.nodes);
+    const auto [entry, is_new] =
+        group_indexes.try_emplace({group.nodes, group.preferred_node}, groups.size());
+    if (is_new) {
+      groups.push_back(std::move(group));
+    }
+    groups[entry->second].shards.push_back(shard);
+  }
+  std::ranges::stable_sort(groups, {}, [](const ShardGroup& group) { return group.nodes.size(); });
+  return groups;
+}
+
+Duration compute_median_owner_latency(ReplicaChooser& chooser, const RouteTable& tier,
+                                      std::span<const ShardGroup> slices) {
+  std::vector<Duration> latencies;
+  latencies.reserve(slices.size());
+  for (const ShardGroup& slice : slices) {
+    latencies.push_back(chooser.get_load(tier.nodes[*slice.preferred_node]).get_mean_latency());
+  }
+  std::ranges::sort(latencies);
+  return latencies[(latencies.size() - 1) / 2];
+}
+
+}  // namespace
+
+std::vector<NodeAssignment> ReplicaChooser::assign_shards(TimePoint now, const RouteTable& routes,
+                                                          std::vector<ShardCandidates> shards,
+                                                          size_t query_count) {
+  for (auto& [shard, replicas] : shards) {
+    const ReplicaMask accepting_replicas = replicas & ~get_refusing_replicas(now, routes, shard);
+    replicas = accepting_replicas != 0 ? accepting_replicas : replicas;
+  }
+  const std::vector<ShardGroup> groups =
+      group_shards(routes, shards, routes.is_aggregation_tier || choice_ == ReplicaChoice::kSpread);
+  // An aggregator's latency is mostly that of its nodes, so a standby is no faster than a typical owner.
+  const Duration min_latency = routes.is_aggregation_tier && !groups.empty()
+                                   ? compute_median_owner_latency(*this, routes, groups)
+                                   : Duration::zero();
+  std::map<uint32_t, NodeAssignment> assignments;
+  for (const ShardGroup& group : groups) {
+    const auto estimate_latency = [&](uint32_t node) {
+      const PeerLoad& load = get_load(routes.nodes[node]);
+      const auto entry = assignments.find(node);
+      const size_t shard_count =
+          group.shards.size() + (entry == assignments.end() ? 0 : entry->second.shards.size());
+      return routes.is_aggregation_tier
+                 ? std::max({load.get_latency(now), min_latency, objective_.get_silence_timeout()})
+                 : load.estimate_latency(now, shard_count * query_count);
+    };
+    std::pair<double, uint32_t> best{std::numeric_limits<double>::infinity(), 0};  // The cost and the node.
+    for (const uint32_t node : group.nodes) {
+      const auto ticks = static_cast<double>(estimate_latency(node).count() + 1);
+      best = std::min(best, {node == group.preferred_node ? ticks : ticks * kMinSpeedup, node});
+      schedule_probe(now, routes.nodes[node]);
+    }
+    const Duration expected_latency = estimate_latency(best.second);
+    NodeAssignment& assignment = assignments[best.second];
+    assignment.node = best.second;
+    assignment.expected_latency = expected_latency;
+    assignment.shards.insert(assignment.shards.end(), group.shards.begin(), group.shards.end());
+  }
+  std::vector<NodeAssignment> result;
+  result.reserve(assignments.size());
+  for (auto& [node, assignment] : assignments) {
+    result.push_back(std::move(assignment));
+  }
+  return result;
+}
+
+void ReplicaChooser::schedule_probe(TimePoint now, const NodeRoute& node) {
+  if (get_load(node).try_start_probe(now)) {
+    probe_targets_.push_back(node);
+  }
+}
+
+PeerLoad& ReplicaChooser::get_load(const NodeRoute& node) {
+  return loads_.try_emplace(node.name, objective_).first->second;
+}
+
+void ReplicaChooser::record_refusal(TimePoint now, ShardId shard, const NodeRoute& node) {
+  refusal_times_[shard][node.name] = now;
+}
+
+ReplicaMask ReplicaChooser::get_refusing_replicas(TimePoint now, const RouteTable& routes, ShardId shard) {
+  const auto entry = refusal_times_.empty() ? refusal_times_.end() : refusal_times_.find(shard);
+  if (entry == refusal_times_.end()) {
+    return 0;
+  }
+  absl::erase_if(entry->second,
+                 [&](const auto& refusal) { return now - refusal.second >= objective_.latency; });
+  const ShardRoute& route = routes.get_route(shard);
+  ReplicaMask replicas = 0;
+  for (const uint32_t node : route.replica_nodes) {
+    replicas |= entry->second.contains(routes.nodes[node].name) ? route.get_replica_bit(node) : 0;
+  }
+  if (entry->second.empty()) {
+    refusal_times_.erase(entry);
+  }
+  return replicas;
+}
+
+bool ReplicaChooser::is_majority_down(TimePoint now, const RouteTable& routes, ShardId shard) {
+  const std::vector<uint32_t>& nodes = routes.get_route(shard).replica_nodes;
+  size_t down_count = 0;
+  for (const uint32_t node : nodes) {
+    down_count += get_load(routes.nodes[node]).is_down(now) ? 1 : 0;
+    schedule_probe(now, routes.nodes[node]);
+  }
+  return 2 * down_count >= nodes.size();
+}
+
+}  // namespace driftless

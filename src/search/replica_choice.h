@@ -1,0 +1,54 @@
+// Chooses the peers that scans go to, from their observed latency and refusals.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
+
+#include <span>
+#include <vector>
+
+#include "search/load_model.h"
+#include "search/route_table.h"
+
+namespace driftless {
+
+struct ShardCandidates {
+  ShardId shard{};
+  ReplicaMask replicas = 0;  // Not empty.
+};
+
+struct NodeAssignment {
+  uint32_t node = 0;
+  std::vector<ShardId> shards;
+  Duration expected_latency{};
+};
+
+class ReplicaChooser {
+ public:
+  explicit ReplicaChooser(const SearchOptions& options)
+      : objective_(options.objective), choice_(options.replica_choice) {}
+
+  // Assigns each shard to the candidate that is expected to answer query_count queries first.
+  std::vector<NodeAssignment> assign_shards(TimePoint now, const RouteTable& routes,
+                                            std::vector<ShardCandidates> shards, size_t query_count);
+  // Adds the node to the probe targets if it is suspected, and due. Each candidate of a shard is checked so.
+  void schedule_probe(TimePoint now, const NodeRoute& node);
+  std::vector<NodeRoute> take_probe_targets() { return std::exchange(probe_targets_, {}); }
+
+  // The reference stays valid.
+  PeerLoad& get_load(const NodeRoute& node);
+  // For one latency objective, the shard's other replicas are preferred.
+  void record_refusal(TimePoint now, ShardId shard, const NodeRoute& node);
+  ReplicaMask get_refusing_replicas(TimePoint now, const RouteTable& routes, ShardId shard);
+  bool is_majority_down(TimePoint now, const RouteTable& routes, ShardId shard);
+
+ private:
+  const LatencyObjective objective_;
+  const ReplicaChoice choice_;
+  absl::node_hash_map<std::string, PeerLoad> loads_;  // By name.
+  // By shard and node name.
+  absl::flat_hash_map<ShardId, absl::flat_hash_map<std::string, TimePoint>> refusal_times_;
+  std::vector<NodeRoute> probe_targets_;
+};
+
+}  // namespace driftless

@@ -1,0 +1,64 @@
+// Which peers can answer for which shards.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "common/types.h"
+#include "proto/search.pb.h"
+
+namespace driftless {
+
+// Has one bit for each element of ShardRoute::replica_nodes.
+using ReplicaMask = uint32_t;
+
+struct NodeRoute {
+  std::string name;  // Unique, and the same in later tables.
+  std::string address;
+};
+
+struct ShardRoute {
+  std::vector<uint32_t> replica_nodes;  // Indexes into RouteTable::nodes.
+  ReplicaMask verified_replicas = 0;
+  std::optional<uint32_t> primary_node;
+  // Set if the controller is connected and reports that no replica can answer a search.
+  std::optional<proto::ExclusionReason> expected_exclusion;
+
+  ReplicaMask get_replica_bit(uint32_t node) const;
+  // Returns the verified replicas outside tried_replicas or, if there are none, all replicas outside it.
+  ReplicaMask get_candidates(ReplicaMask tried_replicas) const;
+};
+
+// Immutable once shared. Everything but the shard count is a hint.
+struct RouteTable {
+  std::vector<NodeRoute> nodes;
+  std::vector<ShardRoute> shards;
+  double max_node_share = 1;  // The largest fraction of the shards that one node hosts.
+  // If set, scans go to the gateways in it instead of to the nodes.
+  std::shared_ptr<const RouteTable> aggregation_tier;
+  bool is_aggregation_tier = false;
+
+  const ShardRoute& get_route(ShardId shard) const { return shards[to_underlying(shard)]; }
+  ShardId find_shard(std::string_view passage_id) const;
+  // Call it once nodes and shards are complete.
+  void update_max_node_share();
+};
+
+using RouteTablePointer = std::shared_ptr<const RouteTable>;
+
+// Divides the shards into one slice for each of the first max_aggregator_count gateways, which must be in the
+// same order everywhere. The replicas of a shard in the result are the owner of its slice, a standby, and
+// gateways[own_index]. A gateway is a separate node for each slice. Returns null for a single gateway.
+RouteTablePointer build_aggregation_tier(const RouteTable& routes, std::span<const NodeRoute> gateways,
+                                         size_t own_index, size_t max_aggregator_count);
+
+// Returns the reason that tells more about a shard whose replicas gave both.
+proto::ExclusionReason select_exclusion_reason(proto::ExclusionReason left, proto::ExclusionReason right);
+
+// Returns the reason that stands for a failed request.
+proto::ExclusionReason get_exclusion_reason(ErrorCode code);
+
+}  // namespace driftless

@@ -1,0 +1,150 @@
+// The part of ScanScheduler that sends the first requests of searches.
+#include <algorithm>
+
+#include "search/scan_scheduler.h"
+
+namespace driftless {
+namespace {
+
+// The interval between batches grows with their fixed cost, to keep that a small share of the processor time.
+// A batch costs a confirmation, a request costs packets, and a shard costs its node a read fence and a pass.
+constexpr std::chrono::microseconds kIntervalPerBatch{500};
+constexpr std::chrono::microseconds kIntervalPerRequest{250};
+constexpr std::chrono::microseconds kIntervalPerShard{15};
+
+constexpr size_t kMaxBatchQueryCount = 256;
+constexpr size_t kMaxBatchRequestBytes = size_t{1} << 20;
+
+bool can_share_batch(const SearchJob& left, const SearchJob& right) {
+  const bool has_same_shards =
+      left.slice && right.slice ? *left.slice->shards == *right.slice->shards : !left.slice && !right.slice;
+  return has_same_shards && left.space == right.space &&
+         &left.get_scan_routes() == &right.get_scan_routes() && left.avoided_replicas.empty() &&
+         right.avoided_replicas.empty();
+}
+
+ReplicaMask get_avoided_replicas(const SearchJob& job, ShardId shard) {
+  ReplicaMask replicas = 0;
+  for (const ReplicaName& replica : job.avoided_replicas) {
+    const ShardRoute& route = job.routes->get_route(shard);
+    for (const uint32_t node : route.replica_nodes) {
+      const bool is_avoided = replica.shard == shard && replica.node_name == job.routes->nodes[node].name;
+      replicas |= is_avoided ? route.get_replica_bit(node) : 0;
+    }
+  }
+  return replicas;
+}
+
+}  // namespace
+
+void ScanScheduler::send_batches(TimePoint now) {
+  struct Batch {
+    const SearchJob* first_job = nullptr;
+    std::vector<SearchId> searches;
+    size_t request_bytes = 0;
+  };
+  std::vector<Batch> batches;
+  for (const SearchId id : std::exchange(waiting_searches_, {})) {
+    const SearchJob& job = *scans_.at(id).plan.job;
+    const auto open_batch = std::ranges::find_if(batches, [&](const Batch& batch) {
+      return batch.searches.size() < kMaxBatchQueryCount && batch.request_bytes < kMaxBatchRequestBytes &&
+             can_share_batch(*batch.first_job, job);
+    });
+    Batch& batch = open_batch == batches.end() ? batches.emplace_back(Batch{&job}) : *open_batch;
+    batch.searches.push_back(id);
+    batch.request_bytes += job.request->query.size() + job.request->filter.size();
+  }
+  Duration interval{};
+  for (const Batch& batch : batches) {
+    interval = std::max(interval, send_batch(now, batch.searches));
+  }
+  const std::optional<Duration>& fixed_interval =
+      batches.front().first_job->slice ? options_.aggregation_tick : options_.tick;
+  next_batch_time_ =
+      now + fixed_interval.value_or(std::min(interval, options_.objective.get_max_batch_interval()));
+}
+
+Duration ScanScheduler::send_batch(TimePoint now, const std::vector<SearchId>& searches) {
+  auto plans = std::make_shared<std::vector<ScanPlan>>();
+  plans->reserve(searches.size());
+  for (const SearchId id : searches) {
+    Scan& scan = scans_.at(id);
+    scan.batch_time = now;
+    plans->push_back(scan.plan);
+  }
+  const SearchJob& job = *plans->front().job;
+  const RouteTable& routes = job.get_scan_routes();
+  Duration interval = kIntervalPerBatch;
+  for (NodeAssignment& assignment :
+       chooser_.assign_shards(now, routes, select_healthy_shards(now, searches), searches.size())) {
+    interval +=
+        kIntervalPerRequest + kIntervalPerShard * (routes.is_aggregation_tier ? 0 : assignment.shards.size());
+    start_call(now, {routes.nodes[assignment.node], assignment.node, std::move(assignment.shards), plans},
+               searches, CallPurpose::kFirst);
+  }
+  if (!job.slice) {
+    outbox_.actions.emplace_back(ConfirmCodes{searches, plans, compute_call_timeout(now, *plans)});
+  }
+  return interval;
+}
+
+std::vector<ShardCandidates> ScanScheduler::select_healthy_shards(TimePoint now,
+                                                                  std::span<const SearchId> searches) {
+  const Scan& first_scan = scans_.at(searches.front());
+  const SearchJob& job = *first_scan.plan.job;
+  const RouteTable& routes = job.get_scan_routes();
+  std::vector<ShardCandidates> healthy_shards;
+  healthy_shards.reserve(first_scan.round.get_shard_count());
+  for (uint32_t index = 0; index < first_scan.round.get_shard_count(); ++index) {
+    const ShardId shard = job.slice ? (*job.slice->shards)[index] : ShardId{index};
+    const ShardRoute& route = routes.get_route(shard);
+    const ReplicaMask avoided_replicas = get_avoided_replicas(job, shard);
+    if (!route.expected_exclusion && avoided_replicas == 0 && !route.replica_nodes.empty()) {
+      healthy_shards.push_back({shard, route.get_candidates(0)});
+      continue;
+    }
+    // Such a shard gets separate requests, so that its refusals wait for no scan. A replica that has just
+    // confirmed the controller's view is not asked again.
+    const ReplicaMask skipped_replicas =
+        avoided_replicas |
+        (route.expected_exclusion ? chooser_.get_refusing_replicas(now, routes, shard) : 0);
+    const proto::ExclusionReason reason =
+        avoided_replicas != 0 ? proto::EXCLUSION_DRIFTED
+                              : route.expected_exclusion.value_or(proto::EXCLUSION_UNREACHABLE);
+    for (const SearchId id : searches) {
+      Scan& scan = scans_.at(id);
+      scan.round.defer_shard(shard, skipped_replicas, reason);
+      queue_retry(id, {&shard, 1});
+      if (route.expected_exclusion == proto::EXCLUSION_UNREACHABLE) {
+        scan.suspect_shards.push_back(shard);
+      }
+    }
+  }
+  return healthy_shards;
+}
+
+// A call outlasts the deadlines of its searches, so a client's short timeout is no failure of the peer.
+Duration ScanScheduler::compute_call_timeout(TimePoint now, std::span<const ScanPlan> plans) const {
+  Duration timeout = options_.objective.get_recovery_interval();
+  for (const ScanPlan& plan : plans) {
+    timeout = std::max(timeout, plan.job->deadline - now);
+  }
+  return timeout;
+}
+
+void ScanScheduler::start_call(TimePoint now, Call call, std::span<const SearchId> searches,
+                               CallPurpose purpose) {
+  const CallId call_id = outbox_.allocate_call_id();
+  call.queries.reserve(searches.size());
+  for (const SearchId id : searches) {
+    scans_.at(id).query_locations.emplace_back(call_id, call.queries.size());
+    call.queries.push_back({id});
+  }
+  call.load = &chooser_.get_load(call.peer);
+  call.request = call.load->record_request(now, call.shards.size() * searches.size());
+  outbox_.actions.emplace_back(SendScan{call_id, call.peer.address, purpose, call.shards, call.plans,
+                                        compute_call_timeout(now, *call.plans)});
+  calls_.emplace(call_id, std::move(call));
+}
+
+}  // namespace driftless

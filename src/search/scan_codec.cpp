@@ -1,0 +1,155 @@
+#include "search/scan_codec.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+
+namespace driftless {
+namespace {
+
+constexpr size_t kInlineBytesPerText = 4096;
+constexpr size_t kMaxRetainedMessageBytes = size_t{256} << 10;
+
+uint32_t convert_to_milliseconds(Duration duration) {
+  return std::max<int64_t>(1, std::chrono::ceil<std::chrono::milliseconds>(duration).count());
+}
+
+// Returns this thread's message, cleared. It keeps the allocations of its last use, unless that was large.
+proto::ScanResponse& get_reusable_response(size_t byte_count) {
+  thread_local proto::ScanResponse response;
+  thread_local size_t last_byte_count = 0;
+  if (std::exchange(last_byte_count, byte_count) > kMaxRetainedMessageBytes) {
+    response = {};
+  }
+  response.Clear();
+  return response;
+}
+
+}  // namespace
+
+size_t get_max_inline_text_bytes(uint32_t text_count) {
+  return kInlineBytesPerText * text_count;
+}
+
+proto::ScanRequest encode_scan_plans(TimePoint now, std::span<const ScanPlan> plans) {
+  proto::ScanRequest message;
+  absl::flat_hash_map<std::string_view, uint32_t> filter_numbers;
+  for (const ScanPlan& plan : plans) {
+    const SearchRequest& request = *plan.job->request;
+    message.set_space(to_underlying(plan.job->space));
+    message.set_timeout_ms(std::max(message.timeout_ms(), convert_to_milliseconds(plan.job->deadline - now)));
+    proto::ScanQuery& query = *message.add_queries();
+    query.set_code(plan.job->code.data(), plan.job->code.size());
+    query.set_k(plan.k);
+    query.set_text_count(plan.text_count);
+    query.set_collapse(request.collapse);
+    // An aggregator has to name the shards that it could not serve before the plan's deadline.
+    query.set_timeout_ms(convert_to_milliseconds((plan.deadline - now) * 7 / 8));
+    if (plan.max_distance) {
+      query.set_max_distance(*plan.max_distance);
+    }
+    if (request.cursor) {
+      // A text's smallest ID may be on another node, so only the merge can order it relative to the cursor.
+      query.set_after_distance(request.cursor->distance);
+      query.set_after_id(request.collapse ? "" : request.cursor->id);
+    }
+    if (!request.filter.empty()) {
+      const auto [entry, is_new] = filter_numbers.try_emplace(request.filter, message.filters_size() + 1);
+      if (is_new) {
+        message.add_filters(request.filter);
+      }
+      query.set_filter_number(entry->second);
+    }
+  }
+  return message;
+}
+
+Result<std::vector<DecodedScanQuery>> decode_scan_request(const proto::ScanRequest& message) {
+  std::vector<DecodedScanQuery> queries;
+  for (const proto::ScanQuery& query : message.queries()) {
+    if (query.k() == 0 || std::cmp_greater(query.filter_number(), message.filters_size())) {
+      return make_error(ErrorCode::kInvalidArgument, "invalid scan query: k={}, filter_number={}", query.k(),
+                        query.filter_number());
+    }
+    const Result<Code> code = parse_code(query.code());
+    DRIFTLESS_RETURN_IF_ERROR(code);
+    SearchRequest request{.k = query.k(),
+                          .collapse = query.collapse(),
+                          .timeout = std::chrono::milliseconds(query.timeout_ms())};
+    if (query.filter_number() != 0) {
+      request.filter = message.filters(static_cast<int>(query.filter_number()) - 1);
+    }
+    if (query.has_after_distance()) {
+      request.cursor = {SpaceId{message.space()}, query.after_distance(), query.after_id()};
+    }
+    queries.push_back({std::move(request), *code, query.text_count()});
+  }
+  return queries;
+}
+
+std::string encode_scan_response(SpaceId space, std::span<const QueryReply> replies, Duration elapsed) {
+  size_t byte_count = 0;
+  for (const QueryReply& reply : replies) {
+    byte_count += count_hit_bytes(reply.hits);
+  }
+  proto::ScanResponse& response = get_reusable_response(byte_count);
+  response.set_space(to_underlying(space));
+  response.set_elapsed_us(elapsed / std::chrono::microseconds(1));
+  for (const QueryReply& reply : replies) {
+    proto::QueryReply& message = *response.add_replies();
+    message.set_query_index(reply.query_index);
+    message.set_has_too_many_ties(reply.has_too_many_ties);
+    message.set_pending_text_count(reply.pending_text_count);
+    for (const auto& [shard, reason] : reply.excluded) {
+      proto::ExcludedShard& excluded = *message.add_excluded();
+      excluded.set_shard(to_underlying(shard));
+      excluded.set_reason(reason);
+    }
+    for (const SearchHit& hit : reply.hits) {
+      proto::ScanHit& encoded = *message.add_hits();
+      encoded.set_id(hit.id);
+      encoded.set_distance(hit.distance);
+      encoded.set_version(hit.version);
+      encoded.set_replica_index(hit.replica_index);
+      encoded.set_text_hash(hit.text_hash);
+      encoded.set_copy_count(hit.copy_count);
+      encoded.set_text(hit.text);
+      encoded.set_metadata(hit.metadata);
+    }
+  }
+  return response.SerializeAsString();
+}
+
+Result<DecodedScanResponse> decode_scan_response(std::string_view payload, std::span<const ScanPlan> plans) {
+  proto::ScanResponse& response = get_reusable_response(payload.size());
+  if (!response.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) {
+    return make_error(ErrorCode::kCorruption, "cannot parse a ScanResponse from {} bytes", payload.size());
+  }
+  std::vector<QueryReply> replies;
+  replies.reserve(response.replies_size());
+  for (const proto::QueryReply& message : response.replies()) {
+    if (message.query_index() >= plans.size()) {
+      return make_error(ErrorCode::kCorruption,
+                        "a scan reply has query_index={}, but the request had {} queries",
+                        message.query_index(), plans.size());
+    }
+    if (const SpaceId space = plans[message.query_index()].job->space; SpaceId{response.space()} != space) {
+      return make_error(ErrorCode::kSpaceMismatch, "scan reply in another space: expected={}, actual={}",
+                        format_space_id(space), format_space_id(SpaceId{response.space()}));
+    }
+    QueryReply& reply = replies.emplace_back(QueryReply{.query_index = message.query_index(),
+                                                        .has_too_many_ties = message.has_too_many_ties(),
+                                                        .pending_text_count = message.pending_text_count()});
+    for (const proto::ExcludedShard& excluded : message.excluded()) {
+      reply.excluded.push_back({ShardId{excluded.shard()}, excluded.reason()});
+    }
+    reply.hits.reserve(message.hits_size());
+    for (const proto::ScanHit& hit : message.hits()) {
+      reply.hits.push_back({hit.id(), hit.distance(), hit.version(), hit.replica_index(), hit.text_hash(),
+                            hit.copy_count(), hit.text(), hit.metadata()});
+    }
+  }
+  return DecodedScanResponse{std::move(replies), std::chrono::microseconds(response.elapsed_us())};
+}
+
+}  // namespace driftless

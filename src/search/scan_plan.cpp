@@ -1,0 +1,80 @@
+#include "search/scan_plan.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace driftless {
+namespace {
+
+// A repeated scan doubles a search's latency, so it has to stay far out of the 99th percentile.
+constexpr double kMaxRepetitionProbability = 2e-4;
+// Of a search that needs a fetch although its replies had texts.
+constexpr double kMaxFetchProbability = 0.02;
+// Nodes add texts to their replies if that reads at most this many for each one that is needed.
+constexpr double kMaxTextAmplification = 3;
+constexpr uint32_t kMaxTextCount = 128;
+// A scan leaves the remaining time divided by this to the fetch.
+constexpr int kFetchReserveDivisor = 6;
+
+// Returns the least count, up to k + 1, such that some peer holds that many of the top k with at most
+// max_probability. A peer's count is binomial, and a union bound covers the 1 / peer_share peers.
+uint32_t compute_rare_count(uint32_t k, double peer_share, double max_probability) {
+  if (peer_share > 0.5) {
+    return k + 1;
+  }
+  double probability = std::pow(1 - peer_share, k);  // Of exactly `count`.
+  double tail_probability = 1;                       // Of at least `count`.
+  uint32_t count = 0;
+  for (; count <= k && tail_probability > max_probability * peer_share; ++count) {
+    tail_probability -= probability;
+    probability *= peer_share / (1 - peer_share) * (k - count) / (count + 1);
+  }
+  return count;
+}
+
+uint32_t compute_text_count(const SearchJob& job, double peer_share) {
+  const uint32_t needed_count = job.get_text_count();
+  if (job.get_scan_routes().is_aggregation_tier) {
+    // An aggregator's fetch saves no round trip, but many messages. Its expected share wastes few texts.
+    return static_cast<uint32_t>(std::ceil(needed_count * peer_share));
+  }
+  const uint32_t text_count = compute_rare_count(needed_count, peer_share, kMaxFetchProbability) - 1;
+  return text_count <= kMaxTextAmplification * needed_count * peer_share ? text_count : 0;
+}
+
+}  // namespace
+
+ScanPlan plan_scan(TimePoint now, const SearchJobPointer& job) {
+  const RouteTable& routes = job->get_scan_routes();
+  const double scanned_share =
+      job->slice ? static_cast<double>(job->slice->shards->size()) / static_cast<double>(routes.shards.size())
+                 : 1;
+  const double peer_share = std::min(1.0, routes.max_node_share / scanned_share);
+  const uint32_t k = job->request->k;
+  return {.job = job,
+          // Every peer may hold a copy of each of the top k texts.
+          .k = job->request->collapse
+                   ? k
+                   : std::min(k, compute_rare_count(k, peer_share, kMaxRepetitionProbability)),
+          .text_count = std::min(kMaxTextCount, compute_text_count(*job, peer_share)),
+          // A slice reports its hits before it fetches.
+          .deadline =
+              job->deadline - (job->slice ? Duration::zero() : (job->deadline - now) / kFetchReserveDivisor)};
+}
+
+ScanPlan plan_repeated_scan(TimePoint now, const SearchJobPointer& job) {
+  ScanPlan plan = plan_scan(now, job);
+  plan.k = job->request->k;
+  return plan;
+}
+
+ScanPlan plan_late_scan(ScanPlan plan, std::optional<uint32_t> kth_distance) {
+  if (kth_distance) {
+    // Few hits lie within that distance, and most of them win.
+    plan.max_distance = kth_distance;
+    plan.text_count = std::min(kMaxTextCount, plan.job->get_text_count());
+  }
+  return plan;
+}
+
+}  // namespace driftless

@@ -1,0 +1,18 @@
+// Decides how many hits and texts each peer is asked for.
+#pragma once
+
+#include "search/search_messages.h"
+
+namespace driftless {
+
+// IDs are hashed to shards, so a peer with a small share of the shards rarely holds many of the top k, and
+// is asked for fewer.
+ScanPlan plan_scan(TimePoint now, const SearchJobPointer& job);
+
+// Returns the plan that follows an incomplete merge.
+ScanPlan plan_repeated_scan(TimePoint now, const SearchJobPointer& job);
+
+// Returns the plan of a hedge or a retry. kth_distance is that of the replies so far, if they have k hits.
+ScanPlan plan_late_scan(ScanPlan plan, std::optional<uint32_t> kth_distance);
+
+}  // namespace driftless

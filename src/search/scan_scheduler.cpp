@@ -1,0 +1,208 @@
+#include "search/scan_scheduler.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "search/scan_plan.h"
+
+namespace driftless {
+namespace {
+
+// The best hits so far are fetched once the open shards are expected to hold at most this many winners. The
+// last reply then often needs no fetch of its own.
+constexpr double kMaxOutstandingWinnerCount = 0.5;
+
+}  // namespace
+
+void ScanScheduler::submit(TimePoint now, SearchId id, const SearchJobPointer& job) {
+  budget_.record_search();
+  start_scan(id, plan_scan(now, job));
+}
+
+void ScanScheduler::start_scan(SearchId id, ScanPlan plan) {
+  const RouteTable& routes = plan.job->get_scan_routes();
+  const size_t shard_count = plan.job->slice ? plan.job->slice->shards->size() : routes.shards.size();
+  scans_.emplace(id, Scan{std::move(plan), ScanRound(routes, shard_count)});
+  waiting_searches_.push_back(id);
+}
+
+void ScanScheduler::cancel_search(SearchId id) {
+  const auto scan = scans_.extract(id);
+  if (!scan) {
+    return;
+  }
+  std::erase(waiting_searches_, id);
+  queued_retries_.erase(id);
+  for (const auto& [call_id, query_index] : scan.mapped().query_locations) {
+    if (Call* call = find_open_call(call_id, query_index)) {
+      close_query(*call, call->queries[query_index]);
+      queued_cancellations_.try_emplace(call_id, CancelScan{call_id, call->peer.address})
+          .first->second.query_indexes.push_back(query_index);
+    }
+  }
+}
+
+ScanScheduler::Call* ScanScheduler::find_open_call(CallId call_id, uint32_t query_index) {
+  const auto entry = calls_.find(call_id);
+  return entry != calls_.end() && entry->second.queries[query_index].is_open ? &entry->second : nullptr;
+}
+
+void ScanScheduler::close_query(Call& call, Query& query) {
+  query.is_open = false;
+  call.load->release_units(call.shards.size());
+}
+
+void ScanScheduler::receive_replies(TimePoint now, CallId call_id, std::vector<QueryReply> replies) {
+  Call& call = calls_.at(call_id);
+  call.load->record_message(now);
+  for (QueryReply& reply : replies) {
+    const Query& query = call.queries.at(reply.query_index);
+    if (query.is_open) {
+      receive_reply(now, call_id, call, std::move(reply));
+    } else {
+      events_.texts.push_back({TextEvent::Kind::kDelivered, query.search, call_id, std::move(reply.hits)});
+    }
+  }
+}
+
+void ScanScheduler::receive_reply(TimePoint now, CallId call_id, Call& call, QueryReply reply) {
+  const SearchId id = call.queries[reply.query_index].search;
+  close_query(call, call.queries[reply.query_index]);
+  Scan& scan = scans_.at(id);
+  const Status status = reply.has_too_many_ties
+                            ? tl::unexpected(make_tie_error())
+                            : scan.plan.job->request->reserve_memory(count_hit_bytes(reply.hits));
+  if (!status) {
+    fail_scan(id, status.error());
+    return;
+  }
+  if (reply.excluded.size() < call.shards.size()) {
+    call.load->record_latency(now, call.request, call.shards.size());
+  }
+  if (const RouteTable& routes = scan.plan.job->get_scan_routes(); !routes.is_aggregation_tier) {
+    for (const ShardExclusion& refusal : reply.excluded) {
+      chooser_.record_refusal(now, refusal.shard, call.peer);
+    }
+    for (SearchHit& hit : reply.hits) {
+      hit.replica_index =
+          std::countr_zero(routes.get_route(routes.find_shard(hit.id)).get_replica_bit(call.node));
+    }
+  }
+  if (const auto text_count = std::min<ptrdiff_t>(reply.pending_text_count, std::ssize(reply.hits))) {
+    events_.texts.push_back(
+        {TextEvent::Kind::kAnnounced, id, call_id, {reply.hits.begin(), reply.hits.begin() + text_count}});
+  }
+  HitList list{std::move(reply.hits), (*call.plans)[reply.query_index].max_distance};
+  advance_scan(now, id, scan.round.record_reply(call.node, call.shards, std::move(list), reply.excluded));
+}
+
+void ScanScheduler::end_call(TimePoint now, CallId call_id, const Status& status) {
+  Call call = std::move(calls_.extract(call_id).mapped());
+  queued_cancellations_.erase(call_id);
+  call.load->record_end(now, !status);
+  for (Query& query : call.queries) {
+    if (query.is_open) {
+      close_query(call, query);
+      advance_scan(now, query.search,
+                   scans_.at(query.search)
+                       .round.record_failure(call.node, call.shards,
+                                             status ? ErrorCode::kUnavailable : status.error().code));
+    }
+  }
+}
+
+void ScanScheduler::advance_scan(TimePoint now, SearchId id, std::span<const ShardId> unserved_shards) {
+  Scan& scan = scans_.at(id);
+  if (scan.round.get_open_count() == 0) {
+    finish_scan(now, id);
+    return;
+  }
+  queue_retry(id, unserved_shards);
+  const double open_share = scan.compute_share(scan.round.get_open_count());
+  if (!scan.median_latency && open_share <= 0.5) {
+    scan.median_latency = now - *scan.batch_time;
+  }
+  if (open_share * scan.plan.job->get_text_count() <= kMaxOutstandingWinnerCount) {
+    report_likely_winners(id, scan);
+  }
+}
+
+void ScanScheduler::report_likely_winners(SearchId id, Scan& scan) {
+  if (scan.plan.job->request->collapse) {
+    return;
+  }
+  TextEvent event{TextEvent::Kind::kLikelyWinners, id};
+  for (const SearchHit* hit : select_best_hits(scan.round.get_hit_lists(), scan.plan.job->get_text_count())) {
+    if (hit->text.empty()) {
+      event.hits.push_back(*hit);
+    }
+  }
+  events_.texts.push_back(std::move(event));
+}
+
+void ScanScheduler::finish_scan(TimePoint now, SearchId id) {
+  Scan& scan = scans_.at(id);
+  for (const auto& [call_id, query_index] : scan.query_locations) {
+    if (Call* call = find_open_call(call_id, query_index)) {
+      scan.round.track_request(call->node, call->shards);
+      // The age of an unanswered query is a lower bound, so a short deadline says nothing about the peer.
+      if (now - call->request.send_time > call->load->get_mean_latency()) {
+        call->load->record_latency(now, call->request, call->shards.size());
+      }
+    }
+  }
+  std::optional<std::vector<SearchHit>> hits = merge_hits(scan.plan, scan.round.get_hit_lists());
+  if (!hits) {
+    ScanPlan plan = plan_repeated_scan(now, scan.plan.job);
+    cancel_search(id);
+    start_scan(id, std::move(plan));
+    return;
+  }
+  const SearchJob& job = *scan.plan.job;
+  events_.outcomes.push_back(
+      {id,
+       SearchAnswer{std::move(*hits), job.space, static_cast<uint32_t>(job.routes->shards.size()),
+                    scan.round.list_exclusions()},
+       *scan.batch_time});
+  cancel_search(id);
+}
+
+void ScanScheduler::fail_scan(SearchId id, Error error) {
+  events_.outcomes.push_back({id, tl::unexpected(std::move(error))});
+  cancel_search(id);
+}
+
+void ScanScheduler::check_timers(TimePoint now) {
+  for (auto entry = scans_.begin(); entry != scans_.end();) {
+    auto& [id, scan] = *entry++;
+    for (const ShardId shard : scan.suspect_shards) {
+      if (chooser_.is_majority_down(now, scan.plan.job->get_scan_routes(), shard)) {
+        scan.round.close_shard(shard);
+      }
+    }
+    if (scan.batch_time && (now >= scan.plan.deadline || scan.round.get_open_count() == 0)) {
+      finish_scan(now, id);
+    } else if (now >= scan.backoff_end_time) {
+      queue_retry(id, std::exchange(scan.backoff_shards, {}));
+    }
+  }
+  for (auto& [call_id, call] : calls_) {
+    hedge_call(now, call);
+  }
+}
+
+void ScanScheduler::send_requests(TimePoint now) {
+  if (now >= get_next_batch_time()) {
+    send_batches(now);
+  }
+  send_retries(now);
+  for (NodeRoute& peer : chooser_.take_probe_targets()) {
+    start_call(now, {.peer = std::move(peer), .plans = std::make_shared<std::vector<ScanPlan>>()}, {},
+               CallPurpose::kProbe);
+  }
+  for (auto& [call_id, cancellation] : std::exchange(queued_cancellations_, {})) {
+    outbox_.actions.emplace_back(std::move(cancellation));
+  }
+}
+
+}  // namespace driftless

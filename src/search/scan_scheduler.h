@@ -1,0 +1,132 @@
+// Gets one scan reply for each shard of each search: batches, hedges, retries and cancels the calls.
+// Searches share calls, but each ends by itself.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "search/retry_budget.h"
+#include "search/scan_round.h"
+
+namespace driftless {
+
+struct ScanOutcome {
+  SearchId search{};
+  Result<SearchAnswer> answer;
+  TimePoint batch_time;
+};
+
+struct TextEvent {
+  enum class Kind {
+    kLikelyWinners,  // The scan goes on, but the texts of these hits will probably be needed.
+    kAnnounced,      // The aggregator of the call is fetching the texts of these hits.
+    kDelivered,      // These hits have the texts that it has found.
+  };
+
+  Kind kind{};
+  SearchId search{};
+  CallId call{};
+  std::vector<SearchHit> hits;
+};
+
+struct ScanEvents {
+  std::vector<TextEvent> texts;
+  std::vector<ScanOutcome> outcomes;
+};
+
+class ScanScheduler {
+ public:
+  ScanScheduler(const SearchOptions& options, SearchOutbox& outbox)
+      : options_(options), outbox_(outbox), chooser_(options), budget_(options) {}
+
+  // Leads to one ScanOutcome, unless the search is cancelled.
+  void submit(TimePoint now, SearchId id, const SearchJobPointer& job);
+  // Does nothing after the search's outcome.
+  void cancel_search(SearchId id);
+  void receive_replies(TimePoint now, CallId call_id, std::vector<QueryReply> replies);
+  void end_call(TimePoint now, CallId call_id, const Status& status);
+
+  // Ends the scans that have reached their deadline, and queues the hedges and retries that are due.
+  void check_timers(TimePoint now);
+  // Sends the next batch if it is due, and everything that is queued.
+  void send_requests(TimePoint now);
+  TimePoint get_next_batch_time() const {
+    return waiting_searches_.empty() ? TimePoint::max() : next_batch_time_;
+  }
+  ScanEvents take_events() { return std::exchange(events_, {}); }
+
+ private:
+  struct Query {
+    SearchId search{};
+    bool is_open = true;  // An open query's search is in scans_.
+    bool is_hedged = false;
+  };
+  struct Call {
+    NodeRoute peer;
+    uint32_t node = 0;  // The peer's index in the scan routes of the queries.
+    std::vector<ShardId> shards;
+    std::shared_ptr<const std::vector<ScanPlan>> plans;
+    std::vector<Query> queries;
+    PeerLoad* load = nullptr;
+    PeerLoad::Request request;
+  };
+  struct Scan {
+    ScanPlan plan;
+    ScanRound round;
+    std::optional<TimePoint> batch_time;     // Unset while it waits for a batch.
+    std::optional<Duration> median_latency;  // Until half of the shards had answered.
+    std::vector<std::pair<CallId, uint32_t>> query_locations;
+    std::vector<ShardId> backoff_shards;  // Retried at backoff_end_time.
+    TimePoint backoff_end_time;
+    // Those that the controller reports as unreachable.
+    std::vector<ShardId> suspect_shards;
+
+    // Returns the fraction of the search's work that shard_count shards are.
+    double compute_share(size_t shard_count) const {
+      return static_cast<double>(shard_count) / static_cast<double>(round.get_shard_count());
+    }
+  };
+
+  // scan_scheduler.cpp: replies, and the end of a scan.
+  void start_scan(SearchId id, ScanPlan plan);
+  void receive_reply(TimePoint now, CallId call_id, Call& call, QueryReply reply);
+  // Returns null unless that query of the call is open.
+  Call* find_open_call(CallId call_id, uint32_t query_index);
+  static void close_query(Call& call, Query& query);
+  void advance_scan(TimePoint now, SearchId id, std::span<const ShardId> unserved_shards);
+  void report_likely_winners(SearchId id, Scan& scan);
+  void finish_scan(TimePoint now, SearchId id);
+  void fail_scan(SearchId id, Error error);
+
+  // scan_batching.cpp: the first requests.
+  void send_batches(TimePoint now);
+  // Returns the batch's cost, as the time until the next one.
+  Duration send_batch(TimePoint now, const std::vector<SearchId>& searches);
+  // Returns the shards that take the ordinary path, and defers the others in all the searches.
+  std::vector<ShardCandidates> select_healthy_shards(TimePoint now, std::span<const SearchId> searches);
+  void start_call(TimePoint now, Call call, std::span<const SearchId> searches, CallPurpose purpose);
+  Duration compute_call_timeout(TimePoint now, std::span<const ScanPlan> plans) const;
+
+  // scan_retries.cpp: the later requests.
+  void hedge_call(TimePoint now, Call& call);
+  bool should_hedge(TimePoint now, const Call& call, const Scan& scan, Duration alternative_latency);
+  void queue_retry(SearchId id, std::span<const ShardId> shards);
+  void send_retries(TimePoint now);
+  // Returns the shards to request now. Each of the others is left to an open request, postponed or closed.
+  [[nodiscard]] Result<std::vector<ShardCandidates>> select_retried_shards(TimePoint now, Scan& scan,
+                                                                           std::vector<ShardId> shards);
+
+  const SearchOptions options_;
+  SearchOutbox& outbox_;
+  ReplicaChooser chooser_;
+  RetryBudget budget_;
+  std::map<SearchId, Scan> scans_;
+  std::map<CallId, Call> calls_;
+  std::vector<SearchId> waiting_searches_;
+  TimePoint next_batch_time_;
+  std::map<SearchId, std::vector<ShardId>> queued_retries_;
+  std::map<CallId, CancelScan> queued_cancellations_;
+  ScanEvents events_;
+};
+
+}  // namespace driftless

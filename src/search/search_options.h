@@ -1,0 +1,57 @@
+// How searches are batched, hedged and admitted. docs/scaling.md explains each setting.
+#pragma once
+
+#include <optional>
+
+#include "common/types.h"
+
+namespace driftless {
+
+// The 99th percentile that searches should meet. Every timer of the search path is a multiple of it.
+struct LatencyObjective {
+  Duration latency = std::chrono::milliseconds(50);
+
+  // How often open requests are checked for hedging and cancellation.
+  Duration get_check_interval() const { return latency / 25; }
+  Duration get_max_batch_interval() const { return latency / 6; }
+  // The hedge delay rises from the first to the second as the retry budget is spent.
+  Duration get_min_hedge_delay() const { return latency / 10; }
+  Duration get_max_hedge_delay() const { return latency * 3 / 5; }
+  Duration get_witness_hedge_delay() const { return latency / 5; }
+  // A peer that owes a reply and has sent nothing for this long is probed, and its requests fail over.
+  Duration get_silence_timeout() const { return latency * 2 / 5; }
+  // After this long, such a peer counts as down.
+  Duration get_failure_timeout() const { return latency * 2; }
+  // The half-life of the latency estimate of an unused peer, and the least timeout of a call.
+  Duration get_recovery_interval() const { return latency * 20; }
+};
+
+enum class ReplicaChoice {
+  kFewestNodes,  // Shards with the same replicas go to one node, which needs the fewest messages.
+  kSpread,       // Each shard prefers its primary, so each node's pass over memory is short.
+};
+
+struct AggregationOptions {
+  // From this many nodes on, each aggregator scans one slice of the shards for all gateways.
+  size_t min_node_count = 32;
+  // The aggregators are the first live gateways by name.
+  size_t max_aggregator_count = 8;
+};
+
+struct SearchOptions {
+  LatencyObjective objective;
+  // The least time between two batches of this gateway's own searches, and between two batches of the scans
+  // that it aggregates for all gateways. Unset, each grows with the cost of a batch.
+  std::optional<Duration> tick;
+  std::optional<Duration> aggregation_tick;
+  AggregationOptions aggregation;
+  // kSpread shortens each node's pass, but triples its messages and per-query work, and was slower on
+  // one-core nodes. Try it where nodes have idle cores and messages are cheap. See journal/replica-choice.md.
+  ReplicaChoice replica_choice = ReplicaChoice::kFewestNodes;
+  // The long-run limit of hedged and retried work, as a fraction of all work.
+  double hedge_budget_ratio = 0.05;
+  // Under overload, searches are refused so that the others take less than this. Unset, twice the objective.
+  std::optional<Duration> target_latency;
+};
+
+}  // namespace driftless

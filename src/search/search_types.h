@@ -1,0 +1,84 @@
+// A search as the API states it, and its answer.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+#include "common/memory_budget.h"
+#include "common/types.h"
+#include "proto/search.pb.h"
+
+namespace driftless {
+
+// The last hit of the previous page.
+struct SearchCursor {
+  SpaceId space{};
+  uint32_t distance = 0;
+  std::string id;
+};
+
+struct SearchRequest {
+  std::string query;
+  uint32_t k = 10;
+  // Set by "rerank": the request's k. The field above is then the number of hits to reorder.
+  std::optional<uint32_t> reranked_hit_count;
+  // JSON text: the conjunction of the request's filter and the caller's. Empty accepts all passages.
+  std::string filter;
+  bool collapse = false;
+  std::optional<SearchCursor> cursor;
+  bool allow_partial = true;
+  std::chrono::milliseconds timeout{1000};
+  std::stop_token cancellation;
+  // Grows by the hits and their texts as they arrive. Null sets no limit.
+  std::shared_ptr<MemoryReservation> memory;
+
+  [[nodiscard]] Status reserve_memory(size_t byte_count) const {
+    return memory ? memory->try_grow(byte_count) : Status();
+  }
+};
+
+struct SearchHit {
+  std::string id;
+  uint32_t distance = 0;
+  Version version = 0;
+  // The replica that scanned it, as an index into ShardRoute::replica_nodes. From an aggregator, it is a
+  // hint.
+  uint32_t replica_index = 0;
+  // Both are zero without collapse.
+  uint64_t text_hash = 0;
+  uint64_t copy_count = 0;  // The passages that have this text.
+  std::string text;
+  std::string metadata;
+  std::optional<double> rerank_score;
+};
+
+inline size_t count_hit_bytes(std::span<const SearchHit> hits) {
+  size_t byte_count = 0;
+  for (const SearchHit& hit : hits) {
+    byte_count += sizeof(hit) + hit.id.size() + hit.text.size() + hit.metadata.size();
+  }
+  return byte_count;
+}
+
+struct ShardExclusion {
+  ShardId shard{};
+  proto::ExclusionReason reason = proto::EXCLUSION_UNREACHABLE;
+
+  bool operator==(const ShardExclusion&) const = default;
+};
+
+// Exact over all shards that are not excluded.
+struct SearchAnswer {
+  std::vector<SearchHit> hits;
+  SpaceId space{};
+  uint32_t shard_count = 0;
+  std::vector<ShardExclusion> excluded;  // Ordered by shard.
+  std::string next_cursor;               // Empty on the last page.
+};
+
+}  // namespace driftless

@@ -1,0 +1,76 @@
+#include "search/admission_control.h"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+
+namespace driftless {
+namespace {
+
+using std::chrono::milliseconds;
+
+// A first-in, first-out server on a simulated clock, with a step of one millisecond.
+class AdmissionControlTest : public testing::Test {
+ protected:
+  struct Totals {
+    size_t completed_count = 0;
+    size_t refused_count = 0;
+    Duration max_latency{};
+  };
+
+  Totals simulate(size_t duration_ms, size_t arrivals_per_ms, size_t completions_per_ms) {
+    Totals totals;
+    for (size_t step = 0; step < duration_ms; ++step) {
+      now += milliseconds(1);
+      for (size_t count = 0; count < completions_per_ms && !queue.empty(); ++count, queue.pop_front()) {
+        control.release(now, now - queue.front());
+        totals.max_latency = std::max(totals.max_latency, now - queue.front());
+        ++totals.completed_count;
+      }
+      for (size_t count = 0; count < arrivals_per_ms; ++count) {
+        if (control.acquire()) {
+          queue.push_back(now);
+        } else {
+          ++totals.refused_count;
+        }
+      }
+    }
+    return totals;
+  }
+
+  AdmissionControl control{{}};
+  TimePoint now = Clock::now();
+  std::deque<TimePoint> queue;
+};
+
+TEST_F(AdmissionControlTest, keeps_throughput_and_bounds_latency_at_twice_the_capacity) {
+  simulate(2000, 20, 10);
+  const Totals overload = simulate(5000, 20, 10);
+  EXPECT_EQ(overload.completed_count, 50000);
+  EXPECT_LE(overload.max_latency, milliseconds(60));
+
+  simulate(500, 8, 10);
+  const Totals recovery = simulate(5000, 8, 10);
+  EXPECT_EQ(recovery.refused_count, 0);
+  EXPECT_LE(recovery.max_latency, milliseconds(1));
+}
+
+TEST_F(AdmissionControlTest, cuts_the_queue_early_in_an_overload) {
+  simulate(1000, 6, 10);
+  EXPECT_LE(simulate(400, 20, 10).max_latency, milliseconds(170));
+  EXPECT_LE(simulate(400, 20, 10).max_latency, milliseconds(60));
+}
+
+TEST_F(AdmissionControlTest, refuses_nothing_after_a_short_stall) {
+  simulate(1000, 6, 10);
+  EXPECT_EQ(simulate(200, 6, 0).refused_count, 0);
+  EXPECT_EQ(simulate(2000, 6, 10).refused_count, 0);
+}
+
+TEST_F(AdmissionControlTest, bounds_the_queue_of_a_stopped_server) {
+  simulate(2000, 10, 0);
+  EXPECT_EQ(queue.size(), AdmissionControl::kMaxLimit);
+}
+
+}  // namespace
+}  // namespace driftless

@@ -1,0 +1,285 @@
+#include "search/coordinator.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <functional>
+#include <random>
+
+#include "common/hash.h"
+#include "unit/search/grouped_routes.h"
+
+namespace driftless {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr uint32_t kPassageCount = 400;
+
+// How a node treats one query.
+struct QueryBehavior {
+  Duration latency = 10ms;
+  std::vector<ShardExclusion> refusals;
+};
+
+// A coordinator in front of scripted nodes, on a simulated clock. The query's text seeds the distances.
+class CoordinatorTest : public testing::Test {
+ protected:
+  struct Outcome {
+    Result<SearchAnswer> answer;
+    Duration latency;
+  };
+
+  SearchId submit(SearchRequest request) {
+    const TimePoint deadline = now + request.timeout;
+    return coordinator.submit(now, {.request = std::make_shared<SearchRequest>(std::move(request)),
+                                    .deadline = deadline,
+                                    .routes = routes});
+  }
+
+  void run_for(Duration duration) {
+    for (const TimePoint end_time = now + duration; now < end_time;) {
+      while (!events.empty() && events.begin()->first <= now) {
+        events.extract(events.begin()).mapped()();
+      }
+      for (const SearchAction& action : coordinator.poll(now)) {
+        std::visit([this](const auto& alternative) { execute_action(alternative); }, action);
+      }
+      now = std::max(now, std::min({end_time, coordinator.get_wakeup_time(),
+                                    events.empty() ? end_time : events.begin()->first}));
+    }
+  }
+
+  // Submits one search per millisecond, waits for all, and returns the highest latency.
+  Duration run_searches(size_t search_count, std::chrono::milliseconds timeout = 1s) {
+    outcomes.clear();
+    for (size_t index = 0; index < search_count; ++index) {
+      submit({.query = std::to_string(index), .timeout = timeout});
+      run_for(1ms);
+    }
+    run_for(timeout + 1ms);
+    DRIFTLESS_CHECK(outcomes.size() == search_count);
+    return std::ranges::max_element(outcomes, {}, [](const auto& entry) { return entry.second.latency; })
+        ->second.latency;
+  }
+
+  size_t count_full_answers() const {
+    return std::ranges::count_if(outcomes, [](const auto& entry) {
+      return entry.second.answer && entry.second.answer->excluded.empty();
+    });
+  }
+
+  std::vector<SearchHit> scan_passages(const std::string& query, size_t k, const auto& accepts_hit) const {
+    std::vector<SearchHit> hits;
+    for (Version version = 1; version <= kPassageCount; ++version) {
+      const std::string id = std::to_string(version);
+      const auto distance = static_cast<uint32_t>(hash_bytes(fmt::format("{}/{}", query, id)) % 200);
+      if (accepts_hit(routes->find_shard(id), distance)) {
+        hits.push_back({id, distance, version});
+      }
+    }
+    std::ranges::sort(hits, {}, [](const SearchHit& hit) { return std::tie(hit.distance, hit.id); });
+    hits.resize(std::min(k, hits.size()));
+    return hits;
+  }
+
+  void execute_action(const SendScan& scan) {
+    retried_query_count += scan.purpose == CallPurpose::kRetry ? scan.plans->size() : 0;
+    query_counts[scan.address] += scan.plans->size();
+    if (scan.address == silent_node) {
+      events.emplace(now + scan.timeout, [=, this] {
+        coordinator.end_scan(now, scan.call, make_error(ErrorCode::kTimeout, "no reply"));
+      });
+      return;
+    }
+    TimePoint end_time = now + 1ms;
+    for (uint32_t index = 0; const ScanPlan& plan : *scan.plans) {
+      const QueryBehavior behavior = get_behavior(scan, plan);
+      const auto accepts_hit = [&](ShardId shard, uint32_t distance) {
+        return std::ranges::count(scan.shards, shard) >
+                   std::ranges::count(behavior.refusals, shard, &ShardExclusion::shard) &&
+               distance <= plan.max_distance.value_or(distance);
+      };
+      const QueryReply reply{index++, scan_passages(plan.job->request->query, plan.k, accepts_hit),
+                             behavior.refusals};
+      events.emplace(now + behavior.latency,
+                     [=, this] { coordinator.receive_scan_replies(now, scan.call, {reply}); });
+      end_time = std::max(end_time, now + behavior.latency);
+    }
+    events.emplace(end_time, [=, this] { coordinator.end_scan(now, scan.call, {}); });
+  }
+
+  void execute_action(const SendFetch& fetch) {
+    Result<std::vector<PassageText>> texts;
+    for (const TextReference& reference : fetch.references) {
+      texts->push_back({std::to_string(reference.version), std::string(metadata_bytes, ' ')});
+    }
+    texts->resize(std::min(texts->size(), max_fetched_count));
+    if (fetch.address == silent_node) {
+      texts = make_error(ErrorCode::kTimeout, "no reply");
+    }
+    events.emplace(now + (texts ? 2ms : fetch.timeout),
+                   [=, this] { coordinator.receive_texts(now, fetch.call, texts); });
+  }
+
+  void execute_action(const CancelScan& cancellation) {
+    cancelled_query_count += cancellation.query_indexes.size();
+  }
+  void execute_action(const ConfirmCodes& batch) {
+    events.emplace(now + confirmation_latency,
+                   [=, this] { coordinator.receive_confirmation(batch.searches, {}); });
+  }
+  static void execute_action(const ReportHits&) { FAIL() << "only a slice reports its hits"; }
+  void execute_action(const FinishSearch& finish) {
+    EXPECT_TRUE(outcomes.emplace(finish.search, Outcome{finish.answer, now - finish.times.submitted}).second);
+  }
+
+  std::shared_ptr<RouteTable> routes = std::make_shared<RouteTable>(make_grouped_routes(8));
+  SearchCoordinator coordinator{{}};
+  TimePoint now{1h};
+  std::multimap<TimePoint, std::function<void()>> events;
+
+  std::function<QueryBehavior(const SendScan&, const ScanPlan&)> get_behavior = [](const auto&...) {
+    return QueryBehavior();
+  };
+  std::string silent_node;
+  Duration confirmation_latency = 2ms;
+  size_t max_fetched_count = SIZE_MAX;
+  size_t metadata_bytes = 0;
+
+  std::map<SearchId, Outcome> outcomes;
+  std::map<std::string, size_t> query_counts;  // By node.
+  size_t retried_query_count = 0;
+  size_t cancelled_query_count = 0;
+};
+
+TEST_F(CoordinatorTest, answers_are_exact_over_the_searched_shards_under_random_delays_and_refusals) {
+  std::mt19937 generator(1);
+  get_behavior = [&](const SendScan& scan, const ScanPlan&) {
+    QueryBehavior behavior{1ms * (1 + generator() % (generator() % 10 == 0 ? 300 : 10))};
+    for (const ShardId shard : scan.shards) {
+      if (generator() % 8 == 0) {
+        behavior.refusals.push_back(
+            {shard, generator() % 2 == 0 ? proto::EXCLUSION_DRIFTED : proto::EXCLUSION_UNREACHABLE});
+      }
+    }
+    return behavior;
+  };
+  std::map<SearchId, SearchRequest> requests;
+  for (uint32_t index = 0; index < 1000; ++index) {
+    const SearchRequest request{.query = std::to_string(index), .k = 1 + index % 30, .timeout = 200ms};
+    requests[submit(request)] = request;
+    run_for(1ms);
+  }
+  run_for(1s);
+  for (const auto& [id, request] : requests) {
+    ASSERT_TRUE(outcomes.at(id).answer) << outcomes.at(id).answer.error().message;
+    const SearchAnswer& answer = *outcomes.at(id).answer;
+    const std::vector<SearchHit> expected =
+        scan_passages(request.query, request.k, [&](ShardId shard, uint32_t) {
+          return std::ranges::count(answer.excluded, shard, &ShardExclusion::shard) == 0;
+        });
+    ASSERT_TRUE(std::ranges::equal(answer.hits, expected, {}, &SearchHit::text, &SearchHit::id))
+        << request.query;
+  }
+  EXPECT_THAT(count_full_answers(), testing::AllOf(testing::Gt(100), testing::Lt(1000)));
+}
+
+TEST_F(CoordinatorTest, a_lost_node_costs_no_search_its_objective) {
+  run_searches(200);
+  silent_node = routes->nodes[0].address;
+  EXPECT_LE(run_searches(1500), 50ms);
+  EXPECT_EQ(count_full_answers(), 1500);
+
+  silent_node.clear();
+  query_counts.clear();
+  run_searches(200);
+  EXPECT_GT(query_counts["0"], 20);
+}
+
+TEST_F(CoordinatorTest, a_straggler_is_hedged_with_a_radius_and_then_cancelled) {
+  get_behavior = [](const SendScan& scan, const ScanPlan& plan) {
+    EXPECT_EQ(plan.max_distance.has_value(), scan.purpose == CallPurpose::kRetry);
+    return QueryBehavior{scan.address == "0" ? 500ms : 10ms};
+  };
+  EXPECT_LE(run_searches(1), 35ms);
+  EXPECT_EQ(retried_query_count, 1);
+  EXPECT_EQ(cancelled_query_count, 1);
+}
+
+TEST_F(CoordinatorTest, an_expensive_query_neither_delays_its_batch_nor_is_hedged) {
+  get_behavior = [](const SendScan&, const ScanPlan& plan) {
+    return QueryBehavior{plan.job->request->query == "100" ? 90ms : 10ms};
+  };
+  run_searches(300);
+  EXPECT_EQ(std::ranges::count_if(outcomes, [](const auto& entry) { return entry.second.latency > 20ms; }),
+            1);
+  EXPECT_EQ(retried_query_count, 0);
+}
+
+TEST_F(CoordinatorTest, overload_is_refused_with_few_retries_and_excludes_no_shard) {
+  get_behavior = [](const SendScan& scan, const ScanPlan&) {
+    QueryBehavior behavior{1ms};
+    for (const ShardId shard : scan.shards) {
+      behavior.refusals.push_back({shard, proto::EXCLUSION_OVERLOADED});
+    }
+    return behavior;
+  };
+  run_searches(2000);
+  for (const auto& [id, outcome] : outcomes) {
+    ASSERT_EQ(outcome.answer.error().code, ErrorCode::kOverloaded);
+  }
+  EXPECT_LT(retried_query_count, 2000 * 8 / 5);
+}
+
+TEST_F(CoordinatorTest, short_timeouts_do_not_make_nodes_look_dead) {
+  for (ShardRoute& route : routes->shards) {
+    route.expected_exclusion = proto::EXCLUSION_UNREACHABLE;
+  }
+  run_searches(100, 4ms);
+  EXPECT_EQ(count_full_answers(), 0);
+  run_searches(20);
+  EXPECT_EQ(count_full_answers(), 20);
+}
+
+TEST_F(CoordinatorTest, a_search_ends_when_its_client_disconnects_or_its_confirmation_is_late) {
+  get_behavior = [](const auto&...) { return QueryBehavior{15ms}; };
+  std::stop_source disconnect;
+  const SearchId abandoned = submit({.query = "a", .cancellation = disconnect.get_token()});
+  run_for(1ms);
+  disconnect.request_stop();
+  run_for(10ms);
+  EXPECT_FALSE(outcomes.at(abandoned).answer);
+  EXPECT_EQ(cancelled_query_count, 8);
+
+  confirmation_latency = 2s;
+  EXPECT_EQ(run_searches(1, 100ms), 100ms);
+  EXPECT_EQ(outcomes.begin()->second.answer.error().code, ErrorCode::kTimeout);
+}
+
+TEST_F(CoordinatorTest, large_answers_yield_to_small_ones_and_stay_within_the_memory_budget) {
+  max_fetched_count = 4;
+  metadata_bytes = 16384;
+  const auto budget = std::make_shared<MemoryBudget>("responses", 20 << 20);
+  const auto submit_with_budget = [&](uint32_t k) {
+    return submit(
+        {.query = "a", .k = k, .timeout = 60s, .memory = std::make_shared<MemoryReservation>(budget)});
+  };
+  MemoryReservation first_unread_response(budget);
+  MemoryReservation second_unread_response(budget);
+  first_unread_response.resize(10 << 20);
+  second_unread_response.resize(4 << 20);
+  std::vector<SearchId> large_searches(20);
+  std::ranges::generate(large_searches, [&] { return submit_with_budget(kPassageCount); });
+  run_for(1ms);
+  const SearchId small_search = submit_with_budget(10);
+  run_for(2s);
+  EXPECT_TRUE(outcomes.at(small_search).answer);
+  EXPECT_LE(outcomes.at(small_search).latency, 20ms);
+  for (const SearchId id : large_searches) {
+    EXPECT_EQ(outcomes.at(id).answer.error().code, ErrorCode::kOverloaded);
+  }
+}
+
+}  // namespace
+}  // namespace driftless

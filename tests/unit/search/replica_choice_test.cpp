@@ -1,0 +1,76 @@
+#include "search/replica_choice.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "unit/search/grouped_routes.h"
+
+namespace driftless {
+namespace {
+
+using std::chrono::milliseconds;
+using testing::ElementsAre;
+
+class ReplicaChoiceTest : public testing::Test {
+ protected:
+  void record_latencies(ReplicaChooser& chooser, const std::vector<int>& latencies_ms) const {
+    for (size_t node = 0; node < latencies_ms.size(); ++node) {
+      PeerLoad& load = chooser.get_load(routes.nodes[node]);
+      load.record_latency(now, load.record_request(now - milliseconds(latencies_ms[node]), 3), 3);
+      load.release_units(3);
+      load.record_end(now, false);
+    }
+  }
+
+  // Returns the number of shards for each node.
+  std::vector<size_t> choose_shard_counts(ReplicaChooser& chooser) const {
+    std::vector<ShardCandidates> shards;
+    shards.reserve(routes.shards.size());
+    for (uint32_t index = 0; const ShardRoute& route : routes.shards) {
+      shards.push_back({ShardId{index++}, route.get_candidates(0)});
+    }
+    std::vector<size_t> shard_counts(routes.nodes.size());
+    for (const NodeAssignment& assignment : chooser.assign_shards(now, routes, shards, 1)) {
+      shard_counts[assignment.node] = assignment.shards.size();
+    }
+    return shard_counts;
+  }
+
+  RouteTable routes = make_grouped_routes(2);
+  TimePoint now{std::chrono::hours(1)};
+};
+
+TEST_F(ReplicaChoiceTest, uses_the_fastest_node_of_each_group_until_it_is_busy) {
+  ReplicaChooser chooser({});
+  record_latencies(chooser, {40, 30, 50, 50, 50, 30});
+  EXPECT_THAT(choose_shard_counts(chooser), ElementsAre(0, 3, 0, 0, 0, 3));
+  chooser.get_load(routes.nodes[1]).record_request(now, 6);
+  EXPECT_THAT(choose_shard_counts(chooser), ElementsAre(3, 0, 0, 0, 0, 3));
+}
+
+TEST_F(ReplicaChoiceTest, spares_the_only_verified_replica_of_a_shard) {
+  ReplicaChooser chooser({});
+  routes.shards[2].verified_replicas = 0b010;
+  record_latencies(chooser, {31, 30, 32, 30, 40, 40});
+  EXPECT_THAT(choose_shard_counts(chooser), ElementsAre(2, 1, 0, 3, 0, 0));
+}
+
+TEST_F(ReplicaChoiceTest, spreads_over_the_primaries_unless_one_is_much_slower) {
+  ReplicaChooser chooser({.replica_choice = ReplicaChoice::kSpread});
+  record_latencies(chooser, {40, 30, 40, 30, 40, 200});
+  EXPECT_THAT(choose_shard_counts(chooser), ElementsAre(1, 1, 1, 2, 1, 0));
+}
+
+TEST_F(ReplicaChoiceTest, moves_the_slice_of_a_slow_aggregator_to_its_standby) {
+  const std::vector<NodeRoute> gateways{{"a"}, {"b"}, {"c"}};
+  routes = *build_aggregation_tier(routes, gateways, 2, 2);
+  ReplicaChooser even_chooser({});
+  record_latencies(even_chooser, {25, 1, 30, 1});
+  EXPECT_THAT(choose_shard_counts(even_chooser), ElementsAre(3, 0, 3, 0));
+  ReplicaChooser uneven_chooser({});
+  record_latencies(uneven_chooser, {25, 1, 49, 1});
+  EXPECT_THAT(choose_shard_counts(uneven_chooser), ElementsAre(3, 0, 0, 3));
+}
+
+}  // namespace
+}  // namespace driftless
