@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "embedding/model_builder.h"
-#include "node/scan_service.h"
+#include "replica/scan/scan_service.h"
 
 namespace driftless {
 

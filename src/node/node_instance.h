@@ -5,9 +5,9 @@
 #include "metadata/control_client.h"
 #include "node/export_service.h"
 #include "node/node_options.h"
-#include "node/passage_service.h"
 #include "node/write_service.h"
 #include "repair/vector_manager.h"
+#include "replica/passage_service.h"
 
 namespace driftless {
 

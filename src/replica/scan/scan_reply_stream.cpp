@@ -1,4 +1,4 @@
-#include "node/scan_reply_stream.h"
+#include "replica/scan/scan_reply_stream.h"
 
 #include <algorithm>
 

@@ -1,7 +1,7 @@
-#include "node/scan_service.h"
+#include "replica/scan/scan_service.h"
 
-#include "node/scan_attempt.h"
-#include "node/scan_messages.h"
+#include "replica/scan/scan_attempt.h"
+#include "replica/scan/scan_messages.h"
 
 namespace driftless {
 namespace {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "index/scan_engine.h"
-#include "node/scan_reply_stream.h"
+#include "replica/scan/scan_reply_stream.h"
 
 namespace driftless {
 

@@ -1,4 +1,4 @@
-#include "node/scan_messages.h"
+#include "replica/scan/scan_messages.h"
 
 namespace driftless {
 

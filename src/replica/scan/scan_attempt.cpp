@@ -1,8 +1,8 @@
-#include "node/scan_attempt.h"
+#include "replica/scan/scan_attempt.h"
 
 #include <algorithm>
 
-#include "node/scan_messages.h"
+#include "replica/scan/scan_messages.h"
 
 namespace driftless {
 namespace {

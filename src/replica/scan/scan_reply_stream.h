@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "common/mutex.h"
-#include "node/passage_service.h"
+#include "replica/passage_service.h"
 #include "search/search_messages.h"
 
 namespace driftless {

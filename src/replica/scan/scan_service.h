@@ -2,7 +2,7 @@
 #pragma once
 
 #include "index/scan_engine.h"
-#include "node/passage_service.h"
+#include "replica/passage_service.h"
 
 namespace driftless {
 

@@ -1,4 +1,4 @@
-#include "node/passage_service.h"
+#include "replica/passage_service.h"
 
 #include <google/protobuf/io/coded_stream.h>
 
