@@ -45,7 +45,11 @@ void report_mismatches(const GatewayContext& context, SearchJob& job,
   }
   for (auto& [replica, request] : requests) {
     const auto [shard, replica_index] = replica;
-    const NodeRoute& node = job.routes->nodes[job.routes->get_route(shard).replica_nodes[replica_index]];
+    const std::vector<uint32_t>& replica_nodes = job.routes->get_route(shard).replica_nodes;
+    if (replica_index >= replica_nodes.size()) {
+      continue;  // A damaged ID names a shard that its node does not host.
+    }
+    const NodeRoute& node = job.routes->nodes[replica_nodes[replica_index]];
     spdlog::warn("{} reported wrong distances for {} passages of shard {}", node.name,
                  request.versions_size(), to_underlying(shard));
     request.set_shard(to_underlying(shard));
