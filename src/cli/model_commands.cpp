@@ -1,11 +1,10 @@
 #include <CLI/CLI.hpp>
-#include <fstream>
 
 #include "cli/commands.h"
-#include "common/file.h"
 #include "common/hash.h"
 #include "common/json.h"
 #include "common/line_reader.h"
+#include "common/output_file.h"
 #include "common/parallel.h"
 #include "embedding/byte_view.h"
 #include "embedding/embedder.h"
@@ -22,7 +21,7 @@ struct ModelOptions {
   uint64_t seed = 0;
 };
 
-Status print_description(const ModelBundlePointer& model) {
+Status print_description(FILE* stream, const ModelBundlePointer& model) {
   const ModelContents& contents = model->get_contents();
   const Embedder embedder(model);
   const AnchorTree measured_tree(embedder.embed_anchors());
@@ -45,7 +44,7 @@ Status print_description(const ModelBundlePointer& model) {
       {"anchor_count", kAnchorCount},
       {"max_word_length", contents.parameters.tokenizer.max_word_length},
       {"tolerance", embedder.get_tolerance()}};
-  fmt::print("{}\n", boost::json::serialize(description));
+  fmt::print(stream, "{}\n", boost::json::serialize(description));
   return {};
 }
 
@@ -55,12 +54,13 @@ void print_progress(std::string_view message) {
 
 Status save_model(const Result<ModelBundlePointer>& model, const std::filesystem::path& path) {
   DRIFTLESS_RETURN_IF_ERROR(model);
-  DRIFTLESS_RETURN_IF_ERROR(write_file_atomically(path, (*model)->get_bytes()));
-  return print_description(*model);
+  DRIFTLESS_RETURN_IF_ERROR(
+      write_output_file(path, [&](OutputWriter write_bytes) { return write_bytes((*model)->get_bytes()); }));
+  return print_description(is_standard_output(path) ? stderr : stdout, *model);
 }
 
 Status write_codes(const Embedder& embedder, std::span<const std::filesystem::path> input_paths,
-                   std::ostream& output) {
+                   OutputWriter write_bytes) {
   constexpr size_t kBatchBytes = size_t{16} << 20;
   constexpr size_t kTextsPerTask = 1024;
   std::vector<std::string> batch;
@@ -72,36 +72,24 @@ Status write_codes(const Embedder& embedder, std::span<const std::filesystem::pa
       embedder.embed_batch(std::span(texts).subspan(first, count), std::span(codes).subspan(first, count),
                            Precision::kExact);
     });
-    output << view_array_bytes(codes);
     batch.clear();
     batch_bytes = 0;
+    return write_bytes(view_array_bytes(codes));
   };
   DRIFTLESS_RETURN_IF_ERROR(visit_passages(input_paths, [&](Passage passage) -> Status {
     batch_bytes += passage.text.size() + sizeof(Code);
     batch.push_back(std::move(passage.text));
-    if (batch_bytes >= kBatchBytes) {
-      flush_batch();
-    }
-    return {};
+    return batch_bytes >= kBatchBytes ? flush_batch() : Status();
   }));
-  flush_batch();
-  return {};
+  return flush_batch();
 }
 
-// Writes to a temporary file first, so that bad input leaves an existing output file unchanged.
 Status embed_files(const ModelOptions& options) {
   const Result<ModelBundlePointer> model = load_model_or_default(options.model_path);
   DRIFTLESS_RETURN_IF_ERROR(model);
-  const std::filesystem::path temporary_path = options.output_path.string() + ".partial";
-  std::ofstream output(temporary_path, std::ios::binary);
-  Status status = output ? write_codes(Embedder(*model), options.input_paths, output) : Status();
-  output.close();
-  if (status && (!output || std::rename(temporary_path.c_str(), options.output_path.c_str()) != 0)) {
-    status = make_error(ErrorCode::kIoError, "cannot write {}: {}", options.output_path.string(),
-                        std::generic_category().message(errno));
-  }
-  std::remove(temporary_path.c_str());
-  return status;
+  return write_output_file(options.output_path, [&](OutputWriter write_bytes) {
+    return write_codes(Embedder(*model), options.input_paths, write_bytes);
+  });
 }
 
 }  // namespace
@@ -135,8 +123,10 @@ void add_model_commands(CLI::App& app) {
 
   CLI::App* inspect = model->add_subcommand("inspect", "Check a model's anchors and describe it as JSON");
   inspect->add_option("MODEL", options->model_path, "Model bundle (default: the unfitted model)");
-  inspect->callback(
-      [options] { exit_on_error(load_model_or_default(options->model_path).and_then(print_description)); });
+  inspect->callback([options] {
+    exit_on_error(
+        load_model_or_default(options->model_path).and_then(std::bind_front(print_description, stdout)));
+  });
 }
 
 }  // namespace driftless
