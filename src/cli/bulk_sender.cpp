@@ -24,9 +24,10 @@ Status check_line_errors(const boost::json::object& response) {
   return {};
 }
 
-Result<boost::json::object> send_with_retries(GatewayClient& client, std::string body) {
+Result<boost::json::object> send_with_retries(GatewayClient& client, const std::string& target,
+                                              std::string_view body) {
   const HttpRequest request{
-      "POST", "/v1/bulk", std::move(body), {{"Idempotency-Key", encode_hex(generate_random_bytes(16))}}};
+      "POST", target, std::string(body), {{"Idempotency-Key", encode_hex(generate_random_bytes(16))}}};
   Result<boost::json::object> response;
   DRIFTLESS_RETURN_IF_ERROR(retry_transient_errors([&] {
     response = client.request_json(request);
@@ -37,8 +38,10 @@ Result<boost::json::object> send_with_retries(GatewayClient& client, std::string
 
 }  // namespace
 
-BulkSender::BulkSender(GatewayClient& client, size_t concurrency, RejectionHandler on_rejected)
+BulkSender::BulkSender(GatewayClient& client, std::string target, size_t concurrency,
+                       RejectionHandler on_rejected)
     : client_(client),
+      target_(std::move(target)),
       body_bytes_(std::clamp(fetch_shard_count(client).value_or(1) * kBodyBytesPerShard, kMinBodyBytes,
                              kMaxBodyBytes)),
       concurrency_(std::min(concurrency, kMaxBytesInFlight / body_bytes_)),
@@ -69,6 +72,33 @@ Status BulkSender::finish() {
   return status_;
 }
 
+Status BulkSender::send_lines(std::string_view body, Outcome& outcome) {
+  const Result<boost::json::object> response = send_with_retries(client_, target_, body);
+  if (!response && response.error().code == ErrorCode::kTooLarge) {
+    const size_t half_bytes = std::max(body.find('\n') + 1, body.rfind('\n', body.size() / 2) + 1);
+    if (half_bytes == body.size()) {
+      outcome.rejections.emplace_back(
+          outcome.line_count++,
+          fmt::format("a request of {} bytes exceeds the body limit of the gateway or its proxy (413)",
+                      body.size()));
+      return {};
+    }
+    body_bytes_ = std::min(body_bytes_.load(), body.size() / 2);
+    DRIFTLESS_RETURN_IF_ERROR(send_lines(body.substr(0, half_bytes), outcome));
+    return send_lines(body.substr(half_bytes), outcome);
+  }
+  DRIFTLESS_RETURN_IF_ERROR(response);
+  const boost::json::array& errors = response->at("errors").as_array();
+  for (const auto& error : errors) {
+    outcome.rejections.emplace_back(outcome.line_count + error.at("line").as_int64() - 1,
+                                    error.at("message").as_string());
+  }
+  outcome.line_count += response->at("acknowledged").as_int64() + errors.size();
+  outcome.passage_count +=
+      response->at(response->contains("passage_count") ? "passage_count" : "acknowledged").as_int64();
+  return {};
+}
+
 void BulkSender::send_open_request() {
   if (requests_in_flight_.size() == concurrency_) {
     await_oldest_request();
@@ -76,22 +106,25 @@ void BulkSender::send_open_request() {
   if (!status_ || open_body_.empty()) {
     return;
   }
-  open_request_.response =
-      std::async(std::launch::async, send_with_retries, std::ref(client_), std::exchange(open_body_, {}));
+  open_request_.outcome = std::async(std::launch::async, [this, body = std::exchange(open_body_, {})] {
+    Outcome outcome;
+    return send_lines(body, outcome).map([&] { return std::move(outcome); });
+  });
   requests_in_flight_.push_back(std::exchange(open_request_, {}));
   open_body_.reserve(body_bytes_ + 1);
 }
 
 void BulkSender::await_oldest_request() {
   Request& request = requests_in_flight_.front();
-  if (const auto response = request.response.get()) {
-    acknowledged_count_ += response->at("acknowledged").as_int64();
-    for (const auto& error : response->at("errors").as_array()) {
-      on_rejected_(request.locations.at(error.at("line").as_int64() - 1), error.at("message").as_string());
+  if (const auto outcome = request.outcome.get()) {
+    acknowledged_count_ += outcome->line_count - outcome->rejections.size();
+    passage_count_ += outcome->passage_count;
+    for (const auto& [line_index, message] : outcome->rejections) {
+      on_rejected_(request.locations.at(line_index), message);
     }
   } else if (status_) {
-    status_ = make_error(response.error().code, "{}:{}: lines from here on may not be applied: {}",
-                         request.locations[0].source, request.locations[0].number, response.error().message);
+    status_ = make_error(outcome.error().code, "{}:{}: lines from here on may not be applied: {}",
+                         request.locations[0].source, request.locations[0].number, outcome.error().message);
   }
   for (const uint64_t id_hash : request.id_hashes) {
     const auto entry = last_request_by_id_hash_.find(id_hash);

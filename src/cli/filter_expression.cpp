@@ -75,21 +75,23 @@ Result<json::object> parse_filter_expressions(std::string_view flag,
   return filter;
 }
 
-Result<json::object> parse_deny_expressions(const std::vector<std::string>& expressions) {
-  json::object deny;
+Result<json::object> parse_field_values(std::string_view flag, const std::vector<std::string>& expressions) {
+  json::object fields;
   for (const std::string_view text : expressions) {
-    const Result<Expression> expression = parse_expression("--deny", text);
+    const Result<Expression> expression = parse_expression(flag, text);
     if (!expression || expression->operator_name != "any_of" ||
         (!expression->is_quoted && resembles_syntax(expression->value))) {
-      return make_error(
-          ErrorCode::kInvalidArgument,
-          "--deny must be FIELD=VALUE with one literal value, got \"{}\"; repeat --deny for each "
-          "value, and quote one that contains ,;|*= as in --deny 'client=\"A*Star\"'",
-          text);
+      return make_error(ErrorCode::kInvalidArgument,
+                        "{0} must be FIELD=VALUE with one literal value, got \"{1}\"; repeat {0} for each "
+                        "value, and quote one that contains ,;|*= as in {0} 'client=\"A*Star\"'",
+                        flag, text);
     }
-    deny.emplace(expression->field, json::array()).first->value().as_array().emplace_back(expression->value);
+    fields.emplace(expression->field, json::array())
+        .first->value()
+        .as_array()
+        .emplace_back(expression->value);
   }
-  return deny;
+  return fields;
 }
 
 }  // namespace driftless

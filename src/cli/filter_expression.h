@@ -14,8 +14,10 @@ namespace driftless {
 [[nodiscard]] Result<boost::json::object> parse_filter_expressions(
     std::string_view flag, const std::vector<std::string>& expressions);
 
-// Parses FIELD=VALUE expressions into a key's `deny` object. A misread one would hide nothing, so an unquoted
-// value that resembles a list, a pattern or a second condition is an error.
-[[nodiscard]] Result<boost::json::object> parse_deny_expressions(const std::vector<std::string>& expressions);
+// Parses FIELD=VALUE expressions into metadata or a key's `deny`. Each field gets a list. A misread one
+// would defeat a wall, so an unquoted value that resembles a list, a pattern or a second condition is an
+// error.
+[[nodiscard]] Result<boost::json::object> parse_field_values(std::string_view flag,
+                                                             const std::vector<std::string>& expressions);
 
 }  // namespace driftless

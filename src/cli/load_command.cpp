@@ -1,10 +1,15 @@
+#include <absl/strings/ascii.h>
+
 #include <CLI/CLI.hpp>
 #include <filesystem>
+#include <regex>
 
 #include "cli/bulk_sender.h"
 #include "cli/commands.h"
+#include "cli/filter_expression.h"
 #include "cli/load_files.h"
 #include "cli/progress_bar.h"
+#include "common/input_file.h"
 #include "common/line_reader.h"
 
 namespace driftless {
@@ -17,6 +22,12 @@ uint64_t get_file_size(const std::string& file) {
   return error ? 0 : size_bytes;
 }
 
+bool is_text_document(const std::string& file) {
+  std::filesystem::path path = absl::AsciiStrToLower(file);
+  const std::filesystem::path extension = (path.extension() == ".gz" ? path.stem() : path).extension();
+  return extension == ".txt" || extension == ".md";
+}
+
 // Every line of a JSON array or of indented JSON would be rejected, so the first one ends the load.
 Status check_json_lines(std::string_view file, std::string_view first_line) {
   const std::string_view text = trim_white_space(first_line);
@@ -27,69 +38,153 @@ Status check_json_lines(std::string_view file, std::string_view first_line) {
                     file, text == "{" ? "indented JSON" : "a JSON array", text == "{" ? "." : ".[]");
 }
 
+class FileLoader {
+ public:
+  FileLoader(GatewayClient& client, const LoadOptions& options)
+      : options_(options),
+        unit_(options.has_documents ? "documents" : "lines"),
+        progress_(unit_),
+        sender_(client, options.has_documents ? "/v1/documents" : "/v1/bulk", options.concurrency,
+                std::bind_front(&FileLoader::report_rejection, this)) {
+    for (const std::string& file : options.files) {
+      total_bytes_ += get_file_size(file);
+    }
+  }
+
+  Status load_all_files() {
+    Status read_status;
+    for (auto file = options_.files.begin(); file != options_.files.end() && read_status; ++file) {
+      read_status = options_.has_documents && is_text_document(*file) ? load_text_document(*file)
+                                                                      : load_json_lines(*file);
+      completed_bytes_ += get_file_size(*file);
+    }
+    const Status send_status = sender_.finish();
+
+    progress_.clear();
+    const double seconds = progress_.get_elapsed_seconds();
+    const uint64_t acknowledged_count = sender_.get_acknowledged_count();
+    fmt::print("{} {} submitted, {} acknowledged, {} rejected in {:.1f} s ({}{:.0f} passages/s)\n",
+               submitted_count_, unit_, acknowledged_count, rejected_count_, seconds,
+               options_.has_documents ? fmt::format("{} passages, ", sender_.get_passage_count()) : "",
+               sender_.get_passage_count() / seconds);
+    DRIFTLESS_RETURN_IF_ERROR(send_status);
+    DRIFTLESS_RETURN_IF_ERROR(read_status);
+    if (acknowledged_count != submitted_count_) {
+      return make_error(ErrorCode::kInvalidArgument, "{} of {} {} were rejected", rejected_count_,
+                        submitted_count_, unit_);
+    }
+    return {};
+  }
+
+ private:
+  Status load_json_lines(const std::string& file) {
+    const uint64_t first_line_count = submitted_count_ + 1;
+    const PassageSyntax syntax{.ignored_fields = options_.ignored_fields,
+                               .max_text_bytes = options_.has_documents ? kMaxDocumentBytes : kMaxTextBytes};
+    return visit_file_lines(file, [&](const InputLine& line) -> Status {
+      count_submission(line.file_offset);
+      const BulkSender::LineLocation location{file, line.number};
+      const auto parsed = parse_passage_line(line.text, syntax);
+      if (!parsed) {
+        report_rejection(location, parsed.error().message);
+        return submitted_count_ == first_line_count ? check_json_lines(file, line.text) : Status();
+      }
+      const Passage& passage = parsed->passage;
+      warn_of_local_date(location, passage.metadata);
+      return parsed->is_delete || options_.ignored_fields.empty()
+                 ? sender_.add_line(passage.id, line.text, location)
+                 : sender_.add_line(passage.id, format_passage_line(passage), location);
+    });
+  }
+
+  Status load_text_document(const std::string& file) {
+    count_submission(0);
+    const Result<std::string> text = read_text_file(file, kMaxDocumentBytes);
+    if (!text) {
+      report_rejection({}, text.error().message);
+      return {};
+    }
+    return sender_.add_line(file, format_passage_line({file, *text, options_.text_document_metadata}),
+                            {file, 1});
+  }
+
+  void count_submission(uint64_t file_offset) {
+    ++submitted_count_;
+    progress_.update(
+        sender_.get_acknowledged_count(),
+        total_bytes_ == 0 ? 0 : static_cast<double>(completed_bytes_ + file_offset) / total_bytes_);
+  }
+
+  // An empty location means that message names it.
+  void print_message(const BulkSender::LineLocation& location, std::string_view message) {
+    progress_.clear();
+    const std::string prefix =
+        location.source.empty() ? "" : fmt::format("{}:{}: ", location.source, location.number);
+    fmt::print(stderr, "{}{}\n", make_printable(prefix), make_printable(message));
+  }
+
+  void report_rejection(const BulkSender::LineLocation& location, std::string_view message) {
+    ++rejected_count_;
+    print_message(location, message);
+  }
+
+  // An export spells all its dates alike, so its first lines are a sufficient sample.
+  void warn_of_local_date(const BulkSender::LineLocation& location, const std::string& metadata) {
+    constexpr uint64_t kSampleLineCount = 100;
+    static const std::regex local_date(
+        R"("(\d\d?[-/.]\d\d?[-/.]\d{4}|\d{4}[/.]\d\d?[/.]\d\d?|(\d\d?[- ])?)"
+        R"((Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)[a-z]{0,6}[- ](\d\d?, )?\d{4})[^"]{0,16}")");
+    if (std::smatch match; location.number <= kSampleLineCount && !has_warned_of_date_ &&
+                           std::regex_search(metadata, match, local_date)) {
+      has_warned_of_date_ = true;
+      print_message(location,
+                    fmt::format("warning: {} is stored as text, which no date range matches: write dates "
+                                "as YYYY-MM-DD",
+                                match.str()));
+    }
+  }
+
+  const LoadOptions& options_;
+  const std::string unit_;
+  ProgressBar progress_;
+  BulkSender sender_;
+  uint64_t total_bytes_ = 0;
+  uint64_t completed_bytes_ = 0;
+  uint64_t submitted_count_ = 0;
+  uint64_t rejected_count_ = 0;
+  bool has_warned_of_date_ = false;
+};
+
+Status run_load(GatewayClient& client, LoadOptions options,
+                const std::vector<std::string>& metadata_expressions) {
+  if (!metadata_expressions.empty()) {
+    if (!options.has_documents || !std::ranges::all_of(options.files, is_text_document)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "--metadata needs --documents, and only .txt and .md files");
+    }
+    Result<boost::json::object> metadata = parse_field_values("--metadata", metadata_expressions);
+    DRIFTLESS_RETURN_IF_ERROR(metadata);
+    for (auto& [field, values] : *metadata) {
+      values = boost::json::value(values.as_array().size() == 1 ? values.at(0) : values);
+    }
+    options.text_document_metadata = format_json(*metadata);
+  }
+  return load_files(client, options);
+}
+
 }  // namespace
 
 Status load_files(GatewayClient& client, const LoadOptions& options) {
   // A wrong URL fails here at once, instead of after the retries of the first bulk request.
   DRIFTLESS_RETURN_IF_ERROR(client.send({.target = "/healthz"}));
-  ProgressBar progress("lines");
-  uint64_t submitted_count = 0;
-  uint64_t rejected_count = 0;
-  const auto report_rejection = [&](const BulkSender::LineLocation& location, std::string_view message) {
-    ++rejected_count;
-    progress.clear();
-    fmt::print(stderr, "{}\n",
-               make_printable(fmt::format("{}:{}: {}", location.source, location.number, message)));
-  };
-  uint64_t total_bytes = 0;
-  for (const std::string& file : options.files) {
-    total_bytes += get_file_size(file);
-  }
-
-  BulkSender sender(client, options.concurrency, report_rejection);
-  uint64_t completed_bytes = 0;
-  Status read_status;
-  for (auto file = options.files.begin(); file != options.files.end() && read_status; ++file) {
-    bool is_file_start = true;
-    read_status = visit_file_lines(*file, [&](const InputLine& line) -> Status {
-      ++submitted_count;
-      progress.update(
-          sender.get_acknowledged_count(),
-          total_bytes == 0 ? 0 : static_cast<double>(completed_bytes + line.file_offset) / total_bytes);
-      const auto parsed = parse_passage_line(line.text, {.ignored_fields = options.ignored_fields});
-      const bool is_first_line = std::exchange(is_file_start, false);
-      if (!parsed) {
-        report_rejection({*file, line.number}, parsed.error().message);
-        return is_first_line ? check_json_lines(*file, line.text) : Status();
-      }
-      return sender.add_line(parsed->passage.id,
-                             parsed->is_delete || options.ignored_fields.empty()
-                                 ? line.text
-                                 : std::string_view(format_passage_line(parsed->passage)),
-                             {*file, line.number});
-    });
-    completed_bytes += get_file_size(*file);
-  }
-  const Status send_status = sender.finish();
-
-  progress.clear();
-  const double seconds = progress.get_elapsed_seconds();
-  fmt::print("{} lines submitted, {} acknowledged, {} rejected in {:.1f} s ({:.0f} passages/s)\n",
-             submitted_count, sender.get_acknowledged_count(), rejected_count, seconds,
-             sender.get_acknowledged_count() / seconds);
-  DRIFTLESS_RETURN_IF_ERROR(send_status);
-  DRIFTLESS_RETURN_IF_ERROR(read_status);
-  if (sender.get_acknowledged_count() != submitted_count) {
-    return make_error(ErrorCode::kInvalidArgument, "{} of {} lines were rejected", rejected_count,
-                      submitted_count);
-  }
-  return {};
+  return FileLoader(client, options).load_all_files();
 }
 
 void add_load_command(CLI::App& app) {
   auto options = std::make_shared<LoadOptions>();
-  CLI::App* command = app.add_subcommand("load", "Write the passages of JSON Lines files, plain or gzip");
-  command->add_option("files", options->files, "Passage files; - is standard input")
+  auto metadata_expressions = std::make_shared<std::vector<std::string>>();
+  CLI::App* command = app.add_subcommand("load", "Write the passages or documents in files, plain or gzip");
+  command->add_option("files", options->files, "JSON Lines files; - is standard input")
       ->required()
       ->check(CLI::ExistingFile | CLI::IsMember({"-"}));
   command->add_option("--concurrency", options->concurrency, "Bulk requests in flight")
@@ -99,7 +194,14 @@ void add_load_command(CLI::App& app) {
       ->add_option("--ignore-field", options->ignored_fields,
                    "Top-level field to drop, instead of keeping it as metadata or refusing it; repeatable")
       ->allow_extra_args(false);
-  set_client_callback(*command, [options](GatewayClient& client) { return load_files(client, *options); });
+  command->add_flag(
+      "--documents", options->has_documents,
+      "Split each JSON line, .txt file or .md file into passages, which replace its earlier ones");
+  command
+      ->add_option("--metadata", *metadata_expressions, "FIELD=VALUE for .txt and .md documents; repeatable")
+      ->allow_extra_args(false);
+  set_client_callback(
+      *command, [=](GatewayClient& client) { return run_load(client, *options, *metadata_expressions); });
 }
 
 }  // namespace driftless

@@ -12,6 +12,8 @@ struct LoadOptions {
   std::vector<std::string> files;
   size_t concurrency = 8;
   std::vector<std::string> ignored_fields;
+  bool has_documents = false;
+  std::string text_document_metadata;  // As in Passage::metadata, for .txt and .md files.
 };
 
 // Prints progress, each rejected line and a summary. Succeeds only if every line was acknowledged.

@@ -18,6 +18,7 @@ struct SearchOptions {
   int64_t timeout_ms = 1000;
   std::string cursor;
   bool collapse = false;
+  std::optional<std::string> collapse_field;
   bool rerank = false;
   bool requires_full_answer = false;
   bool prints_json = false;
@@ -55,7 +56,8 @@ Status run_search(GatewayClient& client, const SearchOptions& options) {
                        {"filter", *filter},
                        {"timeout_ms", options.timeout_ms},
                        {"allow_partial", !options.requires_full_answer}};
-  request["collapse"] = options.collapse;
+  request["collapse"] =
+      options.collapse_field ? json::value(*options.collapse_field) : json::value(options.collapse);
   request["rerank"] = options.rerank;
   if (!options.cursor.empty()) {
     request["cursor"] = options.cursor;
@@ -83,6 +85,10 @@ void add_search_command(CLI::App& app) {
                     "Print each distinct text once, with its number of copies");
   command->add_flag("--rerank", options->rerank,
                     "Reorder the nearest max(k, 50) hits by the query's words too");
+  command
+      ->add_option("--collapse-field", options->collapse_field,
+                   "Print only the best hit for each value of this metadata field")
+      ->excludes("--collapse");
   command->add_option("--cursor", options->cursor,
                       "The next_cursor of the previous page, as --json prints it");
   command->add_flag("--require-full", options->requires_full_answer,

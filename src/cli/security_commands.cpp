@@ -27,7 +27,7 @@ void warn_of_unconfirmed_gateways(const json::object& response) {
 Status create_key(GatewayClient& client, const KeyOptions& options) {
   const auto allow = parse_filter_expressions("--allow", options.allow_expressions);
   DRIFTLESS_RETURN_IF_ERROR(allow);
-  const auto deny = parse_deny_expressions(options.deny_expressions);
+  const auto deny = parse_field_values("--deny", options.deny_expressions);
   DRIFTLESS_RETURN_IF_ERROR(deny);
   const json::object definition{
       {"name", options.name}, {"role", options.role}, {"allow", *allow}, {"deny", *deny}};

@@ -22,13 +22,17 @@ namespace driftless {
 template <typename Value = void>
 using Task = boost::asio::awaitable<Value>;
 
-// Runs task on the loop's thread. Thread-safe.
-inline void spawn_task(EventLoop& loop, Task<> task) {
-  boost::asio::co_spawn(loop.get_context(), std::move(task), [](const std::exception_ptr& exception) {
+inline void spawn_task(const Task<>::executor_type& executor, Task<> task) {
+  boost::asio::co_spawn(executor, std::move(task), [](const std::exception_ptr& exception) {
     if (exception) {
       std::rethrow_exception(exception);
     }
   });
+}
+
+// Runs task on the loop's thread. Thread-safe.
+inline void spawn_task(EventLoop& loop, Task<> task) {
+  spawn_task(loop.get_context().get_executor(), std::move(task));
 }
 
 // Calls start(on_done), and resumes on the coroutine's loop with the value passed to on_done. Any thread may

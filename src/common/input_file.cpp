@@ -10,6 +10,8 @@
 #include <memory>
 #include <optional>
 
+#include "common/text.h"
+
 namespace driftless {
 namespace {
 
@@ -123,6 +125,28 @@ Status visit_file_blocks(const std::filesystem::path& path, BlockVisitor visitor
     return make_error(ErrorCode::kIoError, "cannot read {}: {}", path.string(), std::strerror(errno));
   }
   return decoder ? decoder->check_end_of_file() : Status();
+}
+
+Result<std::string> read_text_file(const std::filesystem::path& path, size_t max_bytes) {
+  std::string text;
+  DRIFTLESS_RETURN_IF_ERROR(visit_file_blocks(path, [&](std::string_view block, uint64_t) -> Status {
+    if (text.append(block).size() > max_bytes) {
+      return make_error(ErrorCode::kTooLarge, "{}: the text exceeds the limit of {} bytes ({} MiB)",
+                        path.string(), max_bytes, max_bytes >> 20);
+    }
+    return {};
+  }));
+  size_t line_number = 1;
+  for (std::string_view rest = text; !rest.empty();) {
+    const int32_t code_point = consume_code_point(rest);
+    if (code_point == kInvalidCodePoint) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "{}:{}: the text is not valid UTF-8: convert it with iconv", path.string(),
+                        line_number);
+    }
+    line_number += code_point == '\n' ? 1 : 0;
+  }
+  return text;
 }
 
 }  // namespace driftless

@@ -17,4 +17,7 @@ using BlockVisitor = absl::FunctionRef<Status(std::string_view block, uint64_t f
 // Visits the whole content, through all gzip members, or fails. "-" is standard input.
 [[nodiscard]] Status visit_file_blocks(const std::filesystem::path& path, BlockVisitor visitor);
 
+// Returns the whole content, which must be UTF-8 of at most max_bytes.
+[[nodiscard]] Result<std::string> read_text_file(const std::filesystem::path& path, size_t max_bytes);
+
 }  // namespace driftless

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 
 namespace driftless {
 
@@ -12,6 +13,8 @@ inline constexpr size_t kMaxMetadataBytes = size_t{16} << 10;
 inline constexpr size_t kMaxFilterValueCount = 10000;
 inline constexpr size_t kMaxFilterConditionCount = 64;
 inline constexpr size_t kMaxDocumentBytes = size_t{16} << 20;
+inline constexpr uint32_t kMaxCollapsedHitCount =
+    65536;  // Over all pages of a search that collapses by field.
 inline constexpr size_t kMaxResultCount = 1000;
 // With collapse, the most distinct texts that a scan result can have at one distance.
 inline constexpr size_t kMaxTiedTextCount = 65536;

@@ -51,9 +51,10 @@ Result<std::string> extract_text(const json::object& object, size_t max_bytes) {
   }
   const std::string_view text = value->get_string();
   if (text.size() > max_bytes) {
-    return make_error(
-        ErrorCode::kInvalidArgument, "text has {} bytes, the limit is {}{}", text.size(), max_bytes,
-        max_bytes == kMaxTextBytes ? " (64 KiB); `driftless load --documents` splits long texts" : "");
+    return make_error(ErrorCode::kInvalidArgument, "text has {} bytes, the limit is {}{}", text.size(),
+                      max_bytes,
+                      max_bytes == kMaxTextBytes ? " (64 KiB); `driftless load --documents` splits long texts"
+                                                 : " (16 MiB)");
   }
   if (is_blank(text)) {
     return make_error(ErrorCode::kInvalidArgument, "text must not be blank");

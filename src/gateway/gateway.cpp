@@ -77,6 +77,7 @@ Gateway::Gateway(GatewayOptions options)
   add_passage_routes(router_, context_);
   add_export_routes(router_, context_);
   add_bulk_routes(router_, context_);
+  add_selection_routes(router_, context_);
   add_status_routes(router_, context_, control_client_, key_cache_);
   add_fault_routes(router_, context_);
   add_asset_routes(router_);

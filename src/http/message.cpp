@@ -66,8 +66,10 @@ HttpResponse make_error_response(const Error& error) {
 }
 
 Error parse_error_response(const HttpResponse& response) {
-  Error error{ErrorCode::kInternal, fmt::format("HTTP {}: {}", response.status,
-                                                make_printable(abbreviate_text(response.body, 200)))};
+  // A proxy answers 413 with a page of its own.
+  Error error{
+      response.status == 413 ? ErrorCode::kTooLarge : ErrorCode::kInternal,
+      fmt::format("HTTP {}: {}", response.status, make_printable(abbreviate_text(response.body, 200)))};
   const auto body = parse_json(response.body).value_or(nullptr);
   boost::json::error_code ignored;
   const auto* code = body.find_pointer("/error/code", ignored);

@@ -1,7 +1,6 @@
 #include "index/snapshot.h"
 
 #include "index/layout/layout.h"
-#include "index/terms/filter_evaluation.h"
 
 namespace driftless {
 
@@ -40,27 +39,6 @@ void IndexSnapshot::visit_rows(
       }
     }
   }
-}
-
-Status IndexSnapshot::visit_matching_rows(
-    const Filter& filter, TimePoint deadline,
-    absl::FunctionRef<void(std::string_view id, Version version)> visitor) const {
-  WorkCost cost{};
-  for (const SegmentView& view : segments_) {
-    FilterEvaluation evaluation(filter, *view.terms, view.row_count);
-    while (Clock::now() <= deadline && !evaluation.is_finished()) {
-      evaluation.run_step(cost);
-    }
-    if (Clock::now() > deadline) {
-      return make_error(ErrorCode::kTimeout, "the deadline passed while a filter was evaluated");
-    }
-    evaluation.take_accepted_rows().visit_rows([&](uint32_t row) {
-      if (is_row_visible(view, row)) {
-        visitor(view.segment->get_id(row), view.segment->get_version(row));
-      }
-    });
-  }
-  return {};
 }
 
 std::vector<std::pair<std::string, Version>> IndexSnapshot::find_rows_with_damaged_terms(

@@ -7,7 +7,6 @@
 #include <string_view>
 #include <vector>
 
-#include "common/filter.h"
 #include "index/row.h"
 #include "index/store/segment_view.h"
 
@@ -36,10 +35,6 @@ class IndexSnapshot {
   size_t get_row_count() const;
   // Visits the rows that are not deleted, in no particular order.
   void visit_rows(absl::FunctionRef<void(std::string_view id, const RowValues& values)> visitor) const;
-  // Visits those of them that filter accepts. Fails with kTimeout, having visited only some, at the deadline.
-  [[nodiscard]] Status visit_matching_rows(
-      const Filter& filter, TimePoint deadline,
-      absl::FunctionRef<void(std::string_view id, Version version)> visitor) const;
   // See ShardIndex. Verifies the segment at check_number modulo the segment count.
   std::vector<std::pair<std::string, Version>> find_rows_with_damaged_terms(size_t check_number) const;
 

@@ -35,6 +35,7 @@ NodeInstance::NodeInstance(NodeOptions options, bool is_database_corrupt, Failur
              .request_heartbeat = [this] { control_.request_heartbeat(); }}),
       write_service_(host_, loop_, options_.scan.thread_count),
       passage_service_(host_, options_.scan.thread_count),
+      selection_service_(host_, options_.scan.thread_count),
       export_service_(host_, vector_manager_.get_budget(), options_.scan.thread_count) {}
 
 // The loop stops last, because the other threads may be waiting for its replies.
@@ -45,6 +46,7 @@ NodeInstance::~NodeInstance() {
   drift_.stop();
   write_service_.stop();
   passage_service_.stop();
+  selection_service_.stop();
   export_service_.stop();
   scan_engine_.stop();
   loop_.stop();
@@ -63,6 +65,7 @@ Result<std::string> NodeInstance::start() {
   host_.register_methods(server_);
   write_service_.register_methods(server_);
   passage_service_.register_methods(server_);
+  selection_service_.register_methods(server_);
   export_service_.register_methods(server_);
   register_scan_methods(server_, loop_, host_, scan_engine_, passage_service_);
   Result<std::string> address = server_.listen(options_.listen_address);

@@ -8,6 +8,7 @@
 #include "node/write_service.h"
 #include "repair/vector_manager.h"
 #include "replica/passage_service.h"
+#include "replica/selection_service.h"
 
 namespace driftless {
 
@@ -35,6 +36,7 @@ class NodeInstance {
   ReplicaHost host_;
   WriteService write_service_;
   PassageService passage_service_;
+  SelectionService selection_service_;
   ExportService export_service_;
 };
 

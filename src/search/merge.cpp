@@ -1,6 +1,7 @@
 #include "search/merge.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
 
@@ -28,7 +29,7 @@ std::vector<SearchHit*> select_distinct_texts(const SearchJob& job, std::span<Hi
   std::vector<SearchHit*> texts;
   for (HitList& list : lists) {
     for (SearchHit& hit : list.hits) {
-      const auto [entry, is_new] = text_indexes.try_emplace({hit.text_hash, hit.distance}, texts.size());
+      const auto [entry, is_new] = text_indexes.try_emplace({hit.collapse_key, hit.distance}, texts.size());
       if (is_new) {
         texts.push_back(&hit);
       } else {
@@ -60,6 +61,43 @@ std::vector<SearchHit*> select_distinct_texts(const SearchJob& job, std::span<Hi
   return texts;
 }
 
+// Each list starts at its peer's best hit, whatever the cursor.
+std::vector<SearchHit*> select_distinct_values(const SearchRequest& request, std::span<HitList> lists) {
+  std::vector<std::span<SearchHit>> heap;
+  for (HitList& list : lists) {
+    if (!list.hits.empty()) {
+      heap.emplace_back(list.hits);
+    }
+  }
+  const auto get_first_position = [](std::span<SearchHit> hits) { return get_position(hits.data()); };
+  std::ranges::make_heap(heap, std::greater(), get_first_position);
+  absl::flat_hash_set<uint64_t> seen_keys;
+  std::vector<SearchHit*> winners;
+  while (!heap.empty() && winners.size() < request.k) {
+    std::ranges::pop_heap(heap, std::greater(), get_first_position);
+    SearchHit* hit = heap.back().data();
+    if ((hit->collapse_key == 0 || seen_keys.insert(hit->collapse_key).second) &&
+        (!request.cursor || get_position(hit) > Position(request.cursor->distance, request.cursor->id))) {
+      winners.push_back(hit);
+    }
+    heap.back() = heap.back().subspan(1);
+    if (heap.back().empty()) {
+      heap.pop_back();
+    } else {
+      std::ranges::push_heap(heap, std::greater(), get_first_position);
+    }
+  }
+  return winners;
+}
+
+std::vector<SearchHit*> select_winners(const SearchJob& job, std::span<HitList> lists) {
+  const SearchRequest& request = *job.request;
+  if (!request.is_collapsed()) {
+    return select_best_hits(lists, request.k);
+  }
+  return request.collapse ? select_distinct_texts(job, lists) : select_distinct_values(request, lists);
+}
+
 bool may_lack_winner(const ScanPlan& plan, const HitList& list, std::span<SearchHit* const> winners) {
   const bool has_all_winners = winners.size() == plan.job->request->k;
   if (list.hits.size() >= plan.k) {
@@ -84,8 +122,7 @@ std::vector<SearchHit*> select_best_hits(std::span<HitList> lists, size_t count)
 
 std::optional<std::vector<SearchHit>> merge_hits(const ScanPlan& plan, std::span<HitList> lists) {
   const SearchRequest& request = *plan.job->request;
-  const std::vector<SearchHit*> winners =
-      request.collapse ? select_distinct_texts(*plan.job, lists) : select_best_hits(lists, request.k);
+  const std::vector<SearchHit*> winners = select_winners(*plan.job, lists);
   if (!request.collapse &&
       std::ranges::any_of(lists, [&](const HitList& list) { return may_lack_winner(plan, list, winners); })) {
     return std::nullopt;

@@ -48,7 +48,9 @@ proto::ScanRequest encode_scan_plans(TimePoint now, std::span<const ScanPlan> pl
     if (plan.max_distance) {
       query.set_max_distance(*plan.max_distance);
     }
-    if (request.cursor) {
+    if (!request.collapse_field.empty()) {
+      query.set_collapse_field(request.collapse_field);
+    } else if (request.cursor) {
       // A text's smallest ID may be on another node, so only the merge can order it relative to the cursor.
       query.set_after_distance(request.cursor->distance);
       query.set_after_id(request.collapse ? "" : request.cursor->id);
@@ -75,6 +77,7 @@ Result<std::vector<DecodedScanQuery>> decode_scan_request(const proto::ScanReque
     DRIFTLESS_RETURN_IF_ERROR(code);
     SearchRequest request{.k = query.k(),
                           .collapse = query.collapse(),
+                          .collapse_field = query.collapse_field(),
                           .timeout = std::chrono::milliseconds(query.timeout_ms())};
     if (query.filter_number() != 0) {
       request.filter = message.filters(static_cast<int>(query.filter_number()) - 1);
@@ -111,7 +114,7 @@ std::string encode_scan_response(SpaceId space, std::span<const QueryReply> repl
       encoded.set_distance(hit.distance);
       encoded.set_version(hit.version);
       encoded.set_replica_index(hit.replica_index);
-      encoded.set_text_hash(hit.text_hash);
+      encoded.set_collapse_key(hit.collapse_key);
       encoded.set_copy_count(hit.copy_count);
       encoded.set_text(hit.text);
       encoded.set_metadata(hit.metadata);
@@ -145,7 +148,7 @@ Result<DecodedScanResponse> decode_scan_response(std::string_view payload, std::
     }
     reply.hits.reserve(message.hits_size());
     for (const proto::ScanHit& hit : message.hits()) {
-      reply.hits.push_back({hit.id(), hit.distance(), hit.version(), hit.replica_index(), hit.text_hash(),
+      reply.hits.push_back({hit.id(), hit.distance(), hit.version(), hit.replica_index(), hit.collapse_key(),
                             hit.copy_count(), hit.text(), hit.metadata()});
     }
   }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "common/limits.h"
+
 namespace driftless {
 namespace {
 
@@ -51,20 +53,29 @@ ScanPlan plan_scan(TimePoint now, const SearchJobPointer& job) {
                  : 1;
   const double peer_share = std::min(1.0, routes.max_node_share / scanned_share);
   const uint32_t k = job->request->k;
+  const uint32_t previous_hit_count = job->request->cursor ? job->request->cursor->hit_count : 0;
   return {.job = job,
-          // Every peer may hold a copy of each of the top k texts.
-          .k = job->request->collapse
-                   ? k
+          // Every peer may hold a passage of each collapsed hit. To collapse by field, the merge needs the
+          // hits of the previous pages too, since their values may recur after the cursor on another peer.
+          .k = job->request->is_collapsed()
+                   ? std::min(k + previous_hit_count, kMaxCollapsedHitCount)
                    : std::min(k, compute_rare_count(k, peer_share, kMaxRepetitionProbability)),
-          .text_count = std::min(kMaxTextCount, compute_text_count(*job, peer_share)),
+          .text_count =
+              previous_hit_count != 0 ? 0 : std::min(kMaxTextCount, compute_text_count(*job, peer_share)),
           // A slice reports its hits before it fetches.
           .deadline =
               job->deadline - (job->slice ? Duration::zero() : (job->deadline - now) / kFetchReserveDivisor)};
 }
 
-ScanPlan plan_repeated_scan(TimePoint now, const SearchJobPointer& job) {
-  ScanPlan plan = plan_scan(now, job);
-  plan.k = job->request->k;
+Result<ScanPlan> plan_repeated_scan(TimePoint now, const ScanPlan& previous) {
+  if (previous.k == kMaxCollapsedHitCount) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "collapse by field pages through at most {} hits: narrow the filter",
+                      kMaxCollapsedHitCount);
+  }
+  ScanPlan plan = plan_scan(now, previous.job);
+  const SearchRequest& request = *plan.job->request;
+  plan.k = request.collapse_field.empty() ? request.k : std::min(2 * previous.k, kMaxCollapsedHitCount);
   return plan;
 }
 

@@ -9,8 +9,8 @@ namespace driftless {
 // is asked for fewer.
 ScanPlan plan_scan(TimePoint now, const SearchJobPointer& job);
 
-// Returns the plan that follows an incomplete merge.
-ScanPlan plan_repeated_scan(TimePoint now, const SearchJobPointer& job);
+// Returns the plan that follows an incomplete merge. Fails beyond kMaxCollapsedHitCount.
+[[nodiscard]] Result<ScanPlan> plan_repeated_scan(TimePoint now, const ScanPlan& previous);
 
 // Returns the plan of a hedge or a retry. kth_distance is that of the replies so far, if they have k hits.
 ScanPlan plan_late_scan(ScanPlan plan, std::optional<uint32_t> kth_distance);

@@ -14,7 +14,7 @@ namespace {
 constexpr double kStragglerRatio = 1.5;
 
 std::optional<uint32_t> find_kth_distance(const SearchRequest& request, std::span<HitList> lists) {
-  if (request.collapse) {
+  if (request.is_collapsed()) {
     return std::nullopt;
   }
   const std::vector<SearchHit*> hits = select_best_hits(lists, request.k);

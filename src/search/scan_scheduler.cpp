@@ -128,7 +128,7 @@ void ScanScheduler::advance_scan(TimePoint now, SearchId id, std::span<const Sha
 }
 
 void ScanScheduler::report_likely_winners(SearchId id, Scan& scan) {
-  if (scan.plan.job->request->collapse) {
+  if (scan.plan.job->request->is_collapsed()) {
     return;
   }
   TextEvent event{TextEvent::Kind::kLikelyWinners, id};
@@ -153,9 +153,13 @@ void ScanScheduler::finish_scan(TimePoint now, SearchId id) {
   }
   std::optional<std::vector<SearchHit>> hits = merge_hits(scan.plan, scan.round.get_hit_lists());
   if (!hits) {
-    ScanPlan plan = plan_repeated_scan(now, scan.plan.job);
+    Result<ScanPlan> plan = plan_repeated_scan(now, scan.plan);
+    if (!plan) {
+      fail_scan(id, plan.error());
+      return;
+    }
     cancel_search(id);
-    start_scan(id, std::move(plan));
+    start_scan(id, std::move(*plan));
     return;
   }
   const SearchJob& job = *scan.plan.job;

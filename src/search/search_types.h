@@ -20,6 +20,7 @@ struct SearchCursor {
   SpaceId space{};
   uint32_t distance = 0;
   std::string id;
+  uint32_t hit_count = 0;  // With collapse_field: the hits of all previous pages.
 };
 
 struct SearchRequest {
@@ -29,7 +30,8 @@ struct SearchRequest {
   std::optional<uint32_t> reranked_hit_count;
   // JSON text: the conjunction of the request's filter and the caller's. Empty accepts all passages.
   std::string filter;
-  bool collapse = false;
+  bool collapse = false;       // By text.
+  std::string collapse_field;  // From encode_field(), or empty.
   std::optional<SearchCursor> cursor;
   bool allow_partial = true;
   std::chrono::milliseconds timeout{1000};
@@ -37,6 +39,7 @@ struct SearchRequest {
   // Grows by the hits and their texts as they arrive. Null sets no limit.
   std::shared_ptr<MemoryReservation> memory;
 
+  bool is_collapsed() const { return collapse || !collapse_field.empty(); }
   [[nodiscard]] Status reserve_memory(size_t byte_count) const {
     return memory ? memory->try_grow(byte_count) : Status();
   }
@@ -49,9 +52,9 @@ struct SearchHit {
   // The replica that scanned it, as an index into ShardRoute::replica_nodes. From an aggregator, it is a
   // hint.
   uint32_t replica_index = 0;
-  // Both are zero without collapse.
-  uint64_t text_hash = 0;
-  uint64_t copy_count = 0;  // The passages that have this text.
+  // In a collapsed search, a hash of the text or of the field's values. Zero if the passage lacks the field.
+  uint64_t collapse_key = 0;
+  uint64_t copy_count = 0;  // With collapse: the passages that have this text.
   std::string text;
   std::string metadata;
   std::optional<double> rerank_score;

@@ -106,6 +106,10 @@ def call_passage_operations(api):
         "putPassageByQuery",
         "getPassageByQuery",
         "deletePassageByQuery",
+        "writeDocuments",
+        "countPassages",
+        "listPassages",
+        "deletePassages",
     ):
         api.call_operation(operation_id)
     api.call_operation("getPassage", status=404)

@@ -2,9 +2,19 @@
 
 import ssl
 from concurrent.futures import ThreadPoolExecutor
+from datetime import date
 
 import pytest
-from driftless import BulkError, Client, Deletion, PartialAnswerError, Passage, RequestError, UnavailableError
+from driftless import (
+    BulkError,
+    Client,
+    Deletion,
+    Document,
+    PartialAnswerError,
+    Passage,
+    RequestError,
+    UnavailableError,
+)
 
 TIMEOUT_MS = 30_000
 
@@ -125,3 +135,33 @@ def test_uses_tls_and_an_api_key(start_cluster):
         pytest.raises(UnavailableError, match="CERTIFICATE"),
     ):
         client.search("visible")
+
+
+def test_loads_finds_and_deletes_whole_contracts(start_cluster):
+    text = "\n\n".join(["The tenant shall " + "pay and " * 30 + "report."] * 3)
+    with Client(start_cluster().urls) as client:
+        documents = [Document(f"lease-{day}", text, {"signed": date(2024, 3, day)}) for day in (1, 2, 3)]
+        assert client.write_documents([*documents, Deletion("lease-3")]) == 4
+        hits = client.search("tenant", collapse="document", timeout_ms=TIMEOUT_MS).hits
+        assert [hit.id for hit in hits] == ["lease-1#0", "lease-2#0"]
+        recent = {"signed": {"gt": date(2024, 3, 1)}}
+        assert [passage.id for passage in client.list_passages(recent, page_size=2)] == [
+            f"lease-2#{index}" for index in range(3)
+        ]
+        assert (client.count_passages(), client.delete_passages(recent), client.count_passages(recent)) == (
+            6,
+            3,
+            0,
+        )
+
+
+def test_conditional_writes_fail_after_a_change(start_cluster):
+    with Client(start_cluster().urls) as client:
+        first_version = client.put_passage("a", "first", if_none_match="*")
+        second_version = client.put_passage("a", "second", if_match=client.get_passage("a").etag)
+        with pytest.raises(RequestError, match="status=412"):
+            client.put_passage("a", "third", if_none_match="*")
+        with pytest.raises(RequestError, match="status=412"):
+            client.delete_passage("a", if_match=first_version)
+        client.delete_passage("a", if_match=second_version)
+        assert client.get_passage("a") is None

@@ -101,6 +101,14 @@ def test_load_names_an_unsupported_format(cluster, tmp_path, content, cause):
     assert result.returncode != 0 and cause in result.stderr and len(result.stderr.splitlines()) <= 2
 
 
+def test_load_warns_of_a_date_that_no_range_matches(cluster):
+    for date, is_local in (("01/03/2024", True), ("1 March 2024", True), ("2024-03-01", False)):
+        result = cluster.run_command(
+            "load", "-", input=json.dumps({"id": "dated", "text": "a", "signed": date})
+        )
+        assert (date in result.stderr) == is_local
+
+
 def test_load_accepts_numeric_ids(cluster, tmp_path):
     ids = [0, 42, -7, 2**53 + 1, 2**64 - 1]
     path = write_passages(

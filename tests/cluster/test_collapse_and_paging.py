@@ -5,11 +5,19 @@ from collections import Counter
 
 import pytest
 from support.corpus import make_queries
+from support.filters import list_texts
 from support.oracle import Oracle
 
 pytestmark = pytest.mark.xdist_group("collapse_and_paging")
 
 FILTERS = [None, {"office": "1"}, {"office": {"none_of": ["0", "1"]}}]
+
+
+def draw_contract(generator):
+    """A few contracts have most passages. Some passages have none, or several, or spell one as a string."""
+    number = int(generator.paretovariate(0.3)) % 500
+    value = generator.choice([number] * 10 + [str(number), [number], [number, 1], [1, number], None])
+    return {} if generator.random() < 0.03 else {"contract": value}
 
 
 def make_copies(sample_passages, generator):
@@ -19,16 +27,30 @@ def make_copies(sample_passages, generator):
     texts += texts[:100] * 4 + texts[:1] * 1200
     generator.shuffle(texts)
     return [
-        {"id": f"copy-{index}", "text": text, "metadata": {"office": str(generator.randrange(4))}}
+        {
+            "id": f"copy-{index}",
+            "text": text,
+            "metadata": {"office": str(generator.randrange(4))} | draw_contract(generator),
+        }
         for index, text in enumerate(texts)
     ]
 
 
-@pytest.fixture(scope="module", params=[1, 16], ids=lambda count: f"{count}_shards")
+@pytest.fixture(
+    scope="module", params=[(1, False), (16, False), (16, True)], ids=["1_shard", "16_shards", "aggregated"]
+)
 def deployment(request, start_module_cluster, sample_passages, embedder):
     """(cluster, oracle), after edits and deletes have changed the counts and the smallest IDs."""
     generator = random.Random(1)
-    cluster = start_module_cluster(shards=request.param, nodes=4)
+    shard_count, is_aggregated = request.param
+    cluster = start_module_cluster(shards=shard_count, nodes=4)
+    if is_aggregated:
+        gateways = cluster.list_names("gateway")
+        cluster.kill_processes(*gateways)
+        for name in gateways:
+            cluster.update_process(name, argv=[*cluster.get_process(name)["argv"], "--aggregation-nodes=2"])
+        cluster.start_processes(*gateways)
+        cluster.wait_for_full_answers()
     passages = make_copies(sample_passages, generator)
     cluster.client.load_passages(passages)
     generator.shuffle(passages)
@@ -42,12 +64,13 @@ def list_expected_hits(oracle, query, search_filter, collapse):
     """Return every hit as (id, distance, text, metadata, copy_count)."""
     ranking = list(oracle.rank_passages(query, search_filter))
     copy_counts = Counter(passage["text"] for passage, _ in ranking)
-    hits = []
+    hits_by_group = {}
     for passage, distance in ranking:
-        if not collapse or passage["text"] in copy_counts:
-            copy_count = copy_counts.pop(passage["text"]) if collapse else None
-            hits.append((passage["id"], distance, passage["text"], passage["metadata"], copy_count))
-    return hits
+        copy_count = copy_counts[passage["text"]] if collapse is True else None
+        hit = (passage["id"], distance, passage["text"], passage["metadata"], copy_count)
+        values = frozenset(list_texts(passage["metadata"].get(collapse)))
+        hits_by_group.setdefault(passage["text"] if collapse is True else values or passage["id"], hit)
+    return list(hits_by_group.values())
 
 
 def search_page(client, query, k, search_filter, collapse, cursor=None):
@@ -64,15 +87,16 @@ def search_page(client, query, k, search_filter, collapse, cursor=None):
 
 
 @pytest.mark.parametrize("search_filter", FILTERS, ids=str)
-def test_collapsed_answers_equal_exhaustive_scan(deployment, search_filter):
+@pytest.mark.parametrize("collapse", [True, "contract", "office", "absent"])
+def test_collapsed_answers_equal_exhaustive_scan(deployment, search_filter, collapse):
     cluster, oracle = deployment
     for query in make_queries(oracle.passages, 40, seed=1):
-        expected_hits = list_expected_hits(oracle, query, search_filter, collapse=True)
+        expected_hits = list_expected_hits(oracle, query, search_filter, collapse)
         for k in (1, 2, 10, 1000):
-            assert search_page(cluster.client, query, k, search_filter, collapse=True)[0] == expected_hits[:k]
+            assert search_page(cluster.client, query, k, search_filter, collapse)[0] == expected_hits[:k]
 
 
-@pytest.mark.parametrize("collapse", [False, True], ids=["plain", "collapsed"])
+@pytest.mark.parametrize("collapse", [False, True, "contract"], ids=["plain", "by_text", "by_field"])
 @pytest.mark.parametrize("search_filter", FILTERS, ids=str)
 def test_pages_concatenate_to_whole_ranking(deployment, search_filter, collapse):
     cluster, oracle = deployment
@@ -95,6 +119,7 @@ def test_rejects_foreign_or_damaged_cursor(deployment):
         {"query": "indemnity", "cursor": cursor},
         {"query": "audit", "cursor": cursor, "collapse": True},
         {"query": "audit", "cursor": cursor[: len(cursor) // 2]},
+        {"query": "audit", "cursor": cursor, "collapse": "contract"},
         {"query": "audit", "cursor": "%%%"},
         {"query": "audit", "cursor": 7},
     ):

@@ -155,6 +155,34 @@ def test_deny_expression_hides_its_value_or_is_refused(secured, walled):
         assert result.returncode != 0 and "--deny must be" in result.stderr, suffix
 
 
+def test_count_list_and_delete_cover_only_visible_passages(secured, walled):
+    assert walled.count_passages() == len(VISIBLE)
+    assert walled.list_passages() == [passage | {"version": None} for passage in VISIBLE]
+    walled.put_passage("deletable", TEXT, {"office": "paris", "client": "other"})
+    reply = walled.send_request("POST", "/v1/delete", {"filter": {"client": ["acme", "other"]}}).expect_json()
+    assert reply == {"deleted_count": 1} and secured.admin.count_passages() == len(VISIBLE + HIDDEN)
+    reader = secured.connect(secured.create_key("unrestricted-reader"))
+    for path in ("/v1/delete", "/v1/documents"):
+        reader.send_request("POST", path, {"filter": {"office": "paris"}}).expect_error(403)
+
+
+def test_hidden_document_cannot_be_amended_or_deleted(secured, walled):
+    document = {"id": "contract", "text": f"{TEXT} " * 100, "office": "london"}
+    passage_count = secured.admin.send_request("POST", "/v1/documents", document).expect_json()[
+        "passage_count"
+    ]
+    reply = walled.send_request(
+        "POST", "/v1/documents", document | {"text": TEXT, "office": "paris"}
+    ).expect_json()
+    assert [error["status"] for error in reply["errors"]] == [403]
+    walled.send_request("POST", "/v1/documents", {"id": "contract", "delete": True}).expect_json()
+    unchanged = {"filter": {"document": "contract", "office": "london"}}
+    assert (
+        secured.admin.send_request("POST", "/v1/delete", unchanged).expect_json()["deleted_count"]
+        == passage_count
+    )
+
+
 def test_versions_do_not_reveal_the_number_of_writes(walled):
     assert walled.put_passage("visible-0", TEXT, {"office": "paris"}) is None
     assert walled.delete_passage("unknown") is None

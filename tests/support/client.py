@@ -104,6 +104,20 @@ class Client:
         body = {"query": query, "timeout_ms": 30_000} | fields
         return self.send_request("POST", "/v1/search", body).expect_json()
 
+    def count_passages(self, search_filter=None):
+        return self.send_request("POST", "/v1/count", {"filter": search_filter}).expect_json()["count"]
+
+    def list_passages(self, search_filter=None, limit=1000):
+        """Return the passages of all pages."""
+        passages, body = [], {"filter": search_filter, "limit": limit}
+        while True:
+            page = self.send_request("POST", "/v1/list", body).expect_json()
+            assert len(page["passages"]) <= limit
+            passages += page["passages"]
+            if page["next_cursor"] is None:
+                return passages
+            body["cursor"] = page["next_cursor"]
+
     def get_cluster_state(self):
         return self.send_request("GET", "/v1/cluster").expect_json()
 

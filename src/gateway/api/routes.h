@@ -14,6 +14,7 @@ void add_search_routes(Router& router, const GatewayContext& context, SearchServ
 void add_passage_routes(Router& router, const GatewayContext& context);
 void add_export_routes(Router& router, const GatewayContext& context);
 void add_bulk_routes(Router& router, const GatewayContext& context);
+void add_selection_routes(Router& router, const GatewayContext& context);
 // Cluster state, metrics and health probes.
 void add_status_routes(Router& router, const GatewayContext& context, ControlClient& control_client,
                        const KeyCache& keys);

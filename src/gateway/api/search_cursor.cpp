@@ -12,7 +12,8 @@ constexpr uint32_t kCursorFormatVersion = 1;
 
 uint64_t compute_checksum(const proto::Cursor& cursor, const SearchRequest& request) {
   const uint64_t seed = cursor.space() + 2 * uint64_t{cursor.distance()} + (request.collapse ? 1 : 0);
-  return hash_bytes(cursor.id(), hash_bytes(request.query, seed));
+  return hash_bytes(cursor.id() + request.collapse_field,
+                    hash_bytes(request.query, seed) + cursor.hit_count());
 }
 
 }  // namespace
@@ -23,6 +24,10 @@ std::string format_cursor(const SearchRequest& request, SpaceId space, const Sea
   cursor.set_space(to_underlying(space));
   cursor.set_distance(last_hit.distance);
   cursor.set_id(last_hit.id);
+  if (!request.collapse_field.empty()) {
+    cursor.set_hit_count(
+        std::min(kMaxCollapsedHitCount, request.k + (request.cursor ? request.cursor->hit_count : 0)));
+  }
   cursor.set_checksum(compute_checksum(cursor, request));
   return absl::WebSafeBase64Escape(cursor.SerializeAsString());
 }
@@ -32,12 +37,12 @@ Result<SearchCursor> parse_cursor(std::string_view text, const SearchRequest& re
   proto::Cursor cursor;
   if (!absl::WebSafeBase64Unescape({text.data(), text.size()}, &bytes) || !cursor.ParseFromString(bytes) ||
       cursor.format_version() != kCursorFormatVersion || cursor.id().size() > kMaxIdBytes ||
-      cursor.checksum() != compute_checksum(cursor, request)) {
+      cursor.hit_count() > kMaxCollapsedHitCount || cursor.checksum() != compute_checksum(cursor, request)) {
     return make_error(
         ErrorCode::kInvalidArgument,
         "cursor is invalid: expected the next_cursor of a search with the same query and collapse");
   }
-  return SearchCursor{SpaceId{cursor.space()}, cursor.distance(), cursor.id()};
+  return SearchCursor{SpaceId{cursor.space()}, cursor.distance(), cursor.id(), cursor.hit_count()};
 }
 
 }  // namespace driftless

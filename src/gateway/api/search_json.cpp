@@ -40,6 +40,20 @@ Status assign_result(Target& target, Result<Value> result) {
   return result.map([&](Value& value) { target = Target(std::move(value)); });
 }
 
+Status parse_collapse(const json::value& value, SearchRequest& request) {
+  if (value.is_bool()) {
+    request.collapse = value.get_bool();
+  } else if (value.is_string() && !value.get_string().empty() &&
+             value.get_string().size() <= kMaxMetadataBytes) {
+    request.collapse_field = encode_field(value.get_string());
+  } else {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "collapse is {}: expected true, false or the name of a metadata field",
+                      abbreviate_json(value));
+  }
+  return {};
+}
+
 Status parse_field(std::string_view field, const json::value& value, SearchRequest& request) {
   if (field == "query") {
     return assign_result(request.query, parse_query(value));
@@ -54,7 +68,7 @@ Status parse_field(std::string_view field, const json::value& value, SearchReque
     return assign_result(request.filter, serialize_filter(value));
   }
   if (field == "collapse") {
-    return assign_result(request.collapse, parse_boolean_field(field, value));
+    return parse_collapse(value, request);
   }
   if (field == "cursor" || field == "rerank") {
     return {};  // They are read last, because they depend on other fields.

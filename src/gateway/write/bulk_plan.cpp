@@ -36,26 +36,35 @@ Result<const proto::Mutation*> add_line(BulkPlan& plan, const InputLine& input,
 
 }  // namespace
 
+Result<std::vector<LineError>> collect_line_errors(std::string_view body, LineVisitor visitor) {
+  std::vector<LineError> errors;
+  DRIFTLESS_RETURN_IF_ERROR(visit_buffer_lines(body, [&](const InputLine& input) -> Status {
+    if (Status status = visitor(input); !status) {
+      errors.push_back({input.number, std::move(status.error())});
+    }
+    if (errors.size() > kMaxInvalidLineCount) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "more than {} lines are invalid, so none was applied; line {}: {}",
+                        kMaxInvalidLineCount, errors.front().line_number, errors.front().error.message);
+    }
+    return {};
+  }));
+  return errors;
+}
+
 Result<BulkPlan> plan_bulk(std::string_view body, uint32_t shard_count, const WriteOrigin& origin) {
   const Result<Filter> mandatory_filter = parse_filter_text(origin.caller.mandatory_filter);
   DRIFTLESS_RETURN_IF_ERROR(mandatory_filter);
   BulkPlan plan;
   plan.batches.resize(shard_count);
   uint64_t request_hash = 0;
-  DRIFTLESS_RETURN_IF_ERROR(visit_buffer_lines(body, [&](const InputLine& input) -> Status {
-    if (auto mutation = add_line(plan, input, *mandatory_filter, origin.caller.audit != nullptr)) {
-      request_hash = hash_mutation(**mutation, request_hash);
-    } else {
-      request_hash = hash_bytes(input.text, request_hash);
-      plan.errors.push_back({input.number, std::move(mutation.error())});
-    }
-    if (plan.errors.size() > kMaxInvalidLineCount) {
-      return make_error(
-          ErrorCode::kInvalidArgument, "more than {} lines are invalid, so none was applied; line {}: {}",
-          kMaxInvalidLineCount, plan.errors.front().line_number, plan.errors.front().error.message);
-    }
-    return {};
-  }));
+  auto errors = collect_line_errors(body, [&](const InputLine& input) {
+    const auto mutation = add_line(plan, input, *mandatory_filter, origin.caller.audit != nullptr);
+    request_hash = mutation ? hash_mutation(**mutation, request_hash) : hash_bytes(input.text, request_hash);
+    return mutation ? Status() : tl::unexpected(mutation.error());
+  });
+  DRIFTLESS_RETURN_IF_ERROR(errors);
+  plan.errors = std::move(*errors);
   for (std::vector<BulkBatch>& batches : plan.batches) {
     std::erase_if(batches, [](const BulkBatch& batch) { return batch.line_numbers.empty(); });
     for (size_t index = 0; index < batches.size(); ++index) {

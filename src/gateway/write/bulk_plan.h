@@ -4,6 +4,7 @@
 #include <string_view>
 #include <vector>
 
+#include "common/line_reader.h"
 #include "gateway/write/write_batch.h"
 
 namespace driftless {
@@ -33,6 +34,9 @@ struct BulkPlan {
 };
 
 inline constexpr size_t kMaxInvalidLineCount = 100000;
+
+// Visits each line, and returns the visitor's errors. Fails if there are more than kMaxInvalidLineCount.
+[[nodiscard]] Result<std::vector<LineError>> collect_line_errors(std::string_view body, LineVisitor visitor);
 
 // The batches depend on the arguments alone, so a repeated request has the same request IDs on any gateway.
 // Fails if more than kMaxInvalidLineCount lines are invalid.

@@ -1,5 +1,7 @@
 #include "index/store/segment.h"
 
+#include <numeric>
+
 #include <algorithm>
 
 #include "common/limits.h"
@@ -41,6 +43,15 @@ void Segment::delete_row(uint32_t row) {
 
 RowValues Segment::get_values(uint32_t row) const {
   return {get_version(row), get_text_hash(row), remove_bias(codes_[row])};
+}
+
+std::span<const uint16_t> Segment::get_rows_by_id() const {
+  std::call_once(sort_flag_, [this] {
+    rows_by_id_.resize(capacity_);
+    std::iota(rows_by_id_.begin(), rows_by_id_.end(), 0);
+    std::ranges::sort(rows_by_id_, {}, [this](uint32_t row) { return get_id(row); });
+  });
+  return rows_by_id_;
 }
 
 }  // namespace driftless

@@ -27,6 +27,7 @@ Result<std::vector<IndexQuery>> decode_scan_queries(const proto::ScanRequest& re
       query.after = ResultPosition{message.after_distance(), message.after_id()};
     }
     query.collapse = message.collapse();
+    query.group_field = message.collapse_field();
   }
   return queries;
 }
@@ -38,7 +39,7 @@ std::vector<SearchHit> convert_index_hits(const IndexQuery& query, IndexHits hit
     result.push_back({.id = std::move(hit.id),
                       .distance = hit.distance,
                       .version = hit.version,
-                      .text_hash = query.collapse ? hit.text_hash : 0,
+                      .collapse_key = query.collapse ? hit.text_hash : hit.group_key,
                       .copy_count = query.collapse ? hit.copy_count : 0});
   }
   return result;

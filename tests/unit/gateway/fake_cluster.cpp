@@ -211,7 +211,7 @@ Result<proto::ScanResponse> FakeCluster::handle_scan(size_t node, const proto::S
       hit.set_distance(distance);
       hit.set_version(state_.passages.at(id).version());
       if (query.collapse()) {
-        hit.set_text_hash(hash_bytes(state_.passages.at(id).text()));
+        hit.set_collapse_key(hash_bytes(state_.passages.at(id).text()));
         hit.set_copy_count(copy_counts.at(state_.passages.at(id).text()));
       }
     }

@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "index/selection.h"
 #include "index/terms/filter_evaluation.h"
 #include "unit/index/reference_index.h"
 #include "unit/index/term_test_peer.h"
@@ -116,11 +117,9 @@ TEST(TermIndexTest, damaged_table_passes_no_wall_and_names_its_rows) {
   mirrored.erase("3");
   mirrored.index.publish();
   const auto count_visible_rows = [&] {
-    size_t row_count = 0;
-    EXPECT_TRUE(mirrored.index.get_snapshot()->visit_matching_rows(
-        *make_filter(R"({"matter":{"none_of":0}})"), TimePoint::max(),
-        [&](std::string_view, Version) { ++row_count; }));
-    return row_count;
+    return count_matching_rows(*mirrored.index.get_snapshot(), *make_filter(R"({"matter":{"none_of":0}})"),
+                               TimePoint::max())
+        .value();
   };
   EXPECT_EQ(count_visible_rows(), 146);
   for (int segment = 0; segment < 2; ++segment) {

@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include "index/selection.h"
 #include "unit/index/term_test_peer.h"
 #include "unit/repair/test_shard.h"
 
@@ -167,11 +168,8 @@ TEST(VectorReplica, background_scrub_repairs_metadata_that_changes_in_memory) {
     const proto::DriftIncident incident = shard.wait_for_repair();
     EXPECT_EQ(incident.detector(), "scrub");
     EXPECT_EQ(incident.damaged_vector_count(), is_buffered ? 1 : 128);
-    size_t match_count = 0;
-    EXPECT_TRUE(get_snapshot()->visit_matching_rows(parse_filter_text(R"({"client":"acme"})").value(),
-                                                    TimePoint::max(),
-                                                    [&](std::string_view, Version) { ++match_count; }));
-    EXPECT_EQ(match_count, writes.size());
+    const Filter filter = parse_filter_text(R"({"client":"acme"})").value();
+    EXPECT_EQ(count_matching_rows(*get_snapshot(), filter, TimePoint::max()).value(), writes.size());
   }
 }
 

@@ -1,84 +1,119 @@
 """Splits a stream of writes into bulk requests, and accounts for every write."""
 
-import json
 import uuid
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 
 from driftless.errors import BulkError
-from driftless.models import Deletion, LineError, Passage
-from driftless.transport import Request, Transport, is_retryable
+from driftless.models import Deletion, Document, LineError, Passage
+from driftless.transport import Request, Transport, encode_json, is_retryable
 
 BATCH_BYTES = 4 << 20
 MAX_BATCH_LINE_COUNT = 20_000
+
+Write = Passage | Document | Deletion
 
 
 @dataclass
 class Batch:
     first_index: int
     ids: list[str] = field(default_factory=list)
-    body: bytearray = field(default_factory=bytearray)
+    lines: list[bytes] = field(default_factory=list)
 
 
-def encode_write(write: Passage | Deletion) -> bytes:
+def encode_write(write: Write) -> bytes:
     if isinstance(write, Deletion):
-        return json.dumps({"id": write.id, "delete": True}).encode()
-    return json.dumps({"id": write.id, "text": write.text, "metadata": dict(write.metadata)}).encode()
+        return encode_json({"id": write.id, "delete": True})
+    return encode_json({"id": write.id, "text": write.text, "metadata": dict(write.metadata)})
 
 
-def split_batches(writes: Iterable[Passage | Deletion]) -> Iterator[Batch]:
-    batch = Batch(0)
-    for write in writes:
-        batch.ids.append(write.id)
-        batch.body += encode_write(write) + b"\n"
-        if len(batch.body) >= BATCH_BYTES or len(batch.ids) >= MAX_BATCH_LINE_COUNT:
+@dataclass
+class BulkSender:
+    transport: Transport
+    path: str
+    timeout_s: float = Request.timeout_s
+    batch_bytes: int = BATCH_BYTES
+    """Shrinks after a 413, which a proxy with a lower body limit sends."""
+
+    def _send_batch(self, batch: Batch) -> tuple[list[LineError], bool]:
+        """Returns the batch's errors, and whether they all concern single invalid writes.
+
+        The whole batch is repeated under one idempotency key, so shards that have applied it skip it.
+        """
+        body = b"".join(batch.lines)
+        request = Request("POST", self.path, body, str(uuid.uuid4()), self.timeout_s)
+        pending = dict.fromkeys(range(len(batch.ids)), "")  # The last message for each unacknowledged offset.
+        unknown_offsets: set[int] = set()
+        is_complete = False
+        for attempt in self.transport.generate_attempts(request):
+            is_too_large = attempt.rejection is not None and attempt.rejection.status == 413
+            if is_too_large and len(pending) == len(batch.ids) > 1 and not unknown_offsets:
+                self.batch_bytes = min(self.batch_bytes, len(body) // 2)
+                return self._send_halves(batch)
+            if attempt.reply is None:
+                pending = dict.fromkeys(pending, str(attempt.rejection or attempt.failure))
+                unknown_offsets.update(pending if attempt.is_outcome_unknown else ())
+                is_complete = is_too_large and not unknown_offsets
+            else:
+                errors = {
+                    error["line"] - 1: error
+                    for error in attempt.reply["errors"]
+                    if error["line"] - 1 in pending
+                }
+                pending = {offset: error["message"] for offset, error in errors.items()}
+                unknown_offsets.update(offset for offset, error in errors.items() if error["status"] >= 500)
+                unknown_offsets.difference_update(
+                    offset for offset, error in errors.items() if error["status"] in (400, 413)
+                )
+                is_complete = not any(is_retryable(error["status"]) for error in errors.values())
+            if is_complete or attempt.rejection is not None:
+                break
+        line_errors = [
+            LineError(batch.first_index + offset, batch.ids[offset], message, offset in unknown_offsets)
+            for offset, message in sorted(pending.items())
+        ]
+        return line_errors, is_complete
+
+    def send_writes(self, writes: Iterable[Write]) -> int:
+        submitted_count = 0
+        errors: list[LineError] = []
+        for batch in self._split_batches(writes):
+            batch_errors, is_complete = self._send_batch(batch)
+            submitted_count += len(batch.ids)
+            errors += batch_errors
+            if (
+                not is_complete
+            ):  # A later write of the same ID must not overtake one whose outcome is unknown.
+                break
+        if errors:
+            raise BulkError(submitted_count, errors)
+        return submitted_count
+
+    def _split_batches(self, writes: Iterable[Write]) -> Iterator[Batch]:
+        batch, size_bytes = Batch(0), 0
+        for write in writes:
+            batch.ids.append(write.id)
+            batch.lines.append(encode_write(write) + b"\n")
+            size_bytes += len(batch.lines[-1])
+            if size_bytes >= self.batch_bytes or len(batch.ids) >= MAX_BATCH_LINE_COUNT:
+                yield batch
+                batch, size_bytes = Batch(batch.first_index + len(batch.ids)), 0
+        if batch.ids:
             yield batch
-            batch = Batch(batch.first_index + len(batch.ids))
-    if batch.ids:
-        yield batch
 
-
-def send_batch(transport: Transport, batch: Batch) -> tuple[list[LineError], bool]:
-    """Returns the batch's errors, and whether they all concern single invalid writes.
-
-    The whole batch is repeated under one idempotency key, so shards that have applied it skip it.
-    """
-    request = Request("POST", "/v1/bulk", bytes(batch.body), str(uuid.uuid4()))
-    pending = dict.fromkeys(range(len(batch.ids)), "")  # The last message for each unacknowledged offset.
-    unknown_offsets: set[int] = set()
-    is_complete = False
-    for attempt in transport.generate_attempts(request):
-        if attempt.reply is None:
-            pending = dict.fromkeys(pending, str(attempt.rejection or attempt.failure))
-            unknown_offsets.update(pending if attempt.is_outcome_unknown else ())
+    def _send_halves(self, batch: Batch) -> tuple[list[LineError], bool]:
+        middle = len(batch.ids) // 2
+        errors, is_complete = self._send_batch(
+            Batch(batch.first_index, batch.ids[:middle], batch.lines[:middle])
+        )
+        second_half = Batch(batch.first_index + middle, batch.ids[middle:], batch.lines[middle:])
+        if is_complete:
+            second_errors, is_complete = self._send_batch(second_half)
         else:
-            errors = {
-                error["line"] - 1: error for error in attempt.reply["errors"] if error["line"] - 1 in pending
-            }
-            pending = {offset: error["message"] for offset, error in errors.items()}
-            unknown_offsets.update(offset for offset, error in errors.items() if error["status"] >= 500)
-            unknown_offsets.difference_update(
-                offset for offset, error in errors.items() if error["status"] in (400, 413)
-            )
-            is_complete = not any(is_retryable(error["status"]) for error in errors.values())
-        if is_complete or attempt.rejection is not None:
-            break
-    line_errors = [
-        LineError(batch.first_index + offset, batch.ids[offset], message, offset in unknown_offsets)
-        for offset, message in sorted(pending.items())
-    ]
-    return line_errors, is_complete
-
-
-def send_writes(transport: Transport, writes: Iterable[Passage | Deletion]) -> int:
-    submitted_count = 0
-    errors: list[LineError] = []
-    for batch in split_batches(writes):
-        batch_errors, is_complete = send_batch(transport, batch)
-        submitted_count += len(batch.ids)
-        errors += batch_errors
-        if not is_complete:  # A later write of the same ID must not overtake one whose outcome is unknown.
-            break
-    if errors:
-        raise BulkError(submitted_count, errors)
-    return submitted_count
+            second_errors = [
+                LineError(
+                    index, write_id, "not sent, because an earlier write failed", is_outcome_unknown=False
+                )
+                for index, write_id in enumerate(second_half.ids, second_half.first_index)
+            ]
+        return errors + second_errors, is_complete

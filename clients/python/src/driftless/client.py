@@ -1,33 +1,36 @@
 """The public client."""
 
-import json
 import ssl
 import uuid
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import fields
 from typing import Any, TypeVar
 from urllib.parse import quote
 
-from driftless.bulk import send_writes
+from driftless.bulk import BulkSender
 from driftless.errors import PartialAnswerError, RequestError
 from driftless.models import (
     Deletion,
+    Document,
     ExcludedShard,
     Filter,
     Hit,
     JsonObject,
+    ListedPassage,
     Metadata,
     Passage,
     SearchAnswer,
     StoredPassage,
     Version,
 )
-from driftless.transport import Gateway, Request, Transport
+from driftless.transport import Gateway, Request, Transport, encode_json
 
 # How much longer than timeout_ms a search waits for a gateway before it tries the next.
 SEARCH_TIMEOUT_MARGIN_S = 2.0
+DOCUMENT_TIMEOUT_S = 120.0
+DELETE_TIMEOUT_S = 600.0
 
-Model = TypeVar("Model", ExcludedShard, Hit, SearchAnswer, StoredPassage)
+Model = TypeVar("Model", ExcludedShard, Hit, ListedPassage, SearchAnswer, StoredPassage)
 
 
 def convert_reply(model: type[Model], reply: JsonObject) -> Model:
@@ -77,13 +80,14 @@ class Client:
         *,
         k: int = 10,
         filter: Filter | None = None,
-        collapse: bool = False,
+        collapse: bool | str = False,
         rerank: bool = False,
         cursor: str | None = None,
         timeout_ms: int = 1000,
     ) -> SearchAnswer:
         """Returns the exact top k over all shards.
 
+        collapse=True gives one hit per text, and a field name one hit per value of that metadata field.
         With rerank, returns the k hits of the exact top max(k, 50) with the highest rerank_score.
 
         Raises PartialAnswerError, which carries the hits of the other shards, if any shard was left out.
@@ -93,7 +97,7 @@ class Client:
         body |= {name: value for name, value in options.items() if value is not None}
         timeout_s = max(timeout_ms, 0) / 1000 + SEARCH_TIMEOUT_MARGIN_S
         reply = self._transport.send_request(
-            Request("POST", "/v1/search", json.dumps(body).encode(), timeout_s=timeout_s)
+            Request("POST", "/v1/search", encode_json(body), timeout_s=timeout_s)
         )
         answer = convert_reply(
             SearchAnswer, reply | {"hits": [convert_reply(Hit, hit) for hit in reply["hits"]]}
@@ -122,29 +126,72 @@ class Client:
         metadata: Metadata | None = None,
         *,
         idempotency_key: str | None = None,
+        if_match: str | int | None = None,
+        if_none_match: str | int | None = None,
     ) -> Version:
-        """Inserts or replaces a passage. Returns its version once it is durable."""
-        body = json.dumps({"text": text, "metadata": dict(metadata or {})}).encode()
-        return self._send_write("PUT", passage_id, body, idempotency_key)
+        """Inserts or replaces a passage. Returns its version once it is durable.
 
-    def delete_passage(self, passage_id: str, *, idempotency_key: str | None = None) -> Version:
+        if_match and if_none_match take an etag, a version or "*". If one fails, RequestError has status 412.
+        """
+        body = encode_json({"text": text, "metadata": dict(metadata or {})})
+        conditions = {"If-Match": if_match, "If-None-Match": if_none_match}
+        return self._send_write("PUT", passage_id, body, idempotency_key, conditions)
+
+    def delete_passage(
+        self, passage_id: str, *, idempotency_key: str | None = None, if_match: str | int | None = None
+    ) -> Version:
         """Returns the version of the deletion once it is durable, also if the passage did not exist."""
-        return self._send_write("DELETE", passage_id, None, idempotency_key)
+        return self._send_write("DELETE", passage_id, None, idempotency_key, {"If-Match": if_match})
 
     def write_passages(self, writes: Iterable[Passage | Deletion]) -> int:
         """Applies any number of writes, in order for each ID, and returns their count.
 
         Raises BulkError unless all were acknowledged. Invalid writes do not stop the valid ones.
         """
-        return send_writes(self._transport, writes)
+        return BulkSender(self._transport, "/v1/bulk").send_writes(writes)
+
+    def write_documents(self, writes: Iterable[Document | Deletion]) -> int:
+        """Like write_passages, for whole documents. Each replaces, or deletes, all its earlier passages."""
+        return BulkSender(self._transport, "/v1/documents", DOCUMENT_TIMEOUT_S).send_writes(writes)
+
+    def count_passages(self, filter: Filter | None = None) -> int:
+        request = Request("POST", "/v1/count", encode_json({"filter": filter}))
+        return int(self._transport.send_request(request)["count"])
+
+    def list_passages(
+        self, filter: Filter | None = None, *, page_size: int = 1000
+    ) -> Iterator[ListedPassage]:
+        """Yields every match, ordered by ID. The caller may edit or delete passages meanwhile."""
+        body: JsonObject = {"filter": filter, "limit": page_size}
+        while True:
+            page = self._transport.send_request(Request("POST", "/v1/list", encode_json(body)))
+            yield from (convert_reply(ListedPassage, passage) for passage in page["passages"])
+            if page["next_cursor"] is None:
+                return
+            body["cursor"] = page["next_cursor"]
+
+    def delete_passages(self, filter: Filter) -> int:
+        """Deletes every match of a non-empty filter. Returns how many the last attempt deleted."""
+        request = Request(
+            "POST", "/v1/delete", encode_json({"filter": filter}), str(uuid.uuid4()), DELETE_TIMEOUT_S
+        )
+        return int(self._transport.send_request(request)["deleted_count"])
 
     def get_cluster_state(self) -> dict[str, Any]:
         """Returns the reply of GET /v1/cluster."""
         return self._transport.send_request(Request("GET", "/v1/cluster"))
 
     def _send_write(
-        self, method: str, passage_id: str, body: bytes | None, idempotency_key: str | None
+        self,
+        method: str,
+        passage_id: str,
+        body: bytes | None,
+        idempotency_key: str | None,
+        conditions: dict[str, str | int | None],
     ) -> Version:
-        request = Request(method, make_passage_path(passage_id), body, idempotency_key or str(uuid.uuid4()))
+        headers = {name: str(tag) for name, tag in conditions.items() if tag is not None}
+        request = Request(
+            method, make_passage_path(passage_id), body, idempotency_key or str(uuid.uuid4()), headers=headers
+        )
         version: Version = self._transport.send_request(request)["version"]
         return version

@@ -2,9 +2,11 @@
 
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
+from datetime import date
 from typing import Any
 
-Scalar = str | int | float | bool | None
+# A date or datetime is stored, and returned, as an ISO 8601 string.
+Scalar = str | int | float | bool | date | None
 Metadata = Mapping[str, Scalar | Sequence[Scalar]]
 Filter = Mapping[str, Any] | Sequence[Mapping[str, Any]]
 JsonObject = dict[str, Any]
@@ -14,6 +16,20 @@ Version = int | None
 
 @dataclass(frozen=True)
 class Passage:
+    id: str
+    text: str
+    metadata: Metadata = field(default_factory=dict)
+
+
+@dataclass(frozen=True)
+class ListedPassage(Passage):
+    version: Version = None
+
+
+@dataclass(frozen=True)
+class Document:
+    """A whole contract of up to 16 MiB, which the cluster splits into the passages ID#0, ID#1 and so on."""
+
     id: str
     text: str
     metadata: Metadata = field(default_factory=dict)
@@ -32,6 +48,8 @@ class StoredPassage:
     version: Version
     shard: int
     space: str
+    etag: str = ""
+    """Pass it as if_match. Unlike version, it is also set for an API key with a filter."""
 
 
 @dataclass(frozen=True)
@@ -65,7 +83,7 @@ class SearchAnswer:
 
 @dataclass(frozen=True)
 class LineError:
-    """A write of write_passages that was not acknowledged."""
+    """A write of write_passages or write_documents that was not acknowledged."""
 
     index: int
     """Its position in the input, from 0."""

@@ -1,5 +1,6 @@
 """Sends a request to the gateways in turn until one serves it."""
 
+import contextlib
 import http.client
 import json
 import os
@@ -8,7 +9,8 @@ import ssl
 import time
 from collections import deque
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from datetime import date
 from urllib.parse import urlsplit
 
 from driftless.errors import RequestError, UnavailableError, UnknownOutcomeError
@@ -23,6 +25,16 @@ def is_retryable(status: int) -> bool:
     return status == 429 or status >= 500
 
 
+def format_date(value: object) -> str:
+    if not isinstance(value, date):
+        raise TypeError(f"expected str, int, float, bool, date, None or a list of these, got {value!r}")
+    return value.isoformat()
+
+
+def encode_json(value: JsonObject) -> bytes:
+    return json.dumps(value, default=format_date).encode()
+
+
 @dataclass(frozen=True)
 class Request:
     method: str
@@ -32,6 +44,7 @@ class Request:
     """Set for every write."""
     timeout_s: float = 15.0
     """The longest silence of one gateway. A gateway itself retries a write for 10 s."""
+    headers: dict[str, str] = field(default_factory=dict)
 
 
 @dataclass(frozen=True)
@@ -64,14 +77,16 @@ class Gateway:
             connection = self._acquire_connection()
         except OSError as error:
             return Attempt(failure=f"{self._url}: {error}")
-        headers = self._headers | {"Content-Type": "application/json"}
+        headers = self._headers | request.headers | {"Content-Type": "application/json"}
         if request.idempotency_key is not None:
             headers["Idempotency-Key"] = request.idempotency_key
         try:
             connection.sock.settimeout(request.timeout_s)
-            connection.request(
-                request.method, self._address.path.rstrip("/") + request.path, request.body, headers
-            )
+            # A server that refuses a large body may respond and close before it has read it.
+            with contextlib.suppress(ConnectionError):
+                connection.request(
+                    request.method, self._address.path.rstrip("/") + request.path, request.body, headers
+                )
             response = connection.getresponse()
             body = response.read()
         except (OSError, http.client.HTTPException) as error:
@@ -115,7 +130,9 @@ class Gateway:
         try:
             reply = json.loads(body)
             if response.status == 200:
-                return Attempt(reply=reply)
+                # A proxy that compresses a response marks its tag as weak.
+                etag = response.getheader("ETag", "").removeprefix("W/")
+                return Attempt(reply=reply | {"etag": etag} if etag else reply)
             code, message = reply["error"]["code"], reply["error"]["message"]
         except (ValueError, KeyError, TypeError):  # A proxy's page, for example.
             code, message = "invalid_response", f"unexpected response body {body[:200]!r}"

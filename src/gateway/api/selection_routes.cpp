@@ -1,0 +1,180 @@
+// The routes that select passages by a filter: count, list, delete, and the replacement of documents.
+#include <absl/strings/escaping.h>
+#include <fmt/format.h>
+
+#include "common/hash.h"
+#include "common/json.h"
+#include "gateway/api/entity_tags.h"
+#include "gateway/api/json_fields.h"
+#include "gateway/api/routes.h"
+#include "gateway/api/search_json.h"
+#include "gateway/documents/document_write.h"
+#include "gateway/selection/filtered_delete.h"
+#include "gateway/selection/passage_listing.h"
+#include "gateway/write/write_batch.h"
+
+namespace driftless {
+namespace {
+
+namespace json = boost::json;
+
+struct Selection {
+  std::string requested_filter;
+  std::string filter;  // Its conjunction with the caller's.
+  uint32_t limit = 100;
+  std::string after_id;
+};
+
+constexpr size_t kCursorChecksumDigits = 16;
+
+std::string format_list_cursor(std::string_view last_id) {
+  return absl::WebSafeBase64Escape(
+      fmt::format("{:0{}x}{}", hash_bytes(last_id), kCursorChecksumDigits, last_id));
+}
+
+Result<std::string> parse_list_cursor(const json::value& cursor) {
+  if (std::string bytes; cursor.is_string() &&
+                         absl::WebSafeBase64Unescape(cursor.get_string().c_str(), &bytes) &&
+                         format_list_cursor(bytes.erase(0, kCursorChecksumDigits)) == cursor.get_string()) {
+    return bytes;
+  }
+  return make_error(ErrorCode::kInvalidArgument, "cursor is {}: expected the next_cursor of a list request",
+                    abbreviate_json(cursor));
+}
+
+Status parse_field(std::string_view field, const json::value& value, Selection& selection) {
+  if (field == "limit") {
+    return parse_integer_field(field, value, 1, kMaxResultCount).map([&](uint32_t limit) {
+      selection.limit = limit;
+    });
+  }
+  if (field == "cursor") {
+    return parse_list_cursor(value).map([&](const std::string& id) { selection.after_id = id; });
+  }
+  return serialize_filter(value).map([&](const std::string& text) { selection.requested_filter = text; });
+}
+
+Result<Selection> parse_selection(const ApiRequest& request, std::initializer_list<std::string_view> fields) {
+  const Result<json::value> body =
+      parse_json(request.http.body.empty() ? std::string_view("{}") : request.http.body);
+  DRIFTLESS_RETURN_IF_ERROR(body);
+  if (!is_json_object(*body)) {
+    return make_error(ErrorCode::kInvalidArgument, "the body is {}: expected an object with the field filter",
+                      abbreviate_json(*body));
+  }
+  Selection selection;
+  for (const auto& [field, value] : body->get_object()) {
+    if (std::ranges::count(fields, std::string_view(field)) == 0) {
+      return make_error(ErrorCode::kInvalidArgument, "unknown field \"{}\": expected {}",
+                        abbreviate_text(field, 80), fmt::join(fields, ", "));
+    }
+    DRIFTLESS_RETURN_IF_ERROR(value.is_null() ? Status() : parse_field(field, value, selection));
+  }
+  selection.filter = combine_filters(selection.requested_filter, request.caller.mandatory_filter);
+  if (request.caller.audit) {
+    request.caller.audit->add_json("filter",
+                                   selection.requested_filter.empty() ? "{}" : selection.requested_filter);
+  }
+  return selection;
+}
+
+Task<Result<std::string>> serve_count(const GatewayContext& context, const ApiRequest& request) {
+  const Result<Selection> selection = parse_selection(request, {"filter"});
+  if (!selection) {
+    co_return tl::unexpected(selection.error());
+  }
+  const Result<uint64_t> result = co_await count_passages(context, selection->filter);
+  co_return result.map([](uint64_t match_count) { return fmt::format(R"({{"count":{}}})", match_count); });
+}
+
+std::string format_page(const PassagePage& page, const Caller& caller) {
+  std::string output = R"({"passages":[)";
+  json::array ids;
+  for (const proto::StoredPassage& passage : page.passages) {
+    output += ids.empty() ? R"({"id":)" : R"(,{"id":)";
+    ids.emplace_back(passage.id());
+    append_json_string(output, passage.id());
+    output += ',';
+    append_passage_content(output, passage.text(), passage.metadata());
+    append_version(output, passage.version(), caller.may_see_versions());
+    output += '}';
+  }
+  if (caller.audit) {
+    caller.audit->add_json("ids", format_json(std::move(ids)));
+  }
+  output += R"(],"next_cursor":)";
+  output += page.is_last ? "null}" : fmt::format(R"("{}"}})", format_list_cursor(page.passages.back().id()));
+  return output;
+}
+
+Task<Result<std::string>> serve_list(const GatewayContext& context, const ApiRequest& request) {
+  const Result<Selection> selection = parse_selection(request, {"filter", "limit", "cursor"});
+  if (!selection) {
+    co_return tl::unexpected(selection.error());
+  }
+  MemoryReservation& memory = *request.http.response_memory;
+  const auto page =
+      co_await list_passages(context, selection->filter, selection->after_id, selection->limit, memory);
+  if (!page) {
+    co_return tl::unexpected(page.error());
+  }
+  co_return co_await run_sized_work(context, memory.get_byte_count(),
+                                    [&] { return format_page(*page, request.caller); });
+}
+
+Task<Result<std::string>> serve_delete(const GatewayContext& context, const ApiRequest& request) {
+  const Result<Selection> selection = parse_selection(request, {"filter"});
+  if (!selection) {
+    co_return tl::unexpected(selection.error());
+  }
+  if (selection->requested_filter.empty()) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "filter is empty: a delete needs at least one condition");
+  }
+  FilteredDelete deletion(context, request);
+  const FilteredDelete::IdPredicate no_predicate;
+  const Status status = co_await deletion.delete_matches(selection->filter, no_predicate);
+  deletion.finish_audit();
+  if (!status) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "the delete stopped after {} or more passages, so repeat it: {}",
+                         deletion.get_deleted_count(), status.error().message);
+  }
+  co_return fmt::format(R"({{"deleted_count":{}}})", deletion.get_deleted_count());
+}
+
+using JsonRouteHandler = Task<Result<std::string>> (*)(const GatewayContext&, const ApiRequest&);
+
+Status check_request(const GatewayContext& context, const ApiRequest& request, Role role) {
+  DRIFTLESS_RETURN_IF_ERROR(context.topology_source.get_topology());
+  if (role == Role::kWrite) {
+    DRIFTLESS_RETURN_IF_ERROR(refuse_write_condition(request));
+    DRIFTLESS_RETURN_IF_ERROR(parse_write_origin(request));
+  }
+  return {};
+}
+
+Task<HttpResponse> run_handler(const GatewayContext& context, Role role, JsonRouteHandler serve,
+                               ApiRequest request) {
+  if (const Status status = check_request(context, request, role); !status) {
+    co_return make_error_response(status.error());
+  }
+  Result<std::string> body = co_await serve(context, request);
+  co_return make_json_response(std::move(body));
+}
+
+}  // namespace
+
+void add_selection_routes(Router& router, const GatewayContext& context) {
+  const auto add_route = [&](Route route, JsonRouteHandler serve) {
+    route.handler = make_coroutine_handler(
+        context.http_loops, std::bind_front(run_handler, std::cref(context), route.role, serve));
+    router.add_route(std::move(route));
+  };
+  add_route({"POST", "/v1/count", Role::kRead}, serve_count);
+  add_route({"POST", "/v1/list", Role::kRead}, serve_list);
+  add_route({"POST", "/v1/delete", Role::kWrite}, serve_delete);
+  add_route({"POST", "/v1/documents", Role::kWrite, {}, kMaxRequestBodyBytes}, write_documents);
+}
+
+}  // namespace driftless

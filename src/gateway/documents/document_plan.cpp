@@ -1,0 +1,60 @@
+#include "gateway/documents/document_plan.h"
+
+#include "common/json.h"
+#include "gateway/documents/document_splitter.h"
+
+namespace driftless {
+namespace {
+
+Result<std::string> add_document_field(const Passage& document) {
+  boost::json::value metadata = parse_json(document.metadata.empty() ? "{}" : document.metadata).value();
+  const boost::json::value& value = metadata.as_object().emplace(kDocumentField, document.id).first->value();
+  if (value.is_string() ? value.get_string() != document.id : format_json(value) != document.id) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "metadata.document is {}, but that field holds the document's id: rename it",
+                      abbreviate_json(value));
+  }
+  std::string text = format_json(metadata);
+  if (text.size() > kMaxMetadataBytes) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "metadata has {} bytes with the field document, the limit is {}", text.size(),
+                      kMaxMetadataBytes);
+  }
+  return text;
+}
+
+Result<SplitDocument> parse_document(const InputLine& input) {
+  const Result<PassageLine> line = parse_passage_line(input.text, {.max_text_bytes = kMaxDocumentBytes});
+  DRIFTLESS_RETURN_IF_ERROR(line);
+  SplitDocument document{input.number, line->passage.id};
+  if (line->is_delete) {
+    return document;
+  }
+  Result<std::string> metadata = add_document_field(line->passage);
+  DRIFTLESS_RETURN_IF_ERROR(metadata);
+  document.metadata = std::move(*metadata);
+  document.texts = split_document(line->passage.text);
+  if (document.texts.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "text must not be blank");
+  }
+  if (const size_t id_bytes = document.get_passage_id(document.texts.size() - 1).size();
+      id_bytes > kMaxIdBytes) {
+    return make_error(ErrorCode::kInvalidArgument, "id has {} bytes with the suffix #{}, the limit is {}",
+                      id_bytes, document.texts.size() - 1, kMaxIdBytes);
+  }
+  return document;
+}
+
+}  // namespace
+
+Result<DocumentPlan> plan_documents(std::string_view body) {
+  std::vector<SplitDocument> documents;
+  auto errors = collect_line_errors(body, [&](const InputLine& input) {
+    return parse_document(input).map(
+        [&](SplitDocument document) { documents.push_back(std::move(document)); });
+  });
+  DRIFTLESS_RETURN_IF_ERROR(errors);
+  return DocumentPlan{std::move(documents), std::move(*errors)};
+}
+
+}  // namespace driftless

@@ -1,0 +1,32 @@
+// Turns the body of POST /v1/documents into passages.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "gateway/write/bulk_plan.h"
+
+namespace driftless {
+
+// The metadata field that names a passage's document.
+inline constexpr std::string_view kDocumentField = "document";
+
+struct SplitDocument {
+  uint64_t line_number = 0;
+  std::string id;
+  std::string metadata;            // Of each passage.
+  std::vector<std::string> texts;  // Empty for a delete.
+
+  std::string get_passage_id(size_t index) const { return fmt::format("{}#{}", id, index); }
+};
+
+struct DocumentPlan {
+  std::vector<SplitDocument> documents;
+  std::vector<LineError> errors;
+};
+
+// Every passage of a planned document is within the limits. Fails if more than kMaxInvalidLineCount lines are
+// invalid.
+[[nodiscard]] Result<DocumentPlan> plan_documents(std::string_view body);
+
+}  // namespace driftless

@@ -1,0 +1,133 @@
+#include "gateway/selection/passage_listing.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "gateway/routing/replica_call.h"
+#include "gateway/selection/shard_selection.h"
+
+namespace driftless {
+namespace {
+
+constexpr size_t kMaxConcurrentReadCount = 64;
+// A page ends with the round of fetches that reaches this size.
+constexpr size_t kFullPageBytes = size_t{4} << 20;
+constexpr size_t kPassagesPerFetchRound = 250;
+
+// Returns the page with IDs and versions only.
+Task<Result<PassagePage>> select_page(const GatewayContext& context, const std::string& filter,
+                                      const std::string& after_id, uint32_t limit) {
+  // IDs are hashed to shards, so a shard's share of the page hardly ever exceeds this bound.
+  const double mean_count = (limit + 1.0) / context.topology_source.get_topology().value()->shards.size();
+  const uint32_t shard_limit = std::min<uint32_t>(limit + 1, mean_count + 6 * std::sqrt(mean_count) + 6);
+  std::vector<proto::SelectedPassage> matches;
+  std::optional<std::string> last_complete_id;  // Some shard may have unreported matches after it.
+  const ShardVisitor select_matches = [&](ShardId shard) -> Task<Status> {
+    auto reply = co_await select_in_shard(context, shard, filter, after_id, shard_limit);
+    co_return reply.map([&](proto::SelectResponse& response) {
+      std::ranges::move(*response.mutable_passages(), std::back_inserter(matches));
+      if (std::cmp_equal(response.passages_size(), shard_limit) &&
+          (!last_complete_id || matches.back().id() < *last_complete_id)) {
+        last_complete_id = matches.back().id();
+      }
+    });
+  };
+  const Status status = co_await visit_shards(context, kMaxConcurrentReadCount, select_matches);
+  co_return status.map([&] {
+    std::ranges::sort(matches, {}, &proto::SelectedPassage::id);
+    PassagePage page{.is_last = !last_complete_id && matches.size() <= limit};
+    for (proto::SelectedPassage& match : matches) {
+      if (page.passages.size() == limit || (last_complete_id && match.id() > *last_complete_id)) {
+        break;
+      }
+      page.passages.emplace_back().set_id(std::move(*match.mutable_id()));
+      page.passages.back().set_version(match.version());
+    }
+    return page;
+  });
+}
+
+// Replaces each passage by the stored one with its version.
+Task<Status> fetch_from_shard(const GatewayContext& context, ShardId shard,
+                              std::span<proto::StoredPassage* const> passages, MemoryReservation& memory) {
+  const TimePoint deadline = Clock::now() + kShardReadTimeout;
+  while (!passages.empty()) {
+    proto::FetchRequest request;
+    for (const proto::StoredPassage* passage : passages) {
+      proto::PassageReference& reference = *request.add_passages();
+      reference.set_shard(to_underlying(shard));
+      reference.set_version(passage->version());
+    }
+    auto reply = co_await call_any_replica<proto::FetchResponse>(context, shard, request, deadline,
+                                                                 kShardReadHedgeDelay);
+    if (Status status = reply ? memory.try_grow(reply->ByteSizeLong()) : tl::unexpected(reply.error());
+        !status) {
+      co_return status;
+    }
+    // A large reply ends early, and a replica other than the selecting one may not have a version yet.
+    for (proto::StoredPassage& stored : *reply->mutable_passages()) {
+      if (passages.empty() || stored.version() != passages.front()->version()) {
+        break;
+      }
+      *passages.front() = std::move(stored);
+      passages = passages.subspan(1);
+    }
+    if (std::ssize(passages) == request.passages_size()) {
+      co_await sleep_for(std::chrono::milliseconds(5));
+      if (Clock::now() >= deadline) {
+        co_return make_error(ErrorCode::kUnavailable, "no replica of shard {} returned a listed passage",
+                             to_underlying(shard));
+      }
+    }
+  }
+  co_return Status();
+}
+
+Task<Status> fetch_passages(const GatewayContext& context, std::span<proto::StoredPassage> passages,
+                            MemoryReservation& memory) {
+  const TopologyPointer topology = context.topology_source.get_topology().value();
+  std::vector<std::vector<proto::StoredPassage*>> passages_by_shard(topology->shards.size());
+  for (proto::StoredPassage& passage : passages) {
+    passages_by_shard[to_underlying(topology->find_shard(passage.id()))].push_back(&passage);
+  }
+  const ShardVisitor fetch_texts = [&](ShardId shard) {
+    return fetch_from_shard(context, shard, passages_by_shard[to_underlying(shard)], memory);
+  };
+  co_return co_await visit_shards(context, kMaxConcurrentReadCount, fetch_texts);
+}
+
+}  // namespace
+
+Task<Result<uint64_t>> count_passages(const GatewayContext& context, const std::string& filter) {
+  uint64_t match_count = 0;
+  const std::string after_id;
+  const ShardVisitor count_matches = [&](ShardId shard) -> Task<Status> {
+    const auto reply = co_await select_in_shard(context, shard, filter, after_id, 0);
+    co_return reply.map(
+        [&](const proto::SelectResponse& response) { match_count += response.match_count(); });
+  };
+  const Status status = co_await visit_shards(context, kMaxConcurrentReadCount, count_matches);
+  co_return status.map([&] { return match_count; });
+}
+
+Task<Result<PassagePage>> list_passages(const GatewayContext& context, const std::string& filter,
+                                        const std::string& after_id, uint32_t limit,
+                                        MemoryReservation& memory) {
+  Result<PassagePage> page = co_await select_page(context, filter, after_id, limit);
+  for (size_t index = 0; page && index < page->passages.size(); index += kPassagesPerFetchRound) {
+    if (index != 0 && memory.get_byte_count() >= kFullPageBytes) {
+      page->passages.resize(index);
+      page->is_last = false;
+      break;
+    }
+    const std::span rest = std::span(page->passages).subspan(index);
+    const Status status =
+        co_await fetch_passages(context, rest.first(std::min(rest.size(), kPassagesPerFetchRound)), memory);
+    if (!status) {
+      co_return tl::unexpected(status.error());
+    }
+  }
+  co_return page;
+}
+
+}  // namespace driftless

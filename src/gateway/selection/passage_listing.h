@@ -1,0 +1,26 @@
+// Counts and lists the passages that match a filter, over all shards or not at all. The context must have a
+// topology.
+#pragma once
+
+#include <vector>
+
+#include "common/memory_budget.h"
+#include "gateway/gateway_context.h"
+#include "proto/write.pb.h"
+
+namespace driftless {
+
+Task<Result<uint64_t>> count_passages(const GatewayContext& context, const std::string& filter);
+
+struct PassagePage {
+  std::vector<proto::StoredPassage> passages;  // Ordered by ID. Empty only if is_last.
+  bool is_last = true;
+};
+
+// Returns up to `limit` matches after after_id. A page of large passages ends early. memory grows by the
+// texts.
+Task<Result<PassagePage>> list_passages(const GatewayContext& context, const std::string& filter,
+                                        const std::string& after_id, uint32_t limit,
+                                        MemoryReservation& memory);
+
+}  // namespace driftless

@@ -1,0 +1,27 @@
+// The steps that count, list and delete share. The context must have a topology.
+#pragma once
+
+#include <functional>
+
+#include "gateway/gateway_context.h"
+#include "proto/selection.pb.h"
+
+namespace driftless {
+
+// How long the replicas of one shard are tried for one read.
+inline constexpr std::chrono::milliseconds kShardReadTimeout{5000};
+inline constexpr std::chrono::milliseconds kShardReadHedgeDelay{250};
+
+// See proto::SelectRequest.
+Task<Result<proto::SelectResponse>> select_in_shard(const GatewayContext& context, ShardId shard,
+                                                    const std::string& filter, const std::string& after_id,
+                                                    uint32_t limit);
+
+using ShardVisitor = std::function<Task<Status>(ShardId)>;
+
+// Runs visit_shard for all shards, max_concurrency at a time. After an error it starts no more, and returns
+// that error once the running ones have ended.
+Task<Status> visit_shards(const GatewayContext& context, size_t max_concurrency,
+                          const ShardVisitor& visit_shard);
+
+}  // namespace driftless

@@ -1,0 +1,20 @@
+// Commits the batches of a BulkPlan.
+#pragma once
+
+#include "gateway/write/bulk_plan.h"
+
+namespace driftless {
+
+struct BulkResult {
+  size_t acknowledged_count = 0;
+  std::vector<LineError> errors;  // Ordered by line number.
+};
+
+// Thread-safe. on_result runs on a worker. See write_to_shard for client_connection.
+void write_bulk(const GatewayContext& context, BulkPlan plan, std::weak_ptr<const Stream> client_connection,
+                Callback<void(BulkResult)> on_result);
+
+// Returns `"acknowledged":...,"errors":[...]`.
+std::string format_bulk_fields(const BulkResult& result);
+
+}  // namespace driftless

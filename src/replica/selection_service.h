@@ -1,0 +1,26 @@
+// Serves SelectRequest, on threads of its own, so that scans and text reads never queue behind it.
+#pragma once
+
+#include "common/memory_budget.h"
+#include "proto/selection.pb.h"
+#include "replica/replica_host.h"
+
+namespace driftless {
+
+// Used on the loop's thread, except for stop().
+class SelectionService {
+ public:
+  SelectionService(ReplicaHost& host, size_t scan_thread_count);
+
+  void register_methods(RpcServer& server);
+  void stop() { pool_.stop(); }
+
+ private:
+  void handle_request(proto::SelectRequest request, Responder<proto::SelectResponse> respond);
+
+  ReplicaHost& host_;
+  const std::shared_ptr<MemoryBudget> request_budget_;
+  ThreadPool pool_;
+};
+
+}  // namespace driftless
