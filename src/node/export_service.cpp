@@ -60,15 +60,14 @@ void ExportService::register_methods(RpcServer& server) {
               make_error(ErrorCode::kUnavailable, "this node has no replica of shard {}", request.shard()));
           return;
         }
-        driver->fence(FenceWidth::kAllPeers,
-                      [this, after_version = request.after_version(),
+        driver->fence([this, after_version = request.after_version(),
                        respond = std::move(respond)](Result<ReplicaDataPointer> data) mutable {
-                        if (data) {
-                          submit_export(std::move(*data), after_version, std::move(respond));
-                        } else {
-                          respond(tl::unexpected(data.error()));
-                        }
-                      });
+          if (data) {
+            submit_export(std::move(*data), after_version, std::move(respond));
+          } else {
+            respond(tl::unexpected(data.error()));
+          }
+        });
       });
 }
 

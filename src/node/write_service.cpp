@@ -158,7 +158,7 @@ void WriteService::handle_write(proto::WriteRequest request, Responder<proto::Wr
 }
 
 void WriteService::propose_write(const proto::WriteTicket& ticket, Result<std::string> payload,
-                                 TimePoint deadline, ReplicaDriver::WriteCallback on_applied) {
+                                 TimePoint deadline, WriteCallback on_applied) {
   const Result<ReplicaDriver*> driver = find_primary(ShardId{ticket.shard()});
   if (!payload || !driver) {
     on_applied(tl::unexpected(payload ? driver.error() : payload.error()));

@@ -32,7 +32,7 @@ class WriteService {
   [[nodiscard]] Result<ReplicaDataPointer> admit_write(const proto::WriteRequest& request) const;
   void handle_write(proto::WriteRequest request, Responder<proto::WriteResponse> respond);
   void propose_write(const proto::WriteTicket& ticket, Result<std::string> payload, TimePoint deadline,
-                     ReplicaDriver::WriteCallback on_applied);
+                     WriteCallback on_applied);
 
   ReplicaHost& host_;
   EventLoop& loop_;

@@ -3,19 +3,11 @@
 
 #include <spdlog/spdlog.h>
 
-#include <limits>
-
 #include "common/elapsed_time.h"
 #include "common/metrics.h"
 #include "common/random_id.h"
 
 namespace driftless {
-namespace {
-
-constexpr size_t kMaxWaitingReadCount = 20'000;
-constexpr auto kFenceStallDuration = std::chrono::milliseconds(100);
-
-}  // namespace
 
 void ReplicaDriver::open() {
   environment_.maintenance_pool.submit([this, self = shared_from_this()] {
@@ -32,11 +24,10 @@ void ReplicaDriver::open() {
 
 void ReplicaDriver::stop() {
   is_stopped_ = true;
-  fail_writes("stopped");
+  writes_.fail_writes("stopped");
   propose_queued_writes();  // Refuses them.
-  finish_reads(
-      std::numeric_limits<FenceId>::max(),
-      make_error(ErrorCode::kUnavailable, "the replica of shard {} has stopped", to_underlying(shard_)));
+  reads_.fail_reads(
+      {ErrorCode::kUnavailable, fmt::format("the replica of shard {} has stopped", to_underlying(shard_))});
 }
 
 void ReplicaDriver::refresh_assignment() {
@@ -80,19 +71,8 @@ void ReplicaDriver::perform_actions() {
   for (OutgoingMessage& message : actions.messages) {
     environment_.peers.enqueue(std::move(message));
   }
-  if (actions.failed_fence != 0) {
-    finish_reads(actions.failed_fence,
-                 make_error(ErrorCode::kUnavailable, "no majority of shard {} confirmed the read",
-                            to_underlying(shard_)));
-  }
-  if (is_indexing_) {
-    fence_awaiting_index_ = std::max(fence_awaiting_index_, actions.completed_fence);
-  } else if (data_) {
-    finish_reads(actions.completed_fence, data_);
-  }
-  if (actions.has_lost_primary_role) {
-    fail_writes("lost the primary role");
-  }
+  reads_.finish_reads(actions, Clock::now());
+  writes_.finish_writes(actions);
   if (actions.log_write) {
     write_log(std::move(*actions.log_write));
   }
@@ -162,84 +142,42 @@ void ReplicaDriver::propose_queued_writes() {
                      : make_error(ErrorCode::kNotPrimary, "the replica of shard {} is not running",
                                   to_underlying(shard_));
     if (point) {
-      waiting_writes_.insert_or_assign(point->position,
-                                       WaitingWrite{point->epoch, std::move(write.on_applied)});
+      writes_.add_write(*point, std::move(write.on_applied));
     } else {
       write.on_applied(tl::unexpected(point.error()));
     }
   }
 }
 
-void ReplicaDriver::complete_writes(StoredBatch batch) {
-  for (size_t index = 0; index < batch.entries.size() && !waiting_writes_.empty(); ++index) {
-    auto write = waiting_writes_.extract(batch.entries[index].position);
-    if (write.empty()) {
-      continue;
-    }
-    write.mapped().on_applied(write.mapped().epoch == batch.slice.entries[index]->epoch()
-                                  ? std::move(batch.entries[index].versions)
-                                  : make_error(ErrorCode::kUnavailable,
-                                               "another primary replaced entry {} of shard {}", write.key(),
-                                               to_underlying(shard_)));
-  }
+void ReplicaDriver::fence(FenceCallback on_fenced) {
+  add_read(ReadKind::kLinearizable,
+           [this, on_fenced = std::move(on_fenced)](Result<ValidState> state) mutable {
+             on_fenced(state.map([this](ValidState) { return data_; }));
+           });
 }
 
-void ReplicaDriver::fail_writes(std::string_view reason) {
-  for (auto& [position, write] : std::exchange(waiting_writes_, {})) {
-    write.on_applied(make_error(ErrorCode::kUnavailable,
-                                "the replica of shard {} {} before entry {} was applied",
-                                to_underlying(shard_), reason, position));
-  }
-}
-
-void ReplicaDriver::fence(FenceWidth width, FenceCallback on_fenced) {
-  if (waiting_reads_.size() >= kMaxWaitingReadCount) {
-    on_fenced(make_error(ErrorCode::kOverloaded, "{} reads are waiting for shard {}", waiting_reads_.size(),
-                         to_underlying(shard_)));
+void ReplicaDriver::add_read(ReadKind kind, PendingReads::ReadCallback on_fenced) {
+  static prometheus::Histogram& latency =
+      get_latency_histogram("node_fence_seconds", "Time from a read's arrival to the end of its fence");
+  if (!is_running()) {
+    on_fenced(
+        make_error(ErrorCode::kUnavailable, "the replica of shard {} is not running", to_underlying(shard_)));
     return;
   }
-  const Result<FenceId> fence =
-      is_running() ? replica_->start_fence(width)
-                   : make_error(ErrorCode::kUnavailable, "the replica of shard {} is not running",
-                                to_underlying(shard_));
-  if (!fence) {
-    on_fenced(tl::unexpected(fence.error()));
-    return;
-  }
-  waiting_reads_.push_back({*fence, Clock::now(), std::move(on_fenced)});
+  const TimePoint now = Clock::now();
+  reads_.add_read(*replica_, kind, now,
+                  [now, on_fenced = std::move(on_fenced)](Result<ValidState> state) mutable {
+                    latency.Observe(get_elapsed_seconds(now));
+                    on_fenced(std::move(state));
+                  });
   schedule_actions();
 }
 
-void ReplicaDriver::widen_fences(TimePoint start_time) {
-  const auto later_read = std::ranges::upper_bound(waiting_reads_, start_time, {}, &WaitingRead::start_time);
-  if (is_running() && later_read != waiting_reads_.begin()) {
-    replica_->widen_fence(std::prev(later_read)->fence);
+void ReplicaDriver::widen_fences() {
+  if (is_running()) {
+    replica_->widen_fences();
     schedule_actions();
   }
-}
-
-std::optional<Epoch> ReplicaDriver::find_caught_up_epoch() const {
-  return is_running() && data_ && !is_indexing_ ? replica_->find_caught_up_epoch() : std::nullopt;
-}
-
-void ReplicaDriver::finish_reads(FenceId last_fence, const Result<ReplicaDataPointer>& outcome) {
-  static prometheus::Histogram& fence_latency =
-      get_latency_histogram("node_fence_seconds", "Time from a read's arrival to the end of its fence");
-  if (waiting_reads_.empty() || waiting_reads_.front().fence > last_fence) {
-    return;
-  }
-  fence_latency.Observe(get_elapsed_seconds(waiting_reads_.front().start_time));
-  has_last_fence_failed_ = !outcome;
-  while (!waiting_reads_.empty() && waiting_reads_.front().fence <= last_fence) {
-    FenceCallback on_fenced = std::move(waiting_reads_.front().on_fenced);
-    waiting_reads_.pop_front();
-    on_fenced(outcome);
-  }
-}
-
-bool ReplicaDriver::is_fence_stalled(TimePoint now) const {
-  return has_last_fence_failed_ ||
-         (!waiting_reads_.empty() && now - waiting_reads_.front().start_time > kFenceStallDuration);
 }
 
 }  // namespace driftless

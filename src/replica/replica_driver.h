@@ -2,7 +2,6 @@
 #pragma once
 
 #include <deque>
-#include <map>
 #include <memory>
 
 #include "metadata/view_store.h"
@@ -10,7 +9,8 @@
 #include "replica/io/node_storage.h"
 #include "replica/io/peer_links.h"
 #include "replica/replica_data.h"
-#include "replication/replica.h"
+#include "replication/pending_reads.h"
+#include "replication/pending_writes.h"
 
 namespace driftless {
 
@@ -42,7 +42,6 @@ struct ReplicaEnvironment {
 // Used on the loop's thread only, where all its callbacks run too.
 class ReplicaDriver : public std::enable_shared_from_this<ReplicaDriver> {
  public:
-  using WriteCallback = Callback<void(Result<std::vector<Version>>)>;
   using FenceCallback = Callback<void(Result<ReplicaDataPointer>)>;
 
   ReplicaDriver(ReplicaEnvironment& environment, ShardId shard) : environment_(environment), shard_(shard) {}
@@ -60,24 +59,20 @@ class ReplicaDriver : public std::enable_shared_from_this<ReplicaDriver> {
   // Call it after on_actions_pending, and then flush the environment's peers.
   void perform_actions();
 
-  // payload is a proto::LogRecord. on_applied runs once it is durable on the in-sync set and applied here.
+  // payload is a proto::LogRecord. on_applied runs once it is durable and visible on the in-sync set.
   // A write that is not logged by deadline is dropped.
   void propose(std::string payload, TimePoint deadline, WriteCallback on_applied);
-  // on_fenced gets data that holds every write acknowledged before this call.
-  void fence(FenceWidth width, FenceCallback on_fenced);
-  // Asks all peers for the fences that started by start_time and still lack a majority.
-  void widen_fences(TimePoint start_time);
-  // If it is set, a read may use get_data() at once. Its result is valid if a fence that starts now succeeds,
-  // and get_activated_epoch() is then still this epoch.
-  std::optional<Epoch> find_caught_up_epoch() const;
-  // Requires is_running().
-  Epoch get_activated_epoch() const { return replica_->get_configuration().activated().epoch(); }
+  // on_fenced gets data that holds every entry that any replica had applied before this call.
+  void fence(FenceCallback on_fenced);
+  // For a scan that starts on get_data() now. After a success, get_data() is not null.
+  void fence_scan(PendingReads::ReadCallback on_fenced) { add_read(ReadKind::kScan, std::move(on_fenced)); }
+  // Asks all peers for the fences that still lack a majority.
+  void widen_fences();
+  Duration get_fence_stall_duration(TimePoint now) const { return reads_.get_stall_duration(now); }
 
   ShardId get_shard() const { return shard_; }
   bool is_primary() const { return is_running() && replica_->get_status().is_primary; }
   bool is_serving() const { return is_running() && replica_->get_status().is_serving; }
-  // Whether reads have been waiting for long, so that a new one probably will too.
-  bool is_fence_stalled(TimePoint now) const;
   // Null while the replica opens, installs a snapshot or closes.
   const ReplicaDataPointer& get_data() const { return data_; }
   // Null until the replica has opened.
@@ -94,15 +89,6 @@ class ReplicaDriver : public std::enable_shared_from_this<ReplicaDriver> {
     TimePoint deadline;
     WriteCallback on_applied;
   };
-  struct WaitingWrite {
-    Epoch epoch = 0;
-    WriteCallback on_applied;
-  };
-  struct WaitingRead {
-    FenceId fence = 0;
-    TimePoint start_time;
-    FenceCallback on_fenced;
-  };
 
   // Blocks, on a worker thread. Then runs on_loaded on the loop's thread, with log_ and data_ set.
   void load_state(Callback<void(const StoredReplicaState&)> on_loaded);
@@ -115,8 +101,7 @@ class ReplicaDriver : public std::enable_shared_from_this<ReplicaDriver> {
   void finish_storage_action(Callback<void()> on_finished);
   void write_log(LogSlice slice);
   void read_log(LogRange range);
-  // Applying has two stages, so that one batch is stored while the previous one is indexed. The state machine
-  // counts a batch as applied when its indexing starts; reads and acknowledgements wait for the end.
+  // Applying has two stages, so that one batch is stored while the previous one is indexed.
   void store_entries(LogSlice slice);
   void index_stored_batch();
   void write_next_pack();
@@ -126,9 +111,7 @@ class ReplicaDriver : public std::enable_shared_from_this<ReplicaDriver> {
   void close_data(Callback<void()> on_closed);
 
   void propose_queued_writes();
-  void complete_writes(StoredBatch batch);
-  void fail_writes(std::string_view reason);
-  void finish_reads(FenceId last_fence, const Result<ReplicaDataPointer>& outcome);
+  void add_read(ReadKind kind, PendingReads::ReadCallback on_fenced);
 
   ReplicaEnvironment& environment_;
   const ShardId shard_;
@@ -140,16 +123,14 @@ class ReplicaDriver : public std::enable_shared_from_this<ReplicaDriver> {
   bool has_pending_actions_ = false;
   bool is_purging_ = false;
   bool is_writing_pack_ = false;
-  bool has_last_fence_failed_ = false;
   bool is_indexing_ = false;
   std::optional<StoredBatch> stored_batch_;  // Waits for the indexing of its predecessor.
-  FenceId fence_awaiting_index_ = 0;
   size_t storage_action_count_ = 0;
   Callback<void()> on_storage_idle_;
   // Not logged yet, because the proposal window is full. The callers bound its size.
   std::deque<QueuedWrite> queued_writes_;
-  std::map<LogPosition, WaitingWrite> waiting_writes_;
-  std::deque<WaitingRead> waiting_reads_;  // By ascending fence.
+  PendingWrites writes_;
+  PendingReads reads_;
 };
 
 }  // namespace driftless

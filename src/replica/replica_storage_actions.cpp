@@ -117,8 +117,8 @@ void ReplicaDriver::index_stored_batch() {
   }
   is_indexing_ = true;
   replica_->on_entries_applied();
-  auto index = [this, data = data_,
-                batch = *std::exchange(stored_batch_, std::nullopt)]() mutable -> Callback<void()> {
+  auto index_batch = [this, data = data_,
+                      batch = *std::exchange(stored_batch_, std::nullopt)]() mutable -> Callback<void()> {
     static prometheus::Histogram& latency =
         get_latency_histogram("node_index_seconds", "Time to embed and index one batch of log entries");
     const TimePoint start = Clock::now();
@@ -127,14 +127,18 @@ void ReplicaDriver::index_stored_batch() {
     for (AppliedEntry& entry : batch.entries) {
       entry.changes.clear();  // Frees the texts on this thread, and not on the loop's.
     }
-    return [this, data = std::move(data), batch = std::move(batch)]() mutable {
+    return [this, batch = std::move(batch)]() mutable {
       is_indexing_ = false;
-      finish_reads(std::exchange(fence_awaiting_index_, 0), data);
-      complete_writes(std::move(batch));
+      for (size_t index = 0; index < batch.entries.size(); ++index) {
+        AppliedEntry& entry = batch.entries[index];
+        writes_.record_outcome({batch.slice.entries[index]->epoch(), entry.position},
+                               std::move(entry.versions));
+      }
+      replica_->on_entries_visible();
       index_stored_batch();
     };
   };
-  run_storage_action(environment_.apply_pool, std::move(index));
+  run_storage_action(environment_.apply_pool, std::move(index_batch));
 }
 
 void ReplicaDriver::purge_superseded_versions() {

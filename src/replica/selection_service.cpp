@@ -70,14 +70,13 @@ void SelectionService::handle_request(proto::SelectRequest request,
     respond(tl::unexpected(admission.error()));
     return;
   }
-  driver->fence(FenceWidth::kAllPeers,
-                [this, deadline, request = std::move(request), memory = std::move(memory),
+  driver->fence([this, deadline, request = std::move(request), memory = std::move(memory),
                  respond = std::move(respond)](Result<ReplicaDataPointer> data) mutable {
-                  pool_.submit([deadline, data = std::move(data), request = std::move(request),
-                                memory = std::move(memory), respond = std::move(respond)]() mutable {
-                    respond(data ? select_passages(**data, request, deadline) : tl::unexpected(data.error()));
-                  });
-                });
+    pool_.submit([deadline, data = std::move(data), request = std::move(request), memory = std::move(memory),
+                  respond = std::move(respond)]() mutable {
+      respond(data ? select_passages(**data, request, deadline) : tl::unexpected(data.error()));
+    });
+  });
 }
 
 }  // namespace driftless

@@ -191,6 +191,11 @@ LogPosition Primary::compute_applied_position() const {
   return position;
 }
 
+LogPosition Primary::compute_acknowledged_position() const {
+  const LogPosition position = compute_in_sync_minimum(&Member::applied_position);
+  return position >= no_op_position_ ? position : 0;
+}
+
 LogPosition Primary::compute_trimmable_position() const {
   const LogPosition published_position = quorum_.get_published_position();
   LogPosition position = published_position;

@@ -28,6 +28,8 @@ class Primary {
   LogPosition compute_replicated_position() const;
   // Returns the position up to which every in-sync member has applied the log.
   LogPosition compute_applied_position() const;
+  // The same, but zero until that includes the no-op. Before, an evicted member may still confirm its reads.
+  LogPosition compute_acknowledged_position() const;
   LogPosition compute_trimmable_position() const;
 
   void fill_report(proto::ReplicaReport& report) const;

@@ -86,8 +86,8 @@ void ReadQuorum::observe_message(const std::string& sender_node, const proto::Re
   }
 }
 
-void ReadQuorum::widen_fence(FenceId fence) {
-  is_retransmission_due_ |= fence > confirmed_fence_;
+void ReadQuorum::widen_fences() {
+  is_retransmission_due_ |= started_fence_ > confirmed_fence_;
 }
 
 FenceId ReadQuorum::start_fence(FenceWidth width) {
@@ -103,6 +103,7 @@ void ReadQuorum::confirm_fences() {
     return;
   }
   confirmed_fence_ = fence;
+  unreported_confirmed_fence_ = fence;
   waiting_ticks_ = 0;
   if (!confirmed_fences_.empty() && confirmed_fences_.back().position == committed_position_) {
     confirmed_fences_.back().id = fence;
@@ -136,7 +137,7 @@ void ReadQuorum::tick() {
   }
 }
 
-void ReadQuorum::collect_actions(LogPosition applied_position, ReplicaActions& actions) {
+void ReadQuorum::collect_actions(LogPosition visible_position, ReplicaActions& actions) {
   // With a majority of three or more, a position learned from one peer needs a second round to be published.
   const bool has_position_to_publish =
       committed_position_ > std::max(published_position_, sent_committed_position_);
@@ -156,7 +157,8 @@ void ReadQuorum::collect_actions(LogPosition applied_position, ReplicaActions& a
   is_retransmission_due_ = false;
 
   actions.failed_fence = std::exchange(unreported_failed_fence_, 0);
-  while (!confirmed_fences_.empty() && confirmed_fences_.front().position <= applied_position) {
+  actions.confirmed_fence = std::exchange(unreported_confirmed_fence_, 0);
+  while (!confirmed_fences_.empty() && confirmed_fences_.front().position <= visible_position) {
     actions.completed_fence = confirmed_fences_.front().id;
     confirmed_fences_.pop_front();
   }

@@ -40,10 +40,10 @@ class ReadQuorum {
 
   // Requires is_member().
   FenceId start_fence(FenceWidth width);
-  void widen_fence(FenceId fence);
+  void widen_fences();
   void tick();
   // Adds fence requests, with only their receiver and body set, and finished fences.
-  void collect_actions(LogPosition applied_position, ReplicaActions& actions);
+  void collect_actions(LogPosition visible_position, ReplicaActions& actions);
 
  private:
   struct Peer {
@@ -82,6 +82,7 @@ class ReadQuorum {
   FenceId sent_fence_ = 0;
   FenceId confirmed_fence_ = 0;
   FenceId unreported_failed_fence_ = 0;
+  FenceId unreported_confirmed_fence_ = 0;
   std::deque<ConfirmedFence> confirmed_fences_;
   // The committed position in the last requests.
   LogPosition sent_committed_position_ = 0;

@@ -25,7 +25,8 @@ class Replica::State {
         options_(options),
         log_(stored_state, options),
         quorum_(stored_state.applied_position, options),
-        applied_position_(stored_state.applied_position) {
+        applied_position_(stored_state.applied_position),
+        visible_position_(stored_state.applied_position) {
     DRIFTLESS_CHECK(incarnation != 0);
     DRIFTLESS_CHECK(applied_position_ >= stored_state.trimmed.position &&
                     applied_position_ <= log_.get_last_position());
@@ -37,6 +38,9 @@ class Replica::State {
     }
     const bool is_new_epoch = configuration.epoch() != configuration_.epoch();
     const bool is_new_activation = configuration.activated().epoch() != configuration_.activated().epoch();
+    if (is_new_activation && !is_in_sync_until(configuration.activated())) {
+      admission_position_ = configuration.activated().position();
+    }
     configuration_ = configuration;
     informed_peers_.clear();
     if (is_new_activation) {
@@ -96,6 +100,7 @@ class Replica::State {
     entry->set_epoch(configuration_.epoch());
     entry->set_payload(std::move(payload));
     log_.append(std::move(entry));
+    proposed_position_ = log_.get_last_position();
     return log_.get_last_point();
   }
 
@@ -113,25 +118,20 @@ class Replica::State {
     return quorum_.start_fence(width);
   }
 
-  void widen_fence(FenceId fence) { quorum_.widen_fence(fence); }
-
-  // An entry is committed only once it is in the log of every in-sync member, so only a later epoch can have
-  // applied an entry that this log lacks. The fence rules out such an epoch.
-  std::optional<Epoch> find_caught_up_epoch() const {
-    if (quorum_.is_member() && applied_position_ == log_.get_last_position()) {
-      return configuration_.activated().epoch();
-    }
-    return std::nullopt;
-  }
+  void widen_fences() { quorum_.widen_fences(); }
 
   void on_log_written() { log_.on_written(); }
   void on_log_read(LogSlice slice) { log_.on_read(std::move(slice)); }
 
   void on_entries_applied() {
-    DRIFTLESS_CHECK(applying_position_.has_value());
+    DRIFTLESS_CHECK(applying_position_.has_value() && visible_position_ == applied_position_);
     applied_position_ = *std::exchange(applying_position_, std::nullopt);
+  }
+
+  void on_entries_visible() {
+    visible_position_ = applied_position_;
     if (primary_) {
-      primary_->update_own_progress(applied_position_);
+      primary_->update_own_progress(visible_position_);
     }
   }
 
@@ -147,17 +147,23 @@ class Replica::State {
   ReplicaActions take_actions() {
     ReplicaActions actions = std::exchange(actions_, {});
     if (primary_) {
-      primary_->update_own_progress(applied_position_);
+      primary_->update_own_progress(visible_position_);
+      actions.acknowledged_position = primary_->compute_acknowledged_position();
+      if (proposed_position_ <= actions.acknowledged_position) {
+        proposed_position_.reset();
+      }
       if (is_activated(configuration_)) {
         quorum_.raise_committed_position(primary_->compute_replicated_position());
       }
     }
-    if (snapshot_phase_ == SnapshotPhase::kRequested && log_.is_storage_idle() && !applying_position_) {
+    if (snapshot_phase_ == SnapshotPhase::kRequested && log_.is_storage_idle() && !applying_position_ &&
+        visible_position_ == applied_position_) {
       snapshot_phase_ = SnapshotPhase::kInstalling;
       reset_storage({});
       actions.snapshot_source = configuration_.primary();
     }
-    quorum_.collect_actions(applied_position_, actions);
+    quorum_.collect_actions(visible_position_, actions);
+    actions.admission_position = admission_position_;
     if (primary_) {
       primary_->collect_requests(actions);
     } else if (backup_) {
@@ -201,7 +207,8 @@ class Replica::State {
                 configuration_.epoch() != 0 && find_member(configuration_.members(), node_) == nullptr &&
                 find_member(configuration_.activated().members(), node_) == nullptr && !has_forked_log(),
             .last_position = log_.get_last_position(),
-            .applied_position = applied_position_};
+            .applied_position = applied_position_,
+            .visible_position = visible_position_};
   }
 
   const proto::ShardConfiguration& get_configuration() const { return configuration_; }
@@ -217,8 +224,16 @@ class Replica::State {
 
   // The no-ops of many epochs can fill the proposal window, and then a write waits without being logged.
   bool has_waiting_write() const {
-    return primary_ && !is_activated(configuration_) &&
-           (log_.has_payload_after(quorum_.get_published_position()) || is_proposal_window_full());
+    return primary_ && !is_activated(configuration_) && (proposed_position_ || is_proposal_window_full());
+  }
+
+  // Whether this replica has been in sync from its activated epoch until the next one. Any epoch that was
+  // activated in between has left its no-op in the log.
+  bool is_in_sync_until(const proto::ActivatedEpoch& next) const {
+    const LogPosition previous_position = next.position() - 1;
+    return quorum_.is_member() && is_in_sync(next.members(), node_, incarnation_) &&
+           previous_position >= log_.get_trimmed_point().position &&
+           log_.get_point(previous_position).epoch == configuration_.activated().epoch();
   }
 
   void assign_role() {
@@ -238,7 +253,10 @@ class Replica::State {
         primary_.emplace(configuration_, log_, quorum_, options_);
       }
     }
-    actions_.has_lost_primary_role |= was_primary && !primary_;
+    if (was_primary && !primary_) {
+      actions_.has_lost_primary_role = true;
+      proposed_position_.reset();
+    }
   }
 
   void receive_append_request(proto::ReplicationMessage& message) {
@@ -255,6 +273,7 @@ class Replica::State {
     log_ = ReplicaLog({.trimmed = point}, options_);
     quorum_.reset_positions(point.position);
     applied_position_ = point.position;
+    visible_position_ = point.position;
     if (backup_) {
       backup_.emplace(log_, quorum_);
       if (snapshot_phase_ == SnapshotPhase::kInstalling) {
@@ -270,7 +289,7 @@ class Replica::State {
   }
 
   void collect_append_response(ReplicaActions& actions) {
-    auto response = backup_->take_response(applied_position_);
+    auto response = backup_->take_response(visible_position_);
     if (!response) {
       return;
     }
@@ -340,6 +359,13 @@ class Replica::State {
   LogPosition applied_position_;
   // What applied_position_ becomes when the apply in progress completes.
   std::optional<LogPosition> applying_position_;
+  // At most applied_position_.
+  LogPosition visible_position_;
+  // The no-op of an epoch since which this replica has been in sync. No later write is acknowledged before it
+  // is visible here.
+  LogPosition admission_position_ = 0;
+  // The last proposal, until it is acknowledged.
+  std::optional<LogPosition> proposed_position_;
   SnapshotPhase snapshot_phase_ = SnapshotPhase::kNone;
 
   // The actions that are known before take_actions().
@@ -377,12 +403,8 @@ Result<FenceId> Replica::start_fence(FenceWidth width) {
   return state_->start_fence(width);
 }
 
-void Replica::widen_fence(FenceId fence) {
-  state_->widen_fence(fence);
-}
-
-std::optional<Epoch> Replica::find_caught_up_epoch() const {
-  return state_->find_caught_up_epoch();
+void Replica::widen_fences() {
+  state_->widen_fences();
 }
 
 void Replica::on_log_written() {
@@ -395,6 +417,10 @@ void Replica::on_log_read(LogSlice slice) {
 
 void Replica::on_entries_applied() {
   state_->on_entries_applied();
+}
+
+void Replica::on_entries_visible() {
+  state_->on_entries_visible();
 }
 
 void Replica::on_snapshot_finished(LogPoint installed) {

@@ -3,7 +3,6 @@
 
 #include <chrono>
 #include <memory>
-#include <optional>
 #include <string>
 
 #include "common/result.h"
@@ -27,6 +26,7 @@ struct ReplicaStatus {
   bool is_removed = false;
   LogPosition last_position = 0;
   LogPosition applied_position = 0;
+  LogPosition visible_position = 0;
 };
 
 // Not thread-safe. No method blocks or calls back. After any call or batch of calls, the driver calls
@@ -55,20 +55,18 @@ class Replica {
   bool is_proposal_window_full() const;
 
   // Call it after a read has arrived. ReplicaActions later completes or fails the fence; once it is complete,
-  // the applied state holds every entry that any replica had applied before this call. All calls between two
+  // reads see every entry that any replica had applied before this call. All calls between two
   // take_actions() share one fence. Fails with kUnavailable unless is_serving.
   [[nodiscard]] Result<FenceId> start_fence(FenceWidth width = FenceWidth::kAllPeers);
-  // Asks all peers, unless the fence has a majority. Without this call, that happens after two ticks.
-  void widen_fence(FenceId fence);
-  // Lets a read run beside its fence. Returns the activated epoch if the replica is in sync and has applied
-  // its whole log. The state that is applied now then satisfies a fence that starts now, provided that the
-  // fence completes in that same activated epoch.
-  std::optional<Epoch> find_caught_up_epoch() const;
+  // Asks all peers if a fence lacks a majority. Without this call, that happens after two ticks.
+  void widen_fences();
 
   // Completions of the storage actions.
   void on_log_written();
   void on_log_read(LogSlice slice);
   void on_entries_applied();
+  // Call it before the next on_entries_applied(). The next apply may start meanwhile.
+  void on_entries_visible();
   void on_snapshot_finished(LogPoint installed);
 
   [[nodiscard]] ReplicaActions take_actions();

@@ -41,9 +41,8 @@ struct ReplicaActions {
   std::optional<LogRange> log_read;
 
   // Apply these committed entries in order, skipping those with an empty payload. Store the position and
-  // epoch of the last one atomically with their effects; no fsync is needed. Once reads see the effects,
-  // call on_entries_applied(). Acknowledge a write when the entry at its proposed position is applied and
-  // has the proposed epoch; with another epoch, that entry is another write.
+  // epoch of the last one atomically with their effects; no fsync is needed. Then call
+  // on_entries_applied(), and once all reads and scans see the effects, on_entries_visible().
   std::optional<LogSlice> apply;
 
   // In one atomic write, delete the entries up to and including this one, and store it as
@@ -58,12 +57,17 @@ struct ReplicaActions {
   // its Replica, since all applied state is committed.
   std::optional<std::string> snapshot_source;
 
-  // Refuse the waiting reads with a FenceId of at most failed_fence, with kUnavailable. Then serve those
-  // with a FenceId of at most completed_fence, from the current applied state or any later one.
+  // These four are for PendingReads. Each fence stands for all earlier ones too, and failure comes first.
   FenceId failed_fence = 0;
+  // A majority has ruled out a later epoch. If the log was visible up to admission_position when the fence
+  // started, so was every write that had been acknowledged by then.
+  FenceId confirmed_fence = 0;
+  LogPosition admission_position = 0;
+  // Every entry that any replica had applied when the fence started is visible now.
   FenceId completed_fence = 0;
 
-  // The replica is no longer the primary. Fail the waiting writes with kUnavailable.
+  // These two are for PendingWrites. The log is visible up to this position on every in-sync member.
+  LogPosition acknowledged_position = 0;
   bool has_lost_primary_role = false;
 
   // get_report() or get_status() changed in a way that the controller should learn at once.

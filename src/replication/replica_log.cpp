@@ -64,11 +64,6 @@ LogPosition ReplicaLog::find_suffix_start(LogPosition end_position, size_t size_
   });
 }
 
-bool ReplicaLog::has_payload_after(LogPosition position) const {
-  position = std::clamp(position, trimmed_.position, get_last_position());
-  return count_bytes(position, get_last_position()) > (get_last_position() - position) * kEntryOverheadBytes;
-}
-
 void ReplicaLog::push_slot(Epoch epoch, size_t payload_size_bytes, LogEntryPointer entry) {
   DRIFTLESS_CHECK(epoch >= get_last_point().epoch);
   const uint64_t end_offset = get_end_offset(get_last_position()) + payload_size_bytes + kEntryOverheadBytes;

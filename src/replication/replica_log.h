@@ -31,9 +31,6 @@ class ReplicaLog {
   // Returns the first position, at least the trimmed one, with count_bytes(it, end_position) <= size_bytes.
   LogPosition find_suffix_start(LogPosition end_position, size_t size_bytes) const;
 
-  // Whether a retained entry after position is not a no-op.
-  bool has_payload_after(LogPosition position) const;
-
   void append(LogEntryPointer entry);
   // Removes the entries from first_position onward.
   void truncate(LogPosition first_position);

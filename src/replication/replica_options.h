@@ -27,7 +27,7 @@ struct ReplicaOptions {
   uint32_t fence_timeout_ticks = 20;
   // A member is stalled after this long without storing, or without applying, outstanding entries.
   uint32_t log_stall_ticks = 30;
-  uint32_t apply_stall_ticks = 200;
+  uint32_t apply_stall_ticks = 100;
 };
 
 }  // namespace driftless

@@ -43,8 +43,17 @@ check_removal "fsync before a backup's acknowledgement"
 replace_text replication/read_quorum.cpp 'compute_majority_value(&Peer::confirmed_fence, sent_fence_)' 'sent_fence_'
 check_removal "read fence"
 
-replace_text replication/replica.cpp 'applied_position_ == log_.get_last_position()' 'true'
-check_removal "applied log before a read that runs beside its fence"
+replace_text replication/replica.cpp 'primary_->compute_acknowledged_position()' 'visible_position_'
+check_removal "visibility on every in-sync member before an acknowledgement"
+
+replace_text replication/replica.cpp 'take_response(visible_position_)' 'take_response(applied_position_)'
+check_removal "indexing before a backup reports an entry as visible"
+
+replace_text replication/primary.cpp 'position >= no_op_position_ ?' 'true ?'
+check_removal "published eviction before an acknowledgement without the evicted member"
+
+replace_text replication/pending_reads.cpp '*read.scanned_position >= actions.admission_position' 'true'
+check_removal "visible admission before a scan that runs beside its fence"
 
 replace_text replication/planner.cpp 'is_in_sync(activated_.members(), node, report->incarnation())' \
   'contains(list_serving_nodes(current_), node)'

@@ -25,11 +25,11 @@ void Checker::check_applied_entry(const std::string& node, const AppliedState& s
   }
 }
 
-void Checker::check_read(const std::string& node, const AppliedState& state,
+void Checker::check_read(const std::string& node, const AppliedState& state, LogPosition served_position,
                          LogPosition required_position) const {
-  require(state.point.position >= required_position,
+  require(served_position >= required_position,
           "stale read: {} served position {}, but position {} was applied before the read began", node,
-          state.point.position, required_position);
+          served_position, required_position);
   check_prefix(node, state);
 }
 

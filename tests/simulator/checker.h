@@ -3,6 +3,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <map>
 #include <stdexcept>
 #include <string>
@@ -29,12 +30,17 @@ class Checker {
   // The highest position that any replica has applied. Every acknowledged write lies within it.
   LogPosition get_applied_position() const { return history_.size(); }
   LogPoint get_applied_point() const { return history_.empty() ? LogPoint{} : history_.back().point; }
+  LogPosition get_acknowledged_position() const { return acknowledged_position_; }
+  void record_acknowledgement(LogPosition position) {
+    acknowledged_position_ = std::max(acknowledged_position_, position);
+  }
 
   // Every replica applies the same entries in the same order, and each request once.
   void check_applied_entry(const std::string& node, const AppliedState& state, const std::string& request_id,
                            Version version);
   // A read sees a prefix of the history that reaches required_position.
-  void check_read(const std::string& node, const AppliedState& state, LogPosition required_position) const;
+  void check_read(const std::string& node, const AppliedState& state, LogPosition served_position,
+                  LogPosition required_position) const;
 
  private:
   struct HistoryEntry {
@@ -46,6 +52,7 @@ class Checker {
   void check_prefix(const std::string& node, const AppliedState& state) const;
 
   std::vector<HistoryEntry> history_;
+  LogPosition acknowledged_position_ = 0;
   std::map<std::string, Version> request_versions_;
 };
 

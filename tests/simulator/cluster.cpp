@@ -30,6 +30,7 @@ std::string describe_configuration(const proto::ShardConfiguration& configuratio
 Statistics& Statistics::operator+=(const Statistics& other) {
   write_count += other.write_count;
   read_count += other.read_count;
+  repeated_scan_count += other.repeated_scan_count;
   message_count += other.message_count;
   epoch_count += other.epoch_count;
   truncation_count += other.truncation_count;

@@ -31,6 +31,8 @@ struct ClusterOptions {
   ReplicaOptions replica;
   SimulatedTime failure_timeout = std::chrono::seconds(1);
   SimulatedTime max_snapshot_duration = std::chrono::milliseconds(100);
+  // Unset, the fence of a scan asks all peers only after two ticks.
+  std::optional<SimulatedTime> fence_widening_delay;
   bool is_tracing = false;
   bool is_tracing_messages = false;
 };
@@ -38,6 +40,8 @@ struct ClusterOptions {
 struct Statistics {
   uint64_t write_count = 0;
   uint64_t read_count = 0;
+  // Scans whose fence found their initial state too old.
+  uint64_t repeated_scan_count = 0;
   uint64_t message_count = 0;
   uint64_t epoch_count = 0;
   uint64_t truncation_count = 0;

@@ -110,10 +110,10 @@ TEST_F(Counterexample, paused_backup_with_pending_write_blocks_no_read) {
 
 TEST_F(Counterexample, fence_turns_to_the_other_peer_when_its_first_is_paused) {
   start_cluster();
-  EXPECT_TRUE(read_from("a", milliseconds(5), FenceWidth::kFewestPeers));
+  EXPECT_TRUE(read_from("a", milliseconds(5), ReadKind::kScan));
   get_node("b").pause_process();
-  EXPECT_TRUE(read_from("a", 3 * kReplicaTickInterval, FenceWidth::kFewestPeers));
-  EXPECT_TRUE(read_from("a", milliseconds(5), FenceWidth::kFewestPeers));
+  EXPECT_TRUE(read_from("a", 3 * kReplicaTickInterval, ReadKind::kScan));
+  EXPECT_TRUE(read_from("a", milliseconds(5), ReadKind::kScan));
 }
 
 TEST_F(Counterexample, paused_primary_with_pending_write_blocks_no_read) {

@@ -69,10 +69,12 @@ int main(int argc, char** argv) {
 
   const auto& statistics = total.statistics;
   fmt::print(
-      "seeds={} failures={} events={} writes={} reads={} epochs={} truncations={} snapshots={} lost_disks={} "
+      "seeds={} failures={} events={} writes={} reads={} repeated_scans={} epochs={} truncations={} "
+      "snapshots={} lost_disks={} "
       "membership_changes={} restored_indexes={}\n",
       seed_count, failure_count, total.event_count, statistics.write_count, statistics.read_count,
-      statistics.epoch_count, statistics.truncation_count, statistics.snapshot_count,
-      statistics.lost_disk_count, statistics.membership_change_count, statistics.restore_count);
+      statistics.repeated_scan_count, statistics.epoch_count, statistics.truncation_count,
+      statistics.snapshot_count, statistics.lost_disk_count, statistics.membership_change_count,
+      statistics.restore_count);
   return failure_count == 0 ? 0 : 1;
 }

@@ -158,8 +158,9 @@ void Node::run_repair_step() {
 
 void Node::delete_replica() {
   cluster_.get_scheduler().write_trace("{} deletes its replica", name_);
-  fail_writes();
-  finish_reads(UINT64_MAX, false);
+  process_->writes.fail_writes("was deleted");
+  process_->reads.fail_reads({ErrorCode::kUnavailable, "the replica was deleted"});
+  process_->has_stored_batch = process_->is_indexing = false;
   process_->replica.reset();
   process_->vectors.reset();
   process_->incarnation = 0;
@@ -204,7 +205,13 @@ void Node::submit_write(const std::string& request_id, CompletionCallback callba
   run_task([this, request_id, callback = std::move(callback)] {
     if (process_->replica) {
       if (const auto point = process_->replica->propose(request_id)) {
-        process_->writes.emplace(point->position, PendingWrite{point->epoch, callback});
+        process_->writes.add_write(*point,
+                                   [this, callback, position = point->position](const WriteOutcome& outcome) {
+                                     if (outcome) {
+                                       cluster_.get_checker().record_acknowledgement(position);
+                                     }
+                                     callback(outcome.has_value());
+                                   });
         return;
       }
     }
@@ -212,17 +219,32 @@ void Node::submit_write(const std::string& request_id, CompletionCallback callba
   });
 }
 
-void Node::submit_read(CompletionCallback callback, FenceWidth width) {
-  run_task([this, width, callback = std::move(callback)] {
-    if (process_->replica) {
-      if (const auto fence = process_->replica->start_fence(width)) {
-        process_->reads.push_back({*fence, cluster_.get_checker().get_applied_position(), callback,
-                                   process_->replica->find_caught_up_epoch(),
-                                   process_->replica->get_status().applied_position});
-        return;
-      }
+void Node::submit_read(CompletionCallback callback, ReadKind kind) {
+  run_task([this, kind, callback = std::move(callback)] {
+    if (!process_->vectors) {
+      callback(false);
+      return;
     }
-    callback(false);
+    const Checker& checker = cluster_.get_checker();
+    const bool is_scan = kind == ReadKind::kScan;
+    const LogPosition required_position =
+        is_scan ? checker.get_acknowledged_position() : checker.get_applied_position();
+    const LogPosition initial_position = process_->vectors->get_position();
+    process_->reads.add_read(
+        *process_->replica, kind, get_time_point(), [=, this](const Result<ValidState>& state) {
+          if (state) {
+            const bool is_initial = *state == ValidState::kInitial;
+            cluster_.get_checker().check_read(
+                name_, disk_.get_current_image().applied,
+                is_initial ? initial_position : process_->vectors->get_position(), required_position);
+            ++cluster_.get_statistics().read_count;
+            cluster_.get_statistics().repeated_scan_count += is_scan && !is_initial ? 1 : 0;
+          }
+          callback(state.has_value());
+        });
+    if (const auto& delay = cluster_.get_options().fence_widening_delay; delay && is_scan) {
+      schedule_replica_task(*delay, [this] { process_->replica->widen_fences(); });
+    }
   });
 }
 
@@ -232,11 +254,8 @@ void Node::perform_actions() {
     send_message(std::move(outgoing));
   }
   perform_storage_actions(actions);
-  finish_reads(actions.failed_fence, false);
-  finish_reads(actions.completed_fence, true);
-  if (actions.has_lost_primary_role) {
-    fail_writes();
-  }
+  process_->reads.finish_reads(actions, get_time_point());
+  process_->writes.finish_writes(actions);
   const bool is_removed = process_->replica->get_status().is_removed;
   if (actions.has_report_changed || is_removed) {
     cluster_.get_control_plane().store_configuration(name_, process_->replica->get_configuration(),
@@ -297,21 +316,27 @@ void Node::apply_entries(const LogSlice& slice) {
       cluster_.check_durability(state.point);
     }
     cluster_.get_checker().check_applied_entry(name_, state, entry->payload(), *version);
+    process_->writes.record_outcome(state.point, std::vector{*version});
   }
-  // The index follows the store after a delay, in which a repair may read the store.
-  schedule_replica_task(draw_disk_delay() / 4, [this, slice] { finish_apply(slice); });
+  process_->has_stored_batch = true;
+  index_stored_batch();
 }
 
-void Node::finish_apply(const LogSlice& slice) {
-  process_->vectors->apply_changes(disk_.get_current_image().applied, get_time_point());
-  LogPosition position = slice.first_position;
-  for (const auto& entry : slice.entries) {
-    while (auto write = process_->writes.extract(position)) {
-      write.mapped().callback(write.mapped().epoch == entry->epoch());
-    }
-    ++position;
+// The index follows the store after a delay, in which a repair may read the store.
+void Node::index_stored_batch() {
+  if (process_->is_indexing || !std::exchange(process_->has_stored_batch, false)) {
+    return;
   }
+  process_->is_indexing = true;
   process_->replica->on_entries_applied();
+  const AppliedState& state = disk_.get_current_image().applied;
+  schedule_replica_task(draw_disk_delay() / 4,
+                        [this, versions = state.live_versions, position = state.point.position] {
+                          process_->vectors->apply_changes(versions, position, get_time_point());
+                          process_->is_indexing = false;
+                          process_->replica->on_entries_visible();
+                          index_stored_batch();
+                        });
 }
 
 void Node::install_snapshot(const std::string& source) {
@@ -333,28 +358,6 @@ void Node::install_snapshot(const std::string& source) {
                             process_->replica->on_snapshot_finished(image.trimmed);
                           });
   });
-}
-
-void Node::finish_reads(FenceId fence, bool is_complete) {
-  while (!process_->reads.empty() && process_->reads.front().fence <= fence) {
-    const PendingRead read = std::move(process_->reads.front());
-    process_->reads.pop_front();
-    if (is_complete) {
-      cluster_.get_checker().check_read(name_, disk_.get_current_image().applied, read.required_position);
-      require(read.caught_up_epoch != process_->replica->get_configuration().activated().epoch() ||
-                  read.initial_position >= read.required_position,
-              "stale early read: {} served position {}, but position {} was applied before the read began",
-              name_, read.initial_position, read.required_position);
-      ++cluster_.get_statistics().read_count;
-    }
-    read.callback(is_complete);
-  }
-}
-
-void Node::fail_writes() {
-  for (auto& [position, write] : std::exchange(process_->writes, {})) {
-    write.callback(false);
-  }
 }
 
 }  // namespace driftless::simulator

@@ -1,15 +1,14 @@
 // A process that drives the production Replica, taking every liberty that ReplicaActions allows a driver.
 #pragma once
 
-#include <deque>
 #include <functional>
-#include <map>
 #include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
-#include "replication/replica.h"
+#include "replication/pending_reads.h"
+#include "replication/pending_writes.h"
 #include "simulator/disk.h"
 #include "simulator/scheduler.h"
 #include "simulator/vectors.h"
@@ -45,35 +44,24 @@ class Node {
   bool is_verified() const { return process_ && process_->vectors && process_->vectors->is_verified(); }
 
   void submit_write(const std::string& request_id, CompletionCallback callback);
-  void submit_read(CompletionCallback callback, FenceWidth width = FenceWidth::kAllPeers);
+  void submit_read(CompletionCallback callback, ReadKind kind = ReadKind::kLinearizable);
   void receive_configuration(const proto::ShardConfiguration& configuration);
   void send_report();
   // Runs task in the current process, if there is one, once it is not paused.
   void run_task(std::function<void()> task);
 
  private:
-  struct PendingWrite {
-    Epoch epoch = 0;
-    CompletionCallback callback;
-  };
-
-  struct PendingRead {
-    FenceId fence = 0;
-    LogPosition required_position = 0;
-    CompletionCallback callback;
-    // If the fence completes in this activated epoch, the read uses the state at initial_position.
-    std::optional<Epoch> caught_up_epoch;
-    LogPosition initial_position = 0;
-  };
-
   struct Process {
     std::unique_ptr<Replica> replica;
     // Null without a replica, and while a snapshot is installed.
     std::shared_ptr<Vectors> vectors;
     // Zero without a replica.
     Incarnation incarnation = 0;
-    std::multimap<LogPosition, PendingWrite> writes;
-    std::deque<PendingRead> reads;
+    PendingWrites writes;
+    PendingReads reads;
+    // As in the node, one batch is stored while the previous one is indexed.
+    bool has_stored_batch = false;
+    bool is_indexing = false;
     bool is_paused = false;
     std::vector<std::function<void()>> paused_tasks;
     bool is_flush_scheduled = false;
@@ -91,12 +79,10 @@ class Node {
   void perform_actions();
   void perform_storage_actions(ReplicaActions& actions);
   void apply_entries(const LogSlice& slice);
-  void finish_apply(const LogSlice& slice);
+  void index_stored_batch();
   TimePoint get_time_point() const;
   void run_repair_step();
   void install_snapshot(const std::string& source);
-  void finish_reads(FenceId fence, bool is_complete);
-  void fail_writes();
 
   Cluster& cluster_;
   std::string name_;

@@ -25,6 +25,9 @@ ClusterOptions draw_options(uint64_t seed, int trace_level, FaultSet fault_set) 
   options.has_coordinator = random.draw_percent(40) || options.has_etcd_restores;
   options.failure_timeout = milliseconds(random.draw_element<int>({300, 500, 1500}));
   options.max_snapshot_duration = milliseconds(random.draw_element<int>({10, 300, 3000}));
+  if (seed % 2 == 0) {
+    options.fence_widening_delay = milliseconds(10);
+  }
   // An entry counts as about 70 bytes, so small limits make trimming, snapshots and flow control common.
   auto& replica = options.replica;
   replica.max_batch_bytes = random.draw_element<size_t>({1, 300, 100000});
@@ -71,7 +74,7 @@ class RandomRun {
         return;
       }
       if (random_.draw_percent(50)) {
-        draw_node().submit_read([](bool) {});
+        submit_reads();
       } else {
         submit_write();
       }
@@ -102,11 +105,14 @@ class RandomRun {
 
   // A read right after an acknowledgement is the most likely to be stale.
   void schedule_immediate_read() {
-    cluster_.get_scheduler().schedule_task({}, [this] {
-      Node& node = draw_node();
-      node.submit_read([](bool) {},
-                       ++immediate_read_count_ % 2 == 0 ? FenceWidth::kFewestPeers : FenceWidth::kAllPeers);
-    });
+    cluster_.get_scheduler().schedule_task({}, [this] { submit_reads(); });
+  }
+
+  void submit_reads() {
+    Node& node = draw_node();
+    node.submit_read([](bool) {}, ReadKind::kScan);
+    // The second fence would ask all peers for the first one too, so it sometimes goes to another node.
+    (random_.draw_percent(50) ? node : draw_node()).submit_read([](bool) {});
   }
 
   void inject_faults() {
@@ -411,7 +417,6 @@ class RandomRun {
   SimulatedTime request_interval_;
   bool is_workload_running_ = true;
   uint64_t request_count_ = 0;
-  uint64_t immediate_read_count_ = 0;
   std::set<uint64_t> acknowledged_requests_;
   std::map<std::string, std::vector<DiskImage>> disk_copies_;
   std::vector<std::function<void()>> etcd_restores_;

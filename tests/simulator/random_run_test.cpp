@@ -14,6 +14,7 @@ TEST(RandomRun, keeps_all_properties_on_fixed_seeds) {
   }
   EXPECT_GT(total.write_count, 0);
   EXPECT_GT(total.read_count, 0);
+  EXPECT_GT(total.repeated_scan_count, 0);
   EXPECT_GT(total.truncation_count, 0);
   EXPECT_GT(total.snapshot_count, 0);
   EXPECT_GT(total.lost_disk_count, 0);

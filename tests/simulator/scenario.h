@@ -69,8 +69,8 @@ class Scenario : public testing::Test {
   }
 
   bool read_from(const std::string& node, SimulatedTime timeout = seconds(2),
-                 FenceWidth width = FenceWidth::kAllPeers) {
-    return wait_for_result([&](auto callback) { get_node(node).submit_read(callback, width); }, timeout);
+                 ReadKind kind = ReadKind::kLinearizable) {
+    return wait_for_result([&](auto callback) { get_node(node).submit_read(callback, kind); }, timeout);
   }
 
   bool write_to_primary(const std::string& request_id) {

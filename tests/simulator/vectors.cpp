@@ -19,9 +19,9 @@ void Vectors::store_vector(uint64_t key, Version version, TimePoint now) {
   }
 }
 
-void Vectors::apply_changes(const AppliedState& state, TimePoint now) {
+void Vectors::apply_changes(const LiveVersions& live_versions, LogPosition position, TimePoint now) {
   for (uint64_t key = 0; key < live_versions_.size(); ++key) {
-    const Version version = state.live_versions[key];
+    const Version version = live_versions[key];
     const Version previous_version = std::exchange(live_versions_[key], version);
     if (version == previous_version) {
       continue;
@@ -34,7 +34,7 @@ void Vectors::apply_changes(const AppliedState& state, TimePoint now) {
       tracker_.get_pending().insert(version);
     }
   }
-  tracker_.set_applied_position(state.point.position);
+  tracker_.set_applied_position(position);
   tracker_.settle(now);
 }
 

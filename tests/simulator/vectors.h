@@ -25,7 +25,7 @@ class Vectors {
   explicit Vectors(const AppliedState& state);
 
   // Follows the store, which has already applied the entries.
-  void apply_changes(const AppliedState& state, TimePoint now);
+  void apply_changes(const LiveVersions& live_versions, LogPosition position, TimePoint now);
   // Tells the tracker nothing, unless a stored vector is rewritten and fails its check.
   void inject_drift(bool are_vectors_rewritten, TimePoint now);
 
@@ -33,6 +33,8 @@ class Vectors {
   std::optional<RestoreTask> claim_task(TimePoint now);
   void finish_task(const RestoreTask& task, TimePoint now);
 
+  // A scan sees the log up to here.
+  LogPosition get_position() const { return tracker_.get_applied_position(); }
   bool is_verified() const;
   // Requires a verified index to hold exactly the passages that were live at its position.
   void check_index(const std::string& node) const;

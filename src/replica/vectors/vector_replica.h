@@ -27,7 +27,7 @@ struct VectorReplicaHooks {
 
 // The log's view of the replica. The vector side needs it for proposals and for repair from peers.
 struct ReplicaRole {
-  // True for the primary of an activated epoch. It opens and retires spaces, and backfills digests.
+  // True for a primary that serves reads. It opens and retires spaces, and backfills digests.
   bool is_primary = false;
   // The RPC addresses of the shard's other replicas.
   std::vector<std::string> peer_addresses;
@@ -59,7 +59,7 @@ class VectorReplica {
   // passage unless check_digests has), stores and indexes. On return, acquire_lease covers the entries.
   virtual void apply(std::span<const AppliedEntry> entries) = 0;
 
-  // Call it after the read fence. Never blocks. Refuses unless the space is open and verified.
+  // Never blocks. Refuses unless the space is open and verified.
   [[nodiscard]] virtual tl::expected<ScanLease, proto::ExclusionReason> acquire_lease(
       SpaceId space) const = 0;
   // Call it before replying. If it is false, a drift was found during the scan: discard the hits.

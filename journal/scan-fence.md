@@ -1,0 +1,43 @@
+# Scans that never wait for their fence
+
+## Problem
+
+A scan could run beside its fence only if every replica of the request had applied its whole log. A write stays unapplied for
+about 14 ms, so at 875 writes/s a shard that almost never held, and one such shard made the node's whole scan follow the fence and
+the apply. On one shard of 5 million passages, p99 rose from 25–30 ms to 43–54 ms in a burst. The fence's backstops fired after 100 to
+250 ms.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Decide for each shard instead of for the request | Not built. In a burst every shard has an unapplied entry. |
+| Scan at once, and again if the fence names a later position | Not built. In a burst a peer nearly always knows a later position. |
+| Scan at once, and patch the result with the entries that the fence adds | Not built. A deleted winner needs spare hits or a second scan, and the reply still waits for the apply. |
+| Read leases | Rejected: safety would depend on clocks. |
+| **Acknowledge a write only once every in-sync replica has indexed it** | Chosen |
+
+A search has to see only acknowledged writes, while the old fence guaranteed every *applied* one. A write already waited for every
+in-sync member's fsync, and with three replicas a backup starts to apply half a round trip before the primary does. So the added wait
+is the slowest apply instead of the primary's own, and no message is added. [replication.md](../docs/replication.md#reads) has the
+proof. Gets keep the stronger fence, so they stay linearizable.
+
+The cost: a member whose apply hangs now delays acknowledgements at once, and not only after 128 entries. Its timeout went from 10 s
+to 5 s, which is within a write's deadline.
+
+## What the proof needed
+
+- **An acknowledgement waits for the epoch's no-op.** Otherwise a primary that evicts c acknowledges old entries as soon as the new
+  in-sync set has them, while c still confirms its reads with a peer that has not heard of the eviction.
+- **An admitted member must have indexed its admission.** It has the log by then, but may not have applied it.
+- **Applied must mean indexed.** The driver counted a batch as applied when its indexing began, and held reads back itself, where the
+  simulator did not look. The state machine now has both positions, and the waiting reads and writes are classes without I/O that the
+  node and the simulator share.
+
+Requiring the no-op of every new epoch would have been simpler, but would repeat all scans during a failover in a burst, when 128
+entries precede the no-op.
+
+## Evidence
+
+In the replication simulator, with a write every 300 µs on disks that take up to 40 ms, every scan is confirmed within 5 ms and none is
+repeated. Through the loss of the primary, the slowest takes under 15 ms. `check_removals.sh` removes each of the conditions above.

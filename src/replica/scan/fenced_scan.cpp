@@ -1,0 +1,145 @@
+#include "replica/scan/fenced_scan.h"
+
+#include "search/search_options.h"
+
+namespace driftless {
+namespace {
+
+class FencedScan : public std::enable_shared_from_this<FencedScan> {
+ public:
+  FencedScan(EventLoop& loop, ReplicaHost& host, const proto::ScanRequest& request,
+             std::shared_ptr<const ScanContext> context)
+      : loop_(loop), host_(host), space_{request.space()}, context_(std::move(context)) {
+    if (request.objective_us() != 0) {
+      objective_.latency = std::chrono::microseconds(request.objective_us());
+    }
+    shards_.reserve(request.shards_size());
+    for (const uint32_t shard : request.shards()) {
+      shards_.push_back({{.shard = ShardId{shard}}});
+    }
+  }
+
+  void start() {
+    std::ranges::for_each(shards_, std::bind_front(&FencedScan::start_fence, this));
+    attempt_ = start_attempt();
+    has_changed_lease_ = false;
+    confirm_if_ready();
+    schedule_timer(objective_.get_fence_widening_delay(), &FencedScan::widen_fences);
+  }
+
+ private:
+  struct FencedShard : LeasedShard {
+    bool is_pending = false;
+  };
+
+  void start_fence(FencedShard& shard) {
+    ReplicaDriver* driver = host_.find_replica(shard.shard);
+    if (driver == nullptr) {
+      return;
+    }
+    if (!driver->is_serving()) {
+      shard.lease = tl::unexpected(proto::EXCLUSION_UNVERIFIED);
+      return;
+    }
+    if (driver->get_fence_stall_duration(start_time_) > objective_.get_failure_timeout()) {
+      // The refusal sends the caller to another replica at once, and this fence detects the end of the stall.
+      driver->fence_scan([](const Result<ValidState>& /*state*/) {});
+      return;
+    }
+    acquire_lease(shard, *driver);
+    if (shard.lease) {
+      shard.is_pending = true;
+      ++pending_count_;
+      driver->fence_scan([self = shared_from_this(), &shard, driver](const Result<ValidState>& state) {
+        self->finish_fence(shard, *driver, state);
+      });
+    }
+  }
+
+  void acquire_lease(FencedShard& shard, const ReplicaDriver& driver) const {
+    shard.vectors = driver.get_data()->vectors;
+    shard.lease = shard.vectors->acquire_lease(space_);
+  }
+
+  void finish_fence(FencedShard& shard, const ReplicaDriver& driver, const Result<ValidState>& state) {
+    if (is_confirmed_) {
+      return;
+    }
+    shard.is_pending = false;
+    --pending_count_;
+    if (!state) {
+      shard.lease = tl::unexpected(get_exclusion_reason(state.error().code));
+    } else if (*state == ValidState::kCurrent) {
+      acquire_lease(shard, driver);
+    }
+    has_changed_lease_ |= state != ValidState::kInitial;
+    has_fenced_lease_ |= shard.lease.has_value();
+    confirm_if_ready();
+  }
+
+  void schedule_timer(Duration age, void (FencedScan::*handler)()) {
+    if (!is_confirmed_) {
+      loop_.post_after(start_time_ + age - Clock::now(), [weak_self = weak_from_this(), handler] {
+        if (const auto self = weak_self.lock(); self && !self->is_confirmed_) {
+          std::invoke(handler, *self);
+        }
+      });
+    }
+  }
+
+  void widen_fences() {
+    for (const FencedShard& shard : shards_) {
+      if (ReplicaDriver* driver = host_.find_replica(shard.shard); driver != nullptr && shard.is_pending) {
+        driver->widen_fences();
+      }
+    }
+    schedule_timer(objective_.get_silence_timeout(), &FencedScan::abandon_stragglers);
+  }
+
+  void abandon_stragglers() {
+    may_abandon_stragglers_ = true;
+    confirm_if_ready();
+  }
+
+  // A straggler is left out only for the sake of other shards, so a slow network alone excludes nothing.
+  void confirm_if_ready() {
+    if (!attempt_ || (pending_count_ != 0 && !(may_abandon_stragglers_ && has_fenced_lease_))) {
+      return;
+    }
+    is_confirmed_ = true;
+    for (FencedShard& shard : shards_) {
+      if (shard.is_pending) {
+        shard.lease = tl::unexpected(proto::EXCLUSION_UNREACHABLE);
+        has_changed_lease_ = true;
+      }
+    }
+    (has_changed_lease_ ? start_attempt() : attempt_)->confirm();
+  }
+
+  std::shared_ptr<ScanAttempt> start_attempt() const {
+    return ScanAttempt::start(context_, {shards_.begin(), shards_.end()}, 0, context_->queries.size());
+  }
+
+  EventLoop& loop_;
+  ReplicaHost& host_;
+  const SpaceId space_;
+  const TimePoint start_time_ = Clock::now();
+  const std::shared_ptr<const ScanContext> context_;
+  LatencyObjective objective_;
+  std::vector<FencedShard> shards_;
+  std::shared_ptr<ScanAttempt> attempt_;  // Null until all fences have started.
+  size_t pending_count_ = 0;
+  bool has_changed_lease_ = false;  // Since the start of attempt_.
+  bool has_fenced_lease_ = false;
+  bool may_abandon_stragglers_ = false;
+  bool is_confirmed_ = false;
+};
+
+}  // namespace
+
+void start_fenced_scan(EventLoop& loop, ReplicaHost& host, const proto::ScanRequest& request,
+                       std::shared_ptr<const ScanContext> context) {
+  std::make_shared<FencedScan>(loop, host, request, std::move(context))->start();
+}
+
+}  // namespace driftless

@@ -1,0 +1,54 @@
+// The reads that wait for the fences of one Replica. docs/replication.md has the proof of their guarantees.
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "replication/replica.h"
+
+namespace driftless {
+
+enum class ReadKind : uint8_t {
+  // Follows its fence, and sees every entry that any replica applied before it began.
+  kLinearizable,
+  // Runs beside its fence, and sees every write that was acknowledged before it began.
+  kScan,
+};
+
+// The state of the replica that satisfies a read. So does any later one.
+enum class ValidState : uint8_t {
+  kInitial,  // At the time of add_read().
+  kCurrent,
+};
+
+// Has no I/O or clock. Not thread-safe.
+class PendingReads {
+ public:
+  using ReadCallback = Callback<void(Result<ValidState>)>;
+
+  // Starts a fence. on_finished runs once, in this call if the read is refused.
+  void add_read(Replica& replica, ReadKind kind, TimePoint now, ReadCallback on_finished);
+  // Pass it every result of Replica::take_actions().
+  void finish_reads(const ReplicaActions& actions, TimePoint now);
+  void fail_reads(const Error& error);
+
+  // Returns for how long fences have been waiting or failing without any confirmation.
+  Duration get_stall_duration(TimePoint now) const;
+
+ private:
+  struct Read {
+    FenceId fence = 0;
+    std::optional<LogPosition> scanned_position;
+    ReadCallback on_finished;
+  };
+
+  static void finish_through(std::deque<Read>& reads, FenceId last_fence, const Result<ValidState>& outcome);
+
+  // Both by ascending fence.
+  std::deque<Read> unconfirmed_reads_;
+  std::deque<Read> confirmed_reads_;
+  TimePoint stall_start_time_;
+  std::optional<TimePoint> failure_time_;  // Set until the next confirmation.
+};
+
+}  // namespace driftless

@@ -1,0 +1,75 @@
+// Scans that run beside their fences.
+#include "simulator/scenario.h"
+
+namespace driftless::simulator {
+namespace {
+
+class ScanFence : public Scenario {
+ protected:
+  void SetUp() override { start_cluster({.fence_widening_delay = milliseconds(10)}); }
+
+  // Sends a write and a scan every 300 us. Returns the longest time to a scan's confirmation.
+  SimulatedTime scan_during_burst(const std::string& node, SimulatedTime duration) {
+    const Scheduler& scheduler = cluster->get_scheduler();
+    const SimulatedTime end_time = scheduler.get_time() + duration;
+    SimulatedTime max_latency{};
+    size_t open_count = 0;
+    while (scheduler.get_time() < end_time) {
+      const SimulatedTime start_time = scheduler.get_time();
+      if (Node& primary = get_node(get_configuration().primary());
+          primary.is_running() && !primary.get_replica()->is_proposal_window_full()) {
+        primary.submit_write(std::to_string(start_time.count()), [](bool) {});
+      }
+      ++open_count;
+      get_node(node).submit_read(
+          [&, start_time](bool is_success) {
+            EXPECT_TRUE(is_success);
+            max_latency = std::max(max_latency, scheduler.get_time() - start_time);
+            --open_count;
+          },
+          ReadKind::kScan);
+      cluster->run_for(std::chrono::microseconds(300));
+    }
+    wait_until([&] { return open_count == 0; });
+    return max_latency;
+  }
+};
+
+TEST_F(ScanFence, write_burst_on_slow_disks_neither_delays_nor_repeats_a_scan) {
+  for (const auto& node : cluster->get_node_names()) {
+    get_node(node).set_max_disk_delay(milliseconds(40));
+  }
+  for (const auto& node : {"a", "c"}) {
+    EXPECT_LT(scan_during_burst(node, milliseconds(500)), milliseconds(5));
+  }
+  EXPECT_GT(cluster->get_checker().get_acknowledged_position(), 500);
+  EXPECT_EQ(cluster->get_statistics().repeated_scan_count, 0);
+}
+
+TEST_F(ScanFence, failover_in_a_burst_costs_one_widening_delay_and_repeats_no_scan) {
+  scan_during_burst("c", milliseconds(50));
+  get_node("a").kill_process();
+  EXPECT_LT(scan_during_burst("c", milliseconds(1500)), milliseconds(15));
+  EXPECT_EQ(list_serving_nodes(get_configuration()), (NodeList{"b", "c"}));
+  EXPECT_EQ(cluster->get_statistics().repeated_scan_count, 0);
+}
+
+TEST_F(ScanFence, write_is_not_acknowledged_while_a_serving_member_has_not_applied_it) {
+  cluster->run_for(milliseconds(10));
+  const LogPosition position = get_image("a").get_last_position() + 1;
+  get_node("a").submit_write("x", [](bool) {});
+  wait_until([&] { return get_image("c").get_last_position() == position; });
+  cluster->get_network().cut_link("a", "c");
+  cluster->run_for(milliseconds(100));
+  ASSERT_TRUE(get_image("a").applied.requests.contains("x"));
+  ASSERT_FALSE(get_image("c").applied.requests.contains("x"));
+  EXPECT_LT(cluster->get_checker().get_acknowledged_position(), position);
+
+  cluster->cut_controller_links("c");
+  wait_until([&] { return cluster->get_checker().get_acknowledged_position() == position; });
+  EXPECT_TRUE(is_serving("c"));
+  EXPECT_FALSE(read_from("c", seconds(2), ReadKind::kScan));
+}
+
+}  // namespace
+}  // namespace driftless::simulator
