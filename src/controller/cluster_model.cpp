@@ -103,6 +103,7 @@ proto::ShardRoute ClusterModel::compute_route(uint32_t shard) const {
   const proto::ShardConfiguration& configuration = shards[shard].record->configuration();
   route.set_epoch(configuration.epoch());
   route.set_primary(configuration.primary());
+  route.set_majority(compute_majority(configuration.activated().members()));
   std::vector<std::string> nodes = list_hosting_nodes(configuration);
   std::ranges::sort(nodes, NodeNameOrder());
   for (const std::string& node : nodes) {

@@ -20,8 +20,7 @@ proto::ExclusionReason get_state_exclusion(proto::ReplicaState state) {
   }
 }
 
-std::optional<proto::ExclusionReason> predict_exclusion(const proto::ShardRoute& route,
-                                                        uint32_t replica_count) {
+std::optional<proto::ExclusionReason> predict_exclusion(const proto::ShardRoute& route) {
   uint32_t reachable_count = 0;
   bool has_verified_replica = false;
   proto::ExclusionReason reason = proto::EXCLUSION_UNREACHABLE;
@@ -32,7 +31,7 @@ std::optional<proto::ExclusionReason> predict_exclusion(const proto::ShardRoute&
       reason = select_exclusion_reason(reason, get_state_exclusion(replica.state()));
     }
   }
-  if (2 * reachable_count <= replica_count) {
+  if (reachable_count < route.majority()) {
     return proto::EXCLUSION_UNREACHABLE;
   }
   return has_verified_replica ? std::nullopt : std::optional(reason);
@@ -107,7 +106,7 @@ void TopologySource::update(const ClusterViewPointer& view, bool is_controller_c
   for (const proto::ShardRoute& route : view->routes) {
     add_shard(*topology, route, node_indexes);
     if (is_controller_connected) {
-      topology->shards.back().expected_exclusion = predict_exclusion(route, view->settings.replica_count());
+      topology->shards.back().expected_exclusion = predict_exclusion(route);
     }
   }
   topology->update_max_node_share();
