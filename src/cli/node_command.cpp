@@ -13,6 +13,7 @@ struct NodeCommandOptions {
   size_t thread_count = get_core_count();
   std::string scan_kernel = "auto";
   size_t max_log_mebibytes = ReplicaOptions().max_retained_bytes >> 20;
+  int64_t erasure_interval_s = NodeOptions().erasure_interval.count();
   bool is_repair_unthrottled = false;
   bool is_repair_copy_disabled = false;
 };
@@ -32,6 +33,7 @@ Status run_node(NodeCommandOptions& command_options) {
       .credentials = {.tls = server.tls},
       .scan = {.thread_count = command_options.thread_count, .instruction_set = *instruction_set},
       .replication = {.max_retained_bytes = command_options.max_log_mebibytes << 20},
+      .erasure_interval = std::chrono::seconds(command_options.erasure_interval_s),
       .is_repair_throttled = !command_options.is_repair_unthrottled,
       .may_copy_vectors = !command_options.is_repair_copy_disabled,
   });
@@ -55,6 +57,11 @@ void add_node_command(CLI::App& app) {
       .add_option("--max-log-mib", options->max_log_mebibytes,
                   "Log kept per shard for a replica that lags; beyond it, the replica gets a snapshot")
       ->check(CLI::Range(1, 1 << 20))
+      ->capture_default_str();
+  command
+      .add_option("--erasure-interval-seconds", options->erasure_interval_s,
+                  "Longest time between two erasures of deleted passages from the files")
+      ->check(CLI::Range(int64_t{1}, options->erasure_interval_s))
       ->capture_default_str();
   command.add_flag("--no-repair-throttle", options->is_repair_unthrottled,
                    "Repair at full speed, at the cost of query latency");

@@ -4,7 +4,7 @@
 #include <future>
 #include <memory>
 
-#include "common/types.h"
+#include "common/event_loop.h"
 
 namespace driftless {
 
@@ -19,6 +19,16 @@ template <typename Value, typename Start>
     return make_error(ErrorCode::kTimeout, "no reply before the deadline");
   }
   return future.get();
+}
+
+// Returns when task has run. The loop must be running, on another thread.
+inline void run_on_loop(EventLoop& loop, Callback<void()> task) {
+  std::promise<void> done;
+  loop.post([&] {
+    task();
+    done.set_value();
+  });
+  done.get_future().wait();
 }
 
 }  // namespace driftless

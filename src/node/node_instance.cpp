@@ -41,6 +41,7 @@ NodeInstance::NodeInstance(NodeOptions options, bool is_database_corrupt, Failur
 // The loop stops last, because the other threads may be waiting for its replies.
 NodeInstance::~NodeInstance() {
   control_.stop();
+  erasure_service_.stop();
   host_.stop();
   vector_manager_.stop();
   drift_.stop();
@@ -66,6 +67,7 @@ Result<std::string> NodeInstance::start() {
   write_service_.register_methods(server_);
   passage_service_.register_methods(server_);
   selection_service_.register_methods(server_);
+  erasure_service_.register_methods(server_);
   export_service_.register_methods(server_);
   register_scan_methods(server_, loop_, host_, scan_engine_, passage_service_);
   Result<std::string> address = server_.listen(options_.listen_address);

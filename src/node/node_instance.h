@@ -3,6 +3,7 @@
 
 #include "drift/drift_service.h"
 #include "metadata/control_client.h"
+#include "node/erasure_service.h"
 #include "node/export_service.h"
 #include "node/node_options.h"
 #include "node/write_service.h"
@@ -38,6 +39,7 @@ class NodeInstance {
   PassageService passage_service_;
   SelectionService selection_service_;
   ExportService export_service_;
+  ErasureService erasure_service_{options_, loop_, host_};
 };
 
 }  // namespace driftless

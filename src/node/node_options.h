@@ -23,6 +23,8 @@ struct NodeOptions {
   // scan.thread_count is also the size of the pools for writes and for background work.
   ScanEngineOptions scan;
   ReplicaOptions replication;
+  // The longest time between two passes of the ErasureService.
+  std::chrono::seconds erasure_interval = std::chrono::hours(12);
   // See BackgroundBudgetOptions::is_throttled.
   bool is_repair_throttled = true;
   // See VectorManagerOptions::may_copy_vectors.

@@ -39,6 +39,42 @@ void append_passage(std::string& response, std::string_view row) {
   response.append(row);
 }
 
+// Reads passages in the order of their addition. The first one that is not in memory starts the disk reads of
+// all others, so that they overlap.
+class PassageReader {
+ public:
+  PassageReader(const ReplicaHost& host, size_t passage_count) : host_(host) {
+    passages_.reserve(passage_count);
+  }
+
+  void add_passage(ShardId shard, Version version) {
+    passages_.emplace_back(host_.find_data(shard), version);
+  }
+
+  // row is empty if this node lacks the passage.
+  Status read_next_row(std::string& row) {
+    const auto& [data, version] = passages_[next_index_++];
+    row.clear();
+    if (!data || data->store->try_fetch_serialized_passage(version, row)) {
+      return {};
+    }
+    if (!std::exchange(has_prefetched_, true)) {
+      for (const auto& [later_data, later_version] : std::span(passages_).subspan(next_index_)) {
+        if (later_data) {
+          later_data->store->prefetch_passage(later_version);
+        }
+      }
+    }
+    return data->store->fetch_serialized_passage(version, row);
+  }
+
+ private:
+  const ReplicaHost& host_;
+  std::vector<std::pair<ReplicaDataPointer, Version>> passages_;
+  size_t next_index_ = 0;
+  bool has_prefetched_ = false;
+};
+
 // Returns a serialized FetchResponse, built from the stored bytes. It needs no fence, because a version names
 // the same committed passage on every replica, forever.
 Result<std::string> fetch_passages(const ReplicaHost& host, std::string_view payload) {
@@ -50,15 +86,12 @@ Result<std::string> fetch_passages(const ReplicaHost& host, std::string_view pay
   std::string response;
   response.reserve(std::min(request.passages_size() * kTypicalPassageBytes, kFullReplyBytes));
   std::string row;
-  ReplicaDataPointer data;
+  PassageReader reader(host, request.passages_size());
   for (const proto::PassageReference& reference : request.passages()) {
-    if (!data || data->store->get_shard() != ShardId{reference.shard()}) {
-      data = host.find_data(ShardId{reference.shard()});
-    }
-    row.clear();
-    if (data) {
-      DRIFTLESS_RETURN_IF_ERROR(data->store->fetch_serialized_passage(reference.version(), row));
-    }
+    reader.add_passage(ShardId{reference.shard()}, reference.version());
+  }
+  for (int index = 0; index < request.passages_size(); ++index) {
+    DRIFTLESS_RETURN_IF_ERROR(reader.read_next_row(row));
     append_passage(response, row);
     if (response.size() >= kFullReplyBytes) {
       break;
@@ -87,12 +120,16 @@ void PassageService::register_methods(RpcServer& server) {
 }
 
 void PassageService::read_texts(std::span<SearchHit> hits, uint32_t text_count, uint32_t shard_count) const {
+  hits = hits.first(std::min<size_t>(text_count, hits.size()));
+  PassageReader reader(host_, hits.size());
+  for (const SearchHit& hit : hits) {
+    reader.add_passage(compute_shard(hit.id, shard_count), hit.version);
+  }
   std::string row;
   proto::StoredPassage passage;
   size_t total_bytes = 0;
-  for (SearchHit& hit : hits.first(std::min<size_t>(text_count, hits.size()))) {
-    const ReplicaDataPointer data = host_.find_data(compute_shard(hit.id, shard_count));
-    if (!data || !data->store->fetch_serialized_passage(hit.version, row) || !passage.ParseFromString(row)) {
+  for (SearchHit& hit : hits) {
+    if (!reader.read_next_row(row) || !passage.ParseFromString(row)) {
       continue;
     }
     total_bytes += row.size();

@@ -56,6 +56,8 @@ class ReplicaDriver : public std::enable_shared_from_this<ReplicaDriver> {
   void receive_message(const std::string& sender_node, proto::ReplicationMessage message);
   void tick();
   void purge_superseded_versions();
+  // Returns the position up to which the log is going to be trimmed. Requires is_running() and get_data().
+  LogPosition trim_applied_entries();
   // Call it after on_actions_pending, and then flush the environment's peers.
   void perform_actions();
 

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <atomic>
-#include <future>
 
 #include "common/metrics.h"
 #include "replication/configuration.h"
@@ -15,15 +14,6 @@ namespace {
 // A superseded text stays readable for one to two intervals, for the searches that scanned it.
 constexpr auto kPurgeInterval = std::chrono::seconds(10);
 constexpr auto kQuarantineTimeout = std::chrono::seconds(5);
-
-void run_on_loop(EventLoop& loop, Callback<void()> task) {
-  std::promise<void> done;
-  loop.post([&] {
-    task();
-    done.set_value();
-  });
-  done.get_future().wait();
-}
 
 }  // namespace
 
@@ -191,6 +181,15 @@ Status ReplicaHost::check_shard_of_id(std::string_view passage_id, ShardId shard
                       to_underlying(expected_shard), to_underlying(shard));
   }
   return {};
+}
+
+std::vector<ReplicaDriver*> ReplicaHost::list_replicas() const {
+  std::vector<ReplicaDriver*> replicas;
+  replicas.reserve(drivers_.size());
+  for (const auto& [shard, driver] : drivers_) {
+    replicas.push_back(driver.get());
+  }
+  return replicas;
 }
 
 // Waits for the rest of this loop iteration, so that its requests share fences, messages and log writes.

@@ -40,6 +40,14 @@ class ReplicaHost {
   ReplicaDriver* find_replica(ShardId shard) const;
   // Fails unless passage_id belongs to shard. Requires that this node hosts the shard.
   [[nodiscard]] Status check_shard_of_id(std::string_view passage_id, ShardId shard) const;
+  std::vector<ReplicaDriver*> list_replicas() const;
+  const std::set<ShardId>& get_damaged_shards() const { return damaged_shards_; }
+  // Null until it is open. It then lives as long as the host.
+  Database* find_database() const {
+    return environment_.storage ? environment_.storage->database.get() : nullptr;
+  }
+  // Requires an open database.
+  const ClusterView& get_view() const { return *environment_.view; }
 
   // These two are thread-safe, and never block.
   ReplicaDataPointer find_data(ShardId shard) const;

@@ -151,6 +151,13 @@ void ReplicaDriver::purge_superseded_versions() {
   });
 }
 
+LogPosition ReplicaDriver::trim_applied_entries() {
+  const LogPosition position = data_->store->get_state().applied_position();
+  replica_->trim_log(position);
+  schedule_actions();
+  return position;
+}
+
 void ReplicaDriver::write_next_pack() {
   if (!data_ || is_writing_pack_ || !data_->store->has_pack_to_write()) {
     return;

@@ -123,6 +123,8 @@ class Replica::State {
   void on_log_written() { log_.on_written(); }
   void on_log_read(LogSlice slice) { log_.on_read(std::move(slice)); }
 
+  void trim_log(LogPosition position) { log_.require_trim(position); }
+
   void on_entries_applied() {
     DRIFTLESS_CHECK(applying_position_.has_value() && visible_position_ == applied_position_);
     applied_position_ = *std::exchange(applying_position_, std::nullopt);
@@ -413,6 +415,10 @@ void Replica::on_log_written() {
 
 void Replica::on_log_read(LogSlice slice) {
   state_->on_log_read(std::move(slice));
+}
+
+void Replica::trim_log(LogPosition position) {
+  state_->trim_log(position);
 }
 
 void Replica::on_entries_applied() {

@@ -67,6 +67,8 @@ class Replica {
   void on_entries_applied();
   // Call it before the next on_entries_applied(). The next apply may start meanwhile.
   void on_entries_visible();
+  // Deletes the entries up to position once they are applied. A member that still needs them gets a snapshot.
+  void trim_log(LogPosition position);
   void on_snapshot_finished(LogPoint installed);
 
   [[nodiscard]] ReplicaActions take_actions();

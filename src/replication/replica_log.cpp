@@ -118,10 +118,10 @@ void ReplicaLog::collect_actions(LogPosition applied_position, LogPosition trimm
   if (requested_read_ && !is_reading_) {
     actions.log_read = requested_read_;
     is_reading_ = true;
-    trimmable_position = std::min(trimmable_position, requested_read_->first_position - 1);
-    collect_trim(trimmable_position, actions);
+    collect_trim(std::min(applied_position, requested_read_->first_position - 1), trimmable_position,
+                 actions);
   } else if (!is_reading_) {
-    collect_trim(trimmable_position, actions);
+    collect_trim(applied_position, trimmable_position, actions);
   }
   requested_read_.reset();
   loaded_ = {};
@@ -143,11 +143,17 @@ void ReplicaLog::collect_write(ReplicaActions& actions) {
   actions.is_log_truncated = std::exchange(has_unwritten_truncation_, false);
 }
 
-void ReplicaLog::collect_trim(LogPosition trimmable_position, ReplicaActions& actions) {
-  if (count_bytes(trimmed_.position, trimmable_position) <= 2 * options_.min_retained_bytes) {
+void ReplicaLog::collect_trim(LogPosition max_position, LogPosition trimmable_position,
+                              ReplicaActions& actions) {
+  trimmable_position = std::min(trimmable_position, max_position);
+  LogPosition position = std::min(required_trim_position_, max_position);
+  if (count_bytes(trimmed_.position, trimmable_position) > 2 * options_.min_retained_bytes) {
+    position = std::max(position, find_suffix_start(trimmable_position, options_.min_retained_bytes));
+  }
+  if (position <= trimmed_.position) {
     return;
   }
-  const LogPoint point = get_point(find_suffix_start(trimmable_position, options_.min_retained_bytes));
+  const LogPoint point = get_point(position);
   trimmed_end_offset_ = get_end_offset(point.position);
   slots_.erase(slots_.begin(), slots_.begin() + static_cast<ptrdiff_t>(point.position - trimmed_.position));
   trimmed_ = point;

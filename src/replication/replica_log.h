@@ -42,6 +42,8 @@ class ReplicaLog {
   // Adds the log's write, read and trim. The log may be trimmed up to trimmable_position, which must not
   // exceed applied_position.
   void collect_actions(LogPosition applied_position, LogPosition trimmable_position, ReplicaActions& actions);
+  // Trims up to position once it is applied, whatever the log would retain otherwise.
+  void require_trim(LogPosition position) { required_trim_position_ = position; }
   void on_written();
   void on_read(LogSlice slice);
   bool is_storage_idle() const { return !writing_position_ && !is_reading_; }
@@ -59,12 +61,13 @@ class ReplicaLog {
   uint64_t get_end_offset(LogPosition position) const;
   void push_slot(Epoch epoch, size_t payload_size_bytes, LogEntryPointer entry);
   void collect_write(ReplicaActions& actions);
-  void collect_trim(LogPosition trimmable_position, ReplicaActions& actions);
+  void collect_trim(LogPosition max_position, LogPosition trimmable_position, ReplicaActions& actions);
   void evict_payloads(LogPosition applied_position);
 
   ReplicaOptions options_;
   LogPoint trimmed_;
   uint64_t trimmed_end_offset_ = 0;
+  LogPosition required_trim_position_ = 0;
   std::deque<Slot> slots_;
   // At most durable_position_ + 1.
   LogPosition first_cached_position_ = 1;

@@ -6,10 +6,16 @@
 #include "storage/row_cursor.h"
 #include "storage/snapshot.h"
 #include "storage/store_rows.h"
+#include "storage/table_erasure.h"
 #include "storage/table_shard_store.h"
 
 namespace driftless {
 namespace {
+
+// reclaim_space_if_idle acts after this much has been written, once the writes between two calls fall below
+// kMaxIdleWrittenBytes.
+constexpr uint64_t kMinReclaimableBytes = uint64_t{64} << 20;
+constexpr uint64_t kMaxIdleWrittenBytes = uint64_t{64} << 10;
 
 Status write_node_row(const Tables& tables, const Key& key, std::string_view value) {
   RowBatch batch(tables);
@@ -55,12 +61,12 @@ Status Database::remove_incomplete_shards() {
   for (const ShardId shard : *incomplete_shards) {
     DRIFTLESS_RETURN_IF_ERROR(remove_shard(shard));
   }
-  return list_shards().map([this](const std::vector<ShardId>& shards) {
+  return list_shards().and_then([this](const std::vector<ShardId>& shards) {
     std::set<std::filesystem::path> directories;
     for (const ShardId shard : shards) {
       directories.insert(get_pack_directory(*tables_, shard));
     }
-    remove_other_files(get_pack_root(*tables_), directories);
+    return remove_other_files(*tables_, get_pack_root(*tables_), directories);
   });
 }
 
@@ -119,7 +125,13 @@ Result<std::vector<ShardId>> Database::list_shards(std::string_view condition) c
 }
 
 Result<std::shared_ptr<ShardStore>> Database::open_shard(ShardId shard) {
-  DRIFTLESS_RETURN_IF_ERROR(write_node_row(*tables_, make_shard_list_key(shard), kShardComplete));
+  // RocksDB refuses writes once a compaction has met damage, which must not keep a stored shard from opening.
+  rocksdb::PinnableSlice condition;
+  DRIFTLESS_RETURN_IF_ERROR(tables_->read_row(Table::kNode, make_shard_list_key(shard), condition));
+  if (condition.ToStringView() != kShardComplete) {
+    DRIFTLESS_RETURN_IF_ERROR(write_node_row(*tables_, make_shard_list_key(shard), kShardComplete));
+  }
+  ++shard_change_count_;
   return open_table_shard_store(*tables_, shard);
 }
 
@@ -128,6 +140,7 @@ std::unique_ptr<ShardLog> Database::open_log(ShardId shard) const {
 }
 
 Status Database::remove_shard(ShardId shard) {
+  ++shard_change_count_;
   RowBatch batch(*tables_);
   batch.remove(Table::kNode, make_shard_list_key(shard));
   for (uint32_t table = to_underlying(Table::kLog); table < to_underlying(Table::kSummaries); ++table) {
@@ -136,12 +149,36 @@ Status Database::remove_shard(ShardId shard) {
   DRIFTLESS_RETURN_IF_ERROR(batch.write());
   // No row that names a pack may come back after its file is gone.
   DRIFTLESS_RETURN_IF_ERROR(sync());
-  remove_other_files(get_pack_directory(*tables_, shard), {});
+  DRIFTLESS_RETURN_IF_ERROR(remove_other_files(*tables_, get_pack_directory(*tables_, shard), {}));
+  ++shard_change_count_;
   return {};
 }
 
 Status Database::sync() {
   return tables_->sync();
+}
+
+Status Database::erase_deleted_rows(std::atomic<bool>& is_cancelled) {
+  return driftless::erase_deleted_rows(*tables_, is_cancelled);
+}
+
+Status Database::reclaim_space_if_idle(std::atomic<bool>& is_cancelled) {
+  const uint64_t written_bytes = tables_->get_written_bytes();
+  if (written_bytes - std::exchange(last_written_bytes_, written_bytes) > kMaxIdleWrittenBytes ||
+      written_bytes - reclaimed_bytes_ < kMinReclaimableBytes) {
+    return {};
+  }
+  reclaimed_bytes_ = written_bytes;
+  return reclaim_transient_space(*tables_, is_cancelled);
+}
+
+Result<proto::ErasureSchedule> Database::read_erasure_schedule() const {
+  return tables_->read_message<proto::ErasureSchedule>(Table::kNode, Key().append(kErasureKey))
+      .map([](const auto& schedule) { return schedule.value_or(proto::ErasureSchedule()); });
+}
+
+Status Database::write_erasure_schedule(const proto::ErasureSchedule& schedule) {
+  return write_node_row(*tables_, Key().append(kErasureKey), schedule.SerializeAsString());
 }
 
 Status Database::install_snapshot(ShardId shard, Callback<Result<proto::SnapshotChunk>()> fetch_chunk) {

@@ -1,6 +1,7 @@
 // The RocksDB instance that all replicas of a node share.
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 #include <memory>
 #include <vector>
@@ -40,6 +41,17 @@ class Database {
   // crash, the shard is empty. Its earlier store and log must not be written again.
   [[nodiscard]] Status install_snapshot(ShardId shard, Callback<Result<proto::SnapshotChunk>()> fetch_chunk);
 
+  // Increases whenever a shard is opened, replaced or removed.
+  uint64_t get_shard_change_count() const { return shard_change_count_; }
+
+  // These four need one caller at a time. Setting is_cancelled ends a call with kUnavailable.
+  // Blocks until no file holds a row that was deleted before the call. It waits for the views of that time.
+  [[nodiscard]] Status erase_deleted_rows(std::atomic<bool>& is_cancelled);
+  // After a burst of writes, frees the disk space of its logs and text rows. Call it about once a second.
+  [[nodiscard]] Status reclaim_space_if_idle(std::atomic<bool>& is_cancelled);
+  [[nodiscard]] Result<proto::ErasureSchedule> read_erasure_schedule() const;
+  [[nodiscard]] Status write_erasure_schedule(const proto::ErasureSchedule& schedule);
+
  private:
   explicit Database(std::shared_ptr<Tables> tables);
   [[nodiscard]] Status check_format();
@@ -48,6 +60,10 @@ class Database {
   [[nodiscard]] Result<std::vector<ShardId>> list_shards(std::string_view condition) const;
 
   std::shared_ptr<Tables> tables_;
+  std::atomic<uint64_t> shard_change_count_ = 0;
+  // Tables::get_written_bytes at the last call of reclaim_space_if_idle, and at the last one that acted.
+  uint64_t last_written_bytes_ = 0;
+  uint64_t reclaimed_bytes_ = 0;
 };
 
 }  // namespace driftless

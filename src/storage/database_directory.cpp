@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <set>
-
 #include "storage/rocksdb_options.h"
 #include "storage/synced_prefix.h"
 #include "storage/table_id.h"
@@ -73,6 +71,16 @@ rocksdb::Status open_database_directory(const fs::path& directory, rocksdb::DBOp
       opened, [&](auto... arguments) { return rocksdb::DB::Open(options, directory, arguments...); });
 }
 
+std::set<fs::path> list_live_tables(rocksdb::DB& database) {
+  std::vector<rocksdb::LiveFileMetaData> tables;
+  database.GetLiveFilesMetaData(&tables);
+  std::set<fs::path> names;
+  for (const rocksdb::LiveFileMetaData& table : tables) {
+    names.insert(fs::path(table.name).filename());
+  }
+  return names;
+}
+
 void remove_orphan_tables(const fs::path& directory) {
   OpenedDatabase opened;
   const rocksdb::DBOptions options = make_read_only_options();
@@ -85,12 +93,7 @@ void remove_orphan_tables(const fs::path& directory) {
   if (!verify_synced_prefixes(directory).ok() || !open_families(opened, open_read_only).ok()) {
     return;
   }
-  std::vector<rocksdb::LiveFileMetaData> tables;
-  opened.database->GetLiveFilesMetaData(&tables);
-  std::set<fs::path> live_names;
-  for (const rocksdb::LiveFileMetaData& table : tables) {
-    live_names.insert(fs::path(table.name).filename());
-  }
+  const std::set<fs::path> live_names = list_live_tables(*opened.database);
   std::error_code ignored;
   for (fs::directory_iterator entry(directory, ignored); entry != end(entry); entry.increment(ignored)) {
     if (entry->path().extension() == ".sst" && !live_names.contains(entry->path().filename())) {

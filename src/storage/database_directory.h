@@ -6,6 +6,7 @@
 
 #include <filesystem>
 #include <memory>
+#include <set>
 #include <vector>
 
 namespace driftless {
@@ -20,6 +21,9 @@ struct OpenedDatabase {
 // is missing or damaged, it fails with Corruption and changes nothing.
 rocksdb::Status open_database_directory(const std::filesystem::path& directory, rocksdb::DBOptions options,
                                         OpenedDatabase& opened);
+
+// Returns the file names of the tables that the manifest names.
+std::set<std::filesystem::path> list_live_tables(rocksdb::DB& database);
 
 // Deletes the tables that the manifest does not name. RocksDB does so only after a successful recovery, for
 // which they may leave no disk space. The database must be closed.

@@ -55,7 +55,9 @@ class WarningLogger : public rocksdb::Logger {
   void Logv(const char* format, va_list arguments) override {
     std::array<char, 1024> message{};
     vsnprintf(message.data(), message.size(), format, arguments);
-    spdlog::warn("RocksDB: {}", message.data());
+    // Further lines list keys, which erasure could not remove from the node's log.
+    const std::string_view lines = message.data();
+    spdlog::warn("RocksDB: {}", lines.substr(0, lines.find('\n')));
   }
 };
 
@@ -102,6 +104,10 @@ rocksdb::ColumnFamilyOptions make_family_options(Table table, std::shared_ptr<ro
   } else if (table == Table::kSummaries) {
     DRIFTLESS_CHECK(rocksdb::MergeOperator::CreateFromString({}, "uint64add", &options.merge_operator).ok());
   }
+  if (table == Table::kRecords) {
+    // Neighbors share most of their metadata.
+    options.compression = rocksdb::kLZ4Compression;
+  }
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table_options));
   return options;
 }
@@ -113,7 +119,7 @@ rocksdb::DBOptions make_read_only_options() {
   // Recovery keeps a prefix of the writes. The stricter modes would refuse the holes that a power loss
   // leaves in the unsynced tail.
   options.wal_recovery_mode = rocksdb::WALRecoveryMode::kPointInTimeRecovery;
-  // A closed log file that is missing or too short is then an error, and not a silent gap.
+  // Format version 1 tracked them. Without this, even a read-only open would write a manifest.
   options.track_and_verify_wals_in_manifest = true;
   options.info_log = std::make_shared<WarningLogger>();
   options.stats_dump_period_sec = 0;
@@ -122,6 +128,10 @@ rocksdb::DBOptions make_read_only_options() {
 
 rocksdb::DBOptions make_database_options(const DatabaseCallbacks& callbacks) {
   rocksdb::DBOptions options = make_read_only_options();
+  // A manifest keeps the first and last keys of deleted tables, so every change starts a new one. RocksDB 7.8
+  // then reports tracked log files as missing (facebook/rocksdb#10892). synced_prefix.h covers them instead.
+  options.max_manifest_file_size = 1;
+  options.track_and_verify_wals_in_manifest = false;
   options.db_write_buffer_size = 128 * kMebibyte;
   options.max_total_wal_size = 256 * kMebibyte;
   // Large bursts of dirty pages would delay the log's fsync.

@@ -82,6 +82,10 @@ class ShardStore {
   [[nodiscard]] virtual Result<std::optional<proto::StoredPassage>> fetch_passage(Version version) const = 0;
   // The same without parsing or allocation: replaces the content of row, which is empty for no passage.
   [[nodiscard]] virtual Status fetch_serialized_passage(Version version, std::string& row) const = 0;
+  // The same without blocking. Returns false unless the passage is in memory or in the page cache.
+  [[nodiscard]] virtual bool try_fetch_serialized_passage(Version version, std::string& row) const = 0;
+  // Starts the passage's disk read, and does not wait for it.
+  virtual void prefetch_passage(Version version) const = 0;
   [[nodiscard]] virtual Result<std::optional<proto::StoredPassage>> find_passage(
       std::string_view id) const = 0;
 
@@ -95,9 +99,14 @@ class ShardStore {
   // Deletes the texts and vectors that were already superseded at the previous call.
   [[nodiscard]] virtual Status purge_superseded_versions() = 0;
 
-  // Packs are files of texts, which are faster to read than rows. Writing one takes some 10 ms.
+  // Packs are files of texts, which are faster to read than rows. Writing one takes some 50 ms.
   virtual bool has_pack_to_write() const = 0;
   [[nodiscard]] virtual Status write_next_pack() = 0;
+
+  // Returns false until the log is trimmed, and the superseded versions are purged, up to position. Then it
+  // selects the packs that hold any part of a purged text for write_next_pack.
+  [[nodiscard]] virtual Result<bool> schedule_pack_erasure(uint64_t position) = 0;
+  virtual bool has_pack_to_rewrite() const = 0;
 
   // Verifies the checksums of about text_count versions from begin. Unlike a read, it does not treat a
   // damaged text in a pack as a failure of the database.

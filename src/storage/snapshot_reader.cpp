@@ -37,11 +37,15 @@ class PinnedShardReader final : public SnapshotReader {
     const TextPack& pack = *pinned_->packs->at(pack_index_);
     proto::SnapshotChunk chunk;
     chunk.set_pack_index(pack_index_);
+    if (slot_ == 0 && pack.get_dictionary()) {
+      *chunk.mutable_dictionary() = pack.get_dictionary()->get_message();
+      sent_ += summarize_row("", chunk.dictionary().SerializeAsString());
+    }
     for (size_t size_bytes = 0; slot_ < pack.get_text_count() && size_bytes < max_bytes; ++slot_) {
-      const Result<std::string_view> row = pack.read_row(slot_);
-      DRIFTLESS_RETURN_IF_ERROR(row);
-      size_bytes += row->size();
-      add_row(chunk, Key().append(pack.get_version(slot_)).view(), *row);
+      std::string_view row;
+      DRIFTLESS_RETURN_IF_ERROR(tables_.check_status(pack.read_stored_row(slot_, row)));
+      size_bytes += row.size();
+      add_row(chunk, Key().append(pack.get_version(slot_)).view(), row);
     }
     if (slot_ == pack.get_text_count()) {
       ++pack_index_;

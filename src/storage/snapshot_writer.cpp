@@ -22,6 +22,9 @@ class SnapshotWriter {
         get_text_flag(decode_trailing_number(chunk.keys(index))) = true;
       }
     }
+    if (chunk.has_dictionary()) {
+      received_ += summarize_row("", chunk.dictionary().SerializeAsString());
+    }
     if (pack_writer_ && (!chunk.has_pack_index() || chunk.pack_index() != pack_writer_->get_pack_index())) {
       DRIFTLESS_RETURN_IF_ERROR(std::exchange(pack_writer_, nullptr)->finish());
     }
@@ -38,13 +41,19 @@ class SnapshotWriter {
 
   Status write_pack_rows(const proto::SnapshotChunk& chunk) {
     if (!pack_writer_) {
-      auto created = TextPackWriter::create(tables_, shard_, chunk.pack_index());
+      const TextDictionaryPointer dictionary =
+          chunk.has_dictionary() ? TextDictionary::load(chunk.dictionary()) : nullptr;
+      if (chunk.has_dictionary() && !dictionary) {
+        return make_error(ErrorCode::kCorruption, "pack {} of the snapshot has an invalid dictionary",
+                          chunk.pack_index());
+      }
+      auto created = TextPackWriter::create(tables_, shard_, chunk.pack_index(), dictionary);
       DRIFTLESS_RETURN_IF_ERROR(created);
       pack_writer_ = std::move(*created);
     }
     for (int index = 0; index < chunk.keys_size(); ++index) {
       DRIFTLESS_RETURN_IF_ERROR(
-          pack_writer_->append_row(decode_trailing_number(chunk.keys(index)), chunk.values(index)));
+          pack_writer_->append_stored_row(decode_trailing_number(chunk.keys(index)), chunk.values(index)));
     }
     return {};
   }

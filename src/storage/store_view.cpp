@@ -103,9 +103,10 @@ class StoreView final : public ShardView {
     rocksdb::PinnableSlice value;
     std::string_view row;
     if (record.version / kPackVersionCount < pinned_->packs->size()) {
-      const auto packed_row = read_packed_row(*pinned_->packs, record.version);
-      DRIFTLESS_RETURN_IF_ERROR(packed_row);
-      row = packed_row->value_or("");
+      thread_local std::string packed_row;
+      DRIFTLESS_RETURN_IF_ERROR(
+          (*pinned_->packs)[record.version / kPackVersionCount]->read_row(record.version, packed_row));
+      row = packed_row;
     } else {
       DRIFTLESS_RETURN_IF_ERROR(
           tables_.read_row(Table::kTexts, make_version_key(shard_, record.version), value, snapshot_));

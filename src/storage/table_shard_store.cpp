@@ -11,8 +11,6 @@ namespace driftless {
 namespace {
 
 constexpr size_t kPurgeBatchVersionCount = 4096;
-// Every this many purges, one pack is rewritten even if few of its texts are purged.
-constexpr uint64_t kPurgesPerRewrite = 60;
 
 class TableShardStore final : public ShardStore {
  public:
@@ -46,6 +44,12 @@ class TableShardStore final : public ShardStore {
   Status fetch_serialized_passage(Version version, std::string& row) const override {
     return texts_.read_row(version, row);
   }
+
+  bool try_fetch_serialized_passage(Version version, std::string& row) const override {
+    return texts_.try_read_row(version, row);
+  }
+
+  void prefetch_passage(Version version) const override { texts_.prefetch_row(version); }
 
   Result<std::optional<proto::StoredPassage>> find_passage(std::string_view id) const override {
     const Result<std::optional<Version>> version = StoreReader(tables_, shard_).find_version(id);
@@ -92,25 +96,15 @@ class TableShardStore final : public ShardStore {
 
   Status purge_superseded_versions() override {
     const std::lock_guard lock(maintenance_mutex_);
-    if (++purge_count_ % kPurgesPerRewrite == 0) {
-      texts_.schedule_rewrite();
-    }
     const proto::ShardState state = get_state();
     const uint64_t end_position = std::exchange(next_purge_end_position_, state.applied_position() + 1);
     if (end_position <= purge_begin_position_) {
       return {};
     }
-    std::vector<uint64_t> positions;
-    DRIFTLESS_RETURN_IF_ERROR(visit_rows({tables_, Table::kState, Key(shard_, StateRow::kSuperseded)},
-                                         [&](std::string_view key, std::string_view /*value*/) {
-                                           if (const uint64_t position = decode_trailing_number(key);
-                                               position < end_position) {
-                                             positions.push_back(position);
-                                           }
-                                           return Status();
-                                         }));
-    while (!positions.empty()) {
-      DRIFTLESS_RETURN_IF_ERROR(purge_batch(positions, state));
+    Result<std::vector<uint64_t>> positions = list_unpurged_positions(end_position);
+    DRIFTLESS_RETURN_IF_ERROR(positions);
+    while (!positions->empty()) {
+      DRIFTLESS_RETURN_IF_ERROR(purge_batch(*positions, state));
     }
     purge_begin_position_ = end_position;
     return {};
@@ -122,6 +116,21 @@ class TableShardStore final : public ShardStore {
     const std::lock_guard lock(maintenance_mutex_);
     return texts_.write_next_pack(get_last_version());
   }
+
+  Result<bool> schedule_pack_erasure(uint64_t position) override {
+    const auto log_start =
+        tables_.read_message<proto::LogStart>(Table::kState, Key(shard_, StateRow::kLogStart));
+    DRIFTLESS_RETURN_IF_ERROR(log_start);
+    const Result<std::vector<uint64_t>> unpurged_positions = list_unpurged_positions(position + 1);
+    DRIFTLESS_RETURN_IF_ERROR(unpurged_positions);
+    if (log_start->value_or(proto::LogStart()).position() < position || !unpurged_positions->empty()) {
+      return false;
+    }
+    const std::lock_guard lock(maintenance_mutex_);
+    return texts_.schedule_erasure().map([] { return true; });
+  }
+
+  bool has_pack_to_rewrite() const override { return texts_.has_pack_to_rewrite(); }
 
   Result<TextCheck> check_texts(Version begin, size_t text_count) const override {
     return begin > get_last_version() ? TextCheck() : texts_.check_texts(begin, text_count);
@@ -141,6 +150,20 @@ class TableShardStore final : public ShardStore {
   std::unique_ptr<const PinnedShard> pin_shard() const {
     const std::shared_lock lock(write_mutex_);
     return std::make_unique<PinnedShard>(tables_, shard_, get_state(), texts_);
+  }
+
+  // Returns the log positions below end_position whose superseded versions await the purge.
+  Result<std::vector<uint64_t>> list_unpurged_positions(uint64_t end_position) const {
+    std::vector<uint64_t> positions;
+    DRIFTLESS_RETURN_IF_ERROR(visit_rows({tables_, Table::kState, Key(shard_, StateRow::kSuperseded)},
+                                         [&](std::string_view key, std::string_view /*value*/) {
+                                           if (const uint64_t position = decode_trailing_number(key);
+                                               position < end_position) {
+                                             positions.push_back(position);
+                                           }
+                                           return Status();
+                                         }));
+    return positions;
   }
 
   // Purges the versions that some of the log positions superseded, and removes those positions from the list.
@@ -176,7 +199,6 @@ class TableShardStore final : public ShardStore {
 
   std::mutex maintenance_mutex_;
   TextStore texts_{tables_, shard_};
-  uint64_t purge_count_ = 0;
   uint64_t purge_begin_position_ = 0;
   uint64_t next_purge_end_position_ = 0;
 };

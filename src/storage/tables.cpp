@@ -100,7 +100,14 @@ Result<bool> Tables::read_row(Table table, const Key& key, rocksdb::PinnableSlic
 }
 
 Status Tables::write(rocksdb::WriteBatch& batch) const {
+  written_bytes_ += batch.GetDataSize();
   return check_status(get_database().Write(rocksdb::WriteOptions(), &batch));
+}
+
+Status Tables::sync_directory(const std::filesystem::path& directory) const {
+  std::unique_ptr<rocksdb::Directory> handle;
+  DRIFTLESS_RETURN_IF_ERROR(check_status(rocksdb::Env::Default()->NewDirectory(directory, &handle)));
+  return check_status(handle->Fsync());
 }
 
 Status Tables::sync() const {

@@ -4,6 +4,7 @@
 #include <rocksdb/db.h>
 
 #include <array>
+#include <atomic>
 #include <filesystem>
 #include <memory>
 #include <optional>
@@ -63,8 +64,9 @@ inline Key make_vector_key(ShardId shard, SpaceId space, Version version) {
   return std::move(Key(shard).append(to_underlying(space)).append(version));
 }
 
-// The rows of Table::kNode: the identity, and for each stored shard one of the two values below.
+// The rows of Table::kNode: the identity, the erasure schedule, and for each shard one of two values.
 inline constexpr std::string_view kIdentityKey = "identity";
+inline constexpr std::string_view kErasureKey = "erasure";
 inline constexpr std::string_view kShardListPrefix = "shard";
 inline constexpr std::string_view kShardComplete = "complete";
 inline constexpr std::string_view kShardInstalling = "installing";
@@ -122,6 +124,10 @@ class Tables : public std::enable_shared_from_this<Tables> {
   [[nodiscard]] Status write(rocksdb::WriteBatch& batch) const;
   // Makes all earlier writes durable, without blocking other writers.
   [[nodiscard]] Status sync() const;
+  // Makes the creations, renames and deletions in directory durable.
+  [[nodiscard]] Status sync_directory(const std::filesystem::path& directory) const;
+  // Returns the total size of the batches written since the database was opened.
+  uint64_t get_written_bytes() const { return written_bytes_; }
 
  private:
   explicit Tables(FailureHandler on_failure);
@@ -130,6 +136,7 @@ class Tables : public std::enable_shared_from_this<Tables> {
   std::shared_ptr<FailStopFileSystem> file_system_;
   std::unique_ptr<rocksdb::Env> environment_;
   OpenedDatabase opened_;
+  mutable std::atomic<uint64_t> written_bytes_ = 0;
 };
 
 // A RocksDB snapshot, which keeps the database open until it is released.

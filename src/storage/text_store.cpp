@@ -4,18 +4,26 @@
 #include <map>
 
 #include "storage/row_cursor.h"
-#include "storage/shard_store.h"
+#include "storage/store_rows.h"
 
 namespace driftless {
 namespace {
 
 // A pack is rewritten at once when one in this many of its texts is purged.
 constexpr size_t kRewriteDivisor = 4;
+// This many consecutive packs have copies of one dictionary, which is in memory only once.
+constexpr uint64_t kPacksPerDictionary = 16;
+
+bool is_row_damaged(const TextPack& pack, Version version) {
+  std::string_view content;
+  const std::optional<size_t> slot = pack.find_slot(version);
+  return slot && !pack.read_stored_row(*slot, content).ok();
+}
 
 std::vector<Version> list_damaged_versions(const TextPack& pack, VersionRange range) {
   std::vector<Version> versions;
   for (Version version = range.begin; version < range.end; ++version) {
-    if (const auto slot = pack.find_slot(version); slot && !pack.is_row_intact(*slot)) {
+    if (is_row_damaged(pack, version)) {
       versions.push_back(version);
     }
   }
@@ -23,15 +31,6 @@ std::vector<Version> list_damaged_versions(const TextPack& pack, VersionRange ra
 }
 
 }  // namespace
-
-Result<std::optional<std::string_view>> read_packed_row(const PackList& packs, Version version) {
-  const TextPack& pack = *packs[version / kPackVersionCount];
-  const std::optional<size_t> slot = pack.find_slot(version);
-  if (!slot) {
-    return std::nullopt;
-  }
-  return pack.read_row(*slot);
-}
 
 Status TextStore::open_packs() {
   auto packs = std::make_shared<PackList>();
@@ -48,13 +47,19 @@ Status TextStore::open_packs() {
     paths.insert(get_pack_path(tables_, shard_, pack_index));
   }
   DRIFTLESS_RETURN_IF_ERROR(rows.finish());
+  DRIFTLESS_RETURN_IF_ERROR(remove_other_files(tables_, get_pack_directory(tables_, shard_), paths));
+  const MutexLock lock(mutex_);
   packs_ = std::move(packs);
-  remove_other_files(get_pack_directory(tables_, shard_), paths);
+  for (uint64_t pack_index = 0; pack_index < packs_->size(); ++pack_index) {
+    if (const TextPack& pack = *(*packs_)[pack_index]; pack.get_text_count() > 0 && !pack.get_dictionary()) {
+      packs_to_rewrite_.insert(pack_index);  // Compresses a pack of format version 1.
+    }
+  }
   return {};
 }
 
 std::shared_ptr<const PackList> TextStore::get_packs() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return packs_;
 }
 
@@ -70,9 +75,28 @@ Status TextStore::read_row(Version version, std::string& row) const {
       return {};
     }
   }
-  return read_packed_row(*packs, version).map([&](std::optional<std::string_view> packed) {
-    row = packed.value_or("");
-  });
+  return (*packs)[version / kPackVersionCount]->read_row(version, row);
+}
+
+bool TextStore::try_read_row(Version version, std::string& row) const {
+  if (const std::shared_ptr<const PackList> packs = get_packs();
+      version / kPackVersionCount < packs->size()) {
+    return (*packs)[version / kPackVersionCount]->try_read_row(version, row);
+  }
+  rocksdb::ReadOptions options;
+  options.read_tier = rocksdb::kBlockCacheTier;
+  row.clear();
+  return tables_.get_database()
+             .Get(options, tables_.get_family(Table::kTexts), make_version_key(shard_, version), &row)
+             .ok() &&
+         !row.empty();
+}
+
+void TextStore::prefetch_row(Version version) const {
+  if (const std::shared_ptr<const PackList> packs = get_packs();
+      version / kPackVersionCount < packs->size()) {
+    (*packs)[version / kPackVersionCount]->prefetch_row(version);
+  }
 }
 
 Result<TextCheck> TextStore::check_texts(Version begin, size_t text_count) const {
@@ -87,6 +111,12 @@ Result<TextCheck> TextStore::check_texts(Version begin, size_t text_count) const
   const VersionRange pack_range{pack_index * kPackVersionCount, (pack_index + 1) * kPackVersionCount};
   const Version end =
       pack.get_text_count() == 0 ? pack_range.end : std::min(begin + text_count, pack_range.end);
+  // The directory is in memory too, so a rewrite repairs it.
+  if (proto::PackDirectory directory;
+      begin == pack_range.begin && pack.get_text_count() > 0 && !pack.read_directory(directory).ok()) {
+    const MutexLock lock(mutex_);
+    packs_to_rewrite_.insert(pack_index);
+  }
   if (list_damaged_versions(pack, {begin, end}).empty()) {
     return TextCheck{.next_version = end};
   }
@@ -127,28 +157,45 @@ void TextStore::record_purged_count(uint64_t pack_index, size_t purged_count, co
   }
   packs_with_purged_texts_.insert(pack_index);
   if (purged_count * kRewriteDivisor >= pack.get_text_count()) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     packs_to_rewrite_.insert(pack_index);
   }
 }
 
-void TextStore::schedule_rewrite() {
-  if (packs_with_purged_texts_.empty()) {
-    return;
+Status TextStore::schedule_erasure() {
+  std::set<uint64_t> pack_indexes = packs_with_purged_texts_;
+  const std::shared_ptr<const PackList> packs = get_packs();
+  TextDictionaryPointer clean_dictionary;
+  for (uint64_t pack_index = 0; pack_index < packs->size(); ++pack_index) {
+    const TextDictionaryPointer& dictionary = (*packs)[pack_index]->get_dictionary();
+    if (!dictionary || dictionary == clean_dictionary) {
+      continue;
+    }
+    const Result<bool> is_clean = has_only_live_sources(dictionary);
+    DRIFTLESS_RETURN_IF_ERROR(is_clean);
+    if (*is_clean) {
+      clean_dictionary = dictionary;
+    } else {
+      pack_indexes.insert(pack_index);
+    }
   }
-  const auto next = packs_with_purged_texts_.upper_bound(last_scheduled_pack_);
-  last_scheduled_pack_ = next == packs_with_purged_texts_.end() ? *packs_with_purged_texts_.begin() : *next;
-  const std::lock_guard lock(mutex_);
-  packs_to_rewrite_.insert(last_scheduled_pack_);
+  const MutexLock lock(mutex_);
+  packs_to_rewrite_.merge(pack_indexes);
+  return {};
+}
+
+bool TextStore::has_pack_to_rewrite() const {
+  const MutexLock lock(mutex_);
+  return !packs_to_rewrite_.empty();
 }
 
 bool TextStore::has_pack_to_write(Version last_version) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return (last_version + 1) / kPackVersionCount > packs_->size() || !packs_to_rewrite_.empty();
 }
 
 Status TextStore::write_next_pack(Version last_version) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   if (const size_t pack_count = packs_->size(); (last_version + 1) / kPackVersionCount > pack_count) {
     lock.unlock();
     return create_pack(pack_count);
@@ -156,13 +203,63 @@ Status TextStore::write_next_pack(Version last_version) {
   if (packs_to_rewrite_.empty()) {
     return {};
   }
-  const uint64_t pack_index = packs_to_rewrite_.extract(packs_to_rewrite_.begin()).value();
+  const uint64_t pack_index = *packs_to_rewrite_.begin();
   lock.unlock();
   return rewrite_pack(pack_index);
 }
 
+Result<bool> TextStore::is_live(Version version) const {
+  rocksdb::PinnableSlice record;
+  return tables_.read_row(Table::kRecords, make_version_key(shard_, version), record);
+}
+
+Result<bool> TextStore::has_only_live_sources(const TextDictionaryPointer& dictionary) const {
+  if (!dictionary) {
+    return false;
+  }
+  for (const Version version : dictionary->get_message().source_versions()) {
+    if (Result<bool> is_source_live = is_live(version); !is_source_live.value_or(false)) {
+      return is_source_live;
+    }
+  }
+  return true;
+}
+
+// Prefers the pack's own dictionary, which saves compressing its texts again, and then its predecessor's.
+Result<TextDictionaryPointer> TextStore::choose_dictionary(uint64_t pack_index,
+                                                           TextDictionary::RowSource read_sample) const {
+  const std::shared_ptr<const PackList> packs = get_packs();
+  std::vector<TextDictionaryPointer> candidates;
+  if (pack_index < packs->size()) {
+    candidates.push_back((*packs)[pack_index]->get_dictionary());
+  }
+  if (pack_index % kPacksPerDictionary != 0) {
+    if (const auto& previous = (*packs)[pack_index - 1]->get_dictionary();
+        previous && previous->is_reusable()) {
+      candidates.push_back(previous);
+    }
+  }
+  for (const TextDictionaryPointer& candidate : candidates) {
+    const Result<bool> is_clean = has_only_live_sources(candidate);
+    DRIFTLESS_RETURN_IF_ERROR(is_clean);
+    if (*is_clean) {
+      return candidate;
+    }
+  }
+  return TextDictionary::build(
+      pack_index * kPackVersionCount, (pack_index + 1) * kPackVersionCount, [&](Version version) {
+        return is_live(version).and_then(
+            [&](bool is_sample_live) { return is_sample_live ? read_sample(version) : ""; });
+      });
+}
+
 Status TextStore::create_pack(uint64_t pack_index) {
-  const auto writer = TextPackWriter::create(tables_, shard_, pack_index);
+  const Result<TextDictionaryPointer> dictionary = choose_dictionary(pack_index, [this](Version version) {
+    std::string row;
+    return read_row(version, row).map([&] { return std::move(row); });
+  });
+  DRIFTLESS_RETURN_IF_ERROR(dictionary);
+  const auto writer = TextPackWriter::create(tables_, shard_, pack_index, *dictionary);
   DRIFTLESS_RETURN_IF_ERROR(writer);
   const Version begin = pack_index * kPackVersionCount;
   const Version end = begin + kPackVersionCount;
@@ -185,20 +282,26 @@ Status TextStore::rewrite_pack(uint64_t pack_index, const TextReplacements& repl
   std::ranges::sort(*purged->mutable_versions());
   // Otherwise a power loss could roll the database back to a state in which the dropped texts are live.
   DRIFTLESS_RETURN_IF_ERROR(tables_.sync());
-  const auto writer = TextPackWriter::create(tables_, shard_, pack_index);
-  DRIFTLESS_RETURN_IF_ERROR(writer);
   const std::shared_ptr<const TextPack> pack = (*get_packs())[pack_index];
+  const Result<TextDictionaryPointer> dictionary =
+      choose_dictionary(pack_index, [&](Version version) -> Result<std::string> {
+        std::string row;
+        return is_row_damaged(*pack, version)
+                   ? row
+                   : pack->read_row(version, row).map([&] { return std::move(row); });
+      });
+  DRIFTLESS_RETURN_IF_ERROR(dictionary);
+  const auto writer = TextPackWriter::create(tables_, shard_, pack_index, *dictionary);
+  DRIFTLESS_RETURN_IF_ERROR(writer);
   for (size_t slot = 0; slot < pack->get_text_count(); ++slot) {
     const Version version = pack->get_version(slot);
     if (std::ranges::binary_search(purged->versions(), version)) {
       continue;
     }
-    const auto replacement = replacements.find(version);
-    const Result<std::string_view> row =
-        replacement == replacements.end() ? pack->read_row(slot) : std::string_view(replacement->second);
-    DRIFTLESS_RETURN_IF_ERROR(row);
-    if (!row->empty()) {
-      DRIFTLESS_RETURN_IF_ERROR((*writer)->append_row(version, *row));
+    if (const auto replacement = replacements.find(version); replacement == replacements.end()) {
+      DRIFTLESS_RETURN_IF_ERROR((*writer)->copy_row(*pack, slot));
+    } else if (!replacement->second.empty()) {
+      DRIFTLESS_RETURN_IF_ERROR((*writer)->append_row(version, replacement->second));
     }
   }
   DRIFTLESS_RETURN_IF_ERROR(publish_pack(**writer));
@@ -217,8 +320,9 @@ Status TextStore::publish_pack(TextPackWriter& writer) {
   packs->resize(std::max<size_t>(packs->size(), pack_index + 1));
   (*packs)[pack_index] = std::move(*pack);
   std::shared_ptr<const PackList> replaced = std::move(packs);  // Closes the old file outside the lock.
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   packs_.swap(replaced);
+  packs_to_rewrite_.erase(pack_index);
   return {};
 }
 

@@ -5,13 +5,13 @@
 // does. That row lists the purged versions that the file still holds, until it is rewritten without them.
 #pragma once
 
-#include <mutex>
 #include <set>
 #include <span>
 
+#include "common/mutex.h"
 #include "storage/passage_record.h"
 #include "storage/row_batch.h"
-#include "storage/text_pack.h"
+#include "storage/text_pack_writer.h"
 
 namespace driftless {
 
@@ -20,9 +20,6 @@ using PackList = std::vector<std::shared_ptr<const TextPack>>;  // By pack index
 inline Key make_pack_key(ShardId shard, uint64_t pack_index) {
   return std::move(Key(shard, StateRow::kPack).append(pack_index));
 }
-
-// Returns the serialized StoredPassage, as TextPack::read_row does. version must lie in one of the packs.
-[[nodiscard]] Result<std::optional<std::string_view>> read_packed_row(const PackList& packs, Version version);
 
 // The const methods are thread-safe. The others need one caller at a time.
 class TextStore {
@@ -36,14 +33,17 @@ class TextStore {
   std::shared_ptr<const PackList> get_packs() const;
   // See ShardStore::fetch_serialized_passage.
   [[nodiscard]] Status read_row(Version version, std::string& row) const;
+  [[nodiscard]] bool try_read_row(Version version, std::string& row) const;
+  void prefetch_row(Version version) const;
   // See ShardStore::check_texts.
   [[nodiscard]] Result<TextCheck> check_texts(Version begin, size_t text_count) const;
 
   // Adds the deletion of the texts to batch, which the caller writes before its next call.
   [[nodiscard]] Status purge_texts(std::span<const Version> versions, RowBatch& batch);
-  // Selects the next pack that holds any purged text for a rewrite, so that each is erased eventually.
-  void schedule_rewrite();
+  // Selects for a rewrite every pack that has a purged text, or a superseded one in its dictionary.
+  [[nodiscard]] Status schedule_erasure();
 
+  bool has_pack_to_rewrite() const;
   bool has_pack_to_write(Version last_version) const;
   // Creates or rewrites one pack, if there is one to write.
   [[nodiscard]] Status write_next_pack(Version last_version);
@@ -52,17 +52,22 @@ class TextStore {
 
  private:
   [[nodiscard]] Status create_pack(uint64_t pack_index);
+  [[nodiscard]] Result<bool> is_live(Version version) const;
+  // False for null.
+  [[nodiscard]] Result<bool> has_only_live_sources(const TextDictionaryPointer& dictionary) const;
+  [[nodiscard]] Result<TextDictionaryPointer> choose_dictionary(uint64_t pack_index,
+                                                                TextDictionary::RowSource read_sample) const;
   [[nodiscard]] Status publish_pack(TextPackWriter& writer);
   [[nodiscard]] Result<proto::SupersededVersions> read_purged_versions(uint64_t pack_index) const;
   void record_purged_count(uint64_t pack_index, size_t purged_count, const TextPack& pack);
 
   const Tables& tables_;
   const ShardId shard_;
-  mutable std::mutex mutex_;
-  std::shared_ptr<const PackList> packs_;  // Guarded by mutex_.
-  std::set<uint64_t> packs_to_rewrite_;    // Guarded by mutex_.
+  mutable Mutex mutex_;
+  std::shared_ptr<const PackList> packs_ GUARDED_BY(mutex_);
+  // A pack stays here until its rewrite has finished.
+  mutable std::set<uint64_t> packs_to_rewrite_ GUARDED_BY(mutex_);
   std::set<uint64_t> packs_with_purged_texts_;
-  uint64_t last_scheduled_pack_ = 0;
 };
 
 }  // namespace driftless

@@ -140,6 +140,7 @@ def call_drift_operations(api, cluster):
 def call_admin_operations(api, cluster, other_model_path):
     api.call_operation("exportPassages")
     api.call_operation("exportModel")
+    api.call_operation("getErasure", id=api.call_operation("startErasure")["id"])
 
     for operation_id in ("startDrain", "endDrain", "startDrain"):
         api.call_operation(operation_id)

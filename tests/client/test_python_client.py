@@ -165,3 +165,12 @@ def test_conditional_writes_fail_after_a_change(start_cluster):
             client.delete_passage("a", if_match=first_version)
         client.delete_passage("a", if_match=second_version)
         assert client.get_passage("a") is None
+
+
+def test_erasure_returns_or_names_the_awaited_node(start_cluster):
+    cluster = start_cluster(shards=1)
+    with Client(cluster.urls) as client:
+        client.erase_deleted_passages()
+        cluster.kill_processes("node-2")
+        with pytest.raises(TimeoutError, match="node-2"):
+            client.erase_deleted_passages(timeout_s=1)

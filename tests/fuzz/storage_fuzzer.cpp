@@ -5,7 +5,7 @@
 
 #include "common/file.h"
 #include "controller/record_format.h"
-#include "storage/text_pack.h"
+#include "storage/text_pack_writer.h"
 #include "unit/storage/storage_fixture.h"
 
 namespace driftless {
@@ -55,7 +55,8 @@ void check_text_pack(FuzzedDataProvider& provider) {
   static const TemporaryDirectory directory;
   static const auto tables = Tables::open(directory.get_path() / "database", {}).value();
   static const std::string valid_pack = [] {
-    const auto writer = TextPackWriter::create(*tables, kShard, 0).value();
+    const auto dictionary = TextDictionary::build(0, 1, [](Version) { return std::string("row 0"); }).value();
+    const auto writer = TextPackWriter::create(*tables, kShard, 0, dictionary).value();
     DRIFTLESS_CHECK(writer->append_row(1, "row 1") && writer->append_row(7, "row 7") && writer->finish());
     return read_file(get_pack_path(*tables, kShard, 0)).value();
   }();
@@ -64,8 +65,9 @@ void check_text_pack(FuzzedDataProvider& provider) {
   std::ofstream(get_pack_path(*tables, kShard, 0)) << bytes;
   const auto pack = TextPack::open(*tables, kShard, 0).value_or(nullptr);
   for (size_t slot = 0; pack && slot < pack->get_text_count(); ++slot) {
-    const auto row = pack->read_row(slot);
-    DRIFTLESS_CHECK(!row || *row == fmt::format("row {}", pack->get_version(slot)));
+    std::string row;
+    DRIFTLESS_CHECK(!pack->read_row(pack->get_version(slot), row) ||
+                    row == fmt::format("row {}", pack->get_version(slot)));
   }
 }
 

@@ -12,6 +12,7 @@ class SearchService;
 
 void add_search_routes(Router& router, const GatewayContext& context, SearchService& search_service);
 void add_passage_routes(Router& router, const GatewayContext& context);
+void add_erasure_routes(Router& router, const GatewayContext& context);
 void add_export_routes(Router& router, const GatewayContext& context);
 void add_bulk_routes(Router& router, const GatewayContext& context);
 void add_selection_routes(Router& router, const GatewayContext& context);

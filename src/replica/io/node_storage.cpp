@@ -4,20 +4,23 @@
 
 #include <algorithm>
 
+#include "common/file.h"
 #include "replication/configuration.h"
 
 namespace driftless {
 namespace {
 
-Status quarantine_directory(const std::filesystem::path& directory) {
-  const std::filesystem::path quarantine = directory.string() + ".corrupt";
+std::filesystem::path get_quarantine_path(const std::filesystem::path& data_directory) {
+  return data_directory / "database.corrupt";
+}
+
+Status quarantine_directory(const std::filesystem::path& data_directory,
+                            const std::filesystem::path& directory) {
   spdlog::error("moving the corrupt database to {}; its replicas are rebuilt from other nodes",
-                quarantine.string());
+                get_quarantine_path(data_directory).string());
+  DRIFTLESS_RETURN_IF_ERROR(remove_quarantined_database(data_directory));
   std::error_code error;
-  std::filesystem::remove_all(quarantine, error);
-  if (!error) {
-    std::filesystem::rename(directory, quarantine, error);
-  }
+  std::filesystem::rename(directory, get_quarantine_path(data_directory), error);
   if (error) {
     return make_error(ErrorCode::kIoError, "cannot move {}: {}", directory.string(), error.message());
   }
@@ -58,12 +61,21 @@ Result<std::unique_ptr<Database>> open_node_database(const ReplicaHostOptions& o
                                                      DatabaseHooks hooks) {
   const std::filesystem::path directory = options.data_directory / "database";
   if (should_quarantine) {
-    DRIFTLESS_RETURN_IF_ERROR(quarantine_directory(directory));
+    DRIFTLESS_RETURN_IF_ERROR(quarantine_directory(options.data_directory, directory));
   }
   Result<std::unique_ptr<Database>> database = Database::open(directory, std::move(hooks));
   DRIFTLESS_RETURN_IF_ERROR(database);
   DRIFTLESS_RETURN_IF_ERROR((*database)->claim_identity(cluster_id, options.name));
   return database;
+}
+
+Status remove_quarantined_database(const std::filesystem::path& data_directory) {
+  std::error_code error;
+  if (remove_all(get_quarantine_path(data_directory), error); error) {
+    return make_error(ErrorCode::kIoError, "cannot delete {}: {}",
+                      get_quarantine_path(data_directory).string(), error.message());
+  }
+  return sync_directory(data_directory);
 }
 
 }  // namespace driftless

@@ -29,6 +29,8 @@ std::set<ShardId> find_damaged_shards(Database& database, std::span<const ShardI
                                                                    bool should_quarantine,
                                                                    DatabaseHooks hooks);
 
+[[nodiscard]] Status remove_quarantined_database(const std::filesystem::path& data_directory);
+
 struct NodeStorage {
   NodeStorage(std::unique_ptr<Database> opened_database, const std::string& cluster_id,
               BackgroundBudget& budget, EventLoop& loop, const RpcCredentials& credentials)

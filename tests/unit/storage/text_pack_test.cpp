@@ -1,18 +1,18 @@
 #include <fstream>
 
 #include "common/file.h"
+#include "storage/text_pack_writer.h"
 #include "unit/storage/storage_fixture.h"
 
 namespace driftless {
 namespace {
 
-using testing::HasSubstr;
-using testing::Not;
-
 constexpr int kPassageCount = 17'000;  // Two packs, and some rows.
 
 std::string make_text(int number) {
-  return fmt::format("<text {}>", number);
+  return fmt::format(
+      "Either party may terminate this agreement by giving {} days of written notice to the other party.",
+      number);
 }
 
 class TextPackTest : public testing::Test, protected TestStorage {
@@ -79,17 +79,35 @@ TEST_F(TextPackTest, rewrites_a_pack_without_its_purged_texts_while_a_view_keeps
   EXPECT_EQ(text_count, kPassageCount);
 }
 
-TEST_F(TextPackTest, erases_a_single_deleted_text_eventually_also_after_a_restart) {
+TEST_F(TextPackTest, compresses_an_uncompressed_pack_and_keeps_its_damaged_text_for_the_scrub) {
   write_packs();
-  delete_and_purge(77, 77, 1);
-  EXPECT_EQ(write_packs(), 0);
-  reopen();
-  for (int purge = 0; purge < 60; ++purge) {
-    ASSERT_TRUE(store->purge_superseded_versions());
+  close();
+  {
+    const auto tables = Tables::open(get_path(), {}).value();
+    const auto pack = TextPack::open(*tables, kShard, 0).value();
+    const auto writer = TextPackWriter::create(*tables, kShard, 0, nullptr).value();
+    std::string row;
+    for (Version version = 1; version < kPackVersionCount; ++version) {
+      ASSERT_TRUE(pack->read_row(version, row) && writer->append_stored_row(version, row, version == 16));
+    }
+    ASSERT_TRUE(writer->finish());
   }
+  const uint64_t uncompressed_bytes = file_size(get_first_pack_path());
+  reopen();
+  EXPECT_EQ(store->fetch_passage(77).value().value().text(), make_text(77));
   EXPECT_EQ(write_packs(), 1);
-  EXPECT_THAT(read_file(get_first_pack_path()).value(), Not(HasSubstr(make_text(77))));
-  EXPECT_EQ(read_all_texts(*store), expected);
+  EXPECT_LT(file_size(get_first_pack_path()), uncompressed_bytes * 2 / 3);
+  EXPECT_EQ(store->fetch_passage(77).value().value().text(), make_text(77));
+  EXPECT_THAT(store->check_texts(0, 64).value().damaged_versions, testing::ElementsAre(16));
+}
+
+TEST_F(TextPackTest, rewrites_a_damaged_directory_from_memory) {
+  write_packs();
+  const std::string content = read_file(get_first_pack_path()).value();
+  flip_bit(get_first_pack_path(), content.size() - 100);
+  ASSERT_TRUE(store->check_texts(0, 64));
+  EXPECT_EQ(write_packs(), 1);
+  EXPECT_TRUE(read_file(get_first_pack_path()).value() == content);
 }
 
 TEST_F(TextPackTest, discards_a_pack_whose_row_was_lost_in_a_crash) {

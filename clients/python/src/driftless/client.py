@@ -1,6 +1,7 @@
 """The public client."""
 
 import ssl
+import time
 import uuid
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import fields
@@ -29,6 +30,7 @@ from driftless.transport import Gateway, Request, Transport, encode_json
 SEARCH_TIMEOUT_MARGIN_S = 2.0
 DOCUMENT_TIMEOUT_S = 120.0
 DELETE_TIMEOUT_S = 600.0
+ERASURE_POLL_INTERVAL_S = 0.5
 
 Model = TypeVar("Model", ExcludedShard, Hit, ListedPassage, SearchAnswer, StoredPassage)
 
@@ -176,6 +178,21 @@ class Client:
             "POST", "/v1/delete", encode_json({"filter": filter}), str(uuid.uuid4()), DELETE_TIMEOUT_S
         )
         return int(self._transport.send_request(request)["deleted_count"])
+
+    def erase_deleted_passages(self, *, timeout_s: float = 3600.0) -> None:
+        """Returns when no file of any node holds what was deleted or replaced before the call.
+
+        After timeout_s, raises a TimeoutError that names the awaited replicas. The erasure continues.
+        """
+        deadline = time.monotonic() + timeout_s
+        erasure = self._transport.send_request(Request("POST", "/v1/erasures"))
+        while not erasure["done"]:
+            if time.monotonic() >= deadline:
+                raise TimeoutError(
+                    f"after timeout_s={timeout_s}, the erasure waits for {erasure['waiting_for']}"
+                )
+            time.sleep(ERASURE_POLL_INTERVAL_S)
+            erasure = self._transport.send_request(Request("GET", f"/v1/erasures/{erasure['id']}"))
 
     def get_cluster_state(self) -> dict[str, Any]:
         """Returns the reply of GET /v1/cluster."""

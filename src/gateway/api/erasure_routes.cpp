@@ -1,0 +1,132 @@
+// Starts an erasure on every node, and reports its progress. The nodes hold all its state.
+#include <charconv>
+#include <set>
+
+#include "common/coroutine.h"
+#include "common/json.h"
+#include "common/random_id.h"
+#include "gateway/api/routes.h"
+#include "proto/erasure.pb.h"
+
+namespace driftless {
+namespace {
+
+namespace json = boost::json;
+
+constexpr std::chrono::seconds kNodeTimeout{2};
+constexpr size_t kErasureIdLength = 16;
+
+using NodeReplies = std::map<std::string, Result<proto::ErasureResponse>>;
+
+// Also asks the nodes without replicas, whose files may hold the rows of earlier ones.
+void ask_nodes(RpcClient& client, const ClusterView& view, uint64_t erasure_id,
+               Callback<void(NodeReplies)> on_replies) {
+  struct Round {
+    Callback<void(NodeReplies)> on_replies;
+    NodeReplies replies;
+    size_t pending_count = 1;
+
+    void finish_call() {
+      if (--pending_count == 0) {
+        on_replies(std::move(replies));
+      }
+    }
+  };
+  const auto round = std::make_shared<Round>(Round{std::move(on_replies)});
+  proto::ErasureRequest request;
+  request.set_erasure_id(erasure_id);
+  for (const auto& [name, member] : view.members) {
+    if (member.role() == proto::ROLE_NODE) {
+      ++round->pending_count;
+      client.call<proto::ErasureResponse>(member.address(), request, kNodeTimeout,
+                                          [round, node = name](Result<proto::ErasureResponse> reply) {
+                                            round->replies.emplace(node, std::move(reply));
+                                            round->finish_call();
+                                          });
+    }
+  }
+  round->finish_call();
+}
+
+json::array format_waits(const ClusterView& view, const NodeReplies& replies) {
+  std::map<std::string, json::array> shards_by_node;
+  for (const proto::ShardRoute& route : view.routes) {
+    for (const proto::ReplicaRoute& replica : route.replicas()) {
+      shards_by_node[replica.node()].emplace_back(route.shard());
+    }
+  }
+  json::array waits;
+  const auto add_wait = [&](const std::string& node, const json::array& shards, const std::string& reason) {
+    waits.push_back(
+        {{"node", node}, {"shards", shards.empty() ? shards_by_node[node] : shards}, {"reason", reason}});
+  };
+  for (const auto& [node, reply] : replies) {
+    if (!reply) {
+      add_wait(node, {}, "unreachable: " + reply.error().message);
+      continue;
+    }
+    for (const proto::ErasureWait& wait : reply->waits()) {
+      add_wait(node, json::array(wait.shards().begin(), wait.shards().end()), wait.reason());
+    }
+    for (const std::string& known_node : reply->known_nodes()) {
+      shards_by_node.try_emplace(known_node);
+    }
+  }
+  for (const auto& [node, shards] : shards_by_node) {
+    if (!replies.contains(node)) {
+      add_wait(node, shards, "not known to this gateway");
+    }
+  }
+  return waits;
+}
+
+Task<> report_erasure(const GatewayContext& context, uint64_t erasure_id, HttpResponder respond) {
+  json::array waits;
+  // A node that has replied may still get a replica from one that has not. It reports that in the second
+  // round.
+  for (int round = 0; round < 2 && waits.empty(); ++round) {
+    const Result<TopologyPointer> topology = context.topology_source.get_topology();
+    if (!topology) {
+      respond(make_error_response(topology.error()));
+      co_return;
+    }
+    const ClusterView& view = *(*topology)->view;
+    const NodeReplies replies =
+        co_await await_callback<NodeReplies>([&](Callback<void(NodeReplies)> on_replies) {
+          ask_nodes(context.write_client, view, erasure_id, std::move(on_replies));
+        });
+    waits = format_waits(view, replies);
+  }
+  respond(make_json_response(json::serialize(json::object{
+      {"id", fmt::format("{:016x}", erasure_id)}, {"done", waits.empty()}, {"waiting_for", waits}})));
+}
+
+void handle_erasure_start(const GatewayContext& context, const ApiRequest& /*request*/,
+                          HttpResponder respond) {
+  spawn_task(context.cluster_loop, report_erasure(context, generate_random_id(), std::move(respond)));
+}
+
+void handle_erasure_progress(const GatewayContext& context, const ApiRequest& request,
+                             HttpResponder respond) {
+  const std::string_view text = request.path_parameter;
+  uint64_t erasure_id = 0;
+  if (text.size() != kErasureIdLength ||
+      std::from_chars(text.begin(), text.end(), erasure_id, 16).ptr != text.end()) {
+    respond(make_error_response(
+        {ErrorCode::kInvalidArgument, fmt::format("the erasure ID is {}: expected {} hexadecimal digits",
+                                                  abbreviate_json(json::value(text)), kErasureIdLength)}));
+    return;
+  }
+  spawn_task(context.cluster_loop, report_erasure(context, erasure_id, std::move(respond)));
+}
+
+}  // namespace
+
+void add_erasure_routes(Router& router, const GatewayContext& context) {
+  router.add_route(
+      {"POST", "/v1/erasures", Role::kAdmin, std::bind_front(handle_erasure_start, std::cref(context))});
+  router.add_route({"GET", "/v1/erasures/{id}", Role::kAdmin,
+                    std::bind_front(handle_erasure_progress, std::cref(context))});
+}
+
+}  // namespace driftless

@@ -1,0 +1,236 @@
+#include "node/erasure_service.h"
+
+#include <spdlog/spdlog.h>
+
+#include <future>
+
+#include "common/elapsed_time.h"
+#include "common/metrics.h"
+#include "common/random_id.h"
+
+namespace driftless {
+namespace {
+
+using std::chrono::seconds;
+
+constexpr Duration kIdlePollInterval = seconds(1);
+constexpr Duration kPassPollInterval = std::chrono::milliseconds(50);
+// After a scheduled pass that some replica blocked.
+constexpr seconds kRetryInterval = std::chrono::minutes(30);
+constexpr size_t kMaxRememberedRequestCount = 1024;
+
+proto::ErasureWait make_wait(const std::string& reason, const std::set<ShardId>& shards = {}) {
+  proto::ErasureWait wait;
+  wait.set_reason(reason);
+  for (const ShardId shard : shards) {
+    wait.add_shards(to_underlying(shard));
+  }
+  return wait;
+}
+
+int64_t get_unix_time_s() {
+  return std::chrono::system_clock::to_time_t(std::chrono::system_clock::now());
+}
+
+// The random part keeps the replicas of a shard from compacting at the same time.
+int64_t draw_due_time_s(seconds interval) {
+  return get_unix_time_s() + interval.count() -
+         static_cast<int64_t>(generate_random_id() % (interval.count() / 4 + 1));
+}
+
+}  // namespace
+
+ErasureService::ErasureService(const NodeOptions& options, EventLoop& loop, ReplicaHost& host)
+    : options_(options), loop_(loop), host_(host) {}
+
+void ErasureService::register_methods(RpcServer& server) {
+  server.register_method<proto::ErasureRequest, proto::ErasureResponse>(
+      [this](const proto::ErasureRequest& request, Responder<proto::ErasureResponse> respond) {
+        respond(handle_request(request.erasure_id()));
+      });
+}
+
+void ErasureService::stop() {
+  {
+    const MutexLock lock(mutex_);
+    is_stopping_ = true;
+  }
+  wake_condition_.notify_all();
+  thread_.join();
+}
+
+proto::ErasureResponse ErasureService::handle_request(uint64_t erasure_id) {
+  proto::ErasureResponse response;
+  const Database* database = host_.find_database();
+  if (database == nullptr) {
+    *response.add_waits() = make_wait("the database is not open");
+    return response;
+  }
+  for (const auto& [name, member] : host_.get_view().members) {
+    if (member.role() == proto::ROLE_NODE) {
+      response.add_known_nodes(name);
+    }
+  }
+  const MutexLock lock(mutex_);
+  if (request_numbers_.size() > kMaxRememberedRequestCount) {
+    request_numbers_.clear();
+  }
+  uint64_t& number = request_numbers_[erasure_id];
+  if (number <= completed_pass_.last_request_number) {
+    if (number != 0 && completed_pass_.shard_change_count == database->get_shard_change_count()) {
+      return response;
+    }
+    number = ++request_count_;
+    wake_condition_.notify_all();
+  }
+  response.mutable_waits()->Add(waits_.begin(), waits_.end());
+  if (waits_.empty()) {
+    *response.add_waits() = make_wait("starting");
+  }
+  return response;
+}
+
+void ErasureService::run_passes() {
+  set_thread_name("erasure");
+  Database* database = nullptr;
+  while (sleep_for(kIdlePollInterval)) {
+    if (database == nullptr) {
+      run_on_loop(loop_, [&] { database = host_.find_database(); });
+      continue;
+    }
+    const Status status =
+        run_pass_if_needed(*database).and_then([&] { return database->reclaim_space_if_idle(is_stopping_); });
+    if (!status && !is_stopping_) {
+      spdlog::error("the erasure failed: {}", status.error().message);
+      publish_waits({make_wait(status.error().message)});
+    }
+  }
+}
+
+Status ErasureService::run_pass_if_needed(Database& database) {
+  static prometheus::Gauge& erased_time_gauge = get_gauge(
+      "node_erased_until_timestamp_seconds", "No file of this node holds what was deleted before this time");
+  Result<proto::ErasureSchedule> schedule = database.read_erasure_schedule();
+  DRIFTLESS_RETURN_IF_ERROR(schedule);
+  erased_time_gauge.Set(static_cast<double>(schedule->erased_until_s()));
+  const int64_t start_time_s = get_unix_time_s();
+  // The second case is a clock that was set back, or a shorter interval.
+  if (schedule->due_time_s() == 0 ||
+      schedule->due_time_s() > start_time_s + options_.erasure_interval.count()) {
+    schedule->set_due_time_s(draw_due_time_s(options_.erasure_interval));
+    DRIFTLESS_RETURN_IF_ERROR(database.write_erasure_schedule(*schedule));
+  }
+  const bool is_due = start_time_s >= schedule->due_time_s();
+
+  MutexLock lock(mutex_);
+  Pass pass{.last_request_number = request_count_, .shard_change_count = database.get_shard_change_count()};
+  if (!is_due && request_count_ == completed_pass_.last_request_number) {
+    return {};
+  }
+  lock.unlock();
+  fence_replicas(pass);
+  // A blocked replica does not keep the others from being erased once.
+  if (pass.blockers.empty() || is_due || last_attempted_number_ < pass.last_request_number) {
+    last_attempted_number_ = pass.last_request_number;
+    DRIFTLESS_RETURN_IF_ERROR(erase_files(database, pass));
+    if (pass.blockers.empty()) {
+      schedule->set_erased_until_s(start_time_s);
+      schedule->set_due_time_s(draw_due_time_s(options_.erasure_interval));
+    } else if (is_due) {
+      schedule->set_due_time_s(draw_due_time_s(std::min(options_.erasure_interval, kRetryInterval)));
+    }
+    DRIFTLESS_RETURN_IF_ERROR(database.write_erasure_schedule(*schedule));
+  }
+  lock.lock();
+  if (pass.blockers.empty()) {
+    completed_pass_ = {pass.last_request_number, pass.shard_change_count};
+  }
+  waits_ = std::move(pass.blockers);
+  return {};
+}
+
+void ErasureService::fence_replicas(Pass& pass) {
+  std::map<ShardId, std::future<bool>> fences;
+  run_on_loop(loop_, [&] {
+    if (!host_.get_damaged_shards().empty()) {
+      pass.blockers.push_back(make_wait("damaged, and not rebuilt yet", host_.get_damaged_shards()));
+    }
+    for (ReplicaDriver* driver : host_.list_replicas()) {
+      std::promise<bool> is_fenced;
+      fences[driver->get_shard()] = is_fenced.get_future();
+      driver->fence([is_fenced = std::move(is_fenced)](const Result<ReplicaDataPointer>& data) mutable {
+        is_fenced.set_value(data.has_value());
+      });
+    }
+  });
+  std::set<ShardId> lagging_shards;
+  for (auto& [shard, is_fenced] : fences) {
+    if (!is_fenced.get()) {
+      lagging_shards.insert(shard);
+    }
+  }
+  if (!lagging_shards.empty()) {
+    pass.blockers.push_back(make_wait("not in sync with a majority", lagging_shards));
+  }
+  run_on_loop(loop_, [&] {
+    for (ReplicaDriver* driver : host_.list_replicas()) {
+      if (driver->is_running() && driver->get_data()) {
+        pass.targets.push_back({driver->get_data(), driver->trim_applied_entries()});
+      }
+    }
+  });
+}
+
+Status ErasureService::erase_files(Database& database, const Pass& pass) {
+  const TimePoint start = Clock::now();
+  DRIFTLESS_RETURN_IF_ERROR(wait_for_targets(
+      pass.targets, "purging deleted passages",
+      [](const Target& target) { return target.data->store->schedule_pack_erasure(target.position); }));
+  DRIFTLESS_RETURN_IF_ERROR(wait_for_targets(pass.targets, "rewriting text packs", [](const Target& target) {
+    return Result<bool>(!target.data->store->has_pack_to_rewrite());
+  }));
+  publish_waits({make_wait("compacting tables")});
+  DRIFTLESS_RETURN_IF_ERROR(database.erase_deleted_rows(is_stopping_));
+  // Until every replica is in sync again, the damaged database may be needed.
+  if (pass.blockers.empty()) {
+    DRIFTLESS_RETURN_IF_ERROR(remove_quarantined_database(options_.data_directory));
+  }
+  spdlog::info("erased the deleted passages of {} replicas in {:.1f} s", pass.targets.size(),
+               get_elapsed_seconds(start));
+  return {};
+}
+
+Status ErasureService::wait_for_targets(std::vector<Target> targets, const std::string& reason,
+                                        Callback<Result<bool>(const Target&)> is_ready) {
+  do {
+    std::set<ShardId> shards;
+    for (Target& target : std::exchange(targets, {})) {
+      const Result<bool> is_finished = target.data->is_discarded ? true : is_ready(target);
+      DRIFTLESS_RETURN_IF_ERROR(is_finished);
+      if (!*is_finished) {
+        shards.insert(target.data->store->get_shard());
+        targets.push_back(std::move(target));
+      }
+    }
+    if (targets.empty()) {
+      return {};
+    }
+    publish_waits({make_wait(reason, shards)});
+  } while (sleep_for(kPassPollInterval));
+  return make_error(ErrorCode::kUnavailable, "the node is stopping");
+}
+
+void ErasureService::publish_waits(Waits waits) {
+  const MutexLock lock(mutex_);
+  waits_ = std::move(waits);
+}
+
+bool ErasureService::sleep_for(Duration duration) {
+  MutexLock lock(mutex_);
+  if (!is_stopping_) {
+    wake_condition_.wait_for(lock, duration);
+  }
+  return !is_stopping_;
+}
+
+}  // namespace driftless

@@ -1,0 +1,14 @@
+// Removes the bytes of deleted rows from RocksDB's files. Private to this module.
+#pragma once
+
+#include <atomic>
+
+#include "storage/tables.h"
+
+namespace driftless {
+
+// See Database::erase_deleted_rows and Database::reclaim_space_if_idle.
+[[nodiscard]] Status erase_deleted_rows(const Tables& tables, std::atomic<bool>& is_cancelled);
+[[nodiscard]] Status reclaim_transient_space(const Tables& tables, std::atomic<bool>& is_cancelled);
+
+}  // namespace driftless

@@ -1,0 +1,120 @@
+#include "storage/text_dictionary.h"
+
+#include <zdict.h>
+
+#include <map>
+
+#include "common/hash.h"
+#include "common/mutex.h"
+
+namespace driftless {
+namespace {
+
+constexpr int kCompressionLevel = 3;
+// One version in this many is sampled. One sample in kContentStride becomes content, and the others give the
+// symbol frequencies.
+constexpr Version kSampleStride = 16;
+constexpr size_t kContentStride = 3;
+constexpr size_t kMaxSampleBytes = 1024;
+constexpr int kMinReusableSourceCount = 100;
+constexpr size_t kMaxEntropyTableBytes = 1024;
+// Exceeds every row and dictionary.
+constexpr size_t kMaxDecompressedBytes = size_t{1} << 20;
+
+bool decompress_frame(std::string_view frame, const ZSTD_DDict* tables, std::string& output) {
+  thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(),
+                                                                                  ZSTD_freeDCtx);
+  const size_t size_bytes = ZSTD_getFrameContentSize(frame.data(), frame.size());
+  if (size_bytes > kMaxDecompressedBytes) {
+    return false;
+  }
+  output.resize(size_bytes);
+  return ZSTD_decompress_usingDDict(context.get(), output.data(), size_bytes, frame.data(), frame.size(),
+                                    tables) == size_bytes;
+}
+
+}  // namespace
+
+Result<TextDictionaryPointer> TextDictionary::build(Version begin, Version end, RowSource read_row) {
+  proto::PackDictionary message;
+  std::string content;
+  std::string samples;
+  std::vector<size_t> sample_sizes;
+  size_t sample_count = 0;
+  for (Version version = begin; version < end; version += kSampleStride) {
+    const Result<std::string> row = read_row(version);
+    DRIFTLESS_RETURN_IF_ERROR(row);
+    if (row->empty()) {
+      continue;
+    }
+    // The end of a row has its metadata.
+    const auto sample = std::string_view(*row).substr(row->size() - std::min(row->size(), kMaxSampleBytes));
+    if (sample_count++ % kContentStride == 0) {
+      content.append(sample);
+      message.add_source_versions(version);
+    } else {
+      samples.append(sample);
+      sample_sizes.push_back(sample.size());
+    }
+  }
+
+  std::string dictionary(content.size() + kMaxEntropyTableBytes, '\0');
+  // Every frame repeats dictID, so it should fit one byte.
+  const size_t size_bytes = ZDICT_finalizeDictionary(
+      dictionary.data(), dictionary.size(), content.data(), content.size(), samples.data(),
+      sample_sizes.data(), sample_sizes.size(), {.compressionLevel = kCompressionLevel, .dictID = 1});
+  // Too few samples give no entropy tables, and zstd accepts bare content too.
+  dictionary = ZDICT_isError(size_bytes) != 0 ? content : dictionary.substr(0, size_bytes);
+  std::string& frame = *message.mutable_frame();
+  frame.resize(ZSTD_compressBound(dictionary.size()));
+  frame.resize(
+      ZSTD_compress(frame.data(), frame.size(), dictionary.data(), dictionary.size(), kCompressionLevel));
+  TextDictionaryPointer built = load(message);
+  DRIFTLESS_CHECK(built != nullptr);
+  return built;
+}
+
+TextDictionaryPointer TextDictionary::load(const proto::PackDictionary& message) {
+  static Mutex mutex;
+  static std::map<uint64_t, std::weak_ptr<const TextDictionary>> dictionaries_by_hash;
+  const uint64_t hash = hash_bytes(message.SerializeAsString());
+  const MutexLock lock(mutex);
+  if (TextDictionaryPointer shared = dictionaries_by_hash[hash].lock()) {
+    return shared;
+  }
+  std::erase_if(dictionaries_by_hash, [](const auto& entry) { return entry.second.expired(); });
+  const auto dictionary = std::make_shared<TextDictionary>();
+  if (std::string bytes; decompress_frame(message.frame(), nullptr, bytes)) {
+    dictionary->tables_.reset(ZSTD_createDDict(bytes.data(), bytes.size()));
+  }
+  if (!dictionary->tables_) {
+    return nullptr;
+  }
+  dictionary->message_ = message;
+  dictionaries_by_hash[hash] = dictionary;
+  return dictionary;
+}
+
+bool TextDictionary::is_reusable() const {
+  return message_.source_versions_size() >= kMinReusableSourceCount;
+}
+
+bool TextDictionary::decompress_row(std::string_view frame, std::string& row) const {
+  return decompress_frame(frame, tables_.get(), row);
+}
+
+TextCompressor::TextCompressor(const TextDictionary& dictionary) {
+  std::string bytes;
+  DRIFTLESS_CHECK(decompress_frame(dictionary.get_message().frame(), nullptr, bytes));
+  tables_.reset(ZSTD_createCDict(bytes.data(), bytes.size(), kCompressionLevel));
+}
+
+std::string_view TextCompressor::compress_row(std::string_view row) {
+  buffer_.resize(std::max(buffer_.size(), ZSTD_compressBound(row.size())));
+  const size_t size_bytes = ZSTD_compress_usingCDict(context_.get(), buffer_.data(), buffer_.size(),
+                                                     row.data(), row.size(), tables_.get());
+  DRIFTLESS_CHECK(ZSTD_isError(size_bytes) == 0);
+  return {buffer_.data(), size_bytes};
+}
+
+}  // namespace driftless

@@ -1,0 +1,123 @@
+#include <future>
+
+#include "common/file.h"
+#include "storage/text_pack.h"
+#include "unit/storage/storage_fixture.h"
+
+namespace driftless {
+namespace {
+
+using testing::IsEmpty;
+
+constexpr int kPassageCount = 17'000;  // Two packs, and some rows.
+
+// Random bytes, which compression stores unchanged where no dictionary has them.
+std::string make_secret(std::string_view field, int number) {
+  return compute_sha256(fmt::format("{}{}", field, number));
+}
+
+// Passage n has version n.
+class ErasureTest : public testing::Test, protected TestStorage {
+ protected:
+  void SetUp() override {
+    commit(make_open_space(kFirstSpace));
+    Edits edits;
+    for (int number = 1; number <= kPassageCount; ++number) {
+      edits.emplace_back(make_secret("id", number), make_secret("text", number));
+    }
+    proto::LogRecord record = make_write("", edits);
+    for (int number = 1; number <= kPassageCount; ++number) {
+      record.mutable_write()->mutable_mutations(number - 1)->set_metadata(make_secret("metadata", number));
+    }
+    commit(record);
+    reopen();
+    write_packs();
+  }
+
+  void write_packs() {
+    while (store->has_pack_to_write()) {
+      ASSERT_TRUE(store->write_next_pack());
+    }
+  }
+
+  void erase_files() {
+    const LogPosition position = store->get_state().applied_position();
+    ASSERT_TRUE(log->trim_entries({1, position}));
+    EXPECT_FALSE(store->schedule_pack_erasure(position).value());
+    ASSERT_TRUE(store->purge_superseded_versions() && store->purge_superseded_versions());
+    reopen();
+    EXPECT_TRUE(store->schedule_pack_erasure(position).value());
+    write_packs();
+    ASSERT_TRUE(database->erase_deleted_rows(is_cancelled));
+  }
+
+  // Returns a pack's dictionary and rows, decompressed.
+  std::string decode_pack(const Tables& tables, uint64_t pack_index) {
+    const auto pack = TextPack::open(tables, kShard, pack_index).value();
+    const std::string& frame = pack->get_dictionary()->get_message().frame();
+    std::string content(ZSTD_getFrameContentSize(frame.data(), frame.size()), '\0');
+    EXPECT_EQ(ZSTD_decompress(content.data(), content.size(), frame.data(), frame.size()), content.size());
+    std::string row;
+    for (size_t slot = 0; slot < pack->get_text_count(); ++slot) {
+      EXPECT_TRUE(pack->read_row(pack->get_version(slot), row));
+      content += row;
+    }
+    return content;
+  }
+
+  // Returns the names of the files with the ID, the text or the metadata of passage number.
+  std::set<std::string> find_files(int number) {
+    const TemporaryDirectory copy;
+    std::filesystem::copy(get_path(), copy.get_path(), std::filesystem::copy_options::recursive);
+    const auto tables = Tables::open(copy.get_path(), {}).value();
+    std::set<std::string> names;
+    for (const auto& entry : std::filesystem::recursive_directory_iterator(get_path())) {
+      const std::string content = entry.path().extension() == ".pack"
+                                      ? decode_pack(*tables, std::stoi(entry.path().stem()))
+                                      : read_file(entry.path()).value_or("");
+      for (const std::string_view field : {"id", "text", "metadata"}) {
+        // A table stores a key without the prefix that it shares with its predecessor.
+        if (content.find(make_secret(field, number).substr(8)) != std::string::npos) {
+          names.insert(entry.path().filename());
+        }
+      }
+    }
+    return names;
+  }
+
+  std::atomic<bool> is_cancelled = false;
+};
+
+TEST_F(ErasureTest, removes_deleted_passages_from_every_file) {
+  // The manifest has the first and last key of each table.
+  int first_key_number = 1;
+  for (int number = 2; number <= kPassageCount; ++number) {
+    first_key_number =
+        make_secret("id", number) < make_secret("id", first_key_number) ? number : first_key_number;
+  }
+  EXPECT_THAT(find_files(first_key_number), testing::Contains(testing::StartsWith("MANIFEST")));
+  EXPECT_THAT(find_files(16), testing::Contains("000001.pack"));  // In the dictionary.
+
+  const std::vector numbers = {first_key_number, 16, 9001, kPassageCount};
+  for (const int number : numbers) {
+    commit(make_write("", {{make_secret("id", number), ""}}));
+  }
+  erase_files();
+  for (const int number : numbers) {
+    EXPECT_THAT(find_files(number), IsEmpty()) << number;
+  }
+  EXPECT_EQ(read_all_texts(*store).size(), kPassageCount - numbers.size());
+}
+
+TEST_F(ErasureTest, waits_for_an_older_view_of_a_removed_shard) {
+  auto view = store->create_view();
+  ASSERT_TRUE(database->remove_shard(kShard));
+  auto erased = std::async(std::launch::async, [&] { return database->erase_deleted_rows(is_cancelled); });
+  EXPECT_EQ(erased.wait_for(std::chrono::milliseconds(300)), std::future_status::timeout);
+  view.reset();
+  ASSERT_TRUE(erased.get());
+  EXPECT_THAT(find_files(5), IsEmpty());
+}
+
+}  // namespace
+}  // namespace driftless
