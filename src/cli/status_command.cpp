@@ -77,6 +77,9 @@ void print_state(const json::object& state) {
   if (state.contains("upgrade") && !state.at("upgrade").is_null()) {
     print_upgrade(state.at("upgrade").as_object());
   }
+  if (const json::value* last = state.if_contains("last_upgrade"); last != nullptr && !last->is_null()) {
+    fmt::print("last upgrade  to {}: {}\n", format_text(last->at("space")), format_text(last->at("outcome")));
+  }
   fmt::print("passages      {}\ndrift alarms  {}\n", format_count(state.at("passage_count")),
              format_count(state.at("drift_alarm_count")));
   for (const char* role : {"nodes", "gateways", "controllers"}) {

@@ -41,6 +41,10 @@ bool ShardState::has_serving_majority() const {
                        compute_majority(record->configuration().activated().members());
 }
 
+bool ShardState::can_answer_searches() const {
+  return has_serving_majority() && std::ranges::any_of(route.replicas(), is_searchable);
+}
+
 const proto::ReplicaStatus* ClusterModel::find_replica(std::string_view node, uint32_t shard) const {
   const auto member = members.find(node);
   if (member == members.end() || !member->second.member.is_alive()) {

@@ -74,6 +74,8 @@ struct ShardState {
   uint64_t max_reported_epoch = 0;
 
   bool has_serving_majority() const;
+  // A search needs a verified replica, and a majority for its read fence.
+  bool can_answer_searches() const;
 };
 
 struct ClusterModel {

@@ -62,6 +62,7 @@ json::object format_progress(const proto::SpaceReport& report) {
 
 void add_shard_details(const ClusterModel& model, const ShardState& shard, json::object& details) {
   details["passage_count"] = shard.passage_count;
+  details["searchable"] = shard.can_answer_searches();
   if (!shard.blocked_reason.empty()) {
     details["blocked_reason"] = shard.blocked_reason;
   }
@@ -133,6 +134,16 @@ json::value format_upgrade(const ClusterModel& model) {
                       {"remaining_seconds", remaining_seconds}};
 }
 
+json::value format_last_upgrade(const proto::ClusterRecord& cluster) {
+  if (!cluster.has_last_upgrade()) {
+    return nullptr;
+  }
+  const proto::UpgradeOutcome& outcome = cluster.last_upgrade();
+  return json::object{{"space", format_optional_space(outcome.space())},
+                      {"outcome", outcome.is_aborted() ? "aborted" : "completed"},
+                      {"finished_unix_ms", outcome.finished_unix_ms()}};
+}
+
 std::string find_pending_shard_condition(const ClusterModel& model, const ShardState& shard) {
   if (!shard.record) {
     return "is not placed";
@@ -192,6 +203,7 @@ proto::ClusterStateResponse report_cluster_state(const Coordinator& coordinator,
   }
   add_node_details(model, state["nodes"].as_array());
   state["upgrade"] = format_upgrade(model);
+  state["last_upgrade"] = format_last_upgrade(model.cluster);
   proto::ClusterStateResponse response;
   response.set_json(json::serialize(state));
   response.set_pending_condition(find_pending_condition(coordinator));

@@ -101,6 +101,15 @@ std::string find_pending_condition(const ClusterModel& model) {
                                        : find_replica_with_space(model, target);
 }
 
+void end_upgrade(proto::ClusterRecord& cluster, bool is_aborted, uint64_t unix_time_ms) {
+  proto::UpgradeOutcome& outcome = *cluster.mutable_last_upgrade();
+  outcome.set_space(cluster.spaces().target().space());
+  outcome.set_is_aborted(is_aborted);
+  outcome.set_finished_unix_ms(unix_time_ms);
+  cluster.mutable_spaces()->clear_target();
+  cluster.set_is_target_published(false);
+}
+
 }  // namespace
 
 UpgradeProgress check_upgrade(const ClusterModel& model) {
@@ -134,8 +143,7 @@ Decision plan_upgrade_step(const ClusterModel& model) {
     log_line = fmt::format("switching queries to space {}", format_model(spaces.target()));
     *spaces.mutable_previous() = spaces.active();
     *spaces.mutable_active() = spaces.target();
-    spaces.clear_target();
-    cluster.set_is_target_published(false);
+    end_upgrade(cluster, /*is_aborted=*/false, model.unix_time_ms);
   }
   return make_space_decision(model, std::move(cluster), std::move(log_line));
 }
@@ -166,9 +174,8 @@ Result<Decision> plan_upgrade_abort(const ClusterModel& model) {
   if (cluster.is_target_published()) {
     *spaces.mutable_previous() = spaces.target();
     cluster.set_is_previous_withdrawn(true);
-    cluster.set_is_target_published(false);
   }
-  spaces.clear_target();
+  end_upgrade(cluster, /*is_aborted=*/true, model.unix_time_ms);
   return make_space_decision(model, std::move(cluster), std::move(log_line));
 }
 

@@ -1,32 +1,38 @@
 // Polls the gateway and updates the panels.
-import { getElement, requestJson, storeApiKey } from "./common.js";
+import { hasApiKey, requestJson, signIn, signOut } from "./api.js";
+import { renderCluster } from "./cluster.js";
+import { getElement } from "./elements.js";
 import { renderIncidents } from "./incidents.js";
 import { updateLatency } from "./latency.js";
-import { submitSearch } from "./search.js";
-import { renderClusterState } from "./shards.js";
+import { clearSearch } from "./search.js";
+import { renderShards } from "./shards.js";
 
 const POLL_INTERVAL_MS = 1000;
 
 function renderConnectionError(error) {
+  const needsKey = error?.status === 401;
+  if (needsKey) {
+    clearSearch();
+  }
+  getElement("key-form").hidden = !needsKey;
+  getElement("panels").hidden = getElement("totals").hidden = needsKey;
+  getElement("problems").hidden ||= error !== null;
   document.body.classList.toggle("stale", error !== null);
-  getElement("key-form").hidden = error?.status !== 401;
-  if (error?.status === 401) {
-    getElement("hits").replaceChildren();
+  if (error) {
+    getElement("shard-summary").textContent = "coverage unknown";
   }
   Object.assign(getElement("connection-error"), {
-    hidden: error === null,
-    textContent: error && `The state below is not current: ${error.message}`,
+    hidden: error === null || needsKey,
+    textContent: error && `The cluster state is not current: ${error.message}.`,
   });
 }
 
 async function updateClusterState() {
-  try {
-    const state = await requestJson("v1/cluster");
-    renderClusterState(state);
+  await requestJson("v1/cluster").then((state) => {
+    renderCluster(state);
+    renderShards(state);
     renderConnectionError(state.active_controller ? null : new Error("no controller is reachable"));
-  } catch (error) {
-    renderConnectionError(error);
-  }
+  }, renderConnectionError);
 }
 
 async function updateIncidents() {
@@ -36,18 +42,21 @@ async function updateIncidents() {
 // Each panel has its own loop, so that a slow endpoint does not delay the others.
 async function pollForever(update) {
   for (;;) {
-    await update();
+    await update().catch(reportError);
     await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
   }
 }
 
-function handleSubmit(formId, inputId, submit) {
-  getElement(formId).addEventListener("submit", (event) => {
-    event.preventDefault();
-    submit(getElement(inputId).value);
-  });
-}
-
-handleSubmit("key-form", "api-key", storeApiKey);
-handleSubmit("search-form", "query", submitSearch);
+getElement("key-form").addEventListener("submit", (event) => {
+  event.preventDefault();
+  if (!signIn(getElement("api-key").value)) {
+    getElement("key-message").textContent = "That is not an API key: a key has only ASCII characters, and starts with dl_.";
+  }
+});
+getElement("key-message").textContent = hasApiKey ? "The API key is unknown or revoked." : "This cluster needs an API key.";
+getElement("sign-out").hidden = !hasApiKey;
+getElement("sign-out").addEventListener("click", signOut);
+// The back-forward cache would bring back the hits and the key of a user who has signed out.
+addEventListener("pagehide", clearSearch);
+addEventListener("pageshow", (event) => event.persisted && location.reload());
 [updateClusterState, updateIncidents, updateLatency].forEach(pollForever);

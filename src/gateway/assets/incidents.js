@@ -1,5 +1,5 @@
 // The latest drift incidents, with their explanations.
-import { createElement, formatCount, renderList } from "./common.js";
+import { createElement, formatCount, renderList } from "./elements.js";
 
 function createExplanation({ explanation, detail }) {
   if (!explanation) {

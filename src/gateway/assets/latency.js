@@ -1,8 +1,10 @@
 // A chart of this gateway's search latency, from the differences between scrapes of its histogram.
-import { getElement, sendRequest } from "./common.js";
+import { requestText } from "./api.js";
+import { getElement } from "./elements.js";
 
 const WINDOW_MS = 120000;
 const BUCKET_PATTERN = /^driftless_search_stage_seconds_bucket\{stage="total",le="([^"]+)"\} (\S+)$/gm;
+const NOT_FULL_PATTERN = /^driftless_searches_total\{outcome="(?!full")[^"]+"\} (\S+)$/gm;
 const SERIES = [
   { name: "p50", share: 0.5, color: "#3b82c4" },
   { name: "p99", share: 0.99, color: "#d6403a" },
@@ -65,10 +67,13 @@ function addSample(scrape) {
 export async function updateLatency() {
   const summary = getElement("latency-summary");
   try {
-    const matches = (await (await sendRequest("metrics")).text()).matchAll(BUCKET_PATTERN);
+    const text = await requestText("metrics");
+    const matches = text.matchAll(BUCKET_PATTERN);
     const buckets = [...matches].map(([, bound, count]) => ({ boundMs: 1000 * Number(bound), count: Number(count) }));
-    const scrape = { time: Date.now(), buckets };
-    summary.textContent = addSample(scrape);
+    const notFullCount = [...text.matchAll(NOT_FULL_PATTERN)].reduce((sum, [, count]) => sum + Number(count), 0);
+    const scrape = { time: Date.now(), buckets, notFullCount };
+    const newCount = notFullCount - (previousScrape ?? scrape).notFullCount;
+    summary.textContent = addSample(scrape) + (newCount > 0 ? ` · ${newCount} partial, refused or failed` : "");
     previousScrape = scrape;
   } catch (error) {
     summary.textContent = `not available: ${error.message}`;

@@ -1,45 +1,114 @@
-// The search box.
-import { createElement, getElement, requestJson } from "./common.js";
+// Runs the search that the URL names, and shows its pages.
+import { requestText } from "./api.js";
+import { createElement, getElement } from "./elements.js";
+import { createHitRow, createWordMatcher } from "./hits.js";
+import { buildRequest, fillForm, readForm } from "./search_form.js";
 
-let latestSearchNumber = 0;
+const PAGE_HIT_COUNT = 10;
+// A re-ranked answer has no cursor, and the same order for every k up to this one.
+const RERANKED_HIT_COUNT = 50;
+const MAX_LISTED_SHARD_COUNT = 20;
 
-function createHitRow({ id, score, text, metadata }) {
-  const fields = Object.entries(metadata).map(([name, value]) => `${name}: ${value}`);
-  return createElement(
-    "li",
-    {},
-    createElement("b", { className: "hit-id" }, id),
-    createElement("small", {}, ["", `score ${score.toFixed(3)}`, ...fields].join(" · ")),
-    createElement("p", { className: "hit-text", dir: "auto" }, text),
-  );
+// The search on display. A reply for any other is dropped.
+let currentSearch = null;
+
+// Metadata keeps its numbers as their source text, because a JavaScript number would round 9007199254740993.
+function parseAnswer(text) {
+  const answer = JSON.parse(text);
+  const exact = JSON.parse(text, (_, value, context) => (typeof value === "number" ? (context?.source ?? value) : value));
+  answer.hits.forEach((hit, index) => (hit.metadata = exact.hits[index].metadata));
+  return answer;
 }
 
-function describeAnswer({ partial, shards, took_ms: tookMs }) {
+function renderStatus(className, textContent) {
+  Object.assign(getElement("search-status"), { className, textContent });
+}
+
+function renderAnswerStatus({ partial, shards, took_ms: tookMs }) {
+  const prefix = getElement("hits").hasChildNodes() ? "" : "No results. ";
   if (!partial) {
-    return { className: "full", textContent: `Full answer from all ${shards.total} shards in ${tookMs.toFixed(1)} ms.` };
+    renderStatus("full", `${prefix}Full answer from all ${shards.total} shards in ${tookMs.toFixed(1)} ms.`);
+    return;
   }
-  const excluded = shards.excluded.map(({ shard, reason }) => `${shard} (${reason})`).join(", ");
-  return {
-    className: "partial",
-    textContent:
-      `Partial answer: ${shards.searched} of ${shards.total} shards were searched, so better matches may exist. ` +
-      `Left out: ${excluded}.`,
-  };
-}
-
-function renderResult(status, hits = []) {
-  Object.assign(getElement("search-status"), status);
-  getElement("hits").replaceChildren(...hits.map(createHitRow));
-}
-
-export async function submitSearch(query) {
-  const searchNumber = ++latestSearchNumber;
-  renderResult({ className: "muted", textContent: "Searching…" });
-  const result = await requestJson("v1/search", { query }).then(
-    (answer) => [describeAnswer(answer), answer.hits],
-    (error) => [{ className: "error", textContent: `The search failed: ${error.message}` }],
+  const listed = shards.excluded.slice(0, MAX_LISTED_SHARD_COUNT).map(({ shard, reason }) => `${shard} (${reason})`);
+  const unlistedCount = shards.excluded.length - listed.length;
+  renderStatus(
+    "partial",
+    `${prefix}Partial answer: ${shards.searched} of ${shards.total} shards were searched, so better matches may exist. ` +
+      `Left out: ${listed.join(", ")}${unlistedCount > 0 ? ` and ${unlistedCount} more` : ""}.`,
   );
-  if (searchNumber === latestSearchNumber) {
-    renderResult(...result);
+}
+
+async function fetchHits(search) {
+  const k = search.request.rerank ? RERANKED_HIT_COUNT : PAGE_HIT_COUNT;
+  const answer = parseAnswer(await requestText("v1/search", { ...search.request, k, cursor: search.cursor }));
+  search.pendingHits = answer.hits;
+  search.cursor = answer.next_cursor;
+  // Later pages do not bring back what a partial page has left out.
+  search.answer = search.answer?.partial ? search.answer : answer;
+}
+
+function renderPage(search) {
+  const hits = search.pendingHits.splice(0, PAGE_HIT_COUNT);
+  const rows = hits.map((hit) => createHitRow(hit, search.isQueryWord));
+  const isFirstPage = !getElement("hits").hasChildNodes();
+  getElement("hits").append(...rows);
+  if (!isFirstPage) {
+    rows[0]?.focus({ preventScroll: true });
+  }
+  getElement("more-hits").hidden = !search.cursor && search.pendingHits.length === 0;
+  hits.flatMap((hit) => Object.keys(hit.metadata)).forEach((name) => search.fieldNames.add(name));
+  getElement("field-names").replaceChildren(...[...search.fieldNames].map((value) => createElement("option", { value })));
+  renderAnswerStatus(search.answer);
+}
+
+async function showNextPage() {
+  const search = currentSearch;
+  if (search.isFetching) {
+    return;
+  }
+  let error;
+  if (search.pendingHits.length === 0) {
+    renderStatus("muted", "Searching…");
+    search.isFetching = true;
+    error = await fetchHits(search).catch((reason) => reason);
+    search.isFetching = false;
+  }
+  if (search === currentSearch && error) {
+    renderStatus("error", `The search failed: ${error.status === 409 ? "the model has changed, so search again" : error.message}`);
+    getElement("search-status").scrollIntoView({ block: "nearest" });
+  } else if (search === currentSearch) {
+    renderPage(search);
   }
 }
+
+export function clearSearch() {
+  currentSearch = null;
+  getElement("hits").replaceChildren();
+  getElement("field-names").replaceChildren();
+  getElement("more-hits").hidden = true;
+  renderStatus("muted", "");
+}
+
+function runSearchFromUrl() {
+  const parameters = new URLSearchParams(location.hash.slice(1));
+  clearSearch();
+  fillForm(parameters);
+  if (parameters.has("q")) {
+    const request = buildRequest(parameters);
+    currentSearch = { request, isQueryWord: createWordMatcher(request.query), pendingHits: [], fieldNames: new Set() };
+    showNextPage();
+  }
+}
+
+getElement("search-form").addEventListener("submit", (event) => {
+  event.preventDefault();
+  const fragment = `#${readForm()}`;
+  if (fragment !== location.hash) {
+    history.pushState(null, "", fragment);
+  }
+  runSearchFromUrl();
+});
+getElement("more-hits").addEventListener("click", showNextPage);
+addEventListener("popstate", runSearchFromUrl);
+runSearchFromUrl();

@@ -1,9 +1,10 @@
-// The totals, the shard grid and the progress of repairs.
-import { createElement, formatCount, getElement, renderList } from "./common.js";
+// The shard grid and the progress of repairs.
+import { createElement, formatCount, getElement, renderList } from "./elements.js";
 
 const STATES = ["verified", "unverified", "recovering", "drifted", "repairing", "unreachable"];
 const MAX_NUMBERED_SHARD_COUNT = 100;
 
+const grid = getElement("shard-grid");
 let selectedShard = null;
 
 // Violet to magenta, which no state uses.
@@ -21,38 +22,58 @@ function createStripe(state, otherSpace) {
   return stripe;
 }
 
-function describeShard({ shard, replicas }) {
+function describeShard({ shard, isSearchable, blockedReason, replicas }) {
   const descriptions = replicas.map(
     ({ node, primary, state, otherSpace }) =>
       `${node}${primary ? " (primary)" : ""} ${state}${otherSpace ? ` in space ${otherSpace}` : ""}`,
   );
-  return `Shard ${shard}: ${descriptions.join(", ")}`;
+  const problems = `${isSearchable ? "" : " Searches leave it out."}${blockedReason ? ` Blocked: ${blockedReason}.` : ""}`;
+  return `Shard ${shard}: ${descriptions.join(", ") || "not placed yet"}.${problems}`;
+}
+
+// The grid is one stop in the tab order: only the selected cell, or else the first, has tabIndex 0.
+function selectShard(shard) {
+  selectedShard = shard;
+  [...grid.children].forEach((cell, index) => {
+    cell.ariaPressed = String(index === shard);
+    cell.tabIndex = index === (shard ?? 0) ? 0 : -1;
+  });
+  if (grid.children[shard]) {
+    getElement("shard-details").textContent = grid.children[shard].title;
+  }
+}
+
+function handleGridKey(event) {
+  const columnCount = getComputedStyle(grid).gridTemplateColumns.split(" ").length;
+  const step = { ArrowLeft: -1, ArrowRight: 1, ArrowUp: -columnCount, ArrowDown: columnCount }[event.key];
+  const shard = (selectedShard ?? 0) + step;
+  if (grid.children[shard]) {
+    event.preventDefault();
+    selectShard(shard);
+    grid.children[shard].focus();
+  }
 }
 
 function createShardCell(shard) {
   const description = describeShard(shard);
-  const cell = createElement(
+  return createElement(
     "button",
-    { className: "shard", title: description, ariaLabel: description, ariaPressed: "false" },
+    {
+      className: shard.isSearchable ? "shard" : "shard excluded",
+      title: description,
+      ariaLabel: description,
+      onclick: () => selectShard(shard.shard),
+    },
     ...shard.replicas.map((replica) => createStripe(replica.state, replica.otherSpace)),
     createElement("span", { className: "shard-number" }, shard.shard),
   );
-  const selectShard = () => {
-    selectedShard = shard.shard;
-    document.querySelector(".shard[aria-pressed=true]")?.setAttribute("aria-pressed", "false");
-    cell.ariaPressed = "true";
-    getElement("shard-details").textContent = description;
-  };
-  cell.addEventListener("click", selectShard);
-  if (shard.shard === selectedShard) {
-    selectShard();
-  }
-  return cell;
 }
 
 function renderGrid(state) {
-  const shards = state.shards.map(({ shard, replicas }) => ({
+  const shards = state.shards.map(({ shard, searchable, blocked_reason: blockedReason, replicas }) => ({
     shard,
+    isSearchable: searchable !== false,
+    blockedReason,
     replicas: replicas.map((replica) => ({
       node: replica.node,
       primary: replica.primary,
@@ -60,10 +81,16 @@ function renderGrid(state) {
       otherSpace: replica.space === state.space ? null : replica.space,
     })),
   }));
-  getElement("shard-grid").classList.toggle("dense", shards.length > MAX_NUMBERED_SHARD_COUNT);
-  renderList("shard-grid", shards, createShardCell);
+  grid.classList.toggle("dense", shards.length > MAX_NUMBERED_SHARD_COUNT);
+  const hasFocus = grid.contains(document.activeElement);
+  if (renderList("shard-grid", shards, createShardCell)) {
+    selectShard(selectedShard);
+    if (hasFocus) {
+      grid.children[selectedShard ?? 0]?.focus({ preventScroll: true });
+    }
+  }
 
-  const searchableCount = shards.filter(({ replicas }) => replicas.some((replica) => replica.state === "verified")).length;
+  const searchableCount = shards.filter((shard) => shard.isSearchable).length;
   getElement("shard-summary").textContent = `${searchableCount} of ${shards.length} searchable`;
 
   const replicas = shards.flatMap((shard) => shard.replicas);
@@ -88,19 +115,7 @@ function createRepairRow({ shard, node, progress }) {
   );
 }
 
-export function renderClusterState(state) {
-  const countAlive = (members) => `${members.filter((member) => member.alive).length} of ${members.length}`;
-  const totals = [
-    ["Space", state.target_space ? `${state.space} → ${state.target_space}` : state.space],
-    ["Passages", formatCount(state.passage_count)],
-    ["Nodes alive", countAlive(state.nodes)],
-    ["Gateways alive", countAlive(state.gateways)],
-    ["Drift alarms", formatCount(state.drift_alarm_count)],
-    ...(state.upgrade ? [["Upgrade", `${state.upgrade.ready_replica_count} of ${state.upgrade.replica_count} replicas ready`]] : []),
-  ];
-  renderList("totals", totals, ([label, value]) =>
-    createElement("div", {}, createElement("dt", {}, label), createElement("dd", {}, value)),
-  );
+export function renderShards(state) {
   renderGrid(state);
 
   const repairs = state.shards.flatMap(({ shard, replicas }) =>
@@ -109,3 +124,5 @@ export function renderClusterState(state) {
   getElement("repair-section").hidden = repairs.length === 0;
   renderList("repairs", repairs, createRepairRow);
 }
+
+grid.addEventListener("keydown", handleGridKey);

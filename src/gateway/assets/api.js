@@ -1,0 +1,61 @@
+// Requests to the gateway, and the API key that they carry.
+
+const REQUEST_TIMEOUT_MS = 5000;
+const KEY_STORAGE_NAME = "driftless-api-key";
+// fetch() throws on a header value beyond Latin-1.
+const KEY_PATTERN = /^[\x20-\x7e]+$/;
+// What mail programs and word processors put around a pasted key.
+const KEY_PADDING_PATTERN = /^[\s\p{Cf}\p{Quotation_Mark}`]+|[\s\p{Cf}\p{Quotation_Mark}`]+$/gu;
+
+const storedKey = sessionStorage.getItem(KEY_STORAGE_NAME) ?? "";
+export const hasApiKey = KEY_PATTERN.test(storedKey);
+
+// Returns false for text that cannot be a key. The reload discards whatever the previous key has fetched.
+export function signIn(pastedText) {
+  const key = pastedText.replace(KEY_PADDING_PATTERN, "");
+  if (!KEY_PATTERN.test(key)) {
+    return false;
+  }
+  sessionStorage.setItem(KEY_STORAGE_NAME, key);
+  location.reload();
+  return true;
+}
+
+export function signOut() {
+  sessionStorage.removeItem(KEY_STORAGE_NAME);
+  history.replaceState(null, "", location.pathname);
+  location.reload();
+}
+
+// A proxy's error page is not JSON.
+function readErrorMessage(status, text) {
+  try {
+    return JSON.parse(text).error.message;
+  } catch {
+    return `a proxy answered with HTTP status ${status} instead of the gateway`;
+  }
+}
+
+// Returns the response's body, or throws an Error with a message for the user and the HTTP status, if any.
+export async function requestText(path, body) {
+  let response, text;
+  try {
+    response = await fetch(path, {
+      method: body ? "POST" : "GET",
+      body: body && JSON.stringify(body),
+      headers: { "Content-Type": "application/json", ...(hasApiKey && { Authorization: `Bearer ${storedKey}` }) },
+      cache: "no-store",
+      signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+    });
+    text = await response.text();
+  } catch (error) {
+    const isTimeout = error.name === "TimeoutError";
+    throw new Error(`the gateway ${isTimeout ? `has not answered in ${REQUEST_TIMEOUT_MS / 1000} s` : "cannot be reached"}`);
+  }
+  if (!response.ok || response.headers.get("Content-Type")?.startsWith("text/html")) {
+    throw Object.assign(new Error(readErrorMessage(response.status, text)), { status: response.status });
+  }
+  return text;
+}
+
+export const requestJson = async (path) => JSON.parse(await requestText(path));
