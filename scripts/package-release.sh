@@ -32,7 +32,12 @@ copy_packaged_file "$(command -v etcd)" bin
 ldd "$binary" | awk '$2 == "=>" && $1 !~ /^lib(c|m|dl|rt|pthread)\.so/ { print $3 }' | while read -r library; do
   copy_packaged_file "$library" lib
 done
-cp -r "$repository/README.md" "$repository/docs" "$root"
+cp -r "$repository"/{README.md,CHANGELOG.md,docs,packaging/systemd/install-units.sh} "$root"
+install -D -m 644 -t "$root/share/driftless" "$repository/packaging/prometheus/alerts.yml"
+install -D -m 644 -t "$root/share/driftless/examples" "$repository"/packaging/config/*
+install -D -m 644 -t "$root/lib/sysusers.d" "$repository/packaging/systemd/driftless.conf"
+DESTDIR=$staging_directory cmake -DCMAKE_INSTALL_PREFIX=/opt/driftless -P "$repository/cmake/install_units.cmake"
+mv "$staging_directory/opt/driftless/lib/systemd" "$root/lib"
 
 mkdir -p "$output_directory"
 tar --create --gzip --owner=0 --group=0 --file "$output_directory/$name.tar.gz" -C "$staging_directory" "$name"

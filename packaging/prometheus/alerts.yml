@@ -2,12 +2,15 @@
 groups:
   - name: driftless
     rules:
+      # A standby controller reports 0, so only the active one counts. The series is absent during an outage.
+      - record: driftless:drift_alarms
+        expr: max(driftless_cluster_drift_alarms and driftless_controller_active == 1)
       - alert: DriftlessShardExcluded
         expr: max(driftless_cluster_shards{condition="excluded"}) > 0
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} shards have no verified replica, so answers are partial."
+          summary: "{{ $value }} shards have no verified replica or no live majority, so answers are partial."
       - alert: DriftlessShardUnwritable
         expr: max(driftless_cluster_shards{condition="unwritable"}) > 0
         for: 1m
@@ -31,6 +34,29 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "A storage failure took the replicas on {{ $labels.instance }} out."
+      - alert: DriftlessKeysUnverified
+        expr: driftless_gateway_keys_verified == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot verify its API keys, and refuses requests."
+      - alert: DriftlessCertificateExpiring
+        expr: driftless_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.certificate }} certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
+      - alert: DriftlessCertificateRefused
+        expr: increase(driftless_tls_handshake_failures_total{peer="member"}[2m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "TLS handshakes between {{ $labels.instance }} and another process keep failing."
+      - alert: DriftlessScrapeFailing
+        expr: up{job="driftless"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is down, or its certificate or that of Prometheus is invalid."
       - alert: DriftlessProcessDead
         expr: max by (role) (driftless_cluster_members{alive="false"}) > 0
         for: 2m
@@ -44,7 +70,9 @@ groups:
         annotations:
           summary: "{{ $value }} shards have fewer verified replicas than they should."
       - alert: DriftlessDriftDetected
-        expr: max(driftless_cluster_drift_alarms) > max(max_over_time(driftless_cluster_drift_alarms[5m] offset 15m))
+        expr: >-
+          driftless:drift_alarms > min_over_time(driftless:drift_alarms[15m])
+          or driftless:drift_alarms > last_over_time(driftless:drift_alarms[1d] offset 15m)
         labels: {severity: warning}
         annotations:
           summary: "A drift was confirmed in the last 15 minutes."

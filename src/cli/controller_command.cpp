@@ -2,6 +2,7 @@
 
 #include "cli/commands.h"
 #include "cli/server_options.h"
+#include "common/line_reader.h"
 #include "controller/controller.h"
 
 namespace driftless {
@@ -10,10 +11,28 @@ namespace {
 struct ControllerArguments {
   ServerOptions server;
   ControllerOptions controller;
+  std::filesystem::path etcd_password_file;
 };
 
+Status read_password(const std::filesystem::path& path, std::string& password) {
+  size_t line_count = 0;
+  DRIFTLESS_RETURN_IF_ERROR(visit_file_lines(path, [&](const InputLine& line) {
+    password = line.text;
+    ++line_count;
+    return Status();
+  }));
+  if (line_count != 1) {
+    return make_error(ErrorCode::kInvalidArgument, "{} has {} lines, expected one with the password",
+                      path.string(), line_count);
+  }
+  return {};
+}
+
 Status run_controller(ControllerArguments& arguments) {
-  auto& [server, options] = arguments;
+  auto& [server, options, etcd_password_file] = arguments;
+  if (!etcd_password_file.empty()) {
+    DRIFTLESS_RETURN_IF_ERROR(read_password(etcd_password_file, options.etcd_user.password));
+  }
   DRIFTLESS_RETURN_IF_ERROR(prepare_server(server));
   for (const std::string& url : options.etcd_urls) {
     if (server.tls && !url.starts_with("https://")) {
@@ -54,6 +73,12 @@ void add_controller_command(CLI::App& app) {
   command.add_option("--etcd", options.etcd_urls, "Client URL of each etcd member")
       ->delimiter(',')
       ->required();
+  CLI::Option* etcd_user = command.add_option("--etcd-user", options.etcd_user.name,
+                                              "User of an etcd with authentication enabled");
+  etcd_user->needs(
+      command
+          .add_option("--etcd-password-file", arguments->etcd_password_file, "File with that user's password")
+          ->needs(etcd_user));
   command.add_option("--shards", options.shard_count, "Shards of a new cluster")
       ->check(CLI::Range(uint32_t{1}, kMaxShardCount))
       ->capture_default_str();

@@ -26,6 +26,7 @@ Result<TlsContextPointer> load_http_tls_context(const GatewayArguments& argument
   TlsOptions options = make_member_tls_options(arguments.server.tls_directory);
   options.requires_peer_certificate = false;
   options.accepts_metrics_certificate = true;
+  options.peer_label = "client";
   if (!arguments.http_certificate_file.empty()) {
     options.certificate_file = arguments.http_certificate_file;
     options.key_file = arguments.http_key_file;
@@ -82,6 +83,9 @@ Status run_gateway(GatewayArguments& arguments) {
   DRIFTLESS_RETURN_IF_ERROR(prepare_server(server));
   const auto http_tls = load_http_tls_context(arguments);
   DRIFTLESS_RETURN_IF_ERROR(http_tls);
+  if (!arguments.http_certificate_file.empty()) {
+    server.certificates.add_certificate("http", arguments.http_certificate_file);
+  }
   Gateway gateway({.name = server.name,
                    .http_address = server.listen_address,
                    .rpc_address = arguments.rpc_address,

@@ -89,6 +89,8 @@ Status check_exposure(const ServerOptions& options, std::string_view flag, const
 }
 
 Status prepare_server(ServerOptions& options) {
+  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%e %l %v");
+  spdlog::flush_on(spdlog::level::info);
   DRIFTLESS_RETURN_IF_ERROR(check_name(options.name));
   for (const std::string& address : options.controller_addresses) {
     DRIFTLESS_RETURN_IF_ERROR(check_peer_address("--controllers", address));
@@ -99,13 +101,15 @@ Status prepare_server(ServerOptions& options) {
   DRIFTLESS_RETURN_IF_ERROR(check_exposure(options, "--listen", options.listen_address));
   DRIFTLESS_RETURN_IF_ERROR(check_exposure(options, "--metrics-listen", options.metrics_address));
   if (!options.tls_directory.empty()) {
-    auto tls = load_tls_context(make_member_tls_options(options.tls_directory));
+    TlsOptions tls_options = make_member_tls_options(options.tls_directory);
+    tls_options.peer_label = "member";
+    auto tls = load_tls_context(tls_options);
     DRIFTLESS_RETURN_IF_ERROR(tls);
     options.tls = std::move(*tls);
+    options.certificates.add_tls_directory(
+        options.tls_directory, split_address(options.advertised_address).value_or(HostAndPort()).host);
   }
   block_termination_signals();
-  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%e %l %v");
-  spdlog::flush_on(spdlog::level::info);
 
   // The timeout lets a predecessor that was just killed finish exiting.
   static const auto lock = DirectoryLock::acquire(options.data_directory, std::chrono::seconds(2));
@@ -118,10 +122,13 @@ Status serve_until_terminated(const ServerOptions& options) {
   if (!options.tls_directory.empty()) {
     TlsOptions tls_options = make_member_tls_options(options.tls_directory);
     tls_options.accepts_metrics_certificate = true;
+    tls_options.peer_label = "client";
     tls = load_tls_context(tls_options);
     DRIFTLESS_RETURN_IF_ERROR(tls);
   }
   EventLoop loop("metrics");
+  options.certificates.log_expiry();
+  loop.post_periodically(std::chrono::hours(1), [&options] { options.certificates.log_expiry(); });
   HttpServer server({&loop}, serve_metrics, *tls);
   Status status;
   if (!options.metrics_address.empty()) {

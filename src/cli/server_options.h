@@ -7,6 +7,7 @@
 
 #include "common/result.h"
 #include "rpc/transport_security.h"
+#include "security/certificate_monitor.h"
 
 namespace CLI {
 class App;
@@ -27,6 +28,7 @@ struct ServerOptions {
   bool is_insecure = false;             // --insecure
   // Set by prepare_server. Pass it to every RPC and HTTP client and server.
   TlsContextPointer tls;
+  CertificateMonitor certificates;
 };
 
 // Registers every flag above except --controllers. options must outlive command.

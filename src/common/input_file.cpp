@@ -1,8 +1,6 @@
 #include "common/input_file.h"
 
-#define ZLIB_CONST
 #include <unistd.h>
-#include <zlib.h>
 
 #include <array>
 #include <cstdio>
@@ -10,68 +8,13 @@
 #include <memory>
 #include <optional>
 
+#include "common/gzip_decoder.h"
 #include "common/text.h"
 
 namespace driftless {
 namespace {
 
 constexpr size_t kBlockBytes = size_t{1} << 20;
-constexpr std::string_view kGzipSignature = "\x1F\x8B";
-
-// gzread() is of no use here: it takes anything after a member that is not gzip for the end of the file.
-class GzipDecoder {
- public:
-  explicit GzipDecoder(std::string path) : path_(std::move(path)) {
-    DRIFTLESS_CHECK(inflateInit2(&stream_, 16 + MAX_WBITS) == Z_OK);
-  }
-  GzipDecoder(const GzipDecoder&) = delete;
-  GzipDecoder& operator=(const GzipDecoder&) = delete;
-  ~GzipDecoder() { inflateEnd(&stream_); }
-
-  Status decode_block(std::string_view input, uint64_t file_offset, BlockVisitor visitor) {
-    while (!input.empty()) {
-      if (!is_inside_member_ && input.front() == '\0') {
-        input.remove_prefix(1);  // Block devices and tar pad with zeros.
-        continue;
-      }
-      if (!is_inside_member_ && input.front() != kGzipSignature.front()) {
-        return make_error(ErrorCode::kInvalidArgument,
-                          "{}: trailing data at byte {} follows a gzip member, but is not gzip", path_,
-                          file_offset - input.size() + 1);
-      }
-      stream_.next_in = reinterpret_cast<const Bytef*>(input.data());
-      stream_.avail_in = input.size();
-      stream_.next_out = reinterpret_cast<Bytef*>(output_.data());
-      stream_.avail_out = output_.size();
-      const int result = inflate(&stream_, Z_NO_FLUSH);
-      if (result != Z_OK && result != Z_STREAM_END) {
-        return make_error(ErrorCode::kIoError, "{}: corrupt gzip data: {}", path_,
-                          stream_.msg == nullptr ? zError(result) : stream_.msg);
-      }
-      input.remove_prefix(input.size() - stream_.avail_in);
-      DRIFTLESS_RETURN_IF_ERROR(
-          visitor({output_.data(), output_.size() - stream_.avail_out}, file_offset - input.size()));
-      is_inside_member_ = result == Z_OK;
-      if (!is_inside_member_) {
-        inflateReset(&stream_);
-      }
-    }
-    return {};
-  }
-
-  Status check_end_of_file() const {
-    if (is_inside_member_) {
-      return make_error(ErrorCode::kIoError, "{}: truncated gzip data: unexpected end of file", path_);
-    }
-    return {};
-  }
-
- private:
-  std::string path_;
-  z_stream stream_{};
-  std::string output_ = std::string(kBlockBytes, '\0');
-  bool is_inside_member_ = false;
-};
 
 Status check_signature(const std::filesystem::path& path, std::string_view first_block) {
   static constexpr auto kUnsupportedFormats = std::to_array<std::pair<std::string_view, std::string_view>>({

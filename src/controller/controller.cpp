@@ -61,7 +61,8 @@ class Controller::State {
   }
 
   Status start() {
-    auto etcd = EtcdClient::create(etcd_loop_, options_.etcd_urls, options_.credentials.tls);
+    auto etcd =
+        EtcdClient::create(etcd_loop_, options_.etcd_urls, options_.credentials.tls, options_.etcd_user);
     DRIFTLESS_RETURN_IF_ERROR(etcd);
     etcd_ = std::move(*etcd);
     key_store_.emplace(*etcd_, server_);

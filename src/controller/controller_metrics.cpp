@@ -26,7 +26,7 @@ void publish_shard_metrics(const ClusterModel& model) {
       ++state_counts[get_state_name(replica)];
     }
     const auto searchable_count = std::ranges::count_if(shard.route.replicas(), is_searchable);
-    condition_counts["excluded"] += searchable_count == 0 ? 1 : 0;
+    condition_counts["excluded"] += shard.can_answer_searches() ? 0 : 1;
     condition_counts["degraded"] += searchable_count < model.cluster.replica_count() ? 1 : 0;
     condition_counts["unwritable"] +=
         shard.has_serving_majority() && (is_activated(shard.record->configuration()) ||
@@ -48,7 +48,11 @@ void publish_shard_metrics(const ClusterModel& model) {
 }  // namespace
 
 void publish_cluster_metrics(const ClusterModel* active_model) {
-  get_gauge("controller_active", "1 on the active controller").Set(active_model == nullptr ? 0 : 1);
+  // It is 1 only while the other gauges describe the cluster.
+  prometheus::Gauge& active_gauge = get_gauge("controller_active", "1 on the active controller");
+  if (active_model == nullptr) {
+    active_gauge.Set(0);
+  }
   const ClusterModel empty_model;
   const ClusterModel& model = active_model == nullptr ? empty_model : *active_model;
   publish_shard_metrics(model);
@@ -67,6 +71,7 @@ void publish_cluster_metrics(const ClusterModel* active_model) {
   set_gauge("passages", "Passages in all shards", totals.passage_count());
   set_gauge("drift_alarms", "Confirmed drifts since the cluster was created", totals.drift_alarm_count());
   set_gauge("upgrading", "1 while a target space is being built", model.cluster.spaces().has_target());
+  active_gauge.Set(active_model == nullptr ? 0 : 1);
 }
 
 }  // namespace driftless

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "controller/coordinator.h"
+#include "metadata/etcd_client.h"
 #include "rpc/credentials.h"
 
 namespace driftless {
@@ -20,6 +21,7 @@ struct ControllerOptions {
   std::string advertised_address;
   std::filesystem::path data_directory;
   std::vector<std::string> etcd_urls;
+  EtcdUser etcd_user;
   RpcCredentials credentials;
 
   // These apply only when this controller creates the cluster. An empty path means the default model.

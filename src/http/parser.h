@@ -34,6 +34,7 @@ class HttpParser final : public boost::beast::http::basic_parser<std::is_same_v<
     return this->content_length().value_or(0) > max_body_bytes_ ? make_body_limit_error() : Status();
   }
 
+  size_t get_max_body_bytes() const { return max_body_bytes_; }
   Message& get_message() { return message_; }
 
  private:

@@ -6,6 +6,7 @@
 #include <boost/beast/http/status.hpp>
 
 #include "common/limits.h"
+#include "http/content_coding.h"
 
 namespace driftless {
 namespace {
@@ -36,6 +37,13 @@ Task<void> HttpSession::serve_requests() {
       break;
     }
     const bool omits_body = parser.get_message().method == "HEAD";
+    if (omits_body) {
+      parser.get_message().method = "GET";
+    }
+    if (!response && has_encoded_body(parser.get_message())) {
+      enter_phase(Phase::kHandling);
+      response = co_await decode_body(parser.get_message(), parser.get_max_body_bytes(), request_memory_);
+    }
     if (HttpRequest request = std::move(parser.get_message()); !response) {
       response = co_await run_handler(std::move(request));
     }

@@ -1,6 +1,7 @@
 #include "metadata/etcd_client.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 
 #include "common/json.h"
@@ -62,11 +63,20 @@ Result<std::vector<EtcdEntry>> read_entries(const json::value& reply) {
   return entries;
 }
 
+// The token is missing, has expired, or predates a change of the users or roles. With client certificates,
+// etcd reports a missing token as "permission denied".
+bool is_token_error(const std::string& body) {
+  return std::ranges::any_of(std::array{"user name is empty", "permission denied", "invalid auth token",
+                                        "revision of auth store is old", "revision in header is old"},
+                             [&](const char* message) { return absl::StrContains(body, message); });
+}
+
 Result<json::value> parse_reply(const HttpResponse& response) {
   auto reply = parse_json(response.body);
   // A streaming method reports its error with status 200.
   if (response.status != 200 || !reply || find_field(*reply, "/error") != nullptr) {
-    return make_error(ErrorCode::kUnavailable, "status {}: {:.200}", response.status, response.body);
+    return make_error(is_token_error(response.body) ? ErrorCode::kUnauthenticated : ErrorCode::kUnavailable,
+                      "status {}: {:.200}", response.status, response.body);
   }
   return reply;
 }
@@ -74,11 +84,12 @@ Result<json::value> parse_reply(const HttpResponse& response) {
 }  // namespace
 
 Result<std::unique_ptr<EtcdClient>> EtcdClient::create(EventLoop& loop, const std::vector<std::string>& urls,
-                                                       const TlsContextPointer& tls) {
+                                                       const TlsContextPointer& tls, EtcdUser user) {
   if (urls.empty()) {
     return make_error(ErrorCode::kInvalidArgument, "at least one etcd URL is required");
   }
   std::unique_ptr<EtcdClient> etcd(new EtcdClient());
+  etcd->user_ = std::move(user);
   for (const std::string& url : urls) {
     // With this header, a member without a leader refuses at once instead of waiting for one.
     auto client = HttpClient::create(loop, url, tls, {{"Grpc-Metadata-hasleader", "true"}});
@@ -88,12 +99,35 @@ Result<std::unique_ptr<EtcdClient>> EtcdClient::create(EventLoop& loop, const st
   return etcd;
 }
 
+Result<json::value> EtcdClient::post_to(const Endpoint& endpoint, HttpRequest request, Duration timeout) {
+  if (const MutexLock lock(token_mutex_); !token_.empty()) {
+    request.headers.emplace_back("Authorization", token_);
+  }
+  return endpoint.client->send_blocking(std::move(request), timeout).and_then(parse_reply);
+}
+
+Status EtcdClient::renew_token(const Endpoint& endpoint) {
+  if (user_.name.empty()) {
+    return make_error(ErrorCode::kUnauthenticated,
+                      "authentication is enabled: pass --etcd-user and --etcd-password-file");
+  }
+  const std::string body = json::serialize(json::object{{"name", user_.name}, {"password", user_.password}});
+  const auto reply = endpoint.client->send_blocking({"POST", "/v3/auth/authenticate", body}, kWriteTimeout)
+                         .and_then(parse_reply);
+  DRIFTLESS_RETURN_IF_ERROR(reply);
+  const MutexLock lock(token_mutex_);
+  token_ = read_text(*reply, "/token");
+  return {};
+}
+
 Result<json::value> EtcdClient::post(const std::string& path, const json::value& body, Duration timeout) {
   size_t index = endpoint_index_.load();
   const Endpoint& endpoint = endpoints_[index];
-  auto reply = endpoint.client
-                   ->send_blocking({.method = "POST", .target = path, .body = json::serialize(body)}, timeout)
-                   .and_then(parse_reply);
+  const HttpRequest request{.method = "POST", .target = path, .body = json::serialize(body)};
+  auto reply = post_to(endpoint, request, timeout);
+  if (!reply && reply.error().code == ErrorCode::kUnauthenticated) {
+    reply = renew_token(endpoint).and_then([&] { return post_to(endpoint, request, timeout); });
+  }
   if (!reply) {
     endpoint_index_.compare_exchange_strong(index, (index + 1) % endpoints_.size());
     return make_error(ErrorCode::kUnavailable, "etcd {}{}: {}", endpoint.url, path, reply.error().message);

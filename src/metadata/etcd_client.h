@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "common/mutex.h"
 #include "http/client.h"
 
 namespace driftless {
@@ -39,14 +40,21 @@ struct EtcdTransaction {
   std::vector<Write> writes;  // At most one per key.
 };
 
-// Thread-safe. Every call blocks, reads are linearizable, and nothing is retried: a failure makes the next
-// call use the next endpoint.
+// For an etcd with authentication enabled. Its JSON gateway does not take the user from a certificate.
+struct EtcdUser {
+  std::string name;
+  std::string password;
+};
+
+// Thread-safe. Every call blocks, and reads are linearizable. A call that etcd refuses for its token is
+// repeated after a login. Nothing else is retried: a failure makes the next call use the next endpoint.
 class EtcdClient {
  public:
   // urls are the members' client URLs. The client must not be used on the loop's thread.
   [[nodiscard]] static Result<std::unique_ptr<EtcdClient>> create(EventLoop& loop,
                                                                   const std::vector<std::string>& urls,
-                                                                  const TlsContextPointer& tls = nullptr);
+                                                                  const TlsContextPointer& tls = nullptr,
+                                                                  EtcdUser user = {});
 
   [[nodiscard]] Result<std::optional<EtcdEntry>> get_entry(std::string_view key);
 
@@ -75,7 +83,12 @@ class EtcdClient {
 
   EtcdClient() = default;
   Result<boost::json::value> post(const std::string& path, const boost::json::value& body, Duration timeout);
+  Result<boost::json::value> post_to(const Endpoint& endpoint, HttpRequest request, Duration timeout);
+  Status renew_token(const Endpoint& endpoint);
 
+  EtcdUser user_;
+  Mutex token_mutex_;
+  std::string token_ GUARDED_BY(token_mutex_);
   std::vector<Endpoint> endpoints_;
   std::atomic<size_t> endpoint_index_ = 0;
 };

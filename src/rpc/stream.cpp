@@ -13,6 +13,7 @@
 
 #include "common/mutex.h"
 #include "common/thread_pool.h"
+#include "rpc/host_resolver.h"
 #include "rpc/tls_context.h"
 
 namespace driftless {
@@ -120,6 +121,9 @@ void open_stream(tcp::socket socket, const TlsContextPointer& tls, const std::st
     asio::steady_timer timer;
     std::unique_ptr<SocketStream<TlsSocket>> stream;  // Null once the handshake has ended.
   };
+  SystemError ignored;
+  std::string peer =
+      expected_host.empty() ? socket.remote_endpoint(ignored).address().to_string() : expected_host;
   auto handshake = std::make_shared<Handshake>(asio::steady_timer(socket.get_executor(), kHandshakeTimeout));
   handshake->stream = std::make_unique<SocketStream<TlsSocket>>(TlsSocket(std::move(socket), tls->context));
   TlsSocket& tls_socket = handshake->stream->get_socket();
@@ -135,7 +139,7 @@ void open_stream(tcp::socket socket, const TlsContextPointer& tls, const std::st
   });
   tls_socket.async_handshake(
       expected_host.empty() ? TlsSocket::server : TlsSocket::client,
-      [handshake, on_opened = std::move(on_opened)](SystemError error) mutable {
+      [handshake, tls, peer = std::move(peer), on_opened = std::move(on_opened)](SystemError error) mutable {
         auto stream = std::move(handshake->stream);
         handshake->timer.cancel();
         if (!error) {
@@ -143,16 +147,20 @@ void open_stream(tcp::socket socket, const TlsContextPointer& tls, const std::st
           return;
         }
         const auto verification = SSL_get_verify_result(stream->get_socket().native_handle());
-        on_opened(make_error(
-            ErrorCode::kUnavailable, "TLS handshake failed: {}",
-            verification == X509_V_OK ? error.message() : X509_verify_cert_error_string(verification)));
+        const std::string reason =
+            verification == X509_V_OK ? error.message() : X509_verify_cert_error_string(verification);
+        // The other categories are closed connections, such as a load balancer's TCP checks.
+        if (error.category() == asio::error::get_ssl_category()) {
+          tls->report_handshake_failure(peer, reason);
+        }
+        on_opened(make_error(ErrorCode::kUnavailable, "TLS handshake failed: {}", reason));
       });
 }
 
 class Connector : public std::enable_shared_from_this<Connector> {
  public:
   Connector(asio::io_context& context, TlsContextPointer tls, StreamCallback on_connected)
-      : resolver_(context),
+      : resolver_(asio::use_service<HostResolver>(context)),
         socket_(context),
         timer_(context, kConnectTimeout),
         tls_(std::move(tls)),
@@ -162,20 +170,30 @@ class Connector : public std::enable_shared_from_this<Connector> {
     host_ = address.host;
     auto self = shared_from_this();
     timer_.async_wait([self](SystemError) { self->finish(asio::error::timed_out); });
-    resolver_.async_resolve(address.host, address.port, tcp::resolver::numeric_service,
-                            [self](SystemError error, const tcp::resolver::results_type& endpoints) {
-                              if (error || !self->on_connected_) {
-                                self->finish(error);
-                                return;
-                              }
-                              asio::async_connect(self->socket_, endpoints,
-                                                  [self](SystemError connect_error, const tcp::endpoint&) {
-                                                    self->finish(connect_error);
-                                                  });
-                            });
+    resolver_.resolve_host(host_, [self, port = std::stoi(address.port)](const auto& addresses) {
+      self->connect(addresses, port);
+    });
   }
 
  private:
+  void connect(const Result<HostResolver::Addresses>& addresses, uint16_t port) {
+    if (!on_connected_) {
+      return;
+    }
+    if (!addresses) {
+      timer_.cancel();
+      std::exchange(on_connected_, nullptr)(tl::unexpected(addresses.error()));
+      return;
+    }
+    std::vector<tcp::endpoint> endpoints;
+    for (const asio::ip::address& address : *addresses) {
+      endpoints.emplace_back(address, port);
+    }
+    asio::async_connect(
+        socket_, endpoints,
+        [self = shared_from_this()](SystemError error, const tcp::endpoint&) { self->finish(error); });
+  }
+
   // Only the first call has an effect.
   void finish(SystemError error) {
     auto on_connected = std::exchange(on_connected_, nullptr);
@@ -196,7 +214,7 @@ class Connector : public std::enable_shared_from_this<Connector> {
     open_stream(std::move(socket_), tls_, host_, std::move(on_connected));
   }
 
-  tcp::resolver resolver_;
+  HostResolver& resolver_;
   tcp::socket socket_;
   asio::steady_timer timer_;
   TlsContextPointer tls_;

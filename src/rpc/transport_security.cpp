@@ -1,6 +1,7 @@
 #include "rpc/transport_security.h"
 
 #include <openssl/x509v3.h>
+#include <spdlog/spdlog.h>
 
 #include "rpc/tls_context.h"
 
@@ -38,6 +39,17 @@ PeerCertificate classify_peer_certificate(const SSL& connection) {
   return is_metrics_certificate(certificate) ? PeerCertificate::kMetrics : PeerCertificate::kMember;
 }
 
+void TlsContext::report_handshake_failure(std::string_view peer, std::string_view reason) const {
+  if (failure_counter == nullptr) {
+    return;
+  }
+  failure_counter->Increment();
+  if (const TimePoint now = Clock::now(); now >= next_log_time_.load()) {
+    next_log_time_ = now + std::chrono::seconds(10);
+    spdlog::warn("TLS handshake with {} failed: {}", peer, reason);
+  }
+}
+
 TlsOptions make_member_tls_options(const std::filesystem::path& tls_directory) {
   return {.authority_file = tls_directory / kAuthorityCertificateFile,
           .certificate_file = tls_directory / kMemberCertificateFile,
@@ -46,6 +58,10 @@ TlsOptions make_member_tls_options(const std::filesystem::path& tls_directory) {
 
 Result<TlsContextPointer> load_tls_context(const TlsOptions& options) {
   auto tls = std::make_shared<TlsContext>();
+  if (!options.peer_label.empty()) {
+    tls->failure_counter =
+        &get_counter("tls_handshake_failures_total", "Failed TLS handshakes", {{"peer", options.peer_label}});
+  }
   ssl::context& context = tls->context;
   SSL_CTX_set_min_proto_version(context.native_handle(), TLS1_2_VERSION);
   // A server that verifies clients fails resumed sessions unless they have a context ID.

@@ -36,6 +36,8 @@ struct TlsOptions {
   bool requires_peer_certificate = true;
   // Set it only on a server that restricts what such a client may request.
   bool accepts_metrics_certificate = false;
+  // If set, failed handshakes are logged, and counted with this value of the label "peer".
+  std::string peer_label;
 };
 
 // Returns the options of a cluster member: mutual TLS with the files in tls_directory.

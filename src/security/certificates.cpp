@@ -9,6 +9,7 @@
 #include "common/file.h"
 #include "common/hash.h"
 #include "rpc/transport_security.h"
+#include "security/openssl_handle.h"
 
 namespace driftless {
 namespace {
@@ -19,9 +20,6 @@ constexpr int kAuthorityValidityDays = 3650;
 // Lets a machine whose clock is behind accept a new certificate.
 constexpr int kBackdatingSeconds = 3600;
 
-template <typename Object>
-using Handle = std::unique_ptr<Object, void (*)(Object*)>;
-
 struct Identity {
   Handle<EVP_PKEY> key{nullptr, EVP_PKEY_free};
   Handle<X509> certificate{nullptr, X509_free};
@@ -30,7 +28,7 @@ struct Identity {
 using Extensions = std::vector<std::pair<int, std::string>>;
 
 // issuer is null for a self-signed certificate.
-Identity create_identity(const std::string& common_name, int validity_days, Extensions extensions,
+Identity create_identity(const std::string& subject, int validity_days, Extensions extensions,
                          const Identity* issuer) {
   Identity identity;
   identity.key.reset(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"));
@@ -41,8 +39,10 @@ Identity create_identity(const std::string& common_name, int validity_days, Exte
   ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), hash_bytes(generate_random_bytes(16)));
   X509_time_adj_ex(X509_getm_notBefore(certificate), 0, -kBackdatingSeconds, nullptr);
   X509_time_adj_ex(X509_getm_notAfter(certificate), validity_days, 0, nullptr);
-  X509_NAME_add_entry_by_txt(X509_get_subject_name(certificate), "CN", MBSTRING_ASC,
-                             reinterpret_cast<const unsigned char*>(common_name.c_str()), -1, -1, 0);
+  // With authentication enabled, etcd's JSON gateway refuses a client certificate that has a common name.
+  X509_NAME_add_entry_by_txt(X509_get_subject_name(certificate), issuer == &identity ? "CN" : "O",
+                             MBSTRING_ASC, reinterpret_cast<const unsigned char*>(subject.c_str()), -1, -1,
+                             0);
   X509_set_issuer_name(certificate, X509_get_subject_name(issuer->certificate.get()));
   X509_set_pubkey(certificate, identity.key.get());
 
@@ -93,13 +93,8 @@ Result<Identity> load_or_create_authority(const fs::path& directory) {
     DRIFTLESS_RETURN_IF_ERROR(write_identity(authority, certificate_path, key_path));
     return authority;
   }
-  const auto open_file = [](const fs::path& path) {
-    return Handle<BIO>(BIO_new_file(path.c_str(), "r"), BIO_free_all);
-  };
-  Identity authority;
-  authority.certificate.reset(
-      PEM_read_bio_X509(open_file(certificate_path).get(), nullptr, nullptr, nullptr));
-  authority.key.reset(PEM_read_bio_PrivateKey(open_file(key_path).get(), nullptr, nullptr, nullptr));
+  Identity authority{.certificate = read_certificate(certificate_path)};
+  authority.key.reset(PEM_read_bio_PrivateKey(open_pem_file(key_path).get(), nullptr, nullptr, nullptr));
   if (!authority.certificate || !authority.key ||
       X509_check_private_key(authority.certificate.get(), authority.key.get()) != 1) {
     return make_error(ErrorCode::kInvalidArgument, "{} and {} are not a readable certificate and its key",

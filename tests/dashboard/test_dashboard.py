@@ -1,45 +1,18 @@
 """The dashboard in headless Chromium, against a real cluster."""
 
 from selenium.webdriver.common.by import By
-from selenium.webdriver.common.keys import Keys
+from support.browser import (
+    click_element,
+    read_texts,
+    run_search,
+    search_until,
+    submit_form,
+    wait_for_count,
+    wait_for_text,
+)
 from support.waiting import wait_until
 
 MARKUP = '<img src=x onerror="document.title=1"><script>document.title=2</script> &amp; </p>'
-
-
-def read_texts(browser, selector):
-    """Read all matches in one script, so that a panel cannot be redrawn in between."""
-    script = "return [...document.querySelectorAll(arguments[0])].map((element) => element.innerText)"
-    return browser.execute_script(script, selector)
-
-
-def wait_for_text(browser, selector, expected):
-    wait_until(
-        lambda: any(expected in text for text in read_texts(browser, selector)),
-        f"{selector} shows {expected!r}",
-    )
-
-
-def wait_for_count(browser, selector, expected_count):
-    wait_until(
-        lambda: len(read_texts(browser, selector)) == expected_count, f"{expected_count} of {selector} exist"
-    )
-
-
-def submit_form(browser, input_id, value):
-    field = browser.find_element(By.ID, input_id)
-    field.clear()
-    field.send_keys(value, Keys.ENTER)
-
-
-def run_search(browser, query):
-    """Return the status line."""
-    submit_form(browser, "query", query)
-    return wait_until(lambda: read_texts(browser, "#search-status:not(.muted)"), "the search ends")[0]
-
-
-def search_until(browser, query, expected_status):
-    wait_until(lambda: expected_status in run_search(browser, query), f"a search shows {expected_status!r}")
 
 
 def test_follows_a_drift_and_its_repair(browser, loaded_cluster, sample_passages):
@@ -106,7 +79,7 @@ def test_fits_400_shards_and_marks_stale_state(browser, start_cluster):
     cluster.kill_processes("node-1")
     wait_for_count(browser, "#shard-grid .unreachable", 200)
     cluster.kill_processes(cluster.list_names("gateway")[0])
-    wait_for_text(browser, ".stale #connection-error", "not current")
+    wait_for_text(browser, ".stale #connection-error", "not current: the gateway cannot be reached")
 
 
 def test_asks_for_an_api_key_and_respects_its_filter(browser, start_cluster):
@@ -130,4 +103,38 @@ def test_asks_for_an_api_key_and_respects_its_filter(browser, start_cluster):
     assert read_texts(browser, ".hit-id") == []
     submit_form(browser, "api-key", admin_secret)
     wait_for_count(browser, "#key-form[hidden]", 1)
-    assert read_texts(browser, ".hit-id, #search-status") == [""]
+    wait_for_count(browser, ".hit-id", 2)
+
+    click_element(browser, "#sign-out")
+    wait_for_count(browser, "#key-form:not([hidden])", 1)
+    submit_form(browser, "api-key", "dl_ключ")
+    wait_for_text(browser, "#key-message", "not an API key")
+    submit_form(browser, "api-key", f" “{admin_secret}”\u00a0")
+    wait_for_text(browser, "#totals", "Passages")
+    assert read_texts(browser, ".hit-id") == [] and "notice" not in browser.current_url
+
+
+def test_shows_that_shards_without_a_majority_are_not_searchable(browser, start_cluster):
+    cluster = start_cluster()
+    browser.get(cluster.urls[0])
+    wait_for_text(browser, "#shard-summary", "4 of 4 searchable")
+    cluster.kill_processes("node-1", "node-2", "gateway-1")
+    wait_for_text(browser, "#shard-summary", "0 of 4 searchable")
+    wait_for_text(browser, "#problems", "Dead processes: node-1, node-2, gateway-1")
+    state = cluster.wait_for_state(lambda state: "blocked_reason" in state["shards"][0], "shard 0 is blocked")
+    wait_for_text(browser, "#problems", state["shards"][0]["blocked_reason"])
+
+
+def test_shows_the_stage_and_the_outcome_of_an_upgrade(browser, loaded_cluster, other_model_path):
+    cluster = loaded_cluster
+    browser.get(cluster.urls[0])
+    cluster.kill_processes("node-1", "node-2")
+    cluster.run_command("space", "upgrade", "--model", other_model_path)
+    wait_for_text(browser, "#upgrade", "Stage 2 of 3, building")
+    wait_for_text(browser, "#upgrade", "% embedded")
+    cluster.run_command("space", "abort")
+    wait_for_text(browser, "#upgrade", "was aborted")
+    cluster.start_all()
+    cluster.run_command("space", "upgrade", "--model", other_model_path, "--wait")
+    browser.refresh()
+    wait_for_text(browser, "#upgrade", f"space {cluster.client.get_cluster_state()['space']} completed")

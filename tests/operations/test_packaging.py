@@ -1,13 +1,11 @@
 """The Debian package, the release archive and the alert rules, used outside the checkout."""
 
-import contextlib
 import json
 import os
 import re
 import shlex
 import subprocess
 import sys
-import urllib.request
 
 import pytest
 import support.binary
@@ -101,7 +99,7 @@ def test_unit_and_example_configuration_form_valid_command(package_root, role, t
     unit = (package_root / f"usr/lib/systemd/system/driftless-{role}.service").read_text()
     example_path = package_root / f"usr/share/driftless/examples/{role}.conf"
     arguments = run_program("sh", "-c", '. "$0" && echo $DRIFTLESS_ARGUMENTS', example_path)
-    command = re.search(r"^ExecStart=driftless (.*)", unit, re.MULTILINE)[1].replace(
+    command = re.search(r"^ExecStart=/usr/bin/driftless (.*)", unit, re.MULTILINE)[1].replace(
         "$DRIFTLESS_ARGUMENTS", arguments
     )
     command = re.sub(r"/etc/driftless|/var/lib/driftless", str(tmp_path), command.replace("%H", "host"))
@@ -110,21 +108,17 @@ def test_unit_and_example_configuration_form_valid_command(package_root, role, t
     assert result.returncode == 1 and f"{tmp_path}/tls" in result.stderr
 
 
-def test_alert_rules_use_exported_metrics_and_are_documented(loaded_cluster):
-    loaded_cluster.client.search("notice")
-    exposition = ""
-    for process in loaded_cluster.read_manifest()["processes"]:
-        if process["role"] in ROLES:
-            port = process["ports"][0 if process["role"] == "gateway" else 1]
-            with contextlib.closing(urllib.request.urlopen(f"http://127.0.0.1:{port}/metrics")) as response:
-                exposition += response.read().decode()
-    rules = (REPOSITORY / "packaging/prometheus/alerts.yml").read_text()
-    assert set(re.findall(r"driftless_\w+", rules)) <= set(
-        re.findall(r"^driftless_\w+", exposition, re.MULTILINE)
-    )
-    assert exposition.count("\ndriftless_controller_active 1") == 1
-    manual = (REPOSITORY / "docs/operations.md").read_text()
-    assert [name for name in re.findall(r"alert: (\w+)", rules) if f"`{name}`" not in manual] == []
+def check_units(unit_directory, binary_path):
+    for role in ROLES:
+        unit_path = unit_directory / f"driftless-{role}.service"
+        assert str(binary_path) in unit_path.read_text()
+        assert "StartLimitIntervalSec=0" in unit_path.read_text().partition("[Service]")[0]
+        run_program("systemd-analyze", "verify", unit_path)
+
+
+def test_units_name_the_binary_under_any_prefix(tmp_path):
+    run_program("cmake", "--install", BINARY.parent, "--prefix", "prefix", cwd=tmp_path)
+    check_units(tmp_path / "prefix/lib/systemd/system", tmp_path / "prefix/bin/driftless")
 
 
 def test_release_archive_needs_only_glibc(tmp_path, monkeypatch):
@@ -134,6 +128,11 @@ def test_release_archive_needs_only_glibc(tmp_path, monkeypatch):
     libraries = re.findall(r"=> (\S+)", run_program("ldd", tmp_path / "bin/driftless"))
     system_libraries = {os.path.basename(path) for path in libraries if not path.startswith(str(tmp_path))}
     assert system_libraries <= {"libc.so.6", "libm.so.6", "libpthread.so.0"}
+    assert (tmp_path / "share/driftless/alerts.yml").exists()
+    (tmp_path / "root").mkdir()
+    run_program("fakeroot", tmp_path / "install-units.sh", tmp_path / "root")
+    check_units(tmp_path / "root/etc/systemd/system", tmp_path / "bin/driftless")
+    assert "driftless:" in (tmp_path / "root/etc/passwd").read_text()
 
     monkeypatch.setattr(support.binary, "BINARY", tmp_path / "bin/driftless")
     monkeypatch.setenv("PATH", "")

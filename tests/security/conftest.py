@@ -1,33 +1,5 @@
-import ssl
-
 import pytest
-from support.client import Client
-
-
-class SecuredCluster:
-    """A cluster with TLS, and clients that trust its authority."""
-
-    def __init__(self, cluster):
-        self.cluster = cluster
-        self.tls_directory = cluster.directory / "tls"
-        self.admin_secret = cluster.run_command(
-            "key", "create", "root", "--role", "admin", "--tls-directory", self.tls_directory
-        ).stdout.strip()
-        self.admin = self.connect(self.admin_secret)
-
-    def create_ssl_context(self):
-        return ssl.create_default_context(cafile=self.tls_directory / "ca.crt")
-
-    def connect(self, secret=None, gateway_index=0):
-        headers = {"Authorization": f"Bearer {secret}"} if secret else {}
-        return Client(
-            self.cluster.urls[gateway_index], headers=headers, ssl_context=self.create_ssl_context()
-        )
-
-    def create_key(self, name, role="read", **filters):
-        """Return the new key's secret."""
-        body = {"name": name, "role": role} | filters
-        return self.admin.send_request("POST", "/v1/keys", body).expect_json()["secret"]
+from support.secured import SecuredCluster
 
 
 @pytest.fixture(scope="module")

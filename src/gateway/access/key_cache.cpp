@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "common/metrics.h"
 #include "common/text.h"
 
 namespace driftless {
@@ -63,6 +64,9 @@ bool KeyCache::is_unverified_table_empty() const {
 
 void KeyCache::renew_lease() {
   loop_.dispatch([this] {
+    static prometheus::Gauge& lease_gauge = get_gauge(
+        "gateway_keys_verified", "0 while the gateway refuses requests because its API keys may be stale");
+    lease_gauge.Set(check_lease() ? 1 : 0);
     const ClusterViewPointer view = control_client_.get_view();
     if (!view) {
       return;

@@ -1,6 +1,9 @@
 #include "gateway/api/router.h"
 
+#include <fmt/format.h>
+
 #include <optional>
+#include <set>
 
 #include "common/text.h"
 
@@ -22,11 +25,19 @@ std::optional<std::string_view> match_path(std::string_view pattern, std::string
 }
 
 HttpResponse make_no_route_response(std::string_view method, std::string_view path,
-                                    const std::string& allowed_methods) {
+                                    std::set<std::string_view> methods) {
   const std::string quoted_path = abbreviate_text(path, kMaxQuotedPathBytes);
-  if (allowed_methods.empty()) {
+  if (methods.empty() && path != "*") {
     return make_error_response(
         {ErrorCode::kNotFound, fmt::format("no endpoint has the path {}", quoted_path)});
+  }
+  methods.insert("OPTIONS");
+  if (methods.contains("GET")) {
+    methods.insert("HEAD");
+  }
+  const std::string allowed_methods = fmt::to_string(fmt::join(methods, ", "));
+  if (method == "OPTIONS") {
+    return {.body = "{}", .headers = {{"Allow", allowed_methods}}};
   }
   HttpResponse response = make_error_response(
       {ErrorCode::kInvalidArgument,
@@ -61,14 +72,14 @@ void Router::set_authorizer(Authorizer authorizer) {
 
 tl::expected<Router::Match, HttpResponse> Router::match_request(const HttpRequest& request) const {
   const std::string_view path = std::string_view(request.target).substr(0, request.target.find('?'));
-  std::string allowed_methods;
+  std::set<std::string_view> allowed_methods;
   for (const Route& route : routes_) {
     const auto encoded_parameter = match_path(route.path, path);
     if (!encoded_parameter) {
       continue;
     }
     if (route.method != request.method) {
-      allowed_methods += allowed_methods.empty() ? route.method : ", " + route.method;
+      allowed_methods.insert(route.method);
       continue;
     }
     Result<Caller> caller = authorizer_ ? authorizer_(request, route.role) : Caller{};

@@ -76,9 +76,13 @@ void add_status_routes(Router& router, const GatewayContext& context, ControlCli
       {"GET", "/v1/cluster", Role::kRead, std::bind_front(handle_cluster_state, std::ref(control_client))});
   router.add_route({"GET", "/metrics", Role::kRead, handle_metrics});
   router.add_route({"GET", "/healthz", Role::kNone, handle_liveness});
-  router.add_route(
-      {"GET", "/readyz", Role::kNone,
-       std::bind_front(handle_readiness, std::cref(context), std::cref(control_client), std::cref(keys))});
+  const ApiHandler check_readiness =
+      std::bind_front(handle_readiness, std::cref(context), std::cref(control_client), std::cref(keys));
+  router.add_route({"GET", "/readyz", Role::kNone, check_readiness});
+  // HAProxy's checks use this method unless told otherwise, and by default the path "/".
+  for (const char* path : {"/", "/readyz"}) {
+    router.add_route({"OPTIONS", path, Role::kNone, check_readiness});
+  }
 }
 
 }  // namespace driftless

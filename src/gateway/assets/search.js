@@ -25,7 +25,7 @@ function renderStatus(className, textContent) {
 }
 
 function renderAnswerStatus({ partial, shards, took_ms: tookMs }) {
-  const prefix = getElement("hits").hasChildNodes() ? "" : "No results. ";
+  const prefix = getElement("hits").hasChildNodes() || shards.searched === 0 ? "" : "No results. ";
   if (!partial) {
     renderStatus("full", `${prefix}Full answer from all ${shards.total} shards in ${tookMs.toFixed(1)} ms.`);
     return;

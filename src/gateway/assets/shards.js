@@ -104,14 +104,15 @@ function renderGrid(state) {
 }
 
 function createRepairRow({ shard, node, progress }) {
-  const { remaining_count: remaining, total_count: total, remaining_seconds: seconds } = progress;
+  const { remaining_count: remaining, remaining_seconds: seconds } = progress;
+  const work = remaining === 0 ? "building the index" : `${formatCount(remaining)} vectors left`;
   const estimate = seconds ? `, about ${seconds} s` : "";
   return createElement(
     "li",
     {},
     createElement("span", {}, `Shard ${shard} on ${node}`),
-    createElement("progress", total ? { max: total, value: total - remaining } : {}),
-    createElement("small", {}, `${formatCount(remaining)} vectors left${progress.is_waiting_for_grant ? ", queued" : estimate}`),
+    createElement("progress", { value: progress.progress ?? 0 }),
+    createElement("small", {}, `${work}${progress.is_waiting_for_grant ? ", queued" : estimate}`),
   );
 }
 

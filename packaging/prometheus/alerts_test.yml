@@ -1,0 +1,45 @@
+# Run with `promtool test rules`.
+rule_files: [alerts.yml]
+tests:
+  - name: a controller outage is not a drift
+    interval: 1m
+    input_series:
+      - {series: 'driftless_controller_active{instance="a"}', values: 1x29 0x29 1x29}
+      - {series: 'driftless_cluster_drift_alarms{instance="a"}', values: 7x29 0x29 7x29}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertname="DriftlessDriftDetected"}[2h])', eval_time: 89m, exp_samples: []}
+
+  - name: a drift during an outage fires after the takeover, and then resolves
+    interval: 1m
+    input_series:
+      - {series: 'driftless_controller_active{instance="a"}', values: 1x29 stale}
+      - {series: 'driftless_cluster_drift_alarms{instance="a"}', values: 7x29 stale}
+      - {series: 'driftless_controller_active{instance="b"}', values: 0x59 1x29}
+      - {series: 'driftless_cluster_drift_alarms{instance="b"}', values: 0x59 8x29}
+    alert_rule_test:
+      - alertname: DriftlessDriftDetected
+        eval_time: 62m
+        exp_alerts: &drift
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: A drift was confirmed in the last 15 minutes.}
+      - {alertname: DriftlessDriftDetected, eval_time: 80m, exp_alerts: []}
+
+  - name: a drift in a new cluster fires
+    interval: 1m
+    input_series:
+      - {series: 'driftless_controller_active{instance="a"}', values: 1x5}
+      - {series: 'driftless_cluster_drift_alarms{instance="a"}', values: 0 0 1x3}
+    alert_rule_test:
+      - {alertname: DriftlessDriftDetected, eval_time: 3m, exp_alerts: *drift}
+
+  - name: only a certificate with under 30 days left fires
+    interval: 1m
+    input_series:
+      - {series: 'driftless_certificate_expiry_timestamp_seconds{instance="a", certificate="member"}', values: 864000x1}
+      - {series: 'driftless_certificate_expiry_timestamp_seconds{instance="a", certificate="authority"}', values: 8640000x1}
+    alert_rule_test:
+      - alertname: DriftlessCertificateExpiring
+        eval_time: 0m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a, certificate: member}
+            exp_annotations: {summary: The member certificate of a expires in 10d 0h 0m 0s.}

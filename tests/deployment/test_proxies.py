@@ -1,0 +1,132 @@
+"""What load balancers and HTTP tools send, and the example settings behind real proxies."""
+
+import gzip
+import json
+
+import pytest
+from support.binary import run_driftless
+from support.client import CONNECTION_ERRORS, Client, encode_json_lines
+from support.corpus import write_passages
+from support.secured import SecuredCluster
+from support.waiting import wait_until
+
+pytestmark = pytest.mark.xdist_group("proxies")
+
+GZIP = {"Content-Encoding": "gzip"}
+
+
+@pytest.fixture(scope="module")
+def secured(start_module_cluster):
+    return SecuredCluster(start_module_cluster(tls=True))
+
+
+def get_proxy_address(secured):
+    return f"127.0.0.1:{secured.cluster.base_port + 90}"
+
+
+def map_gateways(secured):
+    return {
+        f"search{index}:7700": url.removeprefix("https://") for index, url in enumerate(secured.cluster.urls)
+    }
+
+
+def check_proxy(secured, tmp_path):
+    url = f"https://{get_proxy_address(secured)}"
+    client = Client(url, ssl_context=secured.create_ssl_context())
+
+    def is_ready():
+        try:
+            return client.send_request("GET", "/readyz").status == 200
+        except CONNECTION_ERRORS:
+            return False
+
+    wait_until(is_ready, "the proxy forwards requests")
+    client.send_request("GET", "/v1/cluster").expect_error(401)
+    flags = ("--url", url, "--api-key", secured.admin_secret, "--ca-file", secured.tls_directory / "ca.crt")
+    passages = [{"id": f"{tmp_path.name}-{index}", "text": "notice " * 3000} for index in range(100)]
+    run_driftless("load", write_passages(tmp_path / "passages.jsonl", passages), *flags)
+    assert secured.admin.get_passage(passages[-1]["id"])
+
+
+@pytest.mark.parametrize(
+    "check", ["option httpchk GET /readyz", "option httpchk", "option httpchk HEAD /healthz"]
+)
+def test_haproxy_finds_the_gateways_healthy(secured, start_program, adapt_example, tmp_path, check):
+    stats_address = f"127.0.0.1:{secured.cluster.base_port + 91}"
+    replacements = {
+        "listen driftless": f"listen stats\n bind {stats_address}\n mode http\n stats uri /\nlisten driftless",
+        "bind :443": f"bind {get_proxy_address(secured)}",
+        "/etc/haproxy/driftless": secured.tls_directory,
+        "option httpchk GET /readyz": check,
+    }
+    start_program("haproxy", "-f", adapt_example("haproxy.cfg", replacements | map_gateways(secured)))
+    check_proxy(secured, tmp_path)
+    stats = Client(f"http://{stats_address}")
+    wait_until(lambda: stats.send_request("GET", "/;csv").body.count(b"L7OK,200") == 2, "both checks pass")
+
+
+def test_nginx_forwards_requests(secured, start_program, adapt_example, tmp_path):
+    replacements = {
+        "listen 443": f"listen {get_proxy_address(secured)}",
+        "/etc/nginx/driftless/server": secured.tls_directory / "member",
+        "/etc/nginx/driftless": secured.tls_directory,
+    }
+    site_path = adapt_example("nginx.conf", replacements | map_gateways(secured))
+    directories = "".join(
+        f"{name}_temp_path {name};" for name in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi")
+    )
+    (tmp_path / "main.conf").write_text(
+        "daemon off; master_process off; pid nginx.pid; events {} "
+        f"http {{ access_log off; {directories} include {site_path}; }}"
+    )
+    start_program("nginx", "-e", "stderr", "-p", tmp_path, "-c", tmp_path / "main.conf")
+    check_proxy(secured, tmp_path)
+
+
+def test_head_is_a_get_without_the_body(secured):
+    for client, path in [
+        (secured.connect(), "/"),
+        (secured.connect(), "/v1/keys"),
+        (secured.admin, "/v1/keys"),
+    ]:
+        head, get = client.send_request("HEAD", path), client.send_request("GET", path)
+        assert (head.status, int(head.headers["Content-Length"])) == (get.status, len(get.body))
+
+
+def test_options_lists_the_methods_without_a_key(secured):
+    response = secured.connect().send_request("OPTIONS", "/v1/keys")
+    assert response.status == 200 and set(response.headers["Allow"].split(", ")) == {
+        "GET",
+        "HEAD",
+        "POST",
+        "OPTIONS",
+    }
+    secured.connect().send_request("OPTIONS", "/v1/unknown").expect_error(404)
+
+
+@pytest.mark.parametrize("headers", [GZIP, {}], ids=str)
+def test_gzip_body_is_decompressed(secured, sample_passages, headers):
+    members = [
+        gzip.compress(encode_json_lines(part)) for part in (sample_passages[:700], sample_passages[700:])
+    ]
+    assert secured.admin.send_bulk(b"".join(members), headers).expect_json()["acknowledged"] == len(
+        sample_passages
+    )
+    body = gzip.compress(json.dumps({"query": sample_passages[-1]["text"], "timeout_ms": 30_000}).encode())
+    assert (
+        secured.admin.send_request("POST", "/v1/search", body, headers).expect_json()["hits"][0]["distance"]
+        == 0
+    )
+
+
+def test_bad_compressed_body_writes_nothing(secured):
+    line = encode_json_lines([{"id": "refused", "text": "notice"}])
+    for body, headers, status, expected_text in [
+        (gzip.compress(line)[:-4], GZIP, 400, "truncated"),
+        (gzip.compress(line) + line, GZIP, 400, "not gzip"),
+        (line, GZIP, 400, "not gzip"),
+        (gzip.compress(line + b"\n" * (65 << 20)), GZIP, 413, "decompressed"),
+        (line, {"Content-Encoding": "br"}, 415, "gzip"),
+    ]:
+        assert expected_text in secured.admin.send_bulk(body, headers).expect_error(status)
+    assert secured.admin.get_passage("refused") is None

@@ -1,0 +1,51 @@
+"""Reads and operates the dashboard through Selenium."""
+
+from selenium.webdriver.common.by import By
+from selenium.webdriver.common.keys import Keys
+
+from .waiting import wait_until
+
+
+def read_texts(browser, selector):
+    """Read all matches in one script, so that a panel cannot be redrawn in between."""
+    script = "return [...document.querySelectorAll(arguments[0])].map((element) => element.innerText)"
+    return browser.execute_script(script, selector)
+
+
+def wait_for_text(browser, selector, expected):
+    wait_until(
+        lambda: any(expected in text for text in read_texts(browser, selector)),
+        f"{selector} shows {expected!r}",
+    )
+
+
+def wait_for_count(browser, selector, expected_count):
+    wait_until(
+        lambda: len(read_texts(browser, selector)) == expected_count, f"{expected_count} of {selector} exist"
+    )
+
+
+def submit_form(browser, input_id, value):
+    field = browser.find_element(By.ID, input_id)
+    field.clear()
+    field.send_keys(value, Keys.ENTER)
+
+
+def run_search(browser, query):
+    """Return the status line."""
+    submit_form(browser, "query", query)
+    return wait_until(lambda: read_texts(browser, "#search-status:not(.muted)"), "the search ends")[0]
+
+
+def search_until(browser, query, expected_status):
+    wait_until(lambda: expected_status in run_search(browser, query), f"a search shows {expected_status!r}")
+
+
+def click_element(browser, selector):
+    browser.find_element(By.CSS_SELECTOR, selector).click()
+
+
+def set_window_width(browser, width):
+    """A window cannot be as narrow as a phone, so this emulates the device."""
+    metrics = {"width": width, "height": 900, "deviceScaleFactor": 1, "mobile": width < 600}
+    browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", metrics)
