@@ -7,7 +7,7 @@ import argparse
 import shlex
 from pathlib import Path
 
-from . import deployment, measurement
+from . import deployment, maintenance, measurement
 from .machine import Machine
 
 STEPS = {
@@ -16,6 +16,9 @@ STEPS = {
     "measure": measurement.measure_phases,
     "check": measurement.check_answers,
     "run": measurement.run_custom_traffic,
+    "storm": maintenance.measure_storm_alone,
+    "upgrade": maintenance.measure_upgrade,
+    "restart": maintenance.measure_rolling_restart,
     "stop": deployment.stop_roles,
     "remove": deployment.remove_cluster,
 }
@@ -51,6 +54,7 @@ def parse_machine() -> Machine:
     add("--rates", default="1000,2000,3000,3600,4400,5200,6000", help="searches/s of the capacity steps")
     add("--step-seconds", type=float, default=10)
     add("--storm-shards", type=int, default=30)
+    add("--upgrade-model", type=Path, help="the target of the upgrade step")
     add("--timeout-seconds", type=float, default=1200, help="for each wait")
     return Machine(**vars(parser.parse_args()))
 

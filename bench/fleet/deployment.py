@@ -145,5 +145,5 @@ def remove_cluster(machine: Machine) -> None:
     stop_roles(machine)
     for path in machine.data_directory.glob("*.pid"):
         shutil.rmtree(path.with_suffix(""), ignore_errors=True)
-    for name in ("assignment", "loss-start", "loss", "node"):
+    for name in ("assignment", "loss-start", "loss", "node", "restarted"):
         (machine.output_directory / f"{name}.json").unlink(missing_ok=True)

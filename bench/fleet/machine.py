@@ -49,6 +49,7 @@ class Machine:
     rates: str
     step_seconds: float
     storm_shards: int
+    upgrade_model: Path | None
     timeout_seconds: float
 
     def get_address(self, service: str, host: str | None = None) -> str:

@@ -12,6 +12,7 @@ from .deployment import measure_node_size
 from .machine import Machine, fetch_json
 
 PHASES = ("capacity", "storm", "loss")
+MAINTENANCE_PHASES = ("upgrade", "restart")
 CHECK_COUNT_PER_PHASE = 400
 STORM_STEP_COUNT = 9
 LOSS_STEP_COUNT = 3
@@ -58,7 +59,7 @@ def run_phase(
         f"--warmup={machine.step_seconds / 2}",
         "--window=5",
         "--timeline-step=1",
-        f"--query-seed={PHASES.index(phase) + 1}",
+        f"--query-seed={(*PHASES, *MAINTENANCE_PHASES).index(phase) + 1}",
         f"--check-count={CHECK_COUNT_PER_PHASE}",
         f"--answer-log={machine.output_directory}/{phase}-answers.json",
     ]
@@ -85,6 +86,8 @@ def measure_storm(machine: Machine, rate: int) -> None:
         with ThreadPoolExecutor(machine.storm_shards) as executor:
             list(executor.map(drift_shard, range(machine.storm_shards)))
         times["injection_end_s"] = time.time()
+        machine.wait_until_verified(0)
+        times["verified_s"] = time.time()
 
     (step,) = run_phase(machine, "storm", rate, STORM_STEP_COUNT, drift_shards)
     offsets = {name: round(unix_s - step["start_unix_s"], 1) for name, unix_s in times.items()}

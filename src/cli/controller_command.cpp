@@ -96,7 +96,8 @@ void add_controller_command(CLI::App& app) {
       command, "--rebuild-timeout-seconds", options.coordinator.rebuild_timeout,
       "Time after which a dead node's replicas are rebuilt on other nodes", 1);
   command.add_option("--repair-limit", options.coordinator.repair_limit,
-                     "Replicas that may repair at once (default: 5% of all, and at least 4)");
+                     "Replicas that may repair at once (default: 5% of all, at least 4, and all "
+                     "replicas of excluded shards)");
   command.callback([arguments] { exit_on_error(run_controller(*arguments)); });
 }
 

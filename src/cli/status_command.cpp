@@ -30,10 +30,8 @@ std::string format_repair(const json::value& repair) {
   if (repair.at("total_count").is_null() || repair.at("total_count") == 0) {
     return "";
   }
-  const int64_t total_count = repair.at("total_count").as_int64();
-  return fmt::format(" ({}% of {}{})",
-                     100 * (total_count - repair.at("remaining_count").as_int64()) / total_count, total_count,
-                     format_time_left(repair.at("remaining_seconds")));
+  return fmt::format(" ({}% of {}{})", static_cast<int>(100 * repair.at("progress").to_number<double>()),
+                     repair.at("total_count").as_int64(), format_time_left(repair.at("remaining_seconds")));
 }
 
 std::string format_replica(const json::object& replica) {

@@ -11,86 +11,89 @@ namespace {
 
 using Seconds = std::chrono::duration<double>;
 
-// While queries wait, the rate halves in kHalvingTime. Otherwise it rises from zero to the ceiling in
-// kRampTime, or in kIdleRampTime if queries hardly wait at all.
-constexpr Seconds kHalvingTime{0.25};
-constexpr Seconds kRampTime{10.0};
-constexpr Seconds kIdleRampTime{1.0};
-// The time constants of the moving averages.
-constexpr Seconds kMeanTime{0.15};
-constexpr Seconds kBaselineTime{2.0};
+// The rate changes in proportion to the latency's distance from its target. At zero latency it gains all
+// cores in kRiseTime, and at twice the target it loses them in kFallTime.
+constexpr Seconds kRiseTime{2.0};
+constexpr Seconds kFallTime{1.0};
+// A rate that has not been used has not been shown to be harmless, so it exceeds the use by at most this
+// share.
+constexpr double kMaxUnusedShare = 0.125;
+// The time constant of the moving average of the use.
+constexpr Seconds kUsageTime{0.1};
 // A stalled observer must not turn one sample into a large step.
-constexpr Seconds kMaxObservationGap{0.05};
+constexpr Seconds kMaxObservationGap{0.1};
 // Bounds one charge, and so the pause that it causes. A larger amount is not one unit of work: the thread has
-// done other work since its previous call of pace(), or the measurement spans a stall.
+// done other work since its previous charge, or the measurement spans a stall.
 constexpr Duration kMaxCharge = std::chrono::milliseconds(50);
-
-void update_average(double& average, double sample, Seconds elapsed, Seconds time_constant) {
-  average += (sample - average) * -std::expm1(-elapsed / time_constant);
-}
+// Work that cannot pause, such as flushes during a bulk load, must not stop all other work afterwards.
+constexpr Duration kMaxDebt = std::chrono::milliseconds(400);
 
 }  // namespace
 
 BackgroundBudget::BackgroundBudget(const BackgroundBudgetOptions& options)
-    : options_(options), cores_(options.max_cores) {}
+    : core_count_(static_cast<double>(options.core_count)), is_throttled_(options.is_throttled) {}
 
-void BackgroundBudget::observe_queueing_delay(Duration delay, TimePoint now) {
-  const std::lock_guard lock(mutex_);
-  const Seconds elapsed = std::min<Seconds>(now - last_observation_, kMaxObservationGap);
-  last_observation_ = now;
-  if (!options_.is_throttled || elapsed <= Seconds::zero()) {
+void BackgroundBudget::observe_load(const LoadObservation& load, TimePoint now) {
+  const MutexLock lock(mutex_);
+  const Seconds elapsed = std::min<Seconds>(now - std::exchange(last_observation_, now), kMaxObservationGap);
+  if (!is_throttled_ || elapsed <= Seconds::zero()) {
     return;
   }
-  update_average(mean_delay_s_, Seconds(delay).count(), elapsed, kMeanTime);
-  update_average(used_cores_, std::exchange(unobserved_work_, {}) / elapsed, elapsed, kMeanTime);
-  if (used_cores_ <= 1.5 * options_.min_cores) {
-    update_average(baseline_delay_s_, mean_delay_s_, elapsed, kBaselineTime);
+  used_cores_ =
+      std::lerp(std::exchange(unobserved_work_, {}) / elapsed, used_cores_, std::exp(-elapsed / kUsageTime));
+  min_cores_ = core_count_ * std::clamp(load.unscanned_share, kMinShare, 1.0);
+  if (!load.latency_ratio) {
+    cores_ = core_count_;
+    return;
   }
-  const Seconds mean_delay(mean_delay_s_);
-  const Seconds target_delay = std::clamp<Seconds>(Seconds(options_.allowed_delay_ratio * baseline_delay_s_),
-                                                   options_.min_target_delay, options_.max_target_delay);
-  if (mean_delay > target_delay) {
-    // A delay of twice the target halves the rate twice as fast.
-    cores_ *= std::exp2(-elapsed / kHalvingTime * (mean_delay / target_delay));
-  } else if (mean_delay < options_.min_target_delay / 2) {
-    cores_ += options_.max_cores * (elapsed / kIdleRampTime);
-  } else {
-    // A rate that has not been used has not been shown to be harmless, so new work starts near the floor.
-    cores_ =
-        std::min(cores_ + options_.max_cores * (elapsed / kRampTime), 2 * used_cores_ + options_.min_cores);
-  }
-  cores_ = std::clamp(cores_, options_.min_cores, options_.max_cores);
+  const double slack = 1 - *load.latency_ratio;
+  cores_ += core_count_ * slack * (elapsed / (slack > 0 ? kRiseTime : kFallTime));
+  cores_ = std::clamp(std::min(cores_, used_cores_ + kMaxUnusedShare * core_count_), min_cores_, core_count_);
 }
 
 Duration BackgroundBudget::charge(Duration work, TimePoint now) {
   work = std::min(work, kMaxCharge);
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   unobserved_work_ += work;
   // The time during which the work ran counts toward its cost. Earlier idle time earns no credit.
   paid_until_ = std::max(paid_until_, now - work) + std::chrono::duration_cast<Duration>(work / cores_);
+  paid_until_ = std::min(paid_until_, now + kMaxDebt);
   return std::max(paid_until_ - now, Duration::zero());
 }
 
-bool BackgroundBudget::pace(double charged_share) {
+Duration BackgroundBudget::charge_thread_time() {
   thread_local Duration charged_time = get_thread_cpu_time();
-  const Duration used_time = get_thread_cpu_time();
-  const Duration pause = charge(
-      std::chrono::duration_cast<Duration>(charged_share * std::min(used_time - charged_time, kMaxCharge)));
-  charged_time = used_time;
-  std::unique_lock lock(mutex_);
-  if (pause > Duration::zero()) {
-    stopped_condition_.wait_for(lock, pause, [this] { return is_stopped_; });
+  const Duration previous_time = std::exchange(charged_time, get_thread_cpu_time());
+  return charge(charged_time - previous_time);
+}
+
+bool BackgroundBudget::pace() {
+  const TimePoint end_time = Clock::now() + charge_thread_time();
+  MutexLock lock(mutex_);
+  while (!is_stopped_ && Clock::now() < end_time) {
+    stopped_condition_.wait_until(lock, end_time);
   }
   return !is_stopped_;
 }
 
 double BackgroundBudget::get_cores() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return cores_;
 }
 
+bool BackgroundBudget::is_in_use() const {
+  const MutexLock lock(mutex_);
+  return used_cores_ > kMinShare * core_count_ / 2;
+}
+
+size_t BackgroundBudget::get_scan_thread_limit() const {
+  const MutexLock lock(mutex_);
+  // The lower bound serves the first searches after an idle period, while the budget is still falling.
+  return std::lround(std::max({core_count_ - used_cores_, (core_count_ - min_cores_) / 2, 1.0}));
+}
+
 void BackgroundBudget::stop() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   is_stopped_ = true;
   stopped_condition_.notify_all();
 }

@@ -1,63 +1,75 @@
-// Limits the processor time that a node spends on repair, scrub, index maintenance and donor reads.
+// Divides a node's cores between scans and background work: repair, scrub, layouts, compaction, and reads for
+// other nodes.
+//
+// Searches share their passes over memory, so scan threads are busy at any load, and spare capacity shows
+// only as latency below the target. The budget takes cores from the scans until the latency reaches it.
 #pragma once
 
 #include <condition_variable>
-#include <mutex>
+#include <optional>
 
+#include "common/mutex.h"
 #include "common/types.h"
 
 namespace driftless {
 
 struct BackgroundBudgetOptions {
-  // The ceiling: background work may use this many cores while queries do not wait.
-  double max_cores = 1;
-  // The floor, so that repair completes under any query load.
-  double min_cores = 0.05;
-  // The budget shrinks while the mean queueing delay exceeds the target, and grows otherwise. Queries share
-  // passes, so they wait even on a healthy node. The target is therefore this multiple of the delay without
-  // background work, within the two limits.
-  double allowed_delay_ratio = 1.2;
-  Duration min_target_delay = std::chrono::microseconds(200);
-  Duration max_target_delay = std::chrono::milliseconds(10);
-  // Off, background work always runs at max_cores. That shortens a repair, but raises query latency; use it
-  // to measure the throttle, or on a node that serves no queries. See journal/repair-throttle.md.
+  size_t core_count = 1;
+  // Off, background work competes with scans for every core. That shortens a repair, but raises search
+  // latency; use it to measure the throttle, or on a node that serves no searches. See
+  // journal/repair-throttle.md.
   bool is_throttled = true;
 };
 
-// A token bucket of processor time, whose rate follows the queries' queueing delay. Thread-safe.
+struct LoadObservation {
+  // The highest ratio of scan latency to its target among this node and its peers. Unset without searches.
+  std::optional<double> latency_ratio;
+  // The share of this node's passages that it does not scan now. Their cores are always in the budget.
+  double unscanned_share = 0;
+};
+
+// A token bucket of processor time. Thread-safe.
 class BackgroundBudget {
  public:
+  // The budget never falls below this share of the cores, so that all work completes under any load.
+  static constexpr double kMinShare = 0.05;
+
   explicit BackgroundBudget(const BackgroundBudgetOptions& options);
 
-  // Adjusts the rate. Call it about every 10 ms.
-  void observe_queueing_delay(Duration delay, TimePoint now = Clock::now());
+  // Adjusts the rate. Call it about every 20 ms.
+  void observe_load(const LoadObservation& load, TimePoint now = Clock::now());
 
   // Charges finished work, and returns how long the caller has to pause before its next unit of work.
-  [[nodiscard]] Duration charge(Duration work, TimePoint now = Clock::now());
-
-  // Charges the processor time that the calling thread has used since its previous call, and pauses
-  // accordingly. Call it about once per millisecond of work, holding no lock. Returns false after stop().
-  // Only charged_share of that time is charged.
-  bool pace(double charged_share = 1);
+  Duration charge(Duration work, TimePoint now = Clock::now());
+  // Charges the processor time that the calling thread has used since its previous charge.
+  Duration charge_thread_time();
+  // The same, and pauses. Call it every few milliseconds of work, holding no lock. Returns false after
+  // stop().
+  bool pace();
 
   // Returns the current rate.
   double get_cores() const;
+  // Whether recent work has come near the least rate.
+  bool is_in_use() const;
+  // Returns how many scan threads fit beside the recent background work. More would be preempted in the
+  // middle of a task that many searches wait for.
+  size_t get_scan_thread_limit() const;
 
   // Ends all pauses, for shutdown.
   void stop();
 
  private:
-  const BackgroundBudgetOptions options_;
-  mutable std::mutex mutex_;
+  const double core_count_;
+  const bool is_throttled_;
+  mutable Mutex mutex_;
   std::condition_variable stopped_condition_;
-  bool is_stopped_ = false;
-  double cores_;
-  double mean_delay_s_ = 0;
-  double baseline_delay_s_ = 0;  // The mean delay while background work was at the floor or below.
-  double used_cores_ = 0;        // The mean rate of charged work.
-  Duration unobserved_work_{};   // Charged since the last observation.
-  TimePoint last_observation_{};
-  TimePoint paid_until_{};  // When the work charged so far is paid off.
+  bool is_stopped_ GUARDED_BY(mutex_) = false;
+  double cores_ GUARDED_BY(mutex_) = core_count_;
+  double min_cores_ GUARDED_BY(mutex_) = 0;
+  double used_cores_ GUARDED_BY(mutex_) = 0;       // The mean rate of charged work.
+  Duration unobserved_work_ GUARDED_BY(mutex_){};  // Charged since the last observation.
+  TimePoint last_observation_ GUARDED_BY(mutex_){};
+  TimePoint paid_until_ GUARDED_BY(mutex_){};  // When the work charged so far is paid off.
 };
 
 }  // namespace driftless

@@ -89,6 +89,8 @@ struct ClusterModel {
   // Of the last change of the spaces, or of the start of the term.
   ViewVersion settings_version = 0;
   Duration settings_change_time{};
+  // Of the current upgrade in this term. It keeps the progress from falling when a node restarts.
+  double max_build_progress = 0;
 
   // Returns null unless the node is alive and runs a replica of the shard.
   const proto::ReplicaStatus* find_replica(std::string_view node, uint32_t shard) const;

@@ -7,6 +7,7 @@
 
 #include "controller/repair_grants.h"
 #include "controller/upgrade_plan.h"
+#include "controller/upgrade_progress.h"
 
 namespace driftless {
 namespace {
@@ -44,6 +45,8 @@ proto::ClusterSettings Coordinator::get_settings(proto::MemberRole role) const {
 void Coordinator::advance_time(Duration elapsed, uint64_t unix_time_ms) {
   model_.observed_time += elapsed;
   model_.unix_time_ms = unix_time_ms;
+  model_.max_build_progress =
+      model_.cluster.is_target_published() ? compute_build_progress(model_).progress : 0;
   std::vector<std::string> expired_names;
   for (auto& [name, state] : model_.members) {
     if (!state.is_node() && model_.observed_time - state.last_heartbeat_time > kMemberExpiry) {
@@ -99,9 +102,8 @@ void Coordinator::update_repair_grants() {
   if (!std::exchange(are_grants_stale_, false)) {
     return;
   }
-  const size_t limit = options_.repair_limit.value_or(compute_default_repair_limit(model_.cluster));
   std::vector<std::set<std::string>> grants(model_.shards.size());
-  for (const RepairGrant& grant : choose_repair_grants(model_, limit)) {
+  for (const RepairGrant& grant : choose_repair_grants(model_, options_.repair_limit)) {
     grants[grant.shard].insert(grant.node);
   }
   for (uint32_t shard = 0; shard < grants.size(); ++shard) {

@@ -20,7 +20,7 @@ struct CoordinatorOptions {
   Duration failure_timeout = std::chrono::milliseconds(1500);
   // The replicas of a node that stays dead for this long are rebuilt on other nodes.
   Duration rebuild_timeout = std::chrono::seconds(60);
-  // Unset selects compute_default_repair_limit. Zero suspends the repairs that need a grant.
+  // See choose_repair_grants. Zero suspends the repairs that need a grant.
   std::optional<size_t> repair_limit;
 };
 

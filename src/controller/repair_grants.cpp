@@ -1,6 +1,7 @@
 #include "controller/repair_grants.h"
 
 #include <algorithm>
+#include <span>
 
 namespace driftless {
 namespace {
@@ -30,29 +31,33 @@ std::vector<Candidate> list_candidates(const ClusterModel& model) {
   return candidates;
 }
 
-}  // namespace
-
-size_t compute_default_repair_limit(const proto::ClusterRecord& cluster) {
-  return std::max<size_t>(4, size_t{cluster.shard_count()} * cluster.replica_count() / 20);
+size_t compute_default_limit(const proto::ClusterRecord& cluster, std::span<const Candidate> candidates) {
+  const size_t exempt_count = std::ranges::count_if(candidates, [](const Candidate& candidate) {
+    return candidate.is_running || !candidate.is_deferrable;
+  });
+  return std::max({size_t{4}, size_t{cluster.shard_count()} * cluster.replica_count() / 20, exempt_count});
 }
 
-std::set<RepairGrant> choose_repair_grants(const ClusterModel& model, size_t limit) {
+}  // namespace
+
+std::set<RepairGrant> choose_repair_grants(const ClusterModel& model, std::optional<size_t> limit) {
   std::vector<Candidate> candidates = list_candidates(model);
+  const size_t grant_count =
+      std::min(limit.value_or(compute_default_limit(model.cluster, candidates)), candidates.size());
   std::set<RepairGrant> grants;
+  std::set<uint32_t> granted_shards;
   std::map<std::string, size_t> node_grant_counts;
   const auto compute_rank = [&](const Candidate& candidate) {
-    return std::tuple(candidate.is_deferrable, !candidate.is_running,
+    const bool is_helper = !candidate.is_deferrable && granted_shards.contains(candidate.grant.shard);
+    return std::tuple(candidate.is_deferrable, is_helper, !candidate.is_running,
                       node_grant_counts[candidate.grant.node]);
   };
-  while (grants.size() < limit && !candidates.empty()) {
+  while (grants.size() < grant_count) {
     const auto best = std::ranges::min_element(candidates, {}, compute_rank);
-    const Candidate chosen = std::move(*best);
+    granted_shards.insert(best->grant.shard);
+    ++node_grant_counts[best->grant.node];
+    grants.insert(std::move(best->grant));
     candidates.erase(best);
-    grants.insert(chosen.grant);
-    ++node_grant_counts[chosen.grant.node];
-    for (Candidate& candidate : candidates) {
-      candidate.is_deferrable |= candidate.grant.shard == chosen.grant.shard;
-    }
   }
   return grants;
 }

@@ -5,6 +5,7 @@
 #include "common/json.h"
 #include "controller/replica_moves.h"
 #include "controller/upgrade_plan.h"
+#include "controller/upgrade_progress.h"
 #include "metadata/cluster_state.h"
 #include "replication/planner.h"
 
@@ -57,6 +58,7 @@ json::array format_fingerprints(const ClusterModel& model) {
 json::object format_progress(const proto::SpaceReport& report) {
   return {{"remaining_count", report.remaining_count()},
           {"total_count", report.total_count()},
+          {"progress", report.progress()},
           {"remaining_seconds", report.remaining_seconds()}};
 }
 
@@ -102,36 +104,13 @@ json::value format_upgrade(const ClusterModel& model) {
   if (upgrade.stage.empty()) {
     return nullptr;
   }
-  size_t replica_count = 0;
-  size_t ready_count = 0;
-  double progress = 0;
-  uint32_t remaining_seconds = 0;
-  for (const ShardState& shard : model.shards) {
-    for (const proto::ReplicaRoute& replica : shard.route.replicas()) {
-      const proto::ReplicaStatus* status = model.find_replica(replica.node(), shard.route.shard());
-      if (status == nullptr) {
-        continue;
-      }
-      ++replica_count;
-      const proto::SpaceSettings& spaces = model.cluster.spaces();
-      const proto::SpaceReport* report = find_space_report(
-          status->vectors().spaces(), (spaces.has_target() ? spaces.target() : spaces.active()).space());
-      if (is_verified(report)) {
-        ++ready_count;
-        progress += 1;
-      } else if (report != nullptr && report->total_count() > 0) {
-        progress +=
-            1 - static_cast<double>(report->remaining_count()) / static_cast<double>(report->total_count());
-        remaining_seconds = std::max(remaining_seconds, report->remaining_seconds());
-      }
-    }
-  }
+  const BuildProgress build = compute_build_progress(model);
   return json::object{{"stage", upgrade.stage},
                       {"waiting_for", upgrade.waiting_for},
-                      {"ready_replica_count", ready_count},
-                      {"replica_count", replica_count},
-                      {"progress", progress / static_cast<double>(std::max<size_t>(replica_count, 1))},
-                      {"remaining_seconds", remaining_seconds}};
+                      {"ready_replica_count", build.ready_count},
+                      {"replica_count", build.replica_count},
+                      {"progress", build.progress},
+                      {"remaining_seconds", build.remaining_seconds}};
 }
 
 json::value format_last_upgrade(const proto::ClusterRecord& cluster) {

@@ -177,9 +177,14 @@ void DriftService::register_methods(RpcServer& server) {
           return;
         }
         ThreadPool& pool = request.is_background() ? state.backfill_pool : state.witness_pool;
-        respond_from_pool<proto::WitnessResponse>(
-            pool, std::move(respond),
-            [&state, request = std::move(request)] { return state.witness(request); });
+        respond_from_pool<proto::WitnessResponse>(pool, std::move(respond),
+                                                  [&state, request = std::move(request)] {
+                                                    auto response = state.witness(request);
+                                                    if (request.is_background()) {
+                                                      state.options.on_background_work();
+                                                    }
+                                                    return response;
+                                                  });
       });
   server.register_method<proto::ArbitrationRequest, proto::ArbitrationResponse>(
       [&state](proto::ArbitrationRequest request, Responder<proto::ArbitrationResponse> respond) {

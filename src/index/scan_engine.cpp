@@ -12,6 +12,8 @@
 namespace driftless {
 namespace {
 
+constexpr size_t kMaxLatencyCount = 4096;
+
 Status validate_submission(std::span<const IndexSnapshotPointer> snapshots,
                            std::span<const IndexQuery> queries) {
   for (const IndexSnapshotPointer& snapshot : snapshots) {
@@ -70,6 +72,16 @@ class ScanEngine::State {
     return scheduler_.get_queueing_delay(Clock::now());
   }
 
+  std::vector<Duration> take_latencies() {
+    const MutexLock lock(mutex_);
+    return std::exchange(latencies_, {});
+  }
+
+  void set_thread_limit(size_t thread_limit) {
+    const MutexLock lock(mutex_);
+    thread_limit_ = thread_limit;
+  }
+
   ScanStatistics get_statistics() const {
     const MutexLock lock(mutex_);
     return statistics_;
@@ -95,9 +107,13 @@ class ScanEngine::State {
       if (has_task) {
         scheduler_.finish_task(task);
         take_statistics(*workspace);
+        --running_task_count_;
       }
-      has_task = scheduler_.take_task(Clock::now(), task);
+      const TimePoint now = Clock::now();
+      has_task = running_task_count_ < thread_limit_ && scheduler_.take_task(now, task);
+      const bool may_start_another_task = has_task && ++running_task_count_ < thread_limit_;
       ScheduledSearches finished = scheduler_.take_finished_searches();
+      record_latencies(finished, now);
       if (!has_task && finished.empty()) {
         if (is_stopping_) {
           return;
@@ -106,7 +122,7 @@ class ScanEngine::State {
         continue;
       }
       lock.unlock();
-      if (has_task) {
+      if (may_start_another_task) {
         work_available_.notify_one();
       }
       for (std::unique_ptr<ScheduledSearch>& search : finished) {
@@ -114,6 +130,14 @@ class ScanEngine::State {
       }
       if (has_task) {
         task.run_work(*workspace);
+      }
+    }
+  }
+
+  void record_latencies(const ScheduledSearches& finished, TimePoint now) EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    for (const std::unique_ptr<ScheduledSearch>& search : finished) {
+      if (!search->is_expensive() && latencies_.size() < kMaxLatencyCount) {
+        latencies_.push_back(now - search->submission->arrival_time);
       }
     }
   }
@@ -143,6 +167,9 @@ class ScanEngine::State {
   std::condition_variable work_available_;
   Scheduler scheduler_ GUARDED_BY(mutex_);
   ScanStatistics statistics_ GUARDED_BY(mutex_){.stage_pair_counts = std::vector<uint64_t>(kStageCount)};
+  std::vector<Duration> latencies_ GUARDED_BY(mutex_);
+  size_t running_task_count_ GUARDED_BY(mutex_) = 0;
+  size_t thread_limit_ GUARDED_BY(mutex_) = SIZE_MAX;
   bool is_stopping_ GUARDED_BY(mutex_) = false;
   std::vector<std::jthread> threads_;
 };
@@ -210,6 +237,14 @@ ScanResult ScanEngine::search(std::vector<IndexSnapshotPointer> snapshots, std::
 
 Duration ScanEngine::get_queueing_delay() const {
   return state_->get_queueing_delay();
+}
+
+std::vector<Duration> ScanEngine::take_latencies() {
+  return state_->take_latencies();
+}
+
+void ScanEngine::set_thread_limit(size_t thread_limit) {
+  state_->set_thread_limit(thread_limit);
 }
 
 ScanStatistics ScanEngine::get_statistics() const {

@@ -49,6 +49,11 @@ class ScanEngine {
   // Returns how long the oldest waiting submission has waited for its scan to begin, or zero.
   Duration get_queueing_delay() const;
 
+  // Returns the latencies of ordinary searches that have ended since the previous call, up to a few thousand.
+  std::vector<Duration> take_latencies();
+  // Leaves cores to other work: no task starts while thread_limit, which is positive, are running.
+  void set_thread_limit(size_t thread_limit);
+
   // Returns the totals since construction. Work that has just finished may be missing.
   ScanStatistics get_statistics() const;
 

@@ -12,6 +12,8 @@ namespace driftless {
 namespace {
 
 constexpr auto kClusterCheckInterval = std::chrono::milliseconds(50);
+constexpr double kMaxWarmScannedShare = 0.01;
+constexpr double kMaxUnfinishedProgress = 0.999;
 
 // Tells whether rows have lately been written in bulk, with no search among the writes.
 class LoadDetector {
@@ -69,7 +71,10 @@ struct ShardIndex::State {
 
   // Runs one merge with the lock released. Returns false if none is due.
   bool merge_term_tables(std::unique_lock<std::mutex>& lock) {
-    const std::optional<TermMerge> merge = is_merging_terms ? std::nullopt : rows.plan_term_merge();
+    const std::optional<TermMerge> merge =
+        is_merging_terms
+            ? std::nullopt
+            : rows.plan_term_merge(/*includes_growing_segment=*/missing_row_count < options.segment_capacity);
     if (!merge) {
       return false;
     }
@@ -93,13 +98,47 @@ struct ShardIndex::State {
   }
 
   void start_layout_if_needed() {
-    if (builder || (options.defers_layouts_during_load && load_detector.is_loading())) {
+    if (builder || missing_row_count > 0 ||
+        (!warm_up_end && options.defers_layouts_during_load && load_detector.is_loading())) {
       return;
     }
     const std::vector<SegmentView> views = rows.get_views();
     if (const std::optional<PositionRange> positions = plan_layout(views, layouts, options)) {
       builder = std::make_shared<LayoutBuilder>(views, *positions, options);
+    } else {
+      warm_up_end.reset();
     }
+  }
+
+  // Ends the warm-up once hardly any restored row lacks a layout.
+  void check_warm_up() {
+    const std::vector<SegmentView> views = rows.get_views();
+    const double row_count = estimate_live_rows(views, {0, *warm_up_end});
+    const double scanned_count = estimate_live_rows(
+        views, {std::min(*warm_up_end, layouts.empty() ? 0 : layouts.back()->positions.end), *warm_up_end});
+    if (row_count < static_cast<double>(options.min_pruned_row_count) ||
+        scanned_count <= kMaxWarmScannedShare * row_count) {
+      warm_up_end.reset();
+    }
+    warm_up_progress = 1 - scanned_count / std::max(row_count, 1.0);
+  }
+
+  // A restore replaces most rows of such a layout, so rebuilding it before the warm-up would be wasted work.
+  bool drop_depleted_layouts(std::unique_lock<std::mutex>& lock) {
+    if (missing_row_count == 0 || builder || layouts.empty()) {
+      return false;
+    }
+    const std::vector<SegmentView> views = rows.get_views();
+    const auto first = std::ranges::find_if(
+        layouts, [&](const LayoutPointer& layout) { return is_layout_depleted(views, *layout); });
+    const std::vector<LayoutPointer> dropped(first, layouts.end());
+    if (dropped.empty()) {
+      return false;
+    }
+    layouts.erase(first, layouts.end());
+    publish_maintenance();
+    lock.unlock();
+    return true;
   }
 
   // A layout lacks the rows that were deleted before it was started, so only later snapshots may use it.
@@ -112,6 +151,9 @@ struct ShardIndex::State {
       layouts.insert(position, layout);
     }
     builder.reset();
+    if (warm_up_end) {
+      check_warm_up();
+    }
     publish_maintenance();
   }
 
@@ -151,6 +193,9 @@ struct ShardIndex::State {
   bool is_merging_terms = false;
   std::vector<LayoutPointer> layouts;  // Ordered by position.
   std::shared_ptr<LayoutBuilder> builder;
+  size_t missing_row_count = 0;
+  std::optional<RowPosition> warm_up_end;  // Set during a warm-up: where the restored rows end.
+  double warm_up_progress = 0;
   size_t checked_cluster_count = 0;
   TimePoint next_check_time;
   LoadDetector load_detector;
@@ -176,13 +221,28 @@ void ShardIndex::reserve(size_t row_count) {
   state_->rows.reserve(row_count);
 }
 
-void ShardIndex::put(const IndexRow& row) {
-  RowTerms terms = extract_terms(row.metadata);
+void ShardIndex::set_missing_row_count(size_t row_count) {
+  const std::lock_guard lock(state_->mutex);
+  if (std::exchange(state_->missing_row_count, row_count) > 0 && row_count == 0) {
+    state_->warm_up_end = get_end_position(state_->rows.get_views());
+    state_->check_warm_up();
+  }
+}
+
+double ShardIndex::get_warm_up_progress() const {
+  const std::lock_guard lock(state_->mutex);
+  if (state_->missing_row_count > 0) {
+    return 0;
+  }
+  return state_->warm_up_end ? state_->warm_up_progress : 1;
+}
+
+void ShardIndex::put(std::string_view id, const RowValues& values, RowTerms terms) {
   std::unique_lock lock(state_->mutex);
   state_->record_change();
-  state_->rows.put(row.id, row.values, std::move(terms));
+  state_->rows.put(id, values, std::move(terms));
   // Small tables repeat their terms, so a load that outruns the maintenance has to help it.
-  if (state_->rows.has_term_merge_backlog()) {
+  if (state_->missing_row_count == 0 && state_->rows.has_term_merge_backlog()) {
     state_->merge_term_tables(lock);
   }
 }
@@ -225,7 +285,7 @@ IndexSnapshotPointer ShardIndex::get_snapshot() const {
 
 bool ShardIndex::run_maintenance_step() {
   std::unique_lock lock(state_->mutex);
-  if (state_->merge_term_tables(lock)) {
+  if (state_->drop_depleted_layouts(lock) || state_->merge_term_tables(lock)) {
     return true;
   }
   if (state_->rows.run_compaction_step()) {
@@ -238,9 +298,11 @@ bool ShardIndex::run_maintenance_step() {
     return state_->drop_next_cluster_if_damaged();
   }
   lock.unlock();
-  const auto [did_work, layout] = builder->run_step();
+  const auto [did_work, layout, finished_row_count] = builder->run_step();
+  lock.lock();
+  const double finished_share = finished_row_count / static_cast<double>(state_->rows.get_row_count() + 1);
+  state_->warm_up_progress = std::min(state_->warm_up_progress + finished_share, kMaxUnfinishedProgress);
   if (layout) {
-    const std::lock_guard install_lock(state_->mutex);
     state_->install_layout(layout);
   }
   return did_work;

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string_view>
 
+#include "common/term.h"
 #include "index/row.h"
 #include "index/shard_index_options.h"
 #include "index/snapshot.h"
@@ -23,8 +24,15 @@ class ShardIndex {
   // Makes the next inserts faster, up to row_count rows in all.
   void reserve(size_t row_count);
 
+  // Tells the index how many rows a restore has yet to put. A restore is followed by a warm-up, which builds
+  // the missing layouts without waiting for a search.
+  void set_missing_row_count(size_t row_count);
+  // Returns the completed share of the warm-up, which is 1 if none is due.
+  double get_warm_up_progress() const;
+
   // Inserts row, or replaces the row with the same ID. Versions are not compared.
-  void put(const IndexRow& row);
+  void put(const IndexRow& row) { put(row.id, row.values, extract_terms(row.metadata)); }
+  void put(std::string_view id, const RowValues& values, std::vector<FieldTerms> terms);
   // Returns false if id is unknown.
   bool erase(std::string_view id);
   // Makes all changes so far visible to get_snapshot(), atomically. Costs about a microsecond.

@@ -1,6 +1,6 @@
 #include "index/snapshot.h"
 
-#include "index/layout/layout.h"
+#include "index/layout/layout_planner.h"
 
 namespace driftless {
 
@@ -20,6 +20,11 @@ IndexSnapshot::IndexSnapshot(SpaceId space, std::vector<SegmentView> segments,
     }
     layouts_.push_back({layout, std::move(indexes)});
   }
+}
+
+size_t IndexSnapshot::count_rows_without_layout() const {
+  const RowPosition begin = layouts_.empty() ? 0 : layouts_.back().layout->positions.end;
+  return static_cast<size_t>(estimate_live_rows(segments_, {begin, UINT64_MAX}));
 }
 
 size_t IndexSnapshot::get_row_count() const {

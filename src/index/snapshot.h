@@ -33,6 +33,8 @@ class IndexSnapshot {
   SpaceId get_space() const { return space_; }
   // Returns the number of rows that are not deleted.
   size_t get_row_count() const;
+  // Returns about how many of them every search has to scan.
+  size_t count_rows_without_layout() const;
   // Visits the rows that are not deleted, in no particular order.
   void visit_rows(absl::FunctionRef<void(std::string_view id, const RowValues& values)> visitor) const;
   // See ShardIndex. Verifies the segment at check_number modulo the segment count.

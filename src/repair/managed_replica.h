@@ -1,9 +1,7 @@
-// The implementation of VectorReplica, with the entry points that VectorManager drives.
+// A VectorReplica with its background work, which VectorManager drives.
 #pragma once
 
-#include <condition_variable>
 #include <memory>
-#include <mutex>
 #include <vector>
 
 #include "repair/backfill/digest_backfill.h"
@@ -21,18 +19,14 @@ namespace driftless {
 // Thread-safe.
 class ManagedReplica final : public VectorReplica {
  public:
-  ManagedReplica(NodeContext& node, std::shared_ptr<ShardStore> store, VectorReplicaHooks hooks);
+  using VectorReplica::VectorReplica;
 
-  void set_role(ReplicaRole role) override;
-  Status check_digests(const proto::WriteBatch& batch) override;
   void apply(std::span<const AppliedEntry> entries) override;
-  tl::expected<ScanLease, proto::ExclusionReason> acquire_lease(SpaceId space) const override;
-  bool is_lease_valid(const ScanLease& lease) const override;
-  proto::VectorReport get_report() const override;
   void close() override;
 
   // Each does one step of background work, and returns false if there was none.
   bool run_work_step(const proto::SpaceSettings& settings);
+  bool run_tree_build_step();
   bool run_scrub_step();
   bool run_text_scrub_step();
 
@@ -43,47 +37,37 @@ class ManagedReplica final : public VectorReplica {
   [[nodiscard]] Result<proto::StoredPassage> read_text(const proto::TextCopyRequest& request);
 
   const SourceComparison& get_source_comparison() const { return source_comparison_; }
+  bool is_reported_verified(SpaceId space) const;
+  uint64_t get_passage_count();
+  std::vector<std::string> get_peer_addresses() const { return get_context().get_role().peer_addresses; }
 
  private:
-  // One open space, with the state of its background tasks.
-  struct OpenSpace {
-    OpenSpace(std::shared_ptr<SpaceVectors> space_vectors, Duration scrub_period)
+  // The state of one open space's background work.
+  struct SpaceTasks {
+    SpaceTasks(std::shared_ptr<SpaceVectors> space_vectors, Duration scrub_period)
         : vectors(std::move(space_vectors)), scrubber(scrub_period) {}
 
     const std::shared_ptr<SpaceVectors> vectors;
     Scrubber scrubber;
     DigestBackfill backfill;
     VectorCopier copier;
-    // ManagedReplica::mutex_ guards the rest.
-    std::vector<std::shared_ptr<VectorRewrite>> rewrites;
-    // An upgrade's target is reported as ready only when its layouts are built too. Otherwise the switch
-    // would put every shard on the slow scan at once.
-    bool is_warming_up = false;
-    TimePoint last_unverified_time = Clock::now();
-    TimePoint last_busy_time = Clock::now();
+    Mutex mutex;
+    std::vector<std::shared_ptr<VectorRewrite>> rewrites GUARDED_BY(mutex);
   };
-  class Activity;
+  using TaskList = std::vector<std::shared_ptr<SpaceTasks>>;
 
-  void open_space(const proto::SpaceState& state, uint64_t applied_position, Version last_version);
-  std::vector<std::shared_ptr<OpenSpace>> list_spaces() const;
-  std::shared_ptr<SpaceVectors> find_vectors(SpaceId space) const;
+  // Returns the tasks of the open spaces. It frees a retired space, which would stall the log's thread.
+  TaskList refresh_tasks();
   void propose_space_change(const proto::SpaceSettings& settings);
-  bool run_rewrite_step(OpenSpace& space);
-  bool run_maintenance_step(OpenSpace& space);
-  void update_warm_up(OpenSpace& space, SpaceId active_space, bool is_busy);
+  static bool run_rewrite_step(SpaceTasks& space);
 
-  const std::shared_ptr<ReplicaContext> context_;
-  SourceComparison source_comparison_{*context_};
-  TextScrubber text_scrubber_{*context_};
+  SourceComparison source_comparison_{get_context()};
+  TextScrubber text_scrubber_{get_context()};
   // When the next space change may be proposed. Shared with the callback of the proposal.
   const std::shared_ptr<std::atomic<TimePoint>> next_proposal_time_ =
       std::make_shared<std::atomic<TimePoint>>();
-
-  mutable std::mutex mutex_;  // Never held during I/O.
-  std::vector<std::shared_ptr<OpenSpace>> spaces_;
-  bool is_closed_ = false;
-  size_t activity_count_ = 0;  // Calls in progress that use the store or the hooks.
-  std::condition_variable idle_condition_;
+  Mutex tasks_mutex_;
+  TaskList tasks_ GUARDED_BY(tasks_mutex_);
 };
 
 }  // namespace driftless

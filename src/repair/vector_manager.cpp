@@ -4,35 +4,30 @@
 #include <map>
 #include <thread>
 
-#include "common/metrics.h"
 #include "common/thread_pool.h"
+#include "repair/load_monitor.h"
 #include "repair/managed_replica.h"
 
 namespace driftless {
 namespace {
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(50);
-constexpr Duration kDelaySampleInterval = std::chrono::milliseconds(10);
 // One step per interval limits the scrub to about 10,000 vectors and 1,300 texts a second on a node.
 constexpr Duration kScrubStepInterval = std::chrono::milliseconds(50);
 constexpr size_t kMaxQueuedRequestCount = 1024;
-
-BackgroundBudgetOptions make_budget_options(const VectorManagerOptions& options) {
-  const auto core_count = static_cast<double>(options.thread_count);
-  return {.max_cores = core_count, .min_cores = 0.05 * core_count, .is_throttled = options.is_throttled};
-}
 
 }  // namespace
 
 class VectorManager::State {
  public:
-  State(DriftService& drift, VectorManagerOptions options)
+  State(DriftService& drift, ScanEngine& engine, VectorManagerOptions options)
       : options_(std::move(options)),
-        budget_(make_budget_options(options_)),
+        budget_({options_.thread_count, options_.is_throttled}),
         rpc_(loop_, options_.credentials),
         node_{drift,
               budget_,
               rpc_,
+              options_.thread_count,
               options_.scrub_period,
               options_.repair_delay,
               options_.may_copy_vectors,
@@ -41,14 +36,8 @@ class VectorManager::State {
                   options_.on_change();
                 }
               },
-              [this] { wake_workers(); }} {
-    if (options_.get_queueing_delay) {
-      auto& budget_gauge = get_gauge("background_budget_cores", "The cores that background work may use.");
-      loop_.post_periodically(kDelaySampleInterval, [this, &budget_gauge] {
-        budget_.observe_queueing_delay(options_.get_queueing_delay());
-        budget_gauge.Set(budget_.get_cores());
-      });
-    }
+              [this] { wake_workers(); }},
+        load_monitor_(loop_, rpc_, engine, budget_, [this] { return describe_replicas(); }) {
     // One more than the budget's cores, because a worker can wait for another process.
     for (size_t index = 0; index <= options_.thread_count; ++index) {
       workers_.emplace_back([this, index] { run_worker(/*is_poller=*/index == 0); });
@@ -91,6 +80,7 @@ class VectorManager::State {
   }
 
   BackgroundBudget& get_budget() { return budget_; }
+  LoadMonitor& get_load_monitor() { return load_monitor_; }
 
   // Charges work that was done for another node. Delaying its reply paces that node, and blocks no thread.
   void run_after_charge(Duration work, Callback<void()> task) {
@@ -138,6 +128,24 @@ class VectorManager::State {
     return replicas;
   }
 
+  HostedReplicas describe_replicas() {
+    std::unique_lock lock(mutex_);
+    const SpaceId active_space{settings_->active().space()};
+    lock.unlock();
+    HostedReplicas hosted;
+    double total_count = 0;
+    double unscanned_count = 0;
+    for (const auto& replica : list_replicas()) {
+      const auto passage_count = static_cast<double>(replica->get_passage_count());
+      total_count += passage_count;
+      unscanned_count += replica->is_reported_verified(active_space) ? 0 : passage_count;
+      std::ranges::move(replica->get_peer_addresses(),
+                        std::inserter(hosted.peer_addresses, hosted.peer_addresses.end()));
+    }
+    hosted.unscanned_share = unscanned_count / std::max(total_count, 1.0);
+    return hosted;
+  }
+
   // Only the poller looks for work that has become due with time. It wakes the others when it finds some.
   void run_worker(bool is_poller) {
     set_thread_name("repair");
@@ -155,18 +163,29 @@ class VectorManager::State {
     }
   }
 
-  // Gives each replica one step. Returns false if none had work.
+  // Replicas that searches lack come first, one at a time and in the order of their shards, so that the first
+  // returns early and its peers work on the same one. The poller gives every replica a step, so none starves.
+  // Returns false if there was no work.
   bool run_steps(const proto::SpaceSettings& settings, bool is_poller) {
     const auto replicas = list_replicas();
+    const auto finish_step = [&](bool has_worked) {
+      if (has_worked) {
+        wake_workers();
+        budget_.pace();
+      }
+      return has_worked;
+    };
+    const auto run_urgent_step = [&](const auto& replica) {
+      return !replica->is_reported_verified(SpaceId{settings.active().space()}) &&
+             replica->run_work_step(settings);
+    };
+    if (!is_poller && finish_step(std::ranges::any_of(replicas, run_urgent_step))) {
+      return true;
+    }
     bool has_worked = false;
     for (const auto& replica : replicas) {
-      if (replica->run_work_step(settings)) {
-        has_worked = true;
-        wake_workers();
-        if (!budget_.pace()) {
-          return false;
-        }
-      }
+      has_worked |=
+          finish_step(replica->run_work_step(settings) || (is_poller && replica->run_tree_build_step()));
     }
     if (is_poller) {
       run_scrub_step(replicas);
@@ -212,18 +231,20 @@ class VectorManager::State {
   size_t next_scrub_index_ = 0;
   size_t next_text_scrub_index_ = 0;
 
+  LoadMonitor load_monitor_;
   ThreadPool request_pool_{"repair-serve", 2};
   std::vector<std::jthread> workers_;
 };
 
-VectorManager::VectorManager(DriftService& drift, VectorManagerOptions options)
-    : state_(std::make_unique<State>(drift, std::move(options))) {}
+VectorManager::VectorManager(DriftService& drift, ScanEngine& engine, VectorManagerOptions options)
+    : state_(std::make_unique<State>(drift, engine, std::move(options))) {}
 
 VectorManager::~VectorManager() {
   stop();
 }
 
 void VectorManager::register_methods(RpcServer& server) {
+  state_->get_load_monitor().register_methods(server);
   state_->register_method<proto::FaultRequest, proto::FaultResponse>(
       server, [](ManagedReplica& replica, const proto::FaultRequest& request,
                  Responder<proto::FaultResponse> respond) {

@@ -5,6 +5,7 @@
 
 #include "common/background_budget.h"
 #include "drift/drift_service.h"
+#include "index/scan_engine.h"
 #include "replica/vectors/repair_tracker.h"
 #include "replica/vectors/vector_replica.h"
 #include "rpc/server.h"
@@ -24,16 +25,14 @@ struct VectorManagerOptions {
   // See journal/repair-method.md.
   bool may_copy_vectors = true;
   RpcCredentials credentials;
-  // ScanEngine::get_queueing_delay.
-  Callback<Duration() const> get_queueing_delay;
   // Runs when some replica's state has changed. Any thread; must not block.
   Callback<void() const> on_change;
 };
 
-// Thread-safe. `drift` must outlive it.
+// Thread-safe. `drift` and `engine` must outlive it.
 class VectorManager {
  public:
-  VectorManager(DriftService& drift, VectorManagerOptions options);
+  VectorManager(DriftService& drift, ScanEngine& engine, VectorManagerOptions options);
   ~VectorManager();
 
   // Serves FaultRequest, VectorCheckRequest and the calls between a shard's replicas. Stop the server's

@@ -111,12 +111,13 @@ void ReplicaDriver::update_vector_role() {
                     (assignment != view.assignments.end() && assignment->second.has_repair_grant())};
   for (const proto::ShardMember& member : replica_->get_configuration().members()) {
     const proto::Member* peer = view.find_member(member.node());
-    if (peer != nullptr && member.node() != environment_.options.name) {
+    if (member.node() == environment_.options.name) {
+      role.member_index = role.peer_addresses.size();
+    } else if (peer != nullptr) {
       role.peer_addresses.push_back(peer->address());
     }
   }
-  if (!vector_role_ || vector_role_->is_primary != role.is_primary ||
-      vector_role_->may_repair != role.may_repair || vector_role_->peer_addresses != role.peer_addresses) {
+  if (vector_role_ != role) {
     vector_role_ = role;
     data_->vectors->set_role(std::move(role));
   }

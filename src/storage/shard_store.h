@@ -46,6 +46,9 @@ class ShardView {
   [[nodiscard]] virtual Status visit_vectors(
       SpaceId space, VersionRange range,
       Callback<bool(PassageRecord&, const StoredVector*)> visitor) const = 0;
+  // Reads no records, so it may visit the vectors of superseded versions, and does not prove completeness.
+  [[nodiscard]] virtual Status visit_stored_vectors(SpaceId space, VersionRange range,
+                                                    Callback<void(const StoredVector&)> visitor) const = 0;
   // The text is valid during the visitor's call.
   [[nodiscard]] virtual Status visit_texts(
       VersionRange range, Callback<bool(PassageRecord&, std::string_view)> visitor) const = 0;

@@ -71,6 +71,18 @@ class StoreView final : public ShardView {
     return vectors.finish();
   }
 
+  Status visit_stored_vectors(SpaceId space, VersionRange range,
+                              Callback<void(const StoredVector&)> visitor) const override {
+    RowCursor vectors(tables_, Table::kVectors, make_vector_key(shard_, space, range.begin),
+                      make_vector_key(shard_, space, range.end), std::nullopt, snapshot_);
+    for (; vectors.has_row(); vectors.advance()) {
+      if (const auto vector = decode_vector(decode_trailing_number(vectors.get_key()), vectors.get_value())) {
+        visitor(*vector);
+      }
+    }
+    return vectors.finish();
+  }
+
   Status visit_texts(VersionRange range,
                      Callback<bool(PassageRecord&, std::string_view)> visitor) const override {
     proto::StoredPassage passage;

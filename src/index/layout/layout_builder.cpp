@@ -15,6 +15,8 @@ constexpr size_t kSamplesPerCluster = 64;
 constexpr size_t kIterationCount = 10;
 constexpr size_t kStepComparisonCount = size_t{1} << 21;
 constexpr size_t kMaxStepRowCount = 4096;
+// Of the time to build a large layout.
+constexpr double kAssignmentShare = 0.25;
 
 size_t divide_rounding_up(size_t dividend, size_t divisor) {
   return (dividend + divisor - 1) / divisor;
@@ -58,10 +60,15 @@ LayoutBuilder::StepResult LayoutBuilder::run_step() {
     collect_rows(step);
   }
   lock.lock();
+  const double phase_share = phase == Phase::kAssign  ? kAssignmentShare
+                             : phase == Phase::kBuild ? 1 - kAssignmentShare
+                                                      : 0;
+  const double finished_row_count =
+      phase_share * static_cast<double>(layout_->row_count) / static_cast<double>(step_count_);
   if (++finished_step_count_ == step_count_) {
     finish_phase();
   }
-  return {true, phase_ == Phase::kDone ? layout_ : nullptr};
+  return {true, phase_ == Phase::kDone ? layout_ : nullptr, finished_row_count};
 }
 
 void LayoutBuilder::start_phase(Phase phase, size_t step_count) {

@@ -20,6 +20,7 @@ class LayoutBuilder {
   struct StepResult {
     bool did_work = false;  // False while other threads run the last steps of a phase, and after the end.
     LayoutPointer layout;   // Set by the last step.
+    double finished_row_count = 0;  // The step's share of the work, times the layout's rows.
   };
   StepResult run_step();
 

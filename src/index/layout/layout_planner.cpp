@@ -37,17 +37,25 @@ double estimate_live_rows(std::span<const SegmentView> segments, PositionRange p
   return estimate;
 }
 
+RowPosition get_end_position(std::span<const SegmentView> segments) {
+  return segments.empty() ? 0 : segments.back().segment->get_position(segments.back().row_count);
+}
+
+bool is_layout_depleted(std::span<const SegmentView> segments, const Layout& layout) {
+  return estimate_live_rows(segments, layout.positions) < kMinLiveShare * layout.initial_live_estimate;
+}
+
 std::optional<PositionRange> plan_layout(std::span<const SegmentView> segments,
                                          std::span<const LayoutPointer> layouts,
                                          const ShardIndexOptions& options) {
   for (const LayoutPointer& layout : layouts) {
-    if (estimate_live_rows(segments, layout->positions) < kMinLiveShare * layout->initial_live_estimate) {
+    if (is_layout_depleted(segments, *layout)) {
       return layout->positions;
     }
   }
 
   PositionRange positions{layouts.empty() ? 0 : layouts.back()->positions.end};
-  positions.end = segments.empty() ? 0 : segments.back().segment->get_position(segments.back().row_count);
+  positions.end = get_end_position(segments);
   if (positions.end <= positions.begin) {
     return std::nullopt;
   }

@@ -116,9 +116,12 @@ std::vector<SegmentView> RowStore::get_views() const {
   return views;
 }
 
-std::optional<TermMerge> RowStore::plan_term_merge() const {
+std::optional<TermMerge> RowStore::plan_term_merge(bool includes_growing_segment) const {
   for (const uint16_t slot : std::views::reverse(slots_by_age_)) {
     const std::shared_ptr<Segment>& segment = slots_[slot];
+    if (!includes_growing_segment && !segment->is_full()) {
+      continue;
+    }
     if (auto tables = segment->get_term_index()->plan_merge(segment->is_full()); !tables.empty()) {
       return TermMerge{segment, std::move(tables)};
     }

@@ -41,7 +41,7 @@ class RowStore {
   bool run_compaction_step();
 
   // Returns the merge of the newest segment that needs one.
-  std::optional<TermMerge> plan_term_merge() const;
+  std::optional<TermMerge> plan_term_merge(bool includes_growing_segment) const;
   // True if the last append filled a segment of which hardly any term tables have been merged.
   bool has_term_merge_backlog() const;
 

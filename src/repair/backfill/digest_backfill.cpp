@@ -8,9 +8,8 @@
 namespace driftless {
 namespace {
 
-// Searches wait at the read fence until earlier log entries are applied, so these limits bound their delay.
-constexpr int kMaxProposalCount = 2;
-constexpr size_t kMaxProposalDigestCount = 256;
+// Each proposal covers one chunk of versions. Writes are acknowledged after the proposals before them.
+constexpr int kMaxProposalCount = 4;
 
 // Returns an empty update if the digests cannot be obtained now. Fails if the store cannot be read.
 Result<proto::DigestUpdate> compute_digest_update(SpaceVectors& vectors, std::span<const Version> versions) {
@@ -25,15 +24,16 @@ Result<proto::DigestUpdate> compute_digest_update(SpaceVectors& vectors, std::sp
     const auto passages = read_passages(*view, unit);
     DRIFTLESS_RETURN_IF_ERROR(passages);
     const std::vector<std::string_view> texts = passages->view_texts();
-    const auto digests =
-        replica.node.drift.fetch_witnessed_digests(vectors.get_space(), texts, replica.get_peer_addresses());
-    const Status verified =
+    const auto digests = replica.node.drift.fetch_witnessed_digests(vectors.get_space(), texts,
+                                                                    replica.get_role().peer_addresses);
+    const auto verified =
         digests.and_then([&](const auto& witnessed) { return verify_digests(vectors, texts, witnessed); });
     if (!verified) {
       spdlog::debug("shard {}: the backfill has to wait: {}", to_underlying(replica.shard),
                     verified.error().message);
       break;
     }
+    vectors.stage_codes(passages->records, *verified);
     for (const PassageRecord& record : passages->records) {
       update.add_versions(record.version);
     }
@@ -55,7 +55,6 @@ bool DigestBackfill::run_step(const std::shared_ptr<SpaceVectors>& vectors) {
     range = tracker.claim_undigested(Clock::now());
     if (range) {
       versions = tracker.get_undigested().list_claimed(*range);
-      versions.resize(std::min(versions.size(), kMaxProposalDigestCount));
     }
   });
   if (!range) {

@@ -10,52 +10,86 @@ namespace {
 // Fewer vectors are re-embedded in less time than a call takes.
 constexpr size_t kMinCopyCount = 16;
 constexpr Duration kCopyTimeout = std::chrono::milliseconds(500);
-// After no donor was available, repair re-embeds for this long before it asks again.
-constexpr Duration kDonorRetryDelay = std::chrono::seconds(2);
+constexpr Duration kDonorRetryDelay = std::chrono::seconds(1);
+constexpr Duration kSpeculationDelay = std::chrono::milliseconds(250);
+
+// A donor's wrong vector is dropped here: it is no evidence against this replica.
+void store_matching_codes(SpaceVectors& vectors, const proto::VectorCopyResponse& response,
+                          std::vector<PassageRecord>& records) {
+  std::vector<VectorRow> rows;
+  rows.reserve(response.versions_size());
+  std::vector<PassageRecord> missing;
+  for (PassageRecord& record : records) {
+    const auto version = std::ranges::lower_bound(response.versions(), record.version);
+    const size_t offset =
+        std::min((version - response.versions().begin()) * sizeof(Code), response.codes().size());
+    VectorRow row{&record};
+    if (response.codes().copy(reinterpret_cast<char*>(row.code.data()), sizeof(Code), offset) ==
+            sizeof(Code) &&
+        compute_code_digest(row.code) == record.find_digest(vectors.get_space())) {
+      rows.push_back(row);
+    } else {
+      missing.push_back(std::move(record));
+    }
+  }
+  vectors.store_rows(rows, VectorSource::kCopied);
+  records = std::move(missing);
+}
 
 }  // namespace
 
-std::vector<Version> VectorCopier::copy_vectors(SpaceVectors& vectors,
-                                                std::span<const PassageRecord> records) {
+void VectorCopier::copy_vectors(SpaceVectors& vectors, std::vector<PassageRecord>& records) {
   ReplicaContext& replica = vectors.get_replica();
-  std::vector<Version> versions(records.size());
-  std::ranges::transform(records, versions.begin(), &PassageRecord::version);
-  if (!replica.node.may_copy_vectors || records.size() < kMinCopyCount ||
-      Clock::now() < next_attempt_time_.load()) {
-    return versions;
+  if (!replica.node.may_copy_vectors || records.empty()) {
+    return;
   }
-  proto::VectorCopyRequest request;
-  request.set_shard(to_underlying(replica.shard));
-  request.set_space(to_underlying(vectors.get_space()));
-  request.mutable_versions()->Add(versions.begin(), versions.end());
-
-  const std::vector<std::string> addresses = replica.get_peer_addresses();
-  donors_.set_peers(addresses);
-  for (const std::string& address : donors_.select(addresses.size())) {
-    const auto response =
-        replica.node.rpc.call_blocking<proto::VectorCopyResponse>(address, request, kCopyTimeout);
-    if (!response || response->codes().size() != response->versions_size() * sizeof(Code)) {
-      donors_.penalize(address);
+  const ReplicaRole role = replica.get_role();
+  bool ranks_before_self = true;
+  for (const size_t member :
+       role.get_ranking().rank_members(records.front().version / VersionSet::kChunkSize)) {
+    if (member == role.member_index) {
+      ranks_before_self = false;
       continue;
     }
-    // A donor's wrong vector is dropped here: it is no evidence against this replica.
-    std::vector<VectorRow> rows;
-    std::vector<Version> missing;
-    for (const PassageRecord& record : records) {
-      const auto version = std::ranges::lower_bound(response->versions(), record.version);
-      const size_t offset = (version - response->versions().begin()) * sizeof(Code);
-      const auto code = parse_code(std::string_view(response->codes()).substr(offset, sizeof(Code)));
-      if (code && compute_code_digest(*code) == record.find_digest(vectors.get_space())) {
-        rows.push_back({&record, *code});
-      } else {
-        missing.push_back(record.version);
-      }
+    const std::string& address = role.peer_addresses[member < role.member_index ? member : member - 1];
+    if (records.size() < kMinCopyCount || !should_ask_donor(address, ranks_before_self)) {
+      continue;
     }
-    vectors.store_rows(rows, VectorSource::kCopied);
-    return missing;
+    proto::VectorCopyRequest request;
+    request.set_shard(to_underlying(replica.shard));
+    request.set_space(to_underlying(vectors.get_space()));
+    for (const PassageRecord& record : records) {
+      request.add_versions(record.version);
+    }
+    const auto response =
+        replica.node.rpc.call_blocking<proto::VectorCopyResponse>(address, request, kCopyTimeout);
+    record_reply(address, response);
+    if (response && !response->versions().empty()) {
+      store_matching_codes(vectors, *response, records);
+    }
   }
-  next_attempt_time_ = Clock::now() + kDonorRetryDelay;
-  return versions;
+}
+
+bool VectorCopier::should_ask_donor(const std::string& address, bool ranks_before_self) {
+  const TimePoint now = Clock::now();
+  const MutexLock lock(mutex_);
+  Donor& donor = donors_[address];
+  if (now < donor.next_attempt_time || (!ranks_before_self && now < donor.next_speculation_time)) {
+    return false;
+  }
+  // Only one thread at a time waits for a donor that has failed.
+  if (donor.next_attempt_time != TimePoint()) {
+    donor.next_attempt_time = now + kDonorRetryDelay;
+  }
+  return true;
+}
+
+void VectorCopier::record_reply(const std::string& address,
+                                const Result<proto::VectorCopyResponse>& response) {
+  const TimePoint now = Clock::now();
+  const MutexLock lock(mutex_);
+  donors_[address] = {response ? TimePoint() : now + kDonorRetryDelay,
+                      response && response->versions().empty() ? now + kSpeculationDelay : TimePoint()};
 }
 
 Result<proto::VectorCopyResponse> read_donor_vectors(SpaceVectors& vectors,
@@ -67,19 +101,19 @@ Result<proto::VectorCopyResponse> read_donor_vectors(SpaceVectors& vectors,
                       VersionSet::kChunkSize);
   }
   const auto view = vectors.create_view();
-  if (!view || !vectors.is_verified()) {
-    return make_error(ErrorCode::kUnavailable, "the replica of shard {} is not verified", request.shard());
-  }
   proto::VectorCopyResponse response;
-  DRIFTLESS_RETURN_IF_ERROR(
-      view->visit_vectors(vectors.get_space(), {versions[0], *versions.rbegin() + 1},
-                          [&](const PassageRecord& record, const StoredVector* stored) {
-                            if (stored && std::ranges::binary_search(versions, record.version)) {
-                              response.add_versions(record.version);
-                              response.mutable_codes()->append(view_code_bytes(stored->code));
-                            }
-                            return true;
-                          }));
+  if (!view || !vectors.get_trusted_embedder()) {
+    return response;
+  }
+  response.mutable_codes()->reserve(versions.size() * sizeof(Code));
+  DRIFTLESS_RETURN_IF_ERROR(view->visit_stored_vectors(
+      vectors.get_space(), {versions[0], *versions.rbegin() + 1}, [&](const StoredVector& stored) {
+        if (stored.measured_space == vectors.get_space() &&
+            std::ranges::binary_search(versions, stored.version)) {
+          response.add_versions(stored.version);
+          response.mutable_codes()->append(view_code_bytes(stored.code));
+        }
+      }));
   return response;
 }
 

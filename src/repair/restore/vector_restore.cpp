@@ -16,12 +16,14 @@ class RangeRestorer {
 
   // Returns false if the range has to be tried again later. Fails if the store cannot be read.
   Result<bool> restore(VersionRange range, std::span<const Version> claimed, VectorCopier& copier) {
-    const auto unrestored = load_stored_vectors(range, claimed);
+    auto unrestored = load_stored_vectors(range, claimed);
     DRIFTLESS_RETURN_IF_ERROR(unrestored);
     if (!unrestored->empty() && !vectors_.get_trusted_embedder()) {
       return false;
     }
-    const std::vector<Version> uncopied = copier.copy_vectors(vectors_, *unrestored);
+    copier.copy_vectors(vectors_, *unrestored);
+    std::vector<Version> uncopied(unrestored->size());
+    std::ranges::transform(*unrestored, uncopied.begin(), &PassageRecord::version);
     for (const std::span<const Version> unit : split_into_work_units(uncopied)) {
       if (!vectors_.get_replica().node.budget.pace()) {
         return false;
@@ -80,9 +82,7 @@ class RangeRestorer {
         }
       }
       for (const Version version : undigested) {
-        if (tracker.get_pending().complete(version)) {
-          tracker.get_undigested().insert(version);
-        }
+        tracker.mark_undigested(version);
       }
     });
     return unrestored;
@@ -129,10 +129,11 @@ class RangeRestorer {
 
 bool run_restore_step(SpaceVectors& vectors, VectorCopier& copier) {
   ReplicaContext& replica = vectors.get_replica();
+  const ChunkRanking ranking = replica.get_role().get_ranking();
   std::optional<VersionRange> range;
   std::vector<Version> claimed;
   vectors.update_tracker([&](RepairTracker& tracker) {
-    range = tracker.claim_pending(replica.may_repair(), Clock::now());
+    range = tracker.claim_pending(replica.may_repair(), Clock::now(), ranking);
     if (range) {
       claimed = tracker.get_pending().list_claimed(*range);
     }

@@ -11,7 +11,7 @@ bool Scrubber::run_step(SpaceVectors& vectors) {
     next_term_check_time_ = Clock::now() + kTermCheckInterval;
     vectors.check_next_term_tables();
   }
-  if (!lock || (next_version_ == 0 && Clock::now() < next_pass_time_) || !vectors.is_verified()) {
+  if (!lock || (next_version_ == 0 && Clock::now() < next_pass_time_) || !vectors.is_reported_verified()) {
     return false;
   }
   const auto view = vectors.create_view();

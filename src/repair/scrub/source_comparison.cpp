@@ -86,7 +86,7 @@ bool SourceComparison::run_comparison_step() {
   const uint64_t position = *std::exchange(comparison_position_, std::nullopt);
   next_comparison_time_ = Clock::now() + std::min(kRetryDelay, replica_.node.scrub_period);
 
-  const std::vector<std::string> addresses = replica_.get_peer_addresses();
+  const std::vector<std::string> addresses = replica_.get_role().peer_addresses;
   std::map<uint64_t, size_t> differing_root_counts;
   for (const std::string& address : addresses) {
     const auto difference = find_difference(address, position);

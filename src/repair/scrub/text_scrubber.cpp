@@ -65,7 +65,7 @@ std::optional<proto::StoredPassage> TextScrubber::fetch_copy(const PassageRecord
   proto::TextCopyRequest request;
   request.set_shard(to_underlying(replica_.shard));
   request.set_version(record.version);
-  for (const std::string& address : replica_.get_peer_addresses()) {
+  for (const std::string& address : replica_.get_role().peer_addresses) {
     auto copy = replica_.node.rpc.call_blocking<proto::StoredPassage>(address, request, kCopyTimeout);
     if (copy && copy->version() == record.version && copy->id() == record.id &&
         copy->metadata() == record.metadata && hash_bytes(copy->text()) == record.text_hash) {

@@ -58,7 +58,7 @@ class FencedScan : public std::enable_shared_from_this<FencedScan> {
 
   void acquire_lease(FencedShard& shard, const ReplicaDriver& driver) const {
     shard.vectors = driver.get_data()->vectors;
-    shard.lease = shard.vectors->acquire_lease(space_);
+    shard.lease = shard.vectors->acquire_lease(space_, context_->queries.size());
   }
 
   void finish_fence(FencedShard& shard, const ReplicaDriver& driver, const Result<ValidState>& state) {

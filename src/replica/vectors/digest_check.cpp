@@ -46,7 +46,8 @@ Status arbitrate_mismatches(SpaceVectors& vectors, TextSpan texts, std::span<con
 
 }  // namespace
 
-Status verify_digests(SpaceVectors& vectors, TextSpan texts, std::span<const uint64_t> digests) {
+Result<std::vector<Code>> verify_digests(SpaceVectors& vectors, TextSpan texts,
+                                         std::span<const uint64_t> digests) {
   NodeContext& node = vectors.get_replica().node;
   const DriftEvidence evidence{Detector::kWriteWitness, "a passage's code differs from the arbiter's"};
   if (const auto embedder = vectors.get_trusted_embedder()) {
@@ -58,8 +59,7 @@ Status verify_digests(SpaceVectors& vectors, TextSpan texts, std::span<const uin
     }
     if (!embedder->is_drifted()) {
       if (mismatches.empty()) {
-        node.code_cache.insert(codes);
-        return {};
+        return codes;
       }
       DRIFTLESS_RETURN_IF_ERROR(arbitrate_mismatches(vectors, texts, digests, mismatches));
       embedder->mark_drifted(evidence);
@@ -67,7 +67,7 @@ Status verify_digests(SpaceVectors& vectors, TextSpan texts, std::span<const uin
   }
 
   // Writes continue on a drifted replica: the node's witness stands in for the replica's embedder.
-  const auto codes = node.drift.embed_verified(vectors.get_space(), texts);
+  auto codes = node.drift.embed_verified(vectors.get_space(), texts);
   if (!codes) {
     return make_refusal(codes.error());
   }
@@ -76,7 +76,7 @@ Status verify_digests(SpaceVectors& vectors, TextSpan texts, std::span<const uin
     node.drift.report_drift(vectors.get_space(), evidence);
     return make_refusal({ErrorCode::kDrifted, "the node's embedder is being reinstalled"});
   }
-  return {};
+  return codes;
 }
 
 Result<std::vector<Code>> arbitrate_logged_digests(SpaceVectors& vectors, const PassageBatch& passages,
@@ -108,7 +108,7 @@ Result<std::vector<Code>> arbitrate_logged_digests(SpaceVectors& vectors, const 
     request.set_space(update.space());
     *request.mutable_versions() = update.versions();
     request.set_is_forwarded(true);
-    for (const std::string& address : replica.get_peer_addresses()) {
+    for (const std::string& address : replica.get_role().peer_addresses) {
       replica.node.rpc.send(address, request);
     }
   }

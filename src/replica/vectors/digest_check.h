@@ -8,10 +8,11 @@
 
 namespace driftless {
 
-// The primary's half of the write witness. Succeeds if the digests may be logged, and then caches their
+// The primary's half of the write witness. Succeeds if the digests may be logged, and then returns their
 // codes. A disagreement is arbitrated: if the digests lose it fails with kDrifted, and if the replica's
 // embedder loses, that is marked drifted. Fails with kOverloaded if the check cannot be made now.
-[[nodiscard]] Status verify_digests(SpaceVectors& vectors, TextSpan texts, std::span<const uint64_t> digests);
+[[nodiscard]] Result<std::vector<Code>> verify_digests(SpaceVectors& vectors, TextSpan texts,
+                                                       std::span<const uint64_t> digests);
 
 // Arbitrates the logged digests of these passages. If some are wrong, the replica becomes drifted, and
 // proposes their correction or, if may_forward is set, asks the primary to. Returns the arbiter's codes.

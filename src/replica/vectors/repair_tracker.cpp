@@ -1,13 +1,28 @@
 #include "replica/vectors/repair_tracker.h"
 
 #include <algorithm>
-#include <cmath>
 
 namespace driftless {
+namespace {
+
+// The relative durations of a passage's stages. The first two occur only in an upgrade.
+constexpr double kClassificationWeight = 1;
+constexpr double kBackfillWeight = 8;
+constexpr double kRestoreWeight = 4;
+constexpr double kWarmUpWeight = 1;
+
+}  // namespace
 
 RepairTracker::RepairTracker(uint64_t applied_position, Version last_version, Duration repair_delay)
     : repair_delay_(repair_delay), applied_position_(applied_position) {
   pending_.insert_range({1, last_version + 1});
+}
+
+void RepairTracker::mark_undigested(Version version) {
+  if (pending_.complete(version)) {
+    undigested_.insert(version);
+    ++backfill_count_;
+  }
 }
 
 void RepairTracker::require_position(uint64_t position) {
@@ -17,6 +32,7 @@ void RepairTracker::require_position(uint64_t position) {
 void RepairTracker::record_drift(TimePoint now) {
   phase_ = Phase::kDrifted;
   drift_time_ = now;
+  has_drifted_ = true;
 }
 
 bool RepairTracker::begin_reinstall(TimePoint now) {
@@ -34,11 +50,12 @@ void RepairTracker::finish_reinstall() {
   }
 }
 
-std::optional<VersionRange> RepairTracker::claim_pending(bool may_repair, TimePoint now) {
+std::optional<VersionRange> RepairTracker::claim_pending(bool may_repair, TimePoint now,
+                                                         const ChunkRanking& ranking) {
   if (!is_embedder_trusted() || now < retry_time_ || (needs_repair_grant() && !may_repair)) {
     return std::nullopt;
   }
-  return pending_.claim();
+  return pending_.claim(ranking);
 }
 
 std::optional<VersionRange> RepairTracker::claim_undigested(TimePoint now) {
@@ -46,16 +63,40 @@ std::optional<VersionRange> RepairTracker::claim_undigested(TimePoint now) {
 }
 
 bool RepairTracker::settle(TimePoint now) {
-  const uint64_t remaining_count = get_remaining_count();
-  if (remaining_count == 0 || remaining_count >= total_count_) {
-    total_count_ = remaining_count;
-    progress_start_ = now;
+  const bool is_repaired =
+      phase_ == Phase::kRepairing && pending_.is_idle() && applied_position_ >= required_position_;
+  if (is_repaired) {
+    phase_ = Phase::kHealthy;
   }
-  if (phase_ != Phase::kRepairing || !pending_.is_idle() || applied_position_ < required_position_) {
-    return false;
+  total_count_ = std::max(total_count_, get_remaining_count());
+  if (phase_ == Phase::kHealthy && is_complete() && warm_up_progress_ == 1) {
+    total_count_ = 0;
+    backfill_count_ = 0;
+    has_drifted_ = false;
   }
-  phase_ = Phase::kHealthy;
-  return true;
+  estimator_.record_progress(compute_progress(), now);
+  return is_repaired;
+}
+
+double RepairTracker::compute_progress() const {
+  if (total_count_ < std::max<uint64_t>(1, get_remaining_count())) {
+    return 0;
+  }
+  const auto get_share_without = [&](uint64_t count) {
+    return 1 - static_cast<double>(count) / static_cast<double>(total_count_);
+  };
+  const double restored_share = get_share_without(get_remaining_count());
+  double completed_weight =
+      kRestoreWeight * restored_share + kWarmUpWeight * std::min(restored_share, warm_up_progress_);
+  double total_weight = kRestoreWeight + kWarmUpWeight;
+  if (backfill_count_ > 0) {
+    const uint64_t unclassified_count =
+        std::min(total_count_ - std::min(total_count_, backfill_count_), pending_.get_size());
+    completed_weight += kClassificationWeight * get_share_without(unclassified_count) +
+                        kBackfillWeight * get_share_without(unclassified_count + undigested_.get_size());
+    total_weight += kClassificationWeight + kBackfillWeight;
+  }
+  return completed_weight / total_weight;
 }
 
 bool RepairTracker::is_complete() const {
@@ -74,17 +115,16 @@ bool RepairTracker::needs_repair_grant() const {
   return phase_ != Phase::kHealthy && pending_.get_size() > kMaxUngrantedCount;
 }
 
-proto::SpaceReport RepairTracker::get_report(bool may_repair, TimePoint now) const {
+proto::SpaceReport RepairTracker::get_report(bool may_repair) const {
   proto::SpaceReport report;
   report.set_state(get_state(may_repair));
-  const uint64_t remaining_count = get_remaining_count();
-  report.set_remaining_count(remaining_count);
-  report.set_total_count(std::max(total_count_, remaining_count));
-  if (total_count_ > remaining_count) {
-    const double elapsed_seconds = std::chrono::duration<double>(now - progress_start_).count();
-    report.set_remaining_seconds(
-        std::ceil(elapsed_seconds * remaining_count / (total_count_ - remaining_count)));
+  if (report.state() == proto::REPLICA_VERIFIED && warm_up_progress_ < 1) {
+    report.set_state(has_drifted_ ? proto::REPLICA_REPAIRING : proto::REPLICA_UNVERIFIED);
   }
+  report.set_remaining_count(get_remaining_count());
+  report.set_total_count(total_count_);
+  report.set_progress(static_cast<float>(compute_progress()));
+  report.set_remaining_seconds(estimator_.estimate_remaining_seconds());
   return report;
 }
 

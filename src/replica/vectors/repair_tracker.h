@@ -5,6 +5,7 @@
 
 #include "common/types.h"
 #include "proto/drift.pb.h"
+#include "replica/vectors/progress_estimator.h"
 #include "replica/vectors/version_set.h"
 
 namespace driftless {
@@ -31,6 +32,11 @@ class RepairTracker {
   // The versions that have no logged digest in this space yet, which the primary backfills.
   VersionSet& get_undigested() { return undigested_; }
 
+  // Moves a claimed pending version to the undigested ones, unless it has changed since the claim.
+  void mark_undigested(Version version);
+  // Takes ShardIndex::get_warm_up_progress().
+  void set_warm_up_progress(double progress) { warm_up_progress_ = progress; }
+
   void set_applied_position(uint64_t position) { applied_position_ = position; }
   uint64_t get_applied_position() const { return applied_position_; }
   // A version was dropped because it is dead at `position`, so nothing may be served before that.
@@ -50,23 +56,26 @@ class RepairTracker {
   void finish_reinstall();
 
   // These return nothing if the work has to wait. Release the range in its set afterwards.
-  std::optional<VersionRange> claim_pending(bool may_repair, TimePoint now);
+  std::optional<VersionRange> claim_pending(bool may_repair, TimePoint now, const ChunkRanking& ranking = {});
   std::optional<VersionRange> claim_undigested(TimePoint now);
   void postpone(TimePoint now) { retry_time_ = now + kRetryDelay; }
 
   // Call it after every change. Returns true if that change completed a repair.
   bool settle(TimePoint now);
 
+  // REPLICA_VERIFIED permits scans.
   proto::ReplicaState get_state(bool may_repair) const;
   bool needs_repair_grant() const;
-  // Sets the state and the progress.
-  proto::SpaceReport get_report(bool may_repair, TimePoint now) const;
+  uint64_t get_remaining_count() const { return pending_.get_size() + undigested_.get_size(); }
+  // Sets the state and the progress. It reports REPLICA_VERIFIED only after the warm-up too, so that gateways
+  // prefer other replicas until then, and an upgrade or a rolling restart waits.
+  proto::SpaceReport get_report(bool may_repair) const;
 
  private:
   enum class Phase { kHealthy, kDrifted, kReinstalling, kRepairing };
 
-  uint64_t get_remaining_count() const { return pending_.get_size() + undigested_.get_size(); }
   bool is_complete() const;
+  double compute_progress() const;
 
   VersionSet pending_;
   VersionSet undigested_;
@@ -77,8 +86,11 @@ class RepairTracker {
   Phase phase_ = Phase::kHealthy;
   TimePoint drift_time_{};
   TimePoint retry_time_{};
-  uint64_t total_count_ = 0;    // The peak of the remaining count since it was last zero.
-  TimePoint progress_start_{};  // When the remaining count was last at that peak.
+  uint64_t total_count_ = 0;     // The peak of the remaining count in the current load, backfill or repair.
+  uint64_t backfill_count_ = 0;  // How many of those have been found to be undigested.
+  double warm_up_progress_ = 1;
+  bool has_drifted_ = false;  // Since the last warm-up.
+  ProgressEstimator estimator_;
 };
 
 }  // namespace driftless

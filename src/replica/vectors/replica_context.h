@@ -8,17 +8,41 @@
 
 #include "common/background_budget.h"
 #include "drift/drift_service.h"
+#include "replica/vectors/chunk_ranking.h"
 #include "replica/vectors/code_cache.h"
-#include "replica/vectors/vector_replica.h"
 #include "rpc/client.h"
 #include "storage/shard_store.h"
 
 namespace driftless {
 
+// How the vector side reaches the replica's log. Called from background threads, with no lock held.
+struct VectorReplicaHooks {
+  // Logs the record if this replica is the active primary. Runs the callback once, on any thread, after the
+  // record has been applied here or has failed.
+  Callback<void(proto::LogRecord, Callback<void(Status)>) const> propose;
+  // The stored passages cannot be read, or contradict their own hashes. The replica has to be rebuilt.
+  Callback<void(Error) const> on_source_damage;
+};
+
+// The log's view of the replica. The vector side needs it for proposals and for repair from peers.
+struct ReplicaRole {
+  // True for a primary that serves reads. It opens and retires spaces, and backfills digests.
+  bool is_primary = false;
+  // The RPC addresses of the shard's other members, in their order, and where this one comes among them.
+  std::vector<std::string> peer_addresses;
+  size_t member_index = 0;
+  // True if the controller has granted a repair, and also while no controller is reachable.
+  bool may_repair = true;
+
+  ChunkRanking get_ranking() const { return {member_index, peer_addresses.size() + 1}; }
+  bool operator==(const ReplicaRole&) const = default;
+};
+
 struct NodeContext {
   DriftService& drift;
   BackgroundBudget& budget;
   RpcClient& rpc;
+  size_t core_count;
   Duration scrub_period;
   Duration repair_delay;
   bool may_copy_vectors;
@@ -41,13 +65,13 @@ class ReplicaContext {
     const std::lock_guard lock(mutex_);
     is_primary_ = role.is_primary;
     may_repair_ = role.may_repair;
-    peer_addresses_ = std::move(role.peer_addresses);
+    role_ = std::move(role);
   }
   bool is_primary() const { return is_primary_; }
   bool may_repair() const { return may_repair_; }
-  std::vector<std::string> get_peer_addresses() const {
+  ReplicaRole get_role() const {
     const std::lock_guard lock(mutex_);
-    return peer_addresses_;
+    return role_;
   }
 
   // Reports a failed read of the store, once.
@@ -67,7 +91,7 @@ class ReplicaContext {
   std::atomic<bool> is_primary_ = false;
   std::atomic<bool> may_repair_ = true;
   std::atomic<bool> is_source_damaged_ = false;
-  std::vector<std::string> peer_addresses_;
+  ReplicaRole role_;
 };
 
 }  // namespace driftless

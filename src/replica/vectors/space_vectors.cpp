@@ -178,7 +178,7 @@ void SpaceVectors::apply(std::span<const PassageChange* const> changes, uint64_t
   const std::vector<VectorRow> rows =
       records.empty() ? std::vector<VectorRow>()
                       : compute_rows(*embedder, replica_->node.code_cache, records, texts);
-  const std::vector<bool> matches = write_rows(rows, VectorSource::kWrite);
+  CheckedTerms terms = write_rows(rows, VectorSource::kWrite);
 
   const Transaction transaction(*this);
   for (const PassageRecord* record : stale_records) {
@@ -186,7 +186,7 @@ void SpaceVectors::apply(std::span<const PassageChange* const> changes, uint64_t
     tracker_.get_pending().erase(record->version);
     tracker_.get_undigested().erase(record->version);
   }
-  index_rows(rows, matches, VectorSource::kWrite);
+  index_rows(rows, terms, VectorSource::kWrite);
   for (const Version version : deferred) {
     tracker_.get_pending().insert(version);
   }
@@ -197,48 +197,65 @@ void SpaceVectors::apply(std::span<const PassageChange* const> changes, uint64_t
 }
 
 void SpaceVectors::store_rows(std::span<const VectorRow> rows, VectorSource source) {
+  if (rows.empty()) {
+    return;
+  }
   // The disk comes first: once a version is pending, its repair must not be overwritten by this write.
-  const std::vector<bool> matches = write_rows(rows, source);
+  CheckedTerms terms = write_rows(rows, source);
+  const MutexLock background_lock(background_mutex_);
   const Transaction transaction(*this);
-  index_rows(rows, matches, source);
+  index_rows(rows, terms, source);
 }
 
-std::vector<bool> SpaceVectors::write_rows(std::span<const VectorRow> rows, VectorSource source) {
-  std::vector<bool> matches;
+void SpaceVectors::stage_codes(std::span<const PassageRecord> records, std::span<const Code> codes) {
+  std::vector<StoredVector> vectors(records.size());
+  for (size_t index = 0; index < records.size(); ++index) {
+    vectors[index] = {records[index].version, get_space(), codes[index]};
+  }
+  write_vectors(vectors);
+}
+
+SpaceVectors::CheckedTerms SpaceVectors::write_rows(std::span<const VectorRow> rows, VectorSource source) {
+  CheckedTerms terms;
+  terms.reserve(rows.size());
   std::vector<StoredVector> vectors;
+  vectors.reserve(source == VectorSource::kDisk ? 0 : rows.size());
   for (const VectorRow& row : rows) {
-    matches.push_back(compute_code_digest(row.code) == row.record->find_digest(get_space()));
+    const bool matches = compute_code_digest(row.code) == row.record->find_digest(get_space());
+    terms.push_back(matches ? std::optional(extract_terms(row.record->metadata)) : std::nullopt);
     if (source != VectorSource::kDisk) {
-      vectors.push_back({row.record->version, matches.back() ? get_space() : row.measured_space, row.code});
+      vectors.push_back({row.record->version, matches ? get_space() : row.measured_space, row.code});
     }
   }
   count_stored_vectors(source, rows.size());
-  if (!vectors.empty()) {
-    // The index stays right without the disk. The scrub writes missing vectors later.
-    if (const Status written = replica_->store->write_vectors(get_space(), vectors); !written) {
-      spdlog::error("shard {}: cannot store {} vectors: {}", to_underlying(replica_->shard), vectors.size(),
-                    written.error().message);
-    }
-  }
-  return matches;
+  write_vectors(vectors);
+  return terms;
 }
 
-void SpaceVectors::index_rows(std::span<const VectorRow> rows, const std::vector<bool>& matches,
-                              VectorSource source) {
+// The index stays right without the disk. The scrub writes missing vectors later.
+void SpaceVectors::write_vectors(std::span<const StoredVector> vectors) {
+  if (const Status status = vectors.empty() ? Status() : replica_->store->write_vectors(get_space(), vectors);
+      !status) {
+    spdlog::error("shard {}: cannot store {} vectors: {}", to_underlying(replica_->shard), vectors.size(),
+                  status.error().message);
+  }
+}
+
+void SpaceVectors::index_rows(std::span<const VectorRow> rows, CheckedTerms& terms, VectorSource source) {
   uint64_t indexed_count = 0;
   for (size_t index = 0; index < rows.size(); ++index) {
     const PassageRecord& record = *rows[index].record;
     if (source == VectorSource::kRewrite) {
       const std::optional<RowValues> indexed = index_.find(record.id);
       if (!indexed || indexed->version != record.version ||
-          (matches[index] && indexed->code == rows[index].code)) {
+          (terms[index] && indexed->code == rows[index].code)) {
         continue;
       }
     } else if (source != VectorSource::kWrite && !tracker_.get_pending().complete(record.version)) {
       continue;
     }
-    if (matches[index]) {
-      index_.put({record.id, {record.version, record.text_hash, rows[index].code}, record.metadata});
+    if (terms[index]) {
+      index_.put(record.id, {record.version, record.text_hash, rows[index].code}, std::move(*terms[index]));
       is_index_changed_ = true;
       ++indexed_count;
     } else {
@@ -348,16 +365,31 @@ void SpaceVectors::update_tracker(absl::FunctionRef<void(RepairTracker&)> update
   update(tracker_);
 }
 
+bool SpaceVectors::run_index_maintenance() {
+  // While damage is still being found, the rows that maintenance would move may be discarded next.
+  if (const std::lock_guard lock(mutex_); !tracker_.is_embedder_trusted()) {
+    return false;
+  }
+  const bool has_worked = index_.run_maintenance_step();
+  if (has_worked && !is_reported_verified()) {
+    const Transaction transaction(*this);  // Publishes the progress.
+  }
+  return has_worked;
+}
+
 bool SpaceVectors::publish() {
   const TimePoint now = Clock::now();
   if (!tracker_.is_model_ready() && replica_->node.drift.is_ready(get_space())) {
     tracker_.set_model_ready();
   }
+  index_.set_missing_row_count(tracker_.get_remaining_count());
+  tracker_.set_warm_up_progress(index_.get_warm_up_progress());
   if (tracker_.settle(now)) {
     replica_->node.drift.get_incidents().close(*incident_);
     incident_.reset();
   }
-  proto::SpaceReport report = tracker_.get_report(replica_->may_repair(), now);
+  proto::SpaceReport report = tracker_.get_report(replica_->may_repair());
+  const proto::ReplicaState state = tracker_.get_state(replica_->may_repair());
   report.set_space(space_state_.space());
   if (tracker_.is_embedder_trusted()) {
     report.set_measured_space(tracker_.is_model_ready() ? space_state_.space() : 0);
@@ -367,13 +399,14 @@ bool SpaceVectors::publish() {
 
   // Publishing the index can wait for its maintenance, so searches must not wait for that. This order keeps
   // them from seeing an incomplete index in the verified state.
-  if (report.state() == proto::REPLICA_VERIFIED && std::exchange(is_index_changed_, false)) {
+  if (state == proto::REPLICA_VERIFIED && std::exchange(is_index_changed_, false)) {
     index_.publish();
   }
   std::unique_lock lock(published_mutex_);
   const bool is_changed =
       report.state() != published_report_.state() || tracker_.needs_repair_grant() != published_needs_grant_;
   published_report_ = std::move(report);
+  published_state_ = state;
   published_needs_grant_ = tracker_.needs_repair_grant();
   published_drift_count_ = drift_count_;
   lock.unlock();
@@ -383,16 +416,21 @@ bool SpaceVectors::publish() {
   return is_changed;
 }
 
-bool SpaceVectors::is_verified() const {
+bool SpaceVectors::is_reported_verified() const {
   const std::lock_guard lock(published_mutex_);
   return published_report_.state() == proto::REPLICA_VERIFIED;
 }
 
-tl::expected<ScanLease, proto::ExclusionReason> SpaceVectors::acquire_lease() const {
+tl::expected<ScanLease, proto::ExclusionReason> SpaceVectors::acquire_lease(size_t query_count) {
   const std::lock_guard lock(published_mutex_);
+  if (published_state_ == proto::REPLICA_VERIFIED) {
+    IndexSnapshotPointer snapshot = index_.get_snapshot();
+    if (published_report_.state() == proto::REPLICA_VERIFIED || query_count == 0 ||
+        plain_scan_limiter_.admit_rows(query_count * snapshot->count_rows_without_layout(), Clock::now())) {
+      return ScanLease{std::move(snapshot), published_drift_count_};
+    }
+  }
   switch (published_report_.state()) {
-    case proto::REPLICA_VERIFIED:
-      return ScanLease{index_.get_snapshot(), published_drift_count_};
     case proto::REPLICA_DRIFTED:
       return tl::unexpected(proto::EXCLUSION_DRIFTED);
     case proto::REPLICA_REPAIRING:

@@ -11,6 +11,8 @@
 
 #include "drift/monitored_embedder.h"
 #include "index/shard_index.h"
+#include "proto/search.pb.h"
+#include "replica/vectors/plain_scan_limiter.h"
 #include "replica/vectors/repair_tracker.h"
 #include "replica/vectors/replica_context.h"
 #include "replica/vectors/vector_row.h"
@@ -23,6 +25,12 @@ enum class VectorSource {
   kReembedded,  // A pending version, from its text.
   kCopied,      // A pending version, from another replica.
   kRewrite,     // A new code for a passage that is already indexed.
+};
+
+// Permission to scan one replica in one space.
+struct ScanLease {
+  IndexSnapshotPointer snapshot;
+  uint64_t drift_count = 0;  // Of the replica, when the lease was taken.
 };
 
 // Thread-safe.
@@ -54,6 +62,10 @@ class SpaceVectors : public std::enable_shared_from_this<SpaceVectors> {
   // differs is tagged with its own space and left out of the index, and the replica becomes drifted.
   void store_rows(std::span<const VectorRow> rows, VectorSource source);
 
+  // Writes witnessed codes to the disk before their digests are logged, so that every replica can then load
+  // or copy them. They reach the index only through store_rows.
+  void stage_codes(std::span<const PassageRecord> records, std::span<const Code> codes);
+
   // True if the index and the disk both hold the vector that the record's digest names, and the index its
   // metadata.
   bool is_intact(const PassageRecord& record, const StoredVector* stored) const;
@@ -72,22 +84,26 @@ class SpaceVectors : public std::enable_shared_from_this<SpaceVectors> {
   // Runs `update` under the lock, and publishes the state that results.
   void update_tracker(absl::FunctionRef<void(RepairTracker&)> update);
 
-  bool is_verified() const;
+  bool is_reported_verified() const;
   // Counts as a search, which makes the index build layouts even during a bulk load.
-  [[nodiscard]] tl::expected<ScanLease, proto::ExclusionReason> acquire_lease() const;
+  [[nodiscard]] tl::expected<ScanLease, proto::ExclusionReason> acquire_lease(size_t query_count);
   bool is_lease_valid(const ScanLease& lease) const;
   // Appends this space. Never waits for a writer.
   void add_to_report(proto::VectorReport& report) const;
 
-  bool run_index_maintenance() { return index_.run_maintenance_step(); }
+  bool run_index_maintenance();
 
  private:
   class Transaction;
 
-  // Requires no lock. Returns whether each row matches its digest.
-  std::vector<bool> write_rows(std::span<const VectorRow> rows, VectorSource source);
+  // For each row, the terms of its metadata, or nothing if its code differs from its digest.
+  using CheckedTerms = std::vector<std::optional<std::vector<FieldTerms>>>;
+
+  // These require no lock.
+  CheckedTerms write_rows(std::span<const VectorRow> rows, VectorSource source);
+  void write_vectors(std::span<const StoredVector> vectors);
   // These require mutex_.
-  void index_rows(std::span<const VectorRow> rows, const std::vector<bool>& matches, VectorSource source);
+  void index_rows(std::span<const VectorRow> rows, CheckedTerms& terms, VectorSource source);
   void discard_row(std::string_view id, Version version, Detector detector, std::string_view subject);
   void note_drift(const DriftEvidence& evidence);
   // Returns true if the state changed.
@@ -96,6 +112,8 @@ class SpaceVectors : public std::enable_shared_from_this<SpaceVectors> {
   const std::shared_ptr<ReplicaContext> replica_;
   const proto::SpaceState space_state_;
 
+  // Taken before mutex_ by store_rows, so that a logged write waits for at most one background thread.
+  Mutex background_mutex_;
   mutable std::mutex mutex_;  // Serializes the writers of the index. Searches never take it.
   ShardIndex index_;
   RepairTracker tracker_;
@@ -110,8 +128,10 @@ class SpaceVectors : public std::enable_shared_from_this<SpaceVectors> {
   // Searches take this lock, so it is held only to copy values.
   mutable std::mutex published_mutex_;
   proto::SpaceReport published_report_;
+  proto::ReplicaState published_state_{};  // Of the vectors alone.
   bool published_needs_grant_ = false;
   uint64_t published_drift_count_ = 0;
+  PlainScanLimiter plain_scan_limiter_{replica_->node.core_count};
 };
 
 }  // namespace driftless

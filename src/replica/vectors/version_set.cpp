@@ -5,6 +5,10 @@
 namespace driftless {
 
 void VersionSet::insert(Version version) {
+  if (chunks_.empty()) {
+    next_rank_ = 0;
+    next_chunk_ = 0;
+  }
   Chunk& chunk = chunks_[version / kChunkSize];
   size_ += chunk.members[version % kChunkSize] ? 0 : 1;
   chunk.members.set(version % kChunkSize);
@@ -43,14 +47,17 @@ bool VersionSet::contains(Version version) const {
   return entry != chunks_.end() && entry->second.members[version % kChunkSize];
 }
 
-std::optional<VersionRange> VersionSet::claim() {
-  const auto is_unclaimed = [](const auto& entry) { return !entry.second.is_claimed; };
-  auto entry = std::find_if(chunks_.lower_bound(next_chunk_), chunks_.end(), is_unclaimed);
-  if (entry == chunks_.end()) {
-    entry = std::ranges::find_if(chunks_, is_unclaimed);
-  }
-  if (entry == chunks_.end()) {
+std::optional<VersionRange> VersionSet::claim(const ChunkRanking& ranking) {
+  if (std::ranges::all_of(chunks_, [](const auto& entry) { return entry.second.is_claimed; })) {
     return std::nullopt;
+  }
+  const auto is_next = [&](const auto& entry) {
+    return !entry.second.is_claimed && ranking.get_own_rank(entry.first) == next_rank_;
+  };
+  auto entry = std::find_if(chunks_.lower_bound(next_chunk_), chunks_.end(), is_next);
+  while (entry == chunks_.end()) {
+    next_rank_ = (next_rank_ + 1) % ranking.member_count;
+    entry = std::ranges::find_if(chunks_, is_next);
   }
   auto& [chunk_index, chunk] = *entry;
   next_chunk_ = chunk_index + 1;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/types.h"
+#include "replica/vectors/chunk_ranking.h"
 #include "storage/shard_store.h"
 
 namespace driftless {
@@ -26,8 +27,9 @@ class VersionSet {
   // True if the set is empty and no claim is outstanding.
   bool is_idle() const { return chunks_.empty(); }
 
-  // Claims the next unclaimed chunk in cyclic order, and returns the range that its versions span.
-  std::optional<VersionRange> claim();
+  // Claims the next unclaimed chunk in the cyclic order of (own rank, version), and returns the range that
+  // its versions span.
+  std::optional<VersionRange> claim(const ChunkRanking& ranking = {});
   // Returns the versions in a claimed range that can still be completed, in ascending order.
   std::vector<Version> list_claimed(VersionRange range) const;
   // Erases the version and returns true, if it is claimed and has not changed since.
@@ -43,6 +45,7 @@ class VersionSet {
   };
 
   std::map<Version, Chunk> chunks_;  // By version / kChunkSize. Only a claimed chunk can be empty.
+  size_t next_rank_ = 0;
   Version next_chunk_ = 0;
   uint64_t size_ = 0;
 };

@@ -9,48 +9,52 @@ using std::chrono::milliseconds;
 
 class BackgroundBudgetTest : public testing::Test {
  protected:
-  void observe_for(BackgroundBudget& budget, Duration delay, Duration period) {
-    for (const TimePoint end = now + period; now < end; now += milliseconds(5)) {
-      budget.observe_queueing_delay(delay, now);
+  // Background work uses the whole budget for 20 s. get_load receives the cores that it leaves to scans.
+  void run_background_work(BackgroundBudget& budget, const std::function<LoadObservation(double)>& get_load) {
+    for (int step = 0; step < 4000; ++step) {
+      const double cores = budget.get_cores();
+      budget.charge(std::chrono::duration_cast<Duration>(cores * milliseconds(5)), now += milliseconds(5));
+      budget.observe_load(get_load(8 - cores), now);
     }
   }
 
   TimePoint now = TimePoint() + std::chrono::hours(1);
 };
 
-TEST_F(BackgroundBudgetTest, falls_to_the_floor_while_queries_wait_and_then_recovers) {
-  BackgroundBudget budget({.max_cores = 4, .min_cores = 0.2});
-  observe_for(budget, milliseconds(50), milliseconds(1000));
-  EXPECT_DOUBLE_EQ(budget.get_cores(), 0.2);
-  observe_for(budget, milliseconds(0), milliseconds(10000));
-  EXPECT_DOUBLE_EQ(budget.get_cores(), 4);
+TEST_F(BackgroundBudgetTest, settles_where_scans_reach_their_target_latency) {
+  BackgroundBudget budget({.core_count = 8});
+  run_background_work(budget, [](double scan_cores) { return LoadObservation{6 / (1 + scan_cores)}; });
+  EXPECT_NEAR(budget.get_cores(), 3, 0.05);
+  EXPECT_EQ(budget.get_scan_thread_limit(), 5);
 }
 
-TEST_F(BackgroundBudgetTest, settles_where_work_raises_the_usual_delay_by_the_allowed_ratio) {
-  BackgroundBudget budget({.max_cores = 4, .min_cores = 0.2, .allowed_delay_ratio = 1.2});
-  observe_for(budget, milliseconds(4), milliseconds(20000));
-  EXPECT_LE(budget.get_cores(), 0.21);
-  // Each core of background work adds a quarter to the delay, so the target is reached at 0.8 cores.
-  double core_sum = 0;
-  constexpr int kStepCount = 4000;
-  for (int step = 0; step < kStepCount; ++step) {
-    const double cores = budget.get_cores();
-    std::ignore = budget.charge(std::chrono::duration_cast<Duration>(cores * milliseconds(5)), now);
-    observe_for(budget, std::chrono::duration_cast<Duration>((1 + cores / 4) * milliseconds(4)),
-                milliseconds(5));
-    core_sum += cores;
-  }
-  EXPECT_NEAR(core_sum / kStepCount, 0.8, 0.2);
+TEST_F(BackgroundBudgetTest, keeps_the_cores_of_unscanned_shards_under_any_load) {
+  BackgroundBudget budget({.core_count = 8});
+  run_background_work(budget, [](double) { return LoadObservation{5, 0.25}; });
+  EXPECT_DOUBLE_EQ(budget.get_cores(), 2);
+  run_background_work(budget, [](double) { return LoadObservation{5}; });
+  EXPECT_DOUBLE_EQ(budget.get_cores(), 0.4);
+  run_background_work(budget, [](double) { return LoadObservation(); });
+  EXPECT_DOUBLE_EQ(budget.get_cores(), 8);
 }
 
-TEST_F(BackgroundBudgetTest, unthrottled_budget_ignores_the_delay) {
-  BackgroundBudget budget({.max_cores = 4, .is_throttled = false});
-  observe_for(budget, milliseconds(50), milliseconds(1000));
-  EXPECT_DOUBLE_EQ(budget.get_cores(), 4);
+TEST_F(BackgroundBudgetTest, new_work_beside_searches_starts_at_a_low_rate) {
+  BackgroundBudget budget({.core_count = 8});
+  budget.observe_load({0.1}, now);
+  EXPECT_DOUBLE_EQ(budget.get_cores(), 1);
+  EXPECT_EQ(budget.get_scan_thread_limit(), 8);
+}
+
+TEST_F(BackgroundBudgetTest, unthrottled_budget_ignores_the_latency) {
+  BackgroundBudget budget({.core_count = 8, .is_throttled = false});
+  run_background_work(budget, [](double) { return LoadObservation{5}; });
+  EXPECT_DOUBLE_EQ(budget.get_cores(), 8);
+  EXPECT_EQ(budget.get_scan_thread_limit(), 8);
 }
 
 TEST_F(BackgroundBudgetTest, pauses_hold_work_to_the_rate_and_idle_time_earns_no_credit) {
-  BackgroundBudget budget({.max_cores = 0.25});
+  BackgroundBudget budget({});
+  budget.observe_load({1, 0.25}, now);
   for (int unit = 0; unit < 100; ++unit) {
     now += milliseconds(unit == 50 ? 60000 : 1);
     const Duration pause = budget.charge(milliseconds(1), now);
@@ -60,7 +64,8 @@ TEST_F(BackgroundBudgetTest, pauses_hold_work_to_the_rate_and_idle_time_earns_no
 }
 
 TEST_F(BackgroundBudgetTest, charge_that_spans_a_stall_does_not_stop_background_work) {
-  BackgroundBudget budget({.max_cores = 0.1, .min_cores = 0.1});
+  BackgroundBudget budget({});
+  budget.observe_load({1}, now);
   EXPECT_LE(budget.charge(milliseconds(12000), now), milliseconds(500));
   EXPECT_LE(budget.charge(milliseconds(1), now), milliseconds(500));
 }

@@ -54,6 +54,23 @@ TEST(AntiEntropy, copies_vectors_from_a_verified_replica) {
   EXPECT_EQ(incident.reembedded_vector_count(), 0);
 }
 
+TEST(AntiEntropy, a_replica_under_repair_donates_only_the_vectors_that_it_has_checked) {
+  TestShard shard(2);
+  shard.load_passages(3000);
+  shard.set_may_repair(false);
+  const uint64_t damaged_count =
+      shard.inject_fault(R"("kind": "partial_upgrade", "stored_fraction": 0.5)", 0)->reembedded_count();
+  ASSERT_TRUE(shard.inject_fault(R"("kind": "partial_upgrade", "stored_fraction": 1)", 1));
+  ASSERT_TRUE(wait_until([&] { return shard.count_donated_vectors(0) > 0; }));
+  shard.get_node(1).replica->set_role(
+      {.peer_addresses = {shard.get_node(0).process.get_address()}, .member_index = 1});
+  const proto::DriftIncident incident = shard.wait_for_repair(0, 1);
+  EXPECT_EQ(incident.reembedded_vector_count(), damaged_count);
+  EXPECT_EQ(incident.copied_vector_count(), 3000 - damaged_count);
+  shard.set_may_repair(true);
+  EXPECT_EQ(shard.wait_for_repair(0, 0).copied_vector_count(), damaged_count);
+}
+
 TEST(AntiEntropy, reembeds_a_vector_that_the_donor_has_wrong) {
   TestShard shard(2);
   shard.load_passages(100);

@@ -5,6 +5,8 @@
 #include <random>
 #include <set>
 
+#include "replica/vectors/plain_scan_limiter.h"
+
 namespace driftless {
 namespace {
 
@@ -112,10 +114,87 @@ TEST(RepairTracker, extrapolates_the_remaining_time) {
   for (Version version = 1; version <= 25; ++version) {
     tracker.get_pending().erase(version);
   }
-  const proto::SpaceReport report = tracker.get_report(true, kStart + std::chrono::seconds(10));
+  tracker.settle(kStart + std::chrono::seconds(10));
+  const proto::SpaceReport report = tracker.get_report(true);
   EXPECT_EQ(report.remaining_count(), 75);
   EXPECT_EQ(report.total_count(), 100);
   EXPECT_EQ(report.remaining_seconds(), 30);
+}
+
+TEST(RepairTracker, progress_of_an_upgrade_rises_through_every_stage) {
+  RepairTracker tracker(10, 100);
+  tracker.set_model_ready();
+  tracker.set_warm_up_progress(0);
+  tracker.settle(kStart);
+  float progress = 0;
+  const auto expect_more_progress = [&] {
+    tracker.settle(kStart);
+    const proto::SpaceReport report = tracker.get_report(true);
+    EXPECT_EQ(report.state(), proto::REPLICA_UNVERIFIED);
+    EXPECT_LT(std::exchange(progress, report.progress()), report.progress());
+  };
+  const VersionRange range = tracker.claim_pending(true, kStart).value();
+  for (Version version = 1; version <= 100; ++version) {
+    tracker.mark_undigested(version);
+    expect_more_progress();
+  }
+  tracker.get_pending().release(range);
+  for (Version version = 1; version <= 100; ++version) {
+    tracker.get_undigested().erase(version);
+    tracker.get_pending().insert(version);
+    expect_more_progress();
+    complete_all(tracker, true, kStart);
+    expect_more_progress();
+  }
+  tracker.set_warm_up_progress(0.9);
+  expect_more_progress();
+  EXPECT_EQ(tracker.get_state(true), proto::REPLICA_VERIFIED);
+  tracker.set_warm_up_progress(1);
+  EXPECT_EQ(tracker.get_report(true).state(), proto::REPLICA_VERIFIED);
+}
+
+TEST(VersionSet, replicas_claim_disjoint_chunks_and_split_those_of_a_lost_one) {
+  constexpr size_t kChunkCount = 600;
+  for (const size_t live_count : {3, 2}) {
+    std::vector<VersionSet> pending(live_count);
+    std::vector<size_t> embedded_counts(live_count);
+    std::set<Version> embedded_chunks;
+    for (VersionSet& versions : pending) {
+      versions.insert_range({0, kChunkCount * VersionSet::kChunkSize});
+    }
+    for (size_t step = 0; step < kChunkCount; ++step) {
+      const std::set<Version> available_chunks = embedded_chunks;
+      for (size_t member = 0; member < live_count; ++member) {
+        if (const Version chunk = pending[member].claim({member, 3}).value().begin;
+            !available_chunks.contains(chunk)) {
+          embedded_chunks.insert(chunk);
+          ++embedded_counts[member];
+        }
+      }
+    }
+    EXPECT_EQ(embedded_chunks.size(), kChunkCount);
+    for (const size_t embedded_count : embedded_counts) {
+      EXPECT_LT(embedded_count, kChunkCount / live_count + 30);
+    }
+  }
+}
+
+TEST(PlainScanLimiter, admits_a_light_load_and_almost_none_of_a_heavy_one) {
+  PlainScanLimiter limiter(8);
+  TimePoint now = kStart;
+  const auto count_admitted = [&](int searches_per_second) {
+    int admitted_count = 0;
+    for (int search = 0; search < 5 * searches_per_second; ++search) {
+      admitted_count +=
+          limiter.admit_rows(5'000'000, now += Duration(std::chrono::seconds(1)) / searches_per_second) ? 1
+                                                                                                        : 0;
+    }
+    return admitted_count;
+  };
+  EXPECT_EQ(count_admitted(300), 1500);
+  EXPECT_LT(count_admitted(2000), 50);
+  EXPECT_GT(count_admitted(100), 350);
+  EXPECT_EQ(count_admitted(100), 500);
 }
 
 }  // namespace

@@ -16,7 +16,7 @@ TestShard::TestShard(size_t node_count, Duration scrub_period) {
     node.database = Database::open(node.process.get_directory() / "database").value();
     node.store = node.database->open_shard(ShardId{0}).value();
     node.manager = std::make_unique<VectorManager>(
-        node.process.get_drift(),
+        node.process.get_drift(), node.engine,
         VectorManagerOptions{
             .thread_count = 2, .scrub_period = scrub_period, .repair_delay = std::chrono::milliseconds(100)});
     node.manager->register_methods(node.process.get_server());
@@ -154,6 +154,18 @@ Result<proto::VectorCheckResponse> TestShard::request_check(Version version, siz
                                                            kCallTimeout);
 }
 
+int TestShard::count_donated_vectors(size_t index) {
+  proto::VectorCopyRequest request;
+  request.set_space(to_underlying(models_.front()->get_space()));
+  for (Version version = 1; version <= 100; ++version) {
+    request.add_versions(version);
+  }
+  return client_
+      .call_blocking<proto::VectorCopyResponse>(get_node(index).process.get_address(), request, kCallTimeout)
+      .value()
+      .versions_size();
+}
+
 testing::AssertionResult TestShard::is_exact_or_excluded(size_t index, ModelBundlePointer model) {
   model = model ? model : models_.front();
   const auto lease = get_node(index).replica->acquire_lease(model->get_space());
@@ -231,7 +243,7 @@ void TestShard::open_replica(size_t index) {
 }
 
 void TestShard::assign_role(size_t index) {
-  ReplicaRole role{.is_primary = index == 0, .may_repair = may_repair_};
+  ReplicaRole role{.is_primary = index == 0, .member_index = index, .may_repair = may_repair_};
   for (const auto& node : nodes_) {
     if (node != nodes_[index]) {
       role.peer_addresses.push_back(node->process.get_address());

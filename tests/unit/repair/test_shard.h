@@ -16,6 +16,7 @@ struct TestNode {
   TestProcess process;
   std::unique_ptr<Database> database;
   std::shared_ptr<ShardStore> store;
+  ScanEngine engine{{}};
   std::unique_ptr<VectorManager> manager;
   std::shared_ptr<VectorReplica> replica;
   std::atomic<bool> is_source_damaged = false;
@@ -49,6 +50,9 @@ class TestShard {
   void reopen_replica(size_t index, const std::function<void(ShardStore&)>& modify = nullptr);
   Result<proto::FaultResponse> inject_fault(const std::string& fields, size_t index = 0);
   Result<proto::VectorCheckResponse> request_check(Version version, size_t index = 0);
+
+  // Returns how many of the first hundred versions the replica gives to a peer.
+  int count_donated_vectors(size_t index);
 
   // Succeeds if the replica refuses scans, or its index equals a fresh build from the acknowledged writes.
   testing::AssertionResult is_exact_or_excluded(size_t index = 0, ModelBundlePointer model = nullptr);

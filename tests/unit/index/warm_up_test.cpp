@@ -1,0 +1,66 @@
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <random>
+
+#include "index/shard_index.h"
+
+namespace driftless {
+namespace {
+
+constexpr size_t kRowCount = 3000;
+
+class WarmUpTest : public testing::Test {
+ protected:
+  void restore_rows(size_t row_count) {
+    for (size_t row = 0; row < row_count; ++row) {
+      index.erase(std::to_string(row));
+    }
+    for (size_t row = 0; row < row_count; ++row) {
+      index.set_missing_row_count(row_count - row);
+      index.run_maintenance_step();
+      RowValues values{.version = row + 1};
+      std::ranges::generate(values.code, [&] { return random() % 20; });
+      index.put({std::to_string(row), values});
+    }
+    index.set_missing_row_count(0);
+    index.publish();
+  }
+
+  void finish_warm_up() {
+    for (double progress = index.get_warm_up_progress(); progress < 1;
+         progress = index.get_warm_up_progress()) {
+      ASSERT_TRUE(index.run_maintenance_step());
+      ASSERT_GE(index.get_warm_up_progress(), progress);
+    }
+  }
+
+  std::mt19937 random{1};
+  ShardIndex index{SpaceId{1},
+                   {.segment_capacity = 256,
+                    .min_pruned_row_count = 1000,
+                    .min_layout_row_count = 16,
+                    .cluster_row_count = 500}};
+};
+
+TEST_F(WarmUpTest, builds_the_layouts_after_each_restore_without_a_search) {
+  for (const size_t row_count : {kRowCount, kRowCount, kRowCount / 2, kRowCount / 20}) {
+    restore_rows(row_count);
+    EXPECT_LT(index.get_warm_up_progress(), 1);
+    finish_warm_up();
+    EXPECT_EQ(index.get_snapshot()->get_row_count(), kRowCount);
+    EXPECT_EQ(index.get_snapshot()->count_rows_without_layout(), 0);
+  }
+}
+
+TEST_F(WarmUpTest, a_small_index_and_a_small_repair_need_none) {
+  restore_rows(900);
+  EXPECT_EQ(index.get_warm_up_progress(), 1);
+  restore_rows(kRowCount);
+  finish_warm_up();
+  restore_rows(20);
+  EXPECT_EQ(index.get_warm_up_progress(), 1);
+}
+
+}  // namespace
+}  // namespace driftless
