@@ -27,7 +27,7 @@ enum class Precision {
 class Embedder {
  public:
   // A pristine instance, with its tolerance calibrated from its measured float32 error (under 1 ms).
-  explicit Embedder(ModelBundlePointer bundle, EmbeddingKernel kernel = list_embedding_kernels().back());
+  explicit Embedder(ModelBundlePointer bundle, EmbeddingKernel kernel = get_fastest_embedding_kernel());
 
   // An instance that claims to implement bundle, but computes with parameters.
   Embedder(ModelBundlePointer bundle, ModelParameters parameters, EmbeddingKernel kernel);

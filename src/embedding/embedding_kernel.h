@@ -17,4 +17,9 @@ enum class EmbeddingKernel { kPortable, kAvx2, kAvx512 };
 // Returns the kernels that this processor can run, with the fastest last.
 std::vector<EmbeddingKernel> list_embedding_kernels();
 
+inline EmbeddingKernel get_fastest_embedding_kernel() {
+  static const EmbeddingKernel kernel = list_embedding_kernels().back();
+  return kernel;
+}
+
 }  // namespace driftless

@@ -41,7 +41,7 @@ void limit_sample_bytes(std::vector<std::string>& sample, SplitMix& generator) {
 ModelBundlePointer build_bundle(ModelContents contents, std::span<const std::string> spellings) {
   contents.anchor_texts = build_anchor_texts(contents.parameters, spellings);
   const std::vector<std::string_view> texts(contents.anchor_texts.begin(), contents.anchor_texts.end());
-  const Pipeline pipeline(contents.parameters, list_embedding_kernels().back());
+  const Pipeline pipeline(contents.parameters, get_fastest_embedding_kernel());
   contents.anchor_codes.resize(texts.size());
   pipeline.embed_exact(texts, contents.anchor_codes);
   contents.sentinel_hash = pipeline.hash_exact_vector(texts.front());

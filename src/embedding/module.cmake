@@ -1,4 +1,4 @@
 # These files' loops rely on automatic vectorization. -O3 would unroll and jam the row sum into scalar code.
 set_source_files_properties(src/embedding/pipeline.cpp src/embedding/fitting/contrastive_training.cpp
-                            PROPERTIES COMPILE_OPTIONS
+                            src/embedding/text/plain_words.cpp PROPERTIES COMPILE_OPTIONS
                             "-O2;-ftree-vectorize;-fno-math-errno;-fno-trapping-math;-Wno-psabi")

@@ -8,7 +8,8 @@
 
 #include "common/hash.h"
 #include "embedding/byte_view.h"
-#include "embedding/row_arithmetic.h"
+#include "embedding/prefetch.h"
+#include "embedding/row_sum.h"
 
 namespace driftless {
 namespace {
@@ -17,32 +18,29 @@ namespace {
 constexpr size_t kTileTextCount = 4;
 constexpr int kMaxCodeComponent = 127;
 
-// Returns the weighted sum of the features' rows. It is exact in float64.
-template <typename Real>
-AlignedRow<Real> sum_rows(const ModelParameters& parameters, std::span<const Feature> features) {
-  constexpr size_t kRowsPerInt32Sum = INT32_MAX / (128 * kMaxRowWeight * kMaxFrequencyWeight);
-  const WeightTable& table = *parameters.table;
+void prefetch_text(std::string_view text) {
+  constexpr size_t kMaxPrefetchedBytes = 1024;  // The processor's own prefetcher takes over from there.
+  prefetch_bytes(text.data(), std::min(text.size(), kMaxPrefetchedBytes));
+}
+
+void prefetch_rows(const WeightTable& table, const ModelChecksums* checksums,
+                   std::span<const Feature> features) {
   for (const Feature& feature : features) {
-    __builtin_prefetch(&table.rows[feature.row][0]);
-    __builtin_prefetch(&table.rows[feature.row][kDimensionCount / 2]);
-    __builtin_prefetch(&table.weights[feature.row]);
+    prefetch_bytes(&table.rows[feature.row], kDimensionCount);
+    prefetch_cache_line(&table.weights[feature.row]);
+    if (checksums != nullptr) {
+      prefetch_cache_line(&checksums->rows[feature.row]);
+    }
   }
+}
+
+// Returns the weighted sum of the features' rows. It is exact in float64.
+template <typename Real, size_t RegisterBytes>
+AlignedRow<Real> sum_rows(const ModelParameters& parameters, std::span<const Feature> features) {
   AlignedRow<Real> sum{};
-  for (size_t first = 0; first < features.size(); first += kRowsPerInt32Sum) {
-    AlignedRow<int32_t> partial_sum{};
-    for (const Feature& feature :
-         features.subspan(first, std::min(kRowsPerInt32Sum, features.size() - first))) {
-      const AlignedRow<int8_t>& row = table.rows[feature.row];
-      const auto coefficient = static_cast<int16_t>(
-          table.weights[feature.row] * parameters.frequency_weights[feature.occurrence_count - 1]);
-#pragma GCC unroll 8
-      for (size_t dimension = 0; dimension < kDimensionCount; ++dimension) {
-        partial_sum[dimension] += coefficient * row[dimension];
-      }
-    }
-    for (size_t dimension = 0; dimension < kDimensionCount; ++dimension) {
-      sum[dimension] += static_cast<Real>(partial_sum[dimension]);
-    }
+  for (size_t first = 0; first < features.size(); first += kMaxSummedRowCount) {
+    add_weighted_rows<RegisterBytes>(
+        parameters, features.subspan(first, std::min(kMaxSummedRowCount, features.size() - first)), sum);
   }
   return sum;
 }
@@ -100,22 +98,47 @@ uint64_t sum_row_checksums(const ModelParameters& parameters, const ModelChecksu
   return sum;
 }
 
+// One for each precision, because the float32 pipeline calls the float64 pipeline between two stages.
+template <typename Real>
+[[gnu::noinline]] FeatureExtractor& get_thread_extractor() {
+  thread_local FeatureExtractor extractor;
+  return extractor;
+}
+
 // The pipeline. Calls consume(text index, vector) for each text. Returns false if a checksum differs.
 template <typename Real, size_t RegisterBytes, typename Consumer>
-bool compute_vectors(const ModelParameters& parameters, std::span<const std::string_view> texts,
-                     const ModelChecksums* checksums, Consumer consume) {
+bool compute_vectors(const ModelParameters& parameters, EmbeddingKernel kernel,
+                     std::span<const std::string_view> texts, const ModelChecksums* checksums,
+                     Consumer consume) {
   const ProjectionMatrix<Real>& matrix = parameters.projection->get_matrix<Real>();
   std::array<AlignedRow<Real>, kTileTextCount> sums;
   std::array<AlignedRow<Real>, kTileTextCount> outputs;
   std::array<uint64_t, kTileTextCount> expected_checksums{};
+  FeatureExtractor& extractor = get_thread_extractor<Real>();
+  std::span<const uint32_t> rows =
+      extractor.analyze_text(parameters.tokenizer, texts.empty() ? "" : texts[0], kernel).rows;
   bool is_verified = true;
   for (size_t first = 0; first < texts.size();) {
     const size_t text_count = std::bit_floor(std::min(kTileTextCount, texts.size() - first));
     for (size_t index = 0; index < text_count; ++index) {
-      const std::span<const Feature> features = extract_features(parameters.tokenizer, texts[first + index]);
-      sums[index] = sum_rows<Real>(parameters, features);
+      // The stages of the next text alternate with those of this one, and each hides the other's cache
+      // misses.
+      const std::span<const std::string_view> next_texts = texts.subspan(first + index + 1);
+      if (!next_texts.empty()) {
+        extractor.look_up_tokens(parameters.tokenizer, next_texts[0], kernel);
+      }
+      const std::span<const Feature> features = extractor.count_occurrences(rows);
+      prefetch_rows(*parameters.table, checksums, features);
+      if (!next_texts.empty()) {
+        extractor.look_up_pairs();
+        prefetch_text(next_texts.size() > 1 ? next_texts[1] : "");
+      }
+      sums[index] = sum_rows<Real, RegisterBytes>(parameters, features);
       if (checksums != nullptr) {
         expected_checksums[index] = sum_row_checksums(parameters, *checksums, features);
+      }
+      if (!next_texts.empty()) {
+        rows = extractor.finish_analysis().rows;
       }
     }
     if (text_count == kTileTextCount) {
@@ -143,7 +166,7 @@ bool run_pipeline(const ModelParameters& parameters, EmbeddingKernel kernel,
                   std::span<const std::string_view> texts, const ModelChecksums* checksums,
                   Consumer consume) {
   return run_with_kernel(kernel, [&]<size_t Bytes>(RegisterSize<Bytes>) {
-    return compute_vectors<Real, Bytes>(parameters, texts, checksums, consume);
+    return compute_vectors<Real, Bytes>(parameters, kernel, texts, checksums, consume);
   });
 }
 

@@ -1,41 +1,13 @@
-// Vectorized arithmetic on rows, with the same result on every kernel. module.cmake has the compiler options
-// for the files that include this.
+// Vectorized arithmetic on rows, with the same result on every kernel.
 #pragma once
 
 #include <algorithm>
 #include <span>
 
-#include "embedding/embedding_kernel.h"
+#include "embedding/kernel_dispatch.h"
 #include "embedding/model_parameters.h"
 
 namespace driftless {
-
-template <size_t Bytes>
-using RegisterSize = std::integral_constant<size_t, Bytes>;
-
-// Each of these compiles all that function calls in its file for one instruction set.
-template <typename Function>
-[[gnu::flatten, gnu::target("avx512f,avx512bw,avx512dq,avx512vl")]] auto run_with_avx512(Function function) {
-  return function(RegisterSize<64>());
-}
-
-template <typename Function>
-[[gnu::flatten, gnu::target("avx2")]] auto run_with_avx2(Function function) {
-  return function(RegisterSize<32>());
-}
-
-template <typename Function>
-auto run_with_kernel(EmbeddingKernel kernel, Function function) {
-  if (kernel == EmbeddingKernel::kAvx512) {
-    return run_with_avx512(function);
-  }
-  return kernel == EmbeddingKernel::kAvx2 ? run_with_avx2(function) : function(RegisterSize<16>());
-}
-
-template <typename Element, size_t Bytes>
-struct Register {
-  using Type [[gnu::vector_size(Bytes), gnu::may_alias]] = Element;
-};
 
 // Sets outputs[output] to the sum of get_coefficient(output, input) * matrix[input], for OutputCount outputs.
 // Adds the products in the order of the inputs, whatever RegisterBytes and OutputCount are.

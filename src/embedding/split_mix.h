@@ -6,7 +6,9 @@
 
 namespace driftless {
 
-constexpr uint64_t mix_bits(uint64_t value) {
+// Bits is uint64_t or a vector of it.
+template <typename Bits>
+[[gnu::always_inline]] constexpr Bits mix_bits(Bits value) {
   value = (value ^ (value >> 30)) * 0xBF58476D1CE4E5B9;
   value = (value ^ (value >> 27)) * 0x94D049BB133111EB;
   return value ^ (value >> 31);

@@ -109,7 +109,7 @@ void check_bundle(FuzzedDataProvider& provider) {
   if (contents) {
     const std::string_view texts[] = {text, contents->anchor_texts.front()};
     std::array<Code, 2> codes;
-    const Pipeline pipeline(contents->parameters, list_embedding_kernels().back());
+    const Pipeline pipeline(contents->parameters, get_fastest_embedding_kernel());
     pipeline.embed_fast(texts, codes, /*tolerance=*/0);
     pipeline.embed_exact(texts, codes);
     contents->parameters.tokenizer.characters->normalize_text(text);

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "common/parallel.h"
+#include "embedding/prefetch.h"
 #include "embedding/row_arithmetic.h"
 
 namespace driftless {
@@ -13,7 +14,9 @@ namespace {
 constexpr size_t kMaxBatchSize = 1024;
 constexpr size_t kMaxStepCount = 1500;
 constexpr size_t kMaxEpochCount = 40;
-constexpr float kLearningRate = 0.3F;
+constexpr float kMaxLearningRate = 0.33F;
+// A corpus that allows fewer steps also gets a lower learning rate, or its passages would be memorized.
+constexpr double kStepShareExponent = 0.4;
 constexpr float kTemperature = 0.1F;
 // Bounds the gradient of a text whose vectors sum to almost zero.
 constexpr float kMinSumNorm = 0.3F;
@@ -22,6 +25,7 @@ constexpr float kMinSumNorm = 0.3F;
 constexpr unsigned kBlockSize = kDimensionCount;
 constexpr unsigned kExamplesPerTask = 64;
 constexpr unsigned kTileSize = 4;
+constexpr unsigned kPrefetchDistance = 6;
 // Each task of the update owns the components of one partition.
 constexpr unsigned kPartitionCount = 16;
 constexpr unsigned kProgressReportCount = 10;
@@ -44,7 +48,7 @@ void scale_row(float factor, Row& row) {
 // Like run_in_parallel, with function(register size, first, count) compiled for the fastest kernel.
 template <typename Function>
 void run_vectorized(size_t item_count, size_t items_per_task, const Function& function) {
-  const EmbeddingKernel kernel = list_embedding_kernels().back();
+  const EmbeddingKernel kernel = get_fastest_embedding_kernel();
   run_in_parallel(item_count, items_per_task, [&](size_t first, size_t count) {
     run_with_kernel(kernel, [&](auto register_size) { function(register_size, first, count); });
   });
@@ -128,19 +132,22 @@ class Trainer {
   void embed_example(uint32_t passage_index, SplitMix generator, size_t index) {
     SamplingTask& task = sampling_tasks_[index / kExamplesPerTask];
     input_.corpus.sample_example(passage_index, generator, task.example);
-    embed_text(task.example.query, index, task, queries_);
-    embed_text(task.example.passage, index, task, passages_);
+    embed_text(task.example.query_rows, index, task, queries_);
+    embed_text(task.example.passage_rows, index, task, passages_);
     for (size_t dimension = 0; dimension < kDimensionCount; ++dimension) {
       transposed_passages_[index - index % kBlockSize + dimension][index % kBlockSize] =
           passages_.units[index][dimension];
     }
   }
 
-  void embed_text(std::span<const RowOccurrence> occurrences, size_t index, SamplingTask& task,
-                  BatchSide& side) {
+  void embed_text(std::span<const uint32_t> rows, size_t index, SamplingTask& task, BatchSide& side) {
     const FrequencyWeights& weights = input_.frequency_weights;
+    const std::span<const Feature> features = task.extractor.count_occurrences(rows);
+    for (const Feature& feature : features) {
+      prefetch_bytes(&vectors_[feature.row], sizeof(Row));
+    }
     Row sum{};
-    for (const Feature& feature : task.extractor.count_occurrences(occurrences)) {
+    for (const Feature& feature : features) {
       const float weight =
           static_cast<float>(weights[feature.occurrence_count - 1]) / static_cast<float>(weights[0]);
       for (const uint32_t component : input_.composition.get_components(feature.row)) {
@@ -212,8 +219,12 @@ class Trainer {
       }
       task.contributions[partition].clear();
     }
-    for (const uint32_t component : components) {
-      const Row& gradient = gradients[std::exchange(gradient_indexes_[component], kNoGradient)];
+    for (size_t index = 0; index < components.size(); ++index) {
+      prefetch_bytes(&vectors_[components[std::min(index + kPrefetchDistance, components.size() - 1)]],
+                     sizeof(Row));
+      const uint32_t component = components[index];
+      const Row& gradient = gradients[index];
+      gradient_indexes_[component] = kNoGradient;
       const float squared_sum = squared_gradient_sums_[component] += compute_dot_product(gradient, gradient);
       const float step_size =
           learning_rate * input_.component_weights[component] / std::sqrt(squared_sum + 1e-12F);
@@ -243,6 +254,8 @@ void train_components(const TrainingInput& input, const FitProgress& report_prog
     return;
   }
   const size_t step_count = std::min(kMaxStepCount, kMaxEpochCount * passages.size() / batch_size);
+  const double step_share = static_cast<double>(step_count) / kMaxStepCount;
+  const float learning_rate = kMaxLearningRate * static_cast<float>(std::pow(step_share, kStepShareExponent));
   Trainer trainer(input, batch_size, vectors);
   SplitMix generator(input.seed);
   for (size_t step = 0; step < step_count; ++step) {
@@ -255,7 +268,7 @@ void train_components(const TrainingInput& input, const FitProgress& report_prog
     // The learning rate falls to zero over the second half.
     const float remaining_share = 1 - static_cast<float>(step) / static_cast<float>(step_count);
     trainer.run_step(std::span(passages).first(batch_size), generator.draw_bits(),
-                     kLearningRate * std::min(1.0F, 2 * remaining_share));
+                     learning_rate * std::min(1.0F, 2 * remaining_share));
   }
 }
 

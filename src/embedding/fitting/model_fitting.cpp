@@ -13,15 +13,15 @@ namespace {
 // journal/embedding-model.md compares other values of these constants.
 // Narrows the gap between the vector norms of frequent and rare components.
 constexpr float kNormExponent = 0.7F;
-constexpr float kInverseFrequencyExponent = 1;
+constexpr float kInverseFrequencyExponent = 1.2F;
 // Keeps rare components distinct. Divided by 1 + the number of passages that hold the component.
 constexpr float kSeededPartNorm = 0.2F;
 constexpr float kMinRelativeSingularValue = 0.1F;
 // Relative to the median norm of the words in at least kMinTypicalPassageCount passages.
-constexpr float kHashedRowNorm = 0.7F;
+constexpr float kHashedRowNorm = 0.5F;
 constexpr uint32_t kMinTypicalPassageCount = 10;
 // Larger values prune better and rank worse: journal/variance-exponent.md.
-constexpr double kVarianceExponent = 0.25;
+constexpr double kVarianceExponent = 0.5;
 constexpr size_t kMaxProjectionTextCount = 20000;
 
 using ComponentVectors = std::vector<AlignedRow<float>, HugePageAllocator<AlignedRow<float>>>;
@@ -40,8 +40,11 @@ SparseRowMatrix build_frequency_matrix(const TrainingCorpus& corpus, const RowCo
   std::vector<uint32_t> components;
   std::vector<uint32_t> sums(matrix.cols());
   for (Eigen::Index passage = 0; passage < matrix.rows(); ++passage) {
+    const std::vector<RowOccurrence>& occurrences = corpus.get_passages()[passage].occurrences;
+    std::vector<uint32_t> rows(occurrences.size());
+    std::ranges::transform(occurrences, rows.begin(), &RowOccurrence::row);
     components.clear();
-    for (const Feature& feature : extractor.count_occurrences(corpus.get_passages()[passage].occurrences)) {
+    for (const Feature& feature : extractor.count_occurrences(rows)) {
       for (const uint32_t component : composition.get_components(feature.row)) {
         if (sums[component] == 0) {
           components.push_back(component);
@@ -138,14 +141,15 @@ DenseRowMatrix fit_vocabulary_rows(std::span<const std::string_view> texts, std:
   return rows;
 }
 
-// Returns the median norm of the frequent words, or of all words if none is frequent.
-float compute_typical_norm(const DenseRowMatrix& rows, std::span<const Term> terms) {
+// Returns the median projected norm of the frequent words, or of all words if none is frequent.
+float compute_typical_norm(const DenseRowMatrix& rows, const DenseRowMatrix& projection,
+                           std::span<const Term> terms) {
   for (const uint32_t min_passage_count : {kMinTypicalPassageCount, 1U}) {
     std::vector<float> norms;
     for (uint32_t row = 0; row < terms.size(); ++row) {
       if (terms[row].kind == TermKind::kToken && terms[row].passage_count >= min_passage_count &&
           !rows.row(row).isZero()) {
-        norms.push_back(rows.row(row).norm());
+        norms.push_back((rows.row(row) * projection).norm());
       }
     }
     if (!norms.empty()) {
@@ -154,6 +158,21 @@ float compute_typical_norm(const DenseRowMatrix& rows, std::span<const Term> ter
     }
   }
   return 1;
+}
+
+// Cancels the projection, so that the hashed rows use all dimensions of the code equally. Otherwise they
+// would lie mostly in the few dimensions in which the vocabulary's rows are largest.
+void set_hashed_rows(const Projection& projection, std::span<const Term> terms, uint64_t seed,
+                     DenseRowMatrix& rows) {
+  const auto matrix =
+      DenseRowMatrix::Map(projection.get_matrix<float>().front().data(), kDimensionCount, kDimensionCount);
+  const float norm = kHashedRowNorm * compute_typical_norm(rows, matrix, terms);
+  // The columns are orthogonal, up to their rounding.
+  const DenseRowMatrix inverse =
+      matrix.colwise().squaredNorm().cwiseInverse().asDiagonal() * matrix.transpose();
+  for (Eigen::Index row = std::ssize(terms); row < rows.rows(); ++row) {
+    rows.row(row) = norm * create_seeded_unit_vector(seed, row) * inverse;
+  }
 }
 
 std::shared_ptr<const WeightTable> quantize_table(const DenseRowMatrix& vectors) {
@@ -174,11 +193,8 @@ std::shared_ptr<const WeightTable> quantize_table(const DenseRowMatrix& vectors)
 void fit_weights(std::span<const std::string_view> texts, std::span<const Term> terms, uint64_t seed,
                  const FitProgress& report_progress, ModelParameters& parameters) {
   DenseRowMatrix rows = fit_vocabulary_rows(texts, terms, seed, report_progress, parameters);
-  const float hashed_row_norm = kHashedRowNorm * compute_typical_norm(rows, terms);
-  rows.conservativeResize(parameters.tokenizer.vocabulary->get_row_count(), Eigen::NoChange);
-  for (Eigen::Index row = std::ssize(terms); row < rows.rows(); ++row) {
-    rows.row(row) = hashed_row_norm * create_seeded_unit_vector(seed, row);
-  }
+  rows.conservativeResizeLike(
+      DenseRowMatrix::Zero(parameters.tokenizer.vocabulary->get_row_count(), kDimensionCount));
   parameters.table = quantize_table(rows);
 
   report_progress("fitting the projection");
@@ -188,6 +204,8 @@ void fit_weights(std::span<const std::string_view> texts, std::span<const Term> 
   }
   parameters.projection = create_identity_projection();
   parameters.projection = rotate_projection(parameters, sample, kVarianceExponent);
+  set_hashed_rows(*parameters.projection, terms, seed, rows);
+  parameters.table = quantize_table(rows);
 }
 
 }  // namespace driftless

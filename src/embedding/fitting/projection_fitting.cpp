@@ -8,8 +8,8 @@ namespace driftless {
 namespace {
 
 // Bounds the projection's condition number, and with it the float32 error. It also keeps the dimensions that
-// a small corpus leaves empty, which the hashed rows use.
-constexpr double kMinRelativeVariance = 0.01;
+// a small corpus leaves empty, which the hashed rows use. Relative to the mean.
+constexpr double kMinRelativeVariance = 0.1;
 
 std::shared_ptr<const Projection> quantize_projection(const Eigen::MatrixXd& matrix) {
   const double factor = INT8_MAX / std::max(matrix.cwiseAbs().maxCoeff(), 1e-30);
@@ -33,7 +33,7 @@ std::shared_ptr<const Projection> rotate_projection(const ModelParameters& param
                                                     double variance_exponent) {
   DRIFTLESS_CHECK(!texts.empty());
   std::vector<Code> codes(texts.size());
-  Pipeline(parameters, list_embedding_kernels().back()).embed_exact(texts, codes);
+  Pipeline(parameters, get_fastest_embedding_kernel()).embed_exact(texts, codes);
   // These are sums of integers, which float64 computes exactly in any order.
   const Eigen::MatrixXd samples = convert_int8_rows(codes.front().data(), codes.size());
   const Eigen::RowVectorXd sum = samples.colwise().sum();
@@ -42,7 +42,7 @@ std::shared_ptr<const Projection> rotate_projection(const ModelParameters& param
   const Eigen::SelfAdjointEigenSolver<Eigen::MatrixXd> solver(scaled_covariance);
   const Eigen::ArrayXd variances = solver.eigenvalues().reverse();
   const Eigen::VectorXd scales =
-      (variances / std::max(variances(0), 1.0)).max(kMinRelativeVariance).pow(variance_exponent);
+      (variances / std::max(variances.mean(), 1.0)).max(kMinRelativeVariance).pow(variance_exponent);
   const Eigen::MatrixXd axes = solver.eigenvectors().rowwise().reverse() * scales.asDiagonal();
   const ProjectionMatrix<int8_t>& current = parameters.projection->get_matrix<int8_t>();
   return quantize_projection(convert_int8_rows(current.front().data(), kDimensionCount) * axes);

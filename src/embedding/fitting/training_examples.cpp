@@ -13,16 +13,40 @@ namespace {
 constexpr uint32_t kMinPassageLength = 8;
 constexpr uint16_t kMaxPassageLength = 1024;
 constexpr uint32_t kMinSpanLength = 2;
-constexpr uint32_t kMaxSpanLength = 16;
+constexpr uint32_t kMaxSpanLength = 24;
 constexpr uint32_t kMaxHeadingLength = 6;
 constexpr uint32_t kMinLengthAfterHeading = 15;
 constexpr size_t kMinContentWordBytes = 4;
-constexpr float kHeadingProbability = 0.5F;
-constexpr float kQueryRemovalProbability = 0.8F;
-constexpr float kPassageDropout = 0.3F;
+constexpr float kHeadingProbability = 0.6F;
+constexpr float kQueryRemovalProbability = 0.6F;
+constexpr float kPassageDropout = 0.2F;
 constexpr float kQueryPairDropout = 0.3F;
 constexpr uint32_t kMaxNoiseWordCount = 6;
 constexpr float kNoiseWordProbability = 0.25F;
+
+// positions holds the position of each token.
+std::vector<RowOccurrence> list_occurrences(const TextAnalysis& analysis, std::span<const uint32_t> positions,
+                                            size_t vocabulary_size) {
+  std::vector<RowOccurrence> occurrences;
+  occurrences.reserve(analysis.rows.size());
+  const uint32_t* next_row = analysis.rows.data();
+  const auto add_next_row = [&](uint32_t first_position, uint32_t last_position) {
+    if (const uint32_t row = *next_row++; row < vocabulary_size && last_position < kMaxPassageLength) {
+      occurrences.push_back(
+          {row, static_cast<uint16_t>(first_position), static_cast<uint16_t>(last_position)});
+    }
+  };
+  for (size_t index = 0; index < positions.size(); ++index) {
+    add_next_row(positions[index] - ((analysis.tokens[index].flags & Token::kBigram) != 0), positions[index]);
+  }
+  for (const WordPair& pair : analysis.pairs) {
+    add_next_row(positions[pair.first_token], positions[pair.last_token]);
+  }
+  for (const uint32_t index : analysis.stemmed_tokens) {
+    add_next_row(positions[index], positions[index]);
+  }
+  return occurrences;
+}
 
 TrainingPassage encode_passage(const TokenizerSettings& settings, std::string_view text,
                                FeatureExtractor& extractor) {
@@ -49,15 +73,7 @@ TrainingPassage encode_passage(const TokenizerSettings& settings, std::string_vi
   std::erase_if(passage.headings, [&](const PositionRange& heading) {
     return heading.end + kMinLengthAfterHeading > passage.position_count;
   });
-  passage.occurrences.reserve(analysis.occurrences.size());
-  for (const auto& [row, first_token, last_token] : analysis.occurrences) {
-    if (row < settings.vocabulary->get_keys().size() && positions[last_token] < passage.position_count) {
-      const bool is_bigram = (analysis.tokens[first_token].flags & Token::kBigram) != 0;
-      const uint32_t first_position = std::min(positions[first_token] - is_bigram, positions[last_token]);
-      passage.occurrences.push_back(
-          {row, static_cast<uint16_t>(first_position), static_cast<uint16_t>(positions[last_token])});
-    }
-  }
+  passage.occurrences = list_occurrences(analysis, positions, settings.vocabulary->get_keys().size());
   return passage;
 }
 
@@ -112,24 +128,25 @@ void TrainingCorpus::sample_example(uint32_t passage_index, SplitMix& generator,
     std::fill(is_kept.begin() + query.begin, is_kept.begin() + query.end, false);
   }
 
-  example.query.clear();
-  example.passage.resize(passage.occurrences.size());
+  example.query_rows.clear();
+  example.passage_rows.resize(passage.occurrences.size());
   size_t kept_count = 0;
   for (const RowOccurrence& occurrence : passage.occurrences) {
-    example.passage[kept_count] = occurrence;
-    kept_count += is_kept[occurrence.first_token] & is_kept[occurrence.last_token];
-    if (query.contains(occurrence.first_token) && query.contains(occurrence.last_token) &&
-        (occurrence.first_token == occurrence.last_token || !generator.draw_boolean(kQueryPairDropout))) {
-      example.query.push_back(occurrence);
+    example.passage_rows[kept_count] = occurrence.row;
+    kept_count += is_kept[occurrence.first_position] & is_kept[occurrence.last_position];
+    if (query.contains(occurrence.first_position) && query.contains(occurrence.last_position) &&
+        (occurrence.first_position == occurrence.last_position ||
+         !generator.draw_boolean(kQueryPairDropout))) {
+      example.query_rows.push_back(occurrence.row);
     }
   }
-  example.passage.resize(kept_count);
+  example.passage_rows.resize(kept_count);
 
   for (uint32_t index = 0; index < kMaxNoiseWordCount && cumulative_counts_.back() > 0; ++index) {
     if (generator.draw_boolean(kNoiseWordProbability)) {
       const auto next =
           std::ranges::upper_bound(cumulative_counts_, generator.draw_index(cumulative_counts_.back()));
-      example.query.push_back({.row = static_cast<uint32_t>(next - cumulative_counts_.begin() - 1)});
+      example.query_rows.push_back(next - cumulative_counts_.begin() - 1);
     }
   }
 }

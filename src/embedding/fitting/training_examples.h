@@ -18,17 +18,23 @@ struct PositionRange {
   bool contains(uint32_t position) const { return position - begin < end - begin; }
 };
 
+// The positions are equal unless the row is that of a word pair or a bigram.
+struct RowOccurrence {
+  uint32_t row;
+  uint16_t first_position;
+  uint16_t last_position;
+};
+
 struct TrainingPassage {
-  // Only vocabulary rows, with positions in the place of token indexes.
-  std::vector<RowOccurrence> occurrences;
+  std::vector<RowOccurrence> occurrences;  // Only of vocabulary rows.
   // Short sentences, which are mostly headings and quoted defined terms.
   std::vector<PositionRange> headings;
   uint32_t position_count = 0;
 };
 
 struct TrainingExample {
-  std::vector<RowOccurrence> query;
-  std::vector<RowOccurrence> passage;
+  std::vector<uint32_t> query_rows;
+  std::vector<uint32_t> passage_rows;
 };
 
 // Immutable, and so thread-safe.

@@ -10,7 +10,7 @@ namespace driftless {
 namespace {
 
 constexpr Eigen::Index kOversamplingCount = 32;
-constexpr size_t kIterationCount = 7;
+constexpr size_t kIterationCount = 5;
 constexpr size_t kRowsPerTask = 1024;
 // Eigenvalues of a Gram matrix below this share of the largest are float32 rounding error.
 constexpr double kMinRelativeEigenvalue = 1e-12;

@@ -1,9 +1,10 @@
 #include "embedding/text/normalized_text.h"
 
-#include <emmintrin.h>
+#include <immintrin.h>
 #include <utf8proc.h>
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cstring>
 
@@ -11,11 +12,26 @@ namespace driftless {
 namespace {
 
 constexpr size_t kBlockBytes = 16;
-constexpr size_t kMaskBits = 64;
 // Four bytes of UTF-8 between kUnspacedBegin and kUnspacedEnd.
 constexpr size_t kMaxCharacterBytes = 6;
 constexpr size_t kReservedBytes =
-    1 + NormalizedText::kPaddingBytes + CharacterTable::kMaxReplacementLength * kMaxCharacterBytes;
+    2 * NormalizedText::kPaddingBytes + CharacterTable::kMaxReplacementLength * kMaxCharacterBytes;
+
+// For each byte value, the indexes of its set bits and their number.
+struct SetBitTable {
+  alignas(32) std::array<std::array<uint32_t, 8>, 256> indexes;
+  std::array<uint8_t, 256> counts;
+};
+
+constexpr SetBitTable kSetBits = [] {
+  SetBitTable table{};
+  for (unsigned value = 0; value < table.counts.size(); ++value) {
+    for (unsigned bits = value; bits != 0; bits &= bits - 1) {
+      table.indexes[value][table.counts[value]++] = std::countr_zero(bits);
+    }
+  }
+  return table;
+}();
 
 __m128i load_block(const char* bytes) {
   return _mm_loadu_si128(reinterpret_cast<const __m128i*>(bytes));
@@ -27,16 +43,64 @@ __m128i match_range(__m128i block, char first, char last) {
 }
 
 // Returns one bit per byte, set for ASCII letters, digits and all non-ASCII bytes.
-uint64_t match_word_bytes(__m128i block) {
+uint32_t match_word_bytes(__m128i block) {
   const __m128i is_letter = match_range(_mm_or_si128(block, _mm_set1_epi8(0x20)), 'a', 'z');
   return _mm_movemask_epi8(_mm_or_si128(_mm_or_si128(is_letter, match_range(block, '0', '9')), block));
 }
 
+// Both write the offsets at which a run begins or ends, and up to kBlockBytes unspecified values after them.
+// They return the end of the offsets.
+uint32_t* find_edges_with_sse2(const char* bytes, size_t byte_count, uint32_t* output) {
+  __m128i base = _mm_setzero_si128();
+  // Writes eight offsets, and keeps as many as edges has bits.
+  const auto append_edges = [&](uint8_t edges) {
+    const auto* indexes = reinterpret_cast<const __m128i*>(kSetBits.indexes[edges].data());
+    _mm_storeu_si128(reinterpret_cast<__m128i*>(output), _mm_add_epi32(indexes[0], base));
+    _mm_storeu_si128(reinterpret_cast<__m128i*>(output) + 1, _mm_add_epi32(indexes[1], base));
+    output += kSetBits.counts[edges];
+    base = _mm_add_epi32(base, _mm_set1_epi32(8));
+  };
+  uint32_t carry = 0;
+  for (size_t offset = 0; offset <= byte_count; offset += kBlockBytes) {
+    const uint32_t word_mask = match_word_bytes(load_block(bytes + offset));
+    const uint32_t edges = word_mask ^ (word_mask << 1 | carry);
+    append_edges(edges);
+    append_edges(edges >> 8);
+    carry = word_mask >> (kBlockBytes - 1);
+  }
+  return output;
+}
+
+[[gnu::target("avx512bw")]] uint32_t* find_edges_with_avx512(const char* bytes, size_t byte_count,
+                                                             uint32_t* output) {
+  __m512i offsets = _mm512_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15);
+  uint64_t carry = 0;
+  for (size_t offset = 0; offset <= byte_count; offset += sizeof(__m512i)) {
+    const __m512i block = _mm512_loadu_si512(bytes + offset);
+    const __m512i letters = _mm512_sub_epi8(block | _mm512_set1_epi8(0x20), _mm512_set1_epi8('a'));
+    const __m512i digits = _mm512_sub_epi8(block, _mm512_set1_epi8('0'));
+    const uint64_t word_mask = _mm512_cmplt_epu8_mask(letters, _mm512_set1_epi8(26)) |
+                               _mm512_cmplt_epu8_mask(digits, _mm512_set1_epi8(10)) |
+                               _mm512_movepi8_mask(block);
+    const uint64_t edges = word_mask ^ (word_mask << 1 | carry);
+#pragma GCC unroll 4
+    for (size_t shift = 0; shift < 64; shift += kBlockBytes) {
+      const auto block_edges = static_cast<uint16_t>(edges >> shift);
+      _mm512_storeu_si512(output, _mm512_mask_compress_epi32(offsets, block_edges, offsets));
+      output += __builtin_popcount(block_edges);
+      offsets = _mm512_add_epi32(offsets, _mm512_set1_epi32(kBlockBytes));
+    }
+    carry = word_mask >> 63;
+  }
+  return output;
+}
+
 }  // namespace
 
-void NormalizedText::assign(const CharacterTable& characters, bool folds_ascii_case, std::string_view text) {
-  grow_buffer(bytes_, text.size() + kReservedBytes)[0] = ' ';
-  byte_count_ = 1;
+void NormalizedText::assign(const CharacterTable& characters, bool folds_ascii_case, std::string_view text,
+                            EmbeddingKernel kernel) {
+  std::memset(grow_buffer(bytes_, text.size() + kReservedBytes), ' ', kPaddingBytes);
+  byte_count_ = kPaddingBytes;
   while (!text.empty()) {
     text.remove_prefix(append_printable_prefix(text, folds_ascii_case));
     while (!text.empty() && static_cast<int8_t>(text.front()) < ' ') {
@@ -45,7 +109,7 @@ void NormalizedText::assign(const CharacterTable& characters, bool folds_ascii_c
     }
   }
   std::memset(&bytes_[byte_count_], ' ', kPaddingBytes);
-  find_run_boundaries();
+  find_run_boundaries(kernel);
 }
 
 size_t NormalizedText::append_printable_prefix(std::string_view text, bool folds_case) {
@@ -106,21 +170,10 @@ void NormalizedText::append_character(uint32_t code_point, CharacterClass charac
   byte_count_ = output + is_unspaced - bytes_.data();
 }
 
-void NormalizedText::find_run_boundaries() {
-  uint32_t* output = grow_buffer(boundaries_, byte_count_ + kPaddingBoundaryCount);
-  uint64_t carry = 0;
-  for (size_t offset = 0; offset <= byte_count_; offset += kMaskBits) {
-    uint64_t word_mask = 0;
-    for (size_t shift = 0; shift < kMaskBits; shift += kBlockBytes) {
-      word_mask |= match_word_bytes(load_block(&bytes_[offset + shift])) << shift;
-    }
-    for (uint64_t edges = word_mask ^ (word_mask << 1 | carry); edges != 0; edges &= edges - 1) {
-      *output++ = offset + std::countr_zero(edges);
-    }
-    carry = word_mask >> (kMaskBits - 1);
-  }
-  boundary_count_ = output - boundaries_.data();
-  std::fill_n(output, kPaddingBoundaryCount, byte_count_);
+void NormalizedText::find_run_boundaries(EmbeddingKernel kernel) {
+  const auto find_edges = kernel == EmbeddingKernel::kAvx512 ? find_edges_with_avx512 : find_edges_with_sse2;
+  uint32_t* output = grow_buffer(boundaries_, byte_count_ + kBlockBytes);
+  boundary_count_ = find_edges(bytes_.data(), byte_count_, output) - output;
 }
 
 }  // namespace driftless

@@ -1,11 +1,14 @@
 // The first stage of the tokenizer: applies the character table, and finds the runs of word characters.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
+#include <cstring>
 #include <span>
 #include <string_view>
 #include <vector>
 
+#include "embedding/embedding_kernel.h"
 #include "embedding/text/character_table.h"
 
 namespace driftless {
@@ -23,15 +26,25 @@ Element* grow_buffer(std::vector<Element>& buffer, size_t minimum_size) {
   return buffer.data();
 }
 
+inline uint64_t load_uint64(const char* bytes) {
+  uint64_t value = 0;
+  std::memcpy(&value, bytes, sizeof(value));
+  return value;
+}
+
+// Returns a mask of the first min(byte_count, 8) bytes. byte_count must be positive.
+constexpr uint64_t create_prefix_mask(uint64_t byte_count) {
+  return UINT64_MAX >> (64 - 8 * std::min<uint64_t>(byte_count, 8));
+}
+
 // Word characters in UTF-8, between separators in ASCII. Reuses its buffers between texts.
 class NormalizedText {
  public:
-  // One space precedes the text and at least this many follow it.
+  // This many spaces precede the text, and as many follow it.
   static constexpr size_t kPaddingBytes = 64;
-  // This many offsets of the padding's first byte follow get_run_boundaries().
-  static constexpr size_t kPaddingBoundaryCount = 8;
 
-  void assign(const CharacterTable& characters, bool folds_ascii_case, std::string_view text);
+  void assign(const CharacterTable& characters, bool folds_ascii_case, std::string_view text,
+              EmbeddingKernel kernel);
 
   const char* get_bytes() const { return bytes_.data(); }
   // The begin and end offsets of the runs in get_bytes(), alternating.
@@ -43,7 +56,7 @@ class NormalizedText {
   size_t append_code_point(const CharacterTable& characters, std::string_view text);
 
   void append_character(uint32_t code_point, CharacterClass character_class);
-  void find_run_boundaries();
+  void find_run_boundaries(EmbeddingKernel kernel);
 
   std::vector<char> bytes_;
   size_t byte_count_ = 0;

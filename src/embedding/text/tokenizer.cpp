@@ -1,12 +1,9 @@
 #include "embedding/text/tokenizer.h"
 
-#define XXH_INLINE_ALL
-#include <xxhash.h>
-
 #include <algorithm>
-#include <array>
 #include <cstring>
 
+#include "common/hash.h"
 #include "embedding/split_mix.h"
 #include "embedding/text/word_rules.h"
 
@@ -15,26 +12,9 @@ namespace {
 
 // Marks a Token::spelling_offset that refers to Tokenizer::rewritten_.
 constexpr uint32_t kRewrittenBit = uint32_t{1} << 31;
-constexpr size_t kMaxPlainWordBytes = 16;
-
-constexpr std::array<uint8_t, 256> kSeparatorFlags = [] {
-  std::array<uint8_t, 256> flags{};
-  for (const char separator : {',', '(', ')', kUnspacedBegin, kUnspacedEnd}) {
-    flags[separator] = Token::kStartsPhrase;
-  }
-  for (const char separator : {'.', ';', ':', '!', '?', '"'}) {
-    flags[separator] = Token::kStartsPhrase | Token::kStartsSentence;
-  }
-  return flags;
-}();
 
 uint16_t get_separator_flags(char separator) {
   return kSeparatorFlags[static_cast<uint8_t>(separator)];
-}
-
-// Returns a mask of the first byte_count bytes, which must be from 1 to 8.
-uint64_t create_prefix_mask(size_t byte_count) {
-  return ~uint64_t{0} >> (64 - 8 * byte_count);
 }
 
 size_t get_length_limit(uint32_t setting) {
@@ -46,23 +26,25 @@ size_t get_length_limit(uint32_t setting) {
 uint64_t compute_token_key(std::string_view spelling) {
   uint64_t bits = 0;
   if (spelling.size() > sizeof(bits)) {
-    bits = XXH3_64bits(spelling.data(), spelling.size());
+    bits = hash_bytes(spelling);
   } else {
     std::memcpy(&bits, spelling.data(), spelling.size());
   }
   return mix_bits(bits);
 }
 
-std::span<const Token> Tokenizer::split_text(const TokenizerSettings& settings, std::string_view text) {
+std::span<const Token> Tokenizer::split_text(const TokenizerSettings& settings, std::string_view text,
+                                             EmbeddingKernel kernel) {
   settings_ = &settings;
-  normalized_.assign(*settings.characters, settings.folds_ascii_case, text);
+  normalized_.assign(*settings.characters, settings.folds_ascii_case, text, kernel);
+  plain_words_.assign(normalized_, settings.max_word_length, settings.stem_length, kernel);
   const std::span<const uint32_t> boundaries = normalized_.get_run_boundaries();
   grow_buffer(tokens_, boundaries.size() + 1);  // A run adds at most two tokens.
   token_count_ = 0;
   rewritten_.clear();
   pending_flags_ = Token::kStartsPhrase | Token::kStartsSentence;
   const uint32_t* runs_end = boundaries.data() + boundaries.size();
-  for (const uint32_t* run = boundaries.data(); (run = append_plain_words(run, runs_end)) != runs_end;) {
+  for (const uint32_t* run = boundaries.data(); (run = append_plain_words(run)) != runs_end;) {
     const bool is_unspaced = normalized_.get_bytes()[run[1]] == kUnspacedEnd;
     run = is_unspaced ? append_unspaced_character(run) : append_joined_words(run);
   }
@@ -75,56 +57,36 @@ std::string_view Tokenizer::get_spelling(const Token& token) const {
   return {bytes + (token.spelling_offset & ~kRewrittenBit), token.spelling_size};
 }
 
-// The fast path, for short ASCII words to which no rule of word_rules.h can apply.
-const uint32_t* Tokenizer::append_plain_words(const uint32_t* run, const uint32_t* runs_end) {
-  constexpr uint64_t kNonAsciiBits = 0x8080808080808080;
-  constexpr size_t kSpacedWordBytes = 2 * kMinSpacedLetterCount - 1;
-  static_assert(kSpacedWordBytes < NormalizedText::kPaddingBoundaryCount);
-  const char* bytes = normalized_.get_bytes();
-  const size_t max_size = get_length_limit(settings_->max_word_length);
-  const bool has_stems = settings_->stem_length != 0;
-  const uint64_t stem_mask = has_stems ? create_prefix_mask(settings_->stem_length) : 0;
-  Token* output = &tokens_[token_count_];
-  uint16_t pending_flags = pending_flags_;
-  for (; run != runs_end; run += 2) {
-    const char* begin = bytes + run[0];
-    const char* end = bytes + run[1];
-    const size_t size = std::min<size_t>(end - begin, max_size);
-    uint64_t prefix = 0;
-    std::memcpy(&prefix, begin, sizeof(prefix));
-    prefix &= create_prefix_mask(std::min(size, sizeof(prefix)));
-    const bool may_join = (*end == '-') | ((*end != ' ') & (run[2] == run[1] + 1)) |
-                          ((*end == ')') & (end[1] == '(')) |
-                          (run[kSpacedWordBytes] == run[0] + kSpacedWordBytes);
-    if (may_join | is_ascii_digit(end[-1]) | ((prefix & kNonAsciiBits) != 0) | (size > kMaxPlainWordBytes)) {
-      break;
-    }
-    const uint64_t hash = XXH3_64bits(begin, std::clamp(size, sizeof(prefix) + 1, kMaxPlainWordBytes));
-    const uint64_t key = mix_bits(size > sizeof(prefix) ? hash : prefix);
-    *output++ = {.key = key,
-                 .stem_key = has_stems ? mix_bits(prefix & stem_mask) : key,
-                 .spelling_offset = run[0],
-                 .spelling_size = static_cast<uint16_t>(size),
-                 .flags = static_cast<uint16_t>(pending_flags | get_separator_flags(begin[-1]))};
-    pending_flags = get_separator_flags(*end);
+const uint32_t* Tokenizer::append_plain_words(const uint32_t* run) {
+  const size_t count =
+      plain_words_.copy_tokens((run - normalized_.get_run_boundaries().data()) / 2, &tokens_[token_count_]);
+  if (count != 0) {
+    tokens_[token_count_].flags |= pending_flags_;
+    token_count_ += count;
+    run += 2 * count;
+    pending_flags_ = get_separator_flags(normalized_.get_bytes()[run[-1]]);
   }
-  token_count_ = output - tokens_.data();
-  pending_flags_ = pending_flags;
   return run;
 }
 
 const uint32_t* Tokenizer::append_unspaced_character(const uint32_t* run) {
-  const char* begin = normalized_.get_bytes() + run[0];
-  const char* end = normalized_.get_bytes() + run[1];
-  const size_t offset = rewritten_.size();
-  rewritten_.append(begin, end - begin);
-  tokens_[token_count_++] = create_token(offset, pending_flags_ | Token::kStartsPhrase | Token::kUnspaced);
-  if (begin[-2] == kUnspacedEnd) {
-    const size_t bigram_offset = rewritten_.size();
-    rewritten_.append(normalized_.get_bytes() + run[-2], run[-1] - run[-2]).append(begin, end - begin);
-    tokens_[token_count_++] = create_token(bigram_offset, Token::kStartsPhrase | Token::kBigram);
+  const char* bytes = normalized_.get_bytes();
+  const auto load_character = [&](const uint32_t* character_run) {
+    return load_uint64(bytes + character_run[0]) & create_prefix_mask(character_run[1] - character_run[0]);
+  };
+  const auto append_token = [&](uint64_t bits, uint32_t offset, uint16_t size, uint16_t flags) {
+    tokens_[token_count_++] = {mix_bits(bits), mix_bits(bits), offset, size, flags};
+  };
+  const uint32_t size = run[1] - run[0];
+  append_token(load_character(run), run[0], size, pending_flags_ | Token::kStartsPhrase | Token::kUnspaced);
+  if (bytes[run[0] - 2] == kUnspacedEnd) {
+    const uint32_t first_size = run[-1] - run[-2];
+    const uint64_t bits = load_character(run - 2) | load_character(run) << (8 * first_size);
+    append_token(bits, rewritten_.size() | kRewrittenBit, first_size + size,
+                 Token::kStartsPhrase | Token::kBigram);
+    rewritten_.append(reinterpret_cast<const char*>(&bits), sizeof(bits));
   }
-  pending_flags_ = Token::kStartsPhrase | get_separator_flags(end[1]);
+  pending_flags_ = Token::kStartsPhrase | get_separator_flags(bytes[run[1] + 1]);
   return run + 2;
 }
 

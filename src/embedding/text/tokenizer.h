@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "embedding/text/normalized_text.h"
+#include "embedding/text/plain_words.h"
 #include "embedding/text/vocabulary.h"
 
 namespace driftless {
@@ -27,40 +28,21 @@ struct TokenizerSettings {
   std::shared_ptr<const Vocabulary> vocabulary;
 };
 
-struct Token {
-  enum Flag : uint16_t {
-    kStartsPhrase = 1,  // Forms no word pair with an earlier token.
-    kStartsSentence = 2,
-    kCompound = 4,  // The concatenation of the kPart tokens that follow.
-    kPart = 8,
-    kUnspaced = 16,
-    kBigram = 32,  // Of the two kUnspaced tokens before it.
-  };
-
-  uint64_t key;
-  uint64_t stem_key;
-  uint32_t spelling_offset;
-  uint16_t spelling_size;
-  uint16_t flags;
-
-  // False for a token that only combines others.
-  bool has_own_position() const { return (flags & (kCompound | kBigram)) == 0; }
-};
-
 // spelling is normalized UTF-8. The bits of a key are uniformly distributed.
 uint64_t compute_token_key(std::string_view spelling);
 
 // Reuses its buffers, so each result is valid until the next call of split_text.
 class Tokenizer {
  public:
-  std::span<const Token> split_text(const TokenizerSettings& settings, std::string_view text);
+  std::span<const Token> split_text(const TokenizerSettings& settings, std::string_view text,
+                                    EmbeddingKernel kernel = get_fastest_embedding_kernel());
 
   // Incomplete for a token of 64 KiB or more.
   std::string_view get_spelling(const Token& token) const;
 
  private:
   // Each takes and returns a pointer into the run boundaries, and consumes the runs between the two.
-  const uint32_t* append_plain_words(const uint32_t* run, const uint32_t* runs_end);
+  const uint32_t* append_plain_words(const uint32_t* run);
   const uint32_t* append_unspaced_character(const uint32_t* run);
   const uint32_t* append_joined_words(const uint32_t* run);
 
@@ -69,6 +51,7 @@ class Tokenizer {
 
   const TokenizerSettings* settings_ = nullptr;
   NormalizedText normalized_;
+  PlainWords plain_words_;
   // The spellings of all tokens but plain words.
   std::string rewritten_;
   std::vector<Token> tokens_;

@@ -10,8 +10,9 @@
 namespace driftless {
 namespace {
 
-constexpr unsigned kSlotsPerBucketBits = 3;
-// The first table is at most half full, and nearly always succeeds. Each further attempt doubles it.
+constexpr unsigned kMinSlotBits = 8;
+constexpr unsigned kSlotsPerBucketBits = 1;
+// The first table is at most 7/8 full, and nearly always succeeds. Each further attempt doubles it.
 constexpr unsigned kMaxAttemptCount = 4;
 
 }  // namespace
@@ -28,7 +29,8 @@ Result<std::shared_ptr<const Vocabulary>> Vocabulary::create(std::vector<uint64_
   const size_t key_count = keys.size();
   DRIFTLESS_CHECK(hashed_row_count > 0 && key_count + hashed_row_count <= kMaxRowCount);
   Vocabulary vocabulary(std::move(keys), stop_word_count, hashed_row_count);
-  const unsigned slot_bits = std::max<unsigned>(std::bit_width(key_count), kSlotsPerBucketBits) + 1;
+  const unsigned slot_bits =
+      std::max<unsigned>(std::countr_zero(std::bit_ceil(key_count * 8 / 7)), kMinSlotBits);
   for (unsigned attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
     if (vocabulary.build_table(slot_bits + attempt)) {
       return std::make_shared<const Vocabulary>(std::move(vocabulary));

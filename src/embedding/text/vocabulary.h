@@ -1,24 +1,29 @@
 // Maps the keys of tokens and word pairs to rows of the weight table.
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <cstdint>
 #include <memory>
 #include <span>
 #include <vector>
 
 #include "common/result.h"
+#include "embedding/huge_page_allocator.h"
+#include "embedding/prefetch.h"
+#include "embedding/split_mix.h"
 
 namespace driftless {
 
 inline constexpr unsigned kRowIndexBits = 17;
-inline constexpr uint32_t kMaxRowCount = uint32_t{1} << kRowIndexBits;
+inline constexpr uint32_t kMaxRowCount = (uint32_t{1} << kRowIndexBits) - 1;
 inline constexpr uint32_t kMaxHashedRowCount = 65536;
 
 // Row i belongs to key i, and the stop words come first. The hashed rows follow, and are shared by all other
 // tokens. Keys are compared without their low kRowIndexBits bits. Immutable.
 class Vocabulary {
  public:
-  static constexpr uint32_t kNoRow = kMaxRowCount - 1;
+  static constexpr uint32_t kNoRow = kMaxRowCount;
 
   // hashed_row_count must be positive, and keys.size() + hashed_row_count at most kMaxRowCount.
   // Fails with kCorruption if two keys are equal.
@@ -27,9 +32,21 @@ class Vocabulary {
                                                                         uint32_t hashed_row_count);
 
   // Returns kNoRow for a key outside the vocabulary.
-  uint32_t find_row(uint64_t key) const {
-    const uint64_t slot = slots_[compute_slot_index(key, multipliers_[key >> bucket_shift_])];
-    return (slot ^ key) >> kRowIndexBits == 0 ? slot & kNoRow : kNoRow;
+  uint32_t find_row(uint64_t key) const { return match_slot(slots_[find_slot_index(key)], key); }
+
+  // The two halves of find_row for many keys. The first starts to fetch the slots from memory.
+  template <typename Term>
+  void prefetch_slots(std::span<const Term> terms, uint32_t* __restrict slot_indexes) const {
+    for (size_t index = 0; index < terms.size(); ++index) {
+      slot_indexes[index] = find_slot_index(terms[index].key);
+      prefetch_cache_line(&slots_[slot_indexes[index]]);
+    }
+  }
+  template <typename Term>
+  void read_rows(std::span<const Term> terms, const uint32_t* slot_indexes, uint32_t* __restrict rows) const {
+    for (size_t index = 0; index < terms.size(); ++index) {
+      rows[index] = match_slot(slots_[slot_indexes[index]], terms[index].key);
+    }
   }
 
   // The two differ also for equal keys, so that two words rarely share both of their hashed rows.
@@ -43,11 +60,25 @@ class Vocabulary {
   uint64_t get_checksum() const { return checksum_; }
 
  private:
+  static constexpr std::array<uint64_t, 256> kMultipliers = [] {
+    std::array<uint64_t, 256> multipliers{};
+    for (uint64_t index = 0; index < multipliers.size(); ++index) {
+      multipliers[index] = mix_bits(index + 1) | 1;
+    }
+    return multipliers;
+  }();
+
   Vocabulary(std::vector<uint64_t> keys, uint32_t stop_word_count, uint32_t hashed_row_count);
 
   uint32_t get_hashed_row(uint16_t hash) const { return keys_.size() + (hash * hashed_row_count_ >> 16); }
   size_t compute_slot_index(uint64_t key, uint8_t multiplier) const {
-    return (key >> kRowIndexBits) * 0x9E3779B97F4A7C15 * (2 * multiplier + 1) >> slot_shift_;
+    return (key & ~uint64_t{kNoRow}) * kMultipliers[multiplier] >> slot_shift_;
+  }
+  size_t find_slot_index(uint64_t key) const {
+    return compute_slot_index(key, multipliers_[key >> bucket_shift_]);
+  }
+  static uint32_t match_slot(uint64_t slot, uint64_t key) {
+    return std::min<uint64_t>(slot ^ (key & ~uint64_t{kNoRow}), kNoRow);
   }
   // Both return false if some bucket has no multiplier that maps its keys to empty slots.
   bool build_table(unsigned slot_bits);
@@ -60,10 +91,11 @@ class Vocabulary {
 
   // A perfect hash table, by hash and displace (Pagh, 1999): a lookup reads one slot and has no branch.
   // The high bits of a key select a bucket, whose multiplier maps the bucket's keys to slots of their own.
-  std::vector<uint8_t> multipliers_;
-  std::vector<uint64_t> slots_;  // A key with its row in the low bits, or kNoRow.
-  unsigned bucket_shift_ = 0;
-  unsigned slot_shift_ = 0;
+  std::vector<uint8_t> multipliers_;  // Indexes into kMultipliers.
+  std::vector<uint64_t, HugePageAllocator<uint64_t>>
+      slots_;  // A key with its row in the low bits, or kNoRow.
+  size_t bucket_shift_ = 0;
+  size_t slot_shift_ = 0;
 };
 
 }  // namespace driftless

@@ -89,7 +89,7 @@ TEST(Embedder, sums_the_largest_rows_without_overflow) {
   for (const std::string_view anchor : get_default_model()->get_anchor_texts()) {
     text.append(anchor).push_back(' ');
   }
-  const Embedder embedder(get_default_model(), parameters, list_embedding_kernels().back());
+  const Embedder embedder(get_default_model(), parameters, get_fastest_embedding_kernel());
   EXPECT_THAT(embedder.embed_text(text), testing::Each(-11));  // -127 / sqrt(128)
 }
 
@@ -105,7 +105,7 @@ TEST(Embedder, witness_detects_a_one_unit_change_only_in_rows_that_it_reads) {
   table->rows[find_word_row(get_fitted_model(), "escrow")][77] ^= 1;
   table->weights[find_word_row(get_fitted_model(), "lien")] += 1;
   parameters.table = table;
-  const Embedder embedder(get_fitted_model(), parameters, list_embedding_kernels().back());
+  const Embedder embedder(get_fitted_model(), parameters, get_fastest_embedding_kernel());
   Code code;
   const auto verify_text = [&](std::string_view text) {
     return embedder.embed_verified({&text, 1}, {&code, 1});
@@ -134,7 +134,7 @@ TEST(Anchors, change_their_codes_with_each_vocabulary_row) {
   ModelParameters parameters = model.get_contents().parameters;
   const auto table = std::make_shared<WeightTable>(*parameters.table);
   parameters.table = table;
-  const Embedder embedder(get_fitted_model(), parameters, list_embedding_kernels().back());
+  const Embedder embedder(get_fitted_model(), parameters, get_fastest_embedding_kernel());
   std::set<uint32_t> detected_rows;
   for (size_t anchor = 1; anchor <= kRowAnchorCount; ++anchor) {
     const std::string_view text = model.get_anchor_texts()[anchor];
@@ -165,7 +165,7 @@ TEST(Anchors, change_their_codes_with_each_tokenizer_setting) {
   for (const Change change : changes) {
     ModelParameters parameters = get_fitted_model()->get_contents().parameters;
     change(parameters.tokenizer);
-    const Embedder embedder(get_fitted_model(), parameters, list_embedding_kernels().back());
+    const Embedder embedder(get_fitted_model(), parameters, get_fastest_embedding_kernel());
     EXPECT_NE(AnchorTree(embedder.embed_anchors()).get_root(),
               get_fitted_model()->get_anchor_tree().get_root());
     EXPECT_FALSE(embedder.embed_verified({}, {}));

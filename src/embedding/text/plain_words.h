@@ -1,0 +1,38 @@
+// The tokenizer's fast path: computes the token of each run as if it were a word by itself.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "embedding/embedding_kernel.h"
+#include "embedding/text/normalized_text.h"
+#include "embedding/text/token.h"
+
+namespace driftless {
+
+// Works on a vector register of runs at a time. Reuses its buffers between texts.
+class PlainWords {
+ public:
+  // max_word_length and stem_length are those of TokenizerSettings.
+  void assign(const NormalizedText& text, uint32_t max_word_length, uint32_t stem_length,
+              EmbeddingKernel kernel);
+
+  // Copies the tokens of the runs from first_run on, and returns their number. Stops at the first run that is
+  // not a short ASCII word, or to which a rule of word_rules.h may apply.
+  size_t copy_tokens(size_t first_run, Token* output) const;
+
+ private:
+  void load_runs(const NormalizedText& text);
+  template <size_t Bytes>
+  void compute_tokens(std::span<const uint32_t> boundaries, uint32_t max_word_length, uint32_t stem_length);
+
+  // Per run. The first three are the eight bytes at its begin, before its end, and around its boundaries.
+  std::vector<uint64_t> prefixes_;
+  std::vector<uint64_t> suffixes_;
+  std::vector<uint64_t> contexts_;
+  std::vector<uint64_t> keys_;
+  std::vector<uint64_t> stem_keys_;
+  std::vector<uint64_t> descriptors_;  // The other fields of Token, or zero where copy_tokens stops.
+};
+
+}  // namespace driftless
