@@ -25,7 +25,7 @@ ThreadPool::~ThreadPool() {
 
 void ThreadPool::submit(Callback<void()> task) {
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (stopping_) {
       return;
     }
@@ -35,7 +35,7 @@ void ThreadPool::submit(Callback<void()> task) {
 }
 
 size_t ThreadPool::get_queue_length() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return tasks_.size();
 }
 
@@ -43,7 +43,7 @@ void ThreadPool::stop() {
   // Destroyed outside the lock, because a task's destructor may submit.
   std::deque<Callback<void()>> dropped_tasks;
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     stopping_ = true;
     dropped_tasks.swap(tasks_);
   }
@@ -54,8 +54,9 @@ void ThreadPool::stop() {
 
 void ThreadPool::run_tasks() {
   while (true) {
-    std::unique_lock lock(mutex_);
-    task_available_.wait(lock, [this] { return stopping_ || !tasks_.empty(); });
+    MutexLock lock(mutex_);
+    task_available_.wait(lock,
+                         [this]() EXCLUSIVE_LOCKS_REQUIRED(mutex_) { return stopping_ || !tasks_.empty(); });
     if (stopping_) {
       return;
     }

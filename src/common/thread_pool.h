@@ -3,11 +3,11 @@
 
 #include <condition_variable>
 #include <deque>
-#include <mutex>
 #include <string>
 #include <thread>
 #include <vector>
 
+#include "common/mutex.h"
 #include "common/types.h"
 
 namespace driftless {
@@ -27,10 +27,10 @@ class ThreadPool {
  private:
   void run_tasks();
 
-  mutable std::mutex mutex_;
+  mutable Mutex mutex_;
   std::condition_variable task_available_;
-  std::deque<Callback<void()>> tasks_;
-  bool stopping_ = false;
+  std::deque<Callback<void()>> tasks_ GUARDED_BY(mutex_);
+  bool stopping_ GUARDED_BY(mutex_) = false;
   std::vector<std::jthread> threads_;
 };
 

@@ -35,7 +35,7 @@ ActiveTerm::ActiveTerm(const ControllerOptions& options, const proto::ModelRefer
       spdlog::error("the term ends: {}", status.error().message);
       has_failed_ = true;
     }
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     coordinator_.reset();
     publish_cluster_metrics(nullptr);
     for (QueuedCommand& command : std::exchange(commands_, {})) {
@@ -51,7 +51,7 @@ ActiveTerm::ActiveTerm(const ControllerOptions& options, const proto::ModelRefer
 
 void ActiveTerm::stop() {
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     is_stopping_ = true;
   }
   work_available_.notify_one();
@@ -81,7 +81,7 @@ Status ActiveTerm::load_records() {
   spdlog::info("active for cluster {}: shard_count={} replica_count={} space={}", cluster.cluster_id(),
                cluster.shard_count(), cluster.replica_count(),
                format_space_id(SpaceId{cluster.spaces().active().space()}));
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   coordinator_.emplace(options_.coordinator, generate_random_id(), *records);
   has_loaded_records_ = true;
   get_counter("controller_terms_total", "Terms that this controller has begun").Increment();
@@ -100,16 +100,19 @@ Result<proto::StoredRecord> ActiveTerm::create_cluster() {
 }
 
 Status ActiveTerm::commit_decisions() {
-  std::unique_lock lock(mutex_);
-  const auto can_run_command = [this] { return !commands_.empty() && coordinator_->is_accepting_commands(); };
+  MutexLock lock(mutex_);
+  const auto can_run_command = [this]() EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    return !commands_.empty() && coordinator_->is_accepting_commands();
+  };
   while (!is_stopping_) {
     DRIFTLESS_RETURN_IF_ERROR(commit_decision(coordinator_->plan_decision(), lock));
     if (can_run_command()) {
       DRIFTLESS_RETURN_IF_ERROR(run_next_command(lock));
     }
     compact_history(lock);
-    work_available_.wait(
-        lock, [&] { return is_stopping_ || coordinator_->has_unplanned_changes() || can_run_command(); });
+    work_available_.wait(lock, [&]() EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+      return is_stopping_ || coordinator_->has_unplanned_changes() || can_run_command();
+    });
   }
   return {};
 }
@@ -158,7 +161,7 @@ void ActiveTerm::compact_history(std::unique_lock<std::mutex>& lock) {
 }
 
 void ActiveTerm::submit_command(Command command, Responder<proto::CommandResponse> respond) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (!coordinator_) {
     respond(make_inactive_error());
   } else if (commands_.size() >= kMaxWaitingRequestCount) {
@@ -170,7 +173,7 @@ void ActiveTerm::submit_command(Command command, Responder<proto::CommandRespons
 }
 
 Result<proto::IncidentListResponse> ActiveTerm::list_incidents(const proto::IncidentListRequest& request) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (!coordinator_) {
     return make_inactive_error();
   }
@@ -178,7 +181,7 @@ Result<proto::IncidentListResponse> ActiveTerm::list_incidents(const proto::Inci
 }
 
 Result<proto::HeartbeatResponse> ActiveTerm::handle_heartbeat(const proto::HeartbeatRequest& request) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (!coordinator_) {
     return make_inactive_error();
   }
@@ -191,7 +194,7 @@ Result<proto::HeartbeatResponse> ActiveTerm::handle_heartbeat(const proto::Heart
 }
 
 void ActiveTerm::request_cluster_state(Responder<proto::ClusterStateResponse> respond) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (!coordinator_ || coordinator_->is_warming_up()) {
     respond(make_inactive_error());
   } else if (next_round_responders_.size() >= kMaxWaitingRequestCount) {
@@ -204,7 +207,7 @@ void ActiveTerm::request_cluster_state(Responder<proto::ClusterStateResponse> re
 }
 
 void ActiveTerm::advance_time(Duration elapsed) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (!coordinator_) {
     return;
   }

@@ -4,11 +4,11 @@
 #include <atomic>
 #include <condition_variable>
 #include <deque>
-#include <mutex>
 #include <optional>
 #include <thread>
 #include <vector>
 
+#include "common/mutex.h"
 #include "controller/controller_options.h"
 #include "controller/coordinator.h"
 #include "controller/record_store.h"
@@ -64,14 +64,14 @@ class ActiveTerm {
   Result<proto::StoredRecord> create_cluster();
   Status commit_decisions();
 
-  // These require mutex_, and release it while they wait for etcd.
-  Status commit_decision(const Decision& decision, std::unique_lock<std::mutex>& lock);
-  Status run_next_command(std::unique_lock<std::mutex>& lock);
-  void compact_history(std::unique_lock<std::mutex>& lock);
+  // These release lock while they wait for etcd.
+  Status commit_decision(const Decision& decision, std::unique_lock<std::mutex>& lock)
+      EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  Status run_next_command(std::unique_lock<std::mutex>& lock) EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void compact_history(std::unique_lock<std::mutex>& lock) EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
-  // These require mutex_.
-  void handle_coordinator_change();
-  void advance_round();
+  void handle_coordinator_change() EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void advance_round() EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   const ControllerOptions& options_;
   const proto::ModelReference& initial_model_;
@@ -80,16 +80,16 @@ class ActiveTerm {
   std::atomic<bool> has_failed_ = false;
   std::atomic<bool> has_loaded_records_ = false;
 
-  std::mutex mutex_;
+  Mutex mutex_;
   std::condition_variable work_available_;
-  bool is_stopping_ = false;
-  std::optional<Coordinator> coordinator_;
-  StateResponders round_responders_;       // Wait for the round in progress.
-  StateResponders next_round_responders_;  // Arrived after it started.
-  TimePoint round_start_time_;
-  std::deque<QueuedCommand> commands_;
-  TimePoint next_metrics_time_;
-  TimePoint next_compaction_time_;
+  bool is_stopping_ GUARDED_BY(mutex_) = false;
+  std::optional<Coordinator> coordinator_ GUARDED_BY(mutex_);
+  StateResponders round_responders_ GUARDED_BY(mutex_);       // Wait for the round in progress.
+  StateResponders next_round_responders_ GUARDED_BY(mutex_);  // Arrived after it started.
+  TimePoint round_start_time_ GUARDED_BY(mutex_);
+  std::deque<QueuedCommand> commands_ GUARDED_BY(mutex_);
+  TimePoint next_metrics_time_ GUARDED_BY(mutex_);
+  TimePoint next_compaction_time_ GUARDED_BY(mutex_);
 
   std::thread thread_;
 };

@@ -5,6 +5,7 @@
 #include <condition_variable>
 #include <stop_token>
 
+#include "common/mutex.h"
 #include "common/thread_pool.h"
 #include "controller/admin_service.h"
 #include "controller/controller_metrics.h"
@@ -141,7 +142,7 @@ class Controller::State {
   }
 
   Result<std::shared_ptr<ActiveTerm>> find_term() const {
-    const std::lock_guard lock(term_mutex_);
+    const MutexLock lock(term_mutex_);
     if (!term_) {
       return make_error(ErrorCode::kNotPrimary, "{} is not the active controller", options_.name);
     }
@@ -149,7 +150,7 @@ class Controller::State {
   }
 
   void set_term(std::shared_ptr<ActiveTerm> term) {
-    const std::lock_guard lock(term_mutex_);
+    const MutexLock lock(term_mutex_);
     term_ = std::move(term);
   }
 
@@ -222,8 +223,8 @@ class Controller::State {
   ThreadPool bundle_worker_{"bundles", 1};
   TakeoverMonitor takeover_monitor_;
 
-  mutable std::mutex term_mutex_;
-  std::shared_ptr<ActiveTerm> term_;  // Null on a standby.
+  mutable Mutex term_mutex_;
+  std::shared_ptr<ActiveTerm> term_ GUARDED_BY(term_mutex_);  // Null on a standby.
   std::jthread election_thread_;
 };
 

@@ -12,18 +12,18 @@ constexpr Duration kMaxRefusalGap = std::chrono::milliseconds(2500);
 }  // namespace
 
 void TakeoverMonitor::record_refused_heartbeat(const std::string& node, TimePoint now) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   RefusalPeriod& period = periods_.try_emplace(node, RefusalPeriod{now, now}).first->second;
   period = {now - period.end > kMaxRefusalGap ? now : period.start, now};
 }
 
 void TakeoverMonitor::clear_refusals() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   periods_.clear();
 }
 
 bool TakeoverMonitor::should_take_over(size_t node_count, TimePoint now) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto calling_count = std::ranges::count_if(periods_, [&](const auto& entry) {
     return entry.second.end - entry.second.start >= kMinRefusalPeriod &&
            now - entry.second.end <= kMaxRefusalGap;

@@ -2,9 +2,9 @@
 #pragma once
 
 #include <map>
-#include <mutex>
 #include <string>
 
+#include "common/mutex.h"
 #include "common/types.h"
 
 namespace driftless {
@@ -26,8 +26,8 @@ class TakeoverMonitor {
     TimePoint end;
   };
 
-  mutable std::mutex mutex_;
-  std::map<std::string, RefusalPeriod> periods_;
+  mutable Mutex mutex_;
+  std::map<std::string, RefusalPeriod> periods_ GUARDED_BY(mutex_);
 };
 
 }  // namespace driftless

@@ -6,7 +6,7 @@ namespace driftless {
 
 Result<std::vector<Code>> Arbiter::compute_codes(const proto::ModelReference& model, TextSpan texts) {
   get_counter("arbitrations_total", "Disagreements that this process has arbitrated.").Increment();
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (!embedder_ || Clock::now() >= expiry_ ||
       embedder_->get_embedder().get_bundle()->get_digest() != model.bundle_digest()) {
     const auto bundle = store_.load(model.bundle_digest());
@@ -24,7 +24,8 @@ Result<std::vector<Code>> Arbiter::compute_codes(const proto::ModelReference& mo
   return codes;
 }
 
-void Arbiter::release_expired_bundle() {
+// The analysis cannot follow std::try_to_lock.
+void Arbiter::release_expired_bundle() NO_THREAD_SAFETY_ANALYSIS {
   if (const std::unique_lock lock(mutex_, std::try_to_lock); lock && Clock::now() >= expiry_) {
     embedder_.reset();
   }

@@ -2,9 +2,9 @@
 #pragma once
 
 #include <memory>
-#include <mutex>
 #include <vector>
 
+#include "common/mutex.h"
 #include "drift/model_store.h"
 #include "drift/monitored_embedder.h"
 
@@ -26,9 +26,9 @@ class Arbiter {
 
  private:
   const ModelStore& store_;
-  std::mutex mutex_;
-  std::unique_ptr<MonitoredEmbedder> embedder_;
-  TimePoint expiry_{};
+  Mutex mutex_;
+  std::unique_ptr<MonitoredEmbedder> embedder_ GUARDED_BY(mutex_);
+  TimePoint expiry_ GUARDED_BY(mutex_){};
 };
 
 }  // namespace driftless

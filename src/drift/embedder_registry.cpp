@@ -27,7 +27,7 @@ EmbedderRegistry::EmbedderRegistry(IncidentLog& incidents, ModelLoader load_mode
 
 void EmbedderRegistry::set_models(const std::vector<proto::ModelReference>& models) {
   std::map<SpaceId, Entry> entries;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   for (const proto::ModelReference& model : models) {
     const SpaceId space{model.space()};
     if (auto existing = entries_.extract(space)) {
@@ -40,24 +40,24 @@ void EmbedderRegistry::set_models(const std::vector<proto::ModelReference>& mode
 }
 
 std::optional<proto::ModelReference> EmbedderRegistry::find_model(SpaceId space) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto entry = entries_.find(space);
   return entry == entries_.end() ? std::nullopt : std::optional(entry->second.model);
 }
 
 std::shared_ptr<const LoadedSpace> EmbedderRegistry::find(SpaceId space) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto entry = entries_.find(space);
   return entry == entries_.end() ? nullptr : entry->second.loaded;
 }
 
 void EmbedderRegistry::monitor(const std::shared_ptr<MonitoredEmbedder>& embedder) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   monitored_.push_back(embedder);
 }
 
 void EmbedderRegistry::inject_fault(const EmbedderFault& fault) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   const std::map<SpaceId, Entry> entries = entries_;
   lock.unlock();
   for (const auto& [space, entry] : entries) {
@@ -77,7 +77,7 @@ void EmbedderRegistry::inject_fault(const EmbedderFault& fault) {
 }
 
 proto::EmbedderReport EmbedderRegistry::get_report() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   proto::EmbedderReport report;
   for (const auto& [space, entry] : entries_) {
     if (entry.loaded) {
@@ -104,7 +104,7 @@ MonitoredEmbedder::DriftHandler EmbedderRegistry::make_drift_handler(SpaceId spa
   // The incident is opened on the install thread, so that the thread that found the drift does not wait.
   return [this, space](const DriftEvidence& evidence) {
     install_loop_.post([this, space, evidence] {
-      std::unique_lock lock(mutex_);
+      MutexLock lock(mutex_);
       auto entry = entries_.find(space);
       if (entry == entries_.end() || entry->second.incident || !entry->second.loaded ||
           !entry->second.loaded->live->is_drifted()) {
@@ -123,7 +123,7 @@ MonitoredEmbedder::DriftHandler EmbedderRegistry::make_drift_handler(SpaceId spa
 }
 
 void EmbedderRegistry::install_models() {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   const std::map<SpaceId, Entry> entries = entries_;
   lock.unlock();
   for (const auto& [space, entry] : entries) {
@@ -150,7 +150,7 @@ Status EmbedderRegistry::install_model(const Entry& entry) {
                       format_space_id(live->measure_space([] {})));
   }
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (const auto current = entries_.find(space); current != entries_.end()) {
       current->second.loaded = std::make_shared<LoadedSpace>(LoadedSpace{live, embedder});
       current->second.incident.reset();
@@ -179,7 +179,7 @@ void EmbedderRegistry::record_failed_install(const Entry& entry, SpaceId measure
     incident.set_measured_space(to_underlying(measured_space));
     incidents_.update(incident);
   }
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (const auto current = entries_.find(space); current != entries_.end()) {
     current->second.incident = std::move(incident);
     current->second.next_install_time = Clock::now() + kAnchorFailureRetryDelay;
@@ -187,7 +187,7 @@ void EmbedderRegistry::record_failed_install(const Entry& entry, SpaceId measure
 }
 
 void EmbedderRegistry::probe_embedders() {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   std::erase_if(monitored_, [](const auto& embedder) { return embedder.expired(); });
   const std::vector<std::weak_ptr<MonitoredEmbedder>> monitored = monitored_;
   lock.unlock();

@@ -4,11 +4,11 @@
 #include <functional>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <vector>
 
 #include "common/event_loop.h"
+#include "common/mutex.h"
 #include "drift/incident_log.h"
 #include "drift/monitored_embedder.h"
 #include "embedding/embedder_fault.h"
@@ -66,9 +66,9 @@ class EmbedderRegistry {
   IncidentLog& incidents_;
   const ModelLoader load_model_;
   const std::function<void()> on_change_;
-  mutable std::mutex mutex_;
-  std::map<SpaceId, Entry> entries_;
-  std::vector<std::weak_ptr<MonitoredEmbedder>> monitored_;
+  mutable Mutex mutex_;
+  std::map<SpaceId, Entry> entries_ GUARDED_BY(mutex_);
+  std::vector<std::weak_ptr<MonitoredEmbedder>> monitored_ GUARDED_BY(mutex_);
   std::string last_install_error_;  // Used on install_loop_ only.
   // Separate threads, because a download must not delay the probes.
   EventLoop install_loop_{"drift-install"};

@@ -53,7 +53,7 @@ proto::DriftIncident IncidentLog::open(std::optional<ShardId> shard, SpaceId spa
 void IncidentLog::update(proto::DriftIncident& incident) {
   incident.set_revision(incident.revision() + 1);
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     unreported_[incident.id()] = incident;
     if (unreported_.size() > kMaxUnreportedCount) {
       unreported_.erase(unreported_.begin());
@@ -74,7 +74,7 @@ void IncidentLog::close(proto::DriftIncident& incident) {
 }
 
 std::vector<proto::DriftIncident> IncidentLog::list_unreported() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   std::vector<proto::DriftIncident> incidents;
   incidents.reserve(unreported_.size());
   for (const auto& [id, incident] : unreported_) {
@@ -84,7 +84,7 @@ std::vector<proto::DriftIncident> IncidentLog::list_unreported() const {
 }
 
 void IncidentLog::acknowledge(std::string_view id, uint32_t revision) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (const auto entry = unreported_.find(id);
       entry != unreported_.end() && entry->second.revision() <= revision) {
     unreported_.erase(entry);

@@ -2,12 +2,12 @@
 #pragma once
 
 #include <map>
-#include <mutex>
 #include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "common/mutex.h"
 #include "common/types.h"
 #include "proto/drift.pb.h"
 
@@ -55,8 +55,9 @@ class IncidentLog {
  private:
   const std::string process_name_;
   const Callback<void() const> on_change_;
-  mutable std::mutex mutex_;
-  std::map<std::string, proto::DriftIncident, std::less<>> unreported_;  // IDs sort by time of detection.
+  mutable Mutex mutex_;
+  std::map<std::string, proto::DriftIncident, std::less<>> unreported_
+      GUARDED_BY(mutex_);  // IDs sort by time of detection.
 };
 
 }  // namespace driftless

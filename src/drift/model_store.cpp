@@ -20,7 +20,7 @@ proto::ModelReference make_model_reference(const ModelBundle& bundle) {
 }
 
 Result<bool> ModelStore::add(const ModelBundle& bundle) const {
-  const std::lock_guard lock(write_mutex_);
+  const MutexLock lock(write_mutex_);
   const std::filesystem::path path = get_path(bundle.get_digest());
   const auto content = read_file(path);
   if (content && *content == bundle.get_bytes()) {

@@ -2,9 +2,9 @@
 #pragma once
 
 #include <filesystem>
-#include <mutex>
 #include <string_view>
 
+#include "common/mutex.h"
 #include "common/result.h"
 #include "embedding/model_bundle.h"
 #include "proto/drift.pb.h"
@@ -32,7 +32,7 @@ class ModelStore {
 
  private:
   std::filesystem::path directory_;
-  mutable std::mutex write_mutex_;
+  mutable Mutex write_mutex_;
 };
 
 }  // namespace driftless

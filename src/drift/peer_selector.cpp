@@ -5,13 +5,13 @@
 namespace driftless {
 
 void PeerSelector::set_peers(std::vector<std::string> addresses) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   addresses_ = std::move(addresses);
 }
 
 std::vector<std::string> PeerSelector::select(size_t count, std::span<const std::string> excluded,
                                               TimePoint now) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   std::vector<std::string> selected;
   std::vector<std::string> penalized;
   // A Fisher-Yates shuffle that stops once enough peers are drawn.
@@ -30,7 +30,7 @@ std::vector<std::string> PeerSelector::select(size_t count, std::span<const std:
 }
 
 void PeerSelector::penalize(const std::string& address, TimePoint now) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   absl::erase_if(penalty_ends_, [&](const auto& penalty) { return penalty.second <= now; });
   penalty_ends_[address] = now + kPenaltyTime;
 }

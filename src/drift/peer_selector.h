@@ -3,12 +3,12 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <mutex>
 #include <random>
 #include <span>
 #include <string>
 #include <vector>
 
+#include "common/mutex.h"
 #include "common/types.h"
 
 namespace driftless {
@@ -29,10 +29,10 @@ class PeerSelector {
   void penalize(const std::string& address, TimePoint now = Clock::now());
 
  private:
-  std::mutex mutex_;
-  std::vector<std::string> addresses_;
-  absl::flat_hash_map<std::string, TimePoint> penalty_ends_;
-  std::minstd_rand random_{std::random_device{}()};
+  Mutex mutex_;
+  std::vector<std::string> addresses_ GUARDED_BY(mutex_);
+  absl::flat_hash_map<std::string, TimePoint> penalty_ends_ GUARDED_BY(mutex_);
+  std::minstd_rand random_ GUARDED_BY(mutex_){std::random_device{}()};
 };
 
 }  // namespace driftless

@@ -3,9 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include <atomic>
-#include <mutex>
 
 #include "common/json.h"
+#include "common/mutex.h"
 #include "common/random_id.h"
 #include "metadata/cluster_identity.h"
 #include "metadata/cluster_state.h"
@@ -59,8 +59,8 @@ class ControlClient::State {
   void stop() { loop_.stop(); }
 
   ClusterViewPointer get_view() const {
-    const std::lock_guard lock(view_mutex_);
-    return view_;
+    const MutexLock lock(view_mutex_);
+    return published_view_;
   }
 
   bool is_connected() const { return is_connected_; }
@@ -213,8 +213,8 @@ class ControlClient::State {
     auto view = view_ ? std::make_shared<ClusterView>(*view_) : std::make_shared<ClusterView>();
     view->apply_update(update);
     {
-      const std::lock_guard lock(view_mutex_);
-      view_ = std::move(view);
+      const MutexLock lock(view_mutex_);
+      published_view_ = view_ = std::move(view);
     }
     std::vector<ShardId> changed_shards;
     for (const proto::ShardAssignment& assignment : update.assignments()) {
@@ -291,10 +291,11 @@ class ControlClient::State {
   std::atomic<uint64_t> round_ = 0;
   ViewStore view_store_{options_.data_directory};
   KeyReplica keys_{options_.data_directory, std::bind_front(&State::request_keys, this)};
-  mutable std::mutex view_mutex_;
-  ClusterViewPointer view_;  // Written on the loop's thread, with view_mutex_ held.
+  mutable Mutex view_mutex_;
+  ClusterViewPointer published_view_ GUARDED_BY(view_mutex_);
 
   // Used on the loop's thread only.
+  ClusterViewPointer view_;
   proto::Member member_;
   std::string cluster_id_;
   ReportEncoder encoder_;

@@ -45,7 +45,7 @@ StateFile::~StateFile() {
 }
 
 std::optional<std::string> StateFile::load(std::string_view cluster_id) {
-  const std::lock_guard lock(write_mutex_);
+  const MutexLock lock(write_mutex_);
   const auto format_header = [&](uint32_t version) {
     return fmt::format("driftless {} {}\n{}\n", path_.filename().string(), version, cluster_id);
   };
@@ -81,7 +81,7 @@ void StateFile::schedule_sync(Callback<void(Status)> on_done) {
 }
 
 Status StateFile::sync() {
-  const std::lock_guard lock(write_mutex_);
+  const MutexLock lock(write_mutex_);
   if (!is_dirty_.exchange(false) && !has_failed_) {
     return {};
   }

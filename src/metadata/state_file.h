@@ -3,10 +3,10 @@
 
 #include <atomic>
 #include <filesystem>
-#include <mutex>
 #include <optional>
 #include <string>
 
+#include "common/mutex.h"
 #include "common/result.h"
 #include "common/thread_pool.h"
 
@@ -43,8 +43,8 @@ class StateFile {
   const Callback<std::string() const> serialize_;
   std::atomic<bool> is_dirty_ = false;
   std::atomic<bool> has_failed_ = false;
-  std::mutex write_mutex_;
-  std::string header_;  // Guarded by write_mutex_.
+  Mutex write_mutex_;
+  std::string header_ GUARDED_BY(write_mutex_);
   ThreadPool writer_{"state-file", 1};
 };
 

@@ -8,7 +8,7 @@ ViewStore::ViewStore(const std::filesystem::path& data_directory)
 void ViewStore::load(std::string_view cluster_id) {
   proto::ViewUpdate update;
   if (const auto content = file_.load(cluster_id); content && update.ParseFromString(*content)) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     view_.apply_update(update);
   }
 }
@@ -16,26 +16,26 @@ void ViewStore::load(std::string_view cluster_id) {
 void ViewStore::record_update(const proto::ViewUpdate& update) {
   if (update.has_settings() || !update.members().empty() || !update.assignments().empty() ||
       !update.routes().empty()) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     view_.apply_update(update);
     file_.schedule_write();
   }
 }
 
 void ViewStore::record_configuration(const proto::ShardConfiguration& configuration) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (view_.apply_configuration(configuration)) {
     file_.schedule_write();
   }
 }
 
 void ViewStore::add_known_decisions(const ClusterView* current_view, proto::HeartbeatRequest& request) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   view_.add_known_decisions(current_view, request);
 }
 
 proto::ViewUpdate ViewStore::to_update() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return view_.to_update();
 }
 

@@ -4,8 +4,7 @@
 // routing table of a gateway that starts while no controller is active.
 #pragma once
 
-#include <mutex>
-
+#include "common/mutex.h"
 #include "metadata/cluster_view.h"
 #include "metadata/state_file.h"
 
@@ -31,8 +30,8 @@ class ViewStore {
   proto::ViewUpdate to_update() const;
 
  private:
-  mutable std::mutex mutex_;
-  ClusterView view_;  // Guarded by mutex_.
+  mutable Mutex mutex_;
+  ClusterView view_ GUARDED_BY(mutex_);
   StateFile file_;
 };
 

@@ -29,7 +29,7 @@ Result<std::unique_ptr<Node>> Node::start(NodeOptions options) {
 
 Node::~Node() {
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     is_stopping_ = true;
   }
   state_changed_.notify_all();
@@ -46,7 +46,7 @@ Result<std::string> Node::start_instance(bool is_database_corrupt) {
 }
 
 void Node::report_failure(const Error& error) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (!failure_) {
     failure_ = error;
     state_changed_.notify_all();
@@ -58,10 +58,10 @@ void Node::supervise_instances() {
   prometheus::Counter& failure_counter =
       get_counter("node_storage_failures_total", "Storage failures that took this node's replicas out");
   Duration delay = kMinRestartDelay;
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   while (true) {
     const TimePoint start_time = Clock::now();
-    state_changed_.wait(lock, [this] { return is_stopping_ || failure_; });
+    state_changed_.wait(lock, [this]() EXCLUSIVE_LOCKS_REQUIRED(mutex_) { return is_stopping_ || failure_; });
     if (is_stopping_) {
       return;
     }
@@ -74,7 +74,8 @@ void Node::supervise_instances() {
     lock.unlock();
     instance_.reset();
     lock.lock();
-    if (state_changed_.wait_for(lock, delay, [this] { return is_stopping_; })) {
+    if (state_changed_.wait_for(lock, delay,
+                                [this]() EXCLUSIVE_LOCKS_REQUIRED(mutex_) { return is_stopping_; })) {
       return;
     }
     failure_.reset();

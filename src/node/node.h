@@ -3,11 +3,12 @@
 
 #include <condition_variable>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <thread>
 
 #include "node/node_options.h"
+
+#include "common/mutex.h"
 
 namespace driftless {
 
@@ -31,10 +32,10 @@ class Node {
   void supervise_instances();
 
   NodeOptions options_;
-  std::mutex mutex_;
+  Mutex mutex_;
   std::condition_variable state_changed_;
-  std::optional<Error> failure_;  // The first of the current instance.
-  bool is_stopping_ = false;
+  std::optional<Error> failure_ GUARDED_BY(mutex_);  // The first of the current instance.
+  bool is_stopping_ GUARDED_BY(mutex_) = false;
   std::unique_ptr<NodeInstance> instance_;
   std::thread supervisor_;
 };

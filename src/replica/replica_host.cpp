@@ -240,7 +240,7 @@ void ReplicaHost::purge_replicas() {
 }
 
 void ReplicaHost::publish_report(const ReplicaDriver& driver) {
-  const std::lock_guard lock(published_mutex_);
+  const MutexLock lock(published_mutex_);
   if (driver.is_running()) {
     published_[driver.get_shard()] = {driver.get_replica()->get_report(), driver.get_data()};
   } else {
@@ -249,13 +249,13 @@ void ReplicaHost::publish_report(const ReplicaDriver& driver) {
 }
 
 ReplicaDataPointer ReplicaHost::find_data(ShardId shard) const {
-  const std::lock_guard lock(published_mutex_);
+  const MutexLock lock(published_mutex_);
   const auto found = published_.find(shard);
   return found == published_.end() ? nullptr : found->second.data;
 }
 
 void ReplicaHost::collect_statuses(proto::MemberReport& report) const {
-  std::unique_lock lock(published_mutex_);
+  MutexLock lock(published_mutex_);
   const std::map<ShardId, PublishedReplica> replicas = published_;
   lock.unlock();
   report.set_has_corrupt_database(is_database_corrupt_);

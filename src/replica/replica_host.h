@@ -5,9 +5,9 @@
 
 #include <map>
 #include <memory>
-#include <mutex>
 #include <span>
 
+#include "common/mutex.h"
 #include "replica/replica_driver.h"
 #include "rpc/server.h"
 
@@ -83,8 +83,8 @@ class ReplicaHost {
   std::set<ShardId> discarding_shards_;
   std::vector<std::shared_ptr<ReplicaDriver>> drivers_with_actions_;
 
-  mutable std::mutex published_mutex_;
-  std::map<ShardId, PublishedReplica> published_;
+  mutable Mutex published_mutex_;
+  std::map<ShardId, PublishedReplica> published_ GUARDED_BY(published_mutex_);
 };
 
 }  // namespace driftless

@@ -15,7 +15,7 @@ Status AuditLog::append_line(std::string_view fields) {
   const std::string line = fmt::format("{{\"format_version\":1,\"time\":\"{}\"{}}}\n", time, fields);
   const std::string_view date = std::string_view(time).substr(0, time.find('T'));
 
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (!file_ || date != open_date_) {
     namespace fs = std::filesystem;
     std::error_code ignored;  // fopen reports a missing directory.

@@ -4,9 +4,9 @@
 #include <cstdio>
 #include <filesystem>
 #include <memory>
-#include <mutex>
 #include <string>
 
+#include "common/mutex.h"
 #include "http/message.h"
 
 namespace driftless {
@@ -21,9 +21,9 @@ class AuditLog {
 
  private:
   const std::filesystem::path directory_;
-  std::mutex mutex_;
-  std::string open_date_;
-  std::unique_ptr<FILE, int (*)(FILE*)> file_{nullptr, std::fclose};
+  Mutex mutex_;
+  std::string open_date_ GUARDED_BY(mutex_);
+  std::unique_ptr<FILE, int (*)(FILE*)> file_ GUARDED_BY(mutex_){nullptr, std::fclose};
 };
 
 // The line of one request in progress. Used by one thread at a time.

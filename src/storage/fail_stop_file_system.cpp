@@ -51,7 +51,7 @@ IOStatus FailStopFileSystem::get_failure() const {
   if (!has_failed_) {
     return IOStatus::OK();
   }
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return failure_;
 }
 
@@ -63,7 +63,7 @@ bool FailStopFileSystem::try_write(absl::FunctionRef<IOStatus()> operation) {
   if (status.ok()) {
     return true;
   }
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (!has_failed_) {
     failure_ = status;
     on_failure_(status);  // Before has_failed_ can cause any other error.

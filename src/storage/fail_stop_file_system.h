@@ -10,8 +10,8 @@
 
 #include <atomic>
 #include <functional>
-#include <mutex>
 
+#include "common/mutex.h"
 #include "storage/synced_prefix.h"
 
 namespace driftless {
@@ -46,8 +46,8 @@ class FailStopFileSystem final : public rocksdb::FileSystemWrapper {
 
   const std::function<void(const rocksdb::Status&)> on_failure_;
   std::atomic<bool> has_failed_ = false;
-  mutable std::mutex mutex_;
-  rocksdb::IOStatus failure_;
+  mutable Mutex mutex_;
+  rocksdb::IOStatus failure_ GUARDED_BY(mutex_);
 };
 
 }  // namespace driftless

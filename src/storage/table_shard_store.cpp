@@ -1,8 +1,6 @@
 #include "storage/table_shard_store.h"
 
-#include <mutex>
-#include <shared_mutex>
-
+#include "common/mutex.h"
 #include "storage/entry_applier.h"
 #include "storage/row_cursor.h"
 #include "storage/snapshot.h"
@@ -22,7 +20,7 @@ class TableShardStore final : public ShardStore {
   ShardId get_shard() const override { return shard_; }
 
   proto::ShardState get_state() const override {
-    const std::lock_guard lock(state_mutex_);
+    const MutexLock lock(state_mutex_);
     return state_;
   }
 
@@ -69,7 +67,7 @@ class TableShardStore final : public ShardStore {
     for (const StoredVector& vector : vectors) {
       batch.put(Table::kVectors, make_vector_key(shard_, space, vector.version), encode_vector(vector));
     }
-    const std::shared_lock lock(retirement_mutex_);
+    const ReaderLock lock(retirement_mutex_);
     return find_open_space(get_state(), space) == nullptr ? Status() : batch.write();
   }
 
@@ -85,9 +83,9 @@ class TableShardStore final : public ShardStore {
       if (applied->retired_space) {
         retirement_lock.lock();
       }
-      const std::lock_guard write_lock(write_mutex_);
+      const WriterLock write_lock(write_mutex_);
       DRIFTLESS_RETURN_IF_ERROR(batch.write());
-      const std::lock_guard state_lock(state_mutex_);
+      const MutexLock state_lock(state_mutex_);
       state_ = std::move(state);
       applied_entries.push_back(std::move(*applied));
     }
@@ -95,7 +93,7 @@ class TableShardStore final : public ShardStore {
   }
 
   Status purge_superseded_versions() override {
-    const std::lock_guard lock(maintenance_mutex_);
+    const MutexLock lock(maintenance_mutex_);
     const proto::ShardState state = get_state();
     const uint64_t end_position = std::exchange(next_purge_end_position_, state.applied_position() + 1);
     if (end_position <= purge_begin_position_) {
@@ -113,7 +111,7 @@ class TableShardStore final : public ShardStore {
   bool has_pack_to_write() const override { return texts_.has_pack_to_write(get_last_version()); }
 
   Status write_next_pack() override {
-    const std::lock_guard lock(maintenance_mutex_);
+    const MutexLock lock(maintenance_mutex_);
     return texts_.write_next_pack(get_last_version());
   }
 
@@ -126,7 +124,7 @@ class TableShardStore final : public ShardStore {
     if (log_start->value_or(proto::LogStart()).position() < position || !unpurged_positions->empty()) {
       return false;
     }
-    const std::lock_guard lock(maintenance_mutex_);
+    const MutexLock lock(maintenance_mutex_);
     return texts_.schedule_erasure().map([] { return true; });
   }
 
@@ -137,18 +135,18 @@ class TableShardStore final : public ShardStore {
   }
 
   Status replace_texts(const TextReplacements& replacements) override {
-    const std::lock_guard lock(maintenance_mutex_);
+    const MutexLock lock(maintenance_mutex_);
     return texts_.rewrite_pack(replacements.begin()->first / kPackVersionCount, replacements);
   }
 
  private:
   Version get_last_version() const {
-    const std::lock_guard lock(state_mutex_);
+    const MutexLock lock(state_mutex_);
     return state_.last_version();
   }
 
   std::unique_ptr<const PinnedShard> pin_shard() const {
-    const std::shared_lock lock(write_mutex_);
+    const ReaderLock lock(write_mutex_);
     return std::make_unique<PinnedShard>(tables_, shard_, get_state(), texts_);
   }
 
@@ -191,16 +189,16 @@ class TableShardStore final : public ShardStore {
   const Tables& tables_;
   const ShardId shard_;
   // Exclusive while a space is retired, so that no vector is written after the deletion of its range.
-  std::shared_mutex retirement_mutex_;
+  SharedMutex retirement_mutex_;
   // Exclusive while the tables are ahead of state_.
-  mutable std::shared_mutex write_mutex_;
-  mutable std::mutex state_mutex_;
-  proto::ShardState state_;
+  mutable SharedMutex write_mutex_;
+  mutable Mutex state_mutex_;
+  proto::ShardState state_ GUARDED_BY(state_mutex_);
 
-  std::mutex maintenance_mutex_;
+  Mutex maintenance_mutex_;
   TextStore texts_{tables_, shard_};
-  uint64_t purge_begin_position_ = 0;
-  uint64_t next_purge_end_position_ = 0;
+  uint64_t purge_begin_position_ GUARDED_BY(maintenance_mutex_) = 0;
+  uint64_t next_purge_end_position_ GUARDED_BY(maintenance_mutex_) = 0;
 };
 
 }  // namespace

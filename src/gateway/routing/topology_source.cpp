@@ -113,12 +113,12 @@ void TopologySource::update(const ClusterViewPointer& view, bool is_controller_c
   if (topology->nodes.size() >= aggregation_.min_node_count) {
     add_aggregation_tier(*topology, own_name_, aggregation_.max_aggregator_count);
   }
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   topology_ = std::move(topology);
 }
 
 Result<TopologyPointer> TopologySource::get_topology() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (!topology_) {
     return make_error(ErrorCode::kUnavailable, "the gateway has no routing table from a controller yet");
   }

@@ -1,9 +1,9 @@
 // Turns each cluster view into a Topology.
 #pragma once
 
-#include <mutex>
 #include <string>
 
+#include "common/mutex.h"
 #include "gateway/routing/topology.h"
 #include "search/search_options.h"
 
@@ -25,8 +25,8 @@ class TopologySource {
   const std::string own_name_;
   const AggregationOptions aggregation_;
   const Callback<void() const> request_refresh_;
-  mutable std::mutex mutex_;
-  TopologyPointer topology_;
+  mutable Mutex mutex_;
+  TopologyPointer topology_ GUARDED_BY(mutex_);
 };
 
 }  // namespace driftless

@@ -8,7 +8,7 @@
 namespace driftless {
 
 void LogWriter::submit(Callback<Status()> write, Callback<void()> on_durable) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (tasks_.empty()) {
     thread_.submit([this] { commit_group(); });
   }
@@ -20,7 +20,7 @@ void LogWriter::commit_group() {
       get_latency_histogram("node_log_sync_seconds", "Duration of the fsync of one group of log writes");
   std::vector<Task> group;
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     group.swap(tasks_);
   }
   for (Task& task : group) {

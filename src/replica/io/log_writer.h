@@ -1,9 +1,9 @@
 // Group commit: the log writes of all replicas of a node share one thread and its fsyncs.
 #pragma once
 
-#include <mutex>
 #include <vector>
 
+#include "common/mutex.h"
 #include "common/thread_pool.h"
 #include "storage/database.h"
 
@@ -29,8 +29,8 @@ class LogWriter {
 
   Database& database_;
   bool has_failed_ = false;  // Used by the writer's thread only.
-  std::mutex mutex_;
-  std::vector<Task> tasks_;
+  Mutex mutex_;
+  std::vector<Task> tasks_ GUARDED_BY(mutex_);
   ThreadPool thread_{"log-writer", 1};
 };
 
