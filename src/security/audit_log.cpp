@@ -2,30 +2,54 @@
 
 #include <absl/time/clock.h>
 #include <absl/time/time.h>
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <cstring>
 
+#include "common/file.h"
 #include "common/json.h"
 
 namespace driftless {
 
+AuditLog::AuditLog(std::filesystem::path directory) : directory_(std::move(directory)) {
+  sync_loop_.post_periodically(std::chrono::seconds(1), [this] { sync_files(); });
+}
+
+AuditLog::~AuditLog() {
+  sync_loop_.stop();
+  sync_files();
+}
+
+void AuditLog::sync_files() {
+  MutexLock lock(mutex_);
+  const auto files = std::exchange(files_by_date_, {});
+  lock.unlock();
+  for (const auto& [date, file] : files) {
+    if (file && (fdatasync(fileno(file.get())) != 0 || !sync_directory(directory_))) {
+      spdlog::error("cannot sync the audit log of {}: {}", date, std::strerror(errno));
+    }
+  }
+}
+
 Status AuditLog::append_line(std::string_view fields) {
   const std::string time = absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", absl::Now(), absl::UTCTimeZone());
   const std::string line = fmt::format("{{\"format_version\":1,\"time\":\"{}\"{}}}\n", time, fields);
-  const std::string_view date = std::string_view(time).substr(0, time.find('T'));
+  const std::string date = time.substr(0, time.find('T'));
 
   const MutexLock lock(mutex_);
-  if (!file_ || date != open_date_) {
+  std::shared_ptr<FILE>& file = files_by_date_[date];
+  if (!file) {
     namespace fs = std::filesystem;
     std::error_code ignored;  // fopen reports a missing directory.
     fs::create_directories(directory_, ignored);
     fs::permissions(directory_, fs::perms::owner_all, ignored);
-    open_date_ = date;
-    file_.reset(std::fopen((directory_ / (open_date_ + ".jsonl")).c_str(), "abe"));
+    if (FILE* opened = std::fopen((directory_ / (date + ".jsonl")).c_str(), "abe")) {
+      file.reset(opened, std::fclose);
+    }
   }
-  const int descriptor = file_ ? fileno(file_.get()) : -1;
-  const ssize_t written_bytes = file_ ? write(descriptor, line.data(), line.size()) : -1;
+  const int descriptor = file ? fileno(file.get()) : -1;
+  const ssize_t written_bytes = file ? write(descriptor, line.data(), line.size()) : -1;
   if (written_bytes == static_cast<ssize_t>(line.size())) {
     return {};
   }

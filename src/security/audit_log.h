@@ -3,9 +3,11 @@
 
 #include <cstdio>
 #include <filesystem>
+#include <map>
 #include <memory>
 #include <string>
 
+#include "common/event_loop.h"
 #include "common/mutex.h"
 #include "http/message.h"
 
@@ -14,16 +16,21 @@ namespace driftless {
 // Appends to one file per UTC day. Thread-safe.
 class AuditLog {
  public:
-  explicit AuditLog(std::filesystem::path directory) : directory_(std::move(directory)) {}
+  explicit AuditLog(std::filesystem::path directory);
+  ~AuditLog();
 
-  // fields is a sequence of `,"name":value`. On success, the line has reached the operating system.
+  // fields is a sequence of `,"name":value`. On success, the line has reached the operating system, and
+  // is synced within a second.
   [[nodiscard]] Status append_line(std::string_view fields);
 
  private:
+  // Also closes them, so that a file which the operator has moved away is created again.
+  void sync_files();
+
   const std::filesystem::path directory_;
   Mutex mutex_;
-  std::string open_date_ GUARDED_BY(mutex_);
-  std::unique_ptr<FILE, int (*)(FILE*)> file_ GUARDED_BY(mutex_){nullptr, std::fclose};
+  std::map<std::string, std::shared_ptr<FILE>> files_by_date_ GUARDED_BY(mutex_);
+  EventLoop sync_loop_{"audit-sync"};
 };
 
 // The line of one request in progress. Used by one thread at a time.

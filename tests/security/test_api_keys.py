@@ -104,6 +104,13 @@ def test_audit_log_records_the_ids_of_a_bulk_request(secured):
     assert (line["deleted_ids"], line["unacknowledged_ids"]) == (["old"], ["walled"])
 
 
+def test_audit_file_is_created_again_after_its_removal(secured):
+    client = secured.connect(secured.create_key("shipped"))
+    for path in (secured.cluster.get_data_directory("gateway-0") / "audit").iterdir():
+        path.unlink()
+    wait_until(lambda: client.search("audit") and read_audit_lines(secured, "shipped"), "a search is logged")
+
+
 def test_answer_is_withheld_if_the_audit_log_cannot_be_written(private_secured):
     audit_directory = private_secured.cluster.get_data_directory("gateway-1") / "audit"
     audit_directory.write_text("not a directory")
