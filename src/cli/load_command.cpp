@@ -1,14 +1,12 @@
-#include <absl/strings/ascii.h>
-
 #include <CLI/CLI.hpp>
 #include <filesystem>
 #include <regex>
 
 #include "cli/bulk_sender.h"
 #include "cli/commands.h"
-#include "cli/filter_expression.h"
 #include "cli/load_files.h"
 #include "cli/progress_bar.h"
+#include "cli/text_documents.h"
 #include "common/input_file.h"
 #include "common/line_reader.h"
 
@@ -22,26 +20,29 @@ uint64_t get_file_size(const std::string& file) {
   return error ? 0 : size_bytes;
 }
 
-bool is_text_document(const std::string& file) {
-  std::filesystem::path path = absl::AsciiStrToLower(file);
-  const std::filesystem::path extension = (path.extension() == ".gz" ? path.stem() : path).extension();
-  return extension == ".txt" || extension == ".md";
-}
-
-// Every line of a JSON array or of indented JSON would be rejected, so the first one ends the load.
-Status check_json_lines(std::string_view file, std::string_view first_line) {
-  const std::string_view text = trim_white_space(first_line);
-  if (text != "{" && text != "[" && !text.starts_with("[{")) {
-    return {};
+// Ends the load of a file in another format, all of whose lines would be rejected. line is the last of the
+// rejected_count lines with which the file starts.
+Status check_file_format(std::string_view file, std::string_view line, uint64_t rejected_count) {
+  constexpr uint64_t kMaxPreambleLineCount = 10;
+  const std::string_view text = trim_white_space(line);
+  if (rejected_count == 1 && (text == "{" || text == "[" || text.starts_with("[{"))) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} is {}, expected JSON Lines: convert it with jq -c '{}'", file,
+                      text == "{" ? "indented JSON" : "a JSON array", text == "{" ? "." : ".[]");
   }
-  return make_error(ErrorCode::kInvalidArgument, "{} is {}, expected JSON Lines: convert it with jq -c '{}'",
-                    file, text == "{" ? "indented JSON" : "a JSON array", text == "{" ? "." : ".[]");
+  if (rejected_count > kMaxPreambleLineCount && !text.starts_with('{')) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "{} is not JSON Lines; a text document needs --documents and a name that ends in .txt or .md", file);
+  }
+  return {};
 }
 
 class FileLoader {
  public:
   FileLoader(GatewayClient& client, const LoadOptions& options)
-      : options_(options),
+      : client_(client),
+        options_(options),
         unit_(options.has_documents ? "documents" : "lines"),
         progress_(unit_),
         sender_(client, options.has_documents ? "/v1/documents" : "/v1/bulk", options.concurrency,
@@ -78,7 +79,8 @@ class FileLoader {
 
  private:
   Status load_json_lines(const std::string& file) {
-    const uint64_t first_line_count = submitted_count_ + 1;
+    const uint64_t previous_count = submitted_count_;
+    bool has_valid_line = false;
     const PassageSyntax syntax{.ignored_fields = options_.ignored_fields,
                                .max_text_bytes = options_.has_documents ? kMaxDocumentBytes : kMaxTextBytes};
     return visit_file_lines(file, [&](const InputLine& line) -> Status {
@@ -87,8 +89,10 @@ class FileLoader {
       const auto parsed = parse_passage_line(line.text, syntax);
       if (!parsed) {
         report_rejection(location, parsed.error().message);
-        return submitted_count_ == first_line_count ? check_json_lines(file, line.text) : Status();
+        return has_valid_line ? Status()
+                              : check_file_format(file, line.text, submitted_count_ - previous_count);
       }
+      has_valid_line = true;
       const Passage& passage = parsed->passage;
       warn_of_local_date(location, passage.metadata);
       return parsed->is_delete || options_.ignored_fields.empty()
@@ -104,8 +108,15 @@ class FileLoader {
       report_rejection({}, text.error().message);
       return {};
     }
-    return sender_.add_line(file, format_passage_line({file, *text, options_.text_document_metadata}),
-                            {file, 1});
+    const Result<std::string> metadata = options_.text_document_metadata.empty()
+                                             ? fetch_document_metadata(client_, file)
+                                             : options_.text_document_metadata;
+    if (!metadata) {
+      report_rejection({file, 1}, metadata.error().message);
+      return metadata.error().code == ErrorCode::kInvalidArgument ? Status()
+                                                                  : tl::unexpected(metadata.error());
+    }
+    return sender_.add_line(file, format_passage_line({file, *text, *metadata}), {file, 1});
   }
 
   void count_submission(uint64_t file_offset) {
@@ -144,6 +155,7 @@ class FileLoader {
     }
   }
 
+  GatewayClient& client_;
   const LoadOptions& options_;
   const std::string unit_;
   ProgressBar progress_;
@@ -157,18 +169,17 @@ class FileLoader {
 
 Status run_load(GatewayClient& client, LoadOptions options,
                 const std::vector<std::string>& metadata_expressions) {
-  if (!metadata_expressions.empty()) {
-    if (!options.has_documents || !std::ranges::all_of(options.files, is_text_document)) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "--metadata needs --documents, and only .txt and .md files");
-    }
-    Result<boost::json::object> metadata = parse_field_values("--metadata", metadata_expressions);
-    DRIFTLESS_RETURN_IF_ERROR(metadata);
-    for (auto& [field, values] : *metadata) {
-      values = boost::json::value(values.as_array().size() == 1 ? values.at(0) : values);
-    }
-    options.text_document_metadata = format_json(*metadata);
+  Result<std::vector<std::string>> files =
+      options.has_documents ? expand_directories(options.files) : options.files;
+  DRIFTLESS_RETURN_IF_ERROR(files);
+  Result<std::string> metadata = parse_metadata_expressions(metadata_expressions);
+  DRIFTLESS_RETURN_IF_ERROR(metadata);
+  if (!metadata->empty() && !(options.has_documents && std::ranges::all_of(*files, is_text_document))) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--metadata needs --documents, and only .txt and .md files");
   }
+  options.files = std::move(*files);
+  options.text_document_metadata = std::move(*metadata);
   return load_files(client, options);
 }
 
@@ -184,9 +195,12 @@ void add_load_command(CLI::App& app) {
   auto options = std::make_shared<LoadOptions>();
   auto metadata_expressions = std::make_shared<std::vector<std::string>>();
   CLI::App* command = app.add_subcommand("load", "Write the passages or documents in files, plain or gzip");
-  command->add_option("files", options->files, "JSON Lines files; - is standard input")
+  command
+      ->add_option(
+          "files", options->files,
+          "JSON Lines files, or - for standard input; with --documents, also text files and directories")
       ->required()
-      ->check(CLI::ExistingFile | CLI::IsMember({"-"}));
+      ->check(CLI::ExistingPath | CLI::IsMember({"-"}));
   command->add_option("--concurrency", options->concurrency, "Bulk requests in flight")
       ->check(CLI::Range(1, 64))
       ->capture_default_str();

@@ -3,6 +3,7 @@
 #include "cli/client_options.h"
 #include "cli/commands.h"
 #include "cli/filter_expression.h"
+#include "common/filter.h"
 #include "common/json.h"
 #include "security/certificates.h"
 
@@ -24,11 +25,34 @@ void warn_of_unconfirmed_gateways(const json::object& response) {
   }
 }
 
+// Catches a misspelled field or value. It is no error, since a wall may precede the passages that it hides.
+void warn_of_unmatched_denials(GatewayClient& client, const json::object& deny) {
+  constexpr std::chrono::seconds kCountTimeout{2};
+  const auto count_passages = [&](json::object filter) {
+    return client.request_json(
+        {"POST", "/v1/count", format_json(json::object{{"filter", std::move(filter)}})}, kCountTimeout);
+  };
+  for (const auto& [field, values] : deny) {
+    for (const json::value& value : values.as_array()) {
+      const Result<json::object> total_count = count_passages({});
+      if (!total_count) {
+        return;
+      }
+      if (count_passages({{field, json::object{{kDenyOperator, value}}}}).value_or(json::object()) ==
+          *total_count) {
+        fmt::print(stderr, "warning: --deny {}={} matches no stored passage\n", make_printable(field),
+                   format_json(value));
+      }
+    }
+  }
+}
+
 Status create_key(GatewayClient& client, const KeyOptions& options) {
   const auto allow = parse_filter_expressions("--allow", options.allow_expressions);
   DRIFTLESS_RETURN_IF_ERROR(allow);
   const auto deny = parse_field_values("--deny", options.deny_expressions);
   DRIFTLESS_RETURN_IF_ERROR(deny);
+  warn_of_unmatched_denials(client, *deny);
   const json::object definition{
       {"name", options.name}, {"role", options.role}, {"allow", *allow}, {"deny", *deny}};
   return client.request_json({"POST", "/v1/keys", json::serialize(definition)})

@@ -96,3 +96,16 @@ def test_load_reads_text_files_as_users_save_them_and_json_lines(cluster, tmp_pa
     )
     for document_id in (*files[1:], "lease"):
         check_document(cluster, document_id, clauses, client="acme")
+
+
+def test_load_of_a_directory_amends_its_documents_and_keeps_their_metadata(cluster, tmp_path):
+    path = tmp_path / "matter/2024/supply.txt"
+    path.parent.mkdir(parents=True)
+    path.with_suffix(".pdf").touch()
+    for clauses, flags in ((make_clauses(20), ["--metadata", "client=acme"]), (make_clauses(7), [])):
+        path.write_text("\n\n".join(clauses))
+        assert (
+            "supply.pdf" in cluster.run_command("load", "--documents", "matter/", *flags, cwd=tmp_path).stderr
+        )
+        check_document(cluster, "matter/2024/supply.txt", clauses, client="acme")
+    assert "needs --documents" in cluster.run_command("load", path, check=False).stderr

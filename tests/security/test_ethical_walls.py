@@ -139,6 +139,8 @@ def test_deny_expression_hides_its_value_or_is_refused(secured, walled):
             secured.connect(create_key(f"reader-{index}", expression).stdout.strip()).get_passage("hidden-0")
             is None
         )
+    assert "matches no stored passage" in create_key("misspelled", "clinet=acme").stderr
+    assert create_key("spelled", "client=acme").stderr == ""
     for suffix in [
         "==acme",
         "=>acme",

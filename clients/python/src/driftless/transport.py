@@ -135,7 +135,7 @@ class Gateway:
                 return Attempt(reply=reply | {"etag": etag} if etag else reply)
             code, message = reply["error"]["code"], reply["error"]["message"]
         except (ValueError, KeyError, TypeError):  # A proxy's page, for example.
-            code, message = "invalid_response", f"unexpected response body {body[:200]!r}"
+            code, message = "invalid_response", f"{response.reason}, with the unexpected body {body[:80]!r}"
         if response.status != 200 and not is_retryable(response.status):
             return Attempt(rejection=RequestError(response.status, code, message))
         retry_after = response.getheader("Retry-After", "")
