@@ -5,19 +5,30 @@
 #include "common/elapsed_time.h"
 #include "common/metrics.h"
 #include "search/scan_codec.h"
+#include "search/search_options.h"
 
 namespace driftless {
 namespace {
 
-// The first reply of a message waits for its query's duration divided by this.
+// The first reply of a message waits for at least its query's duration divided by this.
 constexpr int kCoalescingDivisor = 8;
+constexpr int kMedianStepDivisor = 64;
 
 }  // namespace
 
-ScanReplyStream::ScanReplyStream(EventLoop& loop, PassageService& passages, uint32_t shard_count,
+Duration MedianQueryDuration::add_sample(Duration duration) {
+  const Duration estimate = estimate_;
+  const Duration step = estimate / kMedianStepDivisor;
+  return estimate_ = duration > estimate ? estimate + step : estimate - step;
+}
+
+ScanReplyStream::ScanReplyStream(EventLoop& loop, PassageService& passages,
+                                 MedianQueryDuration& median_duration, uint32_t shard_count,
                                  const proto::ScanRequest& request, ReplyStream stream)
     : loop_(loop),
       passages_(passages),
+      median_duration_(median_duration),
+      max_wait_(LatencyObjective{std::chrono::microseconds(request.objective_us())}.get_max_batch_interval()),
       shard_count_(shard_count),
       stream_(std::move(stream)),
       space_{request.space()},
@@ -38,6 +49,8 @@ std::shared_ptr<const std::atomic<bool>> ScanReplyStream::get_cancellation(size_
 }
 
 void ScanReplyStream::add_reply(QueryReply reply) {
+  const Duration duration = Clock::now() - start_time_;
+  const Duration median_duration = median_duration_.add_sample(duration);
   MutexLock lock(mutex_);
   waiting_replies_.push_back(std::move(reply));
   const bool is_first_waiting = waiting_replies_.size() == 1;
@@ -46,7 +59,7 @@ void ScanReplyStream::add_reply(QueryReply reply) {
   if (is_last) {
     flush_replies();
   } else if (is_first_waiting) {
-    loop_.post_after((Clock::now() - start_time_) / kCoalescingDivisor,
+    loop_.post_after(std::min(max_wait_, std::max(median_duration - duration, duration / kCoalescingDivisor)),
                      [self = shared_from_this()] { self->flush_replies(); });
   }
 }

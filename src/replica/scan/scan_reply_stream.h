@@ -11,12 +11,22 @@
 
 namespace driftless {
 
-// Thread-safe. Create it with std::make_shared. A reply waits for others to share its message, but only for a
-// small fraction of the time that its query has taken.
+// The median duration of a node's recent queries, by stochastic approximation. Thread-safe.
+class MedianQueryDuration {
+ public:
+  // Returns the new estimate. A concurrent sample may be lost.
+  Duration add_sample(Duration duration);
+
+ private:
+  std::atomic<Duration> estimate_{std::chrono::milliseconds(1)};
+};
+
+// Thread-safe. Create it with std::make_shared. A reply waits for others to share its message, but only until
+// the median query would have ended, or for a small fraction of the time that its own query has taken.
 class ScanReplyStream : public std::enable_shared_from_this<ScanReplyStream> {
  public:
-  ScanReplyStream(EventLoop& loop, PassageService& passages, uint32_t shard_count,
-                  const proto::ScanRequest& request, ReplyStream stream);
+  ScanReplyStream(EventLoop& loop, PassageService& passages, MedianQueryDuration& median_duration,
+                  uint32_t shard_count, const proto::ScanRequest& request, ReplyStream stream);
 
   // Call it once for each query, cancelled ones too. The last call ends the stream.
   void add_reply(QueryReply reply);
@@ -30,6 +40,8 @@ class ScanReplyStream : public std::enable_shared_from_this<ScanReplyStream> {
 
   EventLoop& loop_;
   PassageService& passages_;
+  MedianQueryDuration& median_duration_;
+  const Duration max_wait_;
   const uint32_t shard_count_;  // Of the cluster.
   const ReplyStream stream_;
   const SpaceId space_;

@@ -15,6 +15,7 @@ struct ScanService {
   ScanEngine& engine;
   PassageService& passages;
   absl::flat_hash_map<uint64_t, std::weak_ptr<ScanReplyStream>> reply_streams;  // By scan ID.
+  MedianQueryDuration median_duration;
 };
 
 void handle_scan(ScanService& service, const proto::ScanRequest& request, const ReplyStream& stream) {
@@ -23,8 +24,9 @@ void handle_scan(ScanService& service, const proto::ScanRequest& request, const 
     stream.finish(queries.map([](const auto&) { return std::string(); }));
     return;
   }
-  const auto replies = std::make_shared<ScanReplyStream>(service.loop, service.passages,
-                                                         service.host.get_shard_count(), request, stream);
+  const auto replies =
+      std::make_shared<ScanReplyStream>(service.loop, service.passages, service.median_duration,
+                                        service.host.get_shard_count(), request, stream);
   service.reply_streams[request.scan_id()] = replies;
   for (size_t index = 0; index < queries->size(); ++index) {
     (*queries)[index].is_cancelled = replies->get_cancellation(index);
@@ -39,7 +41,7 @@ void handle_scan(ScanService& service, const proto::ScanRequest& request, const 
 
 void register_scan_methods(RpcServer& server, EventLoop& loop, ReplicaHost& host, ScanEngine& engine,
                            PassageService& passages) {
-  const auto service = std::make_shared<ScanService>(ScanService{loop, host, engine, passages});
+  const std::shared_ptr<ScanService> service(new ScanService{loop, host, engine, passages});
   server.register_streamed<proto::ScanRequest>(
       [service](const proto::ScanRequest& request, const ReplyStream& stream) {
         handle_scan(*service, request, stream);
