@@ -15,7 +15,7 @@ struct ScanService {
   ScanEngine& engine;
   PassageService& passages;
   absl::flat_hash_map<uint64_t, std::weak_ptr<ScanReplyStream>> reply_streams;  // By scan ID.
-  MedianQueryDuration median_duration;
+  std::unique_ptr<MedianQueryDuration> median_duration = std::make_unique<MedianQueryDuration>();
 };
 
 void handle_scan(ScanService& service, const proto::ScanRequest& request, const ReplyStream& stream) {
@@ -25,7 +25,7 @@ void handle_scan(ScanService& service, const proto::ScanRequest& request, const 
     return;
   }
   const auto replies =
-      std::make_shared<ScanReplyStream>(service.loop, service.passages, service.median_duration,
+      std::make_shared<ScanReplyStream>(service.loop, service.passages, *service.median_duration,
                                         service.host.get_shard_count(), request, stream);
   service.reply_streams[request.scan_id()] = replies;
   for (size_t index = 0; index < queries->size(); ++index) {
@@ -41,7 +41,7 @@ void handle_scan(ScanService& service, const proto::ScanRequest& request, const 
 
 void register_scan_methods(RpcServer& server, EventLoop& loop, ReplicaHost& host, ScanEngine& engine,
                            PassageService& passages) {
-  const std::shared_ptr<ScanService> service(new ScanService{loop, host, engine, passages});
+  const auto service = std::make_shared<ScanService>(ScanService{loop, host, engine, passages});
   server.register_streamed<proto::ScanRequest>(
       [service](const proto::ScanRequest& request, const ReplyStream& stream) {
         handle_scan(*service, request, stream);
