@@ -18,7 +18,7 @@ constexpr float kInverseFrequencyExponent = 1.2F;
 constexpr float kSeededPartNorm = 0.2F;
 constexpr float kMinRelativeSingularValue = 0.1F;
 // Relative to the median norm of the words in at least kMinTypicalPassageCount passages.
-constexpr float kHashedRowNorm = 0.5F;
+constexpr float kHashedRowNorm = 0.7F;
 constexpr uint32_t kMinTypicalPassageCount = 10;
 // Larger values prune better and rank worse: journal/variance-exponent.md.
 constexpr double kVarianceExponent = 0.5;
