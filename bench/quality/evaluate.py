@@ -172,7 +172,11 @@ def load_labelled_set(data_directory: Path, task: Task) -> QuerySet:
 def load_query_sets(data_directory: Path) -> Iterator[QuerySet]:
     for task in TASKS:
         yield load_labelled_set(data_directory, task)
-    corpus = [record for name in ("cuad", "maud") for record in read_records(data_directory / name / "corpus.jsonl.gz")]
+    corpus = [
+        record
+        for name in ("cuad", "maud")
+        for record in read_records(data_directory / name / "corpus.jsonl.gz")
+    ]
     for name, match_queries in (("Legal phrases", match_phrases), ("Party names", match_party_names)):
         matches = match_queries([passage["text"] for passage in corpus])
         queries = [Query(text, {corpus[index]["_id"]: 1 for index in matches[text]}) for text in matches]
@@ -185,7 +189,11 @@ def rank_by_score(query_set: QuerySet, scorer: Scorer) -> Iterator[list[str]]:
     indexes = {id_: index for index, id_ in enumerate(ids)}
     all_indexes = np.argsort(ids)
     for query_index, query in enumerate(query_set.queries):
-        candidates = np.array([indexes[id_] for id_ in sorted(query.candidate_ids)]) if query.candidate_ids else all_indexes
+        candidates = (
+            np.array([indexes[id_] for id_ in sorted(query.candidate_ids)])
+            if query.candidate_ids
+            else all_indexes
+        )
         order = np.argsort(-scorer(query_index)[candidates], kind="stable")[:RANK_COUNT]
         yield [ids[index] for index in candidates[order]]
 
@@ -194,7 +202,11 @@ def rank_with_reranking(query_set: QuerySet, cluster: RerankingCluster) -> Itera
     name = query_set.corpus_name
     cluster.load_passages(
         [
-            {"id": f"{name}:{passage['_id']}", "text": passage["text"], "metadata": {"corpus": name, "key": passage["_id"]}}
+            {
+                "id": f"{name}:{passage['_id']}",
+                "text": passage["text"],
+                "metadata": {"corpus": name, "key": passage["_id"]},
+            }
             for passage in query_set.corpus
         ]
     )
@@ -223,13 +235,19 @@ def main() -> None:
     columns = ["Set", "Queries", "BM25", *(model.name for model in arguments.models)]
     with ExitStack() as stack:
         if arguments.rerank:
-            cluster = stack.enter_context(start_cluster(arguments.binary, arguments.models[0], arguments.base_port))
+            cluster = stack.enter_context(
+                start_cluster(arguments.binary, arguments.models[0], arguments.base_port)
+            )
             columns.append(f"{arguments.models[0].name}, re-ranked")
         print("|", " | ".join(columns), "|\n" + "|---" * len(columns) + "|")
         for query_set in load_query_sets(arguments.data_directory):
             scorers = [create_bm25_scorer(query_set.corpus, query_set.queries)]
             for model in arguments.models:
-                scorers.append(create_model_scorer([arguments.binary, "model", "embed", "--model", str(model)], query_set))
+                scorers.append(
+                    create_model_scorer(
+                        [arguments.binary, "model", "embed", "--model", str(model)], query_set
+                    )
+                )
             rankings = [rank_by_score(query_set, scorer) for scorer in scorers]
             if arguments.rerank:
                 rankings.append(rank_with_reranking(query_set, cluster))
