@@ -39,7 +39,7 @@ constexpr std::array<std::string_view, 16> kClauses = {
 constexpr std::array<std::string_view, 10> kWordRuleTexts = {
     "1,250; 12'345'678; 1234,567; 0,125; 1,2345; usd7,500k; 1,111,222,333,444,555,666",
     "2.125; 3.000; 4.000%; 5.125.375; 6.250,75; 7 125; 8 000; 9 125 375; 11 250,5",
-    "10.2; 2.10; 3.1.4; 1,5; 2,75; 7.1,7.2; 25.00; 26,00; 27.0; 28.00.1; 4a.5; 6.b",
+    "10.2; 2.10; 3.1.4; 1,5; 2,75; 7.1,7.2; 25.00; 26,00; 27.0; 28.00.1; 4a.5; 6.b; 2.1term; 2.2bis",
     "l.l.c.; u.s; x.yz; a b c; t e r m; w a i v er",
     "non-compete; out-of-pocket; zq-xj; form 10-k; 12-34; up--to; up -to; by_law; by_ law",
     "termi-\nnation; indem-\r\n    nity; 56- day; day- 78; war\u00AD\n ranty; th-e",

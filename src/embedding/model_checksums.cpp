@@ -2,6 +2,7 @@
 
 #include "common/hash.h"
 #include "embedding/byte_view.h"
+#include "embedding/kernel_dispatch.h"
 #include "embedding/split_mix.h"
 
 namespace driftless {
@@ -18,9 +19,11 @@ ModelChecksums::ModelChecksums(const ModelParameters& pristine)
         compute_linear_checksum(pristine.projection->get_matrix<int8_t>()[input], multipliers);
   }
   const WeightTable& table = *pristine.table;
-  for (size_t row = 0; row < rows.size(); ++row) {
-    rows[row] = table.weights[row] * compute_linear_checksum(table.rows[row], input_multipliers);
-  }
+  run_with_kernel(get_fastest_embedding_kernel(), [&](auto /*register_size*/) {
+    for (size_t row = 0; row < rows.size(); ++row) {
+      rows[row] = table.weights[row] * compute_linear_checksum(table.rows[row], input_multipliers);
+    }
+  });
 }
 
 uint64_t compute_settings_checksum(const ModelParameters& parameters) {

@@ -36,31 +36,36 @@ class QueryTerms {
           add_weight(pair_indexes_, pair_key,
                      kPairWeight * get_inverse_frequency(vocabulary_.find_row(pair_key)));
         });
+    counts_.resize(weights_.size());
   }
 
   // Returns the BM25 score of a text's tokens, divided by the sum of the query's weights.
   double compute_score(std::span<const Token> tokens) {
-    counts_.assign(weights_.size(), 0);
+    const auto count_term = [&](size_t index) {
+      if (counts_[index]++ == 0) {
+        matched_indexes_.push_back(index);
+      }
+    };
     const auto count_key = [&](const TermIndexes& indexes, uint64_t key) {
       if (const auto entry = indexes.find(key); entry != indexes.end()) {
-        ++counts_[entry->second];
+        count_term(entry->second);
       }
     };
     visit_matches(
         tokens,
         [&](const Token& token, size_t stem_index) {
-          ++counts_[stem_index];
+          count_term(stem_index);
           count_key(word_indexes_, token.key);
         },
         [&](uint64_t pair_key) { count_key(pair_indexes_, pair_key); });
     const double relative_length = static_cast<double>(tokens.size()) / statistics_.mean_token_count;
     const double saturation = kBm25Saturation * (1 + kBm25LengthNormalization * (relative_length - 1));
     double score = 0;
-    for (size_t index = 0; index < weights_.size(); ++index) {
-      if (counts_[index] != 0) {
-        score += weights_[index] * counts_[index] * (kBm25Saturation + 1) / (counts_[index] + saturation);
-      }
+    for (const size_t index : matched_indexes_) {
+      const double count = std::exchange(counts_[index], 0);
+      score += weights_[index] * count * (kBm25Saturation + 1) / (count + saturation);
     }
+    matched_indexes_.clear();
     return total_weight_ > 0 ? score / total_weight_ : 0;
   }
 
@@ -110,7 +115,8 @@ class QueryTerms {
   TermIndexes pair_indexes_;
   std::vector<double> weights_;
   double total_weight_ = 0;
-  std::vector<uint32_t> counts_;
+  std::vector<uint32_t> counts_;  // All zero between texts.
+  std::vector<size_t> matched_indexes_;
 };
 
 }  // namespace

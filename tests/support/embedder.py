@@ -85,6 +85,8 @@ class Embedder:
             words = [self._look_up_word(token.spelling)]
             if token.parts and words[0][0][0] >= self._key_count:
                 rows += words[0][0]
+                if self._key_count == self._stop_word_count:
+                    rows.append(rows[-2])
                 words = map(self._look_up_word, token.parts)
             distance += MAX_PAIR_DISTANCE * token.starts_phrase
             for word_rows, stem_key in words:

@@ -18,12 +18,11 @@ SINGLE_LETTERS = re.compile(
 )
 LEADING_DIGITS = re.compile(r"(?<![0-9])[1-9][0-9]{0,2}$")
 DIGIT_GROUPS = re.compile(r"(?=([,'. ]))(?:\1[0-9]{3}(?![0-9])){1,5}")
-DOTTED_PARTS = re.compile(
-    rf"(?:(?<=[0-9])(?={DECIMAL_COMMA}),{WORD_CHARACTER}+)?(?:(?<=[0-9])\.[0-9]{WORD_CHARACTER}*)*"
-)
+DOTTED_PART = re.compile(rf"(?<=[0-9])([.,][0-9]+)({WORD_CHARACTER}*)")
 COMPOUND_JOINER = re.compile(
     rf"(?:[-_]|\)\(|(?<=[0-9])\()(?={WORD_CHARACTER})"
     rf"|(?<={LETTER})- {{1,48}}(?={LETTER})"
+    rf"|(?={LETTER})"
     r"|(?<=[0-9])[/:](?=[0-9])"
 )
 
@@ -97,8 +96,12 @@ def read_word(text, start):
     if LEADING_DIGITS.search(word) and (groups := DIGIT_GROUPS.match(text, end)) and is_amount(groups):
         groups_end = RUN.match(text, groups.end() - 1).end()
         word, end = word + text[end:groups_end].replace(groups[1], ""), groups_end
-    parts = DOTTED_PARTS.match(text, end)[0].replace(",", ".")
-    return word + ("" if parts == ".00" else parts), end + len(parts)
+    parts = ""
+    while part := DOTTED_PART.match(text, end + len(parts)):
+        if part[1][0] == "," and (parts or len(part[1]) > 3):
+            break
+        parts += part[1] if re.match(rb"[^0-9]{4}", part[2].encode()) else part[0]
+    return word + ("" if parts[1:] == "00" else parts.replace(",", ".")), end + len(parts)
 
 
 def split_tokens(text, joins_runs):

@@ -34,7 +34,7 @@ void FeatureExtractor::look_up_pairs() {
   run_with_kernel(kernel_, [&](auto /*register_size*/) {
     vocabulary.read_rows(analysis_.tokens, slot_indexes_.data(), rows_.data());
     const std::span<const ContentWord> words = find_content_words();
-    if (vocabulary.get_keys().size() > vocabulary.get_stop_word_count()) {
+    if (vocabulary.has_content_terms()) {
       analysis_.pairs = find_pairs(words);
       vocabulary.prefetch_slots(analysis_.pairs, slot_indexes_.data());
     }
@@ -58,6 +58,14 @@ TextAnalysis FeatureExtractor::finish_analysis() {
     const uint64_t key = tokens[index].stem_key;
     // Hashed rows lie between the vocabulary's rows and kNoRow.
     *next_row++ = std::min(vocabulary.find_row(key), vocabulary.get_hashed_stem_row(key));
+  }
+  if (!vocabulary.has_content_terms()) {
+    // Counts each compound twice. Otherwise "non-exclusive" would be as near to "exclusive" as to
+    // "nonexclusive".
+    for (const uint32_t index : stemmed_tokens) {
+      *next_row = rows[index];
+      next_row += (tokens[index].flags & Token::kCompound) != 0;
+    }
   }
   if (tokens.empty()) {
     *next_row++ = vocabulary.get_hashed_word_row(mix_bits(hash_bytes(text_)));

@@ -31,8 +31,8 @@ struct TextAnalysis {
   std::span<const WordPair> pairs;  // Also those outside the vocabulary.
   std::span<const uint32_t>
       stemmed_tokens;  // The indexes of the tokens that also read the row of their stem.
-  // One row for each element of the three above, in that order. Vocabulary::kNoRow stands for an unknown pair
-  // or a part of a known compound. A text without tokens has one row, the hashed row of its bytes.
+  // Starts with one row for each element of the three above, in that order. Vocabulary::kNoRow stands for an
+  // unknown pair or a part of a known compound. A text without tokens has the hashed row of its bytes.
   std::span<const uint32_t> rows;
 };
 

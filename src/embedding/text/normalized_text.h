@@ -21,7 +21,7 @@ inline constexpr char kUnspacedEnd = '\x02';
 template <typename Element>
 Element* grow_buffer(std::vector<Element>& buffer, size_t minimum_size) {
   if (buffer.size() < minimum_size) [[unlikely]] {
-    buffer.resize(minimum_size * 2);
+    buffer.resize(minimum_size + minimum_size / 4);
   }
   return buffer.data();
 }

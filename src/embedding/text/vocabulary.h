@@ -57,6 +57,8 @@ class Vocabulary {
   uint32_t get_stop_word_count() const { return stop_word_count_; }
   uint32_t get_hashed_row_count() const { return hashed_row_count_; }
   uint32_t get_row_count() const { return keys_.size() + hashed_row_count_; }
+  // False for format 1 and for an unfitted model.
+  bool has_content_terms() const { return keys_.size() > stop_word_count_; }
   uint64_t get_checksum() const { return checksum_; }
 
  private:

@@ -8,6 +8,8 @@ namespace driftless {
 namespace {
 
 constexpr size_t kGroupDigitCount = 3;
+// Fewer letters after a dotted number belong to it. More are a word whose space was lost: "2.1Term".
+constexpr size_t kMinAttachedWordBytes = 4;
 static_assert(kMaxLineBreakBytes < NormalizedText::kPaddingBytes);
 
 bool is_ascii_letter(char byte) {
@@ -93,7 +95,14 @@ const char* read_dotted_parts(const char* cursor, std::string& output) {
   const size_t integer_size = output.size();
   while (is_ascii_digit(cursor[-1]) && is_ascii_digit(cursor[1]) &&
          (*cursor == '.' || (output.size() == integer_size && is_decimal_comma(cursor)))) {
-    cursor = copy_run(cursor + 1, output += '.');
+    output += '.';
+    const char* digits_end = cursor + 1 + count_digits(cursor + 1);
+    if (std::all_of(digits_end, digits_end + kMinAttachedWordBytes, is_letter)) {
+      output.append(cursor + 1, digits_end);
+      cursor = digits_end;
+    } else {
+      cursor = copy_run(cursor + 1, output);
+    }
   }
   if (std::string_view(output).substr(integer_size) == ".00") {
     output.resize(integer_size);
@@ -122,6 +131,9 @@ const char* read_word(const char* begin, std::string& output) {
 }
 
 const char* find_next_part(const char* end) {
+  if (is_letter(*end)) {
+    return end;
+  }
   const char* next = end + 1;
   bool is_joined = false;
   switch (*end) {

@@ -16,12 +16,12 @@ inline bool is_ascii_digit(char byte) {
   return static_cast<unsigned char>(byte - '0') < 10;
 }
 
-// Appends to output the word whose first run starts at begin, and returns its end: "1,000.00" gives "1000",
+// Appends to output the word that starts at begin, and returns its end: "1,000.00" gives "1000",
 // "10.2" gives "10.2", "l.l.c" gives "llc", and "t e r m" gives "term".
 const char* read_word(const char* begin, std::string& output);
 
 // Returns the start of the next part if the word that ends at end continues as a compound, or else nullptr:
-// "non-compete", "termi- nation", "1/2/2020", "10.2(b)(ii)".
+// "non-compete", "termi- nation", "1/2/2020", "10.2(b)(ii)", "2.1term".
 const char* find_next_part(const char* end);
 
 // Returns the first max_length code points of word, or all of a word that ends with a digit.

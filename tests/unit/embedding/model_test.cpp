@@ -112,6 +112,8 @@ TEST(DefaultModel, ranks_by_whole_words_and_by_stems) {
       {"sublicensee", "The Sublicensor reports sales.", "The Sublicensee reports sales."},
       {"terminate", "Renewal of the lease.", "Termination of the lease."},
       {"sub-contractor", "A sub-tenant is liable.", "A subcontractor is liable."},
+      {"non-exclusive license", "An exclusive license.", "A nonexclusive license."},
+      {"forecasts", "5.1 Orders", "5.1Forecasts"},
       {"third party", "No other claims.", "No third-party claims."},
       {"arbitration", "Disputes go to court.", "Disputes go to arbi-\ntration."},
       {"royalties", "All taxes are due.", "All royalties4 are due."},

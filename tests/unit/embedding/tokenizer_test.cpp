@@ -38,6 +38,19 @@ TEST(Tokenizer, truncates_words_and_joins_none_with_the_settings_of_format_1) {
             "termina invoice20240131 обязате non use 10 2");
 }
 
+TEST(Tokenizer, computes_the_key_of_a_word_of_any_length_on_every_kernel) {
+  constexpr std::string_view kWord = "counterindemnification";
+  Tokenizer tokenizer;
+  for (const EmbeddingKernel kernel : list_embedding_kernels()) {
+    for (size_t length = 1; length <= kWord.size(); ++length) {
+      const std::string_view word = kWord.substr(0, length);
+      const Token token = tokenizer.split_text(get_default_settings(), word, kernel).front();
+      EXPECT_EQ(token.key, compute_token_key(word));
+      EXPECT_EQ(token.stem_key, compute_token_key(word.substr(0, get_default_settings().stem_length)));
+    }
+  }
+}
+
 TEST(Tokenizer, keeps_section_numbers_and_decimals_whole) {
   EXPECT_EQ(spell_tokens("Sections 10.2, 2.10.1 and 7.1,7.2."), "sections 10.2 2.10.1 and 7.1 7.2");
   EXPECT_EQ(spell_tokens("1.5% or 1,5 % or 5.000% or 2.125"), "1.5 or 1.5 or 5.000 or 2.125");
