@@ -73,9 +73,14 @@ void SearchCoordinator::check_timers(TimePoint now) {
   texts_.check_timers(now);
   next_check_time_ = now + objective_.get_check_interval();
   for (auto entry = searches_.begin(); entry != searches_.end();) {
-    const auto& [id, search] = *entry++;
+    auto& [id, search] = *entry++;
     if (search.job->request->cancellation.stop_requested()) {
       finish_search(id, make_error(ErrorCode::kTimeout, "the client has disconnected"));
+    } else if (search.job->slice && search.answer &&
+               now - search.times.scanned >=
+                   std::min(objective_.get_silence_timeout(), search.job->deadline - now)) {
+      // The requesting gateway fetches the texts that it needs.
+      finish_search(id, std::move(*search.answer));
     } else if (now >= search.job->deadline) {
       finish_search(id, make_error(ErrorCode::kTimeout, "the deadline passed before the end of the {}",
                                    !search.answer        ? "scan"
@@ -89,22 +94,9 @@ void SearchCoordinator::check_timers(TimePoint now) {
 
 void SearchCoordinator::apply_scan_events(TimePoint now) {
   ScanEvents events = scans_.take_events();
-  for (const TextEvent& event : events.texts) {
-    const auto entry = searches_.find(event.search);
-    if (entry == searches_.end()) {
-      continue;
-    }
-    switch (event.kind) {
-      case TextEvent::Kind::kLikelyWinners:
-        texts_.request_texts(event.search, entry->second.job, event.hits);
-        break;
-      case TextEvent::Kind::kAnnounced:
-        texts_.expect_texts(now, event.search, entry->second.job, event.call, event.hits);
-        break;
-      case TextEvent::Kind::kDelivered:
-        texts_.receive_expected_texts(event.search, event.call, event.hits);
-        finish_if_complete(event.search);
-        break;
+  for (const auto& [id, hits] : events.likely_winners) {
+    if (const auto entry = searches_.find(id); entry != searches_.end()) {
+      texts_.request_texts(id, entry->second.job, hits);
     }
   }
   for (ScanOutcome& outcome : events.outcomes) {
@@ -124,9 +116,6 @@ void SearchCoordinator::apply_scan_outcome(TimePoint now, ScanOutcome outcome) {
   search.answer = std::move(*outcome.answer);
   texts_.request_texts(id, search.job, select_text_hits(*search.job, search.answer->hits));
   finish_if_complete(id);
-  if (searches_.contains(id) && search.job->slice) {
-    outbox_.actions.emplace_back(ReportHits{id, *search.answer});
-  }
 }
 
 void SearchCoordinator::finish_if_complete(SearchId id) {
@@ -135,9 +124,9 @@ void SearchCoordinator::finish_if_complete(SearchId id) {
     return;
   }
   const Result<bool> is_complete = texts_.fill_texts(id, select_text_hits(*search.job, search.answer->hits));
-  if (!is_complete) {
+  if (!is_complete && !search.job->slice) {
     finish_search(id, tl::unexpected(is_complete.error()));
-  } else if (*is_complete) {
+  } else if (is_complete.value_or(true)) {
     finish_search(id, std::move(*search.answer));
   }
 }

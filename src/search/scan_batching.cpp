@@ -11,6 +11,8 @@ namespace {
 constexpr std::chrono::microseconds kIntervalPerBatch{500};
 constexpr std::chrono::microseconds kIntervalPerRequest{250};
 constexpr std::chrono::microseconds kIntervalPerShard{15};
+// A slow scan hardly notices a longer wait, and fuller batches leave it more processor time.
+constexpr int kMaxBatchesPerLatency = 5;
 
 constexpr size_t kMaxBatchQueryCount = 256;
 constexpr size_t kMaxBatchRequestBytes = size_t{1} << 20;
@@ -75,17 +77,22 @@ Duration ScanScheduler::send_batch(TimePoint now, const std::vector<SearchId>& s
   const SearchJob& job = *plans->front().job;
   const RouteTable& routes = job.get_scan_routes();
   Duration interval = kIntervalPerBatch;
+  std::optional<Duration> min_latency;
   for (NodeAssignment& assignment :
        chooser_.assign_shards(now, routes, select_healthy_shards(now, searches), searches.size())) {
     interval +=
         kIntervalPerRequest + kIntervalPerShard * (routes.is_aggregation_tier ? 0 : assignment.shards.size());
+    if (!routes.is_aggregation_tier) {
+      const Duration latency = chooser_.get_load(routes.nodes[assignment.node]).get_mean_latency();
+      min_latency = std::min(min_latency.value_or(latency), latency);
+    }
     start_call(now, {routes.nodes[assignment.node], assignment.node, std::move(assignment.shards), plans},
                searches, CallPurpose::kFirst);
   }
   if (!job.slice) {
     outbox_.actions.emplace_back(ConfirmCodes{searches, plans, compute_call_timeout(now, *plans)});
   }
-  return interval;
+  return std::max(interval, min_latency.value_or(Duration::zero()) / kMaxBatchesPerLatency);
 }
 
 std::vector<ShardCandidates> ScanScheduler::select_healthy_shards(TimePoint now,

@@ -102,7 +102,6 @@ std::string encode_scan_response(SpaceId space, std::span<const QueryReply> repl
     proto::QueryReply& message = *response.add_replies();
     message.set_query_index(reply.query_index);
     message.set_has_too_many_ties(reply.has_too_many_ties);
-    message.set_pending_text_count(reply.pending_text_count);
     for (const auto& [shard, reason] : reply.excluded) {
       proto::ExcludedShard& excluded = *message.add_excluded();
       excluded.set_shard(to_underlying(shard));
@@ -140,9 +139,8 @@ Result<DecodedScanResponse> decode_scan_response(std::string_view payload, std::
       return make_error(ErrorCode::kSpaceMismatch, "scan reply in another space: expected={}, actual={}",
                         format_space_id(space), format_space_id(SpaceId{response.space()}));
     }
-    QueryReply& reply = replies.emplace_back(QueryReply{.query_index = message.query_index(),
-                                                        .has_too_many_ties = message.has_too_many_ties(),
-                                                        .pending_text_count = message.pending_text_count()});
+    QueryReply& reply = replies.emplace_back(
+        QueryReply{.query_index = message.query_index(), .has_too_many_ties = message.has_too_many_ties()});
     for (const proto::ExcludedShard& excluded : message.excluded()) {
       reply.excluded.push_back({ShardId{excluded.shard()}, excluded.reason()});
     }

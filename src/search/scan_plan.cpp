@@ -36,12 +36,11 @@ uint32_t compute_rare_count(uint32_t k, double peer_share, double max_probabilit
 
 uint32_t compute_text_count(const SearchJob& job, double peer_share) {
   const uint32_t needed_count = job.get_text_count();
-  if (job.get_scan_routes().is_aggregation_tier) {
-    // An aggregator's fetch saves no round trip, but many messages. Its expected share wastes few texts.
-    return static_cast<uint32_t>(std::ceil(needed_count * peer_share));
-  }
   const uint32_t text_count = compute_rare_count(needed_count, peer_share, kMaxFetchProbability) - 1;
-  return text_count <= kMaxTextAmplification * needed_count * peer_share ? text_count : 0;
+  // An aggregator's fetches share messages, while the requesting gateway would need about one for each text.
+  const bool is_worthwhile = job.get_scan_routes().is_aggregation_tier ||
+                             text_count <= kMaxTextAmplification * needed_count * peer_share;
+  return is_worthwhile ? text_count : 0;
 }
 
 }  // namespace
@@ -62,9 +61,7 @@ ScanPlan plan_scan(TimePoint now, const SearchJobPointer& job) {
                    : std::min(k, compute_rare_count(k, peer_share, kMaxRepetitionProbability)),
           .text_count =
               previous_hit_count != 0 ? 0 : std::min(kMaxTextCount, compute_text_count(*job, peer_share)),
-          // A slice reports its hits before it fetches.
-          .deadline =
-              job->deadline - (job->slice ? Duration::zero() : (job->deadline - now) / kFetchReserveDivisor)};
+          .deadline = job->deadline - (job->deadline - now) / kFetchReserveDivisor};
 }
 
 Result<ScanPlan> plan_repeated_scan(TimePoint now, const ScanPlan& previous) {

@@ -6,13 +6,6 @@
 #include "search/scan_plan.h"
 
 namespace driftless {
-namespace {
-
-// The best hits so far are fetched once the open shards are expected to hold at most this many winners. The
-// last reply then often needs no fetch of its own.
-constexpr double kMaxOutstandingWinnerCount = 0.5;
-
-}  // namespace
 
 void ScanScheduler::submit(TimePoint now, SearchId id, const SearchJobPointer& job) {
   budget_.record_search();
@@ -56,16 +49,13 @@ void ScanScheduler::receive_replies(TimePoint now, CallId call_id, std::vector<Q
   Call& call = calls_.at(call_id);
   call.load->record_message(now);
   for (QueryReply& reply : replies) {
-    const Query& query = call.queries.at(reply.query_index);
-    if (query.is_open) {
-      receive_reply(now, call_id, call, std::move(reply));
-    } else {
-      events_.texts.push_back({TextEvent::Kind::kDelivered, query.search, call_id, std::move(reply.hits)});
+    if (call.queries.at(reply.query_index).is_open) {
+      receive_reply(now, call, std::move(reply));
     }
   }
 }
 
-void ScanScheduler::receive_reply(TimePoint now, CallId call_id, Call& call, QueryReply reply) {
+void ScanScheduler::receive_reply(TimePoint now, Call& call, QueryReply reply) {
   const SearchId id = call.queries[reply.query_index].search;
   close_query(call, call.queries[reply.query_index]);
   Scan& scan = scans_.at(id);
@@ -87,10 +77,6 @@ void ScanScheduler::receive_reply(TimePoint now, CallId call_id, Call& call, Que
       hit.replica_index =
           std::countr_zero(routes.get_route(routes.find_shard(hit.id)).get_replica_bit(call.node));
     }
-  }
-  if (const auto text_count = std::min<ptrdiff_t>(reply.pending_text_count, std::ssize(reply.hits))) {
-    events_.texts.push_back(
-        {TextEvent::Kind::kAnnounced, id, call_id, {reply.hits.begin(), reply.hits.begin() + text_count}});
   }
   HitList list{std::move(reply.hits), (*call.plans)[reply.query_index].max_distance};
   advance_scan(now, id, scan.round.record_reply(call.node, call.shards, std::move(list), reply.excluded));
@@ -122,22 +108,19 @@ void ScanScheduler::advance_scan(TimePoint now, SearchId id, std::span<const Sha
   if (!scan.median_latency && open_share <= 0.5) {
     scan.median_latency = now - *scan.batch_time;
   }
-  if (open_share * scan.plan.job->get_text_count() <= kMaxOutstandingWinnerCount) {
-    report_likely_winners(id, scan);
-  }
 }
 
 void ScanScheduler::report_likely_winners(SearchId id, Scan& scan) {
   if (scan.plan.job->request->is_collapsed()) {
     return;
   }
-  TextEvent event{TextEvent::Kind::kLikelyWinners, id};
+  LikelyWinners event{id};
   for (const SearchHit* hit : select_best_hits(scan.round.get_hit_lists(), scan.plan.job->get_text_count())) {
     if (hit->text.empty()) {
       event.hits.push_back(*hit);
     }
   }
-  events_.texts.push_back(std::move(event));
+  events_.likely_winners.push_back(std::move(event));
 }
 
 void ScanScheduler::finish_scan(TimePoint now, SearchId id) {

@@ -16,21 +16,14 @@ struct ScanOutcome {
   TimePoint batch_time;
 };
 
-struct TextEvent {
-  enum class Kind {
-    kLikelyWinners,  // The scan goes on, but the texts of these hits will probably be needed.
-    kAnnounced,      // The aggregator of the call is fetching the texts of these hits.
-    kDelivered,      // These hits have the texts that it has found.
-  };
-
-  Kind kind{};
+// The scan waits for a further replica, but the texts of these hits will probably be needed.
+struct LikelyWinners {
   SearchId search{};
-  CallId call{};
   std::vector<SearchHit> hits;
 };
 
 struct ScanEvents {
-  std::vector<TextEvent> texts;
+  std::vector<LikelyWinners> likely_winners;
   std::vector<ScanOutcome> outcomes;
 };
 
@@ -89,7 +82,7 @@ class ScanScheduler {
 
   // scan_scheduler.cpp: replies, and the end of a scan.
   void start_scan(SearchId id, ScanPlan plan);
-  void receive_reply(TimePoint now, CallId call_id, Call& call, QueryReply reply);
+  void receive_reply(TimePoint now, Call& call, QueryReply reply);
   // Returns null unless that query of the call is open.
   Call* find_open_call(CallId call_id, uint32_t query_index);
   static void close_query(Call& call, Query& query);

@@ -23,7 +23,7 @@ struct ReplicaName {
 // The part of another gateway's search that an aggregator runs.
 struct SearchSlice {
   std::shared_ptr<const std::vector<ShardId>> shards;  // Sorted and distinct.
-  uint32_t text_count = 0;                             // Only this many hits, the first ones, need a text.
+  uint32_t text_count = 0;  // The first hits whose texts are fetched, if that is quick.
 };
 
 struct SearchJob {
@@ -61,8 +61,6 @@ struct QueryReply {
   std::vector<SearchHit> hits;  // Ordered by distance and ID, over the shards that are not excluded.
   std::vector<ShardExclusion> excluded;
   bool has_too_many_ties = false;
-  // An aggregator sends a second reply for the query, with those of this many first hits that have a text.
-  uint32_t pending_text_count = 0;
 };
 
 struct TextReference {
@@ -111,12 +109,6 @@ struct ConfirmCodes {
   Duration timeout{};
 };
 
-// The hits of a slice are known, but some of their texts are not. FinishSearch follows.
-struct ReportHits {
-  SearchId search{};
-  SearchAnswer answer;
-};
-
 struct SearchTimes {
   TimePoint submitted;
   TimePoint batched;
@@ -131,7 +123,7 @@ struct FinishSearch {
   SearchTimes times;  // Complete only with an answer.
 };
 
-using SearchAction = std::variant<SendScan, CancelScan, SendFetch, ConfirmCodes, ReportHits, FinishSearch>;
+using SearchAction = std::variant<SendScan, CancelScan, SendFetch, ConfirmCodes, FinishSearch>;
 
 // Collects the actions of a coordinator's parts.
 struct SearchOutbox {

@@ -47,32 +47,8 @@ void TextFetcher::request_texts(SearchId id, const SearchJobPointer& job, std::s
   }
 }
 
-void TextFetcher::expect_texts(TimePoint now, SearchId id, const SearchJobPointer& job, CallId call,
-                               std::span<const SearchHit> hits) {
-  Transfer& transfer = expectations_[{id, call}] = {now, add_texts(id, job, hits)};
-  for (const TextKey& key : transfer.keys) {
-    ++find_missing_text(key)->request_count;
-  }
-}
-
-void TextFetcher::receive_expected_texts(SearchId id, CallId call, std::span<const SearchHit> hits) {
-  const auto expectation = expectations_.extract({id, call});
-  if (!expectation) {
-    return;
-  }
-  for (const TextKey& key : expectation.mapped().keys) {
-    const RouteTable& routes = *searches_.at(id).job->routes;
-    const auto hit = std::ranges::find_if(hits, [&](const SearchHit& other) {
-      return other.version == key.reference.version && routes.find_shard(other.id) == key.reference.shard;
-    });
-    end_request(key, hit == hits.end() ? PassageText() : PassageText{hit->text, hit->metadata});
-  }
-}
-
 void TextFetcher::remove_search(SearchId id) {
   searches_.erase(id);
-  expectations_.erase(expectations_.lower_bound({id, CallId{0}}),
-                      expectations_.upper_bound({id, CallId{UINT64_MAX}}));
 }
 
 void TextFetcher::enqueue_on_next_replica(const TextKey& key, Text& text) {
@@ -162,9 +138,6 @@ Result<bool> TextFetcher::fill_texts(SearchId id, std::span<SearchHit> hits) {
 void TextFetcher::check_timers(TimePoint now) {
   for (auto& [id, call] : calls_) {
     hedge_transfer(call.transfer, now - call.transfer.start_time);
-  }
-  for (auto& [key, transfer] : expectations_) {
-    hedge_transfer(transfer, now - transfer.start_time);
   }
   for (auto& [address, peer] : peers_) {
     for (auto& [priority, transfer] : peer.queue) {

@@ -19,10 +19,6 @@ class TextFetcher {
 
   // Queues the hits that have no text, and that the search has not requested or expected yet.
   void request_texts(SearchId id, const SearchJobPointer& job, std::span<const SearchHit> hits);
-  // Waits for the aggregator of a scan call to send the texts. Those that it omits or delays are fetched.
-  void expect_texts(TimePoint now, SearchId id, const SearchJobPointer& job, CallId call,
-                    std::span<const SearchHit> hits);
-  void receive_expected_texts(SearchId id, CallId call, std::span<const SearchHit> hits);
   // Returns the searches that the call was for.
   std::vector<SearchId> receive_texts(TimePoint now, CallId call, Result<std::vector<PassageText>> texts);
 
@@ -39,7 +35,7 @@ class TextFetcher {
     PassageText content;
     uint32_t scanning_replica_index = 0;
     ReplicaMask tried_replicas = 0;
-    uint32_t request_count = 0;  // The queues, calls and expectations that it is in.
+    uint32_t request_count = 0;  // The queues and calls that it is in.
     bool has_arrived = false;
   };
   struct Search {
@@ -84,7 +80,6 @@ class TextFetcher {
   std::map<SearchId, Search> searches_;
   std::map<std::string, Peer> peers_;  // By address. Only those with a call or a queue.
   std::map<CallId, Call> calls_;
-  std::map<std::pair<SearchId, CallId>, Transfer> expectations_;
 };
 
 }  // namespace driftless

@@ -53,7 +53,6 @@ struct ScanAggregator::Scan {
   struct Query {
     std::stop_source cancellation;
     uint32_t text_count = 0;
-    bool has_reported_hits = false;
   };
 
   uint64_t id = 0;
@@ -109,20 +108,9 @@ Status ScanAggregator::start_scan(const proto::ScanRequest& request, const Reply
     const TimePoint deadline = scan->start_time + search.timeout;
     driver_.submit({std::make_shared<const SearchRequest>(std::move(search)), code, scan->space, deadline,
                     *topology, SearchSlice{*shards, text_count}},
-                   {std::bind_front(&ScanAggregator::finish_query, this, scan, index),
-                    std::bind_front(&ScanAggregator::report_hits, scan, index)});
+                   std::bind_front(&ScanAggregator::finish_query, this, scan, index));
   }
   return {};
-}
-
-void ScanAggregator::report_hits(const std::shared_ptr<Scan>& scan, uint32_t query_index,
-                                 SearchAnswer answer) {
-  Scan::Query& query = scan->queries[query_index];
-  query.has_reported_hits = true;
-  limit_texts(answer.hits, 0);
-  const QueryReply reply{query_index, std::move(answer.hits), std::move(answer.excluded), false,
-                         query.text_count};
-  scan->stream.send_part(encode_scan_response(scan->space, {&reply, 1}, Clock::now() - scan->start_time));
 }
 
 void ScanAggregator::finish_query(const std::shared_ptr<Scan>& scan, uint32_t query_index,
@@ -136,9 +124,6 @@ void ScanAggregator::finish_query(const std::shared_ptr<Scan>& scan, uint32_t qu
   QueryReply reply = answer ? QueryReply{query_index, std::move(answer->hits), std::move(answer->excluded)}
                             : make_refusal(query_index, *scan->shards, answer.error());
   limit_texts(reply.hits, query.text_count);
-  if (query.has_reported_hits) {
-    std::erase_if(reply.hits, [](const SearchHit& hit) { return hit.text.empty(); });
-  }
   std::string payload = encode_scan_response(scan->space, {&reply, 1}, now - scan->start_time);
   if (++scan->finished_count < scan->queries.size()) {
     scan->stream.send_part(std::move(payload));

@@ -23,7 +23,6 @@ class ScanAggregator {
   struct Scan;
 
   [[nodiscard]] Status start_scan(const proto::ScanRequest& request, const ReplyStream& stream);
-  static void report_hits(const std::shared_ptr<Scan>& scan, uint32_t query_index, SearchAnswer answer);
   void finish_query(const std::shared_ptr<Scan>& scan, uint32_t query_index, Result<SearchAnswer> answer,
                     const SearchTimes& times);
 

@@ -34,8 +34,8 @@ SearchDriver::SearchDriver(const GatewayContext& context, EventLoop& loop, RpcCl
       first_scan_id_(hash_bytes(generate_random_bytes(sizeof(uint64_t)))),
       coordinator_(options) {}
 
-void SearchDriver::submit(SearchJob job, SearchCallbacks callbacks) {
-  callbacks_.emplace(coordinator_.submit(Clock::now(), std::move(job)), std::move(callbacks));
+void SearchDriver::submit(SearchJob job, SearchCallback on_finished) {
+  callbacks_.emplace(coordinator_.submit(Clock::now(), std::move(job)), std::move(on_finished));
   schedule_poll();
 }
 
@@ -152,12 +152,8 @@ void SearchDriver::execute_action(ConfirmCodes action) {
       });
 }
 
-void SearchDriver::execute_action(ReportHits action) {
-  callbacks_.at(action.search).on_hits(std::move(action.answer));
-}
-
 void SearchDriver::execute_action(FinishSearch action) {
-  callbacks_.extract(action.search).mapped().on_finished(std::move(action.answer), action.times);
+  callbacks_.extract(action.search).mapped()(std::move(action.answer), action.times);
 }
 
 }  // namespace driftless

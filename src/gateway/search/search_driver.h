@@ -8,10 +8,7 @@
 
 namespace driftless {
 
-struct SearchCallbacks {
-  Callback<void(Result<SearchAnswer>, const SearchTimes&)> on_finished;
-  Callback<void(SearchAnswer)> on_hits;  // Only for a slice. See ReportHits.
-};
+using SearchCallback = Callback<void(Result<SearchAnswer>, const SearchTimes&)>;
 
 // Use it on the loop's thread only. Callbacks run there too.
 class SearchDriver {
@@ -19,7 +16,7 @@ class SearchDriver {
   SearchDriver(const GatewayContext& context, EventLoop& loop, RpcClient& client,
                const SearchOptions& options);
 
-  void submit(SearchJob job, SearchCallbacks callbacks);
+  void submit(SearchJob job, SearchCallback on_finished);
 
  private:
   // The events of one loop iteration share a poll, and so their requests share messages.
@@ -29,7 +26,6 @@ class SearchDriver {
   void execute_action(const CancelScan& action);
   void execute_action(SendFetch action);
   void execute_action(ConfirmCodes action);
-  void execute_action(ReportHits action);
   void execute_action(FinishSearch action);
 
   const GatewayContext& context_;
@@ -38,7 +34,7 @@ class SearchDriver {
   const LatencyObjective objective_;
   const uint64_t first_scan_id_;
   SearchCoordinator coordinator_;
-  absl::flat_hash_map<SearchId, SearchCallbacks> callbacks_;
+  absl::flat_hash_map<SearchId, SearchCallback> callbacks_;
   bool is_poll_scheduled_ = false;
   TimePoint timer_time_ = TimePoint::max();  // Of the earliest timer that is known to be pending.
   // The plans of the last SendScan, which the other requests of its batch share.

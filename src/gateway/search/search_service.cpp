@@ -40,17 +40,17 @@ SearchOutcome classify_outcome(const Result<SearchAnswer>& answer) {
 // Thread-safe.
 void submit_job(EventLoop& loop, SearchDriver& driver, SearchJob job,
                 Callback<void(Result<SearchAnswer>)> on_answer) {
-  SearchCallbacks callbacks{
-      [on_answer = std::move(on_answer)](Result<SearchAnswer> answer, const SearchTimes& times) mutable {
-        if (answer) {
-          observe_stage(SearchStage::kTick, times.batched - times.submitted);
-          observe_stage(SearchStage::kScan, times.scanned - times.batched);
-          observe_stage(SearchStage::kFetch, Clock::now() - times.scanned);
-        }
-        on_answer(std::move(answer));
-      }};
-  loop.dispatch([&driver, job = std::move(job), callbacks = std::move(callbacks)]() mutable {
-    driver.submit(std::move(job), std::move(callbacks));
+  SearchCallback on_finished = [on_answer = std::move(on_answer)](Result<SearchAnswer> answer,
+                                                                  const SearchTimes& times) mutable {
+    if (answer) {
+      observe_stage(SearchStage::kTick, times.batched - times.submitted);
+      observe_stage(SearchStage::kScan, times.scanned - times.batched);
+      observe_stage(SearchStage::kFetch, Clock::now() - times.scanned);
+    }
+    on_answer(std::move(answer));
+  };
+  loop.dispatch([&driver, job = std::move(job), on_finished = std::move(on_finished)]() mutable {
+    driver.submit(std::move(job), std::move(on_finished));
   });
 }
 

@@ -129,7 +129,6 @@ class CoordinatorTest : public testing::Test {
     events.emplace(now + confirmation_latency,
                    [=, this] { coordinator.receive_confirmation(batch.searches, {}); });
   }
-  static void execute_action(const ReportHits&) { FAIL() << "only a slice reports its hits"; }
   void execute_action(const FinishSearch& finish) {
     EXPECT_TRUE(outcomes.emplace(finish.search, Outcome{finish.answer, now - finish.times.submitted}).second);
   }
