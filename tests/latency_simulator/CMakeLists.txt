@@ -1,0 +1,13 @@
+file(GLOB_RECURSE library_sources CONFIGURE_DEPENDS *.cpp)
+list(FILTER library_sources EXCLUDE REGEX "(_test|/main)\\.cpp$")
+
+add_library(latency_simulator STATIC ${library_sources})
+target_include_directories(latency_simulator PUBLIC ..)
+target_link_libraries(latency_simulator PUBLIC driftless_search driftless_controller)
+
+add_executable(simulate_latency main.cpp)
+target_link_libraries(simulate_latency PRIVATE latency_simulator CLI11::CLI11)
+
+add_executable(latency_simulator_test calibration_test.cpp)
+target_link_libraries(latency_simulator_test PRIVATE latency_simulator GTest::gmock_main)
+add_test(NAME latency_simulator_test COMMAND latency_simulator_test)

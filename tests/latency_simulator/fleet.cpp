@@ -1,0 +1,151 @@
+#include "latency_simulator/fleet.h"
+
+#include "controller/placement.h"
+#include "latency_simulator/released/released_gateway.h"
+#include "latency_simulator/servers/production_gateway.h"
+
+namespace driftless::latency {
+namespace {
+
+constexpr uint32_t kReplicaCount = 3;
+constexpr uint32_t kFaultyIndex = 1;
+constexpr double kBurstWritesPerS = 3500;
+constexpr Seconds kFailureTimeout = 1500ms;
+constexpr Seconds kHeartbeatDelay = 20ms;
+
+}  // namespace
+
+Fleet::Fleet(Scenario scenario)
+    : scenario_(std::move(scenario)), simulation_(scenario_.seed), corpus_(scenario_.shard_count) {
+  for (uint32_t index = 0; index < scenario_.node_count; ++index) {
+    nodes_.emplace_back(*this);
+  }
+  for (size_t index = 0; index < scenario_.gateway_count; ++index) {
+    if (scenario_.design == Design::kProduction) {
+      gateways_.push_back(std::make_unique<ProductionGateway>(*this));
+    } else {
+      gateways_.push_back(std::make_unique<ReleasedGateway>(*this));
+    }
+  }
+  place_replicas();
+  publish_routes();
+}
+
+ScanServer& Fleet::get_server(const std::string& address) {
+  const size_t index = std::stoul(address);
+  if (index < nodes_.size()) {
+    return nodes_[index];
+  }
+  return *gateways_[index - nodes_.size()];
+}
+
+void Fleet::place_replicas() {
+  std::vector<std::string> names;
+  for (size_t index = 0; index < nodes_.size(); ++index) {
+    const std::string& name = names.emplace_back(std::to_string(index));
+    routes_.nodes.push_back({name, name});
+  }
+  for (const std::vector<std::string>& replicas : place_shards(scenario_.shard_count, kReplicaCount, names)) {
+    ShardRoute& route = routes_.shards.emplace_back();
+    for (const std::string& name : replicas) {
+      route.replica_nodes.push_back(std::stoul(name));
+    }
+    route.primary_node = route.replica_nodes.front();
+    route.verified_replicas = (1U << kReplicaCount) - 1;
+    std::ranges::sort(route.replica_nodes);
+  }
+  routes_.update_max_node_share();
+}
+
+void Fleet::publish_routes() {
+  is_publication_scheduled_ = false;
+  std::vector<NodeRoute> live_gateways;
+  for (size_t index = 0; index < gateways_.size(); ++index) {
+    if (const std::string name = std::to_string(nodes_.size() + index);
+        gateways_[index]->get_machine().is_running()) {
+      live_gateways.push_back({name, name});
+    }
+  }
+  const AggregationOptions& aggregation = scenario_.search.aggregation;
+  for (size_t index = 0; index < live_gateways.size(); ++index) {
+    const auto routes = std::make_shared<RouteTable>(routes_);
+    if (nodes_.size() >= aggregation.min_node_count) {
+      routes->aggregation_tier =
+          build_aggregation_tier(routes_, live_gateways, index, aggregation.max_aggregator_count);
+    }
+    gateways_[std::stoul(live_gateways[index].name) - nodes_.size()]->set_routes(routes);
+  }
+}
+
+void Fleet::evict_after_timeout(uint32_t node) {
+  simulation_.schedule_after(kFailureTimeout, [this, node] {
+    for (ShardRoute& route : routes_.shards) {
+      route.verified_replicas &= ~route.get_replica_bit(node);
+      if (route.primary_node == node) {
+        route.primary_node = route.replica_nodes[route.replica_nodes.front() == node ? 1 : 0];
+      }
+    }
+    publish_routes();
+  });
+}
+
+void Fleet::set_repairing(ShardId shard, bool is_repairing, double core_count) {
+  ShardRoute& route = routes_.shards[to_underlying(shard)];
+  route.verified_replicas = 0;
+  route.expected_exclusion = is_repairing ? std::optional(proto::EXCLUSION_REPAIRING) : std::nullopt;
+  for (const uint32_t node : route.replica_nodes) {
+    Machine& machine = nodes_[node].get_machine();
+    machine.add_background_cores(is_repairing ? core_count : -core_count);
+    route.verified_replicas |= !is_repairing && machine.is_running() ? route.get_replica_bit(node) : 0;
+  }
+  if (!std::exchange(is_publication_scheduled_, true)) {
+    simulation_.schedule_after(kHeartbeatDelay, [this] { publish_routes(); });
+  }
+}
+
+// The repair takes the share of each node's cores that the shard's searches no longer need.
+void Fleet::drift_shard(ShardId shard) {
+  const double core_count = static_cast<double>(scenario_.node_core_count * scenario_.node_count) /
+                            (scenario_.shard_count * kReplicaCount);
+  drifted_shards_.insert(shard);
+  repairing_shards_.insert(shard);
+  set_repairing(shard, true, core_count);
+  simulation_.schedule_after(scenario_.repair_cost / core_count, [this, shard, core_count] {
+    repairing_shards_.erase(shard);
+    set_repairing(shard, false, core_count);
+  });
+}
+
+void Fleet::inject_fault(Fault fault) {
+  switch (fault) {
+    case Fault::kWriteBurst:
+      scenario_.traffic.writes_per_s = kBurstWritesPerS;
+      break;
+    case Fault::kLostNode:
+      nodes_[kFaultyIndex].get_machine().cut_power();
+      evict_after_timeout(kFaultyIndex);
+      break;
+    case Fault::kCutOffNode:
+      nodes_[kFaultyIndex].cut_peer_links();
+      evict_after_timeout(kFaultyIndex);
+      break;
+    case Fault::kSlowNode:
+      nodes_[kFaultyIndex].get_machine().scale_speed(0.5);
+      break;
+    case Fault::kLostAggregator:
+      gateways_[kFaultyIndex]->get_machine().cut_power();
+      simulation_.schedule_after(kFailureTimeout, [this] { publish_routes(); });
+      break;
+    case Fault::kSlowAggregator:
+      gateways_[kFaultyIndex]->get_machine().scale_speed(0.5);
+      break;
+    case Fault::kStorm:
+      // Consecutive shards are in different groups of nodes.
+      for (uint32_t shard = 0; shard < scenario_.drifted_shard_count; ++shard) {
+        drift_shard(ShardId{shard});
+      }
+      break;
+  }
+}
+
+}  // namespace driftless::latency

@@ -1,0 +1,55 @@
+// The properties of machines and of their network. docs/latency-simulator.md gives the source of each value.
+#pragma once
+
+#include "latency_simulator/distributions.h"
+
+namespace driftless::latency {
+
+// Costs are processor times on a machine of mean speed.
+struct Environment {
+  Seconds one_way_delay;
+  double delay_sigma = 0.4;  // Of the logarithm of each machine's half of that delay.
+  Seconds mean_jitter;
+  // At each end of a message.
+  Seconds message_cost;
+  Seconds byte_cost;
+  double serial_packet_share = 0;  // The part of those costs that one thread of the machine bears.
+  // The host's work for a message. It counts toward the machine's quota, which is its cores' time in each
+  // period. A machine that has used its quota stops until the next period.
+  Seconds host_message_cost{};
+  Seconds period = 100ms;
+
+  // Of the logarithm of the speed: between machines, and between the periods of one core.
+  double speed_sigma = 0;
+  double speed_change_sigma = 0.22;
+  // The host stops a whole machine this often, for a lognormal duration.
+  Seconds mean_stall_interval = 500ms;
+  Seconds mean_single_core_stall_interval = 120ms;  // There, other processes have the same effect.
+  Seconds mean_stall_duration = 1500us;
+  double stall_sigma = 1.3;
+  // For a thread that wakes while the scan occupies every core.
+  Seconds mean_wakeup_delay = 400us;
+  Seconds wakeup_cost = 20us;
+};
+
+// Virtual machines on shared hosts, joined by user-space tunnels.
+inline constexpr Environment kTunnelledMachines{.one_way_delay = 700us,
+                                                .mean_jitter = 250us,
+                                                .message_cost = 55us,
+                                                .byte_cost = 8ns,
+                                                .serial_packet_share = 0.28,
+                                                .host_message_cost = 100us,
+                                                .speed_sigma = 0.15};
+
+// Processes on one such machine. Each is modelled as a machine with its share of the cores.
+inline constexpr Environment kLoopback{
+    .one_way_delay = 10us, .mean_jitter = 20us, .message_cost = 8us, .byte_cost = 0.3ns, .speed_sigma = 0.03};
+
+// The same machines on an ordinary network. These values are assumed, not measured.
+inline constexpr Environment kDataCenter{.one_way_delay = 100us,
+                                         .mean_jitter = 50us,
+                                         .message_cost = 8us,
+                                         .byte_cost = 0.5ns,
+                                         .speed_sigma = 0.15};
+
+}  // namespace driftless::latency

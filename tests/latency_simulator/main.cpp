@@ -1,0 +1,129 @@
+// Runs one scenario of the latency simulator, or compares the simulator with the measured runs.
+#include <CLI/CLI.hpp>
+
+#include "latency_simulator/released/measured_runs.h"
+#include "latency_simulator/run.h"
+
+namespace driftless::latency {
+namespace {
+
+struct RunOptions {
+  uint64_t first_seed = 1;
+  uint64_t seed_count = 3;
+  double duration_s = 10;
+  bool is_verbose = false;
+};
+
+// Returns the medians of p50 and of p99 over the seeds.
+std::pair<double, double> run_seeds(Scenario scenario, const RunOptions& options, bool prints_runs) {
+  std::vector<Seconds> p50_values;
+  std::vector<Seconds> p99_values;
+  scenario.duration = Seconds(options.duration_s);
+  for (scenario.seed = options.first_seed; scenario.seed < options.first_seed + options.seed_count;
+       ++scenario.seed) {
+    const Recorder result = run_scenario(scenario);
+    p50_values.emplace_back(1ms * result.get_p50_ms());
+    p99_values.emplace_back(1ms * result.get_p99_ms());
+    if (prints_runs || options.is_verbose) {
+      fmt::print("seed {}: {}\n", scenario.seed, result.format_summary());
+    }
+    if (options.is_verbose) {
+      fmt::print("{}\n", result.format_details(scenario.duration));
+    }
+  }
+  return {compute_quantile_ms(p50_values, 0.5), compute_quantile_ms(p99_values, 0.5)};
+}
+
+std::string format_comparison(double simulated_ms, const std::optional<MeasuredRange>& measured) {
+  return fmt::format("{:5.1f} ms", simulated_ms) +
+         (measured ? fmt::format(", measured {} to {}: {:+.0f}%", measured->minimum_ms, measured->maximum_ms,
+                                 100 * measured->compute_error(simulated_ms))
+                   : "");
+}
+
+void add_calibrate_command(CLI::App& app, const RunOptions& options) {
+  CLI::App& command = *app.add_subcommand("calibrate", "Simulate the measured runs of release 41f7d39");
+  const CLI::Option* prefix = command.add_option("prefix", "Of the names of the runs");
+  command.callback([&options, prefix] {
+    for (const MeasuredRun& run : list_measured_runs()) {
+      if (run.name.starts_with(prefix->as<std::string>())) {
+        const auto [p50_ms, p99_ms] = run_seeds(run.scenario, options, false);
+        fmt::print("{:<24} p50 {:<38} p99 {}\n", run.name, format_comparison(p50_ms, run.p50),
+                   format_comparison(p99_ms, run.p99));
+      }
+    }
+  });
+}
+
+void add_milliseconds_option(CLI::App& command, const std::string& name, std::optional<Duration>& duration) {
+  command
+      .add_option_function<double>(
+          name, [&duration](double value) { duration = std::chrono::round<Duration>(1ms * value); },
+          "As on a gateway")
+      ->check(CLI::NonNegativeNumber);
+}
+
+void add_scenario_command(CLI::App& app, const std::string& name, const Scenario& defaults,
+                          const RunOptions& options) {
+  CLI::App& command = *app.add_subcommand(
+      name, fmt::format("Simulate {} shards on {} nodes", defaults.shard_count, defaults.node_count));
+  const auto scenario = std::make_shared<Scenario>(defaults);
+  const std::map<std::string, Fault> faults{{"write-burst", Fault::kWriteBurst},
+                                            {"lost-node", Fault::kLostNode},
+                                            {"cut-off-node", Fault::kCutOffNode},
+                                            {"slow-node", Fault::kSlowNode},
+                                            {"lost-aggregator", Fault::kLostAggregator},
+                                            {"slow-aggregator", Fault::kSlowAggregator},
+                                            {"storm", Fault::kStorm}};
+  command.add_option("--fault", scenario->faults, "Begins after a tenth of the duration")
+      ->transform(CLI::CheckedTransformer(faults));
+  command.add_option("--rate", scenario->traffic.searches_per_s, "Searches per second")
+      ->check(CLI::PositiveNumber);
+  command.add_option("--gateways", scenario->gateway_count, "All gateways, with the aggregators");
+  command.add_option("--dedicated-aggregators", scenario->dedicated_aggregator_count,
+                     "Gateways without clients");
+  command.add_option("--gateway-cores", scenario->gateway_core_count, "Cores of each gateway")
+      ->check(CLI::PositiveNumber);
+  command.add_option("--aggregators", scenario->search.aggregation.max_aggregator_count, "As on a gateway")
+      ->check(CLI::PositiveNumber);
+  command.add_option("--aggregation-nodes", scenario->search.aggregation.min_node_count, "As on a gateway");
+  command.add_option("--hedge-budget", scenario->search.hedge_budget_ratio, "As on a gateway");
+  add_milliseconds_option(command, "--tick-ms", scenario->search.tick);
+  add_milliseconds_option(command, "--aggregation-tick-ms", scenario->search.aggregation_tick);
+  command.add_flag_callback(
+      "--spread", [scenario] { scenario->search.replica_choice = ReplicaChoice::kSpread; },
+      "As --replica-choice spread on a gateway");
+  command.add_flag_callback(
+      "--data-center", [scenario] { scenario->environment = kDataCenter; },
+      "An ordinary network instead of tunnels");
+  command.callback([scenario, &options] {
+    if (scenario->dedicated_aggregator_count >= scenario->gateway_count) {
+      throw CLI::ValidationError(
+          fmt::format("--gateways is {}: expected more than the {} dedicated aggregators",
+                      scenario->gateway_count, scenario->dedicated_aggregator_count));
+    }
+    run_seeds(*scenario, options, true);
+  });
+}
+
+}  // namespace
+}  // namespace driftless::latency
+
+int main(int argc, char** argv) {
+  namespace latency = driftless::latency;
+  latency::RunOptions options;
+  CLI::App app("Simulates the latency of searches");
+  app.require_subcommand(1)->fallthrough();
+  app.add_option("--seed", options.first_seed, "The first seed")->capture_default_str();
+  app.add_option("--count", options.seed_count, "The number of seeds")->capture_default_str();
+  app.add_option("--duration", options.duration_s, "Measured seconds")
+      ->check(CLI::PositiveNumber)
+      ->capture_default_str();
+  app.add_flag("-v", options.is_verbose, "Print stages, message rates and utilization");
+  latency::add_calibrate_command(app, options);
+  for (const auto& [name, scenario] : latency::get_scenarios()) {
+    latency::add_scenario_command(app, name, scenario, options);
+  }
+  CLI11_PARSE(app, argc, argv);
+  return 0;
+}

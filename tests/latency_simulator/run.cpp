@@ -1,0 +1,110 @@
+#include "latency_simulator/run.h"
+
+#include "latency_simulator/fleet.h"
+
+namespace driftless::latency {
+namespace {
+
+constexpr size_t kClientCoreCount = 8;
+// Longer than the timeout of a search.
+constexpr Seconds kDrainDuration = 1200ms;
+
+class Run {
+ public:
+  explicit Run(const Scenario& scenario)
+      : fleet_(scenario),
+        client_(fleet_.create_machine(kClientCoreCount, kClientCoreCount)),
+        query_random_(~scenario.seed) {}
+
+  Recorder execute_run() && {
+    schedule_search(Seconds::zero());
+    schedule_write();
+    simulation_.run_until(scenario_.warm_up);
+    fleet_.get_recorder() = {};
+    simulation_.run_until(scenario_.warm_up + scenario_.duration / 10);
+    std::ranges::for_each(scenario_.faults, std::bind_front(&Fleet::inject_fault, &fleet_));
+    simulation_.run_until(end_time_);
+    record_utilization();
+    simulation_.run_until(end_time_ + kDrainDuration);
+    fleet_.get_recorder().outcome_counts[Outcome::kRefused] += unanswered_count_;
+    return std::move(fleet_.get_recorder());
+  }
+
+ private:
+  GatewayModel& select_gateway(Random& random) {
+    return fleet_.get_gateway(
+        scenario_.dedicated_aggregator_count +
+        random.draw_below(scenario_.gateway_count - scenario_.dedicated_aggregator_count));
+  }
+
+  void schedule_search(Seconds send_time) {
+    if (send_time >= end_time_) {
+      return;
+    }
+    simulation_.schedule_at(send_time, [this, send_time] {
+      GatewayModel& gateway = select_gateway(query_random_);
+      const size_t slice_count =
+          gateway.get_routes()->aggregation_tier ? scenario_.search.aggregation.max_aggregator_count : 1;
+      ++unanswered_count_;
+      gateway.send_search(client_,
+                          fleet_.get_corpus().draw_query(query_random_, scenario_.traffic,
+                                                         scenario_.scan_costs.cost_sigma, slice_count),
+                          [this, send_time](Outcome outcome) {
+                            --unanswered_count_;
+                            if (send_time >= scenario_.warm_up || outcome == Outcome::kWrong) {
+                              fleet_.get_recorder().record_search(outcome,
+                                                                  simulation_.get_time() - send_time);
+                            }
+                          });
+      schedule_search(send_time +
+                      Seconds(draw_exponential(query_random_) / scenario_.traffic.searches_per_s));
+    });
+  }
+
+  void schedule_write() {
+    Random& random = simulation_.get_random();
+    simulation_.schedule_after(
+        Seconds(draw_exponential(random) / scenario_.traffic.writes_per_s), [this, &random] {
+          const auto shard = static_cast<ShardId>(random.draw_below(scenario_.shard_count));
+          fleet_.get_node(fleet_.get_routes().get_route(shard).primary_node.value())
+              .send_write(select_gateway(random).get_machine(), shard);
+          if (simulation_.get_time() < end_time_) {
+            schedule_write();
+          }
+        });
+  }
+
+  void record_utilization() {
+    Recorder& recorder = fleet_.get_recorder();
+    const Seconds node_time = end_time_ * scenario_.node_count * scenario_.node_core_count;
+    for (size_t index = 0; index < scenario_.node_count; ++index) {
+      const Machine& machine = fleet_.get_node(index).get_machine();
+      recorder.node_scan_utilization += machine.get_scan_time() / node_time;
+      recorder.node_task_utilization += machine.get_task_time() / node_time;
+    }
+    for (size_t index = 0; index < scenario_.gateway_count; ++index) {
+      const Machine& machine = fleet_.get_gateway(index).get_machine();
+      recorder.max_gateway_utilization =
+          std::max(recorder.max_gateway_utilization,
+                   machine.get_task_time() / (end_time_ * scenario_.gateway_core_count));
+      recorder.max_gateway_thread_utilization =
+          std::max(recorder.max_gateway_thread_utilization, machine.get_busiest_thread_time() / end_time_);
+    }
+  }
+
+  Fleet fleet_;
+  const Scenario& scenario_ = fleet_.get_scenario();
+  Simulation& simulation_ = fleet_.get_simulation();
+  const Seconds end_time_ = scenario_.warm_up + scenario_.duration;
+  Machine client_;
+  Random query_random_;  // Separate, so that a seed gives every design the same queries.
+  size_t unanswered_count_ = 0;
+};
+
+}  // namespace
+
+Recorder run_scenario(const Scenario& scenario) {
+  return Run(scenario).execute_run();
+}
+
+}  // namespace driftless::latency

@@ -1,0 +1,55 @@
+#include "latency_simulator/scenario.h"
+
+namespace driftless::latency {
+namespace {
+
+// Of 5 million passages.
+constexpr ScanCosts kFullShardCosts{.pass = 12ms,
+                                    .pass_share_of_one_query = 0.44,
+                                    .query = 400us,
+                                    .far_query = 1200us,
+                                    .cost_sigma = 0.5,
+                                    .k_exponent = 0.2,
+                                    .radius_factor = 0.55,
+                                    .sector_count = 8};
+
+Scenario create_fleet(uint32_t shard_count, uint32_t node_count, size_t aggregator_count,
+                      size_t front_gateway_count) {
+  return {.shard_count = shard_count,
+          .node_count = node_count,
+          .scan_costs = kFullShardCosts,
+          .gateway_count = aggregator_count + front_gateway_count,
+          .dedicated_aggregator_count = aggregator_count,
+          .search = {.aggregation = {.max_aggregator_count = aggregator_count}}};
+}
+
+std::map<std::string, Scenario> create_scenarios() {
+  Scenario width = create_fleet(400, 240, 8, 4);
+  width.node_core_count = 1;
+  width.gateway_core_count = 4;
+  width.scan_costs = get_exhaustive_scan_costs(5000);
+  Scenario slice = create_fleet(12, 12, 0, 2);
+  slice.drifted_shard_count = 4;
+  Scenario dense_slice = create_fleet(20, 12, 0, 2);
+  dense_slice.drifted_shard_count = 2;
+  return {{"slice", slice},
+          {"dense-slice", dense_slice},
+          {"width", width},
+          {"fleet", create_fleet(400, 400, 8, 4)},
+          {"dense-fleet", create_fleet(400, 240, 8, 4)},
+          {"tenfold-fleet", create_fleet(4000, 4000, 48, 8)}};
+}
+
+}  // namespace
+
+ScanCosts get_exhaustive_scan_costs(double row_count) {
+  const Seconds query_cost = 0.43ns * row_count;
+  return {.pass = 13ns * row_count, .query = query_cost, .far_query = query_cost};
+}
+
+const std::map<std::string, Scenario>& get_scenarios() {
+  static const std::map<std::string, Scenario> scenarios = create_scenarios();
+  return scenarios;
+}
+
+}  // namespace driftless::latency

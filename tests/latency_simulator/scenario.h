@@ -1,0 +1,58 @@
+// A cluster, its traffic and its faults.
+#pragma once
+
+#include <map>
+
+#include "latency_simulator/servers/scan_model.h"
+#include "search/search_options.h"
+
+namespace driftless::latency {
+
+enum class Design : uint8_t {
+  kProduction,  // The code of src/search.
+  kReleased,    // A model of release 41f7d39.
+};
+
+// Each lasts until the end of the run, except that drifted shards are repaired.
+enum class Fault : uint8_t {
+  kWriteBurst,
+  kLostNode,
+  kCutOffNode,  // From its peers, but not from the gateways.
+  kSlowNode,    // Half speed.
+  kLostAggregator,
+  kSlowAggregator,
+  kStorm,
+};
+
+struct Scenario {
+  uint64_t seed = 1;
+  Design design = Design::kProduction;
+  Environment environment = kTunnelledMachines;
+
+  uint32_t shard_count = 0;  // Each has three replicas.
+  uint32_t node_count = 0;
+  size_t node_core_count = 8;
+  ScanCosts scan_costs;
+
+  size_t gateway_count = 2;
+  size_t dedicated_aggregator_count = 0;  // The first gateways, which get no client requests.
+  size_t gateway_core_count = 8;
+  size_t gateway_thread_count = 4;
+  SearchOptions search;
+
+  Traffic traffic;
+  Seconds warm_up = 1s;
+  Seconds duration = 10s;
+
+  std::vector<Fault> faults;  // They begin after a tenth of the duration.
+  uint32_t drifted_shard_count = 30;
+  Seconds repair_cost = 35s;  // For each replica.
+};
+
+// Returns the costs of a shard that is too small for a layout.
+ScanCosts get_exhaustive_scan_costs(double row_count);
+
+// Returns the clusters of docs/latency-simulator.md by name.
+const std::map<std::string, Scenario>& get_scenarios();
+
+}  // namespace driftless::latency

@@ -1,0 +1,57 @@
+// A node: read fences, scans, text reads and the replication of writes.
+#pragma once
+
+#include <map>
+
+#include "latency_simulator/servers/scan_model.h"
+
+namespace driftless::latency {
+
+class Fleet;
+
+class NodeModel : public ScanServer {
+ public:
+  explicit NodeModel(Fleet& fleet);
+
+  // Both are called on the caller. on_fetched runs there too.
+  void send_fetch(Machine& caller, size_t text_count, Callback<void()> on_fetched);
+  void send_write(Machine& caller, ShardId shard);
+
+  // The node then reaches only the gateways.
+  void cut_peer_links() { has_peer_links_ = false; }
+
+ private:
+  struct Scan {
+    ScanCallPointer call;
+    Seconds start_time;
+    std::vector<ShardId> shards;  // Those that are scanned.
+    std::vector<ShardExclusion> excluded;
+    bool follows_fence = false;
+    bool is_confirmed = false;
+    std::vector<uint32_t> unsent_indexes;
+    size_t sent_count = 0;
+  };
+  using ScanPointer = std::shared_ptr<Scan>;
+
+  void receive_scan(const ScanCallPointer& call) override;
+  std::optional<proto::ExclusionReason> find_exclusion(ShardId shard) const;
+  void start_fence(const ScanPointer& scan);
+  void request_confirmation(const ScanPointer& scan, NodeModel& peer);
+  void submit_scan(const ScanPointer& scan);
+  void flush_replies(const ScanPointer& scan);
+  void read_texts(size_t text_count, Callback<void()> on_read);
+
+  std::vector<NodeModel*> list_peers(ShardId shard);
+  void send_to_peer(NodeModel& peer, size_t size_bytes, Seconds handler_cost, Callback<void()> on_received);
+  // Runs one stage of a write on all replicas, and on_finished after the first peer's response.
+  void replicate_stage(ShardId shard, size_t size_bytes, Seconds duration, std::function<void()> on_finished);
+
+  Fleet& fleet_;
+  ScanModel engine_;
+  bool has_peer_links_ = true;
+  NodeModel* fastest_peer_ = nullptr;
+  std::optional<Seconds> fence_stall_start_time_;
+  std::map<ShardId, size_t> unapplied_counts_;
+};
+
+}  // namespace driftless::latency

@@ -1,0 +1,59 @@
+// The timing of a node's scan engine.
+#pragma once
+
+#include <deque>
+#include <list>
+
+#include "latency_simulator/hardware/machine.h"
+#include "latency_simulator/servers/scan_call.h"
+
+namespace driftless::latency {
+
+// Processor times for one shard. A pass costs a fixed part, which its queries share, and a part per query.
+struct ScanCosts {
+  Seconds pass;
+  double pass_share_of_one_query = 1;  // Each query needs this share of the fixed part, independently.
+  Seconds query;                       // With k = 10.
+  Seconds far_pass{};                  // Added if the pass has a query that is far from the corpus.
+  Seconds far_query;
+  double cost_sigma = 0;     // Of the logarithm of a query's cost.
+  double k_exponent = 0;     // A query's cost grows with this power of k.
+  double radius_factor = 1;  // Replaces that growth if the query has a max_distance.
+  // A query joins the circular pass at the next sector, and leaves after all of them.
+  size_t sector_count = 1;
+};
+
+class ScanModel {
+ public:
+  using ResultCallback = Callback<void(uint32_t query_index)>;
+
+  ScanModel(Simulation& simulation, Machine& machine, const ScanCosts& costs)
+      : simulation_(simulation), machine_(machine), costs_(costs) {}
+
+  bool is_overloaded() const;
+  // Runs on_result once for each query of the call. shards must not be empty.
+  void submit(ScanCallPointer call, std::vector<ShardId> shards, ResultCallback on_result);
+
+ private:
+  struct Submission {
+    ScanCallPointer call;
+    std::vector<ShardId> shards;
+    ResultCallback on_result;
+    Seconds arrival_time;
+    size_t remaining_sector_count = 0;
+  };
+
+  void start_sector();
+  Seconds compute_pass_cost() const;
+  void finish_sector();
+
+  Simulation& simulation_;
+  Machine& machine_;
+  const ScanCosts costs_;
+  std::deque<Submission> waiting_;
+  std::list<Submission> running_;
+  size_t running_query_count_ = 0;
+  bool is_scanning_ = false;
+};
+
+}  // namespace driftless::latency

@@ -1,0 +1,48 @@
+// Queries, and the passages that are nearest to them.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "latency_simulator/distributions.h"
+#include "search/search_types.h"
+
+namespace driftless::latency {
+
+struct Traffic {
+  double searches_per_s = 6000;
+  double far_share = 0.25;      // Of the queries, those that are far from the corpus.
+  double large_k_share = 0.15;  // Those with a k from 25 to 100, instead of 10.
+  double writes_per_s = 35;
+};
+
+struct Query {
+  uint32_t k = 10;
+  bool is_far = false;
+  double cost_factor = 1;  // The same on every shard.
+  // The nearest passages, ordered by shard. A passage's distance is its rank.
+  std::vector<std::pair<ShardId, uint32_t>> neighbors;
+};
+
+using QueryPointer = std::shared_ptr<const Query>;
+
+class Corpus {
+ public:
+  explicit Corpus(uint32_t shard_count);
+
+  // The query has enough neighbors for each of slice_count slices to hold k of them, almost always.
+  QueryPointer draw_query(Random& random, const Traffic& traffic, double cost_sigma,
+                          size_t slice_count) const;
+  // Returns the first k of the query's neighbors on the shards, without texts.
+  std::vector<SearchHit> find_hits(const Query& query, std::span<const ShardId> shards, uint32_t k,
+                                   uint32_t max_distance = UINT32_MAX) const;
+  // Whether the answer is the top k of the shards that it does not exclude, with texts.
+  static bool is_exact(const Query& query, const SearchAnswer& answer);
+
+ private:
+  std::vector<std::string> ids_;  // For each shard, one ID that hashes to it.
+};
+
+}  // namespace driftless::latency
