@@ -9,15 +9,21 @@ namespace driftless {
 namespace {
 
 bool is_white_space(int32_t code_point) {
+  if (code_point < 0x80) {
+    return code_point == ' ' || (code_point >= '\t' && code_point <= '\r');
+  }
   const auto category = utf8proc_category(code_point);
-  return (code_point >= '\t' && code_point <= '\r') || code_point == 0x85 ||
-         category == UTF8PROC_CATEGORY_ZS || category == UTF8PROC_CATEGORY_ZL ||
+  return code_point == 0x85 || category == UTF8PROC_CATEGORY_ZS || category == UTF8PROC_CATEGORY_ZL ||
          category == UTF8PROC_CATEGORY_ZP;
 }
 
 }  // namespace
 
 int32_t consume_code_point(std::string_view& text) {
+  if (const auto byte = static_cast<uint8_t>(text.front()); byte < 0x80) {
+    text.remove_prefix(1);
+    return byte;
+  }
   int32_t code_point = kInvalidCodePoint;
   const auto length = utf8proc_iterate(reinterpret_cast<const uint8_t*>(text.data()),
                                        static_cast<utf8proc_ssize_t>(text.size()), &code_point);

@@ -237,7 +237,7 @@ double ShardIndex::get_warm_up_progress() const {
   return state_->warm_up_end ? state_->warm_up_progress : 1;
 }
 
-void ShardIndex::put(std::string_view id, const RowValues& values, RowTerms terms) {
+void ShardIndex::put(std::string_view id, const RowValues& values, RowTermsPointer terms) {
   std::unique_lock lock(state_->mutex);
   state_->record_change();
   state_->rows.put(id, values, std::move(terms));

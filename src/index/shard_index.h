@@ -5,10 +5,10 @@
 #include <optional>
 #include <string_view>
 
-#include "common/term.h"
 #include "index/row.h"
 #include "index/shard_index_options.h"
 #include "index/snapshot.h"
+#include "index/terms/term_table.h"
 
 namespace driftless {
 
@@ -31,8 +31,10 @@ class ShardIndex {
   double get_warm_up_progress() const;
 
   // Inserts row, or replaces the row with the same ID. Versions are not compared.
-  void put(const IndexRow& row) { put(row.id, row.values, extract_terms(row.metadata)); }
-  void put(std::string_view id, const RowValues& values, std::vector<FieldTerms> terms);
+  void put(const IndexRow& row) {
+    put(row.id, row.values, std::make_shared<const RowTerms>(extract_terms(row.metadata)));
+  }
+  void put(std::string_view id, const RowValues& values, RowTermsPointer terms);
   // Returns false if id is unknown.
   bool erase(std::string_view id);
   // Makes all changes so far visible to get_snapshot(), atomically. Costs about a microsecond.

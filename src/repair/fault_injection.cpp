@@ -92,8 +92,8 @@ Status VectorRewrite::rewrite_range(SpaceVectors& vectors, VersionRange range) {
       versions.push_back(version);
     }
   }
-  for (const std::span<const Version> unit : split_into_work_units(versions)) {
-    const auto view = vectors.create_view();
+  const auto view = vectors.create_view();
+  for (const std::span<const Version> unit : split_into_work_units<Version>(versions)) {
     if (!view || !budget.pace()) {
       return make_error(ErrorCode::kUnavailable, "space {} was closed", format_space_id(vectors.get_space()));
     }

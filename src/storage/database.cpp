@@ -61,11 +61,12 @@ Status Database::remove_incomplete_shards() {
   for (const ShardId shard : *incomplete_shards) {
     DRIFTLESS_RETURN_IF_ERROR(remove_shard(shard));
   }
-  return list_shards().and_then([this](const std::vector<ShardId>& shards) {
+  return list_shards().and_then([this](const std::vector<ShardId>& shards) -> Status {
     std::set<std::filesystem::path> directories;
     for (const ShardId shard : shards) {
-      directories.insert(get_pack_directory(*tables_, shard));
+      directories.insert({get_pack_directory(*tables_, shard), get_vector_directory(*tables_, shard)});
     }
+    DRIFTLESS_RETURN_IF_ERROR(remove_other_files(*tables_, get_vector_root(*tables_), directories));
     return remove_other_files(*tables_, get_pack_root(*tables_), directories);
   });
 }
@@ -150,6 +151,7 @@ Status Database::remove_shard(ShardId shard) {
   // No row that names a pack may come back after its file is gone.
   DRIFTLESS_RETURN_IF_ERROR(sync());
   DRIFTLESS_RETURN_IF_ERROR(remove_other_files(*tables_, get_pack_directory(*tables_, shard), {}));
+  DRIFTLESS_RETURN_IF_ERROR(remove_other_files(*tables_, get_vector_directory(*tables_, shard), {}));
   ++shard_change_count_;
   return {};
 }

@@ -268,7 +268,6 @@ void EntryApplier::retire_space(SpaceId space) {
     return;
   }
   spaces.erase(retired);
-  batch_.remove_prefix(Table::kVectors, Key(shard_).append(to_underlying(space)));
   applied_.retired_space = space;
 }
 

@@ -24,7 +24,7 @@ struct VersionRange {
   Version end = std::numeric_limits<Version>::max();
 };
 
-// An immutable view at one log position, vectors included. Thread-safe and cheap to create. It keeps
+// An immutable view at one log position, except for the vectors. Thread-safe and cheap to create. It keeps
 // deleted rows on disk, so release it within minutes. Visitors get ascending versions of live passages,
 // may move from the record, and return false to stop. Reads block on the disk. A visit that
 // succeeds has skipped no passage, and each text has matched its record's hash.
@@ -46,9 +46,11 @@ class ShardView {
   [[nodiscard]] virtual Status visit_vectors(
       SpaceId space, VersionRange range,
       Callback<bool(PassageRecord&, const StoredVector*)> visitor) const = 0;
-  // Reads no records, so it may visit the vectors of superseded versions, and does not prove completeness.
-  [[nodiscard]] virtual Status visit_stored_vectors(SpaceId space, VersionRange range,
-                                                    Callback<void(const StoredVector&)> visitor) const = 0;
+  // Reads no records, so it may visit the vectors of superseded versions. range must be short.
+  [[nodiscard]] virtual Status visit_stored_vectors(
+      SpaceId space, VersionRange range, Callback<void(const StoredVector&) const> visitor) const = 0;
+  // record must come from this view.
+  [[nodiscard]] virtual Result<std::string> read_text(const PassageRecord& record) const = 0;
   // The text is valid during the visitor's call.
   [[nodiscard]] virtual Status visit_texts(
       VersionRange range, Callback<bool(PassageRecord&, std::string_view)> visitor) const = 0;

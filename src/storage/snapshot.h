@@ -6,9 +6,8 @@
 namespace driftless {
 
 // In the order of the transfer, which begins with the packs. The receiver derives Table::kIds from the
-// records.
-inline constexpr std::array kSnapshotTables = {Table::kState, Table::kTexts, Table::kRecords,
-                                               Table::kVectors};
+// records, and restores its vectors as after any loss.
+inline constexpr std::array kSnapshotTables = {Table::kState, Table::kTexts, Table::kRecords};
 
 std::unique_ptr<SnapshotReader> create_snapshot_reader(std::unique_ptr<const PinnedShard> pinned);
 

@@ -4,11 +4,6 @@
 namespace driftless {
 namespace {
 
-// A drifted vector stays behind, and the receiver computes its own.
-bool is_exported(Table table, std::string_view key, std::string_view value) {
-  return table != Table::kVectors || key.starts_with(value.substr(std::min(value.size(), sizeof(Code))));
-}
-
 // Reads the packs first, and then the tables, group by group.
 class PinnedShardReader final : public SnapshotReader {
  public:
@@ -61,10 +56,6 @@ class PinnedShardReader final : public SnapshotReader {
       if (index < kSnapshotStateRows.size()) {
         rows_.emplace(tables_, table, Key(shard_, kSnapshotStateRows[index]), snapshot_);
       }
-    } else if (table == Table::kVectors) {
-      if (index == 0) {
-        rows_.emplace(tables_, table, Key(shard_), Key(shard_).get_prefix_end(), std::nullopt, snapshot_);
-      }
     } else {
       const Version first_version = table == Table::kTexts ? pack_index_ * kPackVersionCount : 0;
       if (const Version version = first_version + index * kGroupVersionCount;
@@ -93,9 +84,7 @@ class PinnedShardReader final : public SnapshotReader {
       }
       const std::string_view key = rows_->get_key().substr(Key(shard_).view().size());
       size_bytes += key.size() + rows_->get_value().size();
-      if (is_exported(table, key, rows_->get_value())) {
-        add_row(chunk, key, rows_->get_value());
-      }
+      add_row(chunk, key, rows_->get_value());
       rows_->advance();
     }
     return chunk;

@@ -67,10 +67,6 @@ class SnapshotWriter {
     proto::RecordRow record;
     for (int index = 0; index < chunk.keys_size(); ++index) {
       const Key key = std::move(Key(shard_).append(chunk.keys(index)));
-      if (!has_groups(table)) {
-        batch.put(table, key, chunk.values(index));
-        continue;
-      }
       batch.insert(table, key, chunk.values(index));
       if (table == Table::kRecords) {
         const Version version = decode_trailing_number(key.view());

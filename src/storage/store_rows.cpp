@@ -1,7 +1,5 @@
 #include "storage/store_rows.h"
 
-#include <cstring>
-
 namespace driftless {
 std::string encode_record(const PassageRecord& record) {
   thread_local proto::RecordRow row;
@@ -14,20 +12,6 @@ std::string encode_record(const PassageRecord& record) {
     row.add_code_digests(digest.code_digest);
   }
   return row.SerializeAsString();
-}
-
-std::string encode_vector(const StoredVector& vector) {
-  std::string value(view_code_bytes(vector.code));
-  return value.append(Key().append(to_underlying(vector.measured_space)).view());
-}
-
-std::optional<StoredVector> decode_vector(Version version, std::string_view value) {
-  if (value.size() != sizeof(Code) + sizeof(SpaceId)) {
-    return std::nullopt;
-  }
-  StoredVector vector{.version = version, .measured_space = SpaceId{decode_trailing_number(value)}};
-  std::memcpy(vector.code.data(), value.data(), sizeof(Code));
-  return vector;
 }
 
 void put_log_start(RowBatch& batch, ShardId shard, LogPoint last_trimmed) {

@@ -9,8 +9,6 @@
 namespace driftless {
 
 std::string encode_record(const PassageRecord& record);
-std::string encode_vector(const StoredVector& vector);
-std::optional<StoredVector> decode_vector(Version version, std::string_view value);
 
 void put_log_start(RowBatch& batch, ShardId shard, LogPoint last_trimmed);
 

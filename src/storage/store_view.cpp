@@ -30,11 +30,10 @@ class StoreView final : public ShardView {
   }
 
   Result<std::optional<StoredVector>> find_vector(SpaceId space, Version version) const override {
-    rocksdb::PinnableSlice value;
-    return tables_.read_row(Table::kVectors, make_vector_key(shard_, space, version), value, snapshot_)
-        .map([&](bool exists) {
-          return exists ? decode_vector(version, value.ToStringView()) : std::nullopt;
-        });
+    std::optional<StoredVector> found;
+    return visit_stored_vectors(space, {version, version + 1},
+                                [&](const StoredVector& vector) { found = vector; })
+        .map([&] { return found; });
   }
 
   Status visit_records(VersionRange range, Callback<bool(PassageRecord&)> visitor) const override {
@@ -58,29 +57,34 @@ class StoreView final : public ShardView {
 
   Status visit_vectors(SpaceId space, VersionRange range,
                        Callback<bool(PassageRecord&, const StoredVector*)> visitor) const override {
-    RowCursor vectors(tables_, Table::kVectors, make_vector_key(shard_, space, range.begin),
-                      make_vector_key(shard_, space, range.end), std::nullopt, snapshot_);
-    Result<std::optional<StoredVector>> vector;
+    std::vector<StoredVector> vectors;  // Of loaded_range. The version of a missing one is zero.
+    VersionRange loaded_range{0, 0};
+    Status status;
     DRIFTLESS_RETURN_IF_ERROR(visit_records(range, [&](PassageRecord& record) {
-      // Only a point lookup tells a missing vector from one that the cursor has skipped.
-      vector = vectors.advance_to_version(record.version) ? decode_vector(record.version, vectors.get_value())
-                                                          : find_vector(space, record.version);
-      return vector && visitor(record, *vector ? &**vector : nullptr);
+      if (record.version >= loaded_range.end) {
+        loaded_range = {record.version, std::min(range.end, record.version + kGroupVersionCount)};
+        vectors.assign(loaded_range.end - loaded_range.begin, {});
+        status = visit_stored_vectors(space, loaded_range, [&](const StoredVector& vector) {
+          vectors[vector.version - loaded_range.begin] = vector;
+        });
+      }
+      const StoredVector& vector = vectors[record.version - loaded_range.begin];
+      return status && visitor(record, vector.version == 0 ? nullptr : &vector);
     }));
-    DRIFTLESS_RETURN_IF_ERROR(vector);
-    return vectors.finish();
+    return status;
   }
 
   Status visit_stored_vectors(SpaceId space, VersionRange range,
-                              Callback<void(const StoredVector&)> visitor) const override {
-    RowCursor vectors(tables_, Table::kVectors, make_vector_key(shard_, space, range.begin),
-                      make_vector_key(shard_, space, range.end), std::nullopt, snapshot_);
-    for (; vectors.has_row(); vectors.advance()) {
-      if (const auto vector = decode_vector(decode_trailing_number(vectors.get_key()), vectors.get_value())) {
-        visitor(*vector);
-      }
-    }
-    return vectors.finish();
+                              Callback<void(const StoredVector&) const> visitor) const override {
+    const auto file = pinned_->vector_files.find(space);
+    return file == pinned_->vector_files.end()
+               ? Status()
+               : tables_.check_status(file->second->visit_vectors(range, visitor));
+  }
+
+  Result<std::string> read_text(const PassageRecord& record) const override {
+    thread_local proto::StoredPassage passage;
+    return read_passage(record, passage).map([] { return std::move(*passage.mutable_text()); });
   }
 
   Status visit_texts(VersionRange range,

@@ -3,13 +3,20 @@
 
 #include "storage/shard_store.h"
 #include "storage/text_store.h"
+#include "storage/vector_store.h"
 
 namespace driftless {
 
 // The caller guarantees that state is the store's, and that no entry is applied during the construction.
 struct PinnedShard {
-  PinnedShard(const Tables& tables, ShardId shard, proto::ShardState state, const TextStore& texts)
-      : tables(tables), shard(shard), state(std::move(state)), snapshot(tables), packs(texts.get_packs()) {}
+  PinnedShard(const Tables& tables, ShardId shard, proto::ShardState state, const TextStore& texts,
+              VectorFiles vector_files)
+      : tables(tables),
+        shard(shard),
+        state(std::move(state)),
+        snapshot(tables),
+        packs(texts.get_packs()),
+        vector_files(std::move(vector_files)) {}
 
   const Tables& tables;
   const ShardId shard;
@@ -17,6 +24,7 @@ struct PinnedShard {
   const PinnedSnapshot snapshot;
   // Taken after the snapshot, so every live text is in one of the two.
   const std::shared_ptr<const PackList> packs;
+  const VectorFiles vector_files;
 };
 
 std::shared_ptr<const ShardView> create_store_view(std::unique_ptr<const PinnedShard> pinned);

@@ -15,7 +15,7 @@ enum class Table : uint32_t {
   kIds = 3,
   kRecords = 4,
   kTexts = 5,
-  kVectors = 6,
+  kVectors = 6,  // Has rows only in format version 1.
   kSummaries = 7,
 };
 inline constexpr size_t kTableCount = 8;

@@ -2,6 +2,7 @@
 
 #include "common/mutex.h"
 #include "storage/entry_applier.h"
+#include "storage/migration.h"
 #include "storage/row_cursor.h"
 #include "storage/snapshot.h"
 
@@ -15,7 +16,11 @@ class TableShardStore final : public ShardStore {
   TableShardStore(const Tables& tables, ShardId shard, proto::ShardState state)
       : tables_(tables), shard_(shard), state_(std::move(state)) {}
 
-  Status open_packs() { return texts_.open_packs(); }
+  Status open_files() {
+    DRIFTLESS_RETURN_IF_ERROR(texts_.open_packs());
+    DRIFTLESS_RETURN_IF_ERROR(update_vector_files(get_state()));
+    return move_vectors_to_files(tables_, shard_, get_vector_files());
+  }
 
   ShardId get_shard() const override { return shard_; }
 
@@ -63,12 +68,8 @@ class TableShardStore final : public ShardStore {
   }
 
   Status write_vectors(SpaceId space, std::span<const StoredVector> vectors) override {
-    RowBatch batch(tables_, vectors.size() * (sizeof(StoredVector) + 32));
-    for (const StoredVector& vector : vectors) {
-      batch.put(Table::kVectors, make_vector_key(shard_, space, vector.version), encode_vector(vector));
-    }
-    const ReaderLock lock(retirement_mutex_);
-    return find_open_space(get_state(), space) == nullptr ? Status() : batch.write();
+    const std::shared_ptr<VectorFile> file = get_vector_files()[space];
+    return file ? tables_.check_status(file->write_vectors(vectors)) : Status();
   }
 
   Result<std::vector<AppliedEntry>> apply(std::span<const CommittedEntry> entries) override {
@@ -79,12 +80,11 @@ class TableShardStore final : public ShardStore {
       RowBatch batch(tables_, entry.payload.size() * 2);
       Result<AppliedEntry> applied = EntryApplier(tables_, shard_, state, batch).apply_entry(entry);
       DRIFTLESS_RETURN_IF_ERROR(applied);
-      std::unique_lock retirement_lock(retirement_mutex_, std::defer_lock);
-      if (applied->retired_space) {
-        retirement_lock.lock();
-      }
       const WriterLock write_lock(write_mutex_);
       DRIFTLESS_RETURN_IF_ERROR(batch.write());
+      if (applied->opened_space || applied->retired_space) {
+        DRIFTLESS_RETURN_IF_ERROR(update_vector_files(state));
+      }
       const MutexLock state_lock(state_mutex_);
       state_ = std::move(state);
       applied_entries.push_back(std::move(*applied));
@@ -102,7 +102,7 @@ class TableShardStore final : public ShardStore {
     Result<std::vector<uint64_t>> positions = list_unpurged_positions(end_position);
     DRIFTLESS_RETURN_IF_ERROR(positions);
     while (!positions->empty()) {
-      DRIFTLESS_RETURN_IF_ERROR(purge_batch(*positions, state));
+      DRIFTLESS_RETURN_IF_ERROR(purge_batch(*positions));
     }
     purge_begin_position_ = end_position;
     return {};
@@ -145,9 +145,21 @@ class TableShardStore final : public ShardStore {
     return state_.last_version();
   }
 
+  VectorFiles get_vector_files() const {
+    const MutexLock lock(state_mutex_);
+    return vector_files_;
+  }
+
+  Status update_vector_files(const proto::ShardState& state) {
+    return open_vector_files(tables_, shard_, state, get_vector_files()).map([this](VectorFiles files) {
+      const MutexLock lock(state_mutex_);
+      vector_files_.swap(files);
+    });
+  }
+
   std::unique_ptr<const PinnedShard> pin_shard() const {
     const ReaderLock lock(write_mutex_);
-    return std::make_unique<PinnedShard>(tables_, shard_, get_state(), texts_);
+    return std::make_unique<PinnedShard>(tables_, shard_, get_state(), texts_, get_vector_files());
   }
 
   // Returns the log positions below end_position whose superseded versions await the purge.
@@ -165,7 +177,7 @@ class TableShardStore final : public ShardStore {
   }
 
   // Purges the versions that some of the log positions superseded, and removes those positions from the list.
-  Status purge_batch(std::vector<uint64_t>& positions, const proto::ShardState& state) {
+  Status purge_batch(std::vector<uint64_t>& positions) {
     RowBatch batch(tables_);
     std::vector<Version> versions;
     for (; !positions.empty() && versions.size() < kPurgeBatchVersionCount; positions.pop_back()) {
@@ -177,23 +189,18 @@ class TableShardStore final : public ShardStore {
       }
       batch.remove(Table::kState, key);
     }
-    for (const proto::SpaceState& space : state.open_spaces()) {
-      for (const Version version : versions) {
-        batch.remove(Table::kVectors, make_vector_key(shard_, SpaceId{space.space()}, version));
-      }
-    }
+    DRIFTLESS_RETURN_IF_ERROR(erase_vectors(tables_, get_vector_files(), versions));
     DRIFTLESS_RETURN_IF_ERROR(texts_.purge_texts(versions, batch));
     return batch.write();
   }
 
   const Tables& tables_;
   const ShardId shard_;
-  // Exclusive while a space is retired, so that no vector is written after the deletion of its range.
-  SharedMutex retirement_mutex_;
   // Exclusive while the tables are ahead of state_.
   mutable SharedMutex write_mutex_;
   mutable Mutex state_mutex_;
   proto::ShardState state_ GUARDED_BY(state_mutex_);
+  VectorFiles vector_files_ GUARDED_BY(state_mutex_);
 
   Mutex maintenance_mutex_;
   TextStore texts_{tables_, shard_};
@@ -221,7 +228,7 @@ Result<std::shared_ptr<ShardStore>> open_table_shard_store(const Tables& tables,
                     to_underlying(shard), state->passage_count(), ids->row_count, records.row_count));
   }
   auto store = std::make_shared<TableShardStore>(tables, shard, std::move(*state));
-  DRIFTLESS_RETURN_IF_ERROR(store->open_packs());
+  DRIFTLESS_RETURN_IF_ERROR(store->open_files());
   return store;
 }
 

@@ -60,9 +60,6 @@ uint64_t decode_trailing_number(std::string_view bytes);
 inline Key make_version_key(ShardId shard, Version version) {
   return std::move(Key(shard).append(version));
 }
-inline Key make_vector_key(ShardId shard, SpaceId space, Version version) {
-  return std::move(Key(shard).append(to_underlying(space)).append(version));
-}
 
 // The rows of Table::kNode: the identity, the erasure schedule, and for each shard one of two values.
 inline constexpr std::string_view kIdentityKey = "identity";

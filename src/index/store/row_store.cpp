@@ -31,7 +31,8 @@ size_t RowStore::get_table_index(std::string_view id) {
   return hash_bytes(id) >> (std::numeric_limits<size_t>::digits - kIdTableBits);
 }
 
-RowStore::RowAddress RowStore::append_row(std::string_view id, const RowValues& values, RowTerms terms) {
+RowStore::RowAddress RowStore::append_row(std::string_view id, const RowValues& values,
+                                          RowTermsPointer terms) {
   if (!append_slot_) {
     const size_t slot = std::ranges::find(slots_, nullptr) - slots_.begin();
     DRIFTLESS_CHECK(slot <= std::numeric_limits<uint16_t>::max());
@@ -50,7 +51,7 @@ RowStore::RowAddress RowStore::append_row(std::string_view id, const RowValues& 
   return address;
 }
 
-void RowStore::put(std::string_view id, const RowValues& values, RowTerms terms) {
+void RowStore::put(std::string_view id, const RowValues& values, RowTermsPointer terms) {
   IdTable& table = id_tables_[get_table_index(id)];
   table.prefetch(id);
   const RowAddress address = append_row(id, values, std::move(terms));
@@ -174,7 +175,7 @@ bool RowStore::run_compaction_step() {
       const std::string_view id = segment.get_id(compaction_row_);
       RowTerms terms = segment.get_term_index()->get_terms(compaction_row_);
       moved_bytes += sizeof(RowValues) + estimate_size_bytes(terms);
-      put(id, segment.get_values(compaction_row_), std::move(terms));
+      put(id, segment.get_values(compaction_row_), std::make_shared<const RowTerms>(std::move(terms)));
     }
   }
   return true;

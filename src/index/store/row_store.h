@@ -26,7 +26,7 @@ class RowStore {
   RowStore& operator=(const RowStore&) = delete;
 
   void reserve(size_t row_count);
-  void put(std::string_view id, const RowValues& values, RowTerms terms);
+  void put(std::string_view id, const RowValues& values, RowTermsPointer terms);
   bool erase(std::string_view id);
   std::optional<RowValues> find(std::string_view id) const;
   // True if everything that a search reads about the row of id agrees with values and terms.
@@ -70,7 +70,7 @@ class RowStore {
   using IdTable = absl::flat_hash_set<RowAddress, IdHash, IdEqual>;
 
   static size_t get_table_index(std::string_view id);
-  RowAddress append_row(std::string_view id, const RowValues& values, RowTerms terms);
+  RowAddress append_row(std::string_view id, const RowValues& values, RowTermsPointer terms);
   const RowAddress* find_entry(std::string_view id) const;
   // Deletes the row that entry, an element of an ID table, points to, and points it to address.
   void redirect_entry(const RowAddress& entry, RowAddress address);

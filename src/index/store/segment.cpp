@@ -19,7 +19,7 @@ Segment::Segment(uint64_t number, size_t capacity, PageSize page_size)
   DRIFTLESS_CHECK(capacity > 0 && capacity <= kMaxCapacity);
 }
 
-uint32_t Segment::append_row(std::string_view id, const RowValues& values, RowTerms terms) {
+uint32_t Segment::append_row(std::string_view id, const RowValues& values, RowTermsPointer terms) {
   DRIFTLESS_CHECK(id.size() <= kMaxIdBytes);
   const uint32_t row = row_count_++;
   codes_[row] = add_bias(values.code);

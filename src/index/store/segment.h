@@ -32,7 +32,7 @@ class Segment {
   RowPosition get_position(uint32_t row) const { return (number_ << kRowBits) + row; }
 
   // Returns the new row's number. Requires that the segment is not full.
-  uint32_t append_row(std::string_view id, const RowValues& values, RowTerms terms);
+  uint32_t append_row(std::string_view id, const RowValues& values, RowTermsPointer terms);
   // Requires that row is not deleted yet.
   void delete_row(uint32_t row);
 

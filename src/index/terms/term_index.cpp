@@ -50,7 +50,7 @@ RowTerms TermIndex::get_terms(uint32_t row) const {
   if (const Part* part = find_part(row)) {
     return part->table->is_damaged() ? RowTerms() : part->table->get_terms(row - part->first_row);
   }
-  return (*buffer_)[row - first_buffered_row_];
+  return *(*buffer_)[row - first_buffered_row_];
 }
 
 uint64_t TermIndex::compute_group_key(std::string_view field, uint32_t row, WorkCost& cost) const {
@@ -61,7 +61,7 @@ uint64_t TermIndex::compute_group_key(std::string_view field, uint32_t row, Work
     cost += kTermAccessCost * part->table->count_terms(row - part->first_row);
     return part->table->compute_group_key(field, row - part->first_row);
   }
-  const RowTerms& fields = (*buffer_)[row - first_buffered_row_];
+  const RowTerms& fields = *(*buffer_)[row - first_buffered_row_];
   cost += kTermAccessCost * count_terms(fields);
   uint64_t key = 0;
   if (const auto entry = std::ranges::find(fields, field, &FieldTerms::field); entry != fields.end()) {
@@ -75,7 +75,7 @@ uint64_t TermIndex::compute_group_key(std::string_view field, uint32_t row, Work
 bool TermIndex::matches_filter(const Filter& filter, uint32_t row, WorkCost& cost) const {
   const Part* part = find_part(row);
   if (part == nullptr) {
-    const RowTerms& fields = (*buffer_)[row - first_buffered_row_];
+    const RowTerms& fields = *(*buffer_)[row - first_buffered_row_];
     cost += kRowAccessCost + kTermAccessCost * count_terms(fields) * filter.conditions.size();
     return filter.matches(fields);
   }
@@ -110,8 +110,8 @@ std::vector<TermTable::Pointer> TermIndex::plan_merge(bool is_segment_full) cons
   return {};
 }
 
-void TermIndexWriter::append_row(RowTerms terms) {
-  buffered_bytes_ += estimate_size_bytes(terms);
+void TermIndexWriter::append_row(RowTermsPointer terms) {
+  buffered_bytes_ += estimate_size_bytes(*terms);
   (*index_->buffer_)[buffered_row_count_++] = std::move(terms);
   if (buffered_row_count_ == index_->buffer_->size() || buffered_bytes_ >= kMaxBufferedBytes) {
     flush_buffer();

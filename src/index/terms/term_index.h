@@ -37,7 +37,7 @@ class TermIndex {
  private:
   friend class TermIndexWriter;
   friend class TermTestPeer;
-  using Buffer = std::array<RowTerms, 128>;
+  using Buffer = std::array<RowTermsPointer, 128>;
 
   // Returns null for a buffered row.
   const Part* find_part(uint32_t row) const;
@@ -52,7 +52,7 @@ class TermIndexWriter {
  public:
   const TermIndex::Pointer& get_index() const { return index_; }
 
-  void append_row(RowTerms terms);
+  void append_row(RowTermsPointer terms);
   // Moves the buffered rows to a table.
   void flush_buffer();
   // Replaces sources, a result of plan_merge(), with their concatenation. Merges must not overlap in time.

@@ -13,6 +13,8 @@
 namespace driftless {
 
 using RowTerms = std::vector<FieldTerms>;
+// Consecutive passages of a document have equal metadata, whose terms are extracted and looked up once.
+using RowTermsPointer = std::shared_ptr<const RowTerms>;
 
 // The distinct terms of a table are numbered in the order of their field, and then of their bytes.
 struct OrdinalRange {
@@ -27,7 +29,7 @@ class TermTable {
   using Pointer = std::shared_ptr<const TermTable>;
 
   // Both take at most 65,536 rows.
-  static Pointer build_from_rows(std::span<const RowTerms> rows);
+  static Pointer build_from_rows(std::span<const RowTermsPointer> rows);
   static Pointer concatenate_tables(std::span<const Pointer> tables);
 
   uint32_t get_row_count() const { return row_count_; }

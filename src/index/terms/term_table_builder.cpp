@@ -22,6 +22,13 @@ class TermTableBuilder {
     row_offsets_.push_back(row_terms_.size());
   }
 
+  void repeat_last_row() {
+    for (uint32_t index = row_offsets_.end()[-2]; index < row_offsets_.back(); ++index) {
+      row_terms_.push_back(row_terms_[index]);
+    }
+    row_offsets_.push_back(row_terms_.size());
+  }
+
   void add_table(const TermTable& table) {
     std::vector<uint32_t> ids;  // By ordinal.
     for (uint32_t field = 0; field < table.field_count_; ++field) {
@@ -119,10 +126,14 @@ class TermTableBuilder {
   std::vector<uint32_t> row_terms_;
 };
 
-TermTable::Pointer TermTable::build_from_rows(std::span<const RowTerms> rows) {
+TermTable::Pointer TermTable::build_from_rows(std::span<const RowTermsPointer> rows) {
   TermTableBuilder builder;
-  for (const RowTerms& row : rows) {
-    builder.add_row(row);
+  for (size_t index = 0; index < rows.size(); ++index) {
+    if (index > 0 && rows[index] == rows[index - 1]) {
+      builder.repeat_last_row();
+    } else {
+      builder.add_row(*rows[index]);
+    }
   }
   return builder.build_table();
 }

@@ -22,9 +22,7 @@ class RangeRestorer {
       return false;
     }
     copier.copy_vectors(vectors_, *unrestored);
-    std::vector<Version> uncopied(unrestored->size());
-    std::ranges::transform(*unrestored, uncopied.begin(), &PassageRecord::version);
-    for (const std::span<const Version> unit : split_into_work_units(uncopied)) {
+    for (const std::span<const PassageRecord> unit : split_into_work_units<PassageRecord>(*unrestored)) {
       if (!vectors_.get_replica().node.budget.pace()) {
         return false;
       }
@@ -48,6 +46,7 @@ class RangeRestorer {
     std::vector<Version> undigested;
 
     std::vector<PassageRecord> unrestored;
+    unrestored.reserve(claimed.size());
     auto next_claimed = claimed.begin();
     DRIFTLESS_RETURN_IF_ERROR(
         view_.visit_vectors(space, range, [&](PassageRecord& record, const StoredVector* stored) {
@@ -88,22 +87,29 @@ class RangeRestorer {
     return unrestored;
   }
 
-  Result<bool> reembed(std::span<const Version> versions) {
+  Result<bool> reembed(std::span<const PassageRecord> records) {
     const auto embedder = vectors_.get_trusted_embedder();
     if (!embedder) {
       return false;
     }
-    auto passages = read_passages(view_, versions);
-    DRIFTLESS_RETURN_IF_ERROR(passages);
-    std::vector<VectorRow> rows = compute_rows(*embedder, vectors_.get_replica().node.code_cache,
-                                               passages->view_records(), passages->view_texts());
+    std::vector<const PassageRecord*> record_pointers;
+    std::vector<std::string> texts;
+    for (const PassageRecord& record : records) {
+      Result<std::string> text = view_.read_text(record);
+      DRIFTLESS_RETURN_IF_ERROR(text);
+      record_pointers.push_back(&record);
+      texts.push_back(std::move(*text));
+    }
+    std::vector<VectorRow> rows =
+        compute_rows(*embedder, vectors_.get_replica().node.code_cache, record_pointers,
+                     std::vector<std::string_view>(texts.begin(), texts.end()));
     PassageBatch disputed;
     std::erase_if(rows, [&](const VectorRow& row) {
       if (compute_code_digest(row.code) == row.record->find_digest(vectors_.get_space())) {
         return false;
       }
       disputed.records.push_back(*row.record);
-      disputed.texts.push_back(passages->texts[row.record - passages->records.data()]);
+      disputed.texts.push_back(texts[row.record - records.data()]);
       return true;
     });
     vectors_.store_rows(rows, VectorSource::kReembedded);

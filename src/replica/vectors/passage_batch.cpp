@@ -38,12 +38,4 @@ Result<PassageBatch> read_passages(const ShardView& view, std::span<const Versio
   return batch;
 }
 
-std::vector<std::span<const Version>> split_into_work_units(std::span<const Version> versions) {
-  std::vector<std::span<const Version>> units;
-  for (size_t offset = 0; offset < versions.size(); offset += kWorkUnitPassageCount) {
-    units.push_back(versions.subspan(offset, std::min(kWorkUnitPassageCount, versions.size() - offset)));
-  }
-  return units;
-}
-
 }  // namespace driftless

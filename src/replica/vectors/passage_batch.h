@@ -25,7 +25,14 @@ struct PassageBatch {
 // Reads the live ones among the ascending versions. Fails with kCorruption if a text differs from its hash.
 [[nodiscard]] Result<PassageBatch> read_passages(const ShardView& view, std::span<const Version> versions);
 
-// Divides versions into spans of at most kWorkUnitPassageCount.
-std::vector<std::span<const Version>> split_into_work_units(std::span<const Version> versions);
+// Divides passages into spans of at most kWorkUnitPassageCount.
+template <typename Element>
+std::vector<std::span<const Element>> split_into_work_units(std::span<const Element> passages) {
+  std::vector<std::span<const Element>> units;
+  for (size_t offset = 0; offset < passages.size(); offset += kWorkUnitPassageCount) {
+    units.push_back(passages.subspan(offset, std::min(kWorkUnitPassageCount, passages.size() - offset)));
+  }
+  return units;
+}
 
 }  // namespace driftless

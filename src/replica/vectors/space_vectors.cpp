@@ -220,9 +220,15 @@ SpaceVectors::CheckedTerms SpaceVectors::write_rows(std::span<const VectorRow> r
   terms.reserve(rows.size());
   std::vector<StoredVector> vectors;
   vectors.reserve(source == VectorSource::kDisk ? 0 : rows.size());
+  std::string_view last_metadata;
+  RowTermsPointer last_terms;
   for (const VectorRow& row : rows) {
     const bool matches = compute_code_digest(row.code) == row.record->find_digest(get_space());
-    terms.push_back(matches ? std::optional(extract_terms(row.record->metadata)) : std::nullopt);
+    if (matches && (!last_terms || row.record->metadata != last_metadata)) {
+      last_metadata = row.record->metadata;
+      last_terms = std::make_shared<const RowTerms>(extract_terms(last_metadata));
+    }
+    terms.push_back(matches ? last_terms : nullptr);
     if (source != VectorSource::kDisk) {
       vectors.push_back({row.record->version, matches ? get_space() : row.measured_space, row.code});
     }
@@ -255,7 +261,7 @@ void SpaceVectors::index_rows(std::span<const VectorRow> rows, CheckedTerms& ter
       continue;
     }
     if (terms[index]) {
-      index_.put(record.id, {record.version, record.text_hash, rows[index].code}, std::move(*terms[index]));
+      index_.put(record.id, {record.version, record.text_hash, rows[index].code}, std::move(terms[index]));
       is_index_changed_ = true;
       ++indexed_count;
     } else {

@@ -96,8 +96,8 @@ class SpaceVectors : public std::enable_shared_from_this<SpaceVectors> {
  private:
   class Transaction;
 
-  // For each row, the terms of its metadata, or nothing if its code differs from its digest.
-  using CheckedTerms = std::vector<std::optional<std::vector<FieldTerms>>>;
+  // For each row, the terms of its metadata, or null if its code differs from its digest.
+  using CheckedTerms = std::vector<RowTermsPointer>;
 
   // These require no lock.
   CheckedTerms write_rows(std::span<const VectorRow> rows, VectorSource source);

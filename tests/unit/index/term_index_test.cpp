@@ -69,7 +69,7 @@ TEST(TermIndexTest, every_version_equals_filter_on_each_row) {
   std::vector<std::pair<TermIndex::Pointer, size_t>> versions;
   TermIndexWriter writer;
   while (rows.size() < 65536) {
-    writer.append_row(rows.emplace_back(generate_terms(random)));
+    writer.append_row(std::make_shared<const RowTerms>(rows.emplace_back(generate_terms(random))));
     if (random() % 300 == 0) {
       writer.flush_buffer();
     }
@@ -99,7 +99,7 @@ TEST(TermIndexTest, memory_is_proportional_to_metadata_with_long_names_and_lists
   for (int row = 0; row < 40; ++row) {
     const std::string metadata = fmt::format(R"({{"{:08000}":[{}]}})", row, values);
     input_bytes += metadata.size();
-    writer.append_row(extract_terms(metadata));
+    writer.append_row(std::make_shared<const RowTerms>(extract_terms(metadata)));
   }
   size_t table_bytes = 0;
   for (const TermIndex::Part& part : writer.get_index()->get_parts()) {

@@ -9,7 +9,9 @@ class TermTestPeer {
  public:
   static void flip_posting_bit(const TermTable& table) { const_cast<TermTable&>(table).postings_.at(0) ^= 1; }
   static void flip_buffered_term_bit(const TermIndex& index) {
-    index.buffer_->front().at(0).terms.at(0).back() ^= 1;
+    const auto terms = std::make_shared<RowTerms>(*index.buffer_->front());
+    terms->at(0).terms.at(0).back() ^= 1;
+    index.buffer_->front() = terms;
   }
 };
 

@@ -177,7 +177,7 @@ class SnapshotTest : public testing::Test {
   std::unique_ptr<SnapshotReader> reader;
 };
 
-TEST_F(SnapshotTest, copies_the_state_at_one_position_without_drifted_vectors) {
+TEST_F(SnapshotTest, copies_the_state_at_one_position_without_vectors) {
   source.commit(make_write("later", {{"healthy", ""}}));
   ASSERT_TRUE(target.database->install_snapshot(kShard, [&] { return reader->read_chunk(1); }));
   target.reopen();
@@ -185,7 +185,7 @@ TEST_F(SnapshotTest, copies_the_state_at_one_position_without_drifted_vectors) {
   EXPECT_THAT(target.stored_state.entries, IsEmpty());
   EXPECT_THAT(read_all_texts(*target.store), ElementsAre(Pair("drifted", "2"), Pair("healthy", "1")));
   EXPECT_FALSE(target.store->find_passage("deleted").value());
-  EXPECT_TRUE(target.store->create_view()->find_vector(kFirstSpace, 3).value());
+  EXPECT_FALSE(target.store->create_view()->find_vector(kFirstSpace, 3).value());
   EXPECT_FALSE(target.store->create_view()->find_vector(kFirstSpace, 4).value());
   EXPECT_THAT(target.commit(make_write("first", {{"deleted", "text"}})).changes, IsEmpty());
 }
