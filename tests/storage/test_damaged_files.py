@@ -89,7 +89,7 @@ def check_node_is_rebuilt(cluster, name, embedder, passages):
         ("*.sst", truncate_file),
         ("MANIFEST-*", overwrite_file),
         ("CURRENT", os.unlink),
-        ("*.log", truncate_file),
+        ("*.log", overwrite_file),
     ],
 )
 def test_node_with_damaged_file_is_rebuilt(cluster, embedder, passages, pattern, damage):
