@@ -14,7 +14,7 @@ add_module(common DEPENDS Boost::json fmt::fmt spdlog::spdlog tl::expected PkgCo
 add_protocol_module(proto)
 add_module(embedding DEPENDS driftless_common Eigen3::Eigen PkgConfig::zstd)
 add_module(index DEPENDS driftless_common Eigen3::Eigen)
-add_module(replication DEPENDS driftless_common driftless_proto)
+add_module(replication DEPENDS driftless_common driftless_proto PkgConfig::zstd)
 add_module(search DEPENDS driftless_common driftless_proto)
 add_module(storage DEPENDS driftless_replication PkgConfig::rocksdb PkgConfig::zstd)
 add_module(rpc DEPENDS driftless_common driftless_proto OpenSSL::SSL)

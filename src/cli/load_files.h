@@ -10,7 +10,7 @@ namespace driftless {
 
 struct LoadOptions {
   std::vector<std::string> files;
-  size_t concurrency = 8;
+  size_t concurrency = 24;
   std::vector<std::string> ignored_fields;
   bool has_documents = false;
   std::string text_document_metadata;  // As in Passage::metadata, for .txt and .md files.

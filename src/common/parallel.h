@@ -1,4 +1,4 @@
-// Data parallelism for offline work.
+// Data parallelism for work that outweighs the start of a thread.
 #pragma once
 
 #include <algorithm>

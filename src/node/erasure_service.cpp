@@ -98,8 +98,7 @@ void ErasureService::run_passes() {
       run_on_loop(loop_, [&] { database = host_.find_database(); });
       continue;
     }
-    const Status status =
-        run_pass_if_needed(*database).and_then([&] { return database->reclaim_space_if_idle(is_stopping_); });
+    const Status status = run_pass_if_needed(*database);
     if (!status && !is_stopping_) {
       spdlog::error("the erasure failed: {}", status.error().message);
       publish_waits({make_wait(status.error().message)});

@@ -2,6 +2,7 @@
 
 #include "common/elapsed_time.h"
 #include "common/metrics.h"
+#include "replication/batch_compression.h"
 
 namespace driftless {
 namespace {
@@ -17,7 +18,9 @@ Result<std::string> check_and_encode(VectorReplica& vectors, proto::WriteBatch b
   if (Clock::now() > deadline) {
     return make_error(ErrorCode::kOverloaded, "the write's deadline passed before its digests were checked");
   }
-  DRIFTLESS_RETURN_IF_ERROR(vectors.check_digests(batch));
+  proto::WriteBatch expanded = batch;
+  DRIFTLESS_RETURN_IF_ERROR(expand_batch(expanded));
+  DRIFTLESS_RETURN_IF_ERROR(vectors.check_digests(expanded));
   proto::LogRecord record;
   *record.mutable_write() = std::move(batch);
   return record.SerializeAsString();

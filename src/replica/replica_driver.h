@@ -36,7 +36,7 @@ struct ReplicaEnvironment {
   // Opens and closes replicas, and reads logs.
   ThreadPool maintenance_pool{"maintenance", 2};
   // Purges and writes packs, within the background budget.
-  ThreadPool text_pool{"text-packs", 1};
+  ThreadPool text_pool{"text-packs", (options.thread_count + 1) / 2};
 };
 
 // Used on the loop's thread only, where all its callbacks run too.

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "storage/bulk_mode.h"
 #include "storage/migration.h"
 #include "storage/row_cursor.h"
 #include "storage/snapshot.h"
@@ -11,11 +12,6 @@
 
 namespace driftless {
 namespace {
-
-// reclaim_space_if_idle acts after this much has been written, once the writes between two calls fall below
-// kMaxIdleWrittenBytes.
-constexpr uint64_t kMinReclaimableBytes = uint64_t{64} << 20;
-constexpr uint64_t kMaxIdleWrittenBytes = uint64_t{64} << 10;
 
 Status write_node_row(const Tables& tables, const Key& key, std::string_view value) {
   RowBatch batch(tables);
@@ -38,10 +34,12 @@ Status write_identity(const Tables& tables, const std::string& cluster_id, const
 
 }  // namespace
 
-Database::Database(std::shared_ptr<Tables> tables) : tables_(std::move(tables)) {}
+Database::Database(std::shared_ptr<Tables> tables)
+    : tables_(std::move(tables)), bulk_mode_switch_(std::make_unique<BulkModeSwitch>(*tables_)) {}
 
 // A view may keep the tables open for longer than the hooks are valid.
 Database::~Database() {
+  bulk_mode_switch_.reset();
   tables_->stop_background_work();
 }
 
@@ -156,22 +154,16 @@ Status Database::remove_shard(ShardId shard) {
   return {};
 }
 
+Status Database::sync_logs() {
+  return tables_->sync_log();
+}
+
 Status Database::sync() {
   return tables_->sync();
 }
 
 Status Database::erase_deleted_rows(std::atomic<bool>& is_cancelled) {
   return driftless::erase_deleted_rows(*tables_, is_cancelled);
-}
-
-Status Database::reclaim_space_if_idle(std::atomic<bool>& is_cancelled) {
-  const uint64_t written_bytes = tables_->get_written_bytes();
-  if (written_bytes - std::exchange(last_written_bytes_, written_bytes) > kMaxIdleWrittenBytes ||
-      written_bytes - reclaimed_bytes_ < kMinReclaimableBytes) {
-    return {};
-  }
-  reclaimed_bytes_ = written_bytes;
-  return reclaim_transient_space(*tables_, is_cancelled);
 }
 
 Result<proto::ErasureSchedule> Database::read_erasure_schedule() const {

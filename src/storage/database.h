@@ -13,10 +13,12 @@
 
 namespace driftless {
 
+class BulkModeSwitch;
+
 inline constexpr uint32_t kDatabaseFormatVersion = 2;
 
-// Thread-safe. The objects that it returns must not be used after its destruction. Writes of all shards form
-// one sequence: a crash leaves a prefix of it, which includes everything before the last sync().
+// Thread-safe. The objects that it returns must not be used after its destruction. A crash leaves a prefix of
+// the log appends of all shards, and a prefix of the other writes that is not ahead of it.
 class Database {
  public:
   // Creates the directory if it is missing, and migrates an older format. Fails with kInvalidArgument for a
@@ -35,6 +37,9 @@ class Database {
   // Deletes the log and the applied state. The shard's store and log must not be written again.
   [[nodiscard]] Status remove_shard(ShardId shard);
 
+  // Makes the earlier calls of ShardLog::write_entries durable.
+  [[nodiscard]] Status sync_logs();
+  // Makes all earlier writes durable. During a bulk load it can take a second.
   [[nodiscard]] Status sync();
 
   // Replaces the shard by the chunks of another replica's SnapshotReader, durably. After an error or a
@@ -44,11 +49,9 @@ class Database {
   // Increases whenever a shard is opened, replaced or removed.
   uint64_t get_shard_change_count() const { return shard_change_count_; }
 
-  // These four need one caller at a time. Setting is_cancelled ends a call with kUnavailable.
+  // These three need one caller at a time. Setting is_cancelled ends a call with kUnavailable.
   // Blocks until no file holds a row that was deleted before the call. It waits for the views of that time.
   [[nodiscard]] Status erase_deleted_rows(std::atomic<bool>& is_cancelled);
-  // After a burst of writes, frees the disk space of its logs and text rows. Call it about once a second.
-  [[nodiscard]] Status reclaim_space_if_idle(std::atomic<bool>& is_cancelled);
   [[nodiscard]] Result<proto::ErasureSchedule> read_erasure_schedule() const;
   [[nodiscard]] Status write_erasure_schedule(const proto::ErasureSchedule& schedule);
 
@@ -61,9 +64,7 @@ class Database {
 
   std::shared_ptr<Tables> tables_;
   std::atomic<uint64_t> shard_change_count_ = 0;
-  // Tables::get_written_bytes at the last call of reclaim_space_if_idle, and at the last one that acted.
-  uint64_t last_written_bytes_ = 0;
-  uint64_t reclaimed_bytes_ = 0;
+  std::unique_ptr<BulkModeSwitch> bulk_mode_switch_;
 };
 
 }  // namespace driftless

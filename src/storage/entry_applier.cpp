@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/hash.h"
+#include "replication/batch_compression.h"
 #include "replication/write_condition.h"
 
 namespace driftless {
@@ -82,6 +83,7 @@ Result<AppliedEntry> EntryApplier::apply_entry(const CommittedEntry& entry) {
 }
 
 Status EntryApplier::apply_write(proto::WriteBatch& write) {
+  DRIFTLESS_RETURN_IF_ERROR(expand_batch(write));
   applied_.request_id = write.request_id();
   std::vector<uint64_t> text_hashes;
   text_hashes.reserve(write.mutations_size());

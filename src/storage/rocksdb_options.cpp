@@ -89,9 +89,14 @@ rocksdb::ColumnFamilyOptions make_family_options(Table table, std::shared_ptr<ro
   table_options.block_cache = std::move(block_cache);
   table_options.checksum = rocksdb::kXXH3;
   rocksdb::ColumnFamilyOptions options;
-  options.write_buffer_size = 32 * kMebibyte;
+  options.write_buffer_size = 96 * kMebibyte;
   options.max_write_buffer_number = 3;
   options.level_compaction_dynamic_level_bytes = true;
+  if (table == Table::kIds || table == Table::kRecords) {
+    // A flushed table spans all shards, so each compaction of level 0 rewrites the whole base level.
+    options.max_bytes_for_level_base = 32 * kMebibyte;
+    options.target_file_size_base = 8 * kMebibyte;
+  }
   options.compression = rocksdb::kNoCompression;
   if (table == Table::kIds || table == Table::kState) {
     // Most lookups are for keys that do not exist yet.
@@ -104,8 +109,7 @@ rocksdb::ColumnFamilyOptions make_family_options(Table table, std::shared_ptr<ro
   } else if (table == Table::kSummaries) {
     DRIFTLESS_CHECK(rocksdb::MergeOperator::CreateFromString({}, "uint64add", &options.merge_operator).ok());
   }
-  if (table == Table::kRecords) {
-    // Neighbors share most of their metadata.
+  if (table == Table::kRecords || table == Table::kTexts) {
     options.compression = rocksdb::kLZ4Compression;
   }
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table_options));
@@ -132,7 +136,8 @@ rocksdb::DBOptions make_database_options(const DatabaseCallbacks& callbacks) {
   // then reports tracked log files as missing (facebook/rocksdb#10892). synced_prefix.h covers them instead.
   options.max_manifest_file_size = 1;
   options.track_and_verify_wals_in_manifest = false;
-  options.db_write_buffer_size = 128 * kMebibyte;
+  options.atomic_flush = true;  // For bulk mode.
+  options.db_write_buffer_size = 192 * kMebibyte;
   options.max_total_wal_size = 256 * kMebibyte;
   // Large bursts of dirty pages would delay the log's fsync.
   options.bytes_per_sync = kMebibyte;

@@ -72,7 +72,7 @@ void RowBatch::replace_summary(Table table, const Key& key, RowSummary current) 
   add_to_summary(table, key.view(), current);
 }
 
-Status RowBatch::write() {
+Status RowBatch::write(WriteKind kind) {
   DRIFTLESS_RETURN_IF_ERROR(lookup_status_);
   for (uint32_t table = 0; table < kTableCount; ++table) {
     for (const auto& [prefix, change] : summary_changes_[table]) {
@@ -86,7 +86,7 @@ Status RowBatch::write() {
       }
     }
   }
-  return tables_.write(batch_);
+  return tables_.write(batch_, kind);
 }
 
 }  // namespace driftless

@@ -34,7 +34,7 @@ class RowBatch {
   void add_to_summary(Table table, std::string_view key, RowSummary change);
 
   // Call it once.
-  [[nodiscard]] Status write();
+  [[nodiscard]] Status write(WriteKind kind = WriteKind::kOther);
 
  private:
   void replace_summary(Table table, const Key& key, RowSummary current);

@@ -53,7 +53,7 @@ Status ShardLog::write_entries(const LogSlice& slice) {
     digests_.push_back(batch.insert(Table::kLog, Key(shard_).append(get_last_position() + 1), value).digest);
   }
   lock.unlock();
-  return batch.write();
+  return batch.write(WriteKind::kLogAppend);
 }
 
 // Deletes single keys: most entries are still in the memtable, whose flush then drops them, and range

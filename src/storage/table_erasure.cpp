@@ -32,11 +32,7 @@ Status flush_tables(const Tables& tables) {
   RowBatch batch(tables);
   batch.remove(Table::kNode, Key());  // RocksDB skips the flush of an empty memtable.
   DRIFTLESS_RETURN_IF_ERROR(batch.write());
-  for (uint32_t index = 0; index < kTableCount; ++index) {
-    DRIFTLESS_RETURN_IF_ERROR(
-        tables.check_status(tables.get_database().Flush({}, tables.get_family(Table{index}))));
-  }
-  return {};
+  return tables.flush_memtables();
 }
 
 // A tombstone outlives the rows that it covers, so a table without any holds no deleted row.
@@ -103,7 +99,6 @@ Status erase_deleted_rows(const Tables& tables, std::atomic<bool>& is_cancelled)
 }
 
 Status reclaim_transient_space(const Tables& tables, std::atomic<bool>& is_cancelled) {
-  DRIFTLESS_RETURN_IF_ERROR(flush_tables(tables));
   DRIFTLESS_RETURN_IF_ERROR(compact_tombstones(tables, Table::kLog, is_cancelled));
   return compact_tombstones(tables, Table::kTexts, is_cancelled);
 }

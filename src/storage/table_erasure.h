@@ -7,8 +7,9 @@
 
 namespace driftless {
 
-// See Database::erase_deleted_rows and Database::reclaim_space_if_idle.
+// See Database::erase_deleted_rows.
 [[nodiscard]] Status erase_deleted_rows(const Tables& tables, std::atomic<bool>& is_cancelled);
+// Frees the disk space of the flushed log entries and text rows that have been deleted.
 [[nodiscard]] Status reclaim_transient_space(const Tables& tables, std::atomic<bool>& is_cancelled);
 
 }  // namespace driftless

@@ -2,6 +2,7 @@
 
 #include <rocksdb/convenience.h>
 
+#include <algorithm>
 #include <boost/endian/conversion.hpp>
 
 #include "storage/fail_stop_file_system.h"
@@ -54,7 +55,7 @@ Tables::Tables(FailureHandler on_failure)
 Result<std::shared_ptr<Tables>> Tables::open(const std::filesystem::path& directory, DatabaseHooks hooks) {
   std::shared_ptr<Tables> tables(new Tables(std::move(hooks.on_failure)));
   rocksdb::DBOptions options = make_database_options(
-      {.sync_log = [self = tables.get()] { std::ignore = self->sync(); },
+      {.sync_log = [self = tables.get()] { std::ignore = self->sync_log(); },
        .report_error =
            [self = tables.get()](const rocksdb::Status& status) { std::ignore = self->check_status(status); },
        .pace_compaction = std::move(hooks.pace_compaction)});
@@ -99,9 +100,35 @@ Result<bool> Tables::read_row(Table table, const Key& key, rocksdb::PinnableSlic
   return check_status(status).map([] { return true; });
 }
 
-Status Tables::write(rocksdb::WriteBatch& batch) const {
-  written_bytes_ += batch.GetDataSize();
-  return check_status(get_database().Write(rocksdb::WriteOptions(), &batch));
+Status Tables::write(rocksdb::WriteBatch& batch, WriteKind kind) const {
+  count_written_bytes(batch.GetDataSize());
+  rocksdb::WriteOptions options;
+  if (kind == WriteKind::kLogAppend) {
+    return check_status(get_database().Write(options, &batch));
+  }
+  const ReaderLock lock(mode_mutex_);
+  options.disableWAL = is_in_bulk_mode_;
+  return check_status(get_database().Write(options, &batch));
+}
+
+Status Tables::sync() const {
+  return is_in_bulk_mode_ ? flush_memtables() : sync_log();
+}
+
+Status Tables::flush_memtables() const {
+  std::vector<rocksdb::ColumnFamilyHandle*> families(kTableCount);
+  std::ranges::transform(opened_.families, families.begin(), [](const auto& family) { return family.get(); });
+  rocksdb::FlushOptions options;
+  options.allow_write_stall = true;  // Otherwise it may wait for throttled compactions.
+  return check_status(get_database().Flush(options, families));
+}
+
+// No logged write may follow an unlogged one that a crash can still lose. The first flush shortens the
+// second, which blocks the writers.
+Status Tables::end_bulk_mode() {
+  DRIFTLESS_RETURN_IF_ERROR(flush_memtables());
+  const WriterLock lock(mode_mutex_);
+  return flush_memtables().map([this] { is_in_bulk_mode_ = false; });
 }
 
 Status Tables::sync_directory(const std::filesystem::path& directory) const {
@@ -110,7 +137,7 @@ Status Tables::sync_directory(const std::filesystem::path& directory) const {
   return check_status(handle->Fsync());
 }
 
-Status Tables::sync() const {
+Status Tables::sync_log() const {
   return check_status(get_database().SyncWAL());
 }
 

@@ -11,6 +11,7 @@
 #include <string>
 #include <string_view>
 
+#include "common/mutex.h"
 #include "common/result.h"
 #include "common/types.h"
 #include "storage/database_directory.h"
@@ -72,6 +73,8 @@ inline Key make_shard_list_key(ShardId shard) {
   return std::move(Key().append(kShardListPrefix).append(to_underlying(shard)));
 }
 
+enum class WriteKind { kLogAppend, kOther };
+
 // The open database. Thread-safe. A null snapshot reads the latest state.
 class Tables : public std::enable_shared_from_this<Tables> {
  public:
@@ -117,13 +120,23 @@ class Tables : public std::enable_shared_from_this<Tables> {
     return parse_row<Message>(value.ToStringView());
   }
 
-  // Atomic. It survives a crash of the process, and a power loss only after the next sync().
-  [[nodiscard]] Status write(rocksdb::WriteBatch& batch) const;
-  // Makes all earlier writes durable, without blocking other writers.
+  // Writes are atomic. A crash or a power loss leaves a prefix of the log appends, and a prefix of the other
+  // writes that is not ahead of it. Outside bulk mode, a crash of the process loses nothing.
+  [[nodiscard]] Status write(rocksdb::WriteBatch& batch, WriteKind kind) const;
+  // Makes the earlier log appends durable, without blocking other writers.
+  [[nodiscard]] Status sync_log() const;
+  // Makes all earlier writes durable.
   [[nodiscard]] Status sync() const;
+  // Moves the rows of all memtables into table files, atomically.
+  [[nodiscard]] Status flush_memtables() const;
+  // In bulk mode only log appends go to the write-ahead log, and the other writes become durable by flushes.
+  void start_bulk_mode() { is_in_bulk_mode_ = true; }
+  [[nodiscard]] Status end_bulk_mode();
+
   // Makes the creations, renames and deletions in directory durable.
   [[nodiscard]] Status sync_directory(const std::filesystem::path& directory) const;
-  // Returns the total size of the batches written since the database was opened.
+  // The size of the batches and new packs since the database was opened.
+  void count_written_bytes(uint64_t size_bytes) const { written_bytes_ += size_bytes; }
   uint64_t get_written_bytes() const { return written_bytes_; }
 
  private:
@@ -133,6 +146,8 @@ class Tables : public std::enable_shared_from_this<Tables> {
   std::shared_ptr<FailStopFileSystem> file_system_;
   std::unique_ptr<rocksdb::Env> environment_;
   OpenedDatabase opened_;
+  mutable SharedMutex mode_mutex_;             // Shared during a write of WriteKind::kOther.
+  std::atomic<bool> is_in_bulk_mode_ = false;  // Cleared under mode_mutex_.
   mutable std::atomic<uint64_t> written_bytes_ = 0;
 };
 

@@ -109,12 +109,15 @@ TextCompressor::TextCompressor(const TextDictionary& dictionary) {
   tables_.reset(ZSTD_createCDict(bytes.data(), bytes.size(), kCompressionLevel));
 }
 
-std::string_view TextCompressor::compress_row(std::string_view row) {
-  buffer_.resize(std::max(buffer_.size(), ZSTD_compressBound(row.size())));
-  const size_t size_bytes = ZSTD_compress_usingCDict(context_.get(), buffer_.data(), buffer_.size(),
-                                                     row.data(), row.size(), tables_.get());
+std::string_view TextCompressor::compress_row(std::string_view row) const {
+  thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
+                                                                                  ZSTD_freeCCtx);
+  thread_local std::string buffer;
+  buffer.resize(std::max(buffer.size(), ZSTD_compressBound(row.size())));
+  const size_t size_bytes = ZSTD_compress_usingCDict(context.get(), buffer.data(), buffer.size(), row.data(),
+                                                     row.size(), tables_.get());
   DRIFTLESS_CHECK(ZSTD_isError(size_bytes) == 0);
-  return {buffer_.data(), size_bytes};
+  return {buffer.data(), size_bytes};
 }
 
 }  // namespace driftless

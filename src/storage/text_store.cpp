@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "common/parallel.h"
 #include "storage/row_cursor.h"
 #include "storage/store_rows.h"
 
@@ -13,6 +14,21 @@ namespace {
 constexpr size_t kRewriteDivisor = 4;
 // This many consecutive packs have copies of one dictionary, which is in memory only once.
 constexpr uint64_t kPacksPerDictionary = 16;
+
+// The groups of rows that are compressed between two writes to a new pack: in parallel, if the packs lag
+// behind a load, whose rows would otherwise be flushed to tables first.
+constexpr size_t kGroupsPerRound = 8;
+
+using Frames = std::vector<std::pair<Version, std::string>>;
+
+Result<Frames> compress_rows(RowCursor&& rows, const TextCompressor& compressor) {
+  Frames frames;
+  DRIFTLESS_RETURN_IF_ERROR(visit_rows(std::move(rows), [&](std::string_view key, std::string_view value) {
+    frames.emplace_back(decode_trailing_number(key), compressor.compress_row(value));
+    return Status();
+  }));
+  return frames;
+}
 
 bool is_row_damaged(const TextPack& pack, Version version) {
   std::string_view content;
@@ -133,6 +149,7 @@ Result<proto::SupersededVersions> TextStore::read_purged_versions(uint64_t pack_
 
 Status TextStore::purge_texts(std::span<const Version> versions, RowBatch& batch) {
   const std::shared_ptr<const PackList> packs = get_packs();
+  has_unsynced_purge_ = true;
   std::map<uint64_t, std::vector<Version>> versions_by_pack;
   for (const Version version : versions) {
     if (version / kPackVersionCount < packs->size()) {
@@ -198,7 +215,8 @@ Status TextStore::write_next_pack(Version last_version) {
   MutexLock lock(mutex_);
   if (const size_t pack_count = packs_->size(); (last_version + 1) / kPackVersionCount > pack_count) {
     lock.unlock();
-    return create_pack(pack_count);
+    return create_pack(pack_count, /*has_backlog=*/last_version >
+                                       (pack_count + 1) * kPackVersionCount + kPackVersionCount / 2);
   }
   if (packs_to_rewrite_.empty()) {
     return {};
@@ -253,7 +271,7 @@ Result<TextDictionaryPointer> TextStore::choose_dictionary(uint64_t pack_index,
       });
 }
 
-Status TextStore::create_pack(uint64_t pack_index) {
+Status TextStore::create_pack(uint64_t pack_index, bool has_backlog) {
   const Result<TextDictionaryPointer> dictionary = choose_dictionary(pack_index, [this](Version version) {
     std::string row;
     return read_row(version, row).map([&] { return std::move(row); });
@@ -263,11 +281,24 @@ Status TextStore::create_pack(uint64_t pack_index) {
   DRIFTLESS_RETURN_IF_ERROR(writer);
   const Version begin = pack_index * kPackVersionCount;
   const Version end = begin + kPackVersionCount;
-  for (Version version = begin; version < end; version += kGroupVersionCount) {
-    DRIFTLESS_RETURN_IF_ERROR(visit_rows({tables_, Table::kTexts, make_version_group_prefix(shard_, version)},
-                                         [&](std::string_view key, std::string_view value) {
-                                           return (*writer)->append_row(decode_trailing_number(key), value);
-                                         }));
+  const TextCompressor compressor(**dictionary);
+  for (Version round_begin = begin; round_begin < end; round_begin += kGroupsPerRound * kGroupVersionCount) {
+    std::array<Result<Frames>, kGroupsPerRound> groups;
+    run_in_parallel(groups.size(), has_backlog ? 2 : groups.size(), [&](size_t first, size_t count) {
+      for (size_t index = first; index < first + count; ++index) {
+        groups[index] =
+            compress_rows({tables_, Table::kTexts,
+                           make_version_group_prefix(shard_, round_begin + index * kGroupVersionCount)},
+                          compressor);
+      }
+    });
+    for (const Result<Frames>& frames : groups) {
+      DRIFTLESS_RETURN_IF_ERROR(frames);
+      for (const auto& [version, frame] : *frames) {
+        DRIFTLESS_RETURN_IF_ERROR((*writer)->append_stored_row(version, frame));
+        tables_.count_written_bytes(frame.size());
+      }
+    }
   }
   DRIFTLESS_RETURN_IF_ERROR(publish_pack(**writer));
   RowBatch batch(tables_);
@@ -281,7 +312,9 @@ Status TextStore::rewrite_pack(uint64_t pack_index, const TextReplacements& repl
   DRIFTLESS_RETURN_IF_ERROR(purged);
   std::ranges::sort(*purged->mutable_versions());
   // Otherwise a power loss could roll the database back to a state in which the dropped texts are live.
-  DRIFTLESS_RETURN_IF_ERROR(tables_.sync());
+  if (std::exchange(has_unsynced_purge_, false) || !replacements.empty()) {
+    DRIFTLESS_RETURN_IF_ERROR(tables_.sync());
+  }
   const std::shared_ptr<const TextPack> pack = (*get_packs())[pack_index];
   const Result<TextDictionaryPointer> dictionary =
       choose_dictionary(pack_index, [&](Version version) -> Result<std::string> {

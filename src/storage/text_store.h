@@ -51,7 +51,7 @@ class TextStore {
   [[nodiscard]] Status rewrite_pack(uint64_t pack_index, const TextReplacements& replacements = {});
 
  private:
-  [[nodiscard]] Status create_pack(uint64_t pack_index);
+  [[nodiscard]] Status create_pack(uint64_t pack_index, bool has_backlog);
   [[nodiscard]] Result<bool> is_live(Version version) const;
   // False for null.
   [[nodiscard]] Result<bool> has_only_live_sources(const TextDictionaryPointer& dictionary) const;
@@ -68,6 +68,7 @@ class TextStore {
   // A pack stays here until its rewrite has finished.
   mutable std::set<uint64_t> packs_to_rewrite_ GUARDED_BY(mutex_);
   std::set<uint64_t> packs_with_purged_texts_;
+  bool has_unsynced_purge_ = true;
 };
 
 }  // namespace driftless

@@ -5,6 +5,7 @@
 
 #include "common/json.h"
 #include "gateway/write/shard_write.h"
+#include "replication/batch_compression.h"
 
 namespace driftless {
 namespace {
@@ -53,6 +54,7 @@ class BulkWrite : public std::enable_shared_from_this<BulkWrite> {
       if (!witness_batch(self->context_, batch)) {
         batch.clear_spaces();  // write_to_shard witnesses it, with retries.
       }
+      compress_batch(batch);
       self->context_.cluster_loop.post([self, shard] {
         self->streams_[shard].is_witnessing = false;
         ++self->streams_[shard].witnessed_count;

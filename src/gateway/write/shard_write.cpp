@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/coroutine.h"
+#include "replication/batch_compression.h"
 #include "rpc/stream.h"
 
 namespace driftless {
@@ -29,6 +30,7 @@ std::vector<uint64_t> list_digests(const proto::WriteBatch& batch) {
 // If the primary has rejected digests that this gateway computes again, its embedder has drifted.
 Status refresh_digests(const GatewayContext& context, proto::WriteBatch& batch,
                        bool was_rejected_as_drifted) {
+  DRIFTLESS_RETURN_IF_ERROR(expand_batch(batch));
   const std::vector<uint64_t> old_digests = list_digests(batch);
   DRIFTLESS_RETURN_IF_ERROR(witness_batch(context, batch));
   if (!was_rejected_as_drifted || list_digests(batch) != old_digests) {
@@ -149,7 +151,7 @@ class ShardWrite {
     const auto refresh = [&] {
       return refresh_digests(context_, *request_.mutable_batch(), was_rejected_as_drifted);
     };
-    if (request_.ByteSizeLong() <= kMaxInlineEmbeddingBytes) {
+    if (!request_.batch().has_compressed() && request_.ByteSizeLong() <= kMaxInlineEmbeddingBytes) {
       co_return refresh();
     }
     co_return co_await await_callback<Status>([&](Callback<void(Status)> on_done) {

@@ -31,7 +31,7 @@ void LogWriter::commit_group() {
     return;
   }
   const TimePoint start = Clock::now();
-  has_failed_ = !database_.sync();
+  has_failed_ = !database_.sync_logs();
   sync_latency.Observe(get_elapsed_seconds(start));
   if (has_failed_) {
     return;

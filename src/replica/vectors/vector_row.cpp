@@ -3,8 +3,15 @@
 #include <algorithm>
 
 #include "common/hash.h"
+#include "common/parallel.h"
 
 namespace driftless {
+namespace {
+
+// About 2 ms of work, which outweighs the start of a thread.
+constexpr size_t kTextsPerThread = 256;
+
+}  // namespace
 
 std::vector<VectorRow> compute_rows(MonitoredEmbedder& embedder, CodeCache& cache,
                                     std::span<const PassageRecord* const> records, TextSpan texts) {
@@ -20,8 +27,11 @@ std::vector<VectorRow> compute_rows(MonitoredEmbedder& embedder, CodeCache& cach
       uncached_texts.push_back(texts[index]);
     }
   }
-  const std::vector<Code> codes =
-      uncached_texts.empty() ? std::vector<Code>() : embedder.embed(uncached_texts);
+  // A backup embeds a whole batch of a bulk load here, and the next batch waits for it.
+  std::vector<Code> codes(uncached_texts.size());
+  run_in_parallel(codes.size(), kTextsPerThread, [&](size_t first, size_t count) {
+    std::ranges::copy(embedder.embed(TextSpan(uncached_texts).subspan(first, count)), &codes[first]);
+  });
 
   std::vector<VectorRow> rows(records.size());
   auto next_code = codes.begin();

@@ -7,6 +7,7 @@
 #include "common/filter.h"
 #include "common/hash.h"
 #include "embedding/model_builder.h"
+#include "replication/batch_compression.h"
 
 namespace driftless {
 namespace {
@@ -267,7 +268,9 @@ Result<proto::WriteResponse> FakeCluster::handle_write(size_t node, const proto:
       fmt::format("{} {}", request.ticket().shard(), request.batch().request_id()));
   if (is_new) {
     const Filter access_filter = parse_filter_text(request.batch().access_filter()).value();
-    for (const proto::Mutation& mutation : request.batch().mutations()) {
+    proto::WriteBatch batch = request.batch();
+    DRIFTLESS_CHECK(expand_batch(batch));
+    for (const proto::Mutation& mutation : batch.mutations()) {
       DRIFTLESS_CHECK(compute_shard(mutation.id(), shard_count_) == ShardId{request.ticket().shard()});
       entry->second.add_versions(apply_mutation(mutation, access_filter));
     }

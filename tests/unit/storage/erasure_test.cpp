@@ -68,8 +68,9 @@ class ErasureTest : public testing::Test, protected TestStorage {
   // Returns the names of the files with the ID, the text or the metadata of passage number.
   std::set<std::string> find_files(int number) {
     const TemporaryDirectory copy;
-    std::filesystem::copy(get_path(), copy.get_path(), std::filesystem::copy_options::recursive);
     const auto tables = Tables::open(copy.get_path(), {}).value();
+    std::filesystem::copy(get_path() / "texts", get_pack_root(*tables),
+                          std::filesystem::copy_options::recursive);
     std::set<std::string> names;
     for (const auto& entry : std::filesystem::recursive_directory_iterator(get_path())) {
       const std::string content = entry.path().extension() == ".pack"

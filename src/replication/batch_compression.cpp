@@ -1,0 +1,73 @@
+#include "replication/batch_compression.h"
+
+#include <zstd.h>
+
+#include <memory>
+#include <numeric>
+
+namespace driftless {
+namespace {
+
+constexpr size_t kMinCompressedBatchBytes = size_t{16} << 10;
+constexpr int kCompressionLevel = 1;
+
+std::vector<std::string*> list_content_fields(proto::WriteBatch& batch) {
+  std::vector<std::string*> fields(size_t{2} * batch.mutations_size());
+  for (int index = 0; index < batch.mutations_size(); ++index) {
+    fields[index] = batch.mutable_mutations(index)->mutable_text();
+    fields[batch.mutations_size() + index] = batch.mutable_mutations(index)->mutable_metadata();
+  }
+  return fields;
+}
+
+}  // namespace
+
+void compress_batch(proto::WriteBatch& batch) {
+  thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
+                                                                                  ZSTD_freeCCtx);
+  const size_t batch_bytes = batch.ByteSizeLong();
+  if (batch.has_compressed() || batch_bytes < kMinCompressedBatchBytes) {
+    return;
+  }
+  proto::CompressedContent& compressed = *batch.mutable_compressed();
+  std::string content;
+  content.reserve(batch_bytes);
+  for (std::string* field : list_content_fields(batch)) {
+    compressed.add_field_sizes(field->size());
+    content += std::exchange(*field, {});
+  }
+  std::string frame(ZSTD_compressBound(content.size()), '\0');
+  const size_t frame_bytes = ZSTD_compressCCtx(context.get(), frame.data(), frame.size(), content.data(),
+                                               content.size(), kCompressionLevel);
+  DRIFTLESS_CHECK(ZSTD_isError(frame_bytes) == 0);
+  compressed.set_frame(frame.data(), frame_bytes);
+  compressed.mutable_padding()->resize(std::max(content.size() / kMaxBatchExpansionFactor + 1, frame_bytes) -
+                                       frame_bytes);
+}
+
+Status expand_batch(proto::WriteBatch& batch) {
+  if (!batch.has_compressed()) {
+    return {};
+  }
+  const std::unique_ptr<proto::CompressedContent> compressed(batch.release_compressed());
+  const auto& sizes = compressed->field_sizes();
+  const std::string& frame = compressed->frame();
+  const size_t content_bytes = std::accumulate(sizes.begin(), sizes.end(), size_t{0});
+  std::string content(
+      std::min(content_bytes, (frame.size() + compressed->padding().size()) * kMaxBatchExpansionFactor),
+      '\0');
+  if (sizes.size() != 2 * batch.mutations_size() ||
+      ZSTD_decompress(content.data(), content.size(), frame.data(), frame.size()) != content_bytes) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "cannot expand a write: frame_bytes={}, content_bytes={}, field_count={}", frame.size(),
+                      content_bytes, sizes.size());
+  }
+  size_t offset = 0;
+  auto size = sizes.begin();
+  for (std::string* field : list_content_fields(batch)) {
+    offset += field->assign(content, offset, *size++).size();
+  }
+  return {};
+}
+
+}  // namespace driftless
