@@ -37,4 +37,6 @@ of a node which holds a lost revocation. One node with another table vetoes a le
   holds most nodes, so to it the partition is a controller outage.
 - Safety here uses clocks, unlike replication: the monotonic clock for 3 s, and the assumption that a key change, a restore
   of etcd and the loss of every process that knew the change do not fit into 10 s.
-- Quorums are over a gateway's last known nodes. One that stays cut off while the cluster more than doubles could miss a change.
+- Quorums are over the nodes that host replicas in a gateway's last view. The first version counted every registered node, so
+  that drained and stopped ones could deny a healthy cluster its lease. A gateway that stays cut off together with half of
+  its nodes, while the replicas move to others, can miss a change.

@@ -114,6 +114,7 @@ proto::ShardRoute ClusterModel::compute_route(uint32_t shard) const {
     proto::ReplicaRoute& replica = *route.add_replicas();
     replica.set_node(node);
     replica.set_is_reachable(is_alive(node));
+    replica.set_is_lost(members.contains(node) && members.at(node).is_lost());
     const proto::ReplicaStatus* status = find_replica(node, shard);
     if (status == nullptr) {
       continue;

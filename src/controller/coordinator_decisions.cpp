@@ -228,7 +228,7 @@ void Coordinator::apply_record(const proto::StoredRecord& record, bool is_inheri
     MemberState& state = add_node(record.node().name(), record.node().address());
     state.record = record.node();
     for (const auto& [shard, version] : state.assignment_versions) {
-      unplanned_shards_.insert(shard);
+      handle_shard_change(shard);
     }
   } else if (record.has_shard()) {
     const proto::ShardConfiguration& configuration = record.shard().configuration();

@@ -99,3 +99,37 @@ def test_gateway_restarts_while_most_nodes_are_down(start_cluster):
     cluster.kill_processes("node-1", "node-2", "gateway-0")
     cluster.start_processes("gateway-0")
     wait_until(lambda: admin.send_request("GET", "/v1/keys").status == 200, "the controller grants a lease")
+
+
+def test_nodes_without_replicas_do_not_count(start_cluster):
+    cluster = start_cluster(replicas=1)
+    for name in ("node-1", "node-2"):
+        cluster.run_command("nodes", "drain", name, "--wait")
+    cluster.stop_all()
+    cluster.start_processes(*cluster.list_names("etcd", "controller", "gateway"), "node-0")
+    cluster.wait_for_full_answers()
+    connect(cluster, create_admin_key(cluster.client, "root")).put_passage("a", "notice")
+
+
+def test_lost_nodes_can_be_given_up_after_a_restart(start_cluster):
+    cluster = start_cluster()
+    cluster.client.put_passage("a", "notice")
+    cluster.stop_all()
+    cluster.start_processes(*cluster.list_names("etcd", "controller", "gateway"), "node-0")
+    wait_until(lambda: "--lost" in cluster.run_command("status", check=False).stdout, "status names the command")
+    cluster.run_command("nodes", "remove", "node-1", "node-2", "--lost")
+    cluster.wait_for_full_answers()
+    assert cluster.client.get_passage("a")
+
+
+def test_empty_nodes_restore_the_lease_of_a_cluster_with_keys(start_cluster):
+    cluster = start_cluster()
+    admin = connect(cluster, create_admin_key(cluster.client, "root"))
+    cluster.stop_all()
+    cluster.start_processes(*cluster.list_names("etcd", "controller", "gateway"), "node-0")
+    wait_for_message(admin, "do not answer")
+    admin.send_request("GET", "/v1/cluster").expect_error(503)
+    shutil.rmtree(cluster.get_data_directory("node-1"))
+    cluster.start_processes("node-1")
+    wait_until(lambda: admin.send_request("GET", "/v1/cluster").status == 200, "the gateway has a lease")
+    connect(cluster).send_request(*SEARCH).expect_error(401)

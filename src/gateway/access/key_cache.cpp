@@ -1,9 +1,6 @@
 #include "gateway/access/key_cache.h"
 
-#include <fmt/format.h>
-
 #include "common/metrics.h"
-#include "common/text.h"
 
 namespace driftless {
 namespace {
@@ -14,15 +11,6 @@ constexpr Duration kRenewalInterval = 250ms;
 // The nodes are polled when the controller has not renewed the lease for this long.
 constexpr Duration kNodePollDelay = 750ms;
 constexpr Duration kChangeTimeout = 10s;
-
-std::string describe_missing_quorum(const KeyPoll& poll) {
-  if (poll.failed_names.empty()) {
-    return "no node has registered";
-  }
-  return fmt::format("{} of {} nodes do not answer ({})", poll.failed_names.size(),
-                     poll.failed_names.size() + poll.summaries.size(),
-                     abbreviate_text(fmt::to_string(fmt::join(poll.failed_names, ", ")), 200));
-}
 
 }  // namespace
 
@@ -108,7 +96,11 @@ void KeyCache::verify_with_nodes(const ClusterViewPointer& view) {
     const MutexLock lock(mutex_);
     if (failure.empty()) {
       agreement_time_ = std::max(agreement_time_, start_time);
-      failure = poll.has_read_quorum() ? "" : describe_missing_quorum(poll);
+      const NodeQuorum quorum(*view, poll);
+      failure = quorum.allows_read()
+                    ? ""
+                    : quorum.describe_failure() +
+                          "; start them, with empty data directories if their disks are gone";
     }
     if (failure.empty()) {
       keys_.record_verification(start_time);
@@ -133,13 +125,13 @@ void KeyCache::commit_change(proto::KeyTableRequest change, ChangeCallback on_do
     // The first key restricts access too. Its quorum is checked beforehand, because an error after the commit
     // would lose the secret.
     poller_.poll_nodes(*view, nullptr,
-                       [this, change, on_done = std::move(on_done)](const KeyPoll& poll) mutable {
-                         if (poll.has_write_quorum()) {
+                       [this, view, change, on_done = std::move(on_done)](const KeyPoll& poll) mutable {
+                         if (const NodeQuorum quorum(*view, poll); quorum.allows_write()) {
                            send_change(change, /*is_restriction=*/true, std::move(on_done));
                          } else {
                            on_done(make_error(ErrorCode::kUnavailable,
                                               "the first API key needs a majority of the nodes, but {}",
-                                              describe_missing_quorum(poll)));
+                                              quorum.describe_failure()));
                          }
                        });
   });
@@ -169,12 +161,12 @@ void KeyCache::announce_restriction(const proto::KeyTableUpdate& update, bool is
                                     ChangeCallback on_done) {
   auto end_leases = [this, is_repeatable, on_done = std::move(on_done)](const KeyPoll& poll) mutable {
     Status outcome;
-    if (is_repeatable && !poll.has_write_quorum()) {
+    if (const NodeQuorum quorum(*control_client_.get_view(), poll); is_repeatable && !quorum.allows_write()) {
       outcome =
           make_error(ErrorCode::kUnavailable,
                      "the change is stored, but {}, and a gateway that reaches only them still uses the "
                      "old API keys: repeat the request when they are back",
-                     describe_missing_quorum(poll));
+                     quorum.describe_failure());
     }
     AddressesByName lease_holders;
     for (const auto& [name, summary] : poll.summaries) {

@@ -1,5 +1,9 @@
 #include "gateway/access/key_poller.h"
 
+#include <fmt/format.h>
+
+#include "common/text.h"
+
 namespace driftless {
 namespace {
 
@@ -46,6 +50,32 @@ AddressesByName list_member_addresses(const ClusterView& view, proto::MemberRole
     }
   }
   return addresses;
+}
+
+NodeQuorum::NodeQuorum(const ClusterView& view, const KeyPoll& poll) {
+  for (const proto::ShardRoute& route : view.routes) {
+    for (const proto::ReplicaRoute& replica : route.replicas()) {
+      if (!replica.is_lost()) {
+        failed_names_.insert(replica.node());
+      }
+    }
+  }
+  if (failed_names_.empty()) {
+    failed_names_.insert(poll.failed_names.begin(), poll.failed_names.end());
+    reply_count_ = poll.summaries.size();
+  } else {
+    reply_count_ =
+        std::erase_if(failed_names_, [&](const std::string& name) { return poll.summaries.contains(name); });
+  }
+}
+
+std::string NodeQuorum::describe_failure() const {
+  if (failed_names_.empty()) {
+    return "no node has registered";
+  }
+  return fmt::format("{} of {} nodes do not answer ({})", failed_names_.size(),
+                     failed_names_.size() + reply_count_,
+                     abbreviate_text(fmt::to_string(fmt::join(failed_names_, ", ")), 200));
 }
 
 proto::KeyPollRequest KeyPoller::make_request(const ClusterView& view,

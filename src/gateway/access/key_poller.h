@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 
 #include "metadata/cluster_view.h"
@@ -17,10 +18,22 @@ AddressesByName list_member_addresses(const ClusterView& view, proto::MemberRole
 struct KeyPoll {
   std::map<std::string, proto::KeyTableSummary> summaries;  // By name.
   std::vector<std::string> failed_names;
+};
+
+// Counts the nodes that host a replica and are not declared lost, or all before the shards are placed. A node
+// that has been replaced but not removed would otherwise weigh against a healthy cluster.
+class NodeQuorum {
+ public:
+  NodeQuorum(const ClusterView& view, const KeyPoll& poll);
 
   // A change is stored on more than half of the nodes, so any half includes one that has it.
-  bool has_write_quorum() const { return summaries.size() > failed_names.size() || failed_names.empty(); }
-  bool has_read_quorum() const { return summaries.size() >= failed_names.size() && !summaries.empty(); }
+  bool allows_write() const { return reply_count_ > failed_names_.size() || failed_names_.empty(); }
+  bool allows_read() const { return reply_count_ >= failed_names_.size() && reply_count_ > 0; }
+  std::string describe_failure() const;
+
+ private:
+  size_t reply_count_ = 0;
+  std::set<std::string> failed_names_;
 };
 
 // Use it on the loop's thread. on_done runs there, once every member has replied or timed out.
