@@ -19,6 +19,9 @@ class SCOPED_LOCKABLE ExclusiveLock : public std::unique_lock<StandardMutex> {
  public:
   explicit ExclusiveLock(AnnotatedMutex& mutex) EXCLUSIVE_LOCK_FUNCTION(mutex)
       : std::unique_lock<StandardMutex>(mutex) {}
+  // The analysis assumes success, so test the lock before using a guarded field.
+  ExclusiveLock(AnnotatedMutex& mutex, std::try_to_lock_t tag) EXCLUSIVE_LOCK_FUNCTION(mutex)
+      : std::unique_lock<StandardMutex>(mutex, tag) {}
   ~ExclusiveLock() UNLOCK_FUNCTION() {}
 
   void lock() EXCLUSIVE_LOCK_FUNCTION() { std::unique_lock<StandardMutex>::lock(); }

@@ -24,9 +24,8 @@ Result<std::vector<Code>> Arbiter::compute_codes(const proto::ModelReference& mo
   return codes;
 }
 
-// The analysis cannot follow std::try_to_lock.
-void Arbiter::release_expired_bundle() NO_THREAD_SAFETY_ANALYSIS {
-  if (const std::unique_lock lock(mutex_, std::try_to_lock); lock && Clock::now() >= expiry_) {
+void Arbiter::release_expired_bundle() {
+  if (const MutexLock lock(mutex_, std::try_to_lock); lock && Clock::now() >= expiry_) {
     embedder_.reset();
   }
 }

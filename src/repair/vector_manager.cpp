@@ -4,6 +4,7 @@
 #include <map>
 #include <thread>
 
+#include "common/mutex.h"
 #include "common/thread_pool.h"
 #include "repair/load_monitor.h"
 #include "repair/managed_replica.h"
@@ -64,7 +65,7 @@ class VectorManager::State {
 
   void set_spaces(const proto::SpaceSettings& settings) {
     node_.drift.set_spaces(settings);
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     settings_ = std::make_shared<const proto::SpaceSettings>(settings);
   }
 
@@ -72,7 +73,7 @@ class VectorManager::State {
     const ShardId shard = store->get_shard();
     auto replica = std::make_shared<ManagedReplica>(node_, std::move(store), std::move(hooks));
     {
-      const std::lock_guard lock(mutex_);
+      const MutexLock lock(mutex_);
       replicas_[shard] = replica;
     }
     wake_workers();
@@ -89,7 +90,7 @@ class VectorManager::State {
 
   void stop() {
     {
-      const std::lock_guard lock(mutex_);
+      const MutexLock lock(mutex_);
       is_stopping_ = true;
     }
     work_condition_.notify_all();
@@ -105,21 +106,21 @@ class VectorManager::State {
  private:
   void wake_workers() {
     {
-      const std::lock_guard lock(mutex_);
+      const MutexLock lock(mutex_);
       ++wake_count_;
     }
     work_condition_.notify_all();
   }
 
   std::shared_ptr<ManagedReplica> find_replica(ShardId shard) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     const auto entry = replicas_.find(shard);
     return entry == replicas_.end() ? nullptr : entry->second.lock();
   }
 
   std::vector<std::shared_ptr<ManagedReplica>> list_replicas() {
     std::vector<std::shared_ptr<ManagedReplica>> replicas;
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     for (const auto& [shard, weak_replica] : replicas_) {
       if (auto replica = weak_replica.lock()) {
         replicas.push_back(std::move(replica));
@@ -129,7 +130,7 @@ class VectorManager::State {
   }
 
   HostedReplicas describe_replicas() {
-    std::unique_lock lock(mutex_);
+    MutexLock lock(mutex_);
     const SpaceId active_space{settings_->active().space()};
     lock.unlock();
     HostedReplicas hosted;
@@ -149,14 +150,16 @@ class VectorManager::State {
   // Only the poller looks for work that has become due with time. It wakes the others when it finds some.
   void run_worker(bool is_poller) {
     set_thread_name("repair");
-    std::unique_lock lock(mutex_);
+    MutexLock lock(mutex_);
     while (!is_stopping_) {
       const uint64_t seen_wake_count = wake_count_;
       const auto settings = settings_;
       lock.unlock();
       const bool has_worked = run_steps(*settings, is_poller);
       lock.lock();
-      const auto is_woken = [&] { return is_stopping_ || wake_count_ != seen_wake_count; };
+      const auto is_woken = [&]() EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+        return is_stopping_ || wake_count_ != seen_wake_count;
+      };
       if (!has_worked) {
         work_condition_.wait_for(lock, is_poller ? kPollInterval : 10 * kPollInterval, is_woken);
       }
@@ -219,12 +222,13 @@ class VectorManager::State {
   RpcClient rpc_;
   NodeContext node_;
 
-  std::mutex mutex_;
+  Mutex mutex_;
   std::condition_variable work_condition_;
-  uint64_t wake_count_ = 0;
-  bool is_stopping_ = false;
-  std::shared_ptr<const proto::SpaceSettings> settings_ = std::make_shared<const proto::SpaceSettings>();
-  std::map<ShardId, std::weak_ptr<ManagedReplica>> replicas_;
+  uint64_t wake_count_ GUARDED_BY(mutex_) = 0;
+  bool is_stopping_ GUARDED_BY(mutex_) = false;
+  std::shared_ptr<const proto::SpaceSettings> settings_ GUARDED_BY(mutex_) =
+      std::make_shared<const proto::SpaceSettings>();
+  std::map<ShardId, std::weak_ptr<ManagedReplica>> replicas_ GUARDED_BY(mutex_);
 
   // Used by the poller only.
   TimePoint next_scrub_time_{};

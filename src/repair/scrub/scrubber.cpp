@@ -6,7 +6,7 @@ namespace driftless {
 
 bool Scrubber::run_step(SpaceVectors& vectors) {
   static prometheus::Counter& scrubbed_vectors = get_counter("scrubbed_vectors_total", "Vectors scrubbed.");
-  const std::unique_lock lock(mutex_, std::try_to_lock);
+  const MutexLock lock(mutex_, std::try_to_lock);
   if (lock && Clock::now() >= next_term_check_time_) {
     next_term_check_time_ = Clock::now() + kTermCheckInterval;
     vectors.check_next_term_tables();
@@ -25,13 +25,14 @@ bool Scrubber::run_step(SpaceVectors& vectors) {
   std::vector<Version> suspects;
   size_t passage_count = 0;
   Status status = view->visit_vectors(vectors.get_space(), {.begin = next_version_},
-                                      [&](const PassageRecord& record, const StoredVector* stored) {
-                                        if (!vectors.is_intact(record, stored)) {
-                                          suspects.push_back(record.version);
-                                        }
-                                        next_version_ = record.version + 1;
-                                        return ++passage_count < kStepPassageCount;
-                                      });
+                                      [&](const PassageRecord& record, const StoredVector* stored)
+                                          EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+                                            if (!vectors.is_intact(record, stored)) {
+                                              suspects.push_back(record.version);
+                                            }
+                                            next_version_ = record.version + 1;
+                                            return ++passage_count < kStepPassageCount;
+                                          });
   if (passage_count < kStepPassageCount) {
     next_version_ = 0;
   }

@@ -1,8 +1,7 @@
 // Compares a replica's vectors, on disk and in memory, and its indexed metadata with the logged records.
 #pragma once
 
-#include <mutex>
-
+#include "common/mutex.h"
 #include "replica/vectors/space_vectors.h"
 
 namespace driftless {
@@ -22,10 +21,10 @@ class Scrubber {
 
  private:
   const Duration period_;
-  std::mutex mutex_;
-  TimePoint next_pass_time_;
-  TimePoint next_term_check_time_;
-  Version next_version_ = 0;  // Zero between passes.
+  Mutex mutex_;
+  TimePoint next_pass_time_ GUARDED_BY(mutex_);
+  TimePoint next_term_check_time_ GUARDED_BY(mutex_);
+  Version next_version_ GUARDED_BY(mutex_) = 0;  // Zero between passes.
 };
 
 }  // namespace driftless

@@ -24,14 +24,14 @@ SourceComparison::SourceComparison(ReplicaContext& replica)
       tree_(initial_view_->get_state().applied_position()) {}
 
 void SourceComparison::apply(std::span<const AppliedEntry> entries) {
-  const std::lock_guard lock(tree_mutex_);
+  const MutexLock lock(tree_mutex_);
   for (const AppliedEntry& entry : entries) {
     tree_.apply(entry);
   }
 }
 
 bool SourceComparison::run_build_step() {
-  const std::unique_lock step_lock(step_mutex_, std::try_to_lock);
+  const MutexLock step_lock(step_mutex_, std::try_to_lock);
   if (!step_lock || !initial_view_) {
     return false;
   }
@@ -53,7 +53,7 @@ bool SourceComparison::run_build_step() {
     return true;
   }
   {
-    const std::lock_guard lock(tree_mutex_);
+    const MutexLock lock(tree_mutex_);
     for (const PassageRecord& record : records) {
       tree_.add_initial_record(record);
     }
@@ -68,11 +68,11 @@ bool SourceComparison::run_build_step() {
 }
 
 bool SourceComparison::run_comparison_step() {
-  const std::unique_lock step_lock(step_mutex_, std::try_to_lock);
+  const MutexLock step_lock(step_mutex_, std::try_to_lock);
   if (!step_lock || Clock::now() < next_comparison_time_) {
     return false;
   }
-  std::unique_lock tree_lock(tree_mutex_);
+  MutexLock tree_lock(tree_mutex_);
   if (!is_tree_complete_) {
     return false;
   }
@@ -112,7 +112,7 @@ bool SourceComparison::run_comparison_step() {
 
 Result<proto::SourceTreeResponse> SourceComparison::get_hashes(
     const proto::SourceTreeRequest& request) const {
-  const std::lock_guard lock(tree_mutex_);
+  const MutexLock lock(tree_mutex_);
   const auto hashes = tree_.get_hashes(request.position(), request.level(), request.first_index());
   if (!is_tree_complete_ || !hashes) {
     return make_error(ErrorCode::kUnavailable,
@@ -125,7 +125,7 @@ Result<proto::SourceTreeResponse> SourceComparison::get_hashes(
 }
 
 void SourceComparison::close() {
-  const std::lock_guard lock(step_mutex_);
+  const MutexLock lock(step_mutex_);
   initial_view_.reset();
 }
 

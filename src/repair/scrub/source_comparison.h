@@ -2,10 +2,10 @@
 #pragma once
 
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <span>
 
+#include "common/mutex.h"
 #include "repair/scrub/source_tree.h"
 #include "replica/vectors/replica_context.h"
 
@@ -42,16 +42,16 @@ class SourceComparison {
 
   ReplicaContext& replica_;
 
-  std::mutex step_mutex_;
-  std::shared_ptr<const ShardView> initial_view_;  // Null once the tree is complete.
-  Version next_version_ = 0;
-  uint64_t initial_record_count_ = 0;
-  TimePoint next_comparison_time_{};
-  std::optional<uint64_t> comparison_position_;
+  Mutex step_mutex_;
+  std::shared_ptr<const ShardView> initial_view_ GUARDED_BY(step_mutex_);  // Null once the tree is complete.
+  Version next_version_ GUARDED_BY(step_mutex_) = 0;
+  uint64_t initial_record_count_ GUARDED_BY(step_mutex_) = 0;
+  TimePoint next_comparison_time_ GUARDED_BY(step_mutex_){};
+  std::optional<uint64_t> comparison_position_ GUARDED_BY(step_mutex_);
 
-  mutable std::mutex tree_mutex_;
-  SourceTree tree_;
-  bool is_tree_complete_ = false;
+  mutable Mutex tree_mutex_;
+  SourceTree tree_ GUARDED_BY(tree_mutex_);
+  bool is_tree_complete_ GUARDED_BY(tree_mutex_) = false;
 };
 
 }  // namespace driftless

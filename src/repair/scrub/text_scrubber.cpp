@@ -19,7 +19,7 @@ prometheus::Counter& get_damage_counter(const std::string& outcome) {
 }  // namespace
 
 bool TextScrubber::run_step() {
-  const std::unique_lock lock(mutex_, std::try_to_lock);
+  const MutexLock lock(mutex_, std::try_to_lock);
   if (!lock || (next_version_ == 0 && Clock::now() < next_pass_time_)) {
     return false;
   }
@@ -27,10 +27,11 @@ bool TextScrubber::run_step() {
     next_pass_time_ = Clock::now() + kPeriodFactor * replica_.node.scrub_period;
   }
   const Result<TextCheck> check = replica_.store->check_texts(next_version_, kStepTextCount);
-  const Result<bool> is_intact = check.and_then([this](const TextCheck& checked) {
-    next_version_ = checked.next_version;
-    return checked.damaged_versions.empty() ? true : repair_texts(checked.damaged_versions);
-  });
+  const Result<bool> is_intact =
+      check.and_then([this](const TextCheck& checked) EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+        next_version_ = checked.next_version;
+        return checked.damaged_versions.empty() ? true : repair_texts(checked.damaged_versions);
+      });
   if (!is_intact) {
     replica_.report_source_damage(is_intact.error());
   } else if (!*is_intact) {

@@ -1,9 +1,9 @@
 // Rereads a replica's texts, and replaces the damaged ones by copies from the other replicas.
 #pragma once
 
-#include <mutex>
 #include <span>
 
+#include "common/mutex.h"
 #include "replica/vectors/replica_context.h"
 
 namespace driftless {
@@ -26,9 +26,9 @@ class TextScrubber {
   std::optional<proto::StoredPassage> fetch_copy(const PassageRecord& record) const;
 
   ReplicaContext& replica_;
-  std::mutex mutex_;
-  TimePoint next_pass_time_;
-  Version next_version_ = 0;  // Zero between passes.
+  Mutex mutex_;
+  TimePoint next_pass_time_ GUARDED_BY(mutex_);
+  Version next_version_ GUARDED_BY(mutex_) = 0;  // Zero between passes.
 };
 
 }  // namespace driftless

@@ -5,7 +5,7 @@
 namespace driftless {
 
 void CodeCache::insert(std::span<const Code> codes) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (entries_.size() >= kMaxCodeCount) {
     entries_.clear();
   }
@@ -16,7 +16,7 @@ void CodeCache::insert(std::span<const Code> codes) {
 
 std::vector<std::optional<Code>> CodeCache::take(std::span<const uint64_t> digests) {
   std::vector<std::optional<Code>> codes(digests.size());
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   for (size_t index = 0; index < digests.size() && !entries_.empty(); ++index) {
     if (const auto entry = entries_.find(digests[index]); entry != entries_.end()) {
       codes[index] = entry->second.code;

@@ -3,11 +3,11 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <mutex>
 #include <optional>
 #include <span>
 #include <vector>
 
+#include "common/mutex.h"
 #include "common/types.h"
 
 namespace driftless {
@@ -28,8 +28,8 @@ class CodeCache {
     uint32_t count = 0;
   };
 
-  std::mutex mutex_;
-  absl::flat_hash_map<uint64_t, Entry> entries_;
+  Mutex mutex_;
+  absl::flat_hash_map<uint64_t, Entry> entries_ GUARDED_BY(mutex_);
 };
 
 }  // namespace driftless

@@ -4,9 +4,9 @@
 #include <atomic>
 #include <functional>
 #include <memory>
-#include <mutex>
 
 #include "common/background_budget.h"
+#include "common/mutex.h"
 #include "drift/drift_service.h"
 #include "replica/vectors/chunk_ranking.h"
 #include "replica/vectors/code_cache.h"
@@ -62,7 +62,7 @@ class ReplicaContext {
         hooks(std::move(replica_hooks)) {}
 
   void set_role(ReplicaRole role) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     is_primary_ = role.is_primary;
     may_repair_ = role.may_repair;
     role_ = std::move(role);
@@ -70,7 +70,7 @@ class ReplicaContext {
   bool is_primary() const { return is_primary_; }
   bool may_repair() const { return may_repair_; }
   ReplicaRole get_role() const {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     return role_;
   }
 
@@ -87,11 +87,11 @@ class ReplicaContext {
   VectorReplicaHooks hooks;
 
  private:
-  mutable std::mutex mutex_;
+  mutable Mutex mutex_;
   std::atomic<bool> is_primary_ = false;
   std::atomic<bool> may_repair_ = true;
   std::atomic<bool> is_source_damaged_ = false;
-  ReplicaRole role_;
+  ReplicaRole role_ GUARDED_BY(mutex_);
 };
 
 }  // namespace driftless
