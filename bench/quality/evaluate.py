@@ -177,8 +177,9 @@ def load_query_sets(data_directory: Path) -> Iterator[QuerySet]:
         for name in ("cuad", "maud")
         for record in read_records(data_directory / name / "corpus.jsonl.gz")
     ]
-    for name, match_queries in (("Legal phrases", match_phrases), ("Party names", match_party_names)):
-        matches = match_queries([passage["text"] for passage in corpus])
+    texts = [passage["text"] for passage in corpus]
+    party_matches = match_party_names(texts, [passage["metadata"]["contract"] for passage in corpus])
+    for name, matches in (("Legal phrases", match_phrases(texts)), ("Party names", party_matches)):
         queries = [Query(text, {corpus[index]["_id"]: 1 for index in matches[text]}) for text in matches]
         yield QuerySet(name, "contracts", corpus, queries, compute_precision)
 

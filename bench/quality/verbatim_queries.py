@@ -6,7 +6,6 @@ from pathlib import Path
 
 PHRASES_PATH = Path(__file__).with_name("legal_phrases.txt")
 PARTY_NAME = re.compile(r"\b((?:[A-Z][a-z][A-Za-z]* ){0,2}[A-Z][a-z][A-Za-z]*),? (?:Inc|LLC|Ltd|Corp)\b")
-PARTY_NAME_STRIDE = 3
 MIN_PASSAGE_COUNT = 10
 # More frequent matches of PARTY_NAME are words such as "Company".
 MAX_PARTY_PASSAGE_COUNT = 1000
@@ -34,6 +33,12 @@ def match_phrases(texts: list[str]) -> Matches:
     return find_matches(PHRASES_PATH.read_text().splitlines(), texts, len(texts))
 
 
-def match_party_names(texts: list[str]) -> Matches:
-    names = sorted({name for text in texts for name in PARTY_NAME.findall(text)})
-    return find_matches(names[::PARTY_NAME_STRIDE], texts, MAX_PARTY_PASSAGE_COUNT)
+def match_party_names(texts: list[str], contract_titles: list[str]) -> Matches:
+    """A party is a company that a passage names, and with whose name the title of its contract starts."""
+    names = {
+        name
+        for text, title in zip(texts, contract_titles, strict=True)
+        for name in PARTY_NAME.findall(text)
+        if re.sub("[^a-z]", "", title.lower()).startswith(name.lower().replace(" ", ""))
+    }
+    return find_matches(sorted(names), texts, MAX_PARTY_PASSAGE_COUNT)

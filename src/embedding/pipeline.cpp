@@ -34,10 +34,10 @@ void prefetch_rows(const WeightTable& table, const ModelChecksums* checksums,
   }
 }
 
-// Returns the weighted sum of the features' rows. It is exact in float64.
-template <typename Real, size_t RegisterBytes>
-AlignedRow<Real> sum_rows(const ModelParameters& parameters, std::span<const Feature> features) {
-  AlignedRow<Real> sum{};
+// Returns the weighted sum of the features' rows, which is exact.
+template <size_t RegisterBytes>
+AlignedRow<double> sum_rows(const ModelParameters& parameters, std::span<const Feature> features) {
+  AlignedRow<double> sum{};
   for (size_t first = 0; first < features.size(); first += kMaxSummedRowCount) {
     add_weighted_rows<RegisterBytes>(
         parameters, features.subspan(first, std::min(kMaxSummedRowCount, features.size() - first)), sum);
@@ -48,7 +48,7 @@ AlignedRow<Real> sum_rows(const ModelParameters& parameters, std::span<const Fea
 template <size_t RegisterBytes, size_t TextCount, typename Real>
 void project_sums(const ProjectionMatrix<Real>& matrix, const AlignedRow<Real>* sums,
                   AlignedRow<Real>* outputs) {
-  combine_rows<RegisterBytes, TextCount, Real>(
+  combine_rows<RegisterBytes, TextCount, Real, FastestMultiplyAdd>(
       matrix, [&](size_t text, size_t input) { return sums[text][input]; }, outputs);
 }
 
@@ -98,31 +98,25 @@ uint64_t sum_row_checksums(const ModelParameters& parameters, const ModelChecksu
   return sum;
 }
 
-// One for each precision, because the float32 pipeline calls the float64 pipeline between two stages.
-template <typename Real>
-[[gnu::noinline]] FeatureExtractor& get_thread_extractor() {
-  thread_local FeatureExtractor extractor;
-  return extractor;
-}
-
-// The pipeline. Calls consume(text index, vector) for each text. Returns false if a checksum differs.
+// The pipeline. Calls consume(text index, vector, exact sum of its rows) for each text. Returns false if a
+// checksum differs.
 template <typename Real, size_t RegisterBytes, typename Consumer>
 bool compute_vectors(const ModelParameters& parameters, EmbeddingKernel kernel,
                      std::span<const std::string_view> texts, const ModelChecksums* checksums,
                      Consumer consume) {
   const ProjectionMatrix<Real>& matrix = parameters.projection->get_matrix<Real>();
+  std::array<AlignedRow<double>, kTileTextCount> exact_sums;
   std::array<AlignedRow<Real>, kTileTextCount> sums;
   std::array<AlignedRow<Real>, kTileTextCount> outputs;
   std::array<uint64_t, kTileTextCount> expected_checksums{};
-  FeatureExtractor& extractor = get_thread_extractor<Real>();
+  FeatureExtractor& extractor = get_thread_feature_extractor();
   std::span<const uint32_t> rows =
       extractor.analyze_text(parameters.tokenizer, texts.empty() ? "" : texts[0], kernel).rows;
   bool is_verified = true;
   for (size_t first = 0; first < texts.size();) {
     const size_t text_count = std::bit_floor(std::min(kTileTextCount, texts.size() - first));
     for (size_t index = 0; index < text_count; ++index) {
-      // The stages of the next text alternate with those of this one, and each hides the other's cache
-      // misses.
+      // The stages of the next text alternate with those of this one, and hide their cache misses.
       const std::span<const std::string_view> next_texts = texts.subspan(first + index + 1);
       if (!next_texts.empty()) {
         extractor.look_up_tokens(parameters.tokenizer, next_texts[0], kernel);
@@ -133,7 +127,8 @@ bool compute_vectors(const ModelParameters& parameters, EmbeddingKernel kernel,
         extractor.look_up_pairs();
         prefetch_text(next_texts.size() > 1 ? next_texts[1] : "");
       }
-      sums[index] = sum_rows<Real, RegisterBytes>(parameters, features);
+      exact_sums[index] = sum_rows<RegisterBytes>(parameters, features);
+      std::ranges::copy(exact_sums[index], sums[index].begin());
       if (checksums != nullptr) {
         expected_checksums[index] = sum_row_checksums(parameters, *checksums, features);
       }
@@ -154,7 +149,7 @@ bool compute_vectors(const ModelParameters& parameters, EmbeddingKernel kernel,
             compute_linear_checksum(outputs[index], checksums->multipliers) == expected_checksums[index];
       }
       normalize_vector(parameters, outputs[index]);
-      consume(first + index, outputs[index]);
+      consume(first + index, outputs[index], exact_sums[index]);
     }
     first += text_count;
   }
@@ -167,6 +162,16 @@ bool run_pipeline(const ModelParameters& parameters, EmbeddingKernel kernel,
                   Consumer consume) {
   return run_with_kernel(kernel, [&]<size_t Bytes>(RegisterSize<Bytes>) {
     return compute_vectors<Real, Bytes>(parameters, kernel, texts, checksums, consume);
+  });
+}
+
+[[gnu::noinline]] void compute_exact_code(const ModelParameters& parameters, EmbeddingKernel kernel,
+                                          const AlignedRow<double>& sum, Code& code) {
+  run_with_kernel(kernel, [&]<size_t Bytes>(RegisterSize<Bytes>) {
+    AlignedRow<double> vector;
+    project_sums<Bytes, 1>(parameters.projection->get_matrix<double>(), &sum, &vector);
+    normalize_vector(parameters, vector);
+    round_vector(vector, 0, code);
   });
 }
 
@@ -189,27 +194,29 @@ size_t Pipeline::embed_fast(std::span<const std::string_view> texts, std::span<C
   DRIFTLESS_CHECK(texts.size() == codes.size());
   size_t recomputed_count = 0;
   run_pipeline<float>(parameters_, kernel_, texts, nullptr,
-                      [&](size_t index, const AlignedRow<float>& vector) {
+                      [&](size_t index, const AlignedRow<float>& vector, const AlignedRow<double>& sum) {
                         if (!round_vector(vector, tolerance, codes[index])) {
-                          embed_exact(texts.subspan(index, 1), codes.subspan(index, 1));
+                          compute_exact_code(parameters_, kernel_, sum, codes[index]);
                           ++recomputed_count;
                         }
                       });
   return recomputed_count;
 }
 
-[[gnu::noinline]] bool Pipeline::embed_exact(std::span<const std::string_view> texts, std::span<Code> codes,
-                                             const ModelChecksums* checksums) const {
+bool Pipeline::embed_exact(std::span<const std::string_view> texts, std::span<Code> codes,
+                           const ModelChecksums* checksums) const {
   DRIFTLESS_CHECK(texts.size() == codes.size());
-  return run_pipeline<double>(
-      parameters_, kernel_, texts, checksums,
-      [&](size_t index, const AlignedRow<double>& vector) { round_vector(vector, 0, codes[index]); });
+  return run_pipeline<double>(parameters_, kernel_, texts, checksums,
+                              [&](size_t index, const AlignedRow<double>& vector, const auto& /*sum*/) {
+                                round_vector(vector, 0, codes[index]);
+                              });
 }
 
 EmbeddingVector Pipeline::compute_vector(std::string_view text) const {
   EmbeddingVector result;
-  run_pipeline<double>(parameters_, kernel_, {&text, 1}, nullptr,
-                       [&](size_t /*index*/, const AlignedRow<double>& vector) { result = vector; });
+  run_pipeline<double>(
+      parameters_, kernel_, {&text, 1}, nullptr,
+      [&](size_t /*index*/, const AlignedRow<double>& vector, const auto& /*sum*/) { result = vector; });
   return result;
 }
 
@@ -217,7 +224,7 @@ double Pipeline::measure_float32_error(std::string_view text) const {
   const EmbeddingVector exact = compute_vector(text);
   double max_error = 0;
   run_pipeline<float>(parameters_, kernel_, {&text, 1}, nullptr,
-                      [&](size_t /*index*/, const AlignedRow<float>& vector) {
+                      [&](size_t /*index*/, const AlignedRow<float>& vector, const auto& /*sum*/) {
                         for (size_t dimension = 0; dimension < kDimensionCount; ++dimension) {
                           max_error = std::max(max_error, std::abs(vector[dimension] - exact[dimension]));
                         }

@@ -10,9 +10,9 @@ namespace driftless {
 namespace {
 
 // journal/reranking.md compares other values of these constants.
-constexpr double kBm25Weight = 0.5;
-constexpr double kBm25Saturation = 1.2;            // k1
-constexpr double kBm25LengthNormalization = 0.75;  // b
+constexpr double kBm25Weight = 0.6;
+constexpr double kBm25Saturation = 1.2;           // k1
+constexpr double kBm25LengthNormalization = 0.5;  // b
 // Relative to the weight of a stem.
 constexpr double kWholeWordWeight = 0.25;
 constexpr double kPairWeight = 0.25;

@@ -36,9 +36,9 @@ inline void add_dot_products(const Int16Register<16>& values, int32_t factors, I
 // Adds the weighted rows of at most kMaxSummedRowCount features to sum. Each of the four bytes of a 32-bit
 // lane has an accumulator of its own, so the bytes are widened by shifts, and reordered only once, at the
 // end.
-template <size_t Bytes, typename Real>
+template <size_t Bytes>
 void add_weighted_rows(const ModelParameters& parameters, std::span<const Feature> features,
-                       AlignedRow<Real>& sum) {
+                       AlignedRow<double>& sum) {
   constexpr size_t kRegisterCount = 2;
   const WeightTable& table = *parameters.table;
   for (size_t column = 0; column < kDimensionCount; column += kRegisterCount * Bytes) {
@@ -62,7 +62,7 @@ void add_weighted_rows(const ModelParameters& parameters, std::span<const Featur
     for (size_t lane = 0; lane < std::size(lanes[0]); ++lane) {
 #pragma GCC unroll 4
       for (size_t byte = 0; byte < 4; ++byte) {
-        sum[column + 4 * lane + byte] += static_cast<Real>(lanes[byte][lane]);
+        sum[column + 4 * lane + byte] += static_cast<double>(lanes[byte][lane]);
       }
     }
   }

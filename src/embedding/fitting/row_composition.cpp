@@ -6,15 +6,28 @@ namespace driftless {
 namespace {
 
 // journal/embedding-model.md compares other values of these constants.
+constexpr size_t kMinSingularBytes = 3;
 constexpr float kPairScale = 0.7F;
 constexpr float kStemScale = 0.8F;
 constexpr float kInflectionScale = 0.6F;
+constexpr float kPluralScale = 0.5F;
 constexpr float kCompoundScale = 0.6F;
 
 struct Stem {
   uint32_t word_count = 0;
   uint32_t component = 0;  // Zero until it is assigned.
 };
+
+// Returns the row of term without its final s, if that is another word, or else kNoRow.
+uint32_t find_singular_row(const Term& term, const Vocabulary& vocabulary, std::span<const Term> terms) {
+  const std::string_view word = term.spelling;
+  const uint32_t row = word.ends_with('s')
+                           ? vocabulary.find_row(compute_token_key(word.substr(0, word.size() - 1)))
+                           : Vocabulary::kNoRow;
+  const bool is_singular = row != Vocabulary::kNoRow && terms[row].kind == TermKind::kToken &&
+                           term.kind == TermKind::kToken && word.size() > kMinSingularBytes;
+  return is_singular ? row : Vocabulary::kNoRow;
+}
 
 }  // namespace
 
@@ -48,6 +61,11 @@ RowComposition::RowComposition(const TokenizerSettings& settings, std::span<cons
     const Term& term = terms[row];
     if (const Stem& stem = stems[term.stem_key]; term.kind == TermKind::kStem && stem.word_count > 0) {
       lists[row] = {stem.component};
+    }
+    if (const uint32_t singular_row = find_singular_row(term, *settings.vocabulary, terms);
+        singular_row != Vocabulary::kNoRow) {
+      scales_[row] = kPluralScale;
+      lists[row].push_back(singular_row);
     }
     components_.insert(components_.end(), lists[row].begin(), lists[row].end());
     for (const Feature& part : extract_features(settings, term.parts)) {

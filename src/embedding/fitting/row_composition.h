@@ -10,7 +10,7 @@
 namespace driftless {
 
 // Component i is row i's own. A word adds one for its stem if other words have that stem, and a compound adds
-// the components of its parts instead.
+// the components of its parts instead. A plural in s also adds its singular's own component.
 class RowComposition {
  public:
   RowComposition(const TokenizerSettings& settings, std::span<const Term> terms);

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "common/parallel.h"
 #include "embedding/text/word_rules.h"
 
 namespace driftless {
@@ -23,24 +24,30 @@ constexpr float kMinCompoundPassageCount = 3;
 // A word that is split less often than this was only hyphenated at the end of a line.
 constexpr float kMinCompoundShare = 0.2F;
 
-// Counts the passages that hold each key. Passages must be added in order.
+// Counts the passages that hold each key. Threads may add keys of different partitions concurrently.
 class PassageCounter {
  public:
+  static constexpr size_t kPartitionCount = 16;
+
+  // Passages must be added in order.
   void add(uint64_t key, uint32_t passage_index) {
-    Entry& entry = entries_[key];
+    Entry& entry = partitions_[key % kPartitionCount][key];
     entry.passage_count += std::exchange(entry.last_passage_index, passage_index) != passage_index;
   }
 
   uint32_t get_count(uint64_t key) const {
-    const auto entry = entries_.find(key);
-    return entry == entries_.end() ? 0 : entry->second.passage_count;
+    const Partition& partition = partitions_[key % kPartitionCount];
+    const auto entry = partition.find(key);
+    return entry == partition.end() ? 0 : entry->second.passage_count;
   }
 
   // Calls visit(key, passage count), in no fixed order.
   template <typename Visitor>
   void visit_counts(Visitor visit) const {
-    for (const auto& [key, entry] : entries_) {
-      visit(key, entry.passage_count);
+    for (const Partition& partition : partitions_) {
+      for (const auto& [key, entry] : partition) {
+        visit(key, entry.passage_count);
+      }
     }
   }
 
@@ -49,8 +56,21 @@ class PassageCounter {
     uint32_t passage_count = 0;
     uint32_t last_passage_index = UINT32_MAX;
   };
-  absl::flat_hash_map<uint64_t, Entry> entries_;
+  struct alignas(64) Partition : absl::flat_hash_map<uint64_t, Entry> {};
+
+  std::array<Partition, kPartitionCount> partitions_;
 };
+
+// Calls count_keys(owns_key) on each core. Each key is owned by one call, which must be the one to count it.
+// Every call tokenizes all texts, which costs less than the cache misses of counting.
+template <typename Function>
+void count_in_parallel(const Function& count_keys) {
+  constexpr size_t kCount = PassageCounter::kPartitionCount;
+  run_in_parallel(kCount, (kCount + get_core_count() - 1) / get_core_count(),
+                  [&](size_t first, size_t count) {
+                    count_keys([=](uint64_t key) { return key % kCount - first < count; });
+                  });
+}
 
 // Keeps the kMaxTermCount terms of the highest priority, whatever the order in which they are offered.
 class TermSelection {
@@ -108,29 +128,44 @@ struct TokenCounts {
   PassageCounter tokens;
   PassageCounter stems;
   PassageCounter compounds;
-  absl::flat_hash_set<uint64_t> short_words;
+  PassageCounter short_words;
   size_t total_count = 0;
 };
 
+void count_word(const Token& token, std::string_view spelling, uint32_t passage_index, TokenCounts& counts) {
+  if ((token.flags & Token::kCompound) != 0) {
+    counts.compounds.add(token.key, passage_index);
+  }
+  const auto is_first_byte = [](char byte) { return (byte & 0xC0) != 0x80; };
+  if (std::cmp_less_equal(std::ranges::count_if(spelling, is_first_byte), kMaxStopWordLength)) {
+    counts.short_words.add(token.key, passage_index);
+  }
+}
+
 TokenCounts count_tokens(const TokenizerSettings& settings, std::span<const std::string_view> texts) {
   TokenCounts counts;
-  Tokenizer tokenizer;
-  for (uint32_t index = 0; index < texts.size(); ++index) {
-    for (const Token& token : tokenizer.split_text(settings, texts[index])) {
-      ++counts.total_count;
-      counts.tokens.add(token.key, index);
-      counts.stems.add(token.stem_key, index);
-      if ((token.flags & Token::kCompound) != 0) {
-        counts.compounds.add(token.key, index);
-      }
-      const auto is_first_byte = [](char byte) { return (byte & 0xC0) != 0x80; };
-      if ((token.flags & (Token::kUnspaced | Token::kBigram)) == 0 &&
-          std::cmp_less_equal(std::ranges::count_if(tokenizer.get_spelling(token), is_first_byte),
-                              kMaxStopWordLength)) {
-        counts.short_words.insert(token.key);
+  std::atomic<size_t> total_count = 0;
+  count_in_parallel([&](auto owns_key) {
+    Tokenizer tokenizer;
+    size_t owned_count = 0;
+    for (uint32_t index = 0; index < texts.size(); ++index) {
+      for (const Token& token : tokenizer.split_text(settings, texts[index])) {
+        const bool is_word = (token.flags & (Token::kUnspaced | Token::kBigram)) == 0;
+        if (is_word && owns_key(token.stem_key)) {
+          counts.stems.add(token.stem_key, index);
+        }
+        if (owns_key(token.key)) {
+          ++owned_count;
+          counts.tokens.add(token.key, index);
+          if (is_word) {
+            count_word(token, tokenizer.get_spelling(token), index, counts);
+          }
+        }
       }
     }
-  }
+    total_count += owned_count;
+  });
+  counts.total_count = total_count;
   return counts;
 }
 
@@ -141,7 +176,7 @@ bool has_share(size_t count, size_t total_count, float min_share) {
 void offer_tokens(const TokenCounts& counts, size_t text_count, TermSelection& selection) {
   counts.tokens.visit_counts([&](uint64_t key, uint32_t count) {
     const bool is_stop_word =
-        has_share(count, text_count, kMinStopWordShare) && counts.short_words.contains(key);
+        has_share(count, text_count, kMinStopWordShare) && counts.short_words.get_count(key) != 0;
     selection.offer(key, is_stop_word ? TermKind::kStopWord : TermKind::kToken, count,
                     counts.compounds.get_count(key) == count ? kMinCompoundPassageCount : 1);
   });
@@ -155,12 +190,16 @@ void offer_tokens(const TokenCounts& counts, size_t text_count, TermSelection& s
 void offer_word_pairs(const TokenizerSettings& settings, std::span<const std::string_view> texts,
                       TermSelection& selection) {
   PassageCounter counter;
-  FeatureExtractor extractor;
-  for (uint32_t index = 0; index < texts.size(); ++index) {
-    for (const WordPair& pair : extractor.analyze_text(settings, texts[index]).pairs) {
-      counter.add(pair.key, index);
+  count_in_parallel([&](auto owns_key) {
+    FeatureExtractor extractor;
+    for (uint32_t index = 0; index < texts.size(); ++index) {
+      for (const WordPair& pair : extractor.analyze_text(settings, texts[index]).pairs) {
+        if (owns_key(pair.key)) {
+          counter.add(pair.key, index);
+        }
+      }
     }
-  }
+  });
   counter.visit_counts([&](uint64_t key, uint32_t count) {
     selection.offer(key, TermKind::kWordPair, count, kMinPairPassageCount);
   });

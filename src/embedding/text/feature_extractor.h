@@ -6,25 +6,12 @@
 #include <string_view>
 #include <vector>
 
+#include "embedding/text/token_classifier.h"
 #include "embedding/text/tokenizer.h"
 
 namespace driftless {
 
 inline constexpr uint32_t kMaxOccurrenceCount = 32;
-// In tokens, so a word pair skips at most two stop words.
-inline constexpr uint32_t kMaxPairDistance = 3;
-
-// Word pairs are unordered, and consist of stems.
-inline uint64_t compute_pair_key(uint64_t first_stem_key, uint64_t last_stem_key) {
-  return first_stem_key + last_stem_key;
-}
-
-// first_token and last_token are indexes into TextAnalysis::tokens.
-struct WordPair {
-  uint64_t key;
-  uint32_t first_token;
-  uint32_t last_token;
-};
 
 struct TextAnalysis {
   std::span<const Token> tokens;
@@ -62,34 +49,24 @@ class FeatureExtractor {
   std::string_view get_spelling(const Token& token) const { return tokenizer_.get_spelling(token); }
 
  private:
-  // A token that is no stop word. Positions skip ahead between phrases.
-  struct ContentWord {
-    uint32_t index;
-    uint32_t position;
-  };
-
-  // Sets unknown_token_count_, and removes the rows of the parts of known compounds.
-  std::span<const ContentWord> find_content_words();
-  std::span<const WordPair> find_pairs(std::span<const ContentWord> words);
-
   const TokenizerSettings* settings_ = nullptr;
   std::string_view text_;
   EmbeddingKernel kernel_{};
-  TextAnalysis analysis_;
-  size_t unknown_token_count_ = 0;
+  std::span<const Token> tokens_;
 
   Tokenizer tokenizer_;
+  TokenClassifier classifier_;
   std::vector<uint32_t> slot_indexes_;
   std::vector<uint32_t> rows_;
-  std::vector<ContentWord> content_words_;
-  std::vector<WordPair> pairs_;
-  std::vector<uint32_t> unknown_tokens_;
   std::vector<uint8_t> occurrence_counts_ =
       std::vector<uint8_t>(kMaxRowCount + 1);  // By row. Zero between calls.
   std::vector<Feature> features_;
 };
 
-// Returns the features of text. The result is valid until the calling thread's next call.
+// The extractor that extract_features and the pipeline use on the calling thread.
+FeatureExtractor& get_thread_feature_extractor();
+
+// The result is valid until the calling thread extracts or embeds again.
 std::span<const Feature> extract_features(const TokenizerSettings& settings, std::string_view text,
                                           EmbeddingKernel kernel = get_fastest_embedding_kernel());
 

@@ -40,11 +40,13 @@ bool is_decimal_comma(const char* separator) {
   return separator[0] == ',' && is_ascii_digit(separator[1]) && count_digits(separator + 1) <= 2;
 }
 
-const char* copy_run(const char* cursor, std::string& output) {
-  while (is_word_byte(*cursor)) {
-    output += *cursor++;
+const char* copy_run(const char* begin, std::string& output) {
+  const char* end = begin;
+  while (is_word_byte(*end)) {
+    ++end;
   }
-  return cursor;
+  output.append(begin, end - begin);
+  return end;
 }
 
 // Reads a single letter, with those that follow it as initials or as a letter-spaced word.
