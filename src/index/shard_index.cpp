@@ -2,8 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include <mutex>
-
+#include "common/mutex.h"
 #include "index/layout/layout_builder.h"
 #include "index/layout/layout_planner.h"
 #include "index/store/row_store.h"
@@ -49,28 +48,27 @@ struct ShardIndex::State {
   State(SpaceId index_space, const ShardIndexOptions& index_options)
       : space(index_space), options(index_options), rows(options.segment_capacity) {}
 
-  // The methods require mutex.
-  void publish() {
+  void publish() EXCLUSIVE_LOCKS_REQUIRED(mutex) {
     auto replacement = std::make_shared<const IndexSnapshot>(space, rows.get_views(), layouts);
     has_unpublished_changes = false;
-    const std::lock_guard lock(snapshot_mutex);
+    const MutexLock lock(snapshot_mutex);
     snapshot.swap(replacement);
   }
 
   // If the writer has unpublished changes, its next publish() includes the maintenance.
-  void publish_maintenance() {
+  void publish_maintenance() EXCLUSIVE_LOCKS_REQUIRED(mutex) {
     if (!has_unpublished_changes) {
       publish();
     }
   }
 
-  void record_change() {
+  void record_change() EXCLUSIVE_LOCKS_REQUIRED(mutex) {
     has_unpublished_changes = true;
     load_detector.record_write();
   }
 
   // Runs one merge with the lock released. Returns false if none is due.
-  bool merge_term_tables(std::unique_lock<std::mutex>& lock) {
+  bool merge_term_tables(std::unique_lock<std::mutex>& lock) EXCLUSIVE_LOCKS_REQUIRED(mutex) {
     const std::optional<TermMerge> merge =
         is_merging_terms
             ? std::nullopt
@@ -93,11 +91,11 @@ struct ShardIndex::State {
   }
 
   IndexSnapshotPointer get_snapshot() {
-    const std::lock_guard lock(snapshot_mutex);
+    const MutexLock lock(snapshot_mutex);
     return snapshot;
   }
 
-  void start_layout_if_needed() {
+  void start_layout_if_needed() EXCLUSIVE_LOCKS_REQUIRED(mutex) {
     if (builder || missing_row_count > 0 ||
         (!warm_up_end && options.defers_layouts_during_load && load_detector.is_loading())) {
       return;
@@ -111,7 +109,7 @@ struct ShardIndex::State {
   }
 
   // Ends the warm-up once hardly any restored row lacks a layout.
-  void check_warm_up() {
+  void check_warm_up() EXCLUSIVE_LOCKS_REQUIRED(mutex) {
     const std::vector<SegmentView> views = rows.get_views();
     const double row_count = estimate_live_rows(views, {0, *warm_up_end});
     const double scanned_count = estimate_live_rows(
@@ -124,7 +122,7 @@ struct ShardIndex::State {
   }
 
   // A restore replaces most rows of such a layout, so rebuilding it before the warm-up would be wasted work.
-  bool drop_depleted_layouts(std::unique_lock<std::mutex>& lock) {
+  bool drop_depleted_layouts(std::unique_lock<std::mutex>& lock) EXCLUSIVE_LOCKS_REQUIRED(mutex) {
     if (missing_row_count == 0 || builder || layouts.empty()) {
       return false;
     }
@@ -142,7 +140,7 @@ struct ShardIndex::State {
   }
 
   // A layout lacks the rows that were deleted before it was started, so only later snapshots may use it.
-  void install_layout(const LayoutPointer& layout) {
+  void install_layout(const LayoutPointer& layout) EXCLUSIVE_LOCKS_REQUIRED(mutex) {
     const auto get_begin = [](const LayoutPointer& other) { return other->positions.begin; };
     const auto position =
         layouts.erase(std::ranges::lower_bound(layouts, layout->positions.begin, {}, get_begin),
@@ -159,7 +157,7 @@ struct ShardIndex::State {
 
   // A flipped bit in a sketch could hide a row. Checks the next cluster, and drops a damaged layout and the
   // later ones, so that their rows are scanned until they have a new one. Returns true if it dropped any.
-  bool drop_next_cluster_if_damaged() {
+  bool drop_next_cluster_if_damaged() EXCLUSIVE_LOCKS_REQUIRED(mutex) {
     const TimePoint now = Clock::now();
     if (now < next_check_time) {
       return false;
@@ -187,21 +185,22 @@ struct ShardIndex::State {
   const SpaceId space;
   const ShardIndexOptions options;
 
-  std::mutex mutex;  // Guards the members from here to snapshot_mutex.
-  RowStore rows;
-  bool has_unpublished_changes = false;
-  bool is_merging_terms = false;
-  std::vector<LayoutPointer> layouts;  // Ordered by position.
-  std::shared_ptr<LayoutBuilder> builder;
-  size_t missing_row_count = 0;
-  std::optional<RowPosition> warm_up_end;  // Set during a warm-up: where the restored rows end.
-  double warm_up_progress = 0;
-  size_t checked_cluster_count = 0;
-  TimePoint next_check_time;
-  LoadDetector load_detector;
+  Mutex mutex;
+  RowStore rows GUARDED_BY(mutex);
+  bool has_unpublished_changes GUARDED_BY(mutex) = false;
+  bool is_merging_terms GUARDED_BY(mutex) = false;
+  std::vector<LayoutPointer> layouts GUARDED_BY(mutex);  // Ordered by position.
+  std::shared_ptr<LayoutBuilder> builder GUARDED_BY(mutex);
+  size_t missing_row_count GUARDED_BY(mutex) = 0;
+  std::optional<RowPosition> warm_up_end
+      GUARDED_BY(mutex);  // Set during a warm-up: where the restored rows end.
+  double warm_up_progress GUARDED_BY(mutex) = 0;
+  size_t checked_cluster_count GUARDED_BY(mutex) = 0;
+  TimePoint next_check_time GUARDED_BY(mutex);
+  LoadDetector load_detector;  // Requires mutex, except for record_search.
 
-  std::mutex snapshot_mutex;
-  IndexSnapshotPointer snapshot;  // Guarded by snapshot_mutex.
+  Mutex snapshot_mutex;
+  IndexSnapshotPointer snapshot GUARDED_BY(snapshot_mutex);
   std::atomic<size_t> term_check_count = 0;
 };
 
@@ -217,12 +216,12 @@ SpaceId ShardIndex::get_space() const {
 }
 
 void ShardIndex::reserve(size_t row_count) {
-  const std::lock_guard lock(state_->mutex);
+  const MutexLock lock(state_->mutex);
   state_->rows.reserve(row_count);
 }
 
 void ShardIndex::set_missing_row_count(size_t row_count) {
-  const std::lock_guard lock(state_->mutex);
+  const MutexLock lock(state_->mutex);
   if (std::exchange(state_->missing_row_count, row_count) > 0 && row_count == 0) {
     state_->warm_up_end = get_end_position(state_->rows.get_views());
     state_->check_warm_up();
@@ -230,7 +229,7 @@ void ShardIndex::set_missing_row_count(size_t row_count) {
 }
 
 double ShardIndex::get_warm_up_progress() const {
-  const std::lock_guard lock(state_->mutex);
+  const MutexLock lock(state_->mutex);
   if (state_->missing_row_count > 0) {
     return 0;
   }
@@ -238,7 +237,7 @@ double ShardIndex::get_warm_up_progress() const {
 }
 
 void ShardIndex::put(std::string_view id, const RowValues& values, RowTermsPointer terms) {
-  std::unique_lock lock(state_->mutex);
+  MutexLock lock(state_->mutex);
   state_->record_change();
   state_->rows.put(id, values, std::move(terms));
   // Small tables repeat their terms, so a load that outruns the maintenance has to help it.
@@ -248,24 +247,24 @@ void ShardIndex::put(std::string_view id, const RowValues& values, RowTermsPoint
 }
 
 bool ShardIndex::erase(std::string_view id) {
-  const std::lock_guard lock(state_->mutex);
+  const MutexLock lock(state_->mutex);
   state_->record_change();
   return state_->rows.erase(id);
 }
 
 void ShardIndex::publish() {
-  const std::lock_guard lock(state_->mutex);
+  const MutexLock lock(state_->mutex);
   state_->publish();
 }
 
 std::optional<RowValues> ShardIndex::find(std::string_view id) const {
-  const std::lock_guard lock(state_->mutex);
+  const MutexLock lock(state_->mutex);
   return state_->rows.find(id);
 }
 
 bool ShardIndex::holds_row(const IndexRow& row) const {
   const RowTerms terms = extract_terms(row.metadata);
-  const std::lock_guard lock(state_->mutex);
+  const MutexLock lock(state_->mutex);
   return state_->rows.holds_row(row.id, row.values, terms);
 }
 
@@ -274,7 +273,7 @@ std::vector<std::pair<std::string, Version>> ShardIndex::find_rows_with_damaged_
 }
 
 size_t ShardIndex::get_row_count() const {
-  const std::lock_guard lock(state_->mutex);
+  const MutexLock lock(state_->mutex);
   return state_->rows.get_row_count();
 }
 
@@ -284,7 +283,7 @@ IndexSnapshotPointer ShardIndex::get_snapshot() const {
 }
 
 bool ShardIndex::run_maintenance_step() {
-  std::unique_lock lock(state_->mutex);
+  MutexLock lock(state_->mutex);
   if (state_->drop_depleted_layouts(lock) || state_->merge_term_tables(lock)) {
     return true;
   }

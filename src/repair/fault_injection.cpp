@@ -78,7 +78,7 @@ bool VectorRewrite::run_step(SpaceVectors& vectors) {
   }
   const Version end = std::min(first_version + VersionSet::kChunkSize, last_version_ + 1);
   if (Status status = rewrite_range(vectors, {first_version, end}); !status) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     status_ = std::move(status);
   }
   return true;

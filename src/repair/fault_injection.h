@@ -2,9 +2,9 @@
 #pragma once
 
 #include <memory>
-#include <mutex>
 #include <string_view>
 
+#include "common/mutex.h"
 #include "embedding/embedder_fault.h"
 #include "replica/vectors/space_vectors.h"
 
@@ -41,8 +41,8 @@ class VectorRewrite {
   Callback<void(Result<uint64_t>)> on_done_;
   std::atomic<Version> next_version_ = 1;
   std::atomic<uint64_t> rewritten_count_ = 0;
-  std::mutex mutex_;
-  Status status_;
+  Mutex mutex_;
+  Status status_ GUARDED_BY(mutex_);
 };
 
 }  // namespace driftless

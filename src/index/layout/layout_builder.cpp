@@ -43,7 +43,7 @@ LayoutBuilder::LayoutBuilder(const std::vector<SegmentView>& segments, PositionR
 }
 
 LayoutBuilder::StepResult LayoutBuilder::run_step() {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   if (started_step_count_ == step_count_) {
     return {};
   }
@@ -162,7 +162,7 @@ void LayoutBuilder::train_centroids(size_t step) {
   const size_t first = step * step_row_count_;
   const std::vector<Code> codes = draw_codes(first, std::min(step_row_count_, sample_count_ - first));
   const std::vector<uint32_t> nearest = find_nearest_centroids(codes);
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   for (size_t index = 0; index < codes.size(); ++index) {
     sums_[nearest[index]].add_code(codes[index]);
   }
@@ -186,7 +186,7 @@ void LayoutBuilder::assign_rows(size_t step) {
     entries[index] = get_row(first + index);
   }
   const std::vector<uint32_t> nearest = find_nearest_centroids(gather_codes(entries, segments_));
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   for (size_t index = 0; index < entries.size(); ++index) {
     members_[nearest[index]].push_back(entries[index]);
   }

@@ -1,9 +1,9 @@
 // Builds a Layout in short steps: k-means on a sample, assignment of all rows, and one cluster at a time.
 #pragma once
 
-#include <mutex>
 #include <vector>
 
+#include "common/mutex.h"
 #include "index/layout/code_sum.h"
 #include "index/layout/layout.h"
 #include "index/shard_index_options.h"
@@ -37,30 +37,30 @@ class LayoutBuilder {
   std::vector<uint32_t> find_nearest_centroids(std::span<const Code> codes) const;
 
   // These require mutex_, and that no step is running.
-  void finish_phase();
-  void start_phase(Phase phase, size_t step_count);
-  void start_training();
-  void update_centroids();
-  void start_building();
-  void set_centroids(std::vector<Code> centroids);
+  void finish_phase() EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void start_phase(Phase phase, size_t step_count) EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void start_training() EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void update_centroids() EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void start_building() EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void set_centroids(std::vector<Code> centroids) EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   const Kernels& kernels_;
   const size_t cluster_row_count_;
   std::vector<SegmentView> segments_;
   std::shared_ptr<Layout> layout_;
 
-  std::mutex mutex_;
+  Mutex mutex_;
   Phase phase_ = Phase::kCollect;
   size_t step_count_ = 0;
-  size_t started_step_count_ = 0;
-  size_t finished_step_count_ = 0;
+  size_t started_step_count_ GUARDED_BY(mutex_) = 0;
+  size_t finished_step_count_ GUARDED_BY(mutex_) = 0;
 
   std::vector<std::vector<uint16_t>> visible_rows_;  // By segment.
   std::vector<size_t> row_count_sums_;               // The visible rows up to and including each segment.
   size_t step_row_count_ = 0;
   size_t sample_count_ = 0;
   size_t iteration_ = 0;
-  std::vector<CodeSum> sums_;                      // Guarded by mutex_.
+  std::vector<CodeSum> sums_ GUARDED_BY(mutex_);
   std::vector<std::vector<LayoutEntry>> members_;  // By centroid. Guarded by mutex_ during kAssign.
   std::vector<size_t> first_tiles_;                // By cluster.
 };

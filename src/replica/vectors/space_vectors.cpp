@@ -26,13 +26,14 @@ void count_stored_vectors(VectorSource source, size_t row_count) {
 }  // namespace
 
 // Holds mutex_. At its end, it publishes the changes, and then runs the callbacks with no lock held.
-class SpaceVectors::Transaction {
+class SCOPED_LOCKABLE SpaceVectors::Transaction {
  public:
-  explicit Transaction(SpaceVectors& vectors) : vectors_(vectors), lock_(vectors.mutex_) {}
+  explicit Transaction(SpaceVectors& vectors) EXCLUSIVE_LOCK_FUNCTION(vectors.mutex_)
+      : vectors_(vectors), lock_(vectors.mutex_) {}
   Transaction(const Transaction&) = delete;
   Transaction& operator=(const Transaction&) = delete;
 
-  ~Transaction() {
+  ~Transaction() UNLOCK_FUNCTION() {
     const bool is_state_changed = vectors_.publish();
     lock_.unlock();
     if (is_state_changed) {
@@ -67,13 +68,13 @@ std::shared_ptr<const ShardView> SpaceVectors::create_view() const {
 }
 
 std::shared_ptr<MonitoredEmbedder> SpaceVectors::get_embedder() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return own_embedder_ ? own_embedder_ : replica_->node.drift.find_embedder(get_space());
 }
 
 std::shared_ptr<MonitoredEmbedder> SpaceVectors::get_trusted_embedder() const {
   const auto embedder = get_embedder();
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return tracker_.is_embedder_trusted() && embedder && !embedder->is_drifted() ? embedder : nullptr;
 }
 
@@ -90,7 +91,7 @@ std::shared_ptr<MonitoredEmbedder> SpaceVectors::transform_embedder(
                                    }
                                  });
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     own_embedder_ = derived;
   }
   replica_->node.drift.monitor(derived);
@@ -100,7 +101,7 @@ std::shared_ptr<MonitoredEmbedder> SpaceVectors::transform_embedder(
 bool SpaceVectors::run_embedder_step() {
   NodeContext& node = replica_->node;
   const auto pace = [&] { node.budget.pace(); };
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   if (tracker_.is_embedder_trusted() || is_diagnosing_) {
     return false;
   }
@@ -351,7 +352,7 @@ void SpaceVectors::record_damage_on_disk(Version version) {
 }
 
 void SpaceVectors::count_damage_on_disk(size_t vector_count) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (incident_ && is_damage_counted_on_load_) {
     incident_->set_damaged_vector_count(incident_->damaged_vector_count() + vector_count);
   }
@@ -373,7 +374,7 @@ void SpaceVectors::update_tracker(absl::FunctionRef<void(RepairTracker&)> update
 
 bool SpaceVectors::run_index_maintenance() {
   // While damage is still being found, the rows that maintenance would move may be discarded next.
-  if (const std::lock_guard lock(mutex_); !tracker_.is_embedder_trusted()) {
+  if (const MutexLock lock(mutex_); !tracker_.is_embedder_trusted()) {
     return false;
   }
   const bool has_worked = index_.run_maintenance_step();
@@ -408,7 +409,7 @@ bool SpaceVectors::publish() {
   if (state == proto::REPLICA_VERIFIED && std::exchange(is_index_changed_, false)) {
     index_.publish();
   }
-  std::unique_lock lock(published_mutex_);
+  MutexLock lock(published_mutex_);
   const bool is_changed =
       report.state() != published_report_.state() || tracker_.needs_repair_grant() != published_needs_grant_;
   published_report_ = std::move(report);
@@ -423,12 +424,12 @@ bool SpaceVectors::publish() {
 }
 
 bool SpaceVectors::is_reported_verified() const {
-  const std::lock_guard lock(published_mutex_);
+  const MutexLock lock(published_mutex_);
   return published_report_.state() == proto::REPLICA_VERIFIED;
 }
 
 tl::expected<ScanLease, proto::ExclusionReason> SpaceVectors::acquire_lease(size_t query_count) {
-  const std::lock_guard lock(published_mutex_);
+  const MutexLock lock(published_mutex_);
   if (published_state_ == proto::REPLICA_VERIFIED) {
     IndexSnapshotPointer snapshot = index_.get_snapshot();
     if (published_report_.state() == proto::REPLICA_VERIFIED || query_count == 0 ||
@@ -447,12 +448,12 @@ tl::expected<ScanLease, proto::ExclusionReason> SpaceVectors::acquire_lease(size
 }
 
 bool SpaceVectors::is_lease_valid(const ScanLease& lease) const {
-  const std::lock_guard lock(published_mutex_);
+  const MutexLock lock(published_mutex_);
   return lease.drift_count == published_drift_count_;
 }
 
 void SpaceVectors::add_to_report(proto::VectorReport& report) const {
-  const std::lock_guard lock(published_mutex_);
+  const MutexLock lock(published_mutex_);
   *report.add_spaces() = published_report_;
   report.set_needs_repair_grant(report.needs_repair_grant() || published_needs_grant_);
 }

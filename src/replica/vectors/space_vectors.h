@@ -4,11 +4,11 @@
 #include <absl/functional/function_ref.h>
 
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <span>
 #include <vector>
 
+#include "common/mutex.h"
 #include "drift/monitored_embedder.h"
 #include "index/shard_index.h"
 #include "proto/search.pb.h"
@@ -102,35 +102,37 @@ class SpaceVectors : public std::enable_shared_from_this<SpaceVectors> {
   // These require no lock.
   CheckedTerms write_rows(std::span<const VectorRow> rows, VectorSource source);
   void write_vectors(std::span<const StoredVector> vectors);
-  // These require mutex_.
-  void index_rows(std::span<const VectorRow> rows, CheckedTerms& terms, VectorSource source);
-  void discard_row(std::string_view id, Version version, Detector detector, std::string_view subject);
-  void note_drift(const DriftEvidence& evidence);
+  void index_rows(std::span<const VectorRow> rows, CheckedTerms& terms, VectorSource source)
+      EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void discard_row(std::string_view id, Version version, Detector detector, std::string_view subject)
+      EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void note_drift(const DriftEvidence& evidence) EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Returns true if the state changed.
-  bool publish();
+  bool publish() EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   const std::shared_ptr<ReplicaContext> replica_;
   const proto::SpaceState space_state_;
 
   // Taken before mutex_ by store_rows, so that a logged write waits for at most one background thread.
   Mutex background_mutex_;
-  mutable std::mutex mutex_;  // Serializes the writers of the index. Searches never take it.
+  mutable Mutex mutex_;  // Serializes the writers of the index. Searches never take it.
   ShardIndex index_;
-  RepairTracker tracker_;
-  std::shared_ptr<MonitoredEmbedder> own_embedder_;
-  std::weak_ptr<MonitoredEmbedder> diagnosed_embedder_;
-  bool is_diagnosing_ = false;
-  std::optional<proto::DriftIncident> incident_;  // Set until the repair is complete.
-  bool is_damage_counted_on_load_ = false;        // Otherwise, damage was counted when it became pending.
-  uint64_t drift_count_ = 0;
-  bool is_index_changed_ = false;
+  RepairTracker tracker_ GUARDED_BY(mutex_);
+  std::shared_ptr<MonitoredEmbedder> own_embedder_ GUARDED_BY(mutex_);
+  std::weak_ptr<MonitoredEmbedder> diagnosed_embedder_ GUARDED_BY(mutex_);
+  bool is_diagnosing_ GUARDED_BY(mutex_) = false;
+  std::optional<proto::DriftIncident> incident_ GUARDED_BY(mutex_);  // Set until the repair is complete.
+  bool is_damage_counted_on_load_ GUARDED_BY(mutex_) =
+      false;  // Otherwise, damage was counted when it became pending.
+  uint64_t drift_count_ GUARDED_BY(mutex_) = 0;
+  bool is_index_changed_ GUARDED_BY(mutex_) = false;
 
   // Searches take this lock, so it is held only to copy values.
-  mutable std::mutex published_mutex_;
-  proto::SpaceReport published_report_;
-  proto::ReplicaState published_state_{};  // Of the vectors alone.
-  bool published_needs_grant_ = false;
-  uint64_t published_drift_count_ = 0;
+  mutable Mutex published_mutex_;
+  proto::SpaceReport published_report_ GUARDED_BY(published_mutex_);
+  proto::ReplicaState published_state_ GUARDED_BY(published_mutex_){};  // Of the vectors alone.
+  bool published_needs_grant_ GUARDED_BY(published_mutex_) = false;
+  uint64_t published_drift_count_ GUARDED_BY(published_mutex_) = 0;
   PlainScanLimiter plain_scan_limiter_{replica_->node.core_count};
 };
 
