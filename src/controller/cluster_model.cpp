@@ -45,7 +45,15 @@ bool ShardState::can_answer_searches() const {
   return has_serving_majority() && std::ranges::any_of(route.replicas(), is_searchable);
 }
 
-const proto::ReplicaStatus* ClusterModel::find_replica(std::string_view node, uint32_t shard) const {
+std::vector<ShardId> ClusterModel::list_shard_ids() const {
+  std::vector<ShardId> ids(shards.size());
+  for (uint32_t index = 0; index < ids.size(); ++index) {
+    ids[index] = ShardId{index};
+  }
+  return ids;
+}
+
+const proto::ReplicaStatus* ClusterModel::find_replica(std::string_view node, ShardId shard) const {
   const auto member = members.find(node);
   if (member == members.end() || !member->second.member.is_alive()) {
     return nullptr;
@@ -67,8 +75,8 @@ bool ClusterModel::is_alive(std::string_view name) const {
   return member != members.end() && member->second.member.is_alive();
 }
 
-void ClusterModel::update_passage_count(uint32_t shard) {
-  ShardState& state = shards[shard];
+void ClusterModel::update_passage_count(ShardId shard) {
+  ShardState& state = get_shard(shard);
   // A backup may not have applied the last acknowledged write yet, so the primary's count takes precedence.
   for (const proto::ReplicaRoute& replica : state.route.replicas()) {
     const proto::ReplicaStatus* status = find_replica(replica.node(), shard);
@@ -98,13 +106,13 @@ uint64_t ClusterModel::compute_key_revision() const {
   return revision;
 }
 
-proto::ShardRoute ClusterModel::compute_route(uint32_t shard) const {
+proto::ShardRoute ClusterModel::compute_route(ShardId shard) const {
   proto::ShardRoute route;
-  route.set_shard(shard);
-  if (!shards[shard].record) {
+  route.set_shard(to_underlying(shard));
+  if (!get_shard(shard).record) {
     return route;
   }
-  const proto::ShardConfiguration& configuration = shards[shard].record->configuration();
+  const proto::ShardConfiguration& configuration = get_shard(shard).record->configuration();
   route.set_epoch(configuration.epoch());
   route.set_primary(configuration.primary());
   route.set_majority(compute_majority(configuration.activated().members()));

@@ -33,11 +33,11 @@ struct MemberState {
   Duration last_heartbeat_time{};  // On ClusterModel::observed_time.
 
   // A dead node's last reports are kept, but not used.
-  std::map<uint32_t, proto::ReplicaStatus> replicas;
+  std::map<ShardId, proto::ReplicaStatus> replicas;
   proto::EmbedderReport embedder;
   bool has_corrupt_database = false;
   // The shards that the node hosts, has hosted or has reported in this term, with their last change.
-  std::map<uint32_t, ViewVersion> assignment_versions;
+  std::map<ShardId, ViewVersion> assignment_versions;
 
   bool is_node() const { return member.role() == proto::ROLE_NODE; }
   bool is_lost() const { return record && record->is_lost(); }
@@ -71,8 +71,9 @@ struct ShardState {
   // The nodes that have reported a replica of the shard in this term.
   std::set<std::string> reported_nodes;
   // The greatest epoch that their configurations or logs have had.
-  uint64_t max_reported_epoch = 0;
+  Epoch max_reported_epoch{};
 
+  ShardId get_id() const { return ShardId{route.shard()}; }
   bool has_serving_majority() const;
   // A search needs a verified replica, and a majority for its read fence.
   bool can_answer_searches() const;
@@ -92,19 +93,22 @@ struct ClusterModel {
   // Of the current upgrade in this term. It keeps the progress from falling when a node restarts.
   double max_build_progress = 0;
 
+  ShardState& get_shard(ShardId shard) { return shards[to_underlying(shard)]; }
+  const ShardState& get_shard(ShardId shard) const { return shards[to_underlying(shard)]; }
+  std::vector<ShardId> list_shard_ids() const;
   // Returns null unless the node is alive and runs a replica of the shard.
-  const proto::ReplicaStatus* find_replica(std::string_view node, uint32_t shard) const;
+  const proto::ReplicaStatus* find_replica(std::string_view node, ShardId shard) const;
   // Fails unless the node is registered.
   [[nodiscard]] Result<const MemberState*> find_node(std::string_view name) const;
   bool is_alive(std::string_view name) const;
-  void update_passage_count(uint32_t shard);
+  void update_passage_count(ShardId shard);
   proto::ClusterTotals compute_totals() const;
   // Returns the greatest revision of the API keys among the live members.
   uint64_t compute_key_revision() const;
 
   // Derives the route from the shard's configuration and reports. A replica whose fingerprint is not the
   // reference space is drifted, whatever state it reports.
-  proto::ShardRoute compute_route(uint32_t shard) const;
+  proto::ShardRoute compute_route(ShardId shard) const;
 };
 
 // Returns null if the space is not among the reports.

@@ -78,8 +78,8 @@ void Coordinator::erase_member(const std::string& name) {
   member_removal_version_ = ++view_version_;
 }
 
-void Coordinator::handle_shard_change(uint32_t shard) {
-  ShardState& state = model_.shards[shard];
+void Coordinator::handle_shard_change(ShardId shard) {
+  ShardState& state = model_.get_shard(shard);
   proto::ShardRoute route = model_.compute_route(shard);
   if (state.route_version == 0 || route.SerializeAsString() != state.route.SerializeAsString()) {
     state.route = std::move(route);
@@ -92,8 +92,8 @@ void Coordinator::handle_shard_change(uint32_t shard) {
   has_unplanned_changes_ = true;
 }
 
-void Coordinator::publish_assignment(uint32_t shard, const std::string& node) {
-  model_.shards[shard].subscribers.insert(node);
+void Coordinator::publish_assignment(ShardId shard, const std::string& node) {
+  model_.get_shard(shard).subscribers.insert(node);
   model_.members.at(node).assignment_versions[shard] = ++view_version_;
   prompted_members_.insert(node);
 }
@@ -102,15 +102,15 @@ void Coordinator::update_repair_grants() {
   if (!std::exchange(are_grants_stale_, false)) {
     return;
   }
-  std::vector<std::set<std::string>> grants(model_.shards.size());
+  std::map<ShardId, std::set<std::string>> grants;
   for (const RepairGrant& grant : choose_repair_grants(model_, options_.repair_limit)) {
     grants[grant.shard].insert(grant.node);
   }
-  for (uint32_t shard = 0; shard < grants.size(); ++shard) {
+  for (const ShardId shard : model_.list_shard_ids()) {
     std::vector<std::string> changed_nodes;
-    std::ranges::set_symmetric_difference(grants[shard], model_.shards[shard].repair_grants,
+    std::ranges::set_symmetric_difference(grants[shard], model_.get_shard(shard).repair_grants,
                                           std::back_inserter(changed_nodes));
-    model_.shards[shard].repair_grants = std::move(grants[shard]);
+    model_.get_shard(shard).repair_grants = std::move(grants[shard]);
     for (const std::string& node : changed_nodes) {
       publish_assignment(shard, node);
     }

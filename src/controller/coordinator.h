@@ -77,14 +77,14 @@ class Coordinator {
   void plan_commit_record(Decision& decision);
   void plan_shards(Decision& decision);
   // Returns false if the shard has to be planned again even if nothing changes.
-  bool plan_shard(uint32_t shard, Decision& decision);
+  bool plan_shard(ShardId shard, Decision& decision);
   void apply_record(const proto::StoredRecord& record, bool is_inherited);
   MemberState& add_unreported_member(const proto::Member& member);
   MemberState& add_node(const std::string& name, const std::string& address);
 
   // In coordinator.cpp.
-  void handle_shard_change(uint32_t shard);
-  void publish_assignment(uint32_t shard, const std::string& node);
+  void handle_shard_change(ShardId shard);
+  void publish_assignment(ShardId shard, const std::string& node);
   void erase_member(const std::string& name);
   void update_repair_grants();
   void prompt_members();
@@ -106,7 +106,7 @@ class Coordinator {
   bool has_unplanned_changes_ = true;
   bool are_grants_stale_ = true;
   bool have_routes_changed_ = false;
-  std::set<uint32_t> unplanned_shards_;
+  std::set<ShardId> unplanned_shards_;
   std::set<std::string> prompted_members_;
 };
 

@@ -123,12 +123,12 @@ void Coordinator::plan_shards(Decision& decision) {
   }
 }
 
-bool Coordinator::plan_shard(uint32_t shard, Decision& decision) {
-  ShardState& state = model_.shards[shard];
+bool Coordinator::plan_shard(ShardId shard, Decision& decision) {
+  ShardState& state = model_.get_shard(shard);
   if (!state.record) {
-    const std::vector<std::string>& nodes = initial_placement_[shard];
+    const std::vector<std::string>& nodes = initial_placement_[to_underlying(shard)];
     proto::ShardRecord& record = *decision.written.emplace_back().mutable_shard();
-    *record.mutable_configuration() = create_initial_configuration(ShardId{shard}, nodes);
+    *record.mutable_configuration() = create_initial_configuration(shard, nodes);
     record.mutable_desired_nodes()->Assign(nodes.begin(), nodes.end());
     return true;
   }
@@ -153,15 +153,15 @@ bool Coordinator::plan_shard(uint32_t shard, Decision& decision) {
   if (plan.configuration) {
     if (plan.configuration->epoch() != configuration.epoch()) {
       plan.configuration->set_epoch(
-          std::max(plan.configuration->epoch(), compute_epoch_floor(model_, state)));
+          std::max(plan.configuration->epoch(), to_underlying(compute_epoch_floor(model_, state))));
     }
-    decision.log_lines.push_back(fmt::format("shard {}: {}", shard, plan.reason));
+    decision.log_lines.push_back(fmt::format("shard {}: {}", to_underlying(shard), plan.reason));
     proto::ShardRecord& record = *decision.written.emplace_back().mutable_shard();
     *record.mutable_configuration() = std::move(*plan.configuration);
     *record.mutable_desired_nodes() = desired_nodes;
     plan.reason.clear();
   } else if (!plan.reason.empty() && plan.reason != state.blocked_reason) {
-    spdlog::info("shard {}: {}", shard, plan.reason);
+    spdlog::info("shard {}: {}", to_underlying(shard), plan.reason);
   }
   state.awaited_nodes =
       plan.reason.empty() ? std::vector<std::string>() : list_awaited_nodes(model_, state, reports);
@@ -219,7 +219,7 @@ void Coordinator::apply_record(const proto::StoredRecord& record, bool is_inheri
     if (have_spaces_changed) {
       model_.settings_version = ++view_version_;
       model_.settings_change_time = model_.observed_time;
-      for (uint32_t shard = 0; shard < model_.shards.size(); ++shard) {
+      for (const ShardId shard : model_.list_shard_ids()) {
         handle_shard_change(shard);
       }
       prompt_members();
@@ -244,9 +244,9 @@ void Coordinator::apply_record(const proto::StoredRecord& record, bool is_inheri
     }
     for (const std::string& node : state.subscribers) {
       add_node(node, "");  // Its record is missing if etcd was restored to before its registration.
-      publish_assignment(configuration.shard(), node);
+      publish_assignment(ShardId{configuration.shard()}, node);
     }
-    handle_shard_change(configuration.shard());
+    handle_shard_change(ShardId{configuration.shard()});
   } else if (record.has_incident()) {
     incidents_.apply_write(record.incident());
   } else if (record.has_commits()) {

@@ -94,7 +94,7 @@ Result<proto::HeartbeatResponse> Coordinator::handle_heartbeat(const proto::Hear
 
 void Coordinator::apply_report(MemberState& sender, const proto::HeartbeatRequest& request) {
   sender.embedder = request.report().embedder();
-  std::set<uint32_t> changed_shards;
+  std::set<ShardId> changed_shards;
   if (const bool is_corrupt = request.report().has_corrupt_database();
       std::exchange(sender.has_corrupt_database, is_corrupt) != is_corrupt) {
     for (const auto& [shard, version] : sender.assignment_versions) {
@@ -107,20 +107,20 @@ void Coordinator::apply_report(MemberState& sender, const proto::HeartbeatReques
     replica = sender.replicas.erase(replica);
     are_grants_stale_ = true;
   }
-  for (const uint32_t shard : request.closed_shards()) {
-    if (sender.replicas.erase(shard) > 0) {
+  for (const uint32_t number : request.closed_shards()) {
+    if (const ShardId shard{number}; sender.replicas.erase(shard) > 0) {
       changed_shards.insert(shard);
       are_grants_stale_ = true;
     }
   }
   for (const proto::ReplicaStatus& status : request.report().replicas()) {
-    const uint32_t shard = status.log().shard();
-    if (shard >= model_.shards.size() || !sender.is_node()) {
+    const ShardId shard{status.log().shard()};
+    if (to_underlying(shard) >= model_.shards.size() || !sender.is_node()) {
       continue;
     }
     const auto [entry, is_new] = sender.replicas.try_emplace(shard);
     proto::ReplicaStatus& stored = entry->second;
-    ShardState& state = model_.shards[shard];
+    ShardState& state = model_.get_shard(shard);
     if (const LogPoint applied = decode_log_point(status.log().applied()); applied > state.committed) {
       state.committed = applied;
       has_unrecorded_commits_ = true;
@@ -138,13 +138,13 @@ void Coordinator::apply_report(MemberState& sender, const proto::HeartbeatReques
     stored = status;
     state.reported_nodes.insert(request.member().name());
     state.max_reported_epoch =
-        std::max({state.max_reported_epoch, status.log().epoch(), status.log().last_epoch()});
+        std::max({state.max_reported_epoch, Epoch{status.log().epoch()}, Epoch{status.log().last_epoch()}});
     changed_shards.insert(shard);
     if (!sender.assignment_versions.contains(shard)) {
       publish_assignment(shard, request.member().name());
     }
   }
-  for (const uint32_t shard : changed_shards) {
+  for (const ShardId shard : changed_shards) {
     handle_shard_change(shard);
   }
 }
@@ -191,7 +191,7 @@ proto::ViewUpdate Coordinator::collect_update(const MemberState& receiver) const
     }
   }
   for (const auto& [shard, version] : receiver.assignment_versions) {
-    const ShardState& state = model_.shards[shard];
+    const ShardState& state = model_.get_shard(shard);
     // A stale configuration that does not name the node would make it delete the newest copy of the shard.
     const proto::ReplicaStatus* replica = model_.find_replica(receiver.member.name(), shard);
     if (version > base_version && state.record &&

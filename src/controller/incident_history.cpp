@@ -25,7 +25,7 @@ bool is_subject_healthy(const proto::DriftIncident& incident, const ClusterModel
   if (!incident.has_shard() || incident.shard() >= model.shards.size()) {
     return member->second.member.is_alive() && are_verified(member->second.embedder.spaces());
   }
-  const proto::ReplicaStatus* replica = model.find_replica(incident.process(), incident.shard());
+  const proto::ReplicaStatus* replica = model.find_replica(incident.process(), ShardId{incident.shard()});
   return replica != nullptr ? are_verified(replica->vectors().spaces())
                             : std::ranges::count(model.shards[incident.shard()].route.replicas(),
                                                  incident.process(), &proto::ReplicaRoute::node) == 0;

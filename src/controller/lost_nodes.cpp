@@ -11,7 +11,7 @@ namespace {
 bool has_caught_up(const ClusterModel& model, const MemberState& state) {
   const std::string& node = state.member.name();
   return state.is_reporting() && std::ranges::all_of(state.assignment_versions, [&](const auto& entry) {
-           const auto& replicas = model.shards[entry.first].route.replicas();
+           const auto& replicas = model.get_shard(entry.first).route.replicas();
            const auto replica = std::ranges::find(replicas, node, &proto::ReplicaRoute::node);
            return replica == replicas.end() ? !state.replicas.contains(entry.first) : replica->is_serving();
          });

@@ -15,8 +15,8 @@ struct Candidate {
 
 std::vector<Candidate> list_candidates(const ClusterModel& model) {
   std::vector<Candidate> candidates;
-  for (uint32_t shard = 0; shard < model.shards.size(); ++shard) {
-    const ShardState& state = model.shards[shard];
+  for (const ShardId shard : model.list_shard_ids()) {
+    const ShardState& state = model.get_shard(shard);
     const bool is_covered = std::ranges::any_of(state.route.replicas(), is_searchable);
     for (const proto::ReplicaRoute& replica : state.route.replicas()) {
       const proto::ReplicaStatus* status = model.find_replica(replica.node(), shard);
@@ -45,7 +45,7 @@ std::set<RepairGrant> choose_repair_grants(const ClusterModel& model, std::optio
   const size_t grant_count =
       std::min(limit.value_or(compute_default_limit(model.cluster, candidates)), candidates.size());
   std::set<RepairGrant> grants;
-  std::set<uint32_t> granted_shards;
+  std::set<ShardId> granted_shards;
   std::map<std::string, size_t> node_grant_counts;
   const auto compute_rank = [&](const Candidate& candidate) {
     const bool is_helper = !candidate.is_deferrable && granted_shards.contains(candidate.grant.shard);

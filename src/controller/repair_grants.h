@@ -10,7 +10,7 @@
 namespace driftless {
 
 struct RepairGrant {
-  uint32_t shard = 0;
+  ShardId shard{};
   std::string node;
   auto operator<=>(const RepairGrant&) const = default;
 };

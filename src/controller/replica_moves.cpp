@@ -138,9 +138,9 @@ class MovePlanner {
   // Chooses among the replicas of the nodes that have source_replica_count. Returns false if the best has to
   // wait.
   bool plan_move_to(const std::string& destination, size_t source_replica_count) {
-    std::optional<std::tuple<int64_t, bool, uint32_t, std::string_view>> best;
+    std::optional<std::tuple<int64_t, bool, ShardId, std::string_view>> best;
     for (const ShardState& shard : model_.shards) {
-      if (moved_shards_.contains(shard.route.shard()) ||
+      if (moved_shards_.contains(shard.get_id()) ||
           std::ranges::count(shard.record->desired_nodes(), destination) != 0 ||
           !is_converged(shard.record->configuration(), list_desired_nodes(*shard.record))) {
         continue;
@@ -149,7 +149,7 @@ class MovePlanner {
         if (loads_[source].replica_count == source_replica_count) {
           const std::tuple rank(
               compute_affinity(source, shard, source) - compute_affinity(destination, shard, source),
-              !can_start_move(shard), shard.route.shard(), std::string_view(source));
+              !can_start_move(shard), shard.get_id(), std::string_view(source));
           best = std::min(best.value_or(rank), rank);
         }
       }
@@ -157,7 +157,7 @@ class MovePlanner {
     if (!best || std::get<bool>(*best)) {
       return false;
     }
-    add_move(model_.shards[std::get<uint32_t>(*best)], std::string(std::get<std::string_view>(*best)),
+    add_move(model_.get_shard(std::get<ShardId>(*best)), std::string(std::get<std::string_view>(*best)),
              destination, "more loaded");
     return true;
   }
@@ -183,7 +183,7 @@ class MovePlanner {
                      return std::pair(!loads_[node].is_eligible, loads_[node].primary_count);
                    }));
     count_shard(nodes, 1);
-    moved_shards_.insert(shard.route.shard());
+    moved_shards_.insert(shard.get_id());
     ++loads_[destination].incoming_count;
     ++loads_[shard.route.primary()].outgoing_count;
 
@@ -195,7 +195,7 @@ class MovePlanner {
 
   const ClusterModel& model_;
   std::map<std::string, NodeLoad> loads_;
-  std::set<uint32_t> moved_shards_;
+  std::set<ShardId> moved_shards_;
   Decision decision_;
 };
 

@@ -24,8 +24,8 @@ bool is_lost(const proto::ShardConfiguration& known, const ClusterModel& model) 
 void RestoreRecovery::collect_lost_decisions(const ClusterModel& model,
                                              const proto::HeartbeatRequest& request) {
   for (const proto::ShardConfiguration& known : request.known_configurations()) {
-    if (is_lost(known, model) && is_newer(known, configurations_[known.shard()])) {
-      configurations_[known.shard()] = known;
+    if (is_lost(known, model) && is_newer(known, configurations_[ShardId{known.shard()}])) {
+      configurations_[ShardId{known.shard()}] = known;
     }
   }
   const proto::SpaceSettings& known = request.known_spaces();
@@ -68,7 +68,7 @@ Decision RestoreRecovery::plan_recovery(const ClusterModel& model) const {
     }
     decision.log_lines.push_back(
         fmt::format("etcd was rolled back: recovered epoch {} of shard {} from the members",
-                    configuration.epoch(), shard));
+                    configuration.epoch(), to_underlying(shard)));
   }
   return decision;
 }
@@ -85,7 +85,7 @@ bool has_later_epoch(const proto::ReplicaReport& report, const proto::ShardConfi
 }
 
 bool has_later_epoch(const ShardState& shard) {
-  return shard.max_reported_epoch > shard.record->configuration().epoch();
+  return shard.max_reported_epoch > Epoch{shard.record->configuration().epoch()};
 }
 
 void track_inheritance(ShardState& shard, const proto::ShardConfiguration& next, bool is_inherited) {
@@ -114,13 +114,13 @@ std::string check_unconfirmed_configuration(const ShardState& shard,
 }
 
 Epoch compute_epoch_floor(const ClusterModel& model, const ShardState& shard) {
-  const Epoch floor = std::max(model.cluster.epoch_floor(), shard.max_reported_epoch + 1);
+  const Epoch floor = std::max(Epoch{model.cluster.epoch_floor()}, get_next_epoch(shard.max_reported_epoch));
   const auto has_reported = [&](const std::string& node) { return shard.reported_nodes.contains(node); };
   const bool may_have_lost_epochs =
       has_later_epoch(shard) ||
       (shard.is_epoch_inherited &&
        !std::ranges::all_of(list_hosting_nodes(shard.record->configuration()), has_reported));
-  return may_have_lost_epochs ? std::max(floor, model.unix_time_ms) : floor;
+  return may_have_lost_epochs ? std::max(floor, Epoch{model.unix_time_ms}) : floor;
 }
 
 std::string check_stale_configuration(const ShardState& shard, const ReplicaReports& reports,

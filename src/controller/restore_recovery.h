@@ -31,7 +31,7 @@ class RestoreRecovery {
   void discard_recovered(const ClusterModel& model);
 
  private:
-  std::map<uint32_t, proto::ShardConfiguration> configurations_;
+  std::map<ShardId, proto::ShardConfiguration> configurations_;
   std::optional<proto::SpaceSettings> spaces_;
   bool is_target_published_ = false;
 };

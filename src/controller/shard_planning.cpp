@@ -43,7 +43,7 @@ ShardPlan plan_with_evidence(const ShardState& shard, const ReplicaReports& repo
 ReplicaReports collect_replica_reports(const ClusterModel& model, const ShardState& shard) {
   ReplicaReports reports;
   for (const std::string& node : shard.subscribers) {
-    if (const proto::ReplicaStatus* status = model.find_replica(node, shard.route.shard())) {
+    if (const proto::ReplicaStatus* status = model.find_replica(node, shard.get_id())) {
       reports[node] = status->log();
     }
   }

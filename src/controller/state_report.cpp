@@ -74,7 +74,7 @@ void add_shard_details(const ClusterModel& model, const ShardState& shard, json:
   }
   for (int index = 0; index < shard.route.replicas_size(); ++index) {
     const proto::ReplicaRoute& replica = shard.route.replicas(index);
-    const proto::ReplicaStatus* status = model.find_replica(replica.node(), shard.route.shard());
+    const proto::ReplicaStatus* status = model.find_replica(replica.node(), shard.get_id());
     const proto::SpaceReport* report =
         status == nullptr
             ? nullptr
@@ -132,7 +132,7 @@ std::string find_pending_shard_condition(const ClusterModel& model, const ShardS
     if (!is_searchable(replica)) {
       return fmt::format("is {} on {}", get_state_name(replica), replica.node());
     }
-    if (model.find_replica(replica.node(), configuration.shard())->log().activated_epoch() !=
+    if (model.find_replica(replica.node(), ShardId{configuration.shard()})->log().activated_epoch() !=
         configuration.epoch()) {
       return fmt::format("is activating epoch {} on {}", configuration.epoch(), replica.node());
     }

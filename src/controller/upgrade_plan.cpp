@@ -44,7 +44,7 @@ std::string find_member_without_model(const ClusterModel& model, uint64_t space)
 const proto::SpaceReport* find_serving_report(const ClusterModel& model, const ShardState& shard,
                                               const proto::ReplicaRoute& replica, uint64_t space) {
   return replica.is_serving()
-             ? find_space_report(model.find_replica(replica.node(), shard.route.shard())->vectors().spaces(),
+             ? find_space_report(model.find_replica(replica.node(), shard.get_id())->vectors().spaces(),
                                  space)
              : nullptr;
 }

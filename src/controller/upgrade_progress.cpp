@@ -13,7 +13,7 @@ BuildProgress compute_build_progress(const ClusterModel& model) {
   double progress_sum = 0;
   for (const ShardState& shard : model.shards) {
     for (const proto::ReplicaRoute& replica : shard.route.replicas()) {
-      const proto::ReplicaStatus* status = model.find_replica(replica.node(), shard.route.shard());
+      const proto::ReplicaStatus* status = model.find_replica(replica.node(), shard.get_id());
       if (status == nullptr) {
         continue;
       }

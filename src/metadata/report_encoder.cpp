@@ -22,7 +22,7 @@ proto::HeartbeatRequest ReportEncoder::encode_report(proto::MemberReport report)
 
   proto::MemberReport& delta = *request.mutable_report();
   for (proto::ReplicaStatus& replica : *report.mutable_replicas()) {
-    const uint32_t shard = replica.log().shard();
+    const ShardId shard{replica.log().shard()};
     const std::string& serialized = sent_replicas_[shard] = replica.SerializeAsString();
     const auto base = base_replicas.extract(shard);
     if (base.empty() || base.mapped() != serialized) {
@@ -30,7 +30,7 @@ proto::HeartbeatRequest ReportEncoder::encode_report(proto::MemberReport report)
     }
   }
   for (const auto& [shard, serialized] : base_replicas) {
-    request.add_closed_shards(shard);
+    request.add_closed_shards(to_underlying(shard));
   }
   delta.set_has_corrupt_database(report.has_corrupt_database());
   delta.mutable_embedder()->Swap(report.mutable_embedder());

@@ -4,6 +4,7 @@
 #include <map>
 #include <string>
 
+#include "common/types.h"
 #include "proto/control.pb.h"
 
 namespace driftless {
@@ -20,7 +21,7 @@ class ReportEncoder {
  private:
   uint64_t sequence_ = 0;
   bool is_acknowledged_ = false;
-  std::map<uint32_t, std::string> sent_replicas_;  // Serialized, by shard.
+  std::map<ShardId, std::string> sent_replicas_;  // Serialized, by shard.
 };
 
 }  // namespace driftless

@@ -27,7 +27,7 @@ class ErasureService {
   // What a replica superseded up to position is to be erased.
   struct Target {
     ReplicaDataPointer data;
-    LogPosition position = 0;
+    LogPosition position{};
   };
   struct Pass {
     // Requests are numbered from 1, in the order of their arrival.

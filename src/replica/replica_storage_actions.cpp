@@ -98,7 +98,8 @@ void ReplicaDriver::store_entries(LogSlice slice) {
     std::vector<CommittedEntry> entries;
     entries.reserve(slice.entries.size());
     for (const LogEntryPointer& entry : slice.entries) {
-      entries.push_back({slice.first_position + entries.size(), entry->epoch(), entry->payload()});
+      entries.push_back(
+          {to_underlying(slice.first_position + entries.size()), entry->epoch(), entry->payload()});
     }
     Result<std::vector<AppliedEntry>> applied = data->store->apply(entries);
     DRIFTLESS_RETURN_IF_ERROR(applied);
@@ -131,7 +132,7 @@ void ReplicaDriver::index_stored_batch() {
       is_indexing_ = false;
       for (size_t index = 0; index < batch.entries.size(); ++index) {
         AppliedEntry& entry = batch.entries[index];
-        writes_.record_outcome({batch.slice.entries[index]->epoch(), entry.position},
+        writes_.record_outcome({Epoch{batch.slice.entries[index]->epoch()}, LogPosition{entry.position}},
                                std::move(entry.versions));
       }
       replica_->on_entries_visible();
@@ -152,7 +153,7 @@ void ReplicaDriver::purge_superseded_versions() {
 }
 
 LogPosition ReplicaDriver::trim_applied_entries() {
-  const LogPosition position = data_->store->get_state().applied_position();
+  const LogPosition position{data_->store->get_state().applied_position()};
   replica_->trim_log(position);
   schedule_actions();
   return position;

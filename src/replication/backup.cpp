@@ -13,13 +13,13 @@ bool Backup::contains_point(LogPoint point) const {
 
 bool Backup::receive_request(proto::ReplicationMessage& message) {
   auto& request = *message.mutable_append_request();
-  const LogPoint previous{request.previous_epoch(), request.previous_position()};
+  const LogPoint previous{Epoch{request.previous_epoch()}, LogPosition{request.previous_position()}};
   if (request.entries().empty()) {
     is_response_due_ = true;
   }
-  const bool is_known_match = matched_position_ > 0 && previous.position <= matched_position_;
+  const bool is_known_match = matched_position_ > LogPosition{} && previous.position <= matched_position_;
   if (!is_known_match && !contains_point(previous)) {
-    if (previous.position <= request.trimmed_position() &&
+    if (previous.position <= LogPosition{request.trimmed_position()} &&
         previous.position > quorum_.get_committed_position()) {
       return false;
     }
@@ -28,28 +28,28 @@ bool Backup::receive_request(proto::ReplicationMessage& message) {
   }
   matched_position_ = std::max(matched_position_, previous.position);
   append_entries(request);
-  quorum_.raise_published_position(std::min(message.published_position(), matched_position_));
-  trimmable_position_ = request.trimmable_position();
+  quorum_.raise_published_position(std::min(LogPosition{message.published_position()}, matched_position_));
+  trimmable_position_ = LogPosition{request.trimmable_position()};
   return true;
 }
 
 void Backup::reject_request(const proto::AppendRequest& request) {
-  const LogPoint candidate =
-      log_.get_point(log_.find_match_candidate({request.previous_epoch(), request.previous_position()}));
+  const LogPoint candidate = log_.get_point(
+      log_.find_match_candidate({Epoch{request.previous_epoch()}, LogPosition{request.previous_position()}}));
   rejection_.emplace();
   rejection_->set_generation(request.generation());
-  rejection_->set_epoch(candidate.epoch);
-  rejection_->set_position(candidate.position);
+  rejection_->set_epoch(to_underlying(candidate.epoch));
+  rejection_->set_position(to_underlying(candidate.position));
   is_response_due_ = true;
 }
 
 void Backup::append_entries(proto::AppendRequest& request) {
-  LogPosition position = request.previous_position();
+  LogPosition position{request.previous_position()};
   for (auto& entry : *request.mutable_entries()) {
     if (++position <= matched_position_) {
       continue;
     }
-    if (!contains_point({entry.epoch(), position})) {
+    if (!contains_point({Epoch{entry.epoch()}, position})) {
       // A conflict with a committed entry shows that the primary is superseded: a snapshot can be newer than
       // the configuration.
       if (position <= quorum_.get_committed_position()) {
@@ -69,7 +69,7 @@ std::optional<proto::AppendResponse> Backup::take_response(LogPosition applied_p
   const bool has_advanced = durable_position > reported_durable_position_ ||
                             applied_position > reported_applied_position_ ||
                             quorum_.get_committed_position() > reported_committed_position_;
-  if (!is_response_due_ && !(has_advanced && matched_position_ > 0)) {
+  if (!is_response_due_ && !(has_advanced && matched_position_ > LogPosition{})) {
     return std::nullopt;
   }
   is_response_due_ = false;
@@ -78,9 +78,9 @@ std::optional<proto::AppendResponse> Backup::take_response(LogPosition applied_p
   reported_committed_position_ = quorum_.get_committed_position();
 
   proto::AppendResponse response;
-  response.set_matched_position(matched_position_);
-  response.set_durable_position(durable_position);
-  response.set_applied_position(applied_position);
+  response.set_matched_position(to_underlying(matched_position_));
+  response.set_durable_position(to_underlying(durable_position));
+  response.set_applied_position(to_underlying(applied_position));
   if (rejection_) {
     *response.mutable_rejection() = *std::exchange(rejection_, std::nullopt);
   }

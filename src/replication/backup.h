@@ -31,15 +31,15 @@ class Backup {
   ReplicaLog& log_;
   ReadQuorum& quorum_;
   // The log equals the primary's up to here.
-  LogPosition matched_position_ = 0;
-  LogPosition trimmable_position_ = 0;
+  LogPosition matched_position_{};
+  LogPosition trimmable_position_{};
 
   bool is_response_due_ = false;
   std::optional<proto::AppendRejection> rejection_;
   // The values in the last response.
-  LogPosition reported_durable_position_ = 0;
-  LogPosition reported_applied_position_ = 0;
-  LogPosition reported_committed_position_ = 0;
+  LogPosition reported_durable_position_{};
+  LogPosition reported_applied_position_{};
+  LogPosition reported_committed_position_{};
 };
 
 }  // namespace driftless

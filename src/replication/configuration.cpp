@@ -47,7 +47,7 @@ bool is_eviction_pending(const proto::ShardConfiguration& configuration) {
 }
 
 bool is_dropped_by(LogPoint applied, const proto::LogPoint& recovery) {
-  return applied.epoch < recovery.epoch() && applied.position >= recovery.position();
+  return applied.epoch < Epoch{recovery.epoch()} && applied.position >= LogPosition{recovery.position()};
 }
 
 bool is_forked(const proto::ShardConfiguration& configuration, LogPoint applied) {

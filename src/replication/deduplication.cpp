@@ -3,7 +3,7 @@
 namespace driftless {
 
 bool is_request_expired(const proto::RequestRecord& record, LogPosition applied_position) {
-  return applied_position > record.position() + kRequestRetentionEntryCount;
+  return applied_position > LogPosition{record.position() + kRequestRetentionEntryCount};
 }
 
 Result<std::string> apply_once(RequestStore& store, std::string_view request_id, LogPosition position,
@@ -20,7 +20,7 @@ Result<std::string> apply_once(RequestStore& store, std::string_view request_id,
   auto result = apply_write();
   DRIFTLESS_RETURN_IF_ERROR(result);
   proto::RequestRecord record;
-  record.set_position(position);
+  record.set_position(to_underlying(position));
   record.set_result(*result);
   store.put_request(request_id, record);
   return result;

@@ -14,7 +14,7 @@
 namespace driftless {
 
 // A request ID is remembered for this many log entries of its shard.
-inline constexpr LogPosition kRequestRetentionEntryCount = 4'000'000;
+inline constexpr uint64_t kRequestRetentionEntryCount = 4'000'000;
 
 // The request records of one replica. They are part of the applied state: written atomically with the effects
 // of their entries, and included in snapshots.

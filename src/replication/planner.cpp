@@ -14,7 +14,7 @@ namespace {
 using NodeList = std::vector<std::string>;
 
 // A recovery admits the replicas within this many entries of the longest log at once.
-constexpr LogPosition kRecoveryAdmissionLag = 64;
+constexpr uint64_t kRecoveryAdmissionLag = 64;
 constexpr int kMaxRecordedRecoveryCount = 16;
 
 template <typename Container>
@@ -195,7 +195,7 @@ class Planner {
     if (recoveries.size() == kMaxRecordedRecoveryCount) {
       recoveries.erase(recoveries.begin());
     }
-    *recoveries.Add() = encode_log_point({next.epoch(), next.activated().position()});
+    *recoveries.Add() = encode_log_point({Epoch{next.epoch()}, LogPosition{next.activated().position()}});
   }
 
   // Before the first activation nothing is committed, so any replica set will do.
@@ -230,7 +230,8 @@ class Planner {
   }
 
   LogPoint get_committed_point() const {
-    return std::max(evidence_.committed, LogPoint{activated_.epoch(), activated_.position()});
+    return std::max(evidence_.committed,
+                    LogPoint{Epoch{activated_.epoch()}, LogPosition{activated_.position()}});
   }
 
   // Returns the voter with the most complete log among those that go beyond the activated epoch. Such a log
@@ -427,11 +428,11 @@ class Planner {
       return {};
     }
     // A log is ahead of the configuration only if etcd has lost its data.
-    Epoch last_epoch = current_.epoch();
+    Epoch last_epoch{current_.epoch()};
     for (const auto& [node, report] : reports_) {
-      last_epoch = std::max(last_epoch, report.last_epoch());
+      last_epoch = std::max(last_epoch, get_log_end(report).epoch);
     }
-    next.set_epoch(last_epoch + 1);
+    next.set_epoch(to_underlying(get_next_epoch(last_epoch)));
     NodeList in_sync_nodes;
     for (const auto& member : next.members()) {
       if (member.is_in_sync()) {

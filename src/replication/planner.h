@@ -26,7 +26,7 @@ namespace driftless {
 using ReplicaReports = std::map<std::string, proto::ReplicaReport, std::less<>>;
 
 inline LogPoint get_log_end(const proto::ReplicaReport& report) {
-  return {report.last_epoch(), report.last_position()};
+  return {Epoch{report.last_epoch()}, LogPosition{report.last_position()}};
 }
 
 struct ShardPlan {

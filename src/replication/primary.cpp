@@ -56,8 +56,9 @@ void Primary::receive_response(const std::string& sender_node, const proto::Repl
     return;
   }
   const auto& response = message.append_response();
-  record_progress(*member, response.durable_position(), response.applied_position());
-  member->matched_position = std::max(member->matched_position, response.matched_position());
+  record_progress(*member, LogPosition{response.durable_position()},
+                  LogPosition{response.applied_position()});
+  member->matched_position = std::max(member->matched_position, LogPosition{response.matched_position()});
   if (response.is_installing_snapshot() || member->is_installing_snapshot) {
     member->log_wait_ticks = 0;
     member->apply_wait_ticks = 0;
@@ -77,7 +78,8 @@ void Primary::receive_response(const std::string& sender_node, const proto::Repl
 
 void Primary::handle_rejection(Member& member, const proto::AppendRejection& rejection) {
   const LogPosition position =
-      std::max(member.matched_position, log_.find_match_candidate({rejection.epoch(), rejection.position()}));
+      std::max(member.matched_position,
+               log_.find_match_candidate({Epoch{rejection.epoch()}, LogPosition{rejection.position()}}));
   // Repeating a rejected probe at once would never end, so that is left to the retransmission timer.
   if (!member.is_probing || position != member.sent_position) {
     restart_stream(member, position);
@@ -152,15 +154,15 @@ void Primary::add_request(Member& member, const LogSlice& batch, ReplicaActions&
   auto& message = actions.messages.emplace_back(OutgoingMessage{.node = member.node}).message;
   message.set_receiver_incarnation(member.incarnation);
   auto& request = *message.mutable_append_request();
-  request.set_previous_position(member.sent_position);
-  request.set_previous_epoch(log_.get_point(member.sent_position).epoch);
-  request.set_trimmed_position(log_.get_trimmed_point().position);
-  request.set_trimmable_position(compute_trimmable_position());
+  request.set_previous_position(to_underlying(member.sent_position));
+  request.set_previous_epoch(to_underlying(log_.get_point(member.sent_position).epoch));
+  request.set_trimmed_position(to_underlying(log_.get_trimmed_point().position));
+  request.set_trimmable_position(to_underlying(compute_trimmable_position()));
   request.set_generation(member.generation);
   for (const auto& entry : batch.entries) {
     *request.add_entries() = *entry;
   }
-  member.sent_position += batch.entries.size();
+  member.sent_position = member.sent_position + batch.entries.size();
   member.sent_committed_position = quorum_.get_committed_position();
   member.sent_published_position = quorum_.get_published_position();
   member.is_probe_due = false;
@@ -184,7 +186,7 @@ LogPosition Primary::compute_applied_position() const {
   LogPosition position = quorum_.get_published_position();
   for (const auto& member : members_) {
     // The applied position of a member that has not responded in this epoch is unknown.
-    if (member.is_in_sync && member.durable_position > 0) {
+    if (member.is_in_sync && member.durable_position > LogPosition{}) {
       position = std::min(position, member.applied_position);
     }
   }
@@ -193,7 +195,7 @@ LogPosition Primary::compute_applied_position() const {
 
 LogPosition Primary::compute_acknowledged_position() const {
   const LogPosition position = compute_in_sync_minimum(&Member::applied_position);
-  return position >= no_op_position_ ? position : 0;
+  return position >= no_op_position_ ? position : LogPosition{};
 }
 
 LogPosition Primary::compute_trimmable_position() const {
@@ -223,7 +225,7 @@ bool Primary::is_caught_up(const Member& member) const {
 }
 
 void Primary::fill_report(proto::ReplicaReport& report) const {
-  report.set_prepared_position(is_prepared() ? no_op_position_ : 0);
+  report.set_prepared_position(to_underlying(is_prepared() ? no_op_position_ : LogPosition{}));
   for (const auto& member : members_) {
     if (is_stalled(member)) {
       report.add_stalled_nodes(member.node);

@@ -44,17 +44,17 @@ class Primary {
     bool is_self = false;
 
     // As last reported.
-    LogPosition matched_position = 0;
-    LogPosition durable_position = 0;
-    LogPosition applied_position = 0;
+    LogPosition matched_position{};
+    LogPosition durable_position{};
+    LogPosition applied_position{};
     bool is_installing_snapshot = false;
 
     // The entries in (stream_start_position, sent_position] were sent since the last rejection.
-    LogPosition stream_start_position = 0;
-    LogPosition sent_position = 0;
+    LogPosition stream_start_position{};
+    LogPosition sent_position{};
     uint64_t generation = 1;
-    LogPosition sent_committed_position = 0;
-    LogPosition sent_published_position = 0;
+    LogPosition sent_committed_position{};
+    LogPosition sent_published_position{};
     bool is_probe_due = false;
     // No entries are sent until the member confirms that it holds sent_position.
     bool is_probing = false;

@@ -16,7 +16,7 @@ ReadQuorum::ReadQuorum(LogPosition applied_position, const ReplicaOptions& optio
 
 void ReadQuorum::set_activated_epoch(const proto::ActivatedEpoch& activated, const std::string& node,
                                      Incarnation incarnation) {
-  activated_epoch_ = activated.epoch();
+  activated_epoch_ = Epoch{activated.epoch()};
   is_member_ = is_in_sync(activated.members(), node, incarnation);
   majority_ = compute_majority(activated.members());
   peers_.clear();
@@ -31,14 +31,15 @@ void ReadQuorum::set_activated_epoch(const proto::ActivatedEpoch& activated, con
   }
   // Each node starts with its successor by name, so the shards of a group share one message.
   std::ranges::sort(peers_, {}, [&](const Peer& peer) { return std::pair(peer.node < node, peer.node); });
-  raise_committed_position(activated.position());
+  raise_committed_position(LogPosition{activated.position()});
   is_retransmission_due_ = true;
 }
 
-uint64_t ReadQuorum::compute_majority_value(uint64_t Peer::*field, uint64_t own_value) const {
-  uint64_t best_value = majority_ == 1 ? own_value : 0;
+template <typename Value>
+Value ReadQuorum::compute_majority_value(Value Peer::*field, Value own_value) const {
+  Value best_value = majority_ == 1 ? own_value : Value{};
   for (const auto& candidate : peers_) {
-    const uint64_t value = std::min(candidate.*field, own_value);
+    const Value value = std::min(candidate.*field, own_value);
     const size_t peer_count =
         std::count_if(peers_.begin(), peers_.end(), [&](const Peer& peer) { return peer.*field >= value; });
     if (peer_count + 1 >= majority_) {
@@ -70,13 +71,13 @@ void ReadQuorum::observe_message(const std::string& sender_node, const proto::Re
   const auto peer = std::find_if(peers_.begin(), peers_.end(), [&](const Peer& candidate) {
     return candidate.incarnation == message.sender_incarnation() && candidate.node == sender_node;
   });
-  if (peer == peers_.end() || message.activated_epoch() != activated_epoch_) {
+  if (peer == peers_.end() || Epoch{message.activated_epoch()} != activated_epoch_) {
     return;
   }
   // What is committed in this epoch is in the log of every member, so the positions apply here too.
-  peer->committed_position = std::max(peer->committed_position, message.committed_position());
-  raise_published_position(message.published_position());
-  raise_committed_position(message.committed_position());
+  peer->committed_position = std::max(peer->committed_position, LogPosition{message.committed_position()});
+  raise_published_position(LogPosition{message.published_position()});
+  raise_committed_position(LogPosition{message.committed_position()});
   if (message.has_fence_response()) {
     peer->confirmed_fence = std::max(peer->confirmed_fence, message.fence_response().round());
     if (peer->confirmed_fence > confirmed_fence_) {

@@ -49,25 +49,26 @@ class ReadQuorum {
   struct Peer {
     std::string node;
     Incarnation incarnation = 0;
-    LogPosition committed_position = 0;
+    LogPosition committed_position{};
     FenceId confirmed_fence = 0;
   };
 
   // The fences up to id complete when position is applied.
   struct ConfirmedFence {
     FenceId id = 0;
-    LogPosition position = 0;
+    LogPosition position{};
   };
 
   // Returns the highest value of field that a majority has reached, given that this replica has own_value.
-  uint64_t compute_majority_value(uint64_t Peer::*field, uint64_t own_value) const;
+  template <typename Value>
+  Value compute_majority_value(Value Peer::*field, Value own_value) const;
   // Whether a fence lacks a majority, or its position is not published.
   bool is_waiting_for_peers() const;
   void confirm_fences();
   void fail_fences();
 
   uint32_t fence_timeout_ticks_;
-  Epoch activated_epoch_ = 0;
+  Epoch activated_epoch_{};
   bool is_member_ = false;
   size_t majority_ = 1;
   std::vector<Peer> peers_;  // In the order in which FenceWidth::kFewestPeers selects them.
@@ -85,7 +86,7 @@ class ReadQuorum {
   FenceId unreported_confirmed_fence_ = 0;
   std::deque<ConfirmedFence> confirmed_fences_;
   // The committed position in the last requests.
-  LogPosition sent_committed_position_ = 0;
+  LogPosition sent_committed_position_{};
   bool is_retransmission_due_ = false;
   bool needs_all_peers_ = false;  // Of the fence that is started and not sent yet.
   uint32_t waiting_ticks_ = 0;

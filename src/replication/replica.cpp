@@ -33,13 +33,14 @@ class Replica::State {
   }
 
   void set_configuration(const proto::ShardConfiguration& configuration) {
-    if (!is_newer(configuration, configuration_) || configuration.epoch() < log_.get_last_point().epoch) {
+    if (!is_newer(configuration, configuration_) ||
+        Epoch{configuration.epoch()} < log_.get_last_point().epoch) {
       return;
     }
     const bool is_new_epoch = configuration.epoch() != configuration_.epoch();
     const bool is_new_activation = configuration.activated().epoch() != configuration_.activated().epoch();
     if (is_new_activation && !is_in_sync_until(configuration.activated())) {
-      admission_position_ = configuration.activated().position();
+      admission_position_ = LogPosition{configuration.activated().position()};
     }
     configuration_ = configuration;
     informed_peers_.clear();
@@ -141,7 +142,7 @@ class Replica::State {
     DRIFTLESS_CHECK(snapshot_phase_ == SnapshotPhase::kInstalling);
     snapshot_phase_ = SnapshotPhase::kNone;
     reset_storage(installed);
-    if (backup_ && installed.position > 0) {
+    if (backup_ && installed.position > LogPosition{}) {
       backup_->request_response();
     }
   }
@@ -193,8 +194,8 @@ class Replica::State {
     *report.mutable_applied() = encode_log_point(log_.get_point(applied_position_));
     report.set_has_waiting_write(has_waiting_write());
     if (!quorum_.is_member()) {
-      report.set_last_epoch(log_.get_last_point().epoch);
-      report.set_last_position(log_.get_last_position());
+      report.set_last_epoch(to_underlying(log_.get_last_point().epoch));
+      report.set_last_position(to_underlying(log_.get_last_position()));
     }
     if (primary_) {
       primary_->fill_report(report);
@@ -232,10 +233,10 @@ class Replica::State {
   // Whether this replica has been in sync from its activated epoch until the next one. Any epoch that was
   // activated in between has left its no-op in the log.
   bool is_in_sync_until(const proto::ActivatedEpoch& next) const {
-    const LogPosition previous_position = next.position() - 1;
+    const LogPosition previous_position{next.position() - 1};
     return quorum_.is_member() && is_in_sync(next.members(), node_, incarnation_) &&
            previous_position >= log_.get_trimmed_point().position &&
-           log_.get_point(previous_position).epoch == configuration_.activated().epoch();
+           log_.get_point(previous_position).epoch == Epoch{configuration_.activated().epoch()};
   }
 
   void assign_role() {
@@ -319,8 +320,8 @@ class Replica::State {
     message.set_sender_incarnation(incarnation_);
     message.set_epoch(configuration_.epoch());
     message.set_activated_epoch(configuration_.activated().epoch());
-    message.set_committed_position(quorum_.get_committed_position());
-    message.set_published_position(quorum_.get_published_position());
+    message.set_committed_position(to_underlying(quorum_.get_committed_position()));
+    message.set_published_position(to_underlying(quorum_.get_published_position()));
     const auto peer = informed_peers_.find(outgoing.node);
     if (peer == informed_peers_.end() || peer->second != message.receiver_incarnation()) {
       *message.mutable_configuration() = configuration_;
@@ -331,16 +332,18 @@ class Replica::State {
     if (primary_) {
       return primary_->compute_trimmable_position();
     }
-    return backup_ ? backup_->get_trimmable_position() : 0;
+    return backup_ ? backup_->get_trimmable_position() : LogPosition{};
   }
 
   bool is_activation_published() const {
-    return quorum_.is_member() && quorum_.get_published_position() >= configuration_.activated().position();
+    return quorum_.is_member() &&
+           quorum_.get_published_position() >= LogPosition{configuration_.activated().position()};
   }
 
   ReportSignature compute_report_signature() const {
-    return {configuration_.epoch(), configuration_.activated().epoch(), is_activation_published(),
-            has_waiting_write(), primary_ ? primary_->compute_report_signature() : 0};
+    return {Epoch{configuration_.epoch()}, Epoch{configuration_.activated().epoch()},
+            is_activation_published(), has_waiting_write(),
+            primary_ ? primary_->compute_report_signature() : 0};
   }
 
   const ShardId shard_;
@@ -365,7 +368,7 @@ class Replica::State {
   LogPosition visible_position_;
   // The no-op of an epoch since which this replica has been in sync. No later write is acknowledged before it
   // is visible here.
-  LogPosition admission_position_ = 0;
+  LogPosition admission_position_{};
   // The last proposal, until it is acknowledged.
   std::optional<LogPosition> proposed_position_;
   SnapshotPhase snapshot_phase_ = SnapshotPhase::kNone;

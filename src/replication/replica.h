@@ -24,9 +24,9 @@ struct ReplicaStatus {
   // The shard has moved to other nodes: destroy the Replica and delete its data. Delete on no other ground,
   // since a controller can be stale.
   bool is_removed = false;
-  LogPosition last_position = 0;
-  LogPosition applied_position = 0;
-  LogPosition visible_position = 0;
+  LogPosition last_position{};
+  LogPosition applied_position{};
+  LogPosition visible_position{};
 };
 
 // Not thread-safe. No method blocks or calls back. After any call or batch of calls, the driver calls

@@ -19,8 +19,8 @@ struct OutgoingMessage {
 
 // The positions from first_position to last_position, inclusive.
 struct LogRange {
-  LogPosition first_position = 0;
-  LogPosition last_position = 0;
+  LogPosition first_position{};
+  LogPosition last_position{};
 };
 
 // Each storage action has at most one instance in progress, and instances of different actions never touch
@@ -62,12 +62,12 @@ struct ReplicaActions {
   // A majority has ruled out a later epoch. If the log was visible up to admission_position when the fence
   // started, so was every write that had been acknowledged by then.
   FenceId confirmed_fence = 0;
-  LogPosition admission_position = 0;
+  LogPosition admission_position{};
   // Every entry that any replica had applied when the fence started is visible now.
   FenceId completed_fence = 0;
 
   // These two are for PendingWrites. The log is visible up to this position on every in-sync member.
-  LogPosition acknowledged_position = 0;
+  LogPosition acknowledged_position{};
   bool has_lost_primary_role = false;
 
   // get_report() or get_status() changed in a way that the controller should learn at once.

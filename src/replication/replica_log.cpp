@@ -71,7 +71,7 @@ void ReplicaLog::push_slot(Epoch epoch, size_t payload_size_bytes, LogEntryPoint
 }
 
 void ReplicaLog::append(LogEntryPointer entry) {
-  const Epoch epoch = entry->epoch();
+  const Epoch epoch{entry->epoch()};
   const size_t payload_size_bytes = entry->payload().size();
   push_slot(epoch, payload_size_bytes, std::move(entry));
 }
@@ -165,7 +165,8 @@ void ReplicaLog::evict_payloads(LogPosition applied_position) {
   while (first_cached_position_ <= durable_position_ &&
          (first_cached_position_ <= applied_position ||
           count_bytes(first_cached_position_, get_last_position()) > options_.max_pending_bytes)) {
-    slots_[get_index(first_cached_position_++)].entry.reset();
+    slots_[get_index(first_cached_position_)].entry.reset();
+    ++first_cached_position_;
   }
 }
 

@@ -50,7 +50,7 @@ class ReplicaLog {
 
  private:
   struct Slot {
-    Epoch epoch = 0;
+    Epoch epoch{};
     // The total size of the entries up to this one.
     uint64_t end_offset = 0;
     // Set exactly from first_cached_position_ onward.
@@ -67,12 +67,12 @@ class ReplicaLog {
   ReplicaOptions options_;
   LogPoint trimmed_;
   uint64_t trimmed_end_offset_ = 0;
-  LogPosition required_trim_position_ = 0;
+  LogPosition required_trim_position_{};
   std::deque<Slot> slots_;
   // At most durable_position_ + 1.
-  LogPosition first_cached_position_ = 1;
+  LogPosition first_cached_position_{1};
 
-  LogPosition durable_position_ = 0;
+  LogPosition durable_position_{};
   // What durable_position_ becomes when the write in progress completes.
   std::optional<LogPosition> writing_position_;
   // The disk holds entries that truncate() removed.

@@ -8,33 +8,29 @@
 #include <vector>
 
 #include "proto/replication.pb.h"
+#include "replication/log_position.h"
 
 namespace driftless {
-
-using Epoch = uint64_t;
-
-// The first entry of a log is at position 1.
-using LogPosition = uint64_t;
 
 // Identifies one Replica object. Random and nonzero.
 using Incarnation = uint64_t;
 
 // Identifies a log entry, and with it all earlier ones. {0, 0} is the point before the first entry.
 struct LogPoint {
-  Epoch epoch = 0;
-  LogPosition position = 0;
+  Epoch epoch{};
+  LogPosition position{};
 
   auto operator<=>(const LogPoint&) const = default;
 };
 
 inline LogPoint decode_log_point(const proto::LogPoint& point) {
-  return {point.epoch(), point.position()};
+  return {Epoch{point.epoch()}, LogPosition{point.position()}};
 }
 
 inline proto::LogPoint encode_log_point(LogPoint point) {
   proto::LogPoint message;
-  message.set_epoch(point.epoch);
-  message.set_position(point.position);
+  message.set_epoch(to_underlying(point.epoch));
+  message.set_position(to_underlying(point.position));
   return message;
 }
 
@@ -43,14 +39,14 @@ using LogEntryPointer = std::shared_ptr<const proto::LogEntry>;
 
 // Consecutive entries.
 struct LogSlice {
-  LogPosition first_position = 0;
+  LogPosition first_position{};
   std::vector<LogEntryPointer> entries;
 
   LogPosition get_last_position() const { return first_position + entries.size() - 1; }
 };
 
 struct LogEntrySummary {
-  Epoch epoch = 0;
+  Epoch epoch{};
   size_t payload_size_bytes = 0;
 };
 
@@ -61,7 +57,7 @@ struct StoredReplicaState {
   // The entries from trimmed.position + 1 to the end of the log.
   std::vector<LogEntrySummary> entries;
   // At least trimmed.position, and at most the end of the log.
-  LogPosition applied_position = 0;
+  LogPosition applied_position{};
 };
 
 // The peers that a fence asks first. Any majority confirms it.

@@ -191,7 +191,7 @@ Status Database::copy_chunks(ShardId shard, Callback<Result<proto::SnapshotChunk
   const Result<proto::ShardState> state = StoreReader(*tables_, shard).read_state();
   DRIFTLESS_RETURN_IF_ERROR(state);
   RowBatch batch(*tables_);
-  put_log_start(batch, shard, {state->applied_epoch(), state->applied_position()});
+  put_log_start(batch, shard, {Epoch{state->applied_epoch()}, LogPosition{state->applied_position()}});
   batch.put(Table::kNode, make_shard_list_key(shard), kShardComplete);
   return batch.write();
 }

@@ -94,7 +94,7 @@ Status EntryApplier::apply_write(proto::WriteBatch& write) {
 
   std::optional<Error> rejection;
   const Result<std::string> result =
-      apply_once(*this, write.request_id(), applied_.position, [&]() -> Result<std::string> {
+      apply_once(*this, write.request_id(), LogPosition{applied_.position}, [&]() -> Result<std::string> {
         const Result<Filter> access_filter =
             validate_write(write, state_).and_then([&] { return parse_filter_text(write.access_filter()); });
         if (!access_filter) {

@@ -36,7 +36,7 @@ class ShardLog {
   const Tables& tables_;
   const ShardId shard_;
   mutable Mutex mutex_;
-  LogPosition trimmed_position_ GUARDED_BY(mutex_) = 0;
+  LogPosition trimmed_position_ GUARDED_BY(mutex_) = LogPosition{};
   // The RowSummary::digest of each entry after trimmed_position_.
   std::deque<uint64_t> digests_ GUARDED_BY(mutex_);
 };

@@ -16,8 +16,8 @@ std::string encode_record(const PassageRecord& record) {
 
 void put_log_start(RowBatch& batch, ShardId shard, LogPoint last_trimmed) {
   proto::LogStart start;
-  start.set_epoch(last_trimmed.epoch);
-  start.set_position(last_trimmed.position);
+  start.set_epoch(to_underlying(last_trimmed.epoch));
+  start.set_position(to_underlying(last_trimmed.position));
   batch.put(Table::kState, Key(shard, StateRow::kLogStart), start.SerializeAsString());
 }
 

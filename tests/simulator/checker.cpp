@@ -3,10 +3,10 @@
 namespace driftless::simulator {
 
 void Checker::check_prefix(const std::string& node, const AppliedState& state) const {
-  if (state.point.position == 0) {
+  if (state.point.position == LogPosition{}) {
     return;
   }
-  const HistoryEntry& expected = history_.at(state.point.position - 1);
+  const HistoryEntry& expected = history_.at(to_underlying(state.point.position) - 1);
   require(state.history_hash == expected.history_hash && state.version == expected.version,
           "lost write: {} applied epoch {} at position {}, where another replica applied epoch {}", node,
           state.point.epoch, state.point.position, expected.point.epoch);
@@ -14,7 +14,7 @@ void Checker::check_prefix(const std::string& node, const AppliedState& state) c
 
 void Checker::check_applied_entry(const std::string& node, const AppliedState& state,
                                   const std::string& request_id, Version version) {
-  if (state.point.position == history_.size() + 1) {
+  if (state.point.position == LogPosition{history_.size() + 1}) {
     history_.push_back({state.point, state.history_hash, state.version});
   }
   check_prefix(node, state);

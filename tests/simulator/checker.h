@@ -28,7 +28,7 @@ void require(bool condition, fmt::format_string<Arguments...> format, Arguments&
 class Checker {
  public:
   // The highest position that any replica has applied. Every acknowledged write lies within it.
-  LogPosition get_applied_position() const { return history_.size(); }
+  LogPosition get_applied_position() const { return LogPosition{history_.size()}; }
   LogPoint get_applied_point() const { return history_.empty() ? LogPoint{} : history_.back().point; }
   LogPosition get_acknowledged_position() const { return acknowledged_position_; }
   void record_acknowledgement(LogPosition position) {
@@ -52,7 +52,7 @@ class Checker {
   void check_prefix(const std::string& node, const AppliedState& state) const;
 
   std::vector<HistoryEntry> history_;
-  LogPosition acknowledged_position_ = 0;
+  LogPosition acknowledged_position_{};
   std::map<std::string, Version> request_versions_;
 };
 

@@ -23,7 +23,7 @@ TEST_F(Counterexample, restarted_replica_does_not_catch_up_from_isolated_former_
   EXPECT_FALSE(write_to("a", "y", seconds(3)));
   EXPECT_FALSE(read_from("a"));
   EXPECT_FALSE(read_from("c"));
-  EXPECT_EQ(get_image("c").get_last_position(), 0);
+  EXPECT_EQ(get_image("c").get_last_position(), LogPosition{});
   expect_recovery_with({"x"});
 }
 
@@ -150,7 +150,7 @@ TEST_F(Counterexample, stale_configuration_does_not_delete_readmitted_replica) {
   restart_node("c");
   get_node("c").receive_configuration(old_configuration);
   cluster->run_for(milliseconds(1));
-  EXPECT_GT(get_image("c").get_last_position(), 0);
+  EXPECT_GT(get_image("c").get_last_position(), LogPosition{});
   expect_recovery_with({"initial"});
 }
 
@@ -158,12 +158,12 @@ TEST_F(Counterexample, slow_disk_in_last_majority_delays_writes_without_stopping
   start_cluster();
   get_node("c").cut_power();
   evict_all_but({"a", "b"});
-  const Epoch epoch = get_configuration().epoch();
+  const Epoch epoch{get_configuration().epoch()};
   get_node("a").set_max_disk_delay(seconds(8));
   for (const auto& request_id : {"x", "y", "z"}) {
     EXPECT_TRUE(write_to("a", request_id, seconds(15)));
   }
-  EXPECT_EQ(get_configuration().epoch(), epoch);
+  EXPECT_EQ(Epoch{get_configuration().epoch()}, epoch);
 }
 
 }  // namespace

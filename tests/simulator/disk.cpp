@@ -15,7 +15,7 @@ void AppliedState::put_request(std::string_view request_id, const proto::Request
 }
 
 Version AppliedState::apply_entry(const proto::LogEntry& entry) {
-  point = {entry.epoch(), point.position + 1};
+  point = {Epoch{entry.epoch()}, point.position + 1};
   history_hash = hash_bytes(entry.payload(), history_hash + entry.epoch());
   if (entry.payload().empty()) {
     return 0;
@@ -39,13 +39,13 @@ const LogEntryPointer& DiskImage::get_entry(LogPosition position) const {
 
 bool DiskImage::contains_point(LogPoint point) const {
   return point.position <= trimmed.position ||
-         (point.position <= get_last_position() && get_entry(point.position)->epoch() == point.epoch);
+         (point.position <= get_last_position() && Epoch{get_entry(point.position)->epoch()} == point.epoch);
 }
 
 StoredReplicaState DiskImage::describe_state() const {
   StoredReplicaState state{.trimmed = trimmed, .applied_position = applied.point.position};
   for (const auto& entry : entries) {
-    state.entries.push_back({entry->epoch(), entry->payload().size()});
+    state.entries.push_back({Epoch{entry->epoch()}, entry->payload().size()});
   }
   return state;
 }
@@ -63,9 +63,10 @@ void DiskImage::write_log(const LogSlice& slice, bool is_truncated) {
 }
 
 void DiskImage::trim_log(LogPoint point) {
-  require(point.position <= applied.point.position && get_entry(point.position)->epoch() == point.epoch,
-          "invalid action: a trim at {} does not name an entry applied up to {}", point.position,
-          applied.point.position);
+  require(
+      point.position <= applied.point.position && Epoch{get_entry(point.position)->epoch()} == point.epoch,
+      "invalid action: a trim at {} does not name an entry applied up to {}", point.position,
+      applied.point.position);
   entries.erase(entries.begin(), entries.begin() + static_cast<ptrdiff_t>(point.position - trimmed.position));
   trimmed = point;
 }

@@ -19,7 +19,7 @@ void Node::start_process() {
   cluster_.get_scheduler().write_trace("start {}", name_);
   process_ = std::make_unique<Process>();
   disk_.sync_changes();
-  if (disk_.get_current_image().get_last_position() > 0) {
+  if (disk_.get_current_image().get_last_position() > LogPosition{}) {
     create_replica();
   }
   schedule_tick(++start_count_, 0);

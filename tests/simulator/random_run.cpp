@@ -260,8 +260,9 @@ class RandomRun {
   }
 
   void wait_for_activation() {
-    const Epoch epoch = cluster_.get_configuration().activated().epoch();
-    cluster_.run_until([&] { return cluster_.get_configuration().activated().epoch() > epoch; }, seconds(1));
+    const Epoch epoch{cluster_.get_configuration().activated().epoch()};
+    cluster_.run_until([&] { return Epoch{cluster_.get_configuration().activated().epoch()} > epoch; },
+                       seconds(1));
   }
 
   void drift_node() {

@@ -42,7 +42,7 @@ TEST_F(ScanFence, write_burst_on_slow_disks_neither_delays_nor_repeats_a_scan) {
   for (const auto& node : {"a", "c"}) {
     EXPECT_LT(scan_during_burst(node, milliseconds(500)), milliseconds(5));
   }
-  EXPECT_GT(cluster->get_checker().get_acknowledged_position(), 500);
+  EXPECT_GT(cluster->get_checker().get_acknowledged_position(), LogPosition{500});
   EXPECT_EQ(cluster->get_statistics().repeated_scan_count, 0);
 }
 

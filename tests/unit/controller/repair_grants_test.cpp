@@ -16,9 +16,9 @@ class RepairGrantsTest : public testing::Test {
     for (auto& [name, member] : cluster.members) {
       member.edit_report = [this, &name = name, &member = member](proto::MemberReport& report) {
         for (proto::ReplicaStatus& status : *report.mutable_replicas()) {
-          const uint32_t shard = status.log().shard();
+          const ShardId shard{status.log().shard()};
           if (damaged.contains({shard, name})) {
-            const bool is_granted = member.view.assignments.at(ShardId{shard}).has_repair_grant();
+            const bool is_granted = member.view.assignments.at(shard).has_repair_grant();
             status.mutable_vectors()->set_needs_repair_grant(true);
             status.mutable_vectors()->mutable_spaces(0)->set_state(is_granted ? proto::REPLICA_REPAIRING
                                                                               : proto::REPLICA_DRIFTED);
@@ -29,7 +29,8 @@ class RepairGrantsTest : public testing::Test {
     cluster.run_for(2s);
   }
 
-  void damage_shard(uint32_t shard) {
+  void damage_shard(uint32_t number) {
+    const ShardId shard{number};
     damaged.insert({{shard, "node-0"}, {shard, "node-1"}, {shard, "node-2"}});
   }
 
@@ -40,7 +41,7 @@ class RepairGrantsTest : public testing::Test {
     for (const auto& [name, member] : cluster.members) {
       for (const auto& [shard, assignment] : member.view.assignments) {
         if (assignment.has_repair_grant()) {
-          grants.insert({to_underlying(shard), name});
+          grants.insert({shard, name});
         }
       }
     }
@@ -56,25 +57,27 @@ TEST_F(RepairGrantsTest, restores_one_replica_of_each_excluded_shard_first_on_di
     damage_shard(shard);
   }
   EXPECT_THAT(collect_grants(),
-              ElementsAre(RepairGrant{0, "node-0"}, RepairGrant{1, "node-1"}, RepairGrant{2, "node-2"}));
-  damaged.erase({0, "node-0"});
+              ElementsAre(RepairGrant{ShardId{0}, "node-0"}, RepairGrant{ShardId{1}, "node-1"},
+                          RepairGrant{ShardId{2}, "node-2"}));
+  damaged.erase({ShardId{0}, "node-0"});
   EXPECT_THAT(collect_grants(),
-              ElementsAre(RepairGrant{1, "node-1"}, RepairGrant{2, "node-2"}, RepairGrant{3, "node-0"}));
+              ElementsAre(RepairGrant{ShardId{1}, "node-1"}, RepairGrant{ShardId{2}, "node-2"},
+                          RepairGrant{ShardId{3}, "node-0"}));
 }
 
 TEST_F(RepairGrantsTest, excluded_shard_displaces_repair_of_covered_shard) {
-  damaged = {{0, "node-0"}, {1, "node-1"}, {2, "node-2"}};
+  damaged = {{ShardId{0}, "node-0"}, {ShardId{1}, "node-1"}, {ShardId{2}, "node-2"}};
   EXPECT_EQ(collect_grants(), damaged);
   damage_shard(7);
   const std::set<RepairGrant> grants = collect_grants();
   EXPECT_EQ(grants.size(), 3);
-  EXPECT_EQ(grants.rbegin()->shard, 7);
+  EXPECT_EQ(grants.rbegin()->shard, ShardId{7});
 }
 
 TEST_F(RepairGrantsTest, keeps_running_repairs_through_new_damage_and_new_term) {
-  damaged = {{5, "node-0"}, {6, "node-1"}, {7, "node-2"}};
+  damaged = {{ShardId{5}, "node-0"}, {ShardId{6}, "node-1"}, {ShardId{7}, "node-2"}};
   const std::set<RepairGrant> running = collect_grants();
-  damaged.insert({{0, "node-0"}, {1, "node-1"}});
+  damaged.insert({{ShardId{0}, "node-0"}, {ShardId{1}, "node-1"}});
   EXPECT_EQ(collect_grants(), running);
   cluster.start_term();
   EXPECT_EQ(collect_grants(), running);

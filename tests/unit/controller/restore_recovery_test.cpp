@@ -120,14 +120,14 @@ TEST(NewTermTest, keeps_gateway_that_has_not_reported_until_the_failure_timeout)
 }
 
 TEST(StaleConfigurationTest, waits_for_every_voter_once_a_log_is_ahead) {
-  ShardState shard{.record = proto::ShardRecord(), .max_reported_epoch = 1};
+  ShardState shard{.record = proto::ShardRecord(), .max_reported_epoch = Epoch{1}};
   *shard.record->mutable_configuration() = create_initial_configuration(ShardId{0}, {"a", "b", "c"});
   ReplicaReports reports;
   reports["a"].set_last_epoch(1);
   reports["b"].set_last_epoch(1);
   EXPECT_EQ(check_stale_configuration(shard, reports), "");
   reports["b"].set_last_epoch(5);
-  shard.max_reported_epoch = 5;
+  shard.max_reported_epoch = Epoch{5};
   EXPECT_THAT(check_stale_configuration(shard, reports), HasSubstr("log of c"));
   reports["c"].set_last_epoch(1);
   EXPECT_EQ(check_stale_configuration(shard, reports), "");

@@ -18,8 +18,8 @@ class Deduplication : public testing::Test, public RequestStore {
     records[std::string(request_id)] = record;
   }
 
-  std::string apply_request(std::string_view request_id, LogPosition position) {
-    return apply_once(*this, request_id, position,
+  std::string apply_request(std::string_view request_id, uint64_t position) {
+    return apply_once(*this, request_id, LogPosition{position},
                       [&]() -> Result<std::string> { return std::to_string(++write_count); })
         .value();
   }
@@ -43,14 +43,15 @@ TEST_F(Deduplication, applies_every_write_without_request_id) {
 
 TEST_F(Deduplication, ignores_expired_record_that_is_still_stored) {
   apply_request("x", 1);
-  EXPECT_FALSE(is_request_expired(records.at("x"), 1 + kRequestRetentionEntryCount));
+  EXPECT_FALSE(is_request_expired(records.at("x"), LogPosition{1 + kRequestRetentionEntryCount}));
   EXPECT_EQ(apply_request("x", 1 + kRequestRetentionEntryCount), "1");
   EXPECT_EQ(apply_request("x", 2 + kRequestRetentionEntryCount), "2");
 }
 
 TEST_F(Deduplication, does_not_record_failed_write) {
-  const auto result = apply_once(
-      *this, "x", 1, []() -> Result<std::string> { return make_error(ErrorCode::kSpaceMismatch, "closed"); });
+  const auto result = apply_once(*this, "x", LogPosition{1}, []() -> Result<std::string> {
+    return make_error(ErrorCode::kSpaceMismatch, "closed");
+  });
   EXPECT_EQ(result.error().code, ErrorCode::kSpaceMismatch);
   EXPECT_EQ(apply_request("x", 2), "1");
 }

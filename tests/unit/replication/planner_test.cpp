@@ -10,14 +10,15 @@ namespace {
 using testing::ElementsAre;
 using testing::HasSubstr;
 
-constexpr Epoch kEpoch = 5;
+constexpr Epoch kPreviousEpoch{4};
+constexpr Epoch kEpoch{5};
 
 // Starts from an activated epoch in which "a", "b" and "c" are in sync, and "a" is the primary.
 class Planner : public testing::Test {
  protected:
   Planner() {
     current = create_initial_configuration(ShardId{0}, desired_nodes);
-    current.set_epoch(kEpoch);
+    current.set_epoch(to_underlying(kEpoch));
     current.set_primary("a");
     for (auto& member : *current.mutable_members()) {
       member.set_incarnation(1);
@@ -28,7 +29,7 @@ class Planner : public testing::Test {
   }
 
   void record_activation() {
-    current.mutable_activated()->set_epoch(kEpoch);
+    current.mutable_activated()->set_epoch(to_underlying(kEpoch));
     current.mutable_activated()->set_position(10);
     *current.mutable_activated()->mutable_members() = current.members();
   }
@@ -36,10 +37,10 @@ class Planner : public testing::Test {
   void set_report(const std::string& node, Incarnation incarnation, LogPoint log_end, Epoch epoch = kEpoch) {
     auto& report = reports[node] = {};
     report.set_incarnation(incarnation);
-    report.set_epoch(epoch);
-    report.set_activated_epoch(epoch);
-    report.set_last_epoch(log_end.epoch);
-    report.set_last_position(log_end.position);
+    report.set_epoch(to_underlying(epoch));
+    report.set_activated_epoch(to_underlying(epoch));
+    report.set_last_epoch(to_underlying(log_end.epoch));
+    report.set_last_position(to_underlying(log_end.position));
   }
 
   ShardPlan plan_next() { return plan_configuration(current, reports, desired_nodes); }
@@ -71,7 +72,7 @@ TEST_F(Planner, fails_over_in_order_of_preference) {
   const ShardPlan plan = plan_next();
   EXPECT_THAT(list_in_sync_nodes(plan), ElementsAre("b", "c"));
   EXPECT_EQ(plan.configuration->primary(), "c");
-  EXPECT_EQ(plan.configuration->epoch(), kEpoch + 1);
+  EXPECT_EQ(plan.configuration->epoch(), to_underlying(kEpoch) + 1);
   EXPECT_FALSE(is_activated(*plan.configuration));
 }
 
@@ -110,15 +111,15 @@ TEST_F(Planner, admits_only_the_incarnation_that_caught_up) {
 
 TEST_F(Planner, recovers_from_log_with_highest_epoch) {
   reports.erase("a");
-  set_report("b", 2, {kEpoch - 1, 50});
-  set_report("c", 2, {kEpoch, 12});
+  set_report("b", 2, {kPreviousEpoch, LogPosition{50}});
+  set_report("c", 2, {kEpoch, LogPosition{12}});
   EXPECT_EQ(plan_next().configuration.value().primary(), "c");
 }
 
 TEST_F(Planner, does_not_recover_from_delayed_report_of_earlier_incarnation) {
   reports.erase("a");
-  set_report("b", 7, {kEpoch - 1, 9}, kEpoch - 1);
-  set_report("c", 2, {kEpoch, 11});
+  set_report("b", 7, {kPreviousEpoch, LogPosition{9}}, kPreviousEpoch);
+  set_report("c", 2, {kEpoch, LogPosition{11}});
   EXPECT_FALSE(plan_next().configuration);
   EXPECT_THAT(plan_next().reason, HasSubstr("waiting for 2 of [a, b, c]"));
 }
@@ -128,7 +129,7 @@ TEST_F(Planner, changes_voters_only_after_activation_is_published) {
   member.set_node("d");
   member.set_incarnation(1);
   record_activation();
-  set_report("d", 1, {kEpoch, 10});
+  set_report("d", 1, {kEpoch, LogPosition{10}});
   reports["a"].add_caught_up_nodes("d");
   desired_nodes = {"a", "b", "d"};
   EXPECT_FALSE(plan_next().configuration);

@@ -9,7 +9,7 @@ namespace {
 
 constexpr int kEditsPerEntry = 500;
 
-Edits make_edits(LogPosition position) {
+Edits make_edits(uint64_t position) {
   std::mt19937 random(position);
   Edits edits;
   for (int index = 0; index < kEditsPerEntry; ++index) {
@@ -22,14 +22,14 @@ Edits make_edits(LogPosition position) {
 struct BareReplica {
   explicit BareReplica(const std::filesystem::path& path) : tables(Tables::open(path, {}).value()) {
     const StoredReplicaState state = log.load_state().value();
-    last_position = state.trimmed.position + state.entries.size();
+    last_position = to_underlying(state.trimmed.position + state.entries.size());
     apply_entries();
   }
 
   void apply_entries() {
-    for (LogPosition position = store->get_state().applied_position() + 1; position <= last_position;
+    for (uint64_t position = store->get_state().applied_position() + 1; position <= last_position;
          ++position) {
-      const LogSlice slice = log.read_entries({position, position}).value();
+      const LogSlice slice = log.read_entries({LogPosition{position}, LogPosition{position}}).value();
       DRIFTLESS_CHECK(store->apply({{{position, 1, slice.entries[0]->payload()}}}));
     }
   }
@@ -40,17 +40,17 @@ struct BareReplica {
     entry->set_payload(
         (last_position == 1 ? make_open_space(kFirstSpace) : make_write("", make_edits(last_position)))
             .SerializeAsString());
-    DRIFTLESS_CHECK(log.write_entries({last_position, {entry}}) && tables->sync_log());
+    DRIFTLESS_CHECK(log.write_entries({LogPosition{last_position}, {entry}}) && tables->sync_log());
   }
 
   std::shared_ptr<Tables> tables;
   ShardLog log{*tables, kShard};
   std::shared_ptr<ShardStore> store = open_table_shard_store(*tables, kShard).value();
-  LogPosition last_position = 0;
+  uint64_t last_position = 0;
 };
 
 // Takes random steps until the log ends at end_position, and kills the process, possibly during a flush.
-void write_and_crash(const std::filesystem::path& path, LogPosition end_position) {
+void write_and_crash(const std::filesystem::path& path, uint64_t end_position) {
   BareReplica replica(path);
   std::mt19937 random(end_position);
   DRIFTLESS_CHECK(replica.tables->get_database()
@@ -64,7 +64,8 @@ void write_and_crash(const std::filesystem::path& path, LogPosition end_position
       replica.tables->start_bulk_mode();
     }
     DRIFTLESS_CHECK(random() % 8 != 0 || replica.tables->end_bulk_mode());
-    DRIFTLESS_CHECK(random() % 2 != 0 || replica.log.trim_entries({1, replica.last_position}));
+    DRIFTLESS_CHECK(random() % 2 != 0 ||
+                    replica.log.trim_entries({Epoch{1}, LogPosition{replica.last_position}}));
     DRIFTLESS_CHECK(random() % 2 != 0 || replica.store->purge_superseded_versions());
     DRIFTLESS_CHECK(replica.store->write_next_pack());
   }
@@ -80,14 +81,14 @@ TEST(BulkModeTest, recovers_every_synced_entry_after_crashes) {
     setenv(kPathVariable, directory.emplace().get_path().c_str(), 0);
   }
   const std::filesystem::path path = getenv(kPathVariable);
-  constexpr LogPosition kLastPosition = 130;
-  for (LogPosition end_position = 13; end_position <= kLastPosition; end_position += 13) {
+  constexpr uint64_t kLastPosition = 130;
+  for (uint64_t end_position = 13; end_position <= kLastPosition; end_position += 13) {
     ASSERT_EXIT(write_and_crash(path, end_position), testing::KilledBySignal(SIGKILL), "");
   }
   unsetenv(kPathVariable);
 
   std::map<std::string, std::string> expected;
-  for (LogPosition position = 2; position <= kLastPosition; ++position) {
+  for (uint64_t position = 2; position <= kLastPosition; ++position) {
     for (const auto& [id, text] : make_edits(position)) {
       expected[id] = text;
     }

@@ -131,7 +131,7 @@ TEST_F(CompleteReadTest, detects_a_changed_row_by_its_digest) {
 }
 
 TEST_F(CompleteReadTest, detects_a_missing_end_of_the_log) {
-  ASSERT_TRUE(log->write_entries({3, {std::make_shared<proto::LogEntry>()}}));
+  ASSERT_TRUE(log->write_entries({LogPosition{3}, {std::make_shared<proto::LogEntry>()}}));
   remove_row(Table::kLog, Key(kShard).append(3));
   EXPECT_EQ(database->open_log(kShard)->load_state().error().code, ErrorCode::kCorruption);
 }

@@ -17,7 +17,7 @@ LogSlice make_slice(LogPosition first_position, Epoch epoch, const std::vector<s
   LogSlice slice{.first_position = first_position};
   for (const std::string& payload : payloads) {
     auto entry = std::make_shared<proto::LogEntry>();
-    entry->set_epoch(epoch);
+    entry->set_epoch(to_underlying(epoch));
     entry->set_payload(payload);
     slice.entries.push_back(entry);
   }
@@ -37,16 +37,16 @@ std::filesystem::path find_largest_file(const std::filesystem::path& directory, 
 TEST(ShardLogTest, replaces_the_tail_and_trims_the_head) {
   TestStorage storage;
   storage.commit({});
-  ASSERT_TRUE(storage.log->write_entries(make_slice(2, 1, {"b", "c", "d", "e"})));
-  ASSERT_TRUE(storage.log->write_entries(make_slice(3, 2, {"xyz"})));
-  ASSERT_TRUE(storage.log->trim_entries({1, 1}));
+  ASSERT_TRUE(storage.log->write_entries(make_slice(LogPosition{2}, Epoch{1}, {"b", "c", "d", "e"})));
+  ASSERT_TRUE(storage.log->write_entries(make_slice(LogPosition{3}, Epoch{2}, {"xyz"})));
+  ASSERT_TRUE(storage.log->trim_entries({Epoch{1}, LogPosition{1}}));
   storage.reopen();
-  EXPECT_EQ(storage.stored_state.trimmed, (LogPoint{1, 1}));
+  EXPECT_EQ(storage.stored_state.trimmed, (LogPoint{Epoch{1}, LogPosition{1}}));
   ASSERT_EQ(storage.stored_state.entries.size(), 2);
-  EXPECT_EQ(storage.stored_state.entries[1].epoch, 2);
+  EXPECT_EQ(storage.stored_state.entries[1].epoch, Epoch{2});
   EXPECT_EQ(storage.stored_state.entries[1].payload_size_bytes, 3);
-  EXPECT_EQ(storage.log->read_entries({2, 3}).value().entries[0]->payload(), "b");
-  EXPECT_EQ(storage.log->read_entries({1, 3}).error().code, ErrorCode::kCorruption);
+  EXPECT_EQ(storage.log->read_entries({LogPosition{2}, LogPosition{3}}).value().entries[0]->payload(), "b");
+  EXPECT_EQ(storage.log->read_entries({LogPosition{1}, LogPosition{3}}).error().code, ErrorCode::kCorruption);
 }
 
 // A power loss cuts the write-ahead log anywhere after its last sync.
@@ -69,7 +69,7 @@ TEST(DatabaseTest, recovers_a_state_that_matches_its_position_from_any_log_prefi
     const std::filesystem::path log_file = find_largest_file(copy.get_path(), ".log");
     std::filesystem::resize_file(log_file, file_size(log_file) * tenth / 10);
     copy.reopen();
-    const LogPosition position = copy.stored_state.applied_position;
+    const uint64_t position = to_underlying(copy.stored_state.applied_position);
     EXPECT_NEAR(static_cast<double>(position), tenth * 10, 5);
     EXPECT_EQ(read_all_texts(*copy.store), expected_by_position.at(position));
     EXPECT_EQ(copy.store->get_state().passage_count(), expected_by_position.at(position).size());
@@ -80,7 +80,7 @@ TEST(DatabaseTest, reports_a_damaged_file_instead_of_a_wrong_text) {
   TestStorage storage;
   storage.commit(make_open_space(kFirstSpace));
   storage.commit(make_write("", {{"a", generate_random_bytes(50'000)}}));
-  ASSERT_TRUE(storage.log->trim_entries({1, 2}));
+  ASSERT_TRUE(storage.log->trim_entries({Epoch{1}, LogPosition{2}}));
   storage.reopen();
   storage.close();
   std::fstream(find_largest_file(storage.get_path(), ".sst")).seekp(20'000) << "damaged";
@@ -106,18 +106,19 @@ class FileSizeLimit {
 
 TEST(DatabaseTest, keeps_synced_entries_through_failed_opens_and_writes) {
   TestStorage storage;
-  LogPosition synced_position = 0;
+  LogPosition synced_position{};
   const std::string payload(3000, 'x');
   for (const rlim_t limit_bytes : {0, 20, 100, 1000, 100'000, 0, 300, 50'000, 200'000, 10}) {
     {
       const FileSizeLimit limit(limit_bytes);
       // The first round writes to an open database, and the second opens it on the full disk.
       for (int round = 0; round < 2 && storage.database; ++round) {
-        LogPosition position = storage.stored_state.entries.size();
-        while (storage.log->write_entries(make_slice(++position, 1, {payload})) && storage.database->sync()) {
+        LogPosition position{storage.stored_state.entries.size()};
+        while (storage.log->write_entries(make_slice(++position, Epoch{1}, {payload})) &&
+               storage.database->sync()) {
           synced_position = position;
         }
-        EXPECT_FALSE(storage.log->write_entries(make_slice(position, 1, {payload})));
+        EXPECT_FALSE(storage.log->write_entries(make_slice(position, Epoch{1}, {payload})));
         std::ignore = storage.database->sync();
         storage.close();
         if (auto database = Database::open(storage.get_path())) {
@@ -130,9 +131,9 @@ TEST(DatabaseTest, keeps_synced_entries_through_failed_opens_and_writes) {
       }
     }
     storage.reopen();
-    ASSERT_GE(storage.stored_state.entries.size(), synced_position);
+    ASSERT_GE(storage.stored_state.entries.size(), to_underlying(synced_position));
   }
-  EXPECT_GT(synced_position, 100);
+  EXPECT_GT(synced_position, LogPosition{100});
 }
 
 TEST(DatabaseTest, refuses_the_data_of_another_cluster) {
@@ -181,7 +182,7 @@ TEST_F(SnapshotTest, copies_the_state_at_one_position_without_vectors) {
   source.commit(make_write("later", {{"healthy", ""}}));
   ASSERT_TRUE(target.database->install_snapshot(kShard, [&] { return reader->read_chunk(1); }));
   target.reopen();
-  EXPECT_EQ(target.stored_state.trimmed, (LogPoint{1, 3}));
+  EXPECT_EQ(target.stored_state.trimmed, (LogPoint{Epoch{1}, LogPosition{3}}));
   EXPECT_THAT(target.stored_state.entries, IsEmpty());
   EXPECT_THAT(read_all_texts(*target.store), ElementsAre(Pair("drifted", "2"), Pair("healthy", "1")));
   EXPECT_FALSE(target.store->find_passage("deleted").value());
@@ -205,7 +206,7 @@ TEST_F(SnapshotTest, leaves_an_empty_shard_after_a_failure_or_a_crash) {
   target.reopen_shard();
   crashed.reopen();
   for (const TestStorage* storage : {&target, &crashed}) {
-    EXPECT_EQ(storage->stored_state.applied_position, 0);
+    EXPECT_EQ(storage->stored_state.applied_position, LogPosition{});
     EXPECT_THAT(read_all_texts(*storage->store), IsEmpty());
   }
 }

@@ -91,7 +91,7 @@ class TestStorage {
     entry->set_epoch(1);
     entry->set_payload(record.SerializeAsString());
     const uint64_t position = store->get_state().applied_position() + 1;
-    EXPECT_TRUE(log->write_entries({position, {entry}}));
+    EXPECT_TRUE(log->write_entries({LogPosition{position}, {entry}}));
     return store->apply({{{position, 1, entry->payload()}}}).value().front();
   }
 
