@@ -28,8 +28,8 @@ class WarmUpTest : public testing::Test {
   }
 
   void finish_warm_up() {
-    for (double progress = index.get_warm_up_progress(); progress < 1;
-         progress = index.get_warm_up_progress()) {
+    while (index.get_warm_up_progress() < 1) {
+      const double progress = index.get_warm_up_progress();
       ASSERT_TRUE(index.run_maintenance_step());
       ASSERT_GE(index.get_warm_up_progress(), progress);
     }
