@@ -116,7 +116,9 @@ def test_lost_nodes_can_be_given_up_after_a_restart(start_cluster):
     cluster.client.put_passage("a", "notice")
     cluster.stop_all()
     cluster.start_processes(*cluster.list_names("etcd", "controller", "gateway"), "node-0")
-    wait_until(lambda: "--lost" in cluster.run_command("status", check=False).stdout, "status names the command")
+    wait_until(
+        lambda: "--lost" in cluster.run_command("status", check=False).stdout, "status names the command"
+    )
     cluster.run_command("nodes", "remove", "node-1", "node-2", "--lost")
     cluster.wait_for_full_answers()
     assert cluster.client.get_passage("a")
