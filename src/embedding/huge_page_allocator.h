@@ -14,8 +14,10 @@ struct HugePageAllocator {
   static constexpr std::align_val_t kHugePageBytes{size_t{2} << 20};
 
   Element* allocate(size_t count) {
-    void* memory = ::operator new(count * sizeof(Element), kHugePageBytes);
-    madvise(memory, count * sizeof(Element), MADV_HUGEPAGE);
+    const auto page_bytes = static_cast<size_t>(kHugePageBytes);
+    const size_t byte_count = (count * sizeof(Element) + page_bytes - 1) / page_bytes * page_bytes;
+    void* memory = ::operator new(byte_count, kHugePageBytes);
+    madvise(memory, byte_count, MADV_HUGEPAGE);
     return static_cast<Element*>(memory);
   }
   void deallocate(Element* memory, size_t /*count*/) { ::operator delete(memory, kHugePageBytes); }

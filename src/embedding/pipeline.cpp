@@ -15,7 +15,7 @@ namespace driftless {
 namespace {
 
 // Texts that share one pass over the projection matrix, which is larger than the L1 cache.
-constexpr size_t kTileTextCount = 4;
+constexpr size_t kTileTextCount = 8;
 constexpr int kMaxCodeComponent = 127;
 
 void prefetch_text(std::string_view text) {
@@ -26,7 +26,8 @@ void prefetch_text(std::string_view text) {
 void prefetch_rows(const WeightTable& table, const ModelChecksums* checksums,
                    std::span<const Feature> features) {
   for (const Feature& feature : features) {
-    prefetch_bytes(&table.rows[feature.row], kDimensionCount);
+    prefetch_into_level_2(&table.rows[feature.row][0]);
+    prefetch_into_level_2(&table.rows[feature.row][kDimensionCount / 2]);
     prefetch_cache_line(&table.weights[feature.row]);
     if (checksums != nullptr) {
       prefetch_cache_line(&checksums->rows[feature.row]);
@@ -45,11 +46,14 @@ AlignedRow<double> sum_rows(const ModelParameters& parameters, std::span<const F
   return sum;
 }
 
-template <size_t RegisterBytes, size_t TextCount, typename Real>
-void project_sums(const ProjectionMatrix<Real>& matrix, const AlignedRow<Real>* sums,
-                  AlignedRow<Real>* outputs) {
-  combine_rows<RegisterBytes, TextCount, Real, FastestMultiplyAdd>(
-      matrix, [&](size_t text, size_t input) { return sums[text][input]; }, outputs);
+// text_count is a power of two, and at most MaxTextCount.
+template <size_t RegisterBytes, size_t MaxTextCount, typename Real>
+void project_sums(const ProjectionMatrix<Real>& matrix, size_t text_count, const AlignedRow<Real>* sums, AlignedRow<Real>* outputs) {
+  if (text_count == MaxTextCount) {
+    combine_rows<RegisterBytes, MaxTextCount, Real, FastestMultiplyAdd>(matrix, [&](size_t text, size_t input) { return sums[text][input]; }, outputs);
+  } else if constexpr (MaxTextCount > 1) {
+    project_sums<RegisterBytes, MaxTextCount / 2>(matrix, text_count, sums, outputs);
+  }
 }
 
 template <typename Real>
@@ -136,13 +140,7 @@ bool compute_vectors(const ModelParameters& parameters, EmbeddingKernel kernel,
         rows = extractor.finish_analysis().rows;
       }
     }
-    if (text_count == kTileTextCount) {
-      project_sums<RegisterBytes, kTileTextCount>(matrix, sums.data(), outputs.data());
-    } else if (text_count == 2) {
-      project_sums<RegisterBytes, 2>(matrix, sums.data(), outputs.data());
-    } else {
-      project_sums<RegisterBytes, 1>(matrix, sums.data(), outputs.data());
-    }
+    project_sums<RegisterBytes, kTileTextCount>(matrix, text_count, sums.data(), outputs.data());
     for (size_t index = 0; index < text_count; ++index) {
       if (checksums != nullptr) {
         is_verified &=
@@ -169,7 +167,7 @@ bool run_pipeline(const ModelParameters& parameters, EmbeddingKernel kernel,
                                           const AlignedRow<double>& sum, Code& code) {
   run_with_kernel(kernel, [&]<size_t Bytes>(RegisterSize<Bytes>) {
     AlignedRow<double> vector;
-    project_sums<Bytes, 1>(parameters.projection->get_matrix<double>(), &sum, &vector);
+    project_sums<Bytes, 1>(parameters.projection->get_matrix<double>(), 1, &sum, &vector);
     normalize_vector(parameters, vector);
     round_vector(vector, 0, code);
   });

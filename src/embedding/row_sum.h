@@ -3,6 +3,7 @@
 
 #include <immintrin.h>
 
+#include "embedding/prefetch.h"
 #include "embedding/row_arithmetic.h"
 
 namespace driftless {
@@ -40,10 +41,14 @@ template <size_t Bytes>
 void add_weighted_rows(const ModelParameters& parameters, std::span<const Feature> features,
                        AlignedRow<double>& sum) {
   constexpr size_t kRegisterCount = 2;
+  constexpr size_t kPrefetchDistance = 10;
   const WeightTable& table = *parameters.table;
   for (size_t column = 0; column < kDimensionCount; column += kRegisterCount * Bytes) {
     Int32Register<Bytes> accumulators[4][kRegisterCount] = {};
-    for (const Feature& feature : features) {
+    for (size_t feature_index = 0; feature_index < features.size(); ++feature_index) {
+      const Feature& feature = features[feature_index];
+      const uint32_t upcoming_row = features[std::min(feature_index + kPrefetchDistance, features.size() - 1)].row;
+      prefetch_bytes(&table.rows[upcoming_row][column], kRegisterCount * Bytes);
       const int32_t coefficient =
           table.weights[feature.row] * parameters.frequency_weights[feature.occurrence_count - 1];
       const auto* entries = reinterpret_cast<const Int16Register<Bytes>*>(&table.rows[feature.row][column]);
