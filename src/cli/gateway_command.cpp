@@ -47,16 +47,16 @@ void add_search_options(CLI::App& command, SearchOptions& options) {
   add_milliseconds_option(command, "--tick-ms", options.tick,
                           "Least time between batches of searches (default: grows with the fan-out)");
   add_milliseconds_option(command, "--aggregation-tick-ms", options.aggregation_tick,
-                          "The same for the scans that this gateway aggregates");
+                          "Duration of an aggregator's turn (default: an eighth of the objective)")
+      ->check(CLI::Range(0.1, 60000.0));
   command
       .add_option("--aggregation-nodes", options.aggregation.min_node_count,
-                  "From this many nodes on, the gateways divide the shards among them")
+                  "From this many nodes on, the gateways batch each other's scans")
       ->capture_default_str();
   command
       .add_option("--aggregators", options.aggregation.max_aggregator_count,
-                  "At most this many gateways, the first by name, own a slice of the shards")
-      ->check(CLI::PositiveNumber)
-      ->capture_default_str();
+                  "At most this many gateways, the first by name, aggregate (default: all)")
+      ->check(CLI::PositiveNumber);
   const std::map<std::string, ReplicaChoice> choices{{"fewest-nodes", ReplicaChoice::kFewestNodes},
                                                      {"spread", ReplicaChoice::kSpread}};
   command

@@ -7,6 +7,9 @@ namespace {
 
 // Under overload, the 99th percentile exceeds the median by about this factor.
 constexpr double kTailRatio = 2.2;
+// A few closed-loop clients are never refused, however slow their searches are.
+constexpr size_t kMinClusterLimit = 128;
+constexpr size_t kMinGatewayLimit = 16;
 constexpr size_t kMinSampleCount = 16;
 constexpr size_t kStandingIntervalCount = 2;
 // The change per interval: slow while the limit is reached, and faster back to kMaxLimit otherwise.
@@ -19,7 +22,8 @@ AdmissionControl::AdmissionControl(const SearchOptions& options)
     : median_target_(std::chrono::duration_cast<Duration>(
           options.target_latency.value_or(2 * options.objective.latency) / kTailRatio)) {}
 
-Status AdmissionControl::acquire() {
+Status AdmissionControl::acquire(size_t gateway_count) {
+  min_limit_ = std::max(kMinGatewayLimit, kMinClusterLimit / std::max<size_t>(gateway_count, 2));
   ++interval_.arrival_count;
   if (static_cast<double>(running_count_) >= limit_) {
     interval_.has_refusal = true;
@@ -59,7 +63,7 @@ void AdmissionControl::finish_interval(TimePoint now) {
     limit_ = std::min(limit_, std::max(sustainable_count, previous_sustainable_count_));
   }
   previous_sustainable_count_ = sustainable_count;
-  limit_ = std::clamp<double>(limit_, kMinLimit, kMaxLimit);
+  limit_ = std::clamp<double>(limit_, static_cast<double>(min_limit_), kMaxLimit);
 }
 
 }  // namespace driftless

@@ -12,13 +12,12 @@ namespace driftless {
 // neither does the backlog of a stall, which drains. Not thread-safe.
 class AdmissionControl {
  public:
-  static constexpr size_t kMinLimit = 64;
   static constexpr size_t kMaxLimit = 8192;
 
   explicit AdmissionControl(const SearchOptions& options);
 
   // Fails with kOverloaded at the limit. Each success needs one release.
-  [[nodiscard]] Status acquire();
+  [[nodiscard]] Status acquire(size_t gateway_count);
   // latency is unset for a search whose duration does not reflect the load.
   void release(TimePoint now, std::optional<Duration> latency);
   double get_limit() const { return limit_; }
@@ -37,6 +36,7 @@ class AdmissionControl {
 
   const Duration median_target_;
   size_t running_count_ = 0;
+  size_t min_limit_ = 0;
   double limit_ = kMaxLimit;
   Interval interval_;
   size_t congested_interval_count_ = 0;  // Consecutive ones.

@@ -77,8 +77,7 @@ void SearchCoordinator::check_timers(TimePoint now) {
     if (search.job->request->cancellation.stop_requested()) {
       finish_search(id, make_error(ErrorCode::kTimeout, "the client has disconnected"));
     } else if (search.job->slice && search.answer &&
-               now - search.times.scanned >=
-                   std::min(objective_.get_silence_timeout(), search.job->deadline - now)) {
+               now - search.times.scanned >= search.job->deadline - now) {
       // The requesting gateway fetches the texts that it needs.
       finish_search(id, std::move(*search.answer));
     } else if (now >= search.job->deadline) {

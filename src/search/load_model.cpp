@@ -76,6 +76,11 @@ Duration PeerLoad::estimate_latency(TimePoint now, size_t unit_count) const {
                   get_unresponsive_latency(now));
 }
 
+bool PeerLoad::is_silent(TimePoint now) const {
+  return get_silence(now) >=
+         std::clamp(get_mean_latency() * 3 / 2, objective_.get_silence_timeout(), objective_.latency);
+}
+
 bool PeerLoad::is_down(TimePoint now) const {
   const Duration timeout = objective_.get_failure_timeout();
   return get_silence(now) >= timeout ||
@@ -83,7 +88,7 @@ bool PeerLoad::is_down(TimePoint now) const {
 }
 
 bool PeerLoad::try_start_probe(TimePoint now) {
-  if (now < next_probe_time_ || get_unresponsive_latency(now) < objective_.get_silence_timeout()) {
+  if (now < next_probe_time_ || !(failure_time_ || is_silent(now))) {
     return false;
   }
   next_probe_time_ = now + objective_.latency;

@@ -45,8 +45,8 @@ class PeerLoad {
   Duration get_latency(TimePoint now) const;
   // Returns the expected latency of a further request.
   Duration estimate_latency(TimePoint now, size_t unit_count) const;
-  // Returns for how long the peer has had open requests, and has sent nothing.
-  Duration get_silence(TimePoint now) const;
+  // Whether the peer has had open requests, and has sent nothing, for unusually long.
+  bool is_silent(TimePoint now) const;
   // Whether current evidence says that the peer is dead or cut off.
   bool is_down(TimePoint now) const;
   // Returns true if the caller should send an empty request, whose reply would clear a suspicion.
@@ -55,6 +55,7 @@ class PeerLoad {
  private:
   // Returns the share of the estimate that its age has left.
   double compute_decay(TimePoint now) const;
+  Duration get_silence(TimePoint now) const;
   Duration get_unresponsive_latency(TimePoint now) const;
 
   const LatencyObjective objective_;

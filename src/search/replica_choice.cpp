@@ -8,11 +8,11 @@
 namespace driftless {
 namespace {
 
-// Shards leave their preferred node only for one that is this many times faster. Each further aggregator of
-// a slice multiplies the batches on its nodes, and under kSpread a shard that stays shares passes.
+// An aggregator loses its turn, and under kSpread a primary its shard, only to a peer that is this many times
+// faster. Gateways that choose differently multiply the batches on the nodes.
 constexpr double kMinSpeedup = 1.5;
 
-using NodeSet = absl::InlinedVector<uint32_t, 4>;
+using NodeSet = absl::InlinedVector<uint32_t, 8>;
 
 // Shards that go to the same node.
 struct ShardGroup {
@@ -46,15 +46,24 @@ std::vector<ShardGroup> group_shards(const RouteTable& routes, std::span<const S
   return groups;
 }
 
-Duration compute_median_owner_latency(ReplicaChooser& chooser, const RouteTable& tier,
-                                      std::span<const ShardGroup> slices) {
-  std::vector<Duration> latencies;
-  latencies.reserve(slices.size());
-  for (const ShardGroup& slice : slices) {
-    latencies.push_back(chooser.get_load(tier.nodes[*slice.preferred_node]).get_mean_latency());
+// Both return an index into latencies, which has the estimate for each of a group's nodes.
+
+size_t select_node(const ShardGroup& group, std::span<const Duration> latencies) {
+  const size_t fastest = std::ranges::min_element(latencies) - latencies.begin();
+  const size_t preferred =
+      std::find(group.nodes.begin(), group.nodes.end(), group.preferred_node) - group.nodes.begin();
+  return preferred < latencies.size() && latencies[preferred] <= kMinSpeedup * latencies[fastest] ? preferred
+                                                                                                  : fastest;
+}
+
+size_t select_aggregator(std::span<const Duration> latencies, uint64_t turn,
+                         const LatencyObjective& objective) {
+  const auto max_latency =
+      kMinSpeedup * std::max(std::ranges::min(latencies), objective.get_silence_timeout());
+  while (latencies[turn % latencies.size()] > max_latency) {
+    ++turn;
   }
-  std::ranges::sort(latencies);
-  return latencies[(latencies.size() - 1) / 2];
+  return turn % latencies.size();
 }
 
 }  // namespace
@@ -66,33 +75,26 @@ std::vector<NodeAssignment> ReplicaChooser::assign_shards(TimePoint now, const R
     const ReplicaMask accepting_replicas = replicas & ~get_refusing_replicas(now, routes, shard);
     replicas = accepting_replicas != 0 ? accepting_replicas : replicas;
   }
-  const std::vector<ShardGroup> groups =
-      group_shards(routes, shards, routes.is_aggregation_tier || choice_ == ReplicaChoice::kSpread);
-  // An aggregator's latency is mostly that of its nodes, so a standby is no faster than a typical owner.
-  const Duration min_latency = routes.is_aggregation_tier && !groups.empty()
-                                   ? compute_median_owner_latency(*this, routes, groups)
-                                   : Duration::zero();
   std::map<uint32_t, NodeAssignment> assignments;
-  for (const ShardGroup& group : groups) {
-    const auto estimate_latency = [&](uint32_t node) {
+  std::vector<Duration> latencies;
+  for (const ShardGroup& group : group_shards(routes, shards, choice_ == ReplicaChoice::kSpread)) {
+    latencies.clear();
+    for (const uint32_t node : group.nodes) {
       const PeerLoad& load = get_load(routes.nodes[node]);
       const auto entry = assignments.find(node);
       const size_t shard_count =
           group.shards.size() + (entry == assignments.end() ? 0 : entry->second.shards.size());
-      return routes.is_aggregation_tier
-                 ? std::max({load.get_latency(now), min_latency, objective_.get_silence_timeout()})
-                 : load.estimate_latency(now, shard_count * query_count);
-    };
-    std::pair<double, uint32_t> best{std::numeric_limits<double>::infinity(), 0};  // The cost and the node.
-    for (const uint32_t node : group.nodes) {
-      const auto ticks = static_cast<double>(estimate_latency(node).count() + 1);
-      best = std::min(best, {node == group.preferred_node ? ticks : ticks * kMinSpeedup, node});
+      // An aggregator's latency is mostly that of its nodes, whatever this gateway sends it.
+      latencies.push_back(routes.is_aggregation_tier ? load.get_latency(now)
+                                                     : load.estimate_latency(now, shard_count * query_count));
       schedule_probe(now, routes.nodes[node]);
     }
-    const Duration expected_latency = estimate_latency(best.second);
-    NodeAssignment& assignment = assignments[best.second];
-    assignment.node = best.second;
-    assignment.expected_latency = expected_latency;
+    const size_t index = routes.is_aggregation_tier
+                             ? select_aggregator(latencies, turn_clock_.get_turn(now, routes), objective_)
+                             : select_node(group, latencies);
+    NodeAssignment& assignment = assignments[group.nodes[index]];
+    assignment.node = group.nodes[index];
+    assignment.expected_latency = latencies[index];
     assignment.shards.insert(assignment.shards.end(), group.shards.begin(), group.shards.end());
   }
   std::vector<NodeAssignment> result;

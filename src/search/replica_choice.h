@@ -7,8 +7,8 @@
 #include <span>
 #include <vector>
 
+#include "search/aggregation_tier.h"
 #include "search/load_model.h"
-#include "search/route_table.h"
 
 namespace driftless {
 
@@ -26,15 +26,19 @@ struct NodeAssignment {
 class ReplicaChooser {
  public:
   explicit ReplicaChooser(const SearchOptions& options)
-      : objective_(options.objective), choice_(options.replica_choice) {}
+      : objective_(options.objective),
+        choice_(options.replica_choice),
+        turn_clock_(options.get_turn_duration()) {}
 
-  // Assigns each shard to the candidate that is expected to answer query_count queries first.
+  // Assigns each shard to the candidate that is expected to answer query_count queries first, or
+  // to the aggregator whose turn it is.
   std::vector<NodeAssignment> assign_shards(TimePoint now, const RouteTable& routes,
                                             std::vector<ShardCandidates> shards, size_t query_count);
   // Adds the node to the probe targets if it is suspected, and due. Each candidate of a shard is checked so.
   void schedule_probe(TimePoint now, const NodeRoute& node);
   std::vector<NodeRoute> take_probe_targets() { return std::exchange(probe_targets_, {}); }
 
+  TurnClock& get_turn_clock() { return turn_clock_; }
   // The reference stays valid.
   PeerLoad& get_load(const NodeRoute& node);
   // For one latency objective, the shard's other replicas are preferred.
@@ -45,6 +49,7 @@ class ReplicaChooser {
  private:
   const LatencyObjective objective_;
   const ReplicaChoice choice_;
+  TurnClock turn_clock_;
   absl::node_hash_map<std::string, PeerLoad> loads_;  // By name.
   // By shard and node name.
   absl::flat_hash_map<ShardId, absl::flat_hash_map<std::string, TimePoint>> refusal_times_;

@@ -15,6 +15,8 @@ class RetryBudget {
       : objective_(options.objective), ratio_(options.hedge_budget_ratio) {}
 
   void record_search() { token_count_ = std::min(kCapacity, token_count_ + ratio_); }
+  // Time counts as work too, so that a few waiting searches can always fail over.
+  void record_check() { record_search(); }
 
   // Rises as the hedges' half empties, and so settles where hedges spend what searches earn.
   Duration get_hedge_delay() const {

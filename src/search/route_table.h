@@ -49,12 +49,6 @@ struct RouteTable {
 
 using RouteTablePointer = std::shared_ptr<const RouteTable>;
 
-// Divides the shards into one slice for each of the first max_aggregator_count gateways, which must be in the
-// same order everywhere. The replicas of a shard in the result are the owner of its slice, a standby, and
-// gateways[own_index]. A gateway is a separate node for each slice. Returns null for a single gateway.
-RouteTablePointer build_aggregation_tier(const RouteTable& routes, std::span<const NodeRoute> gateways,
-                                         size_t own_index, size_t max_aggregator_count);
-
 // Returns the reason that tells more about a shard whose replicas gave both.
 proto::ExclusionReason select_exclusion_reason(proto::ExclusionReason left, proto::ExclusionReason right);
 

@@ -13,6 +13,8 @@ constexpr std::chrono::microseconds kIntervalPerRequest{250};
 constexpr std::chrono::microseconds kIntervalPerShard{15};
 // A slow scan hardly notices a longer wait, and fuller batches leave it more processor time.
 constexpr int kMaxBatchesPerLatency = 5;
+// Under congestion many requests miss their aggregator's turn, and their extra batches would add to it.
+constexpr int kMaxAggregatedBatchesPerLatency = 2;
 
 constexpr size_t kMaxBatchQueryCount = 256;
 constexpr size_t kMaxBatchRequestBytes = size_t{1} << 20;
@@ -56,14 +58,10 @@ void ScanScheduler::send_batches(TimePoint now) {
     batch.searches.push_back(id);
     batch.request_bytes += job.request->query.size() + job.request->filter.size();
   }
-  Duration interval{};
+  next_batch_time_ = now;
   for (const Batch& batch : batches) {
-    interval = std::max(interval, send_batch(now, batch.searches));
+    next_batch_time_ = std::max(next_batch_time_, now + send_batch(now, batch.searches));
   }
-  const std::optional<Duration>& fixed_interval =
-      batches.front().first_job->slice ? options_.aggregation_tick : options_.tick;
-  next_batch_time_ =
-      now + fixed_interval.value_or(std::min(interval, options_.objective.get_max_batch_interval()));
 }
 
 Duration ScanScheduler::send_batch(TimePoint now, const std::vector<SearchId>& searches) {
@@ -76,23 +74,35 @@ Duration ScanScheduler::send_batch(TimePoint now, const std::vector<SearchId>& s
   }
   const SearchJob& job = *plans->front().job;
   const RouteTable& routes = job.get_scan_routes();
-  Duration interval = kIntervalPerBatch;
-  std::optional<Duration> min_latency;
-  for (NodeAssignment& assignment :
-       chooser_.assign_shards(now, routes, select_healthy_shards(now, searches), searches.size())) {
-    interval +=
-        kIntervalPerRequest + kIntervalPerShard * (routes.is_aggregation_tier ? 0 : assignment.shards.size());
-    if (!routes.is_aggregation_tier) {
-      const Duration latency = chooser_.get_load(routes.nodes[assignment.node]).get_mean_latency();
-      min_latency = std::min(min_latency.value_or(latency), latency);
-    }
+  std::vector<NodeAssignment> assignments =
+      chooser_.assign_shards(now, routes, select_healthy_shards(now, searches), searches.size());
+  const Duration interval = compute_batch_interval(job, assignments);
+  for (NodeAssignment& assignment : assignments) {
     start_call(now, {routes.nodes[assignment.node], assignment.node, std::move(assignment.shards), plans},
                searches, CallPurpose::kFirst);
   }
   if (!job.slice) {
     outbox_.actions.emplace_back(ConfirmCodes{searches, plans, compute_call_timeout(now, *plans)});
   }
-  return std::max(interval, min_latency.value_or(Duration::zero()) / kMaxBatchesPerLatency);
+  return interval;
+}
+
+Duration ScanScheduler::compute_batch_interval(const SearchJob& job,
+                                               std::span<const NodeAssignment> assignments) {
+  const RouteTable& routes = job.get_scan_routes();
+  Duration cost = kIntervalPerBatch + kIntervalPerRequest * std::ssize(assignments);
+  std::optional<Duration> min_latency;
+  for (const NodeAssignment& assignment : routes.is_aggregation_tier ? assignments.first(0) : assignments) {
+    cost += kIntervalPerShard * std::ssize(assignment.shards);
+    const Duration latency = chooser_.get_load(routes.nodes[assignment.node]).get_mean_latency();
+    min_latency = std::min(min_latency.value_or(latency), latency);
+  }
+  const Duration latency = min_latency.value_or(Duration::zero());
+  if (job.slice) {
+    return latency / kMaxAggregatedBatchesPerLatency;
+  }
+  return options_.tick.value_or(
+      std::min(std::max(cost, latency / kMaxBatchesPerLatency), options_.objective.get_max_batch_interval()));
 }
 
 std::vector<ShardCandidates> ScanScheduler::select_healthy_shards(TimePoint now,

@@ -90,14 +90,16 @@ Result<std::vector<DecodedScanQuery>> decode_scan_request(const proto::ScanReque
   return queries;
 }
 
-std::string encode_scan_response(SpaceId space, std::span<const QueryReply> replies, Duration elapsed) {
+std::string encode_scan_response(SpaceId space, std::span<const QueryReply> replies, TimePoint arrival_time,
+                                 TimePoint now) {
   size_t byte_count = 0;
   for (const QueryReply& reply : replies) {
     byte_count += count_hit_bytes(reply.hits);
   }
   proto::ScanResponse& response = get_reusable_response(byte_count);
   response.set_space(to_underlying(space));
-  response.set_elapsed_us(elapsed / std::chrono::microseconds(1));
+  response.set_elapsed_us((now - arrival_time) / std::chrono::microseconds(1));
+  response.set_arrival_time_us(arrival_time.time_since_epoch() / std::chrono::microseconds(1));
   for (const QueryReply& reply : replies) {
     proto::QueryReply& message = *response.add_replies();
     message.set_query_index(reply.query_index);
@@ -150,7 +152,9 @@ Result<DecodedScanResponse> decode_scan_response(std::string_view payload, std::
                             hit.copy_count(), hit.text(), hit.metadata()});
     }
   }
-  return DecodedScanResponse{std::move(replies), std::chrono::microseconds(response.elapsed_us())};
+  return DecodedScanResponse{std::move(replies),
+                             TimePoint(std::chrono::microseconds(response.arrival_time_us())),
+                             std::chrono::microseconds(response.elapsed_us())};
 }
 
 }  // namespace driftless

@@ -23,11 +23,12 @@ struct DecodedScanQuery {
 
 [[nodiscard]] Result<std::vector<DecodedScanQuery>> decode_scan_request(const proto::ScanRequest& message);
 
-// elapsed is the time since the request's arrival.
-std::string encode_scan_response(SpaceId space, std::span<const QueryReply> replies, Duration elapsed);
+std::string encode_scan_response(SpaceId space, std::span<const QueryReply> replies, TimePoint arrival_time,
+                                 TimePoint now);
 
 struct DecodedScanResponse {
   std::vector<QueryReply> replies;
+  TimePoint arrival_time;  // Of the request, by the peer's clock.
   Duration elapsed{};
 };
 

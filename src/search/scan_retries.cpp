@@ -63,14 +63,13 @@ bool ScanScheduler::should_hedge(TimePoint now, const Call& call, const Scan& sc
                                  Duration alternative_latency) {
   const LatencyObjective& objective = options_.objective;
   const Duration age = now - call.request.send_time;
-  const Duration silence = call.load->get_silence(now);
   const double cost = scan.compute_share(call.shards.size());
   // The budget does not apply where the alternative is a partial answer.
   if (age >= std::max(objective.latency, scan.plan.deadline - now)) {
     return true;
   }
-  if (silence >= std::max(objective.get_silence_timeout(), alternative_latency)) {
-    return silence >= objective.get_failure_timeout() || budget_.try_spend_on_failover(cost);
+  if (call.load->is_silent(now) && age >= alternative_latency) {
+    return budget_.try_spend_on_failover(cost);
   }
   // An aggregator hedges its own stragglers.
   return !scan.plan.job->get_scan_routes().is_aggregation_tier && scan.median_latency &&

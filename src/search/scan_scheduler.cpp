@@ -9,10 +9,13 @@ namespace driftless {
 
 void ScanScheduler::submit(TimePoint now, SearchId id, const SearchJobPointer& job) {
   budget_.record_search();
-  start_scan(id, plan_scan(now, job));
+  start_scan(now, id, plan_scan(now, job));
 }
 
-void ScanScheduler::start_scan(SearchId id, ScanPlan plan) {
+void ScanScheduler::start_scan(TimePoint now, SearchId id, ScanPlan plan) {
+  if (plan.job->slice && waiting_searches_.empty()) {
+    next_batch_time_ = now + options_.get_turn_duration() + options_.objective.get_turn_margin();
+  }
   const RouteTable& routes = plan.job->get_scan_routes();
   const size_t shard_count = plan.job->slice ? plan.job->slice->shards->size() : routes.shards.size();
   scans_.emplace(id, Scan{std::move(plan), ScanRound(routes, shard_count)});
@@ -82,6 +85,13 @@ void ScanScheduler::receive_reply(TimePoint now, Call& call, QueryReply reply) {
   advance_scan(now, id, scan.round.record_reply(call.node, call.shards, std::move(list), reply.excluded));
 }
 
+void ScanScheduler::record_arrival(CallId call_id, TimePoint arrival_time) {
+  const Call& call = calls_.at(call_id);
+  if (!call.plans->empty() && call.plans->front().job->get_scan_routes().is_aggregation_tier) {
+    chooser_.get_turn_clock().record_arrival(call.peer, call.request.send_time, arrival_time);
+  }
+}
+
 void ScanScheduler::end_call(TimePoint now, CallId call_id, const Status& status) {
   Call call = std::move(calls_.extract(call_id).mapped());
   queued_cancellations_.erase(call_id);
@@ -142,7 +152,7 @@ void ScanScheduler::finish_scan(TimePoint now, SearchId id) {
       return;
     }
     cancel_search(id);
-    start_scan(id, std::move(*plan));
+    start_scan(now, id, std::move(*plan));
     return;
   }
   const SearchJob& job = *scan.plan.job;
@@ -160,6 +170,7 @@ void ScanScheduler::fail_scan(SearchId id, Error error) {
 }
 
 void ScanScheduler::check_timers(TimePoint now) {
+  budget_.record_check();
   for (auto entry = scans_.begin(); entry != scans_.end();) {
     auto& [id, scan] = *entry++;
     for (const ShardId shard : scan.suspect_shards) {

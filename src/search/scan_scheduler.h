@@ -37,6 +37,7 @@ class ScanScheduler {
   // Does nothing after the search's outcome.
   void cancel_search(SearchId id);
   void receive_replies(TimePoint now, CallId call_id, std::vector<QueryReply> replies);
+  void record_arrival(CallId call_id, TimePoint arrival_time);
   void end_call(TimePoint now, CallId call_id, const Status& status);
 
   // Ends the scans that have reached their deadline, and queues the hedges and retries that are due.
@@ -81,7 +82,7 @@ class ScanScheduler {
   };
 
   // scan_scheduler.cpp: replies, and the end of a scan.
-  void start_scan(SearchId id, ScanPlan plan);
+  void start_scan(TimePoint now, SearchId id, ScanPlan plan);
   void receive_reply(TimePoint now, Call& call, QueryReply reply);
   // Returns null unless that query of the call is open.
   Call* find_open_call(CallId call_id, uint32_t query_index);
@@ -93,8 +94,9 @@ class ScanScheduler {
 
   // scan_batching.cpp: the first requests.
   void send_batches(TimePoint now);
-  // Returns the batch's cost, as the time until the next one.
+  // Returns the least time until the next batch.
   Duration send_batch(TimePoint now, const std::vector<SearchId>& searches);
+  Duration compute_batch_interval(const SearchJob& job, std::span<const NodeAssignment> assignments);
   // Returns the shards that take the ordinary path, and defers the others in all the searches.
   std::vector<ShardCandidates> select_healthy_shards(TimePoint now, std::span<const SearchId> searches);
   void start_call(TimePoint now, Call call, std::span<const SearchId> searches, CallPurpose purpose);

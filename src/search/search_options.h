@@ -14,6 +14,8 @@ struct LatencyObjective {
   // How often open requests are checked for hedging and cancellation.
   Duration get_check_interval() const { return latency / 25; }
   Duration get_max_batch_interval() const { return latency / 6; }
+  // An aggregator waits this long after its turn, for the requests that the network has delayed.
+  Duration get_turn_margin() const { return latency / 40; }
   // The hedge delay rises from the first to the second as the retry budget is spent.
   Duration get_min_hedge_delay() const { return latency / 10; }
   Duration get_max_hedge_delay() const { return latency * 3 / 5; }
@@ -34,18 +36,19 @@ enum class ReplicaChoice {
 };
 
 struct AggregationOptions {
-  // From this many nodes on, each aggregator scans one slice of the shards for all gateways.
+  // From this many nodes on, gateways batch each other's scans. See aggregation_tier.h.
   size_t min_node_count = 32;
   // The aggregators are the first live gateways by name.
-  size_t max_aggregator_count = 8;
+  size_t max_aggregator_count = SIZE_MAX;
+  // Smaller slices make shorter bursts of messages, but each slice reads texts that lose the merge.
+  size_t nodes_per_slice = 128;
 };
 
 struct SearchOptions {
   LatencyObjective objective;
-  // The least time between two batches of this gateway's own searches, and between two batches of the scans
-  // that it aggregates for all gateways. Unset, each grows with the cost of a batch.
+  // The least time between two batches of this gateway's own searches. Unset, it grows with their cost.
   std::optional<Duration> tick;
-  std::optional<Duration> aggregation_tick;
+  std::optional<Duration> aggregation_tick;  // Overrides the duration of an aggregator's turn.
   AggregationOptions aggregation;
   // kSpread shortens each node's pass, but triples its messages and per-query work, and was slower on
   // one-core nodes. Try it where nodes have idle cores and messages are cheap. See journal/replica-choice.md.
@@ -54,6 +57,8 @@ struct SearchOptions {
   double hedge_budget_ratio = 0.05;
   // Under overload, searches are refused so that the others take less than this. Unset, twice the objective.
   std::optional<Duration> target_latency;
+
+  Duration get_turn_duration() const { return aggregation_tick.value_or(objective.latency / 8); }
 };
 
 }  // namespace driftless

@@ -1,5 +1,7 @@
 """Searches that pass through the aggregation tier, on real nodes."""
 
+import re
+
 from support.corpus import make_queries
 
 
@@ -16,7 +18,8 @@ def test_aggregated_answers_stay_exact_while_an_aggregator_and_a_node_are_paused
             sample_oracle.check_search(client, query, k=(1, 10, 60, 1000)[index % 4])
 
     check_searches(seed=1)
-    assert b'stage_seconds_count{stage="aggregate"} 4' in cluster.client.send_request("GET", "/metrics").body
+    metrics = cluster.client.send_request("GET", "/metrics").body
+    assert re.search(rb'stage_seconds_count{stage="aggregate"} [1-9]', metrics)
     cluster.pause_processes("gateway-0", "node-1")
     check_searches(seed=2)
     cluster.resume_processes("gateway-0", "node-1")

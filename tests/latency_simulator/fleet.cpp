@@ -66,13 +66,10 @@ void Fleet::publish_routes() {
       live_gateways.push_back({name, name});
     }
   }
-  const AggregationOptions& aggregation = scenario_.search.aggregation;
   for (size_t index = 0; index < live_gateways.size(); ++index) {
     const auto routes = std::make_shared<RouteTable>(routes_);
-    if (nodes_.size() >= aggregation.min_node_count) {
-      routes->aggregation_tier =
-          build_aggregation_tier(routes_, live_gateways, index, aggregation.max_aggregator_count);
-    }
+    routes->aggregation_tier =
+        build_aggregation_tier(routes_, live_gateways, index, scenario_.search.aggregation);
     gateways_[std::stoul(live_gateways[index].name) - nodes_.size()]->set_routes(routes);
   }
 }

@@ -87,6 +87,8 @@ void add_scenario_command(CLI::App& app, const std::string& name, const Scenario
   command.add_option("--aggregators", scenario->search.aggregation.max_aggregator_count, "As on a gateway")
       ->check(CLI::PositiveNumber);
   command.add_option("--aggregation-nodes", scenario->search.aggregation.min_node_count, "As on a gateway");
+  command.add_option("--nodes-per-slice", scenario->search.aggregation.nodes_per_slice, "For aggregation")
+      ->check(CLI::PositiveNumber);
   command.add_option("--hedge-budget", scenario->search.hedge_budget_ratio, "As on a gateway");
   add_milliseconds_option(command, "--tick-ms", scenario->search.tick);
   add_milliseconds_option(command, "--aggregation-tick-ms", scenario->search.aggregation_tick);

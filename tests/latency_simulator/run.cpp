@@ -43,8 +43,8 @@ class Run {
     }
     simulation_.schedule_at(send_time, [this, send_time] {
       GatewayModel& gateway = select_gateway(query_random_);
-      const size_t slice_count =
-          gateway.get_routes()->aggregation_tier ? scenario_.search.aggregation.max_aggregator_count : 1;
+      const RouteTablePointer& tier = gateway.get_routes()->aggregation_tier;
+      const auto slice_count = static_cast<size_t>(tier ? std::ceil(1 / tier->max_node_share) : 1);
       ++unanswered_count_;
       gateway.send_search(client_,
                           fleet_.get_corpus().draw_query(query_random_, scenario_.traffic,

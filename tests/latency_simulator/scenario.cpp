@@ -13,31 +13,28 @@ constexpr ScanCosts kFullShardCosts{.pass = 12ms,
                                     .radius_factor = 0.55,
                                     .sector_count = 8};
 
-Scenario create_fleet(uint32_t shard_count, uint32_t node_count, size_t aggregator_count,
-                      size_t front_gateway_count) {
+Scenario create_fleet(uint32_t shard_count, uint32_t node_count, size_t gateway_count) {
   return {.shard_count = shard_count,
           .node_count = node_count,
           .scan_costs = kFullShardCosts,
-          .gateway_count = aggregator_count + front_gateway_count,
-          .dedicated_aggregator_count = aggregator_count,
-          .search = {.aggregation = {.max_aggregator_count = aggregator_count}}};
+          .gateway_count = gateway_count};
 }
 
 std::map<std::string, Scenario> create_scenarios() {
-  Scenario width = create_fleet(400, 240, 8, 4);
+  Scenario width = create_fleet(400, 240, 12);
   width.node_core_count = 1;
   width.gateway_core_count = 4;
   width.scan_costs = get_exhaustive_scan_costs(5000);
-  Scenario slice = create_fleet(12, 12, 0, 2);
+  Scenario slice = create_fleet(12, 12, 2);
   slice.drifted_shard_count = 4;
-  Scenario dense_slice = create_fleet(20, 12, 0, 2);
+  Scenario dense_slice = create_fleet(20, 12, 2);
   dense_slice.drifted_shard_count = 2;
   return {{"slice", slice},
           {"dense-slice", dense_slice},
           {"width", width},
-          {"fleet", create_fleet(400, 400, 8, 4)},
-          {"dense-fleet", create_fleet(400, 240, 8, 4)},
-          {"tenfold-fleet", create_fleet(4000, 4000, 48, 8)}};
+          {"fleet", create_fleet(400, 400, 12)},
+          {"dense-fleet", create_fleet(400, 240, 12)},
+          {"tenfold-fleet", create_fleet(4000, 4000, 84)}};
 }
 
 }  // namespace

@@ -124,7 +124,7 @@ void ScanAggregator::finish_query(const std::shared_ptr<Scan>& scan, uint32_t qu
   QueryReply reply = answer ? QueryReply{query_index, std::move(answer->hits), std::move(answer->excluded)}
                             : make_refusal(query_index, *scan->shards, answer.error());
   limit_texts(reply.hits, query.text_count);
-  std::string payload = encode_scan_response(scan->space, {&reply, 1}, now - scan->start_time);
+  std::string payload = encode_scan_response(scan->space, {&reply, 1}, scan->start_time, now);
   if (++scan->finished_count < scan->queries.size()) {
     scan->stream.send_part(std::move(payload));
   } else {

@@ -1,7 +1,5 @@
-// The aggregation tier: scans a slice of the shards on behalf of all gateways.
-//
-// Without it, every gateway sends each batch to a third of all nodes, so a gateway's messages grow with the
-// cluster and a node's with the number of gateways. With it, a node gets one stream of large batches.
+// Scans a slice of the shards on behalf of all gateways. search/aggregation_tier.h decides who does, and
+// when.
 #pragma once
 
 #include <memory>

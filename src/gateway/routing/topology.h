@@ -16,6 +16,7 @@ struct Topology : RouteTable {
   // The search space first, then the other spaces that shards may have open.
   std::vector<SpaceId> write_spaces;
   std::vector<std::string> controller_addresses;  // Of the live ones.
+  size_t gateway_count = 0;                       // Likewise.
 };
 
 using TopologyPointer = std::shared_ptr<const Topology>;

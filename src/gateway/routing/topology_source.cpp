@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "search/aggregation_tier.h"
+
 namespace driftless {
 namespace {
 
@@ -67,17 +69,18 @@ void add_shard(Topology& topology, const proto::ShardRoute& route, const NodeInd
   }
 }
 
-void add_aggregation_tier(Topology& topology, const std::string& own_name, size_t max_aggregator_count) {
+void add_gateways(Topology& topology, const std::string& own_name, const AggregationOptions& options) {
   std::vector<NodeRoute> gateways;
   for (const auto& [name, member] : topology.view->members) {
     if (member.role() == proto::ROLE_GATEWAY && (member.is_alive() || name == own_name)) {
       gateways.push_back({name, member.address()});
     }
   }
+  topology.gateway_count = gateways.size();
   if (const auto own_entry = std::ranges::find(gateways, own_name, &NodeRoute::name);
       own_entry != gateways.end()) {
     topology.aggregation_tier =
-        build_aggregation_tier(topology, gateways, own_entry - gateways.begin(), max_aggregator_count);
+        build_aggregation_tier(topology, gateways, own_entry - gateways.begin(), options);
   }
 }
 
@@ -110,9 +113,7 @@ void TopologySource::update(const ClusterViewPointer& view, bool is_controller_c
     }
   }
   topology->update_max_node_share();
-  if (topology->nodes.size() >= aggregation_.min_node_count) {
-    add_aggregation_tier(*topology, own_name_, aggregation_.max_aggregator_count);
-  }
+  add_gateways(*topology, own_name_, aggregation_);
   const MutexLock lock(mutex_);
   topology_ = std::move(topology);
 }

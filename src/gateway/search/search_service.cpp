@@ -142,9 +142,10 @@ Status SearchService::embed_query(SearchJob& job) const {
 }
 
 Status SearchService::admit_search() {
-  DRIFTLESS_RETURN_IF_ERROR(context_.topology_source.get_topology());
+  const Result<TopologyPointer> topology = context_.topology_source.get_topology();
+  DRIFTLESS_RETURN_IF_ERROR(topology);
   const MutexLock lock(mutex_);
-  return admission_control_.acquire();
+  return admission_control_.acquire((*topology)->gateway_count);
 }
 
 void SearchService::record_result(const Result<SearchAnswer>& answer, TimePoint start_time) {

@@ -88,7 +88,7 @@ void ScanReplyStream::send_replies(std::span<const QueryReply> replies) {
   static prometheus::Counter& query_counter = get_counter("node_queries_total", "Queries in scan requests");
   static prometheus::Counter& exclusion_counter =
       get_counter("node_excluded_shards_total", "Shards that this node left out of the reply to a query");
-  std::string payload = encode_scan_response(space_, replies, Clock::now() - start_time_);
+  std::string payload = encode_scan_response(space_, replies, start_time_, Clock::now());
   const double elapsed_seconds = get_elapsed_seconds(start_time_);
   for (const QueryReply& reply : replies) {
     latency.Observe(elapsed_seconds);

@@ -62,6 +62,7 @@ std::vector<MeasuredRun> list_measured_runs() {
   width.gateway_core_count = 2;
   width.gateway_thread_count = 1;
   width.dedicated_aggregator_count = width.search.aggregation.max_aggregator_count = 10;
+  width.search.aggregation.nodes_per_slice = 40;
   add_run("width", width, 1000, {38, 50}, {67, 76});
   add_run("width", width, 2000, {48, 54}, {84, 91});
   add_run("width", width, 4000, {72}, {136, 167});

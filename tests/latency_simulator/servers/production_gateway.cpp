@@ -34,7 +34,7 @@ ProductionGateway::ProductionGateway(Fleet& fleet)
     : GatewayModel(fleet), admission_(fleet.get_scenario().search) {}
 
 void ProductionGateway::start_search(QueryPointer query, OutcomeCallback on_finished) {
-  if (!admission_.acquire()) {
+  if (!admission_.acquire(get_fleet().get_scenario().gateway_count)) {
     on_finished(Outcome::kRefused);
     return;
   }
@@ -58,6 +58,7 @@ void ProductionGateway::receive_scan(const ScanCallPointer& call) {
   const auto scan = std::make_shared<SliceScan>(SliceScan{call});
   const auto shards = std::make_shared<std::vector<ShardId>>(call->shards);
   std::ranges::sort(*shards);
+  call->arrival_time = get_fleet().get_simulation().get_time_point();
   call->cancellations.resize(query_count);
   for (uint32_t index = 0; index < query_count; ++index) {
     const ScanQuery& query = (*call->queries)[index];

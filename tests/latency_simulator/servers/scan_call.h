@@ -29,6 +29,7 @@ struct ScanCall {
   std::function<void(std::vector<QueryReply> replies, bool is_last)> on_replies;
 
   // These belong to the server.
+  TimePoint arrival_time;
   std::set<uint32_t> cancelled_indexes;
   std::vector<std::stop_source> cancellations;  // On an aggregator, one per query.
 

@@ -69,15 +69,15 @@ FakeCluster::FakeCluster(uint32_t shard_count, size_t node_count, size_t gateway
 void FakeCluster::start_gateway(size_t index) {
   const std::string name = fmt::format("gateway-{}", index);
   std::filesystem::create_directories(directory_ / name);
-  gateways_[index] =
-      std::make_unique<Gateway>(GatewayOptions{.name = name,
-                                               .http_address = "127.0.0.1:0",
-                                               .rpc_address = "127.0.0.1:0",
-                                               .data_directory = directory_ / name,
-                                               .controller_addresses = {controller_address_},
-                                               .loop_count = 2,
-                                               .worker_count = 2,
-                                               .search = {.aggregation = {.min_node_count = 1}}});
+  gateways_[index] = std::make_unique<Gateway>(
+      GatewayOptions{.name = name,
+                     .http_address = "127.0.0.1:0",
+                     .rpc_address = "127.0.0.1:0",
+                     .data_directory = directory_ / name,
+                     .controller_addresses = {controller_address_},
+                     .loop_count = 2,
+                     .worker_count = 2,
+                     .search = {.aggregation = {.min_node_count = 1, .nodes_per_slice = 2}}});
   Gateway& gateway = *gateways_[index];
   gateway.get_router().set_authorizer([](const HttpRequest& request, Role) -> Result<Caller> {
     return Caller{.mandatory_filter = std::string(find_header(request.headers, "Test-Filter"))};

@@ -28,7 +28,7 @@ class AdmissionControlTest : public testing::Test {
         ++totals.completed_count;
       }
       for (size_t count = 0; count < arrivals_per_ms; ++count) {
-        if (control.acquire()) {
+        if (control.acquire(1)) {
           queue.push_back(now);
         } else {
           ++totals.refused_count;

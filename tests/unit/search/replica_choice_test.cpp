@@ -61,15 +61,30 @@ TEST_F(ReplicaChoiceTest, spreads_over_the_primaries_unless_one_is_much_slower) 
   EXPECT_THAT(choose_shard_counts(chooser), ElementsAre(1, 1, 1, 2, 1, 0));
 }
 
-TEST_F(ReplicaChoiceTest, moves_the_slice_of_a_slow_aggregator_to_its_standby) {
+TEST_F(ReplicaChoiceTest, aggregators_take_turns_except_a_slow_one) {
   const std::vector<NodeRoute> gateways{{"a"}, {"b"}, {"c"}};
-  routes = *build_aggregation_tier(routes, gateways, 2, 2);
-  ReplicaChooser even_chooser({});
-  record_latencies(even_chooser, {25, 1, 30, 1});
-  EXPECT_THAT(choose_shard_counts(even_chooser), ElementsAre(3, 0, 3, 0));
-  ReplicaChooser uneven_chooser({});
-  record_latencies(uneven_chooser, {25, 1, 49, 1});
-  EXPECT_THAT(choose_shard_counts(uneven_chooser), ElementsAre(3, 0, 0, 3));
+  routes = *build_aggregation_tier(routes, gateways, 0, {.min_node_count = 1});
+  ReplicaChooser chooser({});
+  record_latencies(chooser, {25, 49, 30});
+  std::vector<std::vector<size_t>> choices(3);
+  for (std::vector<size_t>& choice : choices) {
+    choice = choose_shard_counts(chooser);
+    now += SearchOptions().get_turn_duration();
+  }
+  EXPECT_THAT(choices, testing::UnorderedElementsAre(ElementsAre(6, 0, 0), ElementsAre(0, 0, 6),
+                                                     ElementsAre(0, 0, 6)));
+}
+
+TEST_F(ReplicaChoiceTest, gateways_with_different_clocks_agree_on_the_turn) {
+  const milliseconds skew(123'456);
+  const milliseconds reference_offset(777'005);
+  TurnClock first_clock(milliseconds(10));
+  TurnClock second_clock(milliseconds(10));
+  first_clock.record_arrival(routes.nodes[0], now, now + reference_offset);
+  for (const int delay_ms : {40, 0, 90}) {
+    second_clock.record_arrival(routes.nodes[0], now + skew, now + reference_offset + milliseconds(delay_ms));
+  }
+  EXPECT_EQ(first_clock.get_turn(now, routes), second_clock.get_turn(now + skew, routes));
 }
 
 }  // namespace
