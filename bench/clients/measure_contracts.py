@@ -144,6 +144,7 @@ def make_operations(texts: list[str], passage_count: int) -> dict[str, Callable[
         "collapse by contract": lambda api: api.search_collapsed(draw_query(), "contract"),
         "collapse by contract_type": lambda api: api.search_collapsed(draw_query(), "contract_type"),
         "collapse by office": lambda api: api.search_collapsed(draw_query(), "office"),
+        "collapse by language": lambda api: api.search_collapsed(draw_query(), "language"),
         "amend a contract": lambda api: api.write_documents([make_document(201, random.randint(50, 150))]),
         "load 200 contracts": lambda api: api.write_documents(contracts),
         "load a large document": lambda api: api.write_documents([large_document]),

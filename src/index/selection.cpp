@@ -68,17 +68,21 @@ Result<std::vector<SelectedRow>> list_matching_rows(const IndexSnapshot& snapsho
     const auto offer_if_visible = [&](uint32_t row) {
       return !is_row_visible(view, row) || offer_row(heap, limit, {get_id(row), segment.get_version(row)});
     };
-    if (after_id.empty() || view.row_count < segment.get_capacity() ||
-        rows->count_rows() < kMinOrderedRowCount) {
-      rows->visit_rows([&](uint32_t row) { return get_id(row) > after_id && offer_if_visible(row); });
-      continue;
-    }
-    const std::span<const uint16_t> ordered_rows = segment.get_rows_by_id();
-    for (auto row = std::ranges::upper_bound(ordered_rows, after_id, {}, get_id); row != ordered_rows.end();
-         ++row) {
-      if (rows->contains(*row) && !offer_if_visible(*row)) {
-        break;
+    size_t ordered_count = 0;
+    if (!after_id.empty() && rows->count_rows() >= kMinOrderedRowCount) {
+      const auto ordered_rows = segment.get_rows_by_id(view.row_count);
+      ordered_count = ordered_rows->size();
+      for (auto row = std::ranges::upper_bound(*ordered_rows, after_id, {}, get_id);
+           row != ordered_rows->end(); ++row) {
+        if (*row < view.row_count && rows->contains(*row) && !offer_if_visible(*row)) {
+          break;
+        }
       }
+    }
+    if (ordered_count < view.row_count) {
+      rows->visit_rows([&](uint32_t row) {
+        return row >= ordered_count && get_id(row) > after_id && offer_if_visible(row);
+      });
     }
   }
   std::ranges::sort_heap(heap);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "index/scan/hit_sets.h"
+#include "index/scan/rare_group_sweep.h"
 
 namespace driftless {
 namespace {
@@ -12,10 +13,11 @@ constexpr WorkCost kOfferCost{100};
 
 }  // namespace
 
-HitCollector::HitCollector(const IndexQuery& query)
+HitCollector::HitCollector(const IndexQuery& query, const std::vector<const SegmentView*>& segments)
     : query_(query),
       max_distance_(static_cast<int32_t>(std::min(query.max_distance, kLargestDistance))),
-      hits_(make_hit_set(query)) {}
+      hits_(make_hit_set(query)),
+      sweep_(query.group_field.empty() ? nullptr : std::make_unique<RareGroupSweep>(query, segments)) {}
 
 HitCollector::~HitCollector() = default;
 
@@ -32,20 +34,27 @@ bool HitCollector::offer_row(int32_t distance, const SegmentView& view, uint32_t
       return true;
     }
   }
+  const auto progress = sweep_ ? sweep_->record_offer(entry, cost) : RareGroupSweep::Progress();
   const MutexLock lock(mutex_);
+  for (const HitEntry& rare_hit : progress.rare_hits) {
+    hits_->add_entry(rare_hit);
+  }
   if (distance > get_max_distance()) {
     return false;
   }
   const bool accepts_ties = hits_->add_entry(entry);
-  if (const std::optional<int32_t> max_distance = hits_->get_max_distance()) {
-    max_distance_.store(*max_distance, std::memory_order_relaxed);
-  }
+  const int32_t max_distance = std::min(get_max_distance(), progress.max_distance);
+  max_distance_.store(std::min(max_distance, hits_->get_max_distance().value_or(max_distance)),
+                      std::memory_order_relaxed);
   return accepts_ties;
 }
 
 void HitCollector::clear_rows() {
   const MutexLock lock(mutex_);
-  hits_ = make_hit_set(query_);
+  // Groups tolerate a repeated row, and the rows of a sweep would not be offered again.
+  if (!sweep_) {
+    hits_ = make_hit_set(query_);
+  }
 }
 
 Result<IndexHits> HitCollector::make_hits() {

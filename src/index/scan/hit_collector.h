@@ -11,11 +11,12 @@
 namespace driftless {
 
 class HitSet;
+class RareGroupSweep;
 
-// Thread-safe. The query and the segments of offered rows must outlive it.
+// Thread-safe. The arguments must outlive it.
 class HitCollector {
  public:
-  explicit HitCollector(const IndexQuery& query);
+  HitCollector(const IndexQuery& query, const std::vector<const SegmentView*>& segments);
   ~HitCollector();
 
   // No row with a greater distance can be in the result. It only decreases.
@@ -36,6 +37,7 @@ class HitCollector {
   std::atomic<int32_t> max_distance_;
   Mutex mutex_;
   std::unique_ptr<HitSet> hits_ GUARDED_BY(mutex_);
+  const std::unique_ptr<RareGroupSweep> sweep_;  // Only with a group_field.
 };
 
 }  // namespace driftless

@@ -105,6 +105,8 @@ class NearestGroups : public HitSet {
         return true;
       }
       entries_.erase(group->second);
+    } else if (entries_.contains(entry)) {
+      return true;
     } else if (entries_.size() == hit_count_) {
       groups_.erase(entries_.rbegin()->group_key);
       entries_.erase(std::prev(entries_.end()));

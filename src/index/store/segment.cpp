@@ -45,12 +45,15 @@ RowValues Segment::get_values(uint32_t row) const {
   return {get_version(row), get_text_hash(row), remove_bias(codes_[row])};
 }
 
-std::span<const uint16_t> Segment::get_rows_by_id() const {
-  std::call_once(sort_flag_, [this] {
-    rows_by_id_.resize(capacity_);
-    std::iota(rows_by_id_.begin(), rows_by_id_.end(), 0);
-    std::ranges::sort(rows_by_id_, {}, [this](uint32_t row) { return get_id(row); });
-  });
+std::shared_ptr<const std::vector<uint16_t>> Segment::get_rows_by_id(uint32_t row_count) const {
+  constexpr size_t kMaxUnsortedRowCount = 2048;
+  const MutexLock lock(sort_mutex_);
+  if (!rows_by_id_ || rows_by_id_->size() + kMaxUnsortedRowCount < row_count) {
+    std::vector<uint16_t> rows(row_count);
+    std::iota(rows.begin(), rows.end(), 0);
+    std::ranges::sort(rows, {}, [this](uint32_t row) { return get_id(row); });
+    rows_by_id_ = std::make_shared<const std::vector<uint16_t>>(std::move(rows));
+  }
   return rows_by_id_;
 }
 

@@ -3,10 +3,10 @@
 
 #include <algorithm>
 #include <atomic>
-#include <mutex>
 #include <span>
 #include <string_view>
 
+#include "common/mutex.h"
 #include "index/kernels/kernels.h"
 #include "index/row.h"
 #include "index/store/mapped_array.h"
@@ -28,7 +28,6 @@ class Segment {
   Segment(uint64_t number, size_t capacity, PageSize page_size);
 
   uint64_t get_number() const { return number_; }
-  size_t get_capacity() const { return capacity_; }
   RowPosition get_position(uint32_t row) const { return (number_ << kRowBits) + row; }
 
   // Returns the new row's number. Requires that the segment is not full.
@@ -62,8 +61,8 @@ class Segment {
   RowRange get_rows(size_t first_row, size_t end_row) const {
     return {&codes_[first_row], &squared_norms_[first_row], end_row - first_row};
   }
-  // Returns all rows, ordered by ID. Requires a view of the full segment. The first call sorts them.
-  std::span<const uint16_t> get_rows_by_id() const;
+  // Returns the first n rows ordered by ID, where n is at least about row_count, which a view must cover.
+  std::shared_ptr<const std::vector<uint16_t>> get_rows_by_id(uint32_t row_count) const;
 
  private:
   static constexpr size_t kWordBits = 64;
@@ -87,8 +86,8 @@ class Segment {
   uint32_t row_count_ = 0;
   uint32_t deletion_count_ = 0;
   uint32_t id_byte_count_ = 0;
-  mutable std::once_flag sort_flag_;
-  mutable std::vector<uint16_t> rows_by_id_;
+  mutable Mutex sort_mutex_;
+  mutable std::shared_ptr<const std::vector<uint16_t>> rows_by_id_ GUARDED_BY(sort_mutex_);
 };
 
 // Returns the first row of view from position on, or its row count.

@@ -72,6 +72,20 @@ uint64_t TermIndex::compute_group_key(std::string_view field, uint32_t row, Work
   return key;
 }
 
+std::vector<uint64_t> TermIndex::compute_group_keys(std::string_view field, uint32_t row_count,
+                                                    WorkCost& cost) const {
+  std::vector<uint64_t> keys(std::max(row_count, first_buffered_row_));
+  for (const auto& [first_row, table] : parts_) {
+    if (!table->is_damaged()) {
+      cost += WorkCost(table->add_group_keys(field, std::span(keys).subspan(first_row)));
+    }
+  }
+  for (uint32_t row = first_buffered_row_; row < row_count; ++row) {
+    keys[row] = compute_group_key(field, row, cost);
+  }
+  return keys;
+}
+
 bool TermIndex::matches_filter(const Filter& filter, uint32_t row, WorkCost& cost) const {
   const Part* part = find_part(row);
   if (part == nullptr) {

@@ -29,6 +29,8 @@ class TermIndex {
   RowTerms get_terms(uint32_t row) const;
   // Returns the wrapping sum of hash_term() over the row's terms in field, which is from encode_field().
   uint64_t compute_group_key(std::string_view field, uint32_t row, WorkCost& cost) const;
+  // The same for all rows, which is much faster. row_count is that of the SegmentView that holds this index.
+  std::vector<uint64_t> compute_group_keys(std::string_view field, uint32_t row_count, WorkCost& cost) const;
   bool matches_filter(const Filter& filter, uint32_t row, WorkCost& cost) const;
 
   // Returns consecutive tables that should be concatenated, or none.

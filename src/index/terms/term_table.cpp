@@ -36,12 +36,37 @@ RowTerms TermTable::get_terms(uint32_t row) const {
   return fields;
 }
 
-uint64_t TermTable::compute_group_key(std::string_view field, uint32_t row) const {
+OrdinalRange TermTable::find_field_terms(std::string_view field) const {
   const uint32_t field_index = field_names_.find_lower_bound(0, field_count_, field);
   if (field_index == field_count_ || field_names_[field_index] != field) {
-    return 0;
+    return {};
   }
-  const OrdinalRange terms{field_offsets_[field_index], field_offsets_[field_index + 1]};
+  return {field_offsets_[field_index], field_offsets_[field_index + 1]};
+}
+
+size_t TermTable::add_group_keys(std::string_view field, std::span<uint64_t> keys) const {
+  const OrdinalRange terms = find_field_terms(field);
+  size_t posting_count = 0;
+  for (uint32_t ordinal = terms.begin; ordinal < terms.end; ++ordinal) {
+    const auto add_hash = [&, hash = hash_term(terms_[ordinal])](uint32_t row) {
+      keys[row] += hash;
+      ++posting_count;
+    };
+    const OrdinalRange term{ordinal, ordinal + 1};
+    if (std::ranges::binary_search(bitmap_ordinals_, ordinal)) {
+      RowBitmap rows(row_count_);
+      insert_rows(term, rows);
+      rows.visit_rows(add_hash);
+    } else {
+      std::ranges::for_each(std::span(postings_).subspan(posting_offsets_[ordinal], count_postings(term)),
+                            add_hash);
+    }
+  }
+  return posting_count;
+}
+
+uint64_t TermTable::compute_group_key(std::string_view field, uint32_t row) const {
+  const OrdinalRange terms = find_field_terms(field);
   uint64_t key = 0;
   for (const uint32_t index : std::views::iota(row_offsets_[row], row_offsets_[row + 1])) {
     if (const uint32_t ordinal = row_ordinals_[index]; ordinal >= terms.begin && ordinal < terms.end) {

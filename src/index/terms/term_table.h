@@ -39,6 +39,8 @@ class TermTable {
   RowTerms get_terms(uint32_t row) const;
   // Returns the wrapping sum of hash_term() over the row's terms in field.
   uint64_t compute_group_key(std::string_view field, uint32_t row) const;
+  // Adds that sum to the element of each row. Returns the number of postings read.
+  size_t add_group_keys(std::string_view field, std::span<uint64_t> keys) const;
   bool satisfies_condition(const Condition& condition, uint32_t row) const;
 
   // Returns the terms in the fields and intervals of condition.
@@ -57,6 +59,7 @@ class TermTable {
   friend class TermTableBuilder;
   friend class TermTestPeer;
 
+  OrdinalRange find_field_terms(std::string_view field) const;
   OrdinalRange find_fields(const TermInterval& names) const;
   // A posting list of this length is a bitmap. A shorter one holds row numbers.
   size_t get_bitmap_length() const { return row_count_ / 16 + 1; }

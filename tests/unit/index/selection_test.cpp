@@ -15,6 +15,10 @@ TEST(SelectionTest, pages_through_full_and_open_segments_in_id_order) {
   std::set<std::string> expected_ids;
   std::mt19937 random(1);
   for (int step = 0; step < 5000; ++step) {
+    if (step == 4900) {  // Sorts a part of the open segment.
+      index.publish();
+      ASSERT_TRUE(list_matching_rows(*index.get_snapshot(), {}, "0", 1, TimePoint::max()));
+    }
     const std::string id = std::to_string(random() % 4000);
     const bool is_match = random() % 3 != 0;
     index.put({.id = id, .metadata = is_match ? R"({"a":1})" : ""});
