@@ -1,6 +1,7 @@
 """Whole documents are split, amended and deleted."""
 
 import gzip
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from support.client import encode_json_lines
@@ -51,6 +52,24 @@ def test_last_line_of_a_document_wins_within_a_request(cluster):
     versions = [make_document("twice", make_clauses(count), note="x" * 16_000) for count in (2, 700, 600)]
     write_documents(cluster, *versions)
     check_document(cluster, "twice", make_clauses(600), note="x" * 16_000)
+
+
+def test_concurrent_amendments_leave_one_whole_version(cluster):
+    versions = [make_clauses(300, "Vendor"), make_clauses(200, "Seller")]
+
+    def write_version(index):
+        document = make_document("contended", versions[index], draft=index)
+        return (
+            cluster.get_client(index)
+            .send_request("POST", "/v1/documents", document)
+            .expect_json()["acknowledged"]
+        )
+
+    with ThreadPoolExecutor() as executor:
+        for _ in range(10):
+            assert list(executor.map(write_version, range(2))) == [1, 1]
+            draft = cluster.client.get_passage("contended#0")["metadata"]["draft"]
+            check_document(cluster, "contended", versions[draft], draft=draft)
 
 
 def test_amendment_spares_documents_with_similar_ids(cluster):

@@ -132,7 +132,7 @@ Task<Result<std::string>> serve_delete(const GatewayContext& context, const ApiR
                          "filter is empty: a delete needs at least one condition");
   }
   FilteredDelete deletion(context, request);
-  const FilteredDelete::IdPredicate no_predicate;
+  const FilteredDelete::Predicate no_predicate;
   const Status status = co_await deletion.delete_matches(selection->filter, no_predicate);
   deletion.finish_audit();
   if (!status) {

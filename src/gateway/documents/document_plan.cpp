@@ -23,7 +23,7 @@ Result<std::string> add_document_field(const Passage& document) {
   return text;
 }
 
-Result<SplitDocument> parse_document(const InputLine& input) {
+Result<SplitDocument> parse_document(const InputLine& input, const Filter& mandatory_filter) {
   const Result<PassageLine> line = parse_passage_line(input.text, {.max_text_bytes = kMaxDocumentBytes});
   DRIFTLESS_RETURN_IF_ERROR(line);
   SplitDocument document{input.number, line->passage.id};
@@ -32,6 +32,7 @@ Result<SplitDocument> parse_document(const InputLine& input) {
   }
   Result<std::string> metadata = add_document_field(line->passage);
   DRIFTLESS_RETURN_IF_ERROR(metadata);
+  DRIFTLESS_RETURN_IF_ERROR(check_metadata_visible(*metadata, mandatory_filter));
   document.metadata = std::move(*metadata);
   document.texts = split_document(line->passage.text);
   if (document.texts.empty()) {
@@ -47,11 +48,14 @@ Result<SplitDocument> parse_document(const InputLine& input) {
 
 }  // namespace
 
-Result<DocumentPlan> plan_documents(std::string_view body) {
+Result<DocumentPlan> plan_documents(std::string_view body, const Caller& caller) {
+  const Result<Filter> mandatory_filter = parse_filter_text(caller.mandatory_filter);
+  DRIFTLESS_RETURN_IF_ERROR(mandatory_filter);
   std::vector<SplitDocument> documents;
   auto errors = collect_line_errors(body, [&](const InputLine& input) {
-    return parse_document(input).map(
-        [&](SplitDocument document) { documents.push_back(std::move(document)); });
+    return parse_document(input, *mandatory_filter).map([&](SplitDocument document) {
+      documents.push_back(std::move(document));
+    });
   });
   DRIFTLESS_RETURN_IF_ERROR(errors);
   return DocumentPlan{std::move(documents), std::move(*errors)};

@@ -25,8 +25,8 @@ struct DocumentPlan {
   std::vector<LineError> errors;
 };
 
-// Every passage of a planned document is within the limits. Fails if more than kMaxInvalidLineCount lines are
-// invalid.
-[[nodiscard]] Result<DocumentPlan> plan_documents(std::string_view body);
+// Every passage of a planned document is within the limits and the caller's wall. Fails if more than
+// kMaxInvalidLineCount lines are invalid.
+[[nodiscard]] Result<DocumentPlan> plan_documents(std::string_view body, const Caller& caller);
 
 }  // namespace driftless

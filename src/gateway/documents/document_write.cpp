@@ -4,7 +4,9 @@
 
 #include <charconv>
 #include <map>
+#include <random>
 
+#include "common/hash.h"
 #include "common/json.h"
 #include "gateway/documents/document_plan.h"
 #include "gateway/selection/filtered_delete.h"
@@ -17,6 +19,19 @@ namespace {
 constexpr size_t kMaxStepBytes = size_t{8} << 20;
 // Bounds the filter that finds old passages.
 constexpr size_t kMaxStepDocumentCount = 500;
+constexpr int kMaxAttemptCount = 6;
+
+struct PendingDocument {
+  const SplitDocument* document = nullptr;
+  // Sums of hash_bytes(ID, version) over its passages.
+  uint64_t written_digest = 0;
+  uint64_t stored_digest = 0;
+};
+
+struct PendingPassage {
+  PendingDocument* entry = nullptr;
+  std::string id;
+};
 
 class DocumentWrite {
  public:
@@ -28,18 +43,17 @@ class DocumentWrite {
     for (LineError& line : plan.errors) {
       errors_.emplace(line.line_number, std::move(line.error));
     }
+    std::map<std::string_view, const SplitDocument*> last_versions;
+    for (const SplitDocument& document : documents_) {
+      last_versions[document.id] = &document;
+    }
+    for (const auto& [id, document] : last_versions) {
+      pending_.push_back({document});
+    }
   }
 
   Task<Result<std::string>> write_all_documents() {
-    Status status;
-    while (status && document_index_ < documents_.size()) {
-      const size_t first_index = document_index_;
-      status = co_await write_next_passages();
-      if (status) {
-        status = co_await delete_old_passages(
-            std::span(documents_).subspan(first_index, document_index_ - first_index));
-      }
-    }
+    const Status status = co_await write_until_verified();
     add_audit_fields();
     if (!status) {
       co_return make_error(ErrorCode::kUnavailable,
@@ -50,22 +64,57 @@ class DocumentWrite {
   }
 
  private:
-  // Returns the next passages as a bulk body, and appends the line number of each one's document.
-  std::string format_next_passages(std::vector<uint64_t>& line_numbers) {
+  Task<Status> write_until_verified() {
+    for (int attempt_count = 1;; ++attempt_count) {
+      const TimePoint start_time = Clock::now();
+      const Status status = co_await write_pending_documents();
+      std::erase_if(pending_, [&](const PendingDocument& entry) {
+        return entry.stored_digest == entry.written_digest || errors_.contains(entry.document->line_number);
+      });
+      if (!status || pending_.empty()) {
+        co_return status;
+      }
+      if (attempt_count == kMaxAttemptCount) {
+        co_return make_error(ErrorCode::kUnavailable, "other requests keep writing the document \"{}\"",
+                             pending_.front().document->id);
+      }
+      std::random_device random;
+      const Duration backoff =
+          (Clock::now() - start_time) * std::uniform_int_distribution(0, 2 << attempt_count)(random);
+      co_await sleep_for(std::min<Duration>(backoff, kWriteTimeout));
+    }
+  }
+
+  Task<Status> write_pending_documents() {
+    for (PendingDocument& entry : pending_) {
+      entry.written_digest = 0;
+    }
+    Status status;
+    for (pending_index_ = 0; status && pending_index_ < pending_.size();) {
+      const size_t first_index = pending_index_;
+      status = co_await write_next_passages();
+      if (status) {
+        status = co_await delete_old_passages(
+            std::span(pending_).subspan(first_index, pending_index_ - first_index));
+      }
+    }
+    co_return status;
+  }
+
+  // Returns the next passages as a bulk body, and appends one element per line to passages.
+  std::string format_next_passages(std::vector<PendingPassage>& passages) {
     std::string body;
-    const size_t end_index = std::min(documents_.size(), document_index_ + kMaxStepDocumentCount);
-    while (document_index_ < end_index && body.size() < kMaxStepBytes &&
-           line_numbers.size() < kMaxInvalidLineCount) {
-      SplitDocument& document = documents_[document_index_];
+    const size_t end_index = std::min(pending_.size(), pending_index_ + kMaxStepDocumentCount);
+    while (pending_index_ < end_index && body.size() < kMaxStepBytes) {
+      const SplitDocument& document = *pending_[pending_index_].document;
       if (passage_index_ == document.texts.size()) {
-        ++document_index_;
+        ++pending_index_;
         passage_index_ = 0;
         continue;
       }
-      body += format_passage_line({document.get_passage_id(passage_index_),
-                                   std::move(document.texts[passage_index_]), document.metadata});
+      passages.push_back({&pending_[pending_index_], document.get_passage_id(passage_index_)});
+      body += format_passage_line({passages.back().id, document.texts[passage_index_], document.metadata});
       body += '\n';
-      line_numbers.push_back(document.line_number);
       ++passage_index_;
     }
     return body;
@@ -73,50 +122,64 @@ class DocumentWrite {
 
   Task<Status> write_next_passages() {
     const uint32_t shard_count = context_.topology_source.get_topology().value()->shards.size();
-    std::vector<uint64_t> line_numbers;
-    BulkPlan plan = co_await run_sized_work(context_, kMaxStepBytes, [&] {
+    std::vector<PendingPassage> passages;
+    Result<BulkPlan> plan = co_await run_sized_work(context_, kMaxStepBytes, [&] {
       const WriteOrigin origin{.caller = {.mandatory_filter = request_.caller.mandatory_filter}};
-      return plan_bulk(format_next_passages(line_numbers), shard_count, origin).value();
+      return plan_bulk(format_next_passages(passages), shard_count, origin);
     });
+    if (!plan) {
+      co_return tl::unexpected(plan.error());
+    }
     const BulkResult result = co_await await_callback<BulkResult>([&](auto on_done) {
-      write_bulk(context_, std::move(plan), request_.http.connection, std::move(on_done));
+      write_bulk(context_, std::move(*plan), request_.http.connection, std::move(on_done));
     });
     for (const LineError& line : result.errors) {
       if (line.error.code != ErrorCode::kForbidden) {
         co_return tl::unexpected(line.error);
       }
-      errors_.emplace(line_numbers[line.line_number - 1], line.error);
+      errors_.emplace(passages[line.line_number - 1].entry->document->line_number, line.error);
+    }
+    for (const auto& [line_number, version] : result.versions) {
+      passages[line_number - 1].entry->written_digest += hash_bytes(passages[line_number - 1].id, version);
     }
     co_return Status();
   }
 
-  Task<Status> delete_old_passages(std::span<const SplitDocument> written_documents) {
-    absl::flat_hash_map<std::string_view, const SplitDocument*> documents_by_id;
+  // Also sets each stored_digest, from a read that follows the last delete.
+  Task<Status> delete_old_passages(std::span<PendingDocument> entries) {
+    absl::flat_hash_map<std::string_view, PendingDocument*> entries_by_id;
     boost::json::array ids;
-    for (const SplitDocument& document : written_documents) {
-      if (!errors_.contains(document.line_number) && !is_being_rewritten(document.id)) {
-        documents_by_id[document.id] = &document;
-        ids.emplace_back(document.id);
+    for (PendingDocument& entry : entries) {
+      if (!errors_.contains(entry.document->line_number)) {
+        entries_by_id[entry.document->id] = &entry;
+        ids.emplace_back(entry.document->id);
       }
     }
-    // The filter alone is too wide: it equates IDs that differ in Unicode form, and others may set the field
-    // too.
-    const FilteredDelete::IdPredicate is_old = [&](std::string_view id) {
-      const size_t separator = id.rfind('#');
-      const auto found = documents_by_id.find(id.substr(0, separator));
-      size_t index = 0;
-      std::from_chars(id.begin() + (separator + 1), id.end(), index);
-      return found != documents_by_id.end() && index >= found->second->texts.size() &&
-             id == found->second->get_passage_id(index);
-    };
     const std::string filter = combine_filters(
         fmt::format(R"({{"{}":{}}})", kDocumentField, format_json(ids)), request_.caller.mandatory_filter);
-    co_return co_await old_passage_delete_.delete_matches(filter, is_old);
-  }
-
-  // True if a later line for the same document is partly written. That line's step deletes the old passages.
-  bool is_being_rewritten(std::string_view id) const {
-    return passage_index_ != 0 && documents_[document_index_].id == id;
+    bool has_old_passage = !ids.empty();
+    const FilteredDelete::Predicate visit_match = [&](std::string_view id, Version version) {
+      const size_t separator = id.rfind('#');
+      const auto found = entries_by_id.find(id.substr(0, separator));
+      size_t index = 0;
+      std::from_chars(id.begin() + (separator + 1), id.end(), index);
+      // The filter equates IDs that differ in Unicode form, and other passages may have the field too.
+      if (found == entries_by_id.end() || id != found->second->document->get_passage_id(index)) {
+        return false;
+      }
+      found->second->stored_digest += hash_bytes(id, version);
+      const bool is_old = index >= found->second->document->texts.size();
+      has_old_passage |= is_old;
+      return is_old;
+    };
+    Status status;
+    while (status && std::exchange(has_old_passage, false)) {
+      for (PendingDocument& entry : entries) {
+        entry.stored_digest = 0;
+      }
+      status = co_await old_passage_delete_.delete_matches(filter, visit_match);
+    }
+    co_return status;
   }
 
   void add_audit_fields() const {
@@ -147,11 +210,12 @@ class DocumentWrite {
 
   const GatewayContext& context_;
   const ApiRequest& request_;
-  std::vector<SplitDocument> documents_;
+  const std::vector<SplitDocument> documents_;
   FilteredDelete old_passage_delete_;
-  std::map<uint64_t, Error> errors_;  // By line number.
+  std::map<uint64_t, Error> errors_;      // By line number.
+  std::vector<PendingDocument> pending_;  // The last line of each ID, until it is verified.
   // The next passage to write.
-  size_t document_index_ = 0;
+  size_t pending_index_ = 0;
   size_t passage_index_ = 0;
 };
 
@@ -160,7 +224,7 @@ class DocumentWrite {
 Task<Result<std::string>> write_documents(const GatewayContext& context, const ApiRequest& request) {
   const std::string& body = request.http.body;
   Result<DocumentPlan> plan =
-      co_await run_sized_work(context, body.size(), [&] { return plan_documents(body); });
+      co_await run_sized_work(context, body.size(), [&] { return plan_documents(body, request.caller); });
   if (!plan) {
     co_return tl::unexpected(plan.error());
   }

@@ -15,7 +15,7 @@ constexpr size_t kMaxAuditLineBytes = size_t{1} << 20;
 
 }  // namespace
 
-Task<Status> FilteredDelete::delete_matches(const std::string& filter, const IdPredicate& is_deletable) {
+Task<Status> FilteredDelete::delete_matches(const std::string& filter, const Predicate& is_deletable) {
   const size_t shard_count = context_.topology_source.get_topology().value()->shards.size();
   const ShardVisitor visit_shard = [&](ShardId shard) {
     return delete_in_shard(shard, filter, is_deletable);
@@ -31,7 +31,7 @@ void FilteredDelete::finish_audit() const {
 }
 
 Task<Status> FilteredDelete::delete_in_shard(ShardId shard, const std::string& filter,
-                                             const IdPredicate& is_deletable) {
+                                             const Predicate& is_deletable) {
   for (std::string after_id;;) {
     const auto matches = co_await select_in_shard(context_, shard, filter, after_id, kDeletesPerBatch);
     if (!matches) {
@@ -40,7 +40,7 @@ Task<Status> FilteredDelete::delete_in_shard(ShardId shard, const std::string& f
     std::vector<std::string_view> ids;
     for (const proto::SelectedPassage& match : matches->passages()) {
       after_id = match.id();
-      if (!is_deletable || is_deletable(match.id())) {
+      if (!is_deletable || is_deletable(match.id(), match.version())) {
         ids.emplace_back(match.id());
       }
     }

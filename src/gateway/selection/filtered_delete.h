@@ -11,7 +11,7 @@ namespace driftless {
 // Used on one loop. The context must have a topology. The arguments must outlive it.
 class FilteredDelete {
  public:
-  using IdPredicate = std::function<bool(std::string_view id)>;
+  using Predicate = std::function<bool(std::string_view id, Version version)>;
 
   FilteredDelete(const GatewayContext& context, const ApiRequest& request)
       : context_(context), request_(request) {}
@@ -19,7 +19,7 @@ class FilteredDelete {
   // Deletes each match that was acknowledged before the call, unless an edit ends its match first, or
   // is_deletable is set and rejects it. filter must include the caller's. After an error, some matches may be
   // deleted.
-  Task<Status> delete_matches(const std::string& filter, const IdPredicate& is_deletable);
+  Task<Status> delete_matches(const std::string& filter, const Predicate& is_deletable);
 
   uint64_t get_deleted_count() const { return deleted_count_; }
 
@@ -28,7 +28,7 @@ class FilteredDelete {
   void finish_audit() const;
 
  private:
-  Task<Status> delete_in_shard(ShardId shard, const std::string& filter, const IdPredicate& is_deletable);
+  Task<Status> delete_in_shard(ShardId shard, const std::string& filter, const Predicate& is_deletable);
   Task<Status> delete_ids(ShardId shard, const std::string& filter, std::span<const std::string_view> ids);
   Status record_deletion(std::string_view id);
 

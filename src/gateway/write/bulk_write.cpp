@@ -98,7 +98,7 @@ class BulkWrite : public std::enable_shared_from_this<BulkWrite> {
     const std::vector<uint64_t>& line_numbers = plan_.batches[shard][stream.completed_count++].line_numbers;
     for (size_t index = 0; index < line_numbers.size(); ++index) {
       if (const Status status = check_mutation_applied(result->versions(static_cast<int>(index)))) {
-        ++acknowledged_count_;
+        versions_.emplace_back(line_numbers[index], result->versions(static_cast<int>(index)));
       } else {
         plan_.errors.push_back({line_numbers[index], status.error()});
       }
@@ -115,7 +115,7 @@ class BulkWrite : public std::enable_shared_from_this<BulkWrite> {
       }
     }
     std::ranges::sort(plan_.errors, {}, &LineError::line_number);
-    on_result_({acknowledged_count_, std::move(plan_.errors)});
+    on_result_({versions_.size(), std::move(plan_.errors), std::move(versions_)});
   }
 
   const GatewayContext& context_;
@@ -125,7 +125,7 @@ class BulkWrite : public std::enable_shared_from_this<BulkWrite> {
   Callback<void(BulkResult)> on_result_;
   uint32_t next_shard_ = 0;
   size_t active_count_ = 0;
-  size_t acknowledged_count_ = 0;
+  std::vector<std::pair<uint64_t, Version>> versions_;
 };
 
 }  // namespace
@@ -138,7 +138,7 @@ void write_bulk(const GatewayContext& context, BulkPlan plan, std::weak_ptr<cons
 }
 
 std::string format_bulk_fields(const BulkResult& result) {
-  const auto& [acknowledged_count, errors] = result;
+  const auto& [acknowledged_count, errors, versions] = result;
   std::string output = fmt::format(R"("acknowledged":{},"errors":[)", acknowledged_count);
   for (const LineError& line : errors) {
     fmt::format_to(std::back_inserter(output), R"({}{{"line":{},"status":{},"code":"{}","message":)",

@@ -7,7 +7,8 @@ namespace driftless {
 
 struct BulkResult {
   size_t acknowledged_count = 0;
-  std::vector<LineError> errors;  // Ordered by line number.
+  std::vector<LineError> errors;                       // Ordered by line number.
+  std::vector<std::pair<uint64_t, Version>> versions;  // Of the acknowledged lines, with their numbers.
 };
 
 // Thread-safe. on_result runs on a worker. See write_to_shard for client_connection.

@@ -25,10 +25,16 @@ Result<WriteOrigin> parse_write_origin(const ApiRequest& request) {
   return WriteOrigin{request.caller, std::string(key)};
 }
 
-Status add_mutation(proto::WriteBatch& batch, PassageLine line, const Filter& mandatory_filter) {
-  if (!line.is_delete && !mandatory_filter.conditions.empty() &&
-      !mandatory_filter.matches(extract_terms(line.passage.metadata))) {
+Status check_metadata_visible(std::string_view metadata, const Filter& mandatory_filter) {
+  if (!mandatory_filter.conditions.empty() && !mandatory_filter.matches(extract_terms(metadata))) {
     return make_error(ErrorCode::kForbidden, "metadata does not match the API key's filter");
+  }
+  return {};
+}
+
+Status add_mutation(proto::WriteBatch& batch, PassageLine line, const Filter& mandatory_filter) {
+  if (!line.is_delete) {
+    DRIFTLESS_RETURN_IF_ERROR(check_metadata_visible(line.passage.metadata, mandatory_filter));
   }
   proto::Mutation& mutation = *batch.add_mutations();
   mutation.set_id(std::move(line.passage.id));

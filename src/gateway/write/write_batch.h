@@ -25,6 +25,9 @@ struct WriteOrigin {
 // have timed out behind a proxy that keeps the connection open.
 [[nodiscard]] Result<WriteOrigin> parse_write_origin(const ApiRequest& request);
 
+// Fails with kForbidden unless metadata matches mandatory_filter.
+[[nodiscard]] Status check_metadata_visible(std::string_view metadata, const Filter& mandatory_filter);
+
 // Appends line to batch. Fails with kForbidden if the passage's metadata does not match mandatory_filter.
 [[nodiscard]] Status add_mutation(proto::WriteBatch& batch, PassageLine line, const Filter& mandatory_filter);
 
