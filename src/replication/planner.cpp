@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "replication/configuration.h"
+#include "replication/log_survey.h"
 
 namespace driftless {
 namespace {
@@ -50,10 +51,11 @@ class Planner {
         reports_(reports),
         desired_nodes_(desired_nodes),
         evidence_(evidence),
-        forked_node_(find_forked_node()) {
+        survey_(current, reports, evidence),
+        forked_node_(survey_.find_forked_node()) {
     if (is_named_incarnation_alive(current.primary()) &&
-        find_report(current.primary())->epoch() == current.epoch()) {
-      primary_report_ = *find_report(current.primary());
+        survey_.find_report(current.primary())->epoch() == current.epoch()) {
+      primary_report_ = *survey_.find_report(current.primary());
     }
     if (stall_policy == StallPolicy::kIgnore) {
       primary_report_.clear_stalled_nodes();
@@ -61,14 +63,18 @@ class Planner {
     if (forked_node_) {
       required_primary_ = forked_node_;
     } else if (evidence.history == ActivationHistory::kUncertain) {
-      required_primary_ = find_later_log();
+      required_primary_ = survey_.find_later_log(list_base_voters());
     }
-    recovered_primary_ = required_primary_ ? required_primary_ : find_recovered_primary();
+    const NodeList in_sync_nodes =
+        sort_by_preference(activated_.epoch() == 0 ? desired_nodes : list_serving_nodes(current));
+    recovered_primary_ = required_primary_
+                             ? required_primary_
+                             : survey_.find_recovered_primary(in_sync_nodes, list_base_voters().size());
   }
 
   ShardPlan plan() const {
     if (forked_node_ &&
-        (find_report(*forked_node_) == nullptr || !are_all_lost(list_serving_nodes(current_)))) {
+        (survey_.find_report(*forked_node_) == nullptr || !are_all_lost(list_serving_nodes(current_)))) {
       return halt_shard();
     }
     if (needs_activation() && is_in_sync_set_healthy()) {
@@ -91,36 +97,8 @@ class Planner {
   }
 
  private:
-  bool has_forked_log(const proto::ReplicaReport& report) const {
-    return is_forked(current_, decode_log_point(report.applied()));
-  }
-
-  // A forked log that the operator has given up counts as absent.
-  const proto::ReplicaReport* find_report(const std::string& node) const {
-    const auto report = reports_.find(node);
-    return report == reports_.end() ||
-                   (contains(evidence_.lost_nodes, node) && has_forked_log(report->second))
-               ? nullptr
-               : &report->second;
-  }
-
-  // A node that reports is judged by its log, whatever the operator has declared.
-  bool is_lost(const std::string& node) const {
-    return contains(evidence_.lost_nodes, node) && find_report(node) == nullptr;
-  }
-
   bool are_all_lost(const NodeList& nodes) const {
-    return std::ranges::all_of(nodes, [&](const auto& node) { return is_lost(node); });
-  }
-
-  std::optional<std::string> find_forked_node() const {
-    for (const auto& [node, report] : reports_) {
-      if (has_forked_log(report) && !is_lost(node)) {
-        return node;
-      }
-    }
-    const std::string& node = current_.forked_node();
-    return node.empty() || find_report(node) != nullptr || is_lost(node) ? std::nullopt : std::optional(node);
+    return std::ranges::all_of(nodes, [&](const auto& node) { return survey_.is_lost(node); });
   }
 
   // Both branches may hold acknowledged writes, so only the operator can give one up.
@@ -148,14 +126,8 @@ class Planner {
 
   bool is_named_incarnation_alive(const std::string& node) const {
     const auto* member = find_member(current_.members(), node);
-    const auto* report = find_report(node);
+    const auto* report = survey_.find_report(node);
     return member != nullptr && report != nullptr && member->incarnation() == report->incarnation();
-  }
-
-  // Whether the node runs an in-sync incarnation of the last activated epoch. No entry committed without it.
-  bool is_serving(const std::string& node) const {
-    const auto* report = find_report(node);
-    return report != nullptr && is_in_sync(activated_.members(), node, report->incarnation());
   }
 
   bool is_stalled(const std::string& node) const {
@@ -180,7 +152,7 @@ class Planner {
     *next.mutable_activated()->mutable_members() = current_.members();
     next.mutable_activated()->set_position(primary_report_.prepared_position());
     next.clear_forked_node();
-    if (activated_.epoch() != 0 && !is_serving(current_.primary())) {
+    if (activated_.epoch() != 0 && !survey_.is_serving(current_.primary())) {
       record_recovery(next);
     }
     return {std::move(next), fmt::format("activated epoch {}", current_.epoch())};
@@ -201,54 +173,6 @@ class Planner {
   // Before the first activation nothing is committed, so any replica set will do.
   NodeList list_base_voters() const {
     return activated_.epoch() == 0 ? desired_nodes_ : list_voters(activated_.members());
-  }
-
-  // Returns the restarted node with the most complete log, once a majority of the voters has restarted and
-  // all of those were in sync. One of their disks is then intact, and the old epoch can commit nothing more.
-  // A lost node counts as one that has restarted with an empty disk.
-  std::optional<std::string> find_recovered_primary() const {
-    const NodeList nodes = activated_.epoch() == 0 ? desired_nodes_ : list_serving_nodes(current_);
-    std::optional<std::string> best_node;
-    size_t report_count = 0;
-    for (const auto& node : sort_by_preference(nodes)) {
-      const auto* report = find_report(node);
-      report_count += is_lost(node) ? 1 : 0;
-      // A report that predates the activated epoch may be a delayed one of an earlier incarnation.
-      if (report == nullptr || is_serving(node) || report->epoch() < activated_.epoch()) {
-        continue;
-      }
-      ++report_count;
-      if (!best_node || get_log_end(*report) > get_log_end(*find_report(*best_node))) {
-        best_node = node;
-      }
-    }
-    if (!best_node || report_count <= list_base_voters().size() / 2 ||
-        get_log_end(*find_report(*best_node)) < get_committed_point()) {
-      return std::nullopt;
-    }
-    return best_node;
-  }
-
-  LogPoint get_committed_point() const {
-    return std::max(evidence_.committed,
-                    LogPoint{Epoch{activated_.epoch()}, LogPosition{activated_.position()}});
-  }
-
-  // Returns the voter with the most complete log among those that go beyond the activated epoch. Such a log
-  // holds every entry of that epoch, and may hold later committed ones that the serving nodes lack.
-  std::optional<std::string> find_later_log() const {
-    std::optional<std::string> best_node;
-    const auto rank_node = [&](const std::string& node) {
-      return std::pair(get_log_end(*find_report(node)), node == current_.primary());
-    };
-    for (const auto& node : list_base_voters()) {
-      const auto* report = find_report(node);
-      if (report != nullptr && report->last_epoch() > activated_.epoch() &&
-          (!best_node || rank_node(node) > rank_node(*best_node))) {
-        best_node = node;
-      }
-    }
-    return best_node;
   }
 
   NodeList sort_by_preference(NodeList nodes) const {
@@ -283,12 +207,12 @@ class Planner {
       std::rotate(candidates.begin(), primary, candidates.end());
     }
     for (const auto& node : candidates) {
-      if (is_serving(node) && is_healthy(node)) {
+      if (survey_.is_serving(node) && is_healthy(node)) {
         add_node(node);
       }
     }
     for (const auto& node : candidates) {
-      if (is_serving(node)) {
+      if (survey_.is_serving(node)) {
         add_node(node);
       }
     }
@@ -305,7 +229,7 @@ class Planner {
     }
     const NodeList base = list_base_voters();
     NodeList remaining_voters = base;
-    std::erase_if(remaining_voters, [&](const auto& node) { return is_lost(node); });
+    std::erase_if(remaining_voters, [&](const auto& node) { return survey_.is_lost(node); });
     if (remaining_voters.size() <= base.size() / 2) {
       return {remaining_voters};
     }
@@ -346,8 +270,8 @@ class Planner {
   }
 
   bool is_near_recovered_log(const std::string& node) const {
-    const LogPoint end = get_log_end(*find_report(node));
-    const LogPoint best_end = get_log_end(*find_report(*recovered_primary_));
+    const LogPoint end = get_log_end(*survey_.find_report(node));
+    const LogPoint best_end = get_log_end(*survey_.find_report(*recovered_primary_));
     return end.epoch == best_end.epoch && end.position + kRecoveryAdmissionLag >= best_end.position;
   }
 
@@ -366,7 +290,8 @@ class Planner {
     NodeList nodes{primary};
     NodeList reserve_nodes;
     for (const auto& node : voters) {
-      if (node == primary || find_report(node) == nullptr || (is_stalled(node) && !can_use_stalled_nodes)) {
+      if (node == primary || survey_.find_report(node) == nullptr ||
+          (is_stalled(node) && !can_use_stalled_nodes)) {
         continue;
       }
       if (is_replacement && node == current_.primary() && is_named_incarnation_alive(node)) {
@@ -376,12 +301,12 @@ class Planner {
         }
         continue;
       }
-      const bool is_ready = is_healthy(node) || (is_replacement && is_serving(node)) ||
+      const bool is_ready = is_healthy(node) || (is_replacement && survey_.is_serving(node)) ||
                             (is_recovery && is_near_recovered_log(node));
       (is_ready ? nodes : reserve_nodes).push_back(node);
     }
     const auto rank_node = [&](const std::string& node) {
-      return std::pair(is_serving(node), get_log_end(*find_report(node)));
+      return std::pair(survey_.is_serving(node), get_log_end(*survey_.find_report(node)));
     };
     std::stable_sort(reserve_nodes.begin(), reserve_nodes.end(),
                      [&](const auto& left, const auto& right) { return rank_node(left) > rank_node(right); });
@@ -414,7 +339,7 @@ class Planner {
       member.set_node(node);
       member.set_is_voter(contains(voters, node));
       member.set_is_in_sync(contains(*in_sync_nodes, node));
-      if (const auto* report = find_report(node)) {
+      if (const auto* report = survey_.find_report(node)) {
         member.set_incarnation(report->incarnation());
       } else if (const auto* previous = find_member(current_.members(), node)) {
         member.set_incarnation(previous->incarnation());
@@ -454,7 +379,7 @@ class Planner {
         "no live replica is known to hold every acknowledged write: waiting for {} of [{}] to report, one of "
         "them with a log that reaches position {} of epoch {}",
         compute_majority(activated_.members()), fmt::join(list_serving_nodes(current_), ", "),
-        get_committed_point().position, get_committed_point().epoch);
+        survey_.get_committed_point().position, survey_.get_committed_point().epoch);
   }
 
   const proto::ShardConfiguration& current_;
@@ -462,6 +387,7 @@ class Planner {
   const ReplicaReports& reports_;
   const NodeList& desired_nodes_;
   const ShardEvidence& evidence_;
+  const LogSurvey survey_;
   const std::optional<std::string> forked_node_;
   // Empty unless the current primary is alive and has reported in the current epoch.
   proto::ReplicaReport primary_report_;

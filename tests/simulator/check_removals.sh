@@ -55,15 +55,21 @@ check_removal "published eviction before an acknowledgement without the evicted 
 replace_text replication/pending_reads.cpp '*read.scanned_position >= actions.admission_position' 'true'
 check_removal "visible admission before a scan that runs beside its fence"
 
-replace_text replication/planner.cpp 'is_in_sync(activated_.members(), node, report->incarnation())' \
-  'contains(list_serving_nodes(current_), node)'
+replace_text replication/log_survey.cpp 'is_in_sync(activated_.members(), node, report->incarnation())' \
+  'std::ranges::count(list_serving_nodes(current_), node) != 0'
 check_removal "incarnation check"
 
 # Only the first epoch keeps its no-op, because position 0 means that an epoch is not prepared.
 replace_text replication/primary.cpp 'log_.append(std::move(no_op));' \
-  'if (no_op_position_ == 1) { log_.append(std::move(no_op)); } else { --no_op_position_; }'
-replace_text replication/planner.cpp 'LogPoint{activated_.epoch(), activated_.position()}' 'LogPoint{}'
+  'if (no_op_position_ == LogPosition{1}) { log_.append(std::move(no_op)); } else { no_op_position_ = no_op_position_ - 1; }'
+replace_text replication/log_survey.cpp '< get_committed_point()' '< LogPoint{}'
 check_removal "epoch no-op"
+
+replace_text replication/log_survey.cpp 'evidence_.committed' 'LogPoint{}'
+check_removal "recorded commit position"
+
+replace_text replication/planner.cpp 'record_recovery(next);' ''
+check_removal "recorded recoveries, which reveal a forked log"
 
 replace_text replication/deduplication.cpp 'if (request_id.empty())' 'if (true)'
 check_removal "retry deduplication"
@@ -77,7 +83,7 @@ check_removal "recorded activation before commit"
 replace_text replication/planner.cpp 'activated_.epoch() == 0 || !is_published' 'activated_.epoch() == 0 || (false && is_published)'
 check_removal "published activation before a membership change"
 
-replace_text replication/planner.cpp 'required_primary_ = find_later_log();' ''
+replace_text replication/planner.cpp 'required_primary_ = survey_.find_later_log(list_base_voters());' ''
 check_removal "preferring a log beyond the activated epoch after a restore of etcd" --restore-etcd
 
 replace_text replica/vectors/repair_tracker.cpp 'std::max(required_position_, position)' '0 * position'

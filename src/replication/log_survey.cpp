@@ -1,0 +1,86 @@
+#include "replication/log_survey.h"
+
+#include <algorithm>
+
+#include "replication/configuration.h"
+
+namespace driftless {
+
+bool LogSurvey::is_declared_lost(const std::string& node) const {
+  return std::ranges::count(evidence_.lost_nodes, node) != 0;
+}
+
+bool LogSurvey::has_forked_log(const proto::ReplicaReport& report) const {
+  return is_forked(current_, decode_log_point(report.applied()));
+}
+
+const proto::ReplicaReport* LogSurvey::find_report(const std::string& node) const {
+  const auto report = reports_.find(node);
+  return report == reports_.end() || (is_declared_lost(node) && has_forked_log(report->second))
+             ? nullptr
+             : &report->second;
+}
+
+bool LogSurvey::is_lost(const std::string& node) const {
+  return is_declared_lost(node) && find_report(node) == nullptr;
+}
+
+bool LogSurvey::is_serving(const std::string& node) const {
+  const auto* report = find_report(node);
+  return report != nullptr && is_in_sync(activated_.members(), node, report->incarnation());
+}
+
+LogPoint LogSurvey::get_committed_point() const {
+  return std::max(evidence_.committed,
+                  LogPoint{Epoch{activated_.epoch()}, LogPosition{activated_.position()}});
+}
+
+std::optional<std::string> LogSurvey::find_forked_node() const {
+  for (const auto& [node, report] : reports_) {
+    if (has_forked_log(report) && !is_lost(node)) {
+      return node;
+    }
+  }
+  const std::string& node = current_.forked_node();
+  return node.empty() || find_report(node) != nullptr || is_lost(node) ? std::nullopt : std::optional(node);
+}
+
+std::optional<std::string> LogSurvey::find_recovered_primary(const std::vector<std::string>& in_sync_nodes,
+                                                             size_t voter_count) const {
+  std::optional<std::string> best_node;
+  size_t report_count = 0;
+  for (const auto& node : in_sync_nodes) {
+    const auto* report = find_report(node);
+    report_count += is_lost(node) ? 1 : 0;
+    // A report that predates the activated epoch may be a delayed one of an earlier incarnation.
+    if (report == nullptr || is_serving(node) || report->epoch() < activated_.epoch()) {
+      continue;
+    }
+    ++report_count;
+    if (!best_node || get_log_end(*report) > get_log_end(*find_report(*best_node))) {
+      best_node = node;
+    }
+  }
+  if (!best_node || report_count <= voter_count / 2 ||
+      get_log_end(*find_report(*best_node)) < get_committed_point()) {
+    return std::nullopt;
+  }
+  return best_node;
+}
+
+std::optional<std::string> LogSurvey::find_later_log(const std::vector<std::string>& voters) const {
+  std::optional<std::string> best_node;
+  const auto rank_node = [&](const std::string& node) {
+    return std::pair(get_log_end(*find_report(node)), node == current_.primary());
+  };
+  for (const auto& node : voters) {
+    const auto* report = find_report(node);
+    if (report != nullptr && report->last_epoch() > activated_.epoch() &&
+        (!best_node || rank_node(node) > rank_node(*best_node))) {
+      best_node = node;
+    }
+  }
+  return best_node;
+}
+
+}  // namespace driftless

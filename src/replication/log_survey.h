@@ -1,0 +1,47 @@
+// What the reports on a shard prove about its logs: which hold every committed entry, and which have forked.
+#pragma once
+
+#include "replication/planner.h"
+
+namespace driftless {
+
+// The arguments of the constructor must outlive the object.
+class LogSurvey {
+ public:
+  LogSurvey(const proto::ShardConfiguration& current, const ReplicaReports& reports,
+            const ShardEvidence& evidence)
+      : current_(current), activated_(current.activated()), reports_(reports), evidence_(evidence) {}
+
+  // A forked log that the operator has given up counts as absent.
+  const proto::ReplicaReport* find_report(const std::string& node) const;
+  // A node that reports is judged by its log, whatever the operator has declared.
+  bool is_lost(const std::string& node) const;
+  // Whether the node runs an in-sync incarnation of the last activated epoch. No entry committed without it.
+  bool is_serving(const std::string& node) const;
+  // Returns a lower bound of the committed log.
+  LogPoint get_committed_point() const;
+
+  // Returns a node with applied entries that a recovery dropped, also if it has stopped since.
+  std::optional<std::string> find_forked_node() const;
+
+  // Returns the first of the restarted in-sync nodes with the most complete log, once they are a majority of
+  // the voters. One of their disks is then intact, and the old epoch can commit nothing more. A lost node
+  // counts as one that has restarted with an empty disk.
+  std::optional<std::string> find_recovered_primary(const std::vector<std::string>& in_sync_nodes,
+                                                    size_t voter_count) const;
+
+  // Returns the voter with the most complete log among those that go beyond the activated epoch. Such a log
+  // holds every entry of that epoch, and may hold later committed ones that the serving nodes lack.
+  std::optional<std::string> find_later_log(const std::vector<std::string>& voters) const;
+
+ private:
+  bool has_forked_log(const proto::ReplicaReport& report) const;
+  bool is_declared_lost(const std::string& node) const;
+
+  const proto::ShardConfiguration& current_;
+  const proto::ActivatedEpoch& activated_;
+  const ReplicaReports& reports_;
+  const ShardEvidence& evidence_;
+};
+
+}  // namespace driftless
