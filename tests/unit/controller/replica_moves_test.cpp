@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "controller/lost_nodes.h"
 #include "unit/controller/coordinator_harness.h"
 
 namespace driftless {
@@ -115,6 +116,19 @@ TEST(ReplicaMovesTest, drains_through_controller_change_and_removes_stopped_node
   ASSERT_EQ(cluster.run_command(plan_node_removal, "node-1"), "");
   run_until_settled(cluster);
   EXPECT_EQ(cluster.members["gateway-0"].view.find_member("node-1"), nullptr);
+  EXPECT_FALSE(cluster.records.contains("/driftless/state/nodes/node-1"));
+}
+
+TEST(ReplicaMovesTest, rebuilds_lost_node_without_the_rebuild_timeout_and_forgets_it) {
+  CoordinatorHarness cluster(16, 3, 4);
+  run_until_settled(cluster);
+  EXPECT_THAT(cluster.run_command(plan_node_loss, "node-1"), HasSubstr("still running"));
+  cluster.members["node-1"].is_running = false;
+  cluster.run_for(2s);
+  ASSERT_EQ(cluster.run_command(plan_node_loss, "node-1"), "");
+  cluster.run_for(cluster.coordinator->get_options().rebuild_timeout / 2);
+  EXPECT_EQ(cluster.get_pending_condition(), "");
+  EXPECT_THAT(count_replicas(cluster), Each(Pair(testing::Ne("node-1"), 16)));
   EXPECT_FALSE(cluster.records.contains("/driftless/state/nodes/node-1"));
 }
 
