@@ -40,4 +40,11 @@ entries precede the no-op.
 ## Evidence
 
 In the replication simulator, with a write every 300 µs on disks that take up to 40 ms, every scan is confirmed within 5 ms and none is
-repeated. Through the loss of the primary, the slowest takes under 15 ms. `check_removals.sh` removes each of the conditions above.
+repeated. Through the loss of the primary, the slowest takes under 15 ms. Without each condition, this many of 400 seeds have a stale scan:
+
+| Removed | Seeds |
+|---|---|
+| Waiting for every in-sync member | 296 |
+| Reporting indexed, not stored, entries | 215 |
+| Indexing the admission | 6 |
+| Waiting for the epoch's no-op | 3 |

@@ -31,10 +31,16 @@ class Run {
   }
 
  private:
+  // A load balancer is assumed to avoid a lost gateway at once. Its open searches count as refused.
   GatewayModel& select_gateway(Random& random) {
-    return fleet_.get_gateway(
-        scenario_.dedicated_aggregator_count +
-        random.draw_below(scenario_.gateway_count - scenario_.dedicated_aggregator_count));
+    const size_t first_index = scenario_.dedicated_aggregator_count;
+    std::vector<GatewayModel*> gateways;
+    for (size_t index = first_index; index < scenario_.gateway_count; ++index) {
+      if (fleet_.get_gateway(index).get_machine().is_running()) {
+        gateways.push_back(&fleet_.get_gateway(index));
+      }
+    }
+    return gateways.empty() ? fleet_.get_gateway(first_index) : *random.draw_element(gateways);
   }
 
   void schedule_search(Seconds send_time) {

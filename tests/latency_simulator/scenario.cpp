@@ -29,7 +29,12 @@ std::map<std::string, Scenario> create_scenarios() {
   slice.drifted_shard_count = 4;
   Scenario dense_slice = create_fleet(20, 12, 2);
   dense_slice.drifted_shard_count = 2;
+  Scenario small_slice = slice;
+  small_slice.node_core_count = 2;
+  small_slice.gateway_core_count = 4;
+  small_slice.scan_costs = get_exhaustive_scan_costs(100'000);
   return {{"slice", slice},
+          {"small-slice", small_slice},
           {"dense-slice", dense_slice},
           {"width", width},
           {"fleet", create_fleet(400, 400, 12)},
