@@ -24,7 +24,7 @@ using ModelBundlePointer = std::shared_ptr<const ModelBundle>;
 // The pristine model with its reference outputs. Immutable, and so thread-safe. Faults never change it.
 class ModelBundle {
  public:
-  // Validates the version, the checksum and every field. Takes about 15 ms.
+  // Validates the version, the checksum and every field.
   [[nodiscard]] static Result<ModelBundlePointer> parse(std::string bytes);
   [[nodiscard]] static Result<ModelBundlePointer> load(const std::filesystem::path& path);
 

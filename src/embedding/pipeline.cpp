@@ -48,9 +48,11 @@ AlignedRow<double> sum_rows(const ModelParameters& parameters, std::span<const F
 
 // text_count is a power of two, and at most MaxTextCount.
 template <size_t RegisterBytes, size_t MaxTextCount, typename Real>
-void project_sums(const ProjectionMatrix<Real>& matrix, size_t text_count, const AlignedRow<Real>* sums, AlignedRow<Real>* outputs) {
+void project_sums(const ProjectionMatrix<Real>& matrix, size_t text_count, const AlignedRow<Real>* sums,
+                  AlignedRow<Real>* outputs) {
   if (text_count == MaxTextCount) {
-    combine_rows<RegisterBytes, MaxTextCount, Real, FastestMultiplyAdd>(matrix, [&](size_t text, size_t input) { return sums[text][input]; }, outputs);
+    combine_rows<RegisterBytes, MaxTextCount, Real, FastestMultiplyAdd>(
+        matrix, [&](size_t text, size_t input) { return sums[text][input]; }, outputs);
   } else if constexpr (MaxTextCount > 1) {
     project_sums<RegisterBytes, MaxTextCount / 2>(matrix, text_count, sums, outputs);
   }

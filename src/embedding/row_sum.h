@@ -47,7 +47,8 @@ void add_weighted_rows(const ModelParameters& parameters, std::span<const Featur
     Int32Register<Bytes> accumulators[4][kRegisterCount] = {};
     for (size_t feature_index = 0; feature_index < features.size(); ++feature_index) {
       const Feature& feature = features[feature_index];
-      const uint32_t upcoming_row = features[std::min(feature_index + kPrefetchDistance, features.size() - 1)].row;
+      const uint32_t upcoming_row =
+          features[std::min(feature_index + kPrefetchDistance, features.size() - 1)].row;
       prefetch_bytes(&table.rows[upcoming_row][column], kRegisterCount * Bytes);
       const int32_t coefficient =
           table.weights[feature.row] * parameters.frequency_weights[feature.occurrence_count - 1];

@@ -44,6 +44,8 @@ def test_round_trips_passages_and_searches_exactly(start_cluster, sample_passage
         assert (stored.text, stored.metadata, stored.version) == ("Kündigung", {"tags": ["x", 1]}, version)
         answer = client.search("Kündigung", filter={"tags": "x"}, collapse=True, timeout_ms=TIMEOUT_MS)
         assert [(hit.id, hit.copy_count) for hit in answer.hits] == [(passage_id, 2)]
+        (reranked,) = client.search("Kündigung", k=1, rerank=True, timeout_ms=TIMEOUT_MS).hits
+        assert reranked.rerank_score > reranked.score
         assert client.delete_passage(passage_id) > version
         assert client.get_passage(passage_id) is None
         assert client.get_cluster_state()["space"] == answer.space

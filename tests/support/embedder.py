@@ -1,4 +1,4 @@
-"""The embedder of docs/embedding.md, written from that page alone."""
+"""The embedder of docs/embedding.md, which shares no code with the product."""
 
 import hashlib
 import struct

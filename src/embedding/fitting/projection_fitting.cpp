@@ -7,8 +7,8 @@
 namespace driftless {
 namespace {
 
-// Bounds the projection's condition number, and with it the float32 error. It also keeps the dimensions that
-// a small corpus leaves empty, which the hashed rows use. Relative to the mean.
+// A share of the mean variance. Bounds the projection's condition number, and with it the float32 error. It
+// also keeps the dimensions that a small corpus leaves empty, which the hashed rows use.
 constexpr double kMinRelativeVariance = 0.1;
 
 std::shared_ptr<const Projection> quantize_projection(const Eigen::MatrixXd& matrix) {

@@ -121,7 +121,7 @@ void TrainingCorpus::sample_example(uint32_t passage_index, SplitMix& generator,
                                     TrainingExample& example) const {
   const TrainingPassage& passage = passages_[passage_index];
   const PositionRange query = sample_query_range(passage, generator);
-  std::array<bool, kMaxPassageLength> is_kept;
+  std::array<uint8_t, kMaxPassageLength> is_kept;
   std::generate_n(is_kept.begin(), passage.position_count,
                   [&] { return !generator.draw_boolean(kPassageDropout); });
   if (generator.draw_boolean(kQueryRemovalProbability)) {

@@ -26,7 +26,7 @@ class PlainWords {
   template <size_t Bytes>
   void compute_tokens(std::span<const uint32_t> boundaries, uint32_t max_word_length, uint32_t stem_length);
 
-  // Per run. The first three are the eight bytes at its begin, before its end, and around its boundaries.
+  // Per run. Its first eight bytes, its last eight, and those around its boundaries.
   std::vector<uint64_t> prefixes_;
   std::vector<uint64_t> suffixes_;
   std::vector<uint64_t> contexts_;

@@ -1,0 +1,23 @@
+# Re-ranking
+
+**Problem.** 128 dimensions cannot hold every exact term, so BM25 wins on CUAD, STARD and party names. The gateway has the texts
+of the top 50 anyway, but a score must not depend on the shard count, or on passages that the caller's wall hides.
+
+All statistics come from the bundle. Terms are matched by key, not by row, so words and pairs that the fit never saw count too.
+The pristine bundle's tokenizer is used, which no injected fault reaches.
+
+One change at a time from a BM25 weight of 0.5, k1 1.2, b 0.75, and weights of 0.25 for whole words and pairs.
+[embedding-model.md](embedding-model.md) defines the columns.
+
+| Change | Mean | ACORD | CUAD | MAUD | STARD | Phrases | Names |
+|---|---|---|---|---|---|---|---|
+| No re-ranking | 574 | 637 | 443 | 532 | 424 | 823 | 750 |
+| None | 606 | 678 | 488 | 527 | 515 | 928 | 896 |
+| BM25 weight 0.25 | 598 | 675 | 472 | 538 | 495 | 922 | 884 |
+| BM25 weight 0.7 | 608 | 681 | 500 | 519 | 523 | 932 | 896 |
+| b 0.4 | 614 | 691 | 499 | 528 | 518 | 933 | 892 |
+| k1 0.7 | 607 | 687 | 494 | 530 | 517 | 928 | 899 |
+| No whole words | 603 | 676 | 484 | 527 | 515 | 918 | 871 |
+| No pairs | 610 | 676 | 505 | 524 | 515 | 920 | 885 |
+
+**Decision.** A weight of 0.6 and b 0.5, which give a mean of 613. Pairs stay for phrases and names.
