@@ -13,13 +13,17 @@ import sys
 import time
 from pathlib import Path
 
+from support.network import ISOLATION_PREFIX
+
 from .administrator import Administrator
 from .checker import Checker
+from .client_processes import run_client_process, run_final_process, run_load_process
 from .dataset import fit_models, generate_texts
+from .deployment import Deployment
 from .fault_injector import FaultInjector
 from .pair_monitor import PairMonitor
 from .scenario import SCENARIOS
-from .workload import Settings, run_client_process, run_final_process, run_load_process
+from .workload import Settings
 
 CLIENT_PROCESS_COUNT = 4
 
@@ -114,29 +118,37 @@ def check_history(directory, codes, shard_count):
     return checker.check_records(records), checker.counts
 
 
+def build_local_round(deployment, administrator, generator, settings):
+    """Return the function that runs one round of faults on deployment."""
+    from .maintenance import Maintenance  # A deployed cluster is audited without the package zstandard.
+
+    scenario = settings.scenario
+    maintenance = Maintenance(deployment, administrator, generator, settings)
+    fault_injector = FaultInjector(deployment, administrator, generator, scenario.has_restores)
+    fault_injector.save_etcd_snapshot()
+    run_round = maintenance.run_damage_round if scenario.has_file_damage else fault_injector.run_round
+    return (
+        functools.partial(maintenance.run_erasure_during, run_round) if scenario.has_features else run_round
+    )
+
+
 def main():
     arguments = parse_arguments()
-    if not arguments.gateways:
-        # A deployed cluster is audited without tests/support.
-        from support.network import ISOLATION_PREFIX
-
-        from .deployment import Deployment
-
-        if "DRIFTLESS_AUDIT_ISOLATED" not in os.environ:
-            os.environ["DRIFTLESS_AUDIT_ISOLATED"] = "1"
-            os.execvp(ISOLATION_PREFIX[0], [*ISOLATION_PREFIX, sys.executable, "-m", "audit", *sys.argv[1:]])
+    if not arguments.gateways and "DRIFTLESS_AUDIT_ISOLATED" not in os.environ:
+        os.environ["DRIFTLESS_AUDIT_ISOLATED"] = "1"
+        os.execvp(ISOLATION_PREFIX[0], [*ISOLATION_PREFIX, sys.executable, "-m", "audit", *sys.argv[1:]])
     directory = arguments.output_directory.resolve()
     directory.mkdir(parents=True)
     generator = random.Random(arguments.seed)
     scenario = SCENARIOS[arguments.scenario]
     texts = generate_texts(arguments.seed, scenario.text_count)
-    model_paths, codes = fit_models(arguments.binary, texts, directory)
+    model_paths, codes = fit_models(arguments.binary, texts, directory, scenario.has_features)
     if arguments.gateways:
         gateways = dict(gateway.split("=", 1) for gateway in arguments.gateways)
-        metrics_urls = arguments.node_metrics
+        metrics_urls, foreign_urls = arguments.node_metrics, []
     else:
         deployment = Deployment(arguments.binary, directory, scenario)
-        metrics_urls = deployment.metrics_urls
+        metrics_urls, foreign_urls = deployment.metrics_urls, deployment.foreign_urls
         gateways = dict(zip(deployment.list_names("gateway"), deployment.urls, strict=True))
     urls = list(gateways.values())
 
@@ -145,16 +157,21 @@ def main():
             urls, list(gateways), random.Random(generator.random()), model_paths, log_file, scenario
         )
         administrator.prepare_cluster()
+        settings = Settings(
+            urls,
+            administrator.secrets,
+            texts,
+            administrator.shard_count,
+            arguments.seed,
+            directory,
+            scenario,
+            foreign_urls,
+        )
         if arguments.gateways:
             run_fault_round = functools.partial(administrator.run_api_faults, 15)
         else:
-            fault_injector = FaultInjector(deployment, administrator, generator, scenario.has_restores)
-            fault_injector.save_etcd_snapshot()
-            run_fault_round = fault_injector.run_round
+            run_fault_round = build_local_round(deployment, administrator, generator, settings)
         administrator.revoke_key()
-        settings = Settings(
-            urls, administrator.secrets, texts, administrator.shard_count, arguments.seed, directory, scenario
-        )
         (directory / "secrets.json").write_text(json.dumps(administrator.secrets))
         violations = record_history(
             settings, administrator, run_fault_round, metrics_urls, arguments.duration_s

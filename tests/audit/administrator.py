@@ -5,7 +5,8 @@ import json
 import time
 
 from .client import Client
-from .dataset import RARE_WORDS, WALL
+from .dataset import RARE_WORDS
+from .metadata import PLAIN_WALL, WALL
 
 # Longer than the controller's failure timeout, so that a state from before a crash does not count.
 STABLE_PERIOD_S = 2.5
@@ -63,10 +64,11 @@ class Administrator:
             self.wait_until_healthy(is_upgrade_allowed=False)
         for name, fields in (
             ("admin", {"role": "admin"}),
-            ("walled", {"role": "write", **WALL}),
+            ("walled", {"role": "write", **(WALL if self._scenario.has_features else PLAIN_WALL)}),
             ("revoked", {"role": "read"}),
         ):
             self.secrets[name] = self._require_success("POST", "/v1/keys", {"name": name, **fields})["secret"]
+        self.secrets["foreign"] = self.secrets["admin"]  # Its name in requests to another cluster.
 
     def revoke_key(self):
         self._require_success("DELETE", "/v1/keys/revoked")
@@ -120,6 +122,24 @@ class Administrator:
         detail = [path, body if isinstance(body, dict) else None, response.status, response.body.decode()]
         (self.log_fault if response.status == 200 else self.log_event)(kind, detail)
 
+    def start_erasure(self):
+        return self._require_success("POST", "/v1/erasures")["id"]
+
+    def wait_for_erasure(self, erasure_id):
+        self._poll_until(f"/v1/erasures/{erasure_id}", lambda erasure: erasure["done"])
+        self.log_event("erased", erasure_id)
+
+    def drain_node(self, name):
+        """Return once name hosts no replica."""
+        self._require_success("PUT", f"/v1/drains/{name}")
+        self._poll_until(
+            "/v1/cluster",
+            lambda state: all(
+                replica["node"] != name for shard in state["shards"] for replica in shard["replicas"]
+            ),
+        )
+        self.log_fault("drain", name)
+
     def cancel_drain(self, name):
         self._require_success("DELETE", f"/v1/drains/{name}")
 
@@ -141,6 +161,14 @@ class Administrator:
                 raise TimeoutError(
                     f"no recovery within {self._scenario.recovery_timeout_s} s: {json.dumps(state)}"
                 )
+            time.sleep(0.2)
+
+    def _poll_until(self, path, is_finished):
+        timeout_s = self._scenario.recovery_timeout_s
+        deadline = time.monotonic() + timeout_s
+        while not is_finished(reply := self._require_success("GET", path)):
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"{path} reports unfinished work after {timeout_s} s: {json.dumps(reply)}")
             time.sleep(0.2)
 
     def _require_success(self, method, path, body=None):

@@ -1,16 +1,29 @@
-"""Checks the records of writes, gets and exports, and passes the searches to SearchChecker."""
+"""Checks the records of writes, gets, exports and erasures, and passes the other reads to their checkers."""
 
 import collections
 import json
 from math import inf
 
 from .client import CONNECTION_LOST, NOT_SENT
-from .dataset import METADATA, build_metadata, compute_shard, is_inside_wall
+from .condition_checker import check_conditions
+from .dataset import compute_shard
+from .metadata import METADATA, build_metadata, is_inside_wall
 from .recorder import is_unapplied
 from .search_checker import SearchChecker
+from .selection_checker import check_count, check_list
+from .state_table import StateTable
 from .visibility import Write, bound_visibility
 
 FAILURE_STATUSES = {NOT_SENT, CONNECTION_LOST, 429, 500, 503}
+READ_COUNT_NAMES = {
+    "get": "gets",
+    "search": "searches",
+    "export": "exports",
+    "count": "counts",
+    "list": "lists",
+    "erasure": "erasures",
+}
+SELECTION_CHECKS = {"count": check_count, "list": check_list}
 
 
 def list_passages(record):
@@ -38,10 +51,11 @@ class Checker:
             if record["operation"] == "write":
                 self._add_attempt(record)
         for write in self._writes.values():
-            initial_state = Write("initial", write.id, version=-1, visible_from=-inf, applied_by=-inf)
-            self._writes_by_id.setdefault(write.id, [initial_state]).append(write)
+            self._get_writes(write.id).append(write)
         reads = [
-            record for record in records if record["operation"] != "write" and record["status"] in (200, 404)
+            record
+            for record in records
+            if record["operation"] in READ_COUNT_NAMES and record["status"] in (200, 404)
         ]
         reads = [record for record in reads if record["status"] == 404 or self._add_observations(record)]
         self._bound_all_writes()
@@ -57,9 +71,14 @@ class Checker:
         answers = [record for record in reads if record["status"] == 200]
         for record in answers:
             self._check_read(record)
-        states = [write for writes in self._writes_by_id.values() for write in writes]
+        table = StateTable(
+            [write for writes in self._writes_by_id.values() for write in writes], self._shard_count
+        )
         searches = [record for record in answers if record["operation"] == "search"]
-        SearchChecker(states, self._codes, self._shard_count, self._report).check_searches(searches)
+        SearchChecker(table, self._writes, self._codes, self._report).check_searches(searches)
+        for record in answers:
+            if (check := SELECTION_CHECKS.get(record["operation"])) and (violation := check(table, record)):
+                self._report(*violation, record)
         self.counts["gets checked"] += len(absent_gets)
         self.counts["partial searches checked"] = sum(record["reply"]["partial"] for record in searches)
         self.counts["writes applied"] = sum(write.applied_by < inf for write in self._writes.values())
@@ -72,12 +91,23 @@ class Checker:
     def _report(self, kind, detail, record=None):
         self.violations.append({"kind": kind, "detail": detail, "record": record})
 
+    def _get_writes(self, passage_id):
+        """Return the writes of passage_id, of which the first is its initial absence."""
+        if passage_id not in self._writes_by_id:
+            initial_state = Write("initial", passage_id, version=-1, visible_from=-inf, applied_by=-inf)
+            self._writes_by_id[passage_id] = [initial_state]
+        return self._writes_by_id[passage_id]
+
     def _check_status(self, record):
         operation, status = record["operation"], record["status"]
         self.counts["operations"] += 1
         self.counts[f"{operation} status {status}"] += 1
-        if record["key"] in ("revoked", "anonymous"):
+        if record["key"] in ("revoked", "anonymous", "foreign"):
             expected_statuses = {401}
+        elif operation == "access":
+            expected_statuses = {403} if record["key"] == "walled" else {200}
+        elif operation == "write" and any("condition" in line for line in record["lines"]):
+            expected_statuses = {200, 412}
         elif operation == "write":
             expected_statuses = {200, 403} if record["key"] == "walled" else {200}
         elif operation == "get":
@@ -95,6 +125,12 @@ class Checker:
         reply = record["reply"]
         if "acknowledged" in reply and reply["acknowledged"] != record["statuses"].count(200):
             self._report("malformed_reply", "a line is neither acknowledged nor listed in errors", record)
+        for name, (count, minimum_count, maximum_count) in record.get("counts", {}).items():
+            self.counts[f"{record['path']} {name} checked"] += 1
+            if not minimum_count <= count <= maximum_count:
+                self._report(
+                    "wrong_count", f"expected {name} from {minimum_count} to {maximum_count}", record
+                )
         previous_lines = {}
         for line, status in zip(record["lines"], record["statuses"], strict=True):
             write = self._writes.setdefault(
@@ -104,12 +140,19 @@ class Checker:
                 if status == 200:
                     self._report("forbidden_write_acknowledged", line["tag"], record)
                 continue
+            write.first_attempt_start = min(write.first_attempt_start, record["start"])
+            write.last_attempt_end = max(write.last_attempt_end, record["end"])
+            write.condition = line.get("condition")
+            if status == 412 and write.condition is not None:
+                # A repeat gets the outcome of the first attempt, so no attempt was applied.
+                write.is_condition_failed, write.visible_from = True, inf
+                continue
             if status != 200 and status not in FAILURE_STATUSES:
                 self._report("unexpected_status", f"valid line {line['tag']} has status {status}", record)
             if write.id in previous_lines:
                 previous_lines[write.id].next_line = write
             previous_lines[write.id] = write
-            if not is_unapplied(status):
+            if not is_unapplied(status) and not write.is_condition_failed:
                 write.visible_from = min(write.visible_from, record["start"])
             if status == 200:
                 write.applied_by = min(write.applied_by, record["end"])
@@ -151,6 +194,8 @@ class Checker:
             versions = [write.version for write in writes if write.version is not None]
             if len(set(versions)) != len(versions):
                 self._report("duplicate_version", f"ID {writes[0].id!r}")
+            for violation in check_conditions(writes):
+                self._report(*violation)
             for write in writes:
                 if write.applied_by < write.visible_from:
                     self._report("version_order", f"{write} has a lower version than an earlier write")
@@ -164,7 +209,7 @@ class Checker:
         start, end = record["start"], record["end"]
         return [
             write
-            for write in self._writes_by_id[passage_id]
+            for write in self._get_writes(passage_id)
             if write.visible_until >= start
             and write.visible_from <= end
             and (write.text is None or is_walled and not is_inside_wall(METADATA[write.metadata]))
@@ -177,7 +222,7 @@ class Checker:
 
     def _check_read(self, record):
         operation = record["operation"]
-        self.counts[{"get": "gets", "search": "searches", "export": "exports"}[operation] + " checked"] += 1
+        self.counts[f"{READ_COUNT_NAMES[operation]} checked"] += 1
         for passage in list_passages(record):
             write = self._writes[passage["metadata"]["tag"]]
             if not write.is_visible_during(record):
@@ -187,7 +232,25 @@ class Checker:
             expected = (record["id"], compute_shard(record["id"], self._shard_count), True)
             if (passage["id"], passage["shard"], passage["space"] in self._codes) != expected:
                 self._report("malformed_reply", "wrong id, shard or space", record)
+        elif operation == "erasure":
+            self._check_erasure(record)
         elif operation == "export":
             for passage_id in self._writes_by_id.keys() - {passage["id"] for passage in record["passages"]}:
                 if compute_shard(passage_id, self._shard_count) == record["shard"]:
                     self._check_absence("missing_from_export", passage_id, record)
+
+    def _check_erasure(self, record):
+        """No file holds a write that was replaced, and not sent again, before the erasure began."""
+        if not record["tags_by_path"]:
+            self._report("malformed_reply", "the search of the files found no live passage either")
+        for path, tags in record["tags_by_path"].items():
+            writes = [self._writes[tag] for tag in tags if tag in self._writes]
+            self.counts["stored tags checked"] += len(writes)
+            if erased := [
+                write
+                for write in writes
+                if write.applied_by < inf
+                and max(write.visible_until, write.last_attempt_end) < record["start"]
+            ]:
+                detail = f"{path} has {len(erased)} writes replaced before {record['start']}: {erased[:3]}"
+                self._report("erased_passage_found", detail)

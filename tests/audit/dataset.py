@@ -1,4 +1,4 @@
-"""The fixed IDs, texts, metadata and filters of an audit, and the codes that `model embed` gives the texts."""
+"""The fixed IDs and texts of an audit, and the codes that `model embed` gives the texts."""
 
 import json
 import random
@@ -6,43 +6,19 @@ import subprocess
 
 import numpy as np
 import xxhash
+from support.format1_model import write_format1_model
 
 # The models are fitted on these first texts, and many passages share each of them.
 COMMON_TEXT_COUNT = 4000
 RARE_WORDS = ["estoppel", "novation", "usufruct"]
 ID_PREFIXES = ["doc-", "Doc/", "a b?%#", "é", "\uff5e", "\U0001f4c4"]
-METADATA = [
-    {"type": type_name, "client": client, "amount": amount, "offices": offices}
-    for type_name in ("license", "lease", "loan")
-    for client in ("acme", "globex", "initech")
-    for amount in (7, 1000, 4999.5, 5000)
-    for offices in (["paris"], ["rome", "oslo"])
-]
-# Each entry is a filter and a predicate with the same meaning.
-FILTERS = [
-    (None, lambda metadata: True),
-    ({"type": "lease"}, lambda metadata: metadata["type"] == "lease"),
-    ({"type": ["license", "loan"]}, lambda metadata: metadata["type"] != "lease"),
-    ({"client": {"none_of": ["globex"]}}, lambda metadata: metadata["client"] != "globex"),
-    ({"amount": {"gte": 1000, "lt": 5000}}, lambda metadata: 1000 <= metadata["amount"] < 5000),
-    (
-        {"amount": "7", "offices": "oslo", "client": "initech"},
-        lambda metadata: (
-            (metadata["amount"], metadata["offices"][0], metadata["client"]) == (7, "rome", "initech")
-        ),
-    ),
-    ({"type": "absent"}, lambda metadata: False),
-]
-WALL = {"allow": {"type": ["license", "lease"]}, "deny": {"client": "acme"}}
+DOCUMENT_PREFIX = "contracts/"
+# A paragraph above this size becomes one passage of its document.
+MIN_PARAGRAPH_BYTES = 200
 
 
-def is_inside_wall(metadata):
-    return metadata["type"] != "loan" and metadata["client"] != "acme"
-
-
-def build_metadata(metadata_index, tag):
-    """Return the metadata of a put. The unique tag identifies the write in every later reply."""
-    return {**METADATA[metadata_index], "tag": tag}
+def find_document_id(passage_id):
+    return passage_id.rpartition("#")[0] if passage_id.startswith(DOCUMENT_PREFIX) else None
 
 
 def compute_shard(passage_id, shard_count):
@@ -97,8 +73,8 @@ def generate_texts(seed, text_count):
     return [" ".join(word_list) + f" §{index}." for index, word_list in enumerate(word_lists)]
 
 
-def fit_models(binary, texts, directory):
-    """Fit two models. Return their bundle paths and the codes of texts, both by space ID."""
+def fit_models(binary, texts, directory, has_format1_model):
+    """Create two models. Return their bundle paths and the codes of texts, both by space ID."""
     text_path, common_text_path = directory / "texts.jsonl", directory / "common-texts.jsonl"
     lines = [json.dumps({"id": index, "text": text}) + "\n" for index, text in enumerate(texts)]
     text_path.write_text("".join(lines))
@@ -106,9 +82,12 @@ def fit_models(binary, texts, directory):
     model_paths, codes = {}, {}
     for seed in (1, 2):
         model_path, code_path = directory / f"{seed}.model", directory / f"{seed}.codes"
-        subprocess.check_output(
-            [binary, "model", "fit", common_text_path, "--output", model_path, "--seed", str(seed)]
-        )
+        if has_format1_model and seed == 1:
+            write_format1_model(model_path)
+        else:
+            subprocess.check_output(
+                [binary, "model", "fit", common_text_path, "--output", model_path, "--seed", str(seed)]
+            )
         subprocess.check_output(
             [binary, "model", "embed", "--model", model_path, text_path, "--output", code_path]
         )

@@ -6,8 +6,11 @@ import signal
 import subprocess
 
 from support.network import LOOPBACK_SETUP, Host, run_script
+from support.waiting import wait_until
 
 RPC_PORT, HTTP_PORT, ETCD_CLIENT_PORT, ETCD_PEER_PORT = 13000, 13001, 13002, 13003
+# They have hosts and directories of their own, and the --name of the first process of their role.
+LEFTOVER_NAMES = ["controller-leftover", "node-leftover", "gateway-leftover"]
 
 
 def run_etcdctl(*arguments):
@@ -24,14 +27,26 @@ class Deployment:
         self._process_counts = {"etcd": 3, "controller": 2, "node": scenario.node_count, "gateway": 3}
         self.names = [name for role in self._process_counts for name in self.list_names(role)]
         self.directory = directory
-        self._binary = binary
-        self._hosts = {name: Host(index) for index, name in enumerate(self.names)}
+        self.binary = binary
+        self._leftover_names = LEFTOVER_NAMES if scenario.has_leftovers else []
+        self._hosts = {name: Host(index) for index, name in enumerate(self.names + self._leftover_names)}
         self._processes = {}
         self._cut_links = set()
         self.urls = self._list_addresses("gateway", HTTP_PORT, "http://")
         self.metrics_urls = [f"{url}/metrics" for url in self._list_addresses("node", HTTP_PORT, "http://")]
+        self.foreign_urls = []
         (directory / "logs").mkdir()
+        if scenario.has_leftovers:
+            self.foreign_urls = [f"http://{self._hosts['gateway-leftover'].address}:{HTTP_PORT}"]
+            self._run_replaced_cluster()
         self.start_processes(self.names)
+
+    def get_data_directory(self, name):
+        return self.directory / "data" / name
+
+    def restart_leftovers(self):
+        self.kill_processes(self._leftover_names)
+        self.start_processes(self._leftover_names)
 
     def list_names(self, role):
         return [f"{role}-{index}" for index in range(self._process_counts[role])]
@@ -82,9 +97,21 @@ class Deployment:
         names = self.list_names("etcd")
         self.kill_processes(names)
         for name in names:
-            shutil.rmtree(self.directory / "data" / name)
+            shutil.rmtree(self.get_data_directory(name))
             run_etcdctl("snapshot", "restore", path, *self._build_etcd_member_arguments(name))
         self.start_processes(names)
+
+    def _run_replaced_cluster(self):
+        """Run a cluster that the leftovers join, then delete all its other processes and their data."""
+        names = self.names + self._leftover_names
+        self.start_processes(names)
+        paths = [self.get_data_directory(name) / "view" for name in names if not name.startswith("etcd")]
+        wait_until(lambda: all(path.exists() for path in paths), "every process has joined")
+        command = [self.binary, "search", "lease", "--require-full", "--url", self.foreign_urls[0]]
+        wait_until(lambda: subprocess.run(command, capture_output=True).returncode == 0, "answers are full")
+        self.kill_processes(self.names)
+        for name in self.names:
+            shutil.rmtree(self.get_data_directory(name))
 
     def _build_etcd_member_arguments(self, name):
         peer_urls = dict(
@@ -92,7 +119,7 @@ class Deployment:
         )
         return [
             f"--name={name}",
-            f"--data-dir={self.directory / 'data' / name}",
+            f"--data-dir={self.get_data_directory(name)}",
             f"--initial-advertise-peer-urls={peer_urls[name]}",
             "--initial-cluster=" + ",".join(map("=".join, peer_urls.items())),
         ]
@@ -102,7 +129,7 @@ class Deployment:
 
     def _build_command(self, name):
         role, address = name.split("-")[0], self._hosts[name].address
-        data_directory = self.directory / "data" / name
+        data_directory = self.get_data_directory(name)
         if role == "etcd":
             client_url, peer_url = (f"http://{address}:{port}" for port in (ETCD_CLIENT_PORT, ETCD_PEER_PORT))
             return [
@@ -110,7 +137,12 @@ class Deployment:
                 *(f"--listen-client-urls={client_url}", f"--advertise-client-urls={client_url}"),
                 *self._build_etcd_member_arguments(name),
             ]
-        command = [self._binary, role, f"--name={name}", f"--data-directory={data_directory}"]
+        command = [
+            self.binary,
+            role,
+            "--name=" + name.replace("leftover", "0"),
+            f"--data-directory={data_directory}",
+        ]
         if role == "controller":
             return [
                 *(*command, f"--listen={address}:{RPC_PORT}", "--enable-fault-injection", "--replicas=3"),

@@ -4,7 +4,11 @@ import json
 import urllib.parse
 
 from .client import NOT_SENT
-from .dataset import FILTERS, build_metadata
+from .dataset import find_document_id
+from .metadata import FILTERS, build_metadata
+
+# The `condition` of a line is this, or the version that it must replace.
+MUST_BE_ABSENT = "absent"
 
 
 def is_unapplied(status):
@@ -13,6 +17,14 @@ def is_unapplied(status):
 
 def build_passage_path(passage_id):
     return "/v1/passages/" + urllib.parse.quote(passage_id, safe="")
+
+
+def compact_passage(passage, text_indexes):
+    """Replace the text by its index, and a correct field `document` by the ID's suffix in the tag."""
+    metadata = dict(passage["metadata"])
+    if (document_id := find_document_id(passage["id"])) and metadata.pop("document", None) == document_id:
+        metadata["tag"] += passage["id"].removeprefix(document_id)
+    return {**passage, "text": text_indexes.get(passage["text"], passage["text"]), "metadata": metadata}
 
 
 class Recorder:
@@ -25,31 +37,78 @@ class Recorder:
         self._output = output
         self._export_timeout_s = export_timeout_s
 
-    def send_write(self, lines, is_bulk, idempotency_key=None, key="admin"):
+    def send_write(self, lines, is_bulk, idempotency_key=None, key="admin", timeout_s=None):
         """Send one attempt, and return each line's status.
 
         A line has `tag`, `id`, `text` (None for a delete), `metadata`, and `must_reject` if it is not allowed.
+        Outside a bulk request, it may have a `condition`.
         """
         headers = {"Idempotency-Key": idempotency_key} if idempotency_key else {}
         bodies = [self._build_body(line) for line in lines]
+        if (condition := lines[0].get("condition")) is not None:
+            headers |= (
+                {"If-None-Match": "*"} if condition == MUST_BE_ABSENT else {"If-Match": f'"{condition}"'}
+            )
+        path = build_passage_path(lines[0]["id"])
         if is_bulk:
-            body = "\n".join(json.dumps(body) for body in bodies).encode()
-            response = self._client.send_request("POST", "/v1/bulk", body, key, headers)
+            request = "POST", "/v1/bulk", "\n".join(json.dumps(body) for body in bodies).encode()
         elif lines[0]["text"] is None:
-            response = self._client.send_request(
-                "DELETE", build_passage_path(lines[0]["id"]), None, key, headers
-            )
+            request = "DELETE", path, None
         else:
-            body = {field: bodies[0][field] for field in ("text", "metadata")}
-            response = self._client.send_request(
-                "PUT", build_passage_path(lines[0]["id"]), body, key, headers
-            )
+            request = "PUT", path, {field: bodies[0][field] for field in ("text", "metadata")}
+        response = self._client.send_request(*request, key, headers, timeout_s)
         reply = response.parse_json() if response.status == 200 else {}
         statuses = [response.status] * len(lines)
         for error in reply.get("errors", []):
             statuses[error["line"] - 1] = error["status"]
         self._record("write", response, key, lines=lines, statuses=statuses, reply=reply)
         return statuses
+
+    def send_document(self, document_id, texts, metadata_index, tag, max_passage_count):
+        """Write a document with one paragraph per text index, or delete it if there is none. Return the status."""
+        body = {"id": document_id, "delete": True}
+        if texts:
+            text = "\r\n\r\n".join(self._texts[index] for index in texts)
+            body = {"id": document_id, "text": text, "metadata": build_metadata(metadata_index, tag)}
+        lines = [
+            {
+                "tag": f"{tag}#{index}",
+                "id": f"{document_id}#{index}",
+                "text": text,
+                "metadata": metadata_index,
+            }
+            for index, text in enumerate(texts + [None] * (max_passage_count - len(texts)))
+        ]
+        expected_counts = {"acknowledged": (1, 1), "passage_count": (len(texts), len(texts))}
+        return self._send_compound_write("/v1/documents", body, "admin", lines, expected_counts)
+
+    def send_filtered_delete(self, search_filter, lines, key, attempt_index):
+        """Delete the matches, for which lines has one delete each. Return the status."""
+        expected_counts = {"deleted_count": (0 if attempt_index else len(lines), len(lines))}
+        return self._send_compound_write("/v1/delete", {"filter": search_filter}, key, lines, expected_counts)
+
+    def send_count(self, filter_index, key):
+        response = self._client.send_request("POST", "/v1/count", {"filter": FILTERS[filter_index][0]}, key)
+        count = response.parse_json()["count"] if response.status == 200 else None
+        return self._record("count", response, key, filter=filter_index, count=count)
+
+    def send_list(self, filter_index, limit, key, previous_page):
+        body = {"filter": FILTERS[filter_index][0], "limit": limit}
+        if previous_page:
+            body["cursor"] = previous_page["next_cursor"]
+        response = self._client.send_request("POST", "/v1/list", body, key)
+        page = response.parse_json() if response.status == 200 else {"passages": [], "next_cursor": None}
+        page["passages"] = [self._compact_passage(passage) for passage in page["passages"]]
+        after_id = previous_page and previous_page["passages"][-1]["id"]
+        return self._record(
+            "list", response, key, filter=filter_index, limit=limit, after_id=after_id, **page
+        )
+
+    def send_access_request(self, method, path, body, key, timeout_s=None):
+        """Send a request of which only the status is checked, and return the response."""
+        response = self._client.send_request(method, path, body, key, timeout_s=timeout_s)
+        self._record("access", response, key, method=method, path=path)
+        return response
 
     def send_get(self, passage_id, key="admin"):
         response = self._client.send_request("GET", build_passage_path(passage_id), key=key)
@@ -98,6 +157,17 @@ class Recorder:
                     "export", response, "admin", shard=shard, passages=list(passages.values())
                 )
 
+    def _send_compound_write(self, path, body, key, lines, expected_counts):
+        """Record the request as a write of lines. expected_counts has the bounds of fields of its reply."""
+        response = self._client.send_request("POST", path, body, key)
+        reply = response.parse_json() if response.status == 200 else {}
+        counts = {name: (reply.get(name, -1), *bounds) for name, bounds in expected_counts.items() if reply}
+        statuses = [response.status] * len(lines)
+        self._record(
+            "write", response, key, lines=lines, statuses=statuses, reply={}, path=path, counts=counts
+        )
+        return response.status
+
     def _build_body(self, line):
         if line["text"] is None:
             return {"id": line["id"], "delete": True}
@@ -107,7 +177,7 @@ class Recorder:
         return {"id": line["id"], "text": self._texts[line["text"]], "metadata": metadata}
 
     def _compact_passage(self, passage):
-        return {**passage, "text": self._text_indexes.get(passage["text"], passage["text"])}
+        return compact_passage(passage, self._text_indexes)
 
     def _record(self, operation, response, key, **fields):
         record = {"operation": operation, "start": response.start, "end": response.end, "url": response.url}

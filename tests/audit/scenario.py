@@ -1,6 +1,6 @@
 """The cluster sizes and workloads that an audit can run."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 
 @dataclass(frozen=True)
@@ -22,6 +22,13 @@ class Scenario:
     has_restores: bool = False
     # The timeout of one page of an export. None selects the client's default.
     export_timeout_s: float | None = None
+    # Adds the clients of feature_workload.py, metadata in other programs' spellings, a model of format 1, and
+    # erasures.
+    has_features: bool = False
+    # Replaces the rounds of faults by those of Maintenance.run_damage_round.
+    has_file_damage: bool = False
+    # A node, a gateway and a controller of a replaced cluster keep running.
+    has_leftovers: bool = False
 
 
 SCENARIOS = {
@@ -47,3 +54,16 @@ SCENARIOS = {
         export_timeout_s=4,
     ),
 }
+SCENARIOS["features"] = replace(SCENARIOS["aggregated"], has_features=True, has_leftovers=True)
+SCENARIOS["large_features"] = replace(SCENARIOS["large"], has_features=True)
+# Each shard has enough versions for a text pack.
+SCENARIOS["damage"] = Scenario(
+    shard_count=4,
+    node_count=4,
+    id_count=40_000,
+    think_time_s=0.03,
+    export_timeout_s=4,
+    has_features=True,
+    has_file_damage=True,
+    has_leftovers=True,
+)

@@ -5,19 +5,13 @@ from math import inf
 
 import numpy as np
 
-from .dataset import FILTERS, METADATA, compute_shard, is_inside_wall
+from .metadata import FILTERS
+from .state_table import get_metadata_mask
 
 EXCLUSION_REASONS = {"unverified", "drifted", "repairing", "overloaded", "unreachable"}
 BATCH_SIZE = 200
 PROCESS_COUNT = 4
-STATE_TYPE = [
-    ("id", "i8"),
-    ("shard", "i8"),
-    ("text", "i8"),
-    ("metadata", "i8"),
-    ("from", "f8"),
-    ("until", "f8"),
-]
+MIN_RERANK_DEPTH = 50
 
 
 def compute_distances(vectors, norms, queries):
@@ -48,33 +42,21 @@ def check_batch_in_worker(batch):
 
 
 class SearchChecker:
-    """writes have their final visibility bounds. report(kind, detail, record) receives each violation."""
+    """writes are by tag. report(kind, detail, record) receives each violation."""
 
-    def __init__(self, writes, codes, shard_count, report):
-        self._ids = sorted({write.id for write in writes}, key=str.encode)
-        self._id_ranks = {passage_id: rank for rank, passage_id in enumerate(self._ids)}
-        self._shards = {passage_id: compute_shard(passage_id, shard_count) for passage_id in self._ids}
-        self._shard_count = shard_count
+    def __init__(self, table, writes, codes, report):
+        self._table = table
+        self._writes = writes
         self._report = report
         self._vectors = {space: space_codes.astype(np.float32) for space, space_codes in codes.items()}
         self._norms = {space: (vectors * vectors).sum(axis=1) for space, vectors in self._vectors.items()}
-        self._filter_masks = np.array(
-            [[predicate(metadata) for metadata in METADATA] for _, predicate in FILTERS]
-        )
-        self._wall_mask = np.array([is_inside_wall(metadata) for metadata in METADATA])
-        rows = [
-            (self._id_ranks[write.id], self._shards[write.id], -1 if write.text is None else write.text)
-            + (write.metadata, write.visible_from, write.visible_until)
-            for write in writes
-        ]
-        states = np.array(rows, dtype=STATE_TYPE)
-        order = np.argsort(states["id"])
-        self._states = {name: states[name][order] for name, _ in STATE_TYPE}
-        order = np.argsort(states["text"])
-        self._states_by_text = {name: states[name][order] for name in ("text", "id", "metadata")}
 
     def check_searches(self, records):
-        records = sorted(records, key=lambda record: record["start"])
+        rerank_scores = {}
+        records = [
+            self._undo_reranking(record, rerank_scores) if record["options"].get("rerank") else record
+            for record in sorted(records, key=lambda record: record["start"])
+        ]
         batches = [records[offset : offset + BATCH_SIZE] for offset in range(0, len(records), BATCH_SIZE)]
         with ProcessPoolExecutor(PROCESS_COUNT, initializer=set_worker_checker, initargs=(self,)) as executor:
             for violations in executor.map(check_batch_in_worker, batches):
@@ -84,8 +66,10 @@ class SearchChecker:
     def check_batch(self, batch):
         """Yield (kind, detail, record) for each violation in batch, which is sorted by start."""
         last_end = max(record["end"] for record in batch)
-        is_visible = (self._states["from"] <= last_end) & (self._states["until"] >= batch[0]["start"])
-        states = {name: column[is_visible] for name, column in self._states.items()}
+        is_visible = (self._table.by_id["from"] <= last_end) & (
+            self._table.by_id["until"] >= batch[0]["start"]
+        )
+        states = {name: column[is_visible] for name, column in self._table.by_id.items()}
         for space in {record["reply"]["space"] for record in batch}:
             records = [record for record in batch if record["reply"]["space"] == space]
             if space not in self._vectors:
@@ -99,23 +83,47 @@ class SearchChecker:
                 if violation:
                     yield (*violation, record)
 
+    def _undo_reranking(self, record, known_scores):
+        """Check the scores, and return the record of a plain search that may omit `omitted_count` hits."""
+        reply = record["reply"]
+        scores = [hit["rerank_score"] for hit in reply["hits"]]
+        if scores != sorted(scores, reverse=True) or reply["next_cursor"] is not None:
+            self._report("invalid_hit_list", "hits are not ordered by rerank_score, or have a cursor", record)
+        for hit in reply["hits"]:
+            score = known_scores.setdefault(
+                (reply["space"], record["query"], hit["text"]), hit["rerank_score"]
+            )
+            if score != hit["rerank_score"]:
+                self._report("wrong_rerank_score", f"{hit} had rerank_score {score} before", record)
+        is_full = len(scores) == record["k"]
+        hits = sorted(reply["hits"], key=self._compute_position)
+        return {
+            **record,
+            "reply": {**reply, "hits": hits, "next_cursor": "" if is_full else None},
+            "omitted_count": max(MIN_RERANK_DEPTH - record["k"], 0) if is_full else 0,
+        }
+
+    def _get_hit_group(self, field, hit):
+        metadata_index = self._writes[hit["metadata"]["tag"]].metadata
+        return self._table.get_groups(field, self._table.id_ranks[hit["id"]], metadata_index)
+
     def _compute_position(self, hit):
         """Return an integer that orders hits by distance, then by ID as UTF-8 bytes."""
-        return hit["distance"] * len(self._ids) + self._id_ranks[hit["id"]]
+        return hit["distance"] * len(self._table.ids) + self._table.id_ranks[hit["id"]]
 
     def _check_shard_report(self, record):
         reply = record["reply"]
         shards = reply["shards"]
         excluded = {entry["shard"] for entry in shards["excluded"]}
         if (
-            shards["total"] != self._shard_count
-            or shards["searched"] + len(excluded) != self._shard_count
+            shards["total"] != self._table.shard_count
+            or shards["searched"] + len(excluded) != self._table.shard_count
             or reply["partial"] != bool(excluded)
             or not {entry["reason"] for entry in shards["excluded"]} <= EXCLUSION_REASONS
             or (excluded and not record["options"].get("allow_partial", True))
         ):
             return "invalid_shard_report", str(shards)
-        if any(self._shards[hit["id"]] in excluded for hit in reply["hits"]):
+        if any(self._table.shards[hit["id"]] in excluded for hit in reply["hits"]):
             return "hit_from_excluded_shard", str(shards)
         return None
 
@@ -133,7 +141,12 @@ class SearchChecker:
         positions = [self._compute_position(hit) for hit in ([after] if after else []) + hits]
         if positions != sorted(set(positions)):
             return "invalid_hit_list", "hits are out of order, or not after the cursor"
-        for field in ("id", "text") if record["options"].get("collapse") else ("id",):
+        collapse = record["options"].get("collapse")
+        if isinstance(collapse, str):
+            groups = [group for hit in hits if (group := self._get_hit_group(collapse, hit))]
+            if len(set(groups)) != len(groups):
+                return "invalid_hit_list", f"two hits have the same {collapse}"
+        for field in ("id", "text") if collapse is True else ("id",):
             if len({hit[field] for hit in hits}) != len(hits):
                 return "invalid_hit_list", f"two hits have the same {field}"
         if len(hits) > record["k"] or (len(hits) == record["k"]) != (reply["next_cursor"] is not None):
@@ -142,15 +155,15 @@ class SearchChecker:
 
     def _check_completeness(self, record, text_distances, states):
         """Find an ID that is not a hit, although each of its possible states belongs in the answer."""
-        reply, id_count = record["reply"], len(self._ids)
+        reply, id_count = record["reply"], len(self._table.ids)
         hits = reply["hits"]
-        metadata_mask = self._filter_masks[record["filter"]] & (self._wall_mask | (record["key"] != "walled"))
+        metadata_mask = get_metadata_mask(record)
         if not metadata_mask.any() or not reply["shards"]["searched"]:
             return None  # _check_hits and _check_shard_report have rejected any hit.
         distance_limit = hits[-1]["distance"] if len(hits) == record["k"] else inf
         # Only an ID with a state that passes the filter and the limit can belong in the answer.
         near_states = select_rows(
-            self._states_by_text, "text", np.flatnonzero(text_distances <= distance_limit)
+            self._table.by_text, "text", np.flatnonzero(text_distances <= distance_limit)
         )
         states = select_rows(
             states, "id", np.unique(near_states["id"][metadata_mask[near_states["metadata"]]])
@@ -173,16 +186,28 @@ class SearchChecker:
             is_required &= positions <= self._compute_position(hits[-1])
         if record["after"]:
             is_required &= positions > self._compute_position(record["after"])
-        for hit in hits if record["options"].get("collapse") else []:
+
+        def find_certain_ids(mask):
+            """Return the IDs all of whose visible states are among the eligible ones that mask selects."""
+            ranks, state_counts = np.unique(ids[mask], return_counts=True)
+            return {self._table.ids[rank] for rank in ranks[state_counts == count_states(ranks)]}
+
+        collapse = record["options"].get("collapse")
+        if isinstance(collapse, str):
+            groups = self._table.get_groups(collapse, ids, states["metadata"][is_eligible])
+            if record["after"]:
+                earlier_groups = groups[positions <= self._compute_position(record["after"])]
+                is_required &= (groups == 0) | ~np.isin(groups, earlier_groups)
+            for hit in hits:
+                if group := self._get_hit_group(collapse, hit):
+                    is_required[groups == group] = positions[groups == group] < self._compute_position(hit)
+        for hit in hits if collapse is True else []:
             is_copy = texts == hit["text"]
-            is_required &= ~(is_copy & (ids > self._id_ranks[hit["id"]]))
-            copy_ids, copy_state_counts = np.unique(ids[is_copy], return_counts=True)
-            minimum_count = int((copy_state_counts == count_states(copy_ids)).sum())
-            if not max(minimum_count, 1) <= hit["copy_count"] <= len(copy_ids):
-                return "wrong_copy_count", f"{hit}, expected {minimum_count} to {len(copy_ids)}"
-        required_ids, required_counts = np.unique(ids[is_required], return_counts=True)
-        missing_ids = {
-            self._ids[rank] for rank in required_ids[required_counts == count_states(required_ids)]
-        }
-        missing_ids -= {hit["id"] for hit in hits}
-        return ("missing_hit", str(sorted(missing_ids)[:10])) if missing_ids else None
+            is_required &= ~(is_copy & (ids > self._table.id_ranks[hit["id"]]))
+            minimum_count, maximum_count = len(find_certain_ids(is_copy)), len(np.unique(ids[is_copy]))
+            if not max(minimum_count, 1) <= hit["copy_count"] <= maximum_count:
+                return "wrong_copy_count", f"{hit}, expected {minimum_count} to {maximum_count}"
+        missing_ids = find_certain_ids(is_required) - {hit["id"] for hit in hits}
+        if len(missing_ids) > record.get("omitted_count", 0):
+            return "missing_hit", str(sorted(missing_ids)[:10])
+        return None

@@ -4,14 +4,16 @@ import numpy as np
 import pytest
 
 from .checker import Checker
-from .dataset import build_metadata, compute_shard
+from .dataset import compute_shard
+from .metadata import build_metadata
+from .recorder import MUST_BE_ABSENT
 from .workload import HIDDEN_METADATA_INDEX, VISIBLE_METADATA_INDEX
 
 SHARD_COUNT = 2
 # Text t is at distance t² from text 0 in the old space, and 4 t² in the new one.
 CODES = {"old": np.arange(8, dtype=np.int8)[:, None], "new": np.arange(0, 16, 2, dtype=np.int8)[:, None]}
 # A tag is the ID followed by the version. None is a delete.
-TEXTS = {"a1": 1, "b2": 2, "c3": 3, "d4": 3, "e5": 1, "a6": 5, "b7": None, "c8": 0, "d9": 4}
+TEXTS = {"a1": 1, "b2": 2, "c3": 3, "d4": 3, "e5": 1, "a6": 5, "b7": None, "c8": 0, "d9": 4, "e8": 2}
 
 
 def build_line(tag):
@@ -128,3 +130,85 @@ def test_correct_history_passes():
 )
 def test_doctored_history_is_rejected(expected_kind, record):
     assert expected_kind in check_history([*build_history(), record])
+
+
+def build_count(count, key="admin"):
+    return build_record("count", 20, key=key, filter=0, count=count)
+
+
+def build_list(tags, after_id=None, next_cursor=None, search_filter=0):
+    passages = [build_passage(tag) for tag in tags.split()]
+    fields = {"filter": search_filter, "limit": 3, "after_id": after_id, "next_cursor": next_cursor}
+    return build_record("list", 20, passages=passages, **fields)
+
+
+def build_collapsed_search(tags, **request):
+    return build_search(20, tags, {"options": {"collapse": "client"}, **request})
+
+
+def build_reranked_search(tags, scores, k=None):
+    record = build_search(20, tags, {"options": {"rerank": True}, "k": k or len(scores)}, next_cursor=None)
+    for hit, score in zip(record["reply"]["hits"], scores, strict=True):
+        hit["rerank_score"] = score
+    return record
+
+
+def build_conditional_write(condition, status):
+    record = build_write(40, "c8", status, version=20)
+    record["lines"][0]["condition"] = condition
+    return record
+
+
+def build_erasure(start, *tags):
+    return build_record("erasure", start, tags_by_path={"000001.sst": tags} if tags else {})
+
+
+def test_correct_feature_records_pass():
+    records = [
+        *(build_count(4), build_count(3, "walled")),
+        *(build_list("a6 c3", next_cursor="cursor"), build_list("d4 e5", "c")),
+        build_collapsed_search("e5 c3"),
+        build_collapsed_search("c3", after={"space": "old", "distance": 1, "id": "e"}),
+        build_reranked_search("d4 e5", [2, 1]),
+        build_conditional_write(3, 200),
+        *(build_erasure(12.5, "b2", "c3"), build_erasure(15, "a1"), build_erasure(20, "a6")),
+    ]
+    assert check_history(build_history() + records) == set()
+    assert check_history([*build_history(), build_conditional_write(2, 412)]) == set()
+
+
+@pytest.mark.parametrize(
+    ("expected_kind", "records"),
+    [
+        ("wrong_count", [build_count(5)]),
+        ("wrong_count", [build_count(3)]),
+        ("wrong_count", [build_count(4, "walled")]),
+        ("wrong_count", [{**build_write(12, "b7"), "path": "", "counts": {"deleted_count": (0, 1, 1)}}]),
+        ("missing_from_list", [build_list("a6 d4", next_cursor="cursor")]),
+        ("missing_from_list", [build_list("d4", "c")]),
+        ("stale_list", [build_list("a6 b2 c3", next_cursor="cursor")]),
+        ("invalid_hit_list", [build_list("c3 d4 e5", "c")]),
+        ("hit_outside_filter", [build_list("c3", search_filter=1)]),
+        ("invalid_hit_list", [build_collapsed_search("e5 c3 d4")]),
+        ("missing_hit", [build_collapsed_search("e5 d4")]),
+        ("missing_hit", [build_collapsed_search("c3")]),
+        ("missing_hit", [build_collapsed_search("d4", after={"space": "old", "distance": 9, "id": "c"})]),
+        ("invalid_hit_list", [build_reranked_search("d4 e5", [1, 2])]),
+        ("missing_hit", [build_reranked_search("d4 e5", [2, 1], k=3)]),
+        ("wrong_rerank_score", [build_reranked_search("e5", [1]), build_reranked_search("e5", [2])]),
+        ("condition_ignored", [build_conditional_write(2, 200)]),
+        ("condition_ignored", [build_conditional_write(MUST_BE_ABSENT, 200)]),
+        ("condition_wrongly_failed", [build_conditional_write(3, 412)]),
+        ("rejected_or_future_write_seen", [build_conditional_write(2, 412), build_get(50, "c", "c8")]),
+        # An abandoned put is applied after a later write.
+        ("stale_get", [build_write(-5, "e8", status=0), build_get(50, "e", "e8")]),
+        ("erased_passage_found", [build_erasure(20, "c3", "b2")]),
+        ("erased_passage_found", [build_erasure(20, "a1")]),
+        ("malformed_reply", [build_erasure(20)]),
+        ("unexpected_status", [build_record("access", 20, key="walled")]),
+        ("unexpected_status", [build_record("access", 20, key="revoked")]),
+        ("unexpected_status", [build_record("access", 20, key="foreign")]),
+    ],
+)
+def test_doctored_feature_records_are_rejected(expected_kind, records):
+    assert expected_kind in check_history(build_history() + records)

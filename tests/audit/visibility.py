@@ -23,6 +23,12 @@ class Write:
     visible_until: float = inf
     # The next line for the same ID in the same bulk request.
     next_line: "Write | None" = None
+    first_attempt_start: float = inf
+    # The write is never applied after one that began later than this.
+    last_attempt_end: float = -inf
+    # See recorder.MUST_BE_ABSENT.
+    condition: int | str | None = None
+    is_condition_failed: bool = False
 
     def is_visible_during(self, record):
         return self.visible_from <= record["end"] and self.visible_until >= record["start"]
@@ -51,9 +57,8 @@ def bound_visibility(writes):
         minima = compute_suffix_minima(by_start)
         has_changed = False
         for write in writes:
-            write.visible_until = min(
-                write.visible_until, minima[bisect.bisect_right(starts, write.applied_by)]
-            )
+            first_later_index = bisect.bisect_right(starts, min(write.applied_by, write.last_attempt_end))
+            write.visible_until = min(write.visible_until, minima[first_later_index])
             if write.next_line:
                 write.visible_until = min(write.visible_until, write.next_line.applied_by)
             if write.visible_until < write.applied_by < inf:

@@ -1,22 +1,19 @@
 """The concurrent clients of an audit."""
 
 import collections
-import contextlib
-import gzip
 import itertools
 import math
 import random
 import time
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
 from .client import Client
-from .dataset import COMMON_TEXT_COUNT, FILTERS, METADATA, generate_ids, is_inside_wall
+from .dataset import COMMON_TEXT_COUNT, generate_ids
+from .metadata import FILTERS, METADATA, PLAIN_FILTERS, PLAIN_METADATA, SHARED_METADATA, is_inside_wall
 from .recorder import Recorder, is_unapplied
 from .scenario import Scenario
 
-THREADS_PER_PROCESS = 12
 FINAL_TIMEOUT_S = 120
 BULK_LINE_COUNT = 1000
 # The final exports hold every ID. At most this many are also read one by one.
@@ -39,6 +36,8 @@ class Settings:
     seed: int
     directory: Path
     scenario: Scenario
+    # The gateways of another cluster.
+    foreign_urls: list
 
     def __post_init__(self):
         self.ids = generate_ids(self.scenario.id_count)
@@ -58,11 +57,8 @@ class Worker:
 
     def __init__(self, settings, name, output):
         self._generator = random.Random(f"{settings.seed}-{name}")
-        client = Client(settings.urls, self._generator, settings.secrets)
-        self._recorder = Recorder(
-            client, settings.texts, settings.text_indexes, output, settings.scenario.export_timeout_s
-        )
         self._settings = settings
+        self._recorder = self._create_recorder(settings.urls, output)
         self._tags = (f"{name}.{serial}" for serial in itertools.count())
         self._pending_writes = collections.deque()
         self._resolved_writes = collections.deque(maxlen=300)
@@ -149,6 +145,17 @@ class Worker:
                 if time.monotonic() > deadline:
                     raise TimeoutError(f"a final read still fails after {FINAL_TIMEOUT_S} s: {record}")
 
+    def _create_recorder(self, urls, output):
+        settings = self._settings
+        client = Client(urls, self._generator, settings.secrets)
+        return Recorder(
+            client, settings.texts, settings.text_indexes, output, settings.scenario.export_timeout_s
+        )
+
+    def _choose_metadata(self):
+        has_features = self._settings.scenario.has_features
+        return self._generator.randrange(len(SHARED_METADATA if has_features else PLAIN_METADATA))
+
     def _choose_id(self):
         return self._generator.choice(
             HOT_IDS if self._generator.random() < 0.4 else self._settings.mutable_ids
@@ -163,8 +170,7 @@ class Worker:
 
     def _create_line(self, passage_id, delete_probability=0.0):
         text = None if self._generator.random() < delete_probability else self._choose_text()
-        metadata_index = self._generator.randrange(len(METADATA))
-        return {"tag": next(self._tags), "id": passage_id, "text": text, "metadata": metadata_index}
+        return {"tag": next(self._tags), "id": passage_id, "text": text, "metadata": self._choose_metadata()}
 
     def _attempt_write(self, write, is_first_attempt=False):
         statuses = self._recorder.send_write(write.lines, write.is_bulk, write.lines[0]["tag"])
@@ -216,7 +222,8 @@ class Worker:
     def _search_randomly(self, query):
         generator = self._generator
         k = generator.choices([1, 10, 50, 1000], [100, 800, 100, 1])[0]
-        filter_index = generator.randrange(len(FILTERS)) if generator.random() < 0.5 else 0
+        filters = FILTERS if self._settings.scenario.has_features else PLAIN_FILTERS
+        filter_index = generator.randrange(len(filters)) if generator.random() < 0.5 else 0
         options = {"allow_partial": generator.random() < 0.8, "collapse": generator.random() < 0.15}
         options["timeout_ms"] = generator.choice([20, 200, 1000, 2500])
         key = self._choose_key()
@@ -228,38 +235,3 @@ class Worker:
             and generator.random() < 0.2
         ):
             self._recorder.send_search(query, 10, filter_index, options, key, previous_page=record)
-
-
-@contextlib.contextmanager
-def open_worker(settings, name):
-    with gzip.open(settings.directory / f"{name}.record.gz", "wt", compresslevel=1) as output:
-        yield Worker(settings, name, output)
-
-
-def run_load_process(settings, process_index, process_count):
-    with open_worker(settings, f"load{process_index}") as worker:
-        worker.load_passages(process_index, process_count)
-
-
-def run_client_process(settings, process_index, stop_event):
-    """Run half of the threads as writers and half as readers, until stop_event is set."""
-
-    def run_thread(thread_index):
-        with open_worker(settings, f"p{process_index}t{thread_index}") as worker:
-            if settings.scenario.has_layouts and (process_index, thread_index) == (0, 1):
-                worker.run_mass_edits(stop_event)
-            else:
-                (worker.run_writes if thread_index % 2 else worker.run_reads)(stop_event)
-
-    with ThreadPoolExecutor(THREADS_PER_PROCESS) as executor:
-        list(executor.map(run_thread, range(THREADS_PER_PROCESS)))
-
-
-def run_final_process(settings, process_index, process_count):
-    def run_thread(thread_index):
-        worker_index = process_index * THREADS_PER_PROCESS + thread_index
-        with open_worker(settings, f"final{worker_index}") as worker:
-            worker.read_final_state(worker_index, process_count * THREADS_PER_PROCESS)
-
-    with ThreadPoolExecutor(THREADS_PER_PROCESS) as executor:
-        list(executor.map(run_thread, range(THREADS_PER_PROCESS)))
