@@ -18,6 +18,10 @@ constexpr Seconds kFallTime{1.0};
 // A rate that has not been used has not been shown to be harmless, so it exceeds the use by at most this
 // share.
 constexpr double kMaxUnusedShare = 0.125;
+// The share of a busy node that its scans use. The part of the shards that it does not scan is always free.
+constexpr double kScanShare = 0.75;
+// Up to this share, background work and scans do not compete, so a high latency has another cause.
+constexpr double kLightLoadShare = 0.5;
 // The time constant of the moving average of the use.
 constexpr Seconds kUsageTime{0.1};
 // A stalled observer must not turn one sample into a large step.
@@ -41,7 +45,9 @@ void BackgroundBudget::observe_load(const LoadObservation& load, TimePoint now) 
   }
   used_cores_ =
       std::lerp(std::exchange(unobserved_work_, {}) / elapsed, used_cores_, std::exp(-elapsed / kUsageTime));
-  min_cores_ = core_count_ * std::clamp(load.unscanned_share, kMinShare, 1.0);
+  scan_cores_ = std::lerp(load.scan_time / elapsed, scan_cores_, std::exp(-elapsed / kUsageTime));
+  min_cores_ = std::max({kMinShare * core_count_, kScanShare * load.unscanned_share * core_count_,
+                         kLightLoadShare * core_count_ - scan_cores_});
   if (!load.latency_ratio) {
     cores_ = core_count_;
     return;

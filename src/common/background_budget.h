@@ -24,8 +24,10 @@ struct BackgroundBudgetOptions {
 struct LoadObservation {
   // The highest ratio of scan latency to its target among this node and its peers. Unset without searches.
   std::optional<double> latency_ratio;
-  // The share of this node's passages that it does not scan now. Their cores are always in the budget.
+  // The share of this node's passages that it does not scan now.
   double unscanned_share = 0;
+  // For how long the scan threads together have worked since the previous observation.
+  Duration scan_time{};
 };
 
 // A token bucket of processor time. Thread-safe.
@@ -66,6 +68,7 @@ class BackgroundBudget {
   bool is_stopped_ GUARDED_BY(mutex_) = false;
   double cores_ GUARDED_BY(mutex_) = core_count_;
   double min_cores_ GUARDED_BY(mutex_) = 0;
+  double scan_cores_ GUARDED_BY(mutex_) = 0;
   double used_cores_ GUARDED_BY(mutex_) = 0;       // The mean rate of charged work.
   Duration unobserved_work_ GUARDED_BY(mutex_){};  // Charged since the last observation.
   TimePoint last_observation_ GUARDED_BY(mutex_){};

@@ -72,9 +72,9 @@ class ScanEngine::State {
     return scheduler_.get_queueing_delay(Clock::now());
   }
 
-  std::vector<Duration> take_latencies() {
+  ScanActivity take_activity() {
     const MutexLock lock(mutex_);
-    return std::exchange(latencies_, {});
+    return std::exchange(activity_, {});
   }
 
   void set_thread_limit(size_t thread_limit) {
@@ -102,14 +102,16 @@ class ScanEngine::State {
     set_thread_name("scan");
     const auto workspace = std::make_unique<ScanWorkspace>(kernels_);
     ScanTask task;
+    TimePoint now;
     for (bool has_task = false;;) {
       MutexLock lock(mutex_);
+      const TimePoint task_start_time = std::exchange(now, Clock::now());
       if (has_task) {
+        activity_.task_time += now - task_start_time;
         scheduler_.finish_task(task);
         take_statistics(*workspace);
         --running_task_count_;
       }
-      const TimePoint now = Clock::now();
       has_task = running_task_count_ < thread_limit_ && scheduler_.take_task(now, task);
       const bool may_start_another_task = has_task && ++running_task_count_ < thread_limit_;
       ScheduledSearches finished = scheduler_.take_finished_searches();
@@ -136,8 +138,8 @@ class ScanEngine::State {
 
   void record_latencies(const ScheduledSearches& finished, TimePoint now) EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     for (const std::unique_ptr<ScheduledSearch>& search : finished) {
-      if (!search->is_expensive() && latencies_.size() < kMaxLatencyCount) {
-        latencies_.push_back(now - search->submission->arrival_time);
+      if (!search->is_expensive() && activity_.latencies.size() < kMaxLatencyCount) {
+        activity_.latencies.push_back(now - search->submission->arrival_time);
       }
     }
   }
@@ -167,7 +169,7 @@ class ScanEngine::State {
   std::condition_variable work_available_;
   Scheduler scheduler_ GUARDED_BY(mutex_);
   ScanStatistics statistics_ GUARDED_BY(mutex_){.stage_pair_counts = std::vector<uint64_t>(kStageCount)};
-  std::vector<Duration> latencies_ GUARDED_BY(mutex_);
+  ScanActivity activity_ GUARDED_BY(mutex_);
   size_t running_task_count_ GUARDED_BY(mutex_) = 0;
   size_t thread_limit_ GUARDED_BY(mutex_) = SIZE_MAX;
   bool is_stopping_ GUARDED_BY(mutex_) = false;
@@ -239,8 +241,8 @@ Duration ScanEngine::get_queueing_delay() const {
   return state_->get_queueing_delay();
 }
 
-std::vector<Duration> ScanEngine::take_latencies() {
-  return state_->take_latencies();
+ScanActivity ScanEngine::take_activity() {
+  return state_->take_activity();
 }
 
 void ScanEngine::set_thread_limit(size_t thread_limit) {

@@ -25,6 +25,11 @@ struct ScanStatistics {
   uint64_t candidate_count = 0;             // Which no bound ruled out.
 };
 
+struct ScanActivity {
+  std::vector<Duration> latencies;  // Of the first few thousand ordinary searches that have ended.
+  Duration task_time{};
+};
+
 // Thread-safe. Concurrent submissions share their passes over memory.
 class ScanEngine {
  public:
@@ -49,8 +54,8 @@ class ScanEngine {
   // Returns how long the oldest waiting submission has waited for its scan to begin, or zero.
   Duration get_queueing_delay() const;
 
-  // Returns the latencies of ordinary searches that have ended since the previous call, up to a few thousand.
-  std::vector<Duration> take_latencies();
+  // Returns the activity since the previous call.
+  ScanActivity take_activity();
   // Leaves cores to other work: no task starts while thread_limit, which is positive, are running.
   void set_thread_limit(size_t thread_limit);
 

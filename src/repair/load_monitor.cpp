@@ -62,10 +62,11 @@ void LoadMonitor::adjust_budget() {
   static prometheus::Gauge& ratio_gauge =
       get_gauge("scan_latency_ratio", "This node's recent scan latency, as a multiple of its target.");
   const TimePoint now = Clock::now();
-  for (const Duration latency : engine_.take_latencies()) {
+  const ScanActivity activity = engine_.take_activity();
+  for (const Duration latency : activity.latencies) {
     latencies_.add_sample(now, latency);
   }
-  LoadObservation load{latencies_.compute_latency_ratio(now), unscanned_share_};
+  LoadObservation load{latencies_.compute_latency_ratio(now), unscanned_share_, activity.task_time};
   own_latency_ratio_ = load.latency_ratio.value_or(0);
   absl::erase_if(peer_reports_,
                  [&](const auto& entry) { return now - entry.second.time > kPeerReportLifetime; });

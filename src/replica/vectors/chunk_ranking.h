@@ -1,8 +1,8 @@
 // Divides the re-embedding of a shard among its replicas, without messages.
 //
-// For each chunk of versions, the replicas are ranked by rendezvous hashing. A replica restores the chunks in
-// which it ranks first, then those in which it ranks second, and so on, and embeds only what no peer can give
-// it. The share of a slow or lost replica thus falls to the others in equal parts.
+// For each chunk of versions, the replicas are ranked by rendezvous hashing. All pass over the chunks in
+// ascending order, but each postpones a chunk by a fixed lag per rank, and embeds only what no peer can give
+// it. Embedding and copying thus overlap, and the share of a slow or lost replica falls to the others.
 #pragma once
 
 #include <algorithm>
@@ -14,6 +14,9 @@
 namespace driftless {
 
 struct ChunkRanking {
+  // More than a second of repair, which covers the difference between the start times of replicas.
+  static constexpr uint64_t kLagChunkCount = 512;
+
   size_t own_index = 0;  // In the shard's list of members.
   size_t member_count = 1;
 

@@ -5,10 +5,6 @@
 namespace driftless {
 
 void VersionSet::insert(Version version) {
-  if (chunks_.empty()) {
-    next_rank_ = 0;
-    next_chunk_ = 0;
-  }
   Chunk& chunk = chunks_[version / kChunkSize];
   size_ += chunk.members[version % kChunkSize] ? 0 : 1;
   chunk.members.set(version % kChunkSize);
@@ -47,20 +43,36 @@ bool VersionSet::contains(Version version) const {
   return entry != chunks_.end() && entry->second.members[version % kChunkSize];
 }
 
+VersionSet::Chunks::iterator VersionSet::find_next_chunk(const ChunkRanking& ranking) {
+  next_chunk_indexes_.resize(ranking.member_count);
+  auto next = chunks_.end();
+  uint64_t next_order = UINT64_MAX;
+  for (size_t rank = 0; rank < ranking.member_count; ++rank) {
+    uint64_t& chunk_index = next_chunk_indexes_[rank];
+    const auto entry =
+        std::find_if(chunks_.lower_bound(chunk_index), chunks_.end(), [&](const auto& candidate) {
+          return !candidate.second.is_claimed && ranking.get_own_rank(candidate.first) == rank;
+        });
+    chunk_index = entry == chunks_.end() ? UINT64_MAX : entry->first;
+    if (entry != chunks_.end() && chunk_index + rank * ChunkRanking::kLagChunkCount < next_order) {
+      next = entry;
+      next_order = chunk_index + rank * ChunkRanking::kLagChunkCount;
+    }
+  }
+  return next;
+}
+
 std::optional<VersionRange> VersionSet::claim(const ChunkRanking& ranking) {
-  if (std::ranges::all_of(chunks_, [](const auto& entry) { return entry.second.is_claimed; })) {
+  auto entry = find_next_chunk(ranking);
+  if (entry == chunks_.end()) {
+    next_chunk_indexes_.clear();
+    entry = find_next_chunk(ranking);
+  }
+  if (entry == chunks_.end()) {
     return std::nullopt;
   }
-  const auto is_next = [&](const auto& entry) {
-    return !entry.second.is_claimed && ranking.get_own_rank(entry.first) == next_rank_;
-  };
-  auto entry = std::find_if(chunks_.lower_bound(next_chunk_), chunks_.end(), is_next);
-  while (entry == chunks_.end()) {
-    next_rank_ = (next_rank_ + 1) % ranking.member_count;
-    entry = std::ranges::find_if(chunks_, is_next);
-  }
   auto& [chunk_index, chunk] = *entry;
-  next_chunk_ = chunk_index + 1;
+  next_chunk_indexes_[ranking.get_own_rank(chunk_index)] = chunk_index + 1;
   chunk.is_claimed = true;
   chunk.claimed = chunk.members;
   VersionRange range{chunk_index * kChunkSize, (chunk_index + 1) * kChunkSize};

@@ -27,7 +27,7 @@ class VersionSet {
   // True if the set is empty and no claim is outstanding.
   bool is_idle() const { return chunks_.empty(); }
 
-  // Claims the next unclaimed chunk in the cyclic order of (own rank, version), and returns the range that
+  // Claims the next unclaimed chunk in the ranking's order, cyclically, and returns the range that
   // its versions span.
   std::optional<VersionRange> claim(const ChunkRanking& ranking = {});
   // Returns the versions in a claimed range that can still be completed, in ascending order.
@@ -44,9 +44,12 @@ class VersionSet {
     bool is_claimed = false;
   };
 
-  std::map<Version, Chunk> chunks_;  // By version / kChunkSize. Only a claimed chunk can be empty.
-  size_t next_rank_ = 0;
-  Version next_chunk_ = 0;
+  using Chunks = std::map<uint64_t, Chunk>;
+
+  Chunks::iterator find_next_chunk(const ChunkRanking& ranking);
+
+  Chunks chunks_;                             // By version / kChunkSize. Only a claimed chunk can be empty.
+  std::vector<uint64_t> next_chunk_indexes_;  // By rank.
   uint64_t size_ = 0;
 };
 

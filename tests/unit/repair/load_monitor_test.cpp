@@ -39,14 +39,14 @@ TEST(LoadMonitor, throttles_an_idle_node_while_its_peer_is_slow) {
   RpcClient client(loop);
   ScanEngine engine({});
   BackgroundBudget budget({.core_count = 1});
-  const LoadMonitor monitor(loop, client, engine, budget, [&] { return HostedReplicas{0.25, {address}}; });
+  const LoadMonitor monitor(loop, client, engine, budget, [&] { return HostedReplicas{0, {address}}; });
   const auto wait_for_cores = [&](double expected_cores) {
     return wait_until([&] {
       budget.charge(50ms);
       return budget.get_cores() == expected_cores;
     });
   };
-  EXPECT_TRUE(wait_for_cores(0.25));
+  EXPECT_TRUE(wait_for_cores(0.5));
   peer_latency_ratio = 0;
   EXPECT_TRUE(wait_for_cores(1));
   loop.stop();

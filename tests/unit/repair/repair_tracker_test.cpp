@@ -154,7 +154,7 @@ TEST(RepairTracker, progress_of_an_upgrade_rises_through_every_stage) {
 }
 
 TEST(VersionSet, replicas_claim_disjoint_chunks_and_split_those_of_a_lost_one) {
-  constexpr size_t kChunkCount = 600;
+  constexpr size_t kChunkCount = 3000;
   for (const size_t live_count : {3, 2}) {
     std::vector<VersionSet> pending(live_count);
     std::vector<size_t> embedded_counts(live_count);
@@ -174,7 +174,7 @@ TEST(VersionSet, replicas_claim_disjoint_chunks_and_split_those_of_a_lost_one) {
     }
     EXPECT_EQ(embedded_chunks.size(), kChunkCount);
     for (const size_t embedded_count : embedded_counts) {
-      EXPECT_LT(embedded_count, kChunkCount / live_count + 30);
+      EXPECT_LT(embedded_count, kChunkCount / live_count + 100);
     }
   }
 }
