@@ -1,18 +1,10 @@
 #include "index/shard_index.h"
 
-#include <spdlog/spdlog.h>
-
 #include "common/mutex.h"
-#include "index/layout/layout_builder.h"
-#include "index/layout/layout_planner.h"
-#include "index/store/row_store.h"
+#include "index/layout/layout_set.h"
 
 namespace driftless {
 namespace {
-
-constexpr auto kClusterCheckInterval = std::chrono::milliseconds(50);
-constexpr double kMaxWarmScannedShare = 0.01;
-constexpr double kMaxUnfinishedProgress = 0.999;
 
 // Tells whether rows have lately been written in bulk, with no search among the writes.
 class LoadDetector {
@@ -48,8 +40,18 @@ struct ShardIndex::State {
   State(SpaceId index_space, const ShardIndexOptions& index_options)
       : space(index_space), options(index_options), rows(options.segment_capacity) {}
 
+  // Creates an object that reads codes without the lock.
+  template <typename Reader, typename... Arguments>
+  std::shared_ptr<Reader> create_reader(Arguments&&... arguments) {
+    ++*reader_count;
+    return {new Reader(std::forward<Arguments>(arguments)...), [count = reader_count](Reader* reader) {
+              delete reader;
+              --*count;
+            }};
+  }
+
   void publish() EXCLUSIVE_LOCKS_REQUIRED(mutex) {
-    auto replacement = std::make_shared<const IndexSnapshot>(space, rows.get_views(), layouts);
+    auto replacement = create_reader<const IndexSnapshot>(space, rows.get_views(), layouts.get_layouts());
     has_unpublished_changes = false;
     const MutexLock lock(snapshot_mutex);
     snapshot.swap(replacement);
@@ -70,9 +72,9 @@ struct ShardIndex::State {
   // Runs one merge with the lock released. Returns false if none is due.
   bool merge_term_tables(std::unique_lock<std::mutex>& lock) EXCLUSIVE_LOCKS_REQUIRED(mutex) {
     const std::optional<TermMerge> merge =
-        is_merging_terms
-            ? std::nullopt
-            : rows.plan_term_merge(/*includes_growing_segment=*/missing_row_count < options.segment_capacity);
+        is_merging_terms ? std::nullopt
+                         : rows.plan_term_merge(/*includes_growing_segment=*/layouts.get_missing_row_count() <
+                                                options.segment_capacity);
     if (!merge) {
       return false;
     }
@@ -95,91 +97,30 @@ struct ShardIndex::State {
     return snapshot;
   }
 
+  // Runs one step of the builder with the lock released. Returns false if none can run now.
+  bool run_build_step(std::unique_lock<std::mutex>& lock) EXCLUSIVE_LOCKS_REQUIRED(mutex) {
+    const std::shared_ptr<LayoutBuilder> running_builder = builder;
+    lock.unlock();
+    const LayoutBuilder::StepResult step = running_builder->run_step();
+    lock.lock();
+    if (builder == running_builder) {
+      layouts.record_build_step(step);
+      if (step.layout) {
+        builder.reset();
+        publish_maintenance();
+      }
+    }
+    return step.did_work;
+  }
+
   void start_layout_if_needed() EXCLUSIVE_LOCKS_REQUIRED(mutex) {
-    if (builder || missing_row_count > 0 ||
-        (!warm_up_end && options.defers_layouts_during_load && load_detector.is_loading())) {
+    if (builder ||
+        (!layouts.is_warming_up() && options.defers_layouts_during_load && load_detector.is_loading())) {
       return;
     }
-    const std::vector<SegmentView> views = rows.get_views();
-    if (const std::optional<PositionRange> positions = plan_layout(views, layouts, options)) {
-      builder = std::make_shared<LayoutBuilder>(views, *positions, options);
-    } else {
-      warm_up_end.reset();
+    if (const std::optional<PositionRange> positions = layouts.plan_next_layout()) {
+      builder = create_reader<LayoutBuilder>(rows.get_views(), *positions, options);
     }
-  }
-
-  // Ends the warm-up once hardly any restored row lacks a layout.
-  void check_warm_up() EXCLUSIVE_LOCKS_REQUIRED(mutex) {
-    const std::vector<SegmentView> views = rows.get_views();
-    const double row_count = estimate_live_rows(views, {0, *warm_up_end});
-    const double scanned_count = estimate_live_rows(
-        views, {std::min(*warm_up_end, layouts.empty() ? 0 : layouts.back()->positions.end), *warm_up_end});
-    if (row_count < static_cast<double>(options.min_pruned_row_count) ||
-        scanned_count <= kMaxWarmScannedShare * row_count) {
-      warm_up_end.reset();
-    }
-    warm_up_progress = 1 - scanned_count / std::max(row_count, 1.0);
-  }
-
-  // A restore replaces most rows of such a layout, so rebuilding it before the warm-up would be wasted work.
-  bool drop_depleted_layouts(std::unique_lock<std::mutex>& lock) EXCLUSIVE_LOCKS_REQUIRED(mutex) {
-    if (missing_row_count == 0 || builder || layouts.empty()) {
-      return false;
-    }
-    const std::vector<SegmentView> views = rows.get_views();
-    const auto first = std::ranges::find_if(
-        layouts, [&](const LayoutPointer& layout) { return is_layout_depleted(views, *layout); });
-    const std::vector<LayoutPointer> dropped(first, layouts.end());
-    if (dropped.empty()) {
-      return false;
-    }
-    layouts.erase(first, layouts.end());
-    publish_maintenance();
-    lock.unlock();
-    return true;
-  }
-
-  // A layout lacks the rows that were deleted before it was started, so only later snapshots may use it.
-  void install_layout(const LayoutPointer& layout) EXCLUSIVE_LOCKS_REQUIRED(mutex) {
-    const auto get_begin = [](const LayoutPointer& other) { return other->positions.begin; };
-    const auto position =
-        layouts.erase(std::ranges::lower_bound(layouts, layout->positions.begin, {}, get_begin),
-                      std::ranges::lower_bound(layouts, layout->positions.end, {}, get_begin));
-    if (layout->row_count > 0) {
-      layouts.insert(position, layout);
-    }
-    builder.reset();
-    if (warm_up_end) {
-      check_warm_up();
-    }
-    publish_maintenance();
-  }
-
-  // A flipped bit in a sketch could hide a row. Checks the next cluster, and drops a damaged layout and the
-  // later ones, so that their rows are scanned until they have a new one. Returns true if it dropped any.
-  bool drop_next_cluster_if_damaged() EXCLUSIVE_LOCKS_REQUIRED(mutex) {
-    const TimePoint now = Clock::now();
-    if (now < next_check_time) {
-      return false;
-    }
-    next_check_time = now + kClusterCheckInterval;
-    size_t cluster_index = checked_cluster_count++;
-    for (auto layout = layouts.begin(); layout != layouts.end(); ++layout) {
-      if (cluster_index >= (*layout)->clusters.size()) {
-        cluster_index -= (*layout)->clusters.size();
-        continue;
-      }
-      if (const Cluster& cluster = (*layout)->clusters[cluster_index];
-          cluster.compute_checksum() == cluster.checksum) {
-        return false;
-      }
-      spdlog::error("the search layout of {} rows is damaged in memory; rebuilding it", (*layout)->row_count);
-      layouts.erase(layout, layouts.end());
-      publish_maintenance();
-      return true;
-    }
-    checked_cluster_count = 0;
-    return false;
   }
 
   const SpaceId space;
@@ -189,14 +130,10 @@ struct ShardIndex::State {
   RowStore rows GUARDED_BY(mutex);
   bool has_unpublished_changes GUARDED_BY(mutex) = false;
   bool is_merging_terms GUARDED_BY(mutex) = false;
-  std::vector<LayoutPointer> layouts GUARDED_BY(mutex);  // Ordered by position.
+  LayoutSet layouts GUARDED_BY(mutex){rows, options};
   std::shared_ptr<LayoutBuilder> builder GUARDED_BY(mutex);
-  size_t missing_row_count GUARDED_BY(mutex) = 0;
-  std::optional<RowPosition> warm_up_end
-      GUARDED_BY(mutex);  // Set during a warm-up: where the restored rows end.
-  double warm_up_progress GUARDED_BY(mutex) = 0;
-  size_t checked_cluster_count GUARDED_BY(mutex) = 0;
-  TimePoint next_check_time GUARDED_BY(mutex);
+  // The snapshots and builders that exist. They may outlive the index.
+  const std::shared_ptr<std::atomic<size_t>> reader_count = std::make_shared<std::atomic<size_t>>();
   LoadDetector load_detector;  // Requires mutex, except for record_search.
 
   Mutex snapshot_mutex;
@@ -222,18 +159,38 @@ void ShardIndex::reserve(size_t row_count) {
 
 void ShardIndex::set_missing_row_count(size_t row_count) {
   const MutexLock lock(state_->mutex);
-  if (std::exchange(state_->missing_row_count, row_count) > 0 && row_count == 0) {
-    state_->warm_up_end = get_end_position(state_->rows.get_views());
-    state_->check_warm_up();
-  }
+  state_->layouts.set_missing_row_count(row_count);
 }
 
 double ShardIndex::get_warm_up_progress() const {
   const MutexLock lock(state_->mutex);
-  if (state_->missing_row_count > 0) {
-    return 0;
+  return state_->layouts.get_warm_up_progress();
+}
+
+bool ShardIndex::try_clear_codes(std::span<const std::string_view> ids) {
+  std::vector<LayoutPointer> dropped_layouts;  // Destroyed after the lock is released.
+  const MutexLock lock(state_->mutex);
+  state_->builder.reset();
+  state_->publish();
+  if (*state_->reader_count > 1) {
+    return false;
   }
-  return state_->warm_up_end ? state_->warm_up_progress : 1;
+  dropped_layouts = state_->layouts.drop_all_layouts();
+  for (const std::string_view id : ids) {
+    state_->rows.clear_code(id);
+  }
+  state_->publish();
+  return true;
+}
+
+bool ShardIndex::restore_cleared_code(std::string_view id, Version version, const Code& code) {
+  const MutexLock lock(state_->mutex);
+  return state_->rows.restore_cleared_code(id, version, code);
+}
+
+bool ShardIndex::has_cleared_codes() const {
+  const MutexLock lock(state_->mutex);
+  return state_->rows.count_cleared_rows() > 0;
 }
 
 void ShardIndex::put(std::string_view id, const RowValues& values, RowTermsPointer terms) {
@@ -241,7 +198,7 @@ void ShardIndex::put(std::string_view id, const RowValues& values, RowTermsPoint
   state_->record_change();
   state_->rows.put(id, values, std::move(terms));
   // Small tables repeat their terms, so a load that outruns the maintenance has to help it.
-  if (state_->missing_row_count == 0 && state_->rows.has_term_merge_backlog()) {
+  if (state_->layouts.get_missing_row_count() == 0 && state_->rows.has_term_merge_backlog()) {
     state_->merge_term_tables(lock);
   }
 }
@@ -283,28 +240,22 @@ IndexSnapshotPointer ShardIndex::get_snapshot() const {
 }
 
 bool ShardIndex::run_maintenance_step() {
+  std::vector<LayoutPointer> dropped_layouts;  // Destroyed after the lock is released.
   MutexLock lock(state_->mutex);
-  if (state_->drop_depleted_layouts(lock) || state_->merge_term_tables(lock)) {
+  if (state_->merge_term_tables(lock)) {
     return true;
   }
-  if (state_->rows.run_compaction_step()) {
+  if (!state_->builder) {
+    dropped_layouts = state_->layouts.get_missing_row_count() > 0
+                          ? state_->layouts.drop_depleted_layouts()
+                          : state_->layouts.drop_next_cluster_if_damaged();
+  }
+  if (!dropped_layouts.empty() || state_->rows.run_compaction_step()) {
     state_->publish_maintenance();
     return true;
   }
   state_->start_layout_if_needed();
-  const std::shared_ptr<LayoutBuilder> builder = state_->builder;
-  if (!builder) {
-    return state_->drop_next_cluster_if_damaged();
-  }
-  lock.unlock();
-  const auto [did_work, layout, finished_row_count] = builder->run_step();
-  lock.lock();
-  const double finished_share = finished_row_count / static_cast<double>(state_->rows.get_row_count() + 1);
-  state_->warm_up_progress = std::min(state_->warm_up_progress + finished_share, kMaxUnfinishedProgress);
-  if (layout) {
-    state_->install_layout(layout);
-  }
-  return did_work;
+  return state_->builder && state_->run_build_step(lock);
 }
 
 }  // namespace driftless

@@ -37,6 +37,13 @@ class ShardIndex {
   void put(std::string_view id, const RowValues& values, RowTermsPointer terms);
   // Returns false if id is unknown.
   bool erase(std::string_view id);
+  // Zeroes the codes of these rows and drops all layouts. Unlike erase(), it keeps their IDs, terms and
+  // memory for restore_cleared_code(). Returns false, and clears nothing, while an earlier snapshot or build
+  // step exists. No snapshot may be searched from this call until has_cleared_codes() is false.
+  [[nodiscard]] bool try_clear_codes(std::span<const std::string_view> ids);
+  // Returns false unless the row of id has this version and a cleared code.
+  [[nodiscard]] bool restore_cleared_code(std::string_view id, Version version, const Code& code);
+  bool has_cleared_codes() const;
   // Makes all changes so far visible to get_snapshot(), atomically. Costs about a microsecond.
   void publish();
 

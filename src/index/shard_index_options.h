@@ -15,6 +15,8 @@ struct ShardIndexOptions {
   size_t min_layout_row_count = 2048;
   // A rebuild holds the old and the new layout in memory, at 86 bytes a row.
   size_t max_layout_row_count = 7'000'000;
+  // A restore builds a layout whenever this many rows have arrived.
+  size_t restored_layout_row_count = 1'700'000;
   size_t cluster_row_count = 4000;
   // While rows arrive in bulk and nobody searches, a layout would be obsolete before it is used.
   bool defers_layouts_during_load = true;

@@ -55,8 +55,8 @@ bool ManagedReplica::run_work_step(const proto::SpaceSettings& settings) {
   propose_space_change(settings);
   bool has_worked = false;
   for (const auto& space : refresh_tasks()) {
-    has_worked |= run_rewrite_step(*space) || space->vectors->run_embedder_step() ||
-                  space->vectors->run_index_maintenance() ||
+    has_worked |= space->vectors->run_diagnosis_step() || run_rewrite_step(*space) ||
+                  space->vectors->run_reinstall_step() || space->vectors->run_index_maintenance() ||
                   run_restore_step(*space->vectors, space->copier) ||
                   space->backfill.run_step(space->vectors);
   }

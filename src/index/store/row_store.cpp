@@ -107,6 +107,40 @@ std::optional<RowValues> RowStore::find(std::string_view id) const {
   return slots_[entry->slot]->get_values(entry->row);
 }
 
+void RowStore::clear_code(std::string_view id) {
+  const RowAddress* entry = find_entry(id);
+  DRIFTLESS_CHECK(entry != nullptr);
+  slots_[entry->slot]->replace_code(entry->row, std::nullopt);
+}
+
+bool RowStore::restore_cleared_code(std::string_view id, Version version, const Code& code) {
+  const RowAddress* entry = find_entry(id);
+  Segment* segment = entry == nullptr ? nullptr : slots_[entry->slot].get();
+  if (segment == nullptr || !segment->is_code_cleared(entry->row) ||
+      segment->get_version(entry->row) != version) {
+    return false;
+  }
+  segment->replace_code(entry->row, code);
+  return true;
+}
+
+size_t RowStore::count_cleared_rows() const {
+  size_t row_count = 0;
+  for (const uint16_t slot : slots_by_age_) {
+    row_count += slots_[slot]->get_cleared_count();
+  }
+  return row_count;
+}
+
+RowPosition RowStore::find_first_cleared_segment() const {
+  for (const uint16_t slot : slots_by_age_) {
+    if (slots_[slot]->get_cleared_count() > 0) {
+      return slots_[slot]->get_position(0);
+    }
+  }
+  return std::numeric_limits<RowPosition>::max();
+}
+
 std::vector<SegmentView> RowStore::get_views() const {
   std::vector<SegmentView> views;
   views.reserve(slots_by_age_.size());
@@ -169,8 +203,9 @@ bool RowStore::run_compaction_step() {
       break;
     }
     if (!segment.is_deleted(compaction_row_, segment.get_deletion_count())) {
-      if (segment.get_term_index()->is_row_damaged(compaction_row_)) {
-        return false;  // The scrub is about to delete the row.
+      if (segment.get_term_index()->is_row_damaged(compaction_row_) ||
+          segment.is_code_cleared(compaction_row_)) {
+        return false;  // The row is about to be repaired.
       }
       const std::string_view id = segment.get_id(compaction_row_);
       RowTerms terms = segment.get_term_index()->get_terms(compaction_row_);

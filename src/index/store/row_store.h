@@ -33,6 +33,13 @@ class RowStore {
   bool holds_row(std::string_view id, const RowValues& values, const RowTerms& terms) const;
   size_t get_row_count() const { return row_count_; }
 
+  // See ShardIndex. id must be known.
+  void clear_code(std::string_view id);
+  bool restore_cleared_code(std::string_view id, Version version, const Code& code);
+  size_t count_cleared_rows() const;
+  // Returns where the first segment with a cleared code begins, or the greatest position.
+  RowPosition find_first_cleared_segment() const;
+
   // Returns the current state of all segments, oldest first.
   std::vector<SegmentView> get_views() const;
 

@@ -37,8 +37,17 @@ uint32_t Segment::append_row(std::string_view id, const RowValues& values, RowTe
 }
 
 void Segment::delete_row(uint32_t row) {
+  if (is_code_cleared(row)) {
+    replace_code(row, Code{});
+  }
   attributes_[row].deletion_number.store(++deletion_count_, std::memory_order_relaxed);
   deleted_bits_[row / kWordBits].fetch_or(uint64_t{1} << (row % kWordBits), std::memory_order_relaxed);
+}
+
+void Segment::replace_code(uint32_t row, const std::optional<Code>& code) {
+  cleared_count_ += (code ? 0 : 1) - (is_code_cleared(row) ? 1 : 0);
+  codes_[row] = add_bias(code.value_or(Code{}));
+  squared_norms_[row] = code ? compute_squared_norm(*code) : kClearedNorm;
 }
 
 RowValues Segment::get_values(uint32_t row) const {

@@ -34,6 +34,11 @@ class Segment {
   uint32_t append_row(std::string_view id, const RowValues& values, RowTermsPointer terms);
   // Requires that row is not deleted yet.
   void delete_row(uint32_t row);
+  // Requires that no thread reads the row's code. Without a code, the row is cleared.
+  void replace_code(uint32_t row, const std::optional<Code>& code);
+  bool is_code_cleared(uint32_t row) const { return squared_norms_[row] == kClearedNorm; }
+  // Counts those that are not deleted.
+  uint32_t get_cleared_count() const { return cleared_count_; }
 
   // For the writer. Readers take these from their view.
   uint32_t get_row_count() const { return row_count_; }
@@ -66,6 +71,7 @@ class Segment {
 
  private:
   static constexpr size_t kWordBits = 64;
+  static constexpr int32_t kClearedNorm = -1;
 
   struct Attributes {
     Version version;
@@ -83,6 +89,7 @@ class Segment {
   std::vector<std::atomic<uint64_t>> deleted_bits_;
   MappedArray<char> id_bytes_;
   TermIndexWriter terms_;
+  uint32_t cleared_count_ = 0;
   uint32_t row_count_ = 0;
   uint32_t deletion_count_ = 0;
   uint32_t id_byte_count_ = 0;

@@ -11,6 +11,9 @@
 namespace driftless {
 namespace {
 
+// Fewer rows say nothing about the density of the damage.
+constexpr size_t kMinClearedRowCount = 32;
+
 void count_stored_vectors(VectorSource source, size_t row_count) {
   static const auto counters = [] {
     std::vector<prometheus::Counter*> by_source;
@@ -98,30 +101,34 @@ std::shared_ptr<MonitoredEmbedder> SpaceVectors::transform_embedder(
   return derived;
 }
 
-bool SpaceVectors::run_embedder_step() {
+bool SpaceVectors::run_diagnosis_step() {
   NodeContext& node = replica_->node;
   const auto pace = [&] { node.budget.pace(); };
   MutexLock lock(mutex_);
-  if (tracker_.is_embedder_trusted() || is_diagnosing_) {
+  if (tracker_.is_embedder_trusted() || is_diagnosing_ || !needs_diagnosis()) {
     return false;
   }
-  if (own_embedder_ && own_embedder_ != diagnosed_embedder_.lock()) {
-    const auto suspect = own_embedder_;
-    diagnosed_embedder_ = suspect;
-    is_diagnosing_ = true;
-    lock.unlock();
-    proto::DriftIncident diagnosis;
-    suspect->diagnose(diagnosis, pace);
-    const Transaction transaction(*this);
-    is_diagnosing_ = false;
-    // A reinstall that began earlier may have ended the incident.
-    if (incident_) {
-      incident_->MergeFrom(diagnosis);
-      node.drift.get_incidents().update(*incident_);
-    }
-    return true;
+  const auto suspect = own_embedder_;
+  diagnosed_embedder_ = suspect;
+  is_diagnosing_ = true;
+  lock.unlock();
+  proto::DriftIncident diagnosis;
+  suspect->diagnose(diagnosis, pace);
+  const Transaction transaction(*this);
+  is_diagnosing_ = false;
+  // A reinstall that began earlier may have ended the incident.
+  if (incident_) {
+    incident_->MergeFrom(diagnosis);
+    node.drift.get_incidents().update(*incident_);
   }
-  if (!tracker_.begin_reinstall(Clock::now())) {
+  return true;
+}
+
+bool SpaceVectors::run_reinstall_step() {
+  NodeContext& node = replica_->node;
+  const auto pace = [&] { node.budget.pace(); };
+  std::unique_lock lock(mutex_);
+  if (is_diagnosing_ || needs_diagnosis() || !tracker_.begin_reinstall(Clock::now())) {
     return false;
   }
   own_embedder_.reset();
@@ -179,7 +186,8 @@ void SpaceVectors::apply(std::span<const PassageChange* const> changes, uint64_t
   const std::vector<VectorRow> rows =
       records.empty() ? std::vector<VectorRow>()
                       : compute_rows(*embedder, replica_->node.code_cache, records, texts);
-  CheckedTerms terms = write_rows(rows, VectorSource::kWrite);
+  CheckedRows checked = write_rows(rows, VectorSource::kWrite);
+  extract_row_terms(checked);
 
   const Transaction transaction(*this);
   for (const PassageRecord* record : stale_records) {
@@ -187,7 +195,7 @@ void SpaceVectors::apply(std::span<const PassageChange* const> changes, uint64_t
     tracker_.get_pending().erase(record->version);
     tracker_.get_undigested().erase(record->version);
   }
-  index_rows(rows, terms, VectorSource::kWrite);
+  index_rows(checked, VectorSource::kWrite);
   for (const Version version : deferred) {
     tracker_.get_pending().insert(version);
   }
@@ -202,10 +210,29 @@ void SpaceVectors::store_rows(std::span<const VectorRow> rows, VectorSource sour
     return;
   }
   // The disk comes first: once a version is pending, its repair must not be overwritten by this write.
-  CheckedTerms terms = write_rows(rows, source);
+  CheckedRows checked = write_rows(rows, source);
+  if (source != VectorSource::kRewrite && index_.has_cleared_codes()) {
+    restore_cleared_codes(checked, source);
+    if (checked.empty()) {
+      return;
+    }
+  }
+  extract_row_terms(checked);
   const MutexLock background_lock(background_mutex_);
   const Transaction transaction(*this);
-  index_rows(rows, terms, source);
+  index_rows(checked, source);
+}
+
+void SpaceVectors::restore_cleared_codes(CheckedRows& rows, VectorSource source) {
+  const Transaction transaction(*this);
+  VersionSet& pending = tracker_.get_pending();
+  const size_t restored_count = std::erase_if(rows, [&](const CheckedRow& checked) {
+    const PassageRecord& record = *checked.row->record;
+    return checked.matches_digest && pending.is_claimed(record.version) &&
+           index_.restore_cleared_code(record.id, record.version, checked.row->code) &&
+           pending.complete(record.version);
+  });
+  count_repaired_rows(source, restored_count);
 }
 
 void SpaceVectors::stage_codes(std::span<const PassageRecord> records, std::span<const Code> codes) {
@@ -216,27 +243,34 @@ void SpaceVectors::stage_codes(std::span<const PassageRecord> records, std::span
   write_vectors(vectors);
 }
 
-SpaceVectors::CheckedTerms SpaceVectors::write_rows(std::span<const VectorRow> rows, VectorSource source) {
-  CheckedTerms terms;
-  terms.reserve(rows.size());
+SpaceVectors::CheckedRows SpaceVectors::write_rows(std::span<const VectorRow> rows, VectorSource source) {
+  CheckedRows checked;
+  checked.reserve(rows.size());
   std::vector<StoredVector> vectors;
   vectors.reserve(source == VectorSource::kDisk ? 0 : rows.size());
-  std::string_view last_metadata;
-  RowTermsPointer last_terms;
   for (const VectorRow& row : rows) {
     const bool matches = compute_code_digest(row.code) == row.record->find_digest(get_space());
-    if (matches && (!last_terms || row.record->metadata != last_metadata)) {
-      last_metadata = row.record->metadata;
-      last_terms = std::make_shared<const RowTerms>(extract_terms(last_metadata));
-    }
-    terms.push_back(matches ? last_terms : nullptr);
+    checked.push_back({&row, matches});
     if (source != VectorSource::kDisk) {
       vectors.push_back({row.record->version, matches ? get_space() : row.measured_space, row.code});
     }
   }
   count_stored_vectors(source, rows.size());
   write_vectors(vectors);
-  return terms;
+  return checked;
+}
+
+void SpaceVectors::extract_row_terms(CheckedRows& rows) {
+  const CheckedRow* previous = nullptr;
+  for (CheckedRow& checked : rows) {
+    if (checked.matches_digest) {
+      const std::string& metadata = checked.row->record->metadata;
+      checked.terms = previous != nullptr && previous->row->record->metadata == metadata
+                          ? previous->terms
+                          : std::make_shared<const RowTerms>(extract_terms(metadata));
+      previous = &checked;
+    }
+  }
 }
 
 // The index stays right without the disk. The scrub writes missing vectors later.
@@ -248,27 +282,49 @@ void SpaceVectors::write_vectors(std::span<const StoredVector> vectors) {
   }
 }
 
-void SpaceVectors::index_rows(std::span<const VectorRow> rows, CheckedTerms& terms, VectorSource source) {
+void SpaceVectors::index_rows(CheckedRows& rows, VectorSource source) {
   uint64_t indexed_count = 0;
-  for (size_t index = 0; index < rows.size(); ++index) {
-    const PassageRecord& record = *rows[index].record;
+  std::vector<const PassageRecord*> damaged;
+  for (auto& [row, matches_digest, terms] : rows) {
+    const PassageRecord& record = *row->record;
     if (source == VectorSource::kRewrite) {
       const std::optional<RowValues> indexed = index_.find(record.id);
-      if (!indexed || indexed->version != record.version ||
-          (terms[index] && indexed->code == rows[index].code)) {
+      if (!indexed || indexed->version != record.version || tracker_.get_pending().contains(record.version) ||
+          (matches_digest && indexed->code == row->code)) {
         continue;
       }
     } else if (source != VectorSource::kWrite && !tracker_.get_pending().complete(record.version)) {
       continue;
     }
-    if (terms[index]) {
-      index_.put(record.id, {record.version, record.text_hash, rows[index].code}, std::move(terms[index]));
+    if (matches_digest) {
+      index_.put(record.id, {record.version, record.text_hash, row->code}, std::move(terms));
       is_index_changed_ = true;
       ++indexed_count;
     } else {
-      discard_row(record.id, record.version, Detector::kVectorStore, "a new vector");
+      damaged.push_back(&record);
     }
   }
+  const bool are_codes_cleared = source == VectorSource::kRewrite && try_clear_codes(damaged);
+  for (const PassageRecord* record : damaged) {
+    is_index_changed_ |= !are_codes_cleared && index_.erase(record->id);
+    note_damaged_vector(record->version, Detector::kVectorStore, "a new vector");
+  }
+  count_repaired_rows(source, indexed_count);
+}
+
+// Where most rows are damaged, their layouts are lost either way, and keeping the rows saves indexing them
+// again.
+bool SpaceVectors::try_clear_codes(std::span<const PassageRecord* const> records) {
+  if (records.size() < kMinClearedRowCount ||
+      2 * records.size() < records.back()->version - records.front()->version || permits_scans()) {
+    return false;
+  }
+  std::vector<std::string_view> ids(records.size());
+  std::ranges::transform(records, ids.begin(), &PassageRecord::id);
+  return index_.try_clear_codes(ids);
+}
+
+void SpaceVectors::count_repaired_rows(VectorSource source, uint64_t indexed_count) {
   if (incident_ && source == VectorSource::kReembedded) {
     incident_->set_reembedded_vector_count(incident_->reembedded_vector_count() + indexed_count);
   } else if (incident_ && source == VectorSource::kCopied) {
@@ -330,6 +386,10 @@ void SpaceVectors::check_next_term_tables() {
 void SpaceVectors::discard_row(std::string_view id, Version version, Detector detector,
                                std::string_view subject) {
   is_index_changed_ |= index_.erase(id);
+  note_damaged_vector(version, detector, subject);
+}
+
+void SpaceVectors::note_damaged_vector(Version version, Detector detector, std::string_view subject) {
   tracker_.get_pending().insert(version);
   note_drift({detector, incident_
                             ? std::string()
@@ -404,6 +464,7 @@ bool SpaceVectors::publish() {
     report.set_measured_space(incident_->measured_space());
   }
 
+  DRIFTLESS_CHECK(state != proto::REPLICA_VERIFIED || !index_.has_cleared_codes());
   // Publishing the index can wait for its maintenance, so searches must not wait for that. This order keeps
   // them from seeing an incomplete index in the verified state.
   if (state == proto::REPLICA_VERIFIED && std::exchange(is_index_changed_, false)) {
@@ -421,6 +482,11 @@ bool SpaceVectors::publish() {
     index_.publish();
   }
   return is_changed;
+}
+
+bool SpaceVectors::permits_scans() const {
+  const MutexLock lock(published_mutex_);
+  return published_state_ == proto::REPLICA_VERIFIED;
 }
 
 bool SpaceVectors::is_reported_verified() const {

@@ -51,9 +51,10 @@ class SpaceVectors : public std::enable_shared_from_this<SpaceVectors> {
   // Gives the replica its own instance, which `transform` derives from the current one. Returns it.
   std::shared_ptr<MonitoredEmbedder> transform_embedder(
       absl::FunctionRef<Embedder(const Embedder&)> transform);
-  // After a drift, diagnoses the replica's own embedder or, once that is due, replaces it by the node's and
-  // checks all anchors. Returns false if neither is due.
-  bool run_embedder_step();
+  // After a drift, the replica's own embedder is diagnosed, and then replaced by the node's, which has to
+  // pass all anchors. Each returns false if its step is not due.
+  bool run_diagnosis_step();
+  bool run_reinstall_step();
 
   // Applies the changes of consecutive log entries, up to `position`, as one atomic step of the index.
   void apply(std::span<const PassageChange* const> changes, uint64_t position);
@@ -96,13 +97,27 @@ class SpaceVectors : public std::enable_shared_from_this<SpaceVectors> {
  private:
   class Transaction;
 
-  // For each row, the terms of its metadata, or null if its code differs from its digest.
-  using CheckedTerms = std::vector<RowTermsPointer>;
+  struct CheckedRow {
+    const VectorRow* row = nullptr;
+    bool matches_digest = false;
+    RowTermsPointer terms;
+  };
+  using CheckedRows = std::vector<CheckedRow>;
 
   // These require no lock.
-  CheckedTerms write_rows(std::span<const VectorRow> rows, VectorSource source);
+  CheckedRows write_rows(std::span<const VectorRow> rows, VectorSource source);
+  static void extract_row_terms(CheckedRows& rows);
+  // Removes the rows that it has restored.
+  void restore_cleared_codes(CheckedRows& rows, VectorSource source);
+  bool permits_scans() const;
   void write_vectors(std::span<const StoredVector> vectors);
-  void index_rows(std::span<const VectorRow> rows, CheckedTerms& terms, VectorSource source)
+  bool needs_diagnosis() const EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    return own_embedder_ && own_embedder_ != diagnosed_embedder_.lock();
+  }
+  void index_rows(CheckedRows& rows, VectorSource source) EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  bool try_clear_codes(std::span<const PassageRecord* const> records) EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void count_repaired_rows(VectorSource source, uint64_t indexed_count) EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void note_damaged_vector(Version version, Detector detector, std::string_view subject)
       EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void discard_row(std::string_view id, Version version, Detector detector, std::string_view subject)
       EXCLUSIVE_LOCKS_REQUIRED(mutex_);

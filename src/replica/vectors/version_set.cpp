@@ -96,6 +96,11 @@ std::vector<Version> VersionSet::list_claimed(VersionRange range) const {
   return versions;
 }
 
+bool VersionSet::is_claimed(Version version) const {
+  const auto entry = chunks_.find(version / kChunkSize);
+  return entry != chunks_.end() && entry->second.claimed[version % kChunkSize];
+}
+
 bool VersionSet::complete(Version version) {
   const auto entry = chunks_.find(version / kChunkSize);
   if (entry == chunks_.end() || !entry->second.claimed[version % kChunkSize]) {

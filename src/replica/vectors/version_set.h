@@ -32,7 +32,9 @@ class VersionSet {
   std::optional<VersionRange> claim(const ChunkRanking& ranking = {});
   // Returns the versions in a claimed range that can still be completed, in ascending order.
   std::vector<Version> list_claimed(VersionRange range) const;
-  // Erases the version and returns true, if it is claimed and has not changed since.
+  // Whether the version is claimed and has not changed since.
+  bool is_claimed(Version version) const;
+  // Erases the version and returns true, if is_claimed() holds.
   bool complete(Version version);
   // Ends a claim. Versions that were not completed can be claimed again.
   void release(VersionRange range);

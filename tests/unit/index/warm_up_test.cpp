@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <random>
 
+#include "index/scan_engine.h"
 #include "index/shard_index.h"
 
 namespace driftless {
@@ -40,6 +41,7 @@ class WarmUpTest : public testing::Test {
                    {.segment_capacity = 256,
                     .min_pruned_row_count = 1000,
                     .min_layout_row_count = 16,
+                    .restored_layout_row_count = 1200,
                     .cluster_row_count = 500}};
 };
 
@@ -50,6 +52,47 @@ TEST_F(WarmUpTest, builds_the_layouts_after_each_restore_without_a_search) {
     finish_warm_up();
     EXPECT_EQ(index.get_snapshot()->get_row_count(), kRowCount);
     EXPECT_EQ(index.get_snapshot()->count_rows_without_layout(), 0);
+  }
+}
+
+TEST_F(WarmUpTest, clearing_destroys_codes_and_layouts_and_never_changes_a_held_snapshot) {
+  restore_rows(kRowCount);
+  finish_warm_up();
+  std::vector<std::string> ids(kRowCount);
+  std::vector<RowValues> expected(kRowCount);
+  for (size_t row = 0; row < kRowCount; ++row) {
+    ids[row] = std::to_string(row);
+    expected[row] = index.find(ids[row]).value();
+  }
+  const std::vector<std::string_view> id_views(ids.begin(), ids.end());
+  IndexSnapshotPointer held_snapshot = index.get_snapshot();
+  EXPECT_FALSE(index.try_clear_codes(id_views));
+  EXPECT_EQ(index.find("7"), expected[7]);
+  held_snapshot.reset();
+  ASSERT_TRUE(index.try_clear_codes(id_views));
+  EXPECT_EQ(index.find("7")->code, Code{});
+  EXPECT_TRUE(index.get_snapshot()->get_layouts().empty());
+  EXPECT_FALSE(index.restore_cleared_code("7", 1, {}));
+
+  // Enough deletions that the last segments are due for compaction while they have cleared codes.
+  const auto is_erased = [](size_t row) { return row > 2000 && row % 3 == 0; };
+  for (size_t row = 0; row < kRowCount; ++row) {
+    EXPECT_TRUE(!is_erased(row) || index.erase(ids[row]));
+  }
+  for (size_t row = 0; row < kRowCount; ++row) {
+    index.set_missing_row_count(kRowCount - row);
+    index.run_maintenance_step();
+    ASSERT_EQ(index.restore_cleared_code(ids[row], row + 1, expected[row].code), !is_erased(row));
+  }
+  index.publish();
+  EXPECT_FALSE(index.has_cleared_codes());
+  EXPECT_EQ(index.get_snapshot()->get_layouts().size(), 1);
+  index.set_missing_row_count(0);
+  finish_warm_up();
+  ScanEngine engine({});
+  for (size_t row = 0; row < kRowCount; row += 7) {
+    const auto hits = engine.search({index.get_snapshot()}, {{.code = expected[row].code, .k = 1}}).value();
+    EXPECT_EQ(hits[0][0].id == ids[row] && hits[0][0].distance == 0, !is_erased(row));
   }
 }
 

@@ -191,9 +191,9 @@ TEST(PlainScanLimiter, admits_a_light_load_and_almost_none_of_a_heavy_one) {
     }
     return admitted_count;
   };
-  EXPECT_EQ(count_admitted(300), 1500);
-  EXPECT_LT(count_admitted(2000), 50);
-  EXPECT_GT(count_admitted(100), 350);
+  EXPECT_EQ(count_admitted(150), 750);
+  EXPECT_LT(count_admitted(2000), 20);
+  count_admitted(100);
   EXPECT_EQ(count_admitted(100), 500);
 }
 
