@@ -38,3 +38,7 @@ so a full window counts as a waiting write.
 
 A declaration changed only the node's record, and no shard was planned again. The simulator missed that, because it edits etcd and starts
 a new term; the cluster test found it. The same test later showed that gateways still expected two replicas of a shard that had one voter left.
+
+Two of 10,000 simulator seeds dropped three voters at once. A declaration ended only when the returned node had caught up on all its shards,
+so a partition before that made an in-sync disk count as gone. It now names the node's incarnations, and ends for each shard with the
+activation that names another.

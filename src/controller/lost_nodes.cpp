@@ -20,11 +20,27 @@ bool has_caught_up(const ClusterModel& model, const MemberState& state) {
 Decision plan_lost_flag(const MemberState& state, bool is_lost) {
   Decision decision{.log_lines = {fmt::format("the disk of {} is {}", state.member.name(),
                                               is_lost ? "declared lost" : "in sync again")}};
-  (*decision.written.emplace_back().mutable_node() = *state.record).set_is_lost(is_lost);
+  proto::NodeRecord& record = *decision.written.emplace_back().mutable_node() = *state.record;
+  record.set_is_lost(is_lost);
+  record.clear_lost_incarnations();
   return decision;
 }
 
 }  // namespace
+
+void record_lost_replica(proto::NodeRecord& node, const proto::ShardConfiguration& configuration) {
+  for (const MemberList* members : {&configuration.members(), &configuration.activated().members()}) {
+    if (const proto::ShardMember* member = find_member(*members, node.name())) {
+      node.add_lost_incarnations(member->incarnation());
+    }
+  }
+}
+
+bool is_replica_lost(const proto::NodeRecord& node, const proto::ShardConfiguration& configuration) {
+  const proto::ShardMember* member = find_member(configuration.activated().members(), node.name());
+  return node.is_lost() && (member == nullptr || member->incarnation() == 0 ||
+                            std::ranges::count(node.lost_incarnations(), member->incarnation()) != 0);
+}
 
 Result<Decision> plan_node_loss(const ClusterModel& model, const std::string& node) {
   const auto state = model.find_node(node);
@@ -36,7 +52,13 @@ Result<Decision> plan_node_loss(const ClusterModel& model, const std::string& no
     return make_error(ErrorCode::kConflict, "{} is still running, and no shard waits for it: stop it first",
                       node);
   }
-  return plan_lost_flag(**state, true);
+  Decision decision = plan_lost_flag(**state, true);
+  for (const ShardState& shard : model.shards) {
+    if (shard.record) {
+      record_lost_replica(*decision.written.front().mutable_node(), shard.record->configuration());
+    }
+  }
+  return decision;
 }
 
 Decision plan_lost_node_cleanup(const ClusterModel& model) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "controller/lost_nodes.h"
 #include "controller/restore_recovery.h"
 #include "replication/configuration.h"
 
@@ -15,7 +16,7 @@ ShardEvidence collect_evidence(const ClusterModel& model, const ShardState& shar
       .committed = shard.committed};
   for (const std::string& node : shard.subscribers) {
     const MemberState& state = model.members.at(node);
-    if (state.is_lost()) {
+    if (state.record && is_replica_lost(*state.record, shard.record->configuration())) {
       evidence.lost_nodes.push_back(node);
     }
     evidence.has_corrupt_member |= state.has_corrupt_database && !reports.contains(node) &&

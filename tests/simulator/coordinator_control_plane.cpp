@@ -3,6 +3,7 @@
 #include <map>
 
 #include "controller/coordinator.h"
+#include "controller/lost_nodes.h"
 #include "controller/record_format.h"
 #include "metadata/cluster_view.h"
 #include "metadata/report_encoder.h"
@@ -107,6 +108,7 @@ class CoordinatorControlPlane : public ControlPlane {
     for (auto& [key, record] : records_) {
       if (record.node().name() == node) {
         record.mutable_node()->set_is_lost(true);
+        record_lost_replica(*record.mutable_node(), cluster_.get_configuration());
         end_term();
       }
     }
