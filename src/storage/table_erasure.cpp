@@ -30,8 +30,9 @@ Status wait_until(const Tables& tables, const std::atomic<bool>& is_cancelled,
 // Moves all rows from the write-ahead log into tables. This also replaces the manifest.
 Status flush_tables(const Tables& tables) {
   RowBatch batch(tables);
-  batch.remove(Table::kNode, Key());  // RocksDB skips the flush of an empty memtable.
-  DRIFTLESS_RETURN_IF_ERROR(batch.write());
+  // RocksDB replaces neither an empty memtable nor an empty log.
+  batch.remove(Table::kNode, Key());
+  DRIFTLESS_RETURN_IF_ERROR(batch.write(WriteKind::kLogAppend));
   return tables.flush_memtables();
 }
 
@@ -90,6 +91,8 @@ Status erase_deleted_rows(const Tables& tables, std::atomic<bool>& is_cancelled)
   DRIFTLESS_RETURN_IF_ERROR(old_paths);
   DRIFTLESS_RETURN_IF_ERROR(flush_tables(tables));
   DRIFTLESS_RETURN_IF_ERROR(wait_until(tables, is_cancelled, [&] {
+    // This pair scans the directory for obsolete files. RocksDB otherwise finds some only every six hours.
+    DRIFTLESS_CHECK(database.DisableFileDeletions().ok() && database.EnableFileDeletions().ok());
     const std::set<fs::path> live_names = list_live_tables(database);
     return std::ranges::all_of(*old_paths, [&](const fs::path& path) {
       return live_names.contains(path.filename()) || rocksdb::Env::Default()->FileExists(path).IsNotFound();

@@ -110,6 +110,15 @@ TEST_F(ErasureTest, removes_deleted_passages_from_every_file) {
   EXPECT_EQ(read_all_texts(*store).size(), kPassageCount - numbers.size());
 }
 
+TEST_F(ErasureTest, finishes_after_a_restart_with_an_empty_write_ahead_log) {
+  for (int round = 0; round < 2; ++round) {
+    reopen();
+    auto erased = std::async(std::launch::async, [&] { return database->erase_deleted_rows(is_cancelled); });
+    is_cancelled = erased.wait_for(std::chrono::seconds(30)) == std::future_status::timeout;
+    ASSERT_TRUE(erased.get());
+  }
+}
+
 TEST_F(ErasureTest, waits_for_an_older_view_of_a_removed_shard) {
   auto view = store->create_view();
   ASSERT_TRUE(database->remove_shard(kShard));
