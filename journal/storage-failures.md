@@ -77,3 +77,26 @@ waits for an operator.
 table that the manifest does not name, and RocksDB rightly ignores damage to it. Stopping the node with SIGTERM made the test
 pass, but no longer covered a crash. The test now kills the node, and takes the largest table that `ldb manifest_dump`
 lists. It passed 112 of 112 runs, in 8 of which the largest file was an unused one.
+
+## A damaged file must not destroy the others
+
+Without `CURRENT`, `create_if_missing` made a new database, and RocksDB deleted every table as obsolete. A truncated manifest or
+write-ahead log did the same on a smaller scale: RocksDB took it for a power loss, and the node then deleted the packs that the
+older state did not name. With one replica that lost acknowledged writes silently.
+
+| Option | Verdict |
+|---|---|
+| `kAbsoluteConsistency` | Refuses the torn tail of a real power loss, and accepts a deleted log. |
+| Record the last synced sequence number, and open read-only first | Replays the log twice, and misses a manifest that lost a flush. Not built. |
+| Hard-link all files before each open | Keeps the bytes, but still serves the older state. Not built. |
+| A marker with the size and hash of each append-only file's synced prefix | Chosen. It costs one unsynced 24-byte write per sync, and is checked before RocksDB runs. |
+
+A database is now created only in a directory without tables, logs or packs. Twelve kinds of file were deleted, emptied and
+bit-flipped, and four directories deleted, on one and on three replicas. The node either served all passages, or did once the file
+was put back. The price: a replica whose log lost synced bytes used to count as an old disk, and now counts as corrupt.
+
+## Orphan tables on a full disk
+
+Each failed recovery left the tables that it had flushed, and RocksDB deletes those only after a successful one. So retries used up
+whatever was freed. After a failed open, the node now reads the manifest through a read-only open and deletes the other tables. On a
+full tmpfs with 20 MiB freed every 10 s, it recovered after the second step.

@@ -87,6 +87,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The active controller has changed {{ $value | humanize }} times in 15 minutes."
+      - alert: DriftlessErasureOverdue
+        expr: time() - (driftless_node_erased_until_timestamp_seconds > 0) > 24 * 3600
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has completed no erasure for 24 hours. `driftless erase --wait` shows why."
       - alert: DriftlessUpgradeStalled
         expr: max(driftless_cluster_upgrading) > 0
         for: 6h

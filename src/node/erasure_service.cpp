@@ -108,11 +108,14 @@ void ErasureService::run_passes() {
 
 Status ErasureService::run_pass_if_needed(Database& database) {
   static prometheus::Gauge& erased_time_gauge = get_gauge(
-      "node_erased_until_timestamp_seconds", "No file of this node holds what was deleted before this time");
+      "node_erased_until_timestamp_seconds", "Start of the last complete erasure, or of the schedule");
   Result<proto::ErasureSchedule> schedule = database.read_erasure_schedule();
   DRIFTLESS_RETURN_IF_ERROR(schedule);
-  erased_time_gauge.Set(static_cast<double>(schedule->erased_until_s()));
   const int64_t start_time_s = get_unix_time_s();
+  if (schedule->erased_until_s() == 0) {
+    schedule->set_erased_until_s(start_time_s);
+  }
+  erased_time_gauge.Set(static_cast<double>(schedule->erased_until_s()));
   // The second case is a clock that was set back, or a shorter interval.
   if (schedule->due_time_s() == 0 ||
       schedule->due_time_s() > start_time_s + options_.erasure_interval.count()) {

@@ -1,0 +1,37 @@
+# Compressing texts that are read one at a time
+
+A passage took 1,110 bytes of disk, and the target is 600. On the mixed corpus a stored row has 885 bytes, of which 174 are metadata.
+Vectors take 140, and records and IDs 50 to 90 once RocksDB compresses the records. That leaves about 350 for the row.
+
+8,192 consecutive rows, zstd 1.5.4, processor time on a busy machine, one run each:
+
+| Dictionary | Rows per frame | Level | Bytes a row | Compress, µs a row | Decompress, µs a frame |
+|---|---|---|---|---|---|
+| None | 1 | 3 | 525 | 8.2 | 3.1 |
+| None | 16 | 3 | 297 | 4.0 | 15.7 |
+| Trained by fastCover, 128 KiB | 1 | 3 | 258 | 5.5, and 1.9 to train | 1.9 |
+| Sampled rows, 32 KiB | 1 | 3 | 306 | 5.1 | 1.5 |
+| Sampled rows, 64 KiB | 4 | 3 | 251 | 4.3 | 5.0 |
+| Sampled rows, 128 KiB | 1 | 3 | 261 | 5.2, and 0.6 to build | 1.3 |
+| The same | 1 | 6 | 241 | 28.0 | 1.5 |
+| Sampled rows, 256 KiB | 1 | 3 | 240 | 5.1 | 1.2 |
+
+I expected the trainer to win clearly. It gains 1%, and its fragments cannot be traced to their rows, so erasing any passage would
+mean training and compressing again. A dictionary of 170 sampled rows lists their versions, and changes only if one of those dies.
+
+| Scope of a dictionary | Verdict |
+|---|---|
+| The shard or the model | Files with a life cycle of their own. One deleted sample recompresses the shard, and a model cannot forget. Not built. |
+| One pack | 19 bytes of memory a passage. Not built. |
+| Sixteen packs, each with its own copy | Chosen. Packs stay self-contained for 5 bytes a row, and equal copies share 1.5 bytes of memory a row. |
+
+On the following four packs, level 3 gave 289 bytes in 7.0 µs, and level 1 gave 321 in 5.9 µs. Level 1 with a 16-bit hash table
+and matches of at least 6 bytes gave 309 in 4.6 µs. That was chosen, because compression was the largest cost of a load.
+
+A database of one million passages has 525 bytes a passage. As one of 400 shards, where neighbors share no metadata, it has 563.
+
+## Fetch
+
+`storage_benchmark --count 1000000` on an idle Zen 5 machine: a warm random fetch with its parse takes 5.8 µs. Uncompressed packs had
+taken 2.0 µs on another machine. Ten cold texts take 768 to 884 µs one after another, and 229 to 273 µs when `POSIX_FADV_WILLNEED` starts all reads first.
+The node tries `RWF_NOWAIT` first, so a warm request pays no extra system call.
