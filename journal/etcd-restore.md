@@ -64,3 +64,10 @@ because routes are only hints.
 
 A review found that the 503 broke `driftless backup` in that state, because it took the shard count from the cluster state.
 The model export now carries that count in a header.
+
+## A heartbeat from before the restore
+
+In about one simulator seed in 10,000, a dead node's heartbeat was delayed across the restore and completed the majority that confirms an
+inherited configuration. A stale replica became the primary of a huge epoch. The replicas with the newer writes refused to truncate them, so
+nothing was lost, but the shard stayed down. A report now confirms only if it names the current term. That adds at most one heartbeat
+interval before a new term changes a shard.

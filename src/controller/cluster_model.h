@@ -68,9 +68,9 @@ struct ShardState {
   bool is_epoch_inherited = false;
   // Whether an epoch after the record's activated one may have been activated too.
   bool is_activation_uncertain = false;
-  // The nodes that have reported a replica of the shard in this term.
+  // The nodes that have reported a replica of the shard since they learned of this term.
   std::set<std::string> reported_nodes;
-  // The greatest epoch that their configurations or logs have had.
+  // The greatest epoch of any configuration or log that was reported in this term.
   Epoch max_reported_epoch{};
 
   ShardId get_id() const { return ShardId{route.shard()}; }

@@ -136,12 +136,18 @@ void Coordinator::apply_report(MemberState& sender, const proto::HeartbeatReques
     }
     are_grants_stale_ |= stored.vectors().needs_repair_grant() != status.vectors().needs_repair_grant();
     stored = status;
-    state.reported_nodes.insert(request.member().name());
     state.max_reported_epoch =
         std::max({state.max_reported_epoch, Epoch{status.log().epoch()}, Epoch{status.log().last_epoch()}});
     changed_shards.insert(shard);
     if (!sender.assignment_versions.contains(shard)) {
       publish_assignment(shard, request.member().name());
+    }
+  }
+  // A heartbeat that does not name this term may be a delayed one, from before decisions that etcd has lost.
+  for (const auto& [shard, status] : sender.replicas) {
+    if (request.term() == term_ &&
+        model_.get_shard(shard).reported_nodes.insert(request.member().name()).second) {
+      changed_shards.insert(shard);
     }
   }
   for (const ShardId shard : changed_shards) {

@@ -42,6 +42,10 @@ TEST(RandomRun, declaration_does_not_outlast_the_return_of_its_node) {
   }
 }
 
+TEST(RandomRun, heartbeat_from_before_a_restore_of_etcd_confirms_nothing) {
+  EXPECT_EQ(run_seed(5010577, 0, FaultSet::kRestoreEtcd).violation, "");
+}
+
 TEST(RandomRun, replays_identically_from_its_seed) {
   const RunResult first = run_seed(7);
   const RunResult second = run_seed(7);
