@@ -1,14 +1,16 @@
 #!/usr/bin/env bash
-# Runs one shard with one replica on five cores, and measures it through HTTP.
+# Runs one node with one replica of each shard, and measures it through HTTP on the mixed profile.
 #
 #   single_shard.sh up DIRECTORY COUNT FILE...   fits a model, starts the cluster, loads COUNT spliced passages
 #   single_shard.sh run DIRECTORY [OPTION...]    runs `driftless bench run` with these further options
 #   single_shard.sh down DIRECTORY               stops the cluster and keeps its data; `up` resumes it
 #
-# The node runs on NODE_CORES. The gateway, the controllers and etcd share GATEWAY_CORE.
+# The node runs on NODE_CORES. The gateway, the controllers and etcd share GATEWAY_CORE. SHARD_COUNT is 1 by
+# default. MODEL replaces the fitted model, and SERVER_DRIFTLESS the binary of the servers.
 set -euo pipefail
 
 driftless=${DRIFTLESS:-$(dirname "$0")/../build/driftless}
+server_driftless=${SERVER_DRIFTLESS:-$driftless}
 node_cores=${NODE_CORES:-0-3}
 gateway_core=${GATEWAY_CORE:-4}
 client_cores=${CLIENT_CORES:-5-$(($(nproc --all) - 1))}
@@ -30,8 +32,8 @@ get_node_cpu_ticks() {
 }
 
 start_cluster() {
-  taskset -c "$node_cores" "$driftless" cluster up --directory "$directory/cluster" --model "$directory/model" \
-    --shards 1 --replicas 1 --nodes 1 --gateways 1 --etcd-members 1 --base-port "$port" \
+  taskset -c "$node_cores" "$server_driftless" cluster up --directory "$directory/cluster" --model "$directory/model" \
+    --shards "${SHARD_COUNT:-1}" --replicas 1 --nodes 1 --gateways 1 --etcd-members 1 --base-port "$port" \
     --node-threads "$(taskset -c "$node_cores" nproc)"
   for pid in $(get_pids controller) $(get_pids etcd); do
     taskset --all-tasks --pid --cpu-list "$gateway_core" "$pid" >/dev/null
@@ -41,7 +43,7 @@ start_cluster() {
   gateway_pid=$(get_pids gateway)
   kill "$gateway_pid"
   while [[ -e /proc/$gateway_pid/fd/0 ]]; do sleep 0.1; done
-  taskset -c "$gateway_core" "$driftless" cluster start --directory "$directory/cluster" gateway-0
+  taskset -c "$gateway_core" "$server_driftless" cluster start --directory "$directory/cluster" gateway-0
   curl --silent --fail --retry 60 --retry-delay 1 --retry-all-errors "http://127.0.0.1:$port/readyz" >/dev/null
 }
 
@@ -64,12 +66,15 @@ case $action in
       count=${1:?expected a passage count}
       shift
       mkdir -p "$directory"
-      run_client bench corpus "$@" --count 200000 >"$directory/sample.jsonl"
-      run_client model fit "$directory/sample.jsonl" --output "$directory/model" >/dev/null
-      rm "$directory/sample.jsonl"
+      if [[ -v MODEL ]]; then
+        cp "$MODEL" "$directory/model"
+      else
+        run_client bench sources "$@" --profile mixed | "$driftless" model fit - --output "$directory/model" >/dev/null
+      fi
       start_cluster
-      run_client bench corpus "$@" --count "$count" | run_client load - --url "http://127.0.0.1:$port"
-      printf '%s\n' "$@" "--count=$count" >"$directory/corpus_arguments"
+      run_client bench corpus "$@" --profile mixed --count "$count" |
+        taskset -c "$client_cores" "$server_driftless" load - --url "http://127.0.0.1:$port"
+      printf '%s\n' "$@" --profile=mixed "--count=$count" >"$directory/corpus_arguments"
     fi
     wait_until_node_is_idle
     ;;
@@ -78,7 +83,7 @@ case $action in
     run_client bench run "${corpus_arguments[@]}" --model "$directory/model" --url "http://127.0.0.1:$port" "$@"
     ;;
   down)
-    "$driftless" cluster down --directory "$directory/cluster"
+    "$server_driftless" cluster down --directory "$directory/cluster"
     ;;
   *)
     echo "unknown action: $action; expected up, run or down" >&2

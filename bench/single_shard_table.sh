@@ -1,47 +1,51 @@
 #!/usr/bin/env bash
 # Measures each workload of docs/performance.md on a cluster from `single_shard.sh up DIRECTORY ...`.
-# Usage: single_shard_table.sh DIRECTORY [WORKLOAD...]. Prints one line per workload.
+# Usage: single_shard_table.sh DIRECTORY [WORKLOAD[:START_RATE]...]. Prints one line per measurement.
 set -euo pipefail
 
-driftless=${DRIFTLESS:-$(dirname "$0")/../build/driftless}
 directory=${1:?expected a directory}
 shift
 workloads=("$@")
-(($#)) || workloads=(mix latency k100 matter office off-topic default-mix identical)
+(($#)) || workloads=(mixed:3000 ordinary:6000 off-topic other-language question two-topics long-clause party-name
+  equality conjunction range wall range-3% k100 isolation:3000)
+
+run_load() {
+  "$(dirname "$0")/single_shard.sh" run "$directory" --warmup 1 "$@"
+}
 
 # Prints the figures of the step with the highest rate that met the objective, or else of the last step.
-measure() {
-  "$(dirname "$0")/single_shard.sh" run "$directory" --duration "${STEP_SECONDS:-10}" --warmup 1 --check-count 300 "$@" |
+measure_load() {
+  run_load --rate "$rate" --duration "${STEP_SECONDS:-10}" --check-count "${CHECK_COUNT:-300}" "$@" |
     jq -c --arg workload "$workload" '
       ((.steps | map(select(.meets_objective)) | max_by(.rate)) // .steps[-1]) as $step
       | {$workload, rate: $step.rate, met: $step.meets_objective, p50_ms: $step.searches.p50_ms,
          p99_ms: $step.searches.p99_ms, checked: .check.checked, wrong: .check.wrong}'
 }
 
-# Rewrites the first 100,000 passages, and leaves time for their layout.
-load_first_passages() {
-  mapfile -t corpus_arguments <"$directory/corpus_arguments"
-  "$driftless" bench corpus "${corpus_arguments[@]}" --end 100000 "$@" |
-    "$driftless" load - --url "http://127.0.0.1:${BASE_PORT:-7700}" >&2
-  sleep 5
+# Keeps 16 searches in flight that are off-topic, have k = 1000, and filter for 3% of the passages.
+send_expensive_searches() {
+  run_load --query-kind off-topic --k 1000 --filter-kind range --selectivity 0.03,0.03 --rate 1000 --max-in-flight 16 \
+    --timeout-ms 10000 --duration $((${STEP_SECONDS:-10} + 1)) --write-rate 0 --check-count 0 --threads 1 |
+    jq -c '{expensive_per_s: .steps[0].searches.full_per_s}'
 }
 
-for workload in "${workloads[@]}"; do
+ordinary_options=(--mix '1,1' --k 10 --filter-kind none)
+for argument in "${workloads[@]}"; do
+  IFS=: read -r workload rate <<<"$argument"
+  rate=${rate:-1500}
   case $workload in
-    mix) measure --mix 1,1,0 --find-capacity --rate 3000 ;;
-    latency) measure --mix 1,1,0 --rate 2000 ;;
-    k100) measure --mix 1,1,0 --find-capacity --rate 1500 --k 100 ;;
-    matter | office) measure --mix 1,1,0 --find-capacity --rate 3000 --filter-field "$workload" ;;
-    off-topic) measure --mix 0,0,1 --find-capacity --rate 900 ;;
-    default-mix) measure --find-capacity --rate 2000 ;;
-    identical)
-      load_first_passages --identical-count 100000
-      measure --mix 1,1,0 --find-capacity --rate 3000 --identical-count 100000
-      load_first_passages
+    mixed) measure_load --find-capacity ;;
+    latency) measure_load ;;
+    ordinary) measure_load --find-capacity "${ordinary_options[@]}" ;;
+    equality | conjunction | range | wall) measure_load --find-capacity --filter-kind "$workload" ;;
+    range-3%) measure_load --find-capacity --filter-kind range --selectivity 0.03,0.03 ;;
+    k100) measure_load --find-capacity --k 100 ;;
+    isolation)
+      measure_load "${ordinary_options[@]}"
+      send_expensive_searches &
+      measure_load "${ordinary_options[@]}"
+      wait
       ;;
-    *)
-      echo "unknown workload: $workload" >&2
-      exit 2
-      ;;
+    *) measure_load --find-capacity --query-kind "$workload" ;;
   esac
 done

@@ -1,8 +1,8 @@
-"""Measures the index beside FAISS IndexFlatIP, on the same vectors and the cores of the affinity mask.
+"""Measures the index beside FAISS IndexFlatIP, on the mixed queries and the cores of the affinity mask.
 
 Run it with a Python that has faiss and numpy, such as Debian's with python3-faiss and libopenblas0-pthread.
-FAISS is measured with each OpenBLAS kernel and batch size, and the index with two batch sizes.
-The best rates count.
+A FAISS batch has one k and one filter, so FAISS gets k = 10 and no filter. It is measured with each OpenBLAS
+kernel and batch size, and the best rate counts.
 """
 
 import argparse
@@ -17,10 +17,9 @@ import faiss  # type: ignore[import]
 import numpy as np
 from numpy.typing import NDArray
 
-SCRIPT_DIRECTORY = Path(__file__).resolve().parent
-SEARCH_BENCHMARK = SCRIPT_DIRECTORY.parents[1] / "build/bench/search_benchmark"
-FAISS_BATCH_SIZES = (96, 384, 1024)
-INDEX_BATCH_SIZES = (128, 256)
+FAISS_BATCH_SIZES = (128, 512)
+# The first gives the index the same searches as FAISS.
+INDEX_WORKLOADS = ("none+k10", "mixed")
 
 
 def read_vectors(path: Path) -> NDArray[np.float32]:
@@ -31,7 +30,7 @@ def measure_faiss(directory: Path) -> dict[int, float]:
     """Returns the queries per second for each batch size."""
     index = faiss.IndexFlatIP(128)
     index.add(read_vectors(directory / "corpus.codes"))
-    queries = read_vectors(directory / "mix.codes")
+    queries = read_vectors(directory / "queries.codes")
     rates = {}
     for batch_size in FAISS_BATCH_SIZES:
         start = time.perf_counter()
@@ -60,33 +59,66 @@ def list_blas_kernels() -> list[str]:
     return ["Haswell", "SkylakeX"] if "avx512f" in Path("/proc/cpuinfo").read_text() else ["Haswell"]
 
 
+def measure_index(arguments: argparse.Namespace) -> dict[str, float]:
+    """Returns the queries per second of each workload. Writes the codes that FAISS reads."""
+    driftless = arguments.build_directory / "driftless"
+    queries = subprocess.check_output([driftless, "bench", "queries", *arguments.files, "--profile=mixed"])
+    subprocess.run(
+        [
+            driftless,
+            "model",
+            "embed",
+            "--model",
+            arguments.model,
+            "-",
+            "--output",
+            arguments.directory / "queries.codes",
+        ],
+        input=queries,
+        stdout=subprocess.DEVNULL,
+        check=True,
+    )
+    output = subprocess.check_output(
+        [
+            arguments.build_directory / "bench/search_benchmark",
+            *arguments.files,
+            f"--model={arguments.model}",
+            f"--count={arguments.count}",
+            f"--code-cache={arguments.directory / 'corpus.codes'}",
+            f"--workloads={','.join(INDEX_WORKLOADS)}",
+            "--concurrency=128",
+        ]
+    )
+    return {line["workload"]: line["per_s"] for line in map(json.loads, output.splitlines())}
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("directory", type=Path, help="holds the codes; make_codes.sh fills it if it is empty")
+    parser.add_argument("directory", type=Path, help="keeps the codes of one corpus and model between runs")
     parser.add_argument("files", nargs="*", help="passage files to splice")
+    parser.add_argument("--model", help="the embedding model")
     parser.add_argument("--count", default="5000000", help="passages in the corpus")
+    parser.add_argument("--build-directory", type=Path, default=Path("build"))
     parser.add_argument("--faiss-only", action="store_true", help="measure only FAISS, with the current BLAS")
     arguments = parser.parse_args()
-    directory = arguments.directory
-    if not (directory / "mix.codes").exists():
-        subprocess.run(
-            [SCRIPT_DIRECTORY / "make_codes.sh", directory, arguments.count, *arguments.files], check=True
-        )
     if arguments.faiss_only:
-        print(json.dumps(measure_faiss(directory)))
+        print(json.dumps(measure_faiss(arguments.directory)))
         return
+    if not arguments.files or not arguments.model:
+        parser.error("expected passage files and --model")
 
-    faiss_rates = {kernel: measure_faiss_on_all_cores(directory, kernel) for kernel in list_blas_kernels()}
+    arguments.directory.mkdir(parents=True, exist_ok=True)
+    index_rates = measure_index(arguments)
+    faiss_rates = {
+        kernel: measure_faiss_on_all_cores(arguments.directory, kernel) for kernel in list_blas_kernels()
+    }
     best_faiss_rate = max(max(rates.values()) for rates in faiss_rates.values())
-    command = [SEARCH_BENCHMARK, directory / "corpus.codes", directory / "mix.codes", "--query-count=20000"]
-    output = subprocess.check_output([*command, "--batch", ",".join(map(str, INDEX_BATCH_SIZES))])
-    index_rates = {line["batch"]: line["queries_per_s"] for line in map(json.loads, output.splitlines())}
     report = {
         "cores": len(os.sched_getaffinity(0)),
         "faiss_version": faiss.__version__,
         "faiss_queries_per_s": faiss_rates,
         "driftless_queries_per_s": index_rates,
-        "ratio": round(max(index_rates.values()) / best_faiss_rate, 1),
+        "ratio": round(index_rates[INDEX_WORKLOADS[0]] / best_faiss_rate, 1),
     }
     print(json.dumps(report))
 

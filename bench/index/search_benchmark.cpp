@@ -1,5 +1,5 @@
-// Measures the index alone on the mixed profile of `driftless bench`, and checks it against the exhaustive scan.
-// Prints one JSON line per workload and load level.
+// Measures the index alone on the mixed profile of `driftless bench`, and checks it against the exhaustive
+// scan. Prints one JSON line per workload and load level.
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
@@ -64,8 +64,15 @@ std::vector<Code> embed_corpus(const Arguments& arguments, const Corpus& corpus,
 void load_shards(const Corpus& corpus, std::span<const Code> codes, std::deque<ShardIndex>& shards) {
   run_in_parallel(shards.size(), 1, [&](size_t shard, size_t) {
     shards[shard].reserve(codes.size() / shards.size());
+    std::string metadata;
+    RowTermsPointer terms;
     for (size_t row = shard; row < codes.size(); row += shards.size()) {
-      shards[shard].put({Corpus::format_id(row), {row, row, codes[row]}, corpus.generate_labels(row).format_metadata()});
+      if (std::string next_metadata = corpus.generate_labels(row).format_metadata();
+          next_metadata != metadata) {
+        metadata = std::move(next_metadata);
+        terms = std::make_shared<const RowTerms>(extract_terms(metadata));
+      }
+      shards[shard].put(Corpus::format_id(row), {row, row, codes[row]}, terms);
     }
   });
 }
@@ -101,7 +108,8 @@ QueryOptions parse_workload(const std::string& workload) {
     if (const auto* kind = std::ranges::find(kQueryKindNames, part); kind != kQueryKindNames.end()) {
       options.mix.resize(kQueryKindNames.size());
       options.mix[kind - kQueryKindNames.begin()] = 1;
-    } else if (const auto* filter = std::ranges::find(kFilterKindNames, part); filter != kFilterKindNames.end()) {
+    } else if (const auto* filter = std::ranges::find(kFilterKindNames, part);
+               filter != kFilterKindNames.end()) {
       options.filter_kind = static_cast<FilterKind>(filter - kFilterKindNames.begin());
     } else if (part.starts_with('k')) {
       options.k = std::stoul(part.substr(1));
@@ -112,8 +120,8 @@ QueryOptions parse_workload(const std::string& workload) {
   return options;
 }
 
-std::vector<IndexQuery> generate_queries(const Corpus& corpus, const Embedder& embedder, const QueryOptions& options,
-                                         size_t query_count) {
+std::vector<IndexQuery> generate_queries(const Corpus& corpus, const Embedder& embedder,
+                                         const QueryOptions& options, size_t query_count) {
   std::vector<IndexQuery> queries;
   while (queries.size() < query_count) {
     const BenchmarkQuery query = generate_query(corpus, options, queries.size());
@@ -128,24 +136,29 @@ struct Answers {
   std::vector<double> latencies_ms;
 };
 
-Answers run_queries(ScanEngine& engine, const Snapshots& snapshots, std::span<const IndexQuery> queries, LoadLevel load) {
+Answers run_queries(ScanEngine& engine, const Snapshots& snapshots, std::span<const IndexQuery> queries,
+                    LoadLevel load) {
   Answers answers{std::vector<IndexHits>(queries.size()), std::vector<double>(queries.size())};
-  std::counting_semaphore<> free_slots(static_cast<ptrdiff_t>(load.rate > 0 ? queries.size() : load.concurrency));
+  std::counting_semaphore<> free_slots(
+      static_cast<ptrdiff_t>(load.rate > 0 ? queries.size() : load.concurrency));
   std::latch unfinished(std::ssize(queries));
   std::mt19937_64 random(1);
   TimePoint start = Clock::now();
   for (size_t index = 0; index < queries.size(); ++index) {
     while (!free_slots.try_acquire_for(std::chrono::milliseconds(1))) {
     }
-    start = load.rate > 0 ? start + Duration(static_cast<int64_t>(1e9 * std::exponential_distribution(load.rate)(random)))
-                          : Clock::now();
+    start =
+        load.rate > 0
+            ? start + Duration(static_cast<int64_t>(1e9 * std::exponential_distribution(load.rate)(random)))
+            : Clock::now();
     std::this_thread::sleep_until(start);
-    engine.submit(snapshots, {queries[index]}, TimePoint::max(), [&, index, start](size_t, Result<IndexHits> hits) {
-      answers.hits[index] = std::move(hits.value());
-      answers.latencies_ms[index] = 1000 * get_elapsed_seconds(start);
-      free_slots.release();
-      unfinished.count_down();
-    });
+    engine.submit(snapshots, {queries[index]}, TimePoint::max(),
+                  [&, index, start](size_t, Result<IndexHits> hits) {
+                    answers.hits[index] = std::move(hits.value());
+                    answers.latencies_ms[index] = 1000 * get_elapsed_seconds(start);
+                    free_slots.release();
+                    unfinished.count_down();
+                  });
   }
   unfinished.wait();
   engine.stop();
@@ -153,23 +166,29 @@ Answers run_queries(ScanEngine& engine, const Snapshots& snapshots, std::span<co
 }
 
 // Returns false if an answer differs from that of exhaustive_snapshots, which have no layouts.
-bool measure_workload(const std::string& workload, std::vector<IndexQuery> queries, const Arguments& arguments,
-                      const Snapshots& snapshots, const Snapshots& exhaustive_snapshots) {
+bool measure_workload(const std::string& workload, std::vector<IndexQuery> queries,
+                      const Arguments& arguments, const Snapshots& snapshots,
+                      const Snapshots& exhaustive_snapshots) {
   const auto search_all = [&](const Snapshots& searched, size_t query_count) {
     ScanEngine engine({.thread_count = get_core_count(), .max_queueing_delay = Duration::max()});
     return run_queries(engine, searched, std::span(queries).first(query_count), {.concurrency = 128}).hits;
   };
-  const std::vector<IndexHits> expected = search_all(exhaustive_snapshots, std::min(arguments.check_count, queries.size()));
-  for (size_t index = 0; const IndexHits& hits : search_all(snapshots, arguments.knows_threshold ? queries.size() : 0)) {
+  const std::vector<IndexHits> expected =
+      search_all(exhaustive_snapshots, std::min(arguments.check_count, queries.size()));
+  for (size_t index = 0;
+       const IndexHits& hits : search_all(snapshots, arguments.knows_threshold ? queries.size() : 0)) {
     queries[index++].max_distance = hits.empty() ? 0 : hits.back().distance;
   }
   std::vector<LoadLevel> levels;
-  std::ranges::transform(arguments.concurrencies, std::back_inserter(levels), [](size_t count) { return LoadLevel{count}; });
-  std::ranges::transform(arguments.rates, std::back_inserter(levels), [](double rate) { return LoadLevel{.rate = rate}; });
+  std::ranges::transform(arguments.concurrencies, std::back_inserter(levels),
+                         [](size_t count) { return LoadLevel{count}; });
+  std::ranges::transform(arguments.rates, std::back_inserter(levels),
+                         [](double rate) { return LoadLevel{.rate = rate}; });
   return std::ranges::all_of(levels, [&](LoadLevel load) {
     constexpr size_t kMaxQueriesPerSlot = 200;
     ScanEngine engine({arguments.thread_count, arguments.index.instruction_set, Duration::max()});
-    const size_t query_count = load.rate > 0 ? queries.size() : std::min(queries.size(), kMaxQueriesPerSlot * load.concurrency);
+    const size_t query_count =
+        load.rate > 0 ? queries.size() : std::min(queries.size(), kMaxQueriesPerSlot * load.concurrency);
     const TimePoint start = Clock::now();
     auto [hits, latencies_ms] = run_queries(engine, snapshots, std::span(queries).first(query_count), load);
     const double queries_per_s = static_cast<double>(query_count) / get_elapsed_seconds(start);
@@ -179,16 +198,17 @@ bool measure_workload(const std::string& workload, std::vector<IndexQuery> queri
     std::ranges::sort(latencies_ms);
     const ScanStatistics statistics = engine.get_statistics();
     const auto get_percent = [&](uint64_t count) {
-      return 100.0 * static_cast<double>(count) / static_cast<double>(query_count * arguments.corpus.passage_count);
+      return 100.0 * static_cast<double>(count) /
+             static_cast<double>(query_count * arguments.corpus.passage_count);
     };
     std::vector<double> stage_percents(statistics.stage_pair_counts.size());
     std::ranges::transform(statistics.stage_pair_counts, stage_percents.begin(), get_percent);
     fmt::print(R"({{"workload":"{}","concurrency":{},"per_s":{:.0f},"p50_ms":{:.1f},"p99_ms":{:.1f},)"
                R"("scanned_percent":{:.2f},"stage_percents":[{:.1f}],"candidate_percent":{:.3f},"exact":{}}})"
                "\n",
-               workload, load.concurrency, queries_per_s, latencies_ms[query_count / 2], latencies_ms[query_count * 99 / 100],
-               get_percent(statistics.scanned_pair_count), fmt::join(stage_percents, ","),
-               get_percent(statistics.candidate_count), is_exact);
+               workload, load.concurrency, queries_per_s, latencies_ms[query_count / 2],
+               latencies_ms[query_count * 99 / 100], get_percent(statistics.scanned_pair_count),
+               fmt::join(stage_percents, ","), get_percent(statistics.candidate_count), is_exact);
     std::fflush(stdout);
     return is_exact;
   });
@@ -206,11 +226,13 @@ bool run_benchmark(const Arguments& arguments) {
   if (!arguments.is_exhaustive) {
     const TimePoint start = Clock::now();
     build_layouts(shards);
-    fmt::print(stderr, "built layouts in {:.1f} s on {} cores\n", get_elapsed_seconds(start), get_core_count());
+    fmt::print(stderr, "built layouts in {:.1f} s on {} cores\n", get_elapsed_seconds(start),
+               get_core_count());
   }
   return std::ranges::all_of(arguments.workloads, [&](const std::string& workload) {
-    return measure_workload(workload, generate_queries(corpus, embedder, parse_workload(workload), arguments.query_count),
-                            arguments, publish_shards(shards), exhaustive_snapshots);
+    return measure_workload(
+        workload, generate_queries(corpus, embedder, parse_workload(workload), arguments.query_count),
+        arguments, publish_shards(shards), exhaustive_snapshots);
   });
 }
 
@@ -222,19 +244,23 @@ int main(int argc, char** argv) {
   CLI::App app("Measures the index alone");
   app.add_option("FILE", arguments.files, "Passage files to splice")->required()->check(CLI::ExistingFile);
   app.add_option("--model", arguments.model, "The embedding model")->check(CLI::ExistingFile);
-  app.add_option("--code-cache", arguments.code_cache, "File that keeps the codes of this corpus and model between runs");
+  app.add_option("--code-cache", arguments.code_cache,
+                 "File that keeps the codes of this corpus and model between runs");
   app.add_option("--count", arguments.corpus.passage_count, "Passages in the corpus");
   app.add_option("--shards", arguments.shard_count, "Split the passages over this many indexes");
-  app.add_option("--workloads", arguments.workloads,
-                 "Each is `mixed`, or parts joined by +: query kinds, a filter kind, a selectivity, and k as in k100")
+  app.add_option(
+         "--workloads", arguments.workloads,
+         "Each is `mixed`, or parts joined by +: query kinds, a filter kind, a selectivity, and k as in k100")
       ->delimiter(',');
-  app.add_option("--concurrency", arguments.concurrencies, "Queries in flight of each closed-loop run")->delimiter(',');
+  app.add_option("--concurrency", arguments.concurrencies, "Queries in flight of each closed-loop run")
+      ->delimiter(',');
   app.add_option("--rate", arguments.rates, "Queries per second of each open-loop run")->delimiter(',');
   app.add_option("--query-count", arguments.query_count, "Queries per run");
   app.add_option("--threads", arguments.thread_count, "Scan threads");
   app.add_option("--kernel", arguments.kernel, "auto, avx512-vnni, avx2 or portable");
   app.add_flag("--exhaustive", arguments.is_exhaustive, "Build no layouts");
-  app.add_flag("--known-threshold", arguments.knows_threshold, "Give each query its k-th distance: the limit of seeding");
+  app.add_flag("--known-threshold", arguments.knows_threshold,
+               "Give each query its k-th distance: the limit of seeding");
   app.add_option("--check-count", arguments.check_count, "Answers to compare with the exhaustive scan");
   app.add_option("--cluster-row-count", arguments.index.cluster_row_count, "Mean rows per cluster");
   CLI11_PARSE(app, argc, argv);

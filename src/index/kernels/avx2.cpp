@@ -4,7 +4,9 @@
 #include <immintrin.h>
 
 #include <bit>
+#include <cmath>
 #include <cstring>
+#include <numeric>
 
 #include "index/kernels/kernels.h"
 
@@ -28,13 +30,46 @@ constexpr size_t kWidth = 8;
           Ints(_mm256_madd_epi16(__m256i(left >> 8), __m256i(right >> 8))));
 }
 
-[[DRIFTLESS_KERNEL]] Ints add_small_products(Ints sums, Ints small_bytes, Ints signed_bytes) {
-  const __m256i pair_sums = _mm256_maddubs_epi16(__m256i(small_bytes), __m256i(signed_bytes));
-  return sums + Ints(_mm256_madd_epi16(pair_sums, _mm256_set1_epi16(1)));
+// The partial sums have 16 bits: kMaxNibbleGroupCount * 2 * 15 * 127 < 2^15.
+[[DRIFTLESS_KERNEL]] Ints add_nibble_products(Ints partial_sums, Ints nibbles, Ints signed_bytes) {
+  return Ints(Shorts(partial_sums) + Shorts(_mm256_maddubs_epi16(__m256i(nibbles), __m256i(signed_bytes))));
+}
+
+constexpr bool kAreNibbleSumsFinal = false;
+
+[[DRIFTLESS_KERNEL]] Ints finish_nibble_products(Ints partial_sums) {
+  return Ints(_mm256_madd_epi16(__m256i(partial_sums), _mm256_set1_epi16(1)));
+}
+
+[[DRIFTLESS_KERNEL]] Ints add_saturated_products(Ints sums, Ints unsigned_bytes, Ints signed_bytes) {
+  return sums +
+         finish_nibble_products(Ints(_mm256_maddubs_epi16(__m256i(unsigned_bytes), __m256i(signed_bytes))));
+}
+
+constexpr bool kAreBroadcastProductsBiased = false;
+
+// Magnitudes times the other operand with their signs cannot saturate: 2 * 128 * 127 < 2^15.
+[[DRIFTLESS_KERNEL]] Ints add_broadcast_products(Ints sums, Ints biased_bytes, const int8_t* signed_bytes) {
+  const auto bytes = __m256i(biased_bytes ^ kBiasBits);
+  return add_saturated_products(sums, Ints(_mm256_abs_epi8(bytes)),
+                                Ints(_mm256_sign_epi8(__m256i(broadcast(signed_bytes)), bytes)));
+}
+
+[[DRIFTLESS_KERNEL]] Ints shift_right(Ints values, const int32_t* bit_count) {
+  return Ints(_mm256_srav_epi32(__m256i(values), __m256i(broadcast(bit_count))));
 }
 
 [[DRIFTLESS_KERNEL]] uint32_t compare_at_most(Ints left, Ints right) {
   return _mm256_movemask_ps(__m256(left > right)) ^ 0xFF;
+}
+
+// GCC compiles the generic forms to a comparison and a blend.
+[[DRIFTLESS_KERNEL]] Floats select_minimum(Floats left, Floats right) {
+  return _mm256_min_ps(left, right);
+}
+
+[[DRIFTLESS_KERNEL]] Floats select_maximum(Floats left, Floats right) {
+  return _mm256_max_ps(left, right);
 }
 
 [[DRIFTLESS_KERNEL]] Floats compute_square_roots(Floats values) {
@@ -45,8 +80,22 @@ constexpr size_t kWidth = 8;
   return Ints(_mm256_cvtepu16_epi32(_mm_loadu_si128(reinterpret_cast<const __m128i*>(values))));
 }
 
-[[DRIFTLESS_KERNEL]] size_t store_selected(Ints values, uint32_t lane_mask, uint32_t* output) {
-  return store_selected_serially(values, lane_mask, output);
+// For each mask, the numbers of its set bits.
+constexpr auto kSelectedLanes = [] {
+  std::array<std::array<uint8_t, kWidth>, 1 << kWidth> table{};
+  for (uint32_t mask = 0; mask < table.size(); ++mask) {
+    for (uint32_t bits = mask, index = 0; bits != 0; bits &= bits - 1) {
+      table[mask][index++] = std::countr_zero(bits);
+    }
+  }
+  return table;
+}();
+
+[[DRIFTLESS_KERNEL]] size_t store_selected(Ints values, uint32_t lane_mask, void* output) {
+  const __m256i lanes = _mm256_cvtepu8_epi32(_mm_loadu_si64(kSelectedLanes[lane_mask].data()));
+  _mm256_storeu_si256(reinterpret_cast<__m256i*>(output),
+                      _mm256_permutevar8x32_epi32(__m256i(values), lanes));
+  return std::popcount(lane_mask);
 }
 
 // Multiplying the row's magnitudes by the queries with the row's signs cannot saturate: 2 * 128 * 127 < 2^15.
@@ -102,14 +151,11 @@ template <size_t kRowCount>
   }
 }
 
-#include "index/kernels/cluster_filter.inc"
-#include "index/kernels/products.inc"
-#include "index/kernels/sketching.inc"
+#include "index/kernels/shared_kernels.inc"
 
 }  // namespace
 
-const Kernels kAvx2Kernels = {scan_rows,        compute_distances, multiply_rows,       find_nearest_rows,
-                              compute_sketches, filter_cluster,    find_promising_rows, 2.5};
+const Kernels kAvx2Kernels = kKernels;
 
 }  // namespace driftless
 

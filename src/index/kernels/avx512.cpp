@@ -11,7 +11,9 @@
 #pragma GCC diagnostic pop
 
 #include <bit>
+#include <cmath>
 #include <cstring>
+#include <numeric>
 
 #include "index/kernels/kernels.h"
 
@@ -33,12 +35,45 @@ constexpr size_t kWidth = 16;
   return sums;
 }
 
-[[DRIFTLESS_KERNEL]] Ints add_small_products(Ints sums, Ints small_bytes, Ints signed_bytes) {
-  return add_products(sums, small_bytes, signed_bytes);
+[[DRIFTLESS_KERNEL]] Ints add_saturated_products(Ints sums, Ints unsigned_bytes, Ints signed_bytes) {
+  return add_products(sums, unsigned_bytes, signed_bytes);
+}
+
+[[DRIFTLESS_KERNEL]] Ints add_nibble_products(Ints partial_sums, Ints nibbles, Ints signed_bytes) {
+  return add_products(partial_sums, nibbles, signed_bytes);
+}
+
+constexpr bool kAreNibbleSumsFinal = true;
+
+[[DRIFTLESS_KERNEL]] Ints finish_nibble_products(Ints partial_sums) {
+  return partial_sums;
+}
+
+constexpr bool kAreBroadcastProductsBiased = true;
+
+[[DRIFTLESS_KERNEL]] Ints add_broadcast_products(Ints sums, Ints biased_bytes, const int8_t* signed_bytes) {
+  using Group [[gnu::may_alias]] = int32_t;
+  asm("vpdpbusd %2%{1to16%}, %1, %0"
+      : "+v"(sums)
+      : "v"(biased_bytes), "m"(*reinterpret_cast<const Group*>(signed_bytes)));
+  return sums;
+}
+
+[[DRIFTLESS_KERNEL]] Ints shift_right(Ints values, const int32_t* bit_count) {
+  return Ints(_mm512_srav_epi32(__m512i(values), __m512i(broadcast(bit_count))));
 }
 
 [[DRIFTLESS_KERNEL]] uint32_t compare_at_most(Ints left, Ints right) {
   return _mm512_cmple_epi32_mask(__m512i(left), __m512i(right));
+}
+
+// GCC compiles the generic forms to a comparison and a blend.
+[[DRIFTLESS_KERNEL]] Floats select_minimum(Floats left, Floats right) {
+  return _mm512_min_ps(left, right);
+}
+
+[[DRIFTLESS_KERNEL]] Floats select_maximum(Floats left, Floats right) {
+  return _mm512_max_ps(left, right);
 }
 
 [[DRIFTLESS_KERNEL]] Floats compute_square_roots(Floats values) {
@@ -49,7 +84,7 @@ constexpr size_t kWidth = 16;
   return Ints(_mm512_cvtepu16_epi32(_mm256_loadu_epi16(values)));
 }
 
-[[DRIFTLESS_KERNEL]] size_t store_selected(Ints values, uint32_t lane_mask, uint32_t* output) {
+[[DRIFTLESS_KERNEL]] size_t store_selected(Ints values, uint32_t lane_mask, void* output) {
   _mm512_storeu_si512(output, _mm512_maskz_compress_epi32(lane_mask, __m512i(values)));
   return std::popcount(lane_mask);
 }
@@ -132,14 +167,11 @@ template <size_t kRowCount>
   }
 }
 
-#include "index/kernels/cluster_filter.inc"
-#include "index/kernels/products.inc"
-#include "index/kernels/sketching.inc"
+#include "index/kernels/shared_kernels.inc"
 
 }  // namespace
 
-const Kernels kAvx512Kernels = {scan_rows,        compute_distances, multiply_rows,       find_nearest_rows,
-                                compute_sketches, filter_cluster,    find_promising_rows, 0.45};
+const Kernels kAvx512Kernels = kKernels;
 
 }  // namespace driftless
 

@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "index/instruction_set.h"
+#include "index/kernels/filter_workspace.h"
 #include "index/kernels/query_panel.h"
-#include "index/kernels/sketch.h"
 
 namespace driftless {
 
@@ -22,11 +22,6 @@ struct RowMatch {
   int32_t distance = 0;
 
   auto operator<=>(const RowMatch&) const = default;
-};
-
-struct Stripe {
-  Lanes<int32_t> scores;
-  Lanes<int32_t> blocks;
 };
 
 // multiply_rows takes a multiple of this many rows.
@@ -48,21 +43,20 @@ struct Kernels {
   // Returns the index of each lane's nearest row. The row count is a multiple of kProductRowCount.
   Lanes<int32_t> (*find_nearest_rows)(const RowRange& rows, const QueryPanel& panel);
 
-  void (*compute_sketches)(const ClusterAxes& axes, std::span<const QueryPanel> panels, SketchPanel* sketches,
-                           PrefetchStream& stream);
+  // Sketches the codes of batch as rows, and raises the maximums of axes to cover them.
+  void (*sketch_rows)(ClusterAxes& axes, SketchBatch& batch, RowSketch* rows);
+
+  // Moves the queries of batch to a cluster. The next two kernels require it.
+  void (*sketch_first_stages)(const ClusterAxes& axes, SketchBatch& batch);
 
   // Sets the workspace's candidates to a superset of the pairs within the query's maximum distance.
-  // Takes up to FilterWorkspace::kMaxPanelCount panels.
-  void (*filter_cluster)(const ClusterSketches& cluster, std::span<SketchPanel> panels,
-                         const Lanes<int32_t>* max_distances, FilterWorkspace& workspace);
+  // Prefetches next_chunk meanwhile.
+  void (*filter_chunk)(const ClusterAxes& axes, const SketchChunk& chunk, const SketchChunk& next_chunk,
+                       FilterWorkspace& workspace);
 
-  // Deals the blocks out to the stripes in turn, and finds in each lane of each stripe the row whose sketch
-  // is nearest to that of the query in `lane`. There must be no more stripes than blocks.
-  void (*find_promising_rows)(const ClusterSketches& cluster, const SketchPanel& panel, size_t lane,
-                              std::span<Stripe> stripes);
-
-  // About how long scan_rows takes per pair, for choosing between it and filter_cluster.
-  double comparison_ns;
+  // Sets one element of row_scores per block. The higher a row's score, the nearer it probably is to the
+  // first query of batch.
+  void (*estimate_row_scores)(const SketchChunk& chunk, SketchBatch& batch, Lanes<int32_t>* row_scores);
 };
 
 const Kernels& get_kernels(InstructionSet instruction_set);

@@ -2,6 +2,7 @@
 #include <bit>
 #include <cmath>
 #include <cstring>
+#include <numeric>
 
 #include "index/kernels/kernels.h"
 
@@ -23,8 +24,28 @@ Ints add_products(Ints sums, Ints unsigned_bytes, Ints signed_bytes) {
          (Ints(UnsignedInts(odd) << 16) >> 16) + (odd >> 16);
 }
 
-Ints add_small_products(Ints sums, Ints small_bytes, Ints signed_bytes) {
-  return add_products(sums, small_bytes, signed_bytes);
+Ints add_saturated_products(Ints sums, Ints unsigned_bytes, Ints signed_bytes) {
+  return add_products(sums, unsigned_bytes, signed_bytes);
+}
+
+Ints add_nibble_products(Ints partial_sums, Ints nibbles, Ints signed_bytes) {
+  return add_products(partial_sums, nibbles, signed_bytes);
+}
+
+constexpr bool kAreNibbleSumsFinal = true;
+
+Ints finish_nibble_products(Ints partial_sums) {
+  return partial_sums;
+}
+
+constexpr bool kAreBroadcastProductsBiased = true;
+
+Ints add_broadcast_products(Ints sums, Ints biased_bytes, const int8_t* signed_bytes) {
+  return add_products(sums, biased_bytes, broadcast(signed_bytes));
+}
+
+Ints shift_right(Ints values, const int32_t* bit_count) {
+  return values >> *bit_count;
 }
 
 uint32_t compare_at_most(Ints left, Ints right) {
@@ -40,8 +61,14 @@ Ints load_unsigned_shorts(const uint16_t* values) {
   return Ints{values[0], values[1], values[2], values[3]};
 }
 
-size_t store_selected(Ints values, uint32_t lane_mask, uint32_t* output) {
-  return store_selected_serially(values, lane_mask, output);
+size_t store_selected(Ints values, uint32_t lane_mask, void* output) {
+  size_t count = 0;
+  for (size_t lane = 0; lane < kWidth; ++lane) {
+    const int32_t value = values[lane];
+    std::memcpy(static_cast<int32_t*>(output) + count, &value, sizeof(value));
+    count += lane_mask >> lane & 1;
+  }
+  return count;
 }
 
 void scan_rows(const RowRange& rows, std::span<const QueryPanel> panels, const Lanes<int32_t>* max_distances,
@@ -70,13 +97,10 @@ void scan_rows(const RowRange& rows, std::span<const QueryPanel> panels, const L
   }
 }
 
-#include "index/kernels/cluster_filter.inc"
-#include "index/kernels/products.inc"
-#include "index/kernels/sketching.inc"
+#include "index/kernels/shared_kernels.inc"
 
 }  // namespace
 
-const Kernels kPortableKernels = {scan_rows,        compute_distances, multiply_rows,       find_nearest_rows,
-                                  compute_sketches, filter_cluster,    find_promising_rows, 8};
+const Kernels kPortableKernels = kKernels;
 
 }  // namespace driftless

@@ -18,47 +18,25 @@
   }
 }
 
-// Stores the products of each panel after those of the one before.
-template <size_t kPanelCount>
-[[DRIFTLESS_KERNEL]] void multiply_panels(std::span<const BiasedCode> rows, const QueryPanel* panels, Lanes<int32_t>* products, PrefetchStream& shared_stream) {
-  PrefetchStream stream = shared_stream;
-  constexpr size_t kPrefetchRowCount = 3 * kProductRowCount;
+[[DRIFTLESS_KERNEL]] void multiply_rows(std::span<const BiasedCode> rows, const QueryPanel& panel, Lanes<int32_t>* products) {
   for (size_t first_row = 0; first_row < rows.size(); first_row += kProductRowCount) {
     const BiasedCode* codes = &rows[first_row];
     for (size_t part = 0; part < kPartCount; ++part) {
-      Ints sums[kProductRowCount][kPanelCount] = {};
+      Ints sums[kProductRowCount] = {};
 #pragma GCC unroll 2
       for (size_t group = 0; group < kGroupCount; ++group) {
-        if (group % 2 == 0) {
-          prefetch(reinterpret_cast<const char*>(codes + kPrefetchRowCount) + group * kProductRowCount * kGroupSize);
-        } else {
-          stream.advance();
-        }
 #pragma GCC unroll 16
         for (size_t row = 0; row < kProductRowCount; ++row) {
-          const Ints components = broadcast(&codes[row].components[group * kGroupSize]);
-#pragma GCC unroll 4
-          for (size_t panel = 0; panel < kPanelCount; ++panel) {
-            sums[row][panel] = add_products(sums[row][panel], components, load(panels[panel].groups[group], part));
-          }
+          sums[row] = add_products(sums[row], broadcast(&codes[row].components[group * kGroupSize]), load(panel.groups[group], part));
         }
       }
-#pragma GCC unroll 4
-      for (size_t panel = 0; panel < kPanelCount; ++panel) {
-        const Ints bias = (load(panels[panel].offsets, part) - load(panels[panel].squared_norms, part)) >> 1;
+      const Ints bias = (load(panel.offsets, part) - load(panel.squared_norms, part)) >> 1;
 #pragma GCC unroll 16
-        for (size_t row = 0; row < kProductRowCount; ++row) {
-          store(sums[row][panel] - bias, products[panel * rows.size() + first_row + row], part);
-        }
+      for (size_t row = 0; row < kProductRowCount; ++row) {
+        store(sums[row] - bias, products[first_row + row], part);
       }
     }
   }
-  shared_stream = stream;
-}
-
-[[DRIFTLESS_KERNEL]] void multiply_rows(std::span<const BiasedCode> rows, const QueryPanel& panel, Lanes<int32_t>* products) {
-  PrefetchStream stream;
-  multiply_panels<1>(rows, &panel, products, stream);
 }
 
 [[DRIFTLESS_KERNEL]] Lanes<int32_t> find_nearest_rows(const RowRange& rows, const QueryPanel& panel) {

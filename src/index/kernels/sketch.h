@@ -10,15 +10,14 @@
 // kSketchScale * d + the row's error + the query's error.
 //
 // The other coordinates are packed. Their squared norms are not rounded up, so it remains to bound the dot
-// product of a query's q and a row's x from above. The row keeps levels n of four bits, with x = m * n + e
-// for a multiplier m per axis. The query keeps bytes a, with m * q = a + r. By Cauchy-Schwarz,
-// q . x <= a . n + |r| * |n| + |q| * |e|. The cluster knows the largest |n|, and each row its |e|.
+// product of a query's q and a row's x from above. The row keeps four bits b per axis and a step s per stage.
+// They give the levels n = s * (b - 7.5), with x = m * n + e for a multiplier m per axis. The query keeps
+// bytes a and a shift h per stage, with m * q = a / 2^h + r. By Cauchy-Schwarz,
+// q . x <= a . n / 2^h + |r| * |n| + |q| * |e|. The cluster knows the largest |n|, and each row its |e|.
 #pragma once
 
 #include <algorithm>
-#include <vector>
 
-#include "index/kernels/prefetch_stream.h"
 #include "index/kernels/query_panel.h"
 
 namespace driftless {
@@ -29,8 +28,8 @@ inline constexpr float kSketchScale = 2;
 inline constexpr size_t kFineGroupCount = 4;
 inline constexpr size_t kFineAxisCount = kFineGroupCount * kGroupSize - 1;
 
-// The packed coordinates that each stage adds. Two groups of them share 32 bits, the first in the low bits of
-// each byte.
+// The packed coordinates that each stage adds, in multiples of kLaneCount. Two groups of them share 32 bits,
+// the first in the low bits of each byte.
 inline constexpr std::array<size_t, 4> kStageAxisCounts = {0, 16, 32, 48};
 inline constexpr size_t kStageCount = kStageAxisCounts.size();
 
@@ -45,18 +44,21 @@ constexpr size_t get_first_packed_axis(size_t stage) {
 inline constexpr size_t kPackedAxisCount = get_first_packed_axis(kStageCount);
 inline constexpr size_t kAxisCount = kFineAxisCount + kPackedAxisCount;
 
-// The bits b stand for the level (b - kMaxPackedValue / 2.0) << ClusterAxes::level_shifts[stage].
+// The largest b, and the largest s.
 inline constexpr int kMaxPackedValue = 15;
-inline constexpr int kMaxLevelShift = 3;  // Keeps b << shift below 128.
 
 // Each stage but the first ends with one more group, its trailer. These are its bytes.
 enum TrailerByte : uint8_t {
   kResidualByte,
-  kPackingErrorByte,  // A row has 2 * |e|, and a query |q| / 2, both rounded up.
-  kHighNormByte,      // A row has half its squared norm in base kNormBase, and a query -kNormBase and -1.
+  kPackingErrorByte,  // A row has |e| * kErrorScale, and a query |q| / kErrorScale, both rounded up.
+  // A query has -kNormBase and -1. A row has a number in that base: at most half its squared norm plus
+  // kNormExcess, with s in the lowest four bits.
+  kHighNormByte,
   kLowNormByte,
 };
+inline constexpr float kErrorScale = 4;
 inline constexpr int32_t kNormBase = 128;
+inline constexpr int32_t kNormExcess = kMaxPackedValue + 1;
 
 // Larger than any sketch distance. It keeps a stage from ruling anything out where a norm does not fit its
 // byte, as only for codes far beyond unit length.
@@ -70,44 +72,32 @@ constexpr size_t get_stored_group_count(size_t stage) {
   return get_first_stored_group(stage + 1) - get_first_stored_group(stage);
 }
 
-// A block is kLaneCount rows, one per vector lane, and a tile is kTileBlockCount blocks.
+// A block is kLaneCount rows, one per vector lane. A tile is kTileBlockCount blocks.
 inline constexpr size_t kTileBlockCount = 4;
 inline constexpr size_t kTileRowCount = kTileBlockCount * kLaneCount;
-
-// The blocks that each stage compares with a query at once. More share its loads, but are ruled out less.
-inline constexpr std::array<size_t, kStageCount> kPairBlockCounts = {kTileBlockCount, 2, 2, 1};
-static_assert(kPairBlockCounts.back() == 1);
+// A chunk is the tiles that go through the stages together. Two chunks fit the second-level cache.
+inline constexpr size_t kMaxChunkTileCount = 64;
 
 constexpr size_t get_tile_count(size_t row_count) {
   return (row_count + kTileRowCount - 1) / kTileRowCount;
 }
 
-struct ClusterAxes {
-  std::array<BiasedCode, kAxisCount + 1> directions;  // The last is the center.
-  std::array<int32_t, kAxisCount + 1> center_products;
-  // A coordinate is scale * (direction . code - center_product), with kSketchScale included.
-  std::array<float, kAxisCount> scales;
+// A cluster's directions are the fine axes, its center, and the packed axes.
+inline constexpr size_t kCenterDirection = kFineAxisCount;
+inline constexpr size_t kFirstPackedDirection = kCenterDirection + 1;
+inline constexpr size_t kDirectionCount = kAxisCount + 1;
+
+struct alignas(64) ClusterAxes {
+  // A coordinate is scale * (direction . code - center_product), with kSketchScale included in the scale.
+  std::array<float, kDirectionCount> scales;
+  std::array<int32_t, kDirectionCount> center_products;
+  std::array<int32_t, kDirectionCount> biased_center_products;  // With the center as a BiasedCode.
   std::array<float, kPackedAxisCount> multipliers;
-  std::array<int32_t, kStageCount> level_shifts;
   float first_offset;  // Added to the first coordinate, so that its range suits a signed byte.
-};
-
-// The sketches of the codes of one QueryPanel in one cluster. Groups are signed bytes.
-struct SketchPanel {
-  std::array<Lanes<int32_t>, kFineGroupCount> fine_groups;
-  Lanes<int32_t> masked_group;  // The last fine group without the residual norm, for later stages.
-  std::array<Lanes<int32_t>, kPackedAxisCount / kGroupSize> packed_groups;
-  std::array<Lanes<int32_t>, kStageCount> trailers;
-  std::array<Lanes<int32_t>, kStageCount> squared_norms;
-  // The squared norm, plus the terms that remove the rows' biases from a distance.
-  std::array<Lanes<int32_t>, kStageCount> offsets;
-  // Upper bounds of the norm of the rounding error, and of |r| for the coordinates that a stage adds.
-  std::array<Lanes<float>, kStageCount> errors;
-  std::array<Lanes<float>, kStageCount> packed_errors;
-
-  // Set by Kernels::filter_cluster.
-  std::array<Lanes<int32_t>, kStageCount> min_scores;
-  Lanes<int32_t> max_box_distances;
+  // Maximums over the cluster's rows.
+  std::array<float, kStageCount> max_errors;
+  std::array<float, kStageCount> max_level_norms;  // Of the coordinates that a stage adds.
+  std::array<Code, kDirectionCount> directions;
 };
 
 // The range of each byte of stage 0 over the rows of a tile, as signed bytes.
@@ -120,63 +110,47 @@ struct TileBox {
 inline constexpr int32_t kNormStep = 8;
 using BlockNorms = std::array<uint16_t, kLaneCount>;
 
-// The sketches of a cluster's rows. The last tile is padded with copies of the last row.
-struct ClusterSketches {
-  // Returns up to max_tile_count tiles from first_tile on, as a cluster.
-  ClusterSketches select_tiles(size_t first_tile, size_t max_tile_count) const {
-    ClusterSketches tiles = *this;
-    tiles.row_count = std::min(max_tile_count * kTileRowCount, row_count - first_tile * kTileRowCount);
-    tiles.boxes += first_tile;
-    tiles.tags += first_tile * kTileBlockCount;
-    tiles.squared_norms += first_tile * kTileBlockCount;
-    for (size_t stage = 0; stage < kStageCount; ++stage) {
-      tiles.groups[stage] += first_tile * kTileBlockCount * get_stored_group_count(stage);
-    }
-    return tiles;
-  }
-
-  size_t row_count = 0;
-  const TileBox* boxes = nullptr;
-  const Lanes<uint32_t>* tags = nullptr;  // What identifies each row to the caller.
-  const BlockNorms* squared_norms = nullptr;
-  // For each stage and block, the groups that the stage adds. Fine coordinates and residual norms are biased.
-  // The stages follow each other in memory.
-  std::array<const Lanes<int32_t>*, kStageCount> groups{};
-  std::array<int32_t, kStageCount> level_shifts{};
-  std::array<float, kStageCount> max_errors{};
-  std::array<float, kStageCount> max_level_norms{};  // Of the coordinates that a stage adds.
+struct RowSketch {
+  // The row's lane of each vector of its block, in the order of the stages. Fine coordinates and residual
+  // norms are biased.
+  std::array<int32_t, get_first_stored_group(kStageCount)> groups;
+  uint16_t squared_norm;  // An element of BlockNorms.
 };
 
-// The reusable memory of Kernels::filter_cluster, and its output.
-struct FilterWorkspace {
-  // A pair is a query and some blocks. Its low bits are the bytes from the first SketchPanel to the query's
-  // lane.
-  static constexpr int kBlockShift = 24;
-  static constexpr size_t kMaxPanelCount = 32;
-  static_assert(kMaxPanelCount * sizeof(SketchPanel) < size_t{1} << kBlockShift);
+// The sketches of a chunk: consecutive arrays, in the order in which a search reads them. The last tile is
+// padded with copies of the last row. It does not own the memory.
+class SketchChunk {
+ public:
+  using Line = Lanes<int32_t>;
 
-  static uint32_t get_query_offset(uint32_t pair) { return pair & ((uint32_t{1} << kBlockShift) - 1); }
-  static size_t get_query(uint32_t pair) {
-    const uint32_t offset = get_query_offset(pair);
-    return offset / sizeof(SketchPanel) * kLaneCount + offset % sizeof(SketchPanel) / sizeof(int32_t);
+  // Returns at least the lines that any division of tile_count tiles into chunks takes.
+  static constexpr size_t get_max_line_count(size_t tile_count) {
+    return tile_count *
+           (1 + kTileBlockCount / 2 + kTileBlockCount * (get_first_stored_group(kStageCount) + 1));
   }
 
-  PrefetchStream stream;  // Optional input: what to read meanwhile.
+  SketchChunk(Line* lines, size_t row_count)
+      : lines_(lines), row_count_(row_count), tile_count_(driftless::get_tile_count(row_count)) {}
 
-  // The input of each stage, and then the pairs that remain.
-  std::array<std::vector<uint32_t>, kStageCount + 1> pairs;
-  std::vector<uint32_t> run_ends;  // Of the current stage: where the pairs of each block end.
-  // The dot products so far, which a stage passes on to the next, and where each pair has them.
-  std::vector<Lanes<int32_t>> sums;
-  std::array<std::vector<uint32_t>, kStageCount + 1> sum_indexes;
-  std::vector<uint16_t> row_masks;  // The output of the latest stage: one bit per row that remains.
+  size_t get_row_count() const { return row_count_; }
+  size_t get_tile_count() const { return tile_count_; }
+  size_t get_block_count() const { return tile_count_ * kTileBlockCount; }
 
-  // Output: the pairs that no bound has ruled out. The vectors may be longer than candidate_count.
-  size_t candidate_count = 0;
-  std::vector<uint32_t> candidate_tags;
-  std::vector<uint32_t> candidate_queries;  // Panel index * kLaneCount + lane.
-  // The pairs of a block and a query that entered each stage. They accumulate over calls.
-  std::array<uint64_t, kStageCount> block_pair_counts{};
+  TileBox* get_boxes() const { return reinterpret_cast<TileBox*>(lines_); }
+  BlockNorms* get_norms() const { return reinterpret_cast<BlockNorms*>(lines_ + (tile_count_ + 1) / 2); }
+  // For each block, the groups that the stage adds.
+  Line* get_groups(size_t stage) const {
+    return reinterpret_cast<Line*>(get_norms() + get_block_count()) +
+           get_block_count() * get_first_stored_group(stage);
+  }
+  // For each block, what identifies its rows to the caller.
+  Line* get_tags() const { return get_groups(kStageCount); }
+  std::span<Line> get_lines() const { return {lines_, get_tags() + get_block_count()}; }
+
+ private:
+  Line* lines_;
+  uint32_t row_count_;
+  uint32_t tile_count_;
 };
 
 }  // namespace driftless

@@ -1,143 +1,241 @@
-// The kernel that makes sketches. See vectors.inc and sketch.h.
+// The kernels that make sketches, with one code per lane. See vectors.inc and sketch.h.
+
+// Norms are never negative, so they are shifted to use all 8 bits.
+constexpr float kResidualShift = 127;
+
+[[DRIFTLESS_KERNEL]] inline Floats to_floats(Ints values) {
+  return __builtin_convertvector(values, Floats);
+}
+
+[[DRIFTLESS_KERNEL]] inline Ints truncate_floats(Floats values) {
+  return __builtin_convertvector(values, Ints);
+}
 
 [[DRIFTLESS_KERNEL]] inline Floats clamp_to_bytes(Floats values) {
   return select_minimum(select_maximum(values, Floats{} - 127), Floats{} + 127);
 }
 
 // Returns the nearest signed bytes, in the lowest bits. Adds the square of each error, clamping included.
-[[DRIFTLESS_KERNEL]] inline Ints round_to_bytes(Floats values, Floats& squared_errors) {
+[[DRIFTLESS_KERNEL]] inline Ints round_to_bytes(Floats values, Floats clamped_values, Floats& squared_errors) {
   // Adding this leaves the nearest integer in the low bits of the mantissa.
   constexpr float kRoundingTerm = 0x1.8p23F;
-  const Floats shifted = clamp_to_bytes(values) + kRoundingTerm;
+  const Floats shifted = clamped_values + kRoundingTerm;
   const Floats errors = values - (shifted - kRoundingTerm);
   squared_errors += errors * errors;
   return Ints(shifted) & 0xFF;
 }
 
-// Makes one part of the lanes of a SketchPanel, stage by stage.
-class SketchRounder {
- public:
-  [[DRIFTLESS_KERNEL]] SketchRounder(const ClusterAxes& axes, const QueryPanel& panel, const Lanes<int32_t>* products,
-                                     size_t part, SketchPanel& sketches)
-      : axes_(axes), products_(products), part_(part), sketches_(sketches) {
-    // Covers the float32 error of a sketch, relative to its norm. Most arises in the residual norm, where
-    // kMinResidualShare (cluster_axes.cpp) keeps it below 1.2e-4.
-    constexpr float kArithmeticError = 2e-4F;
-    const Ints center_distances =
-        load(panel.squared_norms, part) - 2 * load(products[kAxisCount], part) + axes.center_products[kAxisCount];
-    squared_residuals_ = __builtin_convertvector(center_distances, Floats) * (kSketchScale * kSketchScale);
-    arithmetic_errors_ = compute_square_roots(squared_residuals_) * kArithmeticError + 1e-3F;
-  }
+[[DRIFTLESS_KERNEL]] inline Ints make_trailers(Ints residuals, Ints packing_errors, Ints high_norms, Ints low_norms) {
+  return (residuals & 0xFF) << (kResidualByte * 8) | packing_errors << (kPackingErrorByte * 8) |
+         (high_norms & 0xFF) << (kHighNormByte * 8) | low_norms << (kLowNormByte * 8);
+}
 
-  [[DRIFTLESS_KERNEL, gnu::always_inline]] void round_first_stage() {
-    Floats squares = {};
-    Ints bytes = {};
+// Computes direction . code - center_product for kCount directions from first_direction on.
+template <size_t kCount>
+[[DRIFTLESS_KERNEL, gnu::noinline]] void project_codes(const ClusterAxes& axes, size_t first_direction,
+                                                       const SketchInputs& inputs, size_t part, Ints* products) {
+  constexpr size_t kChainCount = 8;
+  for (size_t first = first_direction; first < first_direction + kCount; first += kChainCount) {
+    Ints sums[kChainCount] = {};
+#pragma GCC unroll 4
+    for (size_t group = 0; group < kGroupCount; ++group) {
+      const Ints components = load(inputs.groups[group], part);
 #pragma GCC unroll 8
-    for (size_t group = 0; group < kFineGroupCount; ++group) {
-      bytes = Ints{};
-#pragma GCC unroll 4
-      for (size_t axis = group * kGroupSize; axis < std::min(kFineAxisCount, (group + 1) * kGroupSize); ++axis) {
-        const Floats values = get_coordinates(axis);
-        squares += values * values;
-        bytes |= round_to_bytes(clamp_to_bytes(axis == 0 ? values + axes_.first_offset : values), squared_errors_) << (axis % kGroupSize * 8);
+      for (size_t chain = 0; chain < kChainCount; ++chain) {
+        sums[chain] = add_broadcast_products(sums[chain], components, &axes.directions[first + chain][group * kGroupSize]);
       }
-      store(bytes, sketches_.fine_groups[group], part_);
-      self_products_ = add_products(self_products_, bytes ^ kBiasBits, bytes);
-      bias_products_ = add_products(bias_products_, Ints{} + kBiasBits, bytes);
     }
-    squared_residuals_ -= squares;
-    store(bytes, sketches_.masked_group, part_);
-    store(bytes | finish_stage(0) << 24, sketches_.fine_groups.back(), part_);
-  }
-
-  [[DRIFTLESS_KERNEL, gnu::always_inline]] void round_packed_stage(size_t stage, PrefetchStream& stream) {
-    constexpr int32_t kNormWeights = (-kNormBase & 0xFF) << (kHighNormByte * 8) | -1 << (kLowNormByte * 8);
-    Floats squares = {};
-    Floats squared_errors = {};
-    Ints byte_sums = {};
-    for (size_t first = get_first_packed_axis(stage); first < get_first_packed_axis(stage + 1); first += kGroupSize) {
-      Floats group_squares = {};
-      Floats group_errors = {};
-      Ints bytes = {};
-#pragma GCC unroll 4
-      for (size_t byte = 0; byte < kGroupSize; ++byte) {
-        const Floats values = get_coordinates(kFineAxisCount + first + byte);
-        group_squares += values * values;
-        bytes |= round_to_bytes(values * axes_.multipliers[first + byte], group_errors) << (byte * 8);
-      }
-      stream.advance();
-      squares += group_squares;
-      squared_errors += group_errors;
-      store(bytes, sketches_.packed_groups[first / kGroupSize], part_);
-      byte_sums = add_products(byte_sums, Ints{} + 0x01010101, bytes);
+#pragma GCC unroll 8
+    for (size_t chain = 0; chain < kChainCount; ++chain) {
+      *products++ = sums[chain] - (kAreBroadcastProductsBiased ? axes.biased_center_products : axes.center_products)[first + chain];
     }
-    squared_residuals_ -= squares;
-    packed_squares_ += squares;
-    level_biases_ += byte_sums * (kMaxPackedValue << axes_.level_shifts[stage]);
-    store(compute_square_roots(squared_errors) + 1e-3F, sketches_.packed_errors[stage], part_);
-
-    const Ints residual_bytes = finish_stage(stage);
-    const Ints halves = __builtin_convertvector(compute_square_roots(packed_squares_) * 0.5F + 1.001F, Ints);
-    store(residual_bytes << (kResidualByte * 8) | select_minimum(halves, Ints{} + 127) << (kPackingErrorByte * 8) | kNormWeights,
-          sketches_.trailers[stage], part_);
-    store(halves > 127 ? Floats{} + kUnboundedError : load(sketches_.errors[stage], part_), sketches_.errors[stage], part_);
   }
+}
 
- private:
-  [[DRIFTLESS_KERNEL, gnu::always_inline]] Floats get_coordinates(size_t axis) const {
-    return __builtin_convertvector(load(products_[axis], part_) - axes_.center_products[axis], Floats) * axes_.scales[axis];
-  }
-
-  // Stores a stage's norms and errors, and returns its residual norms as bytes.
-  [[DRIFTLESS_KERNEL, gnu::always_inline]] Ints finish_stage(size_t stage) {
-    // Norms are never negative, so they are shifted to use all 8 bits.
-    constexpr float kShift = 127;
-    constexpr float kRoundingMargin = 0.99999F;
-    Floats squared_errors = squared_errors_;
-    const Floats residuals = compute_square_roots(select_maximum(squared_residuals_, Floats{}));
-    const Ints bytes = round_to_bytes(clamp_to_bytes(residuals - kShift), squared_errors);
-    const Ints products = add_products(self_products_, bytes ^ kBiasBits, bytes) +
-                          __builtin_convertvector(packed_squares_ * kRoundingMargin, Ints);
-    const Ints biases = add_products(bias_products_, Ints{} + kBiasBits, bytes);
-    store(products - biases, sketches_.squared_norms[stage], part_);
-    store(products + biases + level_biases_, sketches_.offsets[stage], part_);
-    store(compute_square_roots(squared_errors) + arithmetic_errors_, sketches_.errors[stage], part_);
-    return bytes;
-  }
-
-  Floats squared_residuals_;
-  Floats arithmetic_errors_;
-  Floats squared_errors_ = {};  // Of the fine coordinates.
-  Floats packed_squares_ = {};
-  Ints self_products_ = {};  // Of the biased and the signed fine coordinates.
-  Ints bias_products_ = {};
-  Ints level_biases_ = {};
-  const ClusterAxes& axes_;
-  const Lanes<int32_t>* products_;
-  size_t part_;
-  SketchPanel& sketches_;
+// Sketches up to the coordinates that have been added to their inputs.
+struct SketchSummary {
+  Ints residual_bytes;  // Sign-extended.
+  Ints squared_norms;
+  Floats errors;  // Upper bounds of the norm of the rounding error.
 };
 
-[[DRIFTLESS_KERNEL]] void compute_sketches(const ClusterAxes& axes, std::span<const QueryPanel> panels, SketchPanel* sketches, PrefetchStream& stream) {
-  // Panels share each load of an axis, where there are 32 registers.
-  constexpr size_t kMaxPanelCount = kPartCount == 1 ? 2 : 1;
-  constexpr size_t kProductCount = kAxisCount + 1;
-  std::array<Lanes<int32_t>, kMaxPanelCount * kProductCount> products;
-  for (size_t first = 0; first < panels.size(); first += kMaxPanelCount) {
-    const size_t count = std::min(kMaxPanelCount, panels.size() - first);
-    if (count == kMaxPanelCount) {
-      multiply_panels<kMaxPanelCount>(axes.directions, &panels[first], products.data(), stream);
-    } else {
-      multiply_panels<1>(axes.directions, &panels[first], products.data(), stream);
-    }
-    for (size_t index = 0; index < count * kPartCount; ++index) {
-      const size_t panel = index / kPartCount;
-      SketchRounder rounder(axes, panels[first + panel], &products[panel * kProductCount], index % kPartCount, sketches[first + panel]);
-      rounder.round_first_stage();
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline SketchSummary summarize_sketches(const SketchInputs& inputs, size_t part) {
+  constexpr float kNormMargin = 0.99999F;
+  const Floats residuals = clamp_to_bytes(compute_square_roots(select_maximum(load(inputs.squared_residuals, part), Floats{})) - kResidualShift);
+  Floats squared_errors = load(inputs.fine_squared_errors, part);
+  const Ints bytes = round_to_bytes(residuals, residuals, squared_errors) << 24 >> 24;
+  return {bytes, load(inputs.fine_squared_norms, part) + bytes * bytes + truncate_floats(load(inputs.packed_squared_norms, part) * kNormMargin),
+          compute_square_roots(squared_errors) + load(inputs.arithmetic_errors, part)};
+}
+
+// Returns the greatest squared sketch distances of rows within the queries' radii.
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline Ints compute_limits(const SketchInputs& inputs, size_t part, Floats errors) {
+  constexpr float kLimitMargin = 1.0001F;
+  const Floats widened = load(inputs.radii, part) + errors;
+  // Sketch distances are integers, so rounding down loses nothing.
+  return truncate_floats((widened * widened + 2 * load(inputs.product_errors, part)) * kLimitMargin);
+}
+
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline Ints compute_min_scores(const SketchInputs& inputs, size_t part, const SketchSummary& sketches, Ints limits) {
+  return (sketches.squared_norms + 2 * kCodeBias * (load(inputs.fine_sums, part) + sketches.residual_bytes) - limits) >> 1;
+}
+
+[[DRIFTLESS_KERNEL]] inline void sketch_fine_stage(const ClusterAxes& axes, SketchBatch& batch, size_t part) {
+  // Covers the float32 error of a sketch, relative to its norm. Most arises in the residual norm, where
+  // kMinResidualShare (cluster_axes.cpp) keeps it below 1.2e-4.
+  constexpr float kArithmeticError = 2e-4F;
+  SketchInputs& inputs = batch.inputs;
+  Ints products[kFirstPackedDirection];
+  project_codes<kFirstPackedDirection>(axes, 0, inputs, part, products);
+  const Ints center_distances = load(batch.squared_norms, part) - 2 * products[kCenterDirection] - axes.center_products[kCenterDirection];
+  const Floats squared_distances = to_floats(center_distances) * (kSketchScale * kSketchScale);
+
+  Floats squares = {};
+  Floats squared_errors = {};
+  Ints biased_products = {};
+  Ints sums = {};
+  Ints bytes = {};
 #pragma GCC unroll 8
-      for (size_t stage = 1; stage < kStageCount; ++stage) {
-        rounder.round_packed_stage(stage, stream);
+  for (size_t group = 0; group < kFineGroupCount; ++group) {
+    bytes = Ints{};
+#pragma GCC unroll 4
+    for (size_t byte = 0; byte < kGroupSize; ++byte) {
+      const size_t axis = group * kGroupSize + byte;
+      if (axis == kFineAxisCount) {
+        continue;
       }
+      const Floats values = to_floats(products[axis]) * axes.scales[axis];
+      squares += values * values;
+      const Floats clamped = clamp_to_bytes(axis == 0 ? values + axes.first_offset : values);
+      bytes |= round_to_bytes(clamped, clamped, squared_errors) << (byte * 8);
+    }
+    store(bytes, batch.fine_groups[group], part);
+    biased_products = add_products(biased_products, bytes ^ kBiasBits, bytes);
+    sums = add_products(sums, Ints{} + 0x01010101, bytes);
+  }
+  store(biased_products - kCodeBias * sums, inputs.fine_squared_norms, part);
+  store(sums, inputs.fine_sums, part);
+  store(squared_errors, inputs.fine_squared_errors, part);
+  store(compute_square_roots(squared_distances) * kArithmeticError + 1e-3F, inputs.arithmetic_errors, part);
+  store(compute_square_roots(to_floats(load(batch.max_distances, part))) * kSketchScale, inputs.radii, part);
+  store(squared_distances - squares, inputs.squared_residuals, part);
+  store(Floats{}, inputs.packed_squared_norms, part);
+  store(Floats{}, inputs.product_errors, part);
+
+  const SketchSummary sketches = summarize_sketches(inputs, part);
+  store(bytes, batch.masked_group, part);
+  store(bytes | sketches.residual_bytes << 24, batch.fine_groups.back(), part);
+  const Ints limits = compute_limits(inputs, part, sketches.errors + axes.max_errors[0]);
+  store(compute_min_scores(inputs, part, sketches, limits), batch.min_scores, part);
+  const Ints is_used = get_lane_numbers() + static_cast<int32_t>(part * kWidth) < static_cast<int32_t>(batch.size);
+  store(is_used ? limits : Ints{} + kNoDistance, batch.max_box_distances, part);
+}
+
+// Computes the coordinates of kStage, and moves their squares from the inputs' residuals to their packed norms.
+template <size_t kStage>
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline void add_coordinates(const ClusterAxes& axes, SketchInputs& inputs, size_t part, Floats* coordinates) {
+  constexpr size_t kFirstDirection = kFirstPackedDirection + get_first_packed_axis(kStage);
+  constexpr size_t kCount = kStageAxisCounts[kStage];
+  Ints products[kCount];
+  project_codes<kCount>(axes, kFirstDirection, inputs, part, products);
+  Floats squares[2] = {};
+#pragma GCC unroll 48
+  for (size_t axis = 0; axis < kCount; ++axis) {
+    coordinates[axis] = to_floats(products[axis]) * axes.scales[kFirstDirection + axis];
+    squares[axis % 2] += coordinates[axis] * coordinates[axis];
+  }
+  store(load(inputs.squared_residuals, part) - (squares[0] + squares[1]), inputs.squared_residuals, part);
+  store(load(inputs.packed_squared_norms, part) + (squares[0] + squares[1]), inputs.packed_squared_norms, part);
+}
+
+// Sketches kStage for one part of inputs, and stores it from first_slot on.
+template <size_t kStage>
+[[DRIFTLESS_KERNEL, gnu::noinline]] void sketch_packed_stage(const ClusterAxes& axes, SketchInputs& inputs, size_t part,
+                                                             PackedQueries& queries, size_t first_slot) {
+  constexpr size_t kCount = kStageAxisCounts[kStage];
+  constexpr int32_t kMaxShift = 12;
+  constexpr int32_t kExponentBias = 127;
+  constexpr int kMantissaBits = 23;
+  Floats values[kCount];
+  add_coordinates<kStage>(axes, inputs, part, values);
+  Floats magnitudes = {};
+#pragma GCC unroll 8
+  for (size_t axis = 0; axis < kCount; ++axis) {
+    values[axis] *= axes.multipliers[get_first_packed_axis(kStage) + axis];
+    magnitudes = select_maximum(magnitudes, get_magnitudes(values[axis]));
+  }
+  // Brings the largest magnitude between 2^6 and 2^7.
+  const Ints shifts = select_minimum(select_maximum(kExponentBias + 6 - (Ints(magnitudes) >> kMantissaBits), Ints{}), Ints{} + kMaxShift);
+  const auto factors = Floats((shifts + kExponentBias) << kMantissaBits);
+  Floats squared_errors = {};
+  Ints byte_sums = {};
+  for (size_t group = 0; group < kCount / kGroupSize; ++group) {
+    Ints bytes = {};
+#pragma GCC unroll 4
+    for (size_t byte = 0; byte < kGroupSize; ++byte) {
+      const Floats scaled = values[group * kGroupSize + byte] * factors;
+      bytes |= round_to_bytes(scaled, clamp_to_bytes(scaled), squared_errors) << (byte * 8);
+    }
+    store_list(bytes, &queries.groups[group][first_slot]);
+    byte_sums = add_products(byte_sums, Ints{} + 0x01010101, bytes);
+  }
+  store_list(shifts, &queries.shifts[first_slot]);
+  store_list(truncate_floats(factors) - 1 - (kMaxPackedValue * byte_sums >> 1), &queries.level_biases[first_slot]);
+  store(load(inputs.product_errors, part) + (compute_square_roots(squared_errors) + 1e-3F) / factors * axes.max_level_norms[kStage],
+        inputs.product_errors, part);
+
+  const SketchSummary sketches = summarize_sketches(inputs, part);
+  const Ints norm_bytes = truncate_floats(compute_square_roots(load(inputs.packed_squared_norms, part)) / kErrorScale + 1.001F);
+  store_list(make_trailers(sketches.residual_bytes, select_minimum(norm_bytes, Ints{} + 127), Ints{} - kNormBase, Ints{} - 1),
+             &queries.trailers[first_slot]);
+  const Floats errors = (norm_bytes > 127 ? Floats{} + kUnboundedError : sketches.errors) + axes.max_errors[kStage];
+  store_list(compute_min_scores(inputs, part, sketches, compute_limits(inputs, part, errors)) - kNormExcess, &queries.min_scores[first_slot]);
+}
+
+// Most queries need stage 1 in most clusters.
+[[DRIFTLESS_KERNEL]] void sketch_first_stages(const ClusterAxes& axes, SketchBatch& batch) {
+  for (PackedQueries& queries : batch.stages) {
+    queries.members = {};
+    queries.slot_count = 0;
+  }
+  for (size_t part = 0; part * kWidth < batch.size; ++part) {
+    sketch_fine_stage(axes, batch, part);
+    sketch_packed_stage<1>(axes, batch.inputs, part, batch.stages[1], part * kWidth);
+  }
+}
+
+// Sketches kStage for those of the queries that lack it. They must have the stages before it.
+template <size_t kStage>
+[[DRIFTLESS_KERNEL, gnu::noinline]] void sketch_later_stage(const ClusterAxes& axes, const QuerySet& needed_queries, SketchBatch& batch) {
+  PackedQueries& queries = batch.stages[kStage];
+  SketchInputs& selected = batch.selected_inputs;
+  BatchArray<int32_t> indexes;
+  size_t count = 0;
+  for (size_t part = 0; part * kWidth < batch.size; ++part) {
+    const size_t word = part * kWidth / 32;
+    const uint32_t lanes = (needed_queries[word] & ~queries.members[word]) >> (part * kWidth % 32) & make_lane_mask(kWidth);
+    if (lanes == 0) {
+      continue;
+    }
+    queries.members[word] |= lanes << (part * kWidth % 32);
+#pragma GCC unroll 8
+    for (size_t offset = 0; offset < sizeof(SketchInputs); offset += sizeof(BatchArray<int32_t>)) {
+      store_selected(load_list(reinterpret_cast<const char*>(&batch.inputs) + offset + part * sizeof(Ints)), lanes,
+                     reinterpret_cast<char*>(&selected) + offset + count * sizeof(int32_t));
+    }
+    count += store_selected(get_lane_numbers() + static_cast<int32_t>(part * kWidth), lanes, &indexes[count]);
+  }
+  for (size_t part = 0; part * kWidth < count; ++part) {
+    sketch_packed_stage<kStage>(axes, selected, part, queries, queries.slot_count + part * kWidth);
+  }
+  for (size_t position = 0; position < count; ++position) {
+    const size_t index = indexes[position];
+    queries.slots[index] = queries.slot_count + position;
+    if (kStage + 1 < kStageCount) {
+      batch.inputs.squared_residuals[index] = selected.squared_residuals[position];
+      batch.inputs.packed_squared_norms[index] = selected.packed_squared_norms[position];
+      batch.inputs.product_errors[index] = selected.product_errors[position];
     }
   }
+  queries.slot_count += count;
 }

@@ -3,10 +3,15 @@
 // files, which are written once in these terms.
 //
 //   add_products(sums, unsigned_bytes, signed_bytes)   adds the dot product of each lane's four bytes
-//   add_small_products(...)                            the same, for unsigned bytes below 128
+//   add_saturated_products(...)                        the same for bytes that are not negative, or less
+//   add_nibble_products(partial_sums, nibbles, signed_bytes)   the same for up to kMaxNibbleGroupCount groups
+//   finish_nibble_products(partial_sums)               returns the sums, unchanged if kAreNibbleSumsFinal
+//   add_broadcast_products(sums, biased_bytes, &four_signed_bytes)   with or without the bias, as
+//                                                      kAreBroadcastProductsBiased says; no signed byte is -128
 //   compare_at_most(left, right)                       returns one bit per lane
 //   compute_square_roots(values)
 //   load_unsigned_shorts(values)
+//   shift_right(values, &bit_count)
 //   store_selected(values, lane_mask, output)          returns the count; may overwrite kWidth elements
 
 using Ints [[gnu::vector_size(kWidth * 4)]] = int32_t;
@@ -20,15 +25,17 @@ using UnsignedBytes [[gnu::vector_size(kWidth * 4)]] = uint8_t;
 // Lanes<> consists of this many vectors.
 constexpr size_t kPartCount = kLaneCount / kWidth;
 
-template <typename Value>
-[[DRIFTLESS_KERNEL]] auto load(const Lanes<Value>& lanes, size_t part) {
+constexpr size_t kMaxNibbleGroupCount = 8;
+
+template <typename Value, size_t kCount>
+[[DRIFTLESS_KERNEL]] auto load(const std::array<Value, kCount>& lanes, size_t part) {
   std::conditional_t<std::is_same_v<Value, float>, Floats, Ints> vector;
   std::memcpy(&vector, &lanes[part * kWidth], sizeof(vector));
   return vector;
 }
 
-template <typename Vector, typename Value>
-[[DRIFTLESS_KERNEL]] void store(Vector vector, Lanes<Value>& lanes, size_t part) {
+template <typename Vector, typename Value, size_t kCount>
+[[DRIFTLESS_KERNEL]] void store(Vector vector, std::array<Value, kCount>& lanes, size_t part) {
   std::memcpy(&lanes[part * kWidth], &vector, sizeof(vector));
 }
 
@@ -48,15 +55,31 @@ template <typename Vector>
   return left > right ? left : right;
 }
 
-[[DRIFTLESS_KERNEL, maybe_unused]] inline size_t store_selected_serially(Ints values, uint32_t lane_mask,
-                                                                        uint32_t* output) {
-  size_t count = 0;
+[[DRIFTLESS_KERNEL]] inline Floats get_magnitudes(Floats values) {
+  return Floats(Ints(values) & INT32_MAX);
+}
+
+[[DRIFTLESS_KERNEL]] inline Ints get_lane_numbers() {
+  Ints numbers = {};
 #pragma GCC unroll 16
   for (size_t lane = 0; lane < kWidth; ++lane) {
-    output[count] = values[lane];
-    count += lane_mask >> lane & 1;
+    numbers[lane] = static_cast<int32_t>(lane);
   }
-  return count;
+  return numbers;
+}
+
+constexpr uint32_t make_lane_mask(size_t count, size_t max_count = kWidth) {
+  return (uint32_t{1} << std::min(count, max_count)) - 1;
+}
+
+[[DRIFTLESS_KERNEL]] inline Ints load_list(const void* elements) {
+  Ints vector;
+  std::memcpy(&vector, elements, sizeof(vector));
+  return vector;
+}
+
+[[DRIFTLESS_KERNEL]] inline void store_list(Ints vector, void* elements) {
+  std::memcpy(elements, &vector, sizeof(vector));
 }
 
 // Into the second-level cache.

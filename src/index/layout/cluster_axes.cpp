@@ -48,24 +48,12 @@ Code compute_mean(std::span<const Code> codes) {
   return sum.compute_mean();
 }
 
-// Spreads the levels of each packed coordinate over its variance. Larger levels make a query's bytes smaller,
-// so that they are rounded more and clamped less.
-void choose_levels(const Eigen::VectorXf& variances, ClusterAxes& axes) {
-  constexpr float kStepInDeviations = 0.37F;
-  constexpr float kMinStep = 0.25F;
-  constexpr float kMaxMultiplier = 1.6F;
-  const auto get_step = [&](size_t index) {
-    const float variance = std::max(0.F, variances[static_cast<Eigen::Index>(kFineAxisCount + index)]);
-    return std::max(kMinStep, kStepInDeviations * kSketchScale * std::sqrt(variance));
-  };
-  for (size_t stage = 1; stage < kStageCount; ++stage) {
-    const size_t first = get_first_packed_axis(stage);
-    const int shift = std::clamp(std::ilogb(get_step(first) / kMaxMultiplier) + 1, 0, kMaxLevelShift);
-    axes.level_shifts[stage] = shift;
-    for (size_t index = first; index < get_first_packed_axis(stage + 1); ++index) {
-      axes.multipliers[index] = std::ldexp(get_step(index), -shift);
-    }
-  }
+// A row's step is a multiple of the multiplier, and about 5 times it for a typical row.
+float choose_multiplier(float variance) {
+  constexpr float kMultiplierInDeviations = 0.06F;
+  constexpr float kMinMultiplier = 0.05F;
+  return std::max(kMinMultiplier,
+                  kMultiplierInDeviations * kSketchScale * std::sqrt(std::max(0.F, variance)));
 }
 
 }  // namespace
@@ -102,17 +90,22 @@ ClusterAxes fit_cluster_axes(std::span<const Code> codes, const Kernels& kernels
   const double scale = kSketchScale * std::sqrt((1 - kMinResidualShare) / max_stretch);
 
   ClusterAxes axes{};
+  const auto set_direction = [&](size_t index, const Eigen::VectorXd& direction) {
+    Eigen::Map<CodeVector>(axes.directions[index].data()) = direction.cast<int8_t>();
+    axes.center_products[index] = static_cast<int32_t>(direction.dot(center));
+    axes.biased_center_products[index] =
+        axes.center_products[index] + kCodeBias * static_cast<int32_t>(direction.sum());
+  };
+  set_direction(kCenterDirection, center);
   for (Eigen::Index axis = 0; axis < rounded.cols(); ++axis) {
-    Code direction;
-    Eigen::Map<CodeVector>(direction.data()) = rounded.col(axis).cast<int8_t>();
-    axes.directions[axis] = add_bias(direction);
-    axes.scales[axis] = static_cast<float>(scale / rounded.col(axis).norm());
-    axes.center_products[axis] = static_cast<int32_t>(rounded.col(axis).dot(center));
+    const size_t index = std::cmp_less(axis, kCenterDirection) ? axis : axis + 1;
+    set_direction(index, rounded.col(axis));
+    axes.scales[index] = static_cast<float>(scale / rounded.col(axis).norm());
+    if (index >= kFirstPackedDirection) {
+      axes.multipliers[index - kFirstPackedDirection] = choose_multiplier(variances[axis]);
+    }
   }
-  axes.directions.back() = add_bias(center_code);
-  axes.center_products.back() = compute_squared_norm(center_code);
   axes.first_offset = axes.scales[0] * static_cast<float>(axes.center_products[0]) - 127;
-  choose_levels(variances, axes);
   return axes;
 }
 

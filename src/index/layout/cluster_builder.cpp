@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "index/layout/cluster_axes.h"
-#include "index/layout/row_sketch.h"
 
 namespace driftless {
 namespace {
@@ -14,8 +13,10 @@ namespace {
 constexpr size_t kMinDuplicateCount = 8;
 constexpr size_t kSplitByteCount = kFineGroupCount * kGroupSize;
 
-struct SketchedRow : RowSketch {
-  LayoutEntry entry;
+// What decides a row's position in its cluster.
+struct RowKey {
+  std::array<uint8_t, kSplitByteCount> fine_bytes;  // Biased.
+  uint32_t index;                                   // Among the cluster's rows.
 };
 
 // Replaces the members that share a code with one entry for all of them, in codes and in the result.
@@ -59,31 +60,30 @@ std::vector<LayoutEntry> group_duplicates(std::span<const LayoutEntry> members,
   return entries;
 }
 
-std::vector<SketchedRow> sketch_rows(std::span<const Code> codes, std::span<const LayoutEntry> entries,
-                                     const Kernels& kernels, Cluster& cluster) {
-  std::vector<SketchedRow> rows;
-  rows.reserve(codes.size());
-  for (size_t first = 0; first < codes.size(); first += kLaneCount) {
-    const auto part = codes.subspan(first, std::min(kLaneCount, codes.size() - first));
-    const std::array<RowSketch, kLaneCount> sketches =
-        make_row_sketches(part, *cluster.axes, kernels, cluster.sketches);
-    for (size_t lane = 0; lane < part.size(); ++lane) {
-      rows.push_back({sketches[lane], entries[first + lane]});
+std::vector<RowSketch> sketch_rows(std::span<const Code> codes, const Kernels& kernels, ClusterAxes& axes) {
+  constexpr size_t kBatchSize = 64;
+  std::vector<RowSketch> rows(codes.size());
+  const auto batch = std::make_unique<SketchBatch>();
+  for (size_t first = 0; first < codes.size(); first += kBatchSize) {
+    batch->size = 0;
+    for (const Code& code : codes.subspan(first, std::min(kBatchSize, codes.size() - first))) {
+      batch->add_code(add_bias(code), compute_squared_norm(code));
     }
+    kernels.sketch_rows(axes, *batch, &rows[first]);
   }
   return rows;
 }
 
 // Orders rows as the leaves of a k-d tree over the first stage, so that tiles and blocks hold similar rows.
-void order_rows(std::span<const SketchedRow*> rows) {
+void order_rows(std::span<RowKey> rows) {
   if (rows.size() <= kLaneCount) {
     return;
   }
   std::array<float, kSplitByteCount> sums{};
   std::array<float, kSplitByteCount> variances{};
-  for (const SketchedRow* row : rows) {
+  for (const RowKey& row : rows) {
     for (size_t byte = 0; byte < kSplitByteCount; ++byte) {
-      const auto value = static_cast<float>(row->fine_bytes[byte]);
+      const auto value = static_cast<float>(row.fine_bytes[byte]);
       sums[byte] += value;
       variances[byte] += value * value;
     }
@@ -93,63 +93,53 @@ void order_rows(std::span<const SketchedRow*> rows) {
   }
   // Queries differ from a cluster's rows mostly in the first coordinate and the residual norm, so narrow
   // ranges of those rule out more.
-  variances.front() *= 4;
-  variances.back() *= 10;
+  variances.front() *= 16;
+  variances.back() *= 12;
   const size_t widest = std::ranges::max_element(variances) - variances.begin();
   const size_t unit = rows.size() > kTileRowCount ? kTileRowCount : kLaneCount;
   const size_t middle = (rows.size() + unit) / (2 * unit) * unit;
   std::ranges::nth_element(rows, rows.begin() + static_cast<ptrdiff_t>(middle), {},
-                           [&](const SketchedRow* row) { return row->fine_bytes[widest]; });
+                           [&](const RowKey& row) { return row.fine_bytes[widest]; });
   order_rows(rows.first(middle));
   order_rows(rows.subspan(middle));
 }
 
-TileBox compute_box(std::span<const SketchedRow* const> rows) {
+TileBox compute_box(std::span<const RowKey> rows) {
   std::array<int8_t, kSplitByteCount> minimums;
   std::array<int8_t, kSplitByteCount> maximums;
   minimums.fill(INT8_MAX);
   maximums.fill(INT8_MIN);
-  for (const SketchedRow* row : rows) {
+  for (const RowKey& row : rows) {
     for (size_t byte = 0; byte < kSplitByteCount; ++byte) {
-      minimums[byte] = std::min(minimums[byte], row->fine_bytes[byte]);
-      maximums[byte] = std::max(maximums[byte], row->fine_bytes[byte]);
+      const auto value = static_cast<int8_t>(row.fine_bytes[byte] - kCodeBias);
+      minimums[byte] = std::min(minimums[byte], value);
+      maximums[byte] = std::max(maximums[byte], value);
     }
   }
   return {std::bit_cast<decltype(TileBox::minimums)>(minimums),
           std::bit_cast<decltype(TileBox::maximums)>(maximums)};
 }
 
-// rows fill whole tiles.
-void store_rows(std::span<const SketchedRow* const> rows, const ClusterSlot& slot, Cluster& cluster) {
-  SketchStorage& storage = *slot.storage;
-  TileBox* boxes = &storage.boxes[slot.first_tile];
-  Lanes<uint32_t>* entries = &storage.entries[slot.first_tile * kTileBlockCount];
-  BlockNorms* norms = &storage.squared_norms[slot.first_tile * kTileBlockCount];
-  for (size_t tile = 0; tile < get_tile_count(rows.size()); ++tile) {
-    boxes[tile] = compute_box(rows.subspan(tile * kTileRowCount, kTileRowCount));
+// keys has one element per row of chunk.
+void store_rows(std::span<const RowKey> keys, std::span<const RowSketch> sketches,
+                std::span<const LayoutEntry> entries, const SketchChunk& chunk) {
+  for (size_t first = 0; first < keys.size(); first += kTileRowCount) {
+    chunk.get_boxes()[first / kTileRowCount] =
+        compute_box(keys.subspan(first, std::min(kTileRowCount, keys.size() - first)));
   }
-  for (size_t index = 0; index < rows.size(); ++index) {
-    entries[index / kLaneCount][index % kLaneCount] = std::bit_cast<uint32_t>(rows[index]->entry);
-    norms[index / kLaneCount][index % kLaneCount] = rows[index]->squared_norm;
-  }
-  cluster.sketches.boxes = boxes;
-  cluster.sketches.tags = entries;
-  cluster.sketches.squared_norms = norms;
-
-  for (size_t stage = 0; stage < kStageCount; ++stage) {
-    const size_t first_group = get_first_stored_group(stage);
-    const size_t group_count = get_stored_group_count(stage);
-    Lanes<int32_t>* groups =
-        &storage.groups[slot.first_tile * kTileBlockCount * get_first_stored_group(kStageCount) +
-                        rows.size() / kLaneCount * first_group];
-    for (size_t index = 0; index < rows.size(); ++index) {
-      const size_t block = index / kLaneCount;
+  for (size_t position = 0; position < chunk.get_block_count() * kLaneCount; ++position) {
+    const size_t index = keys[std::min(position, keys.size() - 1)].index;
+    const size_t block = position / kLaneCount;
+    const size_t lane = position % kLaneCount;
+    chunk.get_tags()[block][lane] = std::bit_cast<int32_t>(entries[index]);
+    chunk.get_norms()[block][lane] = sketches[index].squared_norm;
+    for (size_t stage = 0; stage < kStageCount; ++stage) {
+      const size_t group_count = get_stored_group_count(stage);
       for (size_t group = 0; group < group_count; ++group) {
-        groups[block * group_count + group][index % kLaneCount] =
-            rows[index]->stored_groups[first_group + group];
+        chunk.get_groups(stage)[block * group_count + group][lane] =
+            sketches[index].groups[get_first_stored_group(stage) + group];
       }
     }
-    cluster.sketches.groups[stage] = groups;
   }
 }
 
@@ -175,17 +165,29 @@ Cluster build_cluster(std::span<const LayoutEntry> members, std::span<const Segm
   Cluster cluster;
   std::vector<Code> codes = gather_codes(members, segments);
   const std::vector<LayoutEntry> entries = group_duplicates(members, segments, codes, cluster);
-  cluster.axes = &(slot.storage->axes[slot.cluster_index] = fit_cluster_axes(codes, kernels));
-  cluster.sketches.row_count = entries.size();
-  cluster.sketches.level_shifts = cluster.axes->level_shifts;
+  ClusterAxes& axes = slot.storage->axes[slot.cluster_index] = fit_cluster_axes(codes, kernels);
+  cluster.axes = &axes;
 
-  const std::vector<SketchedRow> rows = sketch_rows(codes, entries, kernels, cluster);
-  std::vector<const SketchedRow*> ordered(rows.size());
-  std::ranges::transform(rows, ordered.begin(), [](const SketchedRow& row) { return &row; });
-  order_rows(ordered);
-  const SketchedRow* last_row = ordered.back();
-  ordered.resize(get_tile_count(rows.size()) * kTileRowCount, last_row);
-  store_rows(ordered, slot, cluster);
+  const std::vector<RowSketch> sketches = sketch_rows(codes, kernels, axes);
+  std::vector<RowKey> keys(sketches.size());
+  for (uint32_t index = 0; index < keys.size(); ++index) {
+    std::memcpy(keys[index].fine_bytes.data(), sketches[index].groups.data(), kSplitByteCount);
+    keys[index].index = index;
+  }
+  order_rows(keys);
+
+  const size_t tile_count = get_tile_count(keys.size());
+  SketchChunk::Line* lines =
+      &slot.storage
+           ->lines[slot.storage->used_line_count.fetch_add(SketchChunk::get_max_line_count(tile_count))];
+  const size_t chunk_count = (tile_count - 1) / kMaxChunkTileCount + 1;
+  for (size_t index = 0; index < chunk_count; ++index) {
+    const size_t begin = tile_count * index / chunk_count * kTileRowCount;
+    const size_t end = std::min(keys.size(), tile_count * (index + 1) / chunk_count * kTileRowCount);
+    const SketchChunk& chunk = cluster.chunks.emplace_back(lines, end - begin);
+    store_rows(std::span(keys).subspan(begin, end - begin), sketches, entries, chunk);
+    lines += chunk.get_lines().size();
+  }
   cluster.checksum = cluster.compute_checksum();
   return cluster;
 }

@@ -7,17 +7,16 @@
 
 namespace driftless {
 
-// The part of a SketchStorage that belongs to one cluster.
+// Where one cluster is stored.
 struct ClusterSlot {
   SketchStorage* storage = nullptr;
   size_t cluster_index = 0;
-  size_t first_tile = 0;
 };
 
 // Copies the codes of members, which refer to segments.
 std::vector<Code> gather_codes(std::span<const LayoutEntry> members, std::span<const SegmentView> segments);
 
-// members must not be empty, and slot must have room for get_tile_count(members.size()) tiles.
+// members must not be empty, and the slot's storage must have room for get_tile_count(members.size()) tiles.
 Cluster build_cluster(std::span<const LayoutEntry> members, std::span<const SegmentView> segments,
                       const ClusterSlot& slot, const Kernels& kernels);
 

@@ -36,27 +36,21 @@ class LayoutEntry {
 
 // Similar rows, sketched along their own principal axes.
 struct Cluster {
-  LayoutEntry get_entry(size_t row) const {
-    return std::bit_cast<LayoutEntry>(sketches.tags[row / kLaneCount][row % kLaneCount]);
-  }
-
   uint64_t compute_checksum() const;
 
   uint64_t checksum = 0;
   const ClusterAxes* axes = nullptr;
-  ClusterSketches sketches;
+  std::vector<SketchChunk> chunks;                        // Their tags are LayoutEntry values.
   std::vector<std::vector<LayoutEntry>> duplicate_lists;  // Each is ordered by ID.
 };
 
-// The memory that clusters point into. Each array is divided among them in whole tiles.
+// The memory that clusters point into.
 struct SketchStorage {
   SketchStorage(size_t cluster_count, size_t tile_count);
 
   MappedArray<ClusterAxes> axes;
-  MappedArray<TileBox> boxes;
-  MappedArray<Lanes<uint32_t>> entries;
-  MappedArray<BlockNorms> squared_norms;
-  MappedArray<Lanes<int32_t>> groups;
+  MappedArray<SketchChunk::Line> lines;
+  std::atomic<size_t> used_line_count = 0;  // Duplicates leave the other lines untouched.
 };
 
 struct PositionRange {

@@ -198,7 +198,6 @@ void LayoutBuilder::start_building() {
   for (size_t index = 0; index < members_.size(); ++index) {
     if (!members_[index].empty()) {
       centroids.push_back(remove_bias(layout_->centroids[index]));
-      first_tiles_.push_back(tile_count);
       tile_count += get_tile_count(members_[index].size());
     }
   }
@@ -210,7 +209,7 @@ void LayoutBuilder::start_building() {
 }
 
 void LayoutBuilder::build_cluster_at(size_t cluster_index) {
-  const ClusterSlot slot{layout_->storage.get(), cluster_index, first_tiles_[cluster_index]};
+  const ClusterSlot slot{layout_->storage.get(), cluster_index};
   layout_->clusters[cluster_index] =
       build_cluster(std::exchange(members_[cluster_index], {}), segments_, slot, kernels_);
 }

@@ -62,7 +62,6 @@ class LayoutBuilder {
   size_t iteration_ = 0;
   std::vector<CodeSum> sums_ GUARDED_BY(mutex_);
   std::vector<std::vector<LayoutEntry>> members_;  // By centroid. Guarded by mutex_ during kAssign.
-  std::vector<size_t> first_tiles_;                // By cluster.
 };
 
 }  // namespace driftless

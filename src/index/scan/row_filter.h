@@ -38,6 +38,11 @@ class RowFilter {
     return row.segment < get_bitmap_count() &&
            !(bitmaps_[row.segment] && bitmaps_[row.segment]->contains(row.row));
   }
+  void prefetch_bitmap(SearchRow row) const {
+    if (row.segment < get_bitmap_count() && bitmaps_[row.segment]) {
+      bitmaps_[row.segment]->prefetch_row(row.row);
+    }
+  }
   bool accepts_row(SearchRow row, WorkCost& cost) const;
   // Returns the cost of all calls of accepts_row that found no bitmap.
   WorkCost get_row_test_cost() const { return WorkCost(row_test_cost_ns_.load(std::memory_order_relaxed)); }

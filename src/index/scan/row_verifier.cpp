@@ -42,13 +42,54 @@ void SearchShare::move_deferred_rows_to_backlog() {
   }
 }
 
-void RowVerifier::flush_rows() {
-  std::array<int32_t, kCapacity> distances;
-  kernels_.compute_distances({pairs_.data(), pair_count_}, distances.data());
-  for (size_t index = 0; index < pair_count_; ++index) {
-    targets_[index].share->offer_row(distances[index], targets_[index].row);
+// Each loop has at most one cache miss per row, so that the misses of many rows overlap.
+void RowVerifier::select_rows() {
+  const std::span<const PendingRow> rows(rows_.data(), std::exchange(row_count_, 0));
+  for (const auto [share, row] : rows) {
+    if (share->search->filter) {
+      share->search->filter->prefetch_bitmap(row);
+    }
   }
-  pair_count_ = 0;
+  for (const auto [share, row] : rows) {
+    const Search& search = *share->search;
+    if (search.filter && search.filter->is_rejected_by_bitmap(row)) {
+      share->cost += kBitmapTestCost;
+    } else if (share->is_exhausted()) {
+      share->deferred.rows.push_back(row);
+    } else {
+      share->cost += kComparisonCost;
+      pairs_[row_count_] = {&search.segments[row.segment]->segment->get_code(row.row), &search.code};
+      rows_[row_count_++] = {share, row};
+    }
+  }
+}
+
+void RowVerifier::flush_lists() {
+  for (const PendingList& list : lists_) {
+    __builtin_prefetch(list.entries->data());
+  }
+  for (const auto [share, layout, entries] : lists_) {
+    if (const std::optional<SearchRow> row = layout->find_row(entries->front())) {
+      const BiasedCode& code = share->search->segments[row->segment]->segment->get_code(row->row);
+      __builtin_prefetch(&code.components.front());
+      __builtin_prefetch(&code.components.back());
+    }
+  }
+  for (const auto [share, layout, entries] : lists_) {
+    share->offer_duplicates({*layout, *entries});
+  }
+  lists_.clear();
+}
+
+void RowVerifier::flush_rows() {
+  select_rows();
+  std::array<int32_t, kCapacity> distances;
+  kernels_.compute_distances({pairs_.data(), row_count_}, distances.data());
+  for (size_t index = 0; index < row_count_; ++index) {
+    rows_[index].share->offer_row(distances[index], rows_[index].row);
+  }
+  row_count_ = 0;
+  flush_lists();
 }
 
 }  // namespace driftless

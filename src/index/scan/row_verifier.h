@@ -33,25 +33,18 @@ class RowVerifier {
   explicit RowVerifier(const Kernels& kernels) : kernels_(kernels) {}
 
   void add_row(SearchShare& share, SearchRow row) {
-    const Search& search = *share.search;
-    if (search.filter && search.filter->is_rejected_by_bitmap(row)) {
-      share.cost += kBitmapTestCost;
-    } else if (share.is_exhausted()) {
-      share.deferred.rows.push_back(row);
-    } else {
-      share.cost += kComparisonCost;
-      pairs_[pair_count_] = {&search.segments[row.segment]->segment->get_code(row.row), &search.code};
-      targets_[pair_count_] = {&share, row};
-      if (++pair_count_ == kCapacity) {
-        flush_rows();
-      }
+    rows_[row_count_] = {&share, row};
+    if (++row_count_ == kCapacity) {
+      flush_rows();
     }
   }
 
-  // Adds the row of entry. The rows of a duplicate list are offered at once.
+  // Adds the row of entry, or all rows of its duplicate list.
   void add_entry(SearchShare& share, const SearchLayout& layout, const Cluster& cluster, LayoutEntry entry) {
     if (entry.is_duplicate_list()) {
-      share.offer_duplicates({layout, cluster.duplicate_lists[entry.get_list_index()]});
+      const std::vector<LayoutEntry>* list = &cluster.duplicate_lists[entry.get_list_index()];
+      __builtin_prefetch(list);
+      lists_.push_back({&share, &layout, list});
     } else if (const std::optional<SearchRow> row = layout.find_row(entry)) {
       add_row(share, *row);
     }
@@ -67,15 +60,25 @@ class RowVerifier {
   // Fewer rows at a time would not hide the latency of memory.
   static constexpr size_t kCapacity = 512;
 
-  struct Target {
+  struct PendingRow {
     SearchShare* share;
     SearchRow row;
   };
+  struct PendingList {
+    SearchShare* share;
+    const SearchLayout* layout;
+    const std::vector<LayoutEntry>* entries;
+  };
+
+  // Drops or defers the rows that need no comparison now, and sets pairs_ for the others.
+  void select_rows();
+  void flush_lists();
 
   const Kernels& kernels_;
-  size_t pair_count_ = 0;
+  size_t row_count_ = 0;
+  std::array<PendingRow, kCapacity> rows_;
   std::array<CodePair, kCapacity> pairs_;
-  std::array<Target, kCapacity> targets_;
+  std::vector<PendingList> lists_;
 };
 
 }  // namespace driftless

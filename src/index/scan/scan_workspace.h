@@ -13,8 +13,6 @@ struct ScanWorkspace {
   const Kernels& kernels;
   RowVerifier verifier;
   FilterWorkspace filter;
-  std::vector<SketchPanel> sketches{FilterWorkspace::kMaxPanelCount};
-  std::vector<Stripe> stripes;
   std::vector<QueryPanel> panels;
   std::vector<Lanes<int32_t>> max_distances;
   std::vector<RowMatch> matches;

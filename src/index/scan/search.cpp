@@ -25,7 +25,10 @@ RowBacklog::Chunk RowBacklog::pop_chunk() {
 }
 
 Search::Search(IndexQuery index_query, std::span<const IndexSnapshotPointer> snapshots)
-    : code(add_bias(index_query.code)), query(std::move(index_query)), collector(query, segments) {
+    : code(add_bias(index_query.code)),
+      squared_norm(compute_squared_norm(index_query.code)),
+      query(std::move(index_query)),
+      collector(query, segments) {
   for (const IndexSnapshotPointer& snapshot : snapshots) {
     RowPosition uncovered_begin = 0;
     for (const LayoutView& view : snapshot->get_layouts()) {

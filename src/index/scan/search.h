@@ -68,6 +68,7 @@ struct Search {
 
   // These are immutable.
   BiasedCode code;
+  int32_t squared_norm;
   IndexQuery query;
   std::vector<const SegmentView*> segments;  // Of all snapshots.
   std::vector<SearchLayout> layouts;

@@ -40,7 +40,7 @@ Phase build_bitmaps(Search& search, SearchShare& share) {
     return Phase::kFiltering;
   }
   const size_t accepted_row_count = search.filter->get_accepted_row_count();
-  if (accepted_row_count <= std::max(kMinListedRowCount, search.row_count / kRowsPerListedRow)) {
+  if (accepted_row_count <= std::max<size_t>(kMinListedRowCount, search.row_count / kRowsPerListedRow)) {
     return accepted_row_count == 0 ? Phase::kListed : Phase::kListing;
   }
   search.accepted_share = static_cast<double>(accepted_row_count) / static_cast<double>(search.row_count);

@@ -15,8 +15,6 @@ constexpr double kSeedClusterFactor = 8;
 // Of a cluster, this many rows per requested hit are compared, plus the constant.
 constexpr size_t kSeedRowsPerHit = 2;
 constexpr size_t kExtraSeedRowCount = 60;
-// The typical cosine between the residuals of a query and of its nearest rows.
-constexpr double kResidualCosine = 0.35;
 
 struct NearCluster {
   int32_t distance = 0;
@@ -25,50 +23,61 @@ struct NearCluster {
 };
 
 // Returns the nearest clusters, the nearest first.
-std::vector<NearCluster> find_nearest_clusters(const Search& search, const QueryPanel& panel,
-                                               size_t max_count, ScanWorkspace& workspace) {
-  std::vector<NearCluster> clusters;
-  Lanes<int32_t> max_distances;
-  max_distances.fill(kNoDistance);
-  max_distances[0] = std::numeric_limits<int32_t>::max();
+std::vector<NearCluster> find_nearest_clusters(const Search& search, size_t max_count,
+                                               const Kernels& kernels) {
+  constexpr size_t kBatchSize = 512;
+  std::array<CodePair, kBatchSize> pairs;
+  std::array<int32_t, kBatchSize> distances;
+  std::vector<NearCluster> nearest;
   for (const SearchLayout& search_layout : search.layouts) {
     const Layout& layout = *search_layout.view->layout;
-    workspace.matches.clear();
-    workspace.kernels.scan_rows(
-        {layout.centroids.data(), layout.centroid_norms.data(), layout.clusters.size()}, {&panel, 1},
-        &max_distances, workspace.matches);
-    for (const RowMatch& match : workspace.matches) {
-      clusters.push_back({match.distance, &search_layout, &layout.clusters[match.row]});
-    }
-  }
-  const size_t count = std::min(max_count, clusters.size());
-  std::ranges::partial_sort(clusters, clusters.begin() + static_cast<ptrdiff_t>(count), {},
-                            &NearCluster::distance);
-  clusters.resize(count);
-  return clusters;
-}
-
-// Offers the rows of a cluster whose sketches are nearest to the search's. Taking the best of each of many
-// stripes of the cluster gives nearly the same rows as sorting, in a fraction of the time.
-void offer_promising_rows(SearchShare& share, const NearCluster& near, SketchPanel& sketches,
-                          ScanWorkspace& workspace) {
-  const size_t row_count = near.cluster->sketches.row_count;
-  // The bound assumes that the residuals are parallel. A shorter one gives a better guess of the distance.
-  int8_t& residual = reinterpret_cast<int8_t*>(sketches.trailers[1].data())[kResidualByte];
-  residual = static_cast<int8_t>((residual + 127) * kResidualCosine - 127);
-
-  const auto hit_count = static_cast<size_t>(share.search->query.k / share.search->accepted_share);
-  workspace.stripes.resize(
-      get_panel_count(std::min(row_count, hit_count * kSeedRowsPerHit + kExtraSeedRowCount)));
-  workspace.kernels.find_promising_rows(near.cluster->sketches, sketches, 0, workspace.stripes);
-  for (const Stripe& stripe : workspace.stripes) {
-    for (size_t offset = 0; offset < kLaneCount; ++offset) {
-      if (const size_t row = stripe.blocks[offset] * kLaneCount + offset; row < row_count) {
-        workspace.verifier.add_entry(share, *near.layout, *near.cluster, near.cluster->get_entry(row));
+    for (size_t first = 0; first < layout.clusters.size(); first += kBatchSize) {
+      const size_t count = std::min(kBatchSize, layout.clusters.size() - first);
+      for (size_t index = 0; index < count; ++index) {
+        pairs[index] = {&layout.centroids[first + index], &search.code};
+      }
+      kernels.compute_distances({pairs.data(), count}, distances.data());
+      for (size_t index = 0; index < count; ++index) {
+        if (nearest.size() < max_count || distances[index] < nearest.back().distance) {
+          nearest.insert(std::ranges::upper_bound(nearest, distances[index], {}, &NearCluster::distance),
+                         {distances[index], &search_layout, &layout.clusters[first + index]});
+          nearest.resize(std::min(max_count, nearest.size()));
+        }
       }
     }
   }
-  workspace.verifier.flush_rows();
+  return nearest;
+}
+
+// Offers about row_count rows of chunk with high scores. Taking the best of each of many stripes of the chunk
+// gives nearly the same rows as sorting, in a fraction of the time.
+void offer_promising_rows(SearchShare& share, const NearCluster& near, const SketchChunk& chunk,
+                          size_t row_count, ScanWorkspace& workspace) {
+  std::array<Lanes<int32_t>, kMaxChunkTileCount * kTileBlockCount> scores;
+  workspace.kernels.estimate_row_scores(chunk, workspace.filter.queries, scores.data());
+  const auto block_count = static_cast<int32_t>(get_panel_count(chunk.get_row_count()));
+  const auto stripe_count = std::min(block_count, static_cast<int32_t>(get_panel_count(row_count)));
+  // A score's low bits are replaced by its block, so that the maximum identifies the row.
+  constexpr int32_t kBlockBits = scores.size() - 1;
+  static_assert(std::has_single_bit(scores.size()));
+  for (int32_t stripe = 0; stripe < stripe_count; ++stripe) {
+    Lanes<int32_t> best;
+    best.fill(std::numeric_limits<int32_t>::min());
+    for (int32_t block = stripe; block < block_count; block += stripe_count) {
+      for (size_t lane = 0; lane < kLaneCount; ++lane) {
+        best[lane] = std::max(best[lane], (scores[block][lane] & ~kBlockBits) | block);
+      }
+    }
+    for (const int32_t score : best) {
+      __builtin_prefetch(&chunk.get_tags()[score & kBlockBits]);
+    }
+    for (size_t lane = 0; lane < kLaneCount; ++lane) {
+      if (const size_t block = best[lane] & kBlockBits; block * kLaneCount + lane < chunk.get_row_count()) {
+        workspace.verifier.add_entry(share, *near.layout, *near.cluster,
+                                     std::bit_cast<LayoutEntry>(chunk.get_tags()[block][lane]));
+      }
+    }
+  }
 }
 
 }  // namespace
@@ -78,17 +87,25 @@ WorkCost seed_search(Search& search, ScanWorkspace& workspace) {
     return {};
   }
   SearchShare share{&search, kMaxSeedingCost};
-  const QueryPanel panel = make_panel({&search.query.code, 1});
-  const size_t max_cluster_count = std::min(kMaxSeedClusterCount, 1 + search.row_count / kRowsPerSeedCluster);
+  SketchBatch& batch = workspace.filter.queries;
+  batch.size = 0;
+  batch.add_code(search.code, search.squared_norm);
+  const auto hit_count = static_cast<size_t>(search.query.k / search.accepted_share);
+  const size_t cluster_row_count =
+      std::min<size_t>(hit_count * kSeedRowsPerHit + kExtraSeedRowCount, Segment::kMaxCapacity);
+  const size_t max_cluster_count =
+      std::min<size_t>(kMaxSeedClusterCount, 1 + search.row_count / kRowsPerSeedCluster);
   for (double cluster_count = 0;
-       const NearCluster& near : find_nearest_clusters(search, panel, max_cluster_count, workspace)) {
+       const NearCluster& near : find_nearest_clusters(search, max_cluster_count, workspace.kernels)) {
     if (share.is_exhausted() ||
-        search.collector.get_max_distance() * kSeedClusterFactor < cluster_count++ * panel.squared_norms[0]) {
+        search.collector.get_max_distance() * kSeedClusterFactor < cluster_count++ * search.squared_norm) {
       break;
     }
-    PrefetchStream stream(near.cluster->sketches.groups[0], near.cluster->sketches.groups[1]);
-    workspace.kernels.compute_sketches(*near.cluster->axes, {&panel, 1}, workspace.sketches.data(), stream);
-    offer_promising_rows(share, near, workspace.sketches.front(), workspace);
+    workspace.kernels.sketch_first_stages(*near.cluster->axes, batch);
+    for (const SketchChunk& chunk : near.cluster->chunks) {
+      offer_promising_rows(share, near, chunk, cluster_row_count / near.cluster->chunks.size(), workspace);
+    }
+    workspace.verifier.flush_rows();
   }
   search.collector.clear_rows();
   return share.cost;

@@ -28,6 +28,47 @@ const SegmentView& get_view(const ScanParticipant& participant) {
   return *participant.share.search->segments[get_segment_index(participant)];
 }
 
+const SearchLayout& get_layout(const ScanParticipant& participant) {
+  return participant.share.search->layouts[participant.source_index];
+}
+
+void prefetch_axes(const ClusterAxes& axes) {
+  for (size_t offset = 0; offset < sizeof(axes); offset += sizeof(SketchChunk::Line)) {
+    __builtin_prefetch(reinterpret_cast<const char*>(&axes) + offset, 0, 2);
+  }
+}
+
+// Takes up to kMaxBatchSize participants.
+void scan_clusters(std::span<ScanParticipant> participants, std::span<const Cluster> clusters,
+                   ScanWorkspace& workspace) {
+  FilterWorkspace& filter = workspace.filter;
+  filter.queries.size = 0;
+  for (const ScanParticipant& participant : participants) {
+    filter.queries.add_code(participant.share.search->code, participant.share.search->squared_norm);
+  }
+  for (const Cluster& cluster : clusters) {
+    const Cluster& next_cluster = &cluster == &clusters.back() ? cluster : *(&cluster + 1);
+    for (size_t index = 0; index < participants.size(); ++index) {
+      filter.queries.max_distances[index] = participants[index].share.search->collector.get_max_distance();
+    }
+    prefetch_axes(*next_cluster.axes);
+    __builtin_prefetch(next_cluster.chunks.data());
+    workspace.kernels.sketch_first_stages(*cluster.axes, filter.queries);
+    for (const SketchChunk& chunk : cluster.chunks) {
+      workspace.kernels.filter_chunk(
+          *cluster.axes, chunk,
+          &chunk == &cluster.chunks.back() ? next_cluster.chunks.front() : *(&chunk + 1), filter);
+      for (size_t index = 0; index < filter.candidate_count; ++index) {
+        ScanParticipant& participant = participants[filter.candidate_queries[index]];
+        workspace.verifier.add_entry(participant.share, get_layout(participant), cluster,
+                                     std::bit_cast<LayoutEntry>(filter.candidate_tags[index]));
+      }
+      workspace.candidate_count += filter.candidate_count;
+      workspace.covered_pair_count += chunk.get_row_count() * participants.size();
+    }
+  }
+}
+
 }  // namespace
 
 // Distance limits tighten between chunks. These start small, because at first every row matches, and grow to
@@ -57,35 +98,11 @@ void scan_segment_rows(std::span<ScanParticipant> participants, size_t begin, si
 
 void scan_layout_clusters(std::span<ScanParticipant> participants, size_t begin, size_t end,
                           ScanWorkspace& workspace) {
-  const auto get_layout = [](const ScanParticipant& participant) -> const SearchLayout& {
-    return participant.share.search->layouts[participant.source_index];
-  };
-  make_panels(participants, workspace);
-  const std::span<const QueryPanel> panels = workspace.panels;
-  FilterWorkspace& filter = workspace.filter;
-  for (const Cluster& cluster :
-       std::span(get_layout(participants.front()).view->layout->clusters).subspan(begin, end - begin)) {
-    for (size_t tile = 0; tile < get_tile_count(cluster.sketches.row_count); tile += 2) {
-      __builtin_prefetch(&cluster.sketches.boxes[tile]);
-    }
-    // Most blocks of the last stage are needed by no search.
-    filter.stream = {cluster.sketches.groups[0], cluster.sketches.groups.back()};
-    read_max_distances(participants, workspace);
-    for (size_t first = 0; first < panels.size(); first += FilterWorkspace::kMaxPanelCount) {
-      const std::span<SketchPanel> sketches =
-          std::span(workspace.sketches)
-              .first(std::min(FilterWorkspace::kMaxPanelCount, panels.size() - first));
-      workspace.kernels.compute_sketches(*cluster.axes, panels.subspan(first, sketches.size()),
-                                         sketches.data(), filter.stream);
-      workspace.kernels.filter_cluster(cluster.sketches, sketches, &workspace.max_distances[first], filter);
-      for (size_t index = 0; index < filter.candidate_count; ++index) {
-        ScanParticipant& participant = participants[first * kLaneCount + filter.candidate_queries[index]];
-        workspace.verifier.add_entry(participant.share, get_layout(participant), cluster,
-                                     std::bit_cast<LayoutEntry>(filter.candidate_tags[index]));
-      }
-      workspace.candidate_count += filter.candidate_count;
-    }
-    workspace.covered_pair_count += cluster.sketches.row_count * participants.size();
+  const auto clusters =
+      std::span(get_layout(participants.front()).view->layout->clusters).subspan(begin, end - begin);
+  for (size_t first = 0; first < participants.size(); first += kMaxBatchSize) {
+    scan_clusters(participants.subspan(first, std::min(kMaxBatchSize, participants.size() - first)), clusters,
+                  workspace);
   }
   workspace.verifier.flush_rows();
 }

@@ -14,7 +14,9 @@ Segment::Segment(uint64_t number, size_t capacity, PageSize page_size)
       codes_(capacity, page_size),
       squared_norms_(capacity),
       attributes_(capacity),
+      deletion_numbers_(capacity),
       deleted_bits_(capacity / kWordBits + 1),
+      id_offsets_(capacity + 1),
       id_bytes_(capacity * kMaxIdBytes) {
   DRIFTLESS_CHECK(capacity > 0 && capacity <= kMaxCapacity);
 }
@@ -24,11 +26,10 @@ uint32_t Segment::append_row(std::string_view id, const RowValues& values, RowTe
   const uint32_t row = row_count_++;
   codes_[row] = add_bias(values.code);
   squared_norms_[row] = compute_squared_norm(values.code);
-  std::ranges::copy(id, &id_bytes_[id_byte_count_]);
-  id_byte_count_ += id.size();
+  std::ranges::copy(id, &id_bytes_[id_offsets_[row]]);
+  id_offsets_[row + 1] = id_offsets_[row] + id.size();
   attributes_[row].version = values.version;
   attributes_[row].text_hash = values.text_hash;
-  attributes_[row].id_end = id_byte_count_;
   terms_.append_row(std::move(terms));
   if (is_full()) {
     terms_.flush_buffer();
@@ -40,8 +41,8 @@ void Segment::delete_row(uint32_t row) {
   if (is_code_cleared(row)) {
     replace_code(row, Code{});
   }
-  attributes_[row].deletion_number.store(++deletion_count_, std::memory_order_relaxed);
-  deleted_bits_[row / kWordBits].fetch_or(uint64_t{1} << (row % kWordBits), std::memory_order_relaxed);
+  deletion_numbers_[row] = deletion_count_++;
+  deleted_bits_[row / kWordBits].fetch_or(uint64_t{1} << (row % kWordBits), std::memory_order_release);
 }
 
 void Segment::replace_code(uint32_t row, const std::optional<Code>& code) {

@@ -49,15 +49,11 @@ class Segment {
 
   // True if row was among the first deletion_count rows to be deleted.
   bool is_deleted(uint32_t row, uint32_t deletion_count) const {
-    if ((deleted_bits_[row / kWordBits].load(std::memory_order_relaxed) >> (row % kWordBits) & 1) == 0) {
-      return false;
-    }
-    const uint32_t deletion_number = attributes_[row].deletion_number.load(std::memory_order_relaxed);
-    return deletion_number != 0 && deletion_number <= deletion_count;
+    return (deleted_bits_[row / kWordBits].load(std::memory_order_acquire) >> (row % kWordBits) & 1) != 0 &&
+           deletion_numbers_[row] < deletion_count;
   }
   std::string_view get_id(uint32_t row) const {
-    const uint32_t id_begin = row == 0 ? 0 : attributes_[row - 1].id_end;
-    return {&id_bytes_[id_begin], attributes_[row].id_end - id_begin};
+    return {&id_bytes_[id_offsets_[row]], id_offsets_[row + 1] - id_offsets_[row]};
   }
   Version get_version(uint32_t row) const { return attributes_[row].version; }
   uint64_t get_text_hash(uint32_t row) const { return attributes_[row].text_hash; }
@@ -76,8 +72,6 @@ class Segment {
   struct Attributes {
     Version version;
     uint64_t text_hash;
-    uint32_t id_end;                        // Offset in id_bytes_.
-    std::atomic<uint32_t> deletion_number;  // The value of deletion_count_ after the deletion, or 0.
   };
 
   uint64_t number_;
@@ -85,14 +79,15 @@ class Segment {
   MappedArray<BiasedCode> codes_;
   MappedArray<int32_t> squared_norms_;
   MappedArray<Attributes> attributes_;
-  // One bit per row with a deletion number. Unlike the attributes, these stay in the cache.
+  MappedArray<uint16_t> deletion_numbers_;  // The value of deletion_count_ before each row's deletion.
+  // One bit per row with a deletion number. Unlike the numbers, these stay in the cache.
   std::vector<std::atomic<uint64_t>> deleted_bits_;
+  MappedArray<uint32_t> id_offsets_;  // Where the ID of each row begins in id_bytes_, and then their end.
   MappedArray<char> id_bytes_;
   TermIndexWriter terms_;
   uint32_t cleared_count_ = 0;
   uint32_t row_count_ = 0;
   uint32_t deletion_count_ = 0;
-  uint32_t id_byte_count_ = 0;
   mutable Mutex sort_mutex_;
   mutable std::shared_ptr<const std::vector<uint16_t>> rows_by_id_ GUARDED_BY(sort_mutex_);
 };

@@ -65,43 +65,44 @@ bool FilterEvaluation::prepare_next_condition(const TermTable& table, WorkCost& 
 
 bool FilterEvaluation::apply_next_condition(const TermTable& table, WorkCost& cost) {
   if (applied_count_ == 0) {
-    remaining_row_count_ = table.get_row_count();
-    remaining_rows_ = RowBitmap(remaining_row_count_, /*is_full=*/true);
+    remaining_run_count_ = table.get_runs().get_run_count();
+    remaining_runs_ = RowBitmap(remaining_run_count_, /*is_full=*/true);
   }
   PendingCondition& pending = conditions_[applied_count_++];
   const Condition& condition = *pending.condition;
-  const auto test_cost = kRowTestCost * remaining_row_count_;
+  const auto test_cost = kRowTestCost * remaining_run_count_;
   if (!pending.terms && test_cost > kLookupCost + kIntervalCost * condition.intervals.size()) {
     look_up_terms(table, pending, cost);
   }
   if (pending.terms && test_cost > kPostingCost * pending.posting_count) {
-    RowBitmap matching_rows(table.get_row_count());
+    RowBitmap matching_runs(table.get_runs().get_run_count());
     for (const OrdinalRange terms : *pending.terms) {
-      table.insert_rows(terms, matching_rows);
+      table.insert_runs(terms, matching_runs);
     }
-    remaining_rows_.intersect(matching_rows, condition.negated);
+    remaining_runs_.intersect(matching_runs, condition.negated);
     cost += kPostingCost * pending.posting_count;
   } else {
-    remaining_rows_.visit_rows([&](uint32_t row) {
-      if (!table.satisfies_condition(condition, row)) {
-        remaining_rows_.erase(row);
+    remaining_runs_.visit_rows([&](uint32_t run) {
+      if (!table.satisfies_condition(condition, run)) {
+        remaining_runs_.erase(run);
       }
     });
     cost += test_cost;
   }
-  cost += WorkCost(table.get_row_count() / kBitmapRowsPerNanosecond);
-  remaining_row_count_ = remaining_rows_.count_rows();
-  return remaining_row_count_ > 0;
+  cost += WorkCost(table.get_runs().get_run_count() / kBitmapRowsPerNanosecond);
+  remaining_run_count_ = remaining_runs_.count_rows();
+  return remaining_run_count_ > 0;
 }
 
 void FilterEvaluation::finish_table(const TermIndex::Part& part, bool has_rows) {
   if (has_rows) {
+    RowBitmap rows = part.table->get_runs().expand_runs(std::exchange(remaining_runs_, {}));
+    accepted_row_count_ += rows.count_rows();
     if (part.table->get_row_count() == row_count_) {
-      accepted_rows_ = std::exchange(remaining_rows_, {});
+      accepted_rows_ = std::move(rows);
     } else {
-      get_accepted_rows().insert_shifted(remaining_rows_, part.first_row);
+      get_accepted_rows().insert_shifted(rows, part.first_row);
     }
-    accepted_row_count_ += remaining_row_count_;
   }
   next_row_ += part.table->get_row_count();
   ++part_index_;

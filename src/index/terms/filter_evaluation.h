@@ -46,8 +46,8 @@ class FilterEvaluation {
   size_t part_index_ = 0;
   std::vector<PendingCondition> conditions_;  // Once complete, in the order of application.
   size_t applied_count_ = 0;
-  RowBitmap remaining_rows_;
-  size_t remaining_row_count_ = 0;
+  RowBitmap remaining_runs_;
+  size_t remaining_run_count_ = 0;
 };
 
 }  // namespace driftless

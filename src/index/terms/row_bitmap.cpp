@@ -1,5 +1,14 @@
 #include "index/terms/row_bitmap.h"
 
+#include <utility>
+
+// Compiles a function for newer processors too. ThreadSanitizer crashes in the loader's choice between them.
+#if defined(__x86_64__) && !defined(__SANITIZE_THREAD__) && !defined(__clang__)
+#define DRIFTLESS_MULTIVERSIONED gnu::target_clones("arch=x86-64-v3", "default")
+#else
+#define DRIFTLESS_MULTIVERSIONED
+#endif
+
 namespace driftless {
 
 RowBitmap::RowBitmap(size_t row_count, bool is_full) : words_(row_count / kWordBits + 2) {
@@ -9,7 +18,22 @@ RowBitmap::RowBitmap(size_t row_count, bool is_full) : words_(row_count / kWordB
   }
 }
 
-void RowBitmap::insert_bits(std::span<const std::byte> bits) {
+void RowBitmap::insert_range(size_t begin, size_t end) {
+  uint64_t bits = ~uint64_t{0} << (begin % kWordBits);
+  const size_t last_word = (end - 1) / kWordBits;
+  for (size_t word = begin / kWordBits; word < last_word; ++word) {
+    words_[word] |= std::exchange(bits, ~uint64_t{0});
+  }
+  words_[last_word] |= bits & ~uint64_t{0} >> (kWordBits - 1 - (end - 1) % kWordBits);
+}
+
+[[DRIFTLESS_MULTIVERSIONED]] void RowBitmap::insert_rows(std::span<const uint16_t> rows) {
+  for (const uint16_t row : rows) {
+    insert(row);
+  }
+}
+
+[[DRIFTLESS_MULTIVERSIONED]] void RowBitmap::insert_bits(std::span<const std::byte> bits) {
   const std::span<std::byte> bytes = std::as_writable_bytes(std::span(words_));
   std::transform(bits.begin(), bits.end(), bytes.begin(), bytes.begin(), std::bit_or());
 }
@@ -25,22 +49,16 @@ void RowBitmap::insert_shifted(const RowBitmap& other, size_t offset) {
   }
 }
 
-void RowBitmap::intersect(const RowBitmap& other, bool is_negated) {
+[[DRIFTLESS_MULTIVERSIONED]] void RowBitmap::intersect(const RowBitmap& other, bool is_negated) {
   const uint64_t inversion = is_negated ? ~uint64_t{0} : 0;
   std::transform(words_.begin(), words_.end(), other.words_.begin(), words_.begin(),
                  [=](uint64_t left, uint64_t right) { return left & (right ^ inversion); });
 }
 
-// The baseline instruction set has no population count. Unlike std::popcount, this form is vectorized.
-size_t RowBitmap::count_rows() const {
+[[DRIFTLESS_MULTIVERSIONED]] size_t RowBitmap::count_rows() const {
   size_t row_count = 0;
-  for (uint64_t bits : words_) {
-    bits -= bits >> 1 & 0x5555555555555555;
-    bits = (bits & 0x3333333333333333) + (bits >> 2 & 0x3333333333333333);
-    bits = (bits + (bits >> 4)) & 0x0F0F0F0F0F0F0F0F;
-    bits += bits >> 8;
-    bits += bits >> 16;
-    row_count += (bits + (bits >> 32)) & 0x7F;
+  for (const uint64_t bits : words_) {
+    row_count += std::popcount(bits);
   }
   return row_count;
 }

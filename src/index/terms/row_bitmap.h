@@ -18,7 +18,11 @@ class RowBitmap {
   bool contains(size_t row) const { return (words_[row / kWordBits] >> (row % kWordBits) & 1) != 0; }
   void insert(size_t row) { words_[row / kWordBits] |= uint64_t{1} << (row % kWordBits); }
   void erase(size_t row) { words_[row / kWordBits] &= ~(uint64_t{1} << (row % kWordBits)); }
+  void prefetch_row(size_t row) const { __builtin_prefetch(&words_[row / kWordBits]); }
 
+  // Inserts the rows [begin, end), of which there must be one at least.
+  void insert_range(size_t begin, size_t end);
+  void insert_rows(std::span<const uint16_t> rows);
   // Inserts row i if bit i of bits is set.
   void insert_bits(std::span<const std::byte> bits);
   // Inserts each row of other, plus offset. This bitmap must be large enough.

@@ -48,7 +48,7 @@ bool TermIndex::is_row_damaged(uint32_t row) const {
 
 RowTerms TermIndex::get_terms(uint32_t row) const {
   if (const Part* part = find_part(row)) {
-    return part->table->is_damaged() ? RowTerms() : part->table->get_terms(row - part->first_row);
+    return part->table->is_damaged() ? RowTerms() : part->table->get_terms(part->find_run(row));
   }
   return *(*buffer_)[row - first_buffered_row_];
 }
@@ -58,8 +58,8 @@ uint64_t TermIndex::compute_group_key(std::string_view field, uint32_t row, Work
     if (part->table->is_damaged()) {
       return 0;
     }
-    cost += kTermAccessCost * part->table->count_terms(row - part->first_row);
-    return part->table->compute_group_key(field, row - part->first_row);
+    cost += kTermAccessCost * part->table->count_terms(part->find_run(row));
+    return part->table->compute_group_key(field, part->find_run(row));
   }
   const RowTerms& fields = *(*buffer_)[row - first_buffered_row_];
   cost += kTermAccessCost * count_terms(fields);
@@ -96,8 +96,8 @@ bool TermIndex::matches_filter(const Filter& filter, uint32_t row, WorkCost& cos
   const TermTable& table = *part->table;
   cost += kRowAccessCost;
   return !table.is_damaged() && std::ranges::all_of(filter.conditions, [&](const Condition& condition) {
-    cost += kTermAccessCost * table.count_terms(row - part->first_row);
-    return table.satisfies_condition(condition, row - part->first_row);
+    cost += kTermAccessCost * table.count_terms(part->find_run(row));
+    return table.satisfies_condition(condition, part->find_run(row));
   });
 }
 

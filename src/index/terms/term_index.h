@@ -17,6 +17,8 @@ class TermIndex {
   using Pointer = std::shared_ptr<const TermIndex>;
 
   struct Part {
+    uint32_t find_run(uint32_t row) const { return table->get_runs().find_run(row - first_row); }
+
     uint32_t first_row = 0;
     TermTable::Pointer table;
   };

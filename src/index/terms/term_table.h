@@ -1,4 +1,4 @@
-// The metadata of consecutive rows, in immutable arrays: from term to rows, and from row to terms.
+// The metadata of consecutive rows, in immutable arrays: from term to runs, and from run to terms.
 #pragma once
 
 #include <atomic>
@@ -8,7 +8,7 @@
 
 #include "common/filter.h"
 #include "index/terms/packed_array.h"
-#include "index/terms/row_bitmap.h"
+#include "index/terms/row_runs.h"
 
 namespace driftless {
 
@@ -22,8 +22,8 @@ struct OrdinalRange {
   uint32_t end = 0;
 };
 
-// Thread-safe. A field name is stored once. A distinct term takes its bytes and about 5 more, and each of its
-// occurrences about 4.
+// Thread-safe. A field name is stored once. A distinct term takes its bytes and about 5 more, and each run
+// that has it about 4.
 class TermTable {
  public:
   using Pointer = std::shared_ptr<const TermTable>;
@@ -32,23 +32,24 @@ class TermTable {
   static Pointer build_from_rows(std::span<const RowTermsPointer> rows);
   static Pointer concatenate_tables(std::span<const Pointer> tables);
 
-  uint32_t get_row_count() const { return row_count_; }
+  uint32_t get_row_count() const { return runs_.get_row_count(); }
+  const RowRuns& get_runs() const { return runs_; }
   size_t get_size_bytes() const;
 
-  size_t count_terms(uint32_t row) const { return row_offsets_[row + 1] - row_offsets_[row]; }
-  RowTerms get_terms(uint32_t row) const;
-  // Returns the wrapping sum of hash_term() over the row's terms in field.
-  uint64_t compute_group_key(std::string_view field, uint32_t row) const;
+  size_t count_terms(uint32_t run) const { return run_offsets_[run + 1] - run_offsets_[run]; }
+  RowTerms get_terms(uint32_t run) const;
+  // Returns the wrapping sum of hash_term() over the run's terms in field.
+  uint64_t compute_group_key(std::string_view field, uint32_t run) const;
   // Adds that sum to the element of each row. Returns the number of postings read.
   size_t add_group_keys(std::string_view field, std::span<uint64_t> keys) const;
-  bool satisfies_condition(const Condition& condition, uint32_t row) const;
+  bool satisfies_condition(const Condition& condition, uint32_t run) const;
 
   // Returns the terms in the fields and intervals of condition.
   std::vector<OrdinalRange> find_terms(const Condition& condition) const;
-  // Returns the number of array elements that insert_rows reads.
+  // Returns the number of array elements that insert_runs reads.
   size_t count_postings(OrdinalRange terms) const;
-  // Inserts the rows that have one of the terms.
-  void insert_rows(OrdinalRange terms, RowBitmap& rows) const;
+  // Inserts the runs that have one of the terms.
+  void insert_runs(OrdinalRange terms, RowBitmap& runs) const;
 
   // Compares the arrays with the checksum from their construction. After a mismatch, is_damaged() is true,
   // and the arrays must not be read.
@@ -61,19 +62,19 @@ class TermTable {
 
   OrdinalRange find_field_terms(std::string_view field) const;
   OrdinalRange find_fields(const TermInterval& names) const;
-  // A posting list of this length is a bitmap. A shorter one holds row numbers.
-  size_t get_bitmap_length() const { return row_count_ / 16 + 1; }
+  // A posting list of this length is a bitmap. A shorter one holds run numbers.
+  size_t get_bitmap_length() const { return runs_.get_run_count() / 16 + 1; }
   uint64_t compute_checksum() const;
 
-  uint32_t row_count_ = 0;
+  RowRuns runs_;
   uint32_t field_count_ = 0;
   mutable std::atomic<bool> is_damaged_ = false;
   // In each array of offsets, item i owns the elements from offset i up to offset i + 1.
   PackedStrings field_names_;
   PackedArray field_offsets_;  // Into terms_.
   PackedStrings terms_;
-  PackedArray row_offsets_;
-  PackedArray row_ordinals_;  // Ascending within a row.
+  PackedArray run_offsets_;
+  PackedArray run_ordinals_;  // Ascending within a run.
   PackedArray posting_offsets_;
   std::vector<uint16_t> postings_;
   std::vector<uint32_t> bitmap_ordinals_;  // Ascending: the terms whose posting lists are bitmaps.

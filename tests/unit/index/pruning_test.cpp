@@ -159,20 +159,22 @@ TEST_P(PruningTest, keeps_a_row_at_exactly_the_maximum_distance) {
   std::ranges::generate(queries, [&] { return generator.generate_code(); });
   queries[0] = {};
   queries[1].fill(-127);
-  SketchPanel sketches;
-  const QueryPanel panel = make_panel(queries);
-  FilterWorkspace workspace;
-  kernels.compute_sketches(*cluster.axes, {&panel, 1}, &sketches, workspace.stream);
-  for (uint32_t row = 0; row < cluster.sketches.row_count; ++row) {
-    LayoutEntry entry = cluster.get_entry(row);
+  const auto owned_workspace = std::make_unique<FilterWorkspace>();
+  FilterWorkspace& workspace = *owned_workspace;
+  for (const Code& query : queries) {
+    workspace.queries.add_code(add_bias(query), compute_squared_norm(query));
+  }
+  const SketchChunk& chunk = cluster.chunks.at(0);
+  for (uint32_t row = 0; row < chunk.get_row_count(); ++row) {
+    const uint32_t tag = chunk.get_tags()[row / kLaneCount][row % kLaneCount];
+    auto entry = std::bit_cast<LayoutEntry>(tag);
     entry = entry.is_duplicate_list() ? cluster.duplicate_lists[entry.get_list_index()].front() : entry;
     const Code code = snapshot->get_segments().at(0).segment->get_values(entry.get_row()).code;
-    Lanes<int32_t> distances;
-    std::ranges::transform(queries, distances.begin(),
+    std::ranges::transform(queries, workspace.queries.max_distances.begin(),
                            [&](const Code& query) { return compute_distance(query, code); });
-    kernels.filter_cluster(cluster.sketches, {&sketches, 1}, &distances, workspace);
-    ASSERT_EQ(std::ranges::count(std::span(workspace.candidate_tags).first(workspace.candidate_count),
-                                 std::bit_cast<uint32_t>(cluster.get_entry(row))),
+    kernels.sketch_first_stages(*cluster.axes, workspace.queries);
+    kernels.filter_chunk(*cluster.axes, chunk, chunk, workspace);
+    ASSERT_EQ(std::ranges::count(std::span(workspace.candidate_tags).first(workspace.candidate_count), tag),
               kLaneCount)
         << "row=" << row;
   }
@@ -205,7 +207,7 @@ TEST(LayoutTest, searches_more_queries_than_one_kernel_call_takes) {
     mirrored.put(std::to_string(row), generator.generate_code());
   }
   mirrored.finish_maintenance();
-  std::vector<IndexQuery> queries(FilterWorkspace::kMaxPanelCount * kLaneCount + 20);
+  std::vector<IndexQuery> queries(2 * kMaxBatchSize + 20);
   std::ranges::generate(queries, [&] { return IndexQuery{generator.generate_code()}; });
   // With these, most pairs pass all stages, which fills the lists.
   for (IndexQuery& query : std::span(queries).first(queries.size() / 2 - 16)) {
@@ -235,7 +237,7 @@ TEST(LayoutTest, is_rebuilt_after_a_bit_flips_in_a_sketch) {
   };
   const LayoutPointer original = get_layout_after_maintenance();
   EXPECT_EQ(get_layout_after_maintenance(), original);
-  original->storage->groups[0][0] ^= 1;
+  original->storage->lines[20][0] ^= 1;
   const LayoutPointer rebuilt = get_layout_after_maintenance();
   EXPECT_NE(rebuilt, original);
   EXPECT_EQ(rebuilt->row_count, 900);

@@ -63,13 +63,18 @@ void expect_index_equals_rows(const TermIndex& index, std::span<const RowTerms> 
   }
 }
 
-TEST(TermIndexTest, every_version_equals_filter_on_each_row) {
+// The parameter is the mean number of consecutive rows with equal terms.
+class TermRunTest : public testing::TestWithParam<uint32_t> {};
+INSTANTIATE_TEST_SUITE_P(RunLengths, TermRunTest, testing::Values(1, 3, 50));
+
+TEST_P(TermRunTest, every_version_equals_filter_on_each_row) {
   std::mt19937 random(1);
   std::vector<RowTerms> rows;
   std::vector<std::pair<TermIndex::Pointer, size_t>> versions;
   TermIndexWriter writer;
   while (rows.size() < 65536) {
-    writer.append_row(std::make_shared<const RowTerms>(rows.emplace_back(generate_terms(random))));
+    writer.append_row(std::make_shared<const RowTerms>(rows.emplace_back(
+        rows.empty() || random() % GetParam() == 0 ? generate_terms(random) : rows.back())));
     if (random() % 300 == 0) {
       writer.flush_buffer();
     }

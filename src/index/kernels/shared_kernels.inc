@@ -1,0 +1,9 @@
+// The kernels that are written once for all instruction sets. See vectors.inc.
+#include "index/kernels/products.inc"
+#include "index/kernels/sketching.inc"
+#include "index/kernels/row_packing.inc"
+#include "index/kernels/block_scores.inc"
+#include "index/kernels/cluster_filter.inc"
+
+constexpr Kernels kKernels = {scan_rows,   compute_distances,  multiply_rows, find_nearest_rows,
+                              sketch_rows, sketch_first_stages, filter_chunk,  estimate_row_scores};

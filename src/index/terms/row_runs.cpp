@@ -1,0 +1,42 @@
+#include "index/terms/row_runs.h"
+
+namespace driftless {
+
+RowRuns::RowRuns(std::span<const uint32_t> offsets)
+    : row_count_(offsets.back()), run_count_(offsets.size() - 1) {
+  if (is_identity()) {
+    return;
+  }
+  std::vector<uint32_t> sampled_runs;
+  for (uint32_t run = 0; run < run_count_; ++run) {
+    sampled_runs.resize((offsets[run + 1] + kRowsPerSample - 1) / kRowsPerSample, run);
+  }
+  offsets_ = PackedArray(offsets);
+  sampled_runs_ = PackedArray(sampled_runs);
+}
+
+uint32_t RowRuns::find_run(uint32_t row) const {
+  if (is_identity()) {
+    return row;
+  }
+  uint32_t run = sampled_runs_[row / kRowsPerSample];
+  while (offsets_[run + 1] <= row) {
+    ++run;
+  }
+  return run;
+}
+
+RowBitmap RowRuns::expand_runs(RowBitmap runs) const {
+  if (is_identity()) {
+    return runs;
+  }
+  RowBitmap rows(row_count_);
+  runs.visit_rows([&](uint32_t run) { rows.insert_range(offsets_[run], offsets_[run + 1]); });
+  return rows;
+}
+
+uint64_t RowRuns::compute_checksum() const {
+  return offsets_.compute_checksum(sampled_runs_.compute_checksum(uint64_t{row_count_} << 32 | run_count_));
+}
+
+}  // namespace driftless

@@ -1,0 +1,40 @@
+// Divides the rows of a term table into runs: consecutive rows with equal terms, as in one document.
+#pragma once
+
+#include <span>
+
+#include "index/terms/packed_array.h"
+#include "index/terms/row_bitmap.h"
+
+namespace driftless {
+
+class RowRuns {
+ public:
+  RowRuns() = default;
+  // offsets has the first row of each run, and then the row count.
+  explicit RowRuns(std::span<const uint32_t> offsets);
+
+  uint32_t get_row_count() const { return row_count_; }
+  uint32_t get_run_count() const { return run_count_; }
+  // Returns the row count for the run after the last.
+  uint32_t get_first_row(uint32_t run) const { return is_identity() ? run : offsets_[run]; }
+  uint32_t find_run(uint32_t row) const;
+  // Returns the rows of runs.
+  RowBitmap expand_runs(RowBitmap runs) const;
+
+  size_t get_size_bytes() const { return offsets_.get_size_bytes() + sampled_runs_.get_size_bytes(); }
+  uint64_t compute_checksum() const;
+
+ private:
+  static constexpr uint32_t kRowsPerSample = 16;
+
+  // Both arrays are then empty.
+  bool is_identity() const { return run_count_ == row_count_; }
+
+  uint32_t row_count_ = 0;
+  uint32_t run_count_ = 0;
+  PackedArray offsets_;
+  PackedArray sampled_runs_;  // The run of every kRowsPerSample-th row.
+};
+
+}  // namespace driftless
