@@ -1,12 +1,18 @@
 #include "search/admission_control.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace driftless {
 namespace {
 
-// Under overload, the 99th percentile exceeds the median by about this factor.
-constexpr double kTailRatio = 2.2;
+// The median's target, as a share of the target latency. Under overload, the 99th percentile is about twice
+// the median. A cluster that is slow without a queue gains little from refusals, so the target starts higher,
+// and reaches the lower value only at kHeavyRefusalShare.
+constexpr double kMaxMedianShare = 0.75;
+constexpr double kMinMedianShare = 0.42;
+constexpr double kHeavyRefusalShare = 0.35;
+constexpr double kRefusalSmoothingWeight = 0.2;
 // A few closed-loop clients are never refused, however slow their searches are.
 constexpr size_t kMinClusterLimit = 128;
 constexpr size_t kMinGatewayLimit = 16;
@@ -19,14 +25,18 @@ constexpr double kRecoveryFactor = 1.1;
 }  // namespace
 
 AdmissionControl::AdmissionControl(const SearchOptions& options)
-    : median_target_(std::chrono::duration_cast<Duration>(
-          options.target_latency.value_or(2 * options.objective.latency) / kTailRatio)) {}
+    : target_latency_(options.target_latency.value_or(2 * options.objective.latency)) {}
+
+std::chrono::duration<double> AdmissionControl::get_median_target() const {
+  return target_latency_ *
+         std::lerp(kMaxMedianShare, kMinMedianShare, std::min(1.0, refusal_share_ / kHeavyRefusalShare));
+}
 
 Status AdmissionControl::acquire(size_t gateway_count) {
   min_limit_ = std::max(kMinGatewayLimit, kMinClusterLimit / std::max<size_t>(gateway_count, 2));
   ++interval_.arrival_count;
   if (static_cast<double>(running_count_) >= limit_) {
-    interval_.has_refusal = true;
+    ++interval_.refusal_count;
     return make_error(ErrorCode::kOverloaded,
                       "the gateway is at its current limit of {:.0f} running searches", limit_);
   }
@@ -39,9 +49,9 @@ void AdmissionControl::release(TimePoint now, std::optional<Duration> latency) {
   ++interval_.release_count;
   if (latency) {
     ++interval_.sample_count;
-    interval_.slow_count += *latency > median_target_ ? 1 : 0;
+    interval_.slow_count += *latency > get_median_target() ? 1 : 0;
   }
-  if (interval_.release_count >= kMinSampleCount && now - interval_.start_time >= median_target_ / 2) {
+  if (interval_.release_count >= kMinSampleCount && now - interval_.start_time >= get_median_target() / 2) {
     finish_interval(now);
   }
 }
@@ -49,19 +59,21 @@ void AdmissionControl::release(TimePoint now, std::optional<Duration> latency) {
 void AdmissionControl::finish_interval(TimePoint now) {
   const Interval interval = std::exchange(interval_, {.start_time = now});
   const double sustainable_count =
-      static_cast<double>(interval.sample_count) *
-      (std::chrono::duration<double>(median_target_) / (now - interval.start_time));
+      static_cast<double>(interval.sample_count) * (get_median_target() / (now - interval.start_time));
   const bool is_slow = 2 * interval.slow_count > interval.sample_count;
   congested_interval_count_ =
       is_slow && interval.arrival_count > interval.release_count ? congested_interval_count_ + 1 : 0;
   if (!is_slow) {
-    limit_ *= interval.has_refusal ? kAdjustmentFactor : kRecoveryFactor;
-  } else if (interval.has_refusal) {
+    limit_ *= interval.refusal_count != 0 ? kAdjustmentFactor : kRecoveryFactor;
+  } else if (interval.refusal_count != 0) {
     // Searches from before the last cut say nothing about the present limit.
     limit_ /= static_cast<double>(running_count_) <= limit_ ? kAdjustmentFactor : 1;
   } else if (congested_interval_count_ >= kStandingIntervalCount) {
     limit_ = std::min(limit_, std::max(sustainable_count, previous_sustainable_count_));
   }
+  const double refusal_share = static_cast<double>(interval.refusal_count) /
+                               std::max(1.0, static_cast<double>(interval.arrival_count));
+  refusal_share_ = std::lerp(refusal_share_, refusal_share, kRefusalSmoothingWeight);
   previous_sustainable_count_ = sustainable_count;
   limit_ = std::clamp<double>(limit_, static_cast<double>(min_limit_), kMaxLimit);
 }

@@ -29,12 +29,14 @@ class AdmissionControl {
     size_t release_count = 0;
     size_t sample_count = 0;
     size_t slow_count = 0;
-    bool has_refusal = false;
+    size_t refusal_count = 0;
   };
 
+  std::chrono::duration<double> get_median_target() const;
   void finish_interval(TimePoint now);
 
-  const Duration median_target_;
+  const Duration target_latency_;
+  double refusal_share_ = 0;  // Of the recent arrivals.
   size_t running_count_ = 0;
   size_t min_limit_ = 0;
   double limit_ = kMaxLimit;

@@ -57,7 +57,7 @@ TEST_F(AdmissionControlTest, keeps_throughput_and_bounds_latency_at_twice_the_ca
 
 TEST_F(AdmissionControlTest, cuts_the_queue_early_in_an_overload) {
   simulate(1000, 6, 10);
-  EXPECT_LE(simulate(400, 20, 10).max_latency, milliseconds(170));
+  EXPECT_LE(simulate(1000, 20, 10).max_latency, milliseconds(230));
   EXPECT_LE(simulate(400, 20, 10).max_latency, milliseconds(60));
 }
 
@@ -65,6 +65,13 @@ TEST_F(AdmissionControlTest, refuses_nothing_after_a_short_stall) {
   simulate(1000, 6, 10);
   EXPECT_EQ(simulate(200, 6, 0).refused_count, 0);
   EXPECT_EQ(simulate(2000, 6, 10).refused_count, 0);
+}
+
+TEST_F(AdmissionControlTest, refuses_nothing_in_a_cluster_that_is_slow_without_a_queue) {
+  simulate(65, 6, 0);
+  for (int round = 0; round < 20; ++round) {
+    EXPECT_EQ(simulate(50, 7, 6).refused_count + simulate(50, 5, 6).refused_count, 0);
+  }
 }
 
 TEST_F(AdmissionControlTest, bounds_the_queue_of_a_stopped_server) {
