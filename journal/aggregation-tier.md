@@ -59,3 +59,29 @@ saturate. One gateway's round trips took 4.5 ms and another's 20 ms under the sa
 
 Each row is one run of about 8 s, and repeated runs differed by a factor of two. [tail-latency.md](tail-latency.md) continues from here: the saturated groups
 turned out to be caused by hedging.
+
+## Aggregators that take turns
+
+With one slice for each of 8 aggregators, a search waited for two batches, three quarters of the prefetched texts lost the merge, and
+the messages between gateways grew with the square of their number. It worked only if clients avoided the aggregators. The table is from
+the latency simulator: 400 shards of 5,000 passages on 240 one-core nodes, 12 four-core gateways that all serve clients, 6,000 mixed
+searches/s, one seed and 2 s each.
+
+| Design | p50, ms | p99, ms | Busiest gateway |
+|---|---|---|---|
+| 8 slices with fixed owners | 168 | 277, with 26% refused | Saturated |
+| That, with clients only on the other 4 gateways | 28 | 44 | 57% |
+| Fixed owners, coalesced replies, ticks of 8 and 6 ms | 35 | 52 | 60% |
+| That, with all gateways' ticks in phase, so that aggregators wait 1.7 ms | 35 | 59 | 60% |
+| No aggregation, on 4 eight-core gateways | 28 | 242, with 34% refused | Saturated |
+| Turns of 8 ms, 1 slice | 35 | 56 | 31% |
+| **Turns of 6 ms, 2 slices** | 28 | 42 | 39% |
+| Turns of 6 ms, 4 slices | 28 | 40 | 49% |
+
+Aligned ticks were the first guess, and gained nothing: the gateways were limited by messages and bytes, not by the second wait.
+Turns separate the number of slices, which sets those costs, from the number of gateways that share the work. One slice reads no
+text in vain, but its burst of 80 requests is too long.
+
+The gateways must agree on the turn, and wall clocks differ by more than a turn. Each reply therefore states when its request arrived,
+and a gateway counts turns by the first aggregator's clock. A first prototype sent a late request's batch at once. Such a batch costs as
+many messages as a full one, so it made more requests late, and every configuration collapsed.
