@@ -1,0 +1,40 @@
+// Documents of any valid UTF-8: the passages must be valid, within the limit, and lose only white space.
+#include "common/json.h"
+#include "gateway/documents/document_plan.h"
+#include "gateway/documents/document_splitter.h"
+
+namespace driftless {
+namespace {
+
+template <typename Predicate>
+std::string select_characters(std::string_view text, Predicate is_selected) {
+  std::string selected;
+  while (!text.empty()) {
+    const char* begin = text.data();
+    consume_code_point(text);
+    if (const std::string_view character(begin, text.data()); is_selected(character)) {
+      selected += character;
+    }
+  }
+  return selected;
+}
+
+void check_document(std::string_view document) {
+  std::string joined;
+  for (const std::string& passage : split_document(document)) {
+    DRIFTLESS_CHECK(is_valid_utf8(passage) && !is_blank(passage) && passage.size() <= kMaxSplitPassageBytes);
+    joined += passage;
+  }
+  DRIFTLESS_CHECK(select_characters(joined, std::not_fn(is_blank)) ==
+                  select_characters(remove_byte_order_mark(document), std::not_fn(is_blank)));
+}
+
+}  // namespace
+}  // namespace driftless
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  const std::string_view bytes(reinterpret_cast<const char*>(data), size);
+  driftless::check_document(driftless::select_characters(bytes, driftless::is_valid_utf8));
+  std::ignore = driftless::plan_documents(bytes);
+  return 0;
+}
