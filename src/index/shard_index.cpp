@@ -183,9 +183,13 @@ bool ShardIndex::try_clear_codes(std::span<const std::string_view> ids) {
   return true;
 }
 
-bool ShardIndex::restore_cleared_code(std::string_view id, Version version, const Code& code) {
+std::vector<bool> ShardIndex::restore_cleared_codes(std::span<const PreparedRow> rows) {
+  std::vector<bool> are_restored(rows.size());
   const MutexLock lock(state_->mutex);
-  return state_->rows.restore_cleared_code(id, version, code);
+  for (size_t index = 0; index < rows.size(); ++index) {
+    are_restored[index] = state_->rows.restore_cleared_code(rows[index].id, rows[index].values);
+  }
+  return are_restored;
 }
 
 bool ShardIndex::has_cleared_codes() const {
@@ -193,13 +197,22 @@ bool ShardIndex::has_cleared_codes() const {
   return state_->rows.count_cleared_rows() > 0;
 }
 
-void ShardIndex::put(std::string_view id, const RowValues& values, RowTermsPointer terms) {
+void ShardIndex::put(const IndexRow& row) {
+  PreparedRow prepared{row.id, row.values, std::make_shared<const RowTerms>(extract_terms(row.metadata))};
+  put_rows({&prepared, 1});
+}
+
+void ShardIndex::put_rows(std::span<const PreparedRow> rows) {
+  constexpr size_t kPrefetchDistance = 8;
   MutexLock lock(state_->mutex);
-  state_->record_change();
-  state_->rows.put(id, values, std::move(terms));
-  // Small tables repeat their terms, so a load that outruns the maintenance has to help it.
-  if (state_->layouts.get_missing_row_count() == 0 && state_->rows.has_term_merge_backlog()) {
-    state_->merge_term_tables(lock);
+  for (size_t index = 0; index < rows.size(); ++index) {
+    state_->rows.prefetch_entry(rows[std::min(index + kPrefetchDistance, rows.size() - 1)].id);
+    state_->record_change();
+    state_->rows.put(rows[index].id, rows[index].values, rows[index].terms);
+    // Small tables repeat their terms, so a load that outruns the maintenance has to help it.
+    if (state_->layouts.get_missing_row_count() == 0 && state_->rows.has_term_merge_backlog()) {
+      state_->merge_term_tables(lock);
+    }
   }
 }
 

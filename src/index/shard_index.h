@@ -12,6 +12,13 @@
 
 namespace driftless {
 
+// An IndexRow whose terms have been extracted.
+struct PreparedRow {
+  std::string_view id;
+  RowValues values;
+  RowTermsPointer terms;
+};
+
 // Holds at most one row per ID. All methods are thread-safe, but changes must come from one writer at a
 // time, because publish() exposes every change made so far. Nothing is stored on disk.
 class ShardIndex {
@@ -31,18 +38,18 @@ class ShardIndex {
   double get_warm_up_progress() const;
 
   // Inserts row, or replaces the row with the same ID. Versions are not compared.
-  void put(const IndexRow& row) {
-    put(row.id, row.values, std::make_shared<const RowTerms>(extract_terms(row.metadata)));
-  }
-  void put(std::string_view id, const RowValues& values, RowTermsPointer terms);
+  void put(const IndexRow& row);
+  // The same for many rows. Releasing the lock after each would wake the waiting threads every time.
+  void put_rows(std::span<const PreparedRow> rows);
   // Returns false if id is unknown.
   bool erase(std::string_view id);
   // Zeroes the codes of these rows and drops all layouts. Unlike erase(), it keeps their IDs, terms and
   // memory for restore_cleared_code(). Returns false, and clears nothing, while an earlier snapshot or build
   // step exists. No snapshot may be searched from this call until has_cleared_codes() is false.
   [[nodiscard]] bool try_clear_codes(std::span<const std::string_view> ids);
-  // Returns false unless the row of id has this version and a cleared code.
-  [[nodiscard]] bool restore_cleared_code(std::string_view id, Version version, const Code& code);
+  // Gives each row's code to the cleared row with its ID and version, and returns for each whether there is
+  // one.
+  [[nodiscard]] std::vector<bool> restore_cleared_codes(std::span<const PreparedRow> rows);
   bool has_cleared_codes() const;
   // Makes all changes so far visible to get_snapshot(), atomically. Costs about a microsecond.
   void publish();

@@ -56,9 +56,9 @@ bool ManagedReplica::run_work_step(const proto::SpaceSettings& settings) {
   bool has_worked = false;
   for (const auto& space : refresh_tasks()) {
     has_worked |= space->vectors->run_diagnosis_step() || run_rewrite_step(*space) ||
-                  space->vectors->run_reinstall_step() || space->vectors->run_index_maintenance() ||
-                  run_restore_step(*space->vectors, space->copier) ||
+                  space->vectors->run_reinstall_step() || run_restore_step(*space->vectors, space->copier) ||
                   space->backfill.run_step(space->vectors);
+    has_worked |= space->vectors->run_index_maintenance();
   }
   return has_worked;
 }

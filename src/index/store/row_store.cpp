@@ -53,7 +53,6 @@ RowStore::RowAddress RowStore::append_row(std::string_view id, const RowValues& 
 
 void RowStore::put(std::string_view id, const RowValues& values, RowTermsPointer terms) {
   IdTable& table = id_tables_[get_table_index(id)];
-  table.prefetch(id);
   const RowAddress address = append_row(id, values, std::move(terms));
   const auto [entry, inserted] = table.insert(address);
   if (inserted) {
@@ -87,6 +86,18 @@ const RowStore::RowAddress* RowStore::find_entry(std::string_view id) const {
   return entry == table.end() ? nullptr : &*entry;
 }
 
+std::optional<RowStore::RowAddress> RowStore::find_address(std::string_view id) const {
+  const Segment* segment = slots_.empty() ? nullptr : slots_[last_found_.slot].get();
+  if (const uint32_t row = last_found_.row + 1; segment != nullptr && row < segment->get_row_count() &&
+                                                segment->get_id(row) == id &&
+                                                !segment->is_deleted(row, segment->get_deletion_count())) {
+    last_found_.row = row;
+    return last_found_;
+  }
+  const RowAddress* entry = find_entry(id);
+  return entry == nullptr ? std::nullopt : std::optional(last_found_ = *entry);
+}
+
 bool RowStore::holds_row(std::string_view id, const RowValues& values, const RowTerms& terms) const {
   const RowAddress* entry = find_entry(id);
   if (entry == nullptr) {
@@ -100,27 +111,27 @@ bool RowStore::holds_row(std::string_view id, const RowValues& values, const Row
 }
 
 std::optional<RowValues> RowStore::find(std::string_view id) const {
-  const RowAddress* entry = find_entry(id);
-  if (entry == nullptr) {
+  const std::optional<RowAddress> entry = find_address(id);
+  if (!entry) {
     return std::nullopt;
   }
   return slots_[entry->slot]->get_values(entry->row);
 }
 
 void RowStore::clear_code(std::string_view id) {
-  const RowAddress* entry = find_entry(id);
-  DRIFTLESS_CHECK(entry != nullptr);
+  const std::optional<RowAddress> entry = find_address(id);
+  DRIFTLESS_CHECK(entry);
   slots_[entry->slot]->replace_code(entry->row, std::nullopt);
 }
 
-bool RowStore::restore_cleared_code(std::string_view id, Version version, const Code& code) {
-  const RowAddress* entry = find_entry(id);
-  Segment* segment = entry == nullptr ? nullptr : slots_[entry->slot].get();
+bool RowStore::restore_cleared_code(std::string_view id, const RowValues& values) {
+  const std::optional<RowAddress> entry = find_address(id);
+  Segment* segment = entry ? slots_[entry->slot].get() : nullptr;
   if (segment == nullptr || !segment->is_code_cleared(entry->row) ||
-      segment->get_version(entry->row) != version) {
+      segment->get_version(entry->row) != values.version) {
     return false;
   }
-  segment->replace_code(entry->row, code);
+  segment->replace_code(entry->row, values.code);
   return true;
 }
 

@@ -27,6 +27,7 @@ class RowStore {
 
   void reserve(size_t row_count);
   void put(std::string_view id, const RowValues& values, RowTermsPointer terms);
+  void prefetch_entry(std::string_view id) const { id_tables_[get_table_index(id)].prefetch(id); }
   bool erase(std::string_view id);
   std::optional<RowValues> find(std::string_view id) const;
   // True if everything that a search reads about the row of id agrees with values and terms.
@@ -35,7 +36,7 @@ class RowStore {
 
   // See ShardIndex. id must be known.
   void clear_code(std::string_view id);
-  bool restore_cleared_code(std::string_view id, Version version, const Code& code);
+  bool restore_cleared_code(std::string_view id, const RowValues& values);
   size_t count_cleared_rows() const;
   // Returns where the first segment with a cleared code begins, or the greatest position.
   RowPosition find_first_cleared_segment() const;
@@ -79,6 +80,8 @@ class RowStore {
   static size_t get_table_index(std::string_view id);
   RowAddress append_row(std::string_view id, const RowValues& values, RowTermsPointer terms);
   const RowAddress* find_entry(std::string_view id) const;
+  // First tries the row after the last one found, because repair visits rows in the order of their appends.
+  std::optional<RowAddress> find_address(std::string_view id) const;
   // Deletes the row that entry, an element of an ID table, points to, and points it to address.
   void redirect_entry(const RowAddress& entry, RowAddress address);
   std::optional<uint16_t> choose_slot_to_compact() const;
@@ -93,6 +96,7 @@ class RowStore {
   uint64_t next_segment_number_ = 0;
   std::optional<uint16_t> compaction_slot_;
   size_t compaction_row_ = 0;
+  mutable RowAddress last_found_{};
 };
 
 }  // namespace driftless

@@ -26,6 +26,10 @@ void count_stored_vectors(VectorSource source, size_t row_count) {
   counters.at(to_underlying(source))->Increment(static_cast<double>(row_count));
 }
 
+PreparedRow prepare_row(const VectorRow& row, RowTermsPointer terms) {
+  return {row.record->id, {row.record->version, row.record->text_hash, row.code}, std::move(terms)};
+}
+
 }  // namespace
 
 // Holds mutex_. At its end, it publishes the changes, and then runs the callbacks with no lock held.
@@ -226,12 +230,24 @@ void SpaceVectors::store_rows(std::span<const VectorRow> rows, VectorSource sour
 void SpaceVectors::restore_cleared_codes(CheckedRows& rows, VectorSource source) {
   const Transaction transaction(*this);
   VersionSet& pending = tracker_.get_pending();
-  const size_t restored_count = std::erase_if(rows, [&](const CheckedRow& checked) {
-    const PassageRecord& record = *checked.row->record;
-    return checked.matches_digest && pending.is_claimed(record.version) &&
-           index_.restore_cleared_code(record.id, record.version, checked.row->code) &&
-           pending.complete(record.version);
-  });
+  const auto is_unclaimed = [&](const CheckedRow& checked) {
+    return !pending.is_claimed(checked.row->record->version);
+  };
+  std::erase_if(rows, is_unclaimed);
+  std::vector<PreparedRow> prepared;
+  prepared.reserve(rows.size());
+  for (const CheckedRow& checked : rows) {
+    if (checked.matches_digest) {
+      prepared.push_back(prepare_row(*checked.row, nullptr));
+    }
+  }
+  const std::vector<bool> are_restored = index_.restore_cleared_codes(prepared);
+  for (size_t index = 0; index < prepared.size(); ++index) {
+    if (are_restored[index]) {
+      pending.complete(prepared[index].values.version);
+    }
+  }
+  const size_t restored_count = std::erase_if(rows, is_unclaimed);
   count_repaired_rows(source, restored_count);
 }
 
@@ -282,10 +298,11 @@ void SpaceVectors::write_vectors(std::span<const StoredVector> vectors) {
   }
 }
 
-void SpaceVectors::index_rows(CheckedRows& rows, VectorSource source) {
-  uint64_t indexed_count = 0;
+void SpaceVectors::index_rows(const CheckedRows& rows, VectorSource source) {
+  std::vector<PreparedRow> prepared;
+  prepared.reserve(rows.size());
   std::vector<const PassageRecord*> damaged;
-  for (auto& [row, matches_digest, terms] : rows) {
+  for (const auto& [row, matches_digest, terms] : rows) {
     const PassageRecord& record = *row->record;
     if (source == VectorSource::kRewrite) {
       const std::optional<RowValues> indexed = index_.find(record.id);
@@ -297,19 +314,19 @@ void SpaceVectors::index_rows(CheckedRows& rows, VectorSource source) {
       continue;
     }
     if (matches_digest) {
-      index_.put(record.id, {record.version, record.text_hash, row->code}, std::move(terms));
-      is_index_changed_ = true;
-      ++indexed_count;
+      prepared.push_back(prepare_row(*row, terms));
     } else {
       damaged.push_back(&record);
     }
   }
+  index_.put_rows(prepared);
+  is_index_changed_ |= !prepared.empty();
   const bool are_codes_cleared = source == VectorSource::kRewrite && try_clear_codes(damaged);
   for (const PassageRecord* record : damaged) {
     is_index_changed_ |= !are_codes_cleared && index_.erase(record->id);
     note_damaged_vector(record->version, Detector::kVectorStore, "a new vector");
   }
-  count_repaired_rows(source, indexed_count);
+  count_repaired_rows(source, prepared.size());
 }
 
 // Where most rows are damaged, their layouts are lost either way, and keeping the rows saves indexing them

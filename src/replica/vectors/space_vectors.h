@@ -114,7 +114,7 @@ class SpaceVectors : public std::enable_shared_from_this<SpaceVectors> {
   bool needs_diagnosis() const EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     return own_embedder_ && own_embedder_ != diagnosed_embedder_.lock();
   }
-  void index_rows(CheckedRows& rows, VectorSource source) EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void index_rows(const CheckedRows& rows, VectorSource source) EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool try_clear_codes(std::span<const PassageRecord* const> records) EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void count_repaired_rows(VectorSource source, uint64_t indexed_count) EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void note_damaged_vector(Version version, Detector detector, std::string_view subject)

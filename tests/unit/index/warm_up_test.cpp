@@ -72,7 +72,7 @@ TEST_F(WarmUpTest, clearing_destroys_codes_and_layouts_and_never_changes_a_held_
   ASSERT_TRUE(index.try_clear_codes(id_views));
   EXPECT_EQ(index.find("7")->code, Code{});
   EXPECT_TRUE(index.get_snapshot()->get_layouts().empty());
-  EXPECT_FALSE(index.restore_cleared_code("7", 1, {}));
+  EXPECT_FALSE(index.restore_cleared_codes({{{"7", expected[8]}}}).at(0));
 
   // Enough deletions that the last segments are due for compaction while they have cleared codes.
   const auto is_erased = [](size_t row) { return row > 2000 && row % 3 == 0; };
@@ -82,7 +82,7 @@ TEST_F(WarmUpTest, clearing_destroys_codes_and_layouts_and_never_changes_a_held_
   for (size_t row = 0; row < kRowCount; ++row) {
     index.set_missing_row_count(kRowCount - row);
     index.run_maintenance_step();
-    ASSERT_EQ(index.restore_cleared_code(ids[row], row + 1, expected[row].code), !is_erased(row));
+    ASSERT_EQ(index.restore_cleared_codes({{{ids[row], expected[row]}}}).at(0), !is_erased(row));
   }
   index.publish();
   EXPECT_FALSE(index.has_cleared_codes());
