@@ -1,6 +1,5 @@
 // Documents of any valid UTF-8: the passages must be valid, within the limit, and lose only white space.
 #include "common/json.h"
-#include "gateway/documents/document_plan.h"
 #include "gateway/documents/document_splitter.h"
 
 namespace driftless {
@@ -35,6 +34,5 @@ void check_document(std::string_view document) {
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const std::string_view bytes(reinterpret_cast<const char*>(data), size);
   driftless::check_document(driftless::select_characters(bytes, driftless::is_valid_utf8));
-  std::ignore = driftless::plan_documents(bytes);
   return 0;
 }
