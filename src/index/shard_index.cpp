@@ -119,7 +119,7 @@ struct ShardIndex::State {
       return;
     }
     if (const std::optional<PositionRange> positions = layouts.plan_next_layout()) {
-      builder = create_reader<LayoutBuilder>(rows.get_views(), *positions, options);
+      builder = create_reader<LayoutBuilder>(rows.get_views(), *positions, options, page_pool);
     }
   }
 
@@ -132,6 +132,7 @@ struct ShardIndex::State {
   bool is_merging_terms GUARDED_BY(mutex) = false;
   LayoutSet layouts GUARDED_BY(mutex){rows, options};
   std::shared_ptr<LayoutBuilder> builder GUARDED_BY(mutex);
+  std::shared_ptr<PagePool> page_pool GUARDED_BY(mutex);  // From clearing codes to the end of the warm-up.
   // The snapshots and builders that exist. They may outlive the index.
   const std::shared_ptr<std::atomic<size_t>> reader_count = std::make_shared<std::atomic<size_t>>();
   LoadDetector load_detector;  // Requires mutex, except for record_search.
@@ -168,18 +169,25 @@ double ShardIndex::get_warm_up_progress() const {
 }
 
 bool ShardIndex::try_clear_codes(std::span<const std::string_view> ids) {
-  std::vector<LayoutPointer> dropped_layouts;  // Destroyed after the lock is released.
-  const MutexLock lock(state_->mutex);
+  MutexLock lock(state_->mutex);
   state_->builder.reset();
   state_->publish();
   if (*state_->reader_count > 1) {
     return false;
   }
-  dropped_layouts = state_->layouts.drop_all_layouts();
+  const std::vector<LayoutPointer> dropped_layouts = state_->layouts.drop_all_layouts();
   for (const std::string_view id : ids) {
     state_->rows.clear_code(id);
   }
   state_->publish();
+  if (!state_->page_pool) {
+    state_->page_pool = std::make_shared<PagePool>();
+  }
+  const std::shared_ptr<PagePool> page_pool = state_->page_pool;
+  lock.unlock();
+  for (const LayoutPointer& layout : dropped_layouts) {
+    page_pool->take_pages(layout->storage->lines.release_mapping());
+  }
   return true;
 }
 
@@ -257,6 +265,9 @@ bool ShardIndex::run_maintenance_step() {
   MutexLock lock(state_->mutex);
   if (state_->merge_term_tables(lock)) {
     return true;
+  }
+  if (!state_->layouts.is_warming_up()) {
+    state_->page_pool.reset();
   }
   if (!state_->builder) {
     dropped_layouts = state_->layouts.get_missing_row_count() > 0

@@ -25,9 +25,10 @@ size_t divide_rounding_up(size_t dividend, size_t divisor) {
 }  // namespace
 
 LayoutBuilder::LayoutBuilder(const std::vector<SegmentView>& segments, PositionRange positions,
-                             const ShardIndexOptions& options)
+                             const ShardIndexOptions& options, std::shared_ptr<PagePool> page_pool)
     : kernels_(get_kernels(options.instruction_set)),
       cluster_row_count_(options.cluster_row_count),
+      page_pool_(std::move(page_pool)),
       layout_(std::make_shared<Layout>()) {
   layout_->positions = positions;
   layout_->initial_live_estimate = estimate_live_rows(segments, positions);
@@ -205,6 +206,9 @@ void LayoutBuilder::start_building() {
   set_centroids(std::move(centroids));
   layout_->clusters.resize(members_.size());
   layout_->storage = std::make_unique<SketchStorage>(members_.size(), tile_count);
+  if (page_pool_) {
+    page_pool_->give_pages(layout_->storage->lines.view_bytes());
+  }
   start_phase(Phase::kBuild, members_.size());
 }
 

@@ -7,6 +7,7 @@
 #include "index/layout/code_sum.h"
 #include "index/layout/layout.h"
 #include "index/shard_index_options.h"
+#include "index/store/page_pool.h"
 
 namespace driftless {
 
@@ -15,7 +16,7 @@ class LayoutBuilder {
  public:
   // Takes the rows of `positions` that are visible in segments, and keeps their segments in memory.
   LayoutBuilder(const std::vector<SegmentView>& segments, PositionRange positions,
-                const ShardIndexOptions& options);
+                const ShardIndexOptions& options, std::shared_ptr<PagePool> page_pool = nullptr);
 
   struct StepResult {
     bool did_work = false;  // False while other threads run the last steps of a phase, and after the end.
@@ -46,6 +47,7 @@ class LayoutBuilder {
 
   const Kernels& kernels_;
   const size_t cluster_row_count_;
+  const std::shared_ptr<PagePool> page_pool_;
   std::vector<SegmentView> segments_;
   std::shared_ptr<Layout> layout_;
 

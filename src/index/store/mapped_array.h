@@ -5,7 +5,9 @@
 
 #include <algorithm>
 #include <cstddef>
+#include <span>
 #include <type_traits>
+#include <utility>
 
 #include "common/result.h"
 
@@ -34,6 +36,11 @@ class MappedArray {
   const Element* data() const { return static_cast<const Element*>(memory_); }
   Element& operator[](size_t index) { return data()[index]; }
   const Element& operator[](size_t index) const { return data()[index]; }
+  std::span<std::byte> view_bytes() { return {static_cast<std::byte*>(memory_), size_bytes_}; }
+  // The caller unmaps the result, and the array is left empty.
+  std::span<std::byte> release_mapping() {
+    return {static_cast<std::byte*>(memory_), std::exchange(size_bytes_, 0)};
+  }
 
  private:
   size_t size_bytes_;
