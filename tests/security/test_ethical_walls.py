@@ -1,5 +1,7 @@
 """A restricted key learns nothing about the passages behind its wall."""
 
+import json
+
 import pytest
 from support.client import encode_json_lines
 
@@ -183,6 +185,19 @@ def test_hidden_document_cannot_be_amended_or_deleted(secured, walled):
         secured.admin.send_request("POST", "/v1/delete", unchanged).expect_json()["deleted_count"]
         == passage_count
     )
+
+
+def test_audit_log_names_every_passage_of_a_large_delete(secured, walled):
+    ids = [f"{index:0500}" for index in range(2500)]
+    walled.load_passages(
+        [{"id": passage_id, "text": TEXT, "office": "paris", "matter": 9} for passage_id in ids]
+    )
+    walled.send_request("POST", "/v1/delete", {"filter": {"matter": 9}}).expect_json()
+    paths = sorted(secured.cluster.get_data_directory("gateway-0").glob("audit/*.jsonl"))
+    records = [json.loads(line) for path in paths for line in path.read_bytes().splitlines()]
+    records = [record for record in records if record.get("filter") == {"matter": 9}]
+    assert [(record["key"], record["status"]) for record in records] == [("walled", 102), ("walled", 200)]
+    assert sorted(records[0]["deleted_ids"] + records[1]["deleted_ids"]) == ids
 
 
 def test_versions_do_not_reveal_the_number_of_writes(walled):

@@ -1,0 +1,34 @@
+# Documents, and passages by filter
+
+## Where documents are split
+
+In the gateway, so that the command line, the Python client and plain HTTP share one splitter. The cost: a proxy's body limit bounds a
+document. Behind nginx's default of 1 MiB, 530 of 531 real documents loaded, and the German civil code was refused by name.
+
+The splitter was tried on a real contract as Word and PDF files, through `pandoc`, `pdftotext` and `pdftotext -layout`, and on text without any
+line breaks. The first version cut in the middle of sentences at page breaks. A form feed now ranks below any sentence end. Page
+headers and footers stay in the text: guessing them wrongly would lose words.
+
+## Replacing a document
+
+Its passages are hashed to all shards, and there are no transactions across shards.
+
+| Option | Result |
+|---|---|
+| Delete all, then write | Not built. Searches miss the contract meanwhile, and a crash loses it. |
+| Keep the passage count in passage 0 | Not built. A crash between the two steps leaves a tail that nothing finds. |
+| Write, then delete by filter what lies beyond the new end | Built first. Two concurrent, acknowledged amendments left a mix of both, within ten tries in each of two runs. |
+| The same, then compare the stored versions with the written ones, and repeat after a random delay | Chosen. The delete's own listing is that read, unless it deleted something. |
+
+## The order of a list
+
+By version, a list would be a sequential read, but a client that edits what it lists would see those passages again, forever. By ID, each
+page has to find the next IDs among all matches, which is quadratic over a whole list. A segment therefore sorts its rows by ID when it is first
+paged, at 2 bytes a row. Doing that for the open segment too took 100,000 of 5 million passages through the command line from 3.6 s to 2.5 s
+(one run each, with other changes in between).
+
+## Delete
+
+The gateway lists 256 IDs of a shard and logs their deletes with the filter as a condition, so that a passage which was moved to another
+matter meanwhile survives. One log entry that holds only the filter would be atomic per shard, but searches wait for the entries before them,
+so a large delete would stall that shard.
