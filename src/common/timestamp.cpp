@@ -28,6 +28,8 @@ class TimestampParser {
       timestamp_.is_ambiguous = false;
       timestamp_.unix_seconds += read_time_of_day();
       timestamp_.unix_seconds -= read_offset();
+    } else if (!timestamp_.is_ambiguous && (text_ == "z" || text_.find(':') != std::string_view::npos)) {
+      read_offset();  // As XML Schema allows. The date still compares as its calendar day.
     }
     return is_valid_ && text_.empty() ? std::optional(timestamp_) : std::nullopt;
   }
@@ -101,6 +103,15 @@ class TimestampParser {
     return 3600 * hour + 60 * minute + std::min(second, 59);
   }
 
+  std::optional<char> read_offset_sign() {
+    constexpr std::string_view kMinusSign = "\u2212";
+    if (!text_.starts_with(kMinusSign)) {
+      return consume_any_of(text_, "+-z");
+    }
+    text_.remove_prefix(kMinusSign.size());
+    return '-';
+  }
+
   int64_t read_offset() {
     consume_any_of(text_, " ");
     const size_t size_before_offset = text_.size();
@@ -108,7 +119,7 @@ class TimestampParser {
       text_.remove_prefix(3);
     }
     int64_t offset_seconds = 0;
-    if (const std::optional<char> sign = consume_any_of(text_, "+-z"); sign && sign != 'z') {
+    if (const std::optional<char> sign = read_offset_sign(); sign && sign != 'z') {
       offset_seconds = 3600 * read_integer(1, 2, 23);
       offset_seconds += 60 * read_sexagesimal(59);
       offset_seconds += read_sexagesimal(59);

@@ -170,21 +170,26 @@ def test_count_list_and_delete_cover_only_visible_passages(secured, walled):
         reader.send_request("POST", path, {"filter": {"office": "paris"}}).expect_error(403)
 
 
-def test_hidden_document_cannot_be_amended_or_deleted(secured, walled):
-    document = {"id": "contract", "text": f"{TEXT} " * 100, "office": "london"}
-    passage_count = secured.admin.send_request("POST", "/v1/documents", document).expect_json()[
-        "passage_count"
-    ]
-    reply = walled.send_request(
-        "POST", "/v1/documents", document | {"text": TEXT, "office": "paris"}
-    ).expect_json()
-    assert [error["status"] for error in reply["errors"]] == [403]
-    walled.send_request("POST", "/v1/documents", {"id": "contract", "delete": True}).expect_json()
-    unchanged = {"filter": {"document": "contract", "office": "london"}}
+@pytest.mark.parametrize("office", ["london", "paris"], ids=["wholly_hidden", "partly_hidden"])
+def test_hidden_document_cannot_be_amended_or_deleted(secured, walled, office):
+    document = {"id": "contract", "text": f"{TEXT} " * 100, "office": office}
+    secured.admin.send_request("POST", "/v1/documents", document).expect_json()
+    secured.admin.put_passage("contract#2", TEXT, {"document": "contract", "office": "london"})
+    stored_passages = secured.admin.list_passages({"document": "contract"})
+    for change in ({"text": TEXT}, {"text": f"{TEXT} " * 300}, {"delete": True}):
+        reply = walled.send_request(
+            "POST", "/v1/documents", {"id": "contract", "office": "paris"} | change
+        ).expect_json()
+        assert [error["status"] for error in reply["errors"]] == [403]
+    assert secured.admin.list_passages({"document": "contract"}) == stored_passages
+    secured.admin.send_request("POST", "/v1/documents", document | {"office": "paris"}).expect_json()
     assert (
-        secured.admin.send_request("POST", "/v1/delete", unchanged).expect_json()["deleted_count"]
-        == passage_count
+        walled.send_request("POST", "/v1/documents", {"id": "contract", "delete": True}).expect_json()[
+            "acknowledged"
+        ]
+        == 1
     )
+    assert secured.admin.count_passages({"document": "contract"}) == 0
 
 
 def test_audit_log_names_every_passage_of_a_large_delete(secured, walled):

@@ -1,5 +1,7 @@
 #include "gateway/documents/document_plan.h"
 
+#include <charconv>
+
 #include "common/json.h"
 #include "gateway/documents/document_splitter.h"
 
@@ -47,6 +49,19 @@ Result<SplitDocument> parse_document(const InputLine& input, const Filter& manda
 }
 
 }  // namespace
+
+PassageLocation parse_passage_id(std::string_view passage_id) {
+  const size_t separator = passage_id.rfind('#');
+  const std::string_view digits = passage_id.substr(separator + 1);
+  PassageLocation location{passage_id.substr(0, separator)};
+  std::from_chars(digits.begin(), digits.end(), location.index);
+  return separator != std::string_view::npos && digits == std::to_string(location.index) ? location
+                                                                                         : PassageLocation();
+}
+
+std::string make_document_filter(const boost::json::array& document_ids) {
+  return fmt::format(R"({{"{}":{}}})", kDocumentField, format_json(document_ids));
+}
 
 Result<DocumentPlan> plan_documents(std::string_view body, const Caller& caller) {
   const Result<Filter> mandatory_filter = parse_filter_text(caller.mandatory_filter);

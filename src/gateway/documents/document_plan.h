@@ -20,6 +20,19 @@ struct SplitDocument {
   std::string get_passage_id(size_t index) const { return fmt::format("{}#{}", id, index); }
 };
 
+struct PassageLocation {
+  std::string_view document_id;
+  size_t index = 0;
+};
+
+// The inverse of SplitDocument::get_passage_id. document_id is empty if passage_id has another form.
+PassageLocation parse_passage_id(std::string_view passage_id);
+
+// Returns a filter for the passages of these documents. It also accepts IDs that differ only in Unicode form,
+// and other passages that have the field.
+std::string make_document_filter(const boost::json::array& document_ids);
+inline constexpr size_t kMaxDocumentsPerFilter = 500;
+
 struct DocumentPlan {
   std::vector<SplitDocument> documents;
   std::vector<LineError> errors;

@@ -2,13 +2,13 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <charconv>
 #include <map>
 #include <random>
 
 #include "common/hash.h"
 #include "common/json.h"
 #include "gateway/documents/document_plan.h"
+#include "gateway/documents/hidden_documents.h"
 #include "gateway/selection/filtered_delete.h"
 #include "gateway/write/bulk_write.h"
 
@@ -17,8 +17,6 @@ namespace {
 
 // Each passage repeats its document's metadata, so a request is expanded only this much at a time.
 constexpr size_t kMaxStepBytes = size_t{8} << 20;
-// Bounds the filter that finds old passages.
-constexpr size_t kMaxStepDocumentCount = 500;
 constexpr int kMaxAttemptCount = 6;
 
 struct PendingDocument {
@@ -43,17 +41,13 @@ class DocumentWrite {
     for (LineError& line : plan.errors) {
       errors_.emplace(line.line_number, std::move(line.error));
     }
-    std::map<std::string_view, const SplitDocument*> last_versions;
-    for (const SplitDocument& document : documents_) {
-      last_versions[document.id] = &document;
-    }
-    for (const auto& [id, document] : last_versions) {
-      pending_.push_back({document});
-    }
   }
 
   Task<Result<std::string>> write_all_documents() {
-    const Status status = co_await write_until_verified();
+    Status status = co_await select_pending_documents();
+    if (status) {
+      status = co_await write_until_verified();
+    }
     add_audit_fields();
     if (!status) {
       co_return make_error(ErrorCode::kUnavailable,
@@ -64,6 +58,27 @@ class DocumentWrite {
   }
 
  private:
+  Task<Status> select_pending_documents() {
+    const auto hidden_ids =
+        co_await find_hidden_documents(context_, documents_, request_.caller.mandatory_filter);
+    if (!hidden_ids) {
+      co_return tl::unexpected(hidden_ids.error());
+    }
+    std::map<std::string_view, const SplitDocument*> last_versions;
+    for (const SplitDocument& document : documents_) {
+      if (hidden_ids->contains(document.id)) {
+        errors_[document.line_number] = {ErrorCode::kForbidden,
+                                         "the API key may not change the document with this id"};
+      } else {
+        last_versions[document.id] = &document;
+      }
+    }
+    for (const auto& [id, document] : last_versions) {
+      pending_.push_back({document});
+    }
+    co_return Status();
+  }
+
   Task<Status> write_until_verified() {
     for (int attempt_count = 1;; ++attempt_count) {
       const TimePoint start_time = Clock::now();
@@ -104,7 +119,7 @@ class DocumentWrite {
   // Returns the next passages as a bulk body, and appends one element per line to passages.
   std::string format_next_passages(std::vector<PendingPassage>& passages) {
     std::string body;
-    const size_t end_index = std::min(pending_.size(), pending_index_ + kMaxStepDocumentCount);
+    const size_t end_index = std::min(pending_.size(), pending_index_ + kMaxDocumentsPerFilter);
     while (pending_index_ < end_index && body.size() < kMaxStepBytes) {
       const SplitDocument& document = *pending_[pending_index_].document;
       if (passage_index_ == document.texts.size()) {
@@ -155,16 +170,12 @@ class DocumentWrite {
         ids.emplace_back(entry.document->id);
       }
     }
-    const std::string filter = combine_filters(
-        fmt::format(R"({{"{}":{}}})", kDocumentField, format_json(ids)), request_.caller.mandatory_filter);
+    const std::string filter = combine_filters(make_document_filter(ids), request_.caller.mandatory_filter);
     bool has_old_passage = !ids.empty();
     const FilteredDelete::Predicate visit_match = [&](std::string_view id, Version version) {
-      const size_t separator = id.rfind('#');
-      const auto found = entries_by_id.find(id.substr(0, separator));
-      size_t index = 0;
-      std::from_chars(id.begin() + (separator + 1), id.end(), index);
-      // The filter equates IDs that differ in Unicode form, and other passages may have the field too.
-      if (found == entries_by_id.end() || id != found->second->document->get_passage_id(index)) {
+      const auto [document_id, index] = parse_passage_id(id);
+      const auto found = entries_by_id.find(document_id);
+      if (found == entries_by_id.end()) {
         return false;
       }
       found->second->stored_digest += hash_bytes(id, version);

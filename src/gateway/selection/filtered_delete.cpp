@@ -17,8 +17,17 @@ constexpr size_t kMaxAuditLineBytes = size_t{1} << 20;
 
 Task<Status> FilteredDelete::delete_matches(const std::string& filter, const Predicate& is_deletable) {
   const size_t shard_count = context_.topology_source.get_topology().value()->shards.size();
+  const PageVisitor delete_page = [&](ShardId shard, const proto::SelectResponse& page) {
+    std::vector<std::string_view> ids;
+    for (const proto::SelectedPassage& match : page.passages()) {
+      if (!is_deletable || is_deletable(match.id(), match.version())) {
+        ids.emplace_back(match.id());
+      }
+    }
+    return delete_ids(shard, filter, std::move(ids));
+  };
   const ShardVisitor visit_shard = [&](ShardId shard) {
-    return delete_in_shard(shard, filter, is_deletable);
+    return visit_shard_matches(context_, shard, filter, kDeletesPerBatch, delete_page);
   };
   co_return co_await visit_shards(context_, std::max<size_t>(2, shard_count / kShardsPerConcurrentBatch),
                                   visit_shard);
@@ -30,30 +39,9 @@ void FilteredDelete::finish_audit() const {
   }
 }
 
-Task<Status> FilteredDelete::delete_in_shard(ShardId shard, const std::string& filter,
-                                             const Predicate& is_deletable) {
-  for (std::string after_id;;) {
-    const auto matches = co_await select_in_shard(context_, shard, filter, after_id, kDeletesPerBatch);
-    if (!matches) {
-      co_return tl::unexpected(matches.error());
-    }
-    std::vector<std::string_view> ids;
-    for (const proto::SelectedPassage& match : matches->passages()) {
-      after_id = match.id();
-      if (!is_deletable || is_deletable(match.id(), match.version())) {
-        ids.emplace_back(match.id());
-      }
-    }
-    const Status status = co_await delete_ids(shard, filter, ids);
-    if (!status || std::cmp_less(matches->passages_size(), kDeletesPerBatch)) {
-      co_return status;
-    }
-  }
-}
-
 // The log applies each delete only if the passage still exists and still matches.
 Task<Status> FilteredDelete::delete_ids(ShardId shard, const std::string& filter,
-                                        std::span<const std::string_view> ids) {
+                                        std::vector<std::string_view> ids) {
   if (ids.empty()) {
     co_return Status();
   }

@@ -28,8 +28,7 @@ class FilteredDelete {
   void finish_audit() const;
 
  private:
-  Task<Status> delete_in_shard(ShardId shard, const std::string& filter, const Predicate& is_deletable);
-  Task<Status> delete_ids(ShardId shard, const std::string& filter, std::span<const std::string_view> ids);
+  Task<Status> delete_ids(ShardId shard, const std::string& filter, std::vector<std::string_view> ids);
   Status record_deletion(std::string_view id);
 
   const GatewayContext& context_;

@@ -9,7 +9,6 @@
 namespace driftless {
 namespace {
 
-constexpr size_t kMaxConcurrentReadCount = 64;
 // A page ends with the round of fetches that reaches this size.
 constexpr size_t kFullPageBytes = size_t{4} << 20;
 constexpr size_t kPassagesPerFetchRound = 250;

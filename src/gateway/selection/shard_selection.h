@@ -12,10 +12,18 @@ namespace driftless {
 inline constexpr std::chrono::milliseconds kShardReadTimeout{5000};
 inline constexpr std::chrono::milliseconds kShardReadHedgeDelay{250};
 
+inline constexpr size_t kMaxConcurrentReadCount = 64;
+
 // See proto::SelectRequest.
 Task<Result<proto::SelectResponse>> select_in_shard(const GatewayContext& context, ShardId shard,
                                                     const std::string& filter, const std::string& after_id,
                                                     uint32_t limit);
+
+using PageVisitor = std::function<Task<Status>(ShardId, const proto::SelectResponse&)>;
+
+// Visits all matches of one shard, page_size at a time.
+Task<Status> visit_shard_matches(const GatewayContext& context, ShardId shard, const std::string& filter,
+                                 uint32_t page_size, const PageVisitor& visit_page);
 
 using ShardVisitor = std::function<Task<Status>(ShardId)>;
 
