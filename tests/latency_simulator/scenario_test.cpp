@@ -1,0 +1,93 @@
+// The code of src/search under faults. Large clusters run too briefly for a meaningful p99, so their tests
+// bound the median; docs/latency-simulator.md has full runs.
+#include <gtest/gtest.h>
+
+#include "latency_simulator/run.h"
+
+namespace driftless::latency {
+namespace {
+
+constexpr double kObjectiveMs = 50;
+
+Scenario create_scenario(const std::string& name, double searches_per_s, Seconds duration,
+                         std::vector<Fault> faults = {}) {
+  Scenario scenario = get_scenarios().at(name);
+  scenario.traffic.searches_per_s = searches_per_s;
+  scenario.warm_up = duration / 4;
+  scenario.duration = duration;
+  scenario.faults = std::move(faults);
+  return scenario;
+}
+
+TEST(LatencySimulator, replays_identically_from_its_seed) {
+  Scenario scenario = create_scenario("width", 2000, 80ms, {Fault::kLostNode});
+  const Recorder first = run_scenario(scenario);
+  EXPECT_EQ(run_scenario(scenario).latencies, first.latencies);
+  ++scenario.seed;
+  EXPECT_NE(run_scenario(scenario).latencies, first.latencies);
+}
+
+TEST(LatencySimulator, rejects_an_answer_with_a_missing_hit_or_text) {
+  Random random(1);
+  const Corpus corpus(2);
+  const QueryPointer query = corpus.draw_query(random, {}, 0, 1);
+  SearchAnswer answer{.hits = corpus.find_hits(*query, {{ShardId{0}}}, query->k), .excluded = {{ShardId{1}}}};
+  EXPECT_FALSE(Corpus::is_exact(*query, answer));
+  for (SearchHit& hit : answer.hits) {
+    hit.text = "text";
+  }
+  EXPECT_TRUE(Corpus::is_exact(*query, answer));
+  answer.excluded.clear();
+  EXPECT_FALSE(Corpus::is_exact(*query, answer));
+}
+
+using SliceFault = testing::TestWithParam<Fault>;
+
+TEST_P(SliceFault, leaves_every_answer_full_and_within_the_objective) {
+  const Recorder result = run_scenario(create_scenario("slice", 3000, 3s, {GetParam()}));
+  EXPECT_EQ(result.get_share(Outcome::kFull), 1) << result.format_summary();
+  EXPECT_LE(result.get_p99_ms(), kObjectiveMs);
+}
+
+INSTANTIATE_TEST_SUITE_P(OneNode, SliceFault,
+                         testing::Values(Fault::kWriteBurst, Fault::kLostNode, Fault::kCutOffNode,
+                                         Fault::kSlowNode));
+
+TEST(Slice, refuses_overload_early_and_excludes_no_shard) {
+  Scenario scenario = create_scenario("slice", 20'000, 2s);
+  scenario.gateway_count = 6;
+  const Recorder result = run_scenario(scenario);
+  SCOPED_TRACE(result.format_summary());
+  EXPECT_GT(result.get_share(Outcome::kRefused), 0.25);
+  EXPECT_GT(result.get_share(Outcome::kFull), 0.25);
+  EXPECT_DOUBLE_EQ(result.get_share(Outcome::kFull) + result.get_share(Outcome::kRefused), 1);
+  EXPECT_LE(result.get_p99_ms(), 2 * kObjectiveMs);
+}
+
+TEST(Width, loses_only_the_open_searches_of_a_lost_gateway) {
+  const Recorder result =
+      run_scenario(create_scenario("width", 4000, 600ms, {Fault::kLostAggregator, Fault::kLostNode}));
+  SCOPED_TRACE(result.format_summary());
+  EXPECT_GE(result.get_share(Outcome::kFull), 0.99);
+  EXPECT_DOUBLE_EQ(result.get_share(Outcome::kFull) + result.get_share(Outcome::kRefused), 1);
+  EXPECT_LE(result.get_p50_ms(), kObjectiveMs);
+}
+
+TEST(Fleet, storm_of_30_shards_excludes_only_those_and_refuses_nothing) {
+  Scenario scenario = create_scenario("fleet", 3000, 600ms, {Fault::kStorm});
+  scenario.repair_cost = 700ms;
+  const Recorder result = run_scenario(scenario);
+  SCOPED_TRACE(result.format_summary());
+  EXPECT_NEAR(result.get_share(Outcome::kPartial), 0.5, 0.1);
+  EXPECT_DOUBLE_EQ(result.get_share(Outcome::kFull) + result.get_share(Outcome::kPartial), 1);
+  EXPECT_LE(result.get_p50_ms(), kObjectiveMs);
+}
+
+TEST(Fleet, of_4000_nodes_answers_in_full_with_one_lost) {
+  const Recorder result = run_scenario(create_scenario("tenfold-fleet", 1000, 80ms, {Fault::kLostNode}));
+  EXPECT_EQ(result.get_share(Outcome::kFull), 1) << result.format_summary();
+  EXPECT_LE(result.get_p50_ms(), kObjectiveMs);
+}
+
+}  // namespace
+}  // namespace driftless::latency
