@@ -72,7 +72,7 @@ void load_shards(const Corpus& corpus, std::span<const Code> codes, std::deque<S
         metadata = std::move(next_metadata);
         terms = std::make_shared<const RowTerms>(extract_terms(metadata));
       }
-      shards[shard].put(Corpus::format_id(row), {row, row, codes[row]}, terms);
+      shards[shard].put_rows(std::array{PreparedRow{Corpus::format_id(row), {row, row, codes[row]}, terms}});
     }
   });
 }

@@ -27,6 +27,9 @@ struct IndexQuery {
   uint32_t k = 10;  // At least 1.
   // Applied before the top k are chosen. Null accepts all rows.
   std::shared_ptr<const Filter> filter;
+  // If set, the search parses it into `filter`, so that a long one delays neither the caller nor other
+  // searches.
+  std::shared_ptr<const std::string> filter_text;
   // Rows with a greater distance are not returned.
   uint32_t max_distance = std::numeric_limits<uint32_t>::max();
   // Only hits after this position are returned, except as described for collapse.
@@ -58,8 +61,7 @@ using IndexHits = std::vector<IndexHit>;
 
 using QueryCallback = Callback<void(size_t query_index, Result<IndexHits> hits) const>;
 
-// Both have one entry per query, in the order of submission.
-using QueryResults = std::vector<Result<IndexHits>>;
+// One entry per query, in the order of submission.
 using ScanResult = Result<std::vector<IndexHits>>;
 
 }  // namespace driftless

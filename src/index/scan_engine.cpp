@@ -1,7 +1,7 @@
 #include "index/scan_engine.h"
 
 #include <condition_variable>
-#include <future>
+#include <latch>
 #include <thread>
 
 #include "common/metrics.h"
@@ -65,11 +65,6 @@ class ScanEngine::State {
     }
     work_available_.notify_one();
     return {};
-  }
-
-  Duration get_queueing_delay() const {
-    const MutexLock lock(mutex_);
-    return scheduler_.get_queueing_delay(Clock::now());
   }
 
   ScanActivity take_activity() {
@@ -198,47 +193,21 @@ void ScanEngine::submit(std::vector<IndexSnapshotPointer> snapshots, std::vector
   }
 }
 
-void ScanEngine::submit_batch(std::vector<IndexSnapshotPointer> snapshots, std::vector<IndexQuery> queries,
-                              TimePoint deadline, Callback<void(QueryResults)> on_results) {
-  struct Batch {
-    QueryResults results;
-    std::atomic<size_t> pending_count;
-    Callback<void(QueryResults)> on_results;
-  };
-  if (queries.empty()) {
-    on_results({});
-    return;
-  }
-  auto batch = std::make_unique<Batch>();
-  batch->results.resize(queries.size());
-  batch->pending_count = queries.size();
-  batch->on_results = std::move(on_results);
-  submit(std::move(snapshots), std::move(queries), deadline,
-         [batch = std::move(batch)](size_t query_index, Result<IndexHits> hits) {
-           batch->results[query_index] = std::move(hits);
-           if (--batch->pending_count == 0) {
-             batch->on_results(std::move(batch->results));
-           }
-         });
-}
-
 ScanResult ScanEngine::search(std::vector<IndexSnapshotPointer> snapshots, std::vector<IndexQuery> queries) {
-  std::promise<QueryResults> promise;
-  std::future<QueryResults> future = promise.get_future();
-  submit_batch(std::move(snapshots), std::move(queries), TimePoint::max(),
-               [promise = std::move(promise)](QueryResults results) mutable {
-                 promise.set_value(std::move(results));
-               });
+  std::vector<Result<IndexHits>> results(queries.size());
+  const auto unfinished = std::make_shared<std::latch>(std::ssize(queries));
+  submit(std::move(snapshots), std::move(queries), TimePoint::max(),
+         [&results, unfinished](size_t query_index, Result<IndexHits> hits) {
+           results[query_index] = std::move(hits);
+           unfinished->count_down();
+         });
+  unfinished->wait();
   std::vector<IndexHits> hits;
-  for (Result<IndexHits>& result : future.get()) {
+  for (Result<IndexHits>& result : results) {
     DRIFTLESS_RETURN_IF_ERROR(result);
     hits.push_back(std::move(*result));
   }
   return hits;
-}
-
-Duration ScanEngine::get_queueing_delay() const {
-  return state_->get_queueing_delay();
 }
 
 ScanActivity ScanEngine::take_activity() {

@@ -13,7 +13,7 @@ namespace driftless {
 struct ScanEngineOptions {
   size_t thread_count = 1;
   InstructionSet instruction_set = get_supported_instruction_sets().back();
-  // A submission is refused while get_queueing_delay() exceeds this.
+  // A submission is refused while some query has waited longer than this to start.
   Duration max_queueing_delay = std::chrono::milliseconds(100);
 };
 
@@ -39,20 +39,14 @@ class ScanEngine {
   // Finds each query's exact top k over the union of snapshots, which must hold different IDs. Runs on_result
   // once per query, as soon as that query has ended: on the scan threads, possibly on several at once, or for
   // a refusal on the calling thread. It must not block. Errors: kSpaceMismatch if the snapshots' spaces
-  // differ, kInvalidArgument for k = 0, kOverloaded, kTimeout at the deadline or after a cancellation,
-  // kTooLarge beyond kMaxTiedTextCount, and kUnavailable after stop().
+  // differ, kInvalidArgument for k = 0 or a bad filter_text, kOverloaded, kTimeout at the deadline or after a
+  // cancellation, kTooLarge beyond kMaxTiedTextCount, and kUnavailable after stop().
   void submit(std::vector<IndexSnapshotPointer> snapshots, std::vector<IndexQuery> queries,
               TimePoint deadline, QueryCallback on_result);
-  // The same, with one callback after the last query.
-  void submit_batch(std::vector<IndexSnapshotPointer> snapshots, std::vector<IndexQuery> queries,
-                    TimePoint deadline, Callback<void(QueryResults)> on_results);
 
   // Submits without a deadline, and waits for all results or returns the first error.
   [[nodiscard]] ScanResult search(std::vector<IndexSnapshotPointer> snapshots,
                                   std::vector<IndexQuery> queries);
-
-  // Returns how long the oldest waiting submission has waited for its scan to begin, or zero.
-  Duration get_queueing_delay() const;
 
   // Returns the activity since the previous call.
   ScanActivity take_activity();

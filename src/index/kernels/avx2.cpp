@@ -21,6 +21,12 @@ constexpr size_t kPrefetchRowCount = 32;
 constexpr size_t kWidth = 8;
 #include "index/kernels/vectors.inc"
 
+// Keeps GCC from reassociating a chain of additions, which makes it spill all their operands.
+template <typename Vector>
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline void keep_order(Vector& sums) {
+  asm("" : "+x"(sums));
+}
+
 // vpmaddubsw would saturate at 16 bits, so the even and the odd bytes are widened first.
 [[DRIFTLESS_KERNEL]] Ints add_products(Ints sums, Ints unsigned_bytes, Ints signed_bytes) {
   const auto left = UnsignedShorts(unsigned_bytes);
@@ -32,7 +38,10 @@ constexpr size_t kWidth = 8;
 
 // The partial sums have 16 bits: kMaxNibbleGroupCount * 2 * 15 * 127 < 2^15.
 [[DRIFTLESS_KERNEL]] Ints add_nibble_products(Ints partial_sums, Ints nibbles, Ints signed_bytes) {
-  return Ints(Shorts(partial_sums) + Shorts(_mm256_maddubs_epi16(__m256i(nibbles), __m256i(signed_bytes))));
+  partial_sums =
+      Ints(Shorts(partial_sums) + Shorts(_mm256_maddubs_epi16(__m256i(nibbles), __m256i(signed_bytes))));
+  keep_order(partial_sums);
+  return partial_sums;
 }
 
 constexpr bool kAreNibbleSumsFinal = false;
@@ -42,8 +51,19 @@ constexpr bool kAreNibbleSumsFinal = false;
 }
 
 [[DRIFTLESS_KERNEL]] Ints add_saturated_products(Ints sums, Ints unsigned_bytes, Ints signed_bytes) {
-  return sums +
-         finish_nibble_products(Ints(_mm256_maddubs_epi16(__m256i(unsigned_bytes), __m256i(signed_bytes))));
+  sums += finish_nibble_products(Ints(_mm256_maddubs_epi16(__m256i(unsigned_bytes), __m256i(signed_bytes))));
+  keep_order(sums);
+  return sums;
+}
+
+// vpmaddubsw cannot saturate with halved query bytes: 2 * 255 * 63 < 2^15.
+constexpr int kQueryDivisor = 2;
+
+[[DRIFTLESS_KERNEL]] Ints add_fine_products(Ints sums, Ints unsigned_bytes, Ints divided_bytes) {
+  const __m256i pair_sums = _mm256_maddubs_epi16(__m256i(unsigned_bytes), __m256i(divided_bytes));
+  sums += Ints(_mm256_madd_epi16(pair_sums, _mm256_set1_epi16(kQueryDivisor)));
+  keep_order(sums);
+  return sums;
 }
 
 constexpr bool kAreBroadcastProductsBiased = false;
@@ -53,6 +73,10 @@ constexpr bool kAreBroadcastProductsBiased = false;
   const auto bytes = __m256i(biased_bytes ^ kBiasBits);
   return add_saturated_products(sums, Ints(_mm256_abs_epi8(bytes)),
                                 Ints(_mm256_sign_epi8(__m256i(broadcast(signed_bytes)), bytes)));
+}
+
+[[DRIFTLESS_KERNEL]] Ints add_squares(Ints sums, UnsignedShorts values) {
+  return sums + Ints(_mm256_madd_epi16(__m256i(values), __m256i(values)));
 }
 
 [[DRIFTLESS_KERNEL]] Ints shift_right(Ints values, const int32_t* bit_count) {
@@ -151,6 +175,7 @@ template <size_t kRowCount>
   }
 }
 
+#define DRIFTLESS_TILE_SCORES "index/kernels/short_tile_scores.inc"
 #include "index/kernels/shared_kernels.inc"
 
 }  // namespace

@@ -49,6 +49,12 @@ constexpr bool kAreNibbleSumsFinal = true;
   return partial_sums;
 }
 
+constexpr int kQueryDivisor = 1;
+
+[[DRIFTLESS_KERNEL]] Ints add_fine_products(Ints sums, Ints unsigned_bytes, Ints divided_bytes) {
+  return add_products(sums, unsigned_bytes, divided_bytes);
+}
+
 constexpr bool kAreBroadcastProductsBiased = true;
 
 [[DRIFTLESS_KERNEL]] Ints add_broadcast_products(Ints sums, Ints biased_bytes, const int8_t* signed_bytes) {
@@ -56,6 +62,11 @@ constexpr bool kAreBroadcastProductsBiased = true;
   asm("vpdpbusd %2%{1to16%}, %1, %0"
       : "+v"(sums)
       : "v"(biased_bytes), "m"(*reinterpret_cast<const Group*>(signed_bytes)));
+  return sums;
+}
+
+[[DRIFTLESS_KERNEL]] Ints add_squares(Ints sums, UnsignedShorts values) {
+  asm("vpdpwssd %1, %1, %0" : "+v"(sums) : "v"(values));
   return sums;
 }
 
@@ -167,6 +178,7 @@ template <size_t kRowCount>
   }
 }
 
+#define DRIFTLESS_TILE_SCORES "index/kernels/tile_scores.inc"
 #include "index/kernels/shared_kernels.inc"
 
 }  // namespace

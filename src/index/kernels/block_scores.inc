@@ -3,63 +3,41 @@
 // A score is (row . query) - |row|^2 / 2, so that the sketch distance is at least the query's offset minus
 // twice the score.
 
-template <size_t kCount>
-[[DRIFTLESS_KERNEL, gnu::always_inline]] inline void prefetch_groups(const Lanes<int32_t>* groups) {
+// Prefetches what kStage adds to the sketches of kBlockCount blocks.
+template <size_t kStage, size_t kBlockCount>
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline void prefetch_sketches(const SketchChunk& chunk, size_t first_block) {
+  constexpr size_t kBlockGroupCount = get_stored_group_count(kStage);
+  constexpr size_t kLineCount = kBlockCount * kBlockGroupCount;
+  for (size_t block = 0; kStage == 0 && block < kBlockCount; block += 2) {
+    prefetch(&chunk.get_norms()[first_block + block]);
+  }
 #pragma GCC unroll 16
-  for (size_t group = 0; group < kCount; ++group) {
-    prefetch(&groups[group]);
+  for (size_t line = 0; line < kLineCount; ++line) {
+    prefetch(&chunk.get_groups(kStage)[first_block * kBlockGroupCount + line]);
   }
 }
 
-// The sketches of one tile in stage 0.
-class TileRegisters {
- public:
-  [[DRIFTLESS_KERNEL, gnu::always_inline]] static void prefetch_sketches(const SketchChunk& chunk, size_t first_block) {
-    prefetch(&chunk.get_norms()[first_block]);
-    prefetch(&chunk.get_norms()[first_block + kTileBlockCount / 2]);
-    prefetch_groups<kTileBlockCount * kFineGroupCount>(&chunk.get_groups(0)[first_block * kFineGroupCount]);
-  }
-
-  [[DRIFTLESS_KERNEL, gnu::always_inline]] TileRegisters(const SketchChunk& chunk, size_t first_block) {
-#pragma GCC unroll 16
-    for (size_t vector = 0; vector < kVectorCount; ++vector) {
-      const size_t block = first_block + vector / kPartCount;
-      const size_t part = vector % kPartCount;
-      initial_scores_[vector] = load_unsigned_shorts(&chunk.get_norms()[block][part * kWidth]) * (-kNormStep / 2);
-#pragma GCC unroll 8
-      for (size_t group = 0; group < kFineGroupCount; ++group) {
-        groups_[group][vector] = load(chunk.get_groups(0)[block * kFineGroupCount + group], part);
-      }
+// Returns one bit per lane in which any of kBlockCount blocks has a row that has to be examined further.
+template <size_t kBlockCount>
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline uint16_t compute_row_mask(Ints min_score, const Ints* scores) {
+  uint32_t mask = 0;
+#pragma GCC unroll 4
+  for (size_t part = 0; part < kPartCount; ++part) {
+    Ints max_scores = scores[part];
+#pragma GCC unroll 4
+    for (size_t block = 1; block < kBlockCount; ++block) {
+      max_scores = select_maximum(max_scores, scores[block * kPartCount + part]);
     }
+    mask |= compare_at_most(min_score, max_scores) << (part * kWidth);
   }
-
-  [[DRIFTLESS_KERNEL, gnu::always_inline]] void compute_scores(const SketchBatch& queries, size_t query, Ints* scores) const {
-#pragma GCC unroll 8
-    for (size_t group = 0; group < kFineGroupCount; ++group) {
-      const Ints bytes = broadcast(&queries.fine_groups[group][query]);
-#pragma GCC unroll 16
-      for (size_t vector = 0; vector < kVectorCount; ++vector) {
-        scores[vector] = add_products(group == 0 ? initial_scores_[vector] : scores[vector], groups_[group][vector], bytes);
-      }
-    }
-  }
-
- private:
-  static constexpr size_t kVectorCount = kTileBlockCount * kPartCount;
-
-  Ints initial_scores_[kVectorCount];
-  Ints groups_[kFineGroupCount][kVectorCount];
-};
+  return mask;
+}
 
 // What kStage adds to the sketches of consecutive blocks, unpacked. Stage 1 repeats the fine groups, because
 // stage 0 has too many pairs to keep their sums.
 template <size_t kStage, size_t kBlockCount>
 class BlockRegisters {
  public:
-  [[DRIFTLESS_KERNEL, gnu::always_inline]] static void prefetch_sketches(const SketchChunk& chunk, size_t first_block) {
-    prefetch_groups<kBlockCount * kStoredGroupCount>(&chunk.get_groups(kStage)[first_block * kStoredGroupCount]);
-  }
-
   [[DRIFTLESS_KERNEL, gnu::always_inline]] BlockRegisters(const SketchChunk& chunk, size_t first_block) {
     constexpr int32_t kLowNibbles = 0x0F0F0F0F;
 #pragma GCC unroll 8
@@ -85,7 +63,7 @@ class BlockRegisters {
   // Stage 1 sets the blocks' sums, and later stages add to them.
   [[DRIFTLESS_KERNEL, gnu::always_inline]] void compute_scores(const SketchBatch& batch, size_t slot, Lanes<int32_t>* sums, Ints* scores) const {
     // Several sums per vector shorten the chain of dependent instructions.
-    constexpr size_t kChainCount = kStage == 1 ? 1 : 2;
+    constexpr size_t kChainCount = kStage == 1 || (kStage == 2 && !kAreNibbleSumsFinal) ? 1 : 2;
     static_assert(kPackedGroupCount <= kChainCount * kMaxNibbleGroupCount);
     const PackedQueries& queries = batch.stages[kStage];
     const Ints level_biases = broadcast(&queries.level_biases[slot]);
@@ -102,10 +80,10 @@ class BlockRegisters {
     Ints earlier_sums[kVectorCount] = {};
 #pragma GCC unroll 4
     for (size_t group = 0; group < kRepeatedGroupCount; ++group) {
-      const Ints bytes = broadcast(&(group + 1 == kFineGroupCount ? batch.masked_group : batch.fine_groups[group])[slot]);
+      const Ints bytes = broadcast(&(group + 1 == kFineGroupCount ? batch.masked_group : batch.divided_groups[group])[slot]);
 #pragma GCC unroll 8
       for (size_t vector = 0; vector < kVectorCount; ++vector) {
-        earlier_sums[vector] = add_products(earlier_sums[vector], groups_[kPackedGroupCount + group][vector], bytes);
+        earlier_sums[vector] = add_fine_products(earlier_sums[vector], groups_[kPackedGroupCount + group][vector], bytes);
       }
     }
     const Ints trailer = broadcast(&queries.trailers[slot]);
@@ -149,8 +127,8 @@ class BlockRegisters {
   store(make_trailers(truncate_floats(residuals * kResidualCosine - kResidualShift), Ints{}, Ints{} - kNormBase, Ints{} - 1), batch.stages[1].trailers, 0);
   for (size_t block = 0; block < chunk.get_block_count(); ++block) {
     const size_t upcoming_block = std::min(block + kPrefetchBlockCount, chunk.get_block_count() - 1);
-    prefetch_groups<kFineGroupCount>(&chunk.get_groups(0)[upcoming_block * kFineGroupCount]);
-    BlockRegisters<1, 1>::prefetch_sketches(chunk, upcoming_block);
+    prefetch_sketches<0, 1>(chunk, upcoming_block);
+    prefetch_sketches<1, 1>(chunk, upcoming_block);
     Ints scores[kPartCount];
     BlockRegisters<1, 1>(chunk, block).compute_scores(batch, 0, &row_scores[block], scores);
     std::memcpy(&row_scores[block], scores, sizeof(scores));

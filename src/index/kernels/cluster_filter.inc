@@ -32,22 +32,6 @@ constexpr size_t kMaxPairCount = FilterWorkspace::kMaxPairCount;
   return count;
 }
 
-// Returns one bit per lane in which any of kBlockCount blocks has a row that has to be examined further.
-template <size_t kBlockCount>
-[[DRIFTLESS_KERNEL, gnu::always_inline]] inline uint16_t compute_row_mask(Ints min_score, const Ints* scores) {
-  uint32_t mask = 0;
-#pragma GCC unroll 4
-  for (size_t part = 0; part < kPartCount; ++part) {
-    Ints max_scores = scores[part];
-#pragma GCC unroll 4
-    for (size_t block = 1; block < kBlockCount; ++block) {
-      max_scores = select_maximum(max_scores, scores[block * kPartCount + part]);
-    }
-    mask |= compare_at_most(min_score, max_scores) << (part * kWidth);
-  }
-  return mask;
-}
-
 // Returns the blocks that share a row mask in a stage: those of a pair in the next.
 constexpr size_t get_mask_block_count(size_t stage) {
   return stage + 1 == kStageCount ? 1 : kPairBlockCounts[stage + 1];
@@ -104,24 +88,27 @@ template <size_t kStage>
   size_t index = 0;
   for (size_t run = 0; run < run_count; ++run) {
     if (run + kPrefetchRunCount<kStage> < run_count) {
-      StageRegisters<kStage>::prefetch_sketches(chunk, pairs[run_ends[run + kPrefetchRunCount<kStage>] - 1] >> kBlockShift);
+      prefetch_sketches<kStage, kPairBlockCounts[kStage]>(chunk, pairs[run_ends[run + kPrefetchRunCount<kStage>] - 1] >> kBlockShift);
     }
     stream.stop_at_end();
     const StageRegisters<kStage> registers(chunk, pairs[index] >> kBlockShift);
     const size_t end = run_ends[run];
     do {
       const size_t query = pairs[index] & kQueryBits;
-      const size_t slot = kStage < 2 ? query : queries.stages[kStage].slots[query];
-      Ints scores[kBlockCount * kPartCount];
       if constexpr (kStage == 0) {
-        registers.compute_scores(queries, query, scores);
+        static_assert(2 * kMaskBlockCount == kTileBlockCount);
+        const std::array<uint16_t, 2> halves = registers.test_halves(queries, query);
+        row_masks[index] = halves[0];
+        row_masks[kMaskBlockCount * kMaxPairCount + index] = halves[1];
       } else {
+        const size_t slot = kStage == 1 ? query : queries.stages[kStage].slots[query];
+        Ints scores[kBlockCount * kPartCount];
         registers.compute_scores(queries, slot, &sums[kStage == 1 ? index * kBlockCount : sum_indexes[index]], scores);
-      }
-      const Ints min_score = broadcast(kStage == 0 ? &queries.min_scores[query] : &queries.stages[kStage].min_scores[slot]);
+        const Ints min_score = broadcast(&queries.stages[kStage].min_scores[slot]);
 #pragma GCC unroll 4
-      for (size_t block = 0; block < kBlockCount; block += kMaskBlockCount) {
-        row_masks[block * kMaxPairCount + index] = compute_row_mask<kMaskBlockCount>(min_score, &scores[block * kPartCount]);
+        for (size_t block = 0; block < kBlockCount; block += kMaskBlockCount) {
+          row_masks[block * kMaxPairCount + index] = compute_row_mask<kMaskBlockCount>(min_score, &scores[block * kPartCount]);
+        }
       }
       stream.advance();
     } while (++index < end);
@@ -223,7 +210,7 @@ template <size_t kStage>
     if (const std::span pairs(workspace.pairs[kStage].data(), pair_count); !pairs.empty()) {
       run_count = find_runs(pairs, workspace.run_ends.data());
       for (size_t run = 0; run < std::min(run_count, kPrefetchRunCount<kStage>); ++run) {
-        StageRegisters<kStage>::prefetch_sketches(chunk, pairs[workspace.run_ends[run] - 1] >> kBlockShift);
+        prefetch_sketches<kStage, kPairBlockCounts[kStage]>(chunk, pairs[workspace.run_ends[run] - 1] >> kBlockShift);
       }
       if constexpr (kStage > 1) {
         sketch_later_stage<kStage>(axes, find_queries(pairs, workspace.queries.size), workspace.queries);
@@ -239,7 +226,7 @@ template <size_t kStage>
 
 // Streams those stages of next_chunk of which most blocks will probably be needed.
 inline void start_stream(const SketchChunk& next_chunk, size_t first_pair_count, FilterWorkspace& workspace) {
-  constexpr float kMinStreamedShare = 0.6F;
+  constexpr float kMinStreamedShare = 0.4F;
   size_t stage = 0;
   while (stage < kStageCount && workspace.needed_shares[stage] > kMinStreamedShare) {
     ++stage;

@@ -64,7 +64,9 @@ struct SketchBatch {
 
   // Stage 0. Groups are signed bytes.
   std::array<BatchArray<int32_t>, kFineGroupCount> fine_groups{};
-  BatchArray<int32_t> masked_group{};  // The last fine group without the residual norm, for stage 1.
+  // Without a byte dot product instruction, the fine bytes of queries are even, and these are their halves.
+  std::array<BatchArray<int32_t>, kFineGroupCount> divided_groups{};
+  BatchArray<int32_t> masked_group{};  // The last of those without the residual norm, for stage 1.
   BatchArray<int32_t> min_scores{};
   BatchArray<int32_t> max_box_distances{};
 

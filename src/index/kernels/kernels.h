@@ -1,4 +1,4 @@
-// The inner loops of searching and of building layouts. Every instruction set gives identical results.
+// The inner loops of searching and of building layouts. Every instruction set gives the same distances.
 #pragma once
 
 #include <span>

@@ -38,10 +38,21 @@ Ints finish_nibble_products(Ints partial_sums) {
   return partial_sums;
 }
 
+constexpr int kQueryDivisor = 1;
+
+Ints add_fine_products(Ints sums, Ints unsigned_bytes, Ints divided_bytes) {
+  return add_products(sums, unsigned_bytes, divided_bytes);
+}
+
 constexpr bool kAreBroadcastProductsBiased = true;
 
 Ints add_broadcast_products(Ints sums, Ints biased_bytes, const int8_t* signed_bytes) {
   return add_products(sums, biased_bytes, broadcast(signed_bytes));
+}
+
+Ints add_squares(Ints sums, UnsignedShorts values) {
+  const auto squares = UnsignedInts(values * values);
+  return sums + Ints((squares & 0xFFFF) + (squares >> 16));
 }
 
 Ints shift_right(Ints values, const int32_t* bit_count) {
@@ -97,6 +108,7 @@ void scan_rows(const RowRange& rows, std::span<const QueryPanel> panels, const L
   }
 }
 
+#define DRIFTLESS_TILE_SCORES "index/kernels/tile_scores.inc"
 #include "index/kernels/shared_kernels.inc"
 
 }  // namespace

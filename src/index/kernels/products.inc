@@ -1,19 +1,45 @@
 // The kernels that multiply whole codes. See vectors.inc.
 
-[[DRIFTLESS_KERNEL]] void compute_distances(std::span<const CodePair> pairs, int32_t* distances) {
-  constexpr size_t kPrefetchCodeCount = 48;
-  for (size_t index = 0; index < pairs.size() + kPrefetchCodeCount; ++index) {
-    if (index < pairs.size()) {
-      prefetch_code(*pairs[index].row);
+constexpr size_t kPrefetchCodeCount = 48;
+
+// Returns the sums of adjacent lanes of left, and then those of right.
+template <size_t... kLanes>
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline Ints add_adjacent_lanes(Ints left, Ints right, std::index_sequence<kLanes...> /*lanes*/) {
+  return __builtin_shufflevector(left, right, (2 * kLanes)...) + __builtin_shufflevector(left, right, (2 * kLanes + 1)...);
+}
+
+// Returns the distances of the kCount pairs from first on, each spread over kWidth / kCount lanes. The last
+// pair stands in for missing ones.
+template <size_t kCount>
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline Ints compute_partial_distances(std::span<const CodePair> pairs, size_t first) {
+  if constexpr (kCount > 1) {
+    return add_adjacent_lanes(compute_partial_distances<kCount / 2>(pairs, first),
+                              compute_partial_distances<kCount / 2>(pairs, first + kCount / 2), std::make_index_sequence<kWidth>());
+  } else {
+    prefetch_code(*pairs[std::min(first + kPrefetchCodeCount, pairs.size() - 1)].row);
+    const auto [row, query] = pairs[std::min(first, pairs.size() - 1)];
+    Ints sums = {};
+#pragma GCC unroll 8
+    for (size_t offset = 0; offset < kDimensionCount; offset += sizeof(Ints)) {
+      const auto left = UnsignedBytes(load_list(&row->components[offset]));
+      const auto right = UnsignedBytes(load_list(&query->components[offset]));
+      const auto differences = UnsignedShorts(select_maximum(left, right) - select_minimum(left, right));
+      sums = add_squares(add_squares(sums, differences & 0xFF), differences >> 8);
     }
-    if (index >= kPrefetchCodeCount) {
-      const auto [row, query] = pairs[index - kPrefetchCodeCount];
-      int32_t distance = 0;
-      for (size_t dimension = 0; dimension < kDimensionCount; ++dimension) {
-        const auto difference = static_cast<int16_t>(row->components[dimension] - query->components[dimension]);
-        distance += difference * difference;
-      }
-      distances[index - kPrefetchCodeCount] = distance;
+    return sums;
+  }
+}
+
+[[DRIFTLESS_KERNEL]] void compute_distances(std::span<const CodePair> pairs, int32_t* distances) {
+  for (const CodePair& pair : pairs.first(std::min(kPrefetchCodeCount, pairs.size()))) {
+    prefetch_code(*pair.row);
+  }
+  for (size_t first = 0; first < pairs.size(); first += kWidth) {
+    const Ints values = compute_partial_distances<kWidth>(pairs, first);
+    if (first + kWidth <= pairs.size()) {
+      store_list(values, distances + first);
+    } else {
+      std::memcpy(distances + first, &values, (pairs.size() - first) * sizeof(int32_t));
     }
   }
 }

@@ -54,7 +54,7 @@ template <size_t kStage>
 [[DRIFTLESS_KERNEL]] void sketch_rows(ClusterAxes& axes, SketchBatch& batch, RowSketch* rows) {
   for (size_t part = 0; part * kWidth < batch.size; ++part) {
     const size_t lane_count = std::min(kWidth, batch.size - part * kWidth);
-    sketch_fine_stage(axes, batch, part);
+    sketch_fine_stage<1>(axes, batch, part);
     Ints groups[get_first_stored_group(kStageCount)] = {};
     for (size_t group = 0; group < kFineGroupCount; ++group) {
       groups[group] = load(batch.fine_groups[group], part) ^ kBiasBits;

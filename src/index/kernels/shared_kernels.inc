@@ -3,6 +3,7 @@
 #include "index/kernels/sketching.inc"
 #include "index/kernels/row_packing.inc"
 #include "index/kernels/block_scores.inc"
+#include DRIFTLESS_TILE_SCORES
 #include "index/kernels/cluster_filter.inc"
 
 constexpr Kernels kKernels = {scan_rows,   compute_distances,  multiply_rows, find_nearest_rows,

@@ -11,18 +11,22 @@ constexpr float kResidualShift = 127;
   return __builtin_convertvector(values, Ints);
 }
 
+// In these functions, bytes are multiples of kStep.
+template <int kStep = 1>
 [[DRIFTLESS_KERNEL]] inline Floats clamp_to_bytes(Floats values) {
-  return select_minimum(select_maximum(values, Floats{} - 127), Floats{} + 127);
+  constexpr float kLimit = 128 - kStep;
+  return select_minimum(select_maximum(values, Floats{} - kLimit), Floats{} + kLimit);
 }
 
 // Returns the nearest signed bytes, in the lowest bits. Adds the square of each error, clamping included.
+template <int kStep = 1>
 [[DRIFTLESS_KERNEL]] inline Ints round_to_bytes(Floats values, Floats clamped_values, Floats& squared_errors) {
-  // Adding this leaves the nearest integer in the low bits of the mantissa.
-  constexpr float kRoundingTerm = 0x1.8p23F;
-  const Floats shifted = clamped_values + kRoundingTerm;
+  // Adding this leaves the nearest multiple, divided by kStep, in the low bits of the mantissa.
+  constexpr float kRoundingTerm = 0x1.8p23F * kStep;
+  const Floats shifted = (kStep == 1 ? clamped_values : clamp_to_bytes<kStep>(clamped_values)) + kRoundingTerm;
   const Floats errors = values - (shifted - kRoundingTerm);
   squared_errors += errors * errors;
-  return Ints(shifted) & 0xFF;
+  return Ints(UnsignedInts(shifted) * kStep) & 0xFF;
 }
 
 [[DRIFTLESS_KERNEL]] inline Ints make_trailers(Ints residuals, Ints packing_errors, Ints high_norms, Ints low_norms) {
@@ -59,11 +63,12 @@ struct SketchSummary {
   Floats errors;  // Upper bounds of the norm of the rounding error.
 };
 
+template <int kStep = 1>
 [[DRIFTLESS_KERNEL, gnu::always_inline]] inline SketchSummary summarize_sketches(const SketchInputs& inputs, size_t part) {
   constexpr float kNormMargin = 0.99999F;
   const Floats residuals = clamp_to_bytes(compute_square_roots(select_maximum(load(inputs.squared_residuals, part), Floats{})) - kResidualShift);
   Floats squared_errors = load(inputs.fine_squared_errors, part);
-  const Ints bytes = round_to_bytes(residuals, residuals, squared_errors) << 24 >> 24;
+  const Ints bytes = round_to_bytes<kStep>(residuals, residuals, squared_errors) << 24 >> 24;
   return {bytes, load(inputs.fine_squared_norms, part) + bytes * bytes + truncate_floats(load(inputs.packed_squared_norms, part) * kNormMargin),
           compute_square_roots(squared_errors) + load(inputs.arithmetic_errors, part)};
 }
@@ -80,6 +85,7 @@ struct SketchSummary {
   return (sketches.squared_norms + 2 * kCodeBias * (load(inputs.fine_sums, part) + sketches.residual_bytes) - limits) >> 1;
 }
 
+template <int kStep>
 [[DRIFTLESS_KERNEL]] inline void sketch_fine_stage(const ClusterAxes& axes, SketchBatch& batch, size_t part) {
   // Covers the float32 error of a sketch, relative to its norm. Most arises in the residual norm, where
   // kMinResidualShare (cluster_axes.cpp) keeps it below 1.2e-4.
@@ -107,7 +113,7 @@ struct SketchSummary {
       const Floats values = to_floats(products[axis]) * axes.scales[axis];
       squares += values * values;
       const Floats clamped = clamp_to_bytes(axis == 0 ? values + axes.first_offset : values);
-      bytes |= round_to_bytes(clamped, clamped, squared_errors) << (byte * 8);
+      bytes |= round_to_bytes<kStep>(clamped, clamped, squared_errors) << (byte * 8);
     }
     store(bytes, batch.fine_groups[group], part);
     biased_products = add_products(biased_products, bytes ^ kBiasBits, bytes);
@@ -122,9 +128,12 @@ struct SketchSummary {
   store(Floats{}, inputs.packed_squared_norms, part);
   store(Floats{}, inputs.product_errors, part);
 
-  const SketchSummary sketches = summarize_sketches(inputs, part);
-  store(bytes, batch.masked_group, part);
+  const SketchSummary sketches = summarize_sketches<kStep>(inputs, part);
   store(bytes | sketches.residual_bytes << 24, batch.fine_groups.back(), part);
+  for (size_t group = 0; group < kFineGroupCount; ++group) {
+    store(Ints(Bytes(load(batch.fine_groups[group], part)) >> (kStep / 2)), batch.divided_groups[group], part);
+  }
+  store(load(batch.divided_groups.back(), part) & 0xFFFFFF, batch.masked_group, part);
   const Ints limits = compute_limits(inputs, part, sketches.errors + axes.max_errors[0]);
   store(compute_min_scores(inputs, part, sketches, limits), batch.min_scores, part);
   const Ints is_used = get_lane_numbers() + static_cast<int32_t>(part * kWidth) < static_cast<int32_t>(batch.size);
@@ -199,7 +208,7 @@ template <size_t kStage>
     queries.slot_count = 0;
   }
   for (size_t part = 0; part * kWidth < batch.size; ++part) {
-    sketch_fine_stage(axes, batch, part);
+    sketch_fine_stage<kQueryDivisor>(axes, batch, part);
     sketch_packed_stage<1>(axes, batch.inputs, part, batch.stages[1], part * kWidth);
   }
 }

@@ -3,11 +3,13 @@
 // files, which are written once in these terms.
 //
 //   add_products(sums, unsigned_bytes, signed_bytes)   adds the dot product of each lane's four bytes
+//   add_fine_products(...)                             the same for signed bytes divided by kQueryDivisor
 //   add_saturated_products(...)                        the same for bytes that are not negative, or less
 //   add_nibble_products(partial_sums, nibbles, signed_bytes)   the same for up to kMaxNibbleGroupCount groups
 //   finish_nibble_products(partial_sums)               returns the sums, unchanged if kAreNibbleSumsFinal
 //   add_broadcast_products(sums, biased_bytes, &four_signed_bytes)   with or without the bias, as
 //                                                      kAreBroadcastProductsBiased says; no signed byte is -128
+//   add_squares(sums, shorts)                          adds the squares of each lane's two values, up to 255
 //   compare_at_most(left, right)                       returns one bit per lane
 //   compute_square_roots(values)
 //   load_unsigned_shorts(values)

@@ -81,6 +81,29 @@ void RowVerifier::flush_lists() {
   lists_.clear();
 }
 
+void RowVerifier::compare_rows(SearchShare& share, uint32_t segment, const RowBitmap& rows) {
+  const BiasedCode* codes = &share.search->segments[segment]->segment->get_code(0);
+  const auto offer_pairs = [&](size_t pair_count) {
+    std::array<int32_t, kCapacity> distances;
+    kernels_.compute_distances({pairs_.data(), pair_count}, distances.data());
+    const int32_t max_distance = share.search->collector.get_max_distance();
+    for (size_t index = 0; index < pair_count; ++index) {
+      if (distances[index] <= max_distance) {
+        share.offer_row(distances[index], {segment, static_cast<uint32_t>(pairs_[index].row - codes)});
+      }
+    }
+    share.cost += kComparisonCost * pair_count;
+  };
+  size_t count = 0;
+  rows.visit_rows([&, codes, query = &share.search->code](uint32_t row) {
+    pairs_[count] = {&codes[row], query};
+    if (++count == kCapacity) {
+      offer_pairs(std::exchange(count, 0));
+    }
+  });
+  offer_pairs(count);
+}
+
 void RowVerifier::flush_rows() {
   select_rows();
   std::array<int32_t, kCapacity> distances;

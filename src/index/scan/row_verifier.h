@@ -50,6 +50,9 @@ class RowVerifier {
     }
   }
 
+  // Offers rows of one segment to share at once. Requires that no added row is pending.
+  void compare_rows(SearchShare& share, uint32_t segment, const RowBitmap& rows);
+
   // Offers all added rows to their shares.
   void flush_rows();
 

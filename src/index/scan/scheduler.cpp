@@ -21,9 +21,10 @@ constexpr WorkCost kBaseAllowance = milliseconds(3);
 constexpr size_t kRowsPerAllowanceNanosecond = 2;
 // Covers encoding the hit and reading its text.
 constexpr WorkCost kHitCost = microseconds(8);
+constexpr WorkCost kFilterByteCost{50};
 
 // Beside ordinary searches, the expensive ones get one part in this many of the threads' time.
-constexpr int kExpensiveShareDivisor = 16;
+constexpr int kExpensiveShareDivisor = 20;
 constexpr WorkCost kMaxExpensiveBudget = milliseconds(4);
 // The expensive searches that run at once, beside ordinary ones and without them.
 constexpr size_t kContendedRunnableCount = 4;
@@ -41,8 +42,10 @@ std::optional<Error> check_abandonment(const ScheduledSearch& search, TimePoint 
   return std::nullopt;
 }
 
-WorkCost get_hit_cost(const Search& search) {
-  return kHitCost * std::min<int64_t>(search.query.k, search.row_count);
+// Returns the cost of parsing the filter and of returning the hits.
+WorkCost estimate_fixed_cost(const Search& search) {
+  return kHitCost * std::min<int64_t>(search.query.k, search.row_count) +
+         kFilterByteCost * (search.query.filter_text ? std::ssize(*search.query.filter_text) : 0);
 }
 
 // Returns one member's share of reading the sector, plus about the most that its bounds can cost.
@@ -65,6 +68,7 @@ ScheduledSearch::ScheduledSearch(std::shared_ptr<Submission> owner, size_t index
       allowance(kBaseAllowance + WorkCost(search.row_count / kRowsPerAllowanceNanosecond)) {}
 
 void ScheduledSearch::deliver_result() {
+  error = error ? error : search.filter_error;
   submission->on_result(query_index, error ? tl::unexpected(*error) : search.collector.make_hits());
 }
 
@@ -146,7 +150,7 @@ void Scheduler::admit_search(TimePoint now) {
   ScheduledSearch& search = *active_.emplace_back(std::move(waiting_.front()));
   waiting_.pop_front();
   search.error = check_abandonment(search, now);
-  charge_search(search, get_hit_cost(search.search));
+  charge_search(search, estimate_fixed_cost(search.search));
   advance_search(search);
 }
 
@@ -226,7 +230,7 @@ void Scheduler::advance_search(ScheduledSearch& search) {
   finished_.push_back(std::move(*position));
   active_.erase(position);
   if (std::erase(expensive_, &search) > 0 && !search.error) {
-    spend_expensive_budget(get_hit_cost(search.search));
+    spend_expensive_budget(estimate_fixed_cost(search.search));
   }
 }
 

@@ -48,9 +48,6 @@ Search::Search(IndexQuery index_query, std::span<const IndexSnapshotPointer> sna
       first_uncovered_rows.push_back({segment, first_row});
     }
   }
-  if (query.filter && !query.filter->conditions.empty()) {
-    filter.emplace(*query.filter, segments);
-  }
 }
 
 }  // namespace driftless

@@ -66,7 +66,7 @@ struct Search {
   // The snapshots must outlive it.
   Search(IndexQuery index_query, std::span<const IndexSnapshotPointer> snapshots);
 
-  // These are immutable.
+  // These are immutable once the search has been planned.
   BiasedCode code;
   int32_t squared_norm;
   IndexQuery query;
@@ -84,6 +84,7 @@ struct Search {
   Phase phase = Phase::kPlanning;
   double accepted_share = 1;  // An estimate, until the filter has its bitmaps.
   size_t next_listed_segment = 0;
+  std::optional<Error> filter_error;
 };
 
 }  // namespace driftless

@@ -8,7 +8,7 @@ namespace {
 using Phase = Search::Phase;
 
 // Fetching one row costs about as much as a pruned search spends on this many.
-constexpr size_t kRowsPerListedRow = 60;
+constexpr size_t kRowsPerListedRow = 40;
 constexpr size_t kMinListedRowCount = 256;
 // Without bitmaps, a search spends about this much on testing rows per hit, divided by the accepted share.
 constexpr double kRowTestNsPerHit = 4000;
@@ -25,13 +25,26 @@ bool needs_late_bitmaps(const Search& search) {
 }
 
 Phase plan_search(Search& search, WorkCost& cost) {
-  if (!search.filter) {
+  IndexQuery& query = search.query;
+  if (query.filter_text) {
+    Result<Filter> filter = parse_filter_text(*query.filter_text);
+    if (!filter) {
+      search.filter_error = filter.error();
+      return Phase::kListed;
+    }
+    query.filter = std::make_shared<const Filter>(std::move(*filter));
+  }
+  if (!query.filter || query.filter->conditions.empty()) {
     return Phase::kSeeding;
   }
-  search.accepted_share = search.filter->estimate_accepted_share(search.row_count, cost);
-  return kRowTestNsPerHit * search.query.k < estimate_bitmap_cost_ns(search) * search.accepted_share
-             ? Phase::kSeeding
-             : Phase::kFiltering;
+  search.filter.emplace(*query.filter, search.segments);
+  const auto are_row_tests_cheaper = [&] {
+    return kRowTestNsPerHit * search.query.k < estimate_bitmap_cost_ns(search) * search.accepted_share;
+  };
+  if (are_row_tests_cheaper()) {
+    search.accepted_share = search.filter->estimate_accepted_share(search.row_count, cost);
+  }
+  return are_row_tests_cheaper() ? Phase::kSeeding : Phase::kFiltering;
 }
 
 Phase build_bitmaps(Search& search, SearchShare& share) {
@@ -50,7 +63,7 @@ Phase build_bitmaps(Search& search, SearchShare& share) {
 Phase list_next_segment(Search& search, SearchShare& share, ScanWorkspace& workspace) {
   const auto segment = static_cast<uint32_t>(search.next_listed_segment++);
   if (const std::optional<RowBitmap>& bitmap = search.filter->get_bitmap(segment)) {
-    bitmap->visit_rows([&](uint32_t row) { workspace.verifier.add_row(share, {segment, row}); });
+    workspace.verifier.compare_rows(share, segment, *bitmap);
   }
   if (search.next_listed_segment < search.segments.size()) {
     return Phase::kListing;

@@ -10,6 +10,8 @@ namespace {
 constexpr int kIdTableBits = 8;
 constexpr size_t kCompactionStepBytes = size_t{128} << 10;
 constexpr size_t kMaxUnmergedTableCount = 256;
+// For TermIndex::plan_merge() in a segment that is not full.
+constexpr double kMinMergeGrowth = 1.5;
 // A segment is compacted when one row in this many is deleted, and one in kCapacityPerDeletion of its
 // capacity. The second condition keeps a small index from being rewritten after every few edits.
 constexpr size_t kRowsPerDeletion = 5;
@@ -168,7 +170,8 @@ std::optional<TermMerge> RowStore::plan_term_merge(bool includes_growing_segment
     if (!includes_growing_segment && !segment->is_full()) {
       continue;
     }
-    if (auto tables = segment->get_term_index()->plan_merge(segment->is_full()); !tables.empty()) {
+    if (auto tables = segment->get_term_index()->plan_merge(segment->is_full() ? 1 : kMinMergeGrowth);
+        !tables.empty()) {
       return TermMerge{segment, std::move(tables)};
     }
   }

@@ -21,11 +21,12 @@ FilterEvaluation::FilterEvaluation(const Filter& filter, const TermIndex& index,
 
 void FilterEvaluation::run_step(WorkCost& cost) {
   if (next_row_ >= index_.get_first_buffered_row()) {
+    const uint32_t end_row = index_.find_buffered_run_end(next_row_, row_count_);
     if (index_.matches_filter(filter_, next_row_, cost)) {
-      get_accepted_rows().insert(next_row_);
-      ++accepted_row_count_;
+      get_accepted_rows().insert_range(next_row_, end_row);
+      accepted_row_count_ += end_row - next_row_;
     }
-    ++next_row_;
+    next_row_ = end_row;
     return;
   }
   const TermIndex::Part& part = index_.get_parts()[part_index_];

@@ -14,7 +14,8 @@ class FilterEvaluation {
   FilterEvaluation(const Filter& filter, const TermIndex& index, uint32_t row_count);
 
   bool is_finished() const { return next_row_ == row_count_; }
-  // Looks up or applies one condition in one table, or tests one buffered row. Requires !is_finished().
+  // Looks up or applies one condition in one table, or tests one run of buffered rows. Requires
+  // !is_finished().
   void run_step(WorkCost& cost);
 
   // These require is_finished(). They include deleted rows.

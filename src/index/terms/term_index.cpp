@@ -8,8 +8,6 @@ namespace {
 constexpr size_t kMaxBufferedBytes = size_t{256} << 10;
 // Bounds the time of one merge, and of evaluating one condition on one table.
 constexpr size_t kMaxMergeInputBytes = size_t{16} << 20;
-// In a segment that still grows, this many tables of similar size are merged.
-constexpr size_t kMergeFanIn = 8;
 
 constexpr WorkCost kRowAccessCost{200};
 constexpr WorkCost kTermAccessCost{25};
@@ -101,9 +99,16 @@ bool TermIndex::matches_filter(const Filter& filter, uint32_t row, WorkCost& cos
   });
 }
 
-std::vector<TermTable::Pointer> TermIndex::plan_merge(bool is_segment_full) const {
-  const size_t min_table_count = is_segment_full ? 2 : kMergeFanIn;
-  for (size_t first = 0; first + min_table_count <= parts_.size(); ++first) {
+uint32_t TermIndex::find_buffered_run_end(uint32_t row, uint32_t row_count) const {
+  const RowTermsPointer& terms = (*buffer_)[row - first_buffered_row_];
+  while (row < row_count && (*buffer_)[row - first_buffered_row_] == terms) {
+    ++row;
+  }
+  return row;
+}
+
+std::vector<TermTable::Pointer> TermIndex::plan_merge(double min_growth) const {
+  for (size_t first = 0; first + 1 < parts_.size(); ++first) {
     std::vector<TermTable::Pointer> tables;
     size_t size_bytes = 0;
     size_t row_count = 0;
@@ -115,9 +120,7 @@ std::vector<TermTable::Pointer> TermIndex::plan_merge(bool is_segment_full) cons
       row_count += part.table->get_row_count();
       tables.push_back(part.table);
     }
-    // The second condition bounds how often a row is rewritten.
-    if (tables.size() >= min_table_count &&
-        (is_segment_full || row_count >= kMergeFanIn / 2 * tables.front()->get_row_count())) {
+    if (tables.size() > 1 && static_cast<double>(row_count) >= min_growth * tables.front()->get_row_count()) {
       return tables;
     }
   }

@@ -34,9 +34,12 @@ class TermIndex {
   // The same for all rows, which is much faster. row_count is that of the SegmentView that holds this index.
   std::vector<uint64_t> compute_group_keys(std::string_view field, uint32_t row_count, WorkCost& cost) const;
   bool matches_filter(const Filter& filter, uint32_t row, WorkCost& cost) const;
+  // Returns the first row after a buffered row that does not share its terms, or row_count.
+  uint32_t find_buffered_run_end(uint32_t row, uint32_t row_count) const;
 
-  // Returns consecutive tables that should be concatenated, or none.
-  std::vector<TermTable::Pointer> plan_merge(bool is_segment_full) const;
+  // Returns consecutive tables that should be concatenated, or none. Together they have at least min_growth
+  // times the rows of the first, which bounds how often a row is rewritten.
+  std::vector<TermTable::Pointer> plan_merge(double min_growth) const;
 
  private:
   friend class TermIndexWriter;

@@ -3,11 +3,9 @@
 namespace driftless {
 
 Result<std::vector<IndexQuery>> decode_scan_queries(const proto::ScanRequest& request) {
-  std::vector<std::shared_ptr<const Filter>> filters = {nullptr};
+  std::vector<std::shared_ptr<const std::string>> filters = {nullptr};
   for (const std::string& text : request.filters()) {
-    Result<Filter> filter = parse_filter_text(text);
-    DRIFTLESS_RETURN_IF_ERROR(filter);
-    filters.push_back(std::make_shared<const Filter>(std::move(*filter)));
+    filters.push_back(std::make_shared<const std::string>(text));
   }
   std::vector<IndexQuery> queries;
   queries.reserve(request.queries_size());
@@ -19,7 +17,7 @@ Result<std::vector<IndexQuery>> decode_scan_queries(const proto::ScanRequest& re
                         message.filter_number(), request.filters_size());
     }
     IndexQuery& query = queries.emplace_back(
-        IndexQuery{.code = *code, .k = message.k(), .filter = filters[message.filter_number()]});
+        IndexQuery{.code = *code, .k = message.k(), .filter_text = filters[message.filter_number()]});
     if (message.has_max_distance()) {
       query.max_distance = message.max_distance();
     }

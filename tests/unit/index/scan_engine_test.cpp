@@ -28,13 +28,13 @@ FutureHits submit_query(ScanEngine& engine, std::vector<IndexSnapshotPointer> sn
 // Occupies the only thread of an engine until the returned promise is set.
 std::promise<void> block_engine(ScanEngine& engine) {
   std::promise<void> release;
-  std::promise<void> blocked;
-  std::future<void> is_blocked = blocked.get_future();
-  engine.submit_batch({}, {{}}, TimePoint::max(),
-                      [blocked = std::move(blocked), released = release.get_future()](QueryResults) mutable {
-                        blocked.set_value();
-                        released.wait();
-                      });
+  const auto blocked = std::make_shared<std::promise<void>>();
+  const std::future<void> is_blocked = blocked->get_future();
+  engine.submit({}, {{}}, TimePoint::max(),
+                [blocked, released = release.get_future()](size_t, const Result<IndexHits>&) {
+                  blocked->set_value();
+                  released.wait();
+                });
   is_blocked.wait();
   return release;
 }
@@ -131,6 +131,23 @@ TEST(ScanEngineTest, rejects_invalid_queries) {
   EXPECT_EQ(engine.search({}, {{.code = {-128}}}).error().code, ErrorCode::kInvalidArgument);
 }
 
+TEST(ScanEngineTest, parses_filter_text_and_fails_only_the_query_with_a_malformed_one) {
+  MirroredIndex mirrored;
+  mirrored.put("a", Code{}, R"({"part":1})");
+  mirrored.put("b", Code{}, R"({"part":2})");
+  mirrored.index.publish();
+  ScanEngine engine({});
+  const auto submit_filter = [&](const char* text) {
+    return submit_query(engine, {mirrored.index.get_snapshot()},
+                        {.filter_text = std::make_shared<std::string>(text)});
+  };
+  FutureHits malformed = submit_filter(R"({"part":)");
+  const IndexHits hits = submit_filter(R"({"part":2})").get().value();
+  EXPECT_EQ(malformed.get().error().code, ErrorCode::kInvalidArgument);
+  ASSERT_EQ(hits.size(), 1);
+  EXPECT_EQ(hits[0].id, "b");
+}
+
 TEST(ScanEngineTest, drops_expired_submission) {
   ScanEngine engine({});
   EXPECT_EQ(submit_query(engine, {}, {}, Clock::now() - milliseconds(1)).get().error().code,
@@ -142,11 +159,9 @@ TEST(ScanEngineTest, refuses_while_overloaded_and_recovers) {
   std::promise<void> release = block_engine(engine);
   FutureHits waiting = submit_query(engine, {}, {});
   std::this_thread::sleep_for(milliseconds(3));
-  EXPECT_GE(engine.get_queueing_delay(), milliseconds(3));
   EXPECT_EQ(engine.search({}, {{}}).error().code, ErrorCode::kOverloaded);
   release.set_value();
   EXPECT_TRUE(waiting.get().has_value());
-  EXPECT_EQ(engine.get_queueing_delay(), Duration::zero());
   EXPECT_TRUE(engine.search({}, {{}}).has_value());
 }
 

@@ -26,9 +26,9 @@ RowTerms generate_terms(std::mt19937& random) {
                                    random() % 30, 1 + random() % 9, tags));
 }
 
-void merge_tables(TermIndexWriter& writer, bool is_segment_full) {
-  for (auto tables = writer.get_index()->plan_merge(is_segment_full); !tables.empty();
-       tables = writer.get_index()->plan_merge(is_segment_full)) {
+void merge_tables(TermIndexWriter& writer, double min_growth) {
+  for (auto tables = writer.get_index()->plan_merge(min_growth); !tables.empty();
+       tables = writer.get_index()->plan_merge(min_growth)) {
     writer.replace_tables(tables, TermTable::concatenate_tables(tables));
   }
 }
@@ -79,14 +79,14 @@ TEST_P(TermRunTest, every_version_equals_filter_on_each_row) {
       writer.flush_buffer();
     }
     if (rows.size() % 4000 == 0) {
-      merge_tables(writer, /*is_segment_full=*/false);
+      merge_tables(writer, 4);
     }
     if (rows.size() == 5 || rows.size() == 1000 || rows.size() == 9001) {
       versions.emplace_back(writer.get_index(), rows.size());
     }
   }
   writer.flush_buffer();
-  merge_tables(writer, /*is_segment_full=*/true);
+  merge_tables(writer, 1);
   EXPECT_EQ(writer.get_index()->get_parts().size(), 1);
   versions.emplace_back(writer.get_index(), rows.size());
   for (const auto& [index, row_count] : versions) {
