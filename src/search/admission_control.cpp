@@ -12,6 +12,10 @@ namespace {
 constexpr double kMaxMedianShare = 0.75;
 constexpr double kMinMedianShare = 0.42;
 constexpr double kHeavyRefusalShare = 0.35;
+// Scans share passes, so throughput grows with latency. While few searches come near the target, a lower
+// limit would only waste capacity.
+constexpr double kLateShare = 0.85;
+constexpr double kMaxLateFraction = 0.02;
 constexpr double kRefusalSmoothingWeight = 0.2;
 // A few closed-loop clients are never refused, however slow their searches are.
 constexpr size_t kMinClusterLimit = 128;
@@ -50,6 +54,7 @@ void AdmissionControl::release(TimePoint now, std::optional<Duration> latency) {
   if (latency) {
     ++interval_.sample_count;
     interval_.slow_count += *latency > get_median_target() ? 1 : 0;
+    interval_.late_count += *latency > kLateShare * target_latency_ ? 1 : 0;
   }
   if (interval_.release_count >= kMinSampleCount && now - interval_.start_time >= get_median_target() / 2) {
     finish_interval(now);
@@ -60,7 +65,9 @@ void AdmissionControl::finish_interval(TimePoint now) {
   const Interval interval = std::exchange(interval_, {.start_time = now});
   const double sustainable_count =
       static_cast<double>(interval.sample_count) * (get_median_target() / (now - interval.start_time));
-  const bool is_slow = 2 * interval.slow_count > interval.sample_count;
+  const bool is_slow = 2 * interval.slow_count > interval.sample_count &&
+                       static_cast<double>(interval.late_count) >
+                           kMaxLateFraction * static_cast<double>(interval.sample_count);
   congested_interval_count_ =
       is_slow && interval.arrival_count > interval.release_count ? congested_interval_count_ + 1 : 0;
   if (!is_slow) {

@@ -28,7 +28,8 @@ class AdmissionControl {
     size_t arrival_count = 0;
     size_t release_count = 0;
     size_t sample_count = 0;
-    size_t slow_count = 0;
+    size_t slow_count = 0;  // Above the median's target.
+    size_t late_count = 0;  // Near or above the target latency.
     size_t refusal_count = 0;
   };
 

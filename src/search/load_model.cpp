@@ -66,11 +66,9 @@ Duration PeerLoad::get_latency(TimePoint now) const {
   return std::max(Duration(std::llround(ticks)), get_unresponsive_latency(now));
 }
 
-Duration PeerLoad::estimate_latency(TimePoint now, size_t unit_count) const {
-  // A request that is larger than the peer's usual load must not look slower there than on a busy peer.
-  const double usual_unit_count =
-      std::max(concurrent_unit_count_.get_value(), static_cast<double>(unit_count));
-  const double relative_load = static_cast<double>(open_unit_count_ + unit_count) / usual_unit_count;
+Duration PeerLoad::estimate_latency(TimePoint now, size_t unit_count, double usual_unit_count) const {
+  const double relative_load = static_cast<double>(open_unit_count_ + unit_count) /
+                               std::max(usual_unit_count, static_cast<double>(unit_count));
   const double factor = std::lerp(relative_load, 1, kFixedLatencyShare);
   return std::max(std::chrono::duration_cast<Duration>(get_latency(now) * factor),
                   get_unresponsive_latency(now));

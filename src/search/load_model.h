@@ -43,8 +43,10 @@ class PeerLoad {
   Duration get_mean_latency() const { return Duration(std::llround(latency_ticks_.get_value())); }
   // Returns the recent mean, or more if the peer is silent or has failed.
   Duration get_latency(TimePoint now) const;
-  // Returns the expected latency of a further request.
-  Duration estimate_latency(TimePoint now, size_t unit_count) const;
+  double get_usual_unit_count() const { return concurrent_unit_count_.get_value(); }
+  // Returns the expected latency of a further request. Peers that are compared need the same
+  // usual_unit_count. By its own, a peer that has been getting little would look overloaded by any request.
+  Duration estimate_latency(TimePoint now, size_t unit_count, double usual_unit_count) const;
   // Whether the peer has had open requests, and has sent nothing, for unusually long.
   bool is_silent(TimePoint now) const;
   // Whether current evidence says that the peer is dead or cut off.

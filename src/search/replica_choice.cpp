@@ -79,14 +79,19 @@ std::vector<NodeAssignment> ReplicaChooser::assign_shards(TimePoint now, const R
   std::vector<Duration> latencies;
   for (const ShardGroup& group : group_shards(routes, shards, choice_ == ReplicaChoice::kSpread)) {
     latencies.clear();
+    double usual_unit_count = 0;
+    for (const uint32_t node : group.nodes) {
+      usual_unit_count = std::max(usual_unit_count, get_load(routes.nodes[node]).get_usual_unit_count());
+    }
     for (const uint32_t node : group.nodes) {
       const PeerLoad& load = get_load(routes.nodes[node]);
       const auto entry = assignments.find(node);
       const size_t shard_count =
           group.shards.size() + (entry == assignments.end() ? 0 : entry->second.shards.size());
       // An aggregator's latency is mostly that of its nodes, whatever this gateway sends it.
-      latencies.push_back(routes.is_aggregation_tier ? load.get_latency(now)
-                                                     : load.estimate_latency(now, shard_count * query_count));
+      latencies.push_back(routes.is_aggregation_tier
+                              ? load.get_latency(now)
+                              : load.estimate_latency(now, shard_count * query_count, usual_unit_count));
       schedule_probe(now, routes.nodes[node]);
     }
     const size_t index = routes.is_aggregation_tier

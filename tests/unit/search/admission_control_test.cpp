@@ -47,7 +47,7 @@ TEST_F(AdmissionControlTest, keeps_throughput_and_bounds_latency_at_twice_the_ca
   simulate(2000, 20, 10);
   const Totals overload = simulate(5000, 20, 10);
   EXPECT_EQ(overload.completed_count, 50000);
-  EXPECT_LE(overload.max_latency, milliseconds(60));
+  EXPECT_LE(overload.max_latency, milliseconds(100));
 
   simulate(500, 8, 10);
   const Totals recovery = simulate(5000, 8, 10);
@@ -58,7 +58,7 @@ TEST_F(AdmissionControlTest, keeps_throughput_and_bounds_latency_at_twice_the_ca
 TEST_F(AdmissionControlTest, cuts_the_queue_early_in_an_overload) {
   simulate(1000, 6, 10);
   EXPECT_LE(simulate(1000, 20, 10).max_latency, milliseconds(230));
-  EXPECT_LE(simulate(400, 20, 10).max_latency, milliseconds(60));
+  EXPECT_LE(simulate(400, 20, 10).max_latency, milliseconds(100));
 }
 
 TEST_F(AdmissionControlTest, refuses_nothing_after_a_short_stall) {
