@@ -14,7 +14,7 @@ constexpr double kMinMedianShare = 0.42;
 constexpr double kHeavyRefusalShare = 0.35;
 // Scans share passes, so throughput grows with latency. While few searches come near the target, a lower
 // limit would only waste capacity.
-constexpr double kLateShare = 0.85;
+constexpr double kLateShare = 0.7;
 constexpr double kMaxLateFraction = 0.02;
 constexpr double kRefusalSmoothingWeight = 0.2;
 // A few closed-loop clients are never refused, however slow their searches are.
@@ -23,7 +23,8 @@ constexpr size_t kMinGatewayLimit = 16;
 constexpr size_t kMinSampleCount = 16;
 constexpr size_t kStandingIntervalCount = 2;
 // The change per interval: slow while the limit is reached, and faster back to kMaxLimit otherwise.
-constexpr double kAdjustmentFactor = 1.03;
+constexpr double kProbingFactor = 1.015;
+constexpr double kDecreaseFactor = 0.94;
 constexpr double kRecoveryFactor = 1.1;
 
 }  // namespace
@@ -71,10 +72,10 @@ void AdmissionControl::finish_interval(TimePoint now) {
   congested_interval_count_ =
       is_slow && interval.arrival_count > interval.release_count ? congested_interval_count_ + 1 : 0;
   if (!is_slow) {
-    limit_ *= interval.refusal_count != 0 ? kAdjustmentFactor : kRecoveryFactor;
+    limit_ *= interval.refusal_count != 0 ? kProbingFactor : kRecoveryFactor;
   } else if (interval.refusal_count != 0) {
     // Searches from before the last cut say nothing about the present limit.
-    limit_ /= static_cast<double>(running_count_) <= limit_ ? kAdjustmentFactor : 1;
+    limit_ *= static_cast<double>(running_count_) <= limit_ ? kDecreaseFactor : 1;
   } else if (congested_interval_count_ >= kStandingIntervalCount) {
     limit_ = std::min(limit_, std::max(sustainable_count, previous_sustainable_count_));
   }
