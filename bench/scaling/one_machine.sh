@@ -15,11 +15,11 @@ while (($# > 0)) && [[ $1 != -- ]]; do
   files+=("$1")
   shift
 done
-corpus=("${files[@]}" --count 2000000)
+corpus=("${files[@]}" --profile mixed --count 2000000)
 
 mkdir "$directory"
 trap '"$driftless" cluster down --directory "$directory/cluster" >&2; rm -r "$directory"' EXIT
-"$driftless" model fit "${files[@]}" --output "$directory/model" >/dev/null
+"$driftless" bench sources "${files[@]}" --profile mixed | "$driftless" model fit - --output "$directory/model" >/dev/null
 TIMEFORMAT='cluster up took %1R s'
 time "$driftless" cluster up --directory "$directory/cluster" --model "$directory/model" --base-port "$port" \
   --shards 400 --replicas 3 --nodes 12 --gateways 2 --node-threads 2 "${cluster_options[@]}" >&2
