@@ -12,8 +12,8 @@
 #include "common/file.h"
 #include "common/json.h"
 #include "embedding/model_builder.h"
-#include "metadata/control_client.h"
-#include "metadata/etcd_client.h"
+#include "membership/control_client.h"
+#include "membership/etcd_client.h"
 #include "proto/admin.pb.h"
 #include "rpc/client.h"
 

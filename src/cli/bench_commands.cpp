@@ -6,7 +6,7 @@
 #include "benchmark/answer_log.h"
 #include "benchmark/benchmark_run.h"
 #include "benchmark/corpus_writer.h"
-#include "cli/client_options.h"
+#include "cli/client/client_options.h"
 #include "cli/commands.h"
 #include "common/file.h"
 #include "common/json.h"

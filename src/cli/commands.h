@@ -1,4 +1,4 @@
-// The command line. Each file of this module registers one group of subcommands.
+// The command line. Each add_ function registers one group of subcommands, and has a file of its own.
 #pragma once
 
 #include "common/result.h"

@@ -6,8 +6,8 @@
 #include "common/random_id.h"
 #include "common/thread_pool.h"
 #include "controller/controller_metrics.h"
-#include "controller/state_report.h"
-#include "metadata/cluster_identity.h"
+#include "controller/coordinator/state_report.h"
+#include "membership/cluster_identity.h"
 
 namespace driftless {
 namespace {

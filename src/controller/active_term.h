@@ -10,8 +10,8 @@
 
 #include "common/mutex.h"
 #include "controller/controller_options.h"
-#include "controller/coordinator.h"
-#include "controller/record_store.h"
+#include "controller/coordinator/coordinator.h"
+#include "controller/etcd/record_store.h"
 #include "proto/admin.pb.h"
 #include "rpc/client.h"
 #include "rpc/server.h"

@@ -1,8 +1,8 @@
 #include "controller/admin_service.h"
 
-#include "controller/lost_nodes.h"
-#include "controller/replica_moves.h"
-#include "controller/upgrade_plan.h"
+#include "controller/planning/lost_nodes.h"
+#include "controller/planning/replica_moves.h"
+#include "controller/planning/upgrade_plan.h"
 
 namespace driftless {
 namespace {

@@ -9,12 +9,12 @@
 #include "common/thread_pool.h"
 #include "controller/admin_service.h"
 #include "controller/controller_metrics.h"
-#include "controller/election.h"
-#include "controller/key_store.h"
+#include "controller/etcd/election.h"
+#include "controller/etcd/key_store.h"
 #include "controller/takeover_monitor.h"
 #include "drift/drift_service.h"
 #include "embedding/model_builder.h"
-#include "metadata/control_client.h"
+#include "membership/control_client.h"
 
 namespace driftless {
 namespace {

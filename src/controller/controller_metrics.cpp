@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "common/metrics.h"
-#include "controller/replica_moves.h"
-#include "metadata/cluster_state.h"
+#include "controller/planning/replica_moves.h"
+#include "membership/cluster_state.h"
 #include "replication/configuration.h"
 
 namespace driftless {

@@ -1,7 +1,7 @@
 // The gauges that describe the whole cluster. Only the active controller has nonzero values.
 #pragma once
 
-#include "controller/cluster_model.h"
+#include "controller/planning/cluster_model.h"
 
 namespace driftless {
 

@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
-#include "controller/coordinator.h"
-#include "metadata/etcd_client.h"
+#include "controller/coordinator/coordinator.h"
+#include "membership/etcd_client.h"
 #include "rpc/credentials.h"
 
 namespace driftless {

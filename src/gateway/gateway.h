@@ -11,7 +11,7 @@
 #include "gateway/aggregator/scan_aggregator.h"
 #include "gateway/api/router.h"
 #include "gateway/search/search_service.h"
-#include "metadata/control_client.h"
+#include "membership/control_client.h"
 
 namespace driftless {
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "drift/drift_service.h"
-#include "metadata/control_client.h"
+#include "membership/control_client.h"
 #include "node/erasure_service.h"
 #include "node/export_service.h"
 #include "node/node_options.h"

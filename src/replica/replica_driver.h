@@ -4,7 +4,7 @@
 #include <deque>
 #include <memory>
 
-#include "metadata/view_store.h"
+#include "membership/view_store.h"
 #include "replica/host_options.h"
 #include "replica/io/node_storage.h"
 #include "replica/io/peer_links.h"

@@ -4,7 +4,7 @@
 #include <fstream>
 
 #include "common/file.h"
-#include "controller/record_format.h"
+#include "controller/etcd/record_format.h"
 #include "storage/text_pack_writer.h"
 #include "unit/storage/storage_fixture.h"
 

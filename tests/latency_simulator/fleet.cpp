@@ -1,6 +1,6 @@
 #include "latency_simulator/fleet.h"
 
-#include "controller/placement.h"
+#include "controller/planning/placement.h"
 #include "latency_simulator/released/released_gateway.h"
 #include "latency_simulator/servers/production_gateway.h"
 

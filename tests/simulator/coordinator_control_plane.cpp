@@ -2,11 +2,11 @@
 
 #include <map>
 
-#include "controller/coordinator.h"
-#include "controller/lost_nodes.h"
-#include "controller/record_format.h"
-#include "metadata/cluster_view.h"
-#include "metadata/report_encoder.h"
+#include "controller/coordinator/coordinator.h"
+#include "controller/etcd/record_format.h"
+#include "controller/planning/lost_nodes.h"
+#include "membership/cluster_view.h"
+#include "membership/report_encoder.h"
 #include "replication/configuration.h"
 #include "simulator/cluster.h"
 

@@ -5,8 +5,8 @@
 #include "cli/backup/export_client.h"
 #include "cli/backup/key_backup.h"
 #include "cli/backup/passage_writer.h"
+#include "cli/client/progress_bar.h"
 #include "cli/commands.h"
-#include "cli/progress_bar.h"
 #include "common/file.h"
 #include "common/json.h"
 

@@ -4,7 +4,7 @@
 #include <optional>
 #include <string>
 
-#include "cli/client_options.h"
+#include "cli/client/client_options.h"
 #include "embedding/model_bundle.h"
 
 namespace driftless {

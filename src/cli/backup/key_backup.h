@@ -1,7 +1,7 @@
 // Saves a cluster's API keys, and installs them in another.
 #pragma once
 
-#include "cli/client_options.h"
+#include "cli/client/client_options.h"
 #include "proto/access.pb.h"
 
 namespace driftless {

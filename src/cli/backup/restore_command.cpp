@@ -1,11 +1,11 @@
 #include <CLI/CLI.hpp>
 
+#include "cli/admin/space_commands.h"
 #include "cli/backup/export_client.h"
 #include "cli/backup/key_backup.h"
 #include "cli/backup/manifest.h"
 #include "cli/commands.h"
-#include "cli/load_files.h"
-#include "cli/space_commands.h"
+#include "cli/passages/load_files.h"
 #include "common/file.h"
 #include "common/json.h"
 #include "security/key_export.h"

@@ -8,9 +8,9 @@
 #include <set>
 #include <thread>
 
-#include "cli/directory_lock.h"
 #include "cli/local_cluster/layout.h"
 #include "cli/local_cluster/readiness.h"
+#include "cli/servers/directory_lock.h"
 #include "common/file.h"
 #include "drift/model_store.h"
 #include "embedding/model_builder.h"

@@ -6,7 +6,7 @@
 
 #include "common/mutex.h"
 #include "gateway/access/key_poller.h"
-#include "metadata/control_client.h"
+#include "membership/control_client.h"
 
 namespace driftless {
 

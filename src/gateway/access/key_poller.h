@@ -5,7 +5,7 @@
 #include <set>
 #include <string>
 
-#include "metadata/cluster_view.h"
+#include "membership/cluster_view.h"
 #include "proto/access.pb.h"
 #include "rpc/client.h"
 

@@ -6,8 +6,8 @@
 #include "common/text.h"
 #include "embedding/model_bundle.h"
 #include "gateway/api/json_fields.h"
-#include "metadata/cluster_state.h"
-#include "metadata/control_client.h"
+#include "membership/cluster_state.h"
+#include "membership/control_client.h"
 #include "proto/admin.pb.h"
 
 namespace driftless {

@@ -2,7 +2,7 @@
 #include "common/metrics.h"
 #include "gateway/access/key_cache.h"
 #include "gateway/api/routes.h"
-#include "metadata/control_client.h"
+#include "membership/control_client.h"
 
 namespace driftless {
 namespace {

@@ -4,7 +4,7 @@
 #include <memory>
 #include <vector>
 
-#include "metadata/cluster_view.h"
+#include "membership/cluster_view.h"
 #include "search/route_table.h"
 
 namespace driftless {

@@ -5,7 +5,7 @@
 #include <set>
 #include <span>
 
-#include "metadata/cluster_view.h"
+#include "membership/cluster_view.h"
 #include "replica/host_options.h"
 #include "replica/io/log_writer.h"
 #include "replica/io/snapshot_transfer.h"

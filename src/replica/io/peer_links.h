@@ -4,7 +4,7 @@
 #include <map>
 #include <string>
 
-#include "metadata/cluster_view.h"
+#include "membership/cluster_view.h"
 #include "replication/replica_actions.h"
 #include "rpc/client.h"
 

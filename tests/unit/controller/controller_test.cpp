@@ -5,12 +5,12 @@
 
 #include "common/blocking.h"
 #include "common/json.h"
-#include "controller/election.h"
-#include "controller/record_format.h"
-#include "controller/record_store.h"
-#include "metadata/control_client.h"
+#include "controller/etcd/election.h"
+#include "controller/etcd/record_format.h"
+#include "controller/etcd/record_store.h"
+#include "membership/control_client.h"
 #include "unit/controller/ideal_replicas.h"
-#include "unit/metadata/etcd_server.h"
+#include "unit/membership/etcd_server.h"
 
 namespace driftless {
 namespace {

@@ -7,10 +7,10 @@
 #include <functional>
 
 #include "common/json.h"
-#include "controller/coordinator.h"
-#include "controller/record_format.h"
-#include "controller/state_report.h"
-#include "metadata/report_encoder.h"
+#include "controller/coordinator/coordinator.h"
+#include "controller/coordinator/state_report.h"
+#include "controller/etcd/record_format.h"
+#include "membership/report_encoder.h"
 #include "unit/controller/ideal_replicas.h"
 
 namespace driftless {

@@ -1,7 +1,7 @@
 // Reports of replicas that follow every configuration at once, for tests of the control plane alone.
 #pragma once
 
-#include "metadata/cluster_view.h"
+#include "membership/cluster_view.h"
 #include "replication/configuration.h"
 
 namespace driftless {

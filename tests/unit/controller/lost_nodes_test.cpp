@@ -1,4 +1,4 @@
-#include "controller/lost_nodes.h"
+#include "controller/planning/lost_nodes.h"
 
 #include <gtest/gtest.h>
 

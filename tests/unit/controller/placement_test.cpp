@@ -1,4 +1,4 @@
-#include "controller/placement.h"
+#include "controller/planning/placement.h"
 
 #include <fmt/core.h>
 #include <gtest/gtest.h>

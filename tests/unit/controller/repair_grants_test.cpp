@@ -1,4 +1,4 @@
-#include "controller/repair_grants.h"
+#include "controller/planning/repair_grants.h"
 
 #include <gmock/gmock.h>
 

@@ -1,8 +1,8 @@
-#include "controller/replica_moves.h"
+#include "controller/planning/replica_moves.h"
 
 #include <gmock/gmock.h>
 
-#include "controller/lost_nodes.h"
+#include "controller/planning/lost_nodes.h"
 #include "unit/controller/coordinator_harness.h"
 
 namespace driftless {

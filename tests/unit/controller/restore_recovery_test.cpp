@@ -1,9 +1,9 @@
-#include "controller/restore_recovery.h"
+#include "controller/planning/restore_recovery.h"
 
 #include <gmock/gmock.h>
 
-#include "controller/replica_moves.h"
-#include "controller/upgrade_plan.h"
+#include "controller/planning/replica_moves.h"
+#include "controller/planning/upgrade_plan.h"
 #include "unit/controller/coordinator_harness.h"
 
 namespace driftless {

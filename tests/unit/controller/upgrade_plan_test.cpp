@@ -1,4 +1,4 @@
-#include "controller/upgrade_plan.h"
+#include "controller/planning/upgrade_plan.h"
 
 #include <gmock/gmock.h>
 

@@ -1,0 +1,82 @@
+#include <CLI/CLI.hpp>
+
+#include "cli/client/controller_requests.h"
+#include "cli/client/progress_bar.h"
+#include "cli/commands.h"
+#include "common/json.h"
+
+namespace driftless {
+namespace {
+
+namespace json = boost::json;
+
+Status wait_for_drain(GatewayClient& client, const std::string& name) {
+  ProgressBar progress("replicas moved");
+  uint64_t initial_count = 0;
+  const Status status = wait_for_state(client, [&](const json::object& state) -> Result<bool> {
+    const json::array& nodes = state.at("nodes").as_array();
+    const auto* node = std::ranges::find_if(
+        nodes, [&](const json::value& entry) { return entry.at("name").as_string() == name; });
+    if (node == nodes.end() || !node->at("draining").as_bool()) {
+      return make_error(ErrorCode::kConflict, "the drain of {} was cancelled", name);
+    }
+    const auto count = node->at("replica_count").to_number<uint64_t>();
+    initial_count = std::max({initial_count, count, uint64_t{1}});
+    progress.update(initial_count - count,
+                    1 - static_cast<double>(count) / static_cast<double>(initial_count));
+    return count == 0;
+  });
+  progress.clear();
+  return status.map([&] { fmt::print("{} hosts no replica, and can be stopped\n", name); });
+}
+
+// Adds a subcommand that sends one request about the named node, and prints the outcome.
+CLI::App& add_node_subcommand(CLI::App& parent, const std::string& command_name, const std::string& help,
+                              const HttpRequest& request_prefix, const std::string& outcome) {
+  CLI::App& command = *parent.add_subcommand(command_name, help);
+  const CLI::Option* name_option = command.add_option("name", "Name of the node")->required();
+  set_client_callback(
+      command, [&command, name_option, request_prefix, outcome](GatewayClient& client) -> Status {
+        const auto name = name_option->as<std::string>();
+        DRIFTLESS_RETURN_IF_ERROR(send_command(
+            client,
+            {.method = request_prefix.method, .target = request_prefix.target + encode_percent(name)}));
+        fmt::print("{} {}\n", name, outcome);
+        std::fflush(stdout);
+        const CLI::Option* wait_flag = command.get_option_no_throw("--wait");
+        return wait_flag != nullptr && *wait_flag ? wait_for_drain(client, name) : Status();
+      });
+  return command;
+}
+
+void add_remove_subcommand(CLI::App& parent) {
+  CLI::App& command = *parent.add_subcommand("remove", "Forget nodes that are drained and stopped, or lost");
+  const auto names = std::make_shared<std::vector<std::string>>();
+  command.add_option("name", *names, "Names of the nodes")->required();
+  const CLI::Option* lost_flag = command.add_flag("--lost")->description(
+      "Declare that their disks are gone for good: no shard waits for them, and their replicas are rebuilt");
+  set_client_callback(command, [names, lost_flag](GatewayClient& client) -> Status {
+    for (const std::string& name : *names) {
+      const std::string target = "/v1/nodes/" + encode_percent(name) + (*lost_flag ? "?lost=true" : "");
+      DRIFTLESS_RETURN_IF_ERROR(send_command(client, {.method = "DELETE", .target = target}));
+      fmt::print("{} is {}\n", name,
+                 *lost_flag ? "declared lost, and is removed once its replicas are rebuilt" : "removed");
+    }
+    return {};
+  });
+}
+
+}  // namespace
+
+void add_nodes_commands(CLI::App& app) {
+  CLI::App& nodes = *app.add_subcommand("nodes", "Take nodes out of a running cluster");
+  nodes.require_subcommand(1);
+  add_node_subcommand(nodes, "drain", "Move all replicas off a node", {"PUT", "/v1/drains/"}, "is draining")
+      .add_flag("--wait")
+      ->description("Return when the node hosts no replica");
+  add_node_subcommand(nodes, "undrain", "Let a node host replicas again", {"DELETE", "/v1/drains/"},
+                      "is no longer draining");
+  add_remove_subcommand(nodes);
+}
+
+}  // namespace driftless

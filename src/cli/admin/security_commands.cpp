@@ -1,0 +1,130 @@
+#include <CLI/CLI.hpp>
+
+#include "cli/client/client_options.h"
+#include "cli/client/filter_expression.h"
+#include "cli/commands.h"
+#include "common/filter.h"
+#include "common/json.h"
+#include "security/certificates.h"
+
+namespace driftless {
+namespace {
+
+namespace json = boost::json;
+
+struct KeyOptions {
+  std::string name;
+  std::string role;
+  std::vector<std::string> allow_expressions;
+  std::vector<std::string> deny_expressions;
+};
+
+void warn_of_unconfirmed_gateways(const json::object& response) {
+  for (const json::value& name : response.at("unconfirmed_gateways").as_array()) {
+    fmt::print(stderr, "warning: {} has not confirmed the change\n", name.as_string().c_str());
+  }
+}
+
+// Catches a misspelled field or value. It is no error, since a wall may precede the passages that it hides.
+void warn_of_unmatched_denials(GatewayClient& client, const json::object& deny) {
+  constexpr std::chrono::seconds kCountTimeout{2};
+  const auto count_passages = [&](json::object filter) {
+    return client.request_json(
+        {"POST", "/v1/count", format_json(json::object{{"filter", std::move(filter)}})}, kCountTimeout);
+  };
+  for (const auto& [field, values] : deny) {
+    for (const json::value& value : values.as_array()) {
+      const Result<json::object> total_count = count_passages({});
+      if (!total_count) {
+        return;
+      }
+      if (count_passages({{field, json::object{{kDenyOperator, value}}}}).value_or(json::object()) ==
+          *total_count) {
+        fmt::print(stderr, "warning: --deny {}={} matches no stored passage\n", make_printable(field),
+                   format_json(value));
+      }
+    }
+  }
+}
+
+Status create_key(GatewayClient& client, const KeyOptions& options) {
+  const auto allow = parse_filter_expressions("--allow", options.allow_expressions);
+  DRIFTLESS_RETURN_IF_ERROR(allow);
+  const auto deny = parse_field_values("--deny", options.deny_expressions);
+  DRIFTLESS_RETURN_IF_ERROR(deny);
+  warn_of_unmatched_denials(client, *deny);
+  const json::object definition{
+      {"name", options.name}, {"role", options.role}, {"allow", *allow}, {"deny", *deny}};
+  return client.request_json({"POST", "/v1/keys", json::serialize(definition)})
+      .map([](const json::object& response) {
+        warn_of_unconfirmed_gateways(response);
+        fmt::print("{}\n", response.at("secret").as_string().c_str());
+      });
+}
+
+void print_keys(const json::object& response) {
+  for (const json::value& key : response.at("keys").as_array()) {
+    std::string line =
+        fmt::format("{:<24} {}", key.at("name").as_string().c_str(),
+                    key.at("revoked").as_bool() ? "revoked" : key.at("role").as_string().c_str());
+    for (const char* field : {"allow", "deny"}) {
+      line += key.at(field).is_null() ? "" : fmt::format("  {} {}", field, format_json(key.at(field)));
+    }
+    fmt::print("{}\n", make_printable(line));
+  }
+}
+
+void add_key_commands(CLI::App& app) {
+  const auto options = std::make_shared<KeyOptions>();
+  CLI::App& group = *app.add_subcommand("key", "Manage API keys")->require_subcommand(1);
+
+  CLI::App& create = *group.add_subcommand("create", "Create a key, and print its secret");
+  create.add_option("name", options->name, "Name, which the audit log records")->required();
+  create.add_option("--role", options->role, "read, write or admin")->required();
+  create
+      .add_option("--allow", options->allow_expressions,
+                  "Filter that every visible passage matches, as in `search`")
+      ->allow_extra_args(false);
+  create.add_option("--deny", options->deny_expressions, "FIELD=VALUE that hides a passage; repeatable")
+      ->allow_extra_args(false);
+  set_client_callback(create, [options](GatewayClient& client) { return create_key(client, *options); });
+
+  set_client_callback(
+      *group.add_subcommand("list", "Print the keys, without secrets"),
+      [](GatewayClient& client) { return client.request_json({.target = "/v1/keys"}).map(print_keys); });
+
+  CLI::App& revoke = *group.add_subcommand("revoke", "Revoke a key");
+  revoke.add_option("name", options->name, "Name of the key")->required();
+  set_client_callback(revoke, [options](GatewayClient& client) {
+    return client.request_json({"DELETE", "/v1/keys/" + encode_percent(options->name)})
+        .map(warn_of_unconfirmed_gateways);
+  });
+}
+
+void add_certificate_commands(CLI::App& app) {
+  const auto request = std::make_shared<CertificateRequest>();
+  CLI::App& create = *app.add_subcommand("certificates", "Manage TLS certificates")
+                          ->require_subcommand(1)
+                          ->add_subcommand("create", "Create the TLS directory of one machine");
+  create
+      .add_option("--authority", request->authority_directory,
+                  "Directory of the authority, which the first call creates")
+      ->required();
+  create.add_option("--output", request->output_directory, "The machine's --tls-directory")->required();
+  create.add_option("--host", request->hosts, "DNS names and IP addresses of the machine")->delimiter(',');
+  create.add_option("--days", request->validity_days, "Validity")
+      ->check(CLI::Range(1, 3650))
+      ->capture_default_str();
+  create.add_flag("--metrics-only", request->is_metrics_only,
+                  "Create metrics.crt and metrics.key, with which Prometheus can read nothing but metrics");
+  create.callback([request] { exit_on_error(issue_certificate(*request)); });
+}
+
+}  // namespace
+
+void add_security_commands(CLI::App& app) {
+  add_key_commands(app);
+  add_certificate_commands(app);
+}
+
+}  // namespace driftless

@@ -1,0 +1,120 @@
+#include <CLI/CLI.hpp>
+
+#include "cli/client/client_options.h"
+#include "cli/commands.h"
+#include "common/json.h"
+
+namespace driftless {
+namespace {
+
+namespace json = boost::json;
+
+std::string format_text(const json::value& value) {
+  return make_printable(value.as_string());
+}
+
+// Counts are null for an API key with a filter.
+std::string format_count(const json::value& count) {
+  return count.is_null() ? "hidden" : json::serialize(count);
+}
+
+std::string format_time_left(const json::value& remaining_seconds) {
+  const int64_t seconds = remaining_seconds.is_null() ? 0 : remaining_seconds.as_int64();
+  return seconds == 0 ? "" : fmt::format(", {}:{:02} left", seconds / 60, seconds % 60);
+}
+
+std::string format_repair(const json::value& repair) {
+  if (repair.at("is_waiting_for_grant").as_bool()) {
+    return " (queued)";
+  }
+  if (repair.at("total_count").is_null() || repair.at("total_count") == 0) {
+    return "";
+  }
+  return fmt::format(" ({}% of {}{})", static_cast<int>(100 * repair.at("progress").to_number<double>()),
+                     repair.at("total_count").as_int64(), format_time_left(repair.at("remaining_seconds")));
+}
+
+std::string format_replica(const json::object& replica) {
+  return fmt::format("{}{} {}{}", format_text(replica.at("node")), replica.at("primary").as_bool() ? "*" : "",
+                     format_text(replica.at("state")),
+                     replica.contains("repair") ? format_repair(replica.at("repair")) : "");
+}
+
+void print_upgrade(const json::object& upgrade) {
+  fmt::print("upgrade       {}: {} of {} replicas ready{}\n", format_text(upgrade.at("stage")),
+             format_count(upgrade.at("ready_replica_count")), format_count(upgrade.at("replica_count")),
+             format_time_left(upgrade.at("remaining_seconds")));
+  if (!upgrade.at("waiting_for").as_string().empty()) {
+    fmt::print("              {}\n", format_text(upgrade.at("waiting_for")));
+  }
+}
+
+// Names only the members that need attention.
+void print_members(std::string_view role, const json::array& members) {
+  std::string notes;
+  for (const json::value& member : members) {
+    if (!member.at("alive").as_bool()) {
+      notes += fmt::format("; {} is dead", format_text(member.at("name")));
+    }
+    if (member.as_object().contains("lost") && member.at("lost").as_bool()) {
+      notes += fmt::format("; the disk of {} is declared lost", format_text(member.at("name")));
+    }
+    if (member.as_object().contains("draining") && member.at("draining").as_bool()) {
+      notes += fmt::format("; {} is draining, {} replicas left", format_text(member.at("name")),
+                           format_count(member.at("replica_count")));
+    }
+  }
+  fmt::print("{:<14}{}{}\n", role, members.size(), notes);
+}
+
+void print_state(const json::object& state) {
+  fmt::print("space         {}\n", format_text(state.at("space")));
+  if (!state.at("target_space").is_null()) {
+    fmt::print("target space  {}\n", format_text(state.at("target_space")));
+  }
+  if (state.contains("upgrade") && !state.at("upgrade").is_null()) {
+    print_upgrade(state.at("upgrade").as_object());
+  }
+  if (const json::value* last = state.if_contains("last_upgrade"); last != nullptr && !last->is_null()) {
+    fmt::print("last upgrade  to {}: {}\n", format_text(last->at("space")), format_text(last->at("outcome")));
+  }
+  fmt::print("passages      {}\ndrift alarms  {}\n", format_count(state.at("passage_count")),
+             format_count(state.at("drift_alarm_count")));
+  for (const char* role : {"nodes", "gateways", "controllers"}) {
+    print_members(role, state.at(role).as_array());
+  }
+  if (state.at("active_controller").is_null()) {
+    fmt::print("              no controller answers, so this is the gateway's last known state\n");
+  }
+  fmt::print("\nshard  replicas (* is the primary)\n");
+  for (const json::value& shard : state.at("shards").as_array()) {
+    std::string line = fmt::format("{:>5}", shard.at("shard").as_int64());
+    for (const json::value& replica : shard.at("replicas").as_array()) {
+      line += fmt::format("  {:<22}", format_replica(replica.as_object()));
+    }
+    fmt::print("{}\n", line.erase(line.find_last_not_of(' ') + 1));
+    if (const json::value* reason = shard.as_object().if_contains("blocked_reason")) {
+      fmt::print("       cannot commit writes: {}\n", format_text(*reason));
+    }
+    if (const json::value* command = shard.as_object().if_contains("unblock_command")) {
+      fmt::print("       to give up the disks that it waits for: {}\n", format_text(*command));
+    }
+  }
+}
+
+}  // namespace
+
+void add_status_command(CLI::App& app) {
+  CLI::App* command = app.add_subcommand("status", "Print the state of every replica");
+  const CLI::Option* json_flag = command->add_flag("--json")->description("Print the response as JSON");
+  set_client_callback(*command, [json_flag](GatewayClient& client) {
+    const HttpRequest request{.target = "/v1/cluster"};
+    if (*json_flag) {
+      return client.send(request).map(
+          [](const HttpResponse& response) { fmt::print("{}\n", response.body); });
+    }
+    return client.request_json(request).map(print_state);
+  });
+}
+
+}  // namespace driftless

@@ -1,0 +1,97 @@
+#include "cli/client/filter_expression.h"
+
+#include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
+
+#include <algorithm>
+#include <array>
+
+namespace driftless {
+namespace {
+
+namespace json = boost::json;
+
+struct Expression {
+  std::string_view field;
+  std::string_view operator_name;
+  std::string value;
+  bool is_quoted = false;
+};
+
+bool starts_with_quote(std::string_view text) {
+  return std::ranges::any_of(std::array{"\"", "'", "`", "\u2018", "\u201C", "\u201E", "\u00AB"},
+                             [&](const char* quote) { return text.starts_with(quote); });
+}
+
+// A comma before a space is part of a name, as in "Acme, Inc.".
+bool resembles_syntax(const std::string& value) {
+  return value.starts_with('[') || value.starts_with('{') ||
+         absl::StrReplaceAll(value, {{", ", ""}}).find_first_of(",;|*=") != std::string::npos;
+}
+
+Result<Expression> parse_expression(std::string_view flag, std::string_view text) {
+  // An operator comes before its prefixes.
+  static constexpr std::array<std::pair<std::string_view, std::string_view>, 6> kOperators{
+      {{"!=", "none_of"}, {">=", "gte"}, {"<=", "lte"}, {"=", "any_of"}, {">", "gt"}, {"<", "lt"}}};
+  const auto make_syntax_error = [&] {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "{} must be FIELD=VALUE or FIELD=\"JSON STRING\", or use !=, <, <=, > or >=, got \"{}\"", flag, text);
+  };
+  const size_t field_length = std::min({text.find_first_of("=<>"), text.find("!="), text.size()});
+  const std::string_view field = trim_white_space(text.substr(0, field_length));
+  const auto* found = std::ranges::find_if(
+      kOperators, [&](const auto& entry) { return text.substr(field_length).starts_with(entry.first); });
+  if (found == kOperators.end() || field.empty() || starts_with_quote(field) ||
+      absl::StrContains("~:!^*", field.back())) {
+    return make_syntax_error();
+  }
+  const std::string_view value = trim_white_space(text.substr(field_length + found->first.size()));
+  if (const auto quoted = parse_json(value); quoted && quoted->is_string()) {
+    return Expression{field, found->second, std::string(quoted->get_string()), true};
+  }
+  if (value.empty() || starts_with_quote(value) || absl::StrContains("=<>~", value.front())) {
+    return make_syntax_error();
+  }
+  return Expression{field, found->second, std::string(value)};
+}
+
+}  // namespace
+
+Result<json::object> parse_filter_expressions(std::string_view flag,
+                                              const std::vector<std::string>& expressions) {
+  json::object filter;
+  for (const std::string_view text : expressions) {
+    const Result<Expression> expression = parse_expression(flag, text);
+    DRIFTLESS_RETURN_IF_ERROR(expression);
+    const auto& [field, name, value, is_quoted] = *expression;
+    json::object& operators = filter.emplace(field, json::object()).first->value().as_object();
+    if (name.ends_with("_of")) {
+      operators.emplace(name, json::array()).first->value().as_array().emplace_back(value);
+    } else if (!operators.emplace(name, value).second) {
+      return make_error(ErrorCode::kInvalidArgument, "{} \"{}\" repeats a bound", flag, text);
+    }
+  }
+  return filter;
+}
+
+Result<json::object> parse_field_values(std::string_view flag, const std::vector<std::string>& expressions) {
+  json::object fields;
+  for (const std::string_view text : expressions) {
+    const Result<Expression> expression = parse_expression(flag, text);
+    if (!expression || expression->operator_name != "any_of" ||
+        (!expression->is_quoted && resembles_syntax(expression->value))) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "{0} must be FIELD=VALUE with one literal value, got \"{1}\"; repeat {0} for each "
+                        "value, and quote one that contains ,;|*= as in {0} 'client=\"A*Star\"'",
+                        flag, text);
+    }
+    fields.emplace(expression->field, json::array())
+        .first->value()
+        .as_array()
+        .emplace_back(expression->value);
+  }
+  return fields;
+}
+
+}  // namespace driftless

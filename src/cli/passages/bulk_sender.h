@@ -1,0 +1,73 @@
+// Sends lines to POST /v1/bulk or /v1/documents, several requests at a time.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <atomic>
+#include <deque>
+#include <future>
+#include <string>
+#include <vector>
+
+#include "cli/client/client_options.h"
+
+namespace driftless {
+
+// Lines for one ID apply in the order of add_line. A request whose outcome is unknown is repeated under one
+// idempotency key, and one that gets a 413 is sent in halves. Not thread-safe.
+class BulkSender {
+ public:
+  // source is a file name, and must outlive the sender.
+  struct LineLocation {
+    std::string_view source;
+    uint64_t number = 0;
+  };
+  using RejectionHandler = Callback<void(const LineLocation&, std::string_view message)>;
+
+  BulkSender(GatewayClient& client, std::string target, size_t concurrency, RejectionHandler on_rejected);
+
+  // line is the JSON of a passage or a delete with this id. An error means that a request has failed for
+  // good.
+  [[nodiscard]] Status add_line(std::string_view id, std::string_view line, const LineLocation& location);
+  // Sends the remaining lines, unless a request has failed, and waits for every response.
+  [[nodiscard]] Status finish();
+
+  uint64_t get_acknowledged_count() const { return acknowledged_count_; }
+  uint64_t get_passage_count() const { return passage_count_; }
+
+ private:
+  struct Outcome {
+    uint64_t line_count = 0;
+    uint64_t passage_count = 0;
+    std::vector<std::pair<size_t, std::string>> rejections;  // Index of the line, and message.
+  };
+
+  struct Request {
+    std::vector<LineLocation> locations;
+    std::vector<uint64_t> id_hashes;
+    std::future<Result<Outcome>> outcome;
+  };
+
+  // Thread-safe. Adds the lines of body to outcome.
+  Status send_lines(std::string_view body, Outcome& outcome);
+  void send_open_request();
+  void await_oldest_request();
+
+  GatewayClient& client_;
+  const std::string target_;
+  std::atomic<size_t> body_bytes_;
+  const size_t concurrency_;
+  RejectionHandler on_rejected_;
+  Request open_request_;
+  std::string open_body_;
+  // Requests are numbered from 0; the front of this queue has the number completed_count_.
+  std::deque<Request> requests_in_flight_;
+  uint64_t completed_count_ = 0;
+  // For each ID in an incomplete request, the number of the last request that has it.
+  absl::flat_hash_map<uint64_t, uint64_t> last_request_by_id_hash_;
+  uint64_t acknowledged_count_ = 0;
+  uint64_t passage_count_ = 0;
+  Status status_;
+};
+
+}  // namespace driftless

@@ -1,0 +1,221 @@
+#include <CLI/CLI.hpp>
+#include <filesystem>
+#include <regex>
+
+#include "cli/client/progress_bar.h"
+#include "cli/commands.h"
+#include "cli/passages/bulk_sender.h"
+#include "cli/passages/load_files.h"
+#include "cli/passages/text_documents.h"
+#include "common/input_file.h"
+#include "common/line_reader.h"
+
+namespace driftless {
+namespace {
+
+// Returns 0 for a pipe.
+uint64_t get_file_size(const std::string& file) {
+  std::error_code error;
+  const uint64_t size_bytes = std::filesystem::file_size(file, error);
+  return error ? 0 : size_bytes;
+}
+
+// Ends the load of a file in another format, all of whose lines would be rejected. line is the last of the
+// rejected_count lines with which the file starts.
+Status check_file_format(std::string_view file, std::string_view line, uint64_t rejected_count) {
+  constexpr uint64_t kMaxPreambleLineCount = 10;
+  const std::string_view text = trim_white_space(line);
+  if (rejected_count == 1 && (text == "{" || text == "[" || text.starts_with("[{"))) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} is {}, expected JSON Lines: convert it with jq -c '{}'", file,
+                      text == "{" ? "indented JSON" : "a JSON array", text == "{" ? "." : ".[]");
+  }
+  if (rejected_count > kMaxPreambleLineCount && !text.starts_with('{')) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "{} is not JSON Lines; a text document needs --documents and a name that ends in .txt or .md", file);
+  }
+  return {};
+}
+
+class FileLoader {
+ public:
+  FileLoader(GatewayClient& client, const LoadOptions& options)
+      : client_(client),
+        options_(options),
+        unit_(options.has_documents ? "documents" : "lines"),
+        progress_(unit_),
+        sender_(client, options.has_documents ? "/v1/documents" : "/v1/bulk", options.concurrency,
+                std::bind_front(&FileLoader::report_rejection, this)) {
+    for (const std::string& file : options.files) {
+      total_bytes_ += get_file_size(file);
+    }
+  }
+
+  Status load_all_files() {
+    Status read_status;
+    for (auto file = options_.files.begin(); file != options_.files.end() && read_status; ++file) {
+      read_status = options_.has_documents && is_text_document(*file) ? load_text_document(*file)
+                                                                      : load_json_lines(*file);
+      completed_bytes_ += get_file_size(*file);
+    }
+    const Status send_status = sender_.finish();
+
+    progress_.clear();
+    const double seconds = progress_.get_elapsed_seconds();
+    const uint64_t acknowledged_count = sender_.get_acknowledged_count();
+    fmt::print("{} {} submitted, {} acknowledged, {} rejected in {:.1f} s ({}{:.0f} passages/s)\n",
+               submitted_count_, unit_, acknowledged_count, rejected_count_, seconds,
+               options_.has_documents ? fmt::format("{} passages, ", sender_.get_passage_count()) : "",
+               sender_.get_passage_count() / seconds);
+    DRIFTLESS_RETURN_IF_ERROR(send_status);
+    DRIFTLESS_RETURN_IF_ERROR(read_status);
+    if (acknowledged_count != submitted_count_) {
+      return make_error(ErrorCode::kInvalidArgument, "{} of {} {} were rejected", rejected_count_,
+                        submitted_count_, unit_);
+    }
+    return {};
+  }
+
+ private:
+  Status load_json_lines(const std::string& file) {
+    const uint64_t previous_count = submitted_count_;
+    bool has_valid_line = false;
+    const PassageSyntax syntax{.ignored_fields = options_.ignored_fields,
+                               .max_text_bytes = options_.has_documents ? kMaxDocumentBytes : kMaxTextBytes};
+    return visit_file_lines(file, [&](const InputLine& line) -> Status {
+      count_submission(line.file_offset);
+      const BulkSender::LineLocation location{file, line.number};
+      const auto parsed = parse_passage_line(line.text, syntax);
+      if (!parsed) {
+        report_rejection(location, parsed.error().message);
+        return has_valid_line ? Status()
+                              : check_file_format(file, line.text, submitted_count_ - previous_count);
+      }
+      has_valid_line = true;
+      const Passage& passage = parsed->passage;
+      warn_of_local_date(location, passage.metadata);
+      return parsed->is_delete || options_.ignored_fields.empty()
+                 ? sender_.add_line(passage.id, line.text, location)
+                 : sender_.add_line(passage.id, format_passage_line(passage), location);
+    });
+  }
+
+  Status load_text_document(const std::string& file) {
+    count_submission(0);
+    const Result<std::string> text = read_text_file(file, kMaxDocumentBytes);
+    if (!text) {
+      report_rejection({}, text.error().message);
+      return {};
+    }
+    const Result<std::string> metadata = options_.text_document_metadata.empty()
+                                             ? fetch_document_metadata(client_, file)
+                                             : options_.text_document_metadata;
+    if (!metadata) {
+      report_rejection({file, 1}, metadata.error().message);
+      return metadata.error().code == ErrorCode::kInvalidArgument ? Status()
+                                                                  : tl::unexpected(metadata.error());
+    }
+    return sender_.add_line(file, format_passage_line({file, *text, *metadata}), {file, 1});
+  }
+
+  void count_submission(uint64_t file_offset) {
+    ++submitted_count_;
+    progress_.update(
+        sender_.get_acknowledged_count(),
+        total_bytes_ == 0 ? 0 : static_cast<double>(completed_bytes_ + file_offset) / total_bytes_);
+  }
+
+  // An empty location means that message names it.
+  void print_message(const BulkSender::LineLocation& location, std::string_view message) {
+    progress_.clear();
+    const std::string prefix =
+        location.source.empty() ? "" : fmt::format("{}:{}: ", location.source, location.number);
+    fmt::print(stderr, "{}{}\n", make_printable(prefix), make_printable(message));
+  }
+
+  void report_rejection(const BulkSender::LineLocation& location, std::string_view message) {
+    ++rejected_count_;
+    print_message(location, message);
+  }
+
+  // An export spells all its dates alike, so its first lines are a sufficient sample.
+  void warn_of_local_date(const BulkSender::LineLocation& location, const std::string& metadata) {
+    constexpr uint64_t kSampleLineCount = 100;
+    static const std::regex local_date(
+        R"("(\d\d?[-/.]\d\d?[-/.]\d{4}|\d{4}[/.]\d\d?[/.]\d\d?|(\d\d?[- ])?)"
+        R"((Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)[a-z]{0,6}[- ](\d\d?, )?\d{4})[^"]{0,16}")");
+    if (std::smatch match; location.number <= kSampleLineCount && !has_warned_of_date_ &&
+                           std::regex_search(metadata, match, local_date)) {
+      has_warned_of_date_ = true;
+      print_message(location,
+                    fmt::format("warning: {} is stored as text, which no date range matches: write dates "
+                                "as YYYY-MM-DD",
+                                match.str()));
+    }
+  }
+
+  GatewayClient& client_;
+  const LoadOptions& options_;
+  const std::string unit_;
+  ProgressBar progress_;
+  BulkSender sender_;
+  uint64_t total_bytes_ = 0;
+  uint64_t completed_bytes_ = 0;
+  uint64_t submitted_count_ = 0;
+  uint64_t rejected_count_ = 0;
+  bool has_warned_of_date_ = false;
+};
+
+Status run_load(GatewayClient& client, LoadOptions options,
+                const std::vector<std::string>& metadata_expressions) {
+  Result<std::vector<std::string>> files =
+      options.has_documents ? expand_directories(options.files) : options.files;
+  DRIFTLESS_RETURN_IF_ERROR(files);
+  Result<std::string> metadata = parse_metadata_expressions(metadata_expressions);
+  DRIFTLESS_RETURN_IF_ERROR(metadata);
+  if (!metadata->empty() && !(options.has_documents && std::ranges::all_of(*files, is_text_document))) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--metadata needs --documents, and only .txt and .md files");
+  }
+  options.files = std::move(*files);
+  options.text_document_metadata = std::move(*metadata);
+  return load_files(client, options);
+}
+
+}  // namespace
+
+Status load_files(GatewayClient& client, const LoadOptions& options) {
+  // A wrong URL fails here at once, instead of after the retries of the first bulk request.
+  DRIFTLESS_RETURN_IF_ERROR(client.send({.target = "/healthz"}));
+  return FileLoader(client, options).load_all_files();
+}
+
+void add_load_command(CLI::App& app) {
+  auto options = std::make_shared<LoadOptions>();
+  auto metadata_expressions = std::make_shared<std::vector<std::string>>();
+  CLI::App* command = app.add_subcommand("load", "Write the passages or documents in files, plain or gzip");
+  command
+      ->add_option(
+          "files", options->files,
+          "JSON Lines files, or - for standard input; with --documents, also text files and directories")
+      ->required()
+      ->check(CLI::ExistingPath | CLI::IsMember({"-"}));
+  command->add_option("--concurrency", options->concurrency, "Bulk requests in flight")
+      ->check(CLI::Range(1, 64))
+      ->capture_default_str();
+  command
+      ->add_option("--ignore-field", options->ignored_fields,
+                   "Top-level field to drop, instead of keeping it as metadata or refusing it; repeatable")
+      ->allow_extra_args(false);
+  command->add_flag(
+      "--documents", options->has_documents,
+      "Split each JSON line, .txt file or .md file into passages, which replace its earlier ones");
+  command
+      ->add_option("--metadata", *metadata_expressions, "FIELD=VALUE for .txt and .md documents; repeatable")
+      ->allow_extra_args(false);
+  set_client_callback(
+      *command, [=](GatewayClient& client) { return run_load(client, *options, *metadata_expressions); });
+}
+
+}  // namespace driftless

@@ -1,0 +1,22 @@
+// The work of `driftless load`, which `restore` shares.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "cli/client/client_options.h"
+
+namespace driftless {
+
+struct LoadOptions {
+  std::vector<std::string> files;
+  size_t concurrency = 24;
+  std::vector<std::string> ignored_fields;
+  bool has_documents = false;
+  std::string text_document_metadata;  // As in Passage::metadata, for .txt and .md files.
+};
+
+// Prints progress, each rejected line and a summary. Succeeds only if every line was acknowledged.
+[[nodiscard]] Status load_files(GatewayClient& client, const LoadOptions& options);
+
+}  // namespace driftless

@@ -1,0 +1,100 @@
+#include <CLI/CLI.hpp>
+
+#include "cli/client/client_options.h"
+#include "cli/client/filter_expression.h"
+#include "cli/commands.h"
+
+namespace driftless {
+namespace {
+
+namespace json = boost::json;
+
+constexpr size_t kExcerptBytes = 300;
+
+struct SearchOptions {
+  std::string query;
+  int64_t k = 10;
+  std::vector<std::string> filters;
+  int64_t timeout_ms = 1000;
+  std::string cursor;
+  bool collapse = false;
+  std::optional<std::string> collapse_field;
+  bool rerank = false;
+  bool requires_full_answer = false;
+  bool prints_json = false;
+};
+
+void print_answer(const json::object& answer) {
+  size_t rank = 0;
+  for (const json::value& hit : answer.at("hits").as_array()) {
+    const json::value* copy_count = hit.as_object().if_contains("copy_count");
+    const json::value* rerank_score = hit.as_object().if_contains("rerank_score");
+    fmt::print("{:>2}. {}  distance {}  score {:.4f}{}{}\n    {}\n", ++rank,
+               make_printable(hit.at("id").as_string()), hit.at("distance").as_int64(),
+               hit.at("score").to_number<double>(),
+               rerank_score == nullptr
+                   ? ""
+                   : fmt::format("  rerank score {:.4f}", rerank_score->to_number<double>()),
+               copy_count == nullptr ? "" : fmt::format("  copies {}", copy_count->as_int64()),
+               make_printable(abbreviate_text(hit.at("text").as_string(), kExcerptBytes)));
+  }
+  const json::value& shards = answer.at("shards");
+  fmt::print("{} hits from {} of {} shards in {:.1f} ms, partial: {}\n", rank,
+             shards.at("searched").as_int64(), shards.at("total").as_int64(),
+             answer.at("took_ms").to_number<double>(), answer.at("partial").as_bool());
+  for (const json::value& excluded : shards.at("excluded").as_array()) {
+    fmt::print("shard {} is left out: {}\n", excluded.at("shard").as_int64(),
+               excluded.at("reason").as_string().c_str());
+  }
+}
+
+Status run_search(GatewayClient& client, const SearchOptions& options) {
+  const auto filter = parse_filter_expressions("--filter", options.filters);
+  DRIFTLESS_RETURN_IF_ERROR(filter);
+  json::object request{{"query", options.query},
+                       {"k", options.k},
+                       {"filter", *filter},
+                       {"timeout_ms", options.timeout_ms},
+                       {"allow_partial", !options.requires_full_answer}};
+  request["collapse"] =
+      options.collapse_field ? json::value(*options.collapse_field) : json::value(options.collapse);
+  request["rerank"] = options.rerank;
+  if (!options.cursor.empty()) {
+    request["cursor"] = options.cursor;
+  }
+  const auto response = client.send({"POST", "/v1/search", json::serialize(request)});
+  DRIFTLESS_RETURN_IF_ERROR(response);
+  if (options.prints_json) {
+    fmt::print("{}\n", response->body);
+    return {};
+  }
+  return parse_json(response->body).map([](const json::value& answer) { print_answer(answer.as_object()); });
+}
+
+}  // namespace
+
+void add_search_command(CLI::App& app) {
+  auto options = std::make_shared<SearchOptions>();
+  CLI::App* command = app.add_subcommand("search", "Print the passages nearest to a query");
+  command->add_option("query", options->query, "Query text")->required();
+  command->add_option("--k", options->k, "Number of hits")->capture_default_str();
+  command->add_option("--filter", options->filters, "FIELD=VALUE; also !=, <, <=, > and >=; repeatable")
+      ->allow_extra_args(false);
+  command->add_option("--timeout-ms", options->timeout_ms, "Deadline of the search")->capture_default_str();
+  command->add_flag("--collapse", options->collapse,
+                    "Print each distinct text once, with its number of copies");
+  command->add_flag("--rerank", options->rerank,
+                    "Reorder the nearest max(k, 50) hits by the query's words too");
+  command
+      ->add_option("--collapse-field", options->collapse_field,
+                   "Print only the best hit for each value of this metadata field")
+      ->excludes("--collapse");
+  command->add_option("--cursor", options->cursor,
+                      "The next_cursor of the previous page, as --json prints it");
+  command->add_flag("--require-full", options->requires_full_answer,
+                    "Fail instead of printing a partial answer");
+  command->add_flag("--json", options->prints_json, "Print the response as JSON");
+  set_client_callback(*command, [options](GatewayClient& client) { return run_search(client, *options); });
+}
+
+}  // namespace driftless

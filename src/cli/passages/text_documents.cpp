@@ -1,0 +1,70 @@
+#include "cli/passages/text_documents.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <filesystem>
+
+#include "cli/client/filter_expression.h"
+
+namespace driftless {
+
+namespace fs = std::filesystem;
+
+bool is_text_document(const std::string& path) {
+  const fs::path name = absl::AsciiStrToLower(path);
+  const fs::path extension = (name.extension() == ".gz" ? name.stem() : name).extension();
+  return extension == ".txt" || extension == ".md";
+}
+
+Result<std::vector<std::string>> expand_directories(const std::vector<std::string>& paths) {
+  std::vector<std::string> files;
+  for (const std::string& path : paths) {
+    std::error_code error;
+    if (!fs::is_directory(path, error)) {
+      files.push_back(path);
+      continue;
+    }
+    const size_t first_index = files.size();
+    std::vector<std::string> skipped_files;
+    for (fs::recursive_directory_iterator entry(path, error); !error && entry != end(entry);
+         entry.increment(error)) {
+      if (!fs::is_directory(entry->symlink_status(error))) {
+        (is_text_document(entry->path()) ? files : skipped_files).push_back(entry->path());
+      }
+    }
+    if (error || files.size() == first_index) {
+      return make_error(ErrorCode::kInvalidArgument, "cannot load the directory {}: {}", path,
+                        error ? error.message() : "it has no .txt or .md file");
+    }
+    std::sort(files.begin() + first_index, files.end());
+    if (!skipped_files.empty()) {
+      fmt::print(stderr, "warning: skipped {} files that are not .txt or .md, such as {}\n",
+                 skipped_files.size(), make_printable(skipped_files.front()));
+    }
+  }
+  return files;
+}
+
+Result<std::string> parse_metadata_expressions(const std::vector<std::string>& expressions) {
+  return parse_field_values("--metadata", expressions).map([](boost::json::object metadata) {
+    for (auto& [field, values] : metadata) {
+      values = boost::json::value(values.as_array().size() == 1 ? values.at(0) : values);
+    }
+    return metadata.empty() ? "" : format_json(metadata);
+  });
+}
+
+Result<std::string> fetch_document_metadata(GatewayClient& client, const std::string& document_id) {
+  std::string metadata;
+  const Status status = retry_transient_errors([&] {
+    return client.request_json({.target = "/v1/passage?id=" + encode_percent(document_id + "#0")})
+        .map([&](const boost::json::object& passage) { metadata = format_json(passage.at("metadata")); });
+  });
+  if (!status && status.error().code != ErrorCode::kNotFound) {
+    return tl::unexpected(status.error());
+  }
+  return metadata;
+}
+
+}  // namespace driftless

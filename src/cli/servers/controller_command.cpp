@@ -1,0 +1,104 @@
+#include <CLI/CLI.hpp>
+
+#include "cli/commands.h"
+#include "cli/servers/server_options.h"
+#include "common/line_reader.h"
+#include "controller/controller.h"
+
+namespace driftless {
+namespace {
+
+struct ControllerArguments {
+  ServerOptions server;
+  ControllerOptions controller;
+  std::filesystem::path etcd_password_file;
+};
+
+Status read_password(const std::filesystem::path& path, std::string& password) {
+  size_t line_count = 0;
+  DRIFTLESS_RETURN_IF_ERROR(visit_file_lines(path, [&](const InputLine& line) {
+    password = line.text;
+    ++line_count;
+    return Status();
+  }));
+  if (line_count != 1) {
+    return make_error(ErrorCode::kInvalidArgument, "{} has {} lines, expected one with the password",
+                      path.string(), line_count);
+  }
+  return {};
+}
+
+Status run_controller(ControllerArguments& arguments) {
+  auto& [server, options, etcd_password_file] = arguments;
+  if (!etcd_password_file.empty()) {
+    DRIFTLESS_RETURN_IF_ERROR(read_password(etcd_password_file, options.etcd_user.password));
+  }
+  DRIFTLESS_RETURN_IF_ERROR(prepare_server(server));
+  for (const std::string& url : options.etcd_urls) {
+    if (server.tls && !url.starts_with("https://")) {
+      return make_error(ErrorCode::kInvalidArgument, "--etcd {} must be an https URL with --tls-directory",
+                        url);
+    }
+  }
+  options.name = server.name;
+  options.listen_address = server.listen_address;
+  options.advertised_address = server.advertised_address;
+  options.data_directory = server.data_directory;
+  options.model_path = server.model_path;
+  options.credentials.tls = server.tls;
+  const auto controller = Controller::start(options);
+  DRIFTLESS_RETURN_IF_ERROR(controller);
+  return serve_until_terminated(server);
+}
+
+// Binds a duration to a flag that counts in Unit.
+template <typename Unit>
+void add_duration_option(CLI::App& command, const std::string& name, Duration& value, const std::string& help,
+                         uint32_t minimum) {
+  command
+      .add_option_function<uint32_t>(
+          name, [&value](uint32_t count) { value = Unit(count); }, help)
+      ->check(CLI::Range(minimum, uint32_t{1000000}))
+      ->default_str(std::to_string(value / Unit(1)));
+}
+
+}  // namespace
+
+void add_controller_command(CLI::App& app) {
+  const auto arguments = std::make_shared<ControllerArguments>();
+  ControllerOptions& options = arguments->controller;
+  CLI::App& command =
+      *app.add_subcommand("controller", "Run a controller: placement, failover and repair grants");
+  add_server_options(command, arguments->server);
+  command.add_option("--etcd", options.etcd_urls, "Client URL of each etcd member")
+      ->delimiter(',')
+      ->required();
+  CLI::Option* etcd_user = command.add_option("--etcd-user", options.etcd_user.name,
+                                              "User of an etcd with authentication enabled");
+  etcd_user->needs(
+      command
+          .add_option("--etcd-password-file", arguments->etcd_password_file, "File with that user's password")
+          ->needs(etcd_user));
+  command.add_option("--shards", options.shard_count, "Shards of a new cluster")
+      ->check(CLI::Range(uint32_t{1}, kMaxShardCount))
+      ->capture_default_str();
+  command.add_option("--replicas", options.replica_count, "Replicas of each shard of a new cluster")
+      ->check(CLI::Range(uint32_t{1}, kMaxReplicaCount))
+      ->capture_default_str();
+  command.add_option("--initial-nodes", options.coordinator.initial_node_count,
+                     "Nodes to wait for before the shards of a new cluster are placed (default: --replicas)");
+  command.add_flag("--enable-fault-injection", options.coordinator.is_fault_injection_enabled,
+                   "Accept POST /v1/faults");
+  add_duration_option<std::chrono::milliseconds>(
+      command, "--failure-timeout-ms", options.coordinator.failure_timeout,
+      "Time without a heartbeat after which a process is dead", 500);
+  add_duration_option<std::chrono::seconds>(
+      command, "--rebuild-timeout-seconds", options.coordinator.rebuild_timeout,
+      "Time after which a dead node's replicas are rebuilt on other nodes", 1);
+  command.add_option("--repair-limit", options.coordinator.repair_limit,
+                     "Replicas that may repair at once (default: 5% of all, at least 4, and all "
+                     "replicas of excluded shards)");
+  command.callback([arguments] { exit_on_error(run_controller(*arguments)); });
+}
+
+}  // namespace driftless

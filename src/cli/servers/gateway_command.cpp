@@ -1,0 +1,130 @@
+#include <CLI/CLI.hpp>
+#include <algorithm>
+
+#include "cli/commands.h"
+#include "cli/servers/server_options.h"
+#include "gateway/gateway.h"
+
+namespace driftless {
+namespace {
+
+struct GatewayArguments {
+  ServerOptions server;
+  std::string rpc_address;
+  std::filesystem::path http_certificate_file;
+  std::filesystem::path http_key_file;
+  size_t loop_count = std::min<size_t>(get_core_count(), 4);
+  size_t worker_count = std::min<size_t>(get_core_count(), 8);
+  SearchOptions search;
+};
+
+// Clients need no certificate. Returns null without TLS.
+Result<TlsContextPointer> load_http_tls_context(const GatewayArguments& arguments) {
+  if (arguments.server.tls_directory.empty()) {
+    return nullptr;
+  }
+  TlsOptions options = make_member_tls_options(arguments.server.tls_directory);
+  options.requires_peer_certificate = false;
+  options.accepts_metrics_certificate = true;
+  options.peer_label = "client";
+  if (!arguments.http_certificate_file.empty()) {
+    options.certificate_file = arguments.http_certificate_file;
+    options.key_file = arguments.http_key_file;
+  }
+  return load_tls_context(options);
+}
+
+template <typename Target>
+CLI::Option* add_milliseconds_option(CLI::App& command, const std::string& name, Target& target,
+                                     const std::string& help) {
+  const auto assign = [&target](double count) {
+    target = std::chrono::duration_cast<Duration>(std::chrono::duration<double, std::milli>(count));
+  };
+  return command.add_option_function<double>(name, assign, help)->check(CLI::Range(0.0, 60000.0));
+}
+
+void add_search_options(CLI::App& command, SearchOptions& options) {
+  add_milliseconds_option(command, "--tick-ms", options.tick,
+                          "Least time between batches of searches (default: grows with the fan-out)");
+  add_milliseconds_option(command, "--aggregation-tick-ms", options.aggregation_tick,
+                          "Duration of an aggregator's turn (default: an eighth of the objective)")
+      ->check(CLI::Range(0.1, 60000.0));
+  command
+      .add_option("--aggregation-nodes", options.aggregation.min_node_count,
+                  "From this many nodes on, the gateways batch each other's scans")
+      ->capture_default_str();
+  command
+      .add_option("--aggregators", options.aggregation.max_aggregator_count,
+                  "At most this many gateways, the first by name, aggregate (default: all)")
+      ->check(CLI::PositiveNumber);
+  const std::map<std::string, ReplicaChoice> choices{{"fewest-nodes", ReplicaChoice::kFewestNodes},
+                                                     {"spread", ReplicaChoice::kSpread}};
+  command
+      .add_option("--replica-choice", options.replica_choice,
+                  "How a batch's shards are divided among the nodes")
+      ->transform(CLI::CheckedTransformer(choices));
+  command
+      .add_option("--hedge-budget", options.hedge_budget_ratio,
+                  "Hedged and retried work, as a fraction of all work")
+      ->check(CLI::Range(0.0, 1.0))
+      ->capture_default_str();
+  add_milliseconds_option(
+      command, "--target-latency-ms", options.target_latency,
+      "Under overload, refuse searches so that the others take less (default: twice the objective)");
+  add_milliseconds_option(command, "--latency-objective-ms", options.objective.latency,
+                          "The p99 from which the timers of a search are derived")
+      ->check(CLI::Range(5.0, 60000.0))
+      ->default_str(std::to_string(options.objective.latency / std::chrono::milliseconds(1)));
+}
+
+Status run_gateway(GatewayArguments& arguments) {
+  ServerOptions& server = arguments.server;
+  DRIFTLESS_RETURN_IF_ERROR(check_exposure(server, "--rpc-listen", arguments.rpc_address));
+  DRIFTLESS_RETURN_IF_ERROR(prepare_server(server));
+  const auto http_tls = load_http_tls_context(arguments);
+  DRIFTLESS_RETURN_IF_ERROR(http_tls);
+  if (!arguments.http_certificate_file.empty()) {
+    server.certificates.add_certificate("http", arguments.http_certificate_file);
+  }
+  Gateway gateway({.name = server.name,
+                   .http_address = server.listen_address,
+                   .rpc_address = arguments.rpc_address,
+                   .advertised_address = server.advertised_address,
+                   .data_directory = server.data_directory,
+                   .model_path = server.model_path,
+                   .controller_addresses = server.controller_addresses,
+                   .credentials = {.tls = server.tls},
+                   .http_tls = *http_tls,
+                   .loop_count = arguments.loop_count,
+                   .worker_count = arguments.worker_count,
+                   .search = arguments.search});
+  DRIFTLESS_RETURN_IF_ERROR(gateway.start());
+  return serve_until_terminated(server);
+}
+
+}  // namespace
+
+void add_gateway_command(CLI::App& app) {
+  const auto arguments = std::make_shared<GatewayArguments>();
+  CLI::App& command = *app.add_subcommand("gateway", "Run a gateway, which serves the HTTP API on --listen");
+  add_member_options(command, arguments->server);
+  command
+      .add_option("--rpc-listen", arguments->rpc_address, "HOST:PORT to bind for calls from other processes")
+      ->required();
+  CLI::Option* http_key =
+      command.add_option("--http-key", arguments->http_key_file, "Key of --http-certificate");
+  command
+      .add_option("--http-certificate", arguments->http_certificate_file,
+                  "Certificate chain for clients (default: the member certificate)")
+      ->needs(http_key, "--tls-directory");
+  command.add_option("--threads", arguments->loop_count, "Event loop threads")
+      ->check(CLI::Range(1, 256))
+      ->capture_default_str();
+  command.add_option("--worker-threads", arguments->worker_count, "Threads that parse and embed bulk writes")
+      ->check(CLI::Range(1, 256))
+      ->capture_default_str();
+  add_search_options(command, arguments->search);
+  command.callback([arguments] { exit_on_error(run_gateway(*arguments)); });
+}
+
+}  // namespace driftless

@@ -1,0 +1,146 @@
+#include "cli/servers/server_options.h"
+
+#include <absl/strings/ascii.h>
+#include <spdlog/spdlog.h>
+
+#include <CLI/CLI.hpp>
+
+#include "cli/servers/directory_lock.h"
+#include "common/event_loop.h"
+#include "common/metrics.h"
+#include "http/server.h"
+#include "rpc/stream.h"
+
+namespace driftless {
+namespace {
+
+void serve_metrics(size_t /*loop_index*/, HttpRequest request, HttpResponder respond) {
+  if (request.target == "/metrics") {
+    respond({.body = format_metrics(), .content_type = "text/plain; version=0.0.4"});
+  } else if (request.target == "/healthz") {
+    respond({.body = R"({"status":"ok"})"});
+  } else {
+    respond(make_error_response({ErrorCode::kNotFound, "this address serves only /metrics and /healthz"}));
+  }
+}
+
+// The name becomes part of etcd keys and of URL paths.
+Status check_name(const std::string& name) {
+  constexpr size_t kMaxNameBytes = 128;
+  const auto is_allowed = [](char character) {
+    return absl::ascii_isalnum(character) ||
+           std::string_view("-_.").find(character) != std::string_view::npos;
+  };
+  if (name.empty() || name.size() > kMaxNameBytes || !std::ranges::all_of(name, is_allowed)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--name is \"{}\": expected 1 to {} ASCII letters, digits or -_.", name, kMaxNameBytes);
+  }
+  return {};
+}
+
+Status check_peer_address(std::string_view flag, const std::string& address) {
+  if (address.find('/') != std::string::npos || !split_address(address)) {
+    return make_error(ErrorCode::kInvalidArgument, "{} has \"{}\": expected HOST:PORT", flag, address);
+  }
+  return {};
+}
+
+}  // namespace
+
+void add_server_options(CLI::App& command, ServerOptions& options) {
+  command.add_option("--name", options.name, "Name that is unique in the cluster and kept across restarts")
+      ->required();
+  command.add_option("--listen", options.listen_address, "HOST:PORT to bind")->required();
+  command.add_option("--advertise", options.advertised_address,
+                     "HOST:PORT at which other processes reach this one (default: the bound RPC address)");
+  command.add_option("--metrics-listen", options.metrics_address, "HOST:PORT that serves GET /metrics");
+  command.add_option("--data-directory", options.data_directory, "Directory for this process's files")
+      ->required();
+  CLI::Option* tls_directory =
+      command.add_option("--tls-directory", options.tls_directory,
+                         "Certificates from `driftless certificates create`; enables TLS and API keys");
+  command
+      .add_flag("--insecure", options.is_insecure,
+                "Listen beyond loopback without TLS: anyone on the network can read and change all data")
+      ->excludes(tls_directory);
+  command.add_option("--model", options.model_path, "Model bundle to start with");
+}
+
+void add_member_options(CLI::App& command, ServerOptions& options) {
+  add_server_options(command, options);
+  command.add_option("--controllers", options.controller_addresses, "HOST:PORT of each controller")
+      ->delimiter(',')
+      ->required();
+}
+
+Status check_exposure(const ServerOptions& options, std::string_view flag, const std::string& address) {
+  if (address.empty() || options.is_insecure || !options.tls_directory.empty()) {
+    return {};
+  }
+  const auto parts = split_address(address);
+  DRIFTLESS_RETURN_IF_ERROR(parts);
+  if (!is_loopback_host(parts->host)) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "{} {} is not a loopback address: pass --tls-directory, or --insecure on a trusted network", flag,
+        address);
+  }
+  return {};
+}
+
+Status prepare_server(ServerOptions& options) {
+  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%e %l %v");
+  spdlog::flush_on(spdlog::level::info);
+  DRIFTLESS_RETURN_IF_ERROR(check_name(options.name));
+  for (const std::string& address : options.controller_addresses) {
+    DRIFTLESS_RETURN_IF_ERROR(check_peer_address("--controllers", address));
+  }
+  if (!options.advertised_address.empty()) {
+    DRIFTLESS_RETURN_IF_ERROR(check_peer_address("--advertise", options.advertised_address));
+  }
+  DRIFTLESS_RETURN_IF_ERROR(check_exposure(options, "--listen", options.listen_address));
+  DRIFTLESS_RETURN_IF_ERROR(check_exposure(options, "--metrics-listen", options.metrics_address));
+  if (!options.tls_directory.empty()) {
+    TlsOptions tls_options = make_member_tls_options(options.tls_directory);
+    tls_options.peer_label = "member";
+    auto tls = load_tls_context(tls_options);
+    DRIFTLESS_RETURN_IF_ERROR(tls);
+    options.tls = std::move(*tls);
+    options.certificates.add_tls_directory(
+        options.tls_directory, split_address(options.advertised_address).value_or(HostAndPort()).host);
+  }
+  block_termination_signals();
+
+  // The timeout lets a predecessor that was just killed finish exiting.
+  static const auto lock = DirectoryLock::acquire(options.data_directory, std::chrono::seconds(2));
+  DRIFTLESS_RETURN_IF_ERROR(lock);
+  return {};
+}
+
+Status serve_until_terminated(const ServerOptions& options) {
+  Result<TlsContextPointer> tls;
+  if (!options.tls_directory.empty()) {
+    TlsOptions tls_options = make_member_tls_options(options.tls_directory);
+    tls_options.accepts_metrics_certificate = true;
+    tls_options.peer_label = "client";
+    tls = load_tls_context(tls_options);
+    DRIFTLESS_RETURN_IF_ERROR(tls);
+  }
+  EventLoop loop("metrics");
+  options.certificates.log_expiry();
+  loop.post_periodically(std::chrono::hours(1), [&options] { options.certificates.log_expiry(); });
+  HttpServer server({&loop}, serve_metrics, *tls);
+  Status status;
+  if (!options.metrics_address.empty()) {
+    status = server.listen(options.metrics_address).map([](const std::string& /*address*/) {});
+  }
+  if (status) {
+    spdlog::info("{} is running", options.name);
+    wait_for_termination_signal();
+    spdlog::info("{} is stopping", options.name);
+  }
+  loop.stop();
+  return status;
+}
+
+}  // namespace driftless

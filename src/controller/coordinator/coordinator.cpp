@@ -1,0 +1,154 @@
+// The coordinator's derived state: liveness, routes, assignments, repair grants and prompts.
+#include "controller/coordinator/coordinator.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "controller/coordinator/upgrade_progress.h"
+#include "controller/planning/repair_grants.h"
+#include "controller/planning/upgrade_plan.h"
+
+namespace driftless {
+namespace {
+
+// Extra time for a node to find a new controller: its heartbeat to the old one may first have to time out.
+constexpr Duration kTakeoverGracePeriod = std::chrono::milliseconds(500);
+// Gateways and controllers have no record, and are forgotten after being dead for this long.
+constexpr Duration kMemberExpiry = std::chrono::minutes(10);
+
+}  // namespace
+
+Coordinator::Coordinator(CoordinatorOptions options, uint64_t term,
+                         std::span<const proto::StoredRecord> records)
+    : options_(options), term_(term), round_(term) {
+  DRIFTLESS_CHECK(!records.empty() && records.front().has_cluster());
+  for (const proto::StoredRecord& record : records) {
+    apply_record(record, true);
+  }
+  for (auto& [name, state] : model_.members) {
+    state.last_heartbeat_time = kTakeoverGracePeriod;
+  }
+  prompt_members();
+}
+
+proto::ClusterSettings Coordinator::get_settings(proto::MemberRole role) const {
+  proto::ClusterSettings settings;
+  settings.set_cluster_id(model_.cluster.cluster_id());
+  settings.set_shard_count(model_.cluster.shard_count());
+  settings.set_replica_count(model_.cluster.replica_count());
+  *settings.mutable_spaces() = select_spaces(model_.cluster, role);
+  settings.set_is_fault_injection_enabled(options_.is_fault_injection_enabled);
+  return settings;
+}
+
+void Coordinator::advance_time(Duration elapsed, uint64_t unix_time_ms) {
+  model_.observed_time += elapsed;
+  model_.unix_time_ms = unix_time_ms;
+  model_.max_build_progress =
+      model_.cluster.is_target_published() ? compute_build_progress(model_).progress : 0;
+  std::vector<std::string> expired_names;
+  for (auto& [name, state] : model_.members) {
+    if (!state.is_node() && model_.observed_time - state.last_heartbeat_time > kMemberExpiry) {
+      expired_names.push_back(name);
+    }
+    if (state.member.is_alive() &&
+        model_.observed_time - state.last_heartbeat_time > options_.failure_timeout) {
+      proto::Member member = state.member;
+      member.set_is_alive(false);
+      update_member(state, member);
+    }
+  }
+  for (const std::string& name : expired_names) {
+    erase_member(name);
+  }
+  finish_warm_up();
+  if (!is_warming_up_) {
+    incidents_.close_abandoned_incidents(model_);
+  }
+  has_unplanned_changes_ = true;
+}
+
+void Coordinator::erase_member(const std::string& name) {
+  for (ShardState& shard : model_.shards) {
+    shard.subscribers.erase(name);
+    shard.repair_grants.erase(name);
+  }
+  model_.members.erase(name);
+  member_removal_version_ = ++view_version_;
+}
+
+void Coordinator::handle_shard_change(ShardId shard) {
+  ShardState& state = model_.get_shard(shard);
+  proto::ShardRoute route = model_.compute_route(shard);
+  if (state.route_version == 0 || route.SerializeAsString() != state.route.SerializeAsString()) {
+    state.route = std::move(route);
+    state.route_version = ++view_version_;
+    have_routes_changed_ = true;
+    are_grants_stale_ = true;
+  }
+  model_.update_passage_count(shard);
+  unplanned_shards_.insert(shard);
+  has_unplanned_changes_ = true;
+}
+
+void Coordinator::publish_assignment(ShardId shard, const std::string& node) {
+  model_.get_shard(shard).subscribers.insert(node);
+  model_.members.at(node).assignment_versions[shard] = ++view_version_;
+  prompted_members_.insert(node);
+}
+
+void Coordinator::update_repair_grants() {
+  if (!std::exchange(are_grants_stale_, false)) {
+    return;
+  }
+  std::map<ShardId, std::set<std::string>> grants;
+  for (const RepairGrant& grant : choose_repair_grants(model_, options_.repair_limit)) {
+    grants[grant.shard].insert(grant.node);
+  }
+  for (const ShardId shard : model_.list_shard_ids()) {
+    std::vector<std::string> changed_nodes;
+    std::ranges::set_symmetric_difference(grants[shard], model_.get_shard(shard).repair_grants,
+                                          std::back_inserter(changed_nodes));
+    model_.get_shard(shard).repair_grants = std::move(grants[shard]);
+    for (const std::string& node : changed_nodes) {
+      publish_assignment(shard, node);
+    }
+  }
+}
+
+void Coordinator::prompt_members() {
+  for (const auto& [name, state] : model_.members) {
+    prompted_members_.insert(name);
+  }
+}
+
+std::vector<std::string> Coordinator::take_prompt_addresses() {
+  if (std::exchange(have_routes_changed_, false)) {
+    for (const auto& [name, state] : model_.members) {
+      if (state.member.role() == proto::ROLE_GATEWAY) {
+        prompted_members_.insert(name);
+      }
+    }
+  }
+  std::vector<std::string> addresses;
+  for (const std::string& name : std::exchange(prompted_members_, {})) {
+    if (model_.is_alive(name)) {
+      addresses.push_back(model_.members.at(name).member.address());
+    }
+  }
+  return addresses;
+}
+
+void Coordinator::start_round() {
+  ++round_;
+  prompt_members();
+}
+
+bool Coordinator::is_round_complete() const {
+  return !incidents_.has_queued_incidents() && std::ranges::all_of(model_.members, [&](const auto& entry) {
+    return !entry.second.member.is_alive() || entry.second.round == round_;
+  });
+}
+
+}  // namespace driftless

@@ -1,0 +1,113 @@
+// The logic of the active controller, without I/O or clocks: heartbeats and time in, decisions out.
+#pragma once
+
+#include <set>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "controller/coordinator/incident_history.h"
+#include "controller/planning/cluster_model.h"
+#include "controller/planning/decision.h"
+#include "controller/planning/restore_recovery.h"
+
+namespace driftless {
+
+struct CoordinatorOptions {
+  // Shards are placed once this many nodes, and at least the replica count, have registered.
+  size_t initial_node_count = 0;
+  bool is_fault_injection_enabled = false;
+  Duration failure_timeout = std::chrono::milliseconds(1500);
+  // The replicas of a node that stays dead for this long are rebuilt on other nodes.
+  Duration rebuild_timeout = std::chrono::seconds(60);
+  // See choose_repair_grants. Zero suspends the repairs that need a grant.
+  std::optional<size_t> repair_limit;
+};
+
+// Lives for one term. Not thread-safe.
+class Coordinator {
+ public:
+  // records are those in etcd, the cluster record first. term must be unique and nonzero.
+  Coordinator(CoordinatorOptions options, uint64_t term, std::span<const proto::StoredRecord> records);
+
+  [[nodiscard]] Result<proto::HeartbeatResponse> handle_heartbeat(const proto::HeartbeatRequest& request);
+
+  // elapsed must leave out any time in which heartbeats could not be handled.
+  void advance_time(Duration elapsed, uint64_t unix_time_ms);
+
+  // Returns the next change of the records, which may be empty. Apply it, or end the term, before planning
+  // again. Heartbeats may be handled in between.
+  Decision plan_decision();
+  // Call it once etcd has committed the decision.
+  void apply_decision(const Decision& decision);
+
+  // Returns the addresses of the members that should send a heartbeat at once, and forgets them.
+  std::vector<std::string> take_prompt_addresses();
+
+  // Prompts every member for a report that is collected after this call.
+  void start_round();
+  uint64_t get_round() const { return round_; }
+  // Whether all live members have answered the last round, and their incidents are stored.
+  bool is_round_complete() const;
+
+  // True until every registered node has reported or has been declared dead. Until then a missing report
+  // means nothing, so no view is sent and no shard is planned.
+  bool is_warming_up() const { return is_warming_up_; }
+  bool is_accepting_commands() const { return !is_warming_up_ && !recovery_.has_lost_decisions(); }
+  bool has_unplanned_changes() const { return has_unplanned_changes_; }
+  ViewVersion get_view_version() const { return view_version_; }
+  proto::ClusterSettings get_settings(proto::MemberRole role) const;
+  const CoordinatorOptions& get_options() const { return options_; }
+  const ClusterModel& get_model() const { return model_; }
+  const IncidentHistory& get_incidents() const { return incidents_; }
+
+ private:
+  // In coordinator_heartbeats.cpp.
+  Status check_sender(const proto::HeartbeatRequest& request) const;
+  void apply_report(MemberState& sender, const proto::HeartbeatRequest& request);
+  void update_member(MemberState& state, const proto::Member& member);
+  void finish_warm_up();
+  proto::ViewUpdate collect_update(const MemberState& receiver) const;
+
+  // In coordinator_decisions.cpp.
+  void plan_registrations(Decision& decision) const;
+  std::vector<std::string> choose_initial_nodes() const;
+  Decision plan_urgent_decision();
+  Decision plan_periodic_decision();
+  void plan_commit_record(Decision& decision);
+  void plan_shards(Decision& decision);
+  // Returns false if the shard has to be planned again even if nothing changes.
+  bool plan_shard(ShardId shard, Decision& decision);
+  void apply_record(const proto::StoredRecord& record, bool is_inherited);
+  MemberState& add_unreported_member(const proto::Member& member);
+  MemberState& add_node(const std::string& name, const std::string& address);
+
+  // In coordinator.cpp.
+  void handle_shard_change(ShardId shard);
+  void publish_assignment(ShardId shard, const std::string& node);
+  void erase_member(const std::string& name);
+  void update_repair_grants();
+  void prompt_members();
+
+  const CoordinatorOptions options_;
+  const uint64_t term_;
+  ClusterModel model_;
+  IncidentHistory incidents_;
+  RestoreRecovery recovery_;
+  std::vector<std::vector<std::string>> initial_placement_;  // By shard.
+
+  ViewVersion view_version_ = 1;
+  ViewVersion member_removal_version_ = 1;
+  Duration next_periodic_time_{};
+  Duration next_commit_record_time_{};
+  bool has_unrecorded_commits_ = false;
+  uint64_t round_;  // Starts at term_, so that the rounds of different terms differ.
+  bool is_warming_up_ = true;
+  bool has_unplanned_changes_ = true;
+  bool are_grants_stale_ = true;
+  bool have_routes_changed_ = false;
+  std::set<ShardId> unplanned_shards_;
+  std::set<std::string> prompted_members_;
+};
+
+}  // namespace driftless

@@ -1,0 +1,260 @@
+// The coordinator's changes to the records in etcd.
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "controller/coordinator/coordinator.h"
+#include "controller/planning/lost_nodes.h"
+#include "controller/planning/placement.h"
+#include "controller/planning/replica_moves.h"
+#include "controller/planning/shard_planning.h"
+#include "controller/planning/upgrade_plan.h"
+#include "replication/configuration.h"
+#include "replication/planner.h"
+
+namespace driftless {
+namespace {
+
+// When a whole cluster starts, waiting for a slow node's replicas saves the epochs that would admit them.
+constexpr Duration kStartTimeout = std::chrono::seconds(2);
+// Of the checks that read every shard.
+constexpr Duration kPeriodicInterval = std::chrono::milliseconds(100);
+constexpr Duration kCommitRecordInterval = std::chrono::milliseconds(500);
+
+// A replica that has caught up with the log may still be loading its model or its vectors.
+bool removes_last_searchable_replica(const proto::ShardRoute& route, const proto::ShardConfiguration& next) {
+  const auto hosting_nodes = list_hosting_nodes(next);
+  const auto stays_searchable = [&](const proto::ReplicaRoute& replica) {
+    return is_searchable(replica) && std::ranges::count(hosting_nodes, replica.node()) != 0;
+  };
+  return std::ranges::any_of(route.replicas(), is_searchable) &&
+         std::ranges::none_of(route.replicas(), stays_searchable);
+}
+
+}  // namespace
+
+Decision Coordinator::plan_decision() {
+  has_unplanned_changes_ = false;
+  Decision decision;
+  // A shard's record may name only nodes whose records are stored, so registrations commit by themselves.
+  plan_registrations(decision);
+  if (decision.get_record_count() > 0 || is_warming_up_) {
+    return decision;
+  }
+  if (recovery_.has_lost_decisions()) {
+    return recovery_.plan_recovery(model_);
+  }
+  update_repair_grants();
+  decision = plan_periodic_decision();
+  return decision.get_record_count() > 0 ? decision : plan_urgent_decision();
+}
+
+Decision Coordinator::plan_periodic_decision() {
+  if (model_.observed_time < next_periodic_time_) {
+    return {};
+  }
+  next_periodic_time_ = model_.observed_time + kPeriodicInterval;
+  Decision decision = plan_upgrade_step(model_);
+  if (decision.get_record_count() == 0) {
+    decision = plan_lost_node_cleanup(model_);
+  }
+  return decision.get_record_count() > 0 ? decision : plan_replica_moves(model_, options_.rebuild_timeout);
+}
+
+Decision Coordinator::plan_urgent_decision() {
+  Decision decision;
+  proto::ClusterRecord cluster = model_.cluster;
+  if (cluster.initial_nodes().empty()) {
+    const std::vector<std::string> nodes = choose_initial_nodes();
+    cluster.mutable_initial_nodes()->Assign(nodes.begin(), nodes.end());
+  } else {
+    plan_commit_record(decision);
+    plan_shards(decision);
+  }
+  cluster.set_drift_alarm_count(cluster.drift_alarm_count() + incidents_.plan_writes(decision));
+  if (cluster.SerializeAsString() != model_.cluster.SerializeAsString()) {
+    *decision.written.emplace_back().mutable_cluster() = std::move(cluster);
+  }
+  return decision;
+}
+
+void Coordinator::plan_registrations(Decision& decision) const {
+  for (const auto& [name, state] : model_.members) {
+    if (state.is_node() && (!state.record || state.record->address() != state.member.address()) &&
+        decision.has_capacity()) {
+      proto::NodeRecord& record = *decision.written.emplace_back().mutable_node();
+      record = state.record.value_or(proto::NodeRecord());
+      record.set_name(name);
+      record.set_address(state.member.address());
+    }
+  }
+}
+
+std::vector<std::string> Coordinator::choose_initial_nodes() const {
+  std::vector<std::string> nodes;
+  for (const auto& [name, state] : model_.members) {
+    if (state.is_node() && state.is_reporting()) {
+      nodes.push_back(name);
+    }
+  }
+  if (nodes.size() < std::max<size_t>(options_.initial_node_count, model_.cluster.replica_count())) {
+    return {};
+  }
+  std::ranges::sort(nodes, NodeNameOrder());
+  return nodes;
+}
+
+void Coordinator::plan_commit_record(Decision& decision) {
+  if (model_.observed_time < next_commit_record_time_ || !std::exchange(has_unrecorded_commits_, false)) {
+    return;
+  }
+  next_commit_record_time_ = model_.observed_time + kCommitRecordInterval;
+  proto::CommitRecord& record = *decision.written.emplace_back().mutable_commits();
+  for (const ShardState& shard : model_.shards) {
+    *record.add_points() = encode_log_point(shard.committed);
+  }
+}
+
+void Coordinator::plan_shards(Decision& decision) {
+  // One record of the capacity is left for the cluster record.
+  for (auto shard = unplanned_shards_.begin();
+       shard != unplanned_shards_.end() && decision.has_capacity(2);) {
+    shard = plan_shard(*shard, decision) ? unplanned_shards_.erase(shard) : std::next(shard);
+  }
+}
+
+bool Coordinator::plan_shard(ShardId shard, Decision& decision) {
+  ShardState& state = model_.get_shard(shard);
+  if (!state.record) {
+    const std::vector<std::string>& nodes = initial_placement_[to_underlying(shard)];
+    proto::ShardRecord& record = *decision.written.emplace_back().mutable_shard();
+    *record.mutable_configuration() = create_initial_configuration(shard, nodes);
+    record.mutable_desired_nodes()->Assign(nodes.begin(), nodes.end());
+    return true;
+  }
+
+  const proto::ShardConfiguration& configuration = state.record->configuration();
+  const ReplicaReports reports = collect_replica_reports(model_, state);
+  const auto is_starting = [&](const proto::ShardMember& member) {
+    return model_.is_alive(member.node()) && !reports.contains(member.node());
+  };
+  if (model_.observed_time < state.start_deadline &&
+      std::ranges::any_of(configuration.members(), is_starting) &&
+      std::ranges::none_of(state.route.replicas(), &proto::ReplicaRoute::is_serving)) {
+    return false;
+  }
+
+  const auto& desired_nodes = state.record->desired_nodes();
+  state.is_activation_uncertain |= has_later_epoch(state);
+  ShardPlan plan = plan_shard_configuration(model_, state, reports);
+  if (plan.configuration && removes_last_searchable_replica(state.route, *plan.configuration)) {
+    return false;
+  }
+  if (plan.configuration) {
+    if (plan.configuration->epoch() != configuration.epoch()) {
+      plan.configuration->set_epoch(
+          std::max(plan.configuration->epoch(), to_underlying(compute_epoch_floor(model_, state))));
+    }
+    decision.log_lines.push_back(fmt::format("shard {}: {}", to_underlying(shard), plan.reason));
+    proto::ShardRecord& record = *decision.written.emplace_back().mutable_shard();
+    *record.mutable_configuration() = std::move(*plan.configuration);
+    *record.mutable_desired_nodes() = desired_nodes;
+    plan.reason.clear();
+  } else if (!plan.reason.empty() && plan.reason != state.blocked_reason) {
+    spdlog::info("shard {}: {}", to_underlying(shard), plan.reason);
+  }
+  state.awaited_nodes =
+      plan.reason.empty() ? std::vector<std::string>() : list_awaited_nodes(model_, state, reports);
+  state.blocked_reason = std::move(plan.reason);
+  return true;
+}
+
+void Coordinator::apply_decision(const Decision& decision) {
+  for (const std::string& line : decision.log_lines) {
+    spdlog::info("{}", line);
+  }
+  for (const proto::StoredRecord& record : decision.written) {
+    apply_record(record, decision.is_recovery);
+  }
+  for (const proto::StoredRecord& record : decision.deleted) {
+    if (record.has_incident()) {
+      incidents_.apply_deletion(record.incident());
+    } else if (record.has_node()) {
+      erase_member(record.node().name());
+    }
+  }
+  recovery_.discard_recovered(model_);
+  has_unplanned_changes_ = true;
+}
+
+// A member that has not reported in this term keeps its liveness until the failure timeout.
+MemberState& Coordinator::add_unreported_member(const proto::Member& member) {
+  MemberState& state = model_.members[member.name()];
+  if (state.member_version == 0) {
+    state.member = member;
+    state.member_version = ++view_version_;
+    state.last_heartbeat_time = model_.observed_time;
+  }
+  return state;
+}
+
+MemberState& Coordinator::add_node(const std::string& name, const std::string& address) {
+  proto::Member member;
+  member.set_name(name);
+  member.set_address(address);
+  member.set_is_alive(!address.empty());
+  return add_unreported_member(member);
+}
+
+void Coordinator::apply_record(const proto::StoredRecord& record, bool is_inherited) {
+  if (record.has_cluster()) {
+    const bool have_spaces_changed =
+        model_.shards.empty() || record.cluster().spaces().revision() != model_.cluster.spaces().revision();
+    model_.cluster = record.cluster();
+    model_.shards.resize(model_.cluster.shard_count());
+    if (const auto& nodes = model_.cluster.initial_nodes(); initial_placement_.empty() && !nodes.empty()) {
+      initial_placement_ = place_shards(model_.cluster.shard_count(), model_.cluster.replica_count(),
+                                        std::vector<std::string>(nodes.begin(), nodes.end()));
+    }
+    if (have_spaces_changed) {
+      model_.settings_version = ++view_version_;
+      model_.settings_change_time = model_.observed_time;
+      for (const ShardId shard : model_.list_shard_ids()) {
+        handle_shard_change(shard);
+      }
+      prompt_members();
+    }
+  } else if (record.has_node()) {
+    MemberState& state = add_node(record.node().name(), record.node().address());
+    state.record = record.node();
+    for (const auto& [shard, version] : state.assignment_versions) {
+      handle_shard_change(shard);
+    }
+  } else if (record.has_shard()) {
+    const proto::ShardConfiguration& configuration = record.shard().configuration();
+    ShardState& state = model_.shards.at(configuration.shard());
+    track_inheritance(state, configuration, is_inherited);
+    if (!std::exchange(state.record, record.shard())) {
+      state.start_deadline = model_.observed_time + kStartTimeout;
+    }
+    std::ranges::move(list_hosting_nodes(configuration),
+                      std::inserter(state.subscribers, state.subscribers.end()));
+    if (!configuration.forked_node().empty()) {
+      state.subscribers.insert(configuration.forked_node());
+    }
+    for (const std::string& node : state.subscribers) {
+      add_node(node, "");  // Its record is missing if etcd was restored to before its registration.
+      publish_assignment(ShardId{configuration.shard()}, node);
+    }
+    handle_shard_change(ShardId{configuration.shard()});
+  } else if (record.has_incident()) {
+    incidents_.apply_write(record.incident());
+  } else if (record.has_commits()) {
+    for (int shard = 0; shard < record.commits().points_size(); ++shard) {
+      LogPoint& committed = model_.shards.at(shard).committed;
+      committed = std::max(committed, decode_log_point(record.commits().points(shard)));
+    }
+  }
+}
+
+}  // namespace driftless

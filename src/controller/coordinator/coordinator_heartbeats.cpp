@@ -1,0 +1,221 @@
+// The coordinator's side of the heartbeat protocol.
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "controller/coordinator/coordinator.h"
+#include "replication/configuration.h"
+
+namespace driftless {
+
+Status Coordinator::check_sender(const proto::HeartbeatRequest& request) const {
+  const std::string& name = request.member().name();
+  if (name.empty() || request.member().address().empty() || !request.member().is_alive()) {
+    return make_error(ErrorCode::kInvalidArgument, "a heartbeat needs member.name, address and is_alive");
+  }
+  if (!request.cluster_id().empty() && request.cluster_id() != model_.cluster.cluster_id()) {
+    return make_error(ErrorCode::kConflict, "the data directory of {} belongs to cluster {}, but this is {}",
+                      name, request.cluster_id(), model_.cluster.cluster_id());
+  }
+  const auto found = model_.members.find(name);
+  if (found == model_.members.end()) {
+    return {};
+  }
+  const MemberState& known = found->second;
+  if (known.member.role() != request.member().role() ||
+      (known.member.is_alive() && request.incarnation() == known.superseded_incarnation)) {
+    return make_error(ErrorCode::kConflict, "the name {} is in use by the process at {}", name,
+                      known.member.address());
+  }
+  if (request.incarnation() == known.incarnation && request.sequence() <= known.sequence) {
+    return make_error(ErrorCode::kConflict, "heartbeat {} of {} arrived after heartbeat {}",
+                      request.sequence(), name, known.sequence);
+  }
+  return {};
+}
+
+Result<proto::HeartbeatResponse> Coordinator::handle_heartbeat(const proto::HeartbeatRequest& request) {
+  DRIFTLESS_RETURN_IF_ERROR(check_sender(request));
+  proto::HeartbeatResponse response;
+  const auto known = model_.members.find(request.member().name());
+  if (request.base_sequence() != 0 &&
+      (known == model_.members.end() || known->second.incarnation != request.incarnation() ||
+       known->second.sequence != request.base_sequence())) {
+    response.set_needs_complete_report(true);
+    return response;
+  }
+
+  MemberState& sender = model_.members[request.member().name()];
+  if (sender.incarnation != request.incarnation()) {
+    sender.superseded_incarnation = std::exchange(sender.incarnation, request.incarnation());
+  }
+  sender.sequence = request.sequence();
+  sender.round = request.round();
+  sender.key_revision = request.key_revision();
+  sender.applied_view_version = request.term() == term_ ? request.view_version() : 0;
+  sender.last_heartbeat_time = model_.observed_time;
+  recovery_.collect_lost_decisions(model_, request);
+  apply_report(sender, request);
+  if (sender.member.SerializeAsString() != request.member().SerializeAsString()) {
+    update_member(sender, request.member());
+  }
+  if (is_warming_up_) {
+    for (const proto::Member& gateway : request.known_gateways()) {
+      add_unreported_member(gateway);
+    }
+  }
+  finish_warm_up();
+
+  for (const proto::DriftIncident& incident : request.report().incidents()) {
+    if (incidents_.submit_incident(incident)) {
+      proto::IncidentReceipt& receipt = *response.add_stored_incidents();
+      receipt.set_id(incident.id());
+      receipt.set_revision(incident.revision());
+    } else {
+      has_unplanned_changes_ = true;
+    }
+  }
+  if (is_warming_up_ || recovery_.has_lost_decisions()) {
+    return response;
+  }
+  prompted_members_.erase(sender.member.name());
+  if (sender.round != round_ && round_ != term_) {
+    prompted_members_.insert(sender.member.name());
+  }
+  if (sender.applied_view_version != view_version_) {
+    *response.mutable_update() = collect_update(sender);
+  }
+  if (sender.member.role() == proto::ROLE_GATEWAY) {
+    *response.mutable_totals() = model_.compute_totals();
+  }
+  response.set_key_revision(model_.compute_key_revision());
+  return response;
+}
+
+void Coordinator::apply_report(MemberState& sender, const proto::HeartbeatRequest& request) {
+  sender.embedder = request.report().embedder();
+  std::set<ShardId> changed_shards;
+  if (const bool is_corrupt = request.report().has_corrupt_database();
+      std::exchange(sender.has_corrupt_database, is_corrupt) != is_corrupt) {
+    for (const auto& [shard, version] : sender.assignment_versions) {
+      changed_shards.insert(shard);
+    }
+  }
+  for (auto replica = sender.replicas.begin();
+       request.base_sequence() == 0 && replica != sender.replicas.end();) {
+    changed_shards.insert(replica->first);
+    replica = sender.replicas.erase(replica);
+    are_grants_stale_ = true;
+  }
+  for (const uint32_t number : request.closed_shards()) {
+    if (const ShardId shard{number}; sender.replicas.erase(shard) > 0) {
+      changed_shards.insert(shard);
+      are_grants_stale_ = true;
+    }
+  }
+  for (const proto::ReplicaStatus& status : request.report().replicas()) {
+    const ShardId shard{status.log().shard()};
+    if (to_underlying(shard) >= model_.shards.size() || !sender.is_node()) {
+      continue;
+    }
+    const auto [entry, is_new] = sender.replicas.try_emplace(shard);
+    proto::ReplicaStatus& stored = entry->second;
+    ShardState& state = model_.get_shard(shard);
+    if (const LogPoint applied = decode_log_point(status.log().applied()); applied > state.committed) {
+      state.committed = applied;
+      has_unrecorded_commits_ = true;
+    }
+    // Under writes nearly every report differs only in these, which need neither a route nor a plan.
+    if (status.log().has_applied()) {
+      *stored.mutable_log()->mutable_applied() = status.log().applied();
+    }
+    stored.set_passage_count(status.passage_count());
+    if (!is_new && stored.SerializeAsString() == status.SerializeAsString()) {
+      model_.update_passage_count(shard);
+      continue;
+    }
+    are_grants_stale_ |= stored.vectors().needs_repair_grant() != status.vectors().needs_repair_grant();
+    stored = status;
+    state.max_reported_epoch =
+        std::max({state.max_reported_epoch, Epoch{status.log().epoch()}, Epoch{status.log().last_epoch()}});
+    changed_shards.insert(shard);
+    if (!sender.assignment_versions.contains(shard)) {
+      publish_assignment(shard, request.member().name());
+    }
+  }
+  // A heartbeat that does not name this term may be a delayed one, from before decisions that etcd has lost.
+  for (const auto& [shard, status] : sender.replicas) {
+    if (request.term() == term_ &&
+        model_.get_shard(shard).reported_nodes.insert(request.member().name()).second) {
+      changed_shards.insert(shard);
+    }
+  }
+  for (const ShardId shard : changed_shards) {
+    handle_shard_change(shard);
+  }
+}
+
+void Coordinator::update_member(MemberState& state, const proto::Member& member) {
+  if (member.is_alive()) {
+    spdlog::info("{} is alive at {}", member.name(), member.address());
+  } else {
+    spdlog::warn("{} has sent no heartbeat for {} ms", member.name(),
+                 options_.failure_timeout / std::chrono::milliseconds(1));
+  }
+  state.member = member;
+  state.member_version = ++view_version_;
+  has_unplanned_changes_ = true;
+  for (const auto& [shard, version] : state.assignment_versions) {
+    handle_shard_change(shard);
+  }
+}
+
+void Coordinator::finish_warm_up() {
+  if (is_warming_up_ && std::ranges::none_of(model_.members, [](const auto& entry) {
+        return entry.second.is_node() && entry.second.member.is_alive() && entry.second.sequence == 0;
+      })) {
+    is_warming_up_ = false;
+    has_unplanned_changes_ = true;
+    // Before the first view is sent, so that it does not suspend the running repairs.
+    update_repair_grants();
+    prompt_members();
+  }
+}
+
+proto::ViewUpdate Coordinator::collect_update(const MemberState& receiver) const {
+  const ViewVersion base_version = receiver.applied_view_version;
+  proto::ViewUpdate update;
+  update.set_term(term_);
+  update.set_view_version(view_version_);
+  if (model_.settings_version > base_version) {
+    *update.mutable_settings() = get_settings(receiver.member.role());
+  }
+  update.set_has_all_members(member_removal_version_ > base_version);
+  for (const auto& [name, state] : model_.members) {
+    if (update.has_all_members() || state.member_version > base_version) {
+      *update.add_members() = state.member;
+    }
+  }
+  for (const auto& [shard, version] : receiver.assignment_versions) {
+    const ShardState& state = model_.get_shard(shard);
+    // A stale configuration that does not name the node would make it delete the newest copy of the shard.
+    const proto::ReplicaStatus* replica = model_.find_replica(receiver.member.name(), shard);
+    if (version > base_version && state.record &&
+        (replica == nullptr || !has_later_epoch(replica->log(), state.record->configuration()) ||
+         find_member(state.record->configuration().members(), receiver.member.name()) != nullptr)) {
+      proto::ShardAssignment& assignment = *update.add_assignments();
+      *assignment.mutable_configuration() = state.record->configuration();
+      assignment.set_has_repair_grant(state.repair_grants.contains(receiver.member.name()));
+    }
+  }
+  if (receiver.member.role() == proto::ROLE_GATEWAY) {
+    for (const ShardState& state : model_.shards) {
+      if (state.route_version > base_version) {
+        *update.add_routes() = state.route;
+      }
+    }
+  }
+  return update;
+}
+
+}  // namespace driftless

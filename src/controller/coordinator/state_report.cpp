@@ -1,0 +1,192 @@
+#include "controller/coordinator/state_report.h"
+
+#include <fmt/format.h>
+
+#include "common/json.h"
+#include "controller/coordinator/upgrade_progress.h"
+#include "controller/planning/replica_moves.h"
+#include "controller/planning/upgrade_plan.h"
+#include "membership/cluster_state.h"
+#include "replication/planner.h"
+
+namespace driftless {
+namespace {
+
+namespace json = boost::json;
+
+ClusterView build_view(const Coordinator& coordinator) {
+  ClusterView view{.settings = coordinator.get_settings(proto::ROLE_GATEWAY)};
+  for (const auto& [name, state] : coordinator.get_model().members) {
+    view.members[name] = state.member;
+  }
+  for (const ShardState& shard : coordinator.get_model().shards) {
+    view.routes.push_back(shard.route);
+  }
+  return view;
+}
+
+// Groups the shards and processes by the space that their embedders were measured to be in.
+json::array format_fingerprints(const ClusterModel& model) {
+  struct Group {
+    std::set<uint32_t> shards;
+    std::set<std::string> processes;
+  };
+  const uint64_t reference = model.cluster.spaces().active().space();
+  std::map<uint64_t, Group> groups;
+  for (const ShardState& shard : model.shards) {
+    for (const proto::ReplicaRoute& replica : shard.route.replicas()) {
+      groups[replica.measured_space()].shards.insert(shard.route.shard());
+    }
+  }
+  for (const auto& [name, state] : model.members) {
+    const proto::SpaceReport* report = find_space_report(state.embedder.spaces(), reference);
+    if (report != nullptr && state.member.is_alive()) {
+      groups[report->measured_space()].processes.insert(name);
+    }
+  }
+  groups.erase(0);
+  json::array fingerprints;
+  for (const auto& [space, group] : groups) {
+    fingerprints.push_back(json::object{{"space", format_optional_space(space)},
+                                        {"is_reference", space == reference},
+                                        {"shards", json::value_from(group.shards)},
+                                        {"processes", json::value_from(group.processes)}});
+  }
+  return fingerprints;
+}
+
+json::object format_progress(const proto::SpaceReport& report) {
+  return {{"remaining_count", report.remaining_count()},
+          {"total_count", report.total_count()},
+          {"progress", report.progress()},
+          {"remaining_seconds", report.remaining_seconds()}};
+}
+
+void add_shard_details(const ClusterModel& model, const ShardState& shard, json::object& details) {
+  details["passage_count"] = shard.passage_count;
+  details["searchable"] = shard.can_answer_searches();
+  if (!shard.blocked_reason.empty()) {
+    details["blocked_reason"] = shard.blocked_reason;
+  }
+  if (!shard.awaited_nodes.empty()) {
+    details["unblock_command"] =
+        fmt::format("driftless nodes remove {} --lost", fmt::join(shard.awaited_nodes, " "));
+  }
+  for (int index = 0; index < shard.route.replicas_size(); ++index) {
+    const proto::ReplicaRoute& replica = shard.route.replicas(index);
+    const proto::ReplicaStatus* status = model.find_replica(replica.node(), shard.get_id());
+    const proto::SpaceReport* report =
+        status == nullptr
+            ? nullptr
+            : find_space_report(status->vectors().spaces(), model.cluster.spaces().active().space());
+    if (report != nullptr && !is_verified(report)) {
+      json::object repair = format_progress(*report);
+      repair["is_waiting_for_grant"] =
+          status->vectors().needs_repair_grant() && !shard.repair_grants.contains(replica.node());
+      details["replicas"].at(index).as_object()["repair"] = std::move(repair);
+    }
+  }
+}
+
+void add_node_details(const ClusterModel& model, json::array& nodes) {
+  std::map<std::string, size_t> replica_counts = count_hosted_replicas(model);
+  for (json::value& node : nodes) {
+    const std::string name(node.at("name").as_string());
+    const auto& record = model.members.at(name).record;
+    node.as_object()["draining"] = record && record->is_draining();
+    node.as_object()["lost"] = record && record->is_lost();
+    node.as_object()["replica_count"] = replica_counts[name];
+  }
+}
+
+json::value format_upgrade(const ClusterModel& model) {
+  const UpgradeProgress upgrade = check_upgrade(model);
+  if (upgrade.stage.empty()) {
+    return nullptr;
+  }
+  const BuildProgress build = compute_build_progress(model);
+  return json::object{{"stage", upgrade.stage},
+                      {"waiting_for", upgrade.waiting_for},
+                      {"ready_replica_count", build.ready_count},
+                      {"replica_count", build.replica_count},
+                      {"progress", build.progress},
+                      {"remaining_seconds", build.remaining_seconds}};
+}
+
+json::value format_last_upgrade(const proto::ClusterRecord& cluster) {
+  if (!cluster.has_last_upgrade()) {
+    return nullptr;
+  }
+  const proto::UpgradeOutcome& outcome = cluster.last_upgrade();
+  return json::object{{"space", format_optional_space(outcome.space())},
+                      {"outcome", outcome.is_aborted() ? "aborted" : "completed"},
+                      {"finished_unix_ms", outcome.finished_unix_ms()}};
+}
+
+std::string find_pending_shard_condition(const ClusterModel& model, const ShardState& shard) {
+  if (!shard.record) {
+    return "is not placed";
+  }
+  const proto::ShardConfiguration& configuration = shard.record->configuration();
+  for (const proto::ReplicaRoute& replica : shard.route.replicas()) {
+    if (!is_searchable(replica)) {
+      return fmt::format("is {} on {}", get_state_name(replica), replica.node());
+    }
+    if (model.find_replica(replica.node(), ShardId{configuration.shard()})->log().activated_epoch() !=
+        configuration.epoch()) {
+      return fmt::format("is activating epoch {} on {}", configuration.epoch(), replica.node());
+    }
+  }
+  const auto& desired_nodes = shard.record->desired_nodes();
+  if (!is_converged(configuration, {desired_nodes.begin(), desired_nodes.end()})) {
+    return "is changing its members or its primary";
+  }
+  return {};
+}
+
+std::string find_pending_condition(const Coordinator& coordinator) {
+  const ClusterModel& model = coordinator.get_model();
+  if (model.cluster.initial_nodes().empty()) {
+    return "not all initial nodes have registered";
+  }
+  for (const ShardState& shard : model.shards) {
+    if (const std::string condition = find_pending_shard_condition(model, shard); !condition.empty()) {
+      return fmt::format("shard {} {}", shard.route.shard(), condition);
+    }
+  }
+  if (plan_replica_moves(model, coordinator.get_options().rebuild_timeout).get_record_count() > 0) {
+    return "replicas are about to move";
+  }
+  for (const auto& [name, state] : model.members) {
+    if (state.is_node() && state.member.is_alive() && !state.record) {
+      return fmt::format("{} is registering", name);
+    }
+    if (state.member.is_alive() && (state.round != coordinator.get_round() ||
+                                    state.applied_view_version != coordinator.get_view_version())) {
+      return fmt::format("{} has not confirmed the current state", name);
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+proto::ClusterStateResponse report_cluster_state(const Coordinator& coordinator,
+                                                 std::string_view controller_name) {
+  const ClusterModel& model = coordinator.get_model();
+  json::object state = format_cluster_state(build_view(coordinator), model.compute_totals());
+  state["active_controller"] = controller_name;
+  state["fingerprints"] = format_fingerprints(model);
+  for (size_t shard = 0; shard < model.shards.size(); ++shard) {
+    add_shard_details(model, model.shards[shard], state["shards"].at(shard).as_object());
+  }
+  add_node_details(model, state["nodes"].as_array());
+  state["upgrade"] = format_upgrade(model);
+  state["last_upgrade"] = format_last_upgrade(model.cluster);
+  proto::ClusterStateResponse response;
+  response.set_json(json::serialize(state));
+  response.set_pending_condition(find_pending_condition(coordinator));
+  return response;
+}
+
+}  // namespace driftless

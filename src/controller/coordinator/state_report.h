@@ -1,0 +1,13 @@
+// The active controller's answer to GET /v1/cluster.
+#pragma once
+
+#include <string_view>
+
+#include "controller/coordinator/coordinator.h"
+
+namespace driftless {
+
+proto::ClusterStateResponse report_cluster_state(const Coordinator& coordinator,
+                                                 std::string_view controller_name);
+
+}  // namespace driftless

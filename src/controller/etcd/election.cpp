@@ -1,0 +1,54 @@
+#include "controller/etcd/election.h"
+
+#include "controller/etcd/record_format.h"
+
+namespace driftless {
+namespace {
+
+// The minimum that etcd grants with its default election timeout.
+constexpr std::chrono::seconds kLeaseTimeToLive(2);
+
+}  // namespace
+
+Result<ElectionResult> Election::run_campaign(EtcdRevision deposed_revision) {
+  const auto entry = etcd_.get_entry(kLeaderKey);
+  DRIFTLESS_RETURN_IF_ERROR(entry);
+  if (*entry && (*entry)->revision != deposed_revision) {
+    const auto record = parse_record(**entry);
+    DRIFTLESS_RETURN_IF_ERROR(record);
+    // The address tells apart two controllers that were given one name by mistake.
+    if (record->leader().name() != candidate_.name() || record->leader().address() != candidate_.address()) {
+      return ElectionResult{record->leader(), (*entry)->revision};
+    }
+  }
+  const auto lease = etcd_.grant_lease(kLeaseTimeToLive);
+  DRIFTLESS_RETURN_IF_ERROR(lease);
+  proto::StoredRecord record;
+  *record.mutable_leader() = candidate_;
+  const std::string key(kLeaderKey);
+  const auto revision = etcd_.commit({.conditions = {{key, *entry ? (*entry)->revision : 0}},
+                                      .writes = {{key, serialize_record(record), *lease}}});
+  DRIFTLESS_RETURN_IF_ERROR(revision);
+  lease_ = *lease;
+  won_revision_ = *revision;
+  return ElectionResult{candidate_, won_revision_, true};
+}
+
+Status Election::renew_term() {
+  if (Status renewal = etcd_.renew_lease(lease_); !renewal && renewal.error().code != ErrorCode::kNotFound) {
+    return renewal;
+  }
+  // An expired lease has deleted the key. The read also shows that etcd has a quorum.
+  const auto entry = etcd_.get_entry(kLeaderKey);
+  DRIFTLESS_RETURN_IF_ERROR(entry);
+  if (!*entry || (*entry)->revision != won_revision_) {
+    return make_error(ErrorCode::kNotPrimary, "the leader key no longer has revision {}", won_revision_);
+  }
+  return {};
+}
+
+Status Election::resign_term() {
+  return etcd_.revoke_lease(lease_);
+}
+
+}  // namespace driftless

@@ -1,0 +1,40 @@
+// Chooses the active controller through one leased etcd key.
+#pragma once
+
+#include "membership/etcd_client.h"
+#include "proto/controller.pb.h"
+
+namespace driftless {
+
+struct ElectionResult {
+  proto::LeaderRecord leader;
+  // Of the leader key. It identifies the term, and all of the term's transactions compare it.
+  EtcdRevision revision = 0;
+  bool has_won = false;
+};
+
+// The lease only limits how long a dead controller holds the key; safety comes from comparing the key's
+// revision. Not thread-safe. Every method blocks.
+class Election {
+ public:
+  Election(EtcdClient& etcd, proto::LeaderRecord candidate) : etcd_(etcd), candidate_(std::move(candidate)) {}
+
+  // Writes the key if it is absent, if it names this controller, as after a restart, or if it still has
+  // deposed_revision. Each win is a new term, which fences the transactions of all earlier ones.
+  [[nodiscard]] Result<ElectionResult> run_campaign(EtcdRevision deposed_revision = 0);
+
+  // Call it several times a second after a win. Fails with kNotPrimary if the term is over. Any other error
+  // leaves that open.
+  [[nodiscard]] Status renew_term();
+
+  // Deletes the key, if this controller holds it, so that another takes over at once.
+  [[nodiscard]] Status resign_term();
+
+ private:
+  EtcdClient& etcd_;
+  const proto::LeaderRecord candidate_;
+  EtcdLease lease_ = 0;
+  EtcdRevision won_revision_ = 0;
+};
+
+}  // namespace driftless

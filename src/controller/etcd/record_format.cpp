@@ -1,0 +1,43 @@
+#include "controller/etcd/record_format.h"
+
+namespace driftless {
+
+std::string make_record_key(const proto::StoredRecord& record) {
+  switch (record.content_case()) {
+    case proto::StoredRecord::kLeader:
+      return std::string(kLeaderKey);
+    case proto::StoredRecord::kCluster:
+      return fmt::format("{}cluster", kStatePrefix);
+    case proto::StoredRecord::kNode:
+      return fmt::format("{}nodes/{}", kStatePrefix, record.node().name());
+    case proto::StoredRecord::kShard:
+      return fmt::format("{}shards/{:05}", kStatePrefix, record.shard().configuration().shard());
+    case proto::StoredRecord::kIncident:
+      return fmt::format("{}incidents/{}", kStatePrefix, record.incident().id());
+    case proto::StoredRecord::kCommits:
+      return fmt::format("{}commits", kStatePrefix);
+    default:
+      return {};
+  }
+}
+
+std::string serialize_record(proto::StoredRecord record) {
+  record.set_format_version(kRecordFormatVersion);
+  return record.SerializeAsString();
+}
+
+Result<proto::StoredRecord> parse_record(const EtcdEntry& entry) {
+  proto::StoredRecord record;
+  const bool is_parsed = record.ParseFromString(entry.value);
+  if (is_parsed && (record.format_version() == 0 || record.format_version() > kRecordFormatVersion)) {
+    return make_error(ErrorCode::kCorruption,
+                      "etcd key {} has format_version {}, but this program reads 1 to {}", entry.key,
+                      record.format_version(), kRecordFormatVersion);
+  }
+  if (!is_parsed || make_record_key(record) != entry.key) {
+    return make_error(ErrorCode::kCorruption, "etcd key {} does not hold a valid record", entry.key);
+  }
+  return record;
+}
+
+}  // namespace driftless

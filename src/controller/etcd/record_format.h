@@ -1,0 +1,25 @@
+// The keys and values in etcd. docs/controller.md specifies them.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "membership/etcd_client.h"
+#include "proto/controller.pb.h"
+
+namespace driftless {
+
+// Version 2 only added fields and a key, so records of version 1 are read as they are.
+inline constexpr uint32_t kRecordFormatVersion = 2;
+inline constexpr std::string_view kLeaderKey = "/driftless/leader";
+// Of every other key.
+inline constexpr std::string_view kStatePrefix = "/driftless/state/";
+
+std::string make_record_key(const proto::StoredRecord& record);
+
+std::string serialize_record(proto::StoredRecord record);
+
+// Refuses an unknown format version, and a record that does not belong under the entry's key.
+[[nodiscard]] Result<proto::StoredRecord> parse_record(const EtcdEntry& entry);
+
+}  // namespace driftless

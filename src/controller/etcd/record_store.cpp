@@ -1,0 +1,65 @@
+#include "controller/etcd/record_store.h"
+
+#include "common/elapsed_time.h"
+#include "common/metrics.h"
+#include "controller/etcd/record_format.h"
+
+namespace driftless {
+
+Result<std::vector<proto::StoredRecord>> RecordStore::load_records() {
+  const auto entries = etcd_.list_entries(kStatePrefix);
+  DRIFTLESS_RETURN_IF_ERROR(entries);
+  std::vector<proto::StoredRecord> records;
+  for (const EtcdEntry& entry : *entries) {
+    auto record = parse_record(entry);
+    DRIFTLESS_RETURN_IF_ERROR(record);
+    records.push_back(std::move(*record));
+    revisions_[entry.key] = entry.revision;
+  }
+  if (!records.empty() && !records.front().has_cluster()) {
+    return make_error(ErrorCode::kCorruption, "etcd has {} keys under {}, but no cluster record",
+                      records.size(), kStatePrefix);
+  }
+  return records;
+}
+
+Status RecordStore::commit(const Decision& decision) {
+  DRIFTLESS_CHECK(decision.has_capacity(0));
+  EtcdTransaction transaction;
+  for (const proto::StoredRecord& record : decision.written) {
+    transaction.writes.push_back({make_record_key(record), serialize_record(record)});
+  }
+  for (const proto::StoredRecord& record : decision.deleted) {
+    transaction.writes.push_back({make_record_key(record), std::nullopt});
+  }
+  transaction.conditions.push_back({std::string(kLeaderKey), leader_revision_});
+  for (const EtcdTransaction::Write& write : transaction.writes) {
+    transaction.conditions.push_back({write.key, revisions_[write.key]});
+  }
+
+  const TimePoint start_time = Clock::now();
+  const auto revision = etcd_.commit(transaction);
+  get_latency_histogram("controller_transaction_seconds", "Duration of etcd transactions",
+                        {{"outcome", revision ? "committed" : "failed"}})
+      .Observe(get_elapsed_seconds(start_time));
+  DRIFTLESS_RETURN_IF_ERROR(revision);
+  last_revision_ = *revision;
+  for (const EtcdTransaction::Write& write : transaction.writes) {
+    if (write.value) {
+      revisions_[write.key] = *revision;
+    } else {
+      revisions_.erase(write.key);
+    }
+  }
+  return {};
+}
+
+Status RecordStore::compact_history() {
+  const EtcdRevision revision = std::exchange(compactable_revision_, last_revision_);
+  if (revision == compacted_revision_) {
+    return {};
+  }
+  return etcd_.compact_history(revision).map([&] { compacted_revision_ = revision; });
+}
+
+}  // namespace driftless

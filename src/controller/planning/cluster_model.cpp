@@ -1,0 +1,138 @@
+#include "controller/planning/cluster_model.h"
+
+#include <algorithm>
+
+#include "common/text.h"
+#include "controller/planning/placement.h"
+#include "replication/configuration.h"
+
+namespace driftless {
+namespace {
+
+proto::ReplicaState compare_with_reference(const proto::SpaceReport* report) {
+  if (report == nullptr) {
+    return proto::REPLICA_UNVERIFIED;
+  }
+  if (report->state() != proto::REPLICA_VERIFIED || report->measured_space() == report->space()) {
+    return report->state();
+  }
+  return report->measured_space() == 0 ? proto::REPLICA_UNVERIFIED : proto::REPLICA_DRIFTED;
+}
+
+}  // namespace
+
+const proto::SpaceReport* find_space_report(
+    const google::protobuf::RepeatedPtrField<proto::SpaceReport>& reports, uint64_t space) {
+  const auto found = std::ranges::find(reports, space, &proto::SpaceReport::space);
+  return found == reports.end() ? nullptr : &*found;
+}
+
+bool is_verified(const proto::SpaceReport* report) {
+  return compare_with_reference(report) == proto::REPLICA_VERIFIED;
+}
+
+bool is_searchable(const proto::ReplicaRoute& replica) {
+  return replica.is_reachable() && replica.state() == proto::REPLICA_VERIFIED;
+}
+
+bool ShardState::has_serving_majority() const {
+  const auto serving_count = std::ranges::count_if(route.replicas(), &proto::ReplicaRoute::is_serving);
+  return record && static_cast<size_t>(serving_count) >=
+                       compute_majority(record->configuration().activated().members());
+}
+
+bool ShardState::can_answer_searches() const {
+  return has_serving_majority() && std::ranges::any_of(route.replicas(), is_searchable);
+}
+
+std::vector<ShardId> ClusterModel::list_shard_ids() const {
+  std::vector<ShardId> ids(shards.size());
+  for (uint32_t index = 0; index < ids.size(); ++index) {
+    ids[index] = ShardId{index};
+  }
+  return ids;
+}
+
+const proto::ReplicaStatus* ClusterModel::find_replica(std::string_view node, ShardId shard) const {
+  const auto member = members.find(node);
+  if (member == members.end() || !member->second.member.is_alive()) {
+    return nullptr;
+  }
+  const auto replica = member->second.replicas.find(shard);
+  return replica == member->second.replicas.end() ? nullptr : &replica->second;
+}
+
+Result<const MemberState*> ClusterModel::find_node(std::string_view name) const {
+  const auto found = members.find(name);
+  if (found == members.end() || !found->second.record) {
+    return make_error(ErrorCode::kNotFound, "no node has the name \"{}\"", abbreviate_text(name, 100));
+  }
+  return &found->second;
+}
+
+bool ClusterModel::is_alive(std::string_view name) const {
+  const auto member = members.find(name);
+  return member != members.end() && member->second.member.is_alive();
+}
+
+void ClusterModel::update_passage_count(ShardId shard) {
+  ShardState& state = get_shard(shard);
+  // A backup may not have applied the last acknowledged write yet, so the primary's count takes precedence.
+  for (const proto::ReplicaRoute& replica : state.route.replicas()) {
+    const proto::ReplicaStatus* status = find_replica(replica.node(), shard);
+    if (replica.is_serving() && status != nullptr) {
+      state.passage_count = status->passage_count();
+      if (replica.node() == state.route.primary()) {
+        break;
+      }
+    }
+  }
+}
+
+proto::ClusterTotals ClusterModel::compute_totals() const {
+  proto::ClusterTotals totals;
+  totals.set_drift_alarm_count(cluster.drift_alarm_count());
+  for (const ShardState& shard : shards) {
+    totals.set_passage_count(totals.passage_count() + shard.passage_count);
+  }
+  return totals;
+}
+
+uint64_t ClusterModel::compute_key_revision() const {
+  uint64_t revision = 0;
+  for (const auto& [name, state] : members) {
+    revision = std::max(revision, state.member.is_alive() ? state.key_revision : 0);
+  }
+  return revision;
+}
+
+proto::ShardRoute ClusterModel::compute_route(ShardId shard) const {
+  proto::ShardRoute route;
+  route.set_shard(to_underlying(shard));
+  if (!get_shard(shard).record) {
+    return route;
+  }
+  const proto::ShardConfiguration& configuration = get_shard(shard).record->configuration();
+  route.set_epoch(configuration.epoch());
+  route.set_primary(configuration.primary());
+  route.set_majority(compute_majority(configuration.activated().members()));
+  std::vector<std::string> nodes = list_hosting_nodes(configuration);
+  std::ranges::sort(nodes, NodeNameOrder());
+  for (const std::string& node : nodes) {
+    proto::ReplicaRoute& replica = *route.add_replicas();
+    replica.set_node(node);
+    replica.set_is_reachable(is_alive(node));
+    replica.set_is_lost(members.contains(node) && members.at(node).is_lost());
+    const proto::ReplicaStatus* status = find_replica(node, shard);
+    if (status == nullptr) {
+      continue;
+    }
+    const auto* report = find_space_report(status->vectors().spaces(), cluster.spaces().active().space());
+    replica.set_measured_space(report == nullptr ? 0 : report->measured_space());
+    replica.set_is_serving(is_serving_member(configuration, node, status->log().incarnation()));
+    replica.set_state(replica.is_serving() ? compare_with_reference(report) : proto::REPLICA_RECOVERING);
+  }
+  return route;
+}
+
+}  // namespace driftless

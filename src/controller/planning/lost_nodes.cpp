@@ -1,0 +1,79 @@
+#include "controller/planning/lost_nodes.h"
+
+#include <algorithm>
+
+#include "controller/planning/replica_moves.h"
+#include "replication/configuration.h"
+
+namespace driftless {
+namespace {
+
+bool has_caught_up(const ClusterModel& model, const MemberState& state) {
+  const std::string& node = state.member.name();
+  return state.is_reporting() && std::ranges::all_of(state.assignment_versions, [&](const auto& entry) {
+           const auto& replicas = model.get_shard(entry.first).route.replicas();
+           const auto replica = std::ranges::find(replicas, node, &proto::ReplicaRoute::node);
+           return replica == replicas.end() ? !state.replicas.contains(entry.first) : replica->is_serving();
+         });
+}
+
+Decision plan_lost_flag(const MemberState& state, bool is_lost) {
+  Decision decision{.log_lines = {fmt::format("the disk of {} is {}", state.member.name(),
+                                              is_lost ? "declared lost" : "in sync again")}};
+  proto::NodeRecord& record = *decision.written.emplace_back().mutable_node() = *state.record;
+  record.set_is_lost(is_lost);
+  record.clear_lost_incarnations();
+  return decision;
+}
+
+}  // namespace
+
+void record_lost_replica(proto::NodeRecord& node, const proto::ShardConfiguration& configuration) {
+  for (const MemberList* members : {&configuration.members(), &configuration.activated().members()}) {
+    if (const proto::ShardMember* member = find_member(*members, node.name())) {
+      node.add_lost_incarnations(member->incarnation());
+    }
+  }
+}
+
+bool is_replica_lost(const proto::NodeRecord& node, const proto::ShardConfiguration& configuration) {
+  const proto::ShardMember* member = find_member(configuration.activated().members(), node.name());
+  return node.is_lost() && (member == nullptr || member->incarnation() == 0 ||
+                            std::ranges::count(node.lost_incarnations(), member->incarnation()) != 0);
+}
+
+Result<Decision> plan_node_loss(const ClusterModel& model, const std::string& node) {
+  const auto state = model.find_node(node);
+  DRIFTLESS_RETURN_IF_ERROR(state);
+  const bool is_awaited = std::ranges::any_of(model.shards, [&](const ShardState& shard) {
+    return std::ranges::count(shard.awaited_nodes, node) != 0;
+  });
+  if ((*state)->member.is_alive() && !(*state)->is_lost() && !is_awaited) {
+    return make_error(ErrorCode::kConflict, "{} is still running, and no shard waits for it: stop it first",
+                      node);
+  }
+  Decision decision = plan_lost_flag(**state, true);
+  for (const ShardState& shard : model.shards) {
+    if (shard.record) {
+      record_lost_replica(*decision.written.front().mutable_node(), shard.record->configuration());
+    }
+  }
+  return decision;
+}
+
+Decision plan_lost_node_cleanup(const ClusterModel& model) {
+  for (const auto& [name, state] : model.members) {
+    if (!state.is_lost()) {
+      continue;
+    }
+    if (has_caught_up(model, state)) {
+      return plan_lost_flag(state, false);
+    }
+    if (Result<Decision> removal = plan_node_removal(model, name)) {
+      return std::move(*removal);
+    }
+  }
+  return {};
+}
+
+}  // namespace driftless

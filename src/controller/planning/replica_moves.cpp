@@ -1,0 +1,277 @@
+#include "controller/planning/replica_moves.h"
+
+#include <algorithm>
+#include <optional>
+
+#include "replication/configuration.h"
+#include "replication/planner.h"
+
+namespace driftless {
+namespace {
+
+using NodeList = std::vector<std::string>;
+
+struct NodeLoad {
+  // These three count by the desired nodes, so they include the moves in progress.
+  size_t replica_count = 0;
+  size_t primary_count = 0;
+  std::map<std::string, int64_t> shared_shard_counts;  // By peer.
+
+  size_t incoming_count = 0;
+  size_t outgoing_count = 0;
+  bool is_eligible = false;   // It may receive replicas.
+  bool is_displaced = false;  // It has to lose its replicas.
+
+  bool is_busy() const { return incoming_count >= kMaxMovesPerNode; }
+};
+
+NodeList list_desired_nodes(const proto::ShardRecord& shard) {
+  return {shard.desired_nodes().begin(), shard.desired_nodes().end()};
+}
+
+class MovePlanner {
+ public:
+  MovePlanner(const ClusterModel& model, Duration rebuild_timeout) : model_(model) {
+    for (const auto& [name, state] : model.members) {
+      if (state.record) {
+        NodeLoad& load = loads_[name];
+        load.is_displaced =
+            state.record->is_draining() ||
+            (!state.member.is_alive() &&
+             (state.is_lost() || model.observed_time - state.last_heartbeat_time > rebuild_timeout));
+        load.is_eligible = state.is_reporting() && !load.is_displaced;
+      }
+    }
+    for (const ShardState& shard : model.shards) {
+      count_shard(list_desired_nodes(*shard.record), 1);
+      for (const std::string& node : list_incoming_nodes(*shard.record)) {
+        ++loads_[node].incoming_count;
+        ++loads_[shard.route.primary()].outgoing_count;
+      }
+    }
+  }
+
+  Decision plan_moves() && {
+    // Balancing waits until every replica is on a node that will keep it.
+    if (std::ranges::all_of(loads_, [](const auto& entry) {
+          return entry.second.is_eligible || entry.second.replica_count == 0;
+        })) {
+      plan_balancing();
+    } else {
+      for (const ShardState& shard : model_.shards) {
+        plan_replacement(shard);
+      }
+    }
+    return std::move(decision_);
+  }
+
+ private:
+  bool can_start_move(const ShardState& shard) {
+    return decision_.has_capacity() && loads_[shard.route.primary()].outgoing_count < kMaxMovesPerNode;
+  }
+
+  // Counts the shards that `node` shares with the shard's nodes other than `source`. Moves prefer a high
+  // affinity, which keeps the groups of the initial placement together, and restores them after a rebuild.
+  int64_t compute_affinity(const std::string& node, const ShardState& shard, const std::string& source) {
+    const std::map<std::string, int64_t>& shared_counts = loads_[node].shared_shard_counts;
+    int64_t affinity = 0;
+    for (const std::string& peer : shard.record->desired_nodes()) {
+      const auto shared = shared_counts.find(peer);
+      affinity += peer == source || shared == shared_counts.end() ? 0 : shared->second;
+    }
+    return affinity;
+  }
+
+  void plan_replacement(const ShardState& shard) {
+    // A shard moves one replica at a time, but a move to a node that has failed is redirected.
+    const NodeList incoming_nodes = list_incoming_nodes(*shard.record);
+    const NodeList candidates = incoming_nodes.empty() ? list_desired_nodes(*shard.record) : incoming_nodes;
+    const auto source =
+        std::ranges::find_if(candidates, [&](const auto& node) { return loads_[node].is_displaced; });
+    // Without a majority the replica set cannot change, and the failed nodes' disks are needed.
+    if (source == candidates.end() || (incoming_nodes.empty() && !can_start_move(shard)) ||
+        !decision_.has_capacity() ||
+        (shard.record->configuration().activated().epoch() != 0 && !shard.has_serving_majority())) {
+      return;
+    }
+    // The least loaded node outside the shard. If that one is busy, the move waits for it.
+    std::optional<std::tuple<size_t, bool, int64_t, std::string_view>> best;
+    for (const auto& [name, load] : loads_) {
+      if (load.is_eligible && std::ranges::count(shard.record->desired_nodes(), name) == 0) {
+        const std::tuple rank(load.replica_count, load.is_busy(), -compute_affinity(name, shard, *source),
+                              std::string_view(name));
+        best = std::min(best.value_or(rank), rank);
+      }
+    }
+    if (best && !std::get<bool>(*best)) {
+      add_move(shard, *source, std::string(std::get<std::string_view>(*best)),
+               model_.is_alive(*source) ? "draining" : "dead");
+    }
+  }
+
+  // Moves replicas from the most loaded nodes to the least loaded, until their counts differ by at most one.
+  // While a dead node may return, only a node with under three quarters of its share receives any.
+  void plan_balancing() {
+    const size_t eligible_count =
+        std::ranges::count_if(loads_, [](const auto& entry) { return entry.second.is_eligible; });
+    const bool has_dead_node = std::ranges::any_of(model_.members, [](const auto& entry) {
+      return entry.second.record && !entry.second.record->is_draining() && !entry.second.member.is_alive();
+    });
+    const size_t total_count = model_.shards.size() * model_.cluster.replica_count();
+    for (bool has_moved = true; has_moved;) {
+      size_t minimum = model_.shards.size();
+      size_t maximum = 0;
+      for (const auto& [name, load] : loads_) {
+        minimum = load.is_eligible ? std::min(minimum, load.replica_count) : minimum;
+        maximum = std::max(maximum, load.replica_count);
+      }
+      const bool is_tolerated = has_dead_node && 4 * minimum * eligible_count >= 3 * total_count;
+      has_moved =
+          maximum >= minimum + 2 && !is_tolerated && std::ranges::any_of(loads_, [&](const auto& entry) {
+            const NodeLoad& load = entry.second;
+            return load.is_eligible && load.replica_count == minimum && !load.is_busy() &&
+                   plan_move_to(entry.first, maximum);
+          });
+    }
+  }
+
+  // Chooses among the replicas of the nodes that have source_replica_count. Returns false if the best has to
+  // wait.
+  bool plan_move_to(const std::string& destination, size_t source_replica_count) {
+    std::optional<std::tuple<int64_t, bool, ShardId, std::string_view>> best;
+    for (const ShardState& shard : model_.shards) {
+      if (moved_shards_.contains(shard.get_id()) ||
+          std::ranges::count(shard.record->desired_nodes(), destination) != 0 ||
+          !is_converged(shard.record->configuration(), list_desired_nodes(*shard.record))) {
+        continue;
+      }
+      for (const std::string& source : shard.record->desired_nodes()) {
+        if (loads_[source].replica_count == source_replica_count) {
+          const std::tuple rank(
+              compute_affinity(source, shard, source) - compute_affinity(destination, shard, source),
+              !can_start_move(shard), shard.get_id(), std::string_view(source));
+          best = std::min(best.value_or(rank), rank);
+        }
+      }
+    }
+    if (!best || std::get<bool>(*best)) {
+      return false;
+    }
+    add_move(model_.get_shard(std::get<ShardId>(*best)), std::string(std::get<std::string_view>(*best)),
+             destination, "more loaded");
+    return true;
+  }
+
+  // Adds `change` to the load that a shard with these desired nodes causes.
+  void count_shard(const NodeList& nodes, int change) {
+    loads_[nodes.front()].primary_count += change;
+    for (const std::string& node : nodes) {
+      NodeLoad& load = loads_[node];
+      load.replica_count += change;
+      for (const std::string& peer : nodes) {
+        load.shared_shard_counts[peer] += peer == node ? 0 : change;
+      }
+    }
+  }
+
+  void add_move(const ShardState& shard, const std::string& source, const std::string& destination,
+                std::string_view source_condition) {
+    NodeList nodes = list_desired_nodes(*shard.record);
+    count_shard(nodes, -1);
+    std::ranges::replace(nodes, source, destination);
+    std::iter_swap(nodes.begin(), std::ranges::min_element(nodes, {}, [&](const auto& node) {
+                     return std::pair(!loads_[node].is_eligible, loads_[node].primary_count);
+                   }));
+    count_shard(nodes, 1);
+    moved_shards_.insert(shard.get_id());
+    ++loads_[destination].incoming_count;
+    ++loads_[shard.route.primary()].outgoing_count;
+
+    proto::ShardRecord& record = *decision_.written.emplace_back().mutable_shard() = *shard.record;
+    record.mutable_desired_nodes()->Assign(nodes.begin(), nodes.end());
+    decision_.log_lines.push_back(fmt::format("shard {}: moving the replica on {}, which is {}, to {}",
+                                              shard.route.shard(), source, source_condition, destination));
+  }
+
+  const ClusterModel& model_;
+  std::map<std::string, NodeLoad> loads_;
+  std::set<ShardId> moved_shards_;
+  Decision decision_;
+};
+
+}  // namespace
+
+Decision plan_replica_moves(const ClusterModel& model, Duration rebuild_timeout) {
+  if (!std::ranges::all_of(model.shards, [](const ShardState& shard) { return shard.record.has_value(); })) {
+    return {};
+  }
+  return MovePlanner(model, rebuild_timeout).plan_moves();
+}
+
+std::vector<std::string> list_incoming_nodes(const proto::ShardRecord& shard) {
+  const proto::ActivatedEpoch& activated = shard.configuration().activated();
+  NodeList nodes;
+  for (const std::string& node : shard.desired_nodes()) {
+    const proto::ShardMember* member = find_member(activated.members(), node);
+    if (activated.epoch() != 0 && (member == nullptr || !member->is_voter())) {
+      nodes.push_back(node);
+    }
+  }
+  return nodes;
+}
+
+std::map<std::string, size_t> count_hosted_replicas(const ClusterModel& model) {
+  std::map<std::string, size_t> counts;
+  for (const ShardState& shard : model.shards) {
+    if (!shard.record) {
+      continue;
+    }
+    std::set<std::string> nodes(shard.record->desired_nodes().begin(), shard.record->desired_nodes().end());
+    for (const proto::ReplicaRoute& replica : shard.route.replicas()) {
+      nodes.insert(replica.node());
+    }
+    if (const std::string& forked_node = shard.record->configuration().forked_node(); !forked_node.empty()) {
+      nodes.insert(forked_node);
+    }
+    for (const std::string& node : nodes) {
+      ++counts[node];
+    }
+  }
+  return counts;
+}
+
+Result<Decision> plan_drain(const ClusterModel& model, const std::string& node, bool is_draining) {
+  const auto state = model.find_node(node);
+  DRIFTLESS_RETURN_IF_ERROR(state);
+  const auto remaining_count = std::ranges::count_if(model.members, [&](const auto& entry) {
+    return entry.first != node && entry.second.record && !entry.second.record->is_draining();
+  });
+  if (is_draining && remaining_count < model.cluster.replica_count()) {
+    return make_error(ErrorCode::kConflict,
+                      "draining {} would leave {} nodes for {} replicas a shard: add a node first", node,
+                      remaining_count, model.cluster.replica_count());
+  }
+  Decision decision{
+      .log_lines = {fmt::format("{} is {}", node, is_draining ? "draining" : "no longer draining")}};
+  (*decision.written.emplace_back().mutable_node() = *(*state)->record).set_is_draining(is_draining);
+  return decision;
+}
+
+Result<Decision> plan_node_removal(const ClusterModel& model, const std::string& node) {
+  const auto state = model.find_node(node);
+  DRIFTLESS_RETURN_IF_ERROR(state);
+  if (const size_t replica_count = count_hosted_replicas(model)[node]; replica_count > 0) {
+    return make_error(
+        ErrorCode::kConflict,
+        "{} still hosts {} replicas: drain it first, or add --lost if its disk is gone for good", node,
+        replica_count);
+  }
+  if ((*state)->member.is_alive()) {
+    return make_error(ErrorCode::kConflict, "{} is still running: stop it first", node);
+  }
+  Decision decision{.log_lines = {fmt::format("{} is removed", node)}};
+  *decision.deleted.emplace_back().mutable_node() = *(*state)->record;
+  return decision;
+}
+
+}  // namespace driftless

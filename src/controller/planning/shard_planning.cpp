@@ -1,0 +1,83 @@
+#include "controller/planning/shard_planning.h"
+
+#include <algorithm>
+
+#include "controller/planning/lost_nodes.h"
+#include "controller/planning/restore_recovery.h"
+#include "replication/configuration.h"
+
+namespace driftless {
+namespace {
+
+ShardEvidence collect_evidence(const ClusterModel& model, const ShardState& shard,
+                               const ReplicaReports& reports) {
+  ShardEvidence evidence{
+      .history = shard.is_activation_uncertain ? ActivationHistory::kUncertain : ActivationHistory::kComplete,
+      .committed = shard.committed};
+  for (const std::string& node : shard.subscribers) {
+    const MemberState& state = model.members.at(node);
+    if (state.record && is_replica_lost(*state.record, shard.record->configuration())) {
+      evidence.lost_nodes.push_back(node);
+    }
+    evidence.has_corrupt_member |= state.has_corrupt_database && !reports.contains(node) &&
+                                   find_member(shard.record->configuration().members(), node) != nullptr;
+  }
+  return evidence;
+}
+
+ShardPlan plan_with_evidence(const ShardState& shard, const ReplicaReports& reports,
+                             const ShardEvidence& evidence) {
+  std::string reason = check_unconfirmed_configuration(shard, evidence.lost_nodes);
+  if (reason.empty()) {
+    reason = check_stale_configuration(shard, reports, evidence.lost_nodes);
+  }
+  if (!reason.empty()) {
+    return {.reason = std::move(reason)};
+  }
+  const auto& desired_nodes = shard.record->desired_nodes();
+  return plan_configuration(shard.record->configuration(), reports,
+                            {desired_nodes.begin(), desired_nodes.end()}, evidence);
+}
+
+}  // namespace
+
+ReplicaReports collect_replica_reports(const ClusterModel& model, const ShardState& shard) {
+  ReplicaReports reports;
+  for (const std::string& node : shard.subscribers) {
+    if (const proto::ReplicaStatus* status = model.find_replica(node, shard.get_id())) {
+      reports[node] = status->log();
+    }
+  }
+  return reports;
+}
+
+ShardPlan plan_shard_configuration(const ClusterModel& model, const ShardState& shard,
+                                   const ReplicaReports& reports) {
+  return plan_with_evidence(shard, reports, collect_evidence(model, shard, reports));
+}
+
+std::vector<std::string> list_awaited_nodes(const ClusterModel& model, const ShardState& shard,
+                                            const ReplicaReports& reports) {
+  const auto ends_wait = [&](const std::vector<std::string>& nodes) {
+    ShardEvidence evidence = collect_evidence(model, shard, reports);
+    evidence.lost_nodes.insert(evidence.lost_nodes.end(), nodes.begin(), nodes.end());
+    return plan_with_evidence(shard, reports, evidence).configuration.has_value();
+  };
+  std::vector<std::string> nodes;
+  std::ranges::copy_if(shard.subscribers, std::back_inserter(nodes), [&](const std::string& node) {
+    return !reports.contains(node) || node == shard.record->configuration().forked_node();
+  });
+  if (!ends_wait(nodes)) {
+    return {};
+  }
+  for (const std::string& node : std::vector(nodes)) {
+    std::vector<std::string> other_nodes = nodes;
+    std::erase(other_nodes, node);
+    if (ends_wait(other_nodes)) {
+      nodes = std::move(other_nodes);
+    }
+  }
+  return nodes;
+}
+
+}  // namespace driftless

@@ -1,0 +1,197 @@
+#include "controller/planning/upgrade_plan.h"
+
+#include <algorithm>
+
+#include "replication/configuration.h"
+
+namespace driftless {
+namespace {
+
+// After every gateway has switched, searches that started in the previous space get this long to finish.
+constexpr Duration kRetirementDelay = std::chrono::seconds(2);
+
+std::string format_model(const proto::ModelReference& model) {
+  return format_space_id(SpaceId{model.space()});
+}
+
+// The revision follows the clock, so that it exceeds those in the shards' logs even if etcd was restored.
+Decision make_space_decision(const ClusterModel& model, proto::ClusterRecord cluster, std::string log_line) {
+  cluster.mutable_spaces()->set_revision(std::max(cluster.spaces().revision() + 1, model.unix_time_ms));
+  Decision decision{.log_lines = {std::move(log_line)}};
+  *decision.written.emplace_back().mutable_cluster() = std::move(cluster);
+  return decision;
+}
+
+std::string find_member_without_settings(const ClusterModel& model) {
+  for (const auto& [name, state] : model.members) {
+    if (state.member.is_alive() && state.applied_view_version < model.settings_version) {
+      return fmt::format("{} has not learned of the change", name);
+    }
+  }
+  return {};
+}
+
+std::string find_member_without_model(const ClusterModel& model, uint64_t space) {
+  for (const auto& [name, state] : model.members) {
+    if (state.member.is_alive() && !state.is_node() &&
+        !is_verified(find_space_report(state.embedder.spaces(), space))) {
+      return fmt::format("{} has not loaded the model", name);
+    }
+  }
+  return {};
+}
+
+const proto::SpaceReport* find_serving_report(const ClusterModel& model, const ShardState& shard,
+                                              const proto::ReplicaRoute& replica, uint64_t space) {
+  return replica.is_serving()
+             ? find_space_report(model.find_replica(replica.node(), shard.get_id())->vectors().spaces(),
+                                 space)
+             : nullptr;
+}
+
+std::string find_replica_with_space(const ClusterModel& model, uint64_t space) {
+  for (const ShardState& shard : model.shards) {
+    for (const proto::ReplicaRoute& replica : shard.route.replicas()) {
+      if (find_serving_report(model, shard, replica, space) != nullptr) {
+        return fmt::format("shard {} on {} has not retired space {}", shard.route.shard(), replica.node(),
+                           format_space_id(SpaceId{space}));
+      }
+    }
+  }
+  return {};
+}
+
+// A majority keeps every answer full. Waiting for all searchable replicas also keeps the capacity.
+std::string find_unready_shard(const ClusterModel& model, uint64_t space) {
+  for (const ShardState& shard : model.shards) {
+    size_t ready_count = 0;
+    for (const proto::ReplicaRoute& replica : shard.route.replicas()) {
+      if (is_verified(find_serving_report(model, shard, replica, space))) {
+        ++ready_count;
+      } else if (is_searchable(replica)) {
+        return fmt::format("shard {} on {} is not ready", shard.route.shard(), replica.node());
+      }
+    }
+    if (!shard.record ||
+        ready_count < compute_majority(shard.record->configuration().activated().members())) {
+      return fmt::format("shard {} has no ready majority", shard.route.shard());
+    }
+  }
+  return {};
+}
+
+std::string find_pending_condition(const ClusterModel& model) {
+  const proto::ClusterRecord& cluster = model.cluster;
+  if (std::string condition = find_member_without_settings(model); !condition.empty()) {
+    return condition;
+  }
+  if (cluster.spaces().has_previous()) {
+    if (cluster.is_previous_withdrawn()) {
+      return find_replica_with_space(model, cluster.spaces().previous().space());
+    }
+    return model.observed_time - model.settings_change_time < kRetirementDelay ? "searches are finishing"
+                                                                               : "";
+  }
+  const uint64_t target = cluster.spaces().target().space();
+  if (std::string condition = find_member_without_model(model, target); !condition.empty()) {
+    return condition;
+  }
+  // A replica that still has the space from an aborted attempt is about to retire it, and must not count.
+  return cluster.is_target_published() ? find_unready_shard(model, target)
+                                       : find_replica_with_space(model, target);
+}
+
+void end_upgrade(proto::ClusterRecord& cluster, bool is_aborted, uint64_t unix_time_ms) {
+  proto::UpgradeOutcome& outcome = *cluster.mutable_last_upgrade();
+  outcome.set_space(cluster.spaces().target().space());
+  outcome.set_is_aborted(is_aborted);
+  outcome.set_finished_unix_ms(unix_time_ms);
+  cluster.mutable_spaces()->clear_target();
+  cluster.set_is_target_published(false);
+}
+
+}  // namespace
+
+UpgradeProgress check_upgrade(const ClusterModel& model) {
+  const proto::ClusterRecord& cluster = model.cluster;
+  if (cluster.spaces().has_target()) {
+    return {cluster.is_target_published() ? "building" : "preparing", find_pending_condition(model)};
+  }
+  return cluster.spaces().has_previous() ? UpgradeProgress{"retiring", find_pending_condition(model)}
+                                         : UpgradeProgress{};
+}
+
+Decision plan_upgrade_step(const ClusterModel& model) {
+  if (const UpgradeProgress progress = check_upgrade(model);
+      progress.stage.empty() || !progress.waiting_for.empty()) {
+    return {};
+  }
+  proto::ClusterRecord cluster = model.cluster;
+  proto::SpaceSettings& spaces = *cluster.mutable_spaces();
+  std::string log_line;
+  if (spaces.has_previous() && !cluster.is_previous_withdrawn()) {
+    log_line = fmt::format("retiring space {}", format_model(spaces.previous()));
+    cluster.set_is_previous_withdrawn(true);
+  } else if (spaces.has_previous()) {
+    log_line = fmt::format("space {} is retired", format_model(spaces.previous()));
+    spaces.clear_previous();
+    cluster.set_is_previous_withdrawn(false);
+  } else if (!cluster.is_target_published()) {
+    log_line = fmt::format("building space {}", format_model(spaces.target()));
+    cluster.set_is_target_published(true);
+  } else {
+    log_line = fmt::format("switching queries to space {}", format_model(spaces.target()));
+    *spaces.mutable_previous() = spaces.active();
+    *spaces.mutable_active() = spaces.target();
+    end_upgrade(cluster, /*is_aborted=*/false, model.unix_time_ms);
+  }
+  return make_space_decision(model, std::move(cluster), std::move(log_line));
+}
+
+Result<Decision> plan_upgrade_start(const ClusterModel& model, const proto::ModelReference& target) {
+  const proto::SpaceSettings& spaces = model.cluster.spaces();
+  if (target.space() == (spaces.has_target() ? spaces.target() : spaces.active()).space()) {
+    return Decision();
+  }
+  if (spaces.has_target()) {
+    return make_error(ErrorCode::kConflict, "an upgrade to space {} is in progress: wait for it, or abort it",
+                      format_model(spaces.target()));
+  }
+  proto::ClusterRecord cluster = model.cluster;
+  *cluster.mutable_spaces()->mutable_target() = target;
+  return make_space_decision(model, std::move(cluster),
+                             fmt::format("preparing space {}", format_model(target)));
+}
+
+Result<Decision> plan_upgrade_abort(const ClusterModel& model) {
+  proto::ClusterRecord cluster = model.cluster;
+  proto::SpaceSettings& spaces = *cluster.mutable_spaces();
+  if (!spaces.has_target()) {
+    return make_error(ErrorCode::kConflict, "no upgrade is before its switch: the active space is {}",
+                      format_model(spaces.active()));
+  }
+  std::string log_line = fmt::format("aborting the upgrade to space {}", format_model(spaces.target()));
+  if (cluster.is_target_published()) {
+    *spaces.mutable_previous() = spaces.target();
+    cluster.set_is_previous_withdrawn(true);
+  }
+  end_upgrade(cluster, /*is_aborted=*/true, model.unix_time_ms);
+  return make_space_decision(model, std::move(cluster), std::move(log_line));
+}
+
+proto::SpaceSettings select_spaces(const proto::ClusterRecord& cluster, proto::MemberRole role) {
+  proto::SpaceSettings spaces = cluster.spaces();
+  if (role == proto::ROLE_NODE) {
+    if (!cluster.is_target_published()) {
+      spaces.clear_target();
+    }
+    if (cluster.is_previous_withdrawn()) {
+      spaces.clear_previous();
+    }
+  } else if (spaces.target().space() == spaces.previous().space()) {
+    spaces.clear_previous();
+  }
+  return spaces;
+}
+
+}  // namespace driftless

@@ -1,0 +1,76 @@
+#include "membership/cluster_state.h"
+
+#include "common/json.h"
+
+namespace driftless {
+namespace {
+
+namespace json = boost::json;
+
+json::object format_shard(size_t shard, const proto::ShardRoute& route) {
+  json::array replicas;
+  for (const proto::ReplicaRoute& replica : route.replicas()) {
+    replicas.push_back(json::object{{"node", replica.node()},
+                                    {"primary", replica.node() == route.primary()},
+                                    {"state", get_state_name(replica)},
+                                    {"space", format_optional_space(replica.measured_space())}});
+  }
+  return {{"shard", shard}, {"epoch", route.epoch()}, {"replicas", std::move(replicas)}};
+}
+
+json::array format_members(const ClusterView& view, proto::MemberRole role) {
+  json::array members;
+  for (const auto& [name, member] : view.members) {
+    if (member.role() == role) {
+      members.push_back(
+          json::object{{"name", name}, {"address", member.address()}, {"alive", member.is_alive()}});
+    }
+  }
+  return members;
+}
+
+}  // namespace
+
+std::string_view get_state_name(const proto::ReplicaRoute& replica) {
+  if (!replica.is_reachable()) {
+    return "unreachable";
+  }
+  switch (replica.state()) {
+    case proto::REPLICA_UNVERIFIED:
+      return "unverified";
+    case proto::REPLICA_VERIFIED:
+      return "verified";
+    case proto::REPLICA_DRIFTED:
+      return "drifted";
+    case proto::REPLICA_REPAIRING:
+      return "repairing";
+    default:
+      return "recovering";
+  }
+}
+
+json::value format_optional_space(uint64_t space) {
+  return space == 0 ? json::value() : json::value(format_space_id(SpaceId{space}));
+}
+
+json::object format_cluster_state(const ClusterView& view, const proto::ClusterTotals& totals) {
+  json::array shards;
+  for (size_t shard = 0; shard < view.routes.size(); ++shard) {
+    shards.push_back(format_shard(shard, view.routes[shard]));
+  }
+  const proto::SpaceSettings& spaces = view.settings.spaces();
+  return {{"space", format_optional_space(spaces.active().space())},
+          {"target_space", format_optional_space(spaces.target().space())},
+          {"previous_space", format_optional_space(spaces.previous().space())},
+          {"passage_count", totals.passage_count()},
+          {"drift_alarm_count", totals.drift_alarm_count()},
+          {"cluster_id", view.settings.cluster_id()},
+          {"replica_count", view.settings.replica_count()},
+          {"active_controller", nullptr},
+          {"nodes", format_members(view, proto::ROLE_NODE)},
+          {"gateways", format_members(view, proto::ROLE_GATEWAY)},
+          {"controllers", format_members(view, proto::ROLE_CONTROLLER)},
+          {"shards", std::move(shards)}};
+}
+
+}  // namespace driftless

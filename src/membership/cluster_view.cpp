@@ -1,0 +1,98 @@
+#include "membership/cluster_view.h"
+
+#include "replication/configuration.h"
+
+namespace driftless {
+
+const proto::Member* ClusterView::find_member(std::string_view name) const {
+  const auto found = members.find(name);
+  return found == members.end() ? nullptr : &found->second;
+}
+
+std::vector<std::string> ClusterView::list_peer_addresses(std::string_view own_name) const {
+  std::vector<std::string> addresses;
+  for (const auto& [name, member] : members) {
+    if (member.is_alive() && name != own_name) {
+      addresses.push_back(member.address());
+    }
+  }
+  return addresses;
+}
+
+void ClusterView::apply_update(const proto::ViewUpdate& update) {
+  ++generation;
+  term = update.term();
+  if (update.has_all_members()) {
+    members.clear();
+  }
+  view_version = update.view_version();
+  if (update.has_settings()) {
+    settings = update.settings();
+  }
+  for (const proto::Member& member : update.members()) {
+    members[member.name()] = member;
+  }
+  for (const proto::ShardAssignment& assignment : update.assignments()) {
+    assignments[ShardId{assignment.configuration().shard()}].set_has_repair_grant(
+        assignment.has_repair_grant());
+    apply_configuration(assignment.configuration());
+  }
+  for (const proto::ShardRoute& route : update.routes()) {
+    routes.resize(settings.shard_count());
+    routes.at(route.shard()) = route;
+  }
+}
+
+bool ClusterView::apply_configuration(const proto::ShardConfiguration& configuration) {
+  const ShardId shard{configuration.shard()};
+  const auto known = assignments.find(shard);
+  if (!is_newer(configuration, known == assignments.end() ? proto::ShardConfiguration::default_instance()
+                                                          : known->second.configuration())) {
+    return false;
+  }
+  *assignments[shard].mutable_configuration() = configuration;
+  return true;
+}
+
+proto::ViewUpdate ClusterView::to_update() const {
+  proto::ViewUpdate update;
+  *update.mutable_settings() = settings;
+  for (const auto& [name, member] : members) {
+    *update.add_members() = member;
+  }
+  for (const auto& [shard, assignment] : assignments) {
+    *update.add_assignments() = assignment;
+  }
+  update.mutable_routes()->Add(routes.begin(), routes.end());
+  return update;
+}
+
+void ClusterView::describe_in(proto::HeartbeatRequest& request) const {
+  request.set_term(term);
+  request.set_view_version(view_version);
+  if (request.base_sequence() != 0) {
+    return;
+  }
+  for (const auto& [name, member] : members) {
+    if (member.role() == proto::ROLE_GATEWAY) {
+      *request.add_known_gateways() = member;
+    }
+  }
+}
+
+void ClusterView::add_known_decisions(const ClusterView* current_view,
+                                      proto::HeartbeatRequest& request) const {
+  const bool is_complete = request.base_sequence() == 0;
+  if (is_complete) {
+    *request.mutable_known_spaces() = settings.spaces();
+  }
+  for (const auto& [shard, assignment] : assignments) {
+    if (is_complete ||
+        (current_view != nullptr && current_view->assignments.contains(shard) &&
+         is_newer(assignment.configuration(), current_view->assignments.at(shard).configuration()))) {
+      *request.add_known_configurations() = assignment.configuration();
+    }
+  }
+}
+
+}  // namespace driftless

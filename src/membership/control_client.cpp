@@ -1,0 +1,387 @@
+#include "membership/control_client.h"
+
+#include <spdlog/spdlog.h>
+
+#include <atomic>
+
+#include "common/json.h"
+#include "common/mutex.h"
+#include "common/random_id.h"
+#include "membership/cluster_identity.h"
+#include "membership/cluster_state.h"
+#include "membership/report_encoder.h"
+#include "proto/access.pb.h"
+#include "rpc/client.h"
+
+namespace driftless {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kHeartbeatInterval = 200ms;
+constexpr Duration kMinHeartbeatInterval = 5ms;
+constexpr Duration kHeartbeatTimeout = 1s;
+// After every controller has been tried once.
+constexpr Duration kRetryInterval = 100ms;
+constexpr Duration kDisconnectionTimeout = 3s;
+constexpr Duration kClusterStateTimeout = 1s;
+constexpr Duration kKeyTimeout = 2s;
+
+}  // namespace
+
+// One heartbeat is in flight at a time, so updates arrive in order.
+class ControlClient::State {
+ public:
+  explicit State(ControlClientOptions options) : options_(std::move(options)) {}
+  ~State() { stop(); }
+
+  Status start(const std::string& advertised_address) {
+    if (advertised_address.starts_with("0.0.0.0:") || advertised_address.starts_with("[::]:")) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "other processes cannot reach the address {}: pass --advertise HOST:PORT",
+                        advertised_address);
+    }
+    auto cluster_id = read_cluster_id(options_.data_directory);
+    DRIFTLESS_RETURN_IF_ERROR(cluster_id);
+    loop_.post([this, cluster_id = std::move(*cluster_id), advertised_address] {
+      if (!cluster_id.empty()) {
+        load_state(cluster_id);
+      }
+      member_.set_name(options_.name);
+      member_.set_role(options_.role);
+      member_.set_address(advertised_address);
+      member_.set_is_alive(true);
+      send_heartbeat();
+    });
+    return {};
+  }
+
+  void stop() { loop_.stop(); }
+
+  ClusterViewPointer get_view() const {
+    const MutexLock lock(view_mutex_);
+    return published_view_;
+  }
+
+  bool is_connected() const { return is_connected_; }
+  bool is_cluster_replaced() const { return has_cluster_mismatch_ && !is_connected_; }
+
+  ViewStore& get_view_store() { return view_store_; }
+  KeyReplica& get_keys() { return keys_; }
+
+  void synchronize_keys(Callback<void(Status)> on_done) {
+    loop_.post([this, on_done = std::move(on_done)]() mutable { keys_.synchronize(std::move(on_done)); });
+  }
+
+  void request_heartbeat() {
+    if (!is_heartbeat_requested_.exchange(true)) {
+      loop_.post([this] {
+        if (is_idle_) {
+          schedule_heartbeat(kMinHeartbeatInterval);
+        }
+      });
+    }
+  }
+
+  void handle_prompt(const proto::HeartbeatPrompt& prompt) {
+    round_ = prompt.round();
+    request_heartbeat();
+  }
+
+  void set_controller_addresses(std::vector<std::string> addresses) {
+    loop_.post([this, addresses = std::move(addresses)] { options_.controller_addresses = addresses; });
+  }
+
+  void call_controller(MethodId method, std::string payload, Duration timeout,
+                       Callback<void(Result<std::string_view>)> on_reply) {
+    loop_.post(
+        [this, method, payload = std::move(payload), timeout, on_reply = std::move(on_reply)]() mutable {
+          if (!is_connected_ || active_address_.empty()) {
+            on_reply(make_error(ErrorCode::kUnavailable, "no active controller is reachable"));
+            return;
+          }
+          rpc_.call_serialized(active_address_, method, std::move(payload), timeout, std::move(on_reply));
+        });
+  }
+
+  // Runs on the loop's thread.
+  Result<std::string> format_last_state() const {
+    if (!has_received_view_) {
+      return make_error(ErrorCode::kUnavailable, "{} has not reached a controller yet", options_.name);
+    }
+    return boost::json::serialize(format_cluster_state(*view_, totals_));
+  }
+
+ private:
+  void load_state(const std::string& cluster_id) {
+    cluster_id_ = cluster_id;
+    view_store_.load(cluster_id);
+    keys_.load(cluster_id);
+    options_.credentials.membership.set_cluster_id(cluster_id);
+  }
+
+  void request_keys(const proto::KeyTableRequest& request,
+                    Callback<void(Result<proto::KeyTableUpdate>)> on_reply) {
+    call_controller(get_method_id<proto::KeyTableRequest>(), request.SerializeAsString(), kKeyTimeout,
+                    [on_reply = std::move(on_reply)](Result<std::string_view> payload) mutable {
+                      on_reply(payload.and_then(parse_message<proto::KeyTableUpdate>));
+                    });
+  }
+
+  // Replaces the timer that is pending. interval counts from the start of the last heartbeat.
+  void schedule_heartbeat(Duration interval) {
+    loop_.post_after(std::max(Duration::zero(), last_heartbeat_time_ + interval - Clock::now()),
+                     [this, timer = ++timer_count_] {
+                       if (timer == timer_count_) {
+                         send_heartbeat();
+                       }
+                     });
+  }
+
+  void send_heartbeat() {
+    is_idle_ = false;
+    is_heartbeat_requested_ = false;
+    last_heartbeat_time_ = Clock::now();
+    const std::vector<std::string>& addresses = options_.controller_addresses;
+    if (addresses.empty()) {
+      schedule_heartbeat(kRetryInterval);
+      return;
+    }
+    const uint64_t round = round_;
+    proto::HeartbeatRequest request =
+        encoder_.encode_report(options_.collect_report ? options_.collect_report() : proto::MemberReport());
+    *request.mutable_member() = member_;
+    request.set_incarnation(incarnation_);
+    request.set_cluster_id(cluster_id_);
+    request.set_round(round);
+    if (view_) {
+      view_->describe_in(request);
+    }
+    view_store_.add_known_decisions(view_.get(), request);
+    request.set_key_revision(keys_.get_summary().revision());
+    view_store_.retry_write();
+    keys_.retry_write();
+    const std::string address = addresses[failure_count_ % addresses.size()];
+    rpc_.call<proto::HeartbeatResponse>(
+        address, request, kHeartbeatTimeout, [this, address](Result<proto::HeartbeatResponse> response) {
+          const Status status =
+              response.and_then([this](const auto& reply) { return apply_response(reply); });
+          if (status) {
+            handle_success(address);
+          } else {
+            handle_failure(address, status.error());
+          }
+        });
+  }
+
+  Status apply_response(const proto::HeartbeatResponse& response) {
+    if (response.needs_complete_report()) {
+      is_heartbeat_requested_ = true;
+      return {};
+    }
+    encoder_.acknowledge_heartbeat();
+    if (response.has_totals()) {
+      totals_ = response.totals();
+    }
+    if (response.key_revision() > keys_.get_summary().revision()) {
+      keys_.mark_stale();
+    }
+    for (const proto::IncidentReceipt& receipt : response.stored_incidents()) {
+      if (options_.on_incident_stored) {
+        options_.on_incident_stored(receipt.id(), receipt.revision());
+      }
+    }
+    return response.has_update() ? apply_update(response.update()) : Status();
+  }
+
+  Status apply_update(const proto::ViewUpdate& update) {
+    // From then on the controller of any other cluster refuses this member's heartbeats.
+    if (cluster_id_.empty()) {
+      DRIFTLESS_RETURN_IF_ERROR(write_cluster_id(options_.data_directory, update.settings().cluster_id()));
+      load_state(update.settings().cluster_id());
+    }
+    if (!view_ || view_->term != update.term()) {
+      keys_.mark_stale();
+    }
+    view_store_.record_update(update);
+    has_received_view_ = true;
+    publish_view(update);
+    return {};
+  }
+
+  void publish_view(const proto::ViewUpdate& update) {
+    auto view = view_ ? std::make_shared<ClusterView>(*view_) : std::make_shared<ClusterView>();
+    view->apply_update(update);
+    {
+      const MutexLock lock(view_mutex_);
+      published_view_ = view_ = std::move(view);
+    }
+    std::vector<ShardId> changed_shards;
+    for (const proto::ShardAssignment& assignment : update.assignments()) {
+      changed_shards.push_back(ShardId{assignment.configuration().shard()});
+    }
+    for (const proto::ShardRoute& route : update.routes()) {
+      changed_shards.push_back(ShardId{route.shard()});
+    }
+    if (options_.on_view) {
+      options_.on_view(view_, changed_shards);
+    }
+  }
+
+  // Routes are hints, so old ones can cost an answer but never make it wrong.
+  void publish_stored_routes() {
+    if (const proto::ViewUpdate update = view_store_.to_update(); !update.routes().empty()) {
+      spdlog::warn("no controller is reachable: using the stored routes");
+      publish_view(update);
+      if (options_.on_connection_change) {
+        options_.on_connection_change(false);
+      }
+    }
+  }
+
+  void handle_success(const std::string& address) {
+    if (active_address_ != address || !is_connected_) {
+      spdlog::info("the active controller is {}", address);
+    }
+    active_address_ = address;
+    has_cluster_mismatch_ = false;
+    last_success_time_ = Clock::now();
+    consecutive_failure_count_ = 0;
+    set_connected(true);
+    if (view_) {
+      keys_.synchronize_if_stale();
+    }
+    is_idle_ = true;
+    schedule_heartbeat(is_heartbeat_requested_ ? kMinHeartbeatInterval : kHeartbeatInterval);
+  }
+
+  void handle_failure(const std::string& address, const Error& error) {
+    const TimePoint now = Clock::now();
+    has_cluster_mismatch_ = has_cluster_mismatch_ || error.code == ErrorCode::kClusterMismatch;
+    if (now - last_success_time_ > kDisconnectionTimeout) {
+      set_connected(false);
+      if (!view_ && options_.role == proto::ROLE_GATEWAY) {
+        publish_stored_routes();
+      }
+      TimePoint& next_log_time = next_log_times_[address];
+      if (now >= next_log_time) {
+        spdlog::warn("heartbeat to controller {} failed: {}", address, error.message);
+        next_log_time = now + 10s;
+      }
+    }
+    ++failure_count_;
+    const bool has_tried_all = ++consecutive_failure_count_ >= options_.controller_addresses.size();
+    if (has_tried_all) {
+      consecutive_failure_count_ = 0;
+    }
+    schedule_heartbeat(has_tried_all ? kRetryInterval : Duration::zero());
+  }
+
+  void set_connected(bool is_connected) {
+    if (is_connected_.exchange(is_connected) != is_connected && options_.on_connection_change) {
+      options_.on_connection_change(is_connected);
+    }
+  }
+
+  ControlClientOptions options_;
+  const uint64_t incarnation_ = generate_random_id();
+  std::atomic<bool> is_connected_ = false;
+  std::atomic<bool> has_cluster_mismatch_ = false;  // Since the last successful heartbeat.
+  std::atomic<bool> is_heartbeat_requested_ = false;
+  std::atomic<uint64_t> round_ = 0;
+  ViewStore view_store_{options_.data_directory};
+  KeyReplica keys_{options_.data_directory, std::bind_front(&State::request_keys, this)};
+  mutable Mutex view_mutex_;
+  ClusterViewPointer published_view_ GUARDED_BY(view_mutex_);
+
+  // Used on the loop's thread only.
+  ClusterViewPointer view_;
+  proto::Member member_;
+  std::string cluster_id_;
+  ReportEncoder encoder_;
+  proto::ClusterTotals totals_;
+  // False while view_ holds the stored routes, which have no totals and replica states of unknown age.
+  bool has_received_view_ = false;
+  std::string active_address_;
+  size_t failure_count_ = 0;  // Selects the controller to call.
+  size_t consecutive_failure_count_ = 0;
+  uint64_t timer_count_ = 0;
+  bool is_idle_ = false;  // True between a successful heartbeat and the next.
+  TimePoint last_heartbeat_time_;
+  TimePoint last_success_time_ = Clock::now();
+  std::map<std::string, TimePoint> next_log_times_;
+
+  EventLoop loop_{"control"};
+  RpcClient rpc_{loop_, options_.credentials};
+};
+
+ControlClient::ControlClient(ControlClientOptions options)
+    : state_(std::make_unique<State>(std::move(options))) {}
+
+ControlClient::~ControlClient() = default;
+
+void ControlClient::register_methods(RpcServer& server) {
+  server.register_notification<proto::HeartbeatPrompt>(
+      [this](const proto::HeartbeatPrompt& prompt) { state_->handle_prompt(prompt); });
+  server.register_method<proto::KeyPollRequest, proto::KeyTableSummary>(
+      std::bind_front(&KeyReplica::handle_poll, &get_keys()));
+}
+
+Status ControlClient::start(const std::string& advertised_address) {
+  return state_->start(advertised_address);
+}
+
+void ControlClient::stop() {
+  state_->stop();
+}
+
+ClusterViewPointer ControlClient::get_view() const {
+  return state_->get_view();
+}
+
+bool ControlClient::is_connected() const {
+  return state_->is_connected();
+}
+
+bool ControlClient::is_cluster_replaced() const {
+  return state_->is_cluster_replaced();
+}
+
+ViewStore& ControlClient::get_view_store() {
+  return state_->get_view_store();
+}
+
+KeyReplica& ControlClient::get_keys() {
+  return state_->get_keys();
+}
+
+void ControlClient::synchronize_keys(Callback<void(Status)> on_done) {
+  state_->synchronize_keys(std::move(on_done));
+}
+
+void ControlClient::request_heartbeat() {
+  state_->request_heartbeat();
+}
+
+void ControlClient::set_controller_addresses(std::vector<std::string> addresses) {
+  state_->set_controller_addresses(std::move(addresses));
+}
+
+void ControlClient::fetch_cluster_state(Callback<void(Result<std::string>)> on_state) {
+  call_controller<proto::ClusterStateResponse>(
+      proto::ClusterStateRequest(), kClusterStateTimeout,
+      [this, on_state = std::move(on_state)](Result<proto::ClusterStateResponse> response) mutable {
+        if (response) {
+          on_state(std::move(*response->mutable_json()));
+        } else {
+          on_state(state_->format_last_state());
+        }
+      });
+}
+
+void ControlClient::call_serialized(MethodId method, std::string payload, Duration timeout,
+                                    Callback<void(Result<std::string_view>)> on_reply) {
+  state_->call_controller(method, std::move(payload), timeout, std::move(on_reply));
+}
+
+}  // namespace driftless

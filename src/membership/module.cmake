@@ -1,0 +1,1 @@
+target_link_libraries(driftless_membership PUBLIC absl::strings)

@@ -1,0 +1,38 @@
+// A member's cluster view on disk, in the file "view" of its data directory.
+//
+// It is the evidence from which a controller recovers the decisions that a restored etcd has lost, and the
+// routing table of a gateway that starts while no controller is active.
+#pragma once
+
+#include "common/mutex.h"
+#include "membership/cluster_view.h"
+#include "membership/state_file.h"
+
+namespace driftless {
+
+// Accumulates the updates of all incarnations of the member. Thread-safe. Only sync() blocks on the disk.
+class ViewStore {
+ public:
+  explicit ViewStore(const std::filesystem::path& data_directory);
+
+  // Call it first.
+  void load(std::string_view cluster_id);
+
+  void record_update(const proto::ViewUpdate& update);
+  // For a configuration that a replica may have learned from a peer.
+  void record_configuration(const proto::ShardConfiguration& configuration);
+  void retry_write() { file_.retry_write(); }
+  // Makes everything that has been recorded durable.
+  [[nodiscard]] Status sync() { return file_.sync(); }
+
+  // See ClusterView::add_known_decisions.
+  void add_known_decisions(const ClusterView* current_view, proto::HeartbeatRequest& request) const;
+  proto::ViewUpdate to_update() const;
+
+ private:
+  mutable Mutex mutex_;
+  ClusterView view_ GUARDED_BY(mutex_);
+  StateFile file_;
+};
+
+}  // namespace driftless

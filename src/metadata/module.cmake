@@ -1,1 +1,0 @@
-target_link_libraries(driftless_metadata PUBLIC absl::strings)

@@ -1,0 +1,89 @@
+#include "membership/key_replica.h"
+
+#include <gtest/gtest.h>
+
+#include "common/hash.h"
+#include "support/temporary_directory.h"
+
+namespace driftless {
+namespace {
+
+class KeyReplicaTest : public testing::Test {
+ protected:
+  void store_key(proto::ApiKey key) {
+    key.set_revision(++last_revision);
+    proto::KeyTableUpdate update;
+    update.set_revision(key.revision());
+    *update.add_keys() = std::move(key);
+    controller_table.merge_update(update);
+  }
+
+  void commit_key(const std::string& name, const std::string& secret, bool is_revoked = false) {
+    proto::ApiKey key;
+    key.set_name(name);
+    key.set_secret_sha256(compute_sha256(secret));
+    key.set_is_revoked(is_revoked);
+    store_key(key);
+  }
+
+  void restart_replica(std::string_view cluster_id = "cluster") {
+    replica.emplace(directory.get_path(), [this](const proto::KeyTableRequest& request, auto on_reply) {
+      for (const proto::ApiKey& key : request.known_keys()) {
+        if (controller_table.lacks_change(key)) {
+          store_key(key);
+        }
+      }
+      on_reply(controller_table.collect_update(request.base_revision()));
+    });
+    replica->load(cluster_id);
+  }
+
+  void synchronize_replica() {
+    bool is_synchronized = false;
+    replica->synchronize([&](const Status& status) { is_synchronized = status.has_value(); });
+    ASSERT_TRUE(is_synchronized);
+    ASSERT_EQ(replica->get_summary().revision(), controller_table.get_revision());
+  }
+
+  bool is_accepted(std::string_view secret) const {
+    return replica->read_table([&](const KeyTable& table) { return table.find_grant(secret) != nullptr; });
+  }
+
+  TemporaryDirectory directory;
+  KeyTable controller_table;
+  uint64_t last_revision = 0;
+  std::optional<KeyReplica> replica;
+};
+
+TEST_F(KeyReplicaTest, restores_lost_changes_after_controller_has_made_later_ones) {
+  restart_replica();
+  commit_key("ann", "a");
+  const KeyTable snapshot = controller_table;
+  commit_key("ann", "a", true);
+  commit_key("bob", "b");
+  commit_key("eve", "first");
+  synchronize_replica();
+
+  controller_table = snapshot;
+  commit_key("eve", "second");
+  restart_replica();
+  synchronize_replica();
+  for (const auto& [secret, expected] :
+       {std::pair("a", false), {"b", true}, {"first", false}, {"second", true}}) {
+    EXPECT_EQ(is_accepted(secret), expected) << secret;
+    EXPECT_EQ(controller_table.find_grant(secret) != nullptr, expected) << secret;
+  }
+}
+
+TEST_F(KeyReplicaTest, ignores_file_of_another_cluster) {
+  restart_replica();
+  commit_key("ann", "a");
+  synchronize_replica();
+  restart_replica();
+  EXPECT_TRUE(is_accepted("a"));
+  restart_replica("other");
+  EXPECT_FALSE(is_accepted("a"));
+}
+
+}  // namespace
+}  // namespace driftless
