@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Pauses and kills the primary and a backup of one shard under open-loop load, and prints what clients saw.
+# Pauses and kills the primary and a secondary of one shard under open-loop load, and prints what clients saw.
 #
 #   failover.sh FILE...   splices 100,000 passages from these passage files
 set -euo pipefail
@@ -43,7 +43,7 @@ measure_failure() {
   --etcd-members 1 --node-threads 2 --base-port "$port" >/dev/null
 "$driftless" load "$directory/corpus.jsonl" --url "$url" >/dev/null
 
-measure_failure STOP node-1 "paused backup"
+measure_failure STOP node-1 "paused secondary"
 measure_failure STOP node-0 "paused primary"
-measure_failure KILL node-1 "killed backup"
+measure_failure KILL node-1 "killed secondary"
 measure_failure KILL node-0 "killed primary"

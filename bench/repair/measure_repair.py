@@ -120,13 +120,13 @@ def measure_layers(url: str) -> None:
         replica["primary"] for replica in call_api(f"{url}/v1/cluster")["shards"][shard]["replicas"]
     ]
     primary = {"shard": shard, "replica": is_primary.index(True)}
-    backup = {"shard": shard, "replica": is_primary.index(False)}
+    secondary = {"shard": shard, "replica": is_primary.index(False)}
     gateway = {"gateway": "gateway-0"}
     scenarios = [
-        ("idle replica", backup, do_nothing),
+        ("idle replica", secondary, do_nothing),
         ("write to the primary", primary, write_word),
-        ("write to a backup", backup, write_word),
-        ("local rewrite of stored vectors", backup | {"stored_fraction": 1}, do_nothing),
+        ("write to a secondary", secondary, write_word),
+        ("local rewrite of stored vectors", secondary | {"stored_fraction": 1}, do_nothing),
         ("write through the gateway", gateway, write_word),
         ("search through the gateway", gateway, search_word),
     ]

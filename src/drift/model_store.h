@@ -32,7 +32,7 @@ class ModelStore {
 
  private:
   std::filesystem::path directory_;
-  mutable Mutex write_mutex_;
+  mutable Mutex write_mutex_;  // Guards the files in directory_.
 };
 
 }  // namespace driftless

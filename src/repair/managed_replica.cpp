@@ -31,7 +31,7 @@ class FaultReply {
  private:
   Responder<proto::FaultResponse> respond_;
   Mutex mutex_;
-  Result<proto::FaultResponse> response_;
+  Result<proto::FaultResponse> response_ GUARDED_BY(mutex_);
 };
 
 }  // namespace

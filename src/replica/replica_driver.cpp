@@ -174,9 +174,9 @@ void ReplicaDriver::add_read(ReadKind kind, PendingReads::ReadCallback on_fenced
   schedule_actions();
 }
 
-void ReplicaDriver::widen_fences() {
+void ReplicaDriver::broadcast_fences() {
   if (is_running()) {
-    replica_->widen_fences();
+    replica_->broadcast_fences();
     schedule_actions();
   }
 }

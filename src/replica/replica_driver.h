@@ -69,7 +69,7 @@ class ReplicaDriver : public std::enable_shared_from_this<ReplicaDriver> {
   // For a scan that starts on get_data() now. After a success, get_data() is not null.
   void fence_scan(PendingReads::ReadCallback on_fenced) { add_read(ReadKind::kScan, std::move(on_fenced)); }
   // Asks all peers for the fences that still lack a majority.
-  void widen_fences();
+  void broadcast_fences();
   Duration get_fence_stall_duration(TimePoint now) const { return reads_.get_stall_duration(now); }
 
   ShardId get_shard() const { return shard_; }

@@ -209,12 +209,12 @@ void ReplicaHost::schedule_actions(std::shared_ptr<ReplicaDriver> driver) {
 void ReplicaHost::tick_replicas() {
   static constexpr const char* kHelp = "Replicas on this node, by their role in replication";
   static prometheus::Gauge& primary_gauge = get_gauge("node_replicas", kHelp, {{"role", "primary"}});
-  static prometheus::Gauge& backup_gauge = get_gauge("node_replicas", kHelp, {{"role", "backup"}});
+  static prometheus::Gauge& secondary_gauge = get_gauge("node_replicas", kHelp, {{"role", "backup"}});
   static prometheus::Gauge& recovering_gauge = get_gauge("node_replicas", kHelp, {{"role", "recovering"}});
   static prometheus::Gauge& lag_gauge =
       get_gauge("node_unapplied_entries", "Log entries that this node's replicas have not applied yet");
   double primary_count = 0;
-  double backup_count = 0;
+  double secondary_count = 0;
   double unapplied_count = 0;
   for (const auto& [shard, driver] : drivers_) {
     driver->tick();
@@ -222,13 +222,13 @@ void ReplicaHost::tick_replicas() {
     if (driver->is_running()) {
       const ReplicaStatus status = driver->get_replica()->get_status();
       primary_count += status.is_primary ? 1 : 0;
-      backup_count += status.is_serving && !status.is_primary ? 1 : 0;
+      secondary_count += status.is_serving && !status.is_primary ? 1 : 0;
       unapplied_count += static_cast<double>(status.last_position - status.applied_position);
     }
   }
   primary_gauge.Set(primary_count);
-  backup_gauge.Set(backup_count);
-  recovering_gauge.Set(static_cast<double>(drivers_.size()) - primary_count - backup_count);
+  secondary_gauge.Set(secondary_count);
+  recovering_gauge.Set(static_cast<double>(drivers_.size()) - primary_count - secondary_count);
   lag_gauge.Set(unapplied_count);
 }
 

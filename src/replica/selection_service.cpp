@@ -20,18 +20,18 @@ Result<proto::SelectResponse> select_passages(const ReplicaData& data, const pro
   const auto make_unverified_error = [&] {
     return make_error(ErrorCode::kUnavailable, "the index of shard {} is not verified", request.shard());
   };
-  const auto lease = data.vectors->acquire_lease(SpaceId{request.space()});
-  if (!lease) {
+  const auto snapshot = data.vectors->acquire_snapshot(SpaceId{request.space()});
+  if (!snapshot) {
     return make_unverified_error();
   }
   proto::SelectResponse response;
   if (request.limit() == 0) {
-    const Result<uint64_t> match_count = count_matching_rows(*lease->snapshot, *filter, deadline);
+    const Result<uint64_t> match_count = count_matching_rows(*snapshot->index, *filter, deadline);
     DRIFTLESS_RETURN_IF_ERROR(match_count);
     response.set_match_count(*match_count);
   } else {
     const auto rows =
-        list_matching_rows(*lease->snapshot, *filter, request.after_id(), request.limit(), deadline);
+        list_matching_rows(*snapshot->index, *filter, request.after_id(), request.limit(), deadline);
     DRIFTLESS_RETURN_IF_ERROR(rows);
     for (const SelectedRow& row : *rows) {
       proto::SelectedPassage& passage = *response.add_passages();
@@ -39,7 +39,7 @@ Result<proto::SelectResponse> select_passages(const ReplicaData& data, const pro
       passage.set_version(row.version);
     }
   }
-  if (!data.vectors->is_lease_valid(*lease) || data.is_discarded) {
+  if (!data.vectors->is_still_verified(*snapshot) || data.is_discarded) {
     return make_unverified_error();
   }
   return response;

@@ -1,5 +1,5 @@
-// The gateway compresses a large write once, for the network to the primary and its backups, and for their
-// logs.
+// The gateway compresses a large write once, for the network to the primary and its secondaries, and for
+// their logs.
 #pragma once
 
 #include "common/result.h"

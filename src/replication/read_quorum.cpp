@@ -87,7 +87,7 @@ void ReadQuorum::observe_message(const std::string& sender_node, const proto::Re
   }
 }
 
-void ReadQuorum::widen_fences() {
+void ReadQuorum::broadcast_fences() {
   is_retransmission_due_ |= started_fence_ > confirmed_fence_;
 }
 

@@ -40,7 +40,7 @@ class ReadQuorum {
 
   // Requires is_member().
   FenceId start_fence(FenceWidth width);
-  void widen_fences();
+  void broadcast_fences();
   void tick();
   // Adds fence requests, with only their receiver and body set, and finished fences.
   void collect_actions(LogPosition visible_position, ReplicaActions& actions);

@@ -6,11 +6,11 @@
 #include <tuple>
 #include <utility>
 
-#include "replication/backup.h"
 #include "replication/configuration.h"
 #include "replication/primary.h"
 #include "replication/read_quorum.h"
 #include "replication/replica_log.h"
+#include "replication/secondary.h"
 
 namespace driftless {
 
@@ -69,7 +69,7 @@ class Replica::State {
     } else if (message.has_append_request() && message.epoch() < configuration_.epoch()) {
       add_reply(sender_node, message);  // The attached configuration deposes the sender.
     } else if (message.epoch() == configuration_.epoch()) {
-      if (message.has_append_request() && backup_) {
+      if (message.has_append_request() && secondary_) {
         receive_append_request(message);
       } else if (message.has_append_response() && primary_) {
         primary_->receive_response(sender_node, message);
@@ -119,7 +119,7 @@ class Replica::State {
     return quorum_.start_fence(width);
   }
 
-  void widen_fences() { quorum_.widen_fences(); }
+  void broadcast_fences() { quorum_.broadcast_fences(); }
 
   void on_log_written() { log_.on_written(); }
   void on_log_read(LogSlice slice) { log_.on_read(std::move(slice)); }
@@ -142,8 +142,8 @@ class Replica::State {
     DRIFTLESS_CHECK(snapshot_phase_ == SnapshotPhase::kInstalling);
     snapshot_phase_ = SnapshotPhase::kNone;
     reset_storage(installed);
-    if (backup_ && installed.position > LogPosition{}) {
-      backup_->request_response();
+    if (secondary_ && installed.position > LogPosition{}) {
+      secondary_->request_response();
     }
   }
 
@@ -169,7 +169,7 @@ class Replica::State {
     actions.admission_position = admission_position_;
     if (primary_) {
       primary_->collect_requests(actions);
-    } else if (backup_) {
+    } else if (secondary_) {
       collect_append_response(actions);
     }
     if (snapshot_phase_ == SnapshotPhase::kNone) {
@@ -242,7 +242,7 @@ class Replica::State {
   void assign_role() {
     const bool was_primary = primary_.has_value();
     primary_.reset();
-    backup_.reset();
+    secondary_.reset();
     if (snapshot_phase_ == SnapshotPhase::kRequested) {
       snapshot_phase_ = SnapshotPhase::kNone;
     }
@@ -251,7 +251,7 @@ class Replica::State {
     const auto* member = find_member(configuration_.members(), node_);
     if (member != nullptr && member->incarnation() == incarnation_ && !configuration_.primary().empty()) {
       if (configuration_.primary() != node_ && !has_forked_log()) {
-        backup_.emplace(log_, quorum_);
+        secondary_.emplace(log_, quorum_);
       } else if (configuration_.primary() == node_ && snapshot_phase_ == SnapshotPhase::kNone) {
         primary_.emplace(configuration_, log_, quorum_, options_);
       }
@@ -263,11 +263,11 @@ class Replica::State {
   }
 
   void receive_append_request(proto::ReplicationMessage& message) {
-    if (snapshot_phase_ == SnapshotPhase::kNone && !backup_->receive_request(message)) {
+    if (snapshot_phase_ == SnapshotPhase::kNone && !secondary_->receive_request(message)) {
       snapshot_phase_ = SnapshotPhase::kRequested;
     }
     if (snapshot_phase_ != SnapshotPhase::kNone && message.append_request().entries().empty()) {
-      backup_->request_response();
+      secondary_->request_response();
     }
   }
 
@@ -277,10 +277,10 @@ class Replica::State {
     quorum_.reset_positions(point.position);
     applied_position_ = point.position;
     visible_position_ = point.position;
-    if (backup_) {
-      backup_.emplace(log_, quorum_);
+    if (secondary_) {
+      secondary_.emplace(log_, quorum_);
       if (snapshot_phase_ == SnapshotPhase::kInstalling) {
-        backup_->request_response();
+        secondary_->request_response();
       }
     }
   }
@@ -292,7 +292,7 @@ class Replica::State {
   }
 
   void collect_append_response(ReplicaActions& actions) {
-    auto response = backup_->take_response(visible_position_);
+    auto response = secondary_->take_response(visible_position_);
     if (!response) {
       return;
     }
@@ -332,7 +332,7 @@ class Replica::State {
     if (primary_) {
       return primary_->compute_trimmable_position();
     }
-    return backup_ ? backup_->get_trimmable_position() : LogPosition{};
+    return secondary_ ? secondary_->get_trimmable_position() : LogPosition{};
   }
 
   bool is_activation_published() const {
@@ -359,7 +359,7 @@ class Replica::State {
   ReadQuorum quorum_;
   // At most one is set.
   std::optional<Primary> primary_;
-  std::optional<Backup> backup_;
+  std::optional<Secondary> secondary_;
 
   LogPosition applied_position_;
   // What applied_position_ becomes when the apply in progress completes.
@@ -408,8 +408,8 @@ Result<FenceId> Replica::start_fence(FenceWidth width) {
   return state_->start_fence(width);
 }
 
-void Replica::widen_fences() {
-  state_->widen_fences();
+void Replica::broadcast_fences() {
+  state_->broadcast_fences();
 }
 
 void Replica::on_log_written() {

@@ -59,7 +59,7 @@ class Replica {
   // take_actions() share one fence. Fails with kUnavailable unless is_serving.
   [[nodiscard]] Result<FenceId> start_fence(FenceWidth width = FenceWidth::kAllPeers);
   // Asks all peers if a fence lacks a majority. Without this call, that happens after two ticks.
-  void widen_fences();
+  void broadcast_fences();
 
   // Completions of the storage actions.
   void on_log_written();

@@ -21,7 +21,7 @@ struct LatencyObjective {
   Duration get_max_hedge_delay() const { return latency * 3 / 5; }
   Duration get_witness_hedge_delay() const { return latency / 5; }
   // A scan's fence asks the remaining replicas after this long.
-  Duration get_fence_widening_delay() const { return latency / 5; }
+  Duration get_fence_broadcast_delay() const { return latency / 5; }
   // A peer that owes a reply and has sent nothing for this long is probed, and its requests fail over.
   Duration get_silence_timeout() const { return latency * 2 / 5; }
   // After this long, such a peer counts as down.

@@ -37,7 +37,7 @@ def test_searches_and_writes_continue_without_one_node(
     with Workload(cluster.urls, sample_passages, **LOAD) as workload:
         workload.wait_for_progress()
         start_time = time.monotonic()
-        # Each node is the primary of some shard, and a backup of the others.
+        # Each node is the primary of some shard, and a secondary of the others.
         for node in cluster.list_names("node"):
             (cluster.kill_processes if failure == "kill" else cluster.pause_processes)(node)
             workload.wait_for_progress(full_answer_count=1000, write_count=WRITE_COUNT)

@@ -86,7 +86,7 @@ def test_log_with_unrecorded_writes_survives_two_old_disks(cluster, tmp_path):
     cluster.kill_processes("controller-0")
     copy_disks(cluster, tmp_path, NODES[:2])
     expected_ids |= write_passages(cluster, "new")
-    time.sleep(1)  # The backups apply the writes.
+    time.sleep(1)  # The secondaries apply the writes.
     cluster.kill_processes(*NODES)
     restore_disks(cluster, tmp_path, NODES[:2])
     cluster.start_processes("controller-0", *NODES[:2])

@@ -36,7 +36,7 @@ TEST_P(SingleFailure, stops_no_read_and_writes_resume_within_three_seconds) {
   expect_recovery_with({"x"});
 }
 
-INSTANTIATE_TEST_SUITE_P(PrimaryOrBackup, SingleFailure,
+INSTANTIATE_TEST_SUITE_P(PrimaryOrSecondary, SingleFailure,
                          testing::Combine(testing::Values(3, 5), testing::Values("a", "b"),
                                           testing::Values(Failure::kKill, Failure::kPause,
                                                           Failure::kPeerPartition)));
@@ -128,7 +128,7 @@ TEST_F(Availability, refuses_writes_beyond_pending_limit) {
   expect_recovery_with({"0"});
 }
 
-TEST_F(Availability, proposal_window_fills_behind_paused_backup_and_reopens_after_failover) {
+TEST_F(Availability, proposal_window_fills_behind_paused_secondary_and_reopens_after_failover) {
   start_cluster({.replica = {.proposal_window_entry_count = 3}});
   cluster->run_for(milliseconds(10));
   const Replica& primary = *get_node("a").get_replica();

@@ -37,8 +37,8 @@ check_removal() {
   done
 }
 
-replace_text replication/backup.cpp 'std::min(matched_position_, log_.get_durable_position())' 'matched_position_'
-check_removal "fsync before a backup's acknowledgement"
+replace_text replication/secondary.cpp 'std::min(matched_position_, log_.get_durable_position())' 'matched_position_'
+check_removal "fsync before a secondary's acknowledgement"
 
 replace_text replication/read_quorum.cpp 'compute_majority_value(&Peer::confirmed_fence, sent_fence_)' 'sent_fence_'
 check_removal "read fence"
@@ -47,7 +47,7 @@ replace_text replication/replica.cpp 'primary_->compute_acknowledged_position()'
 check_removal "visibility on every in-sync member before an acknowledgement"
 
 replace_text replication/replica.cpp 'take_response(visible_position_)' 'take_response(applied_position_)'
-check_removal "indexing before a backup reports an entry as visible"
+check_removal "indexing before a secondary reports an entry as visible"
 
 replace_text replication/primary.cpp 'position >= no_op_position_ ?' 'true ?'
 check_removal "published eviction before an acknowledgement without the evicted member"

@@ -32,7 +32,7 @@ struct ClusterOptions {
   SimulatedTime failure_timeout = std::chrono::seconds(1);
   SimulatedTime max_snapshot_duration = std::chrono::milliseconds(100);
   // Unset, the fence of a scan asks all peers only after two ticks.
-  std::optional<SimulatedTime> fence_widening_delay;
+  std::optional<SimulatedTime> fence_broadcast_delay;
   bool is_tracing = false;
   bool is_tracing_messages = false;
 };

@@ -98,7 +98,7 @@ TEST_F(Counterexample, two_replicas_restart_while_third_stays_dead) {
   expect_recovery_with({"initial", "x"});
 }
 
-TEST_F(Counterexample, paused_backup_with_pending_write_blocks_no_read) {
+TEST_F(Counterexample, paused_secondary_with_pending_write_blocks_no_read) {
   start_cluster();
   get_node("c").pause_process();
   start_write("a", "x");

@@ -242,8 +242,8 @@ void Node::submit_read(CompletionCallback callback, ReadKind kind) {
           }
           callback(state.has_value());
         });
-    if (const auto& delay = cluster_.get_options().fence_widening_delay; delay && is_scan) {
-      schedule_replica_task(*delay, [this] { process_->replica->widen_fences(); });
+    if (const auto& delay = cluster_.get_options().fence_broadcast_delay; delay && is_scan) {
+      schedule_replica_task(*delay, [this] { process_->replica->broadcast_fences(); });
     }
   });
 }

@@ -26,7 +26,7 @@ ClusterOptions draw_options(uint64_t seed, int trace_level, FaultSet fault_set) 
   options.failure_timeout = milliseconds(random.draw_element<int>({300, 500, 1500}));
   options.max_snapshot_duration = milliseconds(random.draw_element<int>({10, 300, 3000}));
   if (seed % 2 == 0) {
-    options.fence_widening_delay = milliseconds(10);
+    options.fence_broadcast_delay = milliseconds(10);
   }
   // An entry counts as about 70 bytes, so small limits make trimming, snapshots and flow control common.
   auto& replica = options.replica;

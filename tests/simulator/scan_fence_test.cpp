@@ -6,7 +6,7 @@ namespace {
 
 class ScanFence : public Scenario {
  protected:
-  void SetUp() override { start_cluster({.fence_widening_delay = milliseconds(10)}); }
+  void SetUp() override { start_cluster({.fence_broadcast_delay = milliseconds(10)}); }
 
   // Sends a write and a scan every 300 us. Returns the longest time to a scan's confirmation.
   SimulatedTime scan_during_burst(const std::string& node, SimulatedTime duration) {
@@ -46,7 +46,7 @@ TEST_F(ScanFence, write_burst_on_slow_disks_neither_delays_nor_repeats_a_scan) {
   EXPECT_EQ(cluster->get_statistics().repeated_scan_count, 0);
 }
 
-TEST_F(ScanFence, failover_in_a_burst_costs_one_widening_delay_and_repeats_no_scan) {
+TEST_F(ScanFence, failover_in_a_burst_costs_one_broadcast_delay_and_repeats_no_scan) {
   scan_during_burst("c", milliseconds(50));
   get_node("a").kill_process();
   EXPECT_LT(scan_during_burst("c", milliseconds(1500)), milliseconds(15));

@@ -55,7 +55,7 @@ Status export_passages(GatewayClient& client, const BackupOptions& options, uint
   uint32_t started_count = 0;
   while (started_count < shard_count || !pages.empty()) {
     while (started_count < shard_count && pages.size() < options.concurrency) {
-      request_page({.shard = started_count++});
+      request_page({.shard = ShardId{started_count++}});
     }
     Result<ExportPage> page = pages.front().get();
     pages.pop_front();

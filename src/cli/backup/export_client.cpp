@@ -23,15 +23,16 @@ Result<ExportSettings> fetch_export_settings(GatewayClient& client) {
 }
 
 Result<ExportPage> fetch_page(GatewayClient& client, const ExportCursor& cursor) {
-  Result<HttpResponse> response = client.send_with_retries(
-      {.target = fmt::format("/v1/export/passages?shard={}&after={}", cursor.shard, cursor.after)});
+  Result<HttpResponse> response =
+      client.send_with_retries({.target = fmt::format("/v1/export/passages?shard={}&after={}",
+                                                      to_underlying(cursor.shard), cursor.after)});
   DRIFTLESS_RETURN_IF_ERROR(response);
   ExportPage page{.lines = std::move(response->body)};
   const std::string_view expected_digest = find_header(response->headers, "Driftless-Page-Digest");
   if (const std::string digest = fmt::format("{:016x}", hash_bytes(page.lines)); digest != expected_digest) {
     return make_error(ErrorCode::kCorruption,
-                      "a page of shard {} has digest {}, but Driftless-Page-Digest is \"{}\"", cursor.shard,
-                      digest, expected_digest);
+                      "a page of shard {} has digest {}, but Driftless-Page-Digest is \"{}\"",
+                      to_underlying(cursor.shard), digest, expected_digest);
   }
   const uint64_t line_count = cursor.line_count + std::ranges::count(page.lines, '\n');
   if (const std::string_view after = find_header(response->headers, "Driftless-Next-Cursor");
@@ -45,8 +46,8 @@ Result<ExportPage> fetch_page(GatewayClient& client, const ExportCursor& cursor)
   if (std::from_chars(header.data(), header.data() + header.size(), passage_count).ec != std::errc() ||
       line_count < passage_count) {
     return make_error(ErrorCode::kCorruption,
-                      "shard {} ended after {} lines, but Driftless-Passage-Count is \"{}\"", cursor.shard,
-                      line_count, header);
+                      "shard {} ended after {} lines, but Driftless-Passage-Count is \"{}\"",
+                      to_underlying(cursor.shard), line_count, header);
   }
   return page;
 }

@@ -10,7 +10,7 @@
 namespace driftless {
 
 struct ExportCursor {
-  uint32_t shard = 0;
+  ShardId shard{};
   std::string after = "0";
   uint64_t line_count = 0;  // Of the shard's earlier pages.
 };

@@ -24,8 +24,8 @@ struct RestoreOptions {
 Status check_cluster_is_empty(GatewayClient& client) {
   const Result<uint32_t> shard_count = fetch_shard_count(client);
   DRIFTLESS_RETURN_IF_ERROR(shard_count);
-  for (uint32_t shard = 0; shard < *shard_count; ++shard) {
-    const Result<ExportPage> page = fetch_page(client, {.shard = shard});
+  for (uint32_t shard_index = 0; shard_index < *shard_count; ++shard_index) {
+    const Result<ExportPage> page = fetch_page(client, {.shard = ShardId{shard_index}});
     DRIFTLESS_RETURN_IF_ERROR(page);
     if (!page->lines.empty()) {
       return make_error(ErrorCode::kConflict,

@@ -77,7 +77,8 @@ bool ClusterModel::is_alive(std::string_view name) const {
 
 void ClusterModel::update_passage_count(ShardId shard) {
   ShardState& state = get_shard(shard);
-  // A backup may not have applied the last acknowledged write yet, so the primary's count takes precedence.
+  // A secondary may not have applied the last acknowledged write yet, so the primary's count takes
+  // precedence.
   for (const proto::ReplicaRoute& replica : state.route.replicas()) {
     const proto::ReplicaStatus* status = find_replica(replica.node(), shard);
     if (replica.is_serving() && status != nullptr) {

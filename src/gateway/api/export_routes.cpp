@@ -49,8 +49,8 @@ Result<proto::ExportRequest> parse_export_request(std::string_view query_string,
 // Returns the addresses of the shard's replicas, in the order in which to try them. A drifted replica will
 // do, because drift changes no text. The primary comes last among the serving ones, since it also takes
 // writes.
-std::vector<std::string> list_export_sources(const ClusterView& view, uint32_t shard) {
-  const proto::ShardRoute& route = view.routes[shard];
+std::vector<std::string> list_export_sources(const ClusterView& view, ShardId shard) {
+  const proto::ShardRoute& route = view.routes[to_underlying(shard)];
   std::vector<const proto::ReplicaRoute*> replicas;
   for (const proto::ReplicaRoute& replica : route.replicas()) {
     replicas.push_back(&replica);
@@ -112,10 +112,11 @@ void handle_passage_export(const GatewayContext& context, const ApiRequest& requ
     respond(make_error_response(export_request.error()));
     return;
   }
-  request_page(std::make_unique<PageExport>(PageExport{
-                   context.write_client, *export_request,
-                   list_export_sources(*(*topology)->view, export_request->shard()), std::move(respond)}),
-               0, {ErrorCode::kUnavailable, "none is known"});
+  request_page(
+      std::make_unique<PageExport>(PageExport{
+          context.write_client, *export_request,
+          list_export_sources(*(*topology)->view, ShardId{export_request->shard()}), std::move(respond)}),
+      0, {ErrorCode::kUnavailable, "none is known"});
 }
 
 void handle_model_export(const GatewayContext& context, const ApiRequest& request, HttpResponder respond) {

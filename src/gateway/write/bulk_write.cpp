@@ -19,15 +19,19 @@ class BulkWrite : public std::enable_shared_from_this<BulkWrite> {
             Callback<void(BulkResult)> on_result)
       : context_(context),
         connection_(std::move(connection)),
-        plan_(std::move(plan)),
-        streams_(plan_.batches.size()),
-        on_result_(std::move(on_result)) {}
+        errors_(std::move(plan.errors)),
+        on_result_(std::move(on_result)) {
+    streams_.reserve(plan.batches.size());
+    for (std::vector<BulkBatch>& batches : plan.batches) {
+      streams_.push_back({.batches = std::move(batches)});
+    }
+  }
 
   void start_next_shards() {
     for (; next_shard_ < streams_.size() && active_count_ < kMaxConcurrentShardCount; ++next_shard_) {
-      if (!plan_.batches[next_shard_].empty()) {
+      if (!streams_[next_shard_].batches.empty()) {
         ++active_count_;
-        witness_next_batch(next_shard_);
+        witness_next_batch(ShardId{next_shard_});
       }
     }
     if (active_count_ == 0) {
@@ -37,8 +41,9 @@ class BulkWrite : public std::enable_shared_from_this<BulkWrite> {
   }
 
  private:
-  // The progress of one shard: completed_count <= witnessed_count <= completed_count + 2.
-  struct ShardProgress {
+  // The batches of one shard. completed_count <= witnessed_count <= completed_count + 2.
+  struct ShardStream {
+    std::vector<BulkBatch> batches;
     size_t witnessed_count = 0;
     size_t completed_count = 0;
     bool is_witnessing = false;
@@ -47,25 +52,28 @@ class BulkWrite : public std::enable_shared_from_this<BulkWrite> {
     std::optional<Error> error;
   };
 
-  void witness_next_batch(uint32_t shard) {
-    streams_[shard].is_witnessing = true;
-    proto::WriteBatch& batch = plan_.batches[shard][streams_[shard].witnessed_count].batch;
+  ShardStream& get_stream(ShardId shard) { return streams_[to_underlying(shard)]; }
+
+  void witness_next_batch(ShardId shard) {
+    ShardStream& stream = get_stream(shard);
+    stream.is_witnessing = true;
+    proto::WriteBatch& batch = stream.batches[stream.witnessed_count].batch;
     context_.workers.submit([self = shared_from_this(), shard, &batch] {
       if (!witness_batch(self->context_, batch)) {
         batch.clear_spaces();  // write_to_shard witnesses it, with retries.
       }
       compress_batch(batch);
       self->context_.cluster_loop.post([self, shard] {
-        self->streams_[shard].is_witnessing = false;
-        ++self->streams_[shard].witnessed_count;
+        self->get_stream(shard).is_witnessing = false;
+        ++self->get_stream(shard).witnessed_count;
         self->advance_stream(shard);
       });
     });
   }
 
-  void advance_stream(uint32_t shard) {
-    ShardProgress& stream = streams_[shard];
-    std::vector<BulkBatch>& batches = plan_.batches[shard];
+  void advance_stream(ShardId shard) {
+    ShardStream& stream = get_stream(shard);
+    std::vector<BulkBatch>& batches = stream.batches;
     if (stream.error || stream.completed_count == batches.size()) {
       if (!stream.is_witnessing) {
         --active_count_;
@@ -79,7 +87,7 @@ class BulkWrite : public std::enable_shared_from_this<BulkWrite> {
     }
     if (!stream.is_writing && stream.completed_count < stream.witnessed_count) {
       stream.is_writing = true;
-      write_to_shard(context_, ShardId{shard}, std::move(batches[stream.completed_count].batch), connection_,
+      write_to_shard(context_, shard, std::move(batches[stream.completed_count].batch), connection_,
                      OverloadPolicy::kWait,
                      [self = shared_from_this(), shard](Result<proto::WriteResponse> result) {
                        self->record_result(shard, result);
@@ -88,40 +96,39 @@ class BulkWrite : public std::enable_shared_from_this<BulkWrite> {
     }
   }
 
-  void record_result(uint32_t shard, const Result<proto::WriteResponse>& result) {
-    ShardProgress& stream = streams_[shard];
+  void record_result(ShardId shard, const Result<proto::WriteResponse>& result) {
+    ShardStream& stream = get_stream(shard);
     stream.is_writing = false;
     if (!result) {
       stream.error = result.error();
       return;
     }
-    const std::vector<uint64_t>& line_numbers = plan_.batches[shard][stream.completed_count++].line_numbers;
+    const std::vector<uint64_t>& line_numbers = stream.batches[stream.completed_count++].line_numbers;
     for (size_t index = 0; index < line_numbers.size(); ++index) {
       if (const Status status = check_mutation_applied(result->versions(static_cast<int>(index)))) {
         versions_.emplace_back(line_numbers[index], result->versions(static_cast<int>(index)));
       } else {
-        plan_.errors.push_back({line_numbers[index], status.error()});
+        errors_.push_back({line_numbers[index], status.error()});
       }
     }
   }
 
   void send_result() {
-    for (size_t shard = 0; shard < streams_.size(); ++shard) {
-      for (const BulkBatch& batch :
-           std::span(plan_.batches[shard]).subspan(streams_[shard].completed_count)) {
+    for (const ShardStream& stream : streams_) {
+      for (const BulkBatch& batch : std::span(stream.batches).subspan(stream.completed_count)) {
         for (const uint64_t line_number : batch.line_numbers) {
-          plan_.errors.push_back({line_number, *streams_[shard].error});
+          errors_.push_back({line_number, *stream.error});
         }
       }
     }
-    std::ranges::sort(plan_.errors, {}, &LineError::line_number);
-    on_result_({versions_.size(), std::move(plan_.errors), std::move(versions_)});
+    std::ranges::sort(errors_, {}, &LineError::line_number);
+    on_result_({versions_.size(), std::move(errors_), std::move(versions_)});
   }
 
   const GatewayContext& context_;
   const std::weak_ptr<const Stream> connection_;
-  BulkPlan plan_;
-  std::vector<ShardProgress> streams_;  // Indexed by shard.
+  std::vector<LineError> errors_;
+  std::vector<ShardStream> streams_;  // Indexed by shard.
   Callback<void(BulkResult)> on_result_;
   uint32_t next_shard_ = 0;
   size_t active_count_ = 0;

@@ -22,13 +22,13 @@ class FencedScan : public std::enable_shared_from_this<FencedScan> {
   void start() {
     std::ranges::for_each(shards_, std::bind_front(&FencedScan::start_fence, this));
     attempt_ = start_attempt();
-    has_changed_lease_ = false;
+    has_changed_snapshot_ = false;
     confirm_if_ready();
-    schedule_timer(objective_.get_fence_widening_delay(), &FencedScan::widen_fences);
+    schedule_timer(objective_.get_fence_broadcast_delay(), &FencedScan::broadcast_fences);
   }
 
  private:
-  struct FencedShard : LeasedShard {
+  struct FencedShard : ScannedShard {
     bool is_pending = false;
   };
 
@@ -38,7 +38,7 @@ class FencedScan : public std::enable_shared_from_this<FencedScan> {
       return;
     }
     if (!driver->is_serving()) {
-      shard.lease = tl::unexpected(proto::EXCLUSION_UNVERIFIED);
+      shard.snapshot = tl::unexpected(proto::EXCLUSION_UNVERIFIED);
       return;
     }
     if (driver->get_fence_stall_duration(start_time_) > objective_.get_failure_timeout()) {
@@ -46,8 +46,8 @@ class FencedScan : public std::enable_shared_from_this<FencedScan> {
       driver->fence_scan([](const Result<ValidState>& /*state*/) {});
       return;
     }
-    acquire_lease(shard, *driver);
-    if (shard.lease) {
+    acquire_snapshot(shard, *driver);
+    if (shard.snapshot) {
       shard.is_pending = true;
       ++pending_count_;
       driver->fence_scan([self = shared_from_this(), &shard, driver](const Result<ValidState>& state) {
@@ -56,9 +56,9 @@ class FencedScan : public std::enable_shared_from_this<FencedScan> {
     }
   }
 
-  void acquire_lease(FencedShard& shard, const ReplicaDriver& driver) const {
+  void acquire_snapshot(FencedShard& shard, const ReplicaDriver& driver) const {
     shard.vectors = driver.get_data()->vectors;
-    shard.lease = shard.vectors->acquire_lease(space_, context_->queries.size());
+    shard.snapshot = shard.vectors->acquire_snapshot(space_, context_->queries.size());
   }
 
   void finish_fence(FencedShard& shard, const ReplicaDriver& driver, const Result<ValidState>& state) {
@@ -68,12 +68,12 @@ class FencedScan : public std::enable_shared_from_this<FencedScan> {
     shard.is_pending = false;
     --pending_count_;
     if (!state) {
-      shard.lease = tl::unexpected(get_exclusion_reason(state.error().code));
+      shard.snapshot = tl::unexpected(get_exclusion_reason(state.error().code));
     } else if (*state == ValidState::kCurrent) {
-      acquire_lease(shard, driver);
+      acquire_snapshot(shard, driver);
     }
-    has_changed_lease_ |= state != ValidState::kInitial;
-    has_fenced_lease_ |= shard.lease.has_value();
+    has_changed_snapshot_ |= state != ValidState::kInitial;
+    has_fenced_snapshot_ |= shard.snapshot.has_value();
     confirm_if_ready();
   }
 
@@ -87,10 +87,10 @@ class FencedScan : public std::enable_shared_from_this<FencedScan> {
     }
   }
 
-  void widen_fences() {
+  void broadcast_fences() {
     for (const FencedShard& shard : shards_) {
       if (ReplicaDriver* driver = host_.find_replica(shard.shard); driver != nullptr && shard.is_pending) {
-        driver->widen_fences();
+        driver->broadcast_fences();
       }
     }
     schedule_timer(objective_.get_silence_timeout(), &FencedScan::abandon_stragglers);
@@ -103,17 +103,17 @@ class FencedScan : public std::enable_shared_from_this<FencedScan> {
 
   // A straggler is left out only for the sake of other shards, so a slow network alone excludes nothing.
   void confirm_if_ready() {
-    if (!attempt_ || (pending_count_ != 0 && !(may_abandon_stragglers_ && has_fenced_lease_))) {
+    if (!attempt_ || (pending_count_ != 0 && !(may_abandon_stragglers_ && has_fenced_snapshot_))) {
       return;
     }
     is_confirmed_ = true;
     for (FencedShard& shard : shards_) {
       if (shard.is_pending) {
-        shard.lease = tl::unexpected(proto::EXCLUSION_UNREACHABLE);
-        has_changed_lease_ = true;
+        shard.snapshot = tl::unexpected(proto::EXCLUSION_UNREACHABLE);
+        has_changed_snapshot_ = true;
       }
     }
-    (has_changed_lease_ ? start_attempt() : attempt_)->confirm();
+    (has_changed_snapshot_ ? start_attempt() : attempt_)->confirm();
   }
 
   std::shared_ptr<ScanAttempt> start_attempt() const {
@@ -129,8 +129,8 @@ class FencedScan : public std::enable_shared_from_this<FencedScan> {
   std::vector<FencedShard> shards_;
   std::shared_ptr<ScanAttempt> attempt_;  // Null until all fences have started.
   size_t pending_count_ = 0;
-  bool has_changed_lease_ = false;  // Since the start of attempt_.
-  bool has_fenced_lease_ = false;
+  bool has_changed_snapshot_ = false;  // Since the start of attempt_.
+  bool has_fenced_snapshot_ = false;
   bool may_abandon_stragglers_ = false;
   bool is_confirmed_ = false;
 };

@@ -7,19 +7,19 @@
 namespace driftless {
 namespace {
 
-bool has_lost_lease(const LeasedShard& shard) {
-  return shard.lease && !shard.vectors->is_lease_valid(*shard.lease);
+bool has_drifted(const ScannedShard& shard) {
+  return shard.snapshot && !shard.vectors->is_still_verified(*shard.snapshot);
 }
 
 }  // namespace
 
 std::shared_ptr<ScanAttempt> ScanAttempt::start(std::shared_ptr<const ScanContext> context,
-                                                std::vector<LeasedShard> shards, size_t first_query_index,
+                                                std::vector<ScannedShard> shards, size_t first_query_index,
                                                 size_t query_count) {
   std::vector<IndexSnapshotPointer> snapshots;
-  for (const LeasedShard& shard : shards) {
-    if (shard.lease) {
-      snapshots.push_back(shard.lease->snapshot);
+  for (const ScannedShard& shard : shards) {
+    if (shard.snapshot) {
+      snapshots.push_back(shard.snapshot->index);
     }
   }
   auto attempt = std::make_shared<ScanAttempt>(context, std::move(shards));
@@ -57,12 +57,12 @@ void ScanAttempt::receive_result(size_t query_index, Result<IndexHits> hits) {
 }
 
 void ScanAttempt::send_reply(size_t query_index, Result<IndexHits> hits) const {
-  if (std::ranges::any_of(shards_, has_lost_lease)) {
+  if (std::ranges::any_of(shards_, has_drifted)) {
     // The hits of a drifted shard may have displaced others, so the remaining shards are scanned again.
-    std::vector<LeasedShard> shards = shards_;
-    for (LeasedShard& shard : shards) {
-      if (has_lost_lease(shard)) {
-        shard.lease = tl::unexpected(proto::EXCLUSION_DRIFTED);
+    std::vector<ScannedShard> shards = shards_;
+    for (ScannedShard& shard : shards) {
+      if (has_drifted(shard)) {
+        shard.snapshot = tl::unexpected(proto::EXCLUSION_DRIFTED);
       }
     }
     start(context_, std::move(shards), query_index, 1)->confirm();
@@ -70,10 +70,10 @@ void ScanAttempt::send_reply(size_t query_index, Result<IndexHits> hits) const {
   }
   QueryReply reply{.query_index = static_cast<uint32_t>(query_index),
                    .has_too_many_ties = !hits && hits.error().code == ErrorCode::kTooLarge};
-  for (const LeasedShard& shard : shards_) {
-    if (!shard.lease || !hits) {
+  for (const ScannedShard& shard : shards_) {
+    if (!shard.snapshot || !hits) {
       reply.excluded.push_back(
-          {shard.shard, shard.lease ? get_exclusion_reason(hits.error().code) : shard.lease.error()});
+          {shard.shard, shard.snapshot ? get_exclusion_reason(hits.error().code) : shard.snapshot.error()});
     }
   }
   if (hits) {

@@ -1,4 +1,4 @@
-// Scans one fixed set of leased shards, and replies to each query as it ends.
+// Scans one fixed set of snapshots, and replies to each query as it ends.
 #pragma once
 
 #include "index/scan_engine.h"
@@ -14,10 +14,11 @@ struct ScanContext {
   std::shared_ptr<ScanReplyStream> replies;
 };
 
-struct LeasedShard {
+struct ScannedShard {
   ShardId shard{};
   std::shared_ptr<VectorReplica> vectors;
-  tl::expected<ScanLease, proto::ExclusionReason> lease = tl::unexpected(proto::EXCLUSION_UNREACHABLE);
+  tl::expected<VerifiedSnapshot, proto::ExclusionReason> snapshot =
+      tl::unexpected(proto::EXCLUSION_UNREACHABLE);
 };
 
 // Thread-safe. It withholds its replies until it is confirmed, and sends none if it never is.
@@ -25,13 +26,13 @@ class ScanAttempt {
  public:
   // Runs query_count of the context's queries, from first_query_index on.
   static std::shared_ptr<ScanAttempt> start(std::shared_ptr<const ScanContext> context,
-                                            std::vector<LeasedShard> shards, size_t first_query_index,
+                                            std::vector<ScannedShard> shards, size_t first_query_index,
                                             size_t query_count);
 
-  ScanAttempt(std::shared_ptr<const ScanContext> context, std::vector<LeasedShard> shards)
+  ScanAttempt(std::shared_ptr<const ScanContext> context, std::vector<ScannedShard> shards)
       : context_(std::move(context)), shards_(std::move(shards)) {}
 
-  // Call it once the read fences have shown that the leases are current.
+  // Call it once the read fences have shown that the snapshots are current.
   void confirm();
 
  private:
@@ -39,7 +40,7 @@ class ScanAttempt {
   void send_reply(size_t query_index, Result<IndexHits> hits) const;
 
   const std::shared_ptr<const ScanContext> context_;
-  const std::vector<LeasedShard> shards_;
+  const std::vector<ScannedShard> shards_;
   Mutex mutex_;
   bool is_confirmed_ GUARDED_BY(mutex_) = false;
   std::vector<std::pair<size_t, Result<IndexHits>>> withheld_results_ GUARDED_BY(mutex_);

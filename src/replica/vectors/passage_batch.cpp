@@ -10,12 +10,6 @@ constexpr Version kMaxSkippedVersionCount = 16;
 
 }  // namespace
 
-std::vector<const PassageRecord*> PassageBatch::view_records() const {
-  std::vector<const PassageRecord*> pointers(records.size());
-  std::ranges::transform(records, pointers.begin(), [](const PassageRecord& record) { return &record; });
-  return pointers;
-}
-
 Result<PassageBatch> read_passages(const ShardView& view, std::span<const Version> versions) {
   PassageBatch batch;
   while (!versions.empty()) {

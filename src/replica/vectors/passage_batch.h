@@ -18,7 +18,6 @@ struct PassageBatch {
   std::vector<PassageRecord> records;
   std::vector<std::string> texts;
 
-  std::vector<const PassageRecord*> view_records() const;
   std::vector<std::string_view> view_texts() const { return {texts.begin(), texts.end()}; }
 };
 

@@ -511,13 +511,13 @@ bool SpaceVectors::is_reported_verified() const {
   return published_report_.state() == proto::REPLICA_VERIFIED;
 }
 
-tl::expected<ScanLease, proto::ExclusionReason> SpaceVectors::acquire_lease(size_t query_count) {
+tl::expected<VerifiedSnapshot, proto::ExclusionReason> SpaceVectors::acquire_snapshot(size_t query_count) {
   const MutexLock lock(published_mutex_);
   if (published_state_ == proto::REPLICA_VERIFIED) {
     IndexSnapshotPointer snapshot = index_.get_snapshot();
     if (published_report_.state() == proto::REPLICA_VERIFIED || query_count == 0 ||
         plain_scan_limiter_.admit_rows(query_count * snapshot->count_rows_without_layout(), Clock::now())) {
-      return ScanLease{std::move(snapshot), published_drift_count_};
+      return VerifiedSnapshot{std::move(snapshot), published_drift_count_};
     }
   }
   switch (published_report_.state()) {
@@ -530,9 +530,9 @@ tl::expected<ScanLease, proto::ExclusionReason> SpaceVectors::acquire_lease(size
   }
 }
 
-bool SpaceVectors::is_lease_valid(const ScanLease& lease) const {
+bool SpaceVectors::is_still_verified(const VerifiedSnapshot& snapshot) const {
   const MutexLock lock(published_mutex_);
-  return lease.drift_count == published_drift_count_;
+  return snapshot.drift_count == published_drift_count_;
 }
 
 void SpaceVectors::add_to_report(proto::VectorReport& report) const {

@@ -27,10 +27,10 @@ enum class VectorSource {
   kRewrite,     // A new code for a passage that is already indexed.
 };
 
-// Permission to scan one replica in one space.
-struct ScanLease {
-  IndexSnapshotPointer snapshot;
-  uint64_t drift_count = 0;  // Of the replica, when the lease was taken.
+// A snapshot of one replica's index in one space, taken while the replica was verified.
+struct VerifiedSnapshot {
+  IndexSnapshotPointer index;
+  uint64_t drift_count = 0;  // Of the replica, when the snapshot was taken.
 };
 
 // Thread-safe.
@@ -87,8 +87,8 @@ class SpaceVectors : public std::enable_shared_from_this<SpaceVectors> {
 
   bool is_reported_verified() const;
   // Counts as a search, which makes the index build layouts even during a bulk load.
-  [[nodiscard]] tl::expected<ScanLease, proto::ExclusionReason> acquire_lease(size_t query_count);
-  bool is_lease_valid(const ScanLease& lease) const;
+  [[nodiscard]] tl::expected<VerifiedSnapshot, proto::ExclusionReason> acquire_snapshot(size_t query_count);
+  bool is_still_verified(const VerifiedSnapshot& snapshot) const;
   // Appends this space. Never waits for a writer.
   void add_to_report(proto::VectorReport& report) const;
 

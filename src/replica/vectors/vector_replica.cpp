@@ -100,16 +100,16 @@ void VectorReplica::apply(std::span<const AppliedEntry> entries) {
   }
 }
 
-tl::expected<ScanLease, proto::ExclusionReason> VectorReplica::acquire_lease(SpaceId space,
-                                                                             size_t query_count) const {
+tl::expected<VerifiedSnapshot, proto::ExclusionReason> VectorReplica::acquire_snapshot(
+    SpaceId space, size_t query_count) const {
   const auto vectors = find_vectors(space);
-  return vectors ? vectors->acquire_lease(query_count) : tl::unexpected(proto::EXCLUSION_UNVERIFIED);
+  return vectors ? vectors->acquire_snapshot(query_count) : tl::unexpected(proto::EXCLUSION_UNVERIFIED);
 }
 
-bool VectorReplica::is_lease_valid(const ScanLease& lease) const {
+bool VectorReplica::is_still_verified(const VerifiedSnapshot& snapshot) const {
   // Retiring a space leaves the snapshots that were taken before it right.
-  const auto vectors = find_vectors(lease.snapshot->get_space());
-  return !vectors || vectors->is_lease_valid(lease);
+  const auto vectors = find_vectors(snapshot.index->get_space());
+  return !vectors || vectors->is_still_verified(snapshot);
 }
 
 proto::VectorReport VectorReplica::get_report() const {

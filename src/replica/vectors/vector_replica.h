@@ -24,15 +24,15 @@ class VectorReplica {
   [[nodiscard]] Status check_digests(const proto::WriteBatch& batch);
 
   // Takes every result of ShardStore::apply, in order, from one thread at a time. Embeds (about 10 us a
-  // passage unless check_digests has), stores and indexes. On return, acquire_lease covers the entries.
+  // passage unless check_digests has), stores and indexes. On return, acquire_snapshot covers the entries.
   virtual void apply(std::span<const AppliedEntry> entries);
 
   // Never blocks. Refuses unless the space is open and verified. While the
   // layouts are missing, it also refuses if it is offered more queries than it can scan in time.
-  [[nodiscard]] tl::expected<ScanLease, proto::ExclusionReason> acquire_lease(SpaceId space,
-                                                                              size_t query_count = 0) const;
+  [[nodiscard]] tl::expected<VerifiedSnapshot, proto::ExclusionReason> acquire_snapshot(
+      SpaceId space, size_t query_count = 0) const;
   // Call it before replying. If it is false, a drift was found during the scan: discard the hits.
-  bool is_lease_valid(const ScanLease& lease) const;
+  bool is_still_verified(const VerifiedSnapshot& snapshot) const;
 
   // Never reports REPLICA_RECOVERING, which only the log can tell.
   proto::VectorReport get_report() const;

@@ -80,8 +80,8 @@ void NodeModel::start_fence(const ScanPointer& scan) {
   fence_stall_start_time_ = fence_stall_start_time_.value_or(scan->start_time);
   const std::vector<NodeModel*> peers = list_peers(scan->shards.front());
   request_confirmation(scan, *peers.front());
-  const Seconds widening_delay = fleet_.get_scenario().search.objective.get_fence_widening_delay();
-  get_machine().run_after(scan->follows_fence ? Seconds::zero() : widening_delay,
+  const Seconds broadcast_delay = fleet_.get_scenario().search.objective.get_fence_broadcast_delay();
+  get_machine().run_after(scan->follows_fence ? Seconds::zero() : broadcast_delay,
                           [this, scan, peer = peers.back()] {
                             if (!scan->is_confirmed) {
                               request_confirmation(scan, *peer);

@@ -30,7 +30,7 @@ TEST(VectorReplica, indexes_puts_edits_and_deletes_and_reloads_them) {
                {"gone", std::nullopt},
                {"unknown", std::nullopt}});
   for (size_t index = 0; index < 2; ++index) {
-    EXPECT_TRUE(shard.get_node(index).replica->acquire_lease(get_reference_space()));
+    EXPECT_TRUE(shard.get_node(index).replica->acquire_snapshot(get_reference_space()));
     EXPECT_TRUE(shard.wait_until_exact(index));
     shard.reopen_replica(index);
     EXPECT_TRUE(shard.wait_until_exact(index));
@@ -46,7 +46,7 @@ TEST(VectorReplica, refuses_wrong_and_missing_digests_without_drifting) {
   batch.set_spaces(0, 1);
   EXPECT_EQ(shard.get_node().replica->check_digests(batch).error().code, ErrorCode::kSpaceMismatch);
   EXPECT_TRUE(shard.get_node().process.list_incidents().empty());
-  EXPECT_EQ(shard.get_node().replica->acquire_lease(SpaceId{1}).error(), proto::EXCLUSION_UNVERIFIED);
+  EXPECT_EQ(shard.get_node().replica->acquire_snapshot(SpaceId{1}).error(), proto::EXCLUSION_UNVERIFIED);
 }
 
 TEST(VectorReplica, every_kind_of_drift_is_repaired_and_never_searchable) {
@@ -70,12 +70,12 @@ TEST(VectorReplica, drifted_vectors_are_tagged_with_their_space_and_wait_for_a_g
   shard.load_passages(3000);
   shard.set_may_repair(false);
   TestNode& node = shard.get_node();
-  const ScanLease lease = node.replica->acquire_lease(get_reference_space()).value();
+  const VerifiedSnapshot snapshot = node.replica->acquire_snapshot(get_reference_space()).value();
   EXPECT_EQ(shard.inject_fault(R"("kind": "partial_upgrade", "stored_fraction": 1)")->reembedded_count(),
             3000);
-  EXPECT_FALSE(node.replica->is_lease_valid(lease));
+  EXPECT_FALSE(node.replica->is_still_verified(snapshot));
   ASSERT_TRUE(wait_until([&] { return node.process.list_incidents().at(0).measured_space() != 0; }));
-  EXPECT_EQ(node.replica->acquire_lease(get_reference_space()).error(), proto::EXCLUSION_DRIFTED);
+  EXPECT_EQ(node.replica->acquire_snapshot(get_reference_space()).error(), proto::EXCLUSION_DRIFTED);
   EXPECT_TRUE(node.replica->get_report().needs_repair_grant());
   const SpaceId tag =
       node.store->create_view()->find_vector(get_reference_space(), 7).value()->measured_space;
@@ -88,7 +88,7 @@ TEST(VectorReplica, drifted_vectors_are_tagged_with_their_space_and_wait_for_a_g
   EXPECT_EQ(incident.reembedded_vector_count(), 3000);
 }
 
-TEST(VectorReplica, rare_token_is_caught_on_the_primary_and_on_a_backup_by_its_first_write) {
+TEST(VectorReplica, rare_token_is_caught_on_the_primary_and_on_a_secondary_by_its_first_write) {
   TestShard shard(2);
   for (size_t index = 0; index < 2; ++index) {
     ASSERT_TRUE(shard.inject_fault(kDriftBodies[1], index));
@@ -156,7 +156,7 @@ TEST(VectorReplica, background_scrub_repairs_metadata_that_changes_in_memory) {
     shard.log_batch(batch);
     const auto get_snapshot = [&] {
       EXPECT_TRUE(shard.wait_until_exact());
-      return shard.get_node().replica->acquire_lease(get_reference_space()).value().snapshot;
+      return shard.get_node().replica->acquire_snapshot(get_reference_space()).value().index;
     };
     const TermIndex::Pointer terms = get_snapshot()->get_segments().at(0).terms;
     if (is_buffered) {
@@ -207,7 +207,7 @@ TEST(VectorReplica, stays_exact_through_random_writes_faults_and_restarts) {
     ASSERT_TRUE(wait_until([&] {
       const std::string id = fmt::format("passage-{}", random() % 3000);
       shard.write({{id, random() % 3 == 0 ? std::nullopt : std::optional(fmt::format("edit {}", random()))}});
-      return shard.get_node(victim).replica->acquire_lease(get_reference_space()).has_value();
+      return shard.get_node(victim).replica->acquire_snapshot(get_reference_space()).has_value();
     }));
     EXPECT_TRUE(shard.wait_until_exact(0));
     EXPECT_TRUE(shard.wait_until_exact(1));

@@ -168,19 +168,19 @@ int TestShard::count_donated_vectors(size_t index) {
 
 testing::AssertionResult TestShard::is_exact_or_excluded(size_t index, ModelBundlePointer model) {
   model = model ? model : models_.front();
-  const auto lease = get_node(index).replica->acquire_lease(model->get_space());
-  if (!lease) {
+  const auto snapshot = get_node(index).replica->acquire_snapshot(model->get_space());
+  if (!snapshot) {
     return testing::AssertionSuccess();
   }
   const Embedder embedder(model);
   size_t right_count = 0;
-  lease->snapshot->visit_rows([&](std::string_view id, const RowValues& values) {
+  snapshot->index->visit_rows([&](std::string_view id, const RowValues& values) {
     const auto expected = expected_texts_.find(std::string(id));
     right_count += expected != expected_texts_.end() && embedder.embed_text(expected->second) == values.code;
   });
-  if (right_count != expected_texts_.size() || right_count != lease->snapshot->get_row_count()) {
+  if (right_count != expected_texts_.size() || right_count != snapshot->index->get_row_count()) {
     return testing::AssertionFailure()
-           << right_count << " of " << lease->snapshot->get_row_count() << " rows are right, and "
+           << right_count << " of " << snapshot->index->get_row_count() << " rows are right, and "
            << expected_texts_.size() << " are expected";
   }
   return testing::AssertionSuccess();
@@ -189,7 +189,7 @@ testing::AssertionResult TestShard::is_exact_or_excluded(size_t index, ModelBund
 testing::AssertionResult TestShard::wait_until_exact(size_t index, ModelBundlePointer model) {
   model = model ? model : models_.front();
   TestNode& node = get_node(index);
-  if (!wait_until([&] { return node.replica->acquire_lease(model->get_space()).has_value(); })) {
+  if (!wait_until([&] { return node.replica->acquire_snapshot(model->get_space()).has_value(); })) {
     return testing::AssertionFailure() << "not verified: " << node.replica->get_report().ShortDebugString();
   }
   size_t wrong_count = 0;

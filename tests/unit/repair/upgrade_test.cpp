@@ -15,7 +15,7 @@ class UpgradeTest : public testing::Test {
   }
 
   bool is_searchable(size_t index, const ModelBundlePointer& model) {
-    return shard.get_node(index).replica->acquire_lease(model->get_space()).has_value();
+    return shard.get_node(index).replica->acquire_snapshot(model->get_space()).has_value();
   }
 
   bool wait_for_single_space() {

@@ -8,10 +8,10 @@
 
 namespace driftless {
 
-class Backup {
+class Secondary {
  public:
   // log and quorum must outlive the object.
-  Backup(ReplicaLog& log, ReadQuorum& quorum) : log_(log), quorum_(quorum) {}
+  Secondary(ReplicaLog& log, ReadQuorum& quorum) : log_(log), quorum_(quorum) {}
 
   // message must hold an AppendRequest from this epoch's primary. Returns false if the replica lacks an
   // entry that the primary has trimmed, and therefore needs a snapshot.

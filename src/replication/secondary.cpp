@@ -1,4 +1,4 @@
-#include "replication/backup.h"
+#include "replication/secondary.h"
 
 #include <algorithm>
 #include <memory>
@@ -6,12 +6,12 @@
 
 namespace driftless {
 
-bool Backup::contains_point(LogPoint point) const {
+bool Secondary::contains_point(LogPoint point) const {
   return point.position >= log_.get_trimmed_point().position && point.position <= log_.get_last_position() &&
          log_.get_point(point.position) == point;
 }
 
-bool Backup::receive_request(proto::ReplicationMessage& message) {
+bool Secondary::receive_request(proto::ReplicationMessage& message) {
   auto& request = *message.mutable_append_request();
   const LogPoint previous{Epoch{request.previous_epoch()}, LogPosition{request.previous_position()}};
   if (request.entries().empty()) {
@@ -33,7 +33,7 @@ bool Backup::receive_request(proto::ReplicationMessage& message) {
   return true;
 }
 
-void Backup::reject_request(const proto::AppendRequest& request) {
+void Secondary::reject_request(const proto::AppendRequest& request) {
   const LogPoint candidate = log_.get_point(
       log_.find_match_candidate({Epoch{request.previous_epoch()}, LogPosition{request.previous_position()}}));
   rejection_.emplace();
@@ -43,7 +43,7 @@ void Backup::reject_request(const proto::AppendRequest& request) {
   is_response_due_ = true;
 }
 
-void Backup::append_entries(proto::AppendRequest& request) {
+void Secondary::append_entries(proto::AppendRequest& request) {
   LogPosition position{request.previous_position()};
   for (auto& entry : *request.mutable_entries()) {
     if (++position <= matched_position_) {
@@ -64,7 +64,7 @@ void Backup::append_entries(proto::AppendRequest& request) {
   }
 }
 
-std::optional<proto::AppendResponse> Backup::take_response(LogPosition applied_position) {
+std::optional<proto::AppendResponse> Secondary::take_response(LogPosition applied_position) {
   const LogPosition durable_position = std::min(matched_position_, log_.get_durable_position());
   const bool has_advanced = durable_position > reported_durable_position_ ||
                             applied_position > reported_applied_position_ ||
