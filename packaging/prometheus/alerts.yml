@@ -1,4 +1,4 @@
-# Prometheus alert rules for one cluster. docs/operations.md says what to do about each.
+# Prometheus alert rules for one cluster. Each has a summary of the problem, and the action that ends it.
 groups:
   - name: driftless
     rules:
@@ -11,64 +11,75 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} shards have no verified replica or no live majority, so answers are partial."
+          action: "Run `driftless status`. A repair needs only time. Start the nodes of unreachable replicas."
       - alert: DriftlessShardUnwritable
         expr: max(driftless_cluster_shards{condition="unwritable"}) > 0
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} shards cannot commit writes."
+          action: "Start the nodes that `driftless status` names. Do not delete their directories."
       - alert: DriftlessNoActiveController
         expr: absent(driftless_controller_active == 1)
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "No controller is active, so a failed primary is not replaced."
+          action: "Check etcd's quorum and the controllers' logs. For 'database space exceeded', run `etcdctl compact` with the current revision, `etcdctl defrag` and `etcdctl alarm disarm`."
       - alert: DriftlessSearchesNotFull
         expr: sum(rate(driftless_searches_total{outcome!="full"}[5m])) / sum(rate(driftless_searches_total[5m])) > 0.001
         for: 5m
         labels: {severity: critical}
         annotations:
           summary: "{{ $value | humanizePercentage }} of searches are partial, refused or failed."
+          action: "See driftless_searches_total by outcome. For refused searches, add nodes or gateways; otherwise see the other alerts."
       - alert: DriftlessStorageFailure
         expr: increase(driftless_node_storage_failures_total[10m]) > 0
         labels: {severity: critical}
         annotations:
           summary: "A storage failure took the replicas on {{ $labels.instance }} out."
+          action: "Read the node's log. Free space, or replace the disk. The node retries by itself."
       - alert: DriftlessKeysUnverified
         expr: driftless_gateway_keys_verified == 0
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} cannot verify its API keys, and refuses requests."
+          action: "Start the nodes that the gateway's /readyz names."
       - alert: DriftlessCertificateExpiring
         expr: driftless_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}
         annotations:
           summary: "The {{ $labels.certificate }} certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
+          action: "Run `driftless certificates create` again, and restart the process."
       - alert: DriftlessCertificateRefused
         expr: increase(driftless_tls_handshake_failures_total{peer="member"}[2m]) > 0
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "TLS handshakes between {{ $labels.instance }} and another process keep failing."
+          action: "The process's log names the peer and the reason."
       - alert: DriftlessScrapeFailing
         expr: up{job="driftless"} == 0
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is down, or its certificate or that of Prometheus is invalid."
+          action: "Start the process. If it runs, its log says why it refuses the handshake."
       - alert: DriftlessProcessDead
         expr: max by (role) (driftless_cluster_members{alive="false"}) > 0
         for: 2m
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} processes of role {{ $labels.role }} send no heartbeat."
+          action: "Start the process, or remove the node. A dead gateway or controller is forgotten after 10 minutes."
       - alert: DriftlessShardDegraded
         expr: max(driftless_cluster_shards{condition="degraded"}) > 0
         for: 30m
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} shards have fewer verified replicas than they should."
+          action: "Add a node if none is free for a rebuild. If repairs are queued, raise the controllers' --repair-limit."
       - alert: DriftlessDriftDetected
         expr: >-
           driftless:drift_alarms > min_over_time(driftless:drift_alarms[15m])
@@ -76,25 +87,30 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A drift was confirmed in the last 15 minutes."
+          action: "Repair is automatic. Run `driftless drift explain`, and remove the cause. Repeats on one machine suggest bad hardware: drain it."
       - alert: DriftlessNodeSlow
         expr: histogram_quantile(0.99, sum by (instance, le) (rate(driftless_node_scan_seconds_bucket[5m]))) > 0.05
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: "The 99th percentile of scans on {{ $labels.instance }} is {{ $value | humanizeDuration }}."
+          action: "If one node is slow, check its machine. If all are, add nodes."
       - alert: DriftlessControllerUnstable
         expr: sum(increase(driftless_controller_terms_total[15m])) > 5
         labels: {severity: warning}
         annotations:
           summary: "The active controller has changed {{ $value | humanize }} times in 15 minutes."
+          action: "Look for 'the term ends' in the controllers' logs, and at etcd's disk latency."
       - alert: DriftlessErasureOverdue
         expr: time() - (driftless_node_erased_until_timestamp_seconds > 0) > 24 * 3600
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} has completed no erasure for 24 hours. `driftless erase --wait` shows why."
+          summary: "{{ $labels.instance }} has completed no erasure for 24 hours."
+          action: "Run `driftless erase --wait`, which prints what the erasure waits for."
       - alert: DriftlessUpgradeStalled
         expr: max(driftless_cluster_upgrading) > 0
         for: 6h
         labels: {severity: warning}
         annotations:
           summary: "A model upgrade has not switched after 6 hours."
+          action: "`driftless status` names the replica that the upgrade waits for. Stop that node, or run `driftless space abort`."

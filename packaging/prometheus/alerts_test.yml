@@ -21,7 +21,9 @@ tests:
         eval_time: 62m
         exp_alerts: &drift
           - exp_labels: {severity: warning}
-            exp_annotations: {summary: A drift was confirmed in the last 15 minutes.}
+            exp_annotations:
+              summary: A drift was confirmed in the last 15 minutes.
+              action: "Repair is automatic. Run `driftless drift explain`, and remove the cause. Repeats on one machine suggest bad hardware: drain it."
       - {alertname: DriftlessDriftDetected, eval_time: 80m, exp_alerts: []}
 
   - name: a drift in a new cluster fires
@@ -42,4 +44,6 @@ tests:
         eval_time: 0m
         exp_alerts:
           - exp_labels: {severity: warning, instance: a, certificate: member}
-            exp_annotations: {summary: The member certificate of a expires in 10d 0h 0m 0s.}
+            exp_annotations:
+              summary: The member certificate of a expires in 10d 0h 0m 0s.
+              action: Run `driftless certificates create` again, and restart the process.

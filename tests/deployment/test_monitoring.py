@@ -35,11 +35,10 @@ def restart_with_certificate(secured, name, tls_directory, *flags):
     secured.cluster.start_processes(name)
 
 
-def test_alert_rules_pass_their_tests_and_are_documented():
+def test_alert_rules_pass_their_tests_and_name_an_action():
     subprocess.run(["promtool", "test", "rules", RULES_PATH.with_name("alerts_test.yml")], check=True)
-    manual = (REPOSITORY / "docs/operations.md").read_text()
-    names = re.findall(r"alert: (\w+)", RULES_PATH.read_text())
-    assert [name for name in names if f"`{name}`" not in manual] == []
+    rules = RULES_PATH.read_text().split("- alert: ")[1:]
+    assert rules and [rule.split()[0] for rule in rules if " action: " not in rule] == []
 
 
 def test_prometheus_scrapes_every_metric_of_the_rules(secured, start_program, adapt_example, tmp_path):
