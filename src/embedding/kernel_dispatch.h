@@ -13,13 +13,13 @@ using RegisterSize = std::integral_constant<size_t, Bytes>;
 
 // Each of these compiles all that function calls in its file for one instruction set.
 template <typename Function>
-[[gnu::flatten, gnu::target("avx512f,avx512bw,avx512dq,avx512vl,bmi,bmi2")]] auto run_with_avx512(
+[[gnu::flatten, gnu::target("avx512f,avx512bw,avx512dq,avx512vl,avx512vnni,bmi,bmi2")]] auto run_with_avx512(
     Function function) {
   return function(RegisterSize<64>());
 }
 
 template <typename Function>
-[[gnu::flatten, gnu::target("avx2")]] auto run_with_avx2(Function function) {
+[[gnu::flatten, gnu::target("avx2,bmi,bmi2")]] auto run_with_avx2(Function function) {
   return function(RegisterSize<32>());
 }
 

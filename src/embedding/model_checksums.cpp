@@ -15,8 +15,7 @@ ModelChecksums::ModelChecksums(const ModelParameters& pristine)
   }
   std::array<uint64_t, kDimensionCount> input_multipliers;
   for (size_t input = 0; input < kDimensionCount; ++input) {
-    input_multipliers[input] =
-        compute_linear_checksum(pristine.projection->get_matrix<int8_t>()[input], multipliers);
+    input_multipliers[input] = compute_linear_checksum(pristine.projection->get_matrix()[input], multipliers);
   }
   const WeightTable& table = *pristine.table;
   run_with_kernel(get_fastest_embedding_kernel(), [&](auto /*register_size*/) {

@@ -52,8 +52,7 @@ uint64_t compute_bundle_checksum(const BundleHeader& header, std::string_view by
 
 size_t compute_bundle_size(const Headers& header) {
   return header.get_stored_size() + header.get_row_count() * (kDimensionCount + sizeof(uint16_t)) +
-         header.vocabulary.key_count * (sizeof(uint64_t) + sizeof(uint16_t)) +
-         sizeof(ProjectionMatrix<int8_t>) +
+         header.vocabulary.key_count * (sizeof(uint64_t) + sizeof(uint16_t)) + sizeof(ProjectionMatrix) +
          (size_t{CharacterTable::kEntryCount} + header.replacement_count) * sizeof(uint32_t) +
          kAnchorCount * (sizeof(Code) + sizeof(uint32_t)) + header.anchor_text_bytes;
 }
@@ -156,7 +155,7 @@ std::string serialize_model_contents(const ModelContents& contents) {
   bytes.reserve(compute_bundle_size(header));
   bytes += view_array_bytes(parameters.table->rows);
   bytes += view_array_bytes(parameters.table->weights);
-  bytes += view_array_bytes(parameters.projection->get_matrix<int8_t>());
+  bytes += view_array_bytes(parameters.projection->get_matrix());
   bytes += view_array_bytes(characters.get_entries());
   bytes += view_array_bytes(characters.get_replacements());
   bytes += view_array_bytes(vocabulary.get_keys());
@@ -177,7 +176,7 @@ Result<ModelContents> parse_model_contents(std::string_view bytes) {
   bytes.remove_prefix(header->get_stored_size());
 
   auto table = std::make_shared<WeightTable>(header->get_row_count());
-  ProjectionMatrix<int8_t> projection;
+  ProjectionMatrix projection;
   std::vector<uint32_t> character_entries(CharacterTable::kEntryCount);
   std::vector<uint32_t> replacements(header->replacement_count);
   std::vector<uint64_t> keys(header->vocabulary.key_count);

@@ -8,14 +8,12 @@
 
 namespace driftless {
 
-Projection::Projection(const ProjectionMatrix<int8_t>& matrix) {
-  std::apply(
-      [&](auto&... converted) {
-        for (size_t input = 0; input < kDimensionCount; ++input) {
-          (std::ranges::copy(matrix[input], converted[input].begin()), ...);
-        }
-      },
-      matrices_);
+Projection::Projection(const ProjectionMatrix& matrix) : matrix_(matrix) {
+  for (size_t input = 0; input < kDimensionCount; input += 2) {
+    for (size_t output = 0; output < kDimensionCount; ++output) {
+      input_pairs_[input / 2][output] = {matrix[input][output], matrix[input + 1][output]};
+    }
+  }
 }
 
 ModelParameters create_initial_parameters() {

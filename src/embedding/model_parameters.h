@@ -33,21 +33,21 @@ struct WeightTable {
 };
 
 // Indexed by [input dimension][output dimension].
-template <typename Element>
-using ProjectionMatrix = std::array<AlignedRow<Element>, kDimensionCount>;
+using ProjectionMatrix = std::array<AlignedRow<int8_t>, kDimensionCount>;
 
-// One integer matrix, converted once for each floating-point path.
 class Projection {
  public:
-  explicit Projection(const ProjectionMatrix<int8_t>& matrix);
+  // The entries of two successive inputs, by output.
+  using InputPair = AlignedRow<std::array<int16_t, 2>>;
 
-  template <typename Element>
-  const ProjectionMatrix<Element>& get_matrix() const {
-    return std::get<ProjectionMatrix<Element>>(matrices_);
-  }
+  explicit Projection(const ProjectionMatrix& matrix);
+
+  const ProjectionMatrix& get_matrix() const { return matrix_; }
+  const InputPair& get_input_pair(size_t pair_index) const { return input_pairs_[pair_index]; }
 
  private:
-  std::tuple<ProjectionMatrix<int8_t>, ProjectionMatrix<float>, ProjectionMatrix<double>> matrices_;
+  ProjectionMatrix matrix_;
+  std::array<InputPair, kDimensionCount / 2> input_pairs_;
 };
 
 // A copy shares the large parts. They are replaced, never modified.

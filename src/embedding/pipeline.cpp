@@ -1,5 +1,7 @@
 #include "embedding/pipeline.h"
 
+#include <absl/functional/function_ref.h>
+
 #include <algorithm>
 #include <bit>
 #include <cmath>
@@ -9,13 +11,14 @@
 #include "common/hash.h"
 #include "embedding/byte_view.h"
 #include "embedding/prefetch.h"
+#include "embedding/row_arithmetic.h"
 #include "embedding/row_sum.h"
 
 namespace driftless {
 namespace {
 
-// Texts that share one pass over the projection matrix, which is larger than the L1 cache.
-constexpr size_t kTileTextCount = 8;
+// Sums that are projected in succession, while the projection matrix is in the L1 cache.
+constexpr size_t kTileSumCount = 16;
 constexpr int kMaxCodeComponent = 127;
 
 void prefetch_text(std::string_view text) {
@@ -25,41 +28,66 @@ void prefetch_text(std::string_view text) {
 
 void prefetch_rows(const WeightTable& table, const ModelChecksums* checksums,
                    std::span<const Feature> features) {
-  for (const Feature& feature : features) {
-    prefetch_into_level_2(&table.rows[feature.row][0]);
-    prefetch_into_level_2(&table.rows[feature.row][kDimensionCount / 2]);
-    prefetch_cache_line(&table.weights[feature.row]);
-    if (checksums != nullptr) {
-      prefetch_cache_line(&checksums->rows[feature.row]);
+  const AlignedRow<int8_t>* entries = table.rows.data();
+  const uint16_t* weights = table.weights.data();
+  const uint64_t* row_checksums = checksums == nullptr ? nullptr : checksums->rows.data();
+  for (const Feature feature : features) {
+    prefetch_into_level_2(&entries[feature.row][0]);
+    prefetch_into_level_2(&entries[feature.row][kDimensionCount / 2]);
+    prefetch_into_level_2(&weights[feature.row]);
+    if (row_checksums != nullptr) {
+      prefetch_into_level_2(&row_checksums[feature.row]);
     }
   }
 }
 
-// Returns the weighted sum of the features' rows, which is exact.
-template <size_t RegisterBytes>
-AlignedRow<double> sum_rows(const ModelParameters& parameters, std::span<const Feature> features) {
-  AlignedRow<double> sum{};
-  for (size_t first = 0; first < features.size(); first += kMaxSummedRowCount) {
-    add_weighted_rows<RegisterBytes>(
-        parameters, features.subspan(first, std::min(kMaxSummedRowCount, features.size() - first)), sum);
+// The terms of a text's sum, padded to an even number. Reuses its buffers between texts.
+class WeightedRows {
+ public:
+  // Also prefetches the rows into the L1 cache.
+  void assign(const ModelParameters& parameters, std::span<const Feature> features) {
+    uint32_t* rows = grow_buffer(rows_, features.size() + 1);
+    int16_t* coefficients = grow_buffer(coefficients_, features.size() + 1);
+    const AlignedRow<int8_t>* entries = parameters.table->rows.data();
+    const uint16_t* weights = parameters.table->weights.data();
+    for (size_t index = 0; index < features.size(); ++index) {
+      const auto [row, occurrence_count] = features[index];
+      prefetch_bytes(&entries[row], kDimensionCount);
+      rows[index] = row;
+      coefficients[index] =
+          static_cast<int16_t>(weights[row] * parameters.frequency_weights[size_t{occurrence_count} - 1]);
+    }
+    rows[features.size()] = 0;
+    coefficients[features.size()] = 0;
+    row_count_ = features.size() + features.size() % 2;
   }
-  return sum;
-}
 
-// text_count is a power of two, and at most MaxTextCount.
-template <size_t RegisterBytes, size_t MaxTextCount, typename Real>
-void project_sums(const ProjectionMatrix<Real>& matrix, size_t text_count, const AlignedRow<Real>* sums,
-                  AlignedRow<Real>* outputs) {
-  if (text_count == MaxTextCount) {
-    combine_rows<RegisterBytes, MaxTextCount, Real, FastestMultiplyAdd>(
-        matrix, [&](size_t text, size_t input) { return sums[text][input]; }, outputs);
-  } else if constexpr (MaxTextCount > 1) {
-    project_sums<RegisterBytes, MaxTextCount / 2>(matrix, text_count, sums, outputs);
+  size_t get_row_count() const { return row_count_; }
+
+  // Sums at most kMaxSummedRowCount rows, from first_index on.
+  template <size_t RegisterBytes>
+  void sum_rows(const WeightTable& table, size_t first_index, SplitSum& sum) const {
+    static_assert(kMaxSummedRowCount % 2 == 0);
+    sum_weighted_rows<RegisterBytes>(
+        table, {&rows_[first_index], std::min(kMaxSummedRowCount, row_count_ - first_index)},
+        &coefficients_[first_index], sum);
   }
+
+ private:
+  std::vector<uint32_t> rows_;
+  std::vector<int16_t> coefficients_;
+  size_t row_count_ = 0;
+};
+
+WeightedRows& get_thread_weighted_rows() {
+  thread_local WeightedRows rows;
+  return rows;
 }
 
 template <typename Real>
-void normalize_vector(const ModelParameters& parameters, AlignedRow<Real>& vector) {
+AlignedRow<Real> normalize_vector(const ModelParameters& parameters, const AlignedRow<double>& projected) {
+  AlignedRow<Real> vector;
+  std::ranges::copy(projected, vector.begin());
   Real norm = std::sqrt(compute_dot_product(vector, vector));
   if (norm == 0) {
     vector[0] = norm = 1;
@@ -76,6 +104,7 @@ void normalize_vector(const ModelParameters& parameters, AlignedRow<Real>& vecto
       }
     }
   }
+  return vector;
 }
 
 // Rounds half to even. Returns false if a component is within tolerance of a rounding boundary.
@@ -104,74 +133,104 @@ uint64_t sum_row_checksums(const ModelParameters& parameters, const ModelChecksu
   return sum;
 }
 
-// The pipeline. Calls consume(text index, vector, exact sum of its rows) for each text. Returns false if a
-// checksum differs.
-template <typename Real, size_t RegisterBytes, typename Consumer>
+// Takes a text's index and its exact projected sum. It is no template parameter, so that a query, its hits
+// and the sentinel share one copy of the pipeline in the instruction cache.
+using Consumer = absl::FunctionRef<void(size_t, const AlignedRow<double>&)>;
+
+// Collects sums, and projects them when it is full. A long text has several.
+template <size_t RegisterBytes>
+class SumTile {
+ public:
+  struct Entry {
+    SplitSum sum;
+    bool is_last_of_text;
+    uint64_t expected_checksum;
+  };
+
+  SumTile(const Projection& projection, const ModelChecksums* checksums, Consumer consume)
+      : projection_(projection), checksums_(checksums), consume_(consume) {}
+
+  Entry& append_entry() {
+    if (entry_count_ == entries_.size()) {
+      project_entries();
+    }
+    return entries_[entry_count_++];
+  }
+
+  // Returns false if the checksum of any text so far differs.
+  bool project_entries() {
+    for (const Entry& entry : std::span(entries_).first(std::exchange(entry_count_, 0))) {
+      add_projected_sum<RegisterBytes>(projection_, entry.sum, output_);
+      if (!entry.is_last_of_text) {
+        continue;
+      }
+      if (checksums_ != nullptr) {
+        is_verified_ &= compute_linear_checksum(output_, checksums_->multipliers) == entry.expected_checksum;
+      }
+      consume_(text_index_++, output_);
+      output_ = {};
+    }
+    return is_verified_;
+  }
+
+ private:
+  std::array<Entry, kTileSumCount> entries_;
+  AlignedRow<double> output_{};
+  const Projection& projection_;
+  const ModelChecksums* checksums_;
+  Consumer consume_;
+  size_t entry_count_ = 0;
+  size_t text_index_ = 0;
+  bool is_verified_ = true;
+};
+
+// The pipeline. Calls consume for each text. Returns false if a checksum differs.
+template <size_t RegisterBytes>
 bool compute_vectors(const ModelParameters& parameters, EmbeddingKernel kernel,
                      std::span<const std::string_view> texts, const ModelChecksums* checksums,
                      Consumer consume) {
-  const ProjectionMatrix<Real>& matrix = parameters.projection->get_matrix<Real>();
-  std::array<AlignedRow<double>, kTileTextCount> exact_sums;
-  std::array<AlignedRow<Real>, kTileTextCount> sums;
-  std::array<AlignedRow<Real>, kTileTextCount> outputs;
-  std::array<uint64_t, kTileTextCount> expected_checksums{};
+  SumTile<RegisterBytes> tile(*parameters.projection, checksums, consume);
   FeatureExtractor& extractor = get_thread_feature_extractor();
+  WeightedRows& weighted_rows = get_thread_weighted_rows();
   std::span<const uint32_t> rows =
       extractor.analyze_text(parameters.tokenizer, texts.empty() ? "" : texts[0], kernel).rows;
-  bool is_verified = true;
-  for (size_t first = 0; first < texts.size();) {
-    const size_t text_count = std::bit_floor(std::min(kTileTextCount, texts.size() - first));
-    for (size_t index = 0; index < text_count; ++index) {
-      // The stages of the next text alternate with those of this one, and hide their cache misses.
-      const std::span<const std::string_view> next_texts = texts.subspan(first + index + 1);
-      if (!next_texts.empty()) {
-        extractor.look_up_tokens(parameters.tokenizer, next_texts[0], kernel);
-      }
-      const std::span<const Feature> features = extractor.count_occurrences(rows);
-      prefetch_rows(*parameters.table, checksums, features);
-      if (!next_texts.empty()) {
-        extractor.look_up_pairs();
-        prefetch_text(next_texts.size() > 1 ? next_texts[1] : "");
-      }
-      exact_sums[index] = sum_rows<RegisterBytes>(parameters, features);
-      std::ranges::copy(exact_sums[index], sums[index].begin());
-      if (checksums != nullptr) {
-        expected_checksums[index] = sum_row_checksums(parameters, *checksums, features);
-      }
-      if (!next_texts.empty()) {
-        rows = extractor.finish_analysis().rows;
-      }
+  while (!texts.empty()) {
+    const std::span<const Feature> features = extractor.count_occurrences(rows);
+    // The stages of the next text alternate with those of this one, and hide their cache misses. The
+    // processor would drop prefetches if they were all issued at once.
+    texts = texts.subspan(1);
+    if (!texts.empty()) {
+      size_t stage_index = 0;
+      extractor.look_up_tokens(parameters.tokenizer, texts[0], kernel, [&] {
+        const size_t begin = features.size() * stage_index / Tokenizer::kStageCount;
+        const size_t end = features.size() * ++stage_index / Tokenizer::kStageCount;
+        prefetch_rows(*parameters.table, checksums, features.subspan(begin, end - begin));
+      });
     }
-    project_sums<RegisterBytes, kTileTextCount>(matrix, text_count, sums.data(), outputs.data());
-    for (size_t index = 0; index < text_count; ++index) {
-      if (checksums != nullptr) {
-        is_verified &=
-            compute_linear_checksum(outputs[index], checksums->multipliers) == expected_checksums[index];
-      }
-      normalize_vector(parameters, outputs[index]);
-      consume(first + index, outputs[index], exact_sums[index]);
+    weighted_rows.assign(parameters, features);
+    const uint64_t checksum = checksums == nullptr ? 0 : sum_row_checksums(parameters, *checksums, features);
+    if (!texts.empty()) {
+      extractor.look_up_pairs();
     }
-    first += text_count;
+    for (size_t first = 0; first <= weighted_rows.get_row_count(); first += kMaxSummedRowCount) {
+      auto& entry = tile.append_entry();
+      weighted_rows.sum_rows<RegisterBytes>(*parameters.table, first, entry.sum);
+      entry.is_last_of_text = first + kMaxSummedRowCount > weighted_rows.get_row_count();
+      entry.expected_checksum = checksum;
+    }
+    if (!texts.empty()) {
+      prefetch_text(texts.size() > 1 ? texts[1] : "");
+      rows = extractor.finish_analysis().rows;
+    }
   }
-  return is_verified;
+  return tile.project_entries();
 }
 
-template <typename Real, typename Consumer>
 bool run_pipeline(const ModelParameters& parameters, EmbeddingKernel kernel,
                   std::span<const std::string_view> texts, const ModelChecksums* checksums,
                   Consumer consume) {
   return run_with_kernel(kernel, [&]<size_t Bytes>(RegisterSize<Bytes>) {
-    return compute_vectors<Real, Bytes>(parameters, kernel, texts, checksums, consume);
-  });
-}
-
-[[gnu::noinline]] void compute_exact_code(const ModelParameters& parameters, EmbeddingKernel kernel,
-                                          const AlignedRow<double>& sum, Code& code) {
-  run_with_kernel(kernel, [&]<size_t Bytes>(RegisterSize<Bytes>) {
-    AlignedRow<double> vector;
-    project_sums<Bytes, 1>(parameters.projection->get_matrix<double>(), 1, &sum, &vector);
-    normalize_vector(parameters, vector);
-    round_vector(vector, 0, code);
+    return compute_vectors<Bytes>(parameters, kernel, texts, checksums, consume);
   });
 }
 
@@ -179,11 +238,11 @@ bool run_pipeline(const ModelParameters& parameters, EmbeddingKernel kernel,
 
 std::vector<EmbeddingKernel> list_embedding_kernels() {
   std::vector<EmbeddingKernel> kernels = {EmbeddingKernel::kPortable};
-  if (__builtin_cpu_supports("avx2")) {
+  if (__builtin_cpu_supports("avx2") && __builtin_cpu_supports("bmi2")) {
     kernels.push_back(EmbeddingKernel::kAvx2);
   }
   if (__builtin_cpu_supports("avx512bw") && __builtin_cpu_supports("avx512dq") &&
-      __builtin_cpu_supports("avx512vl")) {
+      __builtin_cpu_supports("avx512vl") && __builtin_cpu_supports("avx512vnni")) {
     kernels.push_back(EmbeddingKernel::kAvx512);
   }
   return kernels;
@@ -193,42 +252,47 @@ size_t Pipeline::embed_fast(std::span<const std::string_view> texts, std::span<C
                             double tolerance) const {
   DRIFTLESS_CHECK(texts.size() == codes.size());
   size_t recomputed_count = 0;
-  run_pipeline<float>(parameters_, kernel_, texts, nullptr,
-                      [&](size_t index, const AlignedRow<float>& vector, const AlignedRow<double>& sum) {
-                        if (!round_vector(vector, tolerance, codes[index])) {
-                          compute_exact_code(parameters_, kernel_, sum, codes[index]);
-                          ++recomputed_count;
-                        }
-                      });
+  run_pipeline(parameters_, kernel_, texts, nullptr, [&](size_t index, const AlignedRow<double>& projected) {
+    run_with_kernel(kernel_, [&](auto /*register_size*/) {
+      if (!round_vector(normalize_vector<float>(parameters_, projected), tolerance, codes[index])) {
+        round_vector(normalize_vector<double>(parameters_, projected), 0, codes[index]);
+        ++recomputed_count;
+      }
+    });
+  });
   return recomputed_count;
 }
 
 bool Pipeline::embed_exact(std::span<const std::string_view> texts, std::span<Code> codes,
                            const ModelChecksums* checksums) const {
   DRIFTLESS_CHECK(texts.size() == codes.size());
-  return run_pipeline<double>(parameters_, kernel_, texts, checksums,
-                              [&](size_t index, const AlignedRow<double>& vector, const auto& /*sum*/) {
-                                round_vector(vector, 0, codes[index]);
-                              });
+  return run_pipeline(parameters_, kernel_, texts, checksums,
+                      [&](size_t index, const AlignedRow<double>& projected) {
+                        run_with_kernel(kernel_, [&](auto /*register_size*/) {
+                          round_vector(normalize_vector<double>(parameters_, projected), 0, codes[index]);
+                        });
+                      });
 }
 
-EmbeddingVector Pipeline::compute_vector(std::string_view text) const {
-  EmbeddingVector result;
-  run_pipeline<double>(
-      parameters_, kernel_, {&text, 1}, nullptr,
-      [&](size_t /*index*/, const AlignedRow<double>& vector, const auto& /*sum*/) { result = vector; });
+AlignedRow<double> Pipeline::compute_projected_sum(std::string_view text) const {
+  AlignedRow<double> result;
+  run_pipeline(parameters_, kernel_, {&text, 1}, nullptr,
+               [&](size_t /*index*/, const AlignedRow<double>& projected) { result = projected; });
   return result;
 }
 
+EmbeddingVector Pipeline::compute_vector(std::string_view text) const {
+  return normalize_vector<double>(parameters_, compute_projected_sum(text));
+}
+
 double Pipeline::measure_float32_error(std::string_view text) const {
-  const EmbeddingVector exact = compute_vector(text);
+  const AlignedRow<double> projected = compute_projected_sum(text);
+  const AlignedRow<double> exact = normalize_vector<double>(parameters_, projected);
+  const AlignedRow<float> approximate = normalize_vector<float>(parameters_, projected);
   double max_error = 0;
-  run_pipeline<float>(parameters_, kernel_, {&text, 1}, nullptr,
-                      [&](size_t /*index*/, const AlignedRow<float>& vector, const auto& /*sum*/) {
-                        for (size_t dimension = 0; dimension < kDimensionCount; ++dimension) {
-                          max_error = std::max(max_error, std::abs(vector[dimension] - exact[dimension]));
-                        }
-                      });
+  for (size_t dimension = 0; dimension < kDimensionCount; ++dimension) {
+    max_error = std::max(max_error, std::abs(approximate[dimension] - exact[dimension]));
+  }
   return max_error;
 }
 

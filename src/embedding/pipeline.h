@@ -16,11 +16,11 @@ class Pipeline {
   Pipeline(const ModelParameters& parameters, EmbeddingKernel kernel)
       : parameters_(parameters), kernel_(kernel) {}
 
-  // Computes in float32. Returns how many texts had a component within tolerance of a rounding boundary,
+  // Normalizes in float32. Returns how many texts had a component within tolerance of a rounding boundary,
   // and were therefore recomputed in float64.
   size_t embed_fast(std::span<const std::string_view> texts, std::span<Code> codes, double tolerance) const;
 
-  // Computes in float64. With checksums, returns false if the checksum of any text differs.
+  // Normalizes in float64. With checksums, returns false if the checksum of any text differs.
   bool embed_exact(std::span<const std::string_view> texts, std::span<Code> codes,
                    const ModelChecksums* checksums = nullptr) const;
 
@@ -34,6 +34,8 @@ class Pipeline {
   uint64_t hash_exact_vector(std::string_view text) const;
 
  private:
+  AlignedRow<double> compute_projected_sum(std::string_view text) const;
+
   const ModelParameters& parameters_;
   EmbeddingKernel kernel_;
 };

@@ -1,8 +1,6 @@
 // Vectorized arithmetic on rows.
 #pragma once
 
-#include <immintrin.h>
-
 #include <algorithm>
 #include <span>
 
@@ -11,28 +9,9 @@
 
 namespace driftless {
 
-struct SeparateMultiplyAdd {
-  template <typename Vector, typename Real>
-  static void add_product(const Vector& values, Real factor, Vector& sums) {
-    sums += values * factor;
-  }
-};
-
-// Fuses the two operations with AVX-512, so inexact results depend on the kernel.
-struct FastestMultiplyAdd : SeparateMultiplyAdd {
-  using SeparateMultiplyAdd::add_product;
-  [[gnu::target("avx512f")]] static void add_product(const __m512& values, float factor, __m512& sums) {
-    sums = _mm512_fmadd_ps(values, _mm512_set1_ps(factor), sums);
-  }
-  [[gnu::target("avx512f")]] static void add_product(const __m512d& values, double factor, __m512d& sums) {
-    sums = _mm512_fmadd_pd(values, _mm512_set1_pd(factor), sums);
-  }
-};
-
 // Sets outputs[output] to the sum of get_coefficient(output, input) * matrix[input], for OutputCount outputs.
 // Adds the products in the order of the inputs, whatever RegisterBytes and OutputCount are.
-template <size_t RegisterBytes, size_t OutputCount, typename Real, typename MultiplyAdd = SeparateMultiplyAdd,
-          typename Function>
+template <size_t RegisterBytes, size_t OutputCount, typename Real, typename Function>
 void combine_rows(std::span<const AlignedRow<Real>> matrix, Function get_coefficient,
                   AlignedRow<Real>* outputs) {
   using Vector = typename Register<Real, RegisterBytes>::Type;
@@ -46,8 +25,8 @@ void combine_rows(std::span<const AlignedRow<Real>> matrix, Function get_coeffic
 #pragma GCC unroll 16
       for (size_t index = 0; index < OutputCount * kVectorCount; ++index) {
         const size_t output = index / kVectorCount;
-        MultiplyAdd::add_product(entries[index % kVectorCount], get_coefficient(output, input),
-                                 accumulators[output][index % kVectorCount]);
+        accumulators[output][index % kVectorCount] +=
+            entries[index % kVectorCount] * get_coefficient(output, input);
       }
     }
 #pragma GCC unroll 16

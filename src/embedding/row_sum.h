@@ -1,75 +1,106 @@
-// The weighted sum of a text's rows, in exact integer arithmetic.
+// The weighted sum of a text's rows and its projection, in exact integer arithmetic.
 #pragma once
 
-#include <immintrin.h>
+#include <span>
 
-#include "embedding/prefetch.h"
-#include "embedding/row_arithmetic.h"
+#include "embedding/model_parameters.h"
+#include "embedding/register_operations.h"
 
 namespace driftless {
 
-// A sum of this many rows fits in int32.
-inline constexpr size_t kMaxSummedRowCount = INT32_MAX / (128 * kMaxRowWeight * kMaxFrequencyWeight);
+// A sum of this many rows fits in SplitSum.
+inline constexpr size_t kMaxSummedRowCount =
+    (INT32_MAX - (1 << 15)) / (128 * kMaxRowWeight * kMaxFrequencyWeight);
 
-template <size_t Bytes>
-using Int16Register = typename Register<int16_t, Bytes>::Type;
-template <size_t Bytes>
-using Int32Register = typename Register<int32_t, Bytes>::Type;
+// Component i is 65,536 * halves[1][i] + halves[0][i]. The processor multiplies 16-bit integers fastest.
+struct SplitSum {
+  std::array<AlignedRow<int16_t>, 2> halves;
+};
 
-// Each adds to every lane of sums the dot product of its two values with the two halves of factors.
-inline void add_dot_products(const Int16Register<16>& values, int32_t factors, Int32Register<16>& sums) {
-  sums += reinterpret_cast<Int32Register<16>>(
-      _mm_madd_epi16(reinterpret_cast<__m128i>(values), _mm_set1_epi32(factors)));
+inline int32_t load_factor_pair(const int16_t* factors) {
+  int32_t pair = 0;
+  std::memcpy(&pair, factors, sizeof(pair));
+  return pair;
 }
 
-[[gnu::target("avx2")]] inline void add_dot_products(const Int16Register<32>& values, int32_t factors,
-                                                     Int32Register<32>& sums) {
-  sums += reinterpret_cast<Int32Register<32>>(
-      _mm256_madd_epi16(reinterpret_cast<__m256i>(values), _mm256_set1_epi32(factors)));
+// Within each 16 bytes, alternates the four elements of left and of right from index First on.
+template <size_t First, typename Vector, size_t... Index>
+Vector interleave_elements(const Vector& left, const Vector& right,
+                           std::index_sequence<Index...> /*indexes*/) {
+  return __builtin_shufflevector(left, right,
+                                 (Index % 2 * sizeof...(Index) + Index / 8 * 8 + First + Index % 8 / 2)...);
 }
 
-[[gnu::target("avx512bw")]] inline void add_dot_products(const Int16Register<64>& values, int32_t factors,
-                                                         Int32Register<64>& sums) {
-  sums += reinterpret_cast<Int32Register<64>>(
-      _mm512_madd_epi16(reinterpret_cast<__m512i>(values), _mm512_set1_epi32(factors)));
-}
-
-// Adds the weighted rows of at most kMaxSummedRowCount features to sum. Each of the four bytes of a 32-bit
-// lane has an accumulator of its own, so the bytes are widened by shifts, and reordered only once, at the
-// end.
+// Each 16 bytes of even_sums and odd_sums hold eight components. These groups are 16 components apart.
 template <size_t Bytes>
-void add_weighted_rows(const ModelParameters& parameters, std::span<const Feature> features,
-                       AlignedRow<double>& sum) {
+void store_split_sums(const Int32Register<Bytes>& even_sums, const Int32Register<Bytes>& odd_sums,
+                      size_t first_component, SplitSum& sum) {
+  const Int32Register<Bytes> halves[2] = {
+      (even_sums & 0xFFFF) | odd_sums << 16,
+      (((even_sums + 0x8000) >> 16) & 0xFFFF) | ((odd_sums + 0x8000) & ~0xFFFF)};
+#pragma GCC unroll 8
+  for (size_t offset = 0; offset < sizeof(halves); offset += 16) {
+    std::memcpy(&sum.halves[offset / Bytes][first_component + offset % Bytes],
+                reinterpret_cast<const char*>(halves) + offset, 16);
+  }
+}
+
+// Sets sum to the sum of coefficients[i] * table.rows[rows[i]]. rows.size() must be even, and at most
+// kMaxSummedRowCount. One multiplication covers a component of two rows.
+template <size_t Bytes>
+void sum_weighted_rows(const WeightTable& table, std::span<const uint32_t> rows, const int16_t* coefficients,
+                       SplitSum& sum) {
+  using Entries = Int16Register<Bytes>;
   constexpr size_t kRegisterCount = 2;
-  constexpr size_t kPrefetchDistance = 10;
-  const WeightTable& table = *parameters.table;
+  constexpr std::make_index_sequence<Bytes / 2> kIndexes;
   for (size_t column = 0; column < kDimensionCount; column += kRegisterCount * Bytes) {
-    Int32Register<Bytes> accumulators[4][kRegisterCount] = {};
-    for (size_t feature_index = 0; feature_index < features.size(); ++feature_index) {
-      const Feature& feature = features[feature_index];
-      const uint32_t upcoming_row =
-          features[std::min(feature_index + kPrefetchDistance, features.size() - 1)].row;
-      prefetch_bytes(&table.rows[upcoming_row][column], kRegisterCount * Bytes);
-      const int32_t coefficient =
-          table.weights[feature.row] * parameters.frequency_weights[feature.occurrence_count - 1];
-      const auto* entries = reinterpret_cast<const Int16Register<Bytes>*>(&table.rows[feature.row][column]);
-#pragma GCC unroll 2
-      for (size_t index = 0; index < kRegisterCount; ++index) {
-        const Int16Register<Bytes> even_bytes = entries[index] << 8 >> 8;
-        const Int16Register<Bytes> odd_bytes = entries[index] >> 8;
-        add_dot_products(even_bytes, coefficient, accumulators[0][index]);
-        add_dot_products(odd_bytes, coefficient, accumulators[1][index]);
-        add_dot_products(even_bytes, coefficient << 16, accumulators[2][index]);
-        add_dot_products(odd_bytes, coefficient << 16, accumulators[3][index]);
+    Int32Register<Bytes> even_sums[2 * kRegisterCount] = {};
+    Int32Register<Bytes> odd_sums[2 * kRegisterCount] = {};
+    for (size_t row_index = 0; row_index < rows.size(); row_index += 2) {
+      const auto* first = reinterpret_cast<const Entries*>(&table.rows[rows[row_index]][column]);
+      const auto* second = reinterpret_cast<const Entries*>(&table.rows[rows[row_index + 1]][column]);
+      const int32_t factors = load_factor_pair(&coefficients[row_index]);
+#pragma GCC unroll 4
+      for (size_t index = 0; index < 2 * kRegisterCount; ++index) {
+        const Entries entries = index % 2 == 0
+                                    ? interleave_elements<0>(first[index / 2], second[index / 2], kIndexes)
+                                    : interleave_elements<4>(first[index / 2], second[index / 2], kIndexes);
+        add_dot_products(entries << 8 >> 8, factors, even_sums[index]);
+        add_dot_products(entries >> 8, factors, odd_sums[index]);
       }
     }
-    int32_t lanes[4][kRegisterCount * Bytes / 4];
-    std::memcpy(lanes, accumulators, sizeof(lanes));
-    for (size_t lane = 0; lane < std::size(lanes[0]); ++lane) {
 #pragma GCC unroll 4
-      for (size_t byte = 0; byte < 4; ++byte) {
-        sum[column + 4 * lane + byte] += static_cast<double>(lanes[byte][lane]);
+    for (size_t index = 0; index < 2 * kRegisterCount; ++index) {
+      store_split_sums<Bytes>(even_sums[index], odd_sums[index], column + index / 2 * Bytes + index % 2 * 8,
+                              sum);
+    }
+  }
+}
+
+// Adds the product of sum and the projection matrix to output.
+template <size_t Bytes>
+void add_projected_sum(const Projection& projection, const SplitSum& sum, AlignedRow<double>& output) {
+  constexpr size_t kRegisterCount = Bytes == 64 ? 8 : 4;
+  constexpr size_t kColumnCount = kRegisterCount * Bytes / sizeof(int32_t);
+  for (size_t column = 0; column < kDimensionCount; column += kColumnCount) {
+    Int32Register<Bytes> accumulators[2 * kRegisterCount] = {};
+    for (size_t input = 0; input < kDimensionCount; input += 2) {
+      const auto* entries =
+          reinterpret_cast<const Int16Register<Bytes>*>(&projection.get_input_pair(input / 2)[column]);
+      const int32_t factors[2] = {load_factor_pair(&sum.halves[0][input]),
+                                  load_factor_pair(&sum.halves[1][input])};
+#pragma GCC unroll 16
+      for (size_t index = 0; index < 2 * kRegisterCount; ++index) {
+        add_dot_products(entries[index / 2], factors[index % 2], accumulators[index]);
       }
+    }
+    alignas(Bytes) int32_t halves[2][kColumnCount];
+#pragma GCC unroll 16
+    for (size_t index = 0; index < 2 * kRegisterCount; ++index) {
+      reinterpret_cast<Int32Register<Bytes>*>(halves[index % 2])[index / 2] = accumulators[index];
+    }
+    for (size_t index = 0; index < kColumnCount; ++index) {
+      output[column + index] += 65536.0 * halves[1][index] + halves[0][index];
     }
   }
 }

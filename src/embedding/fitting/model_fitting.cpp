@@ -164,8 +164,8 @@ float compute_typical_norm(const DenseRowMatrix& rows, const DenseRowMatrix& pro
 // would lie mostly in the few dimensions in which the vocabulary's rows are largest.
 void set_hashed_rows(const Projection& projection, std::span<const Term> terms, uint64_t seed,
                      DenseRowMatrix& rows) {
-  const auto matrix =
-      DenseRowMatrix::Map(projection.get_matrix<float>().front().data(), kDimensionCount, kDimensionCount);
+  using Int8Matrix = Eigen::Matrix<int8_t, kDimensionCount, kDimensionCount, Eigen::RowMajor>;
+  const DenseRowMatrix matrix = Int8Matrix::Map(projection.get_matrix().front().data()).cast<float>();
   const float norm = kHashedRowNorm * compute_typical_norm(rows, matrix, terms);
   // The columns are orthogonal, up to their rounding.
   const DenseRowMatrix inverse =

@@ -7,13 +7,13 @@
 namespace driftless {
 namespace {
 
-// A share of the mean variance. Bounds the projection's condition number, and with it the float32 error. It
-// also keeps the dimensions that a small corpus leaves empty, which the hashed rows use.
+// A share of the mean variance. Keeps the dimensions that a small corpus leaves empty, which the hashed rows
+// use.
 constexpr double kMinRelativeVariance = 0.1;
 
 std::shared_ptr<const Projection> quantize_projection(const Eigen::MatrixXd& matrix) {
   const double factor = INT8_MAX / std::max(matrix.cwiseAbs().maxCoeff(), 1e-30);
-  ProjectionMatrix<int8_t> quantized;
+  ProjectionMatrix quantized;
   for (size_t input = 0; input < kDimensionCount; ++input) {
     Eigen::Map<Eigen::RowVector<int8_t, kDimensionCount>>(quantized[input].data()) =
         (matrix.row(input) * factor).array().round().cast<int8_t>();
@@ -44,7 +44,7 @@ std::shared_ptr<const Projection> rotate_projection(const ModelParameters& param
   const Eigen::VectorXd scales =
       (variances / std::max(variances.mean(), 1.0)).max(kMinRelativeVariance).pow(variance_exponent);
   const Eigen::MatrixXd axes = solver.eigenvectors().rowwise().reverse() * scales.asDiagonal();
-  const ProjectionMatrix<int8_t>& current = parameters.projection->get_matrix<int8_t>();
+  const ProjectionMatrix& current = parameters.projection->get_matrix();
   return quantize_projection(convert_int8_rows(current.front().data(), kDimensionCount) * axes);
 }
 

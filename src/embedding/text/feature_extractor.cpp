@@ -11,17 +11,17 @@ namespace driftless {
 
 TextAnalysis FeatureExtractor::analyze_text(const TokenizerSettings& settings, std::string_view text,
                                             EmbeddingKernel kernel) {
-  look_up_tokens(settings, text, kernel);
+  look_up_tokens(settings, text, kernel, ignore_stage);
   look_up_pairs();
   return finish_analysis();
 }
 
 void FeatureExtractor::look_up_tokens(const TokenizerSettings& settings, std::string_view text,
-                                      EmbeddingKernel kernel) {
+                                      EmbeddingKernel kernel, StageCallback on_tokenizer_stage) {
   settings_ = &settings;
   text_ = text;
   kernel_ = kernel;
-  tokens_ = tokenizer_.split_text(settings, text, kernel);
+  tokens_ = tokenizer_.split_text(settings, text, kernel, on_tokenizer_stage);
   uint32_t* slot_indexes = grow_buffer(slot_indexes_, tokens_.size());
   run_with_kernel(
       kernel, [&](auto /*register_size*/) { settings.vocabulary->prefetch_slots(tokens_, slot_indexes); });
@@ -66,6 +66,7 @@ TextAnalysis FeatureExtractor::finish_analysis() {
   if (tokens.empty()) {
     *next_row++ = vocabulary.get_hashed_word_row(mix_bits(hash_bytes(text_)));
   }
+#pragma GCC unroll 4
   for (const uint32_t row : std::span(rows, next_row)) {
     prefetch_cache_line(&occurrence_counts_[row]);
   }
@@ -76,13 +77,16 @@ std::span<const Feature> FeatureExtractor::count_occurrences(std::span<const uin
   Feature* output = grow_buffer(features_, rows.size());
   uint8_t* counts = occurrence_counts_.data();
   counts[Vocabulary::kNoRow] = kMaxOccurrenceCount;
+  size_t feature_count = 0;
+#pragma GCC unroll 2
   for (const uint32_t row : rows) {
-    const uint8_t count = counts[row];
+    const uint32_t count = counts[row];
     counts[row] = count + (count < kMaxOccurrenceCount);
-    output->row = row;
-    output += count == 0;
+    output[feature_count].row = row;
+    feature_count += count < 1;
   }
-  const std::span<Feature> features(features_.data(), output);
+  const std::span<Feature> features(output, feature_count);
+#pragma GCC unroll 2
   for (Feature& feature : features) {
     feature.occurrence_count = std::exchange(counts[feature.row], 0);
   }

@@ -38,7 +38,8 @@ class FeatureExtractor {
 
   // The three stages of analyze_text. Each prefetches what the next one reads, so that a caller can hide the
   // cache misses behind other work. settings and text must stay valid until the last.
-  void look_up_tokens(const TokenizerSettings& settings, std::string_view text, EmbeddingKernel kernel);
+  void look_up_tokens(const TokenizerSettings& settings, std::string_view text, EmbeddingKernel kernel,
+                      StageCallback on_tokenizer_stage);
   // Until this call, the rows of the previous analysis are valid.
   void look_up_pairs();
   TextAnalysis finish_analysis();

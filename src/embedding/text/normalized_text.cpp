@@ -8,10 +8,11 @@
 #include <bit>
 #include <cstring>
 
+#include "embedding/register_operations.h"
+
 namespace driftless {
 namespace {
 
-constexpr size_t kBlockBytes = 16;
 // Four bytes of UTF-8 between kUnspacedBegin and kUnspacedEnd.
 constexpr size_t kMaxCharacterBytes = 6;
 constexpr size_t kReservedBytes =
@@ -33,64 +34,40 @@ constexpr SetBitTable kSetBits = [] {
   return table;
 }();
 
-__m128i load_block(const char* bytes) {
-  return _mm_loadu_si128(reinterpret_cast<const __m128i*>(bytes));
+// Sets the highest bit of the ASCII bytes from first to last, and clears it in other ASCII bytes.
+template <typename Block>
+Block match_range(const Block& block, uint8_t first, uint8_t last) {
+  return (static_cast<uint8_t>(first - 1) - block) & (block - static_cast<uint8_t>(last + 1));
 }
 
-__m128i match_range(__m128i block, char first, char last) {
-  return _mm_and_si128(_mm_cmpgt_epi8(block, _mm_set1_epi8(static_cast<char>(first - 1))),
-                       _mm_cmplt_epi8(block, _mm_set1_epi8(static_cast<char>(last + 1))));
-}
-
-// Returns one bit per byte, set for ASCII letters, digits and all non-ASCII bytes.
-uint32_t match_word_bytes(__m128i block) {
-  const __m128i is_letter = match_range(_mm_or_si128(block, _mm_set1_epi8(0x20)), 'a', 'z');
-  return _mm_movemask_epi8(_mm_or_si128(_mm_or_si128(is_letter, match_range(block, '0', '9')), block));
-}
-
-// Both write the offsets at which a run begins or ends, and up to kBlockBytes unspecified values after them.
-// They return the end of the offsets.
-uint32_t* find_edges_with_sse2(const char* bytes, size_t byte_count, uint32_t* output) {
-  __m128i base = _mm_setzero_si128();
-  // Writes eight offsets, and keeps as many as edges has bits.
-  const auto append_edges = [&](uint8_t edges) {
-    const auto* indexes = reinterpret_cast<const __m128i*>(kSetBits.indexes[edges].data());
-    _mm_storeu_si128(reinterpret_cast<__m128i*>(output), _mm_add_epi32(indexes[0], base));
-    _mm_storeu_si128(reinterpret_cast<__m128i*>(output) + 1, _mm_add_epi32(indexes[1], base));
-    output += kSetBits.counts[edges];
-    base = _mm_add_epi32(base, _mm_set1_epi32(8));
-  };
-  uint32_t carry = 0;
-  for (size_t offset = 0; offset <= byte_count; offset += kBlockBytes) {
-    const uint32_t word_mask = match_word_bytes(load_block(bytes + offset));
-    const uint32_t edges = word_mask ^ (word_mask << 1 | carry);
-    append_edges(edges);
-    append_edges(edges >> 8);
-    carry = word_mask >> (kBlockBytes - 1);
+// Both write first_offset plus the index of each set bit of edges, and up to 16 unspecified values after
+// them. They return the end of the offsets.
+template <size_t Bytes>
+uint32_t* append_offsets(RegisterSize<Bytes> /*bit_count*/, uint64_t edges, uint32_t first_offset,
+                         uint32_t* output) {
+  using Offsets = typename Register<uint32_t, Bytes>::Type;
+#pragma GCC unroll 4
+  for (uint32_t shift = 0; shift < Bytes; shift += 8) {
+    const auto bits = static_cast<uint8_t>(edges >> shift);
+    for (size_t index = 0; index < 8; index += Bytes / sizeof(uint32_t)) {
+      const Offsets offsets =
+          *reinterpret_cast<const Offsets*>(&kSetBits.indexes[bits][index]) + first_offset + shift;
+      std::memcpy(output + index, &offsets, Bytes);
+    }
+    output += kSetBits.counts[bits];
   }
   return output;
 }
 
-[[gnu::target("avx512bw")]] uint32_t* find_edges_with_avx512(const char* bytes, size_t byte_count,
-                                                             uint32_t* output) {
-  __m512i offsets = _mm512_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15);
-  uint64_t carry = 0;
-  for (size_t offset = 0; offset <= byte_count; offset += sizeof(__m512i)) {
-    const __m512i block = _mm512_loadu_si512(bytes + offset);
-    const __m512i letters = _mm512_sub_epi8(block | _mm512_set1_epi8(0x20), _mm512_set1_epi8('a'));
-    const __m512i digits = _mm512_sub_epi8(block, _mm512_set1_epi8('0'));
-    const uint64_t word_mask = _mm512_cmplt_epu8_mask(letters, _mm512_set1_epi8(26)) |
-                               _mm512_cmplt_epu8_mask(digits, _mm512_set1_epi8(10)) |
-                               _mm512_movepi8_mask(block);
-    const uint64_t edges = word_mask ^ (word_mask << 1 | carry);
+[[gnu::target("avx512f")]] uint32_t* append_offsets(RegisterSize<64> /*bit_count*/, uint64_t edges,
+                                                    uint32_t first_offset, uint32_t* output) {
+  const Register<uint32_t, 64>::Type indexes = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
 #pragma GCC unroll 4
-    for (size_t shift = 0; shift < 64; shift += kBlockBytes) {
-      const auto block_edges = static_cast<uint16_t>(edges >> shift);
-      _mm512_storeu_si512(output, _mm512_mask_compress_epi32(offsets, block_edges, offsets));
-      output += __builtin_popcount(block_edges);
-      offsets = _mm512_add_epi32(offsets, _mm512_set1_epi32(kBlockBytes));
-    }
-    carry = word_mask >> 63;
+  for (uint32_t shift = 0; shift < 64; shift += 16) {
+    const auto bits = static_cast<uint16_t>(edges >> shift);
+    const auto offsets = reinterpret_cast<__m512i>(indexes + shift + first_offset);
+    _mm512_storeu_si512(output, _mm512_mask_compress_epi32(offsets, bits, offsets));
+    output += __builtin_popcount(bits);
   }
   return output;
 }
@@ -101,31 +78,42 @@ void NormalizedText::assign(const CharacterTable& characters, bool folds_ascii_c
                             EmbeddingKernel kernel) {
   std::memset(grow_buffer(bytes_, text.size() + kReservedBytes), ' ', kPaddingBytes);
   byte_count_ = kPaddingBytes;
+  run_with_kernel(kernel, [&](auto register_size) {
+    append_text<register_size()>(characters, folds_ascii_case, text);
+    std::memset(&bytes_[byte_count_], ' ', kPaddingBytes);
+    find_run_boundaries<register_size()>();
+  });
+}
+
+template <size_t Bytes>
+void NormalizedText::append_text(const CharacterTable& characters, bool folds_ascii_case,
+                                 std::string_view text) {
   while (!text.empty()) {
-    text.remove_prefix(append_printable_prefix(text, folds_ascii_case));
+    text.remove_prefix(append_printable_prefix<Bytes>(text, folds_ascii_case));
     while (!text.empty() && static_cast<int8_t>(text.front()) < ' ') {
       text.remove_prefix(append_code_point(characters, text));
       grow_buffer(bytes_, byte_count_ + text.size() + kReservedBytes);
     }
   }
-  std::memset(&bytes_[byte_count_], ' ', kPaddingBytes);
-  find_run_boundaries(kernel);
 }
 
+template <size_t Bytes>
 size_t NormalizedText::append_printable_prefix(std::string_view text, bool folds_case) {
-  const __m128i case_bit = _mm_set1_epi8(folds_case ? 0x20 : 0);
+  using Block = Uint8Register<Bytes>;
+  const uint8_t case_bit = folds_case ? 0x20 : 0;
   char* output = &bytes_[byte_count_];
-  for (size_t offset = 0;; offset += kBlockBytes) {
-    __m128i block;
-    if (text.size() - offset >= kBlockBytes) {
-      block = load_block(text.data() + offset);
-    } else {
-      block = _mm_setzero_si128();  // Bytes past the end stop the loop, like control characters.
-      std::memcpy(&block, text.data() + offset, text.size() - offset);
+  std::array<char, Bytes> last_block{};  // Bytes past the end stop the loop, like control characters.
+  for (size_t offset = 0;; offset += Bytes) {
+    const char* input = text.data() + offset;
+    if (text.size() - offset < Bytes) {
+      input = static_cast<const char*>(std::memcpy(last_block.data(), input, text.size() - offset));
     }
-    _mm_storeu_si128(reinterpret_cast<__m128i*>(output + offset),
-                     _mm_or_si128(block, _mm_and_si128(match_range(block, 'A', 'Z'), case_bit)));
-    if (const unsigned stop_mask = _mm_movemask_epi8(_mm_cmplt_epi8(block, _mm_set1_epi8(' ')))) {
+    Block block;
+    std::memcpy(&block, input, Bytes);
+    const auto is_uppercase = reinterpret_cast<Int16Register<Bytes>>(match_range(block, 'A', 'Z'));
+    const Block folded = block | (reinterpret_cast<Block>(is_uppercase >> 2) & case_bit);
+    std::memcpy(output + offset, &folded, Bytes);
+    if (const uint64_t stop_mask = extract_sign_bits(block | (block - ' '))) {
       offset += std::countr_zero(stop_mask);
       byte_count_ += offset;
       return offset;
@@ -170,10 +158,21 @@ void NormalizedText::append_character(uint32_t code_point, CharacterClass charac
   byte_count_ = output + is_unspaced - bytes_.data();
 }
 
-void NormalizedText::find_run_boundaries(EmbeddingKernel kernel) {
-  const auto find_edges = kernel == EmbeddingKernel::kAvx512 ? find_edges_with_avx512 : find_edges_with_sse2;
-  uint32_t* output = grow_buffer(boundaries_, byte_count_ + kBlockBytes);
-  boundary_count_ = find_edges(bytes_.data(), byte_count_, output) - output;
+template <size_t Bytes>
+void NormalizedText::find_run_boundaries() {
+  const std::span<const char> bytes(bytes_.data(), byte_count_);
+  uint32_t* output = grow_buffer(boundaries_, bytes.size() + Bytes);
+  uint64_t carry = 0;
+  for (uint32_t offset = 0; offset <= bytes.size(); offset += Bytes) {
+    Uint8Register<Bytes> block;
+    std::memcpy(&block, bytes.data() + offset, Bytes);
+    // Non-ASCII bytes belong to word characters.
+    const uint64_t word_mask =
+        extract_sign_bits(block | match_range(block | 0x20, 'a', 'z') | match_range(block, '0', '9'));
+    output = append_offsets(RegisterSize<Bytes>(), word_mask ^ (word_mask << 1 | carry), offset, output);
+    carry = word_mask >> (Bytes - 1);
+  }
+  boundary_count_ = output - boundaries_.data();
 }
 
 }  // namespace driftless

@@ -51,12 +51,17 @@ class NormalizedText {
   std::span<const uint32_t> get_run_boundaries() const { return {boundaries_.data(), boundary_count_}; }
 
  private:
+  template <size_t Bytes>
+  void append_text(const CharacterTable& characters, bool folds_ascii_case, std::string_view text);
+
   // Both return the number of bytes consumed.
+  template <size_t Bytes>
   size_t append_printable_prefix(std::string_view text, bool folds_case);
   size_t append_code_point(const CharacterTable& characters, std::string_view text);
 
   void append_character(uint32_t code_point, CharacterClass character_class);
-  void find_run_boundaries(EmbeddingKernel kernel);
+  template <size_t Bytes>
+  void find_run_boundaries();
 
   std::vector<char> bytes_;
   size_t byte_count_ = 0;

@@ -1,5 +1,8 @@
 #include "embedding/text/plain_words.h"
 
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
 #include <cstddef>
 
 #include "embedding/kernel_dispatch.h"
@@ -72,27 +75,6 @@ struct RunLanes {
            (is_above(separator, '\'') & (~is_below(next, '0') | is_equal(next, '('))) | is_between_digits |
            (is_equal(size, 1) & has_spaces_at_even_offsets);
   }
-
-  // Returns the XOR of the two halves of the 128-bit product.
-  static Lanes multiply_and_fold(Lanes left, Lanes right) {
-    const Lanes low = (left & UINT32_MAX) * (right & UINT32_MAX);
-    const Lanes first_middle = (left >> 32) * (right & UINT32_MAX) + (low >> 32);
-    const Lanes middle = (left & UINT32_MAX) * (right >> 32) + (first_middle & UINT32_MAX);
-    const Lanes high = (left >> 32) * (right >> 32) + (first_middle >> 32) + (middle >> 32);
-    return high ^ (middle << 32 | (low & UINT32_MAX));
-  }
-
-  // XXH3-64 of 9 to 16 bytes. The library hashes one input at a time, at several times the cost.
-  static Lanes hash_long_words(Lanes prefix, Lanes suffix, Lanes size) {
-    const Lanes low = prefix ^ 0x6782737BEA4239B9;
-    const Lanes high = suffix ^ 0xAF56BC3B0996523A;
-    Lanes reversed = low << 32 | low >> 32;
-    reversed = (reversed & 0x0000FFFF0000FFFF) << 16 | ((reversed >> 16) & 0x0000FFFF0000FFFF);
-    reversed = (reversed & 0x00FF00FF00FF00FF) << 8 | ((reversed >> 8) & 0x00FF00FF00FF00FF);
-    Lanes hash = size + reversed + high + multiply_and_fold(low, high);
-    hash = (hash ^ (hash >> 37)) * 0x165667919E3779F9;
-    return hash ^ (hash >> 32);
-  }
 };
 
 }  // namespace
@@ -101,12 +83,16 @@ void PlainWords::assign(const NormalizedText& text, uint32_t max_word_length, ui
                         EmbeddingKernel kernel) {
   const size_t run_count = text.get_run_boundaries().size() / 2;
   for (std::vector<uint64_t>* buffer :
-       {&prefixes_, &suffixes_, &contexts_, &keys_, &stem_keys_, &descriptors_}) {
+       {&prefixes_, &long_runs_, &contexts_, &keys_, &stem_keys_, &descriptors_}) {
     grow_buffer(*buffer, run_count + kMaxLaneCount);
   }
   load_runs(text);
   run_with_kernel(kernel, [&](auto register_size) {
     compute_tokens<register_size()>(text.get_run_boundaries(), max_word_length, stem_length);
+    if (max_word_length == 0) {
+      hash_long_runs(text);
+    }
+    mix_keys<register_size()>(run_count, stem_length != 0);
   });
   descriptors_[run_count] = 0;
 }
@@ -115,15 +101,27 @@ void PlainWords::load_runs(const NormalizedText& text) {
   const std::span<const uint32_t> boundaries = text.get_run_boundaries();
   const char* bytes = text.get_bytes();
   uint64_t* prefixes = prefixes_.data();
-  uint64_t* suffixes = suffixes_.data();
+  uint64_t* long_runs = long_runs_.data();
+  size_t long_run_count = 0;
   uint64_t* contexts = contexts_.data() + 1;  // The first stays zero, as the predecessor of run 0.
   for (size_t run = 0; run < boundaries.size() / 2; ++run) {
     const char* begin = bytes + boundaries[2 * run];
     const char* end = bytes + boundaries[2 * run + 1];
     prefixes[run] = load_uint64(begin);
-    suffixes[run] = load_uint64(end - sizeof(uint64_t));
+    long_runs[long_run_count] = run;
+    long_run_count += static_cast<size_t>(end - begin) > kMaxInlineBytes;
     contexts[run] = load_uint64(end - 1);
     reinterpret_cast<char*>(&contexts[run])[7] = begin[-1];
+  }
+  long_run_count_ = long_run_count;
+}
+
+void PlainWords::hash_long_runs(const NormalizedText& text) {
+  const std::span<const uint32_t> boundaries = text.get_run_boundaries();
+  for (const size_t run : std::span(long_runs_).first(long_run_count_)) {
+    const size_t size = std::clamp<size_t>(boundaries[2 * run + 1] - boundaries[2 * run], kMaxInlineBytes + 1,
+                                           kMaxPlainWordBytes);
+    keys_[run] = XXH3_64bits(text.get_bytes() + boundaries[2 * run], size);
   }
 }
 
@@ -145,10 +143,7 @@ void PlainWords::compute_tokens(std::span<const uint32_t> boundaries, uint32_t m
     const Lanes is_long = Runs::is_above(size, kMaxInlineBytes);
     const Lanes unused_bit_count = (64 - 8 * size) & Runs::create_mask(~is_long) & 63;
     const Lanes prefix = Runs::load_lanes(&prefixes_[run]) & (UINT64_MAX >> unused_bit_count);
-    const Lanes hash = Runs::hash_long_words(prefix, Runs::load_lanes(&suffixes_[run]), size);
-    const Lanes key = mix_bits(Runs::select_lanes(is_long, hash, prefix));
-    const Lanes stem_key = stem_length == 0 ? key : mix_bits(prefix & stem_mask);
-
+    const Lanes stem = prefix & stem_mask;
     const Lanes context = Runs::load_lanes(&contexts_[run + 1]);
     const Lanes flags = Runs::compute_flags(Runs::get_end_byte(Runs::load_lanes(&contexts_[run]), 0)) |
                         Runs::compute_flags(Runs::get_preceding_byte(context));
@@ -158,9 +153,21 @@ void PlainWords::compute_tokens(std::span<const uint32_t> boundaries, uint32_t m
                              Runs::is_above((prefix & kNonAsciiBits) >> 1, 0) | is_long_number |
                              Runs::may_join(context, run_size);
     const Lanes descriptor = (begin | size << 32 | flags << 48) & Runs::create_mask(~is_special);
+    std::memcpy(&keys_[run], &prefix, Bytes);
+    std::memcpy(&stem_keys_[run], &stem, Bytes);
+    std::memcpy(&descriptors_[run], &descriptor, Bytes);
+  }
+}
+
+template <size_t Bytes>
+void PlainWords::mix_keys(size_t run_count, bool has_stems) {
+  using Runs = RunLanes<Bytes>;
+  using Lanes = typename Runs::Lanes;
+  for (size_t run = 0; run < run_count; run += Bytes / sizeof(uint64_t)) {
+    const Lanes key = mix_bits(Runs::load_lanes(&keys_[run]));
+    const Lanes stem_key = has_stems ? mix_bits(Runs::load_lanes(&stem_keys_[run])) : key;
     std::memcpy(&keys_[run], &key, Bytes);
     std::memcpy(&stem_keys_[run], &stem_key, Bytes);
-    std::memcpy(&descriptors_[run], &descriptor, Bytes);
   }
 }
 

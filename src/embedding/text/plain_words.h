@@ -25,10 +25,14 @@ class PlainWords {
   void load_runs(const NormalizedText& text);
   template <size_t Bytes>
   void compute_tokens(std::span<const uint32_t> boundaries, uint32_t max_word_length, uint32_t stem_length);
+  void hash_long_runs(const NormalizedText& text);
+  template <size_t Bytes>
+  void mix_keys(size_t run_count, bool has_stems);
 
-  // Per run. Its first eight bytes, its last eight, and those around its boundaries.
+  std::vector<uint64_t> long_runs_;  // The indexes of the runs of more than eight bytes.
+  size_t long_run_count_ = 0;
+  // Per run. Its first eight bytes, and those around its boundaries.
   std::vector<uint64_t> prefixes_;
-  std::vector<uint64_t> suffixes_;
   std::vector<uint64_t> contexts_;
   std::vector<uint64_t> keys_;
   std::vector<uint64_t> stem_keys_;

@@ -37,12 +37,11 @@ class TokenClassifier {
 
  private:
   void find_content_words(const Vocabulary& vocabulary, std::span<const Token> tokens, uint32_t* rows);
-  void find_pairs();
+  void find_pairs(std::span<const Token> tokens);
 
-  // Per content word, which is a token that can be in a pair. A location holds the token's index in its low
-  // half, and in its high half a position that skips more than kMaxPairDistance between phrases.
+  // Per content word, which is a token that can be in a pair. A location holds the token's index in its high
+  // half, and in its low half a position that skips more than kMaxPairDistance between phrases.
   std::vector<uint64_t> word_locations_;
-  std::vector<uint64_t> word_stem_keys_;
   size_t word_count_ = 0;
   std::vector<uint32_t> unknown_tokens_;
   size_t unknown_count_ = 0;

@@ -27,17 +27,27 @@ uint64_t compute_token_key(std::string_view spelling) {
   uint64_t bits = 0;
   if (spelling.size() > sizeof(bits)) {
     bits = hash_bytes(spelling);
-  } else {
-    std::memcpy(&bits, spelling.data(), spelling.size());
+  } else if (const size_t size = spelling.size(); size != 0) {
+    // Overlapping reads, because a copy of variable size would stall the read of its result.
+    const auto read_bytes = [&](size_t offset, auto value) {
+      std::memcpy(&value, spelling.data() + offset, sizeof(value));
+      return uint64_t{value} << (8 * offset);
+    };
+    bits = size >= 4
+               ? read_bytes(0, uint32_t{}) | read_bytes(size - 4, uint32_t{})
+               : read_bytes(0, uint8_t{}) | read_bytes(size / 2, uint8_t{}) | read_bytes(size - 1, uint8_t{});
   }
   return mix_bits(bits);
 }
 
 std::span<const Token> Tokenizer::split_text(const TokenizerSettings& settings, std::string_view text,
-                                             EmbeddingKernel kernel) {
+                                             EmbeddingKernel kernel, StageCallback on_stage) {
   settings_ = &settings;
+  on_stage();
   normalized_.assign(*settings.characters, settings.folds_ascii_case, text, kernel);
+  on_stage();
   plain_words_.assign(normalized_, settings.max_word_length, settings.stem_length, kernel);
+  on_stage();
   const std::span<const uint32_t> boundaries = normalized_.get_run_boundaries();
   grow_buffer(tokens_, boundaries.size() + 1);  // A run adds at most two tokens.
   token_count_ = 0;

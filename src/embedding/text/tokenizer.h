@@ -1,6 +1,8 @@
 // Splits text into tokens. docs/embedding.md specifies the rules.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <memory>
 #include <span>
@@ -31,11 +33,18 @@ struct TokenizerSettings {
 // spelling is normalized UTF-8. The bits of a key are uniformly distributed.
 uint64_t compute_token_key(std::string_view spelling);
 
+// Called before each stage of a computation, so that the caller can spread its prefetches over that time.
+using StageCallback = absl::FunctionRef<void()>;
+inline void ignore_stage() {}
+
 // Reuses its buffers, so each result is valid until the next call of split_text.
 class Tokenizer {
  public:
+  static constexpr size_t kStageCount = 3;
+
   std::span<const Token> split_text(const TokenizerSettings& settings, std::string_view text,
-                                    EmbeddingKernel kernel = get_fastest_embedding_kernel());
+                                    EmbeddingKernel kernel = get_fastest_embedding_kernel(),
+                                    StageCallback on_stage = ignore_stage);
 
   // Incomplete for a token of 64 KiB or more.
   std::string_view get_spelling(const Token& token) const;

@@ -9,6 +9,7 @@
 
 #include "embedding/anchor_texts.h"
 #include "embedding/model_contents.h"
+#include "embedding/pipeline.h"
 #include "unit/embedding/test_texts.h"
 
 namespace driftless {
@@ -28,7 +29,7 @@ Code compute_reference_code(const ModelParameters& parameters, std::string_view 
   for (size_t output = 0; output < kDimensionCount; ++output) {
     int64_t product = 0;
     for (size_t input = 0; input < kDimensionCount; ++input) {
-      product += sum[input] * parameters.projection->get_matrix<int8_t>()[input][output];
+      product += sum[input] * parameters.projection->get_matrix()[input][output];
     }
     projected[output] = static_cast<double>(product);
     squares[output] = projected[output] * projected[output];
@@ -91,6 +92,36 @@ TEST(Embedder, sums_the_largest_rows_without_overflow) {
   }
   const Embedder embedder(get_default_model(), parameters, get_fastest_embedding_kernel());
   EXPECT_THAT(embedder.embed_text(text), testing::Each(-11));  // -127 / sqrt(128)
+}
+
+TEST(Embedder, projects_extreme_sums_exactly_at_every_row_count) {
+  ModelParameters parameters = get_default_model()->get_contents().parameters;
+  auto table = std::make_shared<WeightTable>(parameters.table->rows.size());
+  std::ranges::fill(table->weights, kMaxRowWeight);
+  for (AlignedRow<int8_t>& row : table->rows) {
+    row.fill(INT8_MIN);
+    row[1] = INT8_MAX;
+  }
+  ProjectionMatrix matrix;
+  for (size_t input = 0; input < kDimensionCount; ++input) {
+    matrix[input] = create_seeded_row(1, input);
+    matrix[input][0] = INT8_MIN;
+  }
+  parameters.table = table;
+  parameters.projection = std::make_shared<Projection>(matrix);
+  parameters.frequency_weights.fill(kMaxFrequencyWeight);
+  parameters.tokenizer.stem_length = 0;  // Each word adds at most one row.
+  std::vector<std::string> texts = {"w"};
+  while (texts.size() < 1200) {
+    texts.push_back(fmt::format("{} w{}", texts.back(), texts.size()));
+  }
+  const std::vector<std::string_view> views(texts.begin(), texts.end());
+  const ModelChecksums checksums(parameters);
+  std::vector<Code> codes(texts.size());
+  for (const EmbeddingKernel kernel : list_embedding_kernels()) {
+    EXPECT_TRUE(Pipeline(parameters, kernel).embed_exact(views, codes, &checksums));
+    EXPECT_EQ(codes.back(), compute_reference_code(parameters, texts.back()));
+  }
 }
 
 TEST(Embedder, gives_a_zero_sum_the_first_axis) {
