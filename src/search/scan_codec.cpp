@@ -8,22 +8,21 @@ namespace driftless {
 namespace {
 
 constexpr size_t kInlineBytesPerText = 4096;
-constexpr size_t kMaxRetainedMessageBytes = size_t{256} << 10;
 
 uint32_t convert_to_milliseconds(Duration duration) {
   return std::max<int64_t>(1, std::chrono::ceil<std::chrono::milliseconds>(duration).count());
 }
 
-// Returns this thread's message, cleared. It keeps the allocations of its last use, unless that was large.
-proto::ScanResponse& get_reusable_response(size_t byte_count) {
-  thread_local proto::ScanResponse response;
-  thread_local size_t last_byte_count = 0;
-  if (std::exchange(last_byte_count, byte_count) > kMaxRetainedMessageBytes) {
-    response = {};
-  }
-  response.Clear();
-  return response;
-}
+// A message whose parts share a few allocations. Its strings can be moved in and out.
+class ArenaResponse {
+ public:
+  proto::ScanResponse& get_message() { return *message_; }
+
+ private:
+  alignas(8) std::array<char, size_t{16} << 10> first_block_;
+  google::protobuf::Arena arena_{first_block_.data(), first_block_.size()};
+  proto::ScanResponse* message_ = google::protobuf::Arena::CreateMessage<proto::ScanResponse>(&arena_);
+};
 
 }  // namespace
 
@@ -90,17 +89,14 @@ Result<std::vector<DecodedScanQuery>> decode_scan_request(const proto::ScanReque
   return queries;
 }
 
-std::string encode_scan_response(SpaceId space, std::span<const QueryReply> replies, TimePoint arrival_time,
+std::string encode_scan_response(SpaceId space, std::span<QueryReply> replies, TimePoint arrival_time,
                                  TimePoint now) {
-  size_t byte_count = 0;
-  for (const QueryReply& reply : replies) {
-    byte_count += count_hit_bytes(reply.hits);
-  }
-  proto::ScanResponse& response = get_reusable_response(byte_count);
+  ArenaResponse storage;
+  proto::ScanResponse& response = storage.get_message();
   response.set_space(to_underlying(space));
   response.set_elapsed_us((now - arrival_time) / std::chrono::microseconds(1));
   response.set_arrival_time_us(arrival_time.time_since_epoch() / std::chrono::microseconds(1));
-  for (const QueryReply& reply : replies) {
+  for (QueryReply& reply : replies) {
     proto::QueryReply& message = *response.add_replies();
     message.set_query_index(reply.query_index);
     message.set_has_too_many_ties(reply.has_too_many_ties);
@@ -109,7 +105,7 @@ std::string encode_scan_response(SpaceId space, std::span<const QueryReply> repl
       excluded.set_shard(to_underlying(shard));
       excluded.set_reason(reason);
     }
-    for (const SearchHit& hit : reply.hits) {
+    for (SearchHit& hit : reply.hits) {
       proto::ScanHit& encoded = *message.add_hits();
       encoded.set_id(hit.id);
       encoded.set_distance(hit.distance);
@@ -117,21 +113,24 @@ std::string encode_scan_response(SpaceId space, std::span<const QueryReply> repl
       encoded.set_replica_index(hit.replica_index);
       encoded.set_collapse_key(hit.collapse_key);
       encoded.set_copy_count(hit.copy_count);
-      encoded.set_text(hit.text);
-      encoded.set_metadata(hit.metadata);
+      if (!hit.text.empty()) {
+        encoded.set_text(std::move(hit.text));
+        encoded.set_metadata(std::move(hit.metadata));
+      }
     }
   }
   return response.SerializeAsString();
 }
 
 Result<DecodedScanResponse> decode_scan_response(std::string_view payload, std::span<const ScanPlan> plans) {
-  proto::ScanResponse& response = get_reusable_response(payload.size());
+  ArenaResponse storage;
+  proto::ScanResponse& response = storage.get_message();
   if (!response.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) {
     return make_error(ErrorCode::kCorruption, "cannot parse a ScanResponse from {} bytes", payload.size());
   }
   std::vector<QueryReply> replies;
   replies.reserve(response.replies_size());
-  for (const proto::QueryReply& message : response.replies()) {
+  for (proto::QueryReply& message : *response.mutable_replies()) {
     if (message.query_index() >= plans.size()) {
       return make_error(ErrorCode::kCorruption,
                         "a scan reply has query_index={}, but the request had {} queries",
@@ -147,9 +146,14 @@ Result<DecodedScanResponse> decode_scan_response(std::string_view payload, std::
       reply.excluded.push_back({ShardId{excluded.shard()}, excluded.reason()});
     }
     reply.hits.reserve(message.hits_size());
-    for (const proto::ScanHit& hit : message.hits()) {
-      reply.hits.push_back({hit.id(), hit.distance(), hit.version(), hit.replica_index(), hit.collapse_key(),
-                            hit.copy_count(), hit.text(), hit.metadata()});
+    for (proto::ScanHit& encoded : *message.mutable_hits()) {
+      SearchHit& hit =
+          reply.hits.emplace_back(std::move(*encoded.mutable_id()), encoded.distance(), encoded.version(),
+                                  encoded.replica_index(), encoded.collapse_key(), encoded.copy_count());
+      if (!encoded.text().empty()) {
+        hit.text = std::move(*encoded.mutable_text());
+        hit.metadata = std::move(*encoded.mutable_metadata());
+      }
     }
   }
   return DecodedScanResponse{std::move(replies),

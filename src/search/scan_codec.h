@@ -23,7 +23,8 @@ struct DecodedScanQuery {
 
 [[nodiscard]] Result<std::vector<DecodedScanQuery>> decode_scan_request(const proto::ScanRequest& message);
 
-std::string encode_scan_response(SpaceId space, std::span<const QueryReply> replies, TimePoint arrival_time,
+// Moves the texts and metadata out of replies.
+std::string encode_scan_response(SpaceId space, std::span<QueryReply> replies, TimePoint arrival_time,
                                  TimePoint now);
 
 struct DecodedScanResponse {

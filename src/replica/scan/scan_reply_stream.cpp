@@ -82,7 +82,7 @@ void ScanReplyStream::flush_replies() {
   }
 }
 
-void ScanReplyStream::send_replies(std::span<const QueryReply> replies) {
+void ScanReplyStream::send_replies(std::span<QueryReply> replies) {
   static prometheus::Histogram& latency = get_latency_histogram(
       "node_scan_seconds", "Time from a scan request's arrival to the reply to a query");
   static prometheus::Counter& query_counter = get_counter("node_queries_total", "Queries in scan requests");
