@@ -1,6 +1,9 @@
 #include "common/json.h"
 
+#include <emmintrin.h>
+
 #include <algorithm>
+#include <bit>
 
 #include "common/json_handler.h"
 
@@ -17,23 +20,20 @@ bool needs_escape(char character) {
   return static_cast<unsigned char>(character) < 0x20 || character == '"' || character == '\\';
 }
 
-// Returns the length of the longest prefix that needs no escape. Testing fixed-size blocks without an early
-// exit lets the compiler vectorize the loop.
+// Returns the length of the longest prefix that needs no escape.
 size_t count_plain_bytes(std::string_view text) {
-  constexpr size_t kBlockBytes = 16;
   size_t offset = 0;
-  for (; offset + kBlockBytes <= text.size(); offset += kBlockBytes) {
-    uint8_t escape_count = 0;
-    for (size_t index = 0; index < kBlockBytes; ++index) {
-      const auto byte = static_cast<uint8_t>(text[offset + index]);
-      escape_count += static_cast<uint8_t>(byte < 0x20) + static_cast<uint8_t>(byte == '"') +
-                      static_cast<uint8_t>(byte == '\\');
-    }
-    if (escape_count != 0) {
-      break;
+  for (; offset + sizeof(__m128i) <= text.size(); offset += sizeof(__m128i)) {
+    const __m128i block = _mm_loadu_si128(reinterpret_cast<const __m128i*>(text.data() + offset));
+    const __m128i is_control = _mm_cmpeq_epi8(block & _mm_set1_epi8(~0x1F), _mm_setzero_si128());
+    const __m128i is_escaped =
+        is_control | _mm_cmpeq_epi8(block, _mm_set1_epi8('"')) | _mm_cmpeq_epi8(block, _mm_set1_epi8('\\'));
+    if (const unsigned escape_mask = _mm_movemask_epi8(is_escaped)) {
+      return offset + std::countr_zero(escape_mask);
     }
   }
-  return std::find_if(text.begin() + offset, text.end(), needs_escape) - text.begin();
+  return std::find_if(text.begin() + offset, text.end(), [](char byte) { return needs_escape(byte); }) -
+         text.begin();
 }
 
 }  // namespace

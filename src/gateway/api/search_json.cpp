@@ -103,8 +103,10 @@ Status parse_rerank(const json::value& value, SearchRequest& request) {
 void append_hit(std::string& output, const SearchHit& hit, bool shows_version) {
   output += R"({"id":)";
   append_json_string(output, hit.id);
-  fmt::format_to(std::back_inserter(output), FMT_COMPILE(R"(,"distance":{},"score":{})"), hit.distance,
-                 1 - hit.distance / kScoreDivisor);
+  std::array<char, 64> numbers;  // Formatting into output would resize it for each piece.
+  const char* numbers_end = fmt::format_to(numbers.data(), FMT_COMPILE(R"(,"distance":{},"score":{})"),
+                                           hit.distance, 1 - hit.distance / kScoreDivisor);
+  output.append(numbers.data(), numbers_end - numbers.data());
   if (hit.rerank_score) {
     fmt::format_to(std::back_inserter(output), R"(,"rerank_score":{})", *hit.rerank_score);
   }
@@ -195,7 +197,8 @@ Result<std::string> format_search_answer(const SearchAnswer& answer, Duration el
   const auto elapsed_us = std::chrono::duration_cast<std::chrono::microseconds>(elapsed).count();
   fmt::format_to(
       std::back_inserter(output),
-      R"(],"space":"{}","partial":{},"took_ms":{},"shards":{{"total":{},"searched":{},"excluded":[)",
+      FMT_COMPILE(
+          R"(],"space":"{}","partial":{},"took_ms":{},"shards":{{"total":{},"searched":{},"excluded":[)"),
       format_space_id(answer.space), !answer.excluded.empty(), static_cast<double>(elapsed_us) / 1000,
       answer.shard_count, answer.shard_count - answer.excluded.size());
   for (const ShardExclusion& exclusion : answer.excluded) {

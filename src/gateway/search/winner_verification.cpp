@@ -14,15 +14,26 @@ constexpr std::chrono::seconds kVectorCheckTimeout{5};
 // Returns the hits whose distance differs from the one that their text gives.
 Result<std::vector<const SearchHit*>> find_mismatches(DriftService& drift, const SearchJob& job,
                                                       std::span<const SearchHit> hits) {
+  // Copies of a boilerplate text have equal distances, which usually makes them adjacent.
+  const auto is_new_text = [&](size_t index) {
+    return index == 0 || hits[index].text != hits[index - 1].text;
+  };
   std::vector<std::string_view> texts;
   texts.reserve(hits.size());
-  for (const SearchHit& hit : hits) {
-    texts.emplace_back(hit.text);
+  for (size_t index = 0; index < hits.size(); ++index) {
+    if (is_new_text(index)) {
+      texts.emplace_back(hits[index].text);
+    }
   }
   const auto compare_distances = [&](const std::vector<Code>& codes) {
     std::vector<const SearchHit*> mismatches;
-    for (size_t index = 0; index < codes.size(); ++index) {
-      if (compute_distance(job.code, codes[index]) != hits[index].distance) {
+    auto next_code = codes.begin();
+    uint32_t expected_distance = 0;
+    for (size_t index = 0; index < hits.size(); ++index) {
+      if (is_new_text(index)) {
+        expected_distance = compute_distance(job.code, *next_code++);
+      }
+      if (hits[index].distance != expected_distance) {
         mismatches.push_back(&hits[index]);
       }
     }
