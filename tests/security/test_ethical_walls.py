@@ -131,6 +131,15 @@ def test_malformed_wall_is_refused(secured, walls):
     secured.admin.send_request("POST", "/v1/keys", body).expect_error(400)
 
 
+@pytest.mark.parametrize("value", ["acme,globex", "[acme]", "acme*", "acme and matter=7"])
+def test_exclusion_that_would_accept_everything_is_refused(secured, value):
+    for command in (["key", "create", "unwalled", "--role", "read", "--allow"], ["delete", "--filter"]):
+        result = secured.cluster.run_command(
+            *command, f"client!={value}", "--tls-directory", secured.tls_directory, check=False
+        )
+        assert result.returncode == 1 and "one literal value" in result.stderr
+
+
 def test_deny_expression_hides_its_value_or_is_refused(secured, walled):
     def create_key(name, expression):
         flags = ["--role", "read", "--deny", expression, "--tls-directory", secured.tls_directory]

@@ -29,6 +29,14 @@ bool resembles_syntax(const std::string& value) {
          absl::StrReplaceAll(value, {{", ", ""}}).find_first_of(",;|*=") != std::string::npos;
 }
 
+tl::unexpected<Error> make_literal_error(std::string_view flag, std::string_view symbol,
+                                         std::string_view text) {
+  return make_error(ErrorCode::kInvalidArgument,
+                    "{0} must be FIELD{1}VALUE with one literal value, got \"{2}\"; repeat {0} for each "
+                    "value, and quote one that contains ,;|*= as in {0} 'client{1}\"A*Star\"'",
+                    flag, symbol, text);
+}
+
 Result<Expression> parse_expression(std::string_view flag, std::string_view text) {
   // An operator comes before its prefixes.
   static constexpr std::array<std::pair<std::string_view, std::string_view>, 6> kOperators{
@@ -65,6 +73,9 @@ Result<json::object> parse_filter_expressions(std::string_view flag,
     const Result<Expression> expression = parse_expression(flag, text);
     DRIFTLESS_RETURN_IF_ERROR(expression);
     const auto& [field, name, value, is_quoted] = *expression;
+    if (name == "none_of" && !is_quoted && resembles_syntax(value)) {
+      return make_literal_error(flag, "!=", text);
+    }
     json::object& operators = filter.emplace(field, json::object()).first->value().as_object();
     if (name.ends_with("_of")) {
       operators.emplace(name, json::array()).first->value().as_array().emplace_back(value);
@@ -81,10 +92,7 @@ Result<json::object> parse_field_values(std::string_view flag, const std::vector
     const Result<Expression> expression = parse_expression(flag, text);
     if (!expression || expression->operator_name != "any_of" ||
         (!expression->is_quoted && resembles_syntax(expression->value))) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "{0} must be FIELD=VALUE with one literal value, got \"{1}\"; repeat {0} for each "
-                        "value, and quote one that contains ,;|*= as in {0} 'client=\"A*Star\"'",
-                        flag, text);
+      return make_literal_error(flag, "=", text);
     }
     fields.emplace(expression->field, json::array())
         .first->value()

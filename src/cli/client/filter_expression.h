@@ -10,7 +10,7 @@ namespace driftless {
 
 // Each expression is a field, one of = != < <= > >=, and a value, which may be quoted as a JSON string.
 // Several = or != of one field form a list. Returns the API's filter object. flag names the option in error
-// messages.
+// messages. A misread != would accept everything, so its value is checked as by parse_field_values.
 [[nodiscard]] Result<boost::json::object> parse_filter_expressions(
     std::string_view flag, const std::vector<std::string>& expressions);
 
