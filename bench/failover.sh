@@ -7,7 +7,7 @@ set -euo pipefail
 driftless=${DRIFTLESS:-$(dirname "$0")/../build/driftless}
 port=${BASE_PORT:-7700}
 url=http://127.0.0.1:$port
-corpus=("${@:?expected passage files}" --count 100000)
+corpus=("${@:?expected passage files}" --profile mixed --count 100000)
 directory=$(mktemp -d)
 trap '"$driftless" cluster down --directory "$directory/cluster" >/dev/null; rm -rf "$directory"' EXIT
 
@@ -37,11 +37,10 @@ measure_failure() {
   wait_until_verified
 }
 
-"$driftless" bench corpus "${corpus[@]}" >"$directory/corpus.jsonl"
-"$driftless" model fit "$directory/corpus.jsonl" --output "$directory/model" >/dev/null
+"$driftless" bench sources "${corpus[@]}" | "$driftless" model fit - --output "$directory/model" >/dev/null
 "$driftless" cluster up --directory "$directory/cluster" --model "$directory/model" --shards 1 --gateways 1 \
   --etcd-members 1 --node-threads 2 --base-port "$port" >/dev/null
-"$driftless" load "$directory/corpus.jsonl" --url "$url" >/dev/null
+"$driftless" bench corpus "${corpus[@]}" | "$driftless" load - --url "$url" >/dev/null
 
 measure_failure STOP node-1 "paused secondary"
 measure_failure STOP node-0 "paused primary"
