@@ -31,7 +31,7 @@ class DescribedApi:
             operation["operationId"]: (method.upper(), path, item.get("parameters", []), operation)
             for path, item in self.document["paths"].items()
             for method, operation in item.items()
-            if method not in ("parameters", "description")
+            if method != "parameters"
         }
         self.succeeded_ids = set()
         self.headers = {}
