@@ -32,3 +32,17 @@ paged, at 2 bytes a row. Doing that for the open segment too took 100,000 of 5 m
 The gateway lists 256 IDs of a shard and logs their deletes with the filter as a condition, so that a passage which was moved to another
 matter meanwhile survives. One log entry that holds only the filter would be atomic per shard, but searches wait for the entries before them,
 so a large delete would stall that shard.
+
+## Timings
+
+Medians in ms of `bench/clients/measure_contracts.py`, at 5 million passages in 8 shards with one replica, beside 100 mixed searches a second.
+Servers and clients share 8 virtual AMD EPYC cores. Alone, those searches have a p99 of 15 to 17 ms.
+
+| Operation | HTTP | Command line | Python | Worst p99 of the searches |
+|---|---|---|---|---|
+| Count 2.5 million passages | 3 | 35 | 3 | 17 |
+| List 50; 100,000 | 5; 3,079 | 39; 2,473 | 5; 2,973 | 18 |
+| Delete 50; about 48,000 | 24; 1,825 | 57; 1,748 | 27; 1,650 | 25 |
+| Collapse by contract; by a field with two values | 7; 146 | 39; 178 | 7; 150 | 23 |
+| Amend a contract of 100 passages | 24 | 64 | 26 | 17 |
+| Write 200 such contracts; one of 17,770 passages | 1,267; 1,040 | 745; 1,454 | 1,209; 1,160 | 65 |
