@@ -4,7 +4,6 @@
 
 #include <future>
 
-#include "gateway/api/admin_routes.h"
 #include "gateway/api/routes.h"
 #include "rpc/stream.h"
 

@@ -9,6 +9,16 @@ const proto::Member* ClusterView::find_member(std::string_view name) const {
   return found == members.end() ? nullptr : &found->second;
 }
 
+std::map<std::string, std::string> ClusterView::list_member_addresses(proto::MemberRole role) const {
+  std::map<std::string, std::string> addresses;
+  for (const auto& [name, member] : members) {
+    if (member.role() == role) {
+      addresses[name] = member.address();
+    }
+  }
+  return addresses;
+}
+
 std::vector<std::string> ClusterView::list_peer_addresses(std::string_view own_name) const {
   std::vector<std::string> addresses;
   for (const auto& [name, member] : members) {

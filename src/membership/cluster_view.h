@@ -29,6 +29,8 @@ struct ClusterView {
 
   // Returns null for an unknown name.
   const proto::Member* find_member(std::string_view name) const;
+  // Returns the RPC addresses of all members with that role, by name.
+  std::map<std::string, std::string> list_member_addresses(proto::MemberRole role) const;
   // Returns the RPC addresses of the live members other than own_name, for DriftService::set_peers.
   std::vector<std::string> list_peer_addresses(std::string_view own_name) const;
 

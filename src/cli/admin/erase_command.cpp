@@ -43,10 +43,8 @@ Status run_erasure(GatewayClient& client, bool should_wait) {
     }
     std::fflush(stdout);
     std::this_thread::sleep_for(kPollInterval);
-    DRIFTLESS_RETURN_IF_ERROR(retry_transient_errors([&] {
-      erasure = client.request_json({.target = target});
-      return erasure.map([](const json::object& /*success*/) {});
-    }));
+    erasure = retry_transient_errors([&] { return client.request_json({.target = target}); });
+    DRIFTLESS_RETURN_IF_ERROR(erasure);
   }
   fmt::print("Erased in {:.1f} s: no node holds what was deleted or replaced before this command\n",
              get_elapsed_seconds(start));

@@ -1,7 +1,6 @@
 #include "cli/client/client_options.h"
 
 #include <CLI/CLI.hpp>
-#include <thread>
 
 #include "cli/commands.h"
 #include "common/json.h"
@@ -78,25 +77,7 @@ Result<boost::json::object> GatewayClient::request_json(HttpRequest request, Dur
 }
 
 Result<HttpResponse> GatewayClient::send_with_retries(const HttpRequest& request) {
-  Result<HttpResponse> response;
-  DRIFTLESS_RETURN_IF_ERROR(retry_transient_errors([&] {
-    response = send(request);
-    return response.map([](const HttpResponse& /*success*/) {});
-  }));
-  return response;
-}
-
-Status retry_transient_errors(const std::function<Status()>& attempt) {
-  using namespace std::chrono_literals;
-  const TimePoint deadline = Clock::now() + 60s;
-  for (auto delay = 20ms;; delay = std::min(2 * delay, 1000ms)) {
-    Status status = attempt();
-    const int http_status = status ? 200 : get_http_status(status.error().code);
-    if ((http_status != 429 && http_status < 500) || Clock::now() > deadline) {
-      return status;
-    }
-    std::this_thread::sleep_for(delay);
-  }
+  return retry_transient_errors([&] { return send(request); });
 }
 
 Result<uint32_t> fetch_shard_count(GatewayClient& client) {

@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <thread>
 
 #include "http/client.h"
 
@@ -56,7 +57,20 @@ class GatewayClient {
 };
 
 // Repeats attempt with backoff, for up to a minute, while it fails by overload or with an unknown outcome.
-[[nodiscard]] Status retry_transient_errors(const std::function<Status()>& attempt);
+// attempt returns a Result.
+template <typename Attempt>
+[[nodiscard]] auto retry_transient_errors(const Attempt& attempt) {
+  using namespace std::chrono_literals;
+  const TimePoint deadline = Clock::now() + 60s;
+  for (auto delay = 20ms;; delay = std::min(2 * delay, 1000ms)) {
+    auto result = attempt();
+    const int http_status = result ? 200 : get_http_status(result.error().code);
+    if ((http_status != 429 && http_status < 500) || Clock::now() > deadline) {
+      return result;
+    }
+    std::this_thread::sleep_for(delay);
+  }
+}
 
 // Asks once, so that a wrong URL fails at once.
 [[nodiscard]] Result<uint32_t> fetch_shard_count(GatewayClient& client);

@@ -13,27 +13,22 @@ constexpr size_t kMinBodyBytes = size_t{2} << 20;
 constexpr size_t kMaxBodyBytes = size_t{32} << 20;
 constexpr size_t kMaxBytesInFlight = size_t{128} << 20;
 
-// Returns the first line error that a retry may cure.
-Status check_line_errors(const boost::json::object& response) {
+// Returns response, or its first transient line error.
+Result<boost::json::object> check_line_errors(boost::json::object response) {
   for (const auto& error : response.at("errors").as_array()) {
     const int64_t status = error.at("status").as_int64();
     if (status == 429 || status >= 500) {
       return make_error(ErrorCode::kUnavailable, "{}", std::string_view(error.at("message").as_string()));
     }
   }
-  return {};
+  return response;
 }
 
 Result<boost::json::object> send_with_retries(GatewayClient& client, const std::string& target,
                                               std::string_view body) {
   const HttpRequest request{
       "POST", target, std::string(body), {{"Idempotency-Key", encode_hex(generate_random_bytes(16))}}};
-  Result<boost::json::object> response;
-  DRIFTLESS_RETURN_IF_ERROR(retry_transient_errors([&] {
-    response = client.request_json(request);
-    return response.and_then(check_line_errors);
-  }));
-  return response;
+  return retry_transient_errors([&] { return client.request_json(request).and_then(check_line_errors); });
 }
 
 }  // namespace

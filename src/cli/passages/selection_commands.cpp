@@ -47,13 +47,11 @@ Status write_pages(GatewayClient& client, json::object request, uint64_t remaini
                    OutputWriter write_bytes) {
   do {
     request["limit"] = std::min(remaining_count, kMaxResultCount);
-    Result<json::object> page;
-    const auto fetch_page = [&] {
-      page = client.request_json({"POST", "/v1/list", format_json(request)});
-      return page.map([](const json::object&) {});
-    };
+    const auto fetch_page = [&] { return client.request_json({"POST", "/v1/list", format_json(request)}); };
     // Without retries of the first page, a wrong URL fails at once.
-    DRIFTLESS_RETURN_IF_ERROR(request.contains("cursor") ? retry_transient_errors(fetch_page) : fetch_page());
+    const Result<json::object> page =
+        request.contains("cursor") ? retry_transient_errors(fetch_page) : fetch_page();
+    DRIFTLESS_RETURN_IF_ERROR(page);
     std::string lines;
     for (const json::value& passage : page->at("passages").as_array()) {
       append_json(lines, passage);

@@ -56,15 +56,13 @@ Result<std::string> parse_metadata_expressions(const std::vector<std::string>& e
 }
 
 Result<std::string> fetch_document_metadata(GatewayClient& client, const std::string& document_id) {
-  std::string metadata;
-  const Status status = retry_transient_errors([&] {
-    return client.request_json({.target = "/v1/passage?id=" + encode_percent(document_id + "#0")})
-        .map([&](const boost::json::object& passage) { metadata = format_json(passage.at("metadata")); });
-  });
-  if (!status && status.error().code != ErrorCode::kNotFound) {
-    return tl::unexpected(status.error());
+  const HttpRequest request{.target = "/v1/passage?id=" + encode_percent(document_id + "#0")};
+  const auto passage = retry_transient_errors([&] { return client.request_json(request); });
+  if (!passage && passage.error().code == ErrorCode::kNotFound) {
+    return "";
   }
-  return metadata;
+  DRIFTLESS_RETURN_IF_ERROR(passage);
+  return format_json(passage->at("metadata"));
 }
 
 }  // namespace driftless

@@ -183,7 +183,7 @@ void KeyCache::announce_restriction(const proto::KeyTableUpdate& update, bool is
 }
 
 void KeyCache::refresh_gateways(AddressesByName gateways, Callback<void(std::vector<std::string>)> on_done) {
-  gateways.merge(list_member_addresses(*control_client_.get_view(), proto::ROLE_GATEWAY));
+  gateways.merge(control_client_.get_view()->list_member_addresses(proto::ROLE_GATEWAY));
   poller_.refresh_gateways(gateways, [on_done = std::move(on_done)](KeyPoll poll) mutable {
     on_done(std::move(poll.failed_names));
   });

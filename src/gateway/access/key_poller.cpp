@@ -14,43 +14,22 @@ constexpr Duration kUpdateTimeout = std::chrono::seconds(2);
 template <typename Request>
 void call_members(RpcClient& rpc, const AddressesByName& members, const Request& request, Duration timeout,
                   Callback<void(KeyPoll)> on_done) {
-  if (members.empty()) {
-    on_done({});
-    return;
-  }
-  struct PendingPoll {
-    Callback<void(KeyPoll)> on_done;
-    size_t pending_count = 0;
+  using Replies = RepliesByName<proto::KeyTableSummary>;
+  auto finish_poll = [on_done = std::move(on_done)](Replies replies) mutable {
     KeyPoll poll;
+    for (auto& [name, summary] : replies) {
+      if (summary) {
+        poll.summaries[name] = std::move(*summary);
+      } else {
+        poll.failed_names.push_back(name);
+      }
+    }
+    on_done(std::move(poll));
   };
-  const auto pending = std::make_shared<PendingPoll>(PendingPoll{std::move(on_done), members.size()});
-  for (const auto& member : members) {
-    rpc.call<proto::KeyTableSummary>(member.second, request, timeout,
-                                     [pending, name = member.first](Result<proto::KeyTableSummary> summary) {
-                                       if (summary) {
-                                         pending->poll.summaries[name] = std::move(*summary);
-                                       } else {
-                                         pending->poll.failed_names.push_back(name);
-                                       }
-                                       if (--pending->pending_count == 0) {
-                                         std::ranges::sort(pending->poll.failed_names);
-                                         pending->on_done(std::move(pending->poll));
-                                       }
-                                     });
-  }
+  call_peers<proto::KeyTableSummary>(rpc, members, request, timeout, std::move(finish_poll));
 }
 
 }  // namespace
-
-AddressesByName list_member_addresses(const ClusterView& view, proto::MemberRole role) {
-  AddressesByName addresses;
-  for (const auto& [name, member] : view.members) {
-    if (member.role() == role) {
-      addresses[name] = member.address();
-    }
-  }
-  return addresses;
-}
 
 NodeQuorum::NodeQuorum(const ClusterView& view, const KeyPoll& poll) {
   for (const proto::ShardRoute& route : view.routes) {
@@ -93,7 +72,7 @@ proto::KeyPollRequest KeyPoller::make_request(const ClusterView& view,
 
 void KeyPoller::poll_nodes(const ClusterView& view, const proto::KeyTableUpdate* update,
                            Callback<void(KeyPoll)> on_done) {
-  call_members(rpc_, list_member_addresses(view, proto::ROLE_NODE), make_request(view, update),
+  call_members(rpc_, view.list_member_addresses(proto::ROLE_NODE), make_request(view, update),
                update == nullptr ? kPollTimeout : kUpdateTimeout, std::move(on_done));
 }
 

@@ -7,13 +7,9 @@
 
 #include "membership/cluster_view.h"
 #include "proto/access.pb.h"
-#include "rpc/client.h"
+#include "rpc/broadcast_call.h"
 
 namespace driftless {
-
-using AddressesByName = std::map<std::string, std::string>;
-
-AddressesByName list_member_addresses(const ClusterView& view, proto::MemberRole role);
 
 struct KeyPoll {
   std::map<std::string, proto::KeyTableSummary> summaries;  // By name.

@@ -1,11 +1,11 @@
-#include "gateway/api/admin_routes.h"
-
+// The routes that the active controller answers: upgrades, drains and the incident history.
 #include <boost/url/parse_query.hpp>
 
 #include "common/json.h"
 #include "common/text.h"
 #include "embedding/model_bundle.h"
 #include "gateway/api/json_fields.h"
+#include "gateway/api/routes.h"
 #include "membership/cluster_state.h"
 #include "membership/control_client.h"
 #include "proto/admin.pb.h"

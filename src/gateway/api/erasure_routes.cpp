@@ -1,12 +1,13 @@
 // Starts an erasure on every node, and reports its progress. The nodes hold all its state.
 #include <charconv>
-#include <set>
+#include <map>
 
 #include "common/coroutine.h"
 #include "common/json.h"
 #include "common/random_id.h"
 #include "gateway/api/routes.h"
 #include "proto/erasure.pb.h"
+#include "rpc/broadcast_call.h"
 
 namespace driftless {
 namespace {
@@ -16,36 +17,15 @@ namespace json = boost::json;
 constexpr std::chrono::seconds kNodeTimeout{2};
 constexpr size_t kErasureIdLength = 16;
 
-using NodeReplies = std::map<std::string, Result<proto::ErasureResponse>>;
+using NodeReplies = RepliesByName<proto::ErasureResponse>;
 
 // Also asks the nodes without replicas, whose files may hold the rows of earlier ones.
-void ask_nodes(RpcClient& client, const ClusterView& view, uint64_t erasure_id,
-               Callback<void(NodeReplies)> on_replies) {
-  struct Round {
-    Callback<void(NodeReplies)> on_replies;
-    NodeReplies replies;
-    size_t pending_count = 1;
-
-    void finish_call() {
-      if (--pending_count == 0) {
-        on_replies(std::move(replies));
-      }
-    }
-  };
-  const auto round = std::make_shared<Round>(Round{std::move(on_replies)});
+void request_erasure(RpcClient& client, const ClusterView& view, uint64_t erasure_id,
+                     Callback<void(NodeReplies)> on_replies) {
   proto::ErasureRequest request;
   request.set_erasure_id(erasure_id);
-  for (const auto& [name, member] : view.members) {
-    if (member.role() == proto::ROLE_NODE) {
-      ++round->pending_count;
-      client.call<proto::ErasureResponse>(member.address(), request, kNodeTimeout,
-                                          [round, node = name](Result<proto::ErasureResponse> reply) {
-                                            round->replies.emplace(node, std::move(reply));
-                                            round->finish_call();
-                                          });
-    }
-  }
-  round->finish_call();
+  call_peers<proto::ErasureResponse>(client, view.list_member_addresses(proto::ROLE_NODE), request,
+                                     kNodeTimeout, std::move(on_replies));
 }
 
 json::array format_waits(const ClusterView& view, const NodeReplies& replies) {
@@ -93,7 +73,7 @@ Task<> report_erasure(const GatewayContext& context, uint64_t erasure_id, HttpRe
     const ClusterView& view = *(*topology)->view;
     const NodeReplies replies =
         co_await await_callback<NodeReplies>([&](Callback<void(NodeReplies)> on_replies) {
-          ask_nodes(context.write_client, view, erasure_id, std::move(on_replies));
+          request_erasure(context.write_client, view, erasure_id, std::move(on_replies));
         });
     waits = format_waits(view, replies);
   }

@@ -2,6 +2,7 @@
 #include "embedding/embedder_fault.h"
 #include "gateway/api/json_fields.h"
 #include "gateway/api/routes.h"
+#include "rpc/broadcast_call.h"
 
 namespace driftless {
 namespace {
@@ -73,28 +74,18 @@ Result<FaultPlan> plan_fault(const std::string& body, const ClusterView& view) {
   return plan;
 }
 
-// Used on the cluster loop only.
-struct FaultProgress {
-  HttpResponder respond;
-  size_t pending_count = 0;
+Result<std::string> format_fault_reply(const RepliesByName<proto::FaultResponse>& replies) {
   json::array target_names;
   uint64_t reembedded_count = 0;
-  std::optional<Error> error;
-
-  void record_reply(const std::string& name, const Result<proto::FaultResponse>& reply) {
-    if (reply) {
-      target_names.emplace_back(name);
-      reembedded_count += reply->reembedded_count();
-    } else {
-      error = {ErrorCode::kUnavailable, fmt::format("{}: {}", name, reply.error().message)};
+  for (const auto& [name, reply] : replies) {
+    if (!reply) {
+      return make_error(ErrorCode::kUnavailable, "{}: {}", name, reply.error().message);
     }
-    if (--pending_count == 0) {
-      respond(error ? make_error_response(*error)
-                    : make_json_response(json::serialize(
-                          json::object{{"targets", target_names}, {"reembedded_count", reembedded_count}})));
-    }
+    target_names.emplace_back(name);
+    reembedded_count += reply->reembedded_count();
   }
-};
+  return json::serialize(json::object{{"targets", target_names}, {"reembedded_count", reembedded_count}});
+}
 
 void handle_fault(const GatewayContext& context, const ApiRequest& request, HttpResponder respond) {
   const Result<TopologyPointer> topology = context.topology_source.get_topology();
@@ -104,15 +95,14 @@ void handle_fault(const GatewayContext& context, const ApiRequest& request, Http
     respond(make_error_response(plan.error()));
     return;
   }
-  const auto progress =
-      std::make_shared<FaultProgress>(FaultProgress{std::move(respond), plan->targets.size()});
+  AddressesByName targets;
   for (const proto::Member* target : plan->targets) {
-    context.write_client.call<proto::FaultResponse>(
-        target->address(), plan->request, kFaultTimeout,
-        [progress, name = target->name()](const Result<proto::FaultResponse>& reply) {
-          progress->record_reply(name, reply);
-        });
+    targets[target->name()] = target->address();
   }
+  call_peers<proto::FaultResponse>(context.write_client, targets, plan->request, kFaultTimeout,
+                                   [respond = std::move(respond)](const auto& replies) mutable {
+                                     respond(make_json_response(format_fault_reply(replies)));
+                                   });
 }
 
 }  // namespace

@@ -19,6 +19,7 @@ void add_selection_routes(Router& router, const GatewayContext& context);
 // Cluster state, metrics and health probes.
 void add_status_routes(Router& router, const GatewayContext& context, ControlClient& control_client,
                        const KeyCache& keys);
+void add_admin_routes(Router& router, ControlClient& control_client);
 void add_key_routes(Router& router, KeyCache& keys);
 void add_fault_routes(Router& router, const GatewayContext& context);
 // The dashboard and /openapi.json. They hold no data, and so need no API key.

@@ -136,7 +136,7 @@ class DocumentWrite {
   }
 
   Task<Status> write_next_passages() {
-    const uint32_t shard_count = context_.topology_source.get_topology().value()->shards.size();
+    const uint32_t shard_count = context_.topology_source.get_shard_count();
     std::vector<PendingPassage> passages;
     Result<BulkPlan> plan = co_await run_sized_work(context_, kMaxStepBytes, [&] {
       const WriteOrigin origin{.caller = {.mandatory_filter = request_.caller.mandatory_filter}};

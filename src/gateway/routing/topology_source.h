@@ -19,6 +19,8 @@ class TopologySource {
   void update(const ClusterViewPointer& view, bool is_controller_connected);
   // Fails with kUnavailable until a view with shards has arrived.
   [[nodiscard]] Result<TopologyPointer> get_topology() const;
+  // Requires that get_topology() has succeeded once.
+  uint32_t get_shard_count() const { return get_topology().value()->shards.size(); }
   void request_refresh() const { request_refresh_(); }
 
  private:

@@ -1,6 +1,6 @@
 #include "gateway/search/search_driver.h"
 
-#include "common/hash.h"
+#include "common/random_id.h"
 #include "gateway/search/search_metrics.h"
 #include "search/scan_codec.h"
 
@@ -31,7 +31,7 @@ SearchDriver::SearchDriver(const GatewayContext& context, EventLoop& loop, RpcCl
       loop_(loop),
       client_(client),
       objective_(options.objective),
-      first_scan_id_(hash_bytes(generate_random_bytes(sizeof(uint64_t)))),
+      first_scan_id_(generate_random_id()),
       coordinator_(options) {}
 
 void SearchDriver::submit(SearchJob job, SearchCallback on_finished) {

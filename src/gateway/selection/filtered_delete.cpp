@@ -16,7 +16,7 @@ constexpr size_t kMaxAuditLineBytes = size_t{1} << 20;
 }  // namespace
 
 Task<Status> FilteredDelete::delete_matches(const std::string& filter, const Predicate& is_deletable) {
-  const size_t shard_count = context_.topology_source.get_topology().value()->shards.size();
+  const size_t shard_count = context_.topology_source.get_shard_count();
   const PageVisitor delete_page = [&](ShardId shard, const proto::SelectResponse& page) {
     std::vector<std::string_view> ids;
     for (const proto::SelectedPassage& match : page.passages()) {

@@ -17,7 +17,7 @@ constexpr size_t kPassagesPerFetchRound = 250;
 Task<Result<PassagePage>> select_page(const GatewayContext& context, const std::string& filter,
                                       const std::string& after_id, uint32_t limit) {
   // IDs are hashed to shards, so a shard's share of the page hardly ever exceeds this bound.
-  const double mean_count = (limit + 1.0) / context.topology_source.get_topology().value()->shards.size();
+  const double mean_count = (limit + 1.0) / context.topology_source.get_shard_count();
   const uint32_t shard_limit = std::min<uint32_t>(limit + 1, mean_count + 6 * std::sqrt(mean_count) + 6);
   std::vector<proto::SelectedPassage> matches;
   std::optional<std::string> last_complete_id;  // Some shard may have unreported matches after it.

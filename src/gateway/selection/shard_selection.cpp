@@ -62,7 +62,7 @@ Task<Status> visit_shards(const GatewayContext& context, size_t max_concurrency,
   const auto executor = co_await boost::asio::this_coro::executor;
   co_return co_await await_callback<Status>([&](Callback<void(Status)> on_done) {
     const auto queue = std::make_shared<ShardQueue>();
-    queue->shard_count = context.topology_source.get_topology().value()->shards.size();
+    queue->shard_count = context.topology_source.get_shard_count();
     queue->running_count = std::min<size_t>(max_concurrency, queue->shard_count);
     queue->on_done = std::move(on_done);
     for (size_t remaining_count = queue->running_count; remaining_count > 0; --remaining_count) {

@@ -81,10 +81,8 @@ class BulkSender:
             batch_errors, is_complete = self._send_batch(batch)
             submitted_count += len(batch.ids)
             errors += batch_errors
-            if (
-                not is_complete
-            ):  # A later write of the same ID must not overtake one whose outcome is unknown.
-                break
+            if not is_complete:
+                break  # A later write of the same ID must not overtake one whose outcome is unknown.
         if errors:
             raise BulkError(submitted_count, errors)
         return submitted_count
