@@ -71,3 +71,8 @@ In about one simulator seed in 10,000, a dead node's heartbeat was delayed acros
 inherited configuration. A stale replica became the primary of a huge epoch. The replicas with the newer writes refused to truncate them, so
 nothing was lost, but the shard stayed down. A report now confirms only if it names the current term. That adds at most one heartbeat
 interval before a new term changes a shard.
+
+## A view behind its log
+
+One seed in 50,000 moved a shard within the 20 ms that the `view` files lagged, cut all power, and restored etcd. The shard then waited for a
+newer snapshot. A node now syncs its view before it logs the first entry of an epoch.

@@ -17,13 +17,25 @@ the apply. On one shard of 5 million passages, p99 rose from 25–30 ms to 43–
 | Read leases | Rejected: safety would depend on clocks. |
 | **Acknowledge a write only once every in-sync replica has indexed it** | Chosen |
 
-A search has to see only acknowledged writes, while the old fence guaranteed every *applied* one. A write already waited for every
+A write already waited for every
 in-sync member's fsync, and with three replicas a backup starts to apply half a round trip before the primary does. So the added wait
-is the slowest apply instead of the primary's own, and no message is added. [replication.md](../docs/replication.md#reads) has the
+is the slowest apply instead of the primary's own. [replication.md](../docs/replication.md#reads) has the
 proof. Gets keep the stronger fence, so they stay linearizable.
 
 The cost: a member whose apply hangs now delays acknowledgements at once, and not only after 128 entries. Its timeout went from 10 s
 to 5 s, which is within a write's deadline.
+
+## The first version was wrong
+
+It assumed that a search has to see only acknowledged writes. But a get or a search can reveal a write before its acknowledgement, and a
+delete by filter is acknowledged on the strength of a read. An independent audit found deleted passages that reappeared in 14 to 58 of 150
+rounds beside bulk writes. The simulator had missed it, because its check had been weakened along with the design.
+
+| Repair | Verdict |
+|---|---|
+| Every read writes its position back with its fence | Not built. In a burst, replicas differ by an entry most of the time, so most scans would be repeated. |
+| Every read waits until all in-sync members have its position | Not built. A dead member would stop reads until its eviction. |
+| **Wait for that, and write back only after a delay** | Chosen. The wait runs beside the scan. The primary sends one more small message per batch and member. |
 
 ## What the proof needed
 
@@ -39,8 +51,9 @@ entries precede the no-op.
 
 ## Evidence
 
-In the replication simulator, with a write every 300 µs on disks that take up to 40 ms, every scan is confirmed within 5 ms and none is
-repeated. Through the loss of the primary, the slowest takes under 15 ms. Without each condition, this many of 400 seeds have a stale scan:
+In the replication simulator, with a write every 300 µs and fsyncs of 40 ms, every scan may reply within 5 ms and none is repeated. With
+applies that lag by up to 20 ms, the slowest waits 11 ms and 5 of 3,300 are repeated. Through the loss of the primary, the slowest waits under
+15 ms. In the first version, without each condition, this many of 400 seeds have a stale scan:
 
 | Removed | Seeds |
 |---|---|

@@ -165,16 +165,17 @@ void PassageService::handle_get(proto::GetRequest request, Responder<proto::GetR
     respond(tl::unexpected(status.error()));
     return;
   }
-  driver->fence([this, id = std::move(*request.mutable_id()),
-                 respond = std::move(respond)](Result<ReplicaDataPointer> data) mutable {
-    if (!data) {
-      respond(tl::unexpected(data.error()));
-      return;
-    }
-    submit_read<proto::GetResponse>(std::move(respond), [data = std::move(*data), id = std::move(id)] {
-      return read_passage(*data, id);
-    });
-  });
+  driver->fence(
+      [this, id = std::move(*request.mutable_id()),
+       respond = driver->withhold_until_stable(std::move(respond))](Result<ReplicaDataPointer> data) mutable {
+        if (!data) {
+          respond(tl::unexpected(data.error()));
+          return;
+        }
+        submit_read<proto::GetResponse>(std::move(respond), [data = std::move(*data), id = std::move(id)] {
+          return read_passage(*data, id);
+        });
+      });
 }
 
 }  // namespace driftless

@@ -8,6 +8,12 @@
 #include "common/random_id.h"
 
 namespace driftless {
+namespace {
+
+// Usually long enough for all replicas to apply an entry. An earlier write-back would make them repeat scans.
+constexpr std::chrono::milliseconds kWriteBackDelay{5};
+
+}  // namespace
 
 void ReplicaDriver::open() {
   environment_.maintenance_pool.submit([this, self = shared_from_this()] {
@@ -155,6 +161,27 @@ void ReplicaDriver::fence(FenceCallback on_fenced) {
            [this, on_fenced = std::move(on_fenced)](Result<ValidState> state) mutable {
              on_fenced(state.map([this](ValidState) { return data_; }));
            });
+}
+
+void ReplicaDriver::post_stability_wait(Callback<void(Status)> on_stable) {
+  environment_.loop.post([self = shared_from_this(), on_stable = std::move(on_stable)]() mutable {
+    self->wait_until_stable(ReadKind::kLinearizable, kWriteBackDelay, std::move(on_stable));
+  });
+}
+
+void ReplicaDriver::wait_until_stable(ReadKind kind, Duration write_back_delay,
+                                      Callback<void(Status)> on_stable) {
+  if (!is_running()) {
+    on_stable(
+        make_error(ErrorCode::kUnavailable, "the replica of shard {} has stopped", to_underlying(shard_)));
+  } else if (const auto position = reads_.wait_until_stable(*replica_, kind, std::move(on_stable))) {
+    environment_.loop.post_after(write_back_delay, [weak_self = weak_from_this(), position] {
+      if (const auto self = weak_self.lock(); self && self->is_running()) {
+        self->replica_->write_back(*position);
+        self->schedule_actions();
+      }
+    });
+  }
 }
 
 void ReplicaDriver::add_read(ReadKind kind, PendingReads::ReadCallback on_fenced) {

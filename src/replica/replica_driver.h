@@ -11,6 +11,7 @@
 #include "replica/replica_data.h"
 #include "replication/pending_reads.h"
 #include "replication/pending_writes.h"
+#include "rpc/server.h"
 
 namespace driftless {
 
@@ -68,6 +69,18 @@ class ReplicaDriver : public std::enable_shared_from_this<ReplicaDriver> {
   void fence(FenceCallback on_fenced);
   // For a scan that starts on get_data() now. After a success, get_data() is not null.
   void fence_scan(PendingReads::ReadCallback on_fenced) { add_read(ReadKind::kScan, std::move(on_fenced)); }
+  // See PendingReads. A lagging replica delays on_stable by about write_back_delay at most.
+  void wait_until_stable(ReadKind kind, Duration write_back_delay, Callback<void(Status)> on_stable);
+  // For a read after fence(). The returned responder may be called on any thread.
+  template <typename Response>
+  Responder<Response> withhold_until_stable(Responder<Response> respond) {
+    return [self = shared_from_this(), respond = std::move(respond)](Result<Response> response) mutable {
+      self->post_stability_wait(
+          [response = std::move(response), respond = std::move(respond)](Status status) mutable {
+            respond(status.and_then([&] { return std::move(response); }));
+          });
+    };
+  }
   // Asks all peers for the fences that still lack a majority.
   void broadcast_fences();
   Duration get_fence_stall_duration(TimePoint now) const { return reads_.get_stall_duration(now); }
@@ -113,6 +126,7 @@ class ReplicaDriver : public std::enable_shared_from_this<ReplicaDriver> {
   void close_data(Callback<void()> on_closed);
 
   void propose_queued_writes();
+  void post_stability_wait(Callback<void(Status)> on_stable);
   void add_read(ReadKind kind, PendingReads::ReadCallback on_fenced);
 
   ReplicaEnvironment& environment_;
@@ -121,6 +135,7 @@ class ReplicaDriver : public std::enable_shared_from_this<ReplicaDriver> {
   std::shared_ptr<ShardLog> log_;
   ReplicaDataPointer data_;
   std::optional<ReplicaRole> vector_role_;  // The last one passed to data_.
+  Epoch logged_epoch_{};                    // Of the last log write.
   bool is_stopped_ = false;
   bool has_pending_actions_ = false;
   bool is_purging_ = false;

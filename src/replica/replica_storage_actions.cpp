@@ -77,8 +77,20 @@ void ReplicaDriver::finish_storage_action(Callback<void()> on_finished) {
 
 void ReplicaDriver::write_log(LogSlice slice) {
   ++storage_action_count_;
+  // After a restore of etcd, only the stored view tells the members of an epoch that the log holds.
+  const Epoch epoch{slice.entries.back()->epoch()};
+  const bool is_new_epoch = std::exchange(logged_epoch_, epoch) != epoch;
+  if (is_new_epoch) {
+    environment_.view_store.record_configuration(replica_->get_configuration());
+  }
   environment_.storage->log_writer.submit(
-      [log = log_, slice = std::move(slice)] { return log->write_entries(slice); },
+      [&environment = environment_, is_new_epoch, log = log_, slice = std::move(slice)] {
+        const Status status = is_new_epoch ? environment.view_store.sync() : Status();
+        if (!status) {
+          environment.on_failure(status.error());
+        }
+        return status.and_then([&] { return log->write_entries(slice); });
+      },
       [this, self = shared_from_this()] { finish_storage_action([this] { replica_->on_log_written(); }); });
 }
 

@@ -70,13 +70,14 @@ void SelectionService::handle_request(proto::SelectRequest request,
     respond(tl::unexpected(admission.error()));
     return;
   }
-  driver->fence([this, deadline, request = std::move(request), memory = std::move(memory),
-                 respond = std::move(respond)](Result<ReplicaDataPointer> data) mutable {
-    pool_.submit([deadline, data = std::move(data), request = std::move(request), memory = std::move(memory),
-                  respond = std::move(respond)]() mutable {
-      respond(data ? select_passages(**data, request, deadline) : tl::unexpected(data.error()));
-    });
-  });
+  driver->fence(
+      [this, deadline, request = std::move(request), memory = std::move(memory),
+       respond = driver->withhold_until_stable(std::move(respond))](Result<ReplicaDataPointer> data) mutable {
+        pool_.submit([deadline, data = std::move(data), request = std::move(request),
+                      memory = std::move(memory), respond = std::move(respond)]() mutable {
+          respond(data ? select_passages(**data, request, deadline) : tl::unexpected(data.error()));
+        });
+      });
 }
 
 }  // namespace driftless

@@ -30,20 +30,28 @@ bool is_activated(const proto::ShardConfiguration& configuration) {
   return configuration.epoch() != 0 && configuration.activated().epoch() == configuration.epoch();
 }
 
+bool admits_no_member(const MemberList& previous, const MemberList& next) {
+  const auto count_voters = [](const MemberList& members) {
+    return std::ranges::count_if(members, &proto::ShardMember::is_voter);
+  };
+  return count_voters(previous) == count_voters(next) && std::ranges::all_of(next, [&](const auto& member) {
+           const auto* earlier = find_member(previous, member.node());
+           return member.is_in_sync() ? is_in_sync(previous, member.node(), member.incarnation())
+                                      : !member.is_voter() || (earlier != nullptr && earlier->is_voter());
+         });
+}
+
 bool is_eviction_pending(const proto::ShardConfiguration& configuration) {
   const MemberList& activated_members = configuration.activated().members();
   bool has_evicted_member = false;
   for (const auto& previous : activated_members) {
     const auto* member = find_member(configuration.members(), previous.node());
-    if (member == nullptr || member->is_voter() != previous.is_voter()) {
+    if (member == nullptr) {
       return false;
     }
     has_evicted_member |= previous.is_in_sync() && !member->is_in_sync();
   }
-  return has_evicted_member && std::ranges::all_of(configuration.members(), [&](const auto& member) {
-           return !member.is_in_sync() ||
-                  is_serving_member(configuration, member.node(), member.incarnation());
-         });
+  return has_evicted_member && admits_no_member(activated_members, configuration.members());
 }
 
 bool is_dropped_by(LogPoint applied, const proto::LogPoint& recovery) {

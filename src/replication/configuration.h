@@ -19,6 +19,9 @@ bool is_in_sync(const MemberList& members, std::string_view node, Incarnation in
 // Returns the size of a majority of the voters.
 size_t compute_majority(const MemberList& members);
 
+// Whether next has the same voters as previous, and only in-sync incarnations that previous has too.
+bool admits_no_member(const MemberList& previous, const MemberList& next);
+
 // Whether the current epoch is activated, so that writes commit.
 bool is_activated(const proto::ShardConfiguration& configuration);
 

@@ -5,6 +5,7 @@
 namespace driftless {
 namespace {
 
+constexpr LogPosition kMaxPosition{std::numeric_limits<uint64_t>::max()};
 constexpr size_t kMaxReadCount = 20'000;
 // A read that arrives within this long after a failed fence continues the stall.
 constexpr Duration kFailureRetention = std::chrono::seconds(1);
@@ -31,6 +32,28 @@ void PendingReads::add_read(Replica& replica, ReadKind kind, TimePoint now, Read
                                 std::move(on_finished)});
 }
 
+std::optional<LogPosition> PendingReads::wait_until_stable(const Replica& replica, ReadKind kind,
+                                                           Callback<void(Status)> on_stable) {
+  const ReplicaStatus status = replica.get_status();
+  // The index and the store change on other threads, before the Replica hears of it.
+  const LogPosition position = kind == ReadKind::kScan ? status.applied_position : status.applying_position;
+  if (!status.is_serving) {
+    on_stable(make_error(ErrorCode::kUnavailable, "the replica was evicted during the read"));
+  } else if (position <= status.stable_position) {
+    on_stable({});
+  } else {
+    unstable_reads_.emplace(position, std::move(on_stable));
+    return position;
+  }
+  return std::nullopt;
+}
+
+void PendingReads::release_through(LogPosition last_position, const Status& status) {
+  while (!unstable_reads_.empty() && unstable_reads_.begin()->first <= last_position) {
+    unstable_reads_.extract(unstable_reads_.begin()).mapped()(status);
+  }
+}
+
 void PendingReads::finish_through(std::deque<Read>& reads, FenceId last_fence,
                                   const Result<ValidState>& outcome) {
   while (!reads.empty() && reads.front().fence <= last_fence) {
@@ -41,11 +64,13 @@ void PendingReads::finish_through(std::deque<Read>& reads, FenceId last_fence,
 }
 
 void PendingReads::finish_reads(const ReplicaActions& actions, TimePoint now) {
+  release_through(actions.stable_position, {});
   if (actions.failed_fence != 0) {
-    failure_time_ = now;
+    failure_time_ = unconfirmed_reads_.empty() ? failure_time_ : now;
     const auto error = make_error(ErrorCode::kUnavailable, "no majority of the shard confirmed the read");
     finish_through(confirmed_reads_, actions.failed_fence, error);
     finish_through(unconfirmed_reads_, actions.failed_fence, error);
+    release_through(kMaxPosition, error);
   }
   if (actions.confirmed_fence > actions.failed_fence) {
     failure_time_.reset();
@@ -54,7 +79,7 @@ void PendingReads::finish_reads(const ReplicaActions& actions, TimePoint now) {
   while (!unconfirmed_reads_.empty() && unconfirmed_reads_.front().fence <= actions.confirmed_fence) {
     Read read = std::move(unconfirmed_reads_.front());
     unconfirmed_reads_.pop_front();
-    if (read.scanned_position && *read.scanned_position >= actions.admission_position) {
+    if (read.scanned_position && *read.scanned_position >= actions.min_scanned_position) {
       read.on_finished(ValidState::kInitial);
     } else {
       confirmed_reads_.push_back(std::move(read));
@@ -64,6 +89,7 @@ void PendingReads::finish_reads(const ReplicaActions& actions, TimePoint now) {
 }
 
 void PendingReads::fail_reads(const Error& error) {
+  release_through(kMaxPosition, tl::unexpected(error));
   for (std::deque<Read>* reads : {&confirmed_reads_, &unconfirmed_reads_}) {
     finish_through(*reads, std::numeric_limits<FenceId>::max(), tl::unexpected(error));
   }

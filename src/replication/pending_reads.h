@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <optional>
 
 #include "replication/replica.h"
@@ -11,7 +12,7 @@ namespace driftless {
 enum class ReadKind : uint8_t {
   // Follows its fence, and sees every entry that any replica applied before it began.
   kLinearizable,
-  // Runs beside its fence, and sees every write that was acknowledged before it began.
+  // Runs beside its fence, and sees every write that was acknowledged or read before it began.
   kScan,
 };
 
@@ -28,6 +29,10 @@ class PendingReads {
 
   // Starts a fence. on_finished runs once, in this call if the read is refused.
   void add_read(Replica& replica, ReadKind kind, TimePoint now, ReadCallback on_finished);
+  // Call it after a read has taken its data, and reply only after on_stable, so that no later scan sees less.
+  // If on_stable has not run yet, returns the position to pass to Replica::write_back() after a short delay.
+  [[nodiscard]] std::optional<LogPosition> wait_until_stable(const Replica& replica, ReadKind kind,
+                                                             Callback<void(Status)> on_stable);
   // Pass it every result of Replica::take_actions().
   void finish_reads(const ReplicaActions& actions, TimePoint now);
   void fail_reads(const Error& error);
@@ -43,10 +48,12 @@ class PendingReads {
   };
 
   static void finish_through(std::deque<Read>& reads, FenceId last_fence, const Result<ValidState>& outcome);
+  void release_through(LogPosition last_position, const Status& status);
 
   // Both by ascending fence.
   std::deque<Read> unconfirmed_reads_;
   std::deque<Read> confirmed_reads_;
+  std::multimap<LogPosition, Callback<void(Status)>> unstable_reads_;
   TimePoint stall_start_time_;
   std::optional<TimePoint> failure_time_;  // Set until the next confirmation.
 };

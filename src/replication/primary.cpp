@@ -122,6 +122,8 @@ void Primary::collect_requests(ReplicaActions& actions) {
     }
     if (member.is_probe_due || needs_positions(member)) {
       add_request(member, {}, actions);
+    } else if (member.is_in_sync && member.sent_stable_position < quorum_.get_stable_position()) {
+      add_message(member, actions);
     }
   }
 }
@@ -150,10 +152,15 @@ bool Primary::needs_positions(const Member& member) const {
   return !can_publish && member.sent_published_position < quorum_.get_published_position();
 }
 
-void Primary::add_request(Member& member, const LogSlice& batch, ReplicaActions& actions) {
+proto::ReplicationMessage& Primary::add_message(Member& member, ReplicaActions& actions) {
   auto& message = actions.messages.emplace_back(OutgoingMessage{.node = member.node}).message;
   message.set_receiver_incarnation(member.incarnation);
-  auto& request = *message.mutable_append_request();
+  member.sent_stable_position = quorum_.get_stable_position();
+  return message;
+}
+
+void Primary::add_request(Member& member, const LogSlice& batch, ReplicaActions& actions) {
+  auto& request = *add_message(member, actions).mutable_append_request();
   request.set_previous_position(to_underlying(member.sent_position));
   request.set_previous_epoch(to_underlying(log_.get_point(member.sent_position).epoch));
   request.set_trimmed_position(to_underlying(log_.get_trimmed_point().position));

@@ -55,6 +55,7 @@ class Primary {
     uint64_t generation = 1;
     LogPosition sent_committed_position{};
     LogPosition sent_published_position{};
+    LogPosition sent_stable_position{};
     bool is_probe_due = false;
     // No entries are sent until the member confirms that it holds sent_position.
     bool is_probing = false;
@@ -70,6 +71,8 @@ class Primary {
   void handle_rejection(Member& member, const proto::AppendRejection& rejection);
   void stream_entries(Member& member, ReplicaActions& actions);
   bool needs_positions(const Member& member) const;
+  // The message has only the header, and so gets no response.
+  proto::ReplicationMessage& add_message(Member& member, ReplicaActions& actions);
   void add_request(Member& member, const LogSlice& batch, ReplicaActions& actions);
   bool is_prepared() const { return compute_replicated_position() >= no_op_position_; }
   bool is_stalled(const Member& member) const;

@@ -67,6 +67,23 @@ void ReadQuorum::reset_positions(LogPosition position) {
   published_position_ = position;
 }
 
+void ReadQuorum::raise_stable_position(LogPosition position) {
+  stable_position_ = std::max(stable_position_, position);
+}
+
+void ReadQuorum::raise_served_position(LogPosition position) {
+  served_position_ = std::max(served_position_, position);
+  raise_stable_position(compute_majority_value(&Peer::served_position, served_position_));
+}
+
+void ReadQuorum::write_back(LogPosition position) {
+  if (is_member_ && position > std::max(stable_position_, write_back_position_)) {
+    write_back_position_ = position;
+    is_retransmission_due_ = true;
+    raise_served_position(position);
+  }
+}
+
 void ReadQuorum::observe_message(const std::string& sender_node, const proto::ReplicationMessage& message) {
   const auto peer = std::find_if(peers_.begin(), peers_.end(), [&](const Peer& candidate) {
     return candidate.incarnation == message.sender_incarnation() && candidate.node == sender_node;
@@ -78,6 +95,9 @@ void ReadQuorum::observe_message(const std::string& sender_node, const proto::Re
   peer->committed_position = std::max(peer->committed_position, LogPosition{message.committed_position()});
   raise_published_position(LogPosition{message.published_position()});
   raise_committed_position(LogPosition{message.committed_position()});
+  peer->served_position = std::max(peer->served_position, LogPosition{message.served_position()});
+  raise_served_position(peer->served_position);
+  raise_stable_position(LogPosition{message.stable_position()});
   if (message.has_fence_response()) {
     peer->confirmed_fence = std::max(peer->confirmed_fence, message.fence_response().round());
     if (peer->confirmed_fence > confirmed_fence_) {
@@ -114,9 +134,8 @@ void ReadQuorum::confirm_fences() {
 }
 
 void ReadQuorum::fail_fences() {
-  if (started_fence_ > confirmed_fence_ || !confirmed_fences_.empty()) {
-    unreported_failed_fence_ = started_fence_;
-  }
+  unreported_failed_fence_ = started_fence_;
+  write_back_position_ = {};
   sent_fence_ = started_fence_;
   confirmed_fence_ = started_fence_;
   confirmed_fences_.clear();
@@ -124,7 +143,7 @@ void ReadQuorum::fail_fences() {
 }
 
 bool ReadQuorum::is_waiting_for_peers() const {
-  return confirmed_fence_ < sent_fence_ ||
+  return confirmed_fence_ < sent_fence_ || write_back_position_ > stable_position_ ||
          (!confirmed_fences_.empty() && confirmed_fences_.back().position > published_position_);
 }
 

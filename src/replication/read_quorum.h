@@ -35,6 +35,12 @@ class ReadQuorum {
   // Sets both positions after a snapshot has replaced the log.
   void reset_positions(LogPosition position);
 
+  // A position is stable once it is visible on every in-sync member, or a majority knows that it is served.
+  LogPosition get_stable_position() const { return stable_position_; }
+  LogPosition get_served_position() const { return served_position_; }
+  void raise_stable_position(LogPosition position);
+  void write_back(LogPosition position);
+
   // Takes the positions and the fence response of any message. It ignores other epochs and non-members.
   void observe_message(const std::string& sender_node, const proto::ReplicationMessage& message);
 
@@ -50,6 +56,7 @@ class ReadQuorum {
     std::string node;
     Incarnation incarnation = 0;
     LogPosition committed_position{};
+    LogPosition served_position{};
     FenceId confirmed_fence = 0;
   };
 
@@ -62,8 +69,9 @@ class ReadQuorum {
   // Returns the highest value of field that a majority has reached, given that this replica has own_value.
   template <typename Value>
   Value compute_majority_value(Value Peer::*field, Value own_value) const;
-  // Whether a fence lacks a majority, or its position is not published.
+  // Whether a fence lacks a majority, or a position is not published or not written back.
   bool is_waiting_for_peers() const;
+  void raise_served_position(LogPosition position);
   void confirm_fences();
   void fail_fences();
 
@@ -76,6 +84,9 @@ class ReadQuorum {
   // published_position_ <= committed_position_.
   LogPosition committed_position_;
   LogPosition published_position_;
+  LogPosition stable_position_{};
+  LogPosition served_position_{};
+  LogPosition write_back_position_{};  // That of this replica's own reads.
 
   // The fences up to confirmed_fence_ have a majority or have failed.
   // confirmed_fence_ <= sent_fence_ <= started_fence_.

@@ -121,6 +121,8 @@ class Replica::State {
 
   void broadcast_fences() { quorum_.broadcast_fences(); }
 
+  void write_back(LogPosition position) { quorum_.write_back(position); }
+
   void on_log_written() { log_.on_written(); }
   void on_log_read(LogSlice slice) { log_.on_read(std::move(slice)); }
 
@@ -152,6 +154,7 @@ class Replica::State {
     if (primary_) {
       primary_->update_own_progress(visible_position_);
       actions.acknowledged_position = primary_->compute_acknowledged_position();
+      quorum_.raise_stable_position(actions.acknowledged_position);
       if (proposed_position_ <= actions.acknowledged_position) {
         proposed_position_.reset();
       }
@@ -166,7 +169,8 @@ class Replica::State {
       actions.snapshot_source = configuration_.primary();
     }
     quorum_.collect_actions(visible_position_, actions);
-    actions.admission_position = admission_position_;
+    actions.min_scanned_position = std::max(admission_position_, quorum_.get_served_position());
+    actions.stable_position = quorum_.get_stable_position();
     if (primary_) {
       primary_->collect_requests(actions);
     } else if (secondary_) {
@@ -211,7 +215,9 @@ class Replica::State {
                 find_member(configuration_.activated().members(), node_) == nullptr && !has_forked_log(),
             .last_position = log_.get_last_position(),
             .applied_position = applied_position_,
-            .visible_position = visible_position_};
+            .visible_position = visible_position_,
+            .applying_position = applying_position_.value_or(applied_position_),
+            .stable_position = quorum_.get_stable_position()};
   }
 
   const proto::ShardConfiguration& get_configuration() const { return configuration_; }
@@ -230,11 +236,12 @@ class Replica::State {
     return primary_ && !is_activated(configuration_) && (proposed_position_ || is_proposal_window_full());
   }
 
-  // Whether this replica has been in sync from its activated epoch until the next one. Any epoch that was
-  // activated in between has left its no-op in the log.
+  // Whether this replica stays in sync from its activated epoch until the next one, whose majorities
+  // are also majorities now. Any epoch that was activated in between has left its no-op in the log.
   bool is_in_sync_until(const proto::ActivatedEpoch& next) const {
     const LogPosition previous_position{next.position() - 1};
     return quorum_.is_member() && is_in_sync(next.members(), node_, incarnation_) &&
+           admits_no_member(configuration_.activated().members(), next.members()) &&
            previous_position >= log_.get_trimmed_point().position &&
            log_.get_point(previous_position).epoch == Epoch{configuration_.activated().epoch()};
   }
@@ -322,6 +329,8 @@ class Replica::State {
     message.set_activated_epoch(configuration_.activated().epoch());
     message.set_committed_position(to_underlying(quorum_.get_committed_position()));
     message.set_published_position(to_underlying(quorum_.get_published_position()));
+    message.set_stable_position(to_underlying(quorum_.get_stable_position()));
+    message.set_served_position(to_underlying(quorum_.get_served_position()));
     const auto peer = informed_peers_.find(outgoing.node);
     if (peer == informed_peers_.end() || peer->second != message.receiver_incarnation()) {
       *message.mutable_configuration() = configuration_;
@@ -366,8 +375,8 @@ class Replica::State {
   std::optional<LogPosition> applying_position_;
   // At most applied_position_.
   LogPosition visible_position_;
-  // The no-op of an epoch since which this replica has been in sync. No later write is acknowledged before it
-  // is visible here.
+  // The no-op of an epoch since which this replica has been in sync, and none was admitted. No later write is
+  // acknowledged before it is visible here.
   LogPosition admission_position_{};
   // The last proposal, until it is acknowledged.
   std::optional<LogPosition> proposed_position_;
@@ -410,6 +419,10 @@ Result<FenceId> Replica::start_fence(FenceWidth width) {
 
 void Replica::broadcast_fences() {
   state_->broadcast_fences();
+}
+
+void Replica::write_back(LogPosition position) {
+  state_->write_back(position);
 }
 
 void Replica::on_log_written() {

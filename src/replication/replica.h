@@ -27,6 +27,9 @@ struct ReplicaStatus {
   LogPosition last_position{};
   LogPosition applied_position{};
   LogPosition visible_position{};
+  // Includes the apply in progress, whose effects the store may already show.
+  LogPosition applying_position{};
+  LogPosition stable_position{};
 };
 
 // Not thread-safe. No method blocks or calls back. After any call or batch of calls, the driver calls
@@ -60,6 +63,9 @@ class Replica {
   [[nodiscard]] Result<FenceId> start_fence(FenceWidth width = FenceWidth::kAllPeers);
   // Asks all peers if a fence lacks a majority. Without this call, that happens after two ticks.
   void broadcast_fences();
+  // Makes an applied position stable without waiting for a lagging member, which then has to repeat its
+  // scans. If no majority responds, all fences fail.
+  void write_back(LogPosition position);
 
   // Completions of the storage actions.
   void on_log_written();

@@ -57,14 +57,16 @@ struct ReplicaActions {
   // its Replica, since all applied state is committed.
   std::optional<std::string> snapshot_source;
 
-  // These four are for PendingReads. Each fence stands for all earlier ones too, and failure comes first.
+  // These five are for PendingReads. Each fence stands for all earlier ones too, and failure comes first.
   FenceId failed_fence = 0;
-  // A majority has ruled out a later epoch. If the log was visible up to admission_position when the fence
-  // started, so was every write that had been acknowledged by then.
+  // A majority has ruled out a later epoch. If the log was visible up to min_scanned_position when the
+  // fence started, so was every entry that had been stable by then.
   FenceId confirmed_fence = 0;
-  LogPosition admission_position{};
+  LogPosition min_scanned_position{};
   // Every entry that any replica had applied when the fence started is visible now.
   FenceId completed_fence = 0;
+  // Every valid scan that starts from now on, on any replica, sees the log up to here.
+  LogPosition stable_position{};
 
   // These two are for PendingWrites. The log is visible up to this position on every in-sync member.
   LogPosition acknowledged_position{};

@@ -52,7 +52,13 @@ check_removal "indexing before a secondary reports an entry as visible"
 replace_text replication/primary.cpp 'position >= no_op_position_ ?' 'true ?'
 check_removal "published eviction before an acknowledgement without the evicted member"
 
-replace_text replication/pending_reads.cpp '*read.scanned_position >= actions.admission_position' 'true'
+replace_text replication/pending_reads.cpp 'position <= status.stable_position' 'true'
+check_removal "stable position before a read's reply"
+
+replace_text replication/replica.cpp 'std::max(admission_position_, quorum_.get_served_position())' 'admission_position_'
+check_removal "repeating a scan that is behind a written-back position"
+
+replace_text replication/replica.cpp 'std::max(admission_position_,' 'std::max(LogPosition{},'
 check_removal "visible admission before a scan that runs beside its fence"
 
 replace_text replication/log_survey.cpp 'is_in_sync(activated_.members(), node, report->incarnation())' \

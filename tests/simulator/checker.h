@@ -34,6 +34,9 @@ class Checker {
   void record_acknowledgement(LogPosition position) {
     acknowledged_position_ = std::max(acknowledged_position_, position);
   }
+  // The highest position that an acknowledgement or a read has revealed to a client.
+  LogPosition get_revealed_position() const { return std::max(acknowledged_position_, read_position_); }
+  void record_read(LogPosition position) { read_position_ = std::max(read_position_, position); }
 
   // Every replica applies the same entries in the same order, and each request once.
   void check_applied_entry(const std::string& node, const AppliedState& state, const std::string& request_id,
@@ -53,6 +56,7 @@ class Checker {
 
   std::vector<HistoryEntry> history_;
   LogPosition acknowledged_position_{};
+  LogPosition read_position_{};
   std::map<std::string, Version> request_versions_;
 };
 

@@ -24,9 +24,10 @@ class ControlPlane {
   virtual void send_heartbeat(const std::string& node, const std::optional<proto::ReplicaReport>& report) = 0;
   virtual void restart_controller(size_t controller_index) = 0;
 
-  // Called on the node for each configuration that its replica learns. is_removal makes it durable at once.
+  // Called on the node for each configuration that its replica learns. Unless is_synced, it becomes durable
+  // later.
   virtual void store_configuration(const std::string& /*node*/,
-                                   const proto::ShardConfiguration& /*configuration*/, bool /*is_removal*/) {}
+                                   const proto::ShardConfiguration& /*configuration*/, bool /*is_synced*/) {}
   // Returns a function that restores etcd to its present content, or null if that is not modelled.
   virtual std::function<void()> save_etcd_snapshot() { return nullptr; }
 

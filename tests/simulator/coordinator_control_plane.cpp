@@ -82,12 +82,12 @@ class CoordinatorControlPlane : public ControlPlane {
   void restart_controller(size_t controller_index) override { terms_[controller_index].reset(); }
 
   void store_configuration(const std::string& node, const proto::ShardConfiguration& configuration,
-                           bool is_removal) override {
+                           bool is_synced) override {
     Agent& agent = get_agent(node);
     if (agent.stored_view.apply_configuration(configuration)) {
       schedule_view_write(node);
     }
-    if (is_removal) {
+    if (is_synced) {
       durable_views_[node].apply_configuration(configuration);
     }
   }

@@ -166,5 +166,20 @@ TEST_F(Counterexample, slow_disk_in_last_majority_delays_writes_without_stopping
   EXPECT_EQ(Epoch{get_configuration().epoch()}, epoch);
 }
 
+TEST_F(Counterexample, move_survives_an_immediate_power_loss_and_restore_of_etcd) {
+  start_cluster({.node_count = 4, .has_coordinator = true});
+  cluster->run_for(seconds(1));
+  const auto restore_etcd = cluster->get_control_plane().save_etcd_snapshot();
+  cluster->set_desired_nodes({"d", "b", "c"});
+  wait_until([&] { return get_configuration().primary() == "d"; });
+  cut_links_between("d", {"a", "b", "c"});
+  cluster->run_for(milliseconds(4));
+  for (const auto& name : cluster->get_node_names()) {
+    get_node(name).cut_power();
+  }
+  restore_etcd();
+  expect_recovery_with({"initial"});
+}
+
 }  // namespace
 }  // namespace driftless::simulator

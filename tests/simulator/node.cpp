@@ -7,6 +7,17 @@ namespace driftless::simulator {
 namespace {
 
 constexpr uint64_t kTicksPerHeartbeat = 4;
+constexpr std::chrono::milliseconds kWriteBackDelay{5};
+constexpr std::chrono::milliseconds kScanWriteBackDelay{10};
+
+// Returns a function whose second call passes on whether both calls reported success.
+CompletionCallback join_results(CompletionCallback callback) {
+  return [first = std::make_shared<std::optional<bool>>(), callback = std::move(callback)](bool is_success) {
+    if (const std::optional<bool> other = std::exchange(*first, is_success)) {
+      callback(*other && is_success);
+    }
+  };
+}
 
 }  // namespace
 
@@ -228,24 +239,56 @@ void Node::submit_read(CompletionCallback callback, ReadKind kind) {
     const Checker& checker = cluster_.get_checker();
     const bool is_scan = kind == ReadKind::kScan;
     const LogPosition required_position =
-        is_scan ? checker.get_acknowledged_position() : checker.get_applied_position();
+        is_scan ? checker.get_revealed_position() : checker.get_applied_position();
     const LogPosition initial_position = process_->vectors->get_position();
+    // A scan may also see the batch that is being indexed.
+    const LogPosition exposed_position = process_->replica->get_status().applied_position;
+    const CompletionCallback finish_initial =
+        join_results(std::bind_front(&Node::reply_to_read, this, exposed_position, callback));
     process_->reads.add_read(
         *process_->replica, kind, get_time_point(), [=, this](const Result<ValidState>& state) {
-          if (state) {
-            const bool is_initial = *state == ValidState::kInitial;
-            cluster_.get_checker().check_read(
-                name_, disk_.get_current_image().applied,
-                is_initial ? initial_position : process_->vectors->get_position(), required_position);
-            ++cluster_.get_statistics().read_count;
-            cluster_.get_statistics().repeated_scan_count += is_scan && !is_initial ? 1 : 0;
+          if (!state) {
+            callback(false);
+            return;
           }
-          callback(state.has_value());
+          const bool is_initial = *state == ValidState::kInitial;
+          const AppliedState& applied = disk_.get_current_image().applied;
+          cluster_.get_checker().check_read(name_, applied,
+                                            is_initial ? initial_position : process_->vectors->get_position(),
+                                            required_position);
+          if (is_initial) {
+            finish_initial(true);
+            return;
+          }
+          cluster_.get_statistics().repeated_scan_count += is_scan ? 1 : 0;
+          const LogPosition position =
+              is_scan ? process_->replica->get_status().applied_position : applied.point.position;
+          wait_until_stable(kind, std::bind_front(&Node::reply_to_read, this, position, callback));
         });
+    if (is_scan) {
+      wait_until_stable(kind, finish_initial);
+    }
     if (const auto& delay = cluster_.get_options().fence_broadcast_delay; delay && is_scan) {
       schedule_replica_task(*delay, [this] { process_->replica->broadcast_fences(); });
     }
   });
+}
+
+void Node::wait_until_stable(ReadKind kind, CompletionCallback callback) {
+  if (const auto position = process_->reads.wait_until_stable(
+          *process_->replica, kind,
+          [callback = std::move(callback)](const Status& status) { callback(status.has_value()); })) {
+    schedule_replica_task(kind == ReadKind::kScan ? kScanWriteBackDelay : kWriteBackDelay,
+                          [this, position] { process_->replica->write_back(*position); });
+  }
+}
+
+void Node::reply_to_read(LogPosition position, const CompletionCallback& callback, bool is_success) {
+  if (is_success) {
+    cluster_.get_checker().record_read(position);
+    ++cluster_.get_statistics().read_count;
+  }
+  callback(is_success);
 }
 
 void Node::perform_actions() {
@@ -274,6 +317,10 @@ void Node::perform_storage_actions(ReplicaActions& actions) {
     disk_.write_change([point = *actions.log_trim](DiskImage& image) { image.trim_log(point); });
   }
   if (actions.log_write) {
+    if (const Epoch epoch{actions.log_write->entries.back()->epoch()};
+        std::exchange(process_->logged_epoch, epoch) != epoch) {
+      cluster_.get_control_plane().store_configuration(name_, process_->replica->get_configuration(), true);
+    }
     if (actions.is_log_truncated) {
       ++cluster_.get_statistics().truncation_count;
       divergent_image_ = disk_.get_durable_image();
@@ -282,7 +329,7 @@ void Node::perform_storage_actions(ReplicaActions& actions) {
                                     DiskImage& image) { image.write_log(slice, is_truncated); };
     schedule_replica_task(draw_disk_delay() / 4, [this, change] {
       disk_.write_change(change);
-      schedule_replica_task(draw_disk_delay(), [this] {
+      schedule_replica_task(min_sync_delay_ + draw_disk_delay(), [this] {
         disk_.sync_changes();
         process_->replica->on_log_written();
       });

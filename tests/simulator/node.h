@@ -40,6 +40,7 @@ class Node {
   void pause_process();
   void resume_process();
   void set_max_disk_delay(SimulatedTime delay) { max_disk_delay_ = delay; }
+  void set_min_sync_delay(SimulatedTime delay) { min_sync_delay_ = delay; }
   void inject_drift(bool are_vectors_rewritten);
   bool is_verified() const { return process_ && process_->vectors && process_->vectors->is_verified(); }
 
@@ -57,6 +58,7 @@ class Node {
     std::shared_ptr<Vectors> vectors;
     // Zero without a replica.
     Incarnation incarnation = 0;
+    Epoch logged_epoch{};
     PendingWrites writes;
     PendingReads reads;
     // As in the node, one batch is stored while the previous one is indexed.
@@ -76,6 +78,8 @@ class Node {
   void create_replica();
   void delete_replica();
   void send_message(OutgoingMessage outgoing);
+  void wait_until_stable(ReadKind kind, CompletionCallback callback);
+  void reply_to_read(LogPosition position, const CompletionCallback& callback, bool is_success);
   void perform_actions();
   void perform_storage_actions(ReplicaActions& actions);
   void apply_entries(const LogSlice& slice);
@@ -89,6 +93,7 @@ class Node {
   Disk disk_;
   std::optional<DiskImage> divergent_image_;
   SimulatedTime max_disk_delay_ = std::chrono::milliseconds(2);
+  SimulatedTime min_sync_delay_{};
   std::unique_ptr<Process> process_;
   uint64_t start_count_ = 0;
 };

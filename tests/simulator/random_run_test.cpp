@@ -36,16 +36,6 @@ TEST(RandomRun, keeps_all_properties_when_disks_are_declared_lost) {
   }
 }
 
-TEST(RandomRun, declaration_does_not_outlast_the_return_of_its_node) {
-  for (const uint64_t seed : {5008087, 5009291}) {
-    EXPECT_EQ(run_seed(seed, 0, FaultSet::kDeclareLostDisks).violation, "") << seed;
-  }
-}
-
-TEST(RandomRun, heartbeat_from_before_a_restore_of_etcd_confirms_nothing) {
-  EXPECT_EQ(run_seed(5010577, 0, FaultSet::kRestoreEtcd).violation, "");
-}
-
 TEST(RandomRun, replays_identically_from_its_seed) {
   const RunResult first = run_seed(7);
   const RunResult second = run_seed(7);

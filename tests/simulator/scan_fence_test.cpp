@@ -37,13 +37,23 @@ class ScanFence : public Scenario {
 
 TEST_F(ScanFence, write_burst_on_slow_disks_neither_delays_nor_repeats_a_scan) {
   for (const auto& node : cluster->get_node_names()) {
-    get_node(node).set_max_disk_delay(milliseconds(40));
+    get_node(node).set_min_sync_delay(milliseconds(40));
   }
   for (const auto& node : {"a", "c"}) {
     EXPECT_LT(scan_during_burst(node, milliseconds(500)), milliseconds(5));
   }
   EXPECT_GT(cluster->get_checker().get_acknowledged_position(), LogPosition{500});
   EXPECT_EQ(cluster->get_statistics().repeated_scan_count, 0);
+}
+
+TEST_F(ScanFence, slow_applies_cost_one_write_back_and_repeat_few_scans) {
+  for (const auto& node : cluster->get_node_names()) {
+    get_node(node).set_max_disk_delay(milliseconds(40));
+  }
+  for (const auto& node : {"a", "c"}) {
+    EXPECT_LT(scan_during_burst(node, milliseconds(500)), milliseconds(15));
+  }
+  EXPECT_LT(cluster->get_statistics().repeated_scan_count, cluster->get_statistics().read_count / 100);
 }
 
 TEST_F(ScanFence, failover_in_a_burst_costs_one_broadcast_delay_and_repeats_no_scan) {
@@ -69,6 +79,20 @@ TEST_F(ScanFence, write_is_not_acknowledged_while_a_serving_member_has_not_appli
   wait_until([&] { return cluster->get_checker().get_acknowledged_position() == position; });
   EXPECT_TRUE(is_serving("c"));
   EXPECT_FALSE(read_from("c", seconds(2), ReadKind::kScan));
+}
+
+TEST_F(ScanFence, sees_an_unacknowledged_write_that_an_earlier_read_returned) {
+  get_node("c").set_max_disk_delay(milliseconds(800));
+  for (const ReadKind kind : {ReadKind::kLinearizable, ReadKind::kScan}) {
+    const LogPosition position = get_image("a").get_last_position() + 1;
+    get_node("a").submit_write(fmt::format("write {}", position), [](bool) {});
+    wait_until([&] { return get_node("b").get_replica()->get_status().visible_position == position; });
+    ASSERT_TRUE(read_from("b", milliseconds(15), kind));
+    ASSERT_LT(get_node("c").get_replica()->get_status().visible_position, position);
+    ASSERT_TRUE(read_from("c", seconds(1), ReadKind::kScan));
+    EXPECT_EQ(get_node("c").get_replica()->get_status().visible_position, position);
+  }
+  EXPECT_EQ(cluster->get_statistics().repeated_scan_count, 2);
 }
 
 }  // namespace

@@ -29,7 +29,7 @@ class FencedScan : public std::enable_shared_from_this<FencedScan> {
 
  private:
   struct FencedShard : ScannedShard {
-    bool is_pending = false;
+    size_t pending_count = 0;  // Its fence, and the stability of what it scans.
   };
 
   void start_fence(FencedShard& shard) {
@@ -48,32 +48,46 @@ class FencedScan : public std::enable_shared_from_this<FencedScan> {
     }
     acquire_snapshot(shard, *driver);
     if (shard.snapshot) {
-      shard.is_pending = true;
-      ++pending_count_;
+      begin_wait(shard);
       driver->fence_scan([self = shared_from_this(), &shard, driver](const Result<ValidState>& state) {
         self->finish_fence(shard, *driver, state);
       });
     }
   }
 
-  void acquire_snapshot(FencedShard& shard, const ReplicaDriver& driver) const {
+  void acquire_snapshot(FencedShard& shard, ReplicaDriver& driver) {
     shard.vectors = driver.get_data()->vectors;
     shard.snapshot = shard.vectors->acquire_snapshot(space_, context_->queries.size());
+    if (shard.snapshot) {
+      begin_wait(shard);
+      driver.wait_until_stable(ReadKind::kScan, objective_.get_fence_broadcast_delay(),
+                               std::bind_front(&FencedScan::end_wait, shared_from_this(), std::ref(shard)));
+    }
   }
 
-  void finish_fence(FencedShard& shard, const ReplicaDriver& driver, const Result<ValidState>& state) {
+  void finish_fence(FencedShard& shard, ReplicaDriver& driver, const Result<ValidState>& state) {
+    if (!is_confirmed_ && state == ValidState::kCurrent) {
+      has_changed_snapshot_ = true;
+      acquire_snapshot(shard, driver);
+    }
+    end_wait(shard, state.map([](ValidState) {}));
+  }
+
+  void begin_wait(FencedShard& shard) {
+    ++shard.pending_count;
+    ++pending_count_;
+  }
+
+  void end_wait(FencedShard& shard, const Status& status) {
     if (is_confirmed_) {
       return;
     }
-    shard.is_pending = false;
+    --shard.pending_count;
     --pending_count_;
-    if (!state) {
-      shard.snapshot = tl::unexpected(get_exclusion_reason(state.error().code));
-    } else if (*state == ValidState::kCurrent) {
-      acquire_snapshot(shard, driver);
+    if (!status) {
+      shard.snapshot = tl::unexpected(get_exclusion_reason(status.error().code));
+      has_changed_snapshot_ = true;
     }
-    has_changed_snapshot_ |= state != ValidState::kInitial;
-    has_fenced_snapshot_ |= shard.snapshot.has_value();
     confirm_if_ready();
   }
 
@@ -89,7 +103,8 @@ class FencedScan : public std::enable_shared_from_this<FencedScan> {
 
   void broadcast_fences() {
     for (const FencedShard& shard : shards_) {
-      if (ReplicaDriver* driver = host_.find_replica(shard.shard); driver != nullptr && shard.is_pending) {
+      if (ReplicaDriver* driver = host_.find_replica(shard.shard);
+          driver != nullptr && shard.pending_count != 0) {
         driver->broadcast_fences();
       }
     }
@@ -103,12 +118,14 @@ class FencedScan : public std::enable_shared_from_this<FencedScan> {
 
   // A straggler is left out only for the sake of other shards, so a slow network alone excludes nothing.
   void confirm_if_ready() {
-    if (!attempt_ || (pending_count_ != 0 && !(may_abandon_stragglers_ && has_fenced_snapshot_))) {
+    const auto is_ready = [](const FencedShard& shard) { return shard.snapshot && shard.pending_count == 0; };
+    if (!attempt_ ||
+        (pending_count_ != 0 && !(may_abandon_stragglers_ && std::ranges::any_of(shards_, is_ready)))) {
       return;
     }
     is_confirmed_ = true;
     for (FencedShard& shard : shards_) {
-      if (shard.is_pending) {
+      if (shard.pending_count != 0) {
         shard.snapshot = tl::unexpected(proto::EXCLUSION_UNREACHABLE);
         has_changed_snapshot_ = true;
       }
@@ -130,7 +147,6 @@ class FencedScan : public std::enable_shared_from_this<FencedScan> {
   std::shared_ptr<ScanAttempt> attempt_;  // Null until all fences have started.
   size_t pending_count_ = 0;
   bool has_changed_snapshot_ = false;  // Since the start of attempt_.
-  bool has_fenced_snapshot_ = false;
   bool may_abandon_stragglers_ = false;
   bool is_confirmed_ = false;
 };

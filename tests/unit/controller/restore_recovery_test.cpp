@@ -97,6 +97,25 @@ TEST(InheritedEpochTest, next_epoch_exceeds_the_clock_unless_every_replica_has_r
   }
 }
 
+TEST(InheritedEpochTest, heartbeat_from_before_the_term_confirms_nothing) {
+  constexpr uint64_t kTerm = 7;
+  std::vector<proto::StoredRecord> records(1);
+  records[0].mutable_cluster()->set_shard_count(1);
+  Coordinator coordinator({}, kTerm, records);
+  proto::HeartbeatRequest request;
+  request.set_incarnation(1);
+  request.mutable_member()->set_name("a");
+  request.mutable_member()->set_address("a");
+  request.mutable_member()->set_is_alive(true);
+  request.mutable_report()->add_replicas()->mutable_log()->set_incarnation(1);
+  for (const uint64_t term : {kTerm - 1, kTerm}) {
+    request.set_term(term);
+    request.set_sequence(term);
+    ASSERT_TRUE(coordinator.handle_heartbeat(request));
+    EXPECT_EQ(coordinator.get_model().shards[0].reported_nodes.contains("a"), term == kTerm);
+  }
+}
+
 TEST(InheritedEpochTest, waits_for_majority_of_voters_that_could_have_activated_a_later_epoch) {
   ShardState shard{.record = proto::ShardRecord(), .is_epoch_inherited = true, .reported_nodes = {"a", "b"}};
   *shard.record->mutable_configuration()->mutable_activated()->mutable_members() =
