@@ -18,7 +18,7 @@ Key revocation and upgrades walk the same member list, so a new term now also le
 
 ## clang-tidy
 
-It was the largest part of a run. Processor time for `src/gateway/fault_routes.cpp`:
+It was the largest part of a run. Processor time for `src/gateway/api/fault_routes.cpp`:
 
 | Option | Seconds | Verdict |
 |---|---|---|
