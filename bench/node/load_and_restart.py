@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Loads a spliced corpus into one replica, and measures load rate, memory, disk use and restart time.
+"""Loads the mixed corpus into one replica, and measures load rate, size, restart, cold reads and erasure.
 
 The first four of --cores run the node, and the fifth runs the gateway. The loader, the corpus generator, the
 controller and etcd share the rest. The results are printed as one JSON object.
@@ -10,13 +10,17 @@ import json
 import os
 import signal
 import subprocess
+import sys
 import tempfile
 import time
 import urllib.request
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
 NODE_CORE_COUNT = 4
+# One passage in this many is replaced before the erasure: a day's writes at 3 million in 2 billion.
+REPLACEMENT_STRIDE = 667
 
 
 class Cluster:
@@ -87,13 +91,17 @@ def wait_until_idle(pid: int) -> int:
             return peak_kib
 
 
-def measure_load(cluster: Cluster, files: list[Path], count: int) -> dict[str, float]:
-    node, gateway = cluster.get_process("node"), cluster.get_process("gateway")
-    start = time.monotonic()
-    generate = cluster.make_command(cluster.other_cores, "bench", "corpus", "--count", count, *files)
+def load_corpus(cluster: Cluster, corpus_options: list[object]) -> None:
+    generate = cluster.make_command(cluster.other_cores, "bench", "corpus", *corpus_options)
     with subprocess.Popen(generate, stdout=subprocess.PIPE) as generator:
         load = cluster.make_command(cluster.other_cores, "load", "--url", cluster.url, "-")
         subprocess.run(load, stdin=generator.stdout, check=True)
+
+
+def measure_load(cluster: Cluster, corpus_options: list[object], count: int) -> dict[str, float]:
+    node, gateway = cluster.get_process("node"), cluster.get_process("gateway")
+    start = time.monotonic()
+    load_corpus(cluster, corpus_options)
     results = {
         "passages_per_second": count / (time.monotonic() - start),
         "node_microseconds_per_passage": read_processor_seconds(node["pid"]) * 1e6 / count,
@@ -120,12 +128,50 @@ def measure_restart(cluster: Cluster) -> dict[str, float]:
     }
 
 
+def measure_searches(
+    cluster: Cluster, name: str, run_options: list[object], work: Callable[[subprocess.Popen[bytes]], object]
+) -> dict[str, float]:
+    """Calls work with the running load generator, and returns its duration and the searches' latency."""
+    command = cluster.make_command(cluster.other_cores, "bench", "run", "--url", cluster.url, *run_options)
+    with tempfile.TemporaryFile() as report:
+        with subprocess.Popen(command, stdout=report) as generator:
+            time.sleep(8)
+            start = time.monotonic()
+            work(generator)
+            seconds = time.monotonic() - start
+        report.seek(0)
+        (step,) = json.load(report)["steps"]
+    print(name, json.dumps(step), file=sys.stderr)
+    return {f"{name}_seconds": seconds}
+
+
+def measure_cold_reads_and_erasure(
+    cluster: Cluster, corpus_options: list[object], run_options: list[object]
+) -> dict[str, float]:
+    def evict_packs(generator: subprocess.Popen[bytes]) -> None:
+        while generator.poll() is None:
+            for path in cluster.directory.rglob("*.pack"):
+                with open(path, "rb") as pack:
+                    os.posix_fadvise(pack.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+            time.sleep(0.1)
+
+    def erase_passages(_: object) -> None:
+        cluster.run_command(cluster.other_cores, "erase", "--wait", "--url", cluster.url)
+
+    results = measure_searches(cluster, "warm", run_options, subprocess.Popen.wait)
+    results |= measure_searches(cluster, "cold", run_options, evict_packs)
+    load_corpus(cluster, [*corpus_options, "--shards=0", f"--shard-count={REPLACEMENT_STRIDE}"])
+    return results | measure_searches(cluster, "erasure", run_options, erase_passages)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("files", nargs="+", type=Path, help="passage files to splice")
     parser.add_argument("--count", type=int, default=5_000_000)
     parser.add_argument("--binary", type=Path, default=Path("build/driftless"))
     parser.add_argument("--model", type=Path, help="by default, one is fitted on the files")
+    parser.add_argument("--rate", type=int, default=500, help="searches per second")
+    parser.add_argument("--search-seconds", type=int, default=60, help="should outlast the erasure")
     parser.add_argument("--base-port", type=int, default=7700)
     parser.add_argument("--cores", type=int, nargs="+", default=sorted(os.sched_getaffinity(0))[:8])
     options = parser.parse_args()
@@ -158,7 +204,11 @@ def main() -> None:
             cluster.restart_process("node", cluster.node_cores)
             cluster.restart_process("gateway", cluster.gateway_cores)
             cluster.wait_until_searchable()
-            results = measure_load(cluster, options.files, options.count) | measure_restart(cluster)
+            corpus_options = [*options.files, "--profile=mixed", f"--count={options.count}"]
+            traffic = [f"--rate={options.rate}", f"--duration={options.search_seconds}", "--check-count=0"]
+            results = measure_load(cluster, corpus_options, options.count) | measure_restart(cluster)
+            print(json.dumps(results), file=sys.stderr)
+            results |= measure_cold_reads_and_erasure(cluster, corpus_options, [*corpus_options, *traffic])
         finally:
             cluster.run_command(cluster.other_cores, "cluster", "down", "--directory", cluster.directory)
     print(json.dumps({name: round(value, 1) for name, value in results.items()}))

@@ -1,13 +1,15 @@
 // Measures the processor time that one thread needs to apply, scan and fetch a passage.
+#include <fcntl.h>
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
 #include <ctime>
 #include <fstream>
+#include <iostream>
 #include <random>
 #include <thread>
 
-#include "common/hash.h"
+#include "common/passage.h"
 #include "storage/database.h"
 
 namespace driftless {
@@ -39,16 +41,19 @@ uint64_t read_written_bytes() {
   return value;
 }
 
-// Texts have 700 bytes on average, as contract passages do.
+// Takes the passages from the standard input.
 std::string make_write_payload(std::mt19937_64& random) {
   proto::LogRecord record;
   record.mutable_write()->set_request_id(std::to_string(random()));
   record.mutable_write()->add_spaces(to_underlying(kSpace));
   for (uint64_t index = 0; index < kBatchSize; ++index) {
     proto::Mutation& mutation = *record.mutable_write()->add_mutations();
-    mutation.set_id(fmt::format("passage-{}", random()));
-    mutation.set_text(generate_random_bytes(200 + random() % 1000));
-    mutation.set_metadata(R"({"matter":"matter-336","office":"office-0"})");
+    std::string line;
+    std::getline(std::cin, line);
+    const Passage passage = parse_passage_line(line).value().passage;
+    mutation.set_id(passage.id);
+    mutation.set_text(passage.text);
+    mutation.set_metadata(passage.metadata);
     mutation.add_code_digests(random());
   }
   return record.SerializeAsString();
@@ -56,6 +61,32 @@ std::string make_write_payload(std::mt19937_64& random) {
 
 std::vector<AppliedEntry> apply_payload(ShardStore& store, std::string_view payload) {
   return store.apply({{{store.get_state().applied_position() + 1, 1, payload}}}).value();
+}
+
+// Returns the mean wall time to fetch the ten texts of a search from the disk.
+double measure_cold_fetch_microseconds(const ShardStore& store, const std::filesystem::path& directory,
+                                       bool should_prefetch) {
+  constexpr int kSearchCount = 300;
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(directory / "texts")) {
+    const int descriptor = open(entry.path().c_str(), O_RDONLY);
+    posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED);
+    close(descriptor);
+  }
+  std::random_device random;
+  std::array<Version, 10> versions{};
+  const double start = read_clock_microseconds(CLOCK_MONOTONIC);
+  for (int search = 0; search < kSearchCount; ++search) {
+    for (Version& version : versions) {
+      version = 1 + random() % store.get_state().last_version();
+      if (should_prefetch) {
+        store.prefetch_passage(version);
+      }
+    }
+    for (const Version version : versions) {
+      DRIFTLESS_CHECK(store.fetch_passage(version).value());
+    }
+  }
+  return (read_clock_microseconds(CLOCK_MONOTONIC) - start) / kSearchCount;
 }
 
 void run_benchmark(const std::filesystem::path& directory, uint64_t passage_count, uint32_t shard_count) {
@@ -109,18 +140,24 @@ void run_benchmark(const std::filesystem::path& directory, uint64_t passage_coun
       apply_microseconds / count, background_microseconds / count,
       static_cast<double>(read_written_bytes()) / count, scan_microseconds / count,
       fetch_microseconds / kFetchCount);
+  for (int round = 0; round < 3; ++round) {
+    fmt::print("ten cold texts: serial {:.0f} us, prefetched {:.0f} us\n",
+               measure_cold_fetch_microseconds(*stores[0], directory, false),
+               measure_cold_fetch_microseconds(*stores[0], directory, true));
+  }
 }
 
 }  // namespace
 }  // namespace driftless
 
 int main(int argc, char** argv) {
-  CLI::App app("Storage benchmark");
+  CLI::App app("Storage benchmark. Reads the output of `driftless bench corpus`.");
   uint64_t passage_count = 2'000'000;
   uint32_t shard_count = 1;
   app.add_option("--count", passage_count, "Passages over all shards")
       ->check(CLI::Range(100'000, 100'000'000));
   app.add_option("--shards", shard_count, "Shards in the database")->check(CLI::Range(1, 200));
+  std::ios::sync_with_stdio(false);
   CLI11_PARSE(app, argc, argv);
   const std::filesystem::path directory =
       std::filesystem::temp_directory_path() / fmt::format("driftless-{}", getpid());
