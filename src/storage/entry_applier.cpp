@@ -43,31 +43,43 @@ Status validate_write(const proto::WriteBatch& write, const proto::ShardState& s
 
 }  // namespace
 
+Result<DecodedEntry> decode_entry(const Tables& tables, std::string_view payload) {
+  Result<proto::LogRecord> record = tables.parse_row<proto::LogRecord>(payload);
+  DRIFTLESS_RETURN_IF_ERROR(record);
+  DecodedEntry decoded{.record = std::move(*record)};
+  if (decoded.record.has_write()) {
+    DRIFTLESS_RETURN_IF_ERROR(expand_batch(*decoded.record.mutable_write()));
+  }
+  for (const proto::Mutation& mutation : decoded.record.write().mutations()) {
+    decoded.text_hashes.push_back(hash_bytes(mutation.text()));
+  }
+  return decoded;
+}
+
 EntryApplier::EntryApplier(const Tables& tables, ShardId shard, proto::ShardState& state, RowBatch& batch)
     : tables_(tables), shard_(shard), reader_(tables, shard), state_(state), batch_(batch) {}
 
-Result<AppliedEntry> EntryApplier::apply_entry(const CommittedEntry& entry) {
+Result<AppliedEntry> EntryApplier::apply_entry(const CommittedEntry& entry, DecodedEntry decoded) {
   DRIFTLESS_CHECK(entry.position == state_.applied_position() + 1);
-  Result<proto::LogRecord> record = tables_.parse_row<proto::LogRecord>(entry.payload);
-  DRIFTLESS_RETURN_IF_ERROR(record);
+  proto::LogRecord& record = decoded.record;
   applied_.position = entry.position;
   DRIFTLESS_RETURN_IF_ERROR(remove_expired_request());
-  switch (record->kind_case()) {
+  switch (record.kind_case()) {
     case proto::LogRecord::kWrite:
-      DRIFTLESS_RETURN_IF_ERROR(apply_write(*record->mutable_write()));
+      DRIFTLESS_RETURN_IF_ERROR(apply_write(*record.mutable_write(), decoded.text_hashes));
       break;
     case proto::LogRecord::kOpenSpace:
-      if (accept_settings_revision(record->open_space().settings_revision())) {
-        open_space(record->open_space());
+      if (accept_settings_revision(record.open_space().settings_revision())) {
+        open_space(record.open_space());
       }
       break;
     case proto::LogRecord::kRetireSpace:
-      if (accept_settings_revision(record->retire_space().settings_revision())) {
-        retire_space(SpaceId{record->retire_space().space()});
+      if (accept_settings_revision(record.retire_space().settings_revision())) {
+        retire_space(SpaceId{record.retire_space().space()});
       }
       break;
     case proto::LogRecord::kDigestUpdate:
-      DRIFTLESS_RETURN_IF_ERROR(update_digests(record->digest_update()));
+      DRIFTLESS_RETURN_IF_ERROR(update_digests(record.digest_update()));
       break;
     case proto::LogRecord::KIND_NOT_SET:
       if (!entry.payload.empty()) {
@@ -82,14 +94,8 @@ Result<AppliedEntry> EntryApplier::apply_entry(const CommittedEntry& entry) {
   return std::move(applied_);
 }
 
-Status EntryApplier::apply_write(proto::WriteBatch& write) {
-  DRIFTLESS_RETURN_IF_ERROR(expand_batch(write));
+Status EntryApplier::apply_write(proto::WriteBatch& write, std::span<const uint64_t> text_hashes) {
   applied_.request_id = write.request_id();
-  std::vector<uint64_t> text_hashes;
-  text_hashes.reserve(write.mutations_size());
-  for (const proto::Mutation& mutation : write.mutations()) {
-    text_hashes.push_back(hash_bytes(mutation.text()));
-  }
   const uint64_t content_hash = hash_content(write, text_hashes);
 
   std::optional<Error> rejection;

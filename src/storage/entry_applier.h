@@ -9,6 +9,13 @@
 
 namespace driftless {
 
+// The part of applying an entry that does not depend on the state.
+struct DecodedEntry {
+  proto::LogRecord record;
+  std::vector<uint64_t> text_hashes;  // One for each mutation of a write.
+};
+[[nodiscard]] Result<DecodedEntry> decode_entry(const Tables& tables, std::string_view payload);
+
 // Computes the rows that one entry changes. The result depends only on the entry and on the applied
 // state, so all replicas agree, also on rejecting it.
 class EntryApplier final : private RequestStore {
@@ -17,14 +24,14 @@ class EntryApplier final : private RequestStore {
   EntryApplier(const Tables& tables, ShardId shard, proto::ShardState& state, RowBatch& batch);
 
   // Call once. An error is a storage failure; a rejection is in AppliedEntry::versions.
-  [[nodiscard]] Result<AppliedEntry> apply_entry(const CommittedEntry& entry);
+  [[nodiscard]] Result<AppliedEntry> apply_entry(const CommittedEntry& entry, DecodedEntry decoded);
 
  private:
   Result<std::optional<proto::RequestRecord>> find_request(std::string_view request_id) override;
   void put_request(std::string_view request_id, const proto::RequestRecord& record) override;
   [[nodiscard]] Status remove_expired_request();
 
-  [[nodiscard]] Status apply_write(proto::WriteBatch& write);
+  [[nodiscard]] Status apply_write(proto::WriteBatch& write, std::span<const uint64_t> text_hashes);
   [[nodiscard]] Status apply_mutations(proto::WriteBatch& write, const Filter& access_filter,
                                        std::span<const uint64_t> text_hashes);
   [[nodiscard]] Result<std::optional<PassageRecord>> find_current_record(const std::string& id,

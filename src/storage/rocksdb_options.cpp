@@ -97,6 +97,11 @@ rocksdb::ColumnFamilyOptions make_family_options(Table table, std::shared_ptr<ro
     options.max_bytes_for_level_base = 32 * kMebibyte;
     options.target_file_size_base = 8 * kMebibyte;
   }
+  if (table == Table::kRecords) {
+    options.bottommost_compression = rocksdb::kZSTD;
+    options.bottommost_compression_opts.enabled = true;
+    options.bottommost_compression_opts.level = 1;
+  }
   options.compression = rocksdb::kNoCompression;
   if (table == Table::kIds || table == Table::kState) {
     // Most lookups are for keys that do not exist yet.
@@ -137,6 +142,9 @@ rocksdb::DBOptions make_database_options(const DatabaseCallbacks& callbacks) {
   options.max_manifest_file_size = 1;
   options.track_and_verify_wals_in_manifest = false;
   options.atomic_flush = true;  // For bulk mode.
+  // Lets the batches of different shards enter the memtables in parallel. Tables::get_stripe_mutex restores
+  // the isolation of snapshots.
+  options.unordered_write = true;
   options.db_write_buffer_size = 192 * kMebibyte;
   options.max_total_wal_size = 256 * kMebibyte;
   // Large bursts of dirty pages would delay the log's fsync.

@@ -34,6 +34,7 @@ void RowBatch::remove(Table table, const Key& key, RowSummary previous) {
 void RowBatch::remove_prefix(Table table, const Key& prefix) {
   DRIFTLESS_CHECK(batch_.DeleteRange(tables_.get_family(table), prefix, prefix.get_prefix_end()).ok());
   if (has_groups(table)) {
+    stripes_.set(get_stripe(table, prefix.view()));
     remove_prefix(Table::kSummaries, make_summary_key(table, prefix.view()));
   }
 }
@@ -53,6 +54,7 @@ void RowBatch::remove_version_groups(Table table, ShardId shard, Version begin, 
 }
 
 void RowBatch::add_to_summary(Table table, std::string_view key, RowSummary change) {
+  stripes_.set(get_stripe(table, key));
   const std::string_view prefix = get_group_prefix(table, key);
   summary_changes_[to_underlying(table)][absl::string_view(prefix.data(), prefix.size())] += change;
 }
@@ -84,6 +86,12 @@ Status RowBatch::write(WriteKind kind) {
                                                   Key().append(boost::endian::endian_reverse(addend)))
                                            .ok());
       }
+    }
+  }
+  std::vector<std::unique_lock<std::mutex>> locks;
+  for (size_t stripe = 0; stripe < kStripeCount; ++stripe) {
+    if (stripes_[stripe]) {
+      locks.emplace_back(tables_.get_stripe_mutex(stripe));
     }
   }
   return tables_.write(batch_, kind);

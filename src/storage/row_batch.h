@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <array>
+#include <bitset>
 
 #include "storage/row_summary.h"
 
@@ -42,6 +43,7 @@ class RowBatch {
   const Tables& tables_;
   rocksdb::WriteBatch batch_;
   Status lookup_status_;
+  std::bitset<kStripeCount> stripes_;
   // By table and group prefix.
   std::array<absl::flat_hash_map<std::string, RowSummary>, kTableCount> summary_changes_;
   // The present summary of each row that has been looked up.

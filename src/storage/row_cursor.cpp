@@ -10,7 +10,7 @@ RowCursor::RowCursor(const Tables& tables, Table table, const Key& group_prefix,
   // The summary and the iterator must see the same writes. The iterator then pins its own files.
   std::optional<PinnedSnapshot> present;
   if (snapshot == nullptr) {
-    snapshot = present.emplace(tables).get();
+    snapshot = present.emplace(tables, get_stripe(table, group_prefix.view())).get();
   }
   expected_ = read_summary(tables, table, group_prefix, snapshot);
   seek_first_row(snapshot);

@@ -14,7 +14,7 @@ struct PinnedShard {
       : tables(tables),
         shard(shard),
         state(std::move(state)),
-        snapshot(tables),
+        snapshot(tables, get_stripe(Table::kState, Key(shard).view())),
         packs(texts.get_packs()),
         vector_files(std::move(vector_files)) {}
 

@@ -1,6 +1,7 @@
 #include "storage/table_shard_store.h"
 
 #include "common/mutex.h"
+#include "common/parallel.h"
 #include "storage/entry_applier.h"
 #include "storage/migration.h"
 #include "storage/row_cursor.h"
@@ -9,7 +10,10 @@
 namespace driftless {
 namespace {
 
-constexpr size_t kPurgeBatchVersionCount = 4096;
+// Decoding this much outweighs the start of a thread.
+constexpr size_t kMinParallelPayloadBytes = size_t{64} << 10;
+// Each batch syncs the vector files.
+constexpr size_t kPurgeBatchVersionCount = 65536;
 
 class TableShardStore final : public ShardStore {
  public:
@@ -55,7 +59,9 @@ class TableShardStore final : public ShardStore {
   void prefetch_passage(Version version) const override { texts_.prefetch_row(version); }
 
   Result<std::optional<proto::StoredPassage>> find_passage(std::string_view id) const override {
-    const Result<std::optional<Version>> version = StoreReader(tables_, shard_).find_version(id);
+    const PinnedSnapshot snapshot(tables_, get_stripe(Table::kIds, Key(shard_).view()));
+    const Result<std::optional<Version>> version =
+        StoreReader(tables_, shard_, snapshot.get()).find_version(id);
     DRIFTLESS_RETURN_IF_ERROR(version);
     if (!*version) {
       return std::nullopt;
@@ -75,10 +81,19 @@ class TableShardStore final : public ShardStore {
   Result<std::vector<AppliedEntry>> apply(std::span<const CommittedEntry> entries) override {
     std::vector<AppliedEntry> applied_entries;
     applied_entries.reserve(entries.size());
-    for (const CommittedEntry& entry : entries) {
+    std::vector<Result<DecodedEntry>> decoded(entries.size());
+    const bool is_bulk = !entries.empty() && entries.front().payload.size() >= kMinParallelPayloadBytes;
+    run_in_parallel(entries.size(), is_bulk ? 1 : entries.size() + 1, [&](size_t first, size_t count) {
+      for (size_t index = first; index < first + count; ++index) {
+        decoded[index] = decode_entry(tables_, entries[index].payload);
+      }
+    });
+    for (size_t index = 0; index < entries.size(); ++index) {
+      DRIFTLESS_RETURN_IF_ERROR(decoded[index]);
       proto::ShardState state = get_state();
-      RowBatch batch(tables_, entry.payload.size() * 2);
-      Result<AppliedEntry> applied = EntryApplier(tables_, shard_, state, batch).apply_entry(entry);
+      RowBatch batch(tables_, decoded[index]->record.ByteSizeLong() * 2);
+      Result<AppliedEntry> applied =
+          EntryApplier(tables_, shard_, state, batch).apply_entry(entries[index], std::move(*decoded[index]));
       DRIFTLESS_RETURN_IF_ERROR(applied);
       const WriterLock write_lock(write_mutex_);
       DRIFTLESS_RETURN_IF_ERROR(batch.write());

@@ -46,6 +46,11 @@ uint64_t decode_trailing_number(std::string_view bytes) {
                                      sizeof(uint64_t));
 }
 
+size_t get_stripe(Table table, std::string_view key) {
+  const uint64_t shard = table == Table::kNode ? 0 : decode_trailing_number(key.substr(0, sizeof(uint64_t)));
+  return (shard * 2 + (table == Table::kLog ? 1 : 0)) % kStripeCount;
+}
+
 Tables::Tables(FailureHandler on_failure)
     : on_failure_(std::move(on_failure)),
       file_system_(std::make_shared<FailStopFileSystem>(
@@ -103,6 +108,7 @@ Result<bool> Tables::read_row(Table table, const Key& key, rocksdb::PinnableSlic
 Status Tables::write(rocksdb::WriteBatch& batch, WriteKind kind) const {
   count_written_bytes(batch.GetDataSize());
   rocksdb::WriteOptions options;
+  options.memtable_insert_hint_per_batch = true;
   if (kind == WriteKind::kLogAppend) {
     return check_status(get_database().Write(options, &batch));
   }

@@ -73,6 +73,10 @@ inline Key make_shard_list_key(ShardId shard) {
   return std::move(Key().append(kShardListPrefix).append(to_underlying(shard)));
 }
 
+inline constexpr size_t kStripeCount = 128;
+// A shard's log is in one stripe, and all its other rows are in another.
+size_t get_stripe(Table table, std::string_view key);
+
 enum class WriteKind { kLogAppend, kOther };
 
 // The open database. Thread-safe. A null snapshot reads the latest state.
@@ -87,6 +91,10 @@ class Tables : public std::enable_shared_from_this<Tables> {
   rocksdb::ColumnFamilyHandle* get_family(Table table) const {
     return opened_.families[to_underlying(table)].get();
   }
+
+  // A batch becomes visible row by row. So it is written, and a snapshot is taken, under the mutexes of the
+  // stripes concerned. A read without a snapshot may see part of a concurrent batch.
+  Mutex& get_stripe_mutex(size_t stripe) const { return stripe_mutexes_[stripe]; }
 
   // Converts a RocksDB status, and reports an error to the failure handler. After any failed write to the
   // disk, every status is an error.
@@ -146,16 +154,19 @@ class Tables : public std::enable_shared_from_this<Tables> {
   std::shared_ptr<FailStopFileSystem> file_system_;
   std::unique_ptr<rocksdb::Env> environment_;
   OpenedDatabase opened_;
+  mutable std::array<Mutex, kStripeCount> stripe_mutexes_;
   mutable SharedMutex mode_mutex_;             // Shared during a write of WriteKind::kOther.
   std::atomic<bool> is_in_bulk_mode_ = false;  // Cleared under mode_mutex_.
   mutable std::atomic<uint64_t> written_bytes_ = 0;
 };
 
-// A RocksDB snapshot, which keeps the database open until it is released.
+// A snapshot of one stripe, which keeps the database open until it is released.
 class PinnedSnapshot {
  public:
-  explicit PinnedSnapshot(const Tables& tables)
-      : tables_(tables.shared_from_this()), snapshot_(tables.get_database().GetSnapshot()) {}
+  PinnedSnapshot(const Tables& tables, size_t stripe) : tables_(tables.shared_from_this()) {
+    const MutexLock lock(tables.get_stripe_mutex(stripe));
+    snapshot_ = tables.get_database().GetSnapshot();
+  }
   PinnedSnapshot(const PinnedSnapshot&) = delete;
   PinnedSnapshot& operator=(const PinnedSnapshot&) = delete;
   ~PinnedSnapshot() { tables_->get_database().ReleaseSnapshot(snapshot_); }

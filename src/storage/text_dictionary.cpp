@@ -10,7 +10,10 @@
 namespace driftless {
 namespace {
 
-constexpr int kCompressionLevel = 3;
+// Level 1 needs a larger hash table than its default to find the matches in the dictionary.
+constexpr int kCompressionLevel = 1;
+constexpr int kHashTableBits = 16;
+constexpr int kMinMatchBytes = 6;
 // One version in this many is sampled. One sample in kContentStride becomes content, and the others give the
 // symbol frequencies.
 constexpr Version kSampleStride = 16;
@@ -106,18 +109,18 @@ bool TextDictionary::decompress_row(std::string_view frame, std::string& row) co
 TextCompressor::TextCompressor(const TextDictionary& dictionary) {
   std::string bytes;
   DRIFTLESS_CHECK(decompress_frame(dictionary.get_message().frame(), nullptr, bytes));
-  tables_.reset(ZSTD_createCDict(bytes.data(), bytes.size(), kCompressionLevel));
+  ZSTD_CCtx_setParameter(context_.get(), ZSTD_c_compressionLevel, kCompressionLevel);
+  ZSTD_CCtx_setParameter(context_.get(), ZSTD_c_hashLog, kHashTableBits);
+  ZSTD_CCtx_setParameter(context_.get(), ZSTD_c_minMatch, kMinMatchBytes);
+  DRIFTLESS_CHECK(ZSTD_CCtx_loadDictionary(context_.get(), bytes.data(), bytes.size()) == 0);
 }
 
-std::string_view TextCompressor::compress_row(std::string_view row) const {
-  thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
-                                                                                  ZSTD_freeCCtx);
-  thread_local std::string buffer;
-  buffer.resize(std::max(buffer.size(), ZSTD_compressBound(row.size())));
-  const size_t size_bytes = ZSTD_compress_usingCDict(context.get(), buffer.data(), buffer.size(), row.data(),
-                                                     row.size(), tables_.get());
+std::string_view TextCompressor::compress_row(std::string_view row) {
+  buffer_.resize(std::max(buffer_.size(), ZSTD_compressBound(row.size())));
+  const size_t size_bytes =
+      ZSTD_compress2(context_.get(), buffer_.data(), buffer_.size(), row.data(), row.size());
   DRIFTLESS_CHECK(ZSTD_isError(size_bytes) == 0);
-  return {buffer.data(), size_bytes};
+  return {buffer_.data(), size_bytes};
 }
 
 }  // namespace driftless

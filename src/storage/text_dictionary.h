@@ -41,16 +41,17 @@ class TextDictionary {
   std::unique_ptr<ZSTD_DDict, decltype(&ZSTD_freeDDict)> tables_{nullptr, ZSTD_freeDDict};
 };
 
-// Thread-safe.
+// Not thread-safe.
 class TextCompressor {
  public:
   explicit TextCompressor(const TextDictionary& dictionary);
 
-  // The frame is valid until this thread's next call.
-  std::string_view compress_row(std::string_view row) const;
+  // The frame is valid until the next call.
+  std::string_view compress_row(std::string_view row);
 
  private:
-  std::unique_ptr<ZSTD_CDict, decltype(&ZSTD_freeCDict)> tables_{nullptr, ZSTD_freeCDict};
+  std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context_{ZSTD_createCCtx(), ZSTD_freeCCtx};
+  std::string buffer_;
 };
 
 }  // namespace driftless

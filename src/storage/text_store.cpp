@@ -21,7 +21,7 @@ constexpr size_t kGroupsPerRound = 8;
 
 using Frames = std::vector<std::pair<Version, std::string>>;
 
-Result<Frames> compress_rows(RowCursor&& rows, const TextCompressor& compressor) {
+Result<Frames> compress_rows(RowCursor&& rows, TextCompressor& compressor) {
   Frames frames;
   DRIFTLESS_RETURN_IF_ERROR(visit_rows(std::move(rows), [&](std::string_view key, std::string_view value) {
     frames.emplace_back(decode_trailing_number(key), compressor.compress_row(value));
@@ -281,15 +281,16 @@ Status TextStore::create_pack(uint64_t pack_index, bool has_backlog) {
   DRIFTLESS_RETURN_IF_ERROR(writer);
   const Version begin = pack_index * kPackVersionCount;
   const Version end = begin + kPackVersionCount;
-  const TextCompressor compressor(**dictionary);
+  const size_t groups_per_thread = has_backlog ? kGroupsPerRound / 2 : kGroupsPerRound;
+  std::array compressors{TextCompressor(**dictionary), TextCompressor(**dictionary)};
   for (Version round_begin = begin; round_begin < end; round_begin += kGroupsPerRound * kGroupVersionCount) {
     std::array<Result<Frames>, kGroupsPerRound> groups;
-    run_in_parallel(groups.size(), has_backlog ? 2 : groups.size(), [&](size_t first, size_t count) {
+    run_in_parallel(groups.size(), groups_per_thread, [&](size_t first, size_t count) {
       for (size_t index = first; index < first + count; ++index) {
         groups[index] =
             compress_rows({tables_, Table::kTexts,
                            make_version_group_prefix(shard_, round_begin + index * kGroupVersionCount)},
-                          compressor);
+                          compressors[first / groups_per_thread]);
       }
     });
     for (const Result<Frames>& frames : groups) {

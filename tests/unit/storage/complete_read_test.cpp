@@ -1,3 +1,5 @@
+#include <thread>
+
 #include "storage/row_batch.h"
 #include "unit/storage/storage_fixture.h"
 
@@ -160,6 +162,32 @@ TEST_F(CompleteReadTest, rejects_a_snapshot_that_lacks_any_chunk) {
     }));
   }
   EXPECT_EQ(target.failure_count, 0);
+}
+
+TEST_F(CompleteReadTest, sees_no_part_of_a_concurrent_batch) {
+  std::atomic<bool> is_writing = true;
+  const std::jthread maintainer([&] {
+    while (is_writing) {
+      ASSERT_TRUE(store->write_next_pack() && store->check_texts(store->get_state().last_version(), 1));
+    }
+  });
+  const std::jthread reader([&] {
+    while (is_writing) {
+      ASSERT_TRUE(store->find_passage(make_id(1)).value());
+    }
+  });
+  const std::jthread exporter([&] {
+    while (is_writing) {
+      const auto snapshot = store->create_snapshot_reader();
+      while (!snapshot->read_chunk(1 << 20).value().has_end()) {
+      }
+    }
+  });
+  for (int round = 0; round < 100; ++round) {
+    commit(make_write("", Edits(500, {make_id(1), "edited"})));
+  }
+  is_writing = false;
+  EXPECT_EQ(failure_count, 0);
 }
 
 class MigrationTest : public CompleteReadTest {
