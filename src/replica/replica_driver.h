@@ -33,7 +33,7 @@ struct ReplicaEnvironment {
   bool is_controller_connected = false;
   std::unique_ptr<NodeStorage> storage;
   PeerLinks peers{loop, options.name, options.credentials};
-  ThreadPool apply_pool{"apply", options.thread_count};
+  ThreadPool apply_pool{"apply", options.thread_count, shorten_time_slice};
   // Opens and closes replicas, and reads logs.
   ThreadPool maintenance_pool{"maintenance", 2};
   // Purges and writes packs, within the background budget.

@@ -9,6 +9,8 @@
 namespace driftless {
 namespace {
 
+constexpr int kMinBlockTextCount = 64;
+
 // Leaves out the digests, because a retry may come after the open spaces have changed.
 uint64_t hash_content(const proto::WriteBatch& write, std::span<const uint64_t> text_hashes) {
   uint64_t hash = 0;
@@ -66,7 +68,7 @@ Result<AppliedEntry> EntryApplier::apply_entry(const CommittedEntry& entry, Deco
   DRIFTLESS_RETURN_IF_ERROR(remove_expired_request());
   switch (record.kind_case()) {
     case proto::LogRecord::kWrite:
-      DRIFTLESS_RETURN_IF_ERROR(apply_write(*record.mutable_write(), decoded.text_hashes));
+      DRIFTLESS_RETURN_IF_ERROR(apply_write(decoded, entry.payload));
       break;
     case proto::LogRecord::kOpenSpace:
       if (accept_settings_revision(record.open_space().settings_revision())) {
@@ -94,9 +96,10 @@ Result<AppliedEntry> EntryApplier::apply_entry(const CommittedEntry& entry, Deco
   return std::move(applied_);
 }
 
-Status EntryApplier::apply_write(proto::WriteBatch& write, std::span<const uint64_t> text_hashes) {
+Status EntryApplier::apply_write(DecodedEntry& decoded, std::string_view payload) {
+  const proto::WriteBatch& write = decoded.record.write();
   applied_.request_id = write.request_id();
-  const uint64_t content_hash = hash_content(write, text_hashes);
+  const uint64_t content_hash = hash_content(write, decoded.text_hashes);
 
   std::optional<Error> rejection;
   const Result<std::string> result =
@@ -107,8 +110,9 @@ Status EntryApplier::apply_write(proto::WriteBatch& write, std::span<const uint6
           rejection = access_filter.error();
           return tl::unexpected(*rejection);
         }
-        DRIFTLESS_RETURN_IF_ERROR(apply_mutations(write, *access_filter, text_hashes));
+        DRIFTLESS_RETURN_IF_ERROR(apply_mutations(decoded, *access_filter));
         write_changes();
+        write_texts(payload);
         proto::RequestOutcome outcome;
         outcome.set_content_hash(content_hash);
         outcome.mutable_versions()->Add(applied_.versions->begin(), applied_.versions->end());
@@ -130,19 +134,15 @@ Status EntryApplier::apply_write(proto::WriteBatch& write, std::span<const uint6
   return {};
 }
 
-Status EntryApplier::apply_mutations(proto::WriteBatch& write, const Filter& access_filter,
-                                     std::span<const uint64_t> text_hashes) {
-  std::vector<std::string_view> ids(write.mutations_size());
-  std::ranges::transform(write.mutations(), ids.begin(),
-                         [](const proto::Mutation& mutation) -> std::string_view { return mutation.id(); });
-  const Result<std::vector<Version>> stored_versions = reader_.find_versions(ids);
-  DRIFTLESS_RETURN_IF_ERROR(stored_versions);
+Status EntryApplier::apply_mutations(DecodedEntry& decoded, const Filter& access_filter) {
+  proto::WriteBatch& write = *decoded.record.mutable_write();
+  block_row_.mutable_versions()->Resize(write.mutations_size(), 0);
   applied_.changes.reserve(write.mutations_size());
   last_changes_.reserve(write.mutations_size());
   for (int index = 0; index < write.mutations_size(); ++index) {
     proto::Mutation& mutation = *write.mutable_mutations(index);
     Result<std::optional<PassageRecord>> previous =
-        find_current_record(mutation.id(), (*stored_versions)[index]);
+        find_current_record(mutation.id(), decoded.stored_versions[index]);
     DRIFTLESS_RETURN_IF_ERROR(previous);
     std::optional<CurrentPassage> current;
     if (const std::optional<PassageRecord>& record = *previous) {
@@ -167,7 +167,8 @@ Status EntryApplier::apply_mutations(proto::WriteBatch& write, const Filter& acc
     record.version = state_.last_version();
     record.id = std::move(*mutation.mutable_id());
     record.metadata = std::move(*mutation.mutable_metadata());
-    record.text_hash = text_hashes[index];
+    record.text_hash = decoded.text_hashes[index];
+    block_row_.set_versions(index, record.version);
     for (const proto::SpaceState& space : state_.open_spaces()) {
       const auto space_index = std::ranges::find(write.spaces(), space.space()) - write.spaces().begin();
       record.digests.push_back(
@@ -195,8 +196,6 @@ void EntryApplier::remove_record(const PassageRecord& record) {
 
 void EntryApplier::write_changes() {
   proto::SupersededVersions superseded;
-  proto::StoredPassage passage;
-  std::string value;
   for (const PassageChange& change : applied_.changes) {
     if (const std::optional<PassageRecord>& record = change.previous) {
       state_.set_passage_count(state_.passage_count() - 1);
@@ -207,20 +206,30 @@ void EntryApplier::write_changes() {
     }
     if (const std::optional<PassageRecord>& record = change.current) {
       state_.set_passage_count(state_.passage_count() + 1);
-      passage.set_id(record->id);
-      passage.set_version(record->version);
-      passage.set_text(change.text);
-      passage.set_metadata(record->metadata);
-      passage.SerializeToString(&value);
-      const Key key = make_version_key(shard_, record->version);
-      batch_.insert(Table::kTexts, key, value);
-      batch_.insert(Table::kRecords, key, encode_record(*record));
+      batch_.insert(Table::kRecords, make_version_key(shard_, record->version), encode_record(*record));
       batch_.insert(Table::kIds, Key(shard_).append(record->id), Key().append(record->version).view());
     }
   }
   if (!superseded.versions().empty()) {
     batch_.put(Table::kState, Key(shard_, StateRow::kSuperseded).append(applied_.position),
                superseded.SerializeAsString());
+  }
+}
+
+void EntryApplier::write_texts(std::string_view payload) {
+  if (std::ranges::count_if(block_row_.versions(), std::identity()) >= kMinBlockTextCount &&
+      TextBlock::has_free_memory()) {
+    text_block_ = std::make_shared<TextBlock>(applied_.position);
+    block_row_.set_payload(payload.data(), payload.size());
+    batch_.insert(Table::kState, make_text_block_key(shard_, applied_.position),
+                  block_row_.SerializeAsString());
+  }
+  for (const auto& [previous, record, text] : applied_.changes) {
+    if (record && text_block_) {
+      text_block_->append_text(*record, text);
+    } else if (record) {
+      batch_.insert(Table::kTexts, make_version_key(shard_, record->version), encode_text_row(*record, text));
+    }
   }
 }
 

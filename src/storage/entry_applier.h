@@ -6,13 +6,16 @@
 #include "common/filter.h"
 #include "replication/deduplication.h"
 #include "storage/store_rows.h"
+#include "storage/text_block.h"
 
 namespace driftless {
 
-// The part of applying an entry that does not depend on the state.
+// The part of applying an entry that can run in parallel with that of other entries.
 struct DecodedEntry {
   proto::LogRecord record;
-  std::vector<uint64_t> text_hashes;  // One for each mutation of a write.
+  // One for each mutation of a write. The caller sets stored_versions, to 0 for an ID that is not live.
+  std::vector<uint64_t> text_hashes;
+  std::vector<Version> stored_versions;
 };
 [[nodiscard]] Result<DecodedEntry> decode_entry(const Tables& tables, std::string_view payload);
 
@@ -25,19 +28,21 @@ class EntryApplier final : private RequestStore {
 
   // Call once. An error is a storage failure; a rejection is in AppliedEntry::versions.
   [[nodiscard]] Result<AppliedEntry> apply_entry(const CommittedEntry& entry, DecodedEntry decoded);
+  // Null if the batch has a row for each text.
+  std::shared_ptr<const TextBlock> get_text_block() const { return text_block_; }
 
  private:
   Result<std::optional<proto::RequestRecord>> find_request(std::string_view request_id) override;
   void put_request(std::string_view request_id, const proto::RequestRecord& record) override;
   [[nodiscard]] Status remove_expired_request();
 
-  [[nodiscard]] Status apply_write(proto::WriteBatch& write, std::span<const uint64_t> text_hashes);
-  [[nodiscard]] Status apply_mutations(proto::WriteBatch& write, const Filter& access_filter,
-                                       std::span<const uint64_t> text_hashes);
+  [[nodiscard]] Status apply_write(DecodedEntry& decoded, std::string_view payload);
+  [[nodiscard]] Status apply_mutations(DecodedEntry& decoded, const Filter& access_filter);
   [[nodiscard]] Result<std::optional<PassageRecord>> find_current_record(const std::string& id,
                                                                          Version stored_version) const;
   void remove_record(const PassageRecord& record);
   void write_changes();
+  void write_texts(std::string_view payload);
   bool accept_settings_revision(uint64_t revision);
   void open_space(const proto::OpenSpace& request);
   void retire_space(SpaceId space);
@@ -49,6 +54,8 @@ class EntryApplier final : private RequestStore {
   proto::ShardState& state_;
   RowBatch& batch_;
   AppliedEntry applied_;
+  proto::TextBlockRow block_row_;
+  std::shared_ptr<TextBlock> text_block_;
   // For each ID that this entry has changed, the index of its last change in applied_.changes.
   absl::flat_hash_map<std::string, size_t> last_changes_;
 };

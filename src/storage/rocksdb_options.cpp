@@ -89,7 +89,7 @@ rocksdb::ColumnFamilyOptions make_family_options(Table table, std::shared_ptr<ro
   table_options.block_cache = std::move(block_cache);
   table_options.checksum = rocksdb::kXXH3;
   rocksdb::ColumnFamilyOptions options;
-  options.write_buffer_size = 96 * kMebibyte;
+  options.write_buffer_size = 64 * kMebibyte;
   options.max_write_buffer_number = 3;
   options.level_compaction_dynamic_level_bytes = true;
   if (table == Table::kIds || table == Table::kRecords) {
@@ -145,7 +145,7 @@ rocksdb::DBOptions make_database_options(const DatabaseCallbacks& callbacks) {
   // Lets the batches of different shards enter the memtables in parallel. Tables::get_stripe_mutex restores
   // the isolation of snapshots.
   options.unordered_write = true;
-  options.db_write_buffer_size = 192 * kMebibyte;
+  options.db_write_buffer_size = 128 * kMebibyte;
   options.max_total_wal_size = 256 * kMebibyte;
   // Large bursts of dirty pages would delay the log's fsync.
   options.bytes_per_sync = kMebibyte;

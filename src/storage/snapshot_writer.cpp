@@ -68,7 +68,13 @@ class SnapshotWriter {
     for (int index = 0; index < chunk.keys_size(); ++index) {
       const Key key = std::move(Key(shard_).append(chunk.keys(index)));
       batch.insert(table, key, chunk.values(index));
-      if (table == Table::kRecords) {
+      if (proto::TextBlockRow block; table == Table::kState &&
+                                     chunk.keys(index).starts_with(to_underlying(StateRow::kTextBlock)) &&
+                                     block.ParseFromString(chunk.values(index))) {
+        for (const Version version : block.versions()) {
+          get_text_flag(version) = true;
+        }
+      } else if (table == Table::kRecords) {
         const Version version = decode_trailing_number(key.view());
         if (!record.ParseFromString(chunk.values(index)) || !get_text_flag(version)) {
           return make_error(ErrorCode::kCorruption, "the snapshot lacks the record or the text of version {}",

@@ -123,6 +123,8 @@ class StoreView final : public ShardView {
       DRIFTLESS_RETURN_IF_ERROR(
           (*pinned_->packs)[record.version / kPackVersionCount]->read_row(record.version, packed_row));
       row = packed_row;
+    } else if (const std::string* block_row = find_text_row(*pinned_->blocks, record.version)) {
+      row = *block_row;
     } else {
       DRIFTLESS_RETURN_IF_ERROR(
           tables_.read_row(Table::kTexts, make_version_key(shard_, record.version), value, snapshot_));

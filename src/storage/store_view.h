@@ -14,6 +14,7 @@ struct PinnedShard {
       : tables(tables),
         shard(shard),
         state(std::move(state)),
+        blocks(texts.get_blocks()),
         snapshot(tables, get_stripe(Table::kState, Key(shard).view())),
         packs(texts.get_packs()),
         vector_files(std::move(vector_files)) {}
@@ -21,8 +22,9 @@ struct PinnedShard {
   const Tables& tables;
   const ShardId shard;
   const proto::ShardState state;
+  // Taken in the order in which texts move, so every live text is in one of the three.
+  const std::shared_ptr<const BlockList> blocks;
   const PinnedSnapshot snapshot;
-  // Taken after the snapshot, so every live text is in one of the two.
   const std::shared_ptr<const PackList> packs;
   const VectorFiles vector_files;
 };

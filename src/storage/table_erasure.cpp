@@ -103,6 +103,7 @@ Status erase_deleted_rows(const Tables& tables, std::atomic<bool>& is_cancelled)
 
 Status reclaim_transient_space(const Tables& tables, std::atomic<bool>& is_cancelled) {
   DRIFTLESS_RETURN_IF_ERROR(compact_tombstones(tables, Table::kLog, is_cancelled));
+  DRIFTLESS_RETURN_IF_ERROR(compact_tombstones(tables, Table::kState, is_cancelled));
   return compact_tombstones(tables, Table::kTexts, is_cancelled);
 }
 

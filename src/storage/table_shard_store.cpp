@@ -15,13 +15,29 @@ constexpr size_t kMinParallelPayloadBytes = size_t{64} << 10;
 // Each batch syncs the vector files.
 constexpr size_t kPurgeBatchVersionCount = 65536;
 
+// Adds the changes of previous_entry to changed_versions, whose keys point into it, and applies them all to
+// next.
+void update_stored_versions(const AppliedEntry& previous_entry,
+                            absl::flat_hash_map<std::string_view, Version>& changed_versions,
+                            DecodedEntry& next) {
+  for (const auto& [previous, current, text] : previous_entry.changes) {
+    changed_versions[current ? current->id : previous->id] = current ? current->version : 0;
+  }
+  for (int index = 0; index < next.record.write().mutations_size(); ++index) {
+    if (const auto changed = changed_versions.find(next.record.write().mutations(index).id());
+        changed != changed_versions.end()) {
+      next.stored_versions[index] = changed->second;
+    }
+  }
+}
+
 class TableShardStore final : public ShardStore {
  public:
   TableShardStore(const Tables& tables, ShardId shard, proto::ShardState state)
       : tables_(tables), shard_(shard), state_(std::move(state)) {}
 
   Status open_files() {
-    DRIFTLESS_RETURN_IF_ERROR(texts_.open_packs());
+    DRIFTLESS_RETURN_IF_ERROR(texts_.open_texts());
     DRIFTLESS_RETURN_IF_ERROR(update_vector_files(get_state()));
     return move_vectors_to_files(tables_, shard_, get_vector_files());
   }
@@ -81,21 +97,24 @@ class TableShardStore final : public ShardStore {
   Result<std::vector<AppliedEntry>> apply(std::span<const CommittedEntry> entries) override {
     std::vector<AppliedEntry> applied_entries;
     applied_entries.reserve(entries.size());
-    std::vector<Result<DecodedEntry>> decoded(entries.size());
-    const bool is_bulk = !entries.empty() && entries.front().payload.size() >= kMinParallelPayloadBytes;
-    run_in_parallel(entries.size(), is_bulk ? 1 : entries.size() + 1, [&](size_t first, size_t count) {
-      for (size_t index = first; index < first + count; ++index) {
-        decoded[index] = decode_entry(tables_, entries[index].payload);
-      }
-    });
+    std::vector<Result<DecodedEntry>> decoded_entries = decode_entries(entries);
+    // The versions that the earlier entries have changed since the lookups.
+    absl::flat_hash_map<std::string_view, Version> changed_versions;
     for (size_t index = 0; index < entries.size(); ++index) {
-      DRIFTLESS_RETURN_IF_ERROR(decoded[index]);
+      DRIFTLESS_RETURN_IF_ERROR(decoded_entries[index]);
+      DecodedEntry& decoded = *decoded_entries[index];
+      if (index > 0) {
+        update_stored_versions(applied_entries.back(), changed_versions, decoded);
+      }
       proto::ShardState state = get_state();
-      RowBatch batch(tables_, decoded[index]->record.ByteSizeLong() * 2);
-      Result<AppliedEntry> applied =
-          EntryApplier(tables_, shard_, state, batch).apply_entry(entries[index], std::move(*decoded[index]));
+      RowBatch batch(tables_, entries[index].payload.size() * 3);
+      EntryApplier applier(tables_, shard_, state, batch);
+      Result<AppliedEntry> applied = applier.apply_entry(entries[index], std::move(decoded));
       DRIFTLESS_RETURN_IF_ERROR(applied);
       const WriterLock write_lock(write_mutex_);
+      if (applier.get_text_block()) {
+        texts_.add_block(applier.get_text_block());
+      }
       DRIFTLESS_RETURN_IF_ERROR(batch.write());
       if (applied->opened_space || applied->retired_space) {
         DRIFTLESS_RETURN_IF_ERROR(update_vector_files(state));
@@ -114,6 +133,7 @@ class TableShardStore final : public ShardStore {
     if (end_position <= purge_begin_position_) {
       return {};
     }
+    DRIFTLESS_RETURN_IF_ERROR(texts_.spill_blocks(end_position));
     Result<std::vector<uint64_t>> positions = list_unpurged_positions(end_position);
     DRIFTLESS_RETURN_IF_ERROR(positions);
     while (!positions->empty()) {
@@ -136,7 +156,9 @@ class TableShardStore final : public ShardStore {
     DRIFTLESS_RETURN_IF_ERROR(log_start);
     const Result<std::vector<uint64_t>> unpurged_positions = list_unpurged_positions(position + 1);
     DRIFTLESS_RETURN_IF_ERROR(unpurged_positions);
-    if (log_start->value_or(proto::LogStart()).position() < position || !unpurged_positions->empty()) {
+    const std::shared_ptr<const BlockList> blocks = texts_.get_blocks();
+    if (log_start->value_or(proto::LogStart()).position() < position || !unpurged_positions->empty() ||
+        (!blocks->empty() && blocks->front()->get_position() <= position)) {
       return false;
     }
     const MutexLock lock(maintenance_mutex_);
@@ -175,6 +197,28 @@ class TableShardStore final : public ShardStore {
   std::unique_ptr<const PinnedShard> pin_shard() const {
     const ReaderLock lock(write_mutex_);
     return std::make_unique<PinnedShard>(tables_, shard_, get_state(), texts_, get_vector_files());
+  }
+
+  // The stored versions are those before the first entry.
+  std::vector<Result<DecodedEntry>> decode_entries(std::span<const CommittedEntry> entries) const {
+    const auto look_up_ids = [this](DecodedEntry decoded) {
+      std::vector<std::string_view> ids;
+      for (const proto::Mutation& mutation : decoded.record.write().mutations()) {
+        ids.emplace_back(mutation.id());
+      }
+      return StoreReader(tables_, shard_).find_versions(ids).map([&](std::vector<Version> versions) {
+        decoded.stored_versions = std::move(versions);
+        return std::move(decoded);
+      });
+    };
+    std::vector<Result<DecodedEntry>> decoded(entries.size());
+    const bool is_bulk = !entries.empty() && entries.front().payload.size() >= kMinParallelPayloadBytes;
+    run_in_parallel(entries.size(), is_bulk ? 1 : entries.size() + 1, [&](size_t first, size_t count) {
+      for (size_t index = first; index < first + count; ++index) {
+        decoded[index] = decode_entry(tables_, entries[index].payload).and_then(look_up_ids);
+      }
+    });
+    return decoded;
   }
 
   // Returns the log positions below end_position whose superseded versions await the purge.

@@ -30,11 +30,12 @@ enum class StateRow : char {
   kRequestId = 'o',      // By log position.
   kSuperseded = 'g',     // By log position.
   kPack = 'p',           // By pack index.
+  kTextBlock = 'b',      // By log position.
 };
 // All but kLogStart.
 inline constexpr std::array kSnapshotStateRows = {StateRow::kShardState, StateRow::kRequestRecord,
-                                                  StateRow::kRequestId, StateRow::kSuperseded,
-                                                  StateRow::kPack};
+                                                  StateRow::kRequestId,  StateRow::kSuperseded,
+                                                  StateRow::kPack,       StateRow::kTextBlock};
 
 // Builds a key. Numbers are big-endian, so that keys sort as the numbers do.
 class Key {

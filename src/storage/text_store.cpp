@@ -16,18 +16,23 @@ constexpr size_t kRewriteDivisor = 4;
 constexpr uint64_t kPacksPerDictionary = 16;
 
 // The groups of rows that are compressed between two writes to a new pack: in parallel, if the packs lag
-// behind a load, whose rows would otherwise be flushed to tables first.
+// behind a load, whose blocks would otherwise run out of memory.
 constexpr size_t kGroupsPerRound = 8;
 
 using Frames = std::vector<std::pair<Version, std::string>>;
 
-Result<Frames> compress_rows(RowCursor&& rows, TextCompressor& compressor) {
+Result<Frames> compress_group(const Tables& tables, ShardId shard, Version first_version,
+                              const BlockList& blocks, TextCompressor& compressor) {
   Frames frames;
-  DRIFTLESS_RETURN_IF_ERROR(visit_rows(std::move(rows), [&](std::string_view key, std::string_view value) {
-    frames.emplace_back(decode_trailing_number(key), compressor.compress_row(value));
-    return Status();
-  }));
-  return frames;
+  RowCursor rows(tables, Table::kTexts, make_version_group_prefix(shard, first_version));
+  for (Version version = first_version; version < first_version + kGroupVersionCount; ++version) {
+    if (const std::string* row = find_text_row(blocks, version)) {
+      frames.emplace_back(version, compressor.compress_row(*row));
+    } else if (rows.advance_to_version(version)) {
+      frames.emplace_back(version, compressor.compress_row(rows.get_value()));
+    }
+  }
+  return rows.finish().map([&] { return std::move(frames); });
 }
 
 bool is_row_damaged(const TextPack& pack, Version version) {
@@ -48,7 +53,14 @@ std::vector<Version> list_damaged_versions(const TextPack& pack, VersionRange ra
 
 }  // namespace
 
-Status TextStore::open_packs() {
+Status TextStore::open_texts() {
+  DRIFTLESS_RETURN_IF_ERROR(
+      visit_rows({tables_, Table::kState, Key(shard_, StateRow::kTextBlock)},
+                 [&](std::string_view key, std::string_view value) {
+                   return TextBlock::load(tables_, decode_trailing_number(key), value).map([&](auto block) {
+                     add_block(std::move(block));
+                   });
+                 }));
   auto packs = std::make_shared<PackList>();
   std::set<std::filesystem::path> paths;
   RowCursor rows(tables_, Table::kState, Key(shard_, StateRow::kPack));
@@ -79,10 +91,60 @@ std::shared_ptr<const PackList> TextStore::get_packs() const {
   return packs_;
 }
 
+std::shared_ptr<const BlockList> TextStore::get_blocks() const {
+  const MutexLock lock(mutex_);
+  return blocks_;
+}
+
+void TextStore::add_block(std::shared_ptr<const TextBlock> block) {
+  const MutexLock lock(mutex_);
+  auto blocks = std::make_shared<BlockList>(*blocks_);
+  blocks->push_back(std::move(block));
+  blocks_ = std::move(blocks);
+}
+
+Status TextStore::remove_blocks(size_t block_count, RowBatch& batch) {
+  const std::shared_ptr<const BlockList> old_blocks = get_blocks();  // Frees them outside the lock.
+  for (const auto& block : std::span(*old_blocks).first(block_count)) {
+    batch.remove(Table::kState, make_text_block_key(shard_, block->get_position()));
+  }
+  DRIFTLESS_RETURN_IF_ERROR(batch.write());
+  const MutexLock lock(mutex_);
+  blocks_ =
+      std::make_shared<BlockList>(blocks_->begin() + static_cast<ptrdiff_t>(block_count), blocks_->end());
+  return {};
+}
+
+Status TextStore::spill_blocks(uint64_t end_position) {
+  const Version packed_end = get_packs()->size() * kPackVersionCount;
+  for (const std::shared_ptr<const BlockList> blocks = get_blocks(); const auto& block : *blocks) {
+    if (block->get_position() >= end_position) {
+      break;
+    }
+    RowBatch batch(tables_);
+    for (const auto& [version, row] : block->get_rows()) {
+      if (version >= packed_end) {
+        batch.insert(Table::kTexts, make_version_key(shard_, version), row);
+      }
+    }
+    DRIFTLESS_RETURN_IF_ERROR(remove_blocks(1, batch));
+  }
+  return {};
+}
+
+bool TextStore::read_block_row(Version version, std::string& row) const {
+  const std::shared_ptr<const BlockList> blocks = get_blocks();
+  const std::string* found = find_text_row(*blocks, version);
+  row = found != nullptr ? std::string_view(*found) : "";
+  return found != nullptr;
+}
+
 Status TextStore::read_row(Version version, std::string& row) const {
-  row.clear();
   std::shared_ptr<const PackList> packs = get_packs();
   if (version / kPackVersionCount >= packs->size()) {
+    if (read_block_row(version, row)) {
+      return {};
+    }
     rocksdb::PinnableSlice value;
     DRIFTLESS_RETURN_IF_ERROR(tables_.read_row(Table::kTexts, make_version_key(shard_, version), value));
     row = value.ToStringView();
@@ -99,9 +161,11 @@ bool TextStore::try_read_row(Version version, std::string& row) const {
       version / kPackVersionCount < packs->size()) {
     return (*packs)[version / kPackVersionCount]->try_read_row(version, row);
   }
+  if (read_block_row(version, row)) {
+    return true;
+  }
   rocksdb::ReadOptions options;
   options.read_tier = rocksdb::kBlockCacheTier;
-  row.clear();
   return tables_.get_database()
              .Get(options, tables_.get_family(Table::kTexts), make_version_key(shard_, version), &row)
              .ok() &&
@@ -281,16 +345,15 @@ Status TextStore::create_pack(uint64_t pack_index, bool has_backlog) {
   DRIFTLESS_RETURN_IF_ERROR(writer);
   const Version begin = pack_index * kPackVersionCount;
   const Version end = begin + kPackVersionCount;
+  const std::shared_ptr<const BlockList> blocks = get_blocks();
   const size_t groups_per_thread = has_backlog ? kGroupsPerRound / 2 : kGroupsPerRound;
   std::array compressors{TextCompressor(**dictionary), TextCompressor(**dictionary)};
   for (Version round_begin = begin; round_begin < end; round_begin += kGroupsPerRound * kGroupVersionCount) {
     std::array<Result<Frames>, kGroupsPerRound> groups;
     run_in_parallel(groups.size(), groups_per_thread, [&](size_t first, size_t count) {
       for (size_t index = first; index < first + count; ++index) {
-        groups[index] =
-            compress_rows({tables_, Table::kTexts,
-                           make_version_group_prefix(shard_, round_begin + index * kGroupVersionCount)},
-                          compressors[first / groups_per_thread]);
+        groups[index] = compress_group(tables_, shard_, round_begin + index * kGroupVersionCount, *blocks,
+                                       compressors[first / groups_per_thread]);
       }
     });
     for (const Result<Frames>& frames : groups) {
@@ -305,7 +368,9 @@ Status TextStore::create_pack(uint64_t pack_index, bool has_backlog) {
   RowBatch batch(tables_);
   batch.put(Table::kState, make_pack_key(shard_, pack_index), "");
   batch.remove_version_groups(Table::kTexts, shard_, begin, end);
-  return batch.write();
+  return remove_blocks(
+      std::ranges::count_if(*blocks, [&](const auto& block) { return block->get_rows().back().first < end; }),
+      batch);
 }
 
 Status TextStore::rewrite_pack(uint64_t pack_index, const TextReplacements& replacements) {

@@ -1,8 +1,9 @@
 // The texts of one shard. Private to this module.
 //
-// A text is first a row of Table::kTexts, written atomically with the rest of its log entry. Once all
-// versions of a pack are assigned, their rows move into a TextPack. A pack exists if its StateRow::kPack
-// does. That row lists the purged versions that the file still holds, until it is rewritten without them.
+// A text is written atomically with its log entry, in a TextBlock or as a row of Table::kTexts. It moves on
+// from a block to a row when the block gets old, and from either to a TextPack once all versions of that are
+// assigned. A pack exists if its StateRow::kPack does. That row lists the purged versions that the file still
+// holds.
 #pragma once
 
 #include <set>
@@ -11,6 +12,7 @@
 #include "common/mutex.h"
 #include "storage/passage_record.h"
 #include "storage/row_batch.h"
+#include "storage/text_block.h"
 #include "storage/text_pack_writer.h"
 
 namespace driftless {
@@ -27,10 +29,17 @@ class TextStore {
   TextStore(const Tables& tables, ShardId shard) : tables_(tables), shard_(shard) {}
 
   // Call it first. Also deletes the files that a crash has left behind.
-  [[nodiscard]] Status open_packs();
+  [[nodiscard]] Status open_texts();
 
   // The result includes every pack whose rows had been deleted before the call.
   std::shared_ptr<const PackList> get_packs() const;
+  // The result includes every added block whose texts had not moved on before the call.
+  std::shared_ptr<const BlockList> get_blocks() const;
+  // Thread-safe. Call it before the block's row is written.
+  void add_block(std::shared_ptr<const TextBlock> block);
+  // Replaces the blocks below end_position by rows.
+  [[nodiscard]] Status spill_blocks(uint64_t end_position);
+
   // See ShardStore::fetch_serialized_passage.
   [[nodiscard]] Status read_row(Version version, std::string& row) const;
   [[nodiscard]] bool try_read_row(Version version, std::string& row) const;
@@ -38,7 +47,8 @@ class TextStore {
   // See ShardStore::check_texts.
   [[nodiscard]] Result<TextCheck> check_texts(Version begin, size_t text_count) const;
 
-  // Adds the deletion of the texts to batch, which the caller writes before its next call.
+  // Adds the deletion of the texts to batch, which the caller writes before its next call. None may be in a
+  // block.
   [[nodiscard]] Status purge_texts(std::span<const Version> versions, RowBatch& batch);
   // Selects for a rewrite every pack that has a purged text, or a superseded one in its dictionary.
   [[nodiscard]] Status schedule_erasure();
@@ -52,6 +62,9 @@ class TextStore {
 
  private:
   [[nodiscard]] Status create_pack(uint64_t pack_index, bool has_backlog);
+  bool read_block_row(Version version, std::string& row) const;
+  // Writes batch, together with the deletion of the first block_count blocks.
+  [[nodiscard]] Status remove_blocks(size_t block_count, RowBatch& batch);
   [[nodiscard]] Result<bool> is_live(Version version) const;
   // False for null.
   [[nodiscard]] Result<bool> has_only_live_sources(const TextDictionaryPointer& dictionary) const;
@@ -65,6 +78,7 @@ class TextStore {
   const ShardId shard_;
   mutable Mutex mutex_;
   std::shared_ptr<const PackList> packs_ GUARDED_BY(mutex_);
+  std::shared_ptr<const BlockList> blocks_ GUARDED_BY(mutex_) = std::make_shared<BlockList>();
   // A pack stays here until its rewrite has finished.
   mutable std::set<uint64_t> packs_to_rewrite_ GUARDED_BY(mutex_);
   std::set<uint64_t> packs_with_purged_texts_;

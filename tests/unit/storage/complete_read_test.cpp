@@ -140,10 +140,30 @@ TEST_F(CompleteReadTest, detects_a_missing_end_of_the_log) {
 
 TEST_F(CompleteReadTest, writes_no_pack_that_lacks_a_text) {
   commit(make_write("", Edits(6000, {"edited", "text"})));
+  ASSERT_TRUE(store->purge_superseded_versions() &&
+              store->purge_superseded_versions());  // Spills the blocks.
   remove_row(Table::kTexts, make_version_key(kShard, 77));
   reopen();
   EXPECT_EQ(store->write_next_pack().error().code, ErrorCode::kCorruption);
   EXPECT_TRUE(store->fetch_passage(78).value());
+}
+
+TEST_F(CompleteReadTest, detects_a_missing_text_block) {
+  remove_row(Table::kState, Key(kShard, StateRow::kTextBlock).append(2));
+  EXPECT_EQ(database->open_shard(kShard).error().code, ErrorCode::kCorruption);
+}
+
+TEST_F(CompleteReadTest, applies_entries_of_one_call_that_change_the_same_ids) {
+  const std::vector payloads = {
+      make_write("", {{make_id(1), ""}, {"new", "1"}}).SerializeAsString(),
+      make_write("", {{make_id(2), "2"}}).SerializeAsString(),
+      make_write("", {{make_id(1), "3"}, {make_id(2), ""}, {"new", "4"}}).SerializeAsString()};
+  ASSERT_TRUE(store->apply({{{3, 1, payloads[0]}, {4, 1, payloads[1]}, {5, 1, payloads[2]}}}));
+  TestStorage target;
+  ASSERT_TRUE(copy_to(target));
+  const auto texts = read_all_texts(*target.store);
+  EXPECT_EQ(texts.size(), kPassageCount);
+  EXPECT_EQ(texts.at(make_id(1)) + texts.at("new"), "34");
 }
 
 TEST_F(CompleteReadTest, rejects_a_snapshot_that_lacks_any_chunk) {
