@@ -92,7 +92,7 @@ rocksdb::ColumnFamilyOptions make_family_options(Table table, std::shared_ptr<ro
   options.write_buffer_size = 64 * kMebibyte;
   options.max_write_buffer_number = 3;
   options.level_compaction_dynamic_level_bytes = true;
-  if (table == Table::kIds || table == Table::kRecords) {
+  if (table == Table::kIds || table == Table::kRecords || table == Table::kState) {
     // A flushed table spans all shards, so each compaction of level 0 rewrites the whole base level.
     options.max_bytes_for_level_base = 32 * kMebibyte;
     options.target_file_size_base = 8 * kMebibyte;

@@ -10,7 +10,7 @@
 namespace driftless {
 namespace {
 
-// Decoding this much outweighs the start of a thread.
+// Decoding this much outweighs waking a thread.
 constexpr size_t kMinParallelPayloadBytes = size_t{64} << 10;
 // Each batch syncs the vector files.
 constexpr size_t kPurgeBatchVersionCount = 65536;

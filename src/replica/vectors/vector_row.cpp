@@ -4,12 +4,13 @@
 
 #include "common/hash.h"
 #include "common/parallel.h"
+#include "replica/vectors/passage_batch.h"
 
 namespace driftless {
 namespace {
 
-// About 2 ms of work, which outweighs the start of a thread.
-constexpr size_t kTextsPerThread = 256;
+// A work unit of repair stays on its own thread, which the background budget charges.
+constexpr size_t kTextsPerThread = kWorkUnitPassageCount;
 
 }  // namespace
 
