@@ -21,9 +21,7 @@ Result<std::string> check_and_encode(VectorReplica& vectors, proto::WriteBatch b
   proto::WriteBatch expanded = batch;
   DRIFTLESS_RETURN_IF_ERROR(expand_batch(expanded));
   DRIFTLESS_RETURN_IF_ERROR(vectors.check_digests(expanded));
-  proto::LogRecord record;
-  *record.mutable_write() = std::move(batch);
-  return record.SerializeAsString();
+  return encode_write_payload(std::move(batch));
 }
 
 uint64_t get_epoch(const ReplicaDriver& driver) {
@@ -128,7 +126,7 @@ void WriteService::handle_write(proto::WriteRequest request, Responder<proto::Wr
     return;
   }
   const ShardId shard{request.ticket().shard()};
-  const size_t size_bytes = request.ByteSizeLong() + kRequestOverheadBytes;
+  const size_t size_bytes = compute_expanded_size(request.batch()) + kRequestOverheadBytes;
   pending_bytes_ += size_bytes;
   shards_.at(shard).pending_bytes += size_bytes;
   const TimePoint start = Clock::now();

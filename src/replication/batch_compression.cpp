@@ -2,14 +2,23 @@
 
 #include <zstd.h>
 
+#include <boost/endian/conversion.hpp>
 #include <memory>
 #include <numeric>
+
+#include "proto/storage.pb.h"
 
 namespace driftless {
 namespace {
 
 constexpr size_t kMinCompressedBatchBytes = size_t{16} << 10;
+constexpr size_t kMaxContentBytes = size_t{256} << 20;
 constexpr int kCompressionLevel = 1;
+constexpr char kExpandedSizeTag = proto::LogRecord::kExpandedSizeBytesFieldNumber << 3 | 5;  // 5: fixed32.
+
+size_t compute_content_size(const proto::CompressedContent& compressed) {
+  return std::accumulate(compressed.field_sizes().begin(), compressed.field_sizes().end(), size_t{0});
+}
 
 std::vector<std::string*> list_content_fields(proto::WriteBatch& batch) {
   std::vector<std::string*> fields(size_t{2} * batch.mutations_size());
@@ -41,8 +50,6 @@ void compress_batch(proto::WriteBatch& batch) {
                                                content.size(), kCompressionLevel);
   DRIFTLESS_CHECK(ZSTD_isError(frame_bytes) == 0);
   compressed.set_frame(frame.data(), frame_bytes);
-  compressed.mutable_padding()->resize(std::max(content.size() / kMaxBatchExpansionFactor + 1, frame_bytes) -
-                                       frame_bytes);
 }
 
 Status expand_batch(proto::WriteBatch& batch) {
@@ -52,10 +59,8 @@ Status expand_batch(proto::WriteBatch& batch) {
   const std::unique_ptr<proto::CompressedContent> compressed(batch.release_compressed());
   const auto& sizes = compressed->field_sizes();
   const std::string& frame = compressed->frame();
-  const size_t content_bytes = std::accumulate(sizes.begin(), sizes.end(), size_t{0});
-  std::string content(
-      std::min(content_bytes, (frame.size() + compressed->padding().size()) * kMaxBatchExpansionFactor),
-      '\0');
+  const size_t content_bytes = compute_content_size(*compressed);
+  std::string content(content_bytes <= kMaxContentBytes ? content_bytes : 0, '\0');
   if (sizes.size() != 2 * batch.mutations_size() ||
       ZSTD_decompress(content.data(), content.size(), frame.data(), frame.size()) != content_bytes) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -68,6 +73,28 @@ Status expand_batch(proto::WriteBatch& batch) {
     offset += field->assign(content, offset, *size++).size();
   }
   return {};
+}
+
+size_t compute_expanded_size(const proto::WriteBatch& batch) {
+  return batch.ByteSizeLong() - batch.compressed().frame().size() + compute_content_size(batch.compressed());
+}
+
+size_t get_expanded_payload_size(std::string_view payload) {
+  return payload.size() > sizeof(uint32_t) && payload[0] == kExpandedSizeTag
+             ? boost::endian::load_little_u32(reinterpret_cast<const unsigned char*>(&payload[1]))
+             : payload.size();
+}
+
+std::string encode_write_payload(proto::WriteBatch batch) {
+  proto::LogRecord header;
+  if (batch.has_compressed()) {
+    header.set_expanded_size_bytes(compute_expanded_size(batch));
+  }
+  std::string payload = header.SerializeAsString();
+  proto::LogRecord record;
+  *record.mutable_write() = std::move(batch);
+  record.AppendToString(&payload);
+  return payload;
 }
 
 }  // namespace driftless

@@ -7,12 +7,17 @@
 
 namespace driftless {
 
-// Limits in bytes count compressed sizes. Padding keeps them within this factor of the expanded sizes.
-inline constexpr size_t kMaxBatchExpansionFactor = 6;
-
 // Moves the texts and metadata into batch.compressed. A small batch stays as it is.
 void compress_batch(proto::WriteBatch& batch);
 // Undoes compress_batch.
 [[nodiscard]] Status expand_batch(proto::WriteBatch& batch);
+
+// Every limit in bytes counts these sizes, because applying a write takes memory and time in proportion to
+// them.
+size_t compute_expanded_size(const proto::WriteBatch& batch);
+size_t get_expanded_payload_size(std::string_view payload);
+
+// Returns the payload of the batch's log entry.
+std::string encode_write_payload(proto::WriteBatch batch);
 
 }  // namespace driftless

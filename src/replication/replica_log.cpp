@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "common/result.h"
+#include "replication/batch_compression.h"
 
 namespace driftless {
 namespace {
@@ -72,7 +73,7 @@ void ReplicaLog::push_slot(Epoch epoch, size_t payload_size_bytes, LogEntryPoint
 
 void ReplicaLog::append(LogEntryPointer entry) {
   const Epoch epoch{entry->epoch()};
-  const size_t payload_size_bytes = entry->payload().size();
+  const size_t payload_size_bytes = get_expanded_payload_size(entry->payload());
   push_slot(epoch, payload_size_bytes, std::move(entry));
 }
 

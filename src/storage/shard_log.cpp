@@ -1,5 +1,6 @@
 #include "storage/shard_log.h"
 
+#include "replication/batch_compression.h"
 #include "storage/row_cursor.h"
 #include "storage/store_rows.h"
 
@@ -32,7 +33,7 @@ Result<StoredReplicaState> ShardLog::load_state() {
                                                        state.trimmed.position + digests.size()));
         }
         return tables_.parse_row<proto::LogEntry>(value).map([&](const proto::LogEntry& entry) {
-          state.entries.push_back({Epoch{entry.epoch()}, entry.payload().size()});
+          state.entries.push_back({Epoch{entry.epoch()}, get_expanded_payload_size(entry.payload())});
         });
       }));
   const MutexLock lock(mutex_);

@@ -16,12 +16,13 @@ proto::WriteBatch make_batch() {
   return batch;
 }
 
-TEST(BatchCompressionTest, restores_the_batch_from_a_size_within_the_expansion_limit) {
+TEST(BatchCompressionTest, restores_the_batch_and_reports_its_expanded_size) {
   proto::WriteBatch batch = make_batch();
   const std::string expected = batch.SerializeAsString();
   compress_batch(batch);
   EXPECT_LT(batch.ByteSizeLong(), expected.size() / 4);
-  EXPECT_GE(batch.ByteSizeLong(), expected.size() / kMaxBatchExpansionFactor);
+  EXPECT_NEAR(get_expanded_payload_size(encode_write_payload(batch)), expected.size(), 1000);
+  EXPECT_NEAR(get_expanded_payload_size(encode_write_payload(make_batch())), expected.size(), 10);
   ASSERT_TRUE(expand_batch(batch));
   EXPECT_TRUE(batch.SerializeAsString() == expected);
 }
