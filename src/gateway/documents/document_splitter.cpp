@@ -131,8 +131,9 @@ Boundary classify_gap(const PrecedingText& before, std::string_view gap, std::st
 // Returns the length of the first passage. text neither starts nor ends with white space.
 size_t find_passage_end(std::string_view text) {
   std::pair forced_cut(Boundary::kCharacter, size_t{0});
+  size_t gap_end = 0;  // Each run of white space is measured once.
   for (size_t offset = kMinClauseBytes; offset < std::min(text.size(), kMaxSplitPassageBytes); ++offset) {
-    if ((text[offset] & 0xC0) == 0x80 || absl::ascii_isspace(text[offset - 1])) {
+    if (offset < gap_end || (text[offset] & 0xC0) == 0x80 || absl::ascii_isspace(text[offset - 1])) {
       continue;
     }
     const std::string_view before = text.substr(0, offset);
@@ -141,6 +142,7 @@ size_t find_passage_end(std::string_view text) {
       boundary = Boundary::kWord;
     } else if (absl::ascii_isspace(text[offset])) {
       const std::string_view after = trim_white_space(text.substr(offset));
+      gap_end = after.begin() - text.begin();
       boundary = classify_gap(PrecedingText(before), {before.end(), after.begin()}, after);
     } else if (!absl::ascii_isascii(before.back()) && ends_with_any(before, {"。", "！", "？", "；"})) {
       boundary = Boundary::kSentence;
@@ -155,7 +157,8 @@ size_t find_passage_end(std::string_view text) {
   if (text.size() <= kMaxSplitPassageBytes) {
     return text.size();
   }
-  return forced_cut.second == 0 ? kMaxForcedCutBytes - 1 : forced_cut.second;  // 0: a long run of spaces.
+  // Without a candidate, one run of white space covers all the offsets of a forced cut.
+  return forced_cut.second == 0 ? std::max(gap_end, kMaxForcedCutBytes - 1) : forced_cut.second;
 }
 
 }  // namespace

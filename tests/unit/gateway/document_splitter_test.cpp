@@ -47,6 +47,12 @@ TEST(DocumentSplitterTest, cuts_a_long_paragraph_at_sentences) {
   }
 }
 
+TEST(DocumentSplitterTest, skips_a_long_run_of_mixed_white_space) {
+  const std::string word(90, 'a');
+  EXPECT_THAT(split_document(word + repeat_text(" \u00A0", 4'000'000) + "b"),
+              testing::ElementsAre(word, "b"));
+}
+
 TEST(DocumentSplitterTest, keeps_all_text_within_the_size_limit) {
   const std::vector<std::string_view> pieces{"a",  "Word ", ".",  "\n", " ", "合",
                                              "。", "12. ",  "\"", "# ", "😀", ";"};
