@@ -20,6 +20,8 @@ constexpr Version kSampleStride = 16;
 constexpr size_t kContentStride = 3;
 constexpr size_t kMaxSampleBytes = 1024;
 constexpr int kMinReusableSourceCount = 100;
+// A dictionary compresses its own range about a tenth better than later ones of the same kind.
+constexpr double kMaxReplacementSizeRatio = 0.8;
 constexpr size_t kMaxEntropyTableBytes = 1024;
 // Exceeds every row and dictionary.
 constexpr size_t kMaxDecompressedBytes = size_t{1} << 20;
@@ -36,9 +38,27 @@ bool decompress_frame(std::string_view frame, const ZSTD_DDict* tables, std::str
                                     tables) == size_bytes;
 }
 
+Result<TextDictionaryPointer> select_dictionary(const TextDictionaryPointer& incumbent,
+                                                const TextDictionaryPointer& built, Version begin,
+                                                Version end, TextDictionary::RowSource read_row) {
+  TextCompressor incumbent_compressor(*incumbent);
+  TextCompressor built_compressor(*built);
+  double incumbent_bytes = 0;
+  double built_bytes = 0;
+  // None of these versions is a sample.
+  for (Version version = begin + 1; version < end; version += 4 * kSampleStride) {
+    const Result<std::string> row = read_row(version);
+    DRIFTLESS_RETURN_IF_ERROR(row);
+    incumbent_bytes += static_cast<double>(incumbent_compressor.compress_row(*row).size());
+    built_bytes += static_cast<double>(built_compressor.compress_row(*row).size());
+  }
+  return built_bytes <= incumbent_bytes * kMaxReplacementSizeRatio ? built : incumbent;
+}
+
 }  // namespace
 
-Result<TextDictionaryPointer> TextDictionary::build(Version begin, Version end, RowSource read_row) {
+Result<TextDictionaryPointer> TextDictionary::build(Version begin, Version end, RowSource read_row,
+                                                    const TextDictionaryPointer& incumbent) {
   proto::PackDictionary message;
   std::string content;
   std::string samples;
@@ -74,7 +94,7 @@ Result<TextDictionaryPointer> TextDictionary::build(Version begin, Version end, 
       ZSTD_compress(frame.data(), frame.size(), dictionary.data(), dictionary.size(), kCompressionLevel));
   TextDictionaryPointer built = load(message);
   DRIFTLESS_CHECK(built != nullptr);
-  return built;
+  return incumbent ? select_dictionary(incumbent, built, begin, end, read_row) : built;
 }
 
 TextDictionaryPointer TextDictionary::load(const proto::PackDictionary& message) {

@@ -25,8 +25,10 @@ class TextDictionary {
   // Returns a version's row, or an empty one if the dictionary must not use it.
   using RowSource = absl::FunctionRef<Result<std::string>(Version)>;
 
-  // Samples the versions in [begin, end).
-  [[nodiscard]] static Result<TextDictionaryPointer> build(Version begin, Version end, RowSource read_row);
+  // Samples the versions in [begin, end). Returns incumbent instead, if that is not null and compresses them
+  // nearly as well.
+  [[nodiscard]] static Result<TextDictionaryPointer> build(Version begin, Version end, RowSource read_row,
+                                                           const TextDictionaryPointer& incumbent = nullptr);
   // Returns null if message is invalid.
   static TextDictionaryPointer load(const proto::PackDictionary& message);
 

@@ -12,8 +12,11 @@ namespace {
 
 // A pack is rewritten at once when one in this many of its texts is purged.
 constexpr size_t kRewriteDivisor = 4;
-// This many consecutive packs have copies of one dictionary, which is in memory only once.
-constexpr uint64_t kPacksPerDictionary = 16;
+// Consecutive packs have copies of one dictionary, which is in memory and in the processor's caches only
+// once. The maximum bounds what the erasure of one of its sources has to compress again.
+constexpr uint64_t kMaxPacksPerDictionary = 256;
+// The texts may change in kind, so a new dictionary is tried this often.
+constexpr uint64_t kPacksPerDictionaryTrial = 16;
 
 // The groups of rows that are compressed between two writes to a new pack: in parallel, if the packs lag
 // behind a load, whose blocks would otherwise run out of memory.
@@ -311,28 +314,26 @@ Result<bool> TextStore::has_only_live_sources(const TextDictionaryPointer& dicti
 Result<TextDictionaryPointer> TextStore::choose_dictionary(uint64_t pack_index,
                                                            TextDictionary::RowSource read_sample) const {
   const std::shared_ptr<const PackList> packs = get_packs();
-  std::vector<TextDictionaryPointer> candidates;
-  if (pack_index < packs->size()) {
-    candidates.push_back((*packs)[pack_index]->get_dictionary());
-  }
-  if (pack_index % kPacksPerDictionary != 0) {
-    if (const auto& previous = (*packs)[pack_index - 1]->get_dictionary();
-        previous && previous->is_reusable()) {
-      candidates.push_back(previous);
-    }
-  }
-  for (const TextDictionaryPointer& candidate : candidates) {
-    const Result<bool> is_clean = has_only_live_sources(candidate);
+  TextDictionaryPointer own = pack_index < packs->size() ? (*packs)[pack_index]->get_dictionary() : nullptr;
+  TextDictionaryPointer previous =
+      pack_index % kMaxPacksPerDictionary != 0 ? (*packs)[pack_index - 1]->get_dictionary() : nullptr;
+  for (TextDictionaryPointer* candidate : {&own, &previous}) {
+    const Result<bool> is_clean = has_only_live_sources(*candidate);
     DRIFTLESS_RETURN_IF_ERROR(is_clean);
-    if (*is_clean) {
-      return candidate;
+    if (!*is_clean) {
+      candidate->reset();
     }
+  }
+  if (own || (previous && previous->is_reusable() && pack_index % kPacksPerDictionaryTrial != 0)) {
+    return own ? own : previous;
   }
   return TextDictionary::build(
-      pack_index * kPackVersionCount, (pack_index + 1) * kPackVersionCount, [&](Version version) {
+      pack_index * kPackVersionCount, (pack_index + 1) * kPackVersionCount,
+      [&](Version version) {
         return is_live(version).and_then(
             [&](bool is_sample_live) { return is_sample_live ? read_sample(version) : ""; });
-      });
+      },
+      previous);
 }
 
 Status TextStore::create_pack(uint64_t pack_index, bool has_backlog) {

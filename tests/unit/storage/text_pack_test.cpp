@@ -110,6 +110,17 @@ TEST_F(TextPackTest, rewrites_a_damaged_directory_from_memory) {
   EXPECT_TRUE(read_file(get_first_pack_path()).value() == content);
 }
 
+TEST(TextDictionaryTest, replaces_the_incumbent_only_for_another_kind_of_text) {
+  const auto read_english = [](Version version) { return make_text(static_cast<int>(version)); };
+  const auto read_german = [](Version version) {
+    return fmt::format("Jede Partei kann diesen Vertrag mit einer Frist von {} Tagen schriftlich beenden.",
+                       version);
+  };
+  const TextDictionaryPointer english = TextDictionary::build(0, 8192, read_english).value();
+  EXPECT_EQ(TextDictionary::build(8192, 16384, read_english, english).value(), english);
+  EXPECT_NE(TextDictionary::build(8192, 16384, read_german, english).value(), english);
+}
+
 TEST_F(TextPackTest, discards_a_pack_whose_row_was_lost_in_a_crash) {
   std::filesystem::create_directories(get_first_pack_path().parent_path());
   std::ofstream(get_first_pack_path()) << "incomplete";
