@@ -293,22 +293,25 @@ Status EntryApplier::update_digests(const proto::DigestUpdate& update) {
   if (find_open_space(state_, space) == nullptr || update.versions_size() != update.code_digests_size()) {
     return {};
   }
+  auto records = reader_.find_records(std::span(update.versions().data(), update.versions_size()));
+  DRIFTLESS_RETURN_IF_ERROR(records);
+  applied_.changes.reserve(records->size());
+  last_changes_.reserve(records->size());
   for (int index = 0; index < update.versions_size(); ++index) {
-    Result<std::optional<PassageRecord>> previous = reader_.find_record(update.versions(index));
-    DRIFTLESS_RETURN_IF_ERROR(previous);
-    if (!*previous || (*previous)->find_digest(space) == update.code_digests(index) ||
-        !last_changes_.emplace((*previous)->id, applied_.changes.size()).second) {
+    std::optional<PassageRecord>& previous = (*records)[index];
+    if (!previous || previous->find_digest(space) == update.code_digests(index) ||
+        !last_changes_.emplace(previous->id, applied_.changes.size()).second) {
       continue;
     }
-    PassageRecord current = **previous;
+    PassageRecord current = *previous;
     const auto obsolete = std::ranges::remove_if(current.digests, [&](const LoggedDigest& digest) {
       return digest.space == space || find_open_space(state_, digest.space) == nullptr;
     });
     current.digests.erase(obsolete.begin(), obsolete.end());
     current.digests.push_back({space, update.code_digests(index)});
-    remove_record(**previous);
-    batch_.insert(Table::kRecords, make_version_key(shard_, current.version), encode_record(current));
-    applied_.changes.push_back({.previous = std::move(*previous), .current = std::move(current)});
+    const Key key = make_version_key(shard_, current.version);
+    batch_.replace(Table::kRecords, key, encode_record(*previous), encode_record(current));
+    applied_.changes.push_back({.previous = std::move(previous), .current = std::move(current)});
   }
   return {};
 }

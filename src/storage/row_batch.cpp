@@ -31,6 +31,11 @@ void RowBatch::remove(Table table, const Key& key, RowSummary previous) {
   add_to_summary(table, key.view(), -previous);
 }
 
+void RowBatch::replace(Table table, const Key& key, std::string_view previous_value, std::string_view value) {
+  add_to_summary(table, key.view(), -summarize_row(key.view(), previous_value));
+  insert(table, key, value);
+}
+
 void RowBatch::remove_prefix(Table table, const Key& prefix) {
   DRIFTLESS_CHECK(batch_.DeleteRange(tables_.get_family(table), prefix, prefix.get_prefix_end()).ok());
   if (has_groups(table)) {

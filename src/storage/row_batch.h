@@ -20,11 +20,12 @@ class RowBatch {
   void put(Table table, const Key& key, std::string_view value);
   void remove(Table table, const Key& key);
 
-  // These two save the lookup. Do not mix them with the two above for one key in one batch.
+  // These three save the lookup. Do not mix them with the two above for one key in one batch.
   // The row must not exist. Returns the row's summary.
   RowSummary insert(Table table, const Key& key, std::string_view value);
   // previous is the summary of the existing row.
   void remove(Table table, const Key& key, RowSummary previous);
+  void replace(Table table, const Key& key, std::string_view previous_value, std::string_view value);
 
   // prefix must be no longer than the table's group prefixes.
   void remove_prefix(Table table, const Key& prefix);

@@ -42,26 +42,48 @@ Result<std::optional<Version>> StoreReader::find_version(std::string_view id) co
   });
 }
 
-Result<std::vector<Version>> StoreReader::find_versions(std::span<const std::string_view> ids) const {
-  std::vector<Key> keys(ids.size(), Key(shard_));
-  std::vector<rocksdb::Slice> key_slices(ids.size());
-  for (size_t index = 0; index < ids.size(); ++index) {
-    key_slices[index] = keys[index].append(ids[index]);
-  }
-  std::vector<rocksdb::PinnableSlice> values(ids.size());
-  std::vector<rocksdb::Status> statuses(ids.size());
+Status StoreReader::look_up_rows(Table table, std::span<const Key> keys, ValueVisitor visit_row) const {
+  const std::vector<rocksdb::Slice> key_slices(keys.begin(), keys.end());
+  std::vector<rocksdb::PinnableSlice> values(keys.size());
+  std::vector<rocksdb::Status> statuses(keys.size());
   rocksdb::ReadOptions options;
   options.snapshot = snapshot_;
-  tables_.get_database().MultiGet(options, tables_.get_family(Table::kIds), ids.size(), key_slices.data(),
+  tables_.get_database().MultiGet(options, tables_.get_family(table), keys.size(), key_slices.data(),
                                   values.data(), statuses.data());
-  std::vector<Version> versions(ids.size());
-  for (size_t index = 0; index < ids.size(); ++index) {
+  for (size_t index = 0; index < keys.size(); ++index) {
     if (!statuses[index].IsNotFound()) {
       DRIFTLESS_RETURN_IF_ERROR(tables_.check_status(statuses[index]));
-      versions[index] = decode_trailing_number(values[index].ToStringView());
+      DRIFTLESS_RETURN_IF_ERROR(visit_row(index, values[index].ToStringView()));
     }
   }
+  return {};
+}
+
+Result<std::vector<Version>> StoreReader::find_versions(std::span<const std::string_view> ids) const {
+  std::vector<Key> keys(ids.size(), Key(shard_));
+  for (size_t index = 0; index < ids.size(); ++index) {
+    keys[index].append(ids[index]);
+  }
+  std::vector<Version> versions(ids.size());
+  DRIFTLESS_RETURN_IF_ERROR(look_up_rows(Table::kIds, keys, [&](size_t index, std::string_view value) {
+    versions[index] = decode_trailing_number(value);
+    return Status();
+  }));
   return versions;
+}
+
+Result<std::vector<std::optional<PassageRecord>>> StoreReader::find_records(
+    std::span<const Version> versions) const {
+  std::vector<Key> keys(versions.size());
+  std::ranges::transform(versions, keys.begin(),
+                         [&](Version version) { return make_version_key(shard_, version); });
+  std::vector<std::optional<PassageRecord>> records(versions.size());
+  DRIFTLESS_RETURN_IF_ERROR(look_up_rows(Table::kRecords, keys, [&](size_t index, std::string_view value) {
+    return decode_record(versions[index], value).map([&](PassageRecord record) {
+      records[index] = std::move(record);
+    });
+  }));
+  return records;
 }
 
 Result<std::optional<PassageRecord>> StoreReader::find_record(std::string_view id) const {
