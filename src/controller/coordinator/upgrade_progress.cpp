@@ -25,12 +25,13 @@ BuildProgress compute_build_progress(const ClusterModel& model) {
         progress_sum += 1;
       } else if (report != nullptr) {
         progress_sum += report->progress();
-        build.remaining_seconds = std::max(build.remaining_seconds, report->remaining_seconds());
       }
     }
   }
-  build.progress = std::max(model.max_build_progress,
+  build.progress = std::max(model.build_progress.get_progress(),
                             progress_sum / static_cast<double>(std::max<size_t>(build.replica_count, 1)));
+  // The replicas' own estimates are too high while others on their nodes use the budget.
+  build.remaining_seconds = model.build_progress.estimate_remaining_seconds();
   return build;
 }
 

@@ -8,7 +8,7 @@ namespace driftless {
 struct BuildProgress {
   size_t replica_count = 0;
   size_t ready_count = 0;
-  double progress = 0;  // From 0 to 1, and at least ClusterModel::max_build_progress.
+  double progress = 0;  // From 0 to 1, and at least ClusterModel::build_progress.
   uint32_t remaining_seconds = 0;
 };
 

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "common/progress_estimator.h"
 #include "common/types.h"
 #include "proto/control.pb.h"
 #include "proto/controller.pb.h"
@@ -91,7 +92,7 @@ struct ClusterModel {
   ViewVersion settings_version = 0;
   Duration settings_change_time{};
   // Of the current upgrade in this term. It keeps the progress from falling when a node restarts.
-  double max_build_progress = 0;
+  ProgressEstimator build_progress;
 
   ShardState& get_shard(ShardId shard) { return shards[to_underlying(shard)]; }
   const ShardState& get_shard(ShardId shard) const { return shards[to_underlying(shard)]; }

@@ -3,9 +3,9 @@
 
 #include <optional>
 
+#include "common/progress_estimator.h"
 #include "common/types.h"
 #include "proto/drift.pb.h"
-#include "replica/vectors/progress_estimator.h"
 #include "replica/vectors/version_set.h"
 
 namespace driftless {

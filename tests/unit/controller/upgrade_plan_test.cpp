@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "controller/upgrade_progress.h"
 #include "unit/controller/coordinator_harness.h"
 
 namespace driftless {
@@ -69,6 +70,34 @@ TEST_F(UpgradePlanTest, completes_through_repeated_controller_changes) {
   run_and_check(4s);
   EXPECT_EQ(get_progress().stage, "");
   EXPECT_THAT(list_spaces(cluster.members["gateway-0"]), testing::ElementsAre(kTargetSpace));
+}
+
+TEST_F(UpgradePlanTest, estimates_remaining_time_from_total_progress_which_never_falls) {
+  float replica_progress = 0;
+  for (auto& [name, member] : cluster.members) {
+    member.edit_report = [&](proto::MemberReport& report) {
+      for (proto::ReplicaStatus& replica : *report.mutable_replicas()) {
+        for (proto::SpaceReport& space : *replica.mutable_vectors()->mutable_spaces()) {
+          if (space.space() == kTargetSpace) {
+            space.set_state(proto::REPLICA_UNVERIFIED);
+            space.set_progress(replica_progress);
+            space.set_remaining_seconds(7000);
+          }
+        }
+      }
+    };
+  }
+  ASSERT_EQ(start_upgrade(kTargetSpace), "");
+  cluster.run_for(2s);
+  for (int second = 0; second < 10; ++second) {
+    replica_progress += 0.02F;
+    cluster.run_for(1s);
+  }
+  EXPECT_NEAR(compute_build_progress(cluster.coordinator->get_model()).remaining_seconds, 40, 2);
+
+  replica_progress = 0;
+  cluster.run_for(1s);
+  EXPECT_NEAR(compute_build_progress(cluster.coordinator->get_model()).progress, 0.2, 0.001);
 }
 
 TEST_F(UpgradePlanTest, hides_target_from_nodes_until_gateways_have_loaded_it) {

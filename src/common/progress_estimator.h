@@ -25,6 +25,8 @@ class ProgressEstimator {
     last_ = {now, progress};
   }
 
+  double get_progress() const { return last_.progress; }
+
   // Returns zero if there is no estimate.
   uint32_t estimate_remaining_seconds() const {
     if (samples_.empty() || last_.progress <= samples_.front().progress) {
