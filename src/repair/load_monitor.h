@@ -45,6 +45,8 @@ class LoadMonitor {
 
   // Serves LoadRequest.
   void register_methods(RpcServer& server);
+  // Of this node alone. Thread-safe.
+  double get_latency_ratio() const { return own_latency_ratio_; }
 
  private:
   struct PeerReport {

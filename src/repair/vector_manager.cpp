@@ -37,7 +37,8 @@ class VectorManager::State {
                   options_.on_change();
                 }
               },
-              [this] { wake_workers(); }},
+              [this] { wake_workers(); },
+              [this] { return load_monitor_.get_latency_ratio(); }},
         load_monitor_(loop_, rpc_, engine, budget_, [this] { return describe_replicas(); }) {
     // One more than the budget's cores, because a worker can wait for another process.
     for (size_t index = 0; index <= options_.thread_count; ++index) {

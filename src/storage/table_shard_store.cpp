@@ -1,5 +1,6 @@
 #include "storage/table_shard_store.h"
 
+#include "common/gradual_release.h"
 #include "common/mutex.h"
 #include "common/parallel.h"
 #include "storage/entry_applier.h"
@@ -116,6 +117,9 @@ class TableShardStore final : public ShardStore {
         texts_.add_block(applier.get_text_block());
       }
       DRIFTLESS_RETURN_IF_ERROR(batch.write());
+      if (applied->retired_space) {
+        GradualRelease::get_instance().expect_large_release();
+      }
       if (applied->opened_space || applied->retired_space) {
         DRIFTLESS_RETURN_IF_ERROR(update_vector_files(state));
       }

@@ -7,6 +7,7 @@
 #include <bit>
 #include <system_error>
 
+#include "common/gradual_release.h"
 #include "common/hash.h"
 
 namespace driftless {
@@ -36,7 +37,7 @@ bool are_all_zero(std::span<const std::byte> bytes) {
 
 VectorFile::~VectorFile() {
   if (descriptor_ >= 0) {
-    close(descriptor_);
+    GradualRelease::get_instance().close_file(descriptor_);
   }
 }
 

@@ -9,6 +9,7 @@
 #include <type_traits>
 #include <utility>
 
+#include "common/gradual_release.h"
 #include "common/result.h"
 
 namespace driftless {
@@ -30,7 +31,7 @@ class MappedArray {
   }
   MappedArray(const MappedArray&) = delete;
   MappedArray& operator=(const MappedArray&) = delete;
-  ~MappedArray() { munmap(memory_, size_bytes_); }
+  ~MappedArray() { GradualRelease::get_instance().unmap_memory(view_bytes()); }
 
   Element* data() { return static_cast<Element*>(memory_); }
   const Element* data() const { return static_cast<const Element*>(memory_); }

@@ -48,6 +48,7 @@ struct NodeContext {
   bool may_copy_vectors;
   std::function<void()> notify_change;
   std::function<void()> wake_workers;
+  std::function<double()> get_scan_latency_ratio;
   CodeCache code_cache;
 };
 

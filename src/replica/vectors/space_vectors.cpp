@@ -131,7 +131,7 @@ bool SpaceVectors::run_diagnosis_step() {
 bool SpaceVectors::run_reinstall_step() {
   NodeContext& node = replica_->node;
   const auto pace = [&] { node.budget.pace(); };
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   if (is_diagnosing_ || needs_diagnosis() || !tracker_.begin_reinstall(Clock::now())) {
     return false;
   }
@@ -490,6 +490,9 @@ bool SpaceVectors::publish() {
   MutexLock lock(published_mutex_);
   const bool is_changed =
       report.state() != published_report_.state() || tracker_.needs_repair_grant() != published_needs_grant_;
+  if (published_report_.state() == proto::REPLICA_REPAIRING && report.state() == proto::REPLICA_VERIFIED) {
+    return_limiter_.record_return(Clock::now());
+  }
   published_report_ = std::move(report);
   published_state_ = state;
   published_needs_grant_ = tracker_.needs_repair_grant();
@@ -515,6 +518,11 @@ tl::expected<VerifiedSnapshot, proto::ExclusionReason> SpaceVectors::acquire_sna
   const MutexLock lock(published_mutex_);
   if (published_state_ == proto::REPLICA_VERIFIED) {
     IndexSnapshotPointer snapshot = index_.get_snapshot();
+    if (query_count > 0 &&
+        !return_limiter_.admit_scan(snapshot->get_row_count(), replica_->node.get_scan_latency_ratio(),
+                                    Clock::now())) {
+      return tl::unexpected(proto::EXCLUSION_REPAIRING);
+    }
     if (published_report_.state() == proto::REPLICA_VERIFIED || query_count == 0 ||
         plain_scan_limiter_.admit_rows(query_count * snapshot->count_rows_without_layout(), Clock::now())) {
       return VerifiedSnapshot{std::move(snapshot), published_drift_count_};

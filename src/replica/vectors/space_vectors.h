@@ -15,6 +15,7 @@
 #include "replica/vectors/plain_scan_limiter.h"
 #include "replica/vectors/repair_tracker.h"
 #include "replica/vectors/replica_context.h"
+#include "replica/vectors/return_limiter.h"
 #include "replica/vectors/vector_row.h"
 
 namespace driftless {
@@ -149,6 +150,7 @@ class SpaceVectors : public std::enable_shared_from_this<SpaceVectors> {
   bool published_needs_grant_ GUARDED_BY(published_mutex_) = false;
   uint64_t published_drift_count_ GUARDED_BY(published_mutex_) = 0;
   PlainScanLimiter plain_scan_limiter_{replica_->node.core_count};
+  ReturnLimiter return_limiter_ GUARDED_BY(published_mutex_);
 };
 
 }  // namespace driftless

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "replica/vectors/plain_scan_limiter.h"
+#include "replica/vectors/return_limiter.h"
 
 namespace driftless {
 namespace {
@@ -177,6 +178,16 @@ TEST(VersionSet, replicas_claim_disjoint_chunks_and_split_those_of_a_lost_one) {
       EXPECT_LT(embedded_count, kChunkCount / live_count + 100);
     }
   }
+}
+
+TEST(ReturnLimiter, refuses_only_on_an_overloaded_node_just_after_a_large_replica_returns) {
+  ReturnLimiter limiter;
+  EXPECT_TRUE(limiter.admit_scan(5'000'000, 3, kStart));
+  limiter.record_return(kStart);
+  EXPECT_FALSE(limiter.admit_scan(5'000'000, 3, kStart));
+  EXPECT_TRUE(limiter.admit_scan(5'000'000, 1.5, kStart));
+  EXPECT_TRUE(limiter.admit_scan(10'000, 3, kStart));
+  EXPECT_TRUE(limiter.admit_scan(5'000'000, 3, kStart + std::chrono::seconds(2)));
 }
 
 TEST(PlainScanLimiter, admits_a_light_load_and_almost_none_of_a_heavy_one) {
