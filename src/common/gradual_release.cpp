@@ -58,7 +58,10 @@ void GradualRelease::close_file(int descriptor) {
     return;
   }
   pool_.submit([this, descriptor, step_count = status.st_size / kStepBytes]() mutable {
-    while (step_count > 0 && ftruncate(descriptor, static_cast<off_t>(--step_count * kStepBytes)) == 0) {
+    while (step_count-- > 0) {
+      if (ftruncate(descriptor, static_cast<off_t>(step_count * kStepBytes)) != 0) {
+        break;
+      }
       pause_after_release(kStepBytes);
     }
     close(descriptor);
