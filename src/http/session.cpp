@@ -149,7 +149,7 @@ Task<bool> HttpSession::send_response(HttpResponse response, bool omits_body, bo
 }
 
 Task<bool> HttpSession::write_output(std::string_view head, std::string_view body) {
-  const Status status = co_await await_callback<Status>(
+  const Status status = co_await await_loop_callback<Status>(
       [&](Callback<void(Status)> on_written) { stream_->write(head, body, std::move(on_written)); });
   co_return status.has_value();
 }
@@ -158,7 +158,7 @@ Task<bool> HttpSession::read_input() {
   if (disconnect_.stop_requested()) {
     co_return false;
   }
-  co_return co_await await_callback<bool>([&](Callback<void(bool)> on_read) {
+  co_return co_await await_loop_callback<bool>([&](Callback<void(bool)> on_read) {
     start_read();
     *on_read_.lock() = std::move(on_read);
   });
