@@ -61,7 +61,8 @@ void ExportService::register_methods(RpcServer& server) {
           return;
         }
         driver->fence([this, after_version = request.after_version(),
-                       respond = std::move(respond)](Result<ReplicaDataPointer> data) mutable {
+                       respond = driver->withhold_until_stable(std::move(respond))](
+                          Result<ReplicaDataPointer> data) mutable {
           if (data) {
             submit_export(std::move(*data), after_version, std::move(respond));
           } else {
