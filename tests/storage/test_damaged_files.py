@@ -53,6 +53,10 @@ def truncate_file(path):
     os.truncate(path, path.stat().st_size // 2)
 
 
+def empty_file(path):
+    os.truncate(path, 0)
+
+
 def overwrite_file(path):
     with open(path, "r+b") as file:
         file.write(b"\xa5" * (path.stat().st_size * 9 // 10))
@@ -90,6 +94,7 @@ def check_node_is_rebuilt(cluster, name, embedder, passages):
         ("MANIFEST-*", overwrite_file),
         ("CURRENT", os.unlink),
         ("*.log", overwrite_file),
+        ("*.log", empty_file),
     ],
 )
 def test_node_with_damaged_file_is_rebuilt(cluster, embedder, passages, pattern, damage):
