@@ -71,8 +71,8 @@ struct ShardIndex::State {
 
   // Runs one merge with the lock released. Returns false if none is due.
   bool merge_term_tables(std::unique_lock<std::mutex>& lock) EXCLUSIVE_LOCKS_REQUIRED(mutex) {
-    const bool includes_growing_segment =
-        layouts.get_missing_row_count() < options.segment_capacity && !(options.defers_layouts_during_load && load_detector.is_loading());
+    const bool includes_growing_segment = layouts.get_missing_row_count() < options.segment_capacity &&
+                                          !(options.defers_layouts_during_load && load_detector.is_loading());
     const std::optional<TermMerge> merge =
         is_merging_terms ? std::nullopt : rows.plan_term_merge(includes_growing_segment);
     if (!merge) {

@@ -1,6 +1,6 @@
 // The kernel that takes a chunk through the stages. See vectors.inc and sketch.h.
 //
-// Each stage runs over a list of pairs that is ordered by block. A block's sketches stay in registers while its
+// Each stage runs over a list of pairs that is grouped by block. A block's sketches stay in registers while its
 // queries pass by. The loop only records which rows remain, and the list is shortened afterwards, a vector at a
 // time. So no branch depends on a score, and a stage knows which blocks to prefetch.
 
@@ -10,7 +10,8 @@ constexpr uint32_t kQueryBits = (1 << kBlockShift) - 1;
 constexpr size_t kMaxPairCount = FilterWorkspace::kMaxPairCount;
 
 // Lists the pairs of stage 0: each tile with the queries that are near enough to its box. Returns their count.
-[[DRIFTLESS_KERNEL, gnu::noinline]] size_t filter_boxes(const SketchChunk chunk, const SketchBatch& queries, uint32_t* pairs) {
+[[DRIFTLESS_KERNEL, gnu::noinline]] size_t filter_boxes(const SketchChunk chunk, SketchBatch& queries, uint32_t* pairs) {
+  PrefetchStream stream = queries.stream;
   const size_t part_count = (queries.size + kWidth - 1) / kWidth;
   size_t count = 0;
   for (size_t tile = 0; tile < chunk.get_tile_count(); ++tile) {
@@ -27,8 +28,11 @@ constexpr size_t kMaxPairCount = FilterWorkspace::kMaxPairCount;
       }
       count += store_selected(tile_pairs, compare_at_most(distances, load(queries.max_box_distances, part)), pairs + count);
       tile_pairs += static_cast<int32_t>(kWidth);
+      stream.advance();
     }
+    stream.advance();
   }
+  queries.stream = stream;
   return count;
 }
 
@@ -84,13 +88,13 @@ template <size_t kStage>
   const uint32_t* const sum_indexes = workspace.sum_indexes[kStage].data();
   Lanes<int32_t>* const sums = workspace.sums.data();
   uint16_t* const row_masks = workspace.row_masks.data();
-  PrefetchStream stream = workspace.stream;
+  PrefetchStream stream = workspace.queries.stream;
   size_t index = 0;
   for (size_t run = 0; run < run_count; ++run) {
     if (run + kPrefetchRunCount<kStage> < run_count) {
       prefetch_sketches<kStage, kPairBlockCounts[kStage]>(chunk, pairs[run_ends[run + kPrefetchRunCount<kStage>] - 1] >> kBlockShift);
     }
-    stream.stop_at_end();
+    stream.advance();
     const StageRegisters<kStage> registers(chunk, pairs[index] >> kBlockShift);
     const size_t end = run_ends[run];
     do {
@@ -113,59 +117,39 @@ template <size_t kStage>
       stream.advance();
     } while (++index < end);
   }
-  workspace.stream = stream;
+  workspace.queries.stream = stream;
 }
 
-// Returns one bit for each of the first `count` pairs, up to kWidth, that has a row left.
-[[DRIFTLESS_KERNEL]] inline uint32_t find_remaining_pairs(const uint16_t* row_masks, size_t count) {
-  return compare_at_most(Ints{} + 1, load_unsigned_shorts(row_masks)) & make_lane_mask(count);
-}
-
-// Lists the pairs of stage 1, from those of stage 0 and their row masks, and returns their count.
-[[DRIFTLESS_KERNEL, gnu::noinline]] size_t split_tiles(size_t run_count, FilterWorkspace& workspace) {
-  constexpr size_t kBlockCount = get_mask_block_count(0);
-  const uint32_t* const input = workspace.pairs[0].data();
-  const uint16_t* const row_masks = workspace.row_masks.data();
-  uint32_t* const output = workspace.pairs[1].data();
-  size_t count = 0;
-  size_t begin = 0;
-  for (const size_t end : std::span(workspace.run_ends).first(run_count)) {
-    for (size_t block = 0; block < kTileBlockCount; block += kBlockCount) {
-      for (size_t index = begin; index < end; index += kWidth) {
-        count += store_selected(load_list(input + index) | static_cast<int32_t>(block << kBlockShift),
-                                find_remaining_pairs(&row_masks[block * kMaxPairCount + index], end - index), output + count);
-      }
-    }
-    begin = end;
-  }
-  if (workspace.sums.size() < count * kBlockCount) {
-    workspace.sums.resize(count * kBlockCount);
-  }
-  return count;
-}
-
-// Lists the pairs of kStage that have a row left, for the next stage, and returns their count. After the last
-// stage, sum_indexes are the indexes of their row masks.
+// Lists the pairs of kStage that have a row left, for the next stage, and returns their count. Where pairs are
+// split, all first parts precede all second parts, which keeps the runs whole. After the last stage, sum_indexes
+// are the indexes of the row masks.
 template <size_t kStage>
 [[DRIFTLESS_KERNEL, gnu::noinline]] size_t shorten_list(size_t pair_count, FilterWorkspace& workspace) {
   constexpr bool kIsLast = kStage + 1 == kStageCount;
   constexpr size_t kInputBlockCount = kPairBlockCounts[kStage];
-  constexpr size_t kBlockCount = get_mask_block_count(kStage);
   const uint32_t* const pairs = workspace.pairs[kStage].data();
   const uint32_t* const sum_indexes = workspace.sum_indexes[kStage].data();
-  const uint16_t* const row_masks = workspace.row_masks.data();
   uint32_t* const next_pairs = workspace.pairs[kStage + 1].data();
   uint32_t* const next_sum_indexes = workspace.sum_indexes[kStage + 1].data();
+  PrefetchStream stream = workspace.queries.stream;
   size_t count = 0;
-  for (size_t index = 0; index < pair_count; index += kWidth) {
-    const Ints indexes = kStage == 1 || kIsLast ? (get_lane_numbers() + static_cast<int32_t>(index)) * static_cast<int32_t>(kInputBlockCount)
-                                                : load_list(sum_indexes + index);
-#pragma GCC unroll 4
-    for (size_t block = 0; block < kInputBlockCount; block += kBlockCount) {
-      const uint32_t lanes = find_remaining_pairs(&row_masks[block * kMaxPairCount + index], pair_count - index);
-      store_selected(indexes + static_cast<int32_t>(block), lanes, next_sum_indexes + count);
+  for (size_t block = 0; block < kInputBlockCount; block += get_mask_block_count(kStage)) {
+    uint16_t* const row_masks = &workspace.row_masks[block * kMaxPairCount];
+    std::fill_n(row_masks + pair_count, kWidth, 0);
+    for (size_t index = 0; index < pair_count; index += kWidth) {
+      const uint32_t lanes = compare_at_most(Ints{} + 1, load_unsigned_shorts(row_masks + index));
+      if constexpr (kStage > 0) {
+        const Ints indexes = kStage == 1 || kIsLast ? (get_lane_numbers() + static_cast<int32_t>(index)) * static_cast<int32_t>(kInputBlockCount)
+                                                    : load_list(sum_indexes + index);
+        store_selected(indexes + static_cast<int32_t>(block), lanes, next_sum_indexes + count);
+      }
       count += store_selected(load_list(pairs + index) | static_cast<int32_t>(block << kBlockShift), lanes, next_pairs + count);
+      stream.advance();
     }
+  }
+  workspace.queries.stream = stream;
+  if (kStage == 0 && workspace.sums.size() < count * kPairBlockCounts[1]) {
+    workspace.sums.resize(count * kPairBlockCounts[1]);
   }
   return count;
 }
@@ -198,12 +182,10 @@ inline void update_moving_average(float& average, size_t numerator, size_t denom
   average += (static_cast<float>(numerator) / static_cast<float>(denominator) - average) / 8;
 }
 
-// Returns the number of pairs in kStage and the later ones.
 template <size_t kStage>
-[[DRIFTLESS_KERNEL]] size_t run_stages(const ClusterAxes& axes, const SketchChunk& chunk, size_t pair_count, FilterWorkspace& workspace) {
+[[DRIFTLESS_KERNEL]] void run_stages(const ClusterAxes& axes, const SketchChunk& chunk, size_t pair_count, FilterWorkspace& workspace) {
   if constexpr (kStage == kStageCount) {
     append_candidates(chunk, pair_count, workspace);
-    return 0;
   } else {
     size_t run_count = 0;
     size_t next_pair_count = 0;
@@ -216,23 +198,22 @@ template <size_t kStage>
         sketch_later_stage<kStage>(axes, find_queries(pairs, workspace.queries.size), workspace.queries);
       }
       run_stage<kStage>(chunk, run_count, workspace);
-      next_pair_count = kStage == 0 ? split_tiles(run_count, workspace) : shorten_list<kStage>(pair_count, workspace);
+      next_pair_count = shorten_list<kStage>(pair_count, workspace);
     }
     workspace.block_pair_counts[kStage] += pair_count * kPairBlockCounts[kStage];
     update_moving_average(workspace.needed_shares[kStage], run_count * kPairBlockCounts[kStage], chunk.get_block_count());
-    return pair_count + run_stages<kStage + 1>(axes, chunk, next_pair_count, workspace);
+    run_stages<kStage + 1>(axes, chunk, next_pair_count, workspace);
   }
 }
 
 // Streams those stages of next_chunk of which most blocks will probably be needed.
-inline void start_stream(const SketchChunk& next_chunk, size_t first_pair_count, FilterWorkspace& workspace) {
+inline void start_stream(const SketchChunk& next_chunk, FilterWorkspace& workspace) {
   constexpr float kMinStreamedShare = 0.4F;
   size_t stage = 0;
   while (stage < kStageCount && workspace.needed_shares[stage] > kMinStreamedShare) {
     ++stage;
   }
-  workspace.stream = {next_chunk.get_boxes(), next_chunk.get_groups(stage),
-                      static_cast<size_t>(static_cast<float>(first_pair_count) * workspace.pair_ratio)};
+  workspace.queries.stream = {next_chunk.get_boxes(), next_chunk.get_groups(stage)};
 }
 
 [[DRIFTLESS_KERNEL]] void filter_chunk(const ClusterAxes& axes, const SketchChunk& chunk, const SketchChunk& next_chunk,
@@ -244,7 +225,6 @@ inline void start_stream(const SketchChunk& next_chunk, size_t first_pair_count,
     workspace.row_masks.resize(kTileBlockCount * kMaxPairCount);
   }
   workspace.candidate_count = 0;
-  const size_t pair_count = filter_boxes(chunk, workspace.queries, workspace.pairs[0].data());
-  start_stream(next_chunk, pair_count, workspace);
-  update_moving_average(workspace.pair_ratio, run_stages<0>(axes, chunk, pair_count, workspace) + 1, pair_count + 1);
+  start_stream(next_chunk, workspace);
+  run_stages<0>(axes, chunk, filter_boxes(chunk, workspace.queries, workspace.pairs[0].data()), workspace);
 }

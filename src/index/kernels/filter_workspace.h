@@ -56,6 +56,7 @@ struct SketchBatch {
     squared_norms[size++] = squared_norm;
   }
 
+  PrefetchStream stream;  // Every kernel that takes the batch advances it.
   size_t size = 0;
   SketchInputs inputs{};
   SketchInputs selected_inputs{};  // Temporary.
@@ -86,11 +87,8 @@ struct FilterWorkspace {
       kMaxBatchSize * kMaxChunkTileCount * kTileBlockCount + 6 * kLaneCount;
 
   SketchBatch queries;
-  PrefetchStream stream;
-  // Moving averages, which guide the stream: the share of each stage's blocks that some query needed, and the
-  // pairs of all stages per pair of stage 0.
+  // Moving averages, which guide the stream: the share of each stage's blocks that some query needed.
   std::array<float, kStageCount> needed_shares{};
-  float pair_ratio = 1;
 
   // The input of each stage, and then the pairs that remain.
   std::array<std::vector<uint32_t>, kStageCount + 1> pairs;

@@ -20,7 +20,8 @@ template <size_t kStage>
   constexpr size_t kCount = kStageAxisCounts[kStage];
   const float* multipliers = &axes.multipliers[get_first_packed_axis(kStage)];
   Floats coordinates[kCount];
-  add_coordinates<kStage>(axes, inputs, part, coordinates);
+  PrefetchStream empty_stream;
+  add_coordinates<kStage>(axes, inputs, part, coordinates, empty_stream);
   Floats magnitudes = {};
   for (size_t axis = 0; axis < kCount; ++axis) {
     magnitudes = select_maximum(magnitudes, get_magnitudes(coordinates[axis]) * (1 / multipliers[axis]));

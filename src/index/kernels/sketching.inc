@@ -37,13 +37,16 @@ template <int kStep = 1>
 // Computes direction . code - center_product for kCount directions from first_direction on.
 template <size_t kCount>
 [[DRIFTLESS_KERNEL, gnu::noinline]] void project_codes(const ClusterAxes& axes, size_t first_direction,
-                                                       const SketchInputs& inputs, size_t part, Ints* products) {
+                                                       const SketchInputs& inputs, size_t part, Ints* products,
+                                                       PrefetchStream& shared_stream) {
+  PrefetchStream stream = shared_stream;
   constexpr size_t kChainCount = 8;
   for (size_t first = first_direction; first < first_direction + kCount; first += kChainCount) {
     Ints sums[kChainCount] = {};
 #pragma GCC unroll 4
     for (size_t group = 0; group < kGroupCount; ++group) {
       const Ints components = load(inputs.groups[group], part);
+      stream.advance();
 #pragma GCC unroll 8
       for (size_t chain = 0; chain < kChainCount; ++chain) {
         sums[chain] = add_broadcast_products(sums[chain], components, &axes.directions[first + chain][group * kGroupSize]);
@@ -54,6 +57,7 @@ template <size_t kCount>
       *products++ = sums[chain] - (kAreBroadcastProductsBiased ? axes.biased_center_products : axes.center_products)[first + chain];
     }
   }
+  shared_stream = stream;
 }
 
 // Sketches up to the coordinates that have been added to their inputs.
@@ -92,7 +96,7 @@ template <int kStep>
   constexpr float kArithmeticError = 2e-4F;
   SketchInputs& inputs = batch.inputs;
   Ints products[kFirstPackedDirection];
-  project_codes<kFirstPackedDirection>(axes, 0, inputs, part, products);
+  project_codes<kFirstPackedDirection>(axes, 0, inputs, part, products, batch.stream);
   const Ints center_distances = load(batch.squared_norms, part) - 2 * products[kCenterDirection] - axes.center_products[kCenterDirection];
   const Floats squared_distances = to_floats(center_distances) * (kSketchScale * kSketchScale);
 
@@ -142,11 +146,12 @@ template <int kStep>
 
 // Computes the coordinates of kStage, and moves their squares from the inputs' residuals to their packed norms.
 template <size_t kStage>
-[[DRIFTLESS_KERNEL, gnu::always_inline]] inline void add_coordinates(const ClusterAxes& axes, SketchInputs& inputs, size_t part, Floats* coordinates) {
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline void add_coordinates(const ClusterAxes& axes, SketchInputs& inputs, size_t part,
+                                                                     Floats* coordinates, PrefetchStream& stream) {
   constexpr size_t kFirstDirection = kFirstPackedDirection + get_first_packed_axis(kStage);
   constexpr size_t kCount = kStageAxisCounts[kStage];
   Ints products[kCount];
-  project_codes<kCount>(axes, kFirstDirection, inputs, part, products);
+  project_codes<kCount>(axes, kFirstDirection, inputs, part, products, stream);
   Floats squares[2] = {};
 #pragma GCC unroll 48
   for (size_t axis = 0; axis < kCount; ++axis) {
@@ -160,13 +165,13 @@ template <size_t kStage>
 // Sketches kStage for one part of inputs, and stores it from first_slot on.
 template <size_t kStage>
 [[DRIFTLESS_KERNEL, gnu::noinline]] void sketch_packed_stage(const ClusterAxes& axes, SketchInputs& inputs, size_t part,
-                                                             PackedQueries& queries, size_t first_slot) {
+                                                             PackedQueries& queries, size_t first_slot, PrefetchStream& stream) {
   constexpr size_t kCount = kStageAxisCounts[kStage];
   constexpr int32_t kMaxShift = 12;
   constexpr int32_t kExponentBias = 127;
   constexpr int kMantissaBits = 23;
   Floats values[kCount];
-  add_coordinates<kStage>(axes, inputs, part, values);
+  add_coordinates<kStage>(axes, inputs, part, values, stream);
   Floats magnitudes = {};
 #pragma GCC unroll 8
   for (size_t axis = 0; axis < kCount; ++axis) {
@@ -186,6 +191,7 @@ template <size_t kStage>
       bytes |= round_to_bytes(scaled, clamp_to_bytes(scaled), squared_errors) << (byte * 8);
     }
     store_list(bytes, &queries.groups[group][first_slot]);
+    stream.advance();
     byte_sums = add_products(byte_sums, Ints{} + 0x01010101, bytes);
   }
   store_list(shifts, &queries.shifts[first_slot]);
@@ -209,7 +215,7 @@ template <size_t kStage>
   }
   for (size_t part = 0; part * kWidth < batch.size; ++part) {
     sketch_fine_stage<kQueryDivisor>(axes, batch, part);
-    sketch_packed_stage<1>(axes, batch.inputs, part, batch.stages[1], part * kWidth);
+    sketch_packed_stage<1>(axes, batch.inputs, part, batch.stages[1], part * kWidth, batch.stream);
   }
 }
 
@@ -235,7 +241,7 @@ template <size_t kStage>
     count += store_selected(get_lane_numbers() + static_cast<int32_t>(part * kWidth), lanes, &indexes[count]);
   }
   for (size_t part = 0; part * kWidth < count; ++part) {
-    sketch_packed_stage<kStage>(axes, selected, part, queries, queries.slot_count + part * kWidth);
+    sketch_packed_stage<kStage>(axes, selected, part, queries, queries.slot_count + part * kWidth, batch.stream);
   }
   for (size_t position = 0; position < count; ++position) {
     const size_t index = indexes[position];
