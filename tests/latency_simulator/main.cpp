@@ -79,6 +79,8 @@ void add_scenario_command(CLI::App& app, const std::string& name, const Scenario
       ->transform(CLI::CheckedTransformer(faults));
   command.add_option("--rate", scenario->traffic.searches_per_s, "Searches per second")
       ->check(CLI::PositiveNumber);
+  command.add_option("--node-cores", scenario->node_core_count, "Cores of each node")
+      ->check(CLI::PositiveNumber);
   command.add_option("--gateways", scenario->gateway_count, "All gateways, with the aggregators");
   command.add_option("--dedicated-aggregators", scenario->dedicated_aggregator_count,
                      "Gateways without clients");

@@ -3,11 +3,11 @@
 namespace driftless::latency {
 namespace {
 
-// Of 5 million passages.
-constexpr ScanCosts kFullShardCosts{.pass = 12ms,
+// Of 5 million passages: halfway between the index benchmark's results on quiet and on busy hosts.
+constexpr ScanCosts kFullShardCosts{.pass = 21ms,
                                     .pass_share_of_one_query = 0.44,
-                                    .query = 400us,
-                                    .far_query = 1200us,
+                                    .query = 630us,
+                                    .far_query = 2650us,
                                     .cost_sigma = 0.5,
                                     .k_exponent = 0.2,
                                     .radius_factor = 0.55,
@@ -37,9 +37,9 @@ std::map<std::string, Scenario> create_scenarios() {
           {"small-slice", small_slice},
           {"dense-slice", dense_slice},
           {"width", width},
-          {"fleet", create_fleet(400, 400, 12)},
-          {"dense-fleet", create_fleet(400, 240, 12)},
-          {"tenfold-fleet", create_fleet(4000, 4000, 84)}};
+          {"fleet", create_fleet(400, 400, 32)},
+          {"dense-fleet", create_fleet(400, 240, 15)},
+          {"tenfold-fleet", create_fleet(4000, 4000, 192)}};
 }
 
 }  // namespace

@@ -44,7 +44,7 @@ TEST(LatencySimulator, rejects_an_answer_with_a_missing_hit_or_text) {
 using SliceFault = testing::TestWithParam<Fault>;
 
 TEST_P(SliceFault, leaves_every_answer_full_and_within_the_objective) {
-  const Recorder result = run_scenario(create_scenario("slice", 3000, 3s, {GetParam()}));
+  const Recorder result = run_scenario(create_scenario("slice", 1500, 3s, {GetParam()}));
   EXPECT_EQ(result.get_share(Outcome::kFull), 1) << result.format_summary();
   EXPECT_LE(result.get_p99_ms(), kObjectiveMs);
 }
@@ -54,7 +54,7 @@ INSTANTIATE_TEST_SUITE_P(OneNode, SliceFault,
                                          Fault::kSlowNode));
 
 TEST(Slice, refuses_overload_early_and_excludes_no_shard) {
-  Scenario scenario = create_scenario("slice", 20'000, 2s);
+  Scenario scenario = create_scenario("slice", 9000, 2s);
   scenario.gateway_count = 6;
   const Recorder result = run_scenario(scenario);
   SCOPED_TRACE(result.format_summary());
@@ -74,7 +74,7 @@ TEST(Width, loses_only_the_open_searches_of_a_lost_gateway) {
 }
 
 TEST(Fleet, storm_of_30_shards_excludes_only_those_and_refuses_nothing) {
-  Scenario scenario = create_scenario("fleet", 3000, 600ms, {Fault::kStorm});
+  Scenario scenario = create_scenario("fleet", 1500, 600ms, {Fault::kStorm});
   scenario.repair_cost = 700ms;
   const Recorder result = run_scenario(scenario);
   SCOPED_TRACE(result.format_summary());
