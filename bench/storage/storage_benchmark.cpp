@@ -60,7 +60,7 @@ std::string make_write_payload(std::mt19937_64& random) {
 }
 
 std::vector<AppliedEntry> apply_payload(ShardStore& store, std::string_view payload) {
-  return store.apply({{{store.get_state().applied_position() + 1, 1, payload}}}).value();
+  return store.apply({{{LogPosition{store.get_state().applied_position() + 1}, Epoch{1}, payload}}}).value();
 }
 
 // Returns the mean wall time to fetch the ten texts of a search from the disk.

@@ -185,10 +185,9 @@ void ErasureService::fence_replicas(Pass& pass) {
 
 Status ErasureService::erase_files(Database& database, const Pass& pass) {
   const TimePoint start = Clock::now();
-  DRIFTLESS_RETURN_IF_ERROR(
-      wait_for_targets(pass.targets, "purging deleted passages", [](const Target& target) {
-        return target.data->store->schedule_pack_erasure(to_underlying(target.position));
-      }));
+  DRIFTLESS_RETURN_IF_ERROR(wait_for_targets(
+      pass.targets, "purging deleted passages",
+      [](const Target& target) { return target.data->store->schedule_pack_erasure(target.position); }));
   DRIFTLESS_RETURN_IF_ERROR(wait_for_targets(pass.targets, "rewriting text packs", [](const Target& target) {
     return Result<bool>(!target.data->store->has_pack_to_rewrite());
   }));

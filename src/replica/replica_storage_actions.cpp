@@ -110,8 +110,7 @@ void ReplicaDriver::store_entries(LogSlice slice) {
     std::vector<CommittedEntry> entries;
     entries.reserve(slice.entries.size());
     for (const LogEntryPointer& entry : slice.entries) {
-      entries.push_back(
-          {to_underlying(slice.first_position + entries.size()), entry->epoch(), entry->payload()});
+      entries.push_back({slice.first_position + entries.size(), Epoch{entry->epoch()}, entry->payload()});
     }
     Result<std::vector<AppliedEntry>> applied = data->store->apply(entries);
     DRIFTLESS_RETURN_IF_ERROR(applied);

@@ -62,7 +62,7 @@ EntryApplier::EntryApplier(const Tables& tables, ShardId shard, proto::ShardStat
     : tables_(tables), shard_(shard), reader_(tables, shard), state_(state), batch_(batch) {}
 
 Result<AppliedEntry> EntryApplier::apply_entry(const CommittedEntry& entry, DecodedEntry decoded) {
-  DRIFTLESS_CHECK(entry.position == state_.applied_position() + 1);
+  DRIFTLESS_CHECK(entry.position == LogPosition{state_.applied_position()} + 1);
   proto::LogRecord& record = decoded.record;
   applied_.position = entry.position;
   DRIFTLESS_RETURN_IF_ERROR(remove_expired_request());
@@ -90,8 +90,8 @@ Result<AppliedEntry> EntryApplier::apply_entry(const CommittedEntry& entry, Deco
       }
       break;
   }
-  state_.set_applied_position(entry.position);
-  state_.set_applied_epoch(entry.epoch);
+  state_.set_applied_position(to_underlying(entry.position));
+  state_.set_applied_epoch(to_underlying(entry.epoch));
   batch_.put(Table::kState, Key(shard_, StateRow::kShardState), state_.SerializeAsString());
   return std::move(applied_);
 }
@@ -103,7 +103,7 @@ Status EntryApplier::apply_write(DecodedEntry& decoded, std::string_view payload
 
   std::optional<Error> rejection;
   const Result<std::string> result =
-      apply_once(*this, write.request_id(), LogPosition{applied_.position}, [&]() -> Result<std::string> {
+      apply_once(*this, write.request_id(), applied_.position, [&]() -> Result<std::string> {
         const Result<Filter> access_filter =
             validate_write(write, state_).and_then([&] { return parse_filter_text(write.access_filter()); });
         if (!access_filter) {
@@ -246,7 +246,7 @@ void EntryApplier::put_request(std::string_view request_id, const proto::Request
 
 // Each entry expires the request of exactly one earlier position.
 Status EntryApplier::remove_expired_request() {
-  if (applied_.position <= kRequestRetentionEntryCount + 1) {
+  if (applied_.position <= LogPosition{kRequestRetentionEntryCount + 1}) {
     return {};
   }
   const Key key =

@@ -10,6 +10,7 @@
 
 #include "common/types.h"
 #include "proto/storage.pb.h"
+#include "replication/log_position.h"
 
 namespace driftless {
 
@@ -66,7 +67,7 @@ struct PassageChange {
 
 // The effect of one log entry.
 struct AppliedEntry {
-  uint64_t position = 0;
+  LogPosition position{};
   std::string request_id;  // Of a write, also if it was rejected or was a duplicate.
   // A write's versions, one per mutation. Duplicates get those of the first attempt and make no changes.
   Result<std::vector<Version>> versions;

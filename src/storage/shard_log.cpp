@@ -5,13 +5,6 @@
 #include "storage/store_rows.h"
 
 namespace driftless {
-namespace {
-
-Key make_entry_key(ShardId shard, LogPosition position) {
-  return Key(shard).append(to_underlying(position));
-}
-
-}  // namespace
 
 Result<StoredReplicaState> ShardLog::load_state() {
   const auto start = tables_.read_message<proto::LogStart>(Table::kState, Key(shard_, StateRow::kLogStart));
@@ -53,13 +46,12 @@ Status ShardLog::write_entries(const LogSlice& slice) {
   DRIFTLESS_CHECK(slice.first_position > trimmed_position_ &&
                   slice.first_position <= get_last_position() + 1);
   for (; get_last_position() >= slice.first_position; digests_.pop_back()) {
-    batch.remove(Table::kLog, make_entry_key(shard_, get_last_position()), {1, digests_.back()});
+    batch.remove(Table::kLog, Key(shard_).append(get_last_position()), {1, digests_.back()});
   }
   std::string value;
   for (const LogEntryPointer& entry : slice.entries) {
     entry->SerializeToString(&value);
-    digests_.push_back(
-        batch.insert(Table::kLog, make_entry_key(shard_, get_last_position() + 1), value).digest);
+    digests_.push_back(batch.insert(Table::kLog, Key(shard_).append(get_last_position() + 1), value).digest);
   }
   lock.unlock();
   return batch.write(WriteKind::kLogAppend);
@@ -72,7 +64,7 @@ Status ShardLog::trim_entries(LogPoint last_trimmed) {
   MutexLock lock(mutex_);
   DRIFTLESS_CHECK(last_trimmed.position >= trimmed_position_ && last_trimmed.position <= get_last_position());
   for (; trimmed_position_ < last_trimmed.position; digests_.pop_front()) {
-    batch.remove(Table::kLog, make_entry_key(shard_, ++trimmed_position_), {1, digests_.front()});
+    batch.remove(Table::kLog, Key(shard_).append(++trimmed_position_), {1, digests_.front()});
   }
   lock.unlock();
   put_log_start(batch, shard_, last_trimmed);
@@ -94,8 +86,8 @@ Result<LogSlice> ShardLog::read_entries(LogRange range) const {
 
   LogSlice slice{.first_position = range.first_position};
   DRIFTLESS_RETURN_IF_ERROR(
-      visit_rows({tables_, Table::kLog, make_entry_key(shard_, range.first_position),
-                  make_entry_key(shard_, range.last_position + 1), expected},
+      visit_rows({tables_, Table::kLog, Key(shard_).append(range.first_position),
+                  Key(shard_).append(range.last_position + 1), expected},
                  [&](std::string_view /*key*/, std::string_view value) {
                    return tables_.parse_row<proto::LogEntry>(value).map([&](proto::LogEntry entry) {
                      slice.entries.push_back(std::make_shared<const proto::LogEntry>(std::move(entry)));

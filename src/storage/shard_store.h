@@ -67,8 +67,8 @@ class SnapshotReader {
 
 // A committed log entry. The payload is a serialized proto::LogRecord.
 struct CommittedEntry {
-  uint64_t position = 0;
-  uint64_t epoch = 0;
+  LogPosition position{};
+  Epoch epoch{};
   std::string_view payload;
 };
 
@@ -110,7 +110,7 @@ class ShardStore {
 
   // Returns false until the log is trimmed, and the superseded versions are purged, up to position. Then it
   // selects the packs that hold any part of a purged text for write_next_pack.
-  [[nodiscard]] virtual Result<bool> schedule_pack_erasure(uint64_t position) = 0;
+  [[nodiscard]] virtual Result<bool> schedule_pack_erasure(LogPosition position) = 0;
   virtual bool has_pack_to_rewrite() const = 0;
 
   // Verifies the checksums of about text_count versions from begin. Unlike a read, it does not treat a

@@ -133,12 +133,13 @@ class TableShardStore final : public ShardStore {
   Status purge_superseded_versions() override {
     const MutexLock lock(maintenance_mutex_);
     const proto::ShardState state = get_state();
-    const uint64_t end_position = std::exchange(next_purge_end_position_, state.applied_position() + 1);
+    const LogPosition end_position =
+        std::exchange(next_purge_end_position_, LogPosition{state.applied_position()} + 1);
     if (end_position <= purge_begin_position_) {
       return {};
     }
     DRIFTLESS_RETURN_IF_ERROR(texts_.spill_blocks(end_position));
-    Result<std::vector<uint64_t>> positions = list_unpurged_positions(end_position);
+    Result<std::vector<LogPosition>> positions = list_unpurged_positions(end_position);
     DRIFTLESS_RETURN_IF_ERROR(positions);
     while (!positions->empty()) {
       DRIFTLESS_RETURN_IF_ERROR(purge_batch(*positions));
@@ -154,15 +155,15 @@ class TableShardStore final : public ShardStore {
     return texts_.write_next_pack(get_last_version());
   }
 
-  Result<bool> schedule_pack_erasure(uint64_t position) override {
+  Result<bool> schedule_pack_erasure(LogPosition position) override {
     const auto log_start =
         tables_.read_message<proto::LogStart>(Table::kState, Key(shard_, StateRow::kLogStart));
     DRIFTLESS_RETURN_IF_ERROR(log_start);
-    const Result<std::vector<uint64_t>> unpurged_positions = list_unpurged_positions(position + 1);
+    const Result<std::vector<LogPosition>> unpurged_positions = list_unpurged_positions(position + 1);
     DRIFTLESS_RETURN_IF_ERROR(unpurged_positions);
     const std::shared_ptr<const BlockList> blocks = texts_.get_blocks();
-    if (log_start->value_or(proto::LogStart()).position() < position || !unpurged_positions->empty() ||
-        (!blocks->empty() && blocks->front()->get_position() <= position)) {
+    if (LogPosition{log_start->value_or(proto::LogStart()).position()} < position ||
+        !unpurged_positions->empty() || (!blocks->empty() && blocks->front()->get_position() <= position)) {
       return false;
     }
     const MutexLock lock(maintenance_mutex_);
@@ -226,11 +227,11 @@ class TableShardStore final : public ShardStore {
   }
 
   // Returns the log positions below end_position whose superseded versions await the purge.
-  Result<std::vector<uint64_t>> list_unpurged_positions(uint64_t end_position) const {
-    std::vector<uint64_t> positions;
+  Result<std::vector<LogPosition>> list_unpurged_positions(LogPosition end_position) const {
+    std::vector<LogPosition> positions;
     DRIFTLESS_RETURN_IF_ERROR(visit_rows({tables_, Table::kState, Key(shard_, StateRow::kSuperseded)},
                                          [&](std::string_view key, std::string_view /*value*/) {
-                                           if (const uint64_t position = decode_trailing_number(key);
+                                           if (const LogPosition position{decode_trailing_number(key)};
                                                position < end_position) {
                                              positions.push_back(position);
                                            }
@@ -240,7 +241,7 @@ class TableShardStore final : public ShardStore {
   }
 
   // Purges the versions that some of the log positions superseded, and removes those positions from the list.
-  Status purge_batch(std::vector<uint64_t>& positions) {
+  Status purge_batch(std::vector<LogPosition>& positions) {
     RowBatch batch(tables_);
     std::vector<Version> versions;
     for (; !positions.empty() && versions.size() < kPurgeBatchVersionCount; positions.pop_back()) {
@@ -267,8 +268,8 @@ class TableShardStore final : public ShardStore {
 
   Mutex maintenance_mutex_;
   TextStore texts_{tables_, shard_};
-  uint64_t purge_begin_position_ GUARDED_BY(maintenance_mutex_) = 0;
-  uint64_t next_purge_end_position_ GUARDED_BY(maintenance_mutex_) = 0;
+  LogPosition purge_begin_position_ GUARDED_BY(maintenance_mutex_) = LogPosition{};
+  LogPosition next_purge_end_position_ GUARDED_BY(maintenance_mutex_) = LogPosition{};
 };
 
 }  // namespace

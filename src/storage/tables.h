@@ -14,6 +14,7 @@
 #include "common/mutex.h"
 #include "common/result.h"
 #include "common/types.h"
+#include "replication/log_position.h"
 #include "storage/database_directory.h"
 #include "storage/database_hooks.h"
 #include "storage/table_id.h"
@@ -45,6 +46,7 @@ class Key {
   Key(ShardId shard, StateRow row) : Key(shard) { bytes_.push_back(to_underlying(row)); }
 
   Key& append(uint64_t number);
+  Key& append(LogPosition position) { return append(to_underlying(position)); }
   Key& append(std::string_view bytes);
   // Returns the least key that is greater than all keys starting with this one.
   Key get_prefix_end() const;

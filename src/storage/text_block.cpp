@@ -31,7 +31,7 @@ bool TextBlock::has_free_memory() {
   return total_bytes < kMaxTotalBytes;
 }
 
-Result<std::shared_ptr<const TextBlock>> TextBlock::load(const Tables& tables, uint64_t position,
+Result<std::shared_ptr<const TextBlock>> TextBlock::load(const Tables& tables, LogPosition position,
                                                          std::string_view value) {
   const auto row = tables.parse_row<proto::TextBlockRow>(value);
   DRIFTLESS_RETURN_IF_ERROR(row);

@@ -15,13 +15,13 @@ namespace driftless {
 // Returns the serialized StoredPassage.
 std::string encode_text_row(const PassageRecord& record, const std::string& text);
 
-inline Key make_text_block_key(ShardId shard, uint64_t position) {
+inline Key make_text_block_key(ShardId shard, LogPosition position) {
   return std::move(Key(shard, StateRow::kTextBlock).append(position));
 }
 
 class TextBlock {
  public:
-  explicit TextBlock(uint64_t position) : position_(position) {}
+  explicit TextBlock(LogPosition position) : position_(position) {}
   TextBlock(const TextBlock&) = delete;
   TextBlock& operator=(const TextBlock&) = delete;
   ~TextBlock();
@@ -29,17 +29,18 @@ class TextBlock {
   // Whether the blocks of this process are below their memory limit.
   static bool has_free_memory();
   // value is a serialized TextBlockRow.
-  [[nodiscard]] static Result<std::shared_ptr<const TextBlock>> load(const Tables& tables, uint64_t position,
+  [[nodiscard]] static Result<std::shared_ptr<const TextBlock>> load(const Tables& tables,
+                                                                     LogPosition position,
                                                                      std::string_view value);
 
   // Versions must ascend.
   void append_text(const PassageRecord& record, const std::string& text);
 
-  uint64_t get_position() const { return position_; }
+  LogPosition get_position() const { return position_; }
   const std::vector<std::pair<Version, std::string>>& get_rows() const { return rows_; }
 
  private:
-  const uint64_t position_;
+  const LogPosition position_;
   std::vector<std::pair<Version, std::string>> rows_;
   size_t size_bytes_ = 0;
 };

@@ -57,13 +57,13 @@ std::vector<Version> list_damaged_versions(const TextPack& pack, VersionRange ra
 }  // namespace
 
 Status TextStore::open_texts() {
-  DRIFTLESS_RETURN_IF_ERROR(
-      visit_rows({tables_, Table::kState, Key(shard_, StateRow::kTextBlock)},
-                 [&](std::string_view key, std::string_view value) {
-                   return TextBlock::load(tables_, decode_trailing_number(key), value).map([&](auto block) {
-                     add_block(std::move(block));
-                   });
-                 }));
+  DRIFTLESS_RETURN_IF_ERROR(visit_rows(
+      {tables_, Table::kState, Key(shard_, StateRow::kTextBlock)},
+      [&](std::string_view key, std::string_view value) {
+        return TextBlock::load(tables_, LogPosition{decode_trailing_number(key)}, value).map([&](auto block) {
+          add_block(std::move(block));
+        });
+      }));
   auto packs = std::make_shared<PackList>();
   std::set<std::filesystem::path> paths;
   RowCursor rows(tables_, Table::kState, Key(shard_, StateRow::kPack));
@@ -118,7 +118,7 @@ Status TextStore::remove_blocks(size_t block_count, RowBatch& batch) {
   return {};
 }
 
-Status TextStore::spill_blocks(uint64_t end_position) {
+Status TextStore::spill_blocks(LogPosition end_position) {
   const Version packed_end = get_packs()->size() * kPackVersionCount;
   for (const std::shared_ptr<const BlockList> blocks = get_blocks(); const auto& block : *blocks) {
     if (block->get_position() >= end_position) {

@@ -38,7 +38,7 @@ class TextStore {
   // Thread-safe. Call it before the block's row is written.
   void add_block(std::shared_ptr<const TextBlock> block);
   // Replaces the blocks below end_position by rows.
-  [[nodiscard]] Status spill_blocks(uint64_t end_position);
+  [[nodiscard]] Status spill_blocks(LogPosition end_position);
 
   // See ShardStore::fetch_serialized_passage.
   [[nodiscard]] Status read_row(Version version, std::string& row) const;

@@ -40,7 +40,8 @@ void read_and_write_shard(Database& database, const std::string& log_payload) {
   if (!store) {
     return;
   }
-  std::ignore = store->apply({{{store->get_state().applied_position() + 1, 1, log_payload}}});
+  std::ignore =
+      store->apply({{{LogPosition{store->get_state().applied_position() + 1}, Epoch{1}, log_payload}}});
   const auto view = store->create_view();
   std::ignore = view->visit_texts({}, [](PassageRecord&, std::string_view) { return true; });
   std::ignore =

@@ -92,7 +92,7 @@ check_removal "published activation before a membership change"
 replace_text replication/planner.cpp 'required_primary_ = survey_.find_later_log(list_base_voters());' ''
 check_removal "preferring a log beyond the activated epoch after a restore of etcd" --restore-etcd
 
-replace_text replica/vectors/repair_tracker.cpp 'std::max(required_position_, position)' '0 * position'
+replace_text replica/vectors/repair_tracker.cpp 'std::max(required_position_, position)' 'std::min(LogPosition{}, position)'
 check_removal "catching up with the log before a repaired index serves"
 
 exit $((missed_count > 0))

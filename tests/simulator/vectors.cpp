@@ -7,7 +7,7 @@
 namespace driftless::simulator {
 
 Vectors::Vectors(const AppliedState& state)
-    : tracker_(to_underlying(state.point.position), state.version), live_versions_(state.live_versions) {
+    : tracker_(state.point.position, state.version), live_versions_(state.live_versions) {
   tracker_.set_model_ready();
 }
 
@@ -34,7 +34,7 @@ void Vectors::apply_changes(const LiveVersions& live_versions, LogPosition posit
       tracker_.get_pending().insert(version);
     }
   }
-  tracker_.set_applied_position(to_underlying(position));
+  tracker_.set_applied_position(position);
   tracker_.settle(now);
 }
 
@@ -66,7 +66,7 @@ void Vectors::finish_task(const RestoreTask& task, TimePoint now) {
     const auto* live = std::find(task.live_versions.begin(), task.live_versions.end(), version);
     if (live == task.live_versions.end()) {
       if (tracker_.get_pending().complete(version)) {
-        tracker_.require_position(to_underlying(task.position));
+        tracker_.require_position(task.position);
       }
     } else if (tracker_.is_embedder_trusted() && tracker_.get_pending().complete(version)) {
       store_vector(live - task.live_versions.begin(), version, now);

@@ -34,7 +34,7 @@ class Vectors {
   void finish_task(const RestoreTask& task, TimePoint now);
 
   // A scan sees the log up to here.
-  LogPosition get_position() const { return LogPosition{tracker_.get_applied_position()}; }
+  LogPosition get_position() const { return tracker_.get_applied_position(); }
   bool is_verified() const;
   // Requires a verified index to hold exactly the passages that were live at its position.
   void check_index(const std::string& node) const;

@@ -77,7 +77,7 @@ class RangeRestorer {
     vectors_.update_tracker([&](RepairTracker& tracker) {
       for (const Version version : dead) {
         if (tracker.get_pending().complete(version)) {
-          tracker.require_position(view_.get_state().applied_position());
+          tracker.require_position(LogPosition{view_.get_state().applied_position()});
         }
       }
       for (const Version version : undigested) {

@@ -21,7 +21,7 @@ constexpr Duration kRetryDelay = std::chrono::seconds(5);
 SourceComparison::SourceComparison(ReplicaContext& replica)
     : replica_(replica),
       initial_view_(replica.store->create_view()),
-      tree_(initial_view_->get_state().applied_position()) {}
+      tree_(LogPosition{initial_view_->get_state().applied_position()}) {}
 
 void SourceComparison::apply(std::span<const AppliedEntry> entries) {
   const MutexLock lock(tree_mutex_);
@@ -83,7 +83,7 @@ bool SourceComparison::run_comparison_step() {
     return false;
   }
   tree_lock.unlock();
-  const uint64_t position = *std::exchange(comparison_position_, std::nullopt);
+  const LogPosition position = *std::exchange(comparison_position_, std::nullopt);
   next_comparison_time_ = Clock::now() + std::min(kRetryDelay, replica_.node.scrub_period);
 
   const std::vector<std::string> addresses = replica_.get_role().peer_addresses;
@@ -113,7 +113,8 @@ bool SourceComparison::run_comparison_step() {
 Result<proto::SourceTreeResponse> SourceComparison::get_hashes(
     const proto::SourceTreeRequest& request) const {
   const MutexLock lock(tree_mutex_);
-  const auto hashes = tree_.get_hashes(request.position(), request.level(), request.first_index());
+  const auto hashes =
+      tree_.get_hashes(LogPosition{request.position()}, request.level(), request.first_index());
   if (!is_tree_complete_ || !hashes) {
     return make_error(ErrorCode::kUnavailable,
                       "no tree level {} for log position {}; the applied position is {}", request.level(),
@@ -130,10 +131,10 @@ void SourceComparison::close() {
 }
 
 Result<std::optional<SourceComparison::Difference>> SourceComparison::find_difference(
-    const std::string& address, uint64_t position) const {
+    const std::string& address, LogPosition position) const {
   proto::SourceTreeRequest request;
   request.set_shard(to_underlying(replica_.shard));
-  request.set_position(position);
+  request.set_position(to_underlying(position));
   Difference difference;
   uint64_t differing_index = 0;
   for (uint32_t level = SourceTree::kLevelCount; level-- > 0;) {

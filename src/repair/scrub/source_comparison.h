@@ -38,7 +38,7 @@ class SourceComparison {
     uint64_t peer_root = 0;
   };
 
-  Result<std::optional<Difference>> find_difference(const std::string& address, uint64_t position) const;
+  Result<std::optional<Difference>> find_difference(const std::string& address, LogPosition position) const;
 
   ReplicaContext& replica_;
 
@@ -47,7 +47,7 @@ class SourceComparison {
   Version next_version_ GUARDED_BY(step_mutex_) = 0;
   uint64_t initial_record_count_ GUARDED_BY(step_mutex_) = 0;
   TimePoint next_comparison_time_ GUARDED_BY(step_mutex_){};
-  std::optional<uint64_t> comparison_position_ GUARDED_BY(step_mutex_);
+  std::optional<LogPosition> comparison_position_ GUARDED_BY(step_mutex_);
 
   mutable Mutex tree_mutex_;
   SourceTree tree_ GUARDED_BY(tree_mutex_);

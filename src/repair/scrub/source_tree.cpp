@@ -51,7 +51,7 @@ void SourceTree::apply(const AppliedEntry& entry) {
   }
 }
 
-std::optional<SourceTree::Siblings> SourceTree::get_hashes(uint64_t position, uint32_t level,
+std::optional<SourceTree::Siblings> SourceTree::get_hashes(LogPosition position, uint32_t level,
                                                            uint64_t first_index) const {
   if (position < oldest_position_ || position > position_ || level >= kLevelCount) {
     return std::nullopt;

@@ -26,23 +26,23 @@ class SourceTree {
 
   using Siblings = std::array<uint64_t, size_t{1} << kFanOutBits>;
 
-  explicit SourceTree(uint64_t position) : position_(position), oldest_position_(position) {}
+  explicit SourceTree(LogPosition position) : position_(position), oldest_position_(position) {}
 
   // Adds a record that was live at the constructor's position.
   void add_initial_record(const PassageRecord& record);
   // Takes the entries after that position, in order.
   void apply(const AppliedEntry& entry);
-  uint64_t get_position() const { return position_; }
+  LogPosition get_position() const { return position_; }
 
   // Returns the hashes of the nodes from first_index on, as they were at `position`. Returns nothing if
   // that is in the future or no longer in the journal, or if the level does not exist.
-  std::optional<Siblings> get_hashes(uint64_t position, uint32_t level, uint64_t first_index) const;
+  std::optional<Siblings> get_hashes(LogPosition position, uint32_t level, uint64_t first_index) const;
 
   static VersionRange get_leaf_range(uint64_t leaf) { return {leaf << kLeafBits, (leaf + 1) << kLeafBits}; }
 
  private:
   struct LeafUpdate {
-    uint64_t position = 0;
+    LogPosition position{};
     uint64_t leaf = 0;
     uint64_t addend = 0;
   };
@@ -51,8 +51,8 @@ class SourceTree {
 
   std::array<absl::flat_hash_map<uint64_t, uint64_t>, kLevelCount> levels_;  // Without nodes that are zero.
   std::deque<LeafUpdate> journal_;  // Every update after oldest_position_.
-  uint64_t position_;
-  uint64_t oldest_position_;
+  LogPosition position_;
+  LogPosition oldest_position_;
 };
 
 }  // namespace driftless

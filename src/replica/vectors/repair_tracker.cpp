@@ -13,7 +13,7 @@ constexpr double kWarmUpWeight = 1;
 
 }  // namespace
 
-RepairTracker::RepairTracker(uint64_t applied_position, Version last_version, Duration repair_delay)
+RepairTracker::RepairTracker(LogPosition applied_position, Version last_version, Duration repair_delay)
     : repair_delay_(repair_delay), applied_position_(applied_position) {
   pending_.insert_range({1, last_version + 1});
 }
@@ -25,7 +25,7 @@ void RepairTracker::mark_undigested(Version version) {
   }
 }
 
-void RepairTracker::require_position(uint64_t position) {
+void RepairTracker::require_position(LogPosition position) {
   required_position_ = std::max(required_position_, position);
 }
 

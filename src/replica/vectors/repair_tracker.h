@@ -7,6 +7,7 @@
 #include "common/types.h"
 #include "proto/drift.pb.h"
 #include "replica/vectors/version_set.h"
+#include "replication/log_position.h"
 
 namespace driftless {
 
@@ -25,7 +26,7 @@ class RepairTracker {
   static constexpr uint64_t kMaxUngrantedCount = 1024;
 
   // Every version up to last_version starts as pending.
-  RepairTracker(uint64_t applied_position, Version last_version, Duration repair_delay = kRepairDelay);
+  RepairTracker(LogPosition applied_position, Version last_version, Duration repair_delay = kRepairDelay);
 
   // The versions whose vector has to be loaded, copied or embedded.
   VersionSet& get_pending() { return pending_; }
@@ -37,10 +38,10 @@ class RepairTracker {
   // Takes ShardIndex::get_warm_up_progress().
   void set_warm_up_progress(double progress) { warm_up_progress_ = progress; }
 
-  void set_applied_position(uint64_t position) { applied_position_ = position; }
-  uint64_t get_applied_position() const { return applied_position_; }
+  void set_applied_position(LogPosition position) { applied_position_ = position; }
+  LogPosition get_applied_position() const { return applied_position_; }
   // A version was dropped because it is dead at `position`, so nothing may be served before that.
-  void require_position(uint64_t position);
+  void require_position(LogPosition position);
 
   // The model has been loaded and has passed its anchors.
   void set_model_ready() { is_model_ready_ = true; }
@@ -80,8 +81,8 @@ class RepairTracker {
   VersionSet pending_;
   VersionSet undigested_;
   Duration repair_delay_;
-  uint64_t applied_position_;
-  uint64_t required_position_ = 0;
+  LogPosition applied_position_;
+  LogPosition required_position_{};
   bool is_model_ready_ = false;
   Phase phase_ = Phase::kHealthy;
   TimePoint drift_time_{};

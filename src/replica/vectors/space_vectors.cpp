@@ -55,7 +55,7 @@ class SCOPED_LOCKABLE SpaceVectors::Transaction {
 };
 
 SpaceVectors::SpaceVectors(std::shared_ptr<ReplicaContext> replica, proto::SpaceState space_state,
-                           uint64_t applied_position, Version last_version)
+                           LogPosition applied_position, Version last_version)
     : replica_(std::move(replica)),
       space_state_(std::move(space_state)),
       index_(SpaceId{space_state_.space()}),
@@ -155,7 +155,7 @@ bool SpaceVectors::run_reinstall_step() {
   return true;
 }
 
-void SpaceVectors::apply(std::span<const PassageChange* const> changes, uint64_t position) {
+void SpaceVectors::apply(std::span<const PassageChange* const> changes, LogPosition position) {
   absl::flat_hash_set<Version> superseded;
   for (const PassageChange* change : changes) {
     if (change->previous && (!change->current || change->current->version != change->previous->version)) {
@@ -373,7 +373,7 @@ Result<size_t> SpaceVectors::check_versions(std::span<const Version> versions, D
     }
     const std::optional<RowValues> indexed = index_.find((*record)->id);
     const bool is_indexed = indexed && indexed->version == version;
-    if (!is_indexed && view->get_state().applied_position() > tracker_.get_applied_position()) {
+    if (!is_indexed && LogPosition{view->get_state().applied_position()} > tracker_.get_applied_position()) {
       continue;  // Its entry may be about to be applied.
     }
     if (is_indexed && !*stored && compute_code_digest(indexed->code) == (*record)->find_digest(get_space())) {

@@ -38,7 +38,7 @@ struct VerifiedSnapshot {
 class SpaceVectors : public std::enable_shared_from_this<SpaceVectors> {
  public:
   SpaceVectors(std::shared_ptr<ReplicaContext> replica, proto::SpaceState space_state,
-               uint64_t applied_position, Version last_version);
+               LogPosition applied_position, Version last_version);
 
   SpaceId get_space() const { return index_.get_space(); }
   ReplicaContext& get_replica() const { return *replica_; }
@@ -58,7 +58,7 @@ class SpaceVectors : public std::enable_shared_from_this<SpaceVectors> {
   bool run_reinstall_step();
 
   // Applies the changes of consecutive log entries, up to `position`, as one atomic step of the index.
-  void apply(std::span<const PassageChange* const> changes, uint64_t position);
+  void apply(std::span<const PassageChange* const> changes, LogPosition position);
 
   // Checks each row against its logged digest, and writes it to the disk and to the index. A row that
   // differs is tagged with its own space and left out of the index, and the replica becomes drifted.

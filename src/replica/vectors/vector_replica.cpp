@@ -23,7 +23,7 @@ VectorReplica::VectorReplica(NodeContext& node, std::shared_ptr<ShardStore> stor
     : context_(std::make_shared<ReplicaContext>(node, std::move(store), std::move(hooks))) {
   const proto::ShardState state = context_->store->get_state();
   for (const proto::SpaceState& space_state : state.open_spaces()) {
-    open_space(space_state, state.applied_position(), state.last_version());
+    open_space(space_state, LogPosition{state.applied_position()}, state.last_version());
   }
 }
 
@@ -132,7 +132,7 @@ void VectorReplica::close() {
   context_->hooks = {};
 }
 
-void VectorReplica::open_space(const proto::SpaceState& state, uint64_t applied_position,
+void VectorReplica::open_space(const proto::SpaceState& state, LogPosition applied_position,
                                Version last_version) {
   auto space = std::make_shared<SpaceVectors>(context_, state, applied_position, last_version);
   const MutexLock lock(mutex_);

@@ -61,7 +61,7 @@ class VectorReplica {
   std::shared_ptr<SpaceVectors> find_vectors(SpaceId space) const;
 
  private:
-  void open_space(const proto::SpaceState& state, uint64_t applied_position, Version last_version);
+  void open_space(const proto::SpaceState& state, LogPosition applied_position, Version last_version);
 
   const std::shared_ptr<ReplicaContext> context_;
   mutable Mutex mutex_;  // Never held during I/O.

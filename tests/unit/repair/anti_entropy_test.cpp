@@ -14,35 +14,35 @@ PassageRecord make_record(Version version) {
 }
 
 AppliedEntry make_edit(uint64_t position, Version previous, Version current) {
-  return {.position = position, .changes = {{make_record(previous), make_record(current)}}};
+  return {.position = LogPosition{position}, .changes = {{make_record(previous), make_record(current)}}};
 }
 
 TEST(SourceTree, updated_tree_equals_one_built_from_the_final_records) {
-  SourceTree updated(5);
+  SourceTree updated(LogPosition{5});
   updated.apply(make_edit(6, 1, 9000));
   updated.add_initial_record(make_record(1));
   updated.add_initial_record(make_record(2));
-  SourceTree built(6);
+  SourceTree built(LogPosition{6});
   built.add_initial_record(make_record(2));
-  EXPECT_NE(updated.get_hashes(6, kTopLevel, 0), built.get_hashes(6, kTopLevel, 0));
+  EXPECT_NE(updated.get_hashes(LogPosition{6}, kTopLevel, 0), built.get_hashes(LogPosition{6}, kTopLevel, 0));
   built.add_initial_record(make_record(9000));
   for (uint32_t level = 0; level <= kTopLevel; ++level) {
-    EXPECT_EQ(updated.get_hashes(6, level, 0), built.get_hashes(6, level, 0));
+    EXPECT_EQ(updated.get_hashes(LogPosition{6}, level, 0), built.get_hashes(LogPosition{6}, level, 0));
   }
 }
 
 TEST(SourceTree, reproduces_recent_positions_only) {
-  SourceTree tree(5);
+  SourceTree tree(LogPosition{5});
   tree.add_initial_record(make_record(1));
-  const auto initial_hashes = tree.get_hashes(5, 1, 0);
+  const auto initial_hashes = tree.get_hashes(LogPosition{5}, 1, 0);
   tree.apply(make_edit(6, 1, 2));
-  EXPECT_EQ(tree.get_hashes(5, 1, 0), initial_hashes);
-  EXPECT_NE(tree.get_hashes(6, 1, 0), initial_hashes);
-  EXPECT_FALSE(tree.get_hashes(7, 1, 0));
+  EXPECT_EQ(tree.get_hashes(LogPosition{5}, 1, 0), initial_hashes);
+  EXPECT_NE(tree.get_hashes(LogPosition{6}, 1, 0), initial_hashes);
+  EXPECT_FALSE(tree.get_hashes(LogPosition{7}, 1, 0));
   for (Version version = 2; version < 2 + SourceTree::kMaxJournalLength; ++version) {
     tree.apply(make_edit(version + 5, version, version + 1));
   }
-  EXPECT_FALSE(tree.get_hashes(5, 1, 0));
+  EXPECT_FALSE(tree.get_hashes(LogPosition{5}, 1, 0));
 }
 
 TEST(AntiEntropy, copies_vectors_from_a_verified_replica) {

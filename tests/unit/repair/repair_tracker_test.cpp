@@ -66,7 +66,7 @@ TEST(VersionSet, version_that_changes_during_a_claim_cannot_be_completed) {
 }
 
 TEST(RepairTracker, is_unverified_until_the_model_and_every_vector_are_ready) {
-  RepairTracker tracker(10, 5000);
+  RepairTracker tracker(LogPosition{10}, 5000);
   complete_all(tracker, false, kStart);
   EXPECT_EQ(tracker.get_state(true), proto::REPLICA_UNVERIFIED);
   tracker.set_model_ready();
@@ -74,16 +74,16 @@ TEST(RepairTracker, is_unverified_until_the_model_and_every_vector_are_ready) {
 }
 
 TEST(RepairTracker, waits_for_the_edit_that_superseded_a_skipped_version) {
-  RepairTracker tracker(10, 0);
+  RepairTracker tracker(LogPosition{10}, 0);
   tracker.set_model_ready();
-  tracker.require_position(11);
+  tracker.require_position(LogPosition{11});
   EXPECT_EQ(tracker.get_state(true), proto::REPLICA_UNVERIFIED);
-  tracker.set_applied_position(11);
+  tracker.set_applied_position(LogPosition{11});
   EXPECT_EQ(tracker.get_state(true), proto::REPLICA_VERIFIED);
 }
 
 TEST(RepairTracker, large_repair_follows_the_reinstall_and_needs_a_grant) {
-  RepairTracker tracker(10, 5000);
+  RepairTracker tracker(LogPosition{10}, 5000);
   tracker.set_model_ready();
   tracker.record_drift(kStart);
   EXPECT_FALSE(tracker.begin_reinstall(kStart));
@@ -100,7 +100,7 @@ TEST(RepairTracker, large_repair_follows_the_reinstall_and_needs_a_grant) {
 }
 
 TEST(RepairTracker, drift_during_a_reinstall_starts_the_repair_over) {
-  RepairTracker tracker(10, 0);
+  RepairTracker tracker(LogPosition{10}, 0);
   tracker.record_drift(kStart);
   ASSERT_TRUE(tracker.begin_reinstall(kRepairTime));
   tracker.record_drift(kRepairTime);
@@ -110,7 +110,7 @@ TEST(RepairTracker, drift_during_a_reinstall_starts_the_repair_over) {
 }
 
 TEST(RepairTracker, extrapolates_the_remaining_time) {
-  RepairTracker tracker(10, 100);
+  RepairTracker tracker(LogPosition{10}, 100);
   tracker.settle(kStart);
   for (Version version = 1; version <= 25; ++version) {
     tracker.get_pending().erase(version);
@@ -123,7 +123,7 @@ TEST(RepairTracker, extrapolates_the_remaining_time) {
 }
 
 TEST(RepairTracker, progress_of_an_upgrade_rises_through_every_stage) {
-  RepairTracker tracker(10, 100);
+  RepairTracker tracker(LogPosition{10}, 100);
   tracker.set_model_ready();
   tracker.set_warm_up_progress(0);
   tracker.settle(kStart);

@@ -226,7 +226,7 @@ void TestShard::append(const proto::LogRecord& record) {
 
 void TestShard::apply_record(TestNode& node, const proto::LogRecord& record) const {
   const std::string payload = record.SerializeAsString();
-  const CommittedEntry entry{position_, 1, payload};
+  const CommittedEntry entry{position_, Epoch{1}, payload};
   node.replica->apply(node.store->apply({&entry, 1}).value());
 }
 

@@ -75,7 +75,7 @@ class TestShard {
   bool may_repair_ = true;
   uint64_t request_count_ = 0;
   std::mutex log_mutex_;
-  uint64_t position_ = 0;
+  LogPosition position_{};
 };
 
 }  // namespace driftless

@@ -30,7 +30,7 @@ struct BareReplica {
     for (uint64_t position = store->get_state().applied_position() + 1; position <= last_position;
          ++position) {
       const LogSlice slice = log.read_entries({LogPosition{position}, LogPosition{position}}).value();
-      DRIFTLESS_CHECK(store->apply({{{position, 1, slice.entries[0]->payload()}}}));
+      DRIFTLESS_CHECK(store->apply({{{LogPosition{position}, Epoch{1}, slice.entries[0]->payload()}}}));
     }
   }
 

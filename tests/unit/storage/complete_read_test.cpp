@@ -158,7 +158,9 @@ TEST_F(CompleteReadTest, applies_entries_of_one_call_that_change_the_same_ids) {
       make_write("", {{make_id(1), ""}, {"new", "1"}}).SerializeAsString(),
       make_write("", {{make_id(2), "2"}}).SerializeAsString(),
       make_write("", {{make_id(1), "3"}, {make_id(2), ""}, {"new", "4"}}).SerializeAsString()};
-  ASSERT_TRUE(store->apply({{{3, 1, payloads[0]}, {4, 1, payloads[1]}, {5, 1, payloads[2]}}}));
+  ASSERT_TRUE(store->apply({{{LogPosition{3}, Epoch{1}, payloads[0]},
+                             {LogPosition{4}, Epoch{1}, payloads[1]},
+                             {LogPosition{5}, Epoch{1}, payloads[2]}}}));
   TestStorage target;
   ASSERT_TRUE(copy_to(target));
   const auto texts = read_all_texts(*target.store);

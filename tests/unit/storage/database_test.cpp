@@ -149,7 +149,7 @@ TEST(DatabaseTest, removes_one_shard_and_keeps_its_neighbor) {
   TestStorage storage;
   const ShardId neighbor{to_underlying(kShard) + 1};
   const std::string payload = make_open_space(kSecondSpace).SerializeAsString();
-  ASSERT_TRUE(storage.database->open_shard(neighbor).value()->apply({{{1, 1, payload}}}));
+  ASSERT_TRUE(storage.database->open_shard(neighbor).value()->apply({{{LogPosition{1}, Epoch{1}, payload}}}));
   storage.commit(make_open_space(kFirstSpace));
   storage.commit(make_write("", {{"a", "text"}}));
   ASSERT_TRUE(storage.database->remove_shard(kShard));

@@ -41,8 +41,8 @@ class ErasureTest : public testing::Test, protected TestStorage {
   }
 
   void erase_files() {
-    const uint64_t position = store->get_state().applied_position();
-    ASSERT_TRUE(log->trim_entries({Epoch{1}, LogPosition{position}}));
+    const LogPosition position{store->get_state().applied_position()};
+    ASSERT_TRUE(log->trim_entries({Epoch{1}, position}));
     EXPECT_FALSE(store->schedule_pack_erasure(position).value());
     ASSERT_TRUE(store->purge_superseded_versions() && store->purge_superseded_versions());
     reopen();

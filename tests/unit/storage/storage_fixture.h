@@ -90,9 +90,9 @@ class TestStorage {
     auto entry = std::make_shared<proto::LogEntry>();
     entry->set_epoch(1);
     entry->set_payload(record.SerializeAsString());
-    const uint64_t position = store->get_state().applied_position() + 1;
-    EXPECT_TRUE(log->write_entries({LogPosition{position}, {entry}}));
-    return store->apply({{{position, 1, entry->payload()}}}).value().front();
+    const LogPosition position{store->get_state().applied_position() + 1};
+    EXPECT_TRUE(log->write_entries({position, {entry}}));
+    return store->apply({{{position, Epoch{1}, entry->payload()}}}).value().front();
   }
 
   std::filesystem::path get_path() const { return directory.get_path() / "database"; }
