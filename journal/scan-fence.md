@@ -52,7 +52,7 @@ entries precede the no-op.
 ## Evidence
 
 In the replication simulator, with a write every 300 µs and fsyncs of 40 ms, every scan may reply within 5 ms and none is repeated. With
-applies that lag by up to 20 ms, the slowest waits 11 ms and 5 of 3,300 are repeated. Through the loss of the primary, the slowest waits under
+applies that lag by up to 20 ms, the slowest waits 11 ms and 5 of 3,300 are repeated; the first version had 5 ms and none, so that is the price of the repair. Through the loss of the primary, the slowest waits under
 15 ms. In the first version, without each condition, this many of 400 seeds have a stale scan:
 
 | Removed | Seeds |
