@@ -103,14 +103,16 @@ class Deployment:
 
     def _run_replaced_cluster(self):
         """Run a cluster that the leftovers join, then delete all its other processes and their data."""
-        names = self.names + self._leftover_names
+        replaced_names = [name.replace("leftover", "0") for name in self._leftover_names]
+        other_names = [name for name in self.names if name not in replaced_names]
+        names = other_names + self._leftover_names
         self.start_processes(names)
         paths = [self.get_data_directory(name) / "view" for name in names if not name.startswith("etcd")]
         wait_until(lambda: all(path.exists() for path in paths), "every process has joined")
         command = [self.binary, "search", "lease", "--require-full", "--url", self.foreign_urls[0]]
         wait_until(lambda: subprocess.run(command, capture_output=True).returncode == 0, "answers are full")
-        self.kill_processes(self.names)
-        for name in self.names:
+        self.kill_processes(other_names)
+        for name in other_names:
             shutil.rmtree(self.get_data_directory(name))
 
     def _build_etcd_member_arguments(self, name):
