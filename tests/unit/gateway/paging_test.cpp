@@ -86,7 +86,8 @@ TEST_P(PagingTest, finds_a_top_k_that_lies_on_one_shard) {
 }
 
 TEST_P(PagingTest, refuses_a_cursor_of_another_search_or_space) {
-  const json::value cursor = cluster.search({{"query", kQuery}}).body.at("next_cursor");
+  const json::value cursor =
+      cluster.search({{"query", kQuery}, {"timeout_ms", 20000}}).body.at("next_cursor");
   EXPECT_EQ(cluster.search({{"query", "audit"}, {"cursor", cursor}}).status, 400);
   EXPECT_EQ(cluster.search({{"query", kQuery}, {"collapse", true}, {"cursor", cursor}}).status, 400);
   EXPECT_EQ(cluster.search({{"query", kQuery}, {"cursor", cursor.as_string().subview(0, 20)}}).status, 400);

@@ -141,6 +141,9 @@ TEST(VectorReplica, background_scrub_finds_a_vector_that_changes_on_disk) {
 }
 
 TEST(VectorReplica, background_scrub_repairs_metadata_that_changes_in_memory) {
+#ifdef __SANITIZE_THREAD__
+  GTEST_SKIP() << "the flipped bit is a deliberate data race with the scrub";
+#endif
   for (const bool is_buffered : {false, true}) {
     TestShard shard(1, std::chrono::milliseconds(10));
     shard.write({{"unknown", std::nullopt}});
