@@ -18,7 +18,7 @@ find_code() { find . -type d \( -name "build*" -o -name dist -o -name ".?*" \) -
 find_code -name '*.py' -not -path "./tests/*" | xargs -0 /usr/bin/python3 -m mypy --strict --scripts-are-modules
 find_code \( -name '*.h' -o -name '*.cpp' \) | xargs -0 clang-format --dry-run --Werror
 
-cmake -S . -B build -G Ninja --log-level=WARNING -DDRIFTLESS_BUILD_TESTS=ON
-cmake --build build --target driftless_proto
+cmake -S . -B build-lint -G Ninja --log-level=WARNING -DDRIFTLESS_BUILD_TESTS=ON
+cmake --build build-lint --target driftless_proto
 # Version 22 skips the declarations in system headers, which took two thirds of the time of version 16.
-find_code -name '*.cpp' | xargs -0 -n 1 -P "$(nproc)" clang-tidy-22 -p build --quiet 2> >(grep -v 'warnings generated' >&2)
+find_code -name '*.cpp' | xargs -0 -n 1 -P "$(nproc)" clang-tidy-22 -p build-lint --quiet 2> >(grep -v 'warnings generated' >&2)
