@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <bit>
 #include <map>
 
 namespace driftless {
@@ -142,14 +143,19 @@ ReplicaMask ReplicaChooser::get_refusing_replicas(TimePoint now, const RouteTabl
   return replicas;
 }
 
-bool ReplicaChooser::is_majority_down(TimePoint now, const RouteTable& routes, ShardId shard) {
-  const std::vector<uint32_t>& nodes = routes.get_route(shard).replica_nodes;
-  size_t down_count = 0;
-  for (const uint32_t node : nodes) {
-    down_count += get_load(routes.nodes[node]).is_down(now) ? 1 : 0;
+ReplicaMask ReplicaChooser::find_down_replicas(TimePoint now, const RouteTable& routes, ShardId shard) {
+  const ShardRoute& route = routes.get_route(shard);
+  ReplicaMask replicas = 0;
+  for (const uint32_t node : route.replica_nodes) {
+    replicas |= get_load(routes.nodes[node]).is_down(now) ? route.get_replica_bit(node) : 0;
     schedule_probe(now, routes.nodes[node]);
   }
-  return 2 * down_count >= nodes.size();
+  return replicas;
+}
+
+bool ReplicaChooser::is_majority_down(TimePoint now, const RouteTable& routes, ShardId shard) {
+  const int64_t down_count = std::popcount(find_down_replicas(now, routes, shard));
+  return 2 * down_count >= std::ssize(routes.get_route(shard).replica_nodes);
 }
 
 }  // namespace driftless

@@ -44,6 +44,7 @@ class ReplicaChooser {
   // For one latency objective, the shard's other replicas are preferred.
   void record_refusal(TimePoint now, ShardId shard, const NodeRoute& node);
   ReplicaMask get_refusing_replicas(TimePoint now, const RouteTable& routes, ShardId shard);
+  ReplicaMask find_down_replicas(TimePoint now, const RouteTable& routes, ShardId shard);
   bool is_majority_down(TimePoint now, const RouteTable& routes, ShardId shard);
 
  private:

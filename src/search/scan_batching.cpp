@@ -121,10 +121,11 @@ std::vector<ShardCandidates> ScanScheduler::select_healthy_shards(TimePoint now,
       continue;
     }
     // Such a shard gets separate requests, so that its refusals wait for no scan. A replica that has just
-    // confirmed the controller's view is not asked again.
+    // confirmed the controller's view, by a refusal or by being down, is not asked again.
     const ReplicaMask skipped_replicas =
-        avoided_replicas |
-        (route.expected_exclusion ? chooser_.get_refusing_replicas(now, routes, shard) : 0);
+        avoided_replicas | (route.expected_exclusion ? chooser_.get_refusing_replicas(now, routes, shard) |
+                                                           chooser_.find_down_replicas(now, routes, shard)
+                                                     : 0);
     const proto::ExclusionReason reason =
         avoided_replicas != 0 ? proto::EXCLUSION_DRIFTED
                               : route.expected_exclusion.value_or(proto::EXCLUSION_UNREACHABLE);
@@ -132,7 +133,7 @@ std::vector<ShardCandidates> ScanScheduler::select_healthy_shards(TimePoint now,
       Scan& scan = scans_.at(id);
       scan.round.defer_shard(shard, skipped_replicas, reason);
       queue_retry(id, {&shard, 1});
-      if (route.expected_exclusion == proto::EXCLUSION_UNREACHABLE) {
+      if (route.expected_exclusion) {
         scan.suspect_shards.push_back(shard);
       }
     }

@@ -3,7 +3,7 @@
 namespace driftless {
 
 void ScanRound::defer_shard(ShardId shard, ReplicaMask skipped_replicas, proto::ExclusionReason reason) {
-  states_[shard] = {.tried_replicas = skipped_replicas, .reason = reason};
+  states_[shard] = {.tried_replicas = skipped_replicas, .final_refusals = skipped_replicas, .reason = reason};
 }
 
 void ScanRound::track_request(uint32_t node, std::span<const ShardId> shards) {
@@ -40,6 +40,8 @@ std::vector<ShardId> ScanRound::record_reply(uint32_t node, std::span<const Shar
     } else if (reason == proto::EXCLUSION_UNREACHABLE) {
       // A live node that cannot fence usually can a moment later, after a failover.
       state.transient_refusals |= routes_->get_route(shard).get_replica_bit(node);
+    } else if (reason != proto::EXCLUSION_OVERLOADED) {
+      state.final_refusals |= routes_->get_route(shard).get_replica_bit(node);
     }
   }
   if (!served_shards.empty() && !try_accept_list(served_shards, std::move(list))) {
@@ -111,6 +113,10 @@ bool ScanRound::reset_transient_refusals(ShardId shard) {
   ShardState& state = states_.at(shard);
   state.tried_replicas &= ~state.transient_refusals;
   return std::exchange(state.transient_refusals, 0) != 0;
+}
+
+bool ScanRound::have_others_refused(ShardId shard, ReplicaMask down_replicas) const {
+  return routes_->get_route(shard).get_candidates(states_.at(shard).final_refusals | down_replicas) == 0;
 }
 
 void ScanRound::close_shard(ShardId shard) {

@@ -30,7 +30,7 @@ class ScanRound {
                                     std::span<const ShardExclusion> refusals);
   std::vector<ShardId> record_failure(uint32_t node, std::span<const ShardId> shards, ErrorCode code);
 
-  // These five need a shard with a state.
+  // These six need a shard with a state.
   // Whether the shard is open, and in no open request.
   bool is_unrequested(ShardId shard) const;
   // Returns the replicas to ask next, or none if the shard is closed.
@@ -38,6 +38,8 @@ class ScanRound {
   proto::ExclusionReason get_reason(ShardId shard) const { return states_.at(shard).reason; }
   // Makes the replicas that could not fence candidates again. Returns false if there are none.
   bool reset_transient_refusals(ShardId shard);
+  // Whether each replica outside down_replicas was skipped, or has refused for its state.
+  bool have_others_refused(ShardId shard, ReplicaMask down_replicas) const;
   // A reply that still arrives for the shard counts.
   void close_shard(ShardId shard);
 
@@ -50,6 +52,7 @@ class ScanRound {
  private:
   struct ShardState {
     ReplicaMask tried_replicas = 0;
+    ReplicaMask final_refusals = 0;
     ReplicaMask transient_refusals = 0;
     uint32_t request_count = 0;
     proto::ExclusionReason reason = proto::EXCLUSION_UNREACHABLE;

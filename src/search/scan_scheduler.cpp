@@ -174,7 +174,10 @@ void ScanScheduler::check_timers(TimePoint now) {
   for (auto entry = scans_.begin(); entry != scans_.end();) {
     auto& [id, scan] = *entry++;
     for (const ShardId shard : scan.suspect_shards) {
-      if (chooser_.is_majority_down(now, scan.plan.job->get_scan_routes(), shard)) {
+      const RouteTable& routes = scan.plan.job->get_scan_routes();
+      if (routes.get_route(shard).expected_exclusion == proto::EXCLUSION_UNREACHABLE
+              ? chooser_.is_majority_down(now, routes, shard)
+              : scan.round.have_others_refused(shard, chooser_.find_down_replicas(now, routes, shard))) {
         scan.round.close_shard(shard);
       }
     }

@@ -72,7 +72,7 @@ class ScanScheduler {
     std::vector<std::pair<CallId, uint32_t>> query_locations;
     std::vector<ShardId> backoff_shards;  // Retried at backoff_end_time.
     TimePoint backoff_end_time;
-    // Those that the controller reports as unreachable.
+    // Those that the controller expects to be excluded.
     std::vector<ShardId> suspect_shards;
 
     // Returns the fraction of the search's work that shard_count shards are.

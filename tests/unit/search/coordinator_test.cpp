@@ -196,6 +196,29 @@ TEST_F(CoordinatorTest, a_lost_node_costs_no_search_its_objective) {
   EXPECT_GT(query_counts["0"], 20);
 }
 
+TEST_F(CoordinatorTest, searches_do_not_wait_for_a_lost_replica_of_a_repairing_shard) {
+  routes->shards[0].verified_replicas = 0;
+  routes->shards[0].expected_exclusion = proto::EXCLUSION_REPAIRING;
+  std::string repaired_node;
+  get_behavior = [&](const SendScan& scan, const ScanPlan&) {
+    return scan.shards.front() == ShardId{0} && scan.address != repaired_node
+               ? QueryBehavior{1ms, {{ShardId{0}, proto::EXCLUSION_REPAIRING}}}
+               : QueryBehavior();
+  };
+  run_searches(200);
+  silent_node = "0";
+  EXPECT_LE(run_searches(1500), 120ms);
+  for (const auto& [id, outcome] : outcomes) {
+    ASSERT_TRUE(outcome.answer) << outcome.answer.error().message;
+    ASSERT_EQ(outcome.answer->excluded.size(), 1);
+    ASSERT_EQ(outcome.answer->excluded[0].reason, proto::EXCLUSION_REPAIRING);
+  }
+
+  repaired_node = "1";  // The controller has not reported that yet.
+  run_searches(200);
+  EXPECT_EQ(count_full_answers(), 200);
+}
+
 TEST_F(CoordinatorTest, a_straggler_is_hedged_with_a_radius_and_then_cancelled) {
   get_behavior = [](const SendScan& scan, const ScanPlan& plan) {
     EXPECT_EQ(plan.max_distance.has_value(), scan.purpose == CallPurpose::kRetry);
