@@ -40,3 +40,43 @@ found the violation to `restores`. At `7ca3e93`, `direct` had 25 empty or old di
 
 With Debian's reference BLAS under NumPy, checking 44,449 searches of `large` took about 8 minutes on four cores, after the clients
 had finished. The table above has 79 s for a similar count. Another BLAS library was not timed beside it.
+
+With OpenBLAS (`libopenblas0-pthread`) the distances of 200 searches take about 1 s, so install it for `large`.
+
+## The extension to contracts, erasure and damaged files
+
+The audit of `7ca3e93` had six runs with 1.3 million requests and no violation, and yet that release truncated backups after one flipped
+bit, accepted another cluster's gateway, and applied abandoned writes late. It injected none of those faults, and let a write with an
+unknown outcome explain any later answer. The scenarios `features`, `large_features` and `damage` add them. The older scenarios keep their
+faults and workload, so that their runs stay comparable.
+
+- A document or a delete by filter is recorded as the writes that it stands for. So every search, list and export checks it, with no second model.
+- An erasure is checked by the writes' tags in the nodes' files. A search of the raw bytes would pass on compressed data, so the audit
+  decodes tables, log entries, packs and dictionaries. Awaiting an erasure takes 20 to 36 s without faults, so one round in five has one.
+- `test_audit.py` has a doctored record for each new check. On the real records of one `damage` run, the checker rejected 1,127 of 1,137
+  lists with one passage removed, and 928 of 954 counts raised by 2% plus 3. Overlapping writes may explain the others, which were not
+  examined. With the erasures' start moved later, it found replaced passages in packs, tables and logs.
+
+### Findings
+
+| Found by | Defect | Fix |
+|---|---|---|
+| `large` (1 of 37,980 searches), and `features` on six machines (1 of 48,057) | A search missed an unacknowledged write that an earlier read had returned. Beside bulk writes, a deleted passage reappeared in 14 to 58 of 150 rounds, also after `/v1/delete` had replied. `41f7d39` had none. | Reads write their position back; see [scan-fence.md](scan-fence.md). Review found that exports still lacked it. |
+| `simulate --declare-lost`, seeds 5008087 and 5009291 | A node that had returned and was in sync still counted as lost during a partition. | The declaration ends for each shard with the node's admission. |
+| `simulate --restore-etcd`, seed 5010577 | A dead node's delayed heartbeat completed a majority after a restore, and a short log became the primary. The shard never recovered. | A heartbeat from before the term confirms nothing. |
+| Requests with a wall | A document write that got 403 still appended passages to a hidden document. Deleting that document was acknowledged. | Both get 403 and change nothing. |
+| Large inputs | A 15 MB document of mixed white space held a worker for 30 s. Sixteen counts with 2 MB filters stalled searches for 1.9 s. | 0.5 s and 0.06 s, on a busy machine |
+| Dates of other programs | `2024-03-01Z`, `2024-03-01+01:00` and offsets with U+2212 matched no range. | They are parsed. |
+
+### Review of the changed fault tests
+
+| Change since `41f7d39` | Verdict |
+|---|---|
+| The simulator required of a scan only the acknowledged entries, instead of all applied ones. | Weaker, and it hid the first finding. It now also requires every entry that a read returned, which equals the old check for all that a client can observe. Gets keep the old check. |
+| Scripted executions send a write to cause an eviction. | As strict: they reach the same configuration before their assertions. |
+| Durability and voter changes allow for disks that were declared lost. | As strict: only a declaration activates the exceptions, and the old modes make none. |
+| The node tests and the fake cluster use tickets, other IDs and replies per query. | As strict. The fake cluster now reports too many ties itself, since that limit moved to the nodes. |
+| The rebuild test overwrites the write-ahead log instead of halving it. | Justified, since half of it can be unsynced. But it left no shortened log, so a case that empties it was added. |
+| The test of recovery from any log prefix no longer syncs. | Justified: cutting synced bytes is now damage, which has its own tests. |
+| Tests of the tick formula, the node's latency estimate, the choice of a scan method and `replace_code` were deleted. | Their mechanisms are gone. Exactness on isotropic data and replica choice are still tested. |
+| The audit's export timeout in two scenarios went from the client's random 0.5 to 4 s to 4 s. | As strict: more exports finish and are checked. |
