@@ -11,7 +11,7 @@ namespace {
 // and reaches the lower value only at kHeavyRefusalShare.
 constexpr double kMaxMedianShare = 0.75;
 constexpr double kMinMedianShare = 0.42;
-constexpr double kHeavyRefusalShare = 0.35;
+constexpr double kHeavyRefusalShare = 0.4;
 // Scans share passes, so throughput grows with latency. While few searches come near the target, a lower
 // limit would only waste capacity.
 constexpr double kLateShare = 0.7;
@@ -21,8 +21,8 @@ constexpr double kRefusalSmoothingWeight = 0.2;
 constexpr size_t kMinClusterLimit = 128;
 constexpr size_t kMinGatewayLimit = 16;
 constexpr size_t kMinSampleCount = 16;
-constexpr size_t kStandingIntervalCount = 2;
-// The change per interval: slow while the limit is reached, and faster back to kMaxLimit otherwise.
+constexpr size_t kStandingIntervalCount = 3;
+// The change per interval: small near the target, and larger back to kMaxLimit otherwise.
 constexpr double kProbingFactor = 1.015;
 constexpr double kDecreaseFactor = 0.94;
 constexpr double kRecoveryFactor = 1.1;
@@ -33,8 +33,8 @@ AdmissionControl::AdmissionControl(const SearchOptions& options)
     : target_latency_(options.target_latency.value_or(2 * options.objective.latency)) {}
 
 std::chrono::duration<double> AdmissionControl::get_median_target() const {
-  return target_latency_ *
-         std::lerp(kMaxMedianShare, kMinMedianShare, std::min(1.0, refusal_share_ / kHeavyRefusalShare));
+  return target_latency_ * std::lerp(kMaxMedianShare, kMinMedianShare,
+                                     std::clamp(2 * refusal_share_ / kHeavyRefusalShare - 1, 0.0, 1.0));
 }
 
 Status AdmissionControl::acquire(size_t gateway_count) {
@@ -66,13 +66,13 @@ void AdmissionControl::finish_interval(TimePoint now) {
   const Interval interval = std::exchange(interval_, {.start_time = now});
   const double sustainable_count =
       static_cast<double>(interval.sample_count) * (get_median_target() / (now - interval.start_time));
-  const bool is_slow = 2 * interval.slow_count > interval.sample_count &&
-                       static_cast<double>(interval.late_count) >
-                           kMaxLateFraction * static_cast<double>(interval.sample_count);
+  const bool is_median_slow = 2 * interval.slow_count > interval.sample_count;
+  const bool is_slow = is_median_slow && static_cast<double>(interval.late_count) >
+                                             kMaxLateFraction * static_cast<double>(interval.sample_count);
   congested_interval_count_ =
       is_slow && interval.arrival_count > interval.release_count ? congested_interval_count_ + 1 : 0;
   if (!is_slow) {
-    limit_ *= interval.refusal_count != 0 ? kProbingFactor : kRecoveryFactor;
+    limit_ *= is_median_slow ? kProbingFactor : kRecoveryFactor;
   } else if (interval.refusal_count != 0) {
     // Searches from before the last cut say nothing about the present limit.
     limit_ *= static_cast<double>(running_count_) <= limit_ ? kDecreaseFactor : 1;
