@@ -8,7 +8,7 @@ namespace {
 
 // The median's target, as a share of the target latency. Under overload, the 99th percentile is about twice
 // the median. A cluster that is slow without a queue gains little from refusals, so the target starts higher,
-// and reaches the lower value only at kHeavyRefusalShare.
+// and falls as the refused share rises from half of kHeavyRefusalShare to all of it.
 constexpr double kMaxMedianShare = 0.75;
 constexpr double kMinMedianShare = 0.42;
 constexpr double kHeavyRefusalShare = 0.4;

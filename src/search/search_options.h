@@ -15,7 +15,7 @@ struct LatencyObjective {
   Duration get_check_interval() const { return latency / 25; }
   Duration get_max_batch_interval() const { return latency / 6; }
   // An aggregator waits this long after its turn, for the requests that the network has delayed.
-  Duration get_turn_margin() const { return latency / 40; }
+  Duration get_turn_margin() const { return latency / 20; }
   // The hedge delay rises from the first to the second as the retry budget is spent.
   Duration get_min_hedge_delay() const { return latency / 10; }
   Duration get_max_hedge_delay() const { return latency * 3 / 5; }
@@ -41,7 +41,7 @@ struct AggregationOptions {
   // The aggregators are the first live gateways by name.
   size_t max_aggregator_count = SIZE_MAX;
   // Smaller slices make shorter bursts of messages, but each slice reads texts that lose the merge.
-  size_t nodes_per_slice = 128;
+  size_t nodes_per_slice = 64;
 };
 
 struct SearchOptions {
