@@ -21,7 +21,7 @@ constexpr double kRefusalSmoothingWeight = 0.2;
 constexpr size_t kMinClusterLimit = 128;
 constexpr size_t kMinGatewayLimit = 16;
 constexpr size_t kMinSampleCount = 16;
-constexpr size_t kStandingIntervalCount = 3;
+constexpr size_t kStandingIntervalCount = 2;
 // The change per interval: small near the target, and larger back to kMaxLimit otherwise.
 constexpr double kProbingFactor = 1.015;
 constexpr double kDecreaseFactor = 0.94;
