@@ -38,6 +38,23 @@ bool decompress_frame(std::string_view frame, const ZSTD_DDict* tables, std::str
                                     tables) == size_bytes;
 }
 
+// The decoder's lookups in the entropy tables depend on each other, so each cache miss costs a full memory
+// latency, while sequential reads overlap. The processor drops prefetch instructions at this rate. See
+// journal/search-processor-time.md.
+void load_tables_into_cache(const ZSTD_DDict* tables) {
+  constexpr size_t kCacheLineBytes = 64;
+  static constexpr size_t kUsedTableBytes = 18500;  // At the start. Only speed depends on that.
+  static const size_t table_bytes = [] {
+    // An empty dictionary has the size of the structure, so the reads stay within it in any version of zstd.
+    const std::unique_ptr<ZSTD_DDict, decltype(&ZSTD_freeDDict)> empty(ZSTD_createDDict(nullptr, 0),
+                                                                       ZSTD_freeDDict);
+    return std::min(ZSTD_sizeof_DDict(empty.get()), kUsedTableBytes);
+  }();
+  for (size_t offset = 0; offset < table_bytes; offset += kCacheLineBytes) {
+    [[maybe_unused]] const char byte = reinterpret_cast<const volatile char*>(tables)[offset];
+  }
+}
+
 Result<TextDictionaryPointer> select_dictionary(const TextDictionaryPointer& incumbent,
                                                 const TextDictionaryPointer& built, Version begin,
                                                 Version end, TextDictionary::RowSource read_row) {
@@ -123,6 +140,9 @@ bool TextDictionary::is_reusable() const {
 }
 
 bool TextDictionary::decompress_row(std::string_view frame, std::string& row) const {
+  if (thread_local const TextDictionary* last_used = nullptr; std::exchange(last_used, this) != this) {
+    load_tables_into_cache(tables_.get());
+  }
   return decompress_frame(frame, tables_.get(), row);
 }
 
