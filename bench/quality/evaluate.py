@@ -23,7 +23,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 from reranking_cluster import RerankingCluster, start_cluster
-from verbatim_queries import match_party_names, match_phrases
+from verbatim_queries import match_query_sets
 
 Record = dict[str, Any]
 Scorer = Callable[[int], NDArray[np.float64]]
@@ -32,6 +32,18 @@ RANK_COUNT = 10
 BM25_K1 = 1.2
 BM25_B = 0.75
 MAX_WORD_LENGTH = 7
+# Maps a part of a query's title to a model-written query with the same labels.
+REWORDINGS = dict(
+    line.split("\t") for line in Path(__file__).with_name("reworded_queries.tsv").read_text().splitlines()
+)
+
+
+def remove_description(query: str) -> str:
+    return query.partition(":")[0]
+
+
+def reword_query(query: str) -> str:
+    return REWORDINGS[min((title for title in REWORDINGS if title in query), key=query.index)]
 
 
 @dataclass(frozen=True)
@@ -41,6 +53,7 @@ class Task:
     queries_file: str = "queries.jsonl"
     ranks_only_rated: bool = False
     filters_by_contract: bool = False
+    transform_query: Callable[[str], str] = str
 
 
 @dataclass(frozen=True)
@@ -67,7 +80,10 @@ TASKS = [
     Task("ACORD, long queries", "acord", "queries-long.jsonl", ranks_only_rated=True),
     Task("ACORD, unrated clauses too", "acord"),
     Task("CUAD", "cuad"),
+    Task("CUAD, category names", "cuad", transform_query=remove_description),
+    Task("CUAD, reworded", "cuad", transform_query=reword_query),
     Task("MAUD", "maud", filters_by_contract=True),
+    Task("MAUD, reworded", "maud", filters_by_contract=True, transform_query=reword_query),
     Task("STARD (Chinese)", "stard"),
 ]
 
@@ -165,7 +181,7 @@ def load_labelled_set(data_directory: Path, task: Task) -> QuerySet:
         if task.filters_by_contract:
             candidate_ids = ids_by_contract[record["metadata"]["contract"]]
         if any(gains.values()):
-            queries.append(Query(record["text"], gains, candidate_ids))
+            queries.append(Query(task.transform_query(record["text"]), gains, candidate_ids))
     return QuerySet(task.name, task.directory, corpus, queries, compute_ndcg)
 
 
@@ -178,8 +194,7 @@ def load_query_sets(data_directory: Path) -> Iterator[QuerySet]:
         for record in read_records(data_directory / name / "corpus.jsonl.gz")
     ]
     texts = [passage["text"] for passage in corpus]
-    party_matches = match_party_names(texts, [passage["metadata"]["contract"] for passage in corpus])
-    for name, matches in (("Legal phrases", match_phrases(texts)), ("Party names", party_matches)):
+    for name, matches in match_query_sets(texts, [passage["metadata"]["contract"] for passage in corpus]):
         queries = [Query(text, {corpus[index]["_id"]: 1 for index in matches[text]}) for text in matches]
         yield QuerySet(name, "contracts", corpus, queries, compute_precision)
 
