@@ -24,15 +24,20 @@ constexpr std::array<std::string_view, 36> kEnglishStopWords = {
     "has", "have",  "if",   "in",   "is",  "it",   "its", "may",   "of",    "on",   "or",   "other",
     "s",   "shall", "such", "that", "the", "this", "to",  "under", "which", "will", "with", "would"};
 
+struct SampledText {
+  uint64_t input_index;
+  std::string text;
+};
+
 // Removes random texts until the rest has at most kMaxSampleBytes.
-void limit_sample_bytes(std::vector<std::string>& sample, SplitMix& generator) {
+void limit_sample_bytes(std::vector<SampledText>& sample, SplitMix& generator) {
   size_t total_bytes = 0;
-  for (const std::string& text : sample) {
-    total_bytes += text.size();
+  for (const SampledText& sampled : sample) {
+    total_bytes += sampled.text.size();
   }
   while (total_bytes > kMaxSampleBytes) {
-    sample[generator.draw_bits() % sample.size()].swap(sample.back());
-    total_bytes -= sample.back().size();
+    std::swap(sample[generator.draw_bits() % sample.size()], sample.back());
+    total_bytes -= sample.back().text.size();
     sample.pop_back();
   }
 }
@@ -91,15 +96,15 @@ ModelBundlePointer fit_model(std::span<const std::string_view> texts, uint64_t s
 
 Result<ModelBundlePointer> fit_model_on_files(std::span<const std::filesystem::path> paths, uint64_t seed,
                                               const FitProgress& report_progress) {
-  std::vector<std::string> sample;
+  std::vector<SampledText> sample;
   uint64_t passage_count = 0;
   SplitMix generator(seed);
   // Reservoir sampling (Vitter, 1985).
   DRIFTLESS_RETURN_IF_ERROR(visit_passages(paths, [&](Passage passage) -> Status {
     if (++passage_count <= kMaxSamplePassageCount) {
-      sample.push_back(passage.text.substr(0, kMaxSampleTextBytes));
+      sample.push_back({passage_count, passage.text.substr(0, kMaxSampleTextBytes)});
     } else if (const uint64_t index = generator.draw_bits() % passage_count; index < sample.size()) {
-      sample[index] = passage.text.substr(0, kMaxSampleTextBytes);
+      sample[index] = {passage_count, passage.text.substr(0, kMaxSampleTextBytes)};
     }
     if (passage_count % kPassagesPerProgressReport == 0) {
       report_progress(fmt::format("read {} passages", passage_count));
@@ -110,7 +115,10 @@ Result<ModelBundlePointer> fit_model_on_files(std::span<const std::filesystem::p
     return make_error(ErrorCode::kInvalidArgument, "cannot fit a model: passage_count=0, minimum=1");
   }
   limit_sample_bytes(sample, generator);
-  return fit_model(std::vector<std::string_view>(sample.begin(), sample.end()), seed, report_progress);
+  std::ranges::sort(sample, {}, &SampledText::input_index);  // BatchSampler uses the input's order.
+  std::vector<std::string_view> texts(sample.size());
+  std::ranges::transform(sample, texts.begin(), &SampledText::text);
+  return fit_model(texts, seed, report_progress);
 }
 
 }  // namespace driftless

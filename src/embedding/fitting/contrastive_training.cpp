@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "common/parallel.h"
+#include "embedding/fitting/batch_sampler.h"
 #include "embedding/prefetch.h"
 #include "embedding/row_arithmetic.h"
 
@@ -257,17 +258,15 @@ void train_components(const TrainingInput& input, const FitProgress& report_prog
   const double step_share = static_cast<double>(step_count) / kMaxStepCount;
   const float learning_rate = kMaxLearningRate * static_cast<float>(std::pow(step_share, kStepShareExponent));
   Trainer trainer(input, batch_size, vectors);
+  BatchSampler sampler(std::move(passages), batch_size, ~input.seed);
   SplitMix generator(input.seed);
   for (size_t step = 0; step < step_count; ++step) {
     if (step * kProgressReportCount % step_count < kProgressReportCount) {
       report_progress(fmt::format("training, step {} of {}", step + 1, step_count));
     }
-    for (size_t index = 0; index < batch_size; ++index) {
-      std::swap(passages[index], passages[index + generator.draw_index(passages.size() - index)]);
-    }
     // The learning rate falls to zero over the second half.
     const float remaining_share = 1 - static_cast<float>(step) / static_cast<float>(step_count);
-    trainer.run_step(std::span(passages).first(batch_size), generator.draw_bits(),
+    trainer.run_step(sampler.sample_batch(), generator.draw_bits(),
                      learning_rate * std::min(1.0F, 2 * remaining_share));
   }
 }
