@@ -10,7 +10,7 @@ namespace driftless {
 std::string format_key_line(const proto::ApiKey& key);
 
 struct ParsedKeys {
-  proto::KeyList list;  // Without revisions.
+  proto::KeyList list;        // Without revisions.
   std::vector<Error> errors;  // One for each invalid line and each repeated name.
 };
 

@@ -73,7 +73,8 @@ void handle_export(KeyCache& keys, const ApiRequest& /*request*/, HttpResponder 
 void handle_import(KeyCache& keys, const ApiRequest& request, HttpResponder respond) {
   auto [list, errors] = parse_key_lines(request.http.body);
   if (std::cmp_greater(list.keys_size(), kMaxImportedKeyCount)) {
-    errors.push_back({ErrorCode::kTooLarge, fmt::format("the import has {} keys, the limit is {}", list.keys_size(), kMaxImportedKeyCount)});
+    errors.push_back({ErrorCode::kTooLarge, fmt::format("the import has {} keys, the limit is {}",
+                                                        list.keys_size(), kMaxImportedKeyCount)});
   }
   if (!errors.empty()) {
     respond(make_error_response(errors.front()));
@@ -97,7 +98,8 @@ void add_key_routes(Router& router, KeyCache& keys) {
   router.add_route(
       {"DELETE", "/v1/keys/{name}", Role::kAdmin, std::bind_front(handle_revoke, std::ref(keys))});
   router.add_route({"GET", "/v1/export/keys", Role::kAdmin, std::bind_front(handle_export, std::ref(keys))});
-  router.add_route({"POST", "/v1/import/keys", Role::kAdmin, std::bind_front(handle_import, std::ref(keys)), kMaxKeyImportBytes});
+  router.add_route({"POST", "/v1/import/keys", Role::kAdmin, std::bind_front(handle_import, std::ref(keys)),
+                    kMaxKeyImportBytes});
 }
 
 }  // namespace driftless
