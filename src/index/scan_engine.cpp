@@ -43,8 +43,7 @@ Error make_stop_error() {
 class ScanEngine::State {
  public:
   explicit State(const ScanEngineOptions& options)
-      : kernels_(get_kernels(options.instruction_set)),
-        scheduler_(options.thread_count, options.max_queueing_delay) {
+      : kernels_(get_kernels(options.instruction_set)), scheduler_(options) {
     DRIFTLESS_CHECK(options.thread_count > 0);
     for (size_t index = 0; index < options.thread_count; ++index) {
       threads_.emplace_back([this] { run_worker(); });

@@ -15,6 +15,9 @@ struct ScanEngineOptions {
   InstructionSet instruction_set = get_supported_instruction_sets().back();
   // A submission is refused while some query has waited longer than this to start.
   Duration max_queueing_delay = std::chrono::milliseconds(100);
+  // Off, searches use layouts even where the bounds fail. For tests of the bounds; see
+  // journal/scan-scheduling.md.
+  bool falls_back_to_exhaustive_scan = true;
 };
 
 // Counts of pairs of a row and a query.

@@ -5,7 +5,7 @@ namespace {
 
 constexpr size_t kMaxSectorCount = 64;
 constexpr size_t kMinSectorClusterCount = 8;
-constexpr size_t kSectorRowCount = 8192;
+constexpr size_t kSectorRowCount = 16384;
 static_assert(Segment::kMaxCapacity / kSectorRowCount <= kMaxSectorCount);
 
 size_t count_sectors(const Layout& layout) {

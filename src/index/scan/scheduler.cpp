@@ -90,9 +90,6 @@ void ScanTask::run_work(ScanWorkspace& workspace) {
   }
 }
 
-Scheduler::Scheduler(size_t thread_count, Duration max_queueing_delay)
-    : thread_count_(thread_count), max_queueing_delay_(max_queueing_delay) {}
-
 Duration Scheduler::get_queueing_delay(TimePoint now) const {
   const auto step = std::ranges::find_if(steps_, [](const ScheduledSearch* search) {
     return search->last_step_round == 0 && !search->is_expensive();
@@ -105,7 +102,7 @@ Duration Scheduler::get_queueing_delay(TimePoint now) const {
 
 Status Scheduler::check_capacity(TimePoint now) const {
   if (const Duration delay = get_queueing_delay(now);
-      delay > max_queueing_delay_ || waiting_.size() >= kMaxWaitingCount) {
+      delay > options_.max_queueing_delay || waiting_.size() >= kMaxWaitingCount) {
     return make_error(ErrorCode::kOverloaded, "{} queries have been waiting for a scan for up to {} ms",
                       waiting_.size(), delay / milliseconds(1));
   }
@@ -158,9 +155,9 @@ void Scheduler::admit_search(TimePoint now) {
 WorkCost Scheduler::compute_min_runnable_allowance(TimePoint now) {
   const Duration elapsed =
       std::min<Duration>(now - std::exchange(last_refill_time_, now), std::chrono::seconds(1));
-  expensive_budget_ =
-      std::min(kMaxExpensiveBudget,
-               expensive_budget_ + elapsed * static_cast<int64_t>(thread_count_) / kExpensiveShareDivisor);
+  expensive_budget_ = std::min(
+      kMaxExpensiveBudget,
+      expensive_budget_ + elapsed * static_cast<int64_t>(options_.thread_count) / kExpensiveShareDivisor);
   if (expensive_.empty() || (has_ordinary_searches() && expensive_budget_ <= WorkCost::zero())) {
     return WorkCost::zero();
   }
@@ -210,6 +207,18 @@ void Scheduler::charge_search(ScheduledSearch& search, WorkCost cost) {
   }
 }
 
+void Scheduler::join_ring(ScheduledSearch& search) {
+  if (options_.falls_back_to_exhaustive_scan && search.search.pruned_cost) {
+    if (!search.is_expensive()) {
+      method_.record_search(*search.search.pruned_cost, active_.size() - expensive_.size());
+    }
+    if (method_.is_exhaustive()) {
+      search.search.ignore_layouts();
+    }
+  }
+  search.unfinished_sector_count = ring_.add_search(&search, search.search);
+}
+
 void Scheduler::advance_search(ScheduledSearch& search) {
   if (search.has_step) {
     return;
@@ -221,7 +230,7 @@ void Scheduler::advance_search(ScheduledSearch& search) {
   }
   if (!search.error && search.search.phase == Search::Phase::kScanning &&
       !std::exchange(search.has_joined_ring, true)) {
-    search.unfinished_sector_count = ring_.add_search(&search, search.search);
+    join_ring(search);
   }
   if (search.unfinished_sector_count > 0) {
     return;

@@ -5,8 +5,10 @@
 #include <memory>
 #include <vector>
 
+#include "index/scan/method_choice.h"
 #include "index/scan/scan_ring.h"
 #include "index/scan/shared_scans.h"
+#include "index/scan_engine.h"
 
 namespace driftless {
 
@@ -53,7 +55,7 @@ struct ScanTask {
 // active, all expensive ones together get a fixed small share of the threads.
 class Scheduler {
  public:
-  Scheduler(size_t thread_count, Duration max_queueing_delay);
+  explicit Scheduler(const ScanEngineOptions& options) : options_(options) {}
 
   // Fails with kOverloaded if no more searches should be added.
   Status check_capacity(TimePoint now) const;
@@ -80,17 +82,18 @@ class Scheduler {
   void admit_search(TimePoint now);
   void spend_expensive_budget(WorkCost cost);
   void charge_search(ScheduledSearch& search, WorkCost cost);
+  void join_ring(ScheduledSearch& search);
   // Queues whatever the search needs next, or finishes it.
   void advance_search(ScheduledSearch& search);
   bool has_ordinary_searches() const { return active_.size() > expensive_.size() || !waiting_.empty(); }
 
-  const size_t thread_count_;
-  const Duration max_queueing_delay_;
+  const ScanEngineOptions options_;
   std::deque<std::unique_ptr<ScheduledSearch>> waiting_;
   ScheduledSearches active_;
   std::vector<ScheduledSearch*> expensive_;  // A subset of active_.
   std::deque<ScheduledSearch*> steps_;
   ScanRing ring_;
+  MethodChoice method_;
   ScheduledSearches finished_;
   uint64_t round_ = 1;
   WorkCost expensive_budget_{};  // A token bucket.

@@ -50,4 +50,12 @@ Search::Search(IndexQuery index_query, std::span<const IndexSnapshotPointer> sna
   }
 }
 
+void Search::ignore_layouts() {
+  layouts.clear();
+  first_uncovered_rows.clear();
+  for (uint32_t segment = 0; segment < segments.size(); ++segment) {
+    first_uncovered_rows.push_back({segment, 0});
+  }
+}
+
 }  // namespace driftless

@@ -66,7 +66,10 @@ struct Search {
   // The snapshots must outlive it.
   Search(IndexQuery index_query, std::span<const IndexSnapshotPointer> snapshots);
 
-  // These are immutable once the search has been planned.
+  // Makes all rows uncovered.
+  void ignore_layouts();
+
+  // These are immutable once the search has joined the shared scan.
   BiasedCode code;
   int32_t squared_norm;
   IndexQuery query;
@@ -82,7 +85,8 @@ struct Search {
 
   // Only the search's own steps use these.
   Phase phase = Phase::kPlanning;
-  double accepted_share = 1;  // An estimate, until the filter has its bitmaps.
+  double accepted_share = 1;          // An estimate, until the filter has its bitmaps.
+  std::optional<double> pruned_cost;  // From estimate_pruned_cost(), if the search has layouts.
   size_t next_listed_segment = 0;
   std::optional<Error> filter_error;
 };

@@ -1,5 +1,6 @@
 #include "index/scan/search_steps.h"
 
+#include "index/scan/method_choice.h"
 #include "index/scan/seeding.h"
 
 namespace driftless {
@@ -99,7 +100,10 @@ void run_search_step(SearchShare& share, ScanWorkspace& workspace) {
     } else if (search.phase == Phase::kListing) {
       search.phase = list_next_segment(search, share, workspace);
     } else if (search.phase == Phase::kSeeding) {
-      share.cost += seed_search(search, workspace);
+      if (!search.layouts.empty()) {
+        share.cost += seed_search(search, workspace);
+        search.pruned_cost = estimate_pruned_cost(search, workspace);
+      }
       search.phase = Phase::kScanning;
     } else if (needs_late_bitmaps(search)) {
       search.filter->build_bitmaps(share.cost, share.max_cost);

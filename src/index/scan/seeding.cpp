@@ -83,9 +83,6 @@ void offer_promising_rows(SearchShare& share, const NearCluster& near, const Ske
 }  // namespace
 
 WorkCost seed_search(Search& search, ScanWorkspace& workspace) {
-  if (search.layouts.empty()) {
-    return {};
-  }
   SearchShare share{&search, kMaxSeedingCost};
   SketchBatch& batch = workspace.filter.queries;
   batch.size = 0;

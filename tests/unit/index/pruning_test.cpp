@@ -103,7 +103,7 @@ TEST_P(PruningTest, never_drops_a_true_result) {
   std::mt19937_64 random(seed);
   CodeGenerator generator(static_cast<Distribution>(seed % to_underlying(Distribution::kCount)), seed);
   MirroredIndex mirrored(make_options(instruction_set));
-  ScanEngine engine({.instruction_set = instruction_set});
+  ScanEngine engine({.instruction_set = instruction_set, .falls_back_to_exhaustive_scan = false});
   ScanEngine parallel_engine({.thread_count = 2, .instruction_set = instruction_set});
   // Layouts are split, merged, built across writes, left with dropped segments, and rebuilt.
   for (const auto& [put_count, erase_count, step_count] :
@@ -213,13 +213,42 @@ TEST(LayoutTest, searches_more_queries_than_one_kernel_call_takes) {
   for (IndexQuery& query : std::span(queries).first(queries.size() / 2 - 16)) {
     query.k = 400;
   }
-  ScanEngine engine({});
+  ScanEngine engine({.falls_back_to_exhaustive_scan = false});
   const std::vector<IndexHits> hits = engine.search({mirrored.index.get_snapshot()}, queries).value();
   for (size_t index = 0; index < queries.size(); index += 7) {
     ASSERT_EQ(hits[index], search_reference(mirrored.reference, queries[index])) << "index=" << index;
   }
   engine.stop();
   EXPECT_EQ(engine.get_statistics().covered_pair_count, queries.size() * 3000);
+}
+
+TEST(LayoutTest, scans_exhaustively_while_most_bounds_fail) {
+  constexpr size_t kRowCount = 5000;
+  CodeGenerator generator(Distribution::kIsotropic, 1);
+  MirroredIndex mirrored({.min_pruned_row_count = 0, .defers_layouts_during_load = false});
+  for (size_t row = 0; row < kRowCount; ++row) {
+    mirrored.put(std::to_string(row), generator.generate_code());
+  }
+  mirrored.finish_maintenance();
+  ScanEngine engine({});
+  // Of 200 queries, one in far_period is random. The others equal a row.
+  const auto count_exhaustive_searches = [&](size_t far_period) {
+    std::vector<IndexQuery> queries;
+    queries.reserve(200);
+    for (size_t index = 0; index < 200; ++index) {
+      queries.push_back({index % far_period == 0 ? generator.generate_code()
+                                                 : mirrored.reference[std::to_string(index)].values.code,
+                         1});
+    }
+    const uint64_t earlier_count = engine.get_statistics().scanned_pair_count;
+    EXPECT_EQ(engine.search({mirrored.index.get_snapshot()}, queries).value().back(),
+              search_reference(mirrored.reference, queries.back()));
+    return (engine.get_statistics().scanned_pair_count - earlier_count) / kRowCount;
+  };
+  EXPECT_EQ(count_exhaustive_searches(6), 0);
+  EXPECT_GT(count_exhaustive_searches(1), 150);
+  EXPECT_LT(count_exhaustive_searches(200), 150);
+  EXPECT_EQ(count_exhaustive_searches(200), 0);
 }
 
 TEST(LayoutTest, is_rebuilt_after_a_bit_flips_in_a_sketch) {

@@ -79,7 +79,7 @@ class SchedulerTest : public testing::Test {
 
   static inline IndexSnapshotPointer snapshot;
   static inline IndexQuery ordinary_query;
-  Scheduler scheduler_{1, Duration::max()};
+  Scheduler scheduler_{{.max_queueing_delay = Duration::max()}};
 
  private:
   TimePoint now_ = TimePoint() + std::chrono::hours(1);
