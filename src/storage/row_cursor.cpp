@@ -7,10 +7,9 @@ namespace driftless {
 RowCursor::RowCursor(const Tables& tables, Table table, const Key& group_prefix,
                      const rocksdb::Snapshot* snapshot)
     : tables_(tables), table_(table), begin_(group_prefix), end_(group_prefix.get_prefix_end()) {
-  // The summary and the iterator must see the same writes. The iterator then pins its own files.
-  std::optional<PinnedSnapshot> present;
+  // The summary and the iterator must see the same writes.
   if (snapshot == nullptr) {
-    snapshot = present.emplace(tables, get_stripe(table, group_prefix.view())).get();
+    snapshot = own_snapshot_.emplace(tables, get_stripe(table, group_prefix.view())).get();
   }
   expected_ = read_summary(tables, table, group_prefix, snapshot);
   seek_first_row(snapshot);

@@ -39,6 +39,8 @@ class RowCursor {
   const rocksdb::Slice end_slice_ = end_;
   Result<std::optional<RowSummary>> expected_;
   RowSummary actual_;
+  // It must outlive the iterator, which reads it whenever it opens another table file.
+  std::optional<PinnedSnapshot> own_snapshot_;
   std::unique_ptr<rocksdb::Iterator> iterator_;
 };
 
