@@ -10,7 +10,6 @@ import json
 import os
 import signal
 import subprocess
-import sys
 import tempfile
 import time
 import urllib.request
@@ -141,8 +140,13 @@ def measure_searches(
             seconds = time.monotonic() - start
         report.seek(0)
         (step,) = json.load(report)["steps"]
-    print(name, json.dumps(step), file=sys.stderr)
-    return {f"{name}_seconds": seconds}
+    searches = step["searches"]
+    return {
+        f"{name}_seconds": seconds,
+        f"{name}_p50_ms": searches["answered_p50_ms"],
+        f"{name}_p99_ms": searches["answered_p99_ms"],
+        f"{name}_miss_count": searches["count"] - searches["full"],
+    }
 
 
 def measure_cold_reads_and_erasure(
@@ -170,7 +174,7 @@ def main() -> None:
     parser.add_argument("--count", type=int, default=5_000_000)
     parser.add_argument("--binary", type=Path, default=Path("build/driftless"))
     parser.add_argument("--model", type=Path, help="by default, one is fitted on the files")
-    parser.add_argument("--rate", type=int, default=500, help="searches per second")
+    parser.add_argument("--rate", type=int, default=1000, help="searches per second")
     parser.add_argument("--search-seconds", type=int, default=60, help="should outlast the erasure")
     parser.add_argument("--base-port", type=int, default=7700)
     parser.add_argument("--cores", type=int, nargs="+", default=sorted(os.sched_getaffinity(0))[:8])
@@ -207,7 +211,6 @@ def main() -> None:
             corpus_options = [*options.files, "--profile=mixed", f"--count={options.count}"]
             traffic = [f"--rate={options.rate}", f"--duration={options.search_seconds}", "--check-count=0"]
             results = measure_load(cluster, corpus_options, options.count) | measure_restart(cluster)
-            print(json.dumps(results), file=sys.stderr)
             results |= measure_cold_reads_and_erasure(cluster, corpus_options, [*corpus_options, *traffic])
         finally:
             cluster.run_command(cluster.other_cores, "cluster", "down", "--directory", cluster.directory)
