@@ -8,6 +8,7 @@
 namespace driftless {
 namespace {
 
+constexpr auto kTickInterval = std::chrono::milliseconds(50);
 constexpr auto kSampleInterval = std::chrono::seconds(1);
 // A burst lasts while each interval writes this much.
 constexpr uint64_t kMinBurstIntervalBytes = uint64_t{2} << 20;
@@ -21,23 +22,40 @@ BulkModeSwitch::~BulkModeSwitch() {
 }
 
 // Tables reports the errors.
-void BulkModeSwitch::follow_write_rate() {
+void BulkModeSwitch::follow_writes() {
   set_thread_name("bulk-mode");
   const std::future<void> stopped = stop_signal_.get_future();
-  uint64_t written_bytes = 0;
-  uint64_t burst_bytes = 0;
-  while (stopped.wait_for(kSampleInterval) == std::future_status::timeout) {
-    const uint64_t interval_bytes = tables_.get_written_bytes() - written_bytes;
-    written_bytes += interval_bytes;
-    if (interval_bytes >= kMinBurstIntervalBytes) {
-      if (std::exchange(burst_bytes, burst_bytes + interval_bytes) < kMinBulkBytes &&
-          burst_bytes >= kMinBulkBytes) {
-        spdlog::info("entering bulk mode after a burst of {} MiB", burst_bytes >> 20);
-        tables_.start_bulk_mode();
-      }
-    } else if (std::exchange(burst_bytes, 0) >= kMinBulkBytes && tables_.end_bulk_mode()) {
-      std::ignore = reclaim_transient_space(tables_, is_cancelled_);
+  for (uint64_t tick = 1; stopped.wait_for(kTickInterval) == std::future_status::timeout; ++tick) {
+    limit_transient_space();
+    if (tick % (kSampleInterval / kTickInterval) == 0) {
+      sample_write_rate();
     }
+  }
+}
+
+void BulkModeSwitch::sample_write_rate() {
+  const uint64_t interval_bytes = tables_.get_written_bytes() - sampled_bytes_;
+  sampled_bytes_ += interval_bytes;
+  const bool was_bulk = burst_bytes_ >= kMinBulkBytes;
+  burst_bytes_ = interval_bytes >= kMinBurstIntervalBytes ? burst_bytes_ + interval_bytes : 0;
+  if (!was_bulk && burst_bytes_ >= kMinBulkBytes) {
+    spdlog::info("entering bulk mode after a burst of {} MiB", burst_bytes_ >> 20);
+    tables_.start_bulk_mode();
+  } else if (was_bulk && burst_bytes_ == 0 && tables_.end_bulk_mode()) {
+    std::ignore = reclaim_transient_space(tables_, is_cancelled_);
+  }
+}
+
+// Recovery has to flush or repeat all unflushed writes, so they must stay well below the free space.
+void BulkModeSwitch::limit_transient_space() {
+  const uint64_t written_bytes = tables_.get_written_bytes();
+  if (written_bytes - flushed_bytes_ < kMinBurstIntervalBytes) {
+    return;
+  }
+  const std::optional<uint64_t> free_bytes = tables_.find_scarce_free_bytes();
+  if (free_bytes && written_bytes - flushed_bytes_ > *free_bytes / 8 && tables_.flush_memtables()) {
+    flushed_bytes_ = written_bytes;
+    std::ignore = reclaim_transient_space(tables_, is_cancelled_);
   }
 }
 

@@ -138,9 +138,13 @@ class TableShardStore final : public ShardStore {
     if (end_position <= purge_begin_position_) {
       return {};
     }
-    DRIFTLESS_RETURN_IF_ERROR(texts_.spill_blocks(end_position));
     Result<std::vector<LogPosition>> positions = list_unpurged_positions(end_position);
     DRIFTLESS_RETURN_IF_ERROR(positions);
+    // Rows take more disk space than their block.
+    if (positions->empty() && !is_erasure_waiting_ && tables_.find_scarce_free_bytes()) {
+      return {};
+    }
+    DRIFTLESS_RETURN_IF_ERROR(texts_.spill_blocks(end_position));
     while (!positions->empty()) {
       DRIFTLESS_RETURN_IF_ERROR(purge_batch(*positions));
     }
@@ -162,8 +166,15 @@ class TableShardStore final : public ShardStore {
     const Result<std::vector<LogPosition>> unpurged_positions = list_unpurged_positions(position + 1);
     DRIFTLESS_RETURN_IF_ERROR(unpurged_positions);
     const std::shared_ptr<const BlockList> blocks = texts_.get_blocks();
+<<<<<<< HEAD
     if (LogPosition{log_start->value_or(proto::LogStart()).position()} < position ||
         !unpurged_positions->empty() || (!blocks->empty() && blocks->front()->get_position() <= position)) {
+=======
+    is_erasure_waiting_ = log_start->value_or(proto::LogStart()).position() < position ||
+                          !unpurged_positions->empty() ||
+                          (!blocks->empty() && blocks->front()->get_position() <= position);
+    if (is_erasure_waiting_) {
+>>>>>>> bbecdd5 (Keep unflushed writes well below the free disk space)
       return false;
     }
     const MutexLock lock(maintenance_mutex_);
@@ -267,6 +278,7 @@ class TableShardStore final : public ShardStore {
   VectorFiles vector_files_ GUARDED_BY(state_mutex_);
 
   Mutex maintenance_mutex_;
+  std::atomic<bool> is_erasure_waiting_ = false;
   TextStore texts_{tables_, shard_};
   LogPosition purge_begin_position_ GUARDED_BY(maintenance_mutex_) = LogPosition{};
   LogPosition next_purge_end_position_ GUARDED_BY(maintenance_mutex_) = LogPosition{};

@@ -137,6 +137,13 @@ Status Tables::end_bulk_mode() {
   return flush_memtables().map([this] { is_in_bulk_mode_ = false; });
 }
 
+std::optional<uint64_t> Tables::find_scarce_free_bytes() const {
+  constexpr uint64_t kMaxTransientBytes = uint64_t{512} << 20;
+  std::error_code ignored;  // An error gives the maximum.
+  const uint64_t free_bytes = std::filesystem::space(get_database().GetName(), ignored).available;
+  return free_bytes < kMaxTransientBytes ? std::optional(free_bytes) : std::nullopt;
+}
+
 Status Tables::sync_directory(const std::filesystem::path& directory) const {
   std::unique_ptr<rocksdb::Directory> handle;
   DRIFTLESS_RETURN_IF_ERROR(check_status(rocksdb::Env::Default()->NewDirectory(directory, &handle)));

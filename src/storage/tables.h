@@ -146,6 +146,8 @@ class Tables : public std::enable_shared_from_this<Tables> {
 
   // Makes the creations, renames and deletions in directory durable.
   [[nodiscard]] Status sync_directory(const std::filesystem::path& directory) const;
+  // Returns the free disk space if it is less than logs and memtables may need, and otherwise nothing.
+  std::optional<uint64_t> find_scarce_free_bytes() const;
   // The size of the batches and new packs since the database was opened.
   void count_written_bytes(uint64_t size_bytes) const { written_bytes_ += size_bytes; }
   uint64_t get_written_bytes() const { return written_bytes_; }
