@@ -1,6 +1,7 @@
 #include <thread>
 
 #include "storage/row_batch.h"
+#include "storage/row_cursor.h"
 #include "unit/storage/storage_fixture.h"
 
 namespace driftless {
@@ -130,6 +131,18 @@ TEST_F(CompleteReadTest, detects_a_changed_row_by_its_digest) {
   });
   reopen();
   EXPECT_EQ(visit_records({}).error().code, ErrorCode::kCorruption);
+}
+
+// The iterator dereferences its snapshot whenever it enters another table file.
+TEST_F(CompleteReadTest, keeps_its_own_snapshot_as_long_as_the_cursor) {
+  split_table(Table::kIds);
+  edit_tables([](const Tables& tables, rocksdb::DB& raw) {
+    RowCursor rows(tables, Table::kIds, Key(kShard));
+    uint64_t snapshot_count = 0;
+    ASSERT_TRUE(raw.GetIntProperty(rocksdb::DB::Properties::kNumSnapshots, &snapshot_count));
+    EXPECT_EQ(snapshot_count, 1);
+    EXPECT_TRUE(rows.finish());
+  });
 }
 
 TEST_F(CompleteReadTest, detects_a_missing_end_of_the_log) {
