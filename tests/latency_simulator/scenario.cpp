@@ -13,6 +13,13 @@ constexpr ScanCosts kFullShardCosts{.pass = 21ms,
                                     .radius_factor = 0.55,
                                     .sector_count = 8};
 
+// On mixed traffic, filters and the first hits cost each query a time that does not depend on the rows.
+ScanCosts get_small_shard_costs(double row_count) {
+  ScanCosts costs = get_exhaustive_scan_costs(row_count);
+  costs.far_query = costs.query += 28us;
+  return costs;
+}
+
 Scenario create_fleet(uint32_t shard_count, uint32_t node_count, size_t gateway_count) {
   return {.shard_count = shard_count,
           .node_count = node_count,
@@ -24,7 +31,7 @@ std::map<std::string, Scenario> create_scenarios() {
   Scenario width = create_fleet(400, 240, 12);
   width.node_core_count = 1;
   width.gateway_core_count = 4;
-  width.scan_costs = get_exhaustive_scan_costs(5000);
+  width.scan_costs = get_small_shard_costs(10'000);
   Scenario slice = create_fleet(12, 12, 2);
   slice.drifted_shard_count = 4;
   Scenario dense_slice = create_fleet(20, 12, 2);
@@ -32,7 +39,7 @@ std::map<std::string, Scenario> create_scenarios() {
   Scenario small_slice = slice;
   small_slice.node_core_count = 2;
   small_slice.gateway_core_count = 4;
-  small_slice.scan_costs = get_exhaustive_scan_costs(100'000);
+  small_slice.scan_costs = get_small_shard_costs(100'000);
   return {{"slice", slice},
           {"small-slice", small_slice},
           {"dense-slice", dense_slice},
