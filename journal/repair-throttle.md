@@ -19,13 +19,13 @@ its floor, or too loose for small shards.
 worker can hold the index's lock or lead a RocksDB write group. Only the witnessing of backfills for other nodes, which takes
 neither, runs at niceness 10.
 
-**A target relative to the node's own delay** (chosen). The budget learns the mean delay while background work is at the floor,
+**A target relative to the node's own delay** (chosen until `41f7d39`; see [the group's budget](#the-groups-budget)). The budget learns the mean delay while background work is at the floor,
 and aims at 1.2 times that. Above the target it halves every 250 ms or faster; below, it rises by a tenth of the node per
 second. While queries wait, it never exceeds twice the rate that is really used, so a repair starts near the floor.
 
 ## Measurements
 
-`bench/repair/measure_throttle.py`: two shards of 5 million passages on one node with four cores, and a gateway with one. The
+`bench/repair/measure_throttle.py` at `41f7d39`: two shards of 5 million passages on one node with four cores, and a gateway with one. The
 second shard is drifted. Runs of 10 s alternate between withholding its grant and letting it re-embed, so the serving work is
 the same. The capacity was 5,956 searches a second, and the load 2,978 with 35 writes.
 
@@ -67,3 +67,53 @@ One round of the fault test took 119 s to verify every replica, where the others
 nodes had been paused for 12 s while a wiped one was copying vectors from them. A donor charged the wall time of its read, and
 12 s at the floor of 0.1 cores is 120 s without any background work on that node. The cause is inferred from this arithmetic,
 and was not reproduced. The donor now charges processor time, and no charge exceeds 50 ms.
+
+## The group's budget
+
+Gateways route around a repairing node, so its own queueing delay hides the load on its peers. The budget now aims at a scan
+latency of 20 ms, at the 95th percentile, on the slowest node that shares a shard. The p99 of searches was about 46 ms times
+the ratio to that target. All figures below are for nodes with 8 virtual cores, shards of 5 million passages and mixed traffic.
+
+- **The floor.** An excluded shard frees the cores that scanned it, so its repair always gets three quarters of that share.
+- **Scan threads yield to the budget.** At 3,000 searches/s that gave repair 3.6 cores instead of 3.0, but did not shorten it
+  (30.2 and 29.5 s), and p99 was 85 to 113 ms instead of 65 to 84. The floor was then the whole share. We lowered it and kept the
+  yielding, without repeating this comparison.
+- **Returning too early.** A replica without layouts accepts a sixteenth of its plain-scan capacity, or nothing.
+- **The first replica to return** got all of its shard's searches: p99 was 205 ms for a second, and 273 were refused. With
+  `ReturnLimiter`, the worst such second of three runs had 89 ms, and none was refused.
+- **Freeing memory stalls a virtual machine.** An unrelated process that freed 1.4 GB raised p99 from 40 to 101 ms. We infer
+  free page reporting from the 2 s period of the stalls. Retiring a space raised p99 to 343 ms and had 734 searches refused.
+  With `GradualRelease`, that window had 32 ms and no refusal.
+- **Remaining time.** The maximum of the replicas' estimates swung between 518 and 7,179 s in one upgrade, because replicas
+  share a budget. The controller now extrapolates the total progress: 28, 19, 13 and 6 s when 20, 15, 10 and 5 s were left.
+
+### Results
+
+`bench/fleet --steps storm`, at about `61556cf`. Each row is one run. Healthy figures come from the end of the same run.
+
+| Nodes | Drifted | Searches/s | Throttle | Full answers after, s | Worst p99 of 5 s, ms | Healthy p99, ms | Refused |
+|---|---|---|---|---|---|---|---|
+| 3 | 1 of 2 | 2,000 | on | 19.1 | 63 | 40 to 47 | 0 |
+| 3 | 1 of 2 | 2,000 | on | 18.4 | 53 | 38 to 43 | 0 |
+| 3 | 1 of 2 | 2,000 | on (plotted) | 19.7 | 55 | 39 to 48 | 0 |
+| 3 | 1 of 2 | 2,000 | off (plotted) | 15.1 | 80 | 40 to 48 | 0 |
+| 3 | 1 of 2 | 2,000 | off, before `ReturnLimiter` | 19.5 | 173 | 62 to 81 | 1,302 |
+| 3 | 1 of 2 | 2,000 | off, before `ReturnLimiter` | 14.2 | 118 | 37 to 51 | 0 |
+| 3 | 1 of 2 | 4,000 | on | 19.7 | 241 | 119 to 152 | 5% |
+| 12 | 4 of 12 | 1,000 | on | 21.8 | 60 | 41 to 47 | 0 |
+| 12 | 4 of 12 | 2,000 | on | 22.6 | 113 | 59 to 134 | 0 |
+| 12 | 4 of 12 | 6,000 | on | 25.7 | 129 | 116 to 153 | 45% |
+
+No healthy shard was excluded. `bench check` found no wrong answer among 2,000 from five of these runs. The target of 50 ms
+is missed. At 4,000 and 6,000 searches/s, these machines are overloaded without any fault.
+
+Pausing one of 12 nodes during the repair, at 1,000 searches/s, exposed a bug. After the two live replicas had refused, every
+search waited 840 ms for the third, and 17,942 were refused. Since `ebe1e9b`, a gateway does not wait for a replica that is down
+if the controller expects the shard's exclusion. The repetition, on three nodes, had full answers after 23.6 s, a worst p99 of
+52 ms, and no refusal.
+
+On three nodes at 1,000 searches/s, with no partial answer:
+
+- A rolling restart took 22 to 24 s per node. The worst p99 of 5 s was 48 ms, and nothing was refused.
+- While an upgrade built its space, p99 was 37 to 61 ms, and above 50 ms in 3 of 44 windows. The budget stayed near its floor,
+  at about 25,000 passages/s. Without searches it was four times as fast, and limited by the threads that apply the log.

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Plots runs of the storm step of bench/fleet, from the control machine's output directories."""
+"""Plots the storm step of bench/fleet, from the control machine's output directories. Needs matplotlib."""
 
 import argparse
 import json
