@@ -166,15 +166,10 @@ class TableShardStore final : public ShardStore {
     const Result<std::vector<LogPosition>> unpurged_positions = list_unpurged_positions(position + 1);
     DRIFTLESS_RETURN_IF_ERROR(unpurged_positions);
     const std::shared_ptr<const BlockList> blocks = texts_.get_blocks();
-<<<<<<< HEAD
-    if (LogPosition{log_start->value_or(proto::LogStart()).position()} < position ||
-        !unpurged_positions->empty() || (!blocks->empty() && blocks->front()->get_position() <= position)) {
-=======
-    is_erasure_waiting_ = log_start->value_or(proto::LogStart()).position() < position ||
+    is_erasure_waiting_ = LogPosition{log_start->value_or(proto::LogStart()).position()} < position ||
                           !unpurged_positions->empty() ||
                           (!blocks->empty() && blocks->front()->get_position() <= position);
     if (is_erasure_waiting_) {
->>>>>>> bbecdd5 (Keep unflushed writes well below the free disk space)
       return false;
     }
     const MutexLock lock(maintenance_mutex_);
