@@ -75,7 +75,10 @@ constexpr bool kAreBroadcastProductsBiased = true;
 }
 
 [[DRIFTLESS_KERNEL]] uint32_t compare_at_most(Ints left, Ints right) {
-  return _mm512_cmple_epi32_mask(__m512i(left), __m512i(right));
+  __mmask16 mask = _mm512_cmple_epi32_mask(__m512i(left), __m512i(right));
+  // Otherwise GCC 12 merges the comparison with the zero extension, and may spill 16 bits but reload 32.
+  asm("" : "+k"(mask));
+  return mask;
 }
 
 // GCC compiles the generic forms to a comparison and a blend.
