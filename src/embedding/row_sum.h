@@ -39,7 +39,7 @@ void store_split_sums(const Int32Register<Bytes>& even_sums, const Int32Register
       (even_sums & 0xFFFF) | odd_sums << 16,
       (((even_sums + 0x8000) >> 16) & 0xFFFF) | ((odd_sums + 0x8000) & ~0xFFFF)};
 #pragma GCC unroll 8
-  for (size_t offset = 0; offset < sizeof(halves); offset += 16) {
+  for (size_t offset = 0; offset < 2 * Bytes; offset += 16) {
     std::memcpy(&sum.halves[offset / Bytes][first_component + offset % Bytes],
                 reinterpret_cast<const char*>(halves) + offset, 16);
   }

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "controller/upgrade_progress.h"
+#include "controller/coordinator/upgrade_progress.h"
 #include "unit/controller/coordinator_harness.h"
 
 namespace driftless {
