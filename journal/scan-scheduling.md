@@ -5,7 +5,7 @@ started a second pass over all codes, of about 90 core-ms, which everyone waited
 where keywords and clauses reached 3,750. Nothing stopped at a deadline, and collapsing 200,000 tied texts delayed all other clients.
 
 **Choice.** Each search is scheduled by itself. It has steps of its own, and a set of sectors to visit on one shared ring. A sector gives
-each search 100 µs for its candidates; the rest goes to that search's backlog. The second pass is gone.
+each search 100 µs for its candidates; the rest goes to that search's backlog. Either all searches use the layouts, or none does.
 
 ## Options
 
@@ -15,8 +15,9 @@ each search 100 µs for its candidates; the rest goes to that search's backlog. 
 | Far queries take two rotations | Not built. They are a quarter of the traffic, so they would set the p99. |
 | Charging measured time | Not built. Text reads and the event loop preempt the scan threads for milliseconds, which would make ordinary searches look expensive. |
 | **Charging counted operations, with a token bucket for searches beyond an allowance** | Chosen. It is deterministic, so `scheduler_test.cpp` checks it on a simulated clock. |
+| Four expensive searches at once, with a 20th of the time | They ended together, and their 4,000 texts occupied all reading threads. The p99 of ordinary searches rose by 54 to 97%. |
 | Oldest expensive search first | Not built. One with a timeout of 60 s would block all others. The cheapest so far goes first. |
-| An exhaustive pass for far queries | Removed. It takes 36 vector operations per block and query with full panels, and the stages take 41 for off-topic queries, without reading 640 MB more. |
+| A second, exhaustive pass for the far queries | Removed. It takes 36 vector operations per block and query with full panels, and the stages take 41 for off-topic queries, without reading 640 MB more. |
 | Pausing between rotations, to leave the cores idle at low load | Not built. It adds latency exactly where the cores are not needed, and the repair budget can limit the scan threads when they are. |
 | Scan threads at nice 10 | Mixed at 1,700/s through HTTP, p99: 63, 28 and 85 ms against 51, 42 and 53. No gain beyond the host's noise. |
 | Skipping clusters before projecting the query | The boxes rule out only 6 to 20% of whole clusters, in a simulation with exact arithmetic. Only the later stages are skipped: see [scan-kernels.md](scan-kernels.md). |
@@ -27,5 +28,5 @@ each search 100 µs for its candidates; the rest goes to that search's backlog. 
 The node does not know who sent a search. A client that sends many far queries with k = 10 stays within the allowance, and slows the others
 as any load does.
 
-Expensive searches get 5% of the threads whenever any other search is active, which from a few hundred searches a second is always. That is
-about 20 searches a second with k = 1,000 on four cores, even if the others could spare more.
+Expensive searches get a 32nd of the threads whenever any other search is active, which from a few hundred searches a second is always. That is
+about 12 searches a second with k = 1,000 on four cores, even if the others could spare more.

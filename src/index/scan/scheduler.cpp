@@ -24,10 +24,11 @@ constexpr WorkCost kHitCost = microseconds(8);
 constexpr WorkCost kFilterByteCost{50};
 
 // Beside ordinary searches, the expensive ones get one part in this many of the threads' time.
-constexpr int kExpensiveShareDivisor = 20;
+constexpr int kExpensiveShareDivisor = 32;
 constexpr WorkCost kMaxExpensiveBudget = milliseconds(4);
-// The expensive searches that run at once, beside ordinary ones and without them.
-constexpr size_t kContendedRunnableCount = 4;
+// The expensive searches that run at once, beside ordinary ones and without them. Several would end
+// together, and their texts would occupy all threads that read texts.
+constexpr size_t kContendedRunnableCount = 1;
 constexpr size_t kUncontendedRunnableCount = 48;
 
 constexpr Duration kAbandonmentCheckInterval = milliseconds(1);
