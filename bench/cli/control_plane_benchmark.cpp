@@ -9,9 +9,9 @@
 
 #include "../../tests/unit/controller/ideal_replicas.h"
 #include "cli/local_cluster/layout.h"
-#include "common/file.h"
+#include "common/files/file.h"
 #include "common/json.h"
-#include "embedding/model_builder.h"
+#include "embedding/model/model_builder.h"
 #include "membership/control_client.h"
 #include "membership/etcd_client.h"
 #include "proto/admin.pb.h"

@@ -5,10 +5,10 @@
 #include <ctime>
 #include <thread>
 
-#include "common/parallel.h"
+#include "common/concurrency/parallel.h"
 #include "drift/monitored_embedder.h"
-#include "embedding/embedder_fault.h"
-#include "embedding/model_builder.h"
+#include "embedding/drift/embedder_fault.h"
+#include "embedding/model/model_builder.h"
 
 namespace driftless {
 namespace {

@@ -2,9 +2,9 @@
 // aligned to the reference by a scale and a rotation and then served.
 #include <algorithm>
 
-#include "common/parallel.h"
-#include "embedding/alignment.h"
-#include "embedding/embedder_fault.h"
+#include "common/concurrency/parallel.h"
+#include "embedding/drift/alignment.h"
+#include "embedding/drift/embedder_fault.h"
 #include "passage_input.h"
 
 namespace driftless {

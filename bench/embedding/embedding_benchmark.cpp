@@ -2,9 +2,9 @@
 // Usage: embedding_benchmark [benchmark flags] MODEL PASSAGE_FILE...
 #include <benchmark/benchmark.h>
 
-#include "embedding/drift_explanation.h"
-#include "embedding/embedder_fault.h"
-#include "embedding/model_builder.h"
+#include "embedding/drift/drift_explanation.h"
+#include "embedding/drift/embedder_fault.h"
+#include "embedding/model/model_builder.h"
 #include "passage_input.h"
 
 namespace driftless {

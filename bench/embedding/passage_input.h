@@ -4,8 +4,8 @@
 #include <algorithm>
 #include <random>
 
-#include "common/line_reader.h"
-#include "embedding/model_bundle.h"
+#include "common/passages/line_reader.h"
+#include "embedding/model/model_bundle.h"
 
 namespace driftless {
 

@@ -2,7 +2,7 @@
 #include <cmath>
 #include <numeric>
 
-#include "embedding/embedder_fault.h"
+#include "embedding/drift/embedder_fault.h"
 #include "embedding/pipeline.h"
 #include "passage_input.h"
 

@@ -11,10 +11,10 @@
 #include <semaphore>
 
 #include "benchmark/query_generator.h"
+#include "common/concurrency/parallel.h"
 #include "common/elapsed_time.h"
-#include "common/parallel.h"
 #include "embedding/embedder.h"
-#include "embedding/model_builder.h"
+#include "embedding/model/model_builder.h"
 #include "index/scan_engine.h"
 #include "index/shard_index.h"
 

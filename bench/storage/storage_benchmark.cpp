@@ -9,7 +9,7 @@
 #include <random>
 #include <thread>
 
-#include "common/passage.h"
+#include "common/passages/passage.h"
 #include "storage/database.h"
 
 namespace driftless {

@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
-#include "common/mutex.h"
-#include "common/parallel.h"
+#include "common/concurrency/mutex.h"
+#include "common/concurrency/parallel.h"
 #include "common/text.h"
 
 namespace driftless {

@@ -4,7 +4,7 @@
 
 #include "benchmark/answer_log.h"
 #include "benchmark/statistics.h"
-#include "common/file.h"
+#include "common/files/file.h"
 #include "common/json.h"
 
 namespace driftless {

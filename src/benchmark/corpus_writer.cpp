@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <future>
 
-#include "common/parallel.h"
+#include "common/concurrency/parallel.h"
 
 namespace driftless {
 namespace {

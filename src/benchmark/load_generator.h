@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "benchmark/records.h"
-#include "common/mutex.h"
+#include "common/concurrency/mutex.h"
 #include "http/client.h"
 
 namespace driftless {

@@ -9,7 +9,7 @@
 #include <set>
 
 #include "common/json.h"
-#include "common/line_reader.h"
+#include "common/passages/line_reader.h"
 #include "common/text.h"
 
 namespace driftless {

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "benchmark/random_stream.h"
-#include "common/passage.h"
+#include "common/passages/passage.h"
 
 namespace driftless {
 

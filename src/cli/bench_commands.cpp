@@ -8,9 +8,9 @@
 #include "benchmark/corpus_writer.h"
 #include "cli/client/client_options.h"
 #include "cli/commands.h"
-#include "common/file.h"
+#include "common/files/file.h"
 #include "common/json.h"
-#include "embedding/model_builder.h"
+#include "embedding/model/model_builder.h"
 
 namespace driftless {
 namespace {

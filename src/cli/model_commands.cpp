@@ -1,15 +1,15 @@
 #include <CLI/CLI.hpp>
 
 #include "cli/commands.h"
+#include "common/concurrency/parallel.h"
+#include "common/files/output_file.h"
 #include "common/hash.h"
 #include "common/json.h"
-#include "common/line_reader.h"
-#include "common/output_file.h"
-#include "common/parallel.h"
-#include "embedding/byte_view.h"
+#include "common/passages/line_reader.h"
 #include "embedding/embedder.h"
-#include "embedding/model_builder.h"
-#include "embedding/model_contents.h"
+#include "embedding/model/byte_view.h"
+#include "embedding/model/model_builder.h"
+#include "embedding/model/model_contents.h"
 
 namespace driftless {
 namespace {

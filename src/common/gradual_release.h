@@ -8,7 +8,7 @@
 #include <cstddef>
 #include <span>
 
-#include "common/thread_pool.h"
+#include "common/concurrency/thread_pool.h"
 #include "common/types.h"
 
 namespace driftless {

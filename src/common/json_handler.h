@@ -9,7 +9,7 @@
 #include <boost/json/value_stack.hpp>
 #include <charconv>
 
-#include "common/decimal.h"
+#include "common/passages/decimal.h"
 #include "common/text.h"
 
 namespace driftless {

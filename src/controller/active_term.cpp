@@ -2,9 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/concurrency/thread_pool.h"
 #include "common/metrics.h"
 #include "common/random_id.h"
-#include "common/thread_pool.h"
 #include "controller/controller_metrics.h"
 #include "controller/coordinator/state_report.h"
 #include "membership/cluster_identity.h"

@@ -8,7 +8,7 @@
 #include <thread>
 #include <vector>
 
-#include "common/mutex.h"
+#include "common/concurrency/mutex.h"
 #include "controller/controller_options.h"
 #include "controller/coordinator/coordinator.h"
 #include "controller/etcd/record_store.h"

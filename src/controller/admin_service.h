@@ -3,7 +3,7 @@
 
 #include <memory>
 
-#include "common/thread_pool.h"
+#include "common/concurrency/thread_pool.h"
 #include "controller/active_term.h"
 #include "drift/drift_service.h"
 

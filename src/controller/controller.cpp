@@ -5,15 +5,15 @@
 #include <condition_variable>
 #include <stop_token>
 
-#include "common/mutex.h"
-#include "common/thread_pool.h"
+#include "common/concurrency/mutex.h"
+#include "common/concurrency/thread_pool.h"
 #include "controller/admin_service.h"
 #include "controller/controller_metrics.h"
 #include "controller/etcd/election.h"
 #include "controller/etcd/key_store.h"
 #include "controller/takeover_monitor.h"
 #include "drift/drift_service.h"
-#include "embedding/model_builder.h"
+#include "embedding/model/model_builder.h"
 #include "membership/control_client.h"
 
 namespace driftless {

@@ -4,7 +4,7 @@
 #include <map>
 #include <string>
 
-#include "common/mutex.h"
+#include "common/concurrency/mutex.h"
 #include "common/types.h"
 
 namespace driftless {

@@ -4,7 +4,7 @@
 #include <memory>
 #include <vector>
 
-#include "common/mutex.h"
+#include "common/concurrency/mutex.h"
 #include "drift/model_store.h"
 #include "drift/monitored_embedder.h"
 

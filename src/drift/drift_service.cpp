@@ -6,8 +6,8 @@
 
 #include <map>
 
+#include "common/concurrency/thread_pool.h"
 #include "common/json.h"
-#include "common/thread_pool.h"
 #include "drift/arbiter.h"
 #include "drift/embedder_registry.h"
 #include "drift/model_store.h"

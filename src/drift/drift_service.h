@@ -14,7 +14,7 @@
 #include "drift/incident_log.h"
 #include "drift/monitored_embedder.h"
 #include "drift/peer_client.h"
-#include "embedding/model_bundle.h"
+#include "embedding/model/model_bundle.h"
 #include "proto/control.pb.h"
 #include "proto/drift.pb.h"
 #include "rpc/client.h"

@@ -7,11 +7,11 @@
 #include <optional>
 #include <vector>
 
-#include "common/event_loop.h"
-#include "common/mutex.h"
+#include "common/concurrency/event_loop.h"
+#include "common/concurrency/mutex.h"
 #include "drift/incident_log.h"
 #include "drift/monitored_embedder.h"
-#include "embedding/embedder_fault.h"
+#include "embedding/drift/embedder_fault.h"
 #include "proto/drift.pb.h"
 
 namespace driftless {

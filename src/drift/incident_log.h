@@ -7,7 +7,7 @@
 #include <string_view>
 #include <vector>
 
-#include "common/mutex.h"
+#include "common/concurrency/mutex.h"
 #include "common/types.h"
 #include "proto/drift.pb.h"
 

@@ -2,7 +2,7 @@
 
 #include <fstream>
 
-#include "common/file.h"
+#include "common/files/file.h"
 #include "common/hash.h"
 
 namespace driftless {

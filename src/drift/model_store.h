@@ -4,9 +4,9 @@
 #include <filesystem>
 #include <string_view>
 
-#include "common/mutex.h"
+#include "common/concurrency/mutex.h"
 #include "common/result.h"
-#include "embedding/model_bundle.h"
+#include "embedding/model/model_bundle.h"
 #include "proto/drift.pb.h"
 
 namespace driftless {

@@ -4,8 +4,8 @@
 
 #include "common/hash.h"
 #include "common/metrics.h"
-#include "embedding/anchor_tree.h"
-#include "embedding/drift_explanation.h"
+#include "embedding/drift/drift_explanation.h"
+#include "embedding/model/anchor_tree.h"
 
 namespace driftless {
 

@@ -5,10 +5,10 @@
 #include <string>
 #include <vector>
 
-#include "common/event_loop.h"
+#include "common/concurrency/event_loop.h"
 #include "drift/monitored_embedder.h"
 #include "drift/peer_selector.h"
-#include "embedding/model_bundle.h"
+#include "embedding/model/model_bundle.h"
 #include "proto/drift.pb.h"
 #include "rpc/client.h"
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "embedding/model_contents.h"
+#include "embedding/model/model_contents.h"
 #include "embedding/pipeline.h"
 
 namespace driftless {

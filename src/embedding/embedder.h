@@ -8,8 +8,8 @@
 
 #include "common/result.h"
 #include "common/types.h"
-#include "embedding/embedding_kernel.h"
-#include "embedding/model_bundle.h"
+#include "embedding/kernels/embedding_kernel.h"
+#include "embedding/model/model_bundle.h"
 
 namespace driftless {
 

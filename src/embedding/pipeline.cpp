@@ -9,10 +9,10 @@
 #include <limits>
 
 #include "common/hash.h"
-#include "embedding/byte_view.h"
-#include "embedding/prefetch.h"
-#include "embedding/row_arithmetic.h"
-#include "embedding/row_sum.h"
+#include "embedding/kernels/prefetch.h"
+#include "embedding/kernels/row_arithmetic.h"
+#include "embedding/kernels/row_sum.h"
+#include "embedding/model/byte_view.h"
 
 namespace driftless {
 namespace {

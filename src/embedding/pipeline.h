@@ -4,9 +4,9 @@
 #include <span>
 #include <string_view>
 
-#include "embedding/embedding_kernel.h"
-#include "embedding/model_checksums.h"
-#include "embedding/model_parameters.h"
+#include "embedding/kernels/embedding_kernel.h"
+#include "embedding/model/model_checksums.h"
+#include "embedding/model/model_parameters.h"
 
 namespace driftless {
 

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "embedding/model_contents.h"
+#include "embedding/model/model_contents.h"
 
 namespace driftless {
 namespace {

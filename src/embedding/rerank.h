@@ -6,7 +6,7 @@
 #include <string_view>
 #include <vector>
 
-#include "embedding/model_bundle.h"
+#include "embedding/model/model_bundle.h"
 
 namespace driftless {
 

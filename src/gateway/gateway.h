@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "common/thread_pool.h"
+#include "common/concurrency/thread_pool.h"
 #include "gateway/access/access_control.h"
 #include "gateway/aggregator/scan_aggregator.h"
 #include "gateway/api/router.h"

@@ -3,8 +3,8 @@
 
 #include <vector>
 
-#include "common/coroutine.h"
-#include "common/thread_pool.h"
+#include "common/concurrency/coroutine.h"
+#include "common/concurrency/thread_pool.h"
 #include "drift/drift_service.h"
 #include "gateway/routing/topology_source.h"
 #include "rpc/client.h"

@@ -7,7 +7,7 @@
 #include <deque>
 #include <optional>
 
-#include "common/blocking.h"
+#include "common/concurrency/blocking.h"
 #include "http/parser.h"
 #include "rpc/stream.h"
 

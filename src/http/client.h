@@ -4,7 +4,7 @@
 #include <memory>
 #include <string>
 
-#include "common/event_loop.h"
+#include "common/concurrency/event_loop.h"
 #include "http/message.h"
 #include "rpc/transport_security.h"
 

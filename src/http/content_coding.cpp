@@ -2,7 +2,7 @@
 
 #include <boost/beast/core/string.hpp>
 
-#include "common/gzip_decoder.h"
+#include "common/files/gzip_decoder.h"
 #include "common/text.h"
 
 namespace driftless {

@@ -3,8 +3,8 @@
 
 #include <optional>
 
-#include "common/coroutine.h"
-#include "common/memory_budget.h"
+#include "common/concurrency/coroutine.h"
+#include "common/concurrency/memory_budget.h"
 #include "http/message.h"
 
 namespace driftless {

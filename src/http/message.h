@@ -7,7 +7,7 @@
 #include <utility>
 #include <vector>
 
-#include "common/memory_budget.h"
+#include "common/concurrency/memory_budget.h"
 #include "common/result.h"
 #include "rpc/transport_security.h"
 

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "common/event_loop.h"
+#include "common/concurrency/event_loop.h"
 #include "http/message.h"
 #include "rpc/transport_security.h"
 

@@ -5,7 +5,7 @@
 #include <optional>
 #include <stop_token>
 
-#include "common/coroutine.h"
+#include "common/concurrency/coroutine.h"
 #include "http/parser.h"
 #include "http/server.h"
 #include "rpc/stream.h"

@@ -9,8 +9,8 @@
 #include <string>
 #include <vector>
 
-#include "common/filter.h"
 #include "common/limits.h"
+#include "common/passages/filter.h"
 #include "common/result.h"
 #include "common/types.h"
 

@@ -4,9 +4,9 @@
 #include <latch>
 #include <thread>
 
+#include "common/concurrency/mutex.h"
+#include "common/concurrency/thread_pool.h"
 #include "common/metrics.h"
-#include "common/mutex.h"
-#include "common/thread_pool.h"
 #include "index/scan/scheduler.h"
 
 namespace driftless {

@@ -4,7 +4,7 @@
 #include <string_view>
 #include <vector>
 
-#include "common/filter.h"
+#include "common/passages/filter.h"
 #include "index/snapshot.h"
 
 namespace driftless {

@@ -1,6 +1,6 @@
 #include "index/shard_index.h"
 
-#include "common/mutex.h"
+#include "common/concurrency/mutex.h"
 #include "index/layout/layout_set.h"
 
 namespace driftless {

@@ -4,8 +4,8 @@
 
 #include <atomic>
 
+#include "common/concurrency/mutex.h"
 #include "common/json.h"
-#include "common/mutex.h"
 #include "common/random_id.h"
 #include "membership/cluster_identity.h"
 #include "membership/cluster_state.h"

@@ -4,7 +4,7 @@
 #include <map>
 #include <vector>
 
-#include "common/mutex.h"
+#include "common/concurrency/mutex.h"
 #include "membership/state_file.h"
 #include "security/key_table.h"
 

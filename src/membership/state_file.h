@@ -6,9 +6,9 @@
 #include <optional>
 #include <string>
 
-#include "common/mutex.h"
+#include "common/concurrency/mutex.h"
+#include "common/concurrency/thread_pool.h"
 #include "common/result.h"
-#include "common/thread_pool.h"
 
 namespace driftless {
 

@@ -4,7 +4,7 @@
 // routing table of a gateway that starts while no controller is active.
 #pragma once
 
-#include "common/mutex.h"
+#include "common/concurrency/mutex.h"
 #include "membership/cluster_view.h"
 #include "membership/state_file.h"
 

@@ -6,7 +6,7 @@
 #include <condition_variable>
 #include <thread>
 
-#include "common/mutex.h"
+#include "common/concurrency/mutex.h"
 #include "node/node_options.h"
 #include "proto/erasure.pb.h"
 #include "replica/replica_host.h"

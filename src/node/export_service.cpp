@@ -2,7 +2,7 @@
 
 #include "common/hash.h"
 #include "common/metrics.h"
-#include "common/passage.h"
+#include "common/passages/passage.h"
 
 namespace driftless {
 namespace {

@@ -1,7 +1,7 @@
 // Serves ExportRequest, from which backups are made.
 #pragma once
 
-#include "common/background_budget.h"
+#include "common/concurrency/background_budget.h"
 #include "proto/backup.pb.h"
 #include "replica/replica_host.h"
 

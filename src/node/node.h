@@ -8,7 +8,7 @@
 
 #include "node/node_options.h"
 
-#include "common/mutex.h"
+#include "common/concurrency/mutex.h"
 
 namespace driftless {
 

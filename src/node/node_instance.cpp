@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "embedding/model_builder.h"
+#include "embedding/model/model_builder.h"
 #include "replica/scan/scan_service.h"
 
 namespace driftless {

@@ -4,8 +4,8 @@
 #include <memory>
 #include <string_view>
 
-#include "common/mutex.h"
-#include "embedding/embedder_fault.h"
+#include "common/concurrency/mutex.h"
+#include "embedding/drift/embedder_fault.h"
 #include "replica/vectors/space_vectors.h"
 
 namespace driftless {

@@ -10,7 +10,7 @@
 #include <deque>
 #include <set>
 
-#include "common/background_budget.h"
+#include "common/concurrency/background_budget.h"
 #include "index/scan_engine.h"
 #include "rpc/client.h"
 #include "rpc/server.h"

@@ -4,8 +4,8 @@
 #include <map>
 #include <thread>
 
-#include "common/mutex.h"
-#include "common/thread_pool.h"
+#include "common/concurrency/mutex.h"
+#include "common/concurrency/thread_pool.h"
 #include "repair/load_monitor.h"
 #include "repair/managed_replica.h"
 

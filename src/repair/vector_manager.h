@@ -3,7 +3,7 @@
 
 #include <memory>
 
-#include "common/background_budget.h"
+#include "common/concurrency/background_budget.h"
 #include "drift/drift_service.h"
 #include "index/scan_engine.h"
 #include "replica/vectors/repair_tracker.h"

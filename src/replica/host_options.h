@@ -4,7 +4,7 @@
 #include <filesystem>
 #include <functional>
 
-#include "common/background_budget.h"
+#include "common/concurrency/background_budget.h"
 #include "replica/vectors/vector_replica.h"
 #include "replication/replica_options.h"
 #include "rpc/credentials.h"

@@ -7,7 +7,7 @@
 #include <memory>
 #include <span>
 
-#include "common/mutex.h"
+#include "common/concurrency/mutex.h"
 #include "replica/replica_driver.h"
 #include "rpc/server.h"
 

@@ -1,7 +1,7 @@
 // Serves SelectRequest, on threads of its own, so that scans and text reads never queue behind it.
 #pragma once
 
-#include "common/memory_budget.h"
+#include "common/concurrency/memory_budget.h"
 #include "proto/selection.pb.h"
 #include "replica/replica_host.h"
 

@@ -5,8 +5,8 @@
 #include <optional>
 #include <string_view>
 
-#include "common/filter.h"
 #include "common/hash.h"
+#include "common/passages/filter.h"
 #include "proto/write.pb.h"
 
 namespace driftless {

@@ -5,8 +5,8 @@
 #include <string>
 #include <string_view>
 
-#include "common/blocking.h"
-#include "common/event_loop.h"
+#include "common/concurrency/blocking.h"
+#include "common/concurrency/event_loop.h"
 #include "rpc/credentials.h"
 #include "rpc/message.h"
 

@@ -6,7 +6,7 @@
 #include <functional>
 #include <thread>
 
-#include "common/thread_pool.h"
+#include "common/concurrency/thread_pool.h"
 
 namespace driftless {
 namespace {

@@ -5,7 +5,7 @@
 #include <string>
 #include <string_view>
 
-#include "common/event_loop.h"
+#include "common/concurrency/event_loop.h"
 #include "rpc/credentials.h"
 #include "rpc/message.h"
 

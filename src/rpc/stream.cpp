@@ -11,8 +11,8 @@
 #include <boost/asio/write.hpp>
 #include <charconv>
 
-#include "common/mutex.h"
-#include "common/thread_pool.h"
+#include "common/concurrency/mutex.h"
+#include "common/concurrency/thread_pool.h"
 #include "rpc/host_resolver.h"
 #include "rpc/tls_context.h"
 

@@ -8,7 +8,7 @@
 #include <string_view>
 #include <vector>
 
-#include "common/event_loop.h"
+#include "common/concurrency/event_loop.h"
 #include "rpc/transport_security.h"
 
 namespace driftless {

@@ -9,7 +9,7 @@
 #include <string>
 #include <vector>
 
-#include "common/memory_budget.h"
+#include "common/concurrency/memory_budget.h"
 #include "common/types.h"
 #include "proto/search.pb.h"
 

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "common/filter.h"
 #include "common/hash.h"
 #include "common/json.h"
+#include "common/passages/filter.h"
 
 namespace driftless {
 namespace {

@@ -7,7 +7,7 @@
 
 #include <cstring>
 
-#include "common/file.h"
+#include "common/files/file.h"
 #include "common/json.h"
 
 namespace driftless {

@@ -7,8 +7,8 @@
 #include <memory>
 #include <string>
 
-#include "common/event_loop.h"
-#include "common/mutex.h"
+#include "common/concurrency/event_loop.h"
+#include "common/concurrency/mutex.h"
 #include "http/message.h"
 
 namespace driftless {

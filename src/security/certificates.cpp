@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <memory>
 
-#include "common/file.h"
+#include "common/files/file.h"
 #include "common/hash.h"
 #include "rpc/transport_security.h"
 #include "security/openssl_handle.h"

@@ -2,13 +2,13 @@
 
 #include <spdlog/spdlog.h>
 
-#include "storage/bulk_mode.h"
-#include "storage/migration.h"
-#include "storage/row_cursor.h"
-#include "storage/snapshot.h"
-#include "storage/store_rows.h"
-#include "storage/table_erasure.h"
-#include "storage/table_shard_store.h"
+#include "storage/shard/migration.h"
+#include "storage/shard/snapshot.h"
+#include "storage/shard/store_rows.h"
+#include "storage/shard/table_shard_store.h"
+#include "storage/tables/bulk_mode.h"
+#include "storage/tables/row_cursor.h"
+#include "storage/tables/table_erasure.h"
 
 namespace driftless {
 namespace {

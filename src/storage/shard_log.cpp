@@ -1,8 +1,8 @@
 #include "storage/shard_log.h"
 
 #include "replication/batch_compression.h"
-#include "storage/row_cursor.h"
-#include "storage/store_rows.h"
+#include "storage/shard/store_rows.h"
+#include "storage/tables/row_cursor.h"
 
 namespace driftless {
 

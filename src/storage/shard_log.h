@@ -4,7 +4,7 @@
 #include <deque>
 #include <memory>
 
-#include "common/mutex.h"
+#include "common/concurrency/mutex.h"
 #include "common/result.h"
 #include "common/types.h"
 #include "replication/replica_actions.h"

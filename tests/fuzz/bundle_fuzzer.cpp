@@ -5,8 +5,8 @@
 #include <cstring>
 
 #include "common/hash.h"
-#include "embedding/model_builder.h"
-#include "embedding/model_contents.h"
+#include "embedding/model/model_builder.h"
+#include "embedding/model/model_contents.h"
 #include "embedding/pipeline.h"
 
 namespace driftless {

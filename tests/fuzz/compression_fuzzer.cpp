@@ -4,9 +4,9 @@
 
 #include <optional>
 
-#include "common/gzip_decoder.h"
+#include "common/files/gzip_decoder.h"
 #include "replication/batch_compression.h"
-#include "storage/text_dictionary.h"
+#include "storage/texts/text_dictionary.h"
 
 namespace driftless {
 namespace {

@@ -3,7 +3,7 @@
 #include <cmath>
 
 #include "embedding/embedder.h"
-#include "embedding/model_builder.h"
+#include "embedding/model/model_builder.h"
 #include "embedding/rerank.h"
 
 namespace driftless {

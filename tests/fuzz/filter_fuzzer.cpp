@@ -1,7 +1,7 @@
 // Filters, and the JSON documents that hold or meet them: passage lines, searches and API keys.
-#include "common/filter.h"
 #include "common/json.h"
-#include "common/line_reader.h"
+#include "common/passages/filter.h"
+#include "common/passages/line_reader.h"
 #include "gateway/api/search_json.h"
 #include "security/api_key.h"
 

@@ -3,9 +3,9 @@
 
 #include <fstream>
 
-#include "common/file.h"
+#include "common/files/file.h"
 #include "controller/etcd/record_format.h"
-#include "storage/text_pack_writer.h"
+#include "storage/texts/text_pack_writer.h"
 #include "unit/storage/storage_fixture.h"
 
 namespace driftless {

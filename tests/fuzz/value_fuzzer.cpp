@@ -5,11 +5,11 @@
 
 #include <cstdlib>
 
-#include "common/decimal.h"
-#include "common/filter.h"
 #include "common/json.h"
-#include "common/timestamp.h"
-#include "common/unicode.h"
+#include "common/passages/decimal.h"
+#include "common/passages/filter.h"
+#include "common/passages/timestamp.h"
+#include "common/passages/unicode.h"
 
 namespace driftless {
 namespace {

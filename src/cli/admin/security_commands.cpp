@@ -3,8 +3,8 @@
 #include "cli/client/client_options.h"
 #include "cli/client/filter_expression.h"
 #include "cli/commands.h"
-#include "common/filter.h"
 #include "common/json.h"
+#include "common/passages/filter.h"
 #include "security/certificates.h"
 
 namespace driftless {

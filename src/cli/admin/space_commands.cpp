@@ -5,7 +5,7 @@
 #include "cli/client/controller_requests.h"
 #include "cli/client/progress_bar.h"
 #include "cli/commands.h"
-#include "common/file.h"
+#include "common/files/file.h"
 #include "common/json.h"
 
 namespace driftless {

@@ -7,7 +7,7 @@
 #include "cli/backup/passage_writer.h"
 #include "cli/client/progress_bar.h"
 #include "cli/commands.h"
-#include "common/file.h"
+#include "common/files/file.h"
 #include "common/json.h"
 
 namespace driftless {

@@ -5,7 +5,7 @@
 #include <string>
 
 #include "cli/client/client_options.h"
-#include "embedding/model_bundle.h"
+#include "embedding/model/model_bundle.h"
 
 namespace driftless {
 

@@ -1,9 +1,9 @@
 #include "cli/backup/manifest.h"
 
-#include "common/file.h"
+#include "common/concurrency/parallel.h"
+#include "common/files/file.h"
 #include "common/hash.h"
 #include "common/json.h"
-#include "common/parallel.h"
 
 namespace driftless {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <zlib.h>
 
-#include "common/thread_pool.h"
+#include "common/concurrency/thread_pool.h"
 
 namespace driftless {
 namespace {

@@ -6,7 +6,7 @@
 #include "cli/backup/manifest.h"
 #include "cli/commands.h"
 #include "cli/passages/load_files.h"
-#include "common/file.h"
+#include "common/files/file.h"
 #include "common/json.h"
 #include "security/key_export.h"
 

@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <limits>
 
+#include "common/concurrency/thread_pool.h"
 #include "common/hash.h"
-#include "common/thread_pool.h"
 #include "rpc/transport_security.h"
 
 namespace driftless {

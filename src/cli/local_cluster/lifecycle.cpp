@@ -11,9 +11,9 @@
 #include "cli/local_cluster/layout.h"
 #include "cli/local_cluster/readiness.h"
 #include "cli/servers/directory_lock.h"
-#include "common/file.h"
+#include "common/files/file.h"
 #include "drift/model_store.h"
-#include "embedding/model_builder.h"
+#include "embedding/model/model_builder.h"
 #include "security/certificates.h"
 
 namespace driftless {

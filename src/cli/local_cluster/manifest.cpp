@@ -2,7 +2,7 @@
 
 #include <boost/describe/class.hpp>
 
-#include "common/file.h"
+#include "common/files/file.h"
 #include "common/json.h"
 
 namespace driftless {

@@ -4,7 +4,7 @@
 #include <string>
 
 #include "cli/local_cluster/manifest.h"
-#include "common/event_loop.h"
+#include "common/concurrency/event_loop.h"
 #include "rpc/client.h"
 
 namespace driftless {

@@ -7,8 +7,8 @@
 #include "cli/passages/bulk_sender.h"
 #include "cli/passages/load_files.h"
 #include "cli/passages/text_documents.h"
-#include "common/input_file.h"
-#include "common/line_reader.h"
+#include "common/files/input_file.h"
+#include "common/passages/line_reader.h"
 
 namespace driftless {
 namespace {

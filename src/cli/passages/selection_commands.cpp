@@ -4,8 +4,8 @@
 #include "cli/client/client_options.h"
 #include "cli/client/filter_expression.h"
 #include "cli/commands.h"
+#include "common/files/output_file.h"
 #include "common/limits.h"
-#include "common/output_file.h"
 
 namespace driftless {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "cli/commands.h"
 #include "cli/servers/server_options.h"
-#include "common/line_reader.h"
+#include "common/passages/line_reader.h"
 #include "controller/controller.h"
 
 namespace driftless {

@@ -2,7 +2,7 @@
 
 #include "cli/commands.h"
 #include "cli/servers/server_options.h"
-#include "common/thread_pool.h"
+#include "common/concurrency/thread_pool.h"
 #include "node/node.h"
 
 namespace driftless {

@@ -6,7 +6,7 @@
 #include <CLI/CLI.hpp>
 
 #include "cli/servers/directory_lock.h"
-#include "common/event_loop.h"
+#include "common/concurrency/event_loop.h"
 #include "common/metrics.h"
 #include "http/server.h"
 #include "rpc/stream.h"

@@ -1,7 +1,7 @@
 // Keeps the API keys in etcd, and serves them to the members.
 #pragma once
 
-#include "common/thread_pool.h"
+#include "common/concurrency/thread_pool.h"
 #include "membership/etcd_client.h"
 #include "rpc/server.h"
 #include "security/key_table.h"

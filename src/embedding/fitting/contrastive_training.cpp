@@ -3,10 +3,10 @@
 #include <Eigen/Core>
 #include <cmath>
 
-#include "common/parallel.h"
+#include "common/concurrency/parallel.h"
 #include "embedding/fitting/batch_sampler.h"
-#include "embedding/prefetch.h"
-#include "embedding/row_arithmetic.h"
+#include "embedding/kernels/prefetch.h"
+#include "embedding/kernels/row_arithmetic.h"
 
 namespace driftless {
 namespace {

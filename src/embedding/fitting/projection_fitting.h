@@ -4,7 +4,7 @@
 #include <span>
 #include <string_view>
 
-#include "embedding/model_parameters.h"
+#include "embedding/model/model_parameters.h"
 
 namespace driftless {
 

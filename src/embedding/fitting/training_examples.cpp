@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <array>
 
-#include "common/parallel.h"
+#include "common/concurrency/parallel.h"
 #include "embedding/text/word_rules.h"
 
 namespace driftless {

@@ -3,7 +3,7 @@
 #include <Eigen/Eigenvalues>
 #include <span>
 
-#include "common/parallel.h"
+#include "common/concurrency/parallel.h"
 #include "embedding/split_mix.h"
 
 namespace driftless {

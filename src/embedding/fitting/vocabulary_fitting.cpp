@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "common/parallel.h"
+#include "common/concurrency/parallel.h"
 #include "embedding/text/word_rules.h"
 
 namespace driftless {

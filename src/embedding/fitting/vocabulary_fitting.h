@@ -6,7 +6,7 @@
 #include <string_view>
 #include <vector>
 
-#include "embedding/model_contents.h"
+#include "embedding/model/model_contents.h"
 
 namespace driftless {
 

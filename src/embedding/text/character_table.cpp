@@ -6,7 +6,7 @@
 #include <array>
 
 #include "common/hash.h"
-#include "embedding/byte_view.h"
+#include "embedding/model/byte_view.h"
 
 namespace driftless {
 namespace {

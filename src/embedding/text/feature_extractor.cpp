@@ -3,8 +3,8 @@
 #include <utility>
 
 #include "common/hash.h"
-#include "embedding/kernel_dispatch.h"
-#include "embedding/prefetch.h"
+#include "embedding/kernels/kernel_dispatch.h"
+#include "embedding/kernels/prefetch.h"
 #include "embedding/split_mix.h"
 
 namespace driftless {

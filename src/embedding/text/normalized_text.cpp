@@ -8,7 +8,7 @@
 #include <bit>
 #include <cstring>
 
-#include "embedding/register_operations.h"
+#include "embedding/kernels/register_operations.h"
 
 namespace driftless {
 namespace {

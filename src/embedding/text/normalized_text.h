@@ -8,7 +8,7 @@
 #include <string_view>
 #include <vector>
 
-#include "embedding/embedding_kernel.h"
+#include "embedding/kernels/embedding_kernel.h"
 #include "embedding/text/character_table.h"
 
 namespace driftless {

@@ -5,7 +5,7 @@
 
 #include <cstddef>
 
-#include "embedding/kernel_dispatch.h"
+#include "embedding/kernels/kernel_dispatch.h"
 #include "embedding/split_mix.h"
 #include "embedding/text/word_rules.h"
 

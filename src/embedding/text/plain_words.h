@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "embedding/embedding_kernel.h"
+#include "embedding/kernels/embedding_kernel.h"
 #include "embedding/text/normalized_text.h"
 #include "embedding/text/token.h"
 

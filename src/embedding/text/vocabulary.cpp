@@ -5,7 +5,7 @@
 #include <numeric>
 
 #include "common/hash.h"
-#include "embedding/byte_view.h"
+#include "embedding/model/byte_view.h"
 
 namespace driftless {
 namespace {

@@ -9,8 +9,8 @@
 #include <vector>
 
 #include "common/result.h"
-#include "embedding/huge_page_allocator.h"
-#include "embedding/prefetch.h"
+#include "embedding/kernels/prefetch.h"
+#include "embedding/model/huge_page_allocator.h"
 #include "embedding/split_mix.h"
 
 namespace driftless {

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "common/mutex.h"
+#include "common/concurrency/mutex.h"
 #include "gateway/access/key_poller.h"
 #include "membership/control_client.h"
 

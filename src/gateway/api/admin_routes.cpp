@@ -3,7 +3,7 @@
 
 #include "common/json.h"
 #include "common/text.h"
-#include "embedding/model_bundle.h"
+#include "embedding/model/model_bundle.h"
 #include "gateway/api/json_fields.h"
 #include "gateway/api/routes.h"
 #include "membership/cluster_state.h"

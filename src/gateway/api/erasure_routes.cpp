@@ -2,7 +2,7 @@
 #include <charconv>
 #include <map>
 
-#include "common/coroutine.h"
+#include "common/concurrency/coroutine.h"
 #include "common/json.h"
 #include "common/random_id.h"
 #include "gateway/api/routes.h"

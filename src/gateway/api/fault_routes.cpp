@@ -1,5 +1,5 @@
 #include "common/json.h"
-#include "embedding/embedder_fault.h"
+#include "embedding/drift/embedder_fault.h"
 #include "gateway/api/json_fields.h"
 #include "gateway/api/routes.h"
 #include "rpc/broadcast_call.h"

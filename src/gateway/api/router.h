@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "common/coroutine.h"
+#include "common/concurrency/coroutine.h"
 #include "common/limits.h"
 #include "common/result.h"
 #include "http/server.h"

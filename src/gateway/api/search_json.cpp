@@ -4,10 +4,10 @@
 
 #include <iterator>
 
-#include "common/filter.h"
 #include "common/json.h"
 #include "common/limits.h"
-#include "common/passage.h"
+#include "common/passages/filter.h"
+#include "common/passages/passage.h"
 #include "embedding/rerank.h"
 #include "gateway/api/json_fields.h"
 #include "gateway/api/search_cursor.h"

@@ -1,7 +1,7 @@
 // Reads from one shard, through any of its replicas.
 #pragma once
 
-#include "common/coroutine.h"
+#include "common/concurrency/coroutine.h"
 #include "gateway/gateway_context.h"
 
 namespace driftless {

@@ -3,7 +3,7 @@
 
 #include <string>
 
-#include "common/mutex.h"
+#include "common/concurrency/mutex.h"
 #include "gateway/routing/topology.h"
 #include "search/search_options.h"
 

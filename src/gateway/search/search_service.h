@@ -1,8 +1,8 @@
 // Answers searches: admits and embeds the query, has the coordinator find the hits, and verifies them.
 #pragma once
 
-#include "common/coroutine.h"
-#include "common/mutex.h"
+#include "common/concurrency/coroutine.h"
+#include "common/concurrency/mutex.h"
 #include "gateway/search/search_driver.h"
 #include "search/admission_control.h"
 

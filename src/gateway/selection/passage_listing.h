@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "common/memory_budget.h"
+#include "common/concurrency/memory_budget.h"
 #include "gateway/gateway_context.h"
 #include "proto/write.pb.h"
 

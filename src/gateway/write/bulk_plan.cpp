@@ -1,7 +1,7 @@
 #include "gateway/write/bulk_plan.h"
 
 #include "common/hash.h"
-#include "common/line_reader.h"
+#include "common/passages/line_reader.h"
 
 namespace driftless {
 namespace {

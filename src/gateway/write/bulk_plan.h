@@ -4,7 +4,7 @@
 #include <string_view>
 #include <vector>
 
-#include "common/line_reader.h"
+#include "common/passages/line_reader.h"
 #include "gateway/write/write_batch.h"
 
 namespace driftless {

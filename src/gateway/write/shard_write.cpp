@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "common/coroutine.h"
+#include "common/concurrency/coroutine.h"
 #include "replication/batch_compression.h"
 #include "rpc/stream.h"
 

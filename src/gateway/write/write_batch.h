@@ -4,8 +4,8 @@
 #include <memory>
 #include <string>
 
-#include "common/filter.h"
-#include "common/passage.h"
+#include "common/passages/filter.h"
+#include "common/passages/passage.h"
 #include "gateway/api/router.h"
 #include "gateway/gateway_context.h"
 #include "proto/write.pb.h"

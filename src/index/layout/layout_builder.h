@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "common/mutex.h"
+#include "common/concurrency/mutex.h"
 #include "index/layout/code_sum.h"
 #include "index/layout/layout.h"
 #include "index/shard_index_options.h"

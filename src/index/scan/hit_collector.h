@@ -4,7 +4,7 @@
 #include <atomic>
 #include <memory>
 
-#include "common/mutex.h"
+#include "common/concurrency/mutex.h"
 #include "index/query.h"
 #include "index/store/segment.h"
 

@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "common/mutex.h"
+#include "common/concurrency/mutex.h"
 #include "index/layout/layout.h"
 #include "index/scan/hit_collector.h"
 #include "index/scan/row_filter.h"

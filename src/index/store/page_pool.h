@@ -8,7 +8,7 @@
 #include <deque>
 #include <span>
 
-#include "common/mutex.h"
+#include "common/concurrency/mutex.h"
 
 namespace driftless {
 

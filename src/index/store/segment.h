@@ -6,7 +6,7 @@
 #include <span>
 #include <string_view>
 
-#include "common/mutex.h"
+#include "common/concurrency/mutex.h"
 #include "index/kernels/kernels.h"
 #include "index/row.h"
 #include "index/store/mapped_array.h"

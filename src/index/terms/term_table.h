@@ -6,7 +6,7 @@
 #include <span>
 #include <vector>
 
-#include "common/filter.h"
+#include "common/passages/filter.h"
 #include "index/terms/packed_array.h"
 #include "index/terms/row_runs.h"
 

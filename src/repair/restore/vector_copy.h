@@ -5,7 +5,7 @@
 
 #include <vector>
 
-#include "common/mutex.h"
+#include "common/concurrency/mutex.h"
 #include "replica/vectors/space_vectors.h"
 
 namespace driftless {

@@ -1,7 +1,7 @@
 // Compares a replica's vectors, on disk and in memory, and its indexed metadata with the logged records.
 #pragma once
 
-#include "common/mutex.h"
+#include "common/concurrency/mutex.h"
 #include "replica/vectors/space_vectors.h"
 
 namespace driftless {

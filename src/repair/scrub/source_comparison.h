@@ -5,7 +5,7 @@
 #include <optional>
 #include <span>
 
-#include "common/mutex.h"
+#include "common/concurrency/mutex.h"
 #include "repair/scrub/source_tree.h"
 #include "replica/vectors/replica_context.h"
 

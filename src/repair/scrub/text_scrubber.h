@@ -3,7 +3,7 @@
 
 #include <span>
 
-#include "common/mutex.h"
+#include "common/concurrency/mutex.h"
 #include "replica/vectors/replica_context.h"
 
 namespace driftless {

@@ -3,8 +3,8 @@
 
 #include <vector>
 
-#include "common/mutex.h"
-#include "common/thread_pool.h"
+#include "common/concurrency/mutex.h"
+#include "common/concurrency/thread_pool.h"
 #include "storage/database.h"
 
 namespace driftless {

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "common/file.h"
+#include "common/files/file.h"
 #include "replication/configuration.h"
 
 namespace driftless {

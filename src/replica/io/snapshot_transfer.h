@@ -6,8 +6,8 @@
 #include <memory>
 #include <string>
 
-#include "common/background_budget.h"
-#include "common/thread_pool.h"
+#include "common/concurrency/background_budget.h"
+#include "common/concurrency/thread_pool.h"
 #include "replica/replica_data.h"
 #include "rpc/client.h"
 #include "rpc/server.h"

@@ -5,7 +5,7 @@
 #include <memory>
 #include <vector>
 
-#include "common/mutex.h"
+#include "common/concurrency/mutex.h"
 #include "replica/passage_service.h"
 #include "search/search_messages.h"
 

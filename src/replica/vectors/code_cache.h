@@ -7,7 +7,7 @@
 #include <span>
 #include <vector>
 
-#include "common/mutex.h"
+#include "common/concurrency/mutex.h"
 #include "common/types.h"
 
 namespace driftless {

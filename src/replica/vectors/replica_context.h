@@ -5,8 +5,8 @@
 #include <functional>
 #include <memory>
 
-#include "common/background_budget.h"
-#include "common/mutex.h"
+#include "common/concurrency/background_budget.h"
+#include "common/concurrency/mutex.h"
 #include "drift/drift_service.h"
 #include "replica/vectors/chunk_ranking.h"
 #include "replica/vectors/code_cache.h"

@@ -8,7 +8,7 @@
 #include <span>
 #include <vector>
 
-#include "common/mutex.h"
+#include "common/concurrency/mutex.h"
 #include "drift/monitored_embedder.h"
 #include "index/shard_index.h"
 #include "proto/search.pb.h"

@@ -3,7 +3,7 @@
 
 #include <condition_variable>
 
-#include "common/mutex.h"
+#include "common/concurrency/mutex.h"
 #include "replica/vectors/space_vectors.h"
 
 namespace driftless {

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "common/concurrency/parallel.h"
 #include "common/hash.h"
-#include "common/parallel.h"
 #include "replica/vectors/passage_batch.h"
 
 namespace driftless {
@@ -28,7 +28,7 @@ std::vector<VectorRow> compute_rows(MonitoredEmbedder& embedder, CodeCache& cach
       uncached_texts.push_back(texts[index]);
     }
   }
-  // A backup embeds a whole batch of a bulk load here, and the next batch waits for it.
+  // A secondary embeds a whole batch of a bulk load here, and the next batch waits for it.
   std::vector<Code> codes(uncached_texts.size());
   run_in_parallel(codes.size(), kTextsPerThread, [&](size_t first, size_t count) {
     std::ranges::copy(embedder.embed(TextSpan(uncached_texts).subspan(first, count)), &codes[first]);

@@ -4,7 +4,7 @@
 
 #include "benchmark/statistics.h"
 #include "common/json.h"
-#include "common/line_reader.h"
+#include "common/passages/line_reader.h"
 #include "http/server.h"
 #include "unit/benchmark/sample_corpus.h"
 

@@ -6,7 +6,7 @@
 
 #include "benchmark/records.h"
 #include "embedding/embedder.h"
-#include "embedding/model_builder.h"
+#include "embedding/model/model_builder.h"
 
 namespace driftless {
 

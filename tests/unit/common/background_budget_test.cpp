@@ -1,4 +1,4 @@
-#include "common/background_budget.h"
+#include "common/concurrency/background_budget.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "common/filter.h"
+#include "common/passages/filter.h"
 
 #include <gmock/gmock.h>
 

@@ -1,13 +1,13 @@
-#include "common/passage.h"
+#include "common/passages/passage.h"
 
 #include <gmock/gmock.h>
 #include <zlib.h>
 
 #include <random>
 
-#include "common/file.h"
+#include "common/files/file.h"
 #include "common/json.h"
-#include "common/line_reader.h"
+#include "common/passages/line_reader.h"
 
 namespace driftless {
 namespace {

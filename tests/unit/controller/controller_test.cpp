@@ -3,7 +3,7 @@
 
 #include <gmock/gmock.h>
 
-#include "common/blocking.h"
+#include "common/concurrency/blocking.h"
 #include "common/json.h"
 #include "controller/etcd/election.h"
 #include "controller/etcd/record_format.h"

@@ -4,7 +4,7 @@
 
 #include <future>
 
-#include "common/file.h"
+#include "common/files/file.h"
 #include "unit/drift/test_process.h"
 
 namespace driftless {

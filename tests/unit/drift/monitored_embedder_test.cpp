@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "common/json.h"
-#include "embedding/embedder_fault.h"
+#include "embedding/drift/embedder_fault.h"
 #include "unit/drift/test_process.h"
 
 namespace driftless {

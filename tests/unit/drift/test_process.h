@@ -9,7 +9,7 @@
 
 #include "drift/drift_service.h"
 #include "drift/model_store.h"
-#include "embedding/model_builder.h"
+#include "embedding/model/model_builder.h"
 #include "support/temporary_directory.h"
 
 namespace driftless {

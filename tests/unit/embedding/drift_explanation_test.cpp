@@ -1,10 +1,10 @@
-#include "embedding/drift_explanation.h"
+#include "embedding/drift/drift_explanation.h"
 
 #include <gmock/gmock.h>
 
 #include "common/json.h"
-#include "embedding/embedder_fault.h"
-#include "embedding/model_parameters.h"
+#include "embedding/drift/embedder_fault.h"
+#include "embedding/model/model_parameters.h"
 #include "unit/embedding/test_texts.h"
 
 namespace driftless {

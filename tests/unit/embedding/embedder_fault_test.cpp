@@ -1,9 +1,9 @@
-#include "embedding/embedder_fault.h"
+#include "embedding/drift/embedder_fault.h"
 
 #include <gmock/gmock.h>
 
 #include "common/json.h"
-#include "embedding/model_parameters.h"
+#include "embedding/model/model_parameters.h"
 #include "unit/embedding/test_texts.h"
 
 namespace driftless {

@@ -7,8 +7,8 @@
 #include <numeric>
 #include <set>
 
-#include "embedding/anchor_texts.h"
-#include "embedding/model_contents.h"
+#include "embedding/model/anchor_texts.h"
+#include "embedding/model/model_contents.h"
 #include "embedding/pipeline.h"
 #include "unit/embedding/test_texts.h"
 

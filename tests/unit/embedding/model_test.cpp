@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "embedding/embedder.h"
-#include "embedding/model_contents.h"
+#include "embedding/model/model_contents.h"
 #include "unit/embedding/test_texts.h"
 
 namespace driftless {

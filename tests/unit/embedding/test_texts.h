@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
-#include "embedding/model_builder.h"
-#include "embedding/model_contents.h"
+#include "embedding/model/model_builder.h"
+#include "embedding/model/model_contents.h"
 #include "embedding/split_mix.h"
 
 namespace driftless {

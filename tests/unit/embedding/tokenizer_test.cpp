@@ -5,8 +5,8 @@
 #include <rapidcheck/gtest.h>
 #include <utf8proc.h>
 
-#include "embedding/model_builder.h"
-#include "embedding/model_contents.h"
+#include "embedding/model/model_builder.h"
+#include "embedding/model/model_contents.h"
 
 namespace driftless {
 namespace {

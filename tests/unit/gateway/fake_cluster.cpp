@@ -4,9 +4,9 @@
 #include <random>
 #include <thread>
 
-#include "common/filter.h"
 #include "common/hash.h"
-#include "embedding/model_builder.h"
+#include "common/passages/filter.h"
+#include "embedding/model/model_builder.h"
 #include "replication/batch_compression.h"
 
 namespace driftless {

@@ -8,7 +8,7 @@
 #include <optional>
 #include <set>
 
-#include "common/filter.h"
+#include "common/passages/filter.h"
 #include "embedding/embedder.h"
 #include "gateway/gateway.h"
 #include "http/client.h"

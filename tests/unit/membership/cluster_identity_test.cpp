@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 #include <unistd.h>
 
-#include "common/file.h"
+#include "common/files/file.h"
 
 namespace driftless {
 namespace {

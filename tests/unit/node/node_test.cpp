@@ -3,7 +3,7 @@
 
 #include <fstream>
 
-#include "common/file.h"
+#include "common/files/file.h"
 #include "common/metrics.h"
 #include "unit/node/test_cluster.h"
 

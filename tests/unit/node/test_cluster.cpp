@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "embedding/model_builder.h"
+#include "embedding/model/model_builder.h"
 #include "replication/configuration.h"
 
 namespace driftless {

@@ -1,7 +1,7 @@
 #include <csignal>
 #include <random>
 
-#include "storage/table_shard_store.h"
+#include "storage/shard/table_shard_store.h"
 #include "unit/storage/storage_fixture.h"
 
 namespace driftless {

@@ -1,7 +1,7 @@
 #include <thread>
 
-#include "storage/row_batch.h"
-#include "storage/row_cursor.h"
+#include "storage/tables/row_batch.h"
+#include "storage/tables/row_cursor.h"
 #include "unit/storage/storage_fixture.h"
 
 namespace driftless {

@@ -1,4 +1,4 @@
-#include "common/file.h"
+#include "common/files/file.h"
 #include "unit/storage/storage_fixture.h"
 
 namespace driftless {

@@ -1,7 +1,7 @@
 #include <future>
 
-#include "common/file.h"
-#include "storage/text_pack.h"
+#include "common/files/file.h"
+#include "storage/texts/text_pack.h"
 #include "unit/storage/storage_fixture.h"
 
 namespace driftless {

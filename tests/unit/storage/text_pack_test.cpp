@@ -1,7 +1,7 @@
 #include <fstream>
 
-#include "common/file.h"
-#include "storage/text_pack_writer.h"
+#include "common/files/file.h"
+#include "storage/texts/text_pack_writer.h"
 #include "unit/storage/storage_fixture.h"
 
 namespace driftless {

@@ -1,10 +1,10 @@
-#include "storage/vector_file.h"
+#include "storage/vectors/vector_file.h"
 
 #include <gmock/gmock.h>
 
 #include <fstream>
 
-#include "common/file.h"
+#include "common/files/file.h"
 #include "support/temporary_directory.h"
 
 namespace driftless {

@@ -1,0 +1,101 @@
+#include "common/concurrency/thread_pool.h"
+
+#include <pthread.h>
+#include <sched.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+namespace driftless {
+
+ThreadPool::ThreadPool(const std::string& thread_name, size_t thread_count, void (*initialize_thread)()) {
+  for (size_t index = 0; index < thread_count; ++index) {
+    threads_.emplace_back([this, thread_name, initialize_thread] {
+      set_thread_name(thread_name);
+      if (initialize_thread != nullptr) {
+        initialize_thread();
+      }
+      run_tasks();
+    });
+  }
+}
+
+ThreadPool::~ThreadPool() {
+  stop();
+}
+
+void ThreadPool::submit(Callback<void()> task) {
+  {
+    const MutexLock lock(mutex_);
+    if (stopping_) {
+      return;
+    }
+    tasks_.push_back(std::move(task));
+  }
+  task_available_.notify_one();
+}
+
+size_t ThreadPool::get_queue_length() const {
+  const MutexLock lock(mutex_);
+  return tasks_.size();
+}
+
+void ThreadPool::stop() {
+  // Destroyed outside the lock, because a task's destructor may submit.
+  std::deque<Callback<void()>> dropped_tasks;
+  {
+    const MutexLock lock(mutex_);
+    stopping_ = true;
+    dropped_tasks.swap(tasks_);
+  }
+  task_available_.notify_all();
+  dropped_tasks.clear();
+  threads_.clear();
+}
+
+void ThreadPool::run_tasks() {
+  while (true) {
+    MutexLock lock(mutex_);
+    task_available_.wait(lock,
+                         [this]() EXCLUSIVE_LOCKS_REQUIRED(mutex_) { return stopping_ || !tasks_.empty(); });
+    if (stopping_) {
+      return;
+    }
+    Callback<void()> task = std::move(tasks_.front());
+    tasks_.pop_front();
+    lock.unlock();
+    task();
+  }
+}
+
+size_t get_core_count() {
+  cpu_set_t cores;
+  DRIFTLESS_CHECK(sched_getaffinity(0, sizeof(cores), &cores) == 0);
+  return CPU_COUNT(&cores);
+}
+
+Duration get_thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
+void shorten_time_slice() {
+  // The first version of struct sched_attr, which glibc does not declare.
+  struct {
+    uint32_t size, policy;
+    uint64_t flags;
+    int32_t nice;
+    uint32_t priority;
+    uint64_t runtime_ns, deadline_ns, period_ns;
+  } attributes{};
+  if (syscall(SYS_sched_getattr, 0, &attributes, sizeof(attributes), 0) == 0) {
+    attributes.runtime_ns = 100'000;  // The least that Linux allows.
+    syscall(SYS_sched_setattr, 0, &attributes, 0);
+  }
+}
+
+void set_thread_name(const std::string& name) {
+  pthread_setname_np(pthread_self(), name.substr(0, 15).c_str());
+}
+
+}  // namespace driftless

@@ -1,0 +1,223 @@
+#include "common/passages/filter.h"
+
+#include <algorithm>
+#include <limits>
+#include <map>
+
+#include "common/json.h"
+#include "common/limits.h"
+
+namespace driftless {
+namespace {
+
+namespace json = boost::json;
+
+using Intervals = std::vector<TermInterval>;
+
+// Returns the union as sorted, disjoint and non-empty intervals.
+Intervals merge_intervals(Intervals intervals) {
+  std::ranges::sort(intervals);
+  Intervals merged;
+  for (TermInterval& interval : intervals) {
+    if (!merged.empty() && interval.begin <= merged.back().end) {
+      merged.back().end = std::max(merged.back().end, interval.end);
+    } else if (interval.begin < interval.end) {
+      merged.push_back(std::move(interval));
+    }
+  }
+  return merged;
+}
+
+const TermInterval* find_interval(const Intervals& intervals, std::string_view term) {
+  const auto found = std::ranges::upper_bound(intervals, term, {}, &TermInterval::end);
+  return found != intervals.end() && found->contains(term) ? &*found : nullptr;
+}
+
+bool is_subset(const Intervals& inner, const Intervals& outer) {
+  return std::ranges::all_of(inner, [&](const TermInterval& interval) {
+    const TermInterval* enclosing = find_interval(outer, interval.begin);
+    return enclosing != nullptr && interval.end <= enclosing->end;
+  });
+}
+
+// The bounds of one operator object, as a range of each type that all of them have.
+using Ranges = std::map<OrderedType, TermInterval>;
+
+// name is gt, gte, lt or lte.
+Status apply_bound(Ranges& ranges, std::string_view field, std::string_view name,
+                   const json::value& operand) {
+  Ranges narrowed;
+  for (auto [type, range] : ranges) {
+    if (const std::optional<TermInterval> bound = find_bound_terms(operand, type)) {
+      if (name.starts_with('g')) {
+        range.begin = std::max(range.begin, name == "gte" ? bound->begin : bound->end);
+      } else {
+        range.end = std::min(range.end, name == "lte" ? bound->end : bound->begin);
+      }
+      narrowed[type] = range;
+    }
+  }
+  if (narrowed.empty()) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "filter.{}.{} must be a number or an ISO 8601 date, the same kind in both bounds, got {}",
+        abbreviate_text(field, 80), name, abbreviate_json(operand));
+  }
+  ranges = std::move(narrowed);
+  return {};
+}
+
+class FilterBuilder {
+ public:
+  FilterBuilder(size_t max_value_count, size_t max_condition_count)
+      : max_value_count_(max_value_count), max_condition_count_(max_condition_count) {}
+
+  Result<Filter> build_filter(const json::value& value) && {
+    for (const json::value& object : view_elements(value)) {
+      if (!is_json_object(object)) {
+        return make_error(ErrorCode::kInvalidArgument, "filter must be an object, got {}",
+                          abbreviate_json(object));
+      }
+      for (const auto& [field, operand] : object.get_object()) {
+        DRIFTLESS_RETURN_IF_ERROR(add_conditions(field, operand));
+        if (requirement_count_ + exclusions_.size() > max_condition_count_) {
+          return make_error(ErrorCode::kInvalidArgument,
+                            "filter has more independent conditions than the limit of {}, at filter.{}",
+                            max_condition_count_, abbreviate_text(field, 80));
+        }
+      }
+    }
+    Filter filter;
+    for (auto& [fields, requirements] : requirements_) {
+      for (Intervals& intervals : requirements) {
+        filter.conditions.push_back({fields, std::move(intervals)});
+      }
+    }
+    for (auto& [fields, intervals] : exclusions_) {
+      if (!intervals.empty()) {
+        filter.conditions.push_back({fields, merge_intervals(std::move(intervals)), true});
+      }
+    }
+    return filter;
+  }
+
+ private:
+  Status add_conditions(std::string_view field, const json::value& operand) {
+    if (!is_json_object(operand) || operand.get_object().empty()) {
+      return add_value_set(field, "any_of", operand);
+    }
+    std::optional<Ranges> ranges;
+    for (const auto& [name, value] : operand.get_object()) {
+      if (name == "any_of" || name == "none_of" || name == kDenyOperator) {
+        DRIFTLESS_RETURN_IF_ERROR(add_value_set(field, name, value));
+      } else if (name == "gt" || name == "gte" || name == "lt" || name == "lte") {
+        ranges = ranges.value_or(Ranges{{OrderedType::kNumber, find_all_terms(OrderedType::kNumber)},
+                                        {OrderedType::kTime, find_all_terms(OrderedType::kTime)}});
+        DRIFTLESS_RETURN_IF_ERROR(apply_bound(*ranges, field, name, value));
+      } else {
+        return make_error(
+            ErrorCode::kInvalidArgument,
+            "filter.{} has the unknown operator \"{}\", expected any_of, none_of, {}, gt, gte, lt or lte",
+            abbreviate_text(field, 80), abbreviate_text(name, 80), kDenyOperator);
+      }
+    }
+    if (!ranges) {
+      return {};
+    }
+    add_requirement(field, {(*ranges)[OrderedType::kNumber], (*ranges)[OrderedType::kTime]});
+    return count_values(1);
+  }
+
+  Status add_value_set(std::string_view field, std::string_view name, const json::value& operand) {
+    DRIFTLESS_RETURN_IF_ERROR(count_values(std::max<size_t>(view_elements(operand).size(), 1)));
+    const TextMatch match = name == kDenyOperator ? TextMatch::kFolded : TextMatch::kCanonical;
+    Intervals required;
+    Intervals& intervals = name == "any_of" ? required : exclusions_[find_equal_fields(field, match)];
+    for (const json::value& element : view_elements(operand)) {
+      if (element.is_null() || !is_json_scalar(element)) {
+        return make_error(ErrorCode::kInvalidArgument,
+                          "filter.{} must be a string, number, boolean or a list of these, got {}",
+                          abbreviate_text(field, 80), abbreviate_json(element));
+      }
+      std::ranges::move(find_equal_terms(element, match), std::back_inserter(intervals));
+    }
+    if (name == "any_of") {
+      add_requirement(field, std::move(required));
+    }
+    return {};
+  }
+
+  // Two requirements cannot be intersected, because different elements of a list may satisfy them.
+  void add_requirement(std::string_view field, Intervals unmerged) {
+    Intervals added = merge_intervals(std::move(unmerged));
+    std::vector<Intervals>& requirements = requirements_[find_equal_fields(field, TextMatch::kCanonical)];
+    if (std::ranges::none_of(requirements, [&](const Intervals& other) { return is_subset(other, added); })) {
+      requirement_count_ -=
+          std::erase_if(requirements, [&](const Intervals& other) { return is_subset(added, other); });
+      requirements.push_back(std::move(added));
+      ++requirement_count_;
+    }
+  }
+
+  Status count_values(size_t added_count) {
+    value_count_ += added_count;
+    if (value_count_ > max_value_count_) {
+      return make_error(ErrorCode::kInvalidArgument, "filter has {} values or more, the limit is {}",
+                        value_count_, max_value_count_);
+    }
+    return {};
+  }
+
+  size_t max_value_count_;
+  size_t max_condition_count_;
+  size_t value_count_ = 0;
+  size_t requirement_count_ = 0;
+  // Both by Condition::fields.
+  std::map<TermInterval, std::vector<Intervals>> requirements_;
+  std::map<TermInterval, Intervals> exclusions_;
+};
+
+}  // namespace
+
+bool Condition::matches_term(std::string_view term) const {
+  return find_interval(intervals, term) != nullptr;
+}
+
+bool Filter::matches(std::span<const FieldTerms> fields) const {
+  return std::ranges::all_of(conditions, [&](const Condition& condition) {
+    return condition.negated != std::ranges::any_of(fields, [&](const FieldTerms& field) {
+             return condition.fields.contains(field.field) &&
+                    std::ranges::any_of(field.terms, std::bind_front(&Condition::matches_term, &condition));
+           });
+  });
+}
+
+Result<Filter> parse_filter(const json::value& value) {
+  return FilterBuilder(kMaxFilterValueCount, kMaxFilterConditionCount).build_filter(value);
+}
+
+Result<Filter> parse_filter_text(std::string_view text) {
+  constexpr size_t kUnlimited = std::numeric_limits<size_t>::max();
+  if (text.empty()) {
+    return {};
+  }
+  return parse_json(text).and_then(
+      [](const json::value& value) { return FilterBuilder(kUnlimited, kUnlimited).build_filter(value); });
+}
+
+Result<std::string> serialize_filter(const json::value& value) {
+  return parse_filter(value).map(
+      [&](const Filter& filter) { return filter.conditions.empty() ? std::string() : format_json(value); });
+}
+
+std::string combine_filters(std::string_view first, std::string_view second) {
+  if (first.empty() || second.empty()) {
+    return std::string(first.empty() ? second : first);
+  }
+  const auto remove_brackets = [](std::string_view text) {
+    return text.starts_with('[') ? text.substr(1, text.size() - 2) : text;
+  };
+  return fmt::format("[{},{}]", remove_brackets(first), remove_brackets(second));
+}
+
+}  // namespace driftless

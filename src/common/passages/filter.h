@@ -1,0 +1,51 @@
+// Filters over metadata terms.
+#pragma once
+
+#include <boost/json/fwd.hpp>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "common/passages/term.h"
+#include "common/result.h"
+
+namespace driftless {
+
+// Like none_of, but with TextMatch::kFolded for the field and the values. A key's `deny` uses it.
+inline constexpr std::string_view kDenyOperator = "none_of_folded";
+
+// A passage satisfies a condition when "some field in `fields` has a term in `intervals`" differs from
+// `negated`.
+struct Condition {
+  TermInterval fields;                  // One field, except in a deny, which covers all its spellings.
+  std::vector<TermInterval> intervals;  // Sorted and disjoint.
+  bool negated = false;
+
+  bool matches_term(std::string_view term) const;
+  bool operator==(const Condition&) const = default;
+};
+
+// A conjunction. Without conditions, it accepts every passage.
+struct Filter {
+  std::vector<Condition> conditions;
+
+  bool matches(std::span<const FieldTerms> fields) const;
+  bool operator==(const Filter&) const = default;
+};
+
+// Parses a client's filter: an object, or an array of objects that all have to hold. Merges the exclusions of
+// each field, drops conditions that others imply, and enforces the limits on values and conditions.
+[[nodiscard]] Result<Filter> parse_filter(const boost::json::value& value);
+
+// Parses JSON text, which is how filters travel between processes. Empty text accepts all. It enforces no
+// limits, because the text is a conjunction of filters that were accepted earlier.
+[[nodiscard]] Result<Filter> parse_filter_text(std::string_view text);
+
+// Validates a client's filter as parse_filter does. Returns compact JSON text, or empty text if it accepts
+// all.
+[[nodiscard]] Result<std::string> serialize_filter(const boost::json::value& value);
+
+// Returns the conjunction of two texts that have the form of serialize_filter's.
+std::string combine_filters(std::string_view first, std::string_view second);
+
+}  // namespace driftless

@@ -1,0 +1,223 @@
+#include "common/passages/passage.h"
+
+#include <algorithm>
+
+#include "common/json.h"
+#include "common/limits.h"
+
+namespace driftless {
+namespace {
+
+namespace json = boost::json;
+
+// Holds the parsed form of a typical passage without heap allocation.
+using ParseBuffer = std::array<unsigned char, 8192>;
+
+// Several times what the largest metadata holds.
+constexpr size_t kMaxPassageValueCount = 65536;
+
+Result<json::value> parse_object(std::string_view text, json::memory_resource& memory) {
+  auto value = parse_json(text, &memory, kMaxPassageValueCount);
+  if (value && !is_json_object(*value)) {
+    return make_error(ErrorCode::kInvalidArgument, "a passage must be a JSON object, got {}",
+                      abbreviate_json(*value));
+  }
+  return value;
+}
+
+std::string_view get_id_field(const json::object& object) {
+  return object.contains("id") ? "id" : "_id";
+}
+
+Result<std::string> extract_id(const json::object& object) {
+  const json::value* id = object.if_contains(get_id_field(object));
+  if (id == nullptr) {
+    return make_error(ErrorCode::kInvalidArgument, "id is required");
+  }
+  if (!id->is_string() && !id->is_int64() && !id->is_uint64()) {
+    return make_error(ErrorCode::kInvalidArgument, "id must be a string or a 64-bit integer, got {}",
+                      abbreviate_json(*id));
+  }
+  return id->is_string() ? std::string(id->get_string()) : json::serialize(*id);
+}
+
+Result<std::string> extract_text(const json::object& object, size_t max_bytes) {
+  const json::value* value = object.if_contains("text");
+  if (value == nullptr) {
+    return make_error(ErrorCode::kInvalidArgument, "text is required");
+  }
+  if (!value->is_string()) {
+    return make_error(ErrorCode::kInvalidArgument, "text must be a string, got {}", abbreviate_json(*value));
+  }
+  const std::string_view text = value->get_string();
+  if (text.size() > max_bytes) {
+    return make_error(ErrorCode::kInvalidArgument, "text has {} bytes, the limit is {}{}", text.size(),
+                      max_bytes,
+                      max_bytes == kMaxTextBytes ? " (64 KiB); `driftless load --documents` splits long texts"
+                                                 : " (16 MiB)");
+  }
+  if (is_blank(text)) {
+    return make_error(ErrorCode::kInvalidArgument, "text must not be blank");
+  }
+  return std::string(text);
+}
+
+// True for a passage as get, list and search return it. Its other fields describe the stored copy.
+bool is_api_output(const json::object& object) {
+  static constexpr auto kOutputFields =
+      std::to_array<std::string_view>({"id", "text", "metadata", "version", "shard", "space", "distance",
+                                       "score", "copy_count", "rerank_score"});
+  const json::value* version = object.if_contains("version");
+  return version != nullptr && (version->is_int64() || version->is_null()) && object.contains("id") &&
+         object.contains("metadata") && std::ranges::all_of(object, [](const json::key_value_pair& member) {
+           return std::ranges::count(kOutputFields, std::string_view(member.key())) != 0;
+         });
+}
+
+bool is_metadata_value(const json::value& value) {
+  return std::ranges::all_of(view_elements(value), is_json_scalar);
+}
+
+void append_member(std::string& output, std::string_view field, const json::value& value) {
+  output += output.empty() ? '{' : ',';
+  append_json_string(output, field);
+  output += ':';
+  append_json(output, value);
+}
+
+// A wall on a field would miss the passage if the field were dropped.
+Status append_extra_field(std::string& output, std::string_view field, const json::value& value,
+                          const json::object& metadata) {
+  if (field == "vector" || !is_metadata_value(value)) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "field \"{0}\" cannot be stored: {1}; remove it, or pass --ignore-field {0} to `driftless load`",
+        abbreviate_text(field, 80),
+        field == "vector" ? "vectors are computed from text"
+                          : "metadata holds only strings, numbers, booleans, null and lists of these");
+  }
+  const json::value* nested = metadata.if_contains(field);
+  if (nested == nullptr) {
+    append_member(output, field, value);
+  } else if (*nested != value) {
+    return make_error(ErrorCode::kInvalidArgument, "field \"{0}\" is {1}, but metadata.{0} is {2}",
+                      abbreviate_text(field, 80), abbreviate_json(value), abbreviate_json(*nested));
+  }
+  return {};
+}
+
+Result<std::string> extract_metadata(const json::object& object, const PassageSyntax& syntax) {
+  const json::value* nested = object.if_contains("metadata");
+  const bool has_metadata = nested != nullptr && !nested->is_null();
+  if (has_metadata && !is_json_object(*nested)) {
+    return make_error(ErrorCode::kInvalidArgument, "metadata must be an object, got {}",
+                      abbreviate_json(*nested));
+  }
+  const json::object empty_metadata;
+  const json::object& metadata = has_metadata ? nested->get_object() : empty_metadata;
+  std::string output;
+  for (const auto& [field, value] : metadata) {
+    if (!is_metadata_value(value)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "metadata.{} must be a string, number, boolean, null or a list of these, got {}",
+                        abbreviate_text(field, 80), abbreviate_json(value));
+    }
+    append_member(output, field, value);
+  }
+  if (!syntax.ignores_all_extra_fields && !is_api_output(object)) {
+    const std::array<std::string_view, 4> known_fields{get_id_field(object), "text", "metadata", "delete"};
+    for (const json::key_value_pair& member : object) {
+      const std::string_view field = member.key();
+      if (std::ranges::count(known_fields, field) == 0 &&
+          std::ranges::count(syntax.ignored_fields, field) == 0) {
+        DRIFTLESS_RETURN_IF_ERROR(append_extra_field(output, field, member.value(), metadata));
+      }
+    }
+  }
+  output += output.empty() ? "" : "}";
+  if (output.size() > kMaxMetadataBytes) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "metadata has {} bytes, the limit is {} (16 KiB); it includes every field but id and text",
+        output.size(), kMaxMetadataBytes);
+  }
+  return output;
+}
+
+Result<Passage> extract_passage(std::string id, const json::object& object, const PassageSyntax& syntax) {
+  auto text = extract_text(object, syntax.max_text_bytes);
+  DRIFTLESS_RETURN_IF_ERROR(text);
+  auto metadata = extract_metadata(object, syntax);
+  DRIFTLESS_RETURN_IF_ERROR(metadata);
+  return Passage{std::move(id), std::move(*text), std::move(*metadata)};
+}
+
+}  // namespace
+
+Status validate_id(std::string_view id) {
+  if (id.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "id must not be empty");
+  }
+  if (id.size() > kMaxIdBytes) {
+    return make_error(ErrorCode::kInvalidArgument, "id has {} bytes, the limit is {}", id.size(),
+                      kMaxIdBytes);
+  }
+  if (!is_valid_utf8(id)) {
+    return make_error(ErrorCode::kInvalidArgument, "id is not valid UTF-8: \"{}\"", make_printable(id));
+  }
+  return {};
+}
+
+Result<PassageLine> parse_passage_line(std::string_view line, const PassageSyntax& syntax) {
+  ParseBuffer buffer;
+  json::monotonic_resource memory(buffer.data(), buffer.size());
+  const auto value = parse_object(line, memory);
+  if (!value) {
+    return make_error(value.error().code,
+                      "{}; expected JSON Lines: one object on each line, ended by LF or CRLF",
+                      value.error().message);
+  }
+  const json::object& object = value->get_object();
+  auto id = extract_id(object);
+  DRIFTLESS_RETURN_IF_ERROR(id);
+  DRIFTLESS_RETURN_IF_ERROR(validate_id(*id));
+  if (const json::value* is_delete = object.if_contains("delete")) {
+    if (!is_delete->is_bool()) {
+      return make_error(ErrorCode::kInvalidArgument, "delete must be true or false, got {}",
+                        abbreviate_json(*is_delete));
+    }
+    if (is_delete->get_bool()) {
+      return PassageLine{.passage = {.id = std::move(*id)}, .is_delete = true};
+    }
+  }
+  auto passage = extract_passage(std::move(*id), object, syntax);
+  DRIFTLESS_RETURN_IF_ERROR(passage);
+  return PassageLine{.passage = std::move(*passage)};
+}
+
+Result<Passage> parse_passage_body(std::string_view id, std::string_view body) {
+  DRIFTLESS_RETURN_IF_ERROR(validate_id(id));
+  ParseBuffer buffer;
+  json::monotonic_resource memory(buffer.data(), buffer.size());
+  const auto value = parse_object(body, memory);
+  DRIFTLESS_RETURN_IF_ERROR(value);
+  const json::object& object = value->get_object();
+  if (object.contains(get_id_field(object)) && extract_id(object) != id) {
+    return make_error(ErrorCode::kInvalidArgument, "id is {} in the body, but \"{}\" in the path",
+                      abbreviate_json(object.at(get_id_field(object))), id);
+  }
+  return extract_passage(std::string(id), object, {});
+}
+
+std::string format_passage_line(const Passage& passage) {
+  std::string line = "{\"id\":";
+  append_json_string(line, passage.id);
+  line += ",\"text\":";
+  append_json_string(line, passage.text);
+  if (!passage.metadata.empty()) {
+    line += ",\"metadata\":" + passage.metadata;
+  }
+  return line += '}';
+}
+
+}  // namespace driftless

@@ -1,0 +1,220 @@
+// The layouts, in which everything that a comparison may treat as equal is adjacent:
+//
+//   text key  folded text, 0xFF, the NFC text unless it equals the folded text
+//   field     text key
+//   text      't', text key
+//   number    'n', sort key of the decimal, NumberSource, a text key unless the source implies the spelling
+//   time      'd', 5 bytes of seconds, fraction digits, 0, a text key if the spelling is ambiguous
+#include "common/passages/term.h"
+
+#include <algorithm>
+
+#include "common/hash.h"
+#include "common/json.h"
+#include "common/passages/decimal.h"
+#include "common/passages/timestamp.h"
+#include "common/passages/unicode.h"
+
+namespace driftless {
+namespace {
+
+namespace json = boost::json;
+
+constexpr char kTextType = 't';
+constexpr char kSeparator = '\xFF';  // Never occurs in UTF-8.
+
+// A number equals each string that spells it in JSON, but two strings compare as text: "1.10" is not "1.1".
+enum NumberSource : char { kNumber = 1, kCanonicalString, kJsonString, kJsonStringIfFolded, kOtherString };
+
+// A JSON scalar and what its text spells.
+struct Scalar {
+  explicit Scalar(const json::value& value)
+      : is_number(is_json_number(value)),
+        text(value.is_string() ? normalize_text(value.get_string()) : format_json(value)),
+        folded(fold_text(text)),
+        number(parse_decimal(folded)) {
+    // Of the numbers, only those like 20240301 are dates too.
+    if (!number || (folded.size() == 8 && (folded.starts_with("19") || folded.starts_with("20")))) {
+      time = parse_timestamp(folded);
+    }
+  }
+
+  bool is_number;
+  std::string text;
+  std::string folded;
+  std::optional<Decimal> number;
+  std::optional<Timestamp> time;
+};
+
+std::string append_text_key(std::string prefix, std::string_view folded, std::string_view text) {
+  prefix.append(folded).append(1, kSeparator).append(text == folded ? "" : text);
+  return prefix;
+}
+
+// Requires that no term continues prefix with 0xFF.
+TermInterval make_prefix_interval(const std::string& prefix) {
+  return {prefix, prefix + kSeparator};
+}
+
+TermInterval make_text_interval(std::string prefix, std::string_view folded, std::string_view text,
+                                TextMatch match) {
+  if (match == TextMatch::kFolded) {
+    return make_prefix_interval(append_text_key(std::move(prefix), folded, folded));
+  }
+  const std::string term = append_text_key(std::move(prefix), folded, text);
+  return {term, term + '\0'};
+}
+
+std::string make_number_prefix(const Decimal& number) {
+  return to_underlying(OrderedType::kNumber) + number.sort_key;
+}
+
+std::string make_time_prefix(int64_t unix_seconds, std::string_view fraction) {
+  constexpr int64_t kBiasSeconds = int64_t{1} << 37;  // Exceeds the time from the year 0 to 1970.
+  std::string prefix{to_underlying(OrderedType::kTime)};
+  for (int shift = 32; shift >= 0; shift -= 8) {
+    prefix += static_cast<char>((unix_seconds + kBiasSeconds) >> shift);
+  }
+  return prefix.append(fraction) + '\0';
+}
+
+TermInterval make_time_interval(const Timestamp& time) {
+  const std::string prefix = make_time_prefix(time.unix_seconds, time.fraction);
+  return time.period_seconds == 0
+             ? make_prefix_interval(prefix)
+             : TermInterval{prefix, make_time_prefix(time.unix_seconds + time.period_seconds, "")};
+}
+
+NumberSource get_number_source(const Scalar& scalar) {
+  if (scalar.is_number) {
+    return kNumber;
+  }
+  if (scalar.number->syntax == Decimal::Syntax::kOther) {
+    return kOtherString;
+  }
+  if (scalar.text != scalar.folded && !parse_decimal(scalar.text)) {
+    return kJsonStringIfFolded;
+  }
+  return scalar.number->syntax == Decimal::Syntax::kCanonical ? kCanonicalString : kJsonString;
+}
+
+void append_terms(std::vector<std::string>& terms, const Scalar& scalar) {
+  const auto append_term = [&](std::string prefix, bool has_text_key) {
+    terms.push_back(has_text_key ? append_text_key(std::move(prefix), scalar.folded, scalar.text)
+                                 : std::move(prefix));
+  };
+  if (scalar.number) {
+    const char source = get_number_source(scalar);
+    append_term(make_number_prefix(*scalar.number) + source, source > kCanonicalString);
+  }
+  if (scalar.time) {
+    append_term(make_time_prefix(scalar.time->unix_seconds, scalar.time->fraction),
+                scalar.time->is_ambiguous);
+  }
+  if (!scalar.number && !scalar.time) {
+    append_term({kTextType}, true);
+  }
+}
+
+std::vector<TermInterval> find_equal_numbers(const Scalar& scalar, TextMatch match) {
+  const auto make_prefix = [&](char source) { return make_number_prefix(*scalar.number) + source; };
+  const auto find_same_text = [&](NumberSource source) {
+    return make_text_interval(make_prefix(source), scalar.folded, scalar.text, match);
+  };
+  const NumberSource source = get_number_source(scalar);
+  const NumberSource first_textual_source = match == TextMatch::kFolded ? kOtherString : kJsonStringIfFolded;
+  if (source == kNumber) {
+    return {{make_prefix(kNumber), make_prefix(first_textual_source)}};
+  }
+  if (source >= first_textual_source) {
+    return {find_same_text(source)};
+  }
+  const bool is_canonical = scalar.number->syntax == Decimal::Syntax::kCanonical;
+  return {{make_prefix(kNumber), make_prefix(is_canonical ? kJsonString : kCanonicalString)},
+          find_same_text(kJsonString),
+          find_same_text(kJsonStringIfFolded)};
+}
+
+}  // namespace
+
+std::vector<FieldTerms> extract_terms(std::string_view metadata) {
+  if (metadata.empty()) {
+    return {};
+  }
+  std::array<unsigned char, 2048> buffer;
+  json::monotonic_resource memory(buffer.data(), buffer.size());
+  const auto object = parse_json(metadata, &memory);
+  DRIFTLESS_CHECK(object && object->is_object());
+  std::vector<std::pair<std::string, const json::value*>> members;
+  members.reserve(object->get_object().size());
+  for (const auto& [name, value] : object->get_object()) {
+    members.emplace_back(encode_field(name), &value);
+  }
+  std::ranges::sort(members);
+
+  std::vector<FieldTerms> fields;
+  fields.reserve(members.size());
+  for (auto& [field, value] : members) {
+    if (fields.empty() || fields.back().field != field) {
+      fields.push_back({std::move(field)});
+    }
+    for (const json::value& element : view_elements(*value)) {
+      if (!element.is_null()) {
+        append_terms(fields.back().terms, Scalar(element));
+      }
+    }
+  }
+  std::erase_if(fields, [](const FieldTerms& field) { return field.terms.empty(); });
+  for (auto& [field, terms] : fields) {
+    std::ranges::sort(terms);
+    terms.erase(std::unique(terms.begin(), terms.end()), terms.end());
+  }
+  return fields;
+}
+
+std::string encode_field(std::string_view name) {
+  return append_text_key("", fold_text(name), normalize_text(name));
+}
+
+uint64_t hash_term(std::string_view term) {
+  if (term.front() != to_underlying(OrderedType::kNumber) || term.back() != kCanonicalString) {
+    return hash_bytes(term);
+  }
+  std::string number_term(term);
+  number_term.back() = kNumber;
+  return hash_bytes(number_term);
+}
+
+TermInterval find_equal_fields(std::string_view name, TextMatch match) {
+  return make_text_interval("", fold_text(name), normalize_text(name), match);
+}
+
+std::vector<TermInterval> find_equal_terms(const json::value& scalar, TextMatch match) {
+  const Scalar operand(scalar);
+  if (operand.number) {
+    return find_equal_numbers(operand, match);
+  }
+  if (operand.time && !operand.time->is_ambiguous) {
+    return {make_time_interval(*operand.time)};
+  }
+  std::string prefix =
+      operand.time ? make_time_prefix(operand.time->unix_seconds, "") : std::string{kTextType};
+  return {make_text_interval(std::move(prefix), operand.folded, operand.text, match)};
+}
+
+TermInterval find_all_terms(OrderedType type) {
+  return make_prefix_interval({to_underlying(type)});
+}
+
+std::optional<TermInterval> find_bound_terms(const json::value& scalar, OrderedType type) {
+  const Scalar bound(scalar);
+  if (type == OrderedType::kNumber && bound.number) {
+    return make_prefix_interval(make_number_prefix(*bound.number));
+  }
+  if (type == OrderedType::kTime && bound.time) {
+    return make_time_interval(*bound.time);
+  }
+  return std::nullopt;
+}
+
+}  // namespace driftless

@@ -1,0 +1,55 @@
+// The instructions that GCC's vector extensions cannot express, for each register size.
+#pragma once
+
+#include <immintrin.h>
+
+#include <cstdint>
+#include <cstring>
+#include <utility>
+
+#include "embedding/kernels/kernel_dispatch.h"
+
+namespace driftless {
+
+template <size_t Bytes>
+using Int16Register = typename Register<int16_t, Bytes>::Type;
+template <size_t Bytes>
+using Int32Register = typename Register<int32_t, Bytes>::Type;
+template <size_t Bytes>
+using Uint8Register = typename Register<uint8_t, Bytes>::Type;
+
+// Each adds to every lane of sums the dot product of its two values with the two halves of factors.
+inline void add_dot_products(const Int16Register<16>& values, int32_t factors, Int32Register<16>& sums) {
+  sums += reinterpret_cast<Int32Register<16>>(
+      _mm_madd_epi16(reinterpret_cast<__m128i>(values), _mm_set1_epi32(factors)));
+}
+
+[[gnu::target("avx2")]] inline void add_dot_products(const Int16Register<32>& values, int32_t factors,
+                                                     Int32Register<32>& sums) {
+  sums += reinterpret_cast<Int32Register<32>>(
+      _mm256_madd_epi16(reinterpret_cast<__m256i>(values), _mm256_set1_epi32(factors)));
+}
+
+// With the intrinsic, GCC 12 copies sums before and after each instruction.
+[[gnu::target("avx512bw,avx512vnni")]] inline void add_dot_products(const Int16Register<64>& values,
+                                                                    int32_t factors,
+                                                                    Int32Register<64>& sums) {
+  Int32Register<64> result = sums;
+  asm("vpdpwssd %2, %1, %0" : "+v"(result) : "v"(values), "v"(_mm512_set1_epi32(factors)));
+  sums = result;
+}
+
+// Each returns the highest bit of every byte.
+inline uint64_t extract_sign_bits(const Uint8Register<16>& bytes) {
+  return static_cast<uint32_t>(_mm_movemask_epi8(reinterpret_cast<__m128i>(bytes)));
+}
+
+[[gnu::target("avx2")]] inline uint64_t extract_sign_bits(const Uint8Register<32>& bytes) {
+  return static_cast<uint32_t>(_mm256_movemask_epi8(reinterpret_cast<__m256i>(bytes)));
+}
+
+[[gnu::target("avx512bw")]] inline uint64_t extract_sign_bits(const Uint8Register<64>& bytes) {
+  return _mm512_movepi8_mask(reinterpret_cast<__m512i>(bytes));
+}
+
+}  // namespace driftless

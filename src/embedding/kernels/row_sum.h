@@ -1,0 +1,108 @@
+// The weighted sum of a text's rows and its projection, in exact integer arithmetic.
+#pragma once
+
+#include <span>
+
+#include "embedding/kernels/register_operations.h"
+#include "embedding/model/model_parameters.h"
+
+namespace driftless {
+
+// A sum of this many rows fits in SplitSum.
+inline constexpr size_t kMaxSummedRowCount =
+    (INT32_MAX - (1 << 15)) / (128 * kMaxRowWeight * kMaxFrequencyWeight);
+
+// Component i is 65,536 * halves[1][i] + halves[0][i]. The processor multiplies 16-bit integers fastest.
+struct SplitSum {
+  std::array<AlignedRow<int16_t>, 2> halves;
+};
+
+inline int32_t load_factor_pair(const int16_t* factors) {
+  int32_t pair = 0;
+  std::memcpy(&pair, factors, sizeof(pair));
+  return pair;
+}
+
+// Within each 16 bytes, alternates the four elements of left and of right from index First on.
+template <size_t First, typename Vector, size_t... Index>
+Vector interleave_elements(const Vector& left, const Vector& right,
+                           std::index_sequence<Index...> /*indexes*/) {
+  return __builtin_shufflevector(left, right,
+                                 (Index % 2 * sizeof...(Index) + Index / 8 * 8 + First + Index % 8 / 2)...);
+}
+
+// Each 16 bytes of even_sums and odd_sums hold eight components. These groups are 16 components apart.
+template <size_t Bytes>
+void store_split_sums(const Int32Register<Bytes>& even_sums, const Int32Register<Bytes>& odd_sums,
+                      size_t first_component, SplitSum& sum) {
+  const Int32Register<Bytes> halves[2] = {
+      (even_sums & 0xFFFF) | odd_sums << 16,
+      (((even_sums + 0x8000) >> 16) & 0xFFFF) | ((odd_sums + 0x8000) & ~0xFFFF)};
+#pragma GCC unroll 8
+  for (size_t offset = 0; offset < 2 * Bytes; offset += 16) {
+    std::memcpy(&sum.halves[offset / Bytes][first_component + offset % Bytes],
+                reinterpret_cast<const char*>(halves) + offset, 16);
+  }
+}
+
+// Sets sum to the sum of coefficients[i] * table.rows[rows[i]]. rows.size() must be even, and at most
+// kMaxSummedRowCount. One multiplication covers a component of two rows.
+template <size_t Bytes>
+void sum_weighted_rows(const WeightTable& table, std::span<const uint32_t> rows, const int16_t* coefficients,
+                       SplitSum& sum) {
+  using Entries = Int16Register<Bytes>;
+  constexpr size_t kRegisterCount = 2;
+  constexpr std::make_index_sequence<Bytes / 2> kIndexes;
+  for (size_t column = 0; column < kDimensionCount; column += kRegisterCount * Bytes) {
+    Int32Register<Bytes> even_sums[2 * kRegisterCount] = {};
+    Int32Register<Bytes> odd_sums[2 * kRegisterCount] = {};
+    for (size_t row_index = 0; row_index < rows.size(); row_index += 2) {
+      const auto* first = reinterpret_cast<const Entries*>(&table.rows[rows[row_index]][column]);
+      const auto* second = reinterpret_cast<const Entries*>(&table.rows[rows[row_index + 1]][column]);
+      const int32_t factors = load_factor_pair(&coefficients[row_index]);
+#pragma GCC unroll 4
+      for (size_t index = 0; index < 2 * kRegisterCount; ++index) {
+        const Entries entries = index % 2 == 0
+                                    ? interleave_elements<0>(first[index / 2], second[index / 2], kIndexes)
+                                    : interleave_elements<4>(first[index / 2], second[index / 2], kIndexes);
+        add_dot_products(entries << 8 >> 8, factors, even_sums[index]);
+        add_dot_products(entries >> 8, factors, odd_sums[index]);
+      }
+    }
+#pragma GCC unroll 4
+    for (size_t index = 0; index < 2 * kRegisterCount; ++index) {
+      store_split_sums<Bytes>(even_sums[index], odd_sums[index], column + index / 2 * Bytes + index % 2 * 8,
+                              sum);
+    }
+  }
+}
+
+// Adds the product of sum and the projection matrix to output.
+template <size_t Bytes>
+void add_projected_sum(const Projection& projection, const SplitSum& sum, AlignedRow<double>& output) {
+  constexpr size_t kRegisterCount = Bytes == 64 ? 8 : 4;
+  constexpr size_t kColumnCount = kRegisterCount * Bytes / sizeof(int32_t);
+  for (size_t column = 0; column < kDimensionCount; column += kColumnCount) {
+    Int32Register<Bytes> accumulators[2 * kRegisterCount] = {};
+    for (size_t input = 0; input < kDimensionCount; input += 2) {
+      const auto* entries =
+          reinterpret_cast<const Int16Register<Bytes>*>(&projection.get_input_pair(input / 2)[column]);
+      const int32_t factors[2] = {load_factor_pair(&sum.halves[0][input]),
+                                  load_factor_pair(&sum.halves[1][input])};
+#pragma GCC unroll 16
+      for (size_t index = 0; index < 2 * kRegisterCount; ++index) {
+        add_dot_products(entries[index / 2], factors[index % 2], accumulators[index]);
+      }
+    }
+    alignas(Bytes) int32_t halves[2][kColumnCount];
+#pragma GCC unroll 16
+    for (size_t index = 0; index < 2 * kRegisterCount; ++index) {
+      reinterpret_cast<Int32Register<Bytes>*>(halves[index % 2])[index / 2] = accumulators[index];
+    }
+    for (size_t index = 0; index < kColumnCount; ++index) {
+      output[column + index] += 65536.0 * halves[1][index] + halves[0][index];
+    }
+  }
+}
+
+}  // namespace driftless

@@ -1,0 +1,124 @@
+#include "embedding/model/model_builder.h"
+
+#include <algorithm>
+
+#include "common/passages/line_reader.h"
+#include "embedding/fitting/model_fitting.h"
+#include "embedding/fitting/projection_fitting.h"
+#include "embedding/model/anchor_texts.h"
+#include "embedding/model/model_contents.h"
+#include "embedding/pipeline.h"
+#include "embedding/split_mix.h"
+
+namespace driftless {
+namespace {
+
+constexpr size_t kMaxSamplePassageCount = 200000;
+constexpr size_t kMaxSampleTextBytes = 4096;
+constexpr size_t kMaxSampleBytes = size_t{96} << 20;
+constexpr size_t kPassagesPerProgressReport = 500000;
+
+// The vocabulary of an unfitted model.
+constexpr std::array<std::string_view, 36> kEnglishStopWords = {
+    "a",   "all",   "an",   "and",  "any", "are",  "as",  "at",    "be",    "by",   "for",  "from",
+    "has", "have",  "if",   "in",   "is",  "it",   "its", "may",   "of",    "on",   "or",   "other",
+    "s",   "shall", "such", "that", "the", "this", "to",  "under", "which", "will", "with", "would"};
+
+struct SampledText {
+  uint64_t input_index;
+  std::string text;
+};
+
+// Removes random texts until the rest has at most kMaxSampleBytes.
+void limit_sample_bytes(std::vector<SampledText>& sample, SplitMix& generator) {
+  size_t total_bytes = 0;
+  for (const SampledText& sampled : sample) {
+    total_bytes += sampled.text.size();
+  }
+  while (total_bytes > kMaxSampleBytes) {
+    std::swap(sample[generator.draw_bits() % sample.size()], sample.back());
+    total_bytes -= sample.back().text.size();
+    sample.pop_back();
+  }
+}
+
+// Adds the anchors and their reference outputs.
+ModelBundlePointer build_bundle(ModelContents contents, std::span<const std::string> spellings) {
+  contents.anchor_texts = build_anchor_texts(contents.parameters, spellings);
+  const std::vector<std::string_view> texts(contents.anchor_texts.begin(), contents.anchor_texts.end());
+  const Pipeline pipeline(contents.parameters, get_fastest_embedding_kernel());
+  contents.anchor_codes.resize(texts.size());
+  pipeline.embed_exact(texts, contents.anchor_codes);
+  contents.sentinel_hash = pipeline.hash_exact_vector(texts.front());
+  Result<ModelBundlePointer> bundle = ModelBundle::parse(serialize_model_contents(contents));
+  DRIFTLESS_CHECK(bundle.has_value());
+  return std::move(*bundle);
+}
+
+}  // namespace
+
+ModelBundlePointer create_seeded_model(uint64_t seed) {
+  const std::vector<std::string> spellings(kEnglishStopWords.begin(), kEnglishStopWords.end());
+  std::vector<uint64_t> keys(spellings.size());
+  std::ranges::transform(spellings, keys.begin(), compute_token_key);
+  ModelContents contents = {.seed = seed, .parameters = create_initial_parameters()};
+  ModelParameters& parameters = contents.parameters;
+  parameters.tokenizer.vocabulary = Vocabulary::create(keys, keys.size(), kHashedRowCount).value();
+  parameters.table = create_seeded_table(*parameters.tokenizer.vocabulary, seed);
+  parameters.projection = create_identity_projection();
+  contents.statistics.inverse_frequencies.assign(keys.size(), TermStatistics::kInverseFrequencyScale / 2);
+  return build_bundle(std::move(contents), spellings);
+}
+
+ModelBundlePointer get_default_model() {
+  static const ModelBundlePointer model = create_seeded_model(0);
+  return model;
+}
+
+Result<ModelBundlePointer> load_model_or_default(const std::filesystem::path& path) {
+  return path.empty() ? get_default_model() : ModelBundle::load(path);
+}
+
+ModelBundlePointer fit_model(std::span<const std::string_view> texts, uint64_t seed,
+                             const FitProgress& report_progress) {
+  DRIFTLESS_CHECK(!texts.empty());
+  ModelContents contents = {
+      .seed = seed, .fitted_passage_count = texts.size(), .parameters = create_initial_parameters()};
+  report_progress(fmt::format("counting the words and word pairs of {} passages", texts.size()));
+  const FittedVocabulary fitted = fit_vocabulary(contents.parameters.tokenizer, texts);
+  contents.parameters.tokenizer.vocabulary = fitted.vocabulary;
+  contents.statistics = fitted.statistics;
+  fit_weights(texts, fitted.terms, seed, report_progress, contents.parameters);
+  std::vector<std::string> spellings(fitted.terms.size());
+  std::ranges::transform(fitted.terms, spellings.begin(), &Term::spelling);
+  return build_bundle(std::move(contents), spellings);
+}
+
+Result<ModelBundlePointer> fit_model_on_files(std::span<const std::filesystem::path> paths, uint64_t seed,
+                                              const FitProgress& report_progress) {
+  std::vector<SampledText> sample;
+  uint64_t passage_count = 0;
+  SplitMix generator(seed);
+  // Reservoir sampling (Vitter, 1985).
+  DRIFTLESS_RETURN_IF_ERROR(visit_passages(paths, [&](Passage passage) -> Status {
+    if (++passage_count <= kMaxSamplePassageCount) {
+      sample.push_back({passage_count, passage.text.substr(0, kMaxSampleTextBytes)});
+    } else if (const uint64_t index = generator.draw_bits() % passage_count; index < sample.size()) {
+      sample[index] = {passage_count, passage.text.substr(0, kMaxSampleTextBytes)};
+    }
+    if (passage_count % kPassagesPerProgressReport == 0) {
+      report_progress(fmt::format("read {} passages", passage_count));
+    }
+    return {};
+  }));
+  if (sample.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "cannot fit a model: passage_count=0, minimum=1");
+  }
+  limit_sample_bytes(sample, generator);
+  std::ranges::sort(sample, {}, &SampledText::input_index);  // BatchSampler uses the input's order.
+  std::vector<std::string_view> texts(sample.size());
+  std::ranges::transform(sample, texts.begin(), &SampledText::text);
+  return fit_model(texts, seed, report_progress);
+}
+
+}  // namespace driftless

@@ -1,0 +1,319 @@
+#include "storage/shard/entry_applier.h"
+
+#include <algorithm>
+
+#include "common/hash.h"
+#include "replication/batch_compression.h"
+#include "replication/write_condition.h"
+
+namespace driftless {
+namespace {
+
+constexpr int kMinBlockTextCount = 64;
+
+// Leaves out the digests, because a retry may come after the open spaces have changed.
+uint64_t hash_content(const proto::WriteBatch& write, std::span<const uint64_t> text_hashes) {
+  uint64_t hash = 0;
+  for (int index = 0; index < write.mutations_size(); ++index) {
+    const proto::Mutation& mutation = write.mutations(index);
+    hash = hash_bytes(mutation.id(), hash + (mutation.is_delete() ? 0 : text_hashes[index]));
+    hash = hash_bytes(mutation.metadata(), hash);
+  }
+  return hash;
+}
+
+Status validate_write(const proto::WriteBatch& write, const proto::ShardState& state) {
+  bool has_put = false;
+  for (const proto::Mutation& mutation : write.mutations()) {
+    has_put |= !mutation.is_delete();
+    if (!mutation.is_delete() && mutation.code_digests_size() != write.spaces_size()) {
+      return make_error(ErrorCode::kInvalidArgument, "digest count mismatch: expected={}, actual={}",
+                        write.spaces_size(), mutation.code_digests_size());
+    }
+  }
+  if (has_put && state.open_spaces().empty()) {
+    return make_error(ErrorCode::kSpaceMismatch, "the shard has no open space yet");
+  }
+  for (const proto::SpaceState& space : state.open_spaces()) {
+    if (has_put && std::ranges::count(write.spaces(), space.space()) == 0) {
+      return make_error(ErrorCode::kSpaceMismatch, "the write has no digests in open space {}",
+                        format_space_id(SpaceId{space.space()}));
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<DecodedEntry> decode_entry(const Tables& tables, std::string_view payload) {
+  Result<proto::LogRecord> record = tables.parse_row<proto::LogRecord>(payload);
+  DRIFTLESS_RETURN_IF_ERROR(record);
+  DecodedEntry decoded{.record = std::move(*record)};
+  if (decoded.record.has_write()) {
+    DRIFTLESS_RETURN_IF_ERROR(expand_batch(*decoded.record.mutable_write()));
+  }
+  for (const proto::Mutation& mutation : decoded.record.write().mutations()) {
+    decoded.text_hashes.push_back(hash_bytes(mutation.text()));
+  }
+  return decoded;
+}
+
+EntryApplier::EntryApplier(const Tables& tables, ShardId shard, proto::ShardState& state, RowBatch& batch)
+    : tables_(tables), shard_(shard), reader_(tables, shard), state_(state), batch_(batch) {}
+
+Result<AppliedEntry> EntryApplier::apply_entry(const CommittedEntry& entry, DecodedEntry decoded) {
+  DRIFTLESS_CHECK(entry.position == LogPosition{state_.applied_position()} + 1);
+  proto::LogRecord& record = decoded.record;
+  applied_.position = entry.position;
+  DRIFTLESS_RETURN_IF_ERROR(remove_expired_request());
+  switch (record.kind_case()) {
+    case proto::LogRecord::kWrite:
+      DRIFTLESS_RETURN_IF_ERROR(apply_write(decoded, entry.payload));
+      break;
+    case proto::LogRecord::kOpenSpace:
+      if (accept_settings_revision(record.open_space().settings_revision())) {
+        open_space(record.open_space());
+      }
+      break;
+    case proto::LogRecord::kRetireSpace:
+      if (accept_settings_revision(record.retire_space().settings_revision())) {
+        retire_space(SpaceId{record.retire_space().space()});
+      }
+      break;
+    case proto::LogRecord::kDigestUpdate:
+      DRIFTLESS_RETURN_IF_ERROR(update_digests(record.digest_update()));
+      break;
+    case proto::LogRecord::KIND_NOT_SET:
+      if (!entry.payload.empty()) {
+        return make_error(ErrorCode::kInternal, "log entry {} is of a kind that this release does not know",
+                          entry.position);
+      }
+      break;
+  }
+  state_.set_applied_position(to_underlying(entry.position));
+  state_.set_applied_epoch(to_underlying(entry.epoch));
+  batch_.put(Table::kState, Key(shard_, StateRow::kShardState), state_.SerializeAsString());
+  return std::move(applied_);
+}
+
+Status EntryApplier::apply_write(DecodedEntry& decoded, std::string_view payload) {
+  const proto::WriteBatch& write = decoded.record.write();
+  applied_.request_id = write.request_id();
+  const uint64_t content_hash = hash_content(write, decoded.text_hashes);
+
+  std::optional<Error> rejection;
+  const Result<std::string> result =
+      apply_once(*this, write.request_id(), applied_.position, [&]() -> Result<std::string> {
+        const Result<Filter> access_filter =
+            validate_write(write, state_).and_then([&] { return parse_filter_text(write.access_filter()); });
+        if (!access_filter) {
+          rejection = access_filter.error();
+          return tl::unexpected(*rejection);
+        }
+        DRIFTLESS_RETURN_IF_ERROR(apply_mutations(decoded, *access_filter));
+        write_changes();
+        write_texts(payload);
+        proto::RequestOutcome outcome;
+        outcome.set_content_hash(content_hash);
+        outcome.mutable_versions()->Add(applied_.versions->begin(), applied_.versions->end());
+        return outcome.SerializeAsString();
+      });
+  if (rejection) {
+    applied_.versions = tl::unexpected(*rejection);
+    return {};
+  }
+  DRIFTLESS_RETURN_IF_ERROR(result);
+  const auto outcome = tables_.parse_row<proto::RequestOutcome>(*result);
+  DRIFTLESS_RETURN_IF_ERROR(outcome);
+  if (outcome->content_hash() == content_hash) {
+    applied_.versions->assign(outcome->versions().begin(), outcome->versions().end());
+  } else {
+    applied_.versions =
+        make_error(ErrorCode::kConflict, "the Idempotency-Key was already used for a different write");
+  }
+  return {};
+}
+
+Status EntryApplier::apply_mutations(DecodedEntry& decoded, const Filter& access_filter) {
+  proto::WriteBatch& write = *decoded.record.mutable_write();
+  block_row_.mutable_versions()->Resize(write.mutations_size(), 0);
+  applied_.changes.reserve(write.mutations_size());
+  last_changes_.reserve(write.mutations_size());
+  for (int index = 0; index < write.mutations_size(); ++index) {
+    proto::Mutation& mutation = *write.mutable_mutations(index);
+    Result<std::optional<PassageRecord>> previous =
+        find_current_record(mutation.id(), decoded.stored_versions[index]);
+    DRIFTLESS_RETURN_IF_ERROR(previous);
+    std::optional<CurrentPassage> current;
+    if (const std::optional<PassageRecord>& record = *previous) {
+      current = {record->version, record->text_hash, record->metadata};
+    }
+    if (const auto skip_reason = find_skip_reason(mutation.condition(), access_filter, current)) {
+      applied_.versions->push_back(*skip_reason);
+      continue;
+    }
+    state_.set_last_version(state_.last_version() + 1);
+    applied_.versions->push_back(state_.last_version());
+    if (mutation.is_delete() && !*previous) {
+      continue;
+    }
+    last_changes_[mutation.id()] = applied_.changes.size();
+    PassageChange& change = applied_.changes.emplace_back(PassageChange{.previous = std::move(*previous)});
+    if (mutation.is_delete()) {
+      continue;
+    }
+    change.text = std::move(*mutation.mutable_text());
+    PassageRecord& record = change.current.emplace();
+    record.version = state_.last_version();
+    record.id = std::move(*mutation.mutable_id());
+    record.metadata = std::move(*mutation.mutable_metadata());
+    record.text_hash = decoded.text_hashes[index];
+    block_row_.set_versions(index, record.version);
+    for (const proto::SpaceState& space : state_.open_spaces()) {
+      const auto space_index = std::ranges::find(write.spaces(), space.space()) - write.spaces().begin();
+      record.digests.push_back(
+          {SpaceId{space.space()}, mutation.code_digests(static_cast<int>(space_index))});
+    }
+  }
+  return {};
+}
+
+Result<std::optional<PassageRecord>> EntryApplier::find_current_record(const std::string& id,
+                                                                       Version stored_version) const {
+  if (const auto last_change = last_changes_.find(id); last_change != last_changes_.end()) {
+    return applied_.changes[last_change->second].current;
+  }
+  if (stored_version == 0) {
+    return std::nullopt;
+  }
+  return reader_.read_record(stored_version);
+}
+
+void EntryApplier::remove_record(const PassageRecord& record) {
+  const Key key = make_version_key(shard_, record.version);
+  batch_.remove(Table::kRecords, key, summarize_row(key.view(), encode_record(record)));
+}
+
+void EntryApplier::write_changes() {
+  proto::SupersededVersions superseded;
+  for (const PassageChange& change : applied_.changes) {
+    if (const std::optional<PassageRecord>& record = change.previous) {
+      state_.set_passage_count(state_.passage_count() - 1);
+      superseded.add_versions(record->version);
+      remove_record(*record);
+      const Key id_key = std::move(Key(shard_).append(record->id));
+      batch_.remove(Table::kIds, id_key, summarize_row(id_key.view(), Key().append(record->version).view()));
+    }
+    if (const std::optional<PassageRecord>& record = change.current) {
+      state_.set_passage_count(state_.passage_count() + 1);
+      batch_.insert(Table::kRecords, make_version_key(shard_, record->version), encode_record(*record));
+      batch_.insert(Table::kIds, Key(shard_).append(record->id), Key().append(record->version).view());
+    }
+  }
+  if (!superseded.versions().empty()) {
+    batch_.put(Table::kState, Key(shard_, StateRow::kSuperseded).append(applied_.position),
+               superseded.SerializeAsString());
+  }
+}
+
+void EntryApplier::write_texts(std::string_view payload) {
+  if (std::ranges::count_if(block_row_.versions(), std::identity()) >= kMinBlockTextCount &&
+      TextBlock::has_free_memory()) {
+    text_block_ = std::make_shared<TextBlock>(applied_.position);
+    block_row_.set_payload(payload.data(), payload.size());
+    batch_.insert(Table::kState, make_text_block_key(shard_, applied_.position),
+                  block_row_.SerializeAsString());
+  }
+  for (const auto& [previous, record, text] : applied_.changes) {
+    if (record && text_block_) {
+      text_block_->append_text(*record, text);
+    } else if (record) {
+      batch_.insert(Table::kTexts, make_version_key(shard_, record->version), encode_text_row(*record, text));
+    }
+  }
+}
+
+Result<std::optional<proto::RequestRecord>> EntryApplier::find_request(std::string_view request_id) {
+  return tables_.read_message<proto::RequestRecord>(Table::kState,
+                                                    Key(shard_, StateRow::kRequestRecord).append(request_id));
+}
+
+void EntryApplier::put_request(std::string_view request_id, const proto::RequestRecord& record) {
+  batch_.put(Table::kState, Key(shard_, StateRow::kRequestRecord).append(request_id),
+             record.SerializeAsString());
+  batch_.put(Table::kState, Key(shard_, StateRow::kRequestId).append(record.position()), request_id);
+}
+
+// Each entry expires the request of exactly one earlier position.
+Status EntryApplier::remove_expired_request() {
+  if (applied_.position <= LogPosition{kRequestRetentionEntryCount + 1}) {
+    return {};
+  }
+  const Key key =
+      Key(shard_, StateRow::kRequestId).append(applied_.position - kRequestRetentionEntryCount - 1);
+  rocksdb::PinnableSlice request_id;
+  return tables_.read_row(Table::kState, key, request_id).map([&](bool exists) {
+    if (exists) {
+      batch_.remove(Table::kState, Key(shard_, StateRow::kRequestRecord).append(request_id.ToStringView()));
+      batch_.remove(Table::kState, key);
+    }
+  });
+}
+
+bool EntryApplier::accept_settings_revision(uint64_t revision) {
+  state_.set_settings_revision(std::max(state_.settings_revision(), revision));
+  return revision == state_.settings_revision();
+}
+
+void EntryApplier::open_space(const proto::OpenSpace& request) {
+  if (find_open_space(state_, SpaceId{request.space()}) != nullptr) {
+    return;
+  }
+  proto::SpaceState& space = *state_.add_open_spaces();
+  space.set_space(request.space());
+  space.set_bundle_digest(request.bundle_digest());
+  space.set_opened_after_version(state_.last_version());
+  applied_.opened_space = space;
+}
+
+void EntryApplier::retire_space(SpaceId space) {
+  auto& spaces = *state_.mutable_open_spaces();
+  const auto retired = std::find_if(spaces.begin(), spaces.end(), [&](const proto::SpaceState& open_space) {
+    return SpaceId{open_space.space()} == space;
+  });
+  if (retired == spaces.end() || spaces.size() == 1) {
+    return;
+  }
+  spaces.erase(retired);
+  applied_.retired_space = space;
+}
+
+Status EntryApplier::update_digests(const proto::DigestUpdate& update) {
+  const SpaceId space{update.space()};
+  if (find_open_space(state_, space) == nullptr || update.versions_size() != update.code_digests_size()) {
+    return {};
+  }
+  auto records = reader_.find_records(std::span(update.versions().data(), update.versions_size()));
+  DRIFTLESS_RETURN_IF_ERROR(records);
+  applied_.changes.reserve(records->size());
+  last_changes_.reserve(records->size());
+  for (int index = 0; index < update.versions_size(); ++index) {
+    std::optional<PassageRecord>& previous = (*records)[index];
+    if (!previous || previous->find_digest(space) == update.code_digests(index) ||
+        !last_changes_.emplace(previous->id, applied_.changes.size()).second) {
+      continue;
+    }
+    PassageRecord current = *previous;
+    const auto obsolete = std::ranges::remove_if(current.digests, [&](const LoggedDigest& digest) {
+      return digest.space == space || find_open_space(state_, digest.space) == nullptr;
+    });
+    current.digests.erase(obsolete.begin(), obsolete.end());
+    current.digests.push_back({space, update.code_digests(index)});
+    const Key key = make_version_key(shard_, current.version);
+    batch_.replace(Table::kRecords, key, encode_record(*previous), encode_record(current));
+    applied_.changes.push_back({.previous = std::move(previous), .current = std::move(current)});
+  }
+  return {};
+}
+
+}  // namespace driftless

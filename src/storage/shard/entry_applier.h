@@ -1,0 +1,63 @@
+// What a log entry means. Private to this module.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "common/passages/filter.h"
+#include "replication/deduplication.h"
+#include "storage/shard/store_rows.h"
+#include "storage/texts/text_block.h"
+
+namespace driftless {
+
+// The part of applying an entry that can run in parallel with that of other entries.
+struct DecodedEntry {
+  proto::LogRecord record;
+  // One for each mutation of a write. The caller sets stored_versions, to 0 for an ID that is not live.
+  std::vector<uint64_t> text_hashes;
+  std::vector<Version> stored_versions;
+};
+[[nodiscard]] Result<DecodedEntry> decode_entry(const Tables& tables, std::string_view payload);
+
+// Computes the rows that one entry changes. The result depends only on the entry and on the applied
+// state, so all replicas agree, also on rejecting it.
+class EntryApplier final : private RequestStore {
+ public:
+  // state is the store's, and is updated in place.
+  EntryApplier(const Tables& tables, ShardId shard, proto::ShardState& state, RowBatch& batch);
+
+  // Call once. An error is a storage failure; a rejection is in AppliedEntry::versions.
+  [[nodiscard]] Result<AppliedEntry> apply_entry(const CommittedEntry& entry, DecodedEntry decoded);
+  // Null if the batch has a row for each text.
+  std::shared_ptr<const TextBlock> get_text_block() const { return text_block_; }
+
+ private:
+  Result<std::optional<proto::RequestRecord>> find_request(std::string_view request_id) override;
+  void put_request(std::string_view request_id, const proto::RequestRecord& record) override;
+  [[nodiscard]] Status remove_expired_request();
+
+  [[nodiscard]] Status apply_write(DecodedEntry& decoded, std::string_view payload);
+  [[nodiscard]] Status apply_mutations(DecodedEntry& decoded, const Filter& access_filter);
+  [[nodiscard]] Result<std::optional<PassageRecord>> find_current_record(const std::string& id,
+                                                                         Version stored_version) const;
+  void remove_record(const PassageRecord& record);
+  void write_changes();
+  void write_texts(std::string_view payload);
+  bool accept_settings_revision(uint64_t revision);
+  void open_space(const proto::OpenSpace& request);
+  void retire_space(SpaceId space);
+  [[nodiscard]] Status update_digests(const proto::DigestUpdate& update);
+
+  const Tables& tables_;
+  ShardId shard_;
+  StoreReader reader_;
+  proto::ShardState& state_;
+  RowBatch& batch_;
+  AppliedEntry applied_;
+  proto::TextBlockRow block_row_;
+  std::shared_ptr<TextBlock> text_block_;
+  // For each ID that this entry has changed, the index of its last change in applied_.changes.
+  absl::flat_hash_map<std::string, size_t> last_changes_;
+};
+
+}  // namespace driftless

@@ -1,0 +1,156 @@
+#include "storage/shard/store_view.h"
+
+#include "common/concurrency/mutex.h"
+#include "common/hash.h"
+#include "storage/shard/store_rows.h"
+#include "storage/tables/row_cursor.h"
+
+namespace driftless {
+namespace {
+
+// The rows of one group of records, which have matched its summary.
+struct RecordGroup {
+  Version first_version = 0;
+  std::vector<std::pair<Version, std::string>> rows;
+};
+using RecordGroupPointer = std::shared_ptr<const RecordGroup>;
+
+class StoreView final : public ShardView {
+ public:
+  explicit StoreView(std::unique_ptr<const PinnedShard> pinned) : pinned_(std::move(pinned)) {}
+
+  const proto::ShardState& get_state() const override { return pinned_->state; }
+
+  Result<std::optional<PassageRecord>> find_record(std::string_view id) const override {
+    return reader_.find_record(id);
+  }
+
+  Result<std::optional<PassageRecord>> find_record(Version version) const override {
+    return reader_.find_record(version);
+  }
+
+  Result<std::optional<StoredVector>> find_vector(SpaceId space, Version version) const override {
+    std::optional<StoredVector> found;
+    return visit_stored_vectors(space, {version, version + 1},
+                                [&](const StoredVector& vector) { found = vector; })
+        .map([&] { return found; });
+  }
+
+  Status visit_records(VersionRange range, Callback<bool(PassageRecord&)> visitor) const override {
+    const Version end = std::min(range.end, get_state().last_version() + 1);
+    for (Version begin = range.begin; begin < end; begin += kGroupVersionCount - begin % kGroupVersionCount) {
+      const Result<RecordGroupPointer> group = read_record_group(begin - begin % kGroupVersionCount);
+      DRIFTLESS_RETURN_IF_ERROR(group);
+      for (const auto& [version, value] : (*group)->rows) {
+        if (version < begin || version >= end) {
+          continue;
+        }
+        Result<PassageRecord> record = reader_.decode_record(version, value);
+        DRIFTLESS_RETURN_IF_ERROR(record);
+        if (!visitor(*record)) {
+          return {};
+        }
+      }
+    }
+    return {};
+  }
+
+  Status visit_vectors(SpaceId space, VersionRange range,
+                       Callback<bool(PassageRecord&, const StoredVector*)> visitor) const override {
+    std::vector<StoredVector> vectors;  // Of loaded_range. The version of a missing one is zero.
+    VersionRange loaded_range{0, 0};
+    Status status;
+    DRIFTLESS_RETURN_IF_ERROR(visit_records(range, [&](PassageRecord& record) {
+      if (record.version >= loaded_range.end) {
+        loaded_range = {record.version, std::min(range.end, record.version + kGroupVersionCount)};
+        vectors.assign(loaded_range.end - loaded_range.begin, {});
+        status = visit_stored_vectors(space, loaded_range, [&](const StoredVector& vector) {
+          vectors[vector.version - loaded_range.begin] = vector;
+        });
+      }
+      const StoredVector& vector = vectors[record.version - loaded_range.begin];
+      return status && visitor(record, vector.version == 0 ? nullptr : &vector);
+    }));
+    return status;
+  }
+
+  Status visit_stored_vectors(SpaceId space, VersionRange range,
+                              Callback<void(const StoredVector&) const> visitor) const override {
+    const auto file = pinned_->vector_files.find(space);
+    return file == pinned_->vector_files.end()
+               ? Status()
+               : tables_.check_status(file->second->visit_vectors(range, visitor));
+  }
+
+  Result<std::string> read_text(const PassageRecord& record) const override {
+    thread_local proto::StoredPassage passage;
+    return read_passage(record, passage).map([] { return std::move(*passage.mutable_text()); });
+  }
+
+  Status visit_texts(VersionRange range,
+                     Callback<bool(PassageRecord&, std::string_view)> visitor) const override {
+    proto::StoredPassage passage;
+    Status status;
+    DRIFTLESS_RETURN_IF_ERROR(visit_records(range, [&](PassageRecord& record) {
+      status = read_passage(record, passage);
+      return status && visitor(record, passage.text());
+    }));
+    return status;
+  }
+
+ private:
+  // Keeps the last group, because callers read one group in several short ranges.
+  Result<RecordGroupPointer> read_record_group(Version first_version) const {
+    if (const MutexLock lock(mutex_); last_group_ && last_group_->first_version == first_version) {
+      return last_group_;
+    }
+    auto group = std::make_shared<RecordGroup>(RecordGroup{.first_version = first_version});
+    DRIFTLESS_RETURN_IF_ERROR(
+        visit_rows({tables_, Table::kRecords, make_version_group_prefix(shard_, first_version), snapshot_},
+                   [&](std::string_view key, std::string_view value) {
+                     group->rows.emplace_back(decode_trailing_number(key), value);
+                     return Status();
+                   }));
+    const MutexLock lock(mutex_);
+    return last_group_ = std::move(group);
+  }
+
+  Status read_passage(const PassageRecord& record, proto::StoredPassage& passage) const {
+    rocksdb::PinnableSlice value;
+    std::string_view row;
+    if (record.version / kPackVersionCount < pinned_->packs->size()) {
+      thread_local std::string packed_row;
+      DRIFTLESS_RETURN_IF_ERROR(
+          (*pinned_->packs)[record.version / kPackVersionCount]->read_row(record.version, packed_row));
+      row = packed_row;
+    } else if (const std::string* block_row = find_text_row(*pinned_->blocks, record.version)) {
+      row = *block_row;
+    } else {
+      DRIFTLESS_RETURN_IF_ERROR(
+          tables_.read_row(Table::kTexts, make_version_key(shard_, record.version), value, snapshot_));
+      row = value.ToStringView();
+    }
+    if (!passage.ParseFromArray(row.data(), static_cast<int>(row.size())) ||
+        hash_bytes(passage.text()) != record.text_hash) {
+      return tables_.report_corruption(
+          fmt::format("the text of live version {} is missing or differs from its hash", record.version));
+    }
+    return {};
+  }
+
+  std::unique_ptr<const PinnedShard> pinned_;
+  const Tables& tables_ = pinned_->tables;
+  const ShardId shard_ = pinned_->shard;
+  const rocksdb::Snapshot* snapshot_ = pinned_->snapshot.get();
+  StoreReader reader_{tables_, shard_, snapshot_};
+  mutable Mutex mutex_;
+  mutable RecordGroupPointer last_group_ GUARDED_BY(mutex_);
+};
+
+}  // namespace
+
+std::shared_ptr<const ShardView> create_store_view(std::unique_ptr<const PinnedShard> pinned) {
+  return std::make_shared<StoreView>(std::move(pinned));
+}
+
+}  // namespace driftless

@@ -1,0 +1,306 @@
+#include "storage/shard/table_shard_store.h"
+
+#include "common/concurrency/mutex.h"
+#include "common/concurrency/parallel.h"
+#include "common/gradual_release.h"
+#include "storage/shard/entry_applier.h"
+#include "storage/shard/migration.h"
+#include "storage/shard/snapshot.h"
+#include "storage/tables/row_cursor.h"
+
+namespace driftless {
+namespace {
+
+// Decoding this much outweighs waking a thread.
+constexpr size_t kMinParallelPayloadBytes = size_t{64} << 10;
+// Each batch syncs the vector files.
+constexpr size_t kPurgeBatchVersionCount = 65536;
+
+// Adds the changes of previous_entry to changed_versions, whose keys point into it, and applies them all to
+// next.
+void update_stored_versions(const AppliedEntry& previous_entry,
+                            absl::flat_hash_map<std::string_view, Version>& changed_versions,
+                            DecodedEntry& next) {
+  for (const auto& [previous, current, text] : previous_entry.changes) {
+    changed_versions[current ? current->id : previous->id] = current ? current->version : 0;
+  }
+  for (int index = 0; index < next.record.write().mutations_size(); ++index) {
+    if (const auto changed = changed_versions.find(next.record.write().mutations(index).id());
+        changed != changed_versions.end()) {
+      next.stored_versions[index] = changed->second;
+    }
+  }
+}
+
+class TableShardStore final : public ShardStore {
+ public:
+  TableShardStore(const Tables& tables, ShardId shard, proto::ShardState state)
+      : tables_(tables), shard_(shard), state_(std::move(state)) {}
+
+  Status open_files() {
+    DRIFTLESS_RETURN_IF_ERROR(texts_.open_texts());
+    DRIFTLESS_RETURN_IF_ERROR(update_vector_files(get_state()));
+    return move_vectors_to_files(tables_, shard_, get_vector_files());
+  }
+
+  ShardId get_shard() const override { return shard_; }
+
+  proto::ShardState get_state() const override {
+    const MutexLock lock(state_mutex_);
+    return state_;
+  }
+
+  std::shared_ptr<const ShardView> create_view() const override { return create_store_view(pin_shard()); }
+
+  std::unique_ptr<SnapshotReader> create_snapshot_reader() const override {
+    return driftless::create_snapshot_reader(pin_shard());
+  }
+
+  Result<std::optional<proto::StoredPassage>> fetch_passage(Version version) const override {
+    std::string row;
+    DRIFTLESS_RETURN_IF_ERROR(texts_.read_row(version, row));
+    if (row.empty()) {
+      return std::nullopt;
+    }
+    return tables_.parse_row<proto::StoredPassage>(row);
+  }
+
+  Status fetch_serialized_passage(Version version, std::string& row) const override {
+    return texts_.read_row(version, row);
+  }
+
+  bool try_fetch_serialized_passage(Version version, std::string& row) const override {
+    return texts_.try_read_row(version, row);
+  }
+
+  void prefetch_passage(Version version) const override { texts_.prefetch_row(version); }
+
+  Result<std::optional<proto::StoredPassage>> find_passage(std::string_view id) const override {
+    const PinnedSnapshot snapshot(tables_, get_stripe(Table::kIds, Key(shard_).view()));
+    const Result<std::optional<Version>> version =
+        StoreReader(tables_, shard_, snapshot.get()).find_version(id);
+    DRIFTLESS_RETURN_IF_ERROR(version);
+    if (!*version) {
+      return std::nullopt;
+    }
+    Result<std::optional<proto::StoredPassage>> passage = fetch_passage(**version);
+    if (passage && !*passage) {
+      return make_error(ErrorCode::kUnavailable, "version {} was purged during the read", **version);
+    }
+    return passage;
+  }
+
+  Status write_vectors(SpaceId space, std::span<const StoredVector> vectors) override {
+    const std::shared_ptr<VectorFile> file = get_vector_files()[space];
+    return file ? tables_.check_status(file->write_vectors(vectors)) : Status();
+  }
+
+  Result<std::vector<AppliedEntry>> apply(std::span<const CommittedEntry> entries) override {
+    std::vector<AppliedEntry> applied_entries;
+    applied_entries.reserve(entries.size());
+    std::vector<Result<DecodedEntry>> decoded_entries = decode_entries(entries);
+    // The versions that the earlier entries have changed since the lookups.
+    absl::flat_hash_map<std::string_view, Version> changed_versions;
+    for (size_t index = 0; index < entries.size(); ++index) {
+      DRIFTLESS_RETURN_IF_ERROR(decoded_entries[index]);
+      DecodedEntry& decoded = *decoded_entries[index];
+      if (index > 0) {
+        update_stored_versions(applied_entries.back(), changed_versions, decoded);
+      }
+      proto::ShardState state = get_state();
+      RowBatch batch(tables_, entries[index].payload.size() * 3);
+      EntryApplier applier(tables_, shard_, state, batch);
+      Result<AppliedEntry> applied = applier.apply_entry(entries[index], std::move(decoded));
+      DRIFTLESS_RETURN_IF_ERROR(applied);
+      const WriterLock write_lock(write_mutex_);
+      if (applier.get_text_block()) {
+        texts_.add_block(applier.get_text_block());
+      }
+      DRIFTLESS_RETURN_IF_ERROR(batch.write());
+      if (applied->retired_space) {
+        GradualRelease::get_instance().expect_large_release();
+      }
+      if (applied->opened_space || applied->retired_space) {
+        DRIFTLESS_RETURN_IF_ERROR(update_vector_files(state));
+      }
+      const MutexLock state_lock(state_mutex_);
+      state_ = std::move(state);
+      applied_entries.push_back(std::move(*applied));
+    }
+    return applied_entries;
+  }
+
+  Status purge_superseded_versions() override {
+    const MutexLock lock(maintenance_mutex_);
+    const proto::ShardState state = get_state();
+    const LogPosition end_position =
+        std::exchange(next_purge_end_position_, LogPosition{state.applied_position()} + 1);
+    if (end_position <= purge_begin_position_) {
+      return {};
+    }
+    Result<std::vector<LogPosition>> positions = list_unpurged_positions(end_position);
+    DRIFTLESS_RETURN_IF_ERROR(positions);
+    // Rows take more disk space than their block.
+    if (positions->empty() && !is_erasure_waiting_ && tables_.find_scarce_free_bytes()) {
+      return {};
+    }
+    DRIFTLESS_RETURN_IF_ERROR(texts_.spill_blocks(end_position));
+    while (!positions->empty()) {
+      DRIFTLESS_RETURN_IF_ERROR(purge_batch(*positions));
+    }
+    purge_begin_position_ = end_position;
+    return {};
+  }
+
+  bool has_pack_to_write() const override { return texts_.has_pack_to_write(get_last_version()); }
+
+  Status write_next_pack() override {
+    const MutexLock lock(maintenance_mutex_);
+    return texts_.write_next_pack(get_last_version());
+  }
+
+  Result<bool> schedule_pack_erasure(LogPosition position) override {
+    const auto log_start =
+        tables_.read_message<proto::LogStart>(Table::kState, Key(shard_, StateRow::kLogStart));
+    DRIFTLESS_RETURN_IF_ERROR(log_start);
+    const Result<std::vector<LogPosition>> unpurged_positions = list_unpurged_positions(position + 1);
+    DRIFTLESS_RETURN_IF_ERROR(unpurged_positions);
+    const std::shared_ptr<const BlockList> blocks = texts_.get_blocks();
+    is_erasure_waiting_ = LogPosition{log_start->value_or(proto::LogStart()).position()} < position ||
+                          !unpurged_positions->empty() ||
+                          (!blocks->empty() && blocks->front()->get_position() <= position);
+    if (is_erasure_waiting_) {
+      return false;
+    }
+    const MutexLock lock(maintenance_mutex_);
+    return texts_.schedule_erasure().map([] { return true; });
+  }
+
+  bool has_pack_to_rewrite() const override { return texts_.has_pack_to_rewrite(); }
+
+  Result<TextCheck> check_texts(Version begin, size_t text_count) const override {
+    return begin > get_last_version() ? TextCheck() : texts_.check_texts(begin, text_count);
+  }
+
+  Status replace_texts(const TextReplacements& replacements) override {
+    const MutexLock lock(maintenance_mutex_);
+    return texts_.rewrite_pack(replacements.begin()->first / kPackVersionCount, replacements);
+  }
+
+ private:
+  Version get_last_version() const {
+    const MutexLock lock(state_mutex_);
+    return state_.last_version();
+  }
+
+  VectorFiles get_vector_files() const {
+    const MutexLock lock(state_mutex_);
+    return vector_files_;
+  }
+
+  Status update_vector_files(const proto::ShardState& state) {
+    return open_vector_files(tables_, shard_, state, get_vector_files()).map([this](VectorFiles files) {
+      const MutexLock lock(state_mutex_);
+      vector_files_.swap(files);
+    });
+  }
+
+  std::unique_ptr<const PinnedShard> pin_shard() const {
+    const ReaderLock lock(write_mutex_);
+    return std::make_unique<PinnedShard>(tables_, shard_, get_state(), texts_, get_vector_files());
+  }
+
+  // The stored versions are those before the first entry.
+  std::vector<Result<DecodedEntry>> decode_entries(std::span<const CommittedEntry> entries) const {
+    const auto look_up_ids = [this](DecodedEntry decoded) {
+      std::vector<std::string_view> ids;
+      for (const proto::Mutation& mutation : decoded.record.write().mutations()) {
+        ids.emplace_back(mutation.id());
+      }
+      return StoreReader(tables_, shard_).find_versions(ids).map([&](std::vector<Version> versions) {
+        decoded.stored_versions = std::move(versions);
+        return std::move(decoded);
+      });
+    };
+    std::vector<Result<DecodedEntry>> decoded(entries.size());
+    const bool is_bulk = !entries.empty() && entries.front().payload.size() >= kMinParallelPayloadBytes;
+    run_in_parallel(entries.size(), is_bulk ? 1 : entries.size() + 1, [&](size_t first, size_t count) {
+      for (size_t index = first; index < first + count; ++index) {
+        decoded[index] = decode_entry(tables_, entries[index].payload).and_then(look_up_ids);
+      }
+    });
+    return decoded;
+  }
+
+  // Returns the log positions below end_position whose superseded versions await the purge.
+  Result<std::vector<LogPosition>> list_unpurged_positions(LogPosition end_position) const {
+    std::vector<LogPosition> positions;
+    DRIFTLESS_RETURN_IF_ERROR(visit_rows({tables_, Table::kState, Key(shard_, StateRow::kSuperseded)},
+                                         [&](std::string_view key, std::string_view /*value*/) {
+                                           if (const LogPosition position{decode_trailing_number(key)};
+                                               position < end_position) {
+                                             positions.push_back(position);
+                                           }
+                                           return Status();
+                                         }));
+    return positions;
+  }
+
+  // Purges the versions that some of the log positions superseded, and removes those positions from the list.
+  Status purge_batch(std::vector<LogPosition>& positions) {
+    RowBatch batch(tables_);
+    std::vector<Version> versions;
+    for (; !positions.empty() && versions.size() < kPurgeBatchVersionCount; positions.pop_back()) {
+      const Key key = Key(shard_, StateRow::kSuperseded).append(positions.back());
+      const auto superseded = tables_.read_message<proto::SupersededVersions>(Table::kState, key);
+      DRIFTLESS_RETURN_IF_ERROR(superseded);
+      if (*superseded) {
+        versions.insert(versions.end(), (*superseded)->versions().begin(), (*superseded)->versions().end());
+      }
+      batch.remove(Table::kState, key);
+    }
+    DRIFTLESS_RETURN_IF_ERROR(erase_vectors(tables_, get_vector_files(), versions));
+    DRIFTLESS_RETURN_IF_ERROR(texts_.purge_texts(versions, batch));
+    return batch.write();
+  }
+
+  const Tables& tables_;
+  const ShardId shard_;
+  // Exclusive while the tables are ahead of state_.
+  mutable SharedMutex write_mutex_;
+  mutable Mutex state_mutex_;
+  proto::ShardState state_ GUARDED_BY(state_mutex_);
+  VectorFiles vector_files_ GUARDED_BY(state_mutex_);
+
+  Mutex maintenance_mutex_;
+  std::atomic<bool> is_erasure_waiting_ = false;
+  TextStore texts_{tables_, shard_};
+  LogPosition purge_begin_position_ GUARDED_BY(maintenance_mutex_) = LogPosition{};
+  LogPosition next_purge_end_position_ GUARDED_BY(maintenance_mutex_) = LogPosition{};
+};
+
+}  // namespace
+
+Result<std::shared_ptr<ShardStore>> open_table_shard_store(const Tables& tables, ShardId shard) {
+  Result<proto::ShardState> state = StoreReader(tables, shard).read_state();
+  DRIFTLESS_RETURN_IF_ERROR(state);
+  // A release without summaries may have installed an incomplete snapshot.
+  const Result<RowSummary> ids = read_summary(tables, Table::kIds, Key(shard));
+  DRIFTLESS_RETURN_IF_ERROR(ids);
+  RowSummary records;
+  for (Version version = 0; version <= state->last_version(); version += kGroupVersionCount) {
+    const auto group = read_summary(tables, Table::kRecords, make_version_group_prefix(shard, version));
+    DRIFTLESS_RETURN_IF_ERROR(group);
+    records += *group;
+  }
+  if (ids->row_count != state->passage_count() || records.row_count != state->passage_count()) {
+    return tables.report_corruption(
+        fmt::format("shard {} has passage_count={}, but id_count={} and record_count={}",
+                    to_underlying(shard), state->passage_count(), ids->row_count, records.row_count));
+  }
+  auto store = std::make_shared<TableShardStore>(tables, shard, std::move(*state));
+  DRIFTLESS_RETURN_IF_ERROR(store->open_files());
+  return store;
+}
+
+}  // namespace driftless

@@ -1,0 +1,105 @@
+#include "storage/tables/database_directory.h"
+
+#include <fmt/format.h>
+
+#include "storage/tables/rocksdb_options.h"
+#include "storage/tables/synced_prefix.h"
+#include "storage/tables/table_id.h"
+
+namespace driftless {
+namespace {
+
+namespace fs = std::filesystem;
+
+// An unreadable directory counts as having data.
+bool has_data_files(const fs::path& directory) {
+  std::error_code error;
+  for (fs::recursive_directory_iterator entry(directory, error); entry != end(entry);
+       entry.increment(error)) {
+    const fs::path extension = entry->path().extension();
+    if (extension == ".sst" || extension == ".pack" ||
+        (extension == ".log" && entry->file_size(error) != 0)) {
+      return true;
+    }
+  }
+  return static_cast<bool>(error);
+}
+
+rocksdb::Status count_families(const fs::path& directory, const rocksdb::DBOptions& options,
+                               size_t& family_count) {
+  std::vector<std::string> names;
+  if (rocksdb::Status status = rocksdb::DB::ListColumnFamilies(options, directory, &names); !status.ok()) {
+    return status;
+  }
+  family_count = names.size();
+  // Format version 1 lacks Table::kSummaries.
+  if (names.size() < kTableCount - 1) {
+    return rocksdb::Status::Corruption(fmt::format("the manifest of {} has {} column families, expected {}",
+                                                   directory.string(), names.size(), kTableCount));
+  }
+  return rocksdb::Status::OK();
+}
+
+template <typename OpenFunction>
+rocksdb::Status open_families(OpenedDatabase& opened, OpenFunction open) {
+  std::vector<rocksdb::ColumnFamilyHandle*> families;
+  rocksdb::DB* database = nullptr;
+  rocksdb::Status status = open(make_family_descriptors(), &families, &database);
+  opened.database.reset(database);
+  opened.families = decltype(opened.families)(families.begin(), families.end());
+  return status;
+}
+
+}  // namespace
+
+rocksdb::Status open_database_directory(const fs::path& directory, rocksdb::DBOptions options,
+                                        OpenedDatabase& opened) {
+  std::error_code error;
+  if (fs::create_directories(directory, error); error) {
+    return rocksdb::Status::IOError("cannot create " + directory.string(), error.message());
+  }
+  options.create_if_missing = !has_data_files(directory);
+  options.create_missing_column_families = true;
+  rocksdb::Status status = verify_synced_prefixes(directory);
+  if (size_t family_count = 0; status.ok() && !options.create_if_missing) {
+    status = count_families(directory, options, family_count);
+  }
+  if (!status.ok()) {
+    return status;
+  }
+  return open_families(
+      opened, [&](auto... arguments) { return rocksdb::DB::Open(options, directory, arguments...); });
+}
+
+std::set<fs::path> list_live_tables(rocksdb::DB& database) {
+  std::vector<rocksdb::LiveFileMetaData> tables;
+  database.GetLiveFilesMetaData(&tables);
+  std::set<fs::path> names;
+  for (const rocksdb::LiveFileMetaData& table : tables) {
+    names.insert(fs::path(table.name).filename());
+  }
+  return names;
+}
+
+void remove_orphan_tables(const fs::path& directory) {
+  OpenedDatabase opened;
+  const rocksdb::DBOptions options = make_read_only_options();
+  const auto open_read_only = [&](auto descriptors, auto... outputs) {
+    size_t family_count = 0;
+    const rocksdb::Status status = count_families(directory, options, family_count);
+    descriptors.resize(std::min(family_count, kTableCount));
+    return status.ok() ? rocksdb::DB::OpenForReadOnly(options, directory, descriptors, outputs...) : status;
+  };
+  if (!verify_synced_prefixes(directory).ok() || !open_families(opened, open_read_only).ok()) {
+    return;
+  }
+  const std::set<fs::path> live_names = list_live_tables(*opened.database);
+  std::error_code ignored;
+  for (fs::directory_iterator entry(directory, ignored); entry != end(entry); entry.increment(ignored)) {
+    if (entry->path().extension() == ".sst" && !live_names.contains(entry->path().filename())) {
+      fs::remove(entry->path(), ignored);
+    }
+  }
+}
+
+}  // namespace driftless

@@ -1,0 +1,189 @@
+#include "storage/tables/synced_prefix.h"
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+#include <array>
+#include <boost/endian/buffers.hpp>
+#include <cstring>
+#include <fstream>
+#include <optional>
+
+#include "common/concurrency/mutex.h"
+#include "common/files/file.h"
+
+namespace driftless {
+namespace {
+
+namespace fs = std::filesystem;
+using rocksdb::IODebugContext;
+using rocksdb::IOOptions;
+using rocksdb::IOStatus;
+
+constexpr std::string_view kMarkerDirectory = "synced";
+constexpr std::string_view kMarkerExtension = ".prefix";
+
+struct Marker {
+  boost::endian::big_uint64_buf_t size_bytes;
+  boost::endian::big_uint64_buf_t prefix_hash;
+  boost::endian::big_uint64_buf_t checksum;
+
+  uint64_t compute_checksum() const { return XXH3_64bits(this, offsetof(Marker, checksum)); }
+};
+
+bool needs_marker(const fs::path& path) {
+  return path.extension() == ".log" || path.filename().string().starts_with("MANIFEST-");
+}
+
+fs::path get_marker_path(const fs::path& path) {
+  return (path.parent_path() / kMarkerDirectory / path.filename()).concat(kMarkerExtension);
+}
+
+class PrefixHasher {
+ public:
+  PrefixHasher() { XXH3_64bits_reset(&state_); }
+
+  void append(std::string_view bytes) {
+    XXH3_64bits_update(&state_, bytes.data(), bytes.size());
+    size_bytes_ += bytes.size();
+  }
+
+  Marker make_marker() const {
+    Marker marker{};
+    marker.size_bytes = size_bytes_;
+    marker.prefix_hash = XXH3_64bits_digest(&state_);
+    marker.checksum = marker.compute_checksum();
+    return marker;
+  }
+
+ private:
+  XXH3_state_t state_{};
+  uint64_t size_bytes_ = 0;
+};
+
+// One thread at a time appends, while others may sync.
+class MarkedFile final : public rocksdb::FSWritableFileOwnerWrapper {
+ public:
+  MarkedFile(std::unique_ptr<FSWritableFile> file, std::unique_ptr<rocksdb::FSRandomRWFile> marker_file)
+      : FSWritableFileOwnerWrapper(std::move(file)), marker_file_(std::move(marker_file)) {}
+
+  using FSWritableFileOwnerWrapper::Append;
+  IOStatus Append(const rocksdb::Slice& data, const IOOptions& options, IODebugContext* context) override {
+    IOStatus status = target()->Append(data, options, context);
+    if (status.ok()) {
+      const MutexLock lock(mutex_);
+      hasher_.append(data.ToStringView());
+    }
+    return status;
+  }
+
+  IOStatus Sync(const IOOptions& options, IODebugContext* context) override {
+    MutexLock lock(mutex_);
+    const Marker marker = hasher_.make_marker();
+    lock.unlock();
+    if (IOStatus status = target()->Sync(options, context); !status.ok()) {
+      return status;
+    }
+    return marker_file_->Write(0, {reinterpret_cast<const char*>(&marker), sizeof(marker)}, options, context);
+  }
+
+ private:
+  PrefixHasher hasher_ GUARDED_BY(mutex_);
+  Mutex mutex_;
+  const std::unique_ptr<rocksdb::FSRandomRWFile> marker_file_;
+};
+
+class MarkingFileSystem final : public rocksdb::FileSystemWrapper {
+ public:
+  MarkingFileSystem() : FileSystemWrapper(rocksdb::FileSystem::Default()) {}
+
+  const char* Name() const override { return "MarkingFileSystem"; }
+
+  IOStatus NewWritableFile(const std::string& path, const rocksdb::FileOptions& options,
+                           std::unique_ptr<rocksdb::FSWritableFile>* file, IODebugContext* context) override {
+    IOStatus status = remove_marker(path);
+    status = status.ok() ? target()->NewWritableFile(path, options, file, context) : status;
+    if (!status.ok() || !needs_marker(path)) {
+      return status;
+    }
+    const fs::path marker_path = get_marker_path(path);
+    std::unique_ptr<rocksdb::FSRandomRWFile> marker_file;
+    status = target()->CreateDirIfMissing(marker_path.parent_path(), {}, context);
+    // No power loss may leave the marker without its file.
+    status = status.ok() ? sync_parent_directory(path) : status;
+    status = status.ok() ? rocksdb::WriteStringToFile(target(), "", marker_path) : status;
+    status = status.ok() ? target()->NewRandomRWFile(marker_path, {}, &marker_file, context) : status;
+    if (status.ok()) {
+      *file = std::make_unique<MarkedFile>(std::move(*file), std::move(marker_file));
+    }
+    return status;
+  }
+
+  IOStatus DeleteFile(const std::string& path, const IOOptions& options, IODebugContext* context) override {
+    const IOStatus status = remove_marker(path);
+    return status.ok() ? target()->DeleteFile(path, options, context) : status;
+  }
+
+ private:
+  static IOStatus sync_parent_directory(const fs::path& path) {
+    const Status status = sync_directory(path.parent_path());
+    return status ? IOStatus::OK() : IOStatus::IOError(status.error().message);
+  }
+
+  IOStatus remove_marker(const fs::path& path) {
+    const fs::path marker_path = get_marker_path(path);
+    if (!needs_marker(path) || target()->FileExists(marker_path, {}, nullptr).IsNotFound()) {
+      return IOStatus::OK();
+    }
+    const IOStatus status = target()->DeleteFile(marker_path, {}, nullptr);
+    return status.ok() ? sync_parent_directory(marker_path) : status;
+  }
+};
+
+std::optional<Marker> read_marker(const fs::path& path) {
+  const std::string bytes = read_file(path).value_or("");
+  Marker marker{};
+  std::memcpy(&marker, bytes.data(), std::min(bytes.size(), sizeof(marker)));
+  return marker.checksum.value() == marker.compute_checksum() ? std::optional(marker) : std::nullopt;
+}
+
+Marker compute_marker(const fs::path& path, uint64_t max_bytes) {
+  std::ifstream file(path, std::ios::binary);
+  std::string buffer(size_t{1} << 18, '\0');
+  PrefixHasher hasher;
+  while (file && max_bytes > 0) {
+    file.read(buffer.data(), static_cast<std::streamsize>(std::min(buffer.size(), max_bytes)));
+    hasher.append(std::string_view(buffer).substr(0, file.gcount()));
+    max_bytes -= file.gcount();
+  }
+  return hasher.make_marker();
+}
+
+}  // namespace
+
+std::shared_ptr<rocksdb::FileSystem> create_marking_file_system() {
+  return std::make_shared<MarkingFileSystem>();
+}
+
+rocksdb::Status verify_synced_prefixes(const fs::path& directory) {
+  std::error_code ignored;
+  for (fs::directory_iterator entry(directory / kMarkerDirectory, ignored); entry != end(entry);
+       entry.increment(ignored)) {
+    const std::optional<Marker> expected = read_marker(entry->path());
+    if (!expected) {
+      continue;
+    }
+    const fs::path path = directory / entry->path().stem();
+    const Marker actual = compute_marker(path, expected->size_bytes.value());
+    if (actual.checksum.value() != expected->checksum.value()) {
+      return rocksdb::Status::Corruption(
+          fmt::format("{} is missing or damaged: {} expects size_bytes={} hash={:016x}, actual size_bytes={} "
+                      "hash={:016x}",
+                      path.string(), entry->path().string(), expected->size_bytes.value(),
+                      expected->prefix_hash.value(), actual.size_bytes.value(), actual.prefix_hash.value()));
+    }
+  }
+  return rocksdb::Status::OK();
+}
+
+}  // namespace driftless

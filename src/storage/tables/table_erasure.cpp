@@ -1,0 +1,110 @@
+#include "storage/tables/table_erasure.h"
+
+#include <absl/functional/function_ref.h>
+
+#include <set>
+#include <thread>
+
+#include "storage/tables/row_batch.h"
+
+namespace driftless {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr auto kPollInterval = std::chrono::milliseconds(20);
+
+Status make_cancellation_error() {
+  return make_error(ErrorCode::kUnavailable, "the compaction was cancelled");
+}
+
+Status wait_until(const Tables& tables, const std::atomic<bool>& is_cancelled,
+                  absl::FunctionRef<bool()> condition) {
+  while (!condition()) {
+    DRIFTLESS_RETURN_IF_ERROR(is_cancelled ? make_cancellation_error() : tables.check_status({}));
+    std::this_thread::sleep_for(kPollInterval);
+  }
+  return {};
+}
+
+// Moves all rows from the write-ahead log into tables. This also replaces the manifest.
+Status flush_tables(const Tables& tables) {
+  RowBatch batch(tables);
+  // RocksDB replaces neither an empty memtable nor an empty log.
+  batch.remove(Table::kNode, Key());
+  DRIFTLESS_RETURN_IF_ERROR(batch.write(WriteKind::kLogAppend));
+  return tables.flush_memtables();
+}
+
+// A tombstone outlives the rows that it covers, so a table without any holds no deleted row.
+Status compact_tombstones(const Tables& tables, Table table, std::atomic<bool>& is_cancelled) {
+  rocksdb::TablePropertiesCollection files;
+  DRIFTLESS_RETURN_IF_ERROR(
+      tables.check_status(tables.get_database().GetPropertiesOfAllTables(tables.get_family(table), &files)));
+  if (std::ranges::all_of(files, [](const auto& file) {
+        return file.second->num_deletions + file.second->num_range_deletions == 0;
+      })) {
+    return {};
+  }
+  rocksdb::CompactRangeOptions options;
+  options.exclusive_manual_compaction = false;
+  options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForceOptimized;
+  options.canceled = &is_cancelled;
+  const rocksdb::Status status =
+      tables.get_database().CompactRange(options, tables.get_family(table), nullptr, nullptr);
+  return is_cancelled ? make_cancellation_error() : tables.check_status(status);
+}
+
+// Returns the files that hold rows or keys.
+Result<std::vector<fs::path>> list_row_files(const Tables& tables) {
+  const fs::path directory = tables.get_database().GetName();
+  std::vector<std::string> names;
+  DRIFTLESS_RETURN_IF_ERROR(tables.check_status(rocksdb::Env::Default()->GetChildren(directory, &names)));
+  std::vector<fs::path> paths;
+  for (const std::string& name : names) {
+    if (name.ends_with(".sst") || name.ends_with(".log") || name.starts_with("MANIFEST-")) {
+      paths.push_back(directory / name);
+    }
+  }
+  return paths;
+}
+
+}  // namespace
+
+Status erase_deleted_rows(const Tables& tables, std::atomic<bool>& is_cancelled) {
+  rocksdb::DB& database = tables.get_database();
+  // A compaction keeps what an older snapshot can see.
+  DRIFTLESS_RETURN_IF_ERROR(
+      wait_until(tables, is_cancelled, [&, sequence = database.GetLatestSequenceNumber()] {
+        uint64_t oldest_sequence = 0;  // Zero without snapshots.
+        DRIFTLESS_CHECK(
+            database.GetIntProperty(rocksdb::DB::Properties::kOldestSnapshotSequence, &oldest_sequence));
+        return oldest_sequence == 0 || oldest_sequence >= sequence;
+      }));
+  DRIFTLESS_RETURN_IF_ERROR(flush_tables(tables));
+  for (uint32_t index = 0; index < kTableCount; ++index) {
+    DRIFTLESS_RETURN_IF_ERROR(compact_tombstones(tables, Table{index}, is_cancelled));
+  }
+
+  // The manifest still has the first and last keys of the last compaction's input.
+  const Result<std::vector<fs::path>> old_paths = list_row_files(tables);
+  DRIFTLESS_RETURN_IF_ERROR(old_paths);
+  DRIFTLESS_RETURN_IF_ERROR(flush_tables(tables));
+  DRIFTLESS_RETURN_IF_ERROR(wait_until(tables, is_cancelled, [&] {
+    // This pair scans the directory for obsolete files. RocksDB otherwise finds some only every six hours.
+    DRIFTLESS_CHECK(database.DisableFileDeletions().ok() && database.EnableFileDeletions().ok());
+    const std::set<fs::path> live_names = list_live_tables(database);
+    return std::ranges::all_of(*old_paths, [&](const fs::path& path) {
+      return live_names.contains(path.filename()) || rocksdb::Env::Default()->FileExists(path).IsNotFound();
+    });
+  }));
+  return tables.sync_directory(database.GetName());
+}
+
+Status reclaim_transient_space(const Tables& tables, std::atomic<bool>& is_cancelled) {
+  DRIFTLESS_RETURN_IF_ERROR(compact_tombstones(tables, Table::kLog, is_cancelled));
+  DRIFTLESS_RETURN_IF_ERROR(compact_tombstones(tables, Table::kState, is_cancelled));
+  return compact_tombstones(tables, Table::kTexts, is_cancelled);
+}
+
+}  // namespace driftless

@@ -1,0 +1,157 @@
+#include "storage/tables/tables.h"
+
+#include <rocksdb/convenience.h>
+
+#include <algorithm>
+#include <boost/endian/conversion.hpp>
+
+#include "storage/tables/fail_stop_file_system.h"
+#include "storage/tables/rocksdb_options.h"
+
+namespace driftless {
+namespace {
+
+Error convert_error(const rocksdb::Status& status) {
+  const bool is_damaged =
+      status.IsCorruption() || status.IsPathNotFound() || status.IsNotFound() || status.IsNotSupported();
+  return {is_damaged ? ErrorCode::kCorruption : ErrorCode::kIoError, "storage failed: " + status.ToString()};
+}
+
+}  // namespace
+
+Key& Key::append(uint64_t number) {
+  boost::endian::native_to_big_inplace(number);
+  bytes_.append(reinterpret_cast<const char*>(&number), sizeof(number));
+  return *this;
+}
+
+Key& Key::append(std::string_view bytes) {
+  bytes_.append(bytes);
+  return *this;
+}
+
+Key Key::get_prefix_end() const {
+  Key end = *this;
+  end.bytes_.erase(end.bytes_.find_last_not_of('\xff') + 1);
+  DRIFTLESS_CHECK(!end.bytes_.empty());
+  ++end.bytes_.back();
+  return end;
+}
+
+uint64_t decode_trailing_number(std::string_view bytes) {
+  if (bytes.size() < sizeof(uint64_t)) {
+    return 0;
+  }
+  return boost::endian::load_big_u64(reinterpret_cast<const unsigned char*>(bytes.data()) + bytes.size() -
+                                     sizeof(uint64_t));
+}
+
+size_t get_stripe(Table table, std::string_view key) {
+  const uint64_t shard = table == Table::kNode ? 0 : decode_trailing_number(key.substr(0, sizeof(uint64_t)));
+  return (shard * 2 + (table == Table::kLog ? 1 : 0)) % kStripeCount;
+}
+
+Tables::Tables(FailureHandler on_failure)
+    : on_failure_(std::move(on_failure)),
+      file_system_(std::make_shared<FailStopFileSystem>(
+          [this](const rocksdb::Status& status) { on_failure_(convert_error(status)); })),
+      environment_(rocksdb::NewCompositeEnv(file_system_)) {}
+
+Result<std::shared_ptr<Tables>> Tables::open(const std::filesystem::path& directory, DatabaseHooks hooks) {
+  std::shared_ptr<Tables> tables(new Tables(std::move(hooks.on_failure)));
+  rocksdb::DBOptions options = make_database_options(
+      {.sync_log = [self = tables.get()] { std::ignore = self->sync_log(); },
+       .report_error =
+           [self = tables.get()](const rocksdb::Status& status) { std::ignore = self->check_status(status); },
+       .pace_compaction = std::move(hooks.pace_compaction)});
+  options.env = tables->environment_.get();
+  const Status status = tables->check_status(open_database_directory(directory, options, tables->opened_));
+  if (!status) {
+    tables.reset();
+    if (status.error().code == ErrorCode::kIoError) {
+      remove_orphan_tables(directory);
+    }
+    return tl::unexpected(status.error());
+  }
+  return tables;
+}
+
+void Tables::stop_background_work() {
+  rocksdb::CancelAllBackgroundWork(&get_database(), /*wait=*/true);
+}
+
+Status Tables::check_status(const rocksdb::Status& status) const {
+  const rocksdb::IOStatus failure = file_system_->get_failure();
+  if (status.ok() && failure.ok()) {
+    return {};
+  }
+  const Error error = convert_error(failure.ok() ? status : failure);
+  on_failure_(error);
+  return tl::unexpected(error);
+}
+
+tl::unexpected<Error> Tables::report_corruption(std::string_view description) const {
+  return tl::unexpected(check_status(rocksdb::Status::Corruption(description)).error());
+}
+
+Result<bool> Tables::read_row(Table table, const Key& key, rocksdb::PinnableSlice& value,
+                              const rocksdb::Snapshot* snapshot) const {
+  rocksdb::ReadOptions options;
+  options.snapshot = snapshot;
+  const rocksdb::Status status = get_database().Get(options, get_family(table), key, &value);
+  if (status.IsNotFound()) {
+    return false;
+  }
+  return check_status(status).map([] { return true; });
+}
+
+Status Tables::write(rocksdb::WriteBatch& batch, WriteKind kind) const {
+  count_written_bytes(batch.GetDataSize());
+  rocksdb::WriteOptions options;
+  options.memtable_insert_hint_per_batch = true;
+  if (kind == WriteKind::kLogAppend) {
+    return check_status(get_database().Write(options, &batch));
+  }
+  const ReaderLock lock(mode_mutex_);
+  options.disableWAL = is_in_bulk_mode_;
+  return check_status(get_database().Write(options, &batch));
+}
+
+Status Tables::sync() const {
+  return is_in_bulk_mode_ ? flush_memtables() : sync_log();
+}
+
+Status Tables::flush_memtables() const {
+  std::vector<rocksdb::ColumnFamilyHandle*> families(kTableCount);
+  std::ranges::transform(opened_.families, families.begin(), [](const auto& family) { return family.get(); });
+  rocksdb::FlushOptions options;
+  options.allow_write_stall = true;  // Otherwise it may wait for throttled compactions.
+  return check_status(get_database().Flush(options, families));
+}
+
+// No logged write may follow an unlogged one that a crash can still lose. The first flush shortens the
+// second, which blocks the writers.
+Status Tables::end_bulk_mode() {
+  DRIFTLESS_RETURN_IF_ERROR(flush_memtables());
+  const WriterLock lock(mode_mutex_);
+  return flush_memtables().map([this] { is_in_bulk_mode_ = false; });
+}
+
+std::optional<uint64_t> Tables::find_scarce_free_bytes() const {
+  constexpr uint64_t kMaxTransientBytes = uint64_t{512} << 20;
+  std::error_code ignored;  // An error gives the maximum.
+  const uint64_t free_bytes = std::filesystem::space(get_database().GetName(), ignored).available;
+  return free_bytes < kMaxTransientBytes ? std::optional(free_bytes) : std::nullopt;
+}
+
+Status Tables::sync_directory(const std::filesystem::path& directory) const {
+  std::unique_ptr<rocksdb::Directory> handle;
+  DRIFTLESS_RETURN_IF_ERROR(check_status(rocksdb::Env::Default()->NewDirectory(directory, &handle)));
+  return check_status(handle->Fsync());
+}
+
+Status Tables::sync_log() const {
+  return check_status(get_database().SyncWAL());
+}
+
+}  // namespace driftless

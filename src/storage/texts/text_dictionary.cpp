@@ -1,0 +1,166 @@
+#include "storage/texts/text_dictionary.h"
+
+#include <zdict.h>
+
+#include <map>
+
+#include "common/concurrency/mutex.h"
+#include "common/hash.h"
+
+namespace driftless {
+namespace {
+
+// Level 1 needs a larger hash table than its default to find the matches in the dictionary.
+constexpr int kCompressionLevel = 1;
+constexpr int kHashTableBits = 16;
+constexpr int kMinMatchBytes = 6;
+// One version in this many is sampled. One sample in kContentStride becomes content, and the others give the
+// symbol frequencies.
+constexpr Version kSampleStride = 16;
+constexpr size_t kContentStride = 3;
+constexpr size_t kMaxSampleBytes = 1024;
+constexpr int kMinReusableSourceCount = 100;
+// A dictionary compresses its own range about a tenth better than later ones of the same kind.
+constexpr double kMaxReplacementSizeRatio = 0.8;
+constexpr size_t kMaxEntropyTableBytes = 1024;
+// Exceeds every row and dictionary.
+constexpr size_t kMaxDecompressedBytes = size_t{1} << 20;
+
+bool decompress_frame(std::string_view frame, const ZSTD_DDict* tables, std::string& output) {
+  thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(),
+                                                                                  ZSTD_freeDCtx);
+  const size_t size_bytes = ZSTD_getFrameContentSize(frame.data(), frame.size());
+  if (size_bytes > kMaxDecompressedBytes) {
+    return false;
+  }
+  output.resize(size_bytes);
+  return ZSTD_decompress_usingDDict(context.get(), output.data(), size_bytes, frame.data(), frame.size(),
+                                    tables) == size_bytes;
+}
+
+// The decoder's lookups in the entropy tables depend on each other, so each cache miss costs a full memory
+// latency, while sequential reads overlap. The processor drops prefetch instructions at this rate. See
+// journal/search-processor-time.md.
+void load_tables_into_cache(const ZSTD_DDict* tables) {
+  constexpr size_t kCacheLineBytes = 64;
+  static constexpr size_t kUsedTableBytes = 18500;  // At the start. Only speed depends on that.
+  static const size_t table_bytes = [] {
+    // An empty dictionary has the size of the structure, so the reads stay within it in any version of zstd.
+    const std::unique_ptr<ZSTD_DDict, decltype(&ZSTD_freeDDict)> empty(ZSTD_createDDict(nullptr, 0),
+                                                                       ZSTD_freeDDict);
+    return std::min(ZSTD_sizeof_DDict(empty.get()), kUsedTableBytes);
+  }();
+  for (size_t offset = 0; offset < table_bytes; offset += kCacheLineBytes) {
+    [[maybe_unused]] const char byte = reinterpret_cast<const volatile char*>(tables)[offset];
+  }
+}
+
+Result<TextDictionaryPointer> select_dictionary(const TextDictionaryPointer& incumbent,
+                                                const TextDictionaryPointer& built, Version begin,
+                                                Version end, TextDictionary::RowSource read_row) {
+  TextCompressor incumbent_compressor(*incumbent);
+  TextCompressor built_compressor(*built);
+  double incumbent_bytes = 0;
+  double built_bytes = 0;
+  // None of these versions is a sample.
+  for (Version version = begin + 1; version < end; version += 4 * kSampleStride) {
+    const Result<std::string> row = read_row(version);
+    DRIFTLESS_RETURN_IF_ERROR(row);
+    incumbent_bytes += static_cast<double>(incumbent_compressor.compress_row(*row).size());
+    built_bytes += static_cast<double>(built_compressor.compress_row(*row).size());
+  }
+  return built_bytes <= incumbent_bytes * kMaxReplacementSizeRatio ? built : incumbent;
+}
+
+}  // namespace
+
+Result<TextDictionaryPointer> TextDictionary::build(Version begin, Version end, RowSource read_row,
+                                                    const TextDictionaryPointer& incumbent) {
+  proto::PackDictionary message;
+  std::string content;
+  std::string samples;
+  std::vector<size_t> sample_sizes;
+  size_t sample_count = 0;
+  for (Version version = begin; version < end; version += kSampleStride) {
+    const Result<std::string> row = read_row(version);
+    DRIFTLESS_RETURN_IF_ERROR(row);
+    if (row->empty()) {
+      continue;
+    }
+    // The end of a row has its metadata.
+    const auto sample = std::string_view(*row).substr(row->size() - std::min(row->size(), kMaxSampleBytes));
+    if (sample_count++ % kContentStride == 0) {
+      content.append(sample);
+      message.add_source_versions(version);
+    } else {
+      samples.append(sample);
+      sample_sizes.push_back(sample.size());
+    }
+  }
+
+  std::string dictionary(content.size() + kMaxEntropyTableBytes, '\0');
+  // Every frame repeats dictID, so it should fit one byte.
+  const size_t size_bytes = ZDICT_finalizeDictionary(
+      dictionary.data(), dictionary.size(), content.data(), content.size(), samples.data(),
+      sample_sizes.data(), sample_sizes.size(), {.compressionLevel = kCompressionLevel, .dictID = 1});
+  // Too few samples give no entropy tables, and zstd accepts bare content too.
+  dictionary = ZDICT_isError(size_bytes) != 0 ? content : dictionary.substr(0, size_bytes);
+  std::string& frame = *message.mutable_frame();
+  frame.resize(ZSTD_compressBound(dictionary.size()));
+  frame.resize(
+      ZSTD_compress(frame.data(), frame.size(), dictionary.data(), dictionary.size(), kCompressionLevel));
+  TextDictionaryPointer built = load(message);
+  DRIFTLESS_CHECK(built != nullptr);
+  return incumbent ? select_dictionary(incumbent, built, begin, end, read_row) : built;
+}
+
+TextDictionaryPointer TextDictionary::load(const proto::PackDictionary& message) {
+  static Mutex mutex;
+  static std::map<uint64_t, std::weak_ptr<const TextDictionary>> dictionaries_by_hash;
+  const uint64_t hash = hash_bytes(message.SerializeAsString());
+  const MutexLock lock(mutex);
+  if (TextDictionaryPointer shared = dictionaries_by_hash[hash].lock()) {
+    return shared;
+  }
+  std::erase_if(dictionaries_by_hash, [](const auto& entry) { return entry.second.expired(); });
+  const auto dictionary = std::make_shared<TextDictionary>();
+  if (std::string bytes; decompress_frame(message.frame(), nullptr, bytes)) {
+    dictionary->tables_.reset(ZSTD_createDDict(bytes.data(), bytes.size()));
+  }
+  if (!dictionary->tables_) {
+    return nullptr;
+  }
+  dictionary->message_ = message;
+  dictionaries_by_hash[hash] = dictionary;
+  return dictionary;
+}
+
+bool TextDictionary::is_reusable() const {
+  return message_.source_versions_size() >= kMinReusableSourceCount;
+}
+
+bool TextDictionary::decompress_row(std::string_view frame, std::string& row) const {
+  if (thread_local const TextDictionary* last_used = nullptr; std::exchange(last_used, this) != this) {
+    load_tables_into_cache(tables_.get());
+  }
+  return decompress_frame(frame, tables_.get(), row);
+}
+
+TextCompressor::TextCompressor(const TextDictionary& dictionary) {
+  std::string bytes;
+  DRIFTLESS_CHECK(decompress_frame(dictionary.get_message().frame(), nullptr, bytes));
+  ZSTD_CCtx_setParameter(context_.get(), ZSTD_c_compressionLevel, kCompressionLevel);
+  ZSTD_CCtx_setParameter(context_.get(), ZSTD_c_hashLog, kHashTableBits);
+  ZSTD_CCtx_setParameter(context_.get(), ZSTD_c_minMatch, kMinMatchBytes);
+  DRIFTLESS_CHECK(ZSTD_CCtx_loadDictionary(context_.get(), bytes.data(), bytes.size()) == 0);
+}
+
+std::string_view TextCompressor::compress_row(std::string_view row) {
+  buffer_.resize(std::max(buffer_.size(), ZSTD_compressBound(row.size())));
+  const size_t size_bytes =
+      ZSTD_compress2(context_.get(), buffer_.data(), buffer_.size(), row.data(), row.size());
+  DRIFTLESS_CHECK(ZSTD_isError(size_bytes) == 0);
+  return {buffer_.data(), size_bytes};
+}
+
+}  // namespace driftless

@@ -1,0 +1,194 @@
+#include "storage/texts/text_pack.h"
+
+#include <fcntl.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstring>
+#include <numeric>
+#include <span>
+
+#include "common/hash.h"
+#include "common/limits.h"
+
+namespace driftless {
+namespace {
+
+// The last block holds the size of the directory's block.
+constexpr size_t kFooterBytes = sizeof(uint64_t) + kBlockChecksumBytes;
+// Offsets have 32 bits.
+static_assert(kPackVersionCount * (kMaxIdBytes + kMaxTextBytes + kMaxMetadataBytes) < (uint64_t{1} << 31));
+
+rocksdb::Status convert_errno(const std::string& path) {
+  return errno == ENOENT ? rocksdb::Status::PathNotFound(path)
+                         : rocksdb::Status::IOError(path, strerror(errno));
+}
+
+}  // namespace
+
+std::filesystem::path get_pack_root(const Tables& tables) {
+  return std::filesystem::path(tables.get_database().GetName()) / "texts";
+}
+
+std::filesystem::path get_pack_directory(const Tables& tables, ShardId shard) {
+  return get_pack_root(tables) / std::to_string(to_underlying(shard));
+}
+
+std::filesystem::path get_pack_path(const Tables& tables, ShardId shard, uint64_t pack_index) {
+  return get_pack_directory(tables, shard) / fmt::format("{:06}.pack", pack_index);
+}
+
+Status remove_other_files(const Tables& tables, const std::filesystem::path& directory,
+                          const std::set<std::filesystem::path>& kept_paths) {
+  std::vector<std::string> names;
+  if (const rocksdb::Status status = rocksdb::Env::Default()->GetChildren(directory, &names);
+      !status.IsNotFound()) {
+    DRIFTLESS_RETURN_IF_ERROR(tables.check_status(status));
+  }
+  std::erase_if(names, [&](const std::string& name) { return kept_paths.contains(directory / name); });
+  for (const std::string& name : names) {
+    std::error_code error;
+    if (remove_all(directory / name, error); error) {
+      return tables.check_status(rocksdb::Status::IOError((directory / name).string(), error.message()));
+    }
+  }
+  return names.empty() ? Status() : tables.sync_directory(directory);
+}
+
+TextPack::TextPack(const Tables& tables, ShardId shard, uint64_t pack_index)
+    : tables_(tables),
+      shard_(shard),
+      first_version_(pack_index * kPackVersionCount),
+      path_(get_pack_path(tables, shard, pack_index)) {}
+
+TextPack::~TextPack() {
+  close(descriptor_);
+}
+
+Result<std::shared_ptr<const TextPack>> TextPack::open(const Tables& tables, ShardId shard,
+                                                       uint64_t pack_index) {
+  std::shared_ptr<TextPack> pack(new TextPack(tables, shard, pack_index));
+  pack->descriptor_ = ::open(pack->path_.c_str(), O_RDONLY | O_CLOEXEC);
+  proto::PackDirectory directory;
+  DRIFTLESS_RETURN_IF_ERROR(tables.check_status(pack->descriptor_ < 0 ? convert_errno(pack->path_)
+                                                                      : pack->read_directory(directory)));
+  if (directory.format_version() > kPackFormatVersion) {
+    return make_error(ErrorCode::kInvalidArgument, "format version mismatch in {}: expected={}, actual={}",
+                      pack->path_, kPackFormatVersion, directory.format_version());
+  }
+  if (directory.has_dictionary()) {
+    pack->dictionary_ = TextDictionary::load(directory.dictionary());
+    if (!pack->dictionary_) {
+      return tables.report_corruption(fmt::format("{} has an invalid dictionary", pack->path_));
+    }
+  }
+  if (directory.relative_versions_size() != kPackVersionCount) {
+    pack->relative_versions_.assign(directory.relative_versions().begin(),
+                                    directory.relative_versions().end());
+  }
+  pack->offsets_.resize(directory.block_sizes_size() + 1);
+  std::partial_sum(directory.block_sizes().begin(), directory.block_sizes().end(),
+                   pack->offsets_.begin() + 1);
+  if (pack->get_text_count() == 0) {
+    close(std::exchange(pack->descriptor_, -1));
+  }
+  return pack;
+}
+
+rocksdb::Status TextPack::read_directory(proto::PackDirectory& directory) const {
+  const auto file_size = static_cast<uint64_t>(lseek(descriptor_, 0, SEEK_END));
+  const uint64_t footer_offset = file_size - std::min(file_size, kFooterBytes);
+  std::string_view content;
+  if (rocksdb::Status status = read_block(footer_offset, kFooterBytes, 0, content); !status.ok()) {
+    return status;
+  }
+  const uint64_t offset = footer_offset - std::min(footer_offset, decode_trailing_number(content));
+  if (rocksdb::Status status = read_block(offset, footer_offset - offset, 0, content); !status.ok()) {
+    return status;
+  }
+  if (!directory.ParseFromArray(content.data(), static_cast<int>(content.size())) ||
+      ShardId{directory.shard()} != shard_ || directory.pack_index() != first_version_ / kPackVersionCount ||
+      directory.block_sizes_size() != directory.relative_versions_size() ||
+      std::accumulate(directory.block_sizes().begin(), directory.block_sizes().end(), uint64_t{0}) !=
+          offset) {
+    return rocksdb::Status::Corruption(fmt::format("{} has the directory of another pack", path_));
+  }
+  return rocksdb::Status::OK();
+}
+
+std::optional<size_t> TextPack::find_slot(Version version) const {
+  // Each missing text moves the later ones down by one slot, so a nearly full pack needs little search.
+  const size_t relative_version = version - first_version_;
+  const size_t missing_count = kPackVersionCount - get_text_count();
+  if (missing_count == 0) {
+    return relative_version;
+  }
+  const size_t end_slot = std::min(relative_version + 1, get_text_count());
+  const size_t begin_slot = std::min(relative_version - std::min(relative_version, missing_count), end_slot);
+  const std::span candidates(relative_versions_.data() + begin_slot, end_slot - begin_slot);
+  const auto found = std::ranges::lower_bound(candidates, relative_version);
+  if (found == candidates.end() || *found != relative_version) {
+    return std::nullopt;
+  }
+  return begin_slot + (found - candidates.begin());
+}
+
+Status TextPack::read_row(Version version, std::string& row) const {
+  const std::optional<size_t> slot = find_slot(version);
+  if (!slot) {
+    row.clear();
+    return {};
+  }
+  std::string_view content;
+  DRIFTLESS_RETURN_IF_ERROR(tables_.check_status(read_stored_row(*slot, content)));
+  if (!decode_row(content, row)) {
+    return tables_.report_corruption(fmt::format("cannot decompress version {} in {}", version, path_));
+  }
+  return {};
+}
+
+bool TextPack::try_read_row(Version version, std::string& row) const {
+  const std::optional<size_t> slot = find_slot(version);
+  std::string_view content;
+  return slot && read_stored_row(*slot, content, RWF_NOWAIT).ok() && decode_row(content, row);
+}
+
+void TextPack::prefetch_row(Version version) const {
+  if (const std::optional<size_t> slot = find_slot(version)) {
+    posix_fadvise(descriptor_, offsets_[*slot], offsets_[*slot + 1] - offsets_[*slot], POSIX_FADV_WILLNEED);
+  }
+}
+
+bool TextPack::decode_row(std::string_view content, std::string& row) const {
+  if (dictionary_) {
+    return dictionary_->decompress_row(content, row);
+  }
+  row = content;
+  return true;
+}
+
+rocksdb::Status TextPack::read_stored_row(size_t slot, std::string_view& content, int read_flags) const {
+  return read_block(offsets_[slot], offsets_[slot + 1] - offsets_[slot], get_version(slot), content,
+                    read_flags);
+}
+
+rocksdb::Status TextPack::read_block(uint64_t offset, size_t size_bytes, uint64_t seed,
+                                     std::string_view& content, int read_flags) const {
+  thread_local std::string buffer;
+  buffer.resize(std::max(buffer.size(), size_bytes));
+  const iovec destination{buffer.data(), size_bytes};
+  const ssize_t read_bytes = preadv2(descriptor_, &destination, 1, static_cast<off_t>(offset), read_flags);
+  if (read_bytes < 0) {
+    return convert_errno(path_);
+  }
+  const std::string_view block(buffer.data(), read_bytes);
+  content = block.substr(0, block.size() - std::min(block.size(), kBlockChecksumBytes));
+  if (block.size() != size_bytes || hash_bytes(content, seed) != decode_trailing_number(block)) {
+    return rocksdb::Status::Corruption(
+        fmt::format("checksum mismatch in {}: offset={}, size={}", path_, offset, size_bytes));
+  }
+  return rocksdb::Status::OK();
+}
+
+}  // namespace driftless

@@ -1,0 +1,74 @@
+// An immutable file with the texts of one range of versions. Private to this module.
+//
+// The offsets stay in memory, so a text costs one read of exactly its bytes. See journal/text-storage.md.
+#pragma once
+
+#include <memory>
+#include <set>
+#include <vector>
+
+#include "storage/tables/tables.h"
+#include "storage/texts/text_dictionary.h"
+
+namespace driftless {
+
+inline constexpr uint32_t kPackFormatVersion = 2;
+// Pack n holds the versions from n * kPackVersionCount up to the next pack's.
+inline constexpr Version kPackVersionCount = 8192;
+// Each block ends with the hash of its content. A text's hash is seeded with its version.
+inline constexpr size_t kBlockChecksumBytes = sizeof(uint64_t);
+
+std::filesystem::path get_pack_root(const Tables& tables);
+std::filesystem::path get_pack_directory(const Tables& tables, ShardId shard);
+std::filesystem::path get_pack_path(const Tables& tables, ShardId shard, uint64_t pack_index);
+
+// Deletes everything in directory except kept_paths.
+[[nodiscard]] Status remove_other_files(const Tables& tables, const std::filesystem::path& directory,
+                                        const std::set<std::filesystem::path>& kept_paths);
+
+// Thread-safe. It stays readable after its file has been replaced or deleted.
+class TextPack {
+ public:
+  [[nodiscard]] static Result<std::shared_ptr<const TextPack>> open(const Tables& tables, ShardId shard,
+                                                                    uint64_t pack_index);
+  TextPack(const TextPack&) = delete;
+  TextPack& operator=(const TextPack&) = delete;
+  ~TextPack();
+
+  size_t get_text_count() const { return offsets_.size() - 1; }
+  Version get_version(size_t slot) const {
+    return first_version_ + (relative_versions_.empty() ? slot : relative_versions_[slot]);
+  }
+  std::optional<size_t> find_slot(Version version) const;
+  // Null if the pack is empty, or uncompressed as in format version 1.
+  const TextDictionaryPointer& get_dictionary() const { return dictionary_; }
+
+  // Replaces row by the serialized StoredPassage, or clears it if the pack lacks version.
+  [[nodiscard]] Status read_row(Version version, std::string& row) const;
+  // The same without blocking. Returns false unless the row is in the page cache.
+  [[nodiscard]] bool try_read_row(Version version, std::string& row) const;
+  void prefetch_row(Version version) const;
+
+  // These two report no failure to the database.
+  // Sets content to the stored form of a row, also if it is damaged. It is valid until this thread's next
+  // read.
+  rocksdb::Status read_stored_row(size_t slot, std::string_view& content, int read_flags = 0) const;
+  rocksdb::Status read_directory(proto::PackDirectory& directory) const;
+
+ private:
+  TextPack(const Tables& tables, ShardId shard, uint64_t pack_index);
+  rocksdb::Status read_block(uint64_t offset, size_t size_bytes, uint64_t seed, std::string_view& content,
+                             int read_flags = 0) const;
+  bool decode_row(std::string_view content, std::string& row) const;
+
+  const Tables& tables_;
+  const ShardId shard_;
+  const Version first_version_;
+  const std::string path_;
+  int descriptor_ = -1;  // Closed if the pack is empty.
+  TextDictionaryPointer dictionary_;
+  std::vector<uint16_t> relative_versions_;  // Ascending. Empty if the pack has every version.
+  std::vector<uint32_t> offsets_;            // One more than texts.
+};
+
+}  // namespace driftless

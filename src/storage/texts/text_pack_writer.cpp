@@ -1,0 +1,96 @@
+#include "storage/texts/text_pack_writer.h"
+
+#include "common/hash.h"
+
+namespace driftless {
+namespace {
+
+constexpr size_t kWriteBufferBytes = size_t{256} << 10;
+
+Status create_directory_durably(const Tables& tables, const std::filesystem::path& path) {
+  DRIFTLESS_RETURN_IF_ERROR(tables.check_status(rocksdb::Env::Default()->CreateDirIfMissing(path)));
+  return tables.sync_directory(path.parent_path());
+}
+
+}  // namespace
+
+Result<std::unique_ptr<TextPackWriter>> TextPackWriter::create(const Tables& tables, ShardId shard,
+                                                               uint64_t pack_index,
+                                                               TextDictionaryPointer dictionary) {
+  // Packs are first written in ascending order.
+  if (pack_index == 0) {
+    DRIFTLESS_RETURN_IF_ERROR(create_directory_durably(tables, get_pack_root(tables)));
+    DRIFTLESS_RETURN_IF_ERROR(create_directory_durably(tables, get_pack_directory(tables, shard)));
+  }
+  std::unique_ptr<TextPackWriter> writer(
+      new TextPackWriter(tables, get_pack_path(tables, shard, pack_index), std::move(dictionary)));
+  writer->directory_.set_format_version(kPackFormatVersion);
+  writer->directory_.set_shard(to_underlying(shard));
+  writer->directory_.set_pack_index(pack_index);
+  DRIFTLESS_RETURN_IF_ERROR(tables.check_status(
+      rocksdb::Env::Default()->NewWritableFile(writer->get_temporary_path(), &writer->file_, {})));
+  return writer;
+}
+
+TextPackWriter::~TextPackWriter() {
+  rocksdb::Env::Default()->DeleteFile(get_temporary_path()).PermitUncheckedError();
+}
+
+Status TextPackWriter::append_row(Version version, std::string_view row) {
+  if (!compressor_) {
+    compressor_.emplace(*dictionary_);
+  }
+  return append_stored_row(version, compressor_->compress_row(row));
+}
+
+Status TextPackWriter::append_stored_row(Version version, std::string_view content, bool is_damaged) {
+  const auto relative_version = static_cast<uint32_t>(version % kPackVersionCount);
+  const auto& earlier_versions = directory_.relative_versions();
+  if (version / kPackVersionCount != get_pack_index() ||
+      (!earlier_versions.empty() && *earlier_versions.rbegin() >= relative_version)) {
+    return make_error(ErrorCode::kInvalidArgument, "version {} is out of order in pack {}", version,
+                      get_pack_index());
+  }
+  directory_.add_relative_versions(relative_version);
+  directory_.add_block_sizes(content.size() + kBlockChecksumBytes);
+  return append_block(content, is_damaged ? ~version : version);
+}
+
+Status TextPackWriter::copy_row(const TextPack& pack, size_t slot) {
+  const Version version = pack.get_version(slot);
+  std::string_view content;
+  const rocksdb::Status status = pack.read_stored_row(slot, content);
+  if (status.IsCorruption() || (status.ok() && pack.get_dictionary() == dictionary_)) {
+    return append_stored_row(version, content, status.IsCorruption());
+  }
+  std::string row;
+  return pack.read_row(version, row).and_then([&] { return append_row(version, row); });
+}
+
+Status TextPackWriter::append_block(std::string_view content, uint64_t seed) {
+  buffer_.append(content).append(Key().append(hash_bytes(content, seed)).view());
+  return buffer_.size() < kWriteBufferBytes ? Status() : flush_buffer();
+}
+
+Status TextPackWriter::flush_buffer() {
+  const rocksdb::Status status = file_->Append(buffer_);
+  buffer_.clear();
+  return tables_.check_status(status);
+}
+
+Status TextPackWriter::finish() {
+  if (dictionary_ && !directory_.block_sizes().empty()) {
+    *directory_.mutable_dictionary() = dictionary_->get_message();
+  }
+  const std::string directory = directory_.SerializeAsString();
+  DRIFTLESS_RETURN_IF_ERROR(append_block(directory, 0));
+  DRIFTLESS_RETURN_IF_ERROR(append_block(Key().append(directory.size() + kBlockChecksumBytes).view(), 0));
+  DRIFTLESS_RETURN_IF_ERROR(flush_buffer());
+  DRIFTLESS_RETURN_IF_ERROR(tables_.check_status(file_->Sync()));
+  DRIFTLESS_RETURN_IF_ERROR(tables_.check_status(file_->Close()));
+  DRIFTLESS_RETURN_IF_ERROR(
+      tables_.check_status(rocksdb::Env::Default()->RenameFile(get_temporary_path(), path_)));
+  return tables_.sync_directory(path_.parent_path());
+}
+
+}  // namespace driftless

@@ -1,0 +1,46 @@
+// Writes a TextPack. Private to this module.
+#pragma once
+
+#include <rocksdb/env.h>
+
+#include "storage/texts/text_pack.h"
+
+namespace driftless {
+
+// Versions must ascend, and lie in the pack's range.
+class TextPackWriter {
+ public:
+  // Without a dictionary, only stored rows can be appended.
+  [[nodiscard]] static Result<std::unique_ptr<TextPackWriter>> create(const Tables& tables, ShardId shard,
+                                                                      uint64_t pack_index,
+                                                                      TextDictionaryPointer dictionary);
+  // Deletes an unfinished file, which may hold the last free disk space.
+  ~TextPackWriter();
+
+  uint64_t get_pack_index() const { return directory_.pack_index(); }
+  // row is a serialized StoredPassage.
+  [[nodiscard]] Status append_row(Version version, std::string_view row);
+  // content comes from a pack with the same dictionary.
+  [[nodiscard]] Status append_stored_row(Version version, std::string_view content, bool is_damaged = false);
+  // A damaged row keeps its bytes and a wrong checksum, until the scrub replaces it.
+  [[nodiscard]] Status copy_row(const TextPack& pack, size_t slot);
+  // Creates or replaces the pack, atomically and durably.
+  [[nodiscard]] Status finish();
+
+ private:
+  TextPackWriter(const Tables& tables, std::filesystem::path path, TextDictionaryPointer dictionary)
+      : tables_(tables), path_(std::move(path)), dictionary_(std::move(dictionary)) {}
+  [[nodiscard]] Status append_block(std::string_view content, uint64_t seed);
+  [[nodiscard]] Status flush_buffer();
+  std::string get_temporary_path() const { return path_.string() + ".tmp"; }
+
+  const Tables& tables_;
+  const std::filesystem::path path_;
+  const TextDictionaryPointer dictionary_;
+  std::optional<TextCompressor> compressor_;
+  std::unique_ptr<rocksdb::WritableFile> file_;
+  std::string buffer_;
+  proto::PackDirectory directory_;
+};
+
+}  // namespace driftless

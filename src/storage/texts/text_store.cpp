@@ -1,0 +1,429 @@
+#include "storage/texts/text_store.h"
+
+#include <algorithm>
+#include <map>
+
+#include "common/concurrency/parallel.h"
+#include "storage/shard/store_rows.h"
+#include "storage/tables/row_cursor.h"
+
+namespace driftless {
+namespace {
+
+// A pack is rewritten at once when one in this many of its texts is purged.
+constexpr size_t kRewriteDivisor = 4;
+// Consecutive packs have copies of one dictionary, which is in memory and in the processor's caches only
+// once. The maximum bounds what the erasure of one of its sources has to compress again.
+constexpr uint64_t kMaxPacksPerDictionary = 256;
+// The texts may change in kind, so a new dictionary is tried this often.
+constexpr uint64_t kPacksPerDictionaryTrial = 16;
+
+// The groups of rows that are compressed between two writes to a new pack: in parallel, if the packs lag
+// behind a load, whose blocks would otherwise run out of memory.
+constexpr size_t kGroupsPerRound = 8;
+
+using Frames = std::vector<std::pair<Version, std::string>>;
+
+Result<Frames> compress_group(const Tables& tables, ShardId shard, Version first_version,
+                              const BlockList& blocks, TextCompressor& compressor) {
+  Frames frames;
+  RowCursor rows(tables, Table::kTexts, make_version_group_prefix(shard, first_version));
+  for (Version version = first_version; version < first_version + kGroupVersionCount; ++version) {
+    if (const std::string* row = find_text_row(blocks, version)) {
+      frames.emplace_back(version, compressor.compress_row(*row));
+    } else if (rows.advance_to_version(version)) {
+      frames.emplace_back(version, compressor.compress_row(rows.get_value()));
+    }
+  }
+  return rows.finish().map([&] { return std::move(frames); });
+}
+
+bool is_row_damaged(const TextPack& pack, Version version) {
+  std::string_view content;
+  const std::optional<size_t> slot = pack.find_slot(version);
+  return slot && !pack.read_stored_row(*slot, content).ok();
+}
+
+std::vector<Version> list_damaged_versions(const TextPack& pack, VersionRange range) {
+  std::vector<Version> versions;
+  for (Version version = range.begin; version < range.end; ++version) {
+    if (is_row_damaged(pack, version)) {
+      versions.push_back(version);
+    }
+  }
+  return versions;
+}
+
+}  // namespace
+
+Status TextStore::open_texts() {
+  DRIFTLESS_RETURN_IF_ERROR(visit_rows(
+      {tables_, Table::kState, Key(shard_, StateRow::kTextBlock)},
+      [&](std::string_view key, std::string_view value) {
+        return TextBlock::load(tables_, LogPosition{decode_trailing_number(key)}, value).map([&](auto block) {
+          add_block(std::move(block));
+        });
+      }));
+  auto packs = std::make_shared<PackList>();
+  std::set<std::filesystem::path> paths;
+  RowCursor rows(tables_, Table::kState, Key(shard_, StateRow::kPack));
+  for (; rows.has_row(); rows.advance()) {
+    const uint64_t pack_index = packs->size();
+    const auto purged = tables_.parse_row<proto::SupersededVersions>(rows.get_value());
+    DRIFTLESS_RETURN_IF_ERROR(purged);
+    auto pack = TextPack::open(tables_, shard_, pack_index);
+    DRIFTLESS_RETURN_IF_ERROR(pack);
+    record_purged_count(pack_index, purged->versions_size(), **pack);
+    packs->push_back(std::move(*pack));
+    paths.insert(get_pack_path(tables_, shard_, pack_index));
+  }
+  DRIFTLESS_RETURN_IF_ERROR(rows.finish());
+  DRIFTLESS_RETURN_IF_ERROR(remove_other_files(tables_, get_pack_directory(tables_, shard_), paths));
+  const MutexLock lock(mutex_);
+  packs_ = std::move(packs);
+  for (uint64_t pack_index = 0; pack_index < packs_->size(); ++pack_index) {
+    if (const TextPack& pack = *(*packs_)[pack_index]; pack.get_text_count() > 0 && !pack.get_dictionary()) {
+      packs_to_rewrite_.insert(pack_index);  // Compresses a pack of format version 1.
+    }
+  }
+  return {};
+}
+
+std::shared_ptr<const PackList> TextStore::get_packs() const {
+  const MutexLock lock(mutex_);
+  return packs_;
+}
+
+std::shared_ptr<const BlockList> TextStore::get_blocks() const {
+  const MutexLock lock(mutex_);
+  return blocks_;
+}
+
+void TextStore::add_block(std::shared_ptr<const TextBlock> block) {
+  const MutexLock lock(mutex_);
+  auto blocks = std::make_shared<BlockList>(*blocks_);
+  blocks->push_back(std::move(block));
+  blocks_ = std::move(blocks);
+}
+
+Status TextStore::remove_blocks(size_t block_count, RowBatch& batch) {
+  const std::shared_ptr<const BlockList> old_blocks = get_blocks();  // Frees them outside the lock.
+  for (const auto& block : std::span(*old_blocks).first(block_count)) {
+    batch.remove(Table::kState, make_text_block_key(shard_, block->get_position()));
+  }
+  DRIFTLESS_RETURN_IF_ERROR(batch.write());
+  const MutexLock lock(mutex_);
+  blocks_ =
+      std::make_shared<BlockList>(blocks_->begin() + static_cast<ptrdiff_t>(block_count), blocks_->end());
+  return {};
+}
+
+Status TextStore::spill_blocks(LogPosition end_position) {
+  const Version packed_end = get_packs()->size() * kPackVersionCount;
+  for (const std::shared_ptr<const BlockList> blocks = get_blocks(); const auto& block : *blocks) {
+    if (block->get_position() >= end_position) {
+      break;
+    }
+    RowBatch batch(tables_);
+    for (const auto& [version, row] : block->get_rows()) {
+      if (version >= packed_end) {
+        batch.insert(Table::kTexts, make_version_key(shard_, version), row);
+      }
+    }
+    DRIFTLESS_RETURN_IF_ERROR(remove_blocks(1, batch));
+  }
+  return {};
+}
+
+bool TextStore::read_block_row(Version version, std::string& row) const {
+  const std::shared_ptr<const BlockList> blocks = get_blocks();
+  const std::string* found = find_text_row(*blocks, version);
+  row = found != nullptr ? std::string_view(*found) : "";
+  return found != nullptr;
+}
+
+Status TextStore::read_row(Version version, std::string& row) const {
+  std::shared_ptr<const PackList> packs = get_packs();
+  if (version / kPackVersionCount >= packs->size()) {
+    if (read_block_row(version, row)) {
+      return {};
+    }
+    rocksdb::PinnableSlice value;
+    DRIFTLESS_RETURN_IF_ERROR(tables_.read_row(Table::kTexts, make_version_key(shard_, version), value));
+    row = value.ToStringView();
+    packs = get_packs();  // The row may have moved meanwhile.
+    if (!row.empty() || version / kPackVersionCount >= packs->size()) {
+      return {};
+    }
+  }
+  return (*packs)[version / kPackVersionCount]->read_row(version, row);
+}
+
+bool TextStore::try_read_row(Version version, std::string& row) const {
+  if (const std::shared_ptr<const PackList> packs = get_packs();
+      version / kPackVersionCount < packs->size()) {
+    return (*packs)[version / kPackVersionCount]->try_read_row(version, row);
+  }
+  if (read_block_row(version, row)) {
+    return true;
+  }
+  rocksdb::ReadOptions options;
+  options.read_tier = rocksdb::kBlockCacheTier;
+  return tables_.get_database()
+             .Get(options, tables_.get_family(Table::kTexts), make_version_key(shard_, version), &row)
+             .ok() &&
+         !row.empty();
+}
+
+void TextStore::prefetch_row(Version version) const {
+  if (const std::shared_ptr<const PackList> packs = get_packs();
+      version / kPackVersionCount < packs->size()) {
+    (*packs)[version / kPackVersionCount]->prefetch_row(version);
+  }
+}
+
+Result<TextCheck> TextStore::check_texts(Version begin, size_t text_count) const {
+  const std::shared_ptr<const PackList> packs = get_packs();
+  const uint64_t pack_index = begin / kPackVersionCount;
+  if (pack_index >= packs->size()) {
+    DRIFTLESS_RETURN_IF_ERROR(
+        RowCursor(tables_, Table::kTexts, make_version_group_prefix(shard_, begin)).finish());
+    return TextCheck{.next_version = (begin / kGroupVersionCount + 1) * kGroupVersionCount};
+  }
+  const TextPack& pack = *(*packs)[pack_index];
+  const VersionRange pack_range{pack_index * kPackVersionCount, (pack_index + 1) * kPackVersionCount};
+  const Version end =
+      pack.get_text_count() == 0 ? pack_range.end : std::min(begin + text_count, pack_range.end);
+  // The directory is in memory too, so a rewrite repairs it.
+  if (proto::PackDirectory directory;
+      begin == pack_range.begin && pack.get_text_count() > 0 && !pack.read_directory(directory).ok()) {
+    const MutexLock lock(mutex_);
+    packs_to_rewrite_.insert(pack_index);
+  }
+  if (list_damaged_versions(pack, {begin, end}).empty()) {
+    return TextCheck{.next_version = end};
+  }
+  return TextCheck{.next_version = pack_range.end,
+                   .damaged_versions = list_damaged_versions(pack, pack_range)};
+}
+
+Result<proto::SupersededVersions> TextStore::read_purged_versions(uint64_t pack_index) const {
+  return tables_.read_message<proto::SupersededVersions>(Table::kState, make_pack_key(shard_, pack_index))
+      .map([](std::optional<proto::SupersededVersions> row) {
+        return std::move(row).value_or(proto::SupersededVersions());
+      });
+}
+
+Status TextStore::purge_texts(std::span<const Version> versions, RowBatch& batch) {
+  const std::shared_ptr<const PackList> packs = get_packs();
+  has_unsynced_purge_ = true;
+  std::map<uint64_t, std::vector<Version>> versions_by_pack;
+  for (const Version version : versions) {
+    if (version / kPackVersionCount < packs->size()) {
+      versions_by_pack[version / kPackVersionCount].push_back(version);
+    } else {
+      batch.remove(Table::kTexts, make_version_key(shard_, version));
+    }
+  }
+  for (const auto& [pack_index, pack_versions] : versions_by_pack) {
+    Result<proto::SupersededVersions> purged = read_purged_versions(pack_index);
+    DRIFTLESS_RETURN_IF_ERROR(purged);
+    purged->mutable_versions()->Add(pack_versions.begin(), pack_versions.end());
+    batch.put(Table::kState, make_pack_key(shard_, pack_index), purged->SerializeAsString());
+    record_purged_count(pack_index, purged->versions_size(), *(*packs)[pack_index]);
+  }
+  return {};
+}
+
+void TextStore::record_purged_count(uint64_t pack_index, size_t purged_count, const TextPack& pack) {
+  if (purged_count == 0) {
+    return;
+  }
+  packs_with_purged_texts_.insert(pack_index);
+  if (purged_count * kRewriteDivisor >= pack.get_text_count()) {
+    const MutexLock lock(mutex_);
+    packs_to_rewrite_.insert(pack_index);
+  }
+}
+
+Status TextStore::schedule_erasure() {
+  std::set<uint64_t> pack_indexes = packs_with_purged_texts_;
+  const std::shared_ptr<const PackList> packs = get_packs();
+  TextDictionaryPointer clean_dictionary;
+  for (uint64_t pack_index = 0; pack_index < packs->size(); ++pack_index) {
+    const TextDictionaryPointer& dictionary = (*packs)[pack_index]->get_dictionary();
+    if (!dictionary || dictionary == clean_dictionary) {
+      continue;
+    }
+    const Result<bool> is_clean = has_only_live_sources(dictionary);
+    DRIFTLESS_RETURN_IF_ERROR(is_clean);
+    if (*is_clean) {
+      clean_dictionary = dictionary;
+    } else {
+      pack_indexes.insert(pack_index);
+    }
+  }
+  const MutexLock lock(mutex_);
+  packs_to_rewrite_.merge(pack_indexes);
+  return {};
+}
+
+bool TextStore::has_pack_to_rewrite() const {
+  const MutexLock lock(mutex_);
+  return !packs_to_rewrite_.empty();
+}
+
+bool TextStore::has_pack_to_write(Version last_version) const {
+  const MutexLock lock(mutex_);
+  return (last_version + 1) / kPackVersionCount > packs_->size() || !packs_to_rewrite_.empty();
+}
+
+Status TextStore::write_next_pack(Version last_version) {
+  MutexLock lock(mutex_);
+  if (const size_t pack_count = packs_->size(); (last_version + 1) / kPackVersionCount > pack_count) {
+    lock.unlock();
+    return create_pack(pack_count, /*has_backlog=*/last_version >
+                                       (pack_count + 1) * kPackVersionCount + kPackVersionCount / 2);
+  }
+  if (packs_to_rewrite_.empty()) {
+    return {};
+  }
+  const uint64_t pack_index = *packs_to_rewrite_.begin();
+  lock.unlock();
+  return rewrite_pack(pack_index);
+}
+
+Result<bool> TextStore::is_live(Version version) const {
+  rocksdb::PinnableSlice record;
+  return tables_.read_row(Table::kRecords, make_version_key(shard_, version), record);
+}
+
+Result<bool> TextStore::has_only_live_sources(const TextDictionaryPointer& dictionary) const {
+  if (!dictionary) {
+    return false;
+  }
+  for (const Version version : dictionary->get_message().source_versions()) {
+    if (Result<bool> is_source_live = is_live(version); !is_source_live.value_or(false)) {
+      return is_source_live;
+    }
+  }
+  return true;
+}
+
+// Prefers the pack's own dictionary, which saves compressing its texts again, and then its predecessor's.
+Result<TextDictionaryPointer> TextStore::choose_dictionary(uint64_t pack_index,
+                                                           TextDictionary::RowSource read_sample) const {
+  const std::shared_ptr<const PackList> packs = get_packs();
+  TextDictionaryPointer own = pack_index < packs->size() ? (*packs)[pack_index]->get_dictionary() : nullptr;
+  TextDictionaryPointer previous =
+      pack_index % kMaxPacksPerDictionary != 0 ? (*packs)[pack_index - 1]->get_dictionary() : nullptr;
+  for (TextDictionaryPointer* candidate : {&own, &previous}) {
+    const Result<bool> is_clean = has_only_live_sources(*candidate);
+    DRIFTLESS_RETURN_IF_ERROR(is_clean);
+    if (!*is_clean) {
+      candidate->reset();
+    }
+  }
+  if (own || (previous && previous->is_reusable() && pack_index % kPacksPerDictionaryTrial != 0)) {
+    return own ? own : previous;
+  }
+  return TextDictionary::build(
+      pack_index * kPackVersionCount, (pack_index + 1) * kPackVersionCount,
+      [&](Version version) {
+        return is_live(version).and_then(
+            [&](bool is_sample_live) { return is_sample_live ? read_sample(version) : ""; });
+      },
+      previous);
+}
+
+Status TextStore::create_pack(uint64_t pack_index, bool has_backlog) {
+  const Result<TextDictionaryPointer> dictionary = choose_dictionary(pack_index, [this](Version version) {
+    std::string row;
+    return read_row(version, row).map([&] { return std::move(row); });
+  });
+  DRIFTLESS_RETURN_IF_ERROR(dictionary);
+  const auto writer = TextPackWriter::create(tables_, shard_, pack_index, *dictionary);
+  DRIFTLESS_RETURN_IF_ERROR(writer);
+  const Version begin = pack_index * kPackVersionCount;
+  const Version end = begin + kPackVersionCount;
+  const std::shared_ptr<const BlockList> blocks = get_blocks();
+  const size_t groups_per_thread = has_backlog ? kGroupsPerRound / 2 : kGroupsPerRound;
+  std::array compressors{TextCompressor(**dictionary), TextCompressor(**dictionary)};
+  for (Version round_begin = begin; round_begin < end; round_begin += kGroupsPerRound * kGroupVersionCount) {
+    std::array<Result<Frames>, kGroupsPerRound> groups;
+    run_in_parallel(groups.size(), groups_per_thread, [&](size_t first, size_t count) {
+      for (size_t index = first; index < first + count; ++index) {
+        groups[index] = compress_group(tables_, shard_, round_begin + index * kGroupVersionCount, *blocks,
+                                       compressors[first / groups_per_thread]);
+      }
+    });
+    for (const Result<Frames>& frames : groups) {
+      DRIFTLESS_RETURN_IF_ERROR(frames);
+      for (const auto& [version, frame] : *frames) {
+        DRIFTLESS_RETURN_IF_ERROR((*writer)->append_stored_row(version, frame));
+        tables_.count_written_bytes(frame.size());
+      }
+    }
+  }
+  DRIFTLESS_RETURN_IF_ERROR(publish_pack(**writer));
+  RowBatch batch(tables_);
+  batch.put(Table::kState, make_pack_key(shard_, pack_index), "");
+  batch.remove_version_groups(Table::kTexts, shard_, begin, end);
+  return remove_blocks(
+      std::ranges::count_if(*blocks, [&](const auto& block) { return block->get_rows().back().first < end; }),
+      batch);
+}
+
+Status TextStore::rewrite_pack(uint64_t pack_index, const TextReplacements& replacements) {
+  Result<proto::SupersededVersions> purged = read_purged_versions(pack_index);
+  DRIFTLESS_RETURN_IF_ERROR(purged);
+  std::ranges::sort(*purged->mutable_versions());
+  // Otherwise a power loss could roll the database back to a state in which the dropped texts are live.
+  if (std::exchange(has_unsynced_purge_, false) || !replacements.empty()) {
+    DRIFTLESS_RETURN_IF_ERROR(tables_.sync());
+  }
+  const std::shared_ptr<const TextPack> pack = (*get_packs())[pack_index];
+  const Result<TextDictionaryPointer> dictionary =
+      choose_dictionary(pack_index, [&](Version version) -> Result<std::string> {
+        std::string row;
+        return is_row_damaged(*pack, version)
+                   ? row
+                   : pack->read_row(version, row).map([&] { return std::move(row); });
+      });
+  DRIFTLESS_RETURN_IF_ERROR(dictionary);
+  const auto writer = TextPackWriter::create(tables_, shard_, pack_index, *dictionary);
+  DRIFTLESS_RETURN_IF_ERROR(writer);
+  for (size_t slot = 0; slot < pack->get_text_count(); ++slot) {
+    const Version version = pack->get_version(slot);
+    if (std::ranges::binary_search(purged->versions(), version)) {
+      continue;
+    }
+    if (const auto replacement = replacements.find(version); replacement == replacements.end()) {
+      DRIFTLESS_RETURN_IF_ERROR((*writer)->copy_row(*pack, slot));
+    } else if (!replacement->second.empty()) {
+      DRIFTLESS_RETURN_IF_ERROR((*writer)->append_row(version, replacement->second));
+    }
+  }
+  DRIFTLESS_RETURN_IF_ERROR(publish_pack(**writer));
+  packs_with_purged_texts_.erase(pack_index);
+  RowBatch batch(tables_);
+  batch.put(Table::kState, make_pack_key(shard_, pack_index), "");
+  return batch.write();
+}
+
+Status TextStore::publish_pack(TextPackWriter& writer) {
+  DRIFTLESS_RETURN_IF_ERROR(writer.finish());
+  const uint64_t pack_index = writer.get_pack_index();
+  auto pack = TextPack::open(tables_, shard_, pack_index);
+  DRIFTLESS_RETURN_IF_ERROR(pack);
+  auto packs = std::make_shared<PackList>(*get_packs());
+  packs->resize(std::max<size_t>(packs->size(), pack_index + 1));
+  (*packs)[pack_index] = std::move(*pack);
+  std::shared_ptr<const PackList> replaced = std::move(packs);  // Closes the old file outside the lock.
+  const MutexLock lock(mutex_);
+  packs_.swap(replaced);
+  packs_to_rewrite_.erase(pack_index);
+  return {};
+}
+
+}  // namespace driftless

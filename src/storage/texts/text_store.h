@@ -1,0 +1,88 @@
+// The texts of one shard. Private to this module.
+//
+// A text is written atomically with its log entry, in a TextBlock or as a row of Table::kTexts. It moves on
+// from a block to a row when the block gets old, and from either to a TextPack once all versions of that are
+// assigned. A pack exists if its StateRow::kPack does. That row lists the purged versions that the file still
+// holds.
+#pragma once
+
+#include <set>
+#include <span>
+
+#include "common/concurrency/mutex.h"
+#include "storage/passage_record.h"
+#include "storage/tables/row_batch.h"
+#include "storage/texts/text_block.h"
+#include "storage/texts/text_pack_writer.h"
+
+namespace driftless {
+
+using PackList = std::vector<std::shared_ptr<const TextPack>>;  // By pack index.
+
+inline Key make_pack_key(ShardId shard, uint64_t pack_index) {
+  return std::move(Key(shard, StateRow::kPack).append(pack_index));
+}
+
+// The const methods are thread-safe. The others need one caller at a time.
+class TextStore {
+ public:
+  TextStore(const Tables& tables, ShardId shard) : tables_(tables), shard_(shard) {}
+
+  // Call it first. Also deletes the files that a crash has left behind.
+  [[nodiscard]] Status open_texts();
+
+  // The result includes every pack whose rows had been deleted before the call.
+  std::shared_ptr<const PackList> get_packs() const;
+  // The result includes every added block whose texts had not moved on before the call.
+  std::shared_ptr<const BlockList> get_blocks() const;
+  // Thread-safe. Call it before the block's row is written.
+  void add_block(std::shared_ptr<const TextBlock> block);
+  // Replaces the blocks below end_position by rows.
+  [[nodiscard]] Status spill_blocks(LogPosition end_position);
+
+  // See ShardStore::fetch_serialized_passage.
+  [[nodiscard]] Status read_row(Version version, std::string& row) const;
+  [[nodiscard]] bool try_read_row(Version version, std::string& row) const;
+  void prefetch_row(Version version) const;
+  // See ShardStore::check_texts.
+  [[nodiscard]] Result<TextCheck> check_texts(Version begin, size_t text_count) const;
+
+  // Adds the deletion of the texts to batch, which the caller writes before its next call. None may be in a
+  // block.
+  [[nodiscard]] Status purge_texts(std::span<const Version> versions, RowBatch& batch);
+  // Selects for a rewrite every pack that has a purged text, or a superseded one in its dictionary.
+  [[nodiscard]] Status schedule_erasure();
+
+  bool has_pack_to_rewrite() const;
+  bool has_pack_to_write(Version last_version) const;
+  // Creates or rewrites one pack, if there is one to write.
+  [[nodiscard]] Status write_next_pack(Version last_version);
+  // Writes the pack again, without its purged texts.
+  [[nodiscard]] Status rewrite_pack(uint64_t pack_index, const TextReplacements& replacements = {});
+
+ private:
+  [[nodiscard]] Status create_pack(uint64_t pack_index, bool has_backlog);
+  bool read_block_row(Version version, std::string& row) const;
+  // Writes batch, together with the deletion of the first block_count blocks.
+  [[nodiscard]] Status remove_blocks(size_t block_count, RowBatch& batch);
+  [[nodiscard]] Result<bool> is_live(Version version) const;
+  // False for null.
+  [[nodiscard]] Result<bool> has_only_live_sources(const TextDictionaryPointer& dictionary) const;
+  [[nodiscard]] Result<TextDictionaryPointer> choose_dictionary(uint64_t pack_index,
+                                                                TextDictionary::RowSource read_sample) const;
+  [[nodiscard]] Status publish_pack(TextPackWriter& writer);
+  [[nodiscard]] Result<proto::SupersededVersions> read_purged_versions(uint64_t pack_index) const;
+  void record_purged_count(uint64_t pack_index, size_t purged_count, const TextPack& pack);
+
+  const Tables& tables_;
+  const ShardId shard_;
+  mutable Mutex mutex_;
+  std::shared_ptr<const PackList> packs_ GUARDED_BY(mutex_);
+  std::shared_ptr<const BlockList> blocks_ GUARDED_BY(mutex_) = std::make_shared<BlockList>();
+  // A pack stays here until its rewrite has finished.
+  mutable std::set<uint64_t> packs_to_rewrite_ GUARDED_BY(mutex_);
+  std::set<uint64_t> packs_with_purged_texts_;
+  bool has_unsynced_purge_ = true;
+};
+
+}  // namespace driftless

@@ -1,0 +1,25 @@
+// The vector files of one shard, one for each open space. Private to this module.
+#pragma once
+
+#include <map>
+
+#include "storage/tables/tables.h"
+#include "storage/vectors/vector_file.h"
+
+namespace driftless {
+
+using VectorFiles = std::map<SpaceId, std::shared_ptr<VectorFile>>;
+
+std::filesystem::path get_vector_root(const Tables& tables);
+std::filesystem::path get_vector_directory(const Tables& tables, ShardId shard);
+
+// Returns the files of the state's open spaces, reusing open_files, and deletes the shard's other files.
+[[nodiscard]] Result<VectorFiles> open_vector_files(const Tables& tables, ShardId shard,
+                                                    const proto::ShardState& state,
+                                                    const VectorFiles& open_files);
+
+// Durable on return.
+[[nodiscard]] Status erase_vectors(const Tables& tables, const VectorFiles& files,
+                                   std::span<const Version> versions);
+
+}  // namespace driftless
