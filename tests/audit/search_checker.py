@@ -1,5 +1,6 @@
 """Checks that each answer is the exact top k of states that the IDs can have had during its search."""
 
+import os
 from concurrent.futures import ProcessPoolExecutor
 from math import inf
 
@@ -10,7 +11,7 @@ from .state_table import get_metadata_mask
 
 EXCLUSION_REASONS = {"unverified", "drifted", "repairing", "overloaded", "unreachable"}
 BATCH_SIZE = 200
-PROCESS_COUNT = 4
+PROCESS_COUNT = min(os.cpu_count(), 8)
 MIN_RERANK_DEPTH = 50
 
 
@@ -162,12 +163,18 @@ class SearchChecker:
             return None  # _check_hits and _check_shard_report have rejected any hit.
         distance_limit = hits[-1]["distance"] if len(hits) == record["k"] else inf
         # Only an ID with a state that passes the filter and the limit can belong in the answer.
-        near_states = select_rows(
-            self._table.by_text, "text", np.flatnonzero(text_distances <= distance_limit)
-        )
-        states = select_rows(
-            states, "id", np.unique(near_states["id"][metadata_mask[near_states["metadata"]]])
-        )
+        if distance_limit == inf:
+            is_candidate = np.zeros(id_count, bool)
+            is_candidate[states["id"][metadata_mask[states["metadata"]]]] = True
+            rows = np.flatnonzero(is_candidate[states["id"]])
+            states = {name: column[rows] for name, column in states.items()}
+        else:
+            near_states = select_rows(
+                self._table.by_text, "text", np.flatnonzero(text_distances <= distance_limit)
+            )
+            states = select_rows(
+                states, "id", np.unique(near_states["id"][metadata_mask[near_states["metadata"]]])
+            )
         is_visible = (states["from"] <= record["end"]) & (states["until"] >= record["start"])
         visible_ids, visible_counts = np.unique(states["id"][is_visible], return_counts=True)
 
