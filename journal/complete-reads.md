@@ -31,3 +31,6 @@ The original case now logs `expected row_count=255, actual row_count=166`, with 
 | `records` | 3 | 399,600 of 399,600 | 300 of 300 sampled IDs found, 20 of 20 deleted ones absent |
 | `ids` | 1 | 399,600 of 399,600 | The same |
 | `records` | 1 | Exits 1 | The replica stays closed on its node |
+
+A cursor first released its own snapshot once the iterator existed, since that pins its files. But RocksDB dereferences the snapshot
+on entering each table, and a node crashed 7.5 million passages into a load.

@@ -100,3 +100,7 @@ was put back. The price: a replica whose log lost synced bytes used to count as 
 Each failed recovery left the tables that it had flushed, and RocksDB deletes those only after a successful one. So retries used up
 whatever was freed. After a failed open, the node now reads the manifest through a read-only open and deletes the other tables. On a
 full tmpfs with 20 MiB freed every 10 s, it recovered after the second step.
+
+Bulk mode broke that again: the node recovered, filled the disk while it applied its log, and then could not reopen. Below 512 MiB of
+free space it now flushes whenever the unflushed writes reach an eighth of that space, and keeps text blocks compressed. Three runs
+recovered after the first step of 10 or 20 MiB.

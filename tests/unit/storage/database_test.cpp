@@ -136,6 +136,20 @@ TEST(DatabaseTest, keeps_synced_entries_through_failed_opens_and_writes) {
   EXPECT_GT(synced_position, LogPosition{100});
 }
 
+TEST(DatabaseTest, leaves_no_table_of_a_failed_recovery) {
+  TestStorage storage;
+  storage.commit(make_open_space(kFirstSpace));
+  storage.commit(make_write("", {{"a", generate_random_bytes(50'000)}}));
+  storage.close();
+  {
+    const FileSizeLimit limit(20'000);
+    EXPECT_EQ(Database::open(storage.get_path()).error().code, ErrorCode::kIoError);
+  }
+  EXPECT_EQ(find_largest_file(storage.get_path(), ".sst"), "");
+  storage.reopen();
+  EXPECT_TRUE(storage.store->find_passage("a").value());
+}
+
 TEST(DatabaseTest, refuses_the_data_of_another_cluster) {
   TestStorage storage;
   ASSERT_TRUE(storage.database->claim_identity("first", "node-0"));
