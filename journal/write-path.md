@@ -54,3 +54,29 @@ lift that; with several shards, their stages already run in parallel.
 Pending writes first had one limit per node. A primary that has lost its majority keeps its pending writes, so the
 gateway's retries filled that limit and the node refused writes to healthy shards. The limit is now per shard, and a shard
 with nothing pending is always admitted.
+
+## Three replicas at 120,000 passages/s
+
+Three 8-core nodes loaded 53,000 passages/s with most cores idle. Their disks sustain 150 to 330 MB/s and their network 150 MB/s.
+At the target, that allows a passage about 2,000 bytes of disk writes, 1,200 bytes of network traffic and 66 µs of a node's cores.
+With the mixed corpus on three shards it took 5,300 bytes of disk writes, and a primary sent 1,900.
+
+| Step | Effect |
+|---|---|
+| Compressed packs alone | 3,500 to 4,000 bytes written on one shard, and 10 µs in a single pack thread |
+| The gateway compresses a batch, only the log uses the write-ahead log during a load, and secondaries embed in parallel | 2,500 to 2,800 bytes. The packs lagged, so their rows were flushed and compacted. |
+| Packs in parallel | 1,900 to 2,100 bytes |
+| Vectors in files, larger memtables and a 32 MiB base level | 1,250 bytes, and 99,000 passages/s |
+| `unordered_write`, because RocksDB inserts batches with merges one at a time | 71,000 to 89,000 passages/s on three shards, and 68,000 to 70,000 on one |
+| Text blocks instead of rows, ID lookups in parallel, and pooled helper threads | 111,000 to 133,000 passages/s |
+
+Each rate is one run, and only those in one row share their machines. Later in the last pair's session, one host stole half of a
+node's time. Then the new code gave 37,000 to 74,000, and `41f7d39` 12,000 to 28,000.
+
+Skipping the write-ahead log always was rejected again, for the reason above. Padding a compressed batch to bound its expansion was
+built and removed: it loosened every limit in bytes sixfold, and a snapshot test stopped reaching its snapshot.
+
+The final code alternated with `41f7d39` on four Zen 5 machines, 2 million passages on three shards: 164,600, 162,600 and 160,400
+passages/s against 54,800, 59,100 and 60,100, each with its own model format. One shard gave 128,300, limited by its serial store
+stage. Sixteen shards had given 108,000 beside the 133,000: their unfinished packs reach the 128 MiB limit of the text blocks, and
+1,900 bytes are written.
