@@ -49,6 +49,13 @@ struct PackedQueries {
 
 // Codes, and their sketches in the current cluster. Stages 2 and 3 are sketched only where they are needed.
 struct SketchBatch {
+  // Unused lanes are sketched too, so they hold valid codes.
+  SketchBatch() {
+    for (BatchArray<int32_t>& group : inputs.groups) {
+      group.fill(kBiasBits);
+    }
+  }
+
   void add_code(const BiasedCode& code, int32_t squared_norm) {
     for (size_t group = 0; group < kGroupCount; ++group) {
       std::memcpy(&inputs.groups[group][size], &code.components[group * kGroupSize], kGroupSize);

@@ -240,6 +240,9 @@ template <size_t kStage>
     }
     count += store_selected(get_lane_numbers() + static_cast<int32_t>(part * kWidth), lanes, &indexes[count]);
   }
+  // These sums would otherwise grow without limit in the unused lanes.
+  store_list(Ints{}, &selected.packed_squared_norms[count]);
+  store_list(Ints{}, &selected.product_errors[count]);
   for (size_t part = 0; part * kWidth < count; ++part) {
     sketch_packed_stage<kStage>(axes, selected, part, queries, queries.slot_count + part * kWidth, batch.stream);
   }
