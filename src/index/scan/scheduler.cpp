@@ -30,6 +30,7 @@ constexpr WorkCost kMaxExpensiveBudget = milliseconds(4);
 // together, and their texts would occupy all threads that read texts.
 constexpr size_t kContendedRunnableCount = 1;
 constexpr size_t kUncontendedRunnableCount = 48;
+constexpr Duration kContentionDuration = milliseconds(200);  // After the last ordinary search.
 
 constexpr Duration kAbandonmentCheckInterval = milliseconds(1);
 
@@ -159,11 +160,14 @@ WorkCost Scheduler::compute_min_runnable_allowance(TimePoint now) {
   expensive_budget_ = std::min(
       kMaxExpensiveBudget,
       expensive_budget_ + elapsed * static_cast<int64_t>(options_.thread_count) / kExpensiveShareDivisor);
+  if (has_ordinary_searches()) {
+    contention_end_time_ = now + kContentionDuration;
+  }
   if (expensive_.empty() || (has_ordinary_searches() && expensive_budget_ <= WorkCost::zero())) {
     return WorkCost::zero();
   }
   const size_t count = std::min(
-      expensive_.size(), has_ordinary_searches() ? kContendedRunnableCount : kUncontendedRunnableCount);
+      expensive_.size(), now < contention_end_time_ ? kContendedRunnableCount : kUncontendedRunnableCount);
   const auto last = expensive_.begin() + static_cast<ptrdiff_t>(count - 1);
   std::ranges::nth_element(expensive_, last, std::greater(), &ScheduledSearch::allowance);
   return (*last)->allowance;

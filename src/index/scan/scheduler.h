@@ -98,6 +98,7 @@ class Scheduler {
   uint64_t round_ = 1;
   WorkCost expensive_budget_{};  // A token bucket.
   TimePoint last_refill_time_;
+  TimePoint contention_end_time_;
   TimePoint next_abandonment_check_time_;
 };
 
