@@ -13,6 +13,12 @@ namespace {
 // faster. Gateways that choose differently multiply the batches on the nodes.
 constexpr double kMinSpeedup = 1.5;
 
+// Spreading saves a node two of three passes, but triples the messages and adds work per query. So it is
+// faster only for a few large shards, and only while the nodes are not close to saturation.
+constexpr size_t kMinSpreadRowCount = 2'000'000;
+constexpr size_t kMaxSpreadNodeCount = 16;
+constexpr double kSpreadSpeedup = 1.5;
+
 using NodeSet = absl::InlinedVector<uint32_t, 8>;
 
 // Shards that go to the same node.
@@ -69,6 +75,24 @@ size_t select_aggregator(std::span<const Duration> latencies, uint64_t turn,
 
 }  // namespace
 
+void ReplicaChooser::record_reply(TimePoint now, Duration latency, size_t shard_row_count) {
+  ++interval_.reply_count;
+  interval_.total_latency += std::min(latency, objective_.latency);
+  interval_.max_shard_row_count = std::max(interval_.max_shard_row_count, shard_row_count);
+  if (now - interval_.start_time >= objective_.get_recovery_interval()) {
+    const Interval interval = std::exchange(interval_, {.start_time = now});
+    const auto unspread_latency =
+        interval.total_latency / interval.reply_count * (is_spread_faster_ ? kSpreadSpeedup : 1);
+    is_spread_faster_ = interval.max_shard_row_count >= kMinSpreadRowCount &&
+                        unspread_latency < objective_.get_saturated_scan_latency();
+  }
+}
+
+ReplicaChoice ReplicaChooser::get_choice(const RouteTable& routes) const {
+  const bool should_spread = is_spread_faster_ && routes.nodes.size() <= kMaxSpreadNodeCount;
+  return fixed_choice_.value_or(should_spread ? ReplicaChoice::kSpread : ReplicaChoice::kFewestNodes);
+}
+
 std::vector<NodeAssignment> ReplicaChooser::assign_shards(TimePoint now, const RouteTable& routes,
                                                           std::vector<ShardCandidates> shards,
                                                           size_t query_count) {
@@ -78,7 +102,7 @@ std::vector<NodeAssignment> ReplicaChooser::assign_shards(TimePoint now, const R
   }
   std::map<uint32_t, NodeAssignment> assignments;
   std::vector<Duration> latencies;
-  for (const ShardGroup& group : group_shards(routes, shards, choice_ == ReplicaChoice::kSpread)) {
+  for (const ShardGroup& group : group_shards(routes, shards, get_choice(routes) == ReplicaChoice::kSpread)) {
     latencies.clear();
     double usual_unit_count = 0;
     for (const uint32_t node : group.nodes) {

@@ -27,9 +27,12 @@ class ReplicaChooser {
  public:
   explicit ReplicaChooser(const SearchOptions& options)
       : objective_(options.objective),
-        choice_(options.replica_choice),
+        fixed_choice_(options.replica_choice),
         turn_clock_(options.get_turn_duration()) {}
 
+  // A node has answered a query, and its largest shard had shard_row_count rows.
+  void record_reply(TimePoint now, Duration latency, size_t shard_row_count);
+  ReplicaChoice get_choice(const RouteTable& routes) const;
   // Assigns each shard to the candidate that is expected to answer query_count queries first, or
   // to the aggregator whose turn it is.
   std::vector<NodeAssignment> assign_shards(TimePoint now, const RouteTable& routes,
@@ -48,8 +51,17 @@ class ReplicaChooser {
   bool is_majority_down(TimePoint now, const RouteTable& routes, ShardId shard);
 
  private:
+  struct Interval {
+    TimePoint start_time;
+    size_t reply_count = 0;
+    Duration total_latency{};
+    size_t max_shard_row_count = 0;
+  };
+
   const LatencyObjective objective_;
-  const ReplicaChoice choice_;
+  const std::optional<ReplicaChoice> fixed_choice_;
+  bool is_spread_faster_ = false;
+  Interval interval_;
   TurnClock turn_clock_;
   absl::node_hash_map<std::string, PeerLoad> loads_;  // By name.
   // By shard and node name.

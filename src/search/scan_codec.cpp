@@ -99,6 +99,7 @@ std::string encode_scan_response(SpaceId space, std::span<QueryReply> replies, T
   for (QueryReply& reply : replies) {
     proto::QueryReply& message = *response.add_replies();
     message.set_query_index(reply.query_index);
+    message.set_shard_row_count(reply.shard_row_count);
     message.set_has_too_many_ties(reply.has_too_many_ties);
     for (const auto& [shard, reason] : reply.excluded) {
       proto::ExcludedShard& excluded = *message.add_excluded();
@@ -140,8 +141,9 @@ Result<DecodedScanResponse> decode_scan_response(std::string_view payload, std::
       return make_error(ErrorCode::kSpaceMismatch, "scan reply in another space: expected={}, actual={}",
                         format_space_id(space), format_space_id(SpaceId{response.space()}));
     }
-    QueryReply& reply = replies.emplace_back(
-        QueryReply{.query_index = message.query_index(), .has_too_many_ties = message.has_too_many_ties()});
+    QueryReply& reply = replies.emplace_back(QueryReply{.query_index = message.query_index(),
+                                                        .has_too_many_ties = message.has_too_many_ties(),
+                                                        .shard_row_count = message.shard_row_count()});
     for (const proto::ExcludedShard& excluded : message.excluded()) {
       reply.excluded.push_back({ShardId{excluded.shard()}, excluded.reason()});
     }

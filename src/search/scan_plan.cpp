@@ -14,6 +14,8 @@ constexpr double kMaxRepetitionProbability = 2e-4;
 constexpr double kMaxFetchProbability = 0.02;
 // Nodes add texts to their replies if that reads at most this many for each one that is needed.
 constexpr double kMaxTextAmplification = 3;
+// With spread scans, a fetch needs three times the messages.
+constexpr double kMaxSpreadTextAmplification = 5;
 constexpr uint32_t kMaxTextCount = 128;
 // A scan leaves the remaining time divided by this to the fetch.
 constexpr int kFetchReserveDivisor = 6;
@@ -34,18 +36,31 @@ uint32_t compute_rare_count(uint32_t k, double peer_share, double max_probabilit
   return count;
 }
 
-uint32_t compute_text_count(const SearchJob& job, double peer_share) {
+// Returns the share of all shards that the busiest peer scans while no replica fails.
+double compute_usual_share(const RouteTable& routes, ReplicaChoice choice) {
+  if (choice == ReplicaChoice::kFewestNodes || routes.is_aggregation_tier) {
+    return routes.max_node_share;
+  }
+  const auto shard_count = static_cast<double>(routes.shards.size());
+  return std::min(routes.max_node_share,
+                  std::ceil(shard_count / static_cast<double>(routes.nodes.size())) / shard_count);
+}
+
+uint32_t compute_text_count(const SearchJob& job, double scanned_share, ReplicaChoice choice) {
+  const double peer_share = std::min(1.0, compute_usual_share(job.get_scan_routes(), choice) / scanned_share);
+  const double max_amplification =
+      choice == ReplicaChoice::kSpread ? kMaxSpreadTextAmplification : kMaxTextAmplification;
   const uint32_t needed_count = job.get_text_count();
   const uint32_t text_count = compute_rare_count(needed_count, peer_share, kMaxFetchProbability) - 1;
   // An aggregator's fetches share messages, while the requesting gateway would need about one for each text.
   const bool is_worthwhile = job.get_scan_routes().is_aggregation_tier ||
-                             text_count <= kMaxTextAmplification * needed_count * peer_share;
+                             text_count <= max_amplification * needed_count * peer_share;
   return is_worthwhile ? text_count : 0;
 }
 
 }  // namespace
 
-ScanPlan plan_scan(TimePoint now, const SearchJobPointer& job) {
+ScanPlan plan_scan(TimePoint now, const SearchJobPointer& job, ReplicaChoice choice) {
   const RouteTable& routes = job->get_scan_routes();
   const double scanned_share =
       job->slice ? static_cast<double>(job->slice->shards->size()) / static_cast<double>(routes.shards.size())
@@ -59,8 +74,9 @@ ScanPlan plan_scan(TimePoint now, const SearchJobPointer& job) {
           .k = job->request->is_collapsed()
                    ? std::min(k + previous_hit_count, kMaxCollapsedHitCount)
                    : std::min(k, compute_rare_count(k, peer_share, kMaxRepetitionProbability)),
-          .text_count =
-              previous_hit_count != 0 ? 0 : std::min(kMaxTextCount, compute_text_count(*job, peer_share)),
+          .text_count = previous_hit_count != 0
+                            ? 0
+                            : std::min(kMaxTextCount, compute_text_count(*job, scanned_share, choice)),
           .deadline = job->deadline - (job->deadline - now) / kFetchReserveDivisor};
 }
 
@@ -70,7 +86,7 @@ Result<ScanPlan> plan_repeated_scan(TimePoint now, const ScanPlan& previous) {
                       "collapse by field pages through at most {} hits: narrow the filter",
                       kMaxCollapsedHitCount);
   }
-  ScanPlan plan = plan_scan(now, previous.job);
+  ScanPlan plan = plan_scan(now, previous.job, ReplicaChoice::kFewestNodes);
   const SearchRequest& request = *plan.job->request;
   plan.k = request.collapse_field.empty() ? request.k : std::min(2 * previous.k, kMaxCollapsedHitCount);
   return plan;

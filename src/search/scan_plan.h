@@ -2,12 +2,13 @@
 #pragma once
 
 #include "search/search_messages.h"
+#include "search/search_options.h"
 
 namespace driftless {
 
 // IDs are hashed to shards, so a peer with a small share of the shards rarely holds many of the top k, and
 // is asked for fewer.
-ScanPlan plan_scan(TimePoint now, const SearchJobPointer& job);
+ScanPlan plan_scan(TimePoint now, const SearchJobPointer& job, ReplicaChoice choice);
 
 // Returns the plan that follows an incomplete merge. Fails beyond kMaxCollapsedHitCount.
 [[nodiscard]] Result<ScanPlan> plan_repeated_scan(TimePoint now, const ScanPlan& previous);

@@ -9,7 +9,7 @@ namespace driftless {
 
 void ScanScheduler::submit(TimePoint now, SearchId id, const SearchJobPointer& job) {
   budget_.record_search();
-  start_scan(now, id, plan_scan(now, job));
+  start_scan(now, id, plan_scan(now, job, chooser_.get_choice(job->get_scan_routes())));
 }
 
 void ScanScheduler::start_scan(TimePoint now, SearchId id, ScanPlan plan) {
@@ -71,6 +71,7 @@ void ScanScheduler::receive_reply(TimePoint now, Call& call, QueryReply reply) {
   }
   if (reply.excluded.size() < call.shards.size()) {
     call.load->record_latency(now, call.request, call.shards.size());
+    chooser_.record_reply(now, now - call.request.send_time, reply.shard_row_count);
   }
   if (const RouteTable& routes = scan.plan.job->get_scan_routes(); !routes.is_aggregation_tier) {
     for (const ShardExclusion& refusal : reply.excluded) {

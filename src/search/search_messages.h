@@ -61,6 +61,7 @@ struct QueryReply {
   std::vector<SearchHit> hits;  // Ordered by distance and ID, over the shards that are not excluded.
   std::vector<ShardExclusion> excluded;
   bool has_too_many_ties = false;
+  size_t shard_row_count = 0;  // Of the largest shard that a node has scanned.
 };
 
 struct TextReference {

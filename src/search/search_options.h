@@ -22,6 +22,8 @@ struct LatencyObjective {
   Duration get_witness_hedge_delay() const { return latency / 5; }
   // A scan's fence asks the remaining replicas after this long.
   Duration get_fence_broadcast_delay() const { return latency / 5; }
+  // Nodes whose scans take this long on average are close to saturation.
+  Duration get_saturated_scan_latency() const { return latency * 4 / 7; }
   // A peer that owes a reply and has sent nothing for this long is probed, and its requests fail over.
   Duration get_silence_timeout() const { return latency * 2 / 5; }
   // After this long, such a peer counts as down.
@@ -50,9 +52,8 @@ struct SearchOptions {
   std::optional<Duration> tick;
   std::optional<Duration> aggregation_tick;  // Overrides the duration of an aggregator's turn.
   AggregationOptions aggregation;
-  // kSpread shortens each node's pass, but triples its messages and per-query work, and was slower on
-  // one-core nodes. Try it where nodes have idle cores and messages are cheap. See journal/replica-choice.md.
-  ReplicaChoice replica_choice = ReplicaChoice::kFewestNodes;
+  // Unset, it follows from the shards and the load. See journal/replica-choice.md.
+  std::optional<ReplicaChoice> replica_choice;
   // The long-run limit of hedged and retried work, as a fraction of all work.
   double hedge_budget_ratio = 0.05;
   // Under overload, searches are refused so that the others take less than this. Unset, twice the objective.

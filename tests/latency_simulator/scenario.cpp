@@ -11,7 +11,8 @@ constexpr ScanCosts kFullShardCosts{.pass = 21ms,
                                     .cost_sigma = 0.5,
                                     .k_exponent = 0.2,
                                     .radius_factor = 0.55,
-                                    .sector_count = 8};
+                                    .sector_count = 8,
+                                    .row_count = 5'000'000};
 
 // On mixed traffic, filters and the first hits cost each query a time that does not depend on the rows.
 ScanCosts get_small_shard_costs(double row_count) {

@@ -61,7 +61,7 @@ void add_search_options(CLI::App& command, SearchOptions& options) {
                                                      {"spread", ReplicaChoice::kSpread}};
   command
       .add_option("--replica-choice", options.replica_choice,
-                  "How a batch's shards are divided among the nodes")
+                  "How a batch's shards are divided among the nodes (default: by shard size and load)")
       ->transform(CLI::CheckedTransformer(choices));
   command
       .add_option("--hedge-budget", options.hedge_budget_ratio,

@@ -74,6 +74,8 @@ void ScanAttempt::send_reply(size_t query_index, Result<IndexHits> hits) const {
     if (!shard.snapshot || !hits) {
       reply.excluded.push_back(
           {shard.shard, shard.snapshot ? get_exclusion_reason(hits.error().code) : shard.snapshot.error()});
+    } else {
+      reply.shard_row_count = std::max(reply.shard_row_count, shard.snapshot->index->get_row_count());
     }
   }
   if (hits) {

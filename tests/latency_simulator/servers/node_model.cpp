@@ -125,7 +125,10 @@ void NodeModel::flush_replies(const ScanPointer& scan) {
   size_t text_count = 0;
   for (const uint32_t index : std::exchange(scan->unsent_indexes, {})) {
     const ScanQuery& query = (*scan->call->queries)[index];
-    QueryReply& reply = replies.emplace_back(QueryReply{.query_index = index, .excluded = scan->excluded});
+    QueryReply& reply =
+        replies.emplace_back(QueryReply{.query_index = index,
+                                        .excluded = scan->excluded,
+                                        .shard_row_count = fleet_.get_scenario().scan_costs.row_count});
     if (!scan->call->is_cancelled(index)) {
       reply.hits = fleet_.get_corpus().find_hits(*query.query, scan->shards, query.k,
                                                  query.max_distance.value_or(UINT32_MAX));

@@ -21,6 +21,7 @@ struct ScanCosts {
   double radius_factor = 1;  // Replaces that growth if the query has a max_distance.
   // A query joins the circular pass at the next sector, and leaves after all of them.
   size_t sector_count = 1;
+  size_t row_count = 0;  // As replies report it.
 };
 
 class ScanModel {

@@ -61,6 +61,21 @@ TEST_F(ReplicaChoiceTest, spreads_over_the_primaries_unless_one_is_much_slower) 
   EXPECT_THAT(choose_shard_counts(chooser), ElementsAre(1, 1, 1, 2, 1, 0));
 }
 
+TEST_F(ReplicaChoiceTest, spreads_by_default_only_over_few_large_shards_below_saturation) {
+  ReplicaChooser chooser({});
+  const auto choose_after_reply = [&](int latency_ms, size_t shard_row_count) {
+    now += std::chrono::seconds(1);
+    chooser.record_reply(now, milliseconds(latency_ms), shard_row_count);
+    return chooser.get_choice(routes);
+  };
+  EXPECT_EQ(choose_after_reply(10, 100'000), ReplicaChoice::kFewestNodes);
+  EXPECT_EQ(choose_after_reply(24, 5'000'000), ReplicaChoice::kSpread);
+  EXPECT_EQ(chooser.get_choice(make_grouped_routes(100)), ReplicaChoice::kFewestNodes);
+  EXPECT_EQ(choose_after_reply(15, 5'000'000), ReplicaChoice::kSpread);
+  EXPECT_EQ(choose_after_reply(22, 5'000'000), ReplicaChoice::kFewestNodes);
+  EXPECT_EQ(choose_after_reply(31, 5'000'000), ReplicaChoice::kFewestNodes);
+}
+
 TEST_F(ReplicaChoiceTest, aggregators_take_turns_except_a_slow_one) {
   const std::vector<NodeRoute> gateways{{"a"}, {"b"}, {"c"}};
   routes = *build_aggregation_tier(routes, gateways, 0, {.min_node_count = 1});
