@@ -28,3 +28,16 @@ grows with the batch, and so with latency. On 4 shards of 5 million passages, of
 One run each. A refusal is worse for a caller than a slow answer within its timeout, so the default is 100 ms, which is also
 the queueing delay at which a node refuses. The limit never falls below 64, so a few closed-loop clients are never refused.
 Answers that waited for an unreachable shard are left out of the signal, since their latency is their timeout.
+
+## A target for the tail
+
+The rule above let the answered searches' p99 reach 200 to 500 ms. The goal became 100 ms. Each row is the change to the previous one.
+
+| Rule | Result |
+|---|---|
+| Cut the limit when the median exceeds 45 ms for two intervals while more searches arrive than end | A cluster whose median was 50 ms because of its network lost a tenth of its searches, and became no faster. |
+| Start at 75 ms, and lower the target to 42 ms as the refused share rises | Three nodes with full-size shards answered 1,400 searches/s of 6,000, with a p99 of 107 ms. Offered 3,000, they answered all at the same p99. On 240 machines, a stall started the refusals, and the lowered target kept them at 12 to 35%. |
+| Also require 2% of the searches above 85 ms | 3,000 answered of 6,000, with a p99 of 159 ms |
+| **70 ms instead; cut by 6% and raise by 1.5%; lower the target only beyond 20% refused** | 12 such nodes: 3,080 answered of 6,000, with a p99 of 105 ms |
+
+One run each. The gateway does not see the queues between itself and its clients, which is why the threshold lies well below the target.

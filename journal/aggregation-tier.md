@@ -85,3 +85,46 @@ text in vain, but its burst of 80 requests is too long.
 The gateways must agree on the turn, and wall clocks differ by more than a turn. Each reply therefore states when its request arrived,
 and a gateway counts turns by the first aggregator's clock. A first prototype sent a late request's batch at once. Such a batch costs as
 many messages as a full one, so it made more requests late, and every configuration collapsed.
+
+### On 240 machines
+
+400 shards of 10,000 passages on 240 one-core nodes, 12 four-core gateways that all serve clients, a format 1 model, 6,000 mixed searches/s.
+Both versions ran on the same machines in one series, with 10 s a run and gateways restarted for each. The p99 covers answered searches.
+Unless a row says otherwise, a slice had 128 nodes, and an aggregator waited 1.25 ms after its turn.
+
+| Variant | p50, ms | p99, ms | Refused |
+|---|---|---|---|
+| `41f7d39` | 97, 108, 106 | 241, 202, 337 | 0.1%, 0, 5%, and 312 partial answers in the last |
+| Turns | 74, 63, 65 | 221, 229, 184 | 29%, 12%, 25% |
+| At 2,000 searches/s | 30 | 50 | 0 |
+| Earlier hedges, with three times the budget | 59 | 205 | 8% |
+| 64 nodes a slice | 56 | 273 | 6% |
+| Replica choice mostly by open work | 60 | 207 | 6% |
+| Turns of 9 ms | 59 | 173 | 3% |
+| A margin of 3.75 ms | 59 | 138 | 2% |
+| One node paused | 78 | 179 | 35% |
+| One node at half speed | 59 | 306 | 15% |
+
+Those refusals came from a [fault in admission](admission-control.md#a-target-for-the-tail). With it fixed:
+
+| Variant | p50, ms | p99, ms | Refused |
+|---|---|---|---|
+| Turns | 68, 52 | 203, 228 | 6%, 1% |
+| An aggregator loses its turn at 3 times the best latency, not 1.5 | 47 | 111 | 0 |
+| That, 64 nodes a slice, and no fetch of likely winners during a hedge | 63 | 154 | 0.8% |
+| That, with clients on 4 gateways and 8 other aggregators | 64 | 165 | 0.3% |
+| Instead with a margin of 3.75 ms and earlier hedges | 52 | 100 | 0 |
+| Instead with a margin of 2.5 ms and 40 nodes a slice | 57 | 107 | 0 |
+| Instead with a margin of 2.5 ms and turns of 9 ms | 59 | 106 | 4% |
+| **Only 64 nodes a slice and a margin of 2.5 ms** | 50 | 83 | 0 |
+
+The last row is the default. It is the best of these single runs, so expect worse. None of 300 checked answers was wrong, and no new run had a
+partial answer.
+
+The simulator had predicted 40 ms. It had the nodes 10% busy, and they were 45 to 55% busy. A node took 5 ms on average, but on a tenth of them
+more than 2% of the replies took over 20 ms, so nearly every batch needed a hedge. More requests also missed their turn: the gateways
+sent 68,000 requests/s with the short margin and 54,000 with the longer one, where perfect turns need about 36,000. Single seconds with a p99
+of 200 to 400 ms occurred in both versions, and their cause was not isolated.
+
+A search still makes three round trips behind its gateway, and its slice's reply waits 5 to 7 ms for texts, of which about 60% lose the merge.
+Not tried: forwarding a late request to the next aggregator, and nodes with two cores.

@@ -36,7 +36,7 @@ The throughput is the same, and the ranges of p99 overlap.
 
 The guess was that `spread` would win on one-core nodes, whose passes are bound by memory. It did not: the threefold packets
 cost more than the shorter pass saved, and one slow machine delays every batch until the load estimate moves its shard.
-`fewest-nodes` is the default, and `spread` stays behind `--replica-choice`.
+`fewest-nodes` became the default for shards of this size.
 
 ## Hedging
 
@@ -46,3 +46,22 @@ The delay began as 1.5 times the 95th percentile. With a budget of 10%, that spe
 35 ms. The delay is now the percentile at which hedges take half of the budget. The runs were too noisy to show a gain. A
 hedged reply can cover other shards than the original, and a merged reply cannot be split, so a reply is accepted only if it
 overlaps no accepted reply or includes all that it overlaps.
+
+## Full-size shards
+
+With a circular scan, a query takes one pass, and a node that scans three shards makes three. 12 shards of 5 million passages on 12 eight-core
+nodes, mixed traffic, p50 and p99 in ms, 10 s a run:
+
+| Searches/s | `fewest-nodes` | `spread`, with a fetch | `spread`, with texts in the replies |
+|---|---|---|---|
+| 1,200 | 28, 45 | | |
+| 2,000 | 35, 57 | 33, 50 | 27, 43 and 29, 48 |
+| 2,400 | | | 32, 54 |
+| 3,000 | 43, 66 | 50, 105 and 49, 116 | 44, 109 and 41, 88 |
+
+Spreading wins with slack and loses near saturation, so the default now chooses each second, by the nodes' mean latency. The switch
+itself has run only in the simulator. Small shards and large clusters keep `fewest-nodes`, since messages limit them.
+
+On one group of three such nodes, neither a lower priority for the scan threads nor seven threads on eight cores shortened the round trip
+beyond the noise. Under overload there, one node got 8 of 1,600 searches/s: each node's open work was compared with its own usual load, so an
+idle node looked overloaded by any batch. The candidates now share that reference.
