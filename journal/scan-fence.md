@@ -61,3 +61,6 @@ applies that lag by up to 20 ms, the slowest waits 11 ms and 5 of 3,300 are repe
 | Reporting indexed, not stored, entries | 215 |
 | Indexing the admission | 6 |
 | Waiting for the epoch's no-op | 3 |
+
+In the final version, of 1,000 seeds: 182 without the wait for a stable position, 62 if scans ignore a written-back position, and 19 without
+the admission.

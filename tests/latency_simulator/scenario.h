@@ -52,7 +52,7 @@ struct Scenario {
 // Returns the costs of a shard that is too small for a layout.
 ScanCosts get_exhaustive_scan_costs(double row_count);
 
-// Returns the clusters of docs/latency-simulator.md by name.
+// Returns the predefined clusters by name.
 const std::map<std::string, Scenario>& get_scenarios();
 
 }  // namespace driftless::latency

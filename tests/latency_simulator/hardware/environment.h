@@ -1,4 +1,5 @@
-// The properties of machines and of their network. docs/latency-simulator.md gives the source of each value.
+// The properties of machines and of their network. journal/latency-simulator.md gives the source of each
+// value.
 #pragma once
 
 #include "latency_simulator/distributions.h"
