@@ -31,3 +31,6 @@ The size of an answer is unknown until its texts arrive.
 
 Those two were refused because their ten texts of 64 KiB exceeded what counted as a small reservation, then 256 KiB and now 2 MiB.
 A node has at most 8 fetches of 256 KiB open per gateway, which bounds its memory, and the delay of the scan replies behind them.
+
+Admission later refused 12 of 129 small searches, because the large ones filled the limit on running searches. With a separate limit
+for k above 128, two runs refused none.

@@ -11,6 +11,8 @@
 namespace driftless {
 namespace {
 
+constexpr uint32_t kMaxOrdinaryK = 128;
+
 bool is_retryable(const Error& error) {
   return error.code != ErrorCode::kInvalidArgument && error.code != ErrorCode::kOverloaded &&
          error.code != ErrorCode::kConflict;
@@ -60,11 +62,12 @@ SearchService::SearchService(const GatewayContext& context, const SearchOptions&
     : context_(context),
       objective_(options.objective),
       driver_(context, context.cluster_loop, context.read_client, options),
-      admission_control_(options) {}
+      ordinary_admission_(options),
+      large_admission_(options) {}
 
 Task<Result<SearchAnswer>> SearchService::search(SearchRequest request) {
   const TimePoint start_time = Clock::now();
-  if (const Status admission = admit_search(); !admission) {
+  if (const Status admission = admit_search(request.k); !admission) {
     const Result<SearchAnswer> refusal = tl::unexpected(admission.error());
     count_search(classify_outcome(refusal));
     co_return refusal;
@@ -75,7 +78,7 @@ Task<Result<SearchAnswer>> SearchService::search(SearchRequest request) {
   if (answer) {
     answer = complete_answer(*shared_request, std::move(*answer));
   }
-  record_result(answer, start_time);
+  record_result(shared_request->k, answer, start_time);
   co_return answer;
 }
 
@@ -141,14 +144,14 @@ Status SearchService::embed_query(SearchJob& job) const {
   return {};
 }
 
-Status SearchService::admit_search() {
+Status SearchService::admit_search(uint32_t k) {
   const Result<TopologyPointer> topology = context_.topology_source.get_topology();
   DRIFTLESS_RETURN_IF_ERROR(topology);
   const MutexLock lock(mutex_);
-  return admission_control_.acquire((*topology)->gateway_count);
+  return (k <= kMaxOrdinaryK ? ordinary_admission_ : large_admission_).acquire((*topology)->gateway_count);
 }
 
-void SearchService::record_result(const Result<SearchAnswer>& answer, TimePoint start_time) {
+void SearchService::record_result(uint32_t k, const Result<SearchAnswer>& answer, TimePoint start_time) {
   const TimePoint now = Clock::now();
   count_search(classify_outcome(answer));
   observe_stage(SearchStage::kTotal, now - start_time);
@@ -156,8 +159,9 @@ void SearchService::record_result(const Result<SearchAnswer>& answer, TimePoint 
   const bool is_representative = answer && std::ranges::count(answer->excluded, proto::EXCLUSION_UNREACHABLE,
                                                               &ShardExclusion::reason) == 0;
   const MutexLock lock(mutex_);
-  admission_control_.release(now, is_representative ? std::optional(now - start_time) : std::nullopt);
-  set_search_limit(admission_control_.get_limit());
+  (k <= kMaxOrdinaryK ? ordinary_admission_ : large_admission_)
+      .release(now, is_representative ? std::optional(now - start_time) : std::nullopt);
+  set_search_limit(ordinary_admission_.get_limit());
 }
 
 }  // namespace driftless

@@ -23,14 +23,16 @@ class SearchService {
   Task<Result<SearchAnswer>> attempt_search(SearchJob& job);
   // Sets the job's routes, space and code.
   [[nodiscard]] Status embed_query(SearchJob& job) const;
-  [[nodiscard]] Status admit_search();
-  void record_result(const Result<SearchAnswer>& answer, TimePoint start_time);
+  [[nodiscard]] Status admit_search(uint32_t k);
+  void record_result(uint32_t k, const Result<SearchAnswer>& answer, TimePoint start_time);
 
   const GatewayContext& context_;
   const LatencyObjective objective_;
   SearchDriver driver_;  // Runs on the cluster loop.
   Mutex mutex_;
-  AdmissionControl admission_control_ GUARDED_BY(mutex_);
+  // Searches for many hits have a limit of their own, so that they cannot cause the refusal of ordinary ones.
+  AdmissionControl ordinary_admission_ GUARDED_BY(mutex_);
+  AdmissionControl large_admission_ GUARDED_BY(mutex_);
 };
 
 }  // namespace driftless
