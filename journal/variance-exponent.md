@@ -49,3 +49,4 @@ None is clearly off the plain curve: the axes that help the boxes are the ones t
 
 0.5. At k = 10, 0.25 would match format 1. But a large fleet gives each shard a tight threshold, where stage 0 dominates,
 and there 0.5 only draws level; the single mixed run was slower. Larger values leave no margin above a mean of 0.52.
+Training [against neighboring passages](embedding-generalization.md) later needed 0.54 for about the same pruning.

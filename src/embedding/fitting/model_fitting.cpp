@@ -21,7 +21,7 @@ constexpr float kMinRelativeSingularValue = 0.1F;
 constexpr float kHashedRowNorm = 0.7F;
 constexpr uint32_t kMinTypicalPassageCount = 10;
 // Larger values prune better and rank worse: journal/variance-exponent.md.
-constexpr double kVarianceExponent = 0.5;
+constexpr double kVarianceExponent = 0.54;
 constexpr size_t kMaxProjectionTextCount = 20000;
 
 using ComponentVectors = std::vector<AlignedRow<float>, HugePageAllocator<AlignedRow<float>>>;
