@@ -33,6 +33,26 @@ The profile is now flat: a third is the row sum and projection, a third lookups,
 A large further gain needs fewer rows or lookups per passage, which would change the model. Format 1 runs through the same
 stages, and pays for them: a median of 3.3 µs against 2.6 µs with 41f7d39, in nine alternating runs.
 
+## The witness path and AVX2
+
+They still took 5.3 and 6.4 µs. Embedding 40 passages in a loop was only 5% to 13% faster than 30,000, so most of the time went to
+instructions: 49,000 a passage with AVX2, of which the float32 projection and the row sum had 9,000 each. Each step's own change
+in percent, with all versions sharing one busy core. Differences below 2 are noise.
+
+| Step | AVX2, fast | AVX2, witness | AVX-512, fast | AVX-512, witness |
+|---|---|---|---|---|
+| The sum split into 16-bit halves and projected exactly; two rows per multiplication | -9 | -12 | -3 | -2 |
+| Row prefetches spread over the next text's tokenizer stages | -3 | -7 | -1 | -9 |
+| Leaner loops for pairs and counts | -2 | 0 | -4 | -1 |
+| Normalization at full register width; key mixing in a loop of its own | -5 | -6 | 0 | +1 |
+| Short keys by overlapping reads, and long ones by scalar XXH3 over a list of long words | -3 | -4 | -4 | -3 |
+| Slots read without a prefetch; rejected | +16 | +13 | +16 | +14 |
+| Rows not prefetched a second time; rejected | +12 | +18 | +9 | +11 |
+
+The matrix shrank from 128 KiB in float64 to 32 KiB, and all paths share it, so float32 now only normalizes. Medians of three
+alternating runs in batches of 256 went from 5.4 to 4.2, 6.0 to 4.2, 4.0 to 3.1 and 4.2 to 3.5 µs, in the order of the columns.
+SSE2 went from 8.5 to 5.8, and still misses the limit. Format 1 stayed at 2.6 on the fast path, and fell from 2.7 to 2.6 as a witness.
+
 ## What went wrong
 
 - GCC 12 scalarizes vector comparisons in a function that is inlined into another target. Conditions are sign bits instead.

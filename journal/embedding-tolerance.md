@@ -41,6 +41,9 @@ alarm, because every mismatch is confirmed in float64 first.
 The float32 path was expected to be about twice as fast as float64. Tokenizing and the integer row sum take most
 of the time and are shared, so with 6% recomputed it gains next to nothing (`docs/embedding.md` has both times).
 
+Since the projection is [exact on every path](embedding-speed.md), float32 only normalizes. The errors above are from before
+that change, and the tolerance was kept.
+
 ## False alarms
 
 `build/bench/false_alarm_study --model MODEL` ran 100,000 full anchor passes, spread evenly over three kernels and

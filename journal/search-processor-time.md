@@ -1,0 +1,61 @@
+# A search's processor time outside the scan
+
+**Problem.** One core, shared with the controller and etcd, should carry 6,000 searches/s at k = 10, which allows 167 µs each. With
+model format 2 the gateway took about 150 µs and the other two 7, and it refused searches. All runs here are through HTTP, on one
+shard of 50,000 passages and a shared AMD EPYC (Zen 5) virtual machine with five cores.
+
+| Part of 142 µs, by `perf` | µs | Estimated floor |
+|---|---|---|
+| Embedding ten hits, the query and two sentinels | 55 | 35, at the speed of a large batch |
+| The kernel: one read, and 10 KB sent over loopback | 29 | 25 |
+| Allocation and copying | 16 | 3 |
+| HTTP, JSON, protobuf, coroutines and the coordinator | 42 | 12, for 100,000 instructions with warm caches |
+
+No function of the last row exceeds 1.1%. It runs at under one instruction per cycle, probably because embedding five searches' hits
+replaces the whole L2 cache. The machine has no performance counters to confirm that.
+
+## The gateway
+
+The machine's speed varies by 20% between runs, and a gateway with spare time forms smaller batches, which cost more. So small
+changes were compared with two clusters whose gateways share one core. Equal binaries then differed by 0.1%.
+
+| Change | Time per search |
+|---|---|
+| [Integer projection and spread prefetches](embedding-speed.md), in three alternating runs | -7% |
+| Together, likewise: texts moved through an arena message, equal hits embedded once, faster JSON formatting | -2%, within the noise |
+| HTTP sessions resume inside their socket callbacks | -0.5% |
+| Each response is sent right after its verification, while it is in the cache | +7%; rejected |
+| The response is written and freed without a turn of the loop | 0%; rejected |
+| A turn of the loop before formatting, or before embedding the query | +1% each; rejected |
+| jemalloc trims its thread caches less often, or uses huge pages | 0%, +4%; rejected |
+
+I expected immediate sending to win. Running each stage for all searches of a batch matters more.
+Side by side, the kept changes save 6% to 9% at k = 10 and 6% to 8% on the mixed profile. Three alternating runs at the full rate:
+
+| Traffic and model | Version | Gateway, µs | p99, ms | Full answers |
+|---|---|---|---|---|
+| k = 10 at 6,000/s, format 2 | Before | 151, 145, 157 | | 93% to 98% |
+| | After | 141, 146, 141 | 82, 22, 38 | All |
+| Mixed at 3,000/s, format 2 | Before | 247, 238, 204 | 23, 16, 15 | All |
+| | After | 248, 238, 248 | 44, 46, 14 | All |
+| k = 10 at 6,000/s, format 1 | 41f7d39 | 122, 129, 117 | 21, 226, 12 | All |
+| | After | 125, 121, 121 | 20, 14, 12 | All |
+
+The mixed runs show no gain. With batches fixed at 3 ms they went from 235, 240 and 223 µs to 216, 219 and 209.
+At 6,000/s the core is 90% busy, which leaves too little slack.
+
+## The node
+
+Reading ten texts takes 68 µs, against 33 before they were compressed. On a large shard it took 200, because the scan evicts the
+dictionaries, and each lookup in zstd's entropy tables waits for the previous one. Microseconds to decompress a row, in batches of
+40 with 32 MB read between them, two runs:
+
+| Dictionaries | Plain | Tables prefetched | **Tables read** |
+|---|---|---|---|
+| 38 | 15.7, 9.4 | 9.6, 5.6 | 7.7, 4.1 |
+| 9 | 6.7, 5.5 | | 4.7, 4.1 |
+| 3 | 5.3, 6.1 | | 4.4, 4.8 |
+
+On 2.5 million passages with 19 dictionaries, that cut the time in zstd by 37% in one profile. Reading a dictionary's whole content
+too lost with nine dictionaries or ten rows. Decoding right behind the dictionary, which avoids a call of `memmove` per match,
+gained 28% with one cached dictionary and 6% with 38. The node's event loop, with code confirmation, has a flat profile.
