@@ -77,3 +77,6 @@ groups. With 16-core nodes, `spread` and an assumed 0.3 ms network, p99 is 35, 3
 
 A storm of 30 shards at 3,000/s with `spread` refuses nothing and excludes no healthy shard, but p99 is 133 ms. Its 13 s are an input: 35
 core-seconds a replica. On 240 nodes, even 500 searches/s take 55 to 65 ms, or 45 to 53 ms with `spread`.
+
+Two runs of 4,000 nodes at 3,000/s were stopped unfinished after 14 minutes. With default options the simulator's memory kept growing, which
+suggests growing queues; the cause was not examined.
