@@ -10,4 +10,8 @@ target_link_libraries(simulate_latency PRIVATE latency_simulator CLI11::CLI11)
 
 add_executable(latency_simulator_test calibration_test.cpp scenario_test.cpp)
 target_link_libraries(latency_simulator_test PRIVATE latency_simulator GTest::gmock_main)
-add_test(NAME latency_simulator_test COMMAND latency_simulator_test)
+# A scenario uses one core, so the tests run in six processes.
+foreach(part RANGE 5)
+  add_test(NAME latency_simulator_test_${part} COMMAND latency_simulator_test)
+  set_tests_properties(latency_simulator_test_${part} PROPERTIES ENVIRONMENT "GTEST_TOTAL_SHARDS=6;GTEST_SHARD_INDEX=${part}")
+endforeach()
