@@ -57,13 +57,15 @@ class GatewayClient {
 };
 
 // Repeats attempt with backoff, for up to a minute, while it fails by overload or with an unknown outcome.
-// attempt returns a Result.
+// attempt returns a Result. The minute starts at the first failure, because TCP keepalive takes as long to
+// detect a gateway's power loss.
 template <typename Attempt>
 [[nodiscard]] auto retry_transient_errors(const Attempt& attempt) {
   using namespace std::chrono_literals;
-  const TimePoint deadline = Clock::now() + 60s;
+  TimePoint deadline = TimePoint::max();
   for (auto delay = 20ms;; delay = std::min(2 * delay, 1000ms)) {
     auto result = attempt();
+    deadline = std::min(deadline, Clock::now() + 60s);
     const int http_status = result ? 200 : get_http_status(result.error().code);
     if ((http_status != 429 && http_status < 500) || Clock::now() > deadline) {
       return result;
