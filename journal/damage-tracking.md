@@ -21,7 +21,7 @@ anyway. At that moment the row is known exactly, and adding it to a leaf would o
 The set of versions (`VersionSet`) then turned out to serve three jobs with one code path. At start-up every version is
 pending, and is loaded from disk. In a repair the damaged ones are. In an upgrade, those whose digest has just been logged.
 
-The measurement is the first line of `bench/repair/repair_at_scale.sh repair` of `41f7d39` at `41f7d39`: the fault's hash selected 126 vectors of
+The measurement is the first line of `bench/repair/repair_at_scale.sh repair` at `41f7d39`: the fault's hash selected 126 vectors of
 5 million, 126 were re-embedded, and the replica was verified 1.1 s later, of which 1 s is the repair delay.
 
 ## The tree over source records

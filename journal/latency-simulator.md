@@ -2,7 +2,7 @@
 
 ## Problem
 
-Tuning the fan-out on real machines had cost 600 core-hours, and runs differed twofold, so a regression looked like noise.
+Tuning the fan-out on real machines was expensive, and runs differed twofold, so a regression looked like noise.
 
 ## Parameters
 

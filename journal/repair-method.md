@@ -9,7 +9,7 @@ logged digest, so they are equally safe, and the choice is one of cost. Both are
 
 One shard with three replicas. Times count from the fault's reply and include the repair delay of 1 s.
 
-5 million passages, four cores of its own for each node, one run each (`bench/repair/repair_at_scale.sh repair` of `41f7d39` at `41f7d39`):
+5 million passages, four cores of its own for each node, one run each (`bench/repair/repair_at_scale.sh repair` at `41f7d39`):
 
 | Method | Verified after |
 |---|---|

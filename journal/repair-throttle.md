@@ -25,7 +25,7 @@ second. While queries wait, it never exceeds twice the rate that is really used,
 
 ## Measurements
 
-`bench/repair/measure_throttle.py` of `41f7d39` at `41f7d39`: two shards of 5 million passages on one node with four cores, and a gateway with one. The
+`bench/repair/measure_throttle.py` at `41f7d39`: two shards of 5 million passages on one node with four cores, and a gateway with one. The
 second shard is drifted. Runs of 10 s alternate between withholding its grant and letting it re-embed, so the serving work is
 the same. The capacity was 5,956 searches a second, and the load 2,978 with 35 writes.
 
