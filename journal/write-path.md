@@ -80,3 +80,13 @@ The final code alternated with `41f7d39` on four Zen 5 machines, 2 million passa
 passages/s against 54,800, 59,100 and 60,100, each with its own model format. One shard gave 128,300, limited by its serial store
 stage. Sixteen shards had given 108,000 beside the 133,000: their unfinished packs reach the 128 MiB limit of the text blocks, and
 1,900 bytes are written.
+
+## Write stalls in long loads
+
+Those loads were too short. With 25 million passages on five shards and three 8-core AMD EPYC nodes that also ran the loaders
+(`bench.fleet`), progress stopped at 7.1 million, and replicas were evicted. Nothing limited the pack backlog: on saturated cores, texts
+overflowed the blocks into rows, and one node had 2.5 GB of tables against its peers' 0.85 GB. The only compaction thread saturated,
+level 0 reached 36 files, and RocksDB's delayed write rate decayed to 16 KB/s.
+
+Now `apply` waits for a pack while three are pending, or one if the blocks are out of memory, and up to six compactions run in parallel.
+The same load took 194.7 s (128,400 passages/s, one run), without a stall or a snapshot. Compaction used 0.7 to 1.5 cores from 4 million on.

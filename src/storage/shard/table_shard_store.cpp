@@ -15,6 +15,8 @@ namespace {
 constexpr size_t kMinParallelPayloadBytes = size_t{64} << 10;
 // Each batch syncs the vector files.
 constexpr size_t kPurgeBatchVersionCount = 65536;
+// apply waits for a pack while this many are complete but not written.
+constexpr size_t kMaxPendingPackCount = 3;
 
 // Adds the changes of previous_entry to changed_versions, whose keys point into it, and applies them all to
 // next.
@@ -103,6 +105,7 @@ class TableShardStore final : public ShardStore {
     absl::flat_hash_map<std::string_view, Version> changed_versions;
     for (size_t index = 0; index < entries.size(); ++index) {
       DRIFTLESS_RETURN_IF_ERROR(decoded_entries[index]);
+      DRIFTLESS_RETURN_IF_ERROR(limit_pack_backlog());
       DecodedEntry& decoded = *decoded_entries[index];
       if (index > 0) {
         update_stored_versions(applied_entries.back(), changed_versions, decoded);
@@ -191,6 +194,21 @@ class TableShardStore final : public ShardStore {
   Version get_last_version() const {
     const MutexLock lock(state_mutex_);
     return state_.last_version();
+  }
+
+  bool has_pack_backlog() const {
+    const size_t max_pending_count = TextBlock::has_free_memory() ? kMaxPendingPackCount : 1;
+    return (get_last_version() + 1) / kPackVersionCount >= texts_.get_packs()->size() + max_pending_count;
+  }
+
+  // Backpressure. Texts beyond the memory limit of the blocks become rows, whose flushes and compactions
+  // delay the packs further, until RocksDB stalls all writes.
+  Status limit_pack_backlog() {
+    if (!has_pack_backlog()) {
+      return {};
+    }
+    const MutexLock lock(maintenance_mutex_);  // Waits for a pack that another thread is writing.
+    return has_pack_backlog() ? texts_.write_next_pack(get_last_version()) : Status();
   }
 
   VectorFiles get_vector_files() const {

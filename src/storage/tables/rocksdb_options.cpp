@@ -151,7 +151,9 @@ rocksdb::DBOptions make_database_options(const DatabaseCallbacks& callbacks) {
   options.bytes_per_sync = kMebibyte;
   options.allow_fallocate = false;
   options.max_bgerror_resume_count = 0;
-  options.max_background_jobs = 2;
+  // One flush, and one compaction for each of the six families that a load fills together. RocksDB runs
+  // compactions in parallel only while they lag, as from 8 level-0 files in a family.
+  options.max_background_jobs = 7;
   options.listeners.push_back(std::make_shared<DatabaseListener>(callbacks));
   if (callbacks.pace_compaction) {
     options.rate_limiter = std::make_shared<CompactionPacer>(callbacks.pace_compaction);

@@ -65,6 +65,20 @@ TEST_F(TextPackTest, reads_the_same_texts_from_packs_with_gaps) {
   EXPECT_FALSE(store->has_pack_to_write());
 }
 
+TEST_F(TextPackTest, apply_limits_the_pack_backlog_without_a_background_writer) {
+  for (int number = kPassageCount + 1; store->get_state().last_version() < 5 * kPackVersionCount;) {
+    Edits edits;
+    for (; edits.size() < 1000; ++number) {
+      edits.emplace_back(std::to_string(number), make_text(number));
+    }
+    expected.insert(edits.begin(), edits.end());
+    commit(make_write("", edits));
+  }
+  reopen();
+  EXPECT_EQ(read_all_texts(*store), expected);
+  EXPECT_EQ(write_packs(), 3);
+}
+
 TEST_F(TextPackTest, rewrites_a_pack_without_its_purged_texts_while_a_view_keeps_them) {
   write_packs();
   const auto view = store->create_view();
