@@ -23,6 +23,12 @@ each search 100 µs for its candidates; the rest goes to that search's backlog. 
 | Skipping clusters before projecting the query | The boxes rule out only 6 to 20% of whole clusters, in a simulation with exact arithmetic. Only the later stages are skipped: see [scan-kernels.md](scan-kernels.md). |
 | Layouts below 400,000 rows | One core, 16 in flight: 6,100 against 10,200 searches/s without at 60,000 rows, and 5,200 against 5,400 at 150,000. The limit stays. |
 
+## Result
+
+[docs/performance.md](../docs/performance.md) has the runs. The mixed capacity rose about fivefold. Keywords and clauses alone lost 5 to 18%.
+At 3,000 of those a second, the scan cost about as much as before, and reading the now compressed texts 200 µs a search instead of 110. That
+profile predates the faster decompression. The gateway's longer interval between batches may be a second cause, which was not isolated.
+
 ## What is left
 
 The node does not know who sent a search. A client that sends many far queries with k = 10 stays within the allowance, and slows the others
