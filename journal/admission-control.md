@@ -41,3 +41,7 @@ The rule above let the answered searches' p99 reach 200 to 500 ms. The goal beca
 | **70 ms instead; cut by 6% and raise by 1.5%; lower the target only beyond 20% refused** | 12 such nodes: 3,080 answered of 6,000, with a p99 of 105 ms |
 
 One run each. The gateway does not see the queues between itself and its clients, which is why the threshold lies well below the target.
+
+The higher threshold is a trade-off: it spares a cluster that is slow without a queue, but cuts a real overload later. The limits of
+`admission_control_test` were raised with it, from 60 to 100 ms at twice the capacity, and at the start of an overload from 170 ms within
+400 ms to 230 ms within 1 s.

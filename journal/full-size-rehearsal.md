@@ -1,0 +1,46 @@
+# The rehearsal of the full-size run
+
+A run with 2 billion passages costs 35 core-hours a minute. Its condition was an unattended run of `bench/fleet` at a twentieth of the
+size and the same density, with p99 ≤ 50 ms at 3,000 searches/s. **The rehearsal missed both parts, so the large run was not started.**
+
+One run of `514baf7`: 20 shards of 5 million spliced passages × 3 on 12 eight-core AMD EPYC virtual machines with AVX-512 VNNI, two
+gateways with `--replica-choice spread`, and one machine for the controller and the client. The model was an early format 2 fit on `bench sources`.
+
+```sh
+python3 -m bench.fleet ROLE --host HOST ... --shards 20 --count 100000000 --storm-shards 2 \
+  --rates 500,1000,1500,2000,2500,3000 --gateway-options=--replica-choice=spread
+```
+
+## Load
+
+Each group of three nodes began at about 130,000 passages/s. After 70 to 100 s, RocksDB stalled its writes, the controller evicted
+stalled replicas, and 5 of the 12 `load` commands gave up. The other seven took 133 to 294 s. The five were resumed by hand, which took 135 s more.
+See [write-path.md](write-path.md).
+
+Per passage and replica, the nodes ended with 550 bytes of disk and 339 bytes of anonymous memory. The limit of 256 bytes plus 512 MiB a
+node is 277 at this density, so memory is 22% over. It was measured after the storm, and the excess was not examined.
+
+## Searches
+
+| Searches/s | p50, ms | p99 of the answered, ms | Refused |
+|---|---|---|---|
+| 500 | 28 | 51 | 0 |
+| 1,000 | 34 | 62 | 0 |
+| 1,500 | 47 | 86 | 0 |
+| 2,000 | 68 | 121 and 126 per 5 s | 2% |
+| 2,500 | 95 | 129 and 147 | 25% |
+| 3,000 | 100 | 134 and 135 | 38% |
+| 500, two shards fully drifted | | 46 to 55 | 0 |
+| 500, one node frozen | 26 | 48 to 56 | 0 |
+
+Only the drifted shards were excluded. Their injection took 87 s, probably because it shares the background budget, which is near its floor at this latency.
+All replicas were verified 12 s after its reply, by when the traffic had ended: the repair itself ran without searches.
+All 12 nodes checked 400 answers of each phase against their part of the corpus, and none was wrong.
+
+## Against the simulator
+
+The simulator predicted 40 to 48 ms at 1,500 searches/s for this cluster, and the run gave 86. Its scan costs were too low for these
+machines, as on the slice, where it overestimated the capacity by 45%. For 240 nodes it predicts 45 to 53 ms at 500 searches/s.
+
+The scan is the bottleneck. At saturation, 96 cores answer 1,900 searches/s over 20 shards, which is 2.5 core-ms per search and shard. The
+rehearsal's target needs under 1.6, and 6,000 searches/s on 240 nodes under 0.8, both before any slack for latency.
