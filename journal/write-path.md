@@ -90,3 +90,12 @@ level 0 reached 36 files, and RocksDB's delayed write rate decayed to 16 KB/s.
 
 Now `apply` waits for a pack while three are pending, or one if the blocks are out of memory, and up to six compactions run in parallel.
 The same load took 194.7 s (128,400 passages/s, one run), without a stall or a snapshot. Compaction used 0.7 to 1.5 cores from 4 million on.
+
+| One run each, on the same machines | Passages after 110 s | RocksDB stall warnings | Replicas reported as stalled |
+|---|---|---|---|
+| Parallel compactions alone | 11.4 million | 1,159 | Yes |
+| Pack backpressure alone | 15.4 million | 460 | No |
+| Both | 14.5 million | 0 | No |
+
+A node's anonymous memory was 5,295 MiB at the end of the load, and 6,887 MiB after the background work that followed. That is 4% more than
+256 bytes a passage plus 512 MiB. The growth coincided with work on the repair threads, probably the layout builds; it was not profiled.
