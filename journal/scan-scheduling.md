@@ -36,3 +36,18 @@ as any load does.
 
 Expensive searches get a 32nd of the threads whenever any other search is active, which from a few hundred searches a second is always. That is
 about 12 searches a second with k = 1,000 on four cores, even if the others could spare more.
+
+## Many small shards
+
+Three alternating runs of `41f7d39` and `880b025` on an idle 32-core Zen 3 machine (AVX2 only), with mixed traffic:
+
+| | `41f7d39` | `880b025` |
+|---|---|---|
+| One replica of 5 million passages, format 1: searches/s within 50 ms, in steps of 2 s | 49, 113, 60 | 959, 1,117, 867 |
+| The same, keywords and clauses at k = 10 | 1,061, 1,117, 867 | 1,300, 1,854, 1,807 |
+| 400 shards × 3 with 2 million passages, at 2,000/s: share of full answers | 70, 68, 70% | 63, 68, 64% |
+| The same: p99 of the answered, ms | 294, 318, 252 | 841, 839, 840 |
+
+840 ms is when a search gives up on a shard. The allowance depended only on rows, but a filter pays for lookups and buffered rows in every
+shard. With 100 shards a node, ordinary conjunctions and walls counted as expensive, and starved. The allowance now grows by 0.2 ms a shard.
+On two such nodes, the partial answers fell from 56 to 0 of 2,518 at 500 searches/s, and from 446 to 0 of 7,551 at 1,500/s.

@@ -19,6 +19,8 @@ constexpr WorkCost kMaxSectorCostPerSearch = microseconds(100);
 // The allowance of a search. The work of the bounds is not charged, because an exhaustive scan limits it.
 constexpr WorkCost kBaseAllowance = milliseconds(3);
 constexpr size_t kRowsPerAllowanceNanosecond = 2;
+// Covers a filter's lookups in the term tables of one shard, however few rows it has.
+constexpr WorkCost kShardAllowance = microseconds(200);
 // Covers encoding the hit and reading its text.
 constexpr WorkCost kHitCost = microseconds(8);
 constexpr WorkCost kFilterByteCost{50};
@@ -67,7 +69,8 @@ ScheduledSearch::ScheduledSearch(std::shared_ptr<Submission> owner, size_t index
     : submission(std::move(owner)),
       query_index(index),
       search(std::move(query), submission->snapshots),
-      allowance(kBaseAllowance + WorkCost(search.row_count / kRowsPerAllowanceNanosecond)) {}
+      allowance(kBaseAllowance + kShardAllowance * std::ssize(submission->snapshots) +
+                WorkCost(search.row_count / kRowsPerAllowanceNanosecond)) {}
 
 void ScheduledSearch::deliver_result() {
   error = error ? error : search.filter_error;

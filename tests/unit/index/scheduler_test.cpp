@@ -53,7 +53,7 @@ class SchedulerTest : public testing::Test {
   const Outcome& submit_query(const IndexQuery& query, Duration timeout = std::chrono::hours(1)) {
     Outcome& outcome = outcomes_.emplace_back();
     auto submission = std::make_shared<Submission>(Submission{
-        {snapshot}, now_, now_ + timeout, [&outcome, this, start = now_](size_t, Result<IndexHits> hits) {
+        snapshots_, now_, now_ + timeout, [&outcome, this, start = now_](size_t, Result<IndexHits> hits) {
           outcome = {std::move(hits), now_ - start};
         }});
     scheduler_.add_search(std::make_unique<ScheduledSearch>(std::move(submission), 0, query));
@@ -79,6 +79,7 @@ class SchedulerTest : public testing::Test {
 
   static inline IndexSnapshotPointer snapshot;
   static inline IndexQuery ordinary_query;
+  std::vector<IndexSnapshotPointer> snapshots_ = {snapshot};
   Scheduler scheduler_{{.max_queueing_delay = Duration::max()}};
 
  private:
@@ -113,6 +114,25 @@ TEST_F(SchedulerTest, many_expensive_searches_share_one_budget) {
     total += run_until_finished(submit_query(ordinary_query)).latency;
   }
   EXPECT_LT(total / 500, baseline * 12 / 10);
+}
+
+TEST_F(SchedulerTest, a_simple_filter_over_many_small_shards_is_ordinary) {
+  ShardIndex index(SpaceId{1}, {});
+  for (uint64_t row = 0; row < 200; ++row) {
+    index.put({std::to_string(row),
+               {row, row, Code{}},
+               fmt::format(R"({{"amount":[{},-1,-2,-3,-4,-5,-6,-7,-8,-9]}})", row)});
+  }
+  index.publish();
+  snapshots_.assign(400, index.get_snapshot());
+  const IndexQuery query{.filter = make_filter(R"({"amount":7})")};
+  const Duration alone = run_until_finished(submit_query(query)).latency;
+  const Outcome& contended = submit_query(query);
+  snapshots_ = {snapshot};
+  while (!contended.hits) {
+    run_until_finished(submit_query(ordinary_query));
+  }
+  EXPECT_LT(contended.latency, 4 * alone);
 }
 
 TEST_F(SchedulerTest, stops_a_running_search_at_its_deadline) {
