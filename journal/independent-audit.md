@@ -28,7 +28,7 @@ the node out of service, and the node kept its database because the two shards n
 
 `15d58d2` lets such a pack fail only its own replica. The repeated runs had only four corrupt disks, so the fix was also checked on
 a copy of the blocked cluster's disks: every replica was verified after 7.3 s, and the whole history passed. The case in which the
-damaged shard itself needs that node remains; `docs/guarantees.md` lists it.
+damaged shard itself needs that node remains; `docs/storage.md` lists it.
 
 ## Why `direct` and `restores` are separate
 
@@ -66,6 +66,7 @@ faults and workload, so that their runs stay comparable.
 | `simulate --restore-etcd`, seed 5010577 | A dead node's delayed heartbeat completed a majority after a restore, and a short log became the primary. The shard never recovered. | A heartbeat from before the term confirms nothing. |
 | Requests with a wall | A document write that got 403 still appended passages to a hidden document. Deleting that document was acknowledged. | Both get 403 and change nothing. |
 | Large inputs | A 15 MB document of mixed white space held a worker for 30 s. Sixteen counts with 2 MB filters stalled searches for 1.9 s. | 0.5 s and 0.06 s, on a busy machine |
+| A load with power loss | TCP keepalive reported the gateway's reset after 60 s, when the retry period had just ended, so `load` failed without a retry. | The period starts at the first failure. |
 | Dates of other programs | `2024-03-01Z`, `2024-03-01+01:00` and offsets with U+2212 matched no range. | They are parsed. |
 
 ### Review of the changed fault tests
@@ -80,3 +81,44 @@ faults and workload, so that their runs stay comparable.
 | The test of recovery from any log prefix no longer syncs. | Justified: cutting synced bytes is now damage, which has its own tests. |
 | Tests of the tick formula, the node's latency estimate, the choice of a scan method and `replace_code` were deleted. | Their mechanisms are gone. Exactness on isotropic data and replica choice are still tested. |
 | The audit's export timeout in two scenarios went from the client's random 0.5 to 4 s to 4 s. | As strict: more exports finish and are checked. |
+| The admission test allows 100 instead of 60 ms in an overload, and 230 instead of 170 ms while it begins. | Looser, and not restored. It bounds latency, not correctness, and the product now trades that latency for throughput. |
+| Snapshots are tested without vectors, and the test of one erased text became `ErasureTest`. The budget tests follow a new controller. | As strict for what remains of each mechanism. |
+
+### Results
+
+One run each, side by side on a shared 32-core machine with a load average of up to 300.
+
+| Commit | Scenario | Seed, seconds | Requests | Searches checked | Erasures checked | Faults | Violations |
+|---|---|---|---|---|---|---|---|
+| `6e2808d` | `direct` | 5, 300 | 190,716 | 57,692 | 0 | 253 | 0 |
+| `6e2808d` | `restores` | 5, 300 | 190,626 | 71,204 | 0 | 240 | 0 |
+| `6e2808d` | `aggregated` | 5, 300 | 189,216 | 64,920 | 0 | 250 | 0 |
+| `6e2808d` | `features` | 5, 300 | 204,692 | 67,940 | 3 | 205 | 0 |
+| `6e2808d` | `damage` | 5, 300 | 306,885 | 115,233 | 4 | 85 | 0 |
+| `6e2808d` | `large` | 5, 120 | 101,595 | 35,375 | 0 | 23 | 0 |
+| `6e2808d` | `large_features` | 5, 120 | 178,049 | 62,162 | 1 | 26 | 0 |
+| `21d8cda` | `direct` | 6, 180 | 50,801 | 11,018 | 0 | 91 | 0 |
+| `21d8cda` | `restores` | 6, 180 | 59,323 | 11,487 | 0 | 89 | 0 |
+| `21d8cda` | `aggregated` | 6, 180 | 51,251 | 9,032 | 0 | 89 | 0 |
+| `21d8cda` | `features` | 6, 180 | 63,812 | 14,236 | 2 | 65 | 0 |
+| `21d8cda` | `damage` | 6, 180 | 60,846 | 15,156 | 1 | 20 | 0 |
+| `21d8cda` | `large` | 6, 120 | 113,676 | 39,117 | 0 | 55 | 0 |
+| `6e2808d` | `features`, six machines | 12, 240 | 132,843 | 45,272 | 0 | 87, and 10 power losses | 0 |
+| `21d8cda` | `features`, six machines | 13, 100 | 77,088 | 23,777 | 0 | 32, and 5 power losses | 0 |
+
+Three power losses of each run hit all six one-core machines. `large_features` on `21d8cda` was stopped during its load, for lack of time.
+That load took over 200 s, against about 50 s on `6e2808d`, while the machine's load had doubled. The two causes were not separated.
+
+| Other check | Result |
+|---|---|
+| `run_fault_test.py` | No violation in 198,789 answers on `6e2808d` (seed 1, 300 s), or in 31,997 on `21d8cda` (seed 2, 180 s) |
+| Replication simulator, `b11ae82` | No failure in 1,070,000 seeds: 380,000 default, 350,000 with `--restore-etcd` and 340,000 with `--declare-lost` |
+| Power loss of six machines in bulk mode, and again before the replay was durable, `eac08af` | A backup matched all 620,496 acknowledged lines. |
+| A flipped bit in a bottom-level table of 400,000 passages with 500-byte IDs | Backups and drained copies were complete. With one replica, the backup failed. |
+| Six kinds of damage to each kind of file of a stopped, only replica | No wrong answer. It served everything, at once or once the file was back. |
+| One replica away, one lost and one restarted, in 16 variants | All recovered, four of them by the command that `status` named. |
+| Eight fuzzers, 5 to 7 minutes each, `fec8e63` | No finding. `storage_fuzzer` reached only 3,196 inputs, and `bundle_fuzzer` 17,882. |
+| ThreadSanitizer, `6a29d59`, before the write-back of reads | No race in the product. 295 of 298 cluster tests passed. |
+
+Two of those three tests timed out before they reached a snapshot or bulk mode. In the third, a gateway that had been paused for 10 s applied a put
+whose client was still connected. P7 allows that. The likely cause is a pause between the check of the request's age and the start of its deadline.
