@@ -51,3 +51,15 @@ Three alternating runs of `41f7d39` and `880b025` on an idle 32-core Zen 3 machi
 840 ms is when a search gives up on a shard. The allowance depended only on rows, but a filter pays for lookups and buffered rows in every
 shard. With 100 shards a node, ordinary conjunctions and walls counted as expensive, and starved. The allowance now grows by 0.2 ms a shard.
 On two such nodes, the partial answers fell from 56 to 0 of 2,518 at 500 searches/s, and from 446 to 0 of 7,551 at 1,500/s.
+
+After that fix (`21d8cda`), the same cluster on an idle 32-core Zen 5 machine, alternately, with one format 1 model and steps of 5 s:
+
+| | `41f7d39` | `21d8cda` |
+|---|---|---|
+| Mixed at 2,000/s: p99 of the answered, ms | 422, 584, 501, with refusals | 32, 39, 67 |
+| Mixed at 6,000/s: full answers/s | 1,581, 1,439, 1,834 | 4,426, 3,627, 2,600 |
+| The same: p99 of the answered, ms | 957, 794, 902 | 146, 214, 398 |
+| Keywords and clauses at 6,000/s: p99, ms | 31, 50, 36 | 34, 54, 53 |
+
+One run with format 2, directly after its load, answered only 1,500 to 2,000/s. In a profile, testing the up to 128 buffered rows of each
+shard against the filter took about 40% of the scan threads. Flushing that buffer sooner outside a load has not been tried.
