@@ -1,5 +1,6 @@
 #include "index/scan/scheduler.h"
 
+#include "index/scan/exhaustive_scan.h"
 #include "index/scan/search_steps.h"
 
 namespace driftless {

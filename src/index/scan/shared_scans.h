@@ -1,4 +1,4 @@
-// The two ways in which many searches pass over the same rows together.
+// The pass of many searches over the same layout.
 #pragma once
 
 #include "index/scan/scan_workspace.h"
@@ -9,10 +9,6 @@ struct ScanParticipant {
   SearchShare share;
   size_t source_index = 0;  // In Search::layouts, or in Search::first_uncovered_rows.
 };
-
-// Compares the searches with the rows [begin, end) of one segment.
-void scan_segment_rows(std::span<ScanParticipant> participants, size_t begin, size_t end,
-                       ScanWorkspace& workspace);
 
 // Compares the searches with those rows of the clusters [begin, end) of one layout that no bound rules out.
 void scan_layout_clusters(std::span<ScanParticipant> participants, size_t begin, size_t end,
