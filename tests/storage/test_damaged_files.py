@@ -1,13 +1,12 @@
 """A damaged or foreign database takes its node out with a clear error, and never changes an answer."""
 
 import os
-import re
 import shutil
 import signal
-import subprocess
 
 import pytest
 from support.corpus import generate_passages, make_queries
+from support.database_files import get_current_manifest, get_database, kill_node_with_used_file
 from support.oracle import Oracle
 from support.waiting import wait_until
 
@@ -27,26 +26,8 @@ def cluster(start_cluster, passages):
     return cluster
 
 
-def get_database(cluster, name):
-    return cluster.get_data_directory(name) / "database"
-
-
 def list_files(cluster, name, pattern):
     return list(get_database(cluster, name).rglob(pattern))
-
-
-def list_used_files(cluster, name, pattern):
-    """Like list_files, without the tables that a kill has left and that the manifest does not name."""
-    paths = list_files(cluster, name, pattern)
-    if pattern != "*.sst":
-        return paths
-    directory = paths[0].parent
-    manifest_path = directory / (directory / "CURRENT").read_text().strip()
-    manifest = subprocess.check_output(
-        ["ldb", "manifest_dump", "--hex", f"--path={manifest_path}"], text=True
-    )
-    table_numbers = {int(number) for number in re.findall(r"^ (\d+):\d+\[", manifest, re.MULTILINE)}
-    return [path for path in paths if int(path.stem) in table_numbers]
 
 
 def truncate_file(path):
@@ -72,11 +53,8 @@ def check_answers(cluster, embedder, passages):
         oracle.check_search(cluster.client, query, k=100)
 
 
-def check_node_is_rebuilt(cluster, name, embedder, passages):
+def check_answers_of_node(cluster, name, embedder, passages):
     """Lets the node's copy replace all others, so that the answers can only come from it."""
-    wait_for_log(cluster, name, "moving the corrupt database")
-    cluster.wait_until_verified()
-    assert get_database(cluster, name).with_suffix(".corrupt").is_dir()
     for other_name in sorted(set(cluster.list_names("node")) - {name}):
         cluster.kill_processes(other_name)
         shutil.rmtree(cluster.get_data_directory(other_name))
@@ -85,36 +63,64 @@ def check_node_is_rebuilt(cluster, name, embedder, passages):
     check_answers(cluster, embedder, passages)
 
 
+def check_node_is_rebuilt(cluster, name, embedder, passages):
+    wait_for_log(cluster, name, "moving the corrupt database")
+    cluster.wait_until_verified()
+    assert get_database(cluster, name).with_suffix(".corrupt").is_dir()
+    check_answers_of_node(cluster, name, embedder, passages)
+
+
 @pytest.mark.parametrize(
-    ("pattern", "damage"),
+    ("kind", "damage"),
     [
-        ("*.pack", os.unlink),
-        ("*.sst", os.unlink),
-        ("*.sst", truncate_file),
-        ("MANIFEST-*", overwrite_file),
-        ("CURRENT", os.unlink),
-        ("*.log", overwrite_file),
-        ("*.log", empty_file),
+        ("pack", os.unlink),
+        ("table", os.unlink),
+        ("table", truncate_file),
+        ("manifest", overwrite_file),
+        ("current", os.unlink),
+        ("log", overwrite_file),
+        ("log", empty_file),
     ],
 )
-def test_node_with_damaged_file_is_rebuilt(cluster, embedder, passages, pattern, damage):
+def test_node_with_damaged_file_is_rebuilt(cluster, embedder, passages, kind, damage):
     # The first restart writes the tables, which were in memory until then.
     cluster.kill_processes("node-0")
     cluster.start_processes("node-0")
     cluster.wait_until_verified()
-    cluster.kill_processes("node-0")
-    damage(max(list_used_files(cluster, "node-0", pattern), key=os.path.getsize))
+    damage(kill_node_with_used_file(cluster, "node-0", kind))
     cluster.start_processes("node-0")
     check_node_is_rebuilt(cluster, "node-0", embedder, passages)
 
 
-@pytest.mark.parametrize(("pattern", "damage"), [("CURRENT", os.unlink), ("*.log", truncate_file)])
-def test_only_replica_returns_with_its_restored_file(start_cluster, embedder, passages, pattern, damage):
+def test_damaged_leftover_files_change_no_answer(cluster, embedder, passages):
+    database = get_database(cluster, "node-0")
+    log_path = kill_node_with_used_file(cluster, "node-0", "log")
+    superseded_contents = {path: path.read_bytes() for path in (log_path, get_current_manifest(database))}
+    cluster.start_processes("node-0")
+    wait_until(lambda: not any(path.exists() for path in superseded_contents), "recovery has removed them")
+    cluster.wait_until_verified()
+    table_path = kill_node_with_used_file(cluster, "node-0", "table")
+    unnamed_contents = {
+        database / "MANIFEST-000999": get_current_manifest(database).read_bytes(),
+        database / "000998.sst": table_path.read_bytes(),
+        database / "texts/0/000001.pack": list_files(cluster, "node-1", "*.pack")[0].read_bytes(),
+    }
+    for path, content in (superseded_contents | unnamed_contents).items():
+        path.write_bytes(content)
+        overwrite_file(path)
+
+    cluster.start_processes("node-0")
+    cluster.wait_until_verified()
+    check_answers_of_node(cluster, "node-0", embedder, passages)
+    assert "taking all replicas out" not in cluster.read_log("node-0")
+
+
+@pytest.mark.parametrize(("kind", "damage"), [("current", os.unlink), ("log", truncate_file)])
+def test_only_replica_returns_with_its_restored_file(start_cluster, embedder, passages, kind, damage):
     cluster = start_cluster(shards=1, replicas=1, nodes=1, gateways=1, etcd_members=1)
     cluster.client.load_passages(passages)
     wait_until(lambda: list_files(cluster, "node-0", "*.pack"), "node-0 has written a pack")
-    cluster.kill_processes("node-0")
-    path = max(list_files(cluster, "node-0", pattern), key=os.path.getsize)
+    path = kill_node_with_used_file(cluster, "node-0", kind)
     content = path.read_bytes()
     damage(path)
     cluster.start_processes("node-0")

@@ -21,13 +21,25 @@ def read_command_line(pid):
         return ""
 
 
+def read_state(task_directory):
+    return (task_directory / "stat").read_text().rpartition(")")[2].split()[0]
+
+
 def has_exited(pid):
     """True once every thread of pid is gone, and with them its sockets and file locks."""
     try:
-        state = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0]
-        return state == "Z" and len(os.listdir(f"/proc/{pid}/task")) <= 1
+        return read_state(Path(f"/proc/{pid}")) == "Z" and len(os.listdir(f"/proc/{pid}/task")) <= 1
     except OSError:
         return True
+
+
+def is_paused(pid):
+    """True once every thread of pid has stopped. Until then, threads still serve requests and change files."""
+    try:
+        states = [read_state(path) for path in Path(f"/proc/{pid}/task").iterdir()]
+    except OSError:  # A thread has just exited.
+        return False
+    return set(states) == {"T"}
 
 
 def list_replicas(cluster_state):
@@ -45,6 +57,7 @@ class Cluster:
         self.options = options
         self._ports = PortRange([base_port]) if base_port else PortRange()
         self._stopped_names = set()
+        self._log_offsets = {}  # By name: where the output of the latest stopped process ends.
         self._clients = {}
 
     def __enter__(self):
@@ -107,6 +120,10 @@ class Cluster:
     def read_log(self, name):
         return Path(self.get_process(name)["log_file"]).read_text(errors="replace")
 
+    def read_current_log(self, name):
+        """Return what the process has logged since its latest start."""
+        return self.read_log(name)[self._log_offsets.get(name, 0) :]
+
     def is_running(self, name):
         return str(self.directory) in read_command_line(self.get_process(name)["pid"])
 
@@ -126,7 +143,7 @@ class Cluster:
 
     def stop_all(self):
         run_driftless("cluster", "down", "--directory", self.directory)
-        self._stopped_names.update(self.list_names())
+        self._record_exits(self.list_names())
 
     def start_processes(self, *names):
         for name in names:
@@ -136,17 +153,21 @@ class Cluster:
     def kill_processes(self, *names, signal_number=signal.SIGKILL):
         """Signal all the processes first, then wait until they have exited."""
         pids = self._signal_processes(names, signal_number)
-        self._stopped_names.update(names)
         wait_until(lambda: all(map(has_exited, pids)), f"{names} exit", interval_s=0.01)
+        self._record_exits(names)
 
     def pause_processes(self, *names):
-        self._signal_processes(names, signal.SIGSTOP)
+        pids = self._signal_processes(names, signal.SIGSTOP)
+        wait_until(lambda: all(map(is_paused, pids)), f"{names} are paused", interval_s=0.001)
 
     def resume_processes(self, *names):
         self._signal_processes(names, signal.SIGCONT)
 
     def wait_for_state(self, predicate, description, **options):
-        """Return the first cluster state that satisfies predicate, from any gateway."""
+        """Return the first cluster state that satisfies predicate, from any gateway.
+
+        It skips the outdated and incomplete copy that a gateway returns while no controller answers it.
+        """
         last_state = None
 
         def poll_state():
@@ -156,7 +177,7 @@ class Cluster:
                     response = client.send_request("GET", "/v1/cluster")
                     if response.status == 200:
                         last_state = response.parse_json()
-                        return last_state if predicate(last_state) else None
+                        return last_state["active_controller"] and predicate(last_state) and last_state
             return None
 
         try:
@@ -171,6 +192,13 @@ class Cluster:
             replicas = list_replicas(state)
             return replicas and all(replica["state"] == "verified" for replica in replicas)
 
+        # Until a restarted node has sent a heartbeat, the state describes the replicas of its predecessor.
+        names = set(self.list_names("node")) - self._stopped_names
+        wait_until(
+            lambda: all("the active controller is" in self.read_current_log(name) for name in names),
+            "every running node has reached a controller",
+            **options,
+        )
         self.wait_for_state(is_verified, "every replica is verified", **options)
         self.wait_for_full_answers(**options)
         return self.wait_for_state(is_verified, "every replica is verified", **options)
@@ -215,6 +243,10 @@ class Cluster:
         """Delete the data directories of a stopped cluster, and keep its logs."""
         for name in self.list_names():
             shutil.rmtree(self.get_data_directory(name), ignore_errors=True)
+
+    def _record_exits(self, names):
+        self._stopped_names.update(names)
+        self._log_offsets |= {name: len(self.read_log(name)) for name in names}
 
     def _signal_processes(self, names, signal_number):
         for name in names:

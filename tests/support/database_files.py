@@ -1,0 +1,77 @@
+"""Tells the files that a node's database uses from those that a kill has left behind.
+
+A kill can leave a superseded manifest, log or table, or a new manifest, table or pack that nothing names yet.
+Damage to those goes unnoticed, so a test that expects a reaction must not select them.
+"""
+
+import os
+import re
+import shutil
+import subprocess
+import tempfile
+
+from .waiting import wait_until
+
+
+def get_database(cluster, name):
+    return cluster.get_data_directory(name) / "database"
+
+
+def run_ldb(*arguments):
+    return subprocess.check_output(["ldb", "--hex", *arguments], text=True)
+
+
+def get_current_manifest(database):
+    return database / (database / "CURRENT").read_text().strip()
+
+
+def list_live_tables(database):
+    manifest = run_ldb("manifest_dump", f"--path={get_current_manifest(database)}")
+    numbers = re.findall(r"^ (\d+):\d+\[", manifest, re.MULTILINE)
+    return [database / f"{int(number):06}.sst" for number in numbers]
+
+
+def list_synced_logs(database):
+    """Return the logs that are synced beyond their middle, so that damage to either half loses synced bytes."""
+    synced_sizes = {
+        database / marker.stem: int.from_bytes(marker.read_bytes()[:8], "big")
+        for marker in database.glob("synced/*.log.prefix")
+    }
+    return [path for path, synced_bytes in synced_sizes.items() if synced_bytes > path.stat().st_size // 2]
+
+
+def list_registered_packs(database):
+    # ldb reads a copy, so that it cannot change what the node recovers from.
+    with tempfile.TemporaryDirectory() as copy:
+        shutil.copytree(database, copy, dirs_exist_ok=True)
+        keys = run_ldb(f"--db={copy}", "--column_family=state", "--no_value", "scan")
+    rows = re.findall(rf"^0x(\w{{16}}){b'p'.hex()}(\w{{16}})$", keys, re.MULTILINE)
+    return [database / f"texts/{int(shard, 16)}/{int(index, 16):06}.pack" for shard, index in rows]
+
+
+LISTERS_BY_KIND = {
+    "current": lambda database: [database / "CURRENT"],
+    "manifest": lambda database: [get_current_manifest(database)],
+    "table": list_live_tables,
+    "log": list_synced_logs,
+    "pack": list_registered_packs,
+}
+
+
+def find_used_file(cluster, name, kind):
+    """Return the largest file of that kind that the stopped or paused node uses, or None."""
+    return max(LISTERS_BY_KIND[kind](get_database(cluster, name)), key=os.path.getsize, default=None)
+
+
+def kill_node_with_used_file(cluster, name, kind):
+    """Kill the node as soon as it uses a file of that kind, and return the largest such file."""
+
+    def pause_if_file_is_used():
+        cluster.pause_processes(name)
+        if (path := find_used_file(cluster, name, kind)) is None:
+            cluster.resume_processes(name)
+        return path
+
+    path = wait_until(pause_if_file_is_used, f"{name} uses a file of kind {kind!r}")
+    cluster.kill_processes(name)
+    return path
