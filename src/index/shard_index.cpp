@@ -257,6 +257,10 @@ size_t ShardIndex::get_row_count() const {
 
 IndexSnapshotPointer ShardIndex::get_snapshot() const {
   state_->load_detector.record_search();
+  return peek_snapshot();
+}
+
+IndexSnapshotPointer ShardIndex::peek_snapshot() const {
   return state_->get_snapshot();
 }
 

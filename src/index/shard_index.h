@@ -66,6 +66,8 @@ class ShardIndex {
 
   // Returns the state at the last publish(). Never waits for a writer, and never returns null.
   IndexSnapshotPointer get_snapshot() const;
+  // The same, without counting as a search, which would end the deferral of layouts during a load.
+  IndexSnapshotPointer peek_snapshot() const;
 
   // Does one step of compaction, term table merging or layout building, which never changes a search result.
   // Returns false if there is nothing to do for now; call it again some 100 ms later. Memory use and search

@@ -79,6 +79,10 @@ void ReplicaDriver::perform_actions() {
   }
   reads_.finish_reads(actions, Clock::now());
   writes_.finish_writes(actions);
+  if (const LogPosition position = get_visible_position();
+      data_ && std::exchange(released_position_, position) != position) {
+    data_->vectors->release_snapshots(position);
+  }
   if (actions.log_write) {
     write_log(std::move(*actions.log_write));
   }
@@ -165,19 +169,22 @@ void ReplicaDriver::fence(FenceCallback on_fenced) {
 
 void ReplicaDriver::post_stability_wait(Callback<void(Status)> on_stable) {
   environment_.loop.post([self = shared_from_this(), on_stable = std::move(on_stable)]() mutable {
-    self->wait_until_stable(ReadKind::kLinearizable, kWriteBackDelay, std::move(on_stable));
+    // The store changes on another thread, before the Replica hears of it.
+    const LogPosition position =
+        self->is_running() ? self->replica_->get_status().applying_position : LogPosition{};
+    self->wait_until_stable(position, kWriteBackDelay, std::move(on_stable));
   });
 }
 
-void ReplicaDriver::wait_until_stable(ReadKind kind, Duration write_back_delay,
+void ReplicaDriver::wait_until_stable(LogPosition position, Duration write_back_delay,
                                       Callback<void(Status)> on_stable) {
   if (!is_running()) {
     on_stable(
         make_error(ErrorCode::kUnavailable, "the replica of shard {} has stopped", to_underlying(shard_)));
-  } else if (const auto position = reads_.wait_until_stable(*replica_, kind, std::move(on_stable))) {
+  } else if (reads_.wait_until_stable(*replica_, position, std::move(on_stable))) {
     environment_.loop.post_after(write_back_delay, [weak_self = weak_from_this(), position] {
       if (const auto self = weak_self.lock(); self && self->is_running()) {
-        self->replica_->write_back(*position);
+        self->replica_->write_back(position);
         self->schedule_actions();
       }
     });

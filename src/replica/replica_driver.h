@@ -67,10 +67,10 @@ class ReplicaDriver : public std::enable_shared_from_this<ReplicaDriver> {
   void propose(std::string payload, TimePoint deadline, WriteCallback on_applied);
   // on_fenced gets data that holds every entry that any replica had applied before this call.
   void fence(FenceCallback on_fenced);
-  // For a scan that starts on get_data() now. After a success, get_data() is not null.
+  // For a scan of get_data() as of get_visible_position(). After a success, get_data() is not null.
   void fence_scan(PendingReads::ReadCallback on_fenced) { add_read(ReadKind::kScan, std::move(on_fenced)); }
   // See PendingReads. A lagging replica delays on_stable by about write_back_delay at most.
-  void wait_until_stable(ReadKind kind, Duration write_back_delay, Callback<void(Status)> on_stable);
+  void wait_until_stable(LogPosition position, Duration write_back_delay, Callback<void(Status)> on_stable);
   // For a read after fence(). The returned responder may be called on any thread.
   template <typename Response>
   Responder<Response> withhold_until_stable(Responder<Response> respond) {
@@ -88,6 +88,8 @@ class ReplicaDriver : public std::enable_shared_from_this<ReplicaDriver> {
   ShardId get_shard() const { return shard_; }
   bool is_primary() const { return is_running() && replica_->get_status().is_primary; }
   bool is_serving() const { return is_running() && replica_->get_status().is_serving; }
+  // Requires is_running().
+  LogPosition get_visible_position() const { return replica_->get_status().visible_position; }
   // Null while the replica opens, installs a snapshot or closes.
   const ReplicaDataPointer& get_data() const { return data_; }
   // Null until the replica has opened.
@@ -136,6 +138,7 @@ class ReplicaDriver : public std::enable_shared_from_this<ReplicaDriver> {
   ReplicaDataPointer data_;
   std::optional<ReplicaRole> vector_role_;  // The last one passed to data_.
   Epoch logged_epoch_{};                    // Of the last log write.
+  LogPosition released_position_{};         // The last one passed to VectorReplica::release_snapshots().
   bool is_stopped_ = false;
   bool has_pending_actions_ = false;
   bool is_purging_ = false;

@@ -146,7 +146,7 @@ void ReplicaDriver::index_stored_batch() {
         writes_.record_outcome({Epoch{batch.slice.entries[index]->epoch()}, LogPosition{entry.position}},
                                std::move(entry.versions));
       }
-      replica_->on_entries_visible();
+      replica_->on_entries_indexed();
       index_stored_batch();
     };
   };

@@ -13,6 +13,8 @@ enum class Epoch : uint64_t {};
 // The first entry of a log is at position 1. The difference of two positions is a count of entries.
 enum class LogPosition : uint64_t {};
 
+inline constexpr LogPosition kMaxLogPosition{UINT64_MAX};
+
 constexpr Epoch get_next_epoch(Epoch epoch) {
   return Epoch{to_underlying(epoch) + 1};
 }

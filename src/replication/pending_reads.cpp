@@ -5,7 +5,6 @@
 namespace driftless {
 namespace {
 
-constexpr LogPosition kMaxPosition{std::numeric_limits<uint64_t>::max()};
 constexpr size_t kMaxReadCount = 20'000;
 // A read that arrives within this long after a failed fence continues the stall.
 constexpr Duration kFailureRetention = std::chrono::seconds(1);
@@ -32,20 +31,18 @@ void PendingReads::add_read(Replica& replica, ReadKind kind, TimePoint now, Read
                                 std::move(on_finished)});
 }
 
-std::optional<LogPosition> PendingReads::wait_until_stable(const Replica& replica, ReadKind kind,
-                                                           Callback<void(Status)> on_stable) {
+bool PendingReads::wait_until_stable(const Replica& replica, LogPosition position,
+                                     Callback<void(Status)> on_stable) {
   const ReplicaStatus status = replica.get_status();
-  // The index and the store change on other threads, before the Replica hears of it.
-  const LogPosition position = kind == ReadKind::kScan ? status.applied_position : status.applying_position;
   if (!status.is_serving) {
     on_stable(make_error(ErrorCode::kUnavailable, "the replica was evicted during the read"));
   } else if (position <= status.stable_position) {
     on_stable({});
   } else {
     unstable_reads_.emplace(position, std::move(on_stable));
-    return position;
+    return true;
   }
-  return std::nullopt;
+  return false;
 }
 
 void PendingReads::release_through(LogPosition last_position, const Status& status) {
@@ -70,7 +67,7 @@ void PendingReads::finish_reads(const ReplicaActions& actions, TimePoint now) {
     const auto error = make_error(ErrorCode::kUnavailable, "no majority of the shard confirmed the read");
     finish_through(confirmed_reads_, actions.failed_fence, error);
     finish_through(unconfirmed_reads_, actions.failed_fence, error);
-    release_through(kMaxPosition, error);
+    release_through(kMaxLogPosition, error);
   }
   if (actions.confirmed_fence > actions.failed_fence) {
     failure_time_.reset();
@@ -89,7 +86,7 @@ void PendingReads::finish_reads(const ReplicaActions& actions, TimePoint now) {
 }
 
 void PendingReads::fail_reads(const Error& error) {
-  release_through(kMaxPosition, tl::unexpected(error));
+  release_through(kMaxLogPosition, tl::unexpected(error));
   for (std::deque<Read>* reads : {&confirmed_reads_, &unconfirmed_reads_}) {
     finish_through(*reads, std::numeric_limits<FenceId>::max(), tl::unexpected(error));
   }

@@ -16,7 +16,8 @@ enum class ReadKind : uint8_t {
   kScan,
 };
 
-// The state of the replica that satisfies a read. So does any later one.
+// The state of the replica that satisfies a read, for a scan as of its visible position. So does any later
+// one.
 enum class ValidState : uint8_t {
   kInitial,  // At the time of add_read().
   kCurrent,
@@ -29,10 +30,11 @@ class PendingReads {
 
   // Starts a fence. on_finished runs once, in this call if the read is refused.
   void add_read(Replica& replica, ReadKind kind, TimePoint now, ReadCallback on_finished);
-  // Call it after a read has taken its data, and reply only after on_stable, so that no later scan sees less.
-  // If on_stable has not run yet, returns the position to pass to Replica::write_back() after a short delay.
-  [[nodiscard]] std::optional<LogPosition> wait_until_stable(const Replica& replica, ReadKind kind,
-                                                             Callback<void(Status)> on_stable);
+  // A read whose data reaches position replies only after on_stable, so that no later scan sees less.
+  // Returns true if on_stable has not run yet. Then pass position to Replica::write_back() after a short
+  // delay.
+  [[nodiscard]] bool wait_until_stable(const Replica& replica, LogPosition position,
+                                       Callback<void(Status)> on_stable);
   // Pass it every result of Replica::take_actions().
   void finish_reads(const ReplicaActions& actions, TimePoint now);
   void fail_reads(const Error& error);

@@ -59,6 +59,7 @@ void Primary::receive_response(const std::string& sender_node, const proto::Repl
   record_progress(*member, LogPosition{response.durable_position()},
                   LogPosition{response.applied_position()});
   member->matched_position = std::max(member->matched_position, LogPosition{response.matched_position()});
+  member->visible_position = std::max(member->visible_position, LogPosition{response.visible_position()});
   if (response.is_installing_snapshot() || member->is_installing_snapshot) {
     member->log_wait_ticks = 0;
     member->apply_wait_ticks = 0;
@@ -98,7 +99,9 @@ void Primary::tick() {
   for (auto& member : members_) {
     const bool is_log_due = member.durable_position < log_.get_last_position();
     const bool is_apply_due = member.applied_position < quorum_.get_published_position();
-    const bool is_response_due = is_log_due || member.applied_position < quorum_.get_committed_position();
+    const bool is_response_due =
+        is_log_due || member.applied_position < quorum_.get_committed_position() ||
+        member.visible_position < std::min(member.applied_position, quorum_.get_visibility_target());
     member.log_wait_ticks = is_log_due ? member.log_wait_ticks + 1 : 0;
     member.apply_wait_ticks = is_apply_due ? member.apply_wait_ticks + 1 : 0;
     member.silent_ticks = is_response_due && !member.is_self ? member.silent_ticks + 1 : 0;
@@ -122,7 +125,8 @@ void Primary::collect_requests(ReplicaActions& actions) {
     }
     if (member.is_probe_due || needs_positions(member)) {
       add_request(member, {}, actions);
-    } else if (member.is_in_sync && member.sent_stable_position < quorum_.get_stable_position()) {
+    } else if (member.is_in_sync && (member.sent_stable_position < quorum_.get_stable_position() ||
+                                     member.sent_visibility_target < quorum_.get_visibility_target())) {
       add_message(member, actions);
     }
   }
@@ -156,6 +160,7 @@ proto::ReplicationMessage& Primary::add_message(Member& member, ReplicaActions& 
   auto& message = actions.messages.emplace_back(OutgoingMessage{.node = member.node}).message;
   message.set_receiver_incarnation(member.incarnation);
   member.sent_stable_position = quorum_.get_stable_position();
+  member.sent_visibility_target = quorum_.get_visibility_target();
   return message;
 }
 
@@ -189,6 +194,10 @@ LogPosition Primary::compute_replicated_position() const {
   return compute_in_sync_minimum(&Member::durable_position);
 }
 
+LogPosition Primary::compute_indexed_position() const {
+  return compute_in_sync_minimum(&Member::applied_position);
+}
+
 LogPosition Primary::compute_applied_position() const {
   LogPosition position = quorum_.get_published_position();
   for (const auto& member : members_) {
@@ -200,8 +209,13 @@ LogPosition Primary::compute_applied_position() const {
   return position;
 }
 
-LogPosition Primary::compute_acknowledged_position() const {
-  const LogPosition position = compute_in_sync_minimum(&Member::applied_position);
+LogPosition Primary::compute_acknowledged_position(LogPosition own_visible_position) const {
+  LogPosition position = own_visible_position;
+  for (const auto& member : members_) {
+    if (member.is_in_sync && !member.is_self) {
+      position = std::min(position, member.visible_position);
+    }
+  }
   return position >= no_op_position_ ? position : LogPosition{};
 }
 

@@ -26,10 +26,13 @@ class Primary {
 
   // Returns the position up to which the log is durable on every in-sync member.
   LogPosition compute_replicated_position() const;
-  // Returns the position up to which every in-sync member has applied the log.
+  // Returns the position up to which every in-sync member has applied and indexed the log.
+  LogPosition compute_indexed_position() const;
+  // The same, but without the members that have not responded in this epoch.
   LogPosition compute_applied_position() const;
-  // The same, but zero until that includes the no-op. Before, an evicted member may still confirm its reads.
-  LogPosition compute_acknowledged_position() const;
+  // Returns the position up to which the log is visible on every in-sync member, or zero until that includes
+  // the no-op. Before, an evicted member may still confirm its reads.
+  LogPosition compute_acknowledged_position(LogPosition own_visible_position) const;
   LogPosition compute_trimmable_position() const;
 
   void fill_report(proto::ReplicaReport& report) const;
@@ -47,6 +50,7 @@ class Primary {
     LogPosition matched_position{};
     LogPosition durable_position{};
     LogPosition applied_position{};
+    LogPosition visible_position{};
     bool is_installing_snapshot = false;
 
     // The entries in (stream_start_position, sent_position] were sent since the last rejection.
@@ -56,6 +60,7 @@ class Primary {
     LogPosition sent_committed_position{};
     LogPosition sent_published_position{};
     LogPosition sent_stable_position{};
+    LogPosition sent_visibility_target{};
     bool is_probe_due = false;
     // No entries are sent until the member confirms that it holds sent_position.
     bool is_probing = false;

@@ -12,7 +12,8 @@ namespace driftless {
 ReadQuorum::ReadQuorum(LogPosition applied_position, const ReplicaOptions& options)
     : fence_timeout_ticks_(options.fence_timeout_ticks),
       committed_position_(applied_position),
-      published_position_(applied_position) {}
+      published_position_(applied_position),
+      visibility_target_(applied_position) {}
 
 void ReadQuorum::set_activated_epoch(const proto::ActivatedEpoch& activated, const std::string& node,
                                      Incarnation incarnation) {
@@ -82,6 +83,10 @@ void ReadQuorum::write_back(LogPosition position) {
     is_retransmission_due_ = true;
     raise_served_position(position);
   }
+}
+
+void ReadQuorum::raise_visibility_target(LogPosition position) {
+  visibility_target_ = std::max(visibility_target_, position);
 }
 
 void ReadQuorum::observe_message(const std::string& sender_node, const proto::ReplicationMessage& message) {
@@ -157,7 +162,7 @@ void ReadQuorum::tick() {
   }
 }
 
-void ReadQuorum::collect_actions(LogPosition visible_position, ReplicaActions& actions) {
+void ReadQuorum::collect_actions(LogPosition indexed_position, ReplicaActions& actions) {
   // With a majority of three or more, a position learned from one peer needs a second round to be published.
   const bool has_position_to_publish =
       committed_position_ > std::max(published_position_, sent_committed_position_);
@@ -178,7 +183,7 @@ void ReadQuorum::collect_actions(LogPosition visible_position, ReplicaActions& a
 
   actions.failed_fence = std::exchange(unreported_failed_fence_, 0);
   actions.confirmed_fence = std::exchange(unreported_confirmed_fence_, 0);
-  while (!confirmed_fences_.empty() && confirmed_fences_.front().position <= visible_position) {
+  while (!confirmed_fences_.empty() && confirmed_fences_.front().position <= indexed_position) {
     actions.completed_fence = confirmed_fences_.front().id;
     confirmed_fences_.pop_front();
   }

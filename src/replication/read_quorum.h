@@ -41,6 +41,10 @@ class ReadQuorum {
   void raise_stable_position(LogPosition position);
   void write_back(LogPosition position);
 
+  // Scans see no indexed entry beyond this position. It affects only how long they wait, never their safety.
+  LogPosition get_visibility_target() const { return visibility_target_; }
+  void raise_visibility_target(LogPosition position);
+
   // Takes the positions and the fence response of any message. It ignores other epochs and non-members.
   void observe_message(const std::string& sender_node, const proto::ReplicationMessage& message);
 
@@ -49,7 +53,7 @@ class ReadQuorum {
   void broadcast_fences();
   void tick();
   // Adds fence requests, with only their receiver and body set, and finished fences.
-  void collect_actions(LogPosition visible_position, ReplicaActions& actions);
+  void collect_actions(LogPosition indexed_position, ReplicaActions& actions);
 
  private:
   struct Peer {
@@ -84,6 +88,7 @@ class ReadQuorum {
   // published_position_ <= committed_position_.
   LogPosition committed_position_;
   LogPosition published_position_;
+  LogPosition visibility_target_;
   LogPosition stable_position_{};
   LogPosition served_position_{};
   LogPosition write_back_position_{};  // That of this replica's own reads.

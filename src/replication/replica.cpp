@@ -26,7 +26,7 @@ class Replica::State {
         log_(stored_state, options),
         quorum_(stored_state.applied_position, options),
         applied_position_(stored_state.applied_position),
-        visible_position_(stored_state.applied_position) {
+        indexed_position_(stored_state.applied_position) {
     DRIFTLESS_CHECK(incarnation != 0);
     DRIFTLESS_CHECK(applied_position_ >= stored_state.trimmed.position &&
                     applied_position_ <= log_.get_last_position());
@@ -64,6 +64,7 @@ class Replica::State {
       informed_peers_[sender_node] = message.sender_incarnation();
     }
     quorum_.observe_message(sender_node, message);
+    quorum_.raise_visibility_target(LogPosition{message.visibility_target()});
     if (message.has_fence_request()) {
       add_reply(sender_node, message).mutable_fence_response()->set_round(message.fence_request().round());
     } else if (message.has_append_request() && message.epoch() < configuration_.epoch()) {
@@ -79,6 +80,9 @@ class Replica::State {
 
   void tick() {
     quorum_.tick();
+    if (++tick_count_ % options_.visibility_timeout_ticks == 0) {
+      quorum_.raise_visibility_target(std::exchange(sampled_indexed_position_, indexed_position_));
+    }
     if (primary_) {
       primary_->tick();
     }
@@ -129,14 +133,14 @@ class Replica::State {
   void trim_log(LogPosition position) { log_.require_trim(position); }
 
   void on_entries_applied() {
-    DRIFTLESS_CHECK(applying_position_.has_value() && visible_position_ == applied_position_);
+    DRIFTLESS_CHECK(applying_position_.has_value() && indexed_position_ == applied_position_);
     applied_position_ = *std::exchange(applying_position_, std::nullopt);
   }
 
-  void on_entries_visible() {
-    visible_position_ = applied_position_;
+  void on_entries_indexed() {
+    indexed_position_ = applied_position_;
     if (primary_) {
-      primary_->update_own_progress(visible_position_);
+      primary_->update_own_progress(indexed_position_);
     }
   }
 
@@ -151,9 +155,12 @@ class Replica::State {
 
   ReplicaActions take_actions() {
     ReplicaActions actions = std::exchange(actions_, {});
+    actions.min_scanned_position = std::max(admission_position_, quorum_.get_served_position());
+    quorum_.raise_visibility_target(actions.min_scanned_position);
     if (primary_) {
-      primary_->update_own_progress(visible_position_);
-      actions.acknowledged_position = primary_->compute_acknowledged_position();
+      primary_->update_own_progress(indexed_position_);
+      quorum_.raise_visibility_target(primary_->compute_indexed_position());
+      actions.acknowledged_position = primary_->compute_acknowledged_position(get_visible_position());
       quorum_.raise_stable_position(actions.acknowledged_position);
       if (proposed_position_ <= actions.acknowledged_position) {
         proposed_position_.reset();
@@ -163,13 +170,12 @@ class Replica::State {
       }
     }
     if (snapshot_phase_ == SnapshotPhase::kRequested && log_.is_storage_idle() && !applying_position_ &&
-        visible_position_ == applied_position_) {
+        indexed_position_ == applied_position_) {
       snapshot_phase_ = SnapshotPhase::kInstalling;
       reset_storage({});
       actions.snapshot_source = configuration_.primary();
     }
-    quorum_.collect_actions(visible_position_, actions);
-    actions.min_scanned_position = std::max(admission_position_, quorum_.get_served_position());
+    quorum_.collect_actions(indexed_position_, actions);
     actions.stable_position = quorum_.get_stable_position();
     if (primary_) {
       primary_->collect_requests(actions);
@@ -215,7 +221,8 @@ class Replica::State {
                 find_member(configuration_.activated().members(), node_) == nullptr && !has_forked_log(),
             .last_position = log_.get_last_position(),
             .applied_position = applied_position_,
-            .visible_position = visible_position_,
+            .indexed_position = indexed_position_,
+            .visible_position = get_visible_position(),
             .applying_position = applying_position_.value_or(applied_position_),
             .stable_position = quorum_.get_stable_position()};
   }
@@ -227,6 +234,10 @@ class Replica::State {
   using ReportSignature = std::tuple<Epoch, Epoch, bool, bool, uint64_t>;
 
   bool is_serving() const { return quorum_.is_member() && configuration_.forked_node().empty(); }
+
+  LogPosition get_visible_position() const {
+    return std::min(indexed_position_, quorum_.get_visibility_target());
+  }
 
   // Such a log may be the only copy of acknowledged writes, so it is neither replaced nor deleted.
   bool has_forked_log() const { return is_forked(configuration_, log_.get_point(applied_position_)); }
@@ -283,7 +294,7 @@ class Replica::State {
     log_ = ReplicaLog({.trimmed = point}, options_);
     quorum_.reset_positions(point.position);
     applied_position_ = point.position;
-    visible_position_ = point.position;
+    indexed_position_ = point.position;
     if (secondary_) {
       secondary_.emplace(log_, quorum_);
       if (snapshot_phase_ == SnapshotPhase::kInstalling) {
@@ -299,7 +310,7 @@ class Replica::State {
   }
 
   void collect_append_response(ReplicaActions& actions) {
-    auto response = secondary_->take_response(visible_position_);
+    auto response = secondary_->take_response(indexed_position_, get_visible_position());
     if (!response) {
       return;
     }
@@ -331,6 +342,7 @@ class Replica::State {
     message.set_published_position(to_underlying(quorum_.get_published_position()));
     message.set_stable_position(to_underlying(quorum_.get_stable_position()));
     message.set_served_position(to_underlying(quorum_.get_served_position()));
+    message.set_visibility_target(to_underlying(quorum_.get_visibility_target()));
     const auto peer = informed_peers_.find(outgoing.node);
     if (peer == informed_peers_.end() || peer->second != message.receiver_incarnation()) {
       *message.mutable_configuration() = configuration_;
@@ -374,7 +386,10 @@ class Replica::State {
   // What applied_position_ becomes when the apply in progress completes.
   std::optional<LogPosition> applying_position_;
   // At most applied_position_.
-  LogPosition visible_position_;
+  LogPosition indexed_position_;
+  // Its value when tick_count_ was last a multiple of visibility_timeout_ticks.
+  LogPosition sampled_indexed_position_{};
+  uint64_t tick_count_ = 0;
   // The no-op of an epoch since which this replica has been in sync, and none was admitted. No later write is
   // acknowledged before it is visible here.
   LogPosition admission_position_{};
@@ -441,8 +456,8 @@ void Replica::on_entries_applied() {
   state_->on_entries_applied();
 }
 
-void Replica::on_entries_visible() {
-  state_->on_entries_visible();
+void Replica::on_entries_indexed() {
+  state_->on_entries_indexed();
 }
 
 void Replica::on_snapshot_finished(LogPoint installed) {

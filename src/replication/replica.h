@@ -26,6 +26,9 @@ struct ReplicaStatus {
   bool is_removed = false;
   LogPosition last_position{};
   LogPosition applied_position{};
+  LogPosition indexed_position{};
+  // A scan reads the index as of this position. It follows indexed_position once every in-sync member has
+  // indexed the entries, so that no scan waits for another member's apply.
   LogPosition visible_position{};
   // Includes the apply in progress, whose effects the store may already show.
   LogPosition applying_position{};
@@ -72,7 +75,7 @@ class Replica {
   void on_log_read(LogSlice slice);
   void on_entries_applied();
   // Call it before the next on_entries_applied(). The next apply may start meanwhile.
-  void on_entries_visible();
+  void on_entries_indexed();
   // Deletes the entries up to position once they are applied. A member that still needs them gets a snapshot.
   void trim_log(LogPosition position);
   void on_snapshot_finished(LogPoint installed);

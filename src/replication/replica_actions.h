@@ -42,7 +42,7 @@ struct ReplicaActions {
 
   // Apply these committed entries in order, skipping those with an empty payload. Store the position and
   // epoch of the last one atomically with their effects; no fsync is needed. Then call
-  // on_entries_applied(), and once all reads and scans see the effects, on_entries_visible().
+  // on_entries_applied(), and once the index has the effects, on_entries_indexed().
   std::optional<LogSlice> apply;
 
   // In one atomic write, delete the entries up to and including this one, and store it as
@@ -63,7 +63,8 @@ struct ReplicaActions {
   // fence started, so was every entry that had been stable by then.
   FenceId confirmed_fence = 0;
   LogPosition min_scanned_position{};
-  // Every entry that any replica had applied when the fence started is visible now.
+  // Every entry that any replica had applied when the fence started is indexed now, and the log is visible
+  // up to min_scanned_position as of the fence's confirmation.
   FenceId completed_fence = 0;
   // Every valid scan that starts from now on, on any replica, sees the log up to here.
   LogPosition stable_position{};

@@ -25,6 +25,9 @@ struct ReplicaOptions {
 
   uint32_t retransmission_ticks = 4;
   uint32_t fence_timeout_ticks = 20;
+  // Scans see an indexed entry after one to two times this long, even if another member has not indexed it.
+  // That must stay below the time for which superseded texts are kept.
+  uint32_t visibility_timeout_ticks = 20;
   // A member is stalled after this long without storing, or without applying, outstanding entries.
   uint32_t log_stall_ticks = 30;
   uint32_t apply_stall_ticks = 100;

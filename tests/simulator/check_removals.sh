@@ -32,7 +32,7 @@ check_removal() {
   sed -n 's/^seed [0-9]*: \([^:]*\).*/\1/p' seeds.log | sort | uniq -c
   sed -n 's/^\[  FAILED  \] \([0-9]*\) tests\{0,1\}, .*/        and \1 scripted tests/p' tests.log
   missed_count=$((missed_count + 1 - status))
-  for file in src/{replication,repair}/*.cpp; do
+  for file in src/{replication,replica/vectors}/*.cpp; do
     cmp -s "$repository/$file" "$file" || cp "$repository/$file" "$file"
   done
 }
@@ -43,11 +43,11 @@ check_removal "fsync before a secondary's acknowledgement"
 replace_text replication/read_quorum.cpp 'compute_majority_value(&Peer::confirmed_fence, sent_fence_)' 'sent_fence_'
 check_removal "read fence"
 
-replace_text replication/replica.cpp 'primary_->compute_acknowledged_position()' 'visible_position_'
+replace_text replication/replica.cpp 'primary_->compute_acknowledged_position(get_visible_position())' 'get_visible_position()'
 check_removal "visibility on every in-sync member before an acknowledgement"
 
-replace_text replication/replica.cpp 'take_response(visible_position_)' 'take_response(applied_position_)'
-check_removal "indexing before a secondary reports an entry as visible"
+replace_text replication/replica.cpp 'indexed_position_, get_visible_position())' 'indexed_position_, indexed_position_)'
+check_removal "visibility to scans before a secondary reports an entry as visible"
 
 replace_text replication/primary.cpp 'position >= no_op_position_ ?' 'true ?'
 check_removal "published eviction before an acknowledgement without the evicted member"

@@ -240,11 +240,9 @@ void Node::submit_read(CompletionCallback callback, ReadKind kind) {
     const bool is_scan = kind == ReadKind::kScan;
     const LogPosition required_position =
         is_scan ? checker.get_revealed_position() : checker.get_applied_position();
-    const LogPosition initial_position = process_->vectors->get_position();
-    // A scan may also see the batch that is being indexed.
-    const LogPosition exposed_position = process_->replica->get_status().applied_position;
+    const LogPosition initial_position = get_scanned_position();
     const CompletionCallback finish_initial =
-        join_results(std::bind_front(&Node::reply_to_read, this, exposed_position, callback));
+        join_results(std::bind_front(&Node::reply_to_read, this, initial_position, callback));
     process_->reads.add_read(
         *process_->replica, kind, get_time_point(), [=, this](const Result<ValidState>& state) {
           if (!state) {
@@ -253,20 +251,20 @@ void Node::submit_read(CompletionCallback callback, ReadKind kind) {
           }
           const bool is_initial = *state == ValidState::kInitial;
           const AppliedState& applied = disk_.get_current_image().applied;
-          cluster_.get_checker().check_read(name_, applied,
-                                            is_initial ? initial_position : process_->vectors->get_position(),
+          const LogPosition current_position =
+              is_scan ? get_scanned_position() : process_->vectors->get_position();
+          cluster_.get_checker().check_read(name_, applied, is_initial ? initial_position : current_position,
                                             required_position);
           if (is_initial) {
             finish_initial(true);
             return;
           }
           cluster_.get_statistics().repeated_scan_count += is_scan ? 1 : 0;
-          const LogPosition position =
-              is_scan ? process_->replica->get_status().applied_position : applied.point.position;
-          wait_until_stable(kind, std::bind_front(&Node::reply_to_read, this, position, callback));
+          const LogPosition position = is_scan ? current_position : applied.point.position;
+          wait_until_stable(kind, position, std::bind_front(&Node::reply_to_read, this, position, callback));
         });
     if (is_scan) {
-      wait_until_stable(kind, finish_initial);
+      wait_until_stable(kind, initial_position, finish_initial);
     }
     if (const auto& delay = cluster_.get_options().fence_broadcast_delay; delay && is_scan) {
       schedule_replica_task(*delay, [this] { process_->replica->broadcast_fences(); });
@@ -274,12 +272,16 @@ void Node::submit_read(CompletionCallback callback, ReadKind kind) {
   });
 }
 
-void Node::wait_until_stable(ReadKind kind, CompletionCallback callback) {
-  if (const auto position = process_->reads.wait_until_stable(
-          *process_->replica, kind,
+LogPosition Node::get_scanned_position() const {
+  return process_->vectors->get_snapshot_position(process_->replica->get_status().visible_position);
+}
+
+void Node::wait_until_stable(ReadKind kind, LogPosition position, CompletionCallback callback) {
+  if (process_->reads.wait_until_stable(
+          *process_->replica, position,
           [callback = std::move(callback)](const Status& status) { callback(status.has_value()); })) {
     schedule_replica_task(kind == ReadKind::kScan ? kScanWriteBackDelay : kWriteBackDelay,
-                          [this, position] { process_->replica->write_back(*position); });
+                          [this, position] { process_->replica->write_back(position); });
   }
 }
 
@@ -381,7 +383,7 @@ void Node::index_stored_batch() {
                         [this, versions = state.live_versions, position = state.point.position] {
                           process_->vectors->apply_changes(versions, position, get_time_point());
                           process_->is_indexing = false;
-                          process_->replica->on_entries_visible();
+                          process_->replica->on_entries_indexed();
                           index_stored_batch();
                         });
 }

@@ -78,7 +78,8 @@ class Node {
   void create_replica();
   void delete_replica();
   void send_message(OutgoingMessage outgoing);
-  void wait_until_stable(ReadKind kind, CompletionCallback callback);
+  void wait_until_stable(ReadKind kind, LogPosition position, CompletionCallback callback);
+  LogPosition get_scanned_position() const;
   void reply_to_read(LogPosition position, const CompletionCallback& callback, bool is_success);
   void perform_actions();
   void perform_storage_actions(ReplicaActions& actions);

@@ -35,7 +35,7 @@ class ScanFence : public Scenario {
   }
 };
 
-TEST_F(ScanFence, write_burst_on_slow_disks_neither_delays_nor_repeats_a_scan) {
+TEST_F(ScanFence, write_burst_with_slow_syncs_neither_delays_nor_repeats_a_scan) {
   for (const auto& node : cluster->get_node_names()) {
     get_node(node).set_min_sync_delay(milliseconds(40));
   }
@@ -46,14 +46,15 @@ TEST_F(ScanFence, write_burst_on_slow_disks_neither_delays_nor_repeats_a_scan) {
   EXPECT_EQ(cluster->get_statistics().repeated_scan_count, 0);
 }
 
-TEST_F(ScanFence, slow_applies_cost_one_write_back_and_repeat_few_scans) {
+TEST_F(ScanFence, write_burst_on_slow_disks_neither_delays_nor_repeats_a_scan) {
   for (const auto& node : cluster->get_node_names()) {
     get_node(node).set_max_disk_delay(milliseconds(40));
   }
   for (const auto& node : {"a", "c"}) {
-    EXPECT_LT(scan_during_burst(node, milliseconds(500)), milliseconds(15));
+    EXPECT_LT(scan_during_burst(node, milliseconds(500)), milliseconds(5));
   }
-  EXPECT_LT(cluster->get_statistics().repeated_scan_count, cluster->get_statistics().read_count / 100);
+  EXPECT_GT(cluster->get_checker().get_acknowledged_position(), LogPosition{500});
+  EXPECT_EQ(cluster->get_statistics().repeated_scan_count, 0);
 }
 
 TEST_F(ScanFence, failover_in_a_burst_costs_one_broadcast_delay_and_repeats_no_scan) {
@@ -82,17 +83,42 @@ TEST_F(ScanFence, write_is_not_acknowledged_while_a_serving_member_has_not_appli
 }
 
 TEST_F(ScanFence, sees_an_unacknowledged_write_that_an_earlier_read_returned) {
+  // Only its timeout makes a write visible on b while c has not indexed it.
+  start_cluster({.replica = {.visibility_timeout_ticks = 1}, .fence_broadcast_delay = milliseconds(10)});
   get_node("c").set_max_disk_delay(milliseconds(800));
   for (const ReadKind kind : {ReadKind::kLinearizable, ReadKind::kScan}) {
     const LogPosition position = get_image("a").get_last_position() + 1;
     get_node("a").submit_write(fmt::format("write {}", position), [](bool) {});
-    wait_until([&] { return get_node("b").get_replica()->get_status().visible_position == position; });
+    wait_until([&] { return get_node("b").get_replica()->get_status().indexed_position == position; });
+    get_node("c").pause_process();
+    if (kind == ReadKind::kScan) {
+      wait_until([&] { return get_node("b").get_replica()->get_status().visible_position == position; });
+    }
     ASSERT_TRUE(read_from("b", milliseconds(15), kind));
     ASSERT_LT(get_node("c").get_replica()->get_status().visible_position, position);
+    get_node("c").resume_process();
     ASSERT_TRUE(read_from("c", seconds(1), ReadKind::kScan));
     EXPECT_EQ(get_node("c").get_replica()->get_status().visible_position, position);
   }
   EXPECT_EQ(cluster->get_statistics().repeated_scan_count, 2);
+}
+
+TEST_F(ScanFence, write_stays_invisible_until_every_member_has_indexed_it) {
+  cluster->run_for(milliseconds(10));
+  const LogPosition position = get_image("a").get_last_position() + 1;
+  get_node("a").submit_write("x", [](bool) {});
+  wait_until([&] { return get_image("c").get_last_position() == position; });
+  cluster->get_network().cut_link("a", "c");
+  cluster->get_network().cut_link("b", "c");
+  wait_until([&] { return get_node("b").get_replica()->get_status().indexed_position == position; });
+  ASSERT_TRUE(read_from("b", milliseconds(15), ReadKind::kScan));
+  EXPECT_LT(cluster->get_checker().get_revealed_position(), position);
+
+  ASSERT_TRUE(read_from("b", milliseconds(15), ReadKind::kLinearizable));
+  ASSERT_EQ(cluster->get_checker().get_revealed_position(), position);
+  EXPECT_TRUE(read_from("a", milliseconds(15), ReadKind::kScan));
+  cluster->get_network().restore_links();
+  EXPECT_TRUE(read_from("c", milliseconds(15), ReadKind::kScan));
 }
 
 }  // namespace

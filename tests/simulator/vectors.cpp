@@ -7,7 +7,9 @@
 namespace driftless::simulator {
 
 Vectors::Vectors(const AppliedState& state)
-    : tracker_(state.point.position, state.version), live_versions_(state.live_versions) {
+    : tracker_(state.point.position, state.version),
+      first_retained_position_(state.point.position),
+      live_versions_(state.live_versions) {
   tracker_.set_model_ready();
 }
 
@@ -34,6 +36,7 @@ void Vectors::apply_changes(const LiveVersions& live_versions, LogPosition posit
       tracker_.get_pending().insert(version);
     }
   }
+  first_retained_position_ = is_verified() ? first_retained_position_ : position;
   tracker_.set_applied_position(position);
   tracker_.settle(now);
 }
@@ -43,6 +46,7 @@ void Vectors::inject_drift(bool are_vectors_rewritten, TimePoint now) {
   for (uint64_t key = 0; are_vectors_rewritten && key < index_.size(); ++key) {
     if (index_[key] != 0) {
       store_vector(key, index_[key], now);
+      first_retained_position_ = get_position();
     }
   }
   tracker_.settle(now);
@@ -74,6 +78,10 @@ void Vectors::finish_task(const RestoreTask& task, TimePoint now) {
   }
   tracker_.get_pending().release(task.range);
   tracker_.settle(now);
+}
+
+LogPosition Vectors::get_snapshot_position(LogPosition visible_position) const {
+  return std::clamp(visible_position, first_retained_position_, get_position());
 }
 
 bool Vectors::is_verified() const {

@@ -33,8 +33,10 @@ class Vectors {
   std::optional<RestoreTask> claim_task(TimePoint now);
   void finish_task(const RestoreTask& task, TimePoint now);
 
-  // A scan sees the log up to here.
+  // The log is indexed up to here.
   LogPosition get_position() const { return tracker_.get_applied_position(); }
+  // Returns up to where a scan sees the log, if it asks for visible_position.
+  LogPosition get_snapshot_position(LogPosition visible_position) const;
   bool is_verified() const;
   // Requires a verified index to hold exactly the passages that were live at its position.
   void check_index(const std::string& node) const;
@@ -43,6 +45,7 @@ class Vectors {
   void store_vector(uint64_t key, Version version, TimePoint now);
 
   RepairTracker tracker_;
+  LogPosition first_retained_position_;  // An index that is not verified retains no earlier state.
   bool is_embedder_drifted_ = false;
   // As of the tracker's applied position.
   LiveVersions live_versions_;

@@ -57,10 +57,11 @@ class FencedScan : public std::enable_shared_from_this<FencedScan> {
 
   void acquire_snapshot(FencedShard& shard, ReplicaDriver& driver) {
     shard.vectors = driver.get_data()->vectors;
-    shard.snapshot = shard.vectors->acquire_snapshot(space_, context_->queries.size());
+    shard.snapshot =
+        shard.vectors->acquire_snapshot(space_, context_->queries.size(), driver.get_visible_position());
     if (shard.snapshot) {
       begin_wait(shard);
-      driver.wait_until_stable(ReadKind::kScan, objective_.get_fence_broadcast_delay(),
+      driver.wait_until_stable(shard.snapshot->position, objective_.get_fence_broadcast_delay(),
                                std::bind_front(&FencedScan::end_wait, shared_from_this(), std::ref(shard)));
     }
   }

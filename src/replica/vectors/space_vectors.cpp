@@ -30,6 +30,16 @@ PreparedRow prepare_row(const VectorRow& row, RowTermsPointer terms) {
   return {row.record->id, {row.record->version, row.record->text_hash, row.code}, std::move(terms)};
 }
 
+// Removes and returns those before end_position.
+std::vector<VerifiedSnapshot> take_snapshots(std::deque<VerifiedSnapshot>& snapshots,
+                                             LogPosition end_position) {
+  std::vector<VerifiedSnapshot> taken;
+  for (; !snapshots.empty() && snapshots.front().position < end_position; snapshots.pop_front()) {
+    taken.push_back(std::move(snapshots.front()));
+  }
+  return taken;
+}
+
 }  // namespace
 
 // Holds mutex_. At its end, it publishes the changes, and then runs the callbacks with no lock held.
@@ -59,7 +69,8 @@ SpaceVectors::SpaceVectors(std::shared_ptr<ReplicaContext> replica, proto::Space
     : replica_(std::move(replica)),
       space_state_(std::move(space_state)),
       index_(SpaceId{space_state_.space()}),
-      tracker_(applied_position, last_version, replica_->node.repair_delay) {
+      tracker_(applied_position, last_version, replica_->node.repair_delay),
+      published_position_(applied_position) {
   index_.reserve(replica_->store->get_state().passage_count());
   publish();
 }
@@ -155,11 +166,11 @@ bool SpaceVectors::run_reinstall_step() {
   return true;
 }
 
-void SpaceVectors::apply(std::span<const PassageChange* const> changes, LogPosition position) {
+void SpaceVectors::apply(std::span<const PassageChange> changes, LogPosition position) {
   absl::flat_hash_set<Version> superseded;
-  for (const PassageChange* change : changes) {
-    if (change->previous && (!change->current || change->current->version != change->previous->version)) {
-      superseded.insert(change->previous->version);
+  for (const auto& [previous, current, text] : changes) {
+    if (previous && (!current || current->version != previous->version)) {
+      superseded.insert(previous->version);
     }
   }
   // A passage without a vector stays pending, and the background work reads its text from the store.
@@ -168,8 +179,7 @@ void SpaceVectors::apply(std::span<const PassageChange* const> changes, LogPosit
   std::vector<std::string_view> texts;
   std::vector<const PassageRecord*> stale_records;
   const auto embedder = changes.empty() ? nullptr : get_trusted_embedder();
-  for (const PassageChange* change : changes) {
-    const auto& [previous, current, text] = *change;
+  for (const auto& [previous, current, text] : changes) {
     const bool is_digest_update = previous && current && previous->version == current->version;
     if (is_digest_update && previous->find_digest(get_space()) == current->find_digest(get_space())) {
       continue;
@@ -194,6 +204,7 @@ void SpaceVectors::apply(std::span<const PassageChange* const> changes, LogPosit
   extract_row_terms(checked);
 
   const Transaction transaction(*this);
+  retain_snapshot(position);
   for (const PassageRecord* record : stale_records) {
     is_index_changed_ |= index_.erase(record->id);
     tracker_.get_pending().erase(record->version);
@@ -487,7 +498,11 @@ bool SpaceVectors::publish() {
   if (state == proto::REPLICA_VERIFIED && std::exchange(is_index_changed_, false)) {
     index_.publish();
   }
+  std::vector<VerifiedSnapshot> invalid_snapshots;  // Destroyed after the lock is released.
   MutexLock lock(published_mutex_);
+  if (state != proto::REPLICA_VERIFIED) {
+    invalid_snapshots = take_snapshots(retained_snapshots_, kMaxLogPosition);
+  }
   const bool is_changed =
       report.state() != published_report_.state() || tracker_.needs_repair_grant() != published_needs_grant_;
   if (published_report_.state() == proto::REPLICA_REPAIRING && report.state() == proto::REPLICA_VERIFIED) {
@@ -514,18 +529,39 @@ bool SpaceVectors::is_reported_verified() const {
   return published_report_.state() == proto::REPLICA_VERIFIED;
 }
 
-tl::expected<VerifiedSnapshot, proto::ExclusionReason> SpaceVectors::acquire_snapshot(size_t query_count) {
+void SpaceVectors::retain_snapshot(LogPosition next_position) {
   const MutexLock lock(published_mutex_);
   if (published_state_ == proto::REPLICA_VERIFIED) {
-    IndexSnapshotPointer snapshot = index_.get_snapshot();
+    retained_snapshots_.push_back({index_.peek_snapshot(), published_drift_count_, published_position_});
+  }
+  published_position_ = next_position;
+}
+
+void SpaceVectors::release_snapshots(LogPosition end_position) {
+  std::vector<VerifiedSnapshot> released_snapshots;  // Destroyed after the lock is released.
+  const MutexLock lock(published_mutex_);
+  released_snapshots = take_snapshots(retained_snapshots_, end_position);
+}
+
+tl::expected<VerifiedSnapshot, proto::ExclusionReason> SpaceVectors::acquire_snapshot(size_t query_count,
+                                                                                      LogPosition position) {
+  const MutexLock lock(published_mutex_);
+  if (published_state_ == proto::REPLICA_VERIFIED) {
+    VerifiedSnapshot snapshot{index_.get_snapshot(), published_drift_count_, published_position_};
+    if (const auto retained =
+            std::ranges::lower_bound(retained_snapshots_, position, {}, &VerifiedSnapshot::position);
+        retained != retained_snapshots_.end()) {
+      snapshot = *retained;
+    }
     if (query_count > 0 &&
-        !return_limiter_.admit_scan(snapshot->get_row_count(), replica_->node.get_scan_latency_ratio(),
+        !return_limiter_.admit_scan(snapshot.index->get_row_count(), replica_->node.get_scan_latency_ratio(),
                                     Clock::now())) {
       return tl::unexpected(proto::EXCLUSION_REPAIRING);
     }
     if (published_report_.state() == proto::REPLICA_VERIFIED || query_count == 0 ||
-        plain_scan_limiter_.admit_rows(query_count * snapshot->count_rows_without_layout(), Clock::now())) {
-      return VerifiedSnapshot{std::move(snapshot), published_drift_count_};
+        plain_scan_limiter_.admit_rows(query_count * snapshot.index->count_rows_without_layout(),
+                                       Clock::now())) {
+      return snapshot;
     }
   }
   switch (published_report_.state()) {

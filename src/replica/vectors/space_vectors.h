@@ -3,6 +3,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <deque>
 #include <memory>
 #include <optional>
 #include <span>
@@ -32,6 +33,7 @@ enum class VectorSource {
 struct VerifiedSnapshot {
   IndexSnapshotPointer index;
   uint64_t drift_count = 0;  // Of the replica, when the snapshot was taken.
+  LogPosition position{};    // The index has no effect of a later entry.
 };
 
 // Thread-safe.
@@ -57,8 +59,8 @@ class SpaceVectors : public std::enable_shared_from_this<SpaceVectors> {
   bool run_diagnosis_step();
   bool run_reinstall_step();
 
-  // Applies the changes of consecutive log entries, up to `position`, as one atomic step of the index.
-  void apply(std::span<const PassageChange* const> changes, LogPosition position);
+  // Applies the changes of the log entry at `position` as one atomic step of the index.
+  void apply(std::span<const PassageChange> changes, LogPosition position);
 
   // Checks each row against its logged digest, and writes it to the disk and to the index. A row that
   // differs is tagged with its own space and left out of the index, and the replica becomes drifted.
@@ -88,7 +90,9 @@ class SpaceVectors : public std::enable_shared_from_this<SpaceVectors> {
 
   bool is_reported_verified() const;
   // Counts as a search, which makes the index build layouts even during a bulk load.
-  [[nodiscard]] tl::expected<VerifiedSnapshot, proto::ExclusionReason> acquire_snapshot(size_t query_count);
+  [[nodiscard]] tl::expected<VerifiedSnapshot, proto::ExclusionReason> acquire_snapshot(size_t query_count,
+                                                                                        LogPosition position);
+  void release_snapshots(LogPosition end_position);
   bool is_still_verified(const VerifiedSnapshot& snapshot) const;
   // Appends this space. Never waits for a writer.
   void add_to_report(proto::VectorReport& report) const;
@@ -123,6 +127,8 @@ class SpaceVectors : public std::enable_shared_from_this<SpaceVectors> {
   void discard_row(std::string_view id, Version version, Detector detector, std::string_view subject)
       EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void note_drift(const DriftEvidence& evidence) EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Keeps the index as it is before the entry at next_position.
+  void retain_snapshot(LogPosition next_position) EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Returns true if the state changed.
   bool publish() EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
@@ -149,6 +155,9 @@ class SpaceVectors : public std::enable_shared_from_this<SpaceVectors> {
   proto::ReplicaState published_state_ GUARDED_BY(published_mutex_){};  // Of the vectors alone.
   bool published_needs_grant_ GUARDED_BY(published_mutex_) = false;
   uint64_t published_drift_count_ GUARDED_BY(published_mutex_) = 0;
+  LogPosition published_position_ GUARDED_BY(published_mutex_);  // Raised before the index changes.
+  // Earlier states of the index, by ascending position. Empty unless the vectors are verified.
+  std::deque<VerifiedSnapshot> retained_snapshots_ GUARDED_BY(published_mutex_);
   PlainScanLimiter plain_scan_limiter_{replica_->node.core_count};
   ReturnLimiter return_limiter_ GUARDED_BY(published_mutex_);
 };

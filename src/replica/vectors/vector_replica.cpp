@@ -73,19 +73,11 @@ void VectorReplica::apply(std::span<const AppliedEntry> entries) {
   if (!activity) {
     return;
   }
-  std::vector<const PassageChange*> changes;
   for (const AppliedEntry& entry : entries) {
-    for (const PassageChange& change : entry.changes) {
-      changes.push_back(&change);
-    }
-    if (!entry.opened_space && !entry.retired_space && &entry != &entries.back()) {
-      continue;
-    }
     const auto spaces = list_spaces();  // Also keeps a retired space from being destroyed under the lock.
     for (const auto& space : spaces) {
-      space->apply(changes, entry.position);
+      space->apply(entry.changes, entry.position);
     }
-    changes.clear();
     if (entry.opened_space) {
       open_space(*entry.opened_space, entry.position, entry.opened_space->opened_after_version());
     }
@@ -101,9 +93,16 @@ void VectorReplica::apply(std::span<const AppliedEntry> entries) {
 }
 
 tl::expected<VerifiedSnapshot, proto::ExclusionReason> VectorReplica::acquire_snapshot(
-    SpaceId space, size_t query_count) const {
+    SpaceId space, size_t query_count, LogPosition position) const {
   const auto vectors = find_vectors(space);
-  return vectors ? vectors->acquire_snapshot(query_count) : tl::unexpected(proto::EXCLUSION_UNVERIFIED);
+  return vectors ? vectors->acquire_snapshot(query_count, position)
+                 : tl::unexpected(proto::EXCLUSION_UNVERIFIED);
+}
+
+void VectorReplica::release_snapshots(LogPosition end_position) const {
+  for (const auto& space : list_spaces()) {
+    space->release_snapshots(end_position);
+  }
 }
 
 bool VectorReplica::is_still_verified(const VerifiedSnapshot& snapshot) const {

@@ -29,8 +29,11 @@ class VectorReplica {
 
   // Never blocks. Refuses unless the space is open and verified. While the
   // layouts are missing, it also refuses if it is offered more queries than it can scan in time.
+  // Returns the index as of `position`, or the next later state that is retained, or else the latest.
   [[nodiscard]] tl::expected<VerifiedSnapshot, proto::ExclusionReason> acquire_snapshot(
-      SpaceId space, size_t query_count = 0) const;
+      SpaceId space, size_t query_count = 0, LogPosition position = kMaxLogPosition) const;
+  // The state before each applied entry is retained until this call passes its position.
+  void release_snapshots(LogPosition end_position) const;
   // Call it before replying. If it is false, a drift was found during the scan: discard the hits.
   bool is_still_verified(const VerifiedSnapshot& snapshot) const;
 

@@ -38,6 +38,30 @@ TEST(VectorReplica, indexes_puts_edits_and_deletes_and_reloads_them) {
   }
 }
 
+TEST(VectorReplica, serves_earlier_positions_until_their_release_or_a_drift) {
+  TestShard shard;
+  TestNode& node = shard.get_node();
+  const auto acquire_snapshot = [&](LogPosition position) {
+    return node.replica->acquire_snapshot(get_reference_space(), 0, position).value();
+  };
+  const LogPosition first_position = acquire_snapshot(kMaxLogPosition).position;
+  node.max_visible_position = first_position;
+  for (const char* id : {"a", "b", "c"}) {
+    shard.write({{id, "text"}});
+  }
+  for (uint64_t entry_count = 0; entry_count <= 3; ++entry_count) {
+    const VerifiedSnapshot snapshot = acquire_snapshot(first_position + entry_count);
+    EXPECT_EQ(snapshot.position, first_position + entry_count);
+    EXPECT_EQ(snapshot.index->get_row_count(), entry_count);
+  }
+  node.replica->release_snapshots(first_position + 2);
+  EXPECT_EQ(acquire_snapshot(first_position).position, first_position + 2);
+
+  ASSERT_TRUE(shard.inject_fault(R"("kind": "partial_upgrade", "stored_fraction": 1)"));
+  shard.wait_for_repair();
+  EXPECT_EQ(acquire_snapshot(first_position).position, first_position + 3);
+}
+
 TEST(VectorReplica, refuses_wrong_and_missing_digests_without_drifting) {
   TestShard shard;
   proto::WriteBatch batch = shard.make_batch({{"a", "first text"}, {"b", "second text"}});

@@ -228,6 +228,7 @@ void TestShard::apply_record(TestNode& node, const proto::LogRecord& record) con
   const std::string payload = record.SerializeAsString();
   const CommittedEntry entry{position_, Epoch{1}, payload};
   node.replica->apply(node.store->apply({&entry, 1}).value());
+  node.replica->release_snapshots(std::min(position_, node.max_visible_position.load()));
 }
 
 void TestShard::open_replica(size_t index) {
