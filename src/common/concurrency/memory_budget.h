@@ -33,7 +33,8 @@ class MemoryReservation {
   MemoryReservation(const MemoryReservation&) = delete;
   ~MemoryReservation() { resize(0); }
 
-  // Fails with kOverloaded, and changes nothing, if the budget has no room for the growth.
+  // Fails with kOverloaded if the budget has no room for the growth. That releases the whole reservation, so
+  // that of requests which grow together, some always succeed. The caller must then give up its request.
   [[nodiscard]] Status try_resize(size_t byte_count);
   [[nodiscard]] Status try_grow(size_t byte_count) { return try_resize(byte_count_ + byte_count); }
   // Ignores the capacity. For memory that is allocated already.
@@ -43,6 +44,8 @@ class MemoryReservation {
   const MemoryBudget& get_budget() const { return *budget_; }
 
  private:
+  size_t compute_charge(size_t byte_count) const;
+
   const std::shared_ptr<MemoryBudget> budget_;
   size_t byte_count_ = 0;
 };

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <deque>
 #include <optional>
 
 namespace driftless {
@@ -24,6 +25,19 @@ TEST(MemoryBudgetTest, refuses_large_reservations_before_small_ones_and_recovers
   EXPECT_TRUE(third.try_resize(1000));
   first.reset();
   EXPECT_TRUE(third.try_grow(3 * kMebibyte));
+}
+
+TEST(MemoryBudgetTest, lets_some_of_the_reservations_that_grow_together_succeed) {
+  const auto budget = std::make_shared<MemoryBudget>("responses", 80 * kMebibyte);
+  std::deque<MemoryReservation> reservations;
+  for (int count = 0; count < 8; ++count) {
+    ASSERT_TRUE(reservations.emplace_back(budget).try_resize(10 * kMebibyte));
+  }
+  size_t granted_count = 0;
+  for (MemoryReservation& reservation : reservations) {
+    granted_count += reservation.try_resize(40 * kMebibyte) ? 1 : 0;
+  }
+  EXPECT_EQ(granted_count, 2);
 }
 
 TEST(MemoryBudgetTest, grants_a_single_reservation_above_the_capacity) {
