@@ -102,7 +102,12 @@ def test_load_names_an_unsupported_format(cluster, tmp_path, content, cause):
 
 
 def test_load_warns_of_a_date_that_no_range_matches(cluster):
-    for date, is_local in (("01/03/2024", True), ("1 March 2024", True), ("2024-03-01", False)):
+    for date, is_local in (
+        ("01/03/2024", True),
+        ("2024-03-01 11:00 CET", True),
+        ("1 March 2024", False),
+        ("2024-03-01", False),
+    ):
         result = cluster.run_command(
             "load", "-", input=json.dumps({"id": "dated", "text": "a", "signed": date})
         )

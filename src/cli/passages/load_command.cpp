@@ -9,6 +9,8 @@
 #include "cli/passages/text_documents.h"
 #include "common/files/input_file.h"
 #include "common/passages/line_reader.h"
+#include "common/passages/timestamp.h"
+#include "common/passages/unicode.h"
 
 namespace driftless {
 namespace {
@@ -143,15 +145,20 @@ class FileLoader {
   void warn_of_local_date(const BulkSender::LineLocation& location, const std::string& metadata) {
     constexpr uint64_t kSampleLineCount = 100;
     static const std::regex local_date(
-        R"("(\d\d?[-/.]\d\d?[-/.]\d{4}|\d{4}[/.]\d\d?[/.]\d\d?|(\d\d?[- ])?)"
-        R"((Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)[a-z]{0,6}[- ](\d\d?, )?\d{4})[^"]{0,16}")");
-    if (std::smatch match; location.number <= kSampleLineCount && !has_warned_of_date_ &&
-                           std::regex_search(metadata, match, local_date)) {
-      has_warned_of_date_ = true;
-      print_message(location,
-                    fmt::format("warning: {} is stored as text, which no date range matches: write dates "
-                                "as YYYY-MM-DD",
-                                match.str()));
+        R"re("((\d\d?[-/.]\d\d?[-/.]\d{4}|\d{4}[-/.]\d\d?[-/.]\d\d? |(\d\d?[- ])?)re"
+        R"re((Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)[a-z]{0,6}[- ](\d\d?, )?\d{4})[^"]{0,16})")re");
+    if (location.number > kSampleLineCount) {
+      return;
+    }
+    for (std::sregex_iterator match(metadata.begin(), metadata.end(), local_date);
+         !has_warned_of_date_ && match != std::sregex_iterator(); ++match) {
+      if (!parse_timestamp(fold_text(match->str(1)))) {
+        has_warned_of_date_ = true;
+        print_message(location,
+                      fmt::format("warning: {} is stored as text, which no date range matches: write dates "
+                                  "as YYYY-MM-DD",
+                                  match->str()));
+      }
     }
   }
 

@@ -1,5 +1,9 @@
 #include "common/passages/timestamp.h"
 
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <array>
 #include <chrono>
 
 #include "common/text.h"
@@ -10,6 +14,10 @@ namespace {
 namespace chrono = std::chrono;
 
 constexpr int64_t kSecondsPerDay = 86400;
+constexpr std::array<std::string_view, 12> kMonthNames = {"january",   "february", "march",    "april",
+                                                          "may",       "june",     "july",     "august",
+                                                          "september", "october",  "november", "december"};
+constexpr size_t kMinMonthNameLength = 3;
 
 // A failed step clears is_valid_, and the later steps run on harmlessly.
 class TimestampParser {
@@ -17,12 +25,12 @@ class TimestampParser {
   explicit TimestampParser(std::string_view text) : text_(text) {}
 
   std::optional<Timestamp> parse() {
-    const chrono::year year(read_integer(4, 4, 9999));
+    timestamp_.period_seconds = kSecondsPerDay;
+    const chrono::sys_days day = count_digits() >= 4 ? read_day(read_year()) : read_day_with_month_name();
     if (!is_valid_) {
       return std::nullopt;
     }
-    timestamp_.period_seconds = kSecondsPerDay;
-    timestamp_.unix_seconds = read_day(year).time_since_epoch().count() * kSecondsPerDay;
+    timestamp_.unix_seconds = day.time_since_epoch().count() * kSecondsPerDay;
     if (consume_any_of(text_, "t ")) {
       timestamp_.period_seconds = 0;
       timestamp_.is_ambiguous = false;
@@ -47,6 +55,53 @@ class TimestampParser {
     return value;
   }
 
+  chrono::year read_year() { return chrono::year(read_integer(4, 4, 9999)); }
+
+  bool consume_prefix(std::string_view prefix) {
+    const bool has_prefix = text_.starts_with(prefix);
+    text_.remove_prefix(has_prefix ? prefix.size() : 0);
+    return has_prefix;
+  }
+
+  chrono::sys_days check_day(chrono::year_month_day day) {
+    is_valid_ &= day.ok();
+    return day;
+  }
+
+  // Reads "1 march 2024", "01-mar-2024" or "mar. 1, 2024".
+  chrono::sys_days read_day_with_month_name() {
+    const auto read_day_of_month = [this] {
+      const int day = read_integer(1, 2, 31);
+      consume_any_of(text_, ",");
+      is_valid_ &= consume_any_of(text_, " -").has_value();
+      return day;
+    };
+    const std::optional<int> leading_day =
+        count_digits() > 0 ? std::optional(read_day_of_month()) : std::nullopt;
+    const std::string_view name(text_.begin(), std::ranges::find_if_not(text_, absl::ascii_islower));
+    const auto* month = std::ranges::find_if(
+        kMonthNames, [&](std::string_view full_name) { return full_name.starts_with(name); });
+    if (name.size() < kMinMonthNameLength || month == kMonthNames.end()) {
+      is_valid_ = false;
+      return {};
+    }
+    text_.remove_prefix(name.size());
+    consume_any_of(text_, ".,");
+    is_valid_ &= consume_any_of(text_, " -").has_value();
+    const int day = leading_day ? *leading_day : read_day_of_month();
+    return check_day(read_year() / static_cast<int>(month - kMonthNames.begin() + 1) / day);
+  }
+
+  // Reads what follows the year's suffix in "2024/3/1" or "2024年3月1日".
+  chrono::sys_days read_month_and_day(chrono::year year, std::string_view month_suffix,
+                                      std::string_view day_suffix) {
+    const int month = read_integer(1, 2, 12);
+    is_valid_ &= consume_prefix(month_suffix);
+    const int day = read_integer(1, 2, 31);
+    is_valid_ &= consume_prefix(day_suffix);
+    return check_day(year / month / day);
+  }
+
   chrono::sys_days read_week_day(chrono::year year) {
     const chrono::sys_days thursday = chrono::sys_days(year / chrono::January / chrono::Thursday[1]) +
                                       chrono::weeks(read_integer(2, 2, 53) - 1);
@@ -57,7 +112,15 @@ class TimestampParser {
   }
 
   chrono::sys_days read_day(chrono::year year) {
-    const bool is_extended = consume_any_of(text_, "-").has_value();
+    if (consume_prefix("年")) {
+      return read_month_and_day(year, "月", "日");
+    }
+    const std::optional<char> separator = consume_any_of(text_, "-/.");
+    const bool is_extended = separator == '-';
+    if (separator && (!is_extended || count_digits() == 1)) {
+      timestamp_.is_ambiguous = true;
+      return read_month_and_day(year, {&*separator, 1}, "");
+    }
     if (consume_any_of(text_, "w")) {
       return read_week_day(year);
     }
@@ -74,10 +137,8 @@ class TimestampParser {
       return month / 1;
     }
     is_valid_ &= is_extended == consume_any_of(text_, "-").has_value();
-    const chrono::year_month_day day = month / read_integer(2, 2, 31);
-    is_valid_ &= day.ok();
-    timestamp_.is_ambiguous = !is_extended;
-    return day;
+    timestamp_.is_ambiguous = !is_extended || count_digits() == 1;
+    return check_day(month / read_integer(is_extended ? 1 : 2, 2, 31));
   }
 
   // Reads the optional minutes or seconds of a time or an offset.

@@ -1,4 +1,4 @@
-// Dates and times as ISO 8601, RFC 3339 and SQL databases write them.
+// Dates and times in the spellings that leave no doubt about the day and the month.
 #pragma once
 
 #include <cstdint>
@@ -15,12 +15,12 @@ struct Timestamp {
   std::string fraction;
   // The length of the day or month that the text names. 0 if it names an instant.
   int64_t period_seconds = 0;
-  // True for 2024-03, 2024-061 and 20240301, which are just as often identifiers.
+  // True for 2024-03, 2024-061, 20240301 and 2024/3/1, which are just as often identifiers.
   bool is_ambiguous = false;
 };
 
-// Parses a calendar, ordinal or week date in basic or extended format, with an optional time and offset.
-// Without an offset, it is in UTC. Letters in text must be lowercase.
+// Parses an ISO 8601 date, another one that starts with the year, or one with an English month name. A time
+// and an offset may follow. Without an offset, it is in UTC. Letters in text must be lowercase.
 std::optional<Timestamp> parse_timestamp(std::string_view text);
 
 }  // namespace driftless

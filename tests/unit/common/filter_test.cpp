@@ -124,11 +124,31 @@ TEST(FilterTest, reads_a_date_as_its_period_and_an_invalid_one_as_text) {
   EXPECT_TRUE(matches_value("any_of", R"("2024-03-01")", R"("2024-03-01 10:00")"));
 }
 
+TEST(FilterTest, reads_every_date_whose_day_and_month_are_certain) {
+  for (const char* date :
+       {R"("2024/03/01")", R"("2024/3/1")", R"("2024.03.01")", R"("2024-3-1")", R"("2024-03-1")",
+        R"("2024/03/01 10:30")", R"("2024年3月1日")", R"("1 March 2024")", R"("01-MAR-2024")",
+        R"("March 1, 2024")", R"("Mar. 1 2024 10:30 UTC")"}) {
+    SCOPED_TRACE(date);
+    EXPECT_TRUE(matches_value("gt", R"("2024-02-29")", date));
+    EXPECT_TRUE(matches_value("lt", R"("2024/03/02")", date));
+    EXPECT_FALSE(matches_value("gt", R"("1 Mar 2024")", date));
+    EXPECT_TRUE(matches_value("any_of", date, date));
+    EXPECT_FALSE(matches_value(kDenyOperator, R"("2024-03-01")", date));
+  }
+  for (const char* text :
+       {R"("01/03/2024")", R"("2024/02/30")", R"("2024/03.01")", R"("2024/03")", R"("1 Ma 2024")",
+        R"("March 2024")", R"("1 Marching 2024")", R"("March 1, 2024 3:00 PM")", R"("May")"}) {
+    EXPECT_FALSE(matches_value("gt", R"("0001-01-01")", text)) << text;
+  }
+}
+
 TEST(FilterTest, keeps_identifiers_apart_that_resemble_equal_numbers_or_dates) {
   for (const auto& [operand, value] : {std::pair{R"("1.1")", R"("1.10")"},
                                        {"7", R"("007")"},
                                        {R"("007")", "7"},
                                        {R"("1e3")", R"("1000")"},
+                                       {R"("2024.3.1")", R"("2024.03.01")"},
                                        {R"("2024-061")", R"("2024-03")"}}) {
     EXPECT_FALSE(matches_value("any_of", operand, value)) << operand;
     EXPECT_TRUE(matches_value(kDenyOperator, operand, value)) << operand;
