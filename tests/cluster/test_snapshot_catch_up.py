@@ -1,5 +1,6 @@
 """A replica that lags beyond the retained log receives a snapshot, which must carry all of its state."""
 
+import re
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 
@@ -26,6 +27,22 @@ def replace_disks(cluster, *names):
         shutil.rmtree(cluster.get_data_directory(name))
         cluster.start_processes(name)
         cluster.wait_until_verified()
+
+
+def start_snapshot_transfer(cluster, name):
+    """Start the stopped node, and return as soon as it receives a snapshot."""
+
+    def read_applied_positions():
+        positions = re.findall(r"opened with applied_position=(\d+)", cluster.read_current_log(name))
+        return len(positions) == cluster.options["shards"] and positions
+
+    cluster.start_processes(name)
+    if "0" not in wait_until(read_applied_positions, "the replicas are open", interval_s=0.005):
+        # The earlier transfers ended before the node was killed, so it needs no snapshot with this disk.
+        cluster.kill_processes(name)
+        shutil.rmtree(cluster.get_data_directory(name))
+        cluster.start_processes(name)
+    wait_until(lambda: "snapshot" in cluster.read_current_log(name), "the transfer starts", interval_s=0.005)
 
 
 def check_contents(cluster, embedder, passages):
@@ -58,14 +75,8 @@ def test_crash_during_snapshot_transfer_loses_nothing(cluster, passages, embedde
     cluster.kill_processes("node-0")
     shutil.rmtree(cluster.get_data_directory("node-0"))
     for crashed_names in (["node-0"], ["node-1"], ["node-0", "node-2"]):
-        log_size = len(cluster.read_log("node-0"))
         if not cluster.is_running("node-0"):
-            cluster.start_processes("node-0")
-            wait_until(
-                lambda log_size=log_size: "snapshot" in cluster.read_log("node-0")[log_size:],
-                "the transfer starts",
-                interval_s=0.005,
-            )
+            start_snapshot_transfer(cluster, "node-0")
         cluster.kill_processes(*crashed_names)
         cluster.start_processes(*(name for name in crashed_names if name != "node-0"))
     cluster.start_processes("node-0")

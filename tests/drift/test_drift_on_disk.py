@@ -29,7 +29,7 @@ def foreign_bundle(request, model_path, other_model_path):
 
 
 def replace_stored_bundles(directory, content):
-    paths = [path for path in directory.rglob("*") if path.is_file() and path.read_bytes()[:8] == b"DRFTMODL"]
+    paths = list(directory.glob("models/*.model"))
     assert paths, f"{directory} holds no bundle"
     for path in paths:
         path.unlink()

@@ -41,7 +41,7 @@ def test_up_returns_when_every_gateway_gives_full_answers(start_cluster, options
     assert [[replica["state"] for replica in shard["replicas"]] for shard in state["shards"]] == [
         ["verified"] * replica_count
     ] * options["shards"]
-    assert state["passage_count"] == 1
+    cluster.wait_for_state(lambda state: state["passage_count"] == 1, "a heartbeat has reported the passage")
 
 
 def test_processes_are_detached(start_cluster):

@@ -115,7 +115,7 @@ def test_restore_of_etcd_keeps_keys_and_revocations(start_cluster, tmp_path, sna
 
 def test_gateway_restarts_while_controllers_are_down(loaded_cluster, sample_oracle, tmp_path):
     cluster = loaded_cluster
-    passage_count = cluster.client.get_cluster_state()["passage_count"] + 1
+    passage_count = len(sample_oracle.passages) + 1
     cluster.kill_processes("gateway-0", signal_number=signal.SIGTERM)
     cluster.kill_processes(*cluster.list_names("controller", "etcd"))
     cluster.start_processes("gateway-0")

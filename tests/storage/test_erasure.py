@@ -1,8 +1,6 @@
 """Deleted and replaced passages leave the files of every node. The unit tests look inside compressed files."""
 
-import os
 import secrets
-from pathlib import Path
 
 from support.waiting import wait_until
 
@@ -15,22 +13,15 @@ def put_secret_passage(cluster):
 
 
 def find_files(cluster, *values):
-    """Also returns the files that vanish during the search, whose content may have moved."""
-
-    def may_hold_value(path):
-        try:
-            content = path.read_bytes()
-        except FileNotFoundError:
-            return True
-        return any(value.encode() in content for value in values)
-
+    """Pauses the nodes meanwhile, so that no content can move to a file that has already been read."""
+    running_names = list(filter(cluster.is_running, cluster.list_names("node")))
+    cluster.pause_processes(*running_names)
     paths = [
-        Path(directory, file_name)
-        for name in cluster.list_names("node")
-        for directory, _, file_names in os.walk(cluster.get_data_directory(name))
-        for file_name in file_names
+        path for name in cluster.list_names("node") for path in cluster.get_data_directory(name).rglob("*")
     ]
-    return list(filter(may_hold_value, paths))
+    contents = {path: path.read_bytes() for path in paths if path.is_file()}
+    cluster.resume_processes(*running_names)
+    return [path for path, content in contents.items() if any(value.encode() in content for value in values)]
 
 
 def test_erases_replicas_drained_nodes_and_damaged_databases(start_cluster, sample_passages):

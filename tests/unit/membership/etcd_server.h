@@ -10,9 +10,12 @@
 #include <csignal>
 #include <filesystem>
 #include <thread>
+#include <utility>
+// Boost 1.81 uses <utility> without including it.
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
 
 #include "membership/etcd_client.h"
-#include "rpc/server.h"
 
 namespace driftless {
 
@@ -34,12 +37,7 @@ class EtcdServer {
     std::string path = testing::TempDir() + "driftless-etcd-XXXXXX";
     DRIFTLESS_CHECK(mkdtemp(path.data()) != nullptr);
     directory_ = path;
-    // Another process may take a port between its selection and etcd's start.
-    for (int attempt = 0; attempt < 3 && pid_ == 0; ++attempt) {
-      std::filesystem::remove_all(directory_ / "etcd");
-      select_ports();
-      start();
-    }
+    start();
     DRIFTLESS_CHECK(pid_ != 0);
   }
 
@@ -81,19 +79,21 @@ class EtcdServer {
   const std::filesystem::path& get_directory() const { return directory_; }
 
  private:
-  void select_ports() {
-    EventLoop loop("ports");
-    RpcServer client_listener(loop);
-    RpcServer peer_listener(loop);
-    url_ = "http://" + client_listener.listen("127.0.0.1:0").value();
-    peer_url_ = "http://" + peer_listener.listen("127.0.0.1:0").value();
-    loop.stop();
+  // A bound socket that does not listen keeps other processes from being assigned its port, also while etcd
+  // is stopped. etcd can still listen there, because both set SO_REUSEADDR.
+  std::string reserve_url() {
+    using boost::asio::ip::tcp;
+    tcp::socket& socket = reserved_ports_.emplace_back(loop_.get_context(), tcp::v4());
+    socket.set_option(tcp::socket::reuse_address(true));
+    socket.bind({boost::asio::ip::address_v4::loopback(), 0});
+    return fmt::format("http://127.0.0.1:{}", socket.local_endpoint().port());
   }
 
   EventLoop loop_{"etcd-test"};
+  std::vector<boost::asio::ip::tcp::socket> reserved_ports_;
   std::filesystem::path directory_;
-  std::string url_;
-  std::string peer_url_;
+  const std::string url_ = reserve_url();
+  const std::string peer_url_ = reserve_url();
   pid_t pid_ = 0;
 };
 
