@@ -52,11 +52,11 @@ int get_http_status(ErrorCode code) {
   return 500;
 }
 
-HttpResponse make_error_response(const Error& error) {
+HttpResponse make_error_response(const Error& error, std::string_view resource) {
   HttpResponse response{.status = get_http_status(error.code)};
   response.body = fmt::format(R"({{"error":{{"code":"{}","message":)", get_error_name(error.code));
   append_json_string(response.body, make_printable(error.message));
-  response.body += "}}";
+  response.body += resource.empty() ? "}}" : fmt::format(R"(,"resource":"{}"}}}})", resource);
   if (error.code == ErrorCode::kOverloaded) {
     response.headers.emplace_back("Retry-After", "1");
   } else if (error.code == ErrorCode::kUnauthenticated) {

@@ -42,7 +42,8 @@ struct HttpResponse {
 };
 
 // Returns {"error": {"code", "message"}}. The status is 4xx only for errors that rule out an applied write.
-HttpResponse make_error_response(const Error& error);
+// resource, unless empty, tells clients what a 404 refers to. It must need no escaping.
+HttpResponse make_error_response(const Error& error, std::string_view resource = {});
 int get_http_status(ErrorCode code);
 
 // The inverse, for clients: the error that a response with a status of 400 or more carries.

@@ -8,7 +8,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import quote, unquote
 
 import pytest
-from driftless import Client, Passage
+from driftless import Client, Passage, RequestError
 from support.client import Client as DirectClient
 
 pytestmark = pytest.mark.xdist_group("client_process_and_proxy")
@@ -69,6 +69,20 @@ def test_a_normalizing_proxy_does_not_change_an_id(cluster, normalizing_proxy_ur
         client.delete_passage(passage_id)
     assert cluster.client.get_passage(passage_id) is None
     assert cluster.client.get_passage("b")["text"] == "unrelated"
+
+
+def test_a_missing_route_is_not_a_missing_passage(cluster, monkeypatch):
+    with Client(cluster.urls[0]) as client:
+        assert client.get_passage("absent") is None
+        monkeypatch.setattr("driftless.client.make_passage_path", lambda _: "/v1/unknown")
+        with pytest.raises(RequestError) as raised:
+            client.get_passage("absent")
+    assert (raised.value.code, raised.value.resource) == ("not_found", None)
+
+
+def test_an_id_query_is_decoded_like_a_form(cluster):
+    reply = cluster.client.send_request("DELETE", "/v1/passage?%69d=a+b%2B/c=d?&").expect_json()
+    assert reply["id"] == "a b+/c=d?"
 
 
 @pytest.mark.parametrize("query_string", ["", "?id=", "?id=a&id=b", "?name=b", "?id=%zz"])

@@ -1,10 +1,8 @@
 // The routes that the active controller answers: upgrades, drains and the incident history.
-#include <boost/url/parse_query.hpp>
-
 #include "common/json.h"
 #include "common/text.h"
 #include "embedding/model/model_bundle.h"
-#include "gateway/api/json_fields.h"
+#include "gateway/api/query_parameters.h"
 #include "gateway/api/routes.h"
 #include "membership/cluster_state.h"
 #include "membership/control_client.h"
@@ -64,48 +62,49 @@ void handle_drain(ControlClient& control_client, const ApiRequest& request, Http
   forward_command(control_client, drain, std::move(respond));
 }
 
+Result<bool> parse_lost_parameter(const std::string& query_string) {
+  Result<QueryParameters> parameters = parse_query_parameters(query_string, {"lost"});
+  DRIFTLESS_RETURN_IF_ERROR(parameters);
+  const std::string& text = parameters->try_emplace("lost", "false").first->second;
+  if (text != "true" && text != "false") {
+    return make_error(ErrorCode::kInvalidArgument, "lost is \"{}\": expected true or false",
+                      abbreviate_text(text, 40));
+  }
+  return text == "true";
+}
+
 void handle_removal(ControlClient& control_client, const ApiRequest& request, HttpResponder respond) {
-  const std::string_view query = request.query_string;
-  if (!query.empty() && query != "lost=true" && query != "lost=false") {
-    respond(make_json_response(make_error(ErrorCode::kInvalidArgument,
-                                          "the query string is \"{}\": expected lost=true or lost=false",
-                                          make_printable(abbreviate_text(query, 40)))));
+  const Result<bool> is_lost = parse_lost_parameter(request.query_string);
+  if (!is_lost) {
+    respond(make_error_response(is_lost.error()));
     return;
   }
   proto::NodeRemovalRequest removal;
-  removal.set_is_lost(query == "lost=true");
+  removal.set_is_lost(*is_lost);
   removal.set_node(make_printable(request.path_parameter));
   forward_command(control_client, removal, std::move(respond));
 }
 
-Result<proto::IncidentListRequest> parse_incident_query(std::string_view query,
+Result<proto::IncidentListRequest> parse_incident_query(const std::string& query_string,
                                                         const ClusterViewPointer& view) {
   if (!view) {
     return make_error(ErrorCode::kUnavailable, "the gateway has not reached a controller yet");
   }
-  const auto parameters = boost::urls::parse_query(query);
-  if (!parameters) {
-    return make_error(ErrorCode::kInvalidArgument, "the query string is malformed: {}",
-                      parameters.error().message());
-  }
+  const Result<QueryParameters> parameters = parse_query_parameters(query_string, {"shard", "limit"});
+  DRIFTLESS_RETURN_IF_ERROR(parameters);
   proto::IncidentListRequest request;
   request.set_limit(kDefaultIncidentLimit);
-  for (const auto& parameter : *parameters) {
-    const std::string name = parameter.key.decode();
-    const std::string text = parameter.value.decode();
+  for (const auto& [name, text] : *parameters) {
     if (name == "shard") {
       DRIFTLESS_RETURN_IF_ERROR(
           parse_integer_parameter(name, text, 0, view->settings.shard_count() - 1).map([&](uint32_t shard) {
             request.set_shard(shard);
           }));
-    } else if (name == "limit") {
+    } else {
       DRIFTLESS_RETURN_IF_ERROR(
           parse_integer_parameter(name, text, 1, kMaxIncidentLimit).map([&](uint32_t limit) {
             request.set_limit(limit);
           }));
-    } else if (!name.empty()) {
-      return make_error(ErrorCode::kInvalidArgument, "unknown parameter \"{}\": expected shard or limit",
-                        make_printable(abbreviate_text(name, 40)));
     }
   }
   return request;

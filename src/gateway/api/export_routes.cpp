@@ -1,9 +1,8 @@
 // The reads from which `driftless backup` is made.
-#include <boost/url/parse_query.hpp>
 #include <limits>
 
 #include "common/text.h"
-#include "gateway/api/json_fields.h"
+#include "gateway/api/query_parameters.h"
 #include "gateway/api/routes.h"
 #include "proto/backup.pb.h"
 
@@ -11,7 +10,6 @@ namespace driftless {
 namespace {
 
 constexpr std::chrono::seconds kPageTimeout{5};
-constexpr size_t kMaxQuotedBytes = 80;
 
 Result<TopologyPointer> authorize_export(const GatewayContext& context, const ApiRequest& request) {
   if (!request.caller.mandatory_filter.empty()) {
@@ -20,22 +18,16 @@ Result<TopologyPointer> authorize_export(const GatewayContext& context, const Ap
   return context.topology_source.get_topology();
 }
 
-Result<proto::ExportRequest> parse_export_request(std::string_view query_string, size_t shard_count) {
-  const auto parameters = boost::urls::parse_query(query_string);
-  if (!parameters || !parameters->contains("shard")) {
-    return make_error(ErrorCode::kInvalidArgument, "the query is \"{}\": expected shard=N[&after=CURSOR]",
-                      abbreviate_text(query_string, kMaxQuotedBytes));
+Result<proto::ExportRequest> parse_export_request(const std::string& query_string, size_t shard_count) {
+  const Result<QueryParameters> parameters = parse_query_parameters(query_string, {"shard", "after"});
+  DRIFTLESS_RETURN_IF_ERROR(parameters);
+  if (!parameters->contains("shard")) {
+    return make_error(ErrorCode::kInvalidArgument, "shard is missing: expected shard=N[&after=CURSOR]");
   }
   proto::ExportRequest request;
-  for (const auto& parameter : *parameters) {
-    const std::string name = parameter.key.decode();
-    if (name != "shard" && name != "after") {
-      return make_error(ErrorCode::kInvalidArgument, "unknown parameter \"{}\": expected shard or after",
-                        abbreviate_text(name, kMaxQuotedBytes));
-    }
-    const auto value =
-        parse_integer_parameter(name, parameter.value.decode(), 0,
-                                name == "shard" ? shard_count - 1 : std::numeric_limits<int64_t>::max());
+  for (const auto& [name, text] : *parameters) {
+    const auto value = parse_integer_parameter(
+        name, text, 0, name == "shard" ? shard_count - 1 : std::numeric_limits<int64_t>::max());
     DRIFTLESS_RETURN_IF_ERROR(value);
     if (name == "shard") {
       request.set_shard(*value);

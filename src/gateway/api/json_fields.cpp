@@ -1,10 +1,8 @@
 #include "gateway/api/json_fields.h"
 
-#include <charconv>
 #include <cmath>
 
 #include "common/json.h"
-#include "common/text.h"
 
 namespace driftless {
 
@@ -16,17 +14,6 @@ Result<uint32_t> parse_integer_field(std::string_view field, const boost::json::
                       abbreviate_json(value), minimum, maximum);
   }
   return static_cast<uint32_t>(number);
-}
-
-Result<uint64_t> parse_integer_parameter(std::string_view name, std::string_view text, uint64_t minimum,
-                                         uint64_t maximum) {
-  uint64_t value = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
-  if (error != std::errc() || end != text.end() || value < minimum || value > maximum) {
-    return make_error(ErrorCode::kInvalidArgument, "{} is \"{}\": expected an integer from {} to {}", name,
-                      make_printable(abbreviate_text(text, 40)), minimum, maximum);
-  }
-  return value;
 }
 
 Result<bool> parse_boolean_field(std::string_view field, const boost::json::value& value) {

@@ -1,4 +1,4 @@
-// Reads a request's fields and parameters, with errors that name the field, its value and the limit.
+// Reads the fields of a request's body, with errors that name the field, its value and the limit.
 #pragma once
 
 #include <boost/json/fwd.hpp>
@@ -11,9 +11,6 @@ namespace driftless {
 
 [[nodiscard]] Result<uint32_t> parse_integer_field(std::string_view field, const boost::json::value& value,
                                                    uint32_t minimum, uint32_t maximum);
-
-[[nodiscard]] Result<uint64_t> parse_integer_parameter(std::string_view name, std::string_view text,
-                                                       uint64_t minimum, uint64_t maximum);
 
 [[nodiscard]] Result<bool> parse_boolean_field(std::string_view field, const boost::json::value& value);
 

@@ -2,6 +2,7 @@
 
 #include "common/json.h"
 #include "gateway/api/entity_tags.h"
+#include "gateway/api/query_parameters.h"
 #include "gateway/api/routes.h"
 #include "gateway/api/search_json.h"
 #include "gateway/routing/replica_call.h"
@@ -85,7 +86,9 @@ Result<HttpResponse> make_passage_response(const proto::GetResponse& response, c
   DRIFTLESS_RETURN_IF_ERROR(mandatory_filter);
   const proto::StoredPassage& passage = response.passage();
   if (!response.has_passage() || !mandatory_filter->matches(extract_terms(passage.metadata()))) {
-    return make_error(ErrorCode::kNotFound, "no passage has the id \"{}\"", request.path_parameter);
+    return make_error_response(
+        {ErrorCode::kNotFound, fmt::format("no passage has the id \"{}\"", request.path_parameter)},
+        /*resource=*/"passage");
   }
   std::string output = R"({"id":)";
   append_json_string(output, request.path_parameter);
@@ -121,26 +124,17 @@ Task<HttpResponse> handle_get(const GatewayContext& context, ApiRequest request)
   co_return std::move(*response);
 }
 
-Result<std::string> parse_id_query(std::string_view query_string) {
-  constexpr std::string_view kPrefix = "id=";
-  if (!query_string.starts_with(kPrefix) || query_string.find('&') != std::string_view::npos) {
-    return make_error(ErrorCode::kInvalidArgument, "the query string must be id=ID, with ID percent-encoded");
-  }
-  std::string encoded_id(query_string.substr(kPrefix.size()));
-  std::ranges::replace(encoded_id, '+', ' ');
-  return decode_percent(encoded_id);
-}
-
 // Proxies normalize paths, which changes an ID such as "a/../b". They forward a query string unchanged.
 void add_id_routes(Router& router, const std::string& method, Role role, const auto& handler) {
   router.add_route({method, "/v1/passages/{id}", role, handler});
   router.add_route({method, "/v1/passage", role, [handler](ApiRequest request, HttpResponder respond) {
-                      Result<std::string> id = parse_id_query(request.query_string);
-                      if (!id) {
-                        respond(make_error_response(id.error()));
+                      Result<QueryParameters> parameters =
+                          parse_query_parameters(request.query_string, {"id"});
+                      if (!parameters) {
+                        respond(make_error_response(parameters.error()));
                         return;
                       }
-                      request.path_parameter = std::move(*id);
+                      request.path_parameter = std::move((*parameters)["id"]);
                       handler(std::move(request), std::move(respond));
                     }});
 }

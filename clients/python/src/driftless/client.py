@@ -117,7 +117,7 @@ class Client:
                 StoredPassage, self._transport.send_request(Request("GET", make_passage_path(passage_id)))
             )
         except RequestError as error:
-            if error.code == "not_found" and "no passage has" in str(error):  # An unknown path is an error.
+            if error.status == 404 and error.resource == "passage":  # An unknown path is an error.
                 return None
             raise
 

@@ -10,10 +10,11 @@ class DriftlessError(Exception):
 class RequestError(DriftlessError):
     """The cluster rejected the request, and would do so again. A write was not applied."""
 
-    def __init__(self, status: int, code: str, message: str) -> None:
+    def __init__(self, status: int, code: str, message: str, resource: str | None = None) -> None:
         super().__init__(f"{message} (status={status}, code={code})")
         self.status = status
         self.code = code
+        self.resource = resource
 
 
 class UnavailableError(DriftlessError):

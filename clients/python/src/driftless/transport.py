@@ -134,10 +134,12 @@ class Gateway:
                 etag = response.getheader("ETag", "").removeprefix("W/")
                 return Attempt(reply=reply | {"etag": etag} if etag else reply)
             code, message = reply["error"]["code"], reply["error"]["message"]
+            resource = reply["error"].get("resource")
         except (ValueError, KeyError, TypeError):  # A proxy's page, for example.
             code, message = "invalid_response", f"{response.reason}, with the unexpected body {body[:80]!r}"
+            resource = None
         if response.status != 200 and not is_retryable(response.status):
-            return Attempt(rejection=RequestError(response.status, code, message))
+            return Attempt(rejection=RequestError(response.status, code, message, resource))
         retry_after = response.getheader("Retry-After", "")
         return Attempt(
             failure=f"{self._url}: {message} (status={response.status})",
