@@ -188,7 +188,9 @@ Result<proto::ScanResponse> FakeCluster::handle_scan(size_t node, const proto::S
       if (shards.contains(compute_shard(id, shard_count_)) &&
           filter.matches(extract_terms(passage.metadata()))) {
         hits.emplace_back(
-            compute_distance(query_code, state_.codes.at(id)) / (behavior.halves_distances ? 2 : 1), id);
+            compute_distance(query_code, state_.codes.at(id)) / (behavior.halves_distances ? 2 : 1) +
+                state_.distance_errors[id],
+            id);
       }
     }
     std::ranges::sort(hits);

@@ -38,6 +38,7 @@ struct ClusterState {
   std::map<std::string, Code> codes;  // By ID.
   std::map<std::string, proto::WriteResponse> applied_requests;
   Version last_version = 0;
+  std::map<std::string, int> distance_errors;  // By ID. Every replica adds it to the reported distance.
 
   size_t scan_count = 0;
   size_t vector_check_count = 0;
