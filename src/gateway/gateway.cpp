@@ -1,17 +1,10 @@
 #include "gateway/gateway.h"
 
-#include <sys/resource.h>
-
-#include <future>
-
 #include "gateway/api/routes.h"
 #include "rpc/stream.h"
 
 namespace driftless {
 namespace {
-
-// On a shared core, the event loops get three quarters of the time when they need it.
-constexpr int kWorkerNiceIncrement = 5;
 
 std::vector<std::unique_ptr<EventLoop>> create_loops(size_t loop_count) {
   std::vector<std::unique_ptr<EventLoop>> loops;
@@ -30,15 +23,6 @@ std::vector<EventLoop*> select_http_loops(const std::vector<std::unique_ptr<Even
   return http_loops;
 }
 
-// On Linux, the nice value belongs to a thread, and new threads inherit it.
-std::unique_ptr<ThreadPool> create_workers(size_t worker_count) {
-  const auto create_pool = [worker_count] {
-    setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + kWorkerNiceIncrement);
-    return std::make_unique<ThreadPool>("gateway-worker", worker_count);
-  };
-  return std::async(std::launch::async, create_pool).get();
-}
-
 AccessOptions make_access_options(const GatewayOptions& options) {
   const auto address = split_address(options.http_address);
   return {.audit_directory = options.data_directory / "audit",
@@ -51,7 +35,7 @@ AccessOptions make_access_options(const GatewayOptions& options) {
 Gateway::Gateway(GatewayOptions options)
     : options_(std::move(options)),
       loops_(create_loops(options_.loop_count)),
-      workers_(create_workers(options_.worker_count)),
+      workers_("gateway-worker", options_.worker_count, lower_thread_priority),
       read_client_(*loops_.front(), options_.credentials),
       write_client_(*loops_.front(), options_.credentials),
       control_client_(make_control_options()),
@@ -61,8 +45,9 @@ Gateway::Gateway(GatewayOptions options)
               .on_change = [this] { control_client_.request_heartbeat(); }}),
       topology_source_(options_.name, options_.search.aggregation,
                        [this] { control_client_.request_heartbeat(); }),
-      context_{*loops_.front(), select_http_loops(loops_), *workers_, read_client_, write_client_,
-               drift_,          topology_source_},
+      context_{
+          *loops_.front(), select_http_loops(loops_), workers_, request_parser_, read_client_, write_client_,
+          drift_,          topology_source_},
       search_service_(context_, options_.search),
       scan_aggregator_(context_, rpc_loop_, options_.credentials, options_.search),
       key_cache_(options_.name, rpc_loop_, control_client_, options_.credentials),
@@ -96,7 +81,9 @@ Gateway::~Gateway() {
   rpc_loop_.stop();
   control_client_.stop();
   drift_.stop();
-  workers_->stop();
+  workers_.stop();
+  request_parser_.stop();
+  access_control_.stop();
 }
 
 ControlClientOptions Gateway::make_control_options() {

@@ -52,7 +52,8 @@ class Gateway {
   std::vector<std::unique_ptr<EventLoop>> loops_;
   // Serves other processes, whose query confirmations must not queue behind this gateway's searches.
   EventLoop rpc_loop_{"gateway-rpc"};
-  std::unique_ptr<ThreadPool> workers_;
+  ThreadPool workers_;
+  ThreadPool request_parser_{"request-parser", 1, lower_thread_priority};
   RpcClient read_client_;
   RpcClient write_client_;
   ControlClient control_client_;

@@ -5,6 +5,7 @@
 
 #include "common/concurrency/coroutine.h"
 #include "common/concurrency/thread_pool.h"
+#include "common/passages/filter.h"
 #include "drift/drift_service.h"
 #include "gateway/routing/topology_source.h"
 #include "rpc/client.h"
@@ -19,6 +20,8 @@ struct GatewayContext {
   std::vector<EventLoop*> http_loops;
   // For work of more than about a millisecond.
   ThreadPool& workers;
+  // For bodies that may hold a long filter, behind which the workers' answers and writes must not queue.
+  ThreadPool& request_parser;
   // Both run on the cluster loop. Large writes on a shared connection would delay scans.
   RpcClient& read_client;
   RpcClient& write_client;
@@ -29,15 +32,28 @@ struct GatewayContext {
 // Texts up to this total size are embedded on an event loop, and larger ones by a worker.
 inline constexpr size_t kMaxInlineEmbeddingBytes = size_t{192} << 10;
 
-// Runs work, which processes byte_count bytes, on a worker if it would occupy an event loop for too long.
+// Runs work on a thread of pool, or at once if that is null.
 template <typename Work>
-Task<std::invoke_result_t<Work>> run_sized_work(const GatewayContext& context, size_t byte_count, Work work) {
-  if (byte_count <= kMaxInlineEmbeddingBytes) {
+Task<std::invoke_result_t<Work>> run_work(ThreadPool* pool, Work work) {
+  if (pool == nullptr) {
     co_return work();
   }
   co_return co_await await_callback<std::invoke_result_t<Work>>([&](auto on_done) {
-    context.workers.submit([&work, on_done = std::move(on_done)]() mutable { on_done(work()); });
+    pool->submit([&work, on_done = std::move(on_done)]() mutable { on_done(work()); });
   });
+}
+
+// Runs work, which processes byte_count bytes, on a worker if it would occupy an event loop for too long.
+template <typename Work>
+Task<std::invoke_result_t<Work>> run_sized_work(const GatewayContext& context, size_t byte_count, Work work) {
+  return run_work(byte_count > kMaxInlineEmbeddingBytes ? &context.workers : nullptr, std::move(work));
+}
+
+// The same for parsing a request that may hold a filter.
+template <typename Work>
+Task<std::invoke_result_t<Work>> run_request_parser(const GatewayContext& context, size_t body_bytes,
+                                                    Work work) {
+  return run_work(body_bytes > kMaxInlineFilterBytes ? &context.request_parser : nullptr, std::move(work));
 }
 
 }  // namespace driftless

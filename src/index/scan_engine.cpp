@@ -7,6 +7,7 @@
 #include "common/concurrency/mutex.h"
 #include "common/concurrency/thread_pool.h"
 #include "common/metrics.h"
+#include "index/scan/filter_parser.h"
 #include "index/scan/scheduler.h"
 
 namespace driftless {
@@ -36,6 +37,19 @@ Status validate_submission(std::span<const IndexSnapshotPointer> snapshots,
 
 Error make_stop_error() {
   return {ErrorCode::kUnavailable, "the scan engine has stopped"};
+}
+
+// A new submission keeps the time in the filter parser from counting as the scheduler's queueing delay.
+void resubmit_query(ScanEngine& engine, const std::shared_ptr<Submission>& original, size_t query_index,
+                    Result<IndexQuery> query) {
+  if (!query) {
+    original->on_result(query_index, tl::unexpected(query.error()));
+    return;
+  }
+  engine.submit(original->snapshots, {std::move(*query)}, original->deadline,
+                [original, query_index](size_t /*index*/, Result<IndexHits> hits) {
+                  original->on_result(query_index, std::move(hits));
+                });
 }
 
 }  // namespace
@@ -81,7 +95,10 @@ class ScanEngine::State {
     return statistics_;
   }
 
+  FilterParser& get_filter_parser() { return filter_parser_; }
+
   void stop() {
+    filter_parser_.stop();
     {
       const MutexLock lock(mutex_);
       is_stopping_ = true;
@@ -168,6 +185,7 @@ class ScanEngine::State {
   size_t thread_limit_ GUARDED_BY(mutex_) = SIZE_MAX;
   bool is_stopping_ GUARDED_BY(mutex_) = false;
   std::vector<std::jthread> threads_;
+  FilterParser filter_parser_;
 };
 
 ScanEngine::ScanEngine(const ScanEngineOptions& options) : state_(std::make_unique<State>(options)) {}
@@ -180,15 +198,23 @@ void ScanEngine::submit(std::vector<IndexSnapshotPointer> snapshots, std::vector
                         TimePoint deadline, QueryCallback on_result) {
   const auto submission = std::make_shared<Submission>(
       Submission{std::move(snapshots), Clock::now(), deadline, std::move(on_result)});
-  const Status status = validate_submission(submission->snapshots, queries).and_then([&] {
-    ScheduledSearches searches;
-    for (IndexQuery& query : queries) {
-      searches.push_back(std::make_unique<ScheduledSearch>(submission, searches.size(), std::move(query)));
+  Status status = validate_submission(submission->snapshots, queries);
+  ScheduledSearches searches;
+  for (size_t index = 0; index < queries.size(); ++index) {
+    if (!status) {
+      submission->on_result(index, tl::unexpected(status.error()));
+    } else if (FilterParser::has_long_unparsed_filter(queries[index])) {
+      state_->get_filter_parser().submit_query(
+          std::move(queries[index]), deadline,
+          std::bind_front(resubmit_query, std::ref(*this), submission, index));
+    } else {
+      searches.push_back(std::make_unique<ScheduledSearch>(submission, index, std::move(queries[index])));
     }
-    return state_->enqueue_searches(searches);
-  });
-  for (size_t index = 0; !status && index < queries.size(); ++index) {
-    submission->on_result(index, tl::unexpected(status.error()));
+  }
+  if (status = state_->enqueue_searches(searches); !status) {
+    for (const std::unique_ptr<ScheduledSearch>& search : searches) {
+      submission->on_result(search->query_index, tl::unexpected(status.error()));
+    }
   }
 }
 

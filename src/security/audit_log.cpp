@@ -11,54 +11,93 @@
 #include "common/json.h"
 
 namespace driftless {
+namespace {
 
-AuditLog::AuditLog(std::filesystem::path directory) : directory_(std::move(directory)) {
-  sync_loop_.post_periodically(std::chrono::seconds(1), [this] { sync_files(); });
+// Bounds the rate of the syncs that no caller waits for.
+constexpr Duration kSyncDelay = std::chrono::milliseconds(20);
+// A file that the operator has moved away is created again after this long.
+constexpr Duration kReopenInterval = std::chrono::seconds(1);
+
+tl::unexpected<Error> make_file_error(std::string_view operation) {
+  return make_error(ErrorCode::kUnavailable, "the gateway cannot {} its audit log: {}", operation,
+                    std::strerror(errno));
 }
 
-AuditLog::~AuditLog() {
+}  // namespace
+
+void AuditLog::stop() {
   sync_loop_.stop();
   sync_files();
 }
 
-void AuditLog::sync_files() {
-  MutexLock lock(mutex_);
-  const auto files = std::exchange(files_by_date_, {});
-  lock.unlock();
-  for (const auto& [date, file] : files) {
-    if (file && (fdatasync(fileno(file.get())) != 0 || !sync_directory(directory_))) {
-      spdlog::error("cannot sync the audit log of {}: {}", date, std::strerror(errno));
-    }
-  }
-}
-
-Status AuditLog::append_line(std::string_view fields) {
+void AuditLog::append_line(std::string_view fields, AuditDurability durability,
+                           Callback<void(Status)> on_done) {
   const std::string time = absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", absl::Now(), absl::UTCTimeZone());
   const std::string line = fmt::format("{{\"format_version\":1,\"time\":\"{}\"{}}}\n", time, fields);
-  const std::string date = time.substr(0, time.find('T'));
 
-  const MutexLock lock(mutex_);
-  std::shared_ptr<FILE>& file = files_by_date_[date];
-  if (!file) {
-    namespace fs = std::filesystem;
-    std::error_code ignored;  // fopen reports a missing directory.
-    fs::create_directories(directory_, ignored);
-    fs::permissions(directory_, fs::perms::owner_all, ignored);
-    if (FILE* opened = std::fopen((directory_ / (date + ".jsonl")).c_str(), "abe")) {
-      file.reset(opened, std::fclose);
+  MutexLock lock(mutex_);
+  const Status status = write_line(time.substr(0, time.find('T')), line);
+  if (!status || durability == AuditDurability::kWritten) {
+    lock.unlock();
+    on_done(status);
+    return;
+  }
+  if (sync_callbacks_.empty()) {
+    sync_loop_.post([this] { sync_files(); });
+  }
+  sync_callbacks_.push_back(std::move(on_done));
+}
+
+Status AuditLog::open_file(const std::string& date) {
+  namespace fs = std::filesystem;
+  std::error_code ignored;  // fopen reports a missing directory.
+  fs::create_directories(directory_, ignored);
+  fs::permissions(directory_, fs::perms::owner_all, ignored);
+  FILE* file = std::fopen((directory_ / (date + ".jsonl")).c_str(), "abe");
+  if (file == nullptr) {
+    return make_file_error("open");
+  }
+  file_.reset(file, std::fclose);
+  file_date_ = date;
+  reopen_time_ = Clock::now() + kReopenInterval;
+  is_directory_unsynced_ = true;
+  return {};
+}
+
+Status AuditLog::write_line(const std::string& date, std::string_view line) {
+  if (date != file_date_ || Clock::now() >= reopen_time_) {
+    DRIFTLESS_RETURN_IF_ERROR(open_file(date));
+  }
+  const int descriptor = fileno(file_.get());
+  if (const ssize_t written_bytes = write(descriptor, line.data(), line.size());
+      written_bytes != std::ssize(line)) {
+    // A full disk takes a part of the line, which would corrupt the next one.
+    if (written_bytes > 0 && ftruncate(descriptor, lseek(descriptor, 0, SEEK_CUR) - written_bytes) == 0) {
+      errno = ENOSPC;
     }
+    return make_file_error("write");
   }
-  const int descriptor = file ? fileno(file.get()) : -1;
-  const ssize_t written_bytes = file ? write(descriptor, line.data(), line.size()) : -1;
-  if (written_bytes == static_cast<ssize_t>(line.size())) {
-    return {};
+  if (unsynced_files_.insert(file_).second) {
+    sync_loop_.post_after(kSyncDelay, [this] { sync_files(); });
   }
-  // A full disk takes a part of the line, which would corrupt the next one.
-  if (written_bytes > 0 && ftruncate(descriptor, lseek(descriptor, 0, SEEK_CUR) - written_bytes) == 0) {
-    errno = ENOSPC;
+  return {};
+}
+
+void AuditLog::sync_files() {
+  MutexLock lock(mutex_);
+  const auto files = std::exchange(unsynced_files_, {});
+  const bool is_directory_unsynced = std::exchange(is_directory_unsynced_, false);
+  auto callbacks = std::exchange(sync_callbacks_, {});
+  lock.unlock();
+  Status status;
+  if (std::ranges::any_of(files, [](const auto& file) { return fdatasync(fileno(file.get())) != 0; }) ||
+      (is_directory_unsynced && (!sync_directory(directory_) || !sync_directory(directory_.parent_path())))) {
+    status = make_file_error("sync");
+    spdlog::error("{}", status.error().message);
   }
-  return make_error(ErrorCode::kUnavailable, "the gateway cannot write its audit log: {}",
-                    std::strerror(errno));
+  for (Callback<void(Status)>& callback : callbacks) {
+    callback(status);
+  }
 }
 
 AuditRecord::AuditRecord(AuditLog& log, std::string_view key_name, const HttpRequest& request) : log_(log) {
@@ -76,10 +115,9 @@ void AuditRecord::add_json(std::string_view name, std::string_view json) {
   fields_.append(",\"").append(name).append("\":").append(json);
 }
 
-HttpResponse AuditRecord::finish(HttpResponse response) {
-  add_json("status", std::to_string(response.status));
-  const Status status = log_.append_line(fields_);
-  return status ? std::move(response) : make_error_response(status.error());
+void AuditRecord::finish(int http_status, AuditDurability durability, Callback<void(Status)> on_done) {
+  add_json("status", std::to_string(http_status));
+  log_.append_line(fields_, durability, std::move(on_done));
 }
 
 }  // namespace driftless

@@ -3,6 +3,7 @@
 import json
 import shutil
 import time
+from datetime import UTC, datetime, timedelta
 
 import pytest
 from support.waiting import wait_until
@@ -118,6 +119,19 @@ def test_answer_is_withheld_if_the_audit_log_cannot_be_written(private_secured):
     assert "audit log" in client.send_request(*SEARCH).expect_error(503)
     audit_directory.unlink()
     client.send_request(*SEARCH).expect_json()
+
+
+def test_only_a_search_is_answered_before_its_audit_line_is_synced(private_secured):
+    audit_directory = private_secured.cluster.get_data_directory("gateway-1") / "audit"
+    audit_directory.mkdir()
+    today = datetime.now(UTC)
+    for day in (today, today + timedelta(days=1)):
+        (audit_directory / f"{day:%Y-%m-%d}.jsonl").symlink_to("/dev/null")  # It accepts writes, but no sync.
+    client = private_secured.connect(private_secured.admin_secret, gateway_index=1)
+    for request in sum(REQUESTS_BY_ROLE.values(), []):
+        if request != SEARCH:
+            assert "cannot sync its audit log" in client.send_request(*request).expect_error(503)
+    client.search("audit rights")
 
 
 def test_keys_survive_a_restart_and_no_file_holds_a_secret(private_secured):

@@ -2,6 +2,7 @@
 
 #include <pthread.h>
 #include <sched.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -92,6 +93,12 @@ void shorten_time_slice() {
     attributes.runtime_ns = 100'000;  // The least that Linux allows.
     syscall(SYS_sched_setattr, 0, &attributes, 0);
   }
+}
+
+void lower_thread_priority() {
+  constexpr int kNiceIncrement = 5;
+  // On Linux, the nice value belongs to a thread.
+  setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + kNiceIncrement);
 }
 
 void set_thread_name(const std::string& name) {

@@ -44,6 +44,9 @@ Duration get_thread_cpu_time();
 // It has no effect before Linux 6.12.
 void shorten_time_slice();
 
+// Leaves three quarters of a shared core to a thread of the former priority, when that needs it.
+void lower_thread_priority();
+
 // Names the calling thread for profilers. Linux keeps 15 characters.
 void set_thread_name(const std::string& name);
 

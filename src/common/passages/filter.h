@@ -11,6 +11,9 @@
 
 namespace driftless {
 
+// Parsing a longer filter can take over 3 ms, so threads that serve other requests leave it to a worker.
+inline constexpr size_t kMaxInlineFilterBytes = size_t{32} << 10;
+
 // Like none_of, but with TextMatch::kFolded for the field and the values. A key's `deny` uses it.
 inline constexpr std::string_view kDenyOperator = "none_of_folded";
 

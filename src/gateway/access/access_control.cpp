@@ -83,7 +83,7 @@ Result<Caller> AccessControl::authorize_request(const HttpRequest& request, Role
   if (const auto role = static_cast<proto::KeyRole>(required_role); grant->role < role) {
     auto error = make_error(ErrorCode::kForbidden, "API key {} has the role {}, but this request needs {}",
                             grant->name, get_role_name(grant->role), get_role_name(role));
-    audit->finish(make_error_response(error.value()));
+    audit->finish(get_http_status(error.value().code), AuditDurability::kWritten, [](const Status&) {});
     return error;
   }
   return Caller{grant->name, grant->mandatory_filter, std::move(audit)};

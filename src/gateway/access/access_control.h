@@ -24,6 +24,8 @@ class AccessControl {
 
   // The router's authorizer.
   [[nodiscard]] Result<Caller> authorize_request(const HttpRequest& request, Role required_role);
+  // Completes the responses that wait for the audit log.
+  void stop() { audit_log_.stop(); }
 
  private:
   // Returns null for a request without credentials to a cluster that needs none.

@@ -47,6 +47,18 @@ HttpResponse make_no_route_response(std::string_view method, std::string_view pa
   return response;
 }
 
+HttpResponder withhold_until_audited(std::shared_ptr<AuditRecord> audit, AuditDurability durability,
+                                     HttpResponder respond) {
+  return [audit = std::move(audit), durability, respond = std::move(respond)](HttpResponse response) mutable {
+    const int http_status = response.status;
+    audit->finish(
+        http_status, durability,
+        [response = std::move(response), respond = std::move(respond)](const Status& status) mutable {
+          respond(status ? std::move(response) : make_error_response(status.error()));
+        });
+  };
+}
+
 Task<> send_result(Task<HttpResponse> task, HttpResponder respond) {
   HttpResponse response = co_await std::move(task);
   respond(std::move(response));
@@ -103,9 +115,7 @@ void Router::dispatch_request(size_t loop_index, HttpRequest request, HttpRespon
     return;
   }
   if (match->caller.audit) {
-    respond = [audit = match->caller.audit, respond = std::move(respond)](HttpResponse response) mutable {
-      respond(audit->finish(std::move(response)));
-    };
+    respond = withhold_until_audited(match->caller.audit, match->route->audit_durability, std::move(respond));
   }
   const size_t query_start = request.target.find('?');
   std::string query_string = query_start == std::string::npos ? "" : request.target.substr(query_start + 1);

@@ -49,6 +49,8 @@ struct Route {
   Role role = Role::kAdmin;
   ApiHandler handler;
   size_t max_body_bytes = kMaxJsonBodyBytes;
+  // What the response waits for.
+  AuditDurability audit_durability = AuditDurability::kSynced;
 };
 
 // Identifies the sender of a request, or refuses it. Called for every route, also with Role::kNone, and

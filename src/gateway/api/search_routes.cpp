@@ -21,7 +21,7 @@ Task<HttpResponse> handle_search(const GatewayContext& context, SearchService& s
                                  ApiRequest request) {
   const TimePoint start_time = Clock::now();
   const Caller& caller = request.caller;
-  Result<SearchRequest> search = co_await run_sized_work(context, request.http.body.size(), [&] {
+  Result<SearchRequest> search = co_await run_request_parser(context, request.http.body.size(), [&] {
     return parse_search_request(request.http.body, caller.mandatory_filter);
   });
   if (!search) {
@@ -48,10 +48,12 @@ Task<HttpResponse> handle_search(const GatewayContext& context, SearchService& s
 }  // namespace
 
 void add_search_routes(Router& router, const GatewayContext& context, SearchService& search_service) {
+  // A sync of the audit log on a busy disk would exceed the latency objective.
   router.add_route(
       {"POST", "/v1/search", Role::kRead,
        make_coroutine_handler(context.http_loops,
-                              std::bind_front(handle_search, std::cref(context), std::ref(search_service)))});
+                              std::bind_front(handle_search, std::cref(context), std::ref(search_service))),
+       kMaxJsonBodyBytes, AuditDurability::kWritten});
 }
 
 }  // namespace driftless

@@ -79,7 +79,7 @@ Result<Selection> parse_selection(const ApiRequest& request, std::initializer_li
 }
 
 Task<Result<std::string>> serve_count(const GatewayContext& context, const ApiRequest& request) {
-  const Result<Selection> selection = co_await run_sized_work(
+  const Result<Selection> selection = co_await run_request_parser(
       context, request.http.body.size(), [&] { return parse_selection(request, {"filter"}); });
   if (!selection) {
     co_return tl::unexpected(selection.error());
@@ -109,7 +109,7 @@ std::string format_page(const PassagePage& page, const Caller& caller) {
 }
 
 Task<Result<std::string>> serve_list(const GatewayContext& context, const ApiRequest& request) {
-  const Result<Selection> selection = co_await run_sized_work(context, request.http.body.size(), [&] {
+  const Result<Selection> selection = co_await run_request_parser(context, request.http.body.size(), [&] {
     return parse_selection(request, {"filter", "limit", "cursor"});
   });
   if (!selection) {
@@ -126,7 +126,7 @@ Task<Result<std::string>> serve_list(const GatewayContext& context, const ApiReq
 }
 
 Task<Result<std::string>> serve_delete(const GatewayContext& context, const ApiRequest& request) {
-  const Result<Selection> selection = co_await run_sized_work(
+  const Result<Selection> selection = co_await run_request_parser(
       context, request.http.body.size(), [&] { return parse_selection(request, {"filter"}); });
   if (!selection) {
     co_return tl::unexpected(selection.error());

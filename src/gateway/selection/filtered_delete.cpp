@@ -79,8 +79,11 @@ Status FilteredDelete::record_deletion(std::string_view id) {
   }
   AuditRecord record = *request_.caller.audit;
   record.add_json("deleted_ids", fmt::format("[{}]", std::exchange(audited_ids_, {})));
-  const HttpResponse response = record.finish({.status = 102});  // Processing.
-  return response.status < 400 ? Status() : tl::unexpected(parse_error_response(response));
+  constexpr int kHttpProcessing = 102;
+  Status outcome;
+  record.finish(kHttpProcessing, AuditDurability::kWritten,
+                [&](Status status) { outcome = std::move(status); });
+  return outcome;
 }
 
 }  // namespace driftless

@@ -27,7 +27,7 @@ bool needs_late_bitmaps(const Search& search) {
 
 Phase plan_search(Search& search, WorkCost& cost) {
   IndexQuery& query = search.query;
-  if (query.filter_text) {
+  if (query.filter_text && !query.filter) {
     Result<Filter> filter = parse_filter_text(*query.filter_text);
     if (!filter) {
       search.filter_error = filter.error();

@@ -148,6 +148,27 @@ TEST(ScanEngineTest, parses_filter_text_and_fails_only_the_query_with_a_malforme
   EXPECT_EQ(hits[0].id, "b");
 }
 
+TEST(ScanEngineTest, answers_every_query_with_a_long_filter_under_its_own_index) {
+  MirroredIndex mirrored;
+  mirrored.put("a", Code{}, R"({"part":1})");
+  mirrored.put("b", Code{}, R"({"part":2})");
+  mirrored.index.publish();
+  const auto make_query = [](const char* text) {
+    return IndexQuery{.filter_text =
+                          std::make_shared<std::string>(std::string(kMaxInlineFilterBytes, ' ') + text)};
+  };
+  ScanEngine engine({.max_queueing_delay = Duration::max()});
+  const auto hits = engine
+                        .search({mirrored.index.get_snapshot()},
+                                {make_query(R"({"part":2})"), {}, make_query(R"({"part":1})")})
+                        .value();
+  EXPECT_EQ(hits[0], IndexHits{hits[1].at(1)});
+  EXPECT_EQ(hits[2], IndexHits{hits[1].at(0)});
+  EXPECT_EQ(engine.search({}, {make_query("{")}).error().code, ErrorCode::kInvalidArgument);
+  engine.stop();
+  EXPECT_EQ(engine.search({}, {make_query("{}")}).error().code, ErrorCode::kUnavailable);
+}
+
 TEST(ScanEngineTest, drops_expired_submission) {
   ScanEngine engine({});
   EXPECT_EQ(submit_query(engine, {}, {}, Clock::now() - milliseconds(1)).get().error().code,

@@ -1,0 +1,26 @@
+// Parses long filters on a thread of its own. Parsing cannot be split into steps, and normalizing 2 MiB of
+// Unicode values takes some 100 ms, for which a scan thread would answer no other search.
+#pragma once
+
+#include "common/concurrency/thread_pool.h"
+#include "index/query.h"
+
+namespace driftless {
+
+// Thread-safe.
+class FilterParser {
+ public:
+  static bool has_long_unparsed_filter(const IndexQuery& query) {
+    return !query.filter && query.filter_text && query.filter_text->size() > kMaxInlineFilterBytes;
+  }
+
+  // on_parsed runs exactly once, on any thread, and gets the query with its filter set.
+  void submit_query(IndexQuery query, TimePoint deadline, Callback<void(Result<IndexQuery>)> on_parsed);
+  // Fails the waiting queries and all later ones.
+  void stop() { pool_.stop(); }
+
+ private:
+  ThreadPool pool_{"filter-parser", 1, lower_thread_priority};
+};
+
+}  // namespace driftless

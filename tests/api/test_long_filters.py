@@ -1,0 +1,47 @@
+"""A long filter is parsed on threads that serve no other request.
+
+The tests compare the threads' processor time, which does not depend on the load of the machine.
+"""
+
+import collections
+import json
+from pathlib import Path
+
+import pytest
+
+# Compatibility normalization expands this character to 18.
+LONG_FILTER = {"client": {"none_of": ["acme"] + [f"{index}" + "\ufdfa" * 60 for index in range(9000)]}}
+
+
+def measure_thread_ticks(cluster, name):
+    """Return the processor time of the process, by thread name."""
+    ticks = collections.Counter()
+    for task in Path(f"/proc/{cluster.get_process(name)['pid']}/task").iterdir():
+        head, _, tail = (task / "stat").read_text().rpartition(")")
+        ticks[head.partition("(")[2]] += sum(map(int, tail.split()[11:13]))
+    return ticks
+
+
+@pytest.mark.parametrize(
+    ("path", "fields", "node_thread"),
+    [
+        ("/v1/search", {"query": "audit", "timeout_ms": 60_000}, "filter-parser"),
+        ("/v1/count", {}, "selection"),
+    ],
+)
+def test_long_filter_occupies_only_its_own_threads(start_cluster, path, fields, node_thread):
+    cluster = start_cluster(shards=1, nodes=1, gateways=1, controllers=1)
+    cluster.client.load_passages(
+        [{"id": name, "text": "audit", "client": name} for name in ("acme", "globex")]
+    )
+    body = json.dumps({"filter": LONG_FILTER} | fields, ensure_ascii=False).encode()
+    parsing_threads = {"gateway-0": "request-parser", "node-0": node_thread}
+    initial_ticks = {name: measure_thread_ticks(cluster, name) for name in parsing_threads}
+
+    for _ in range(4):
+        reply = cluster.client.send_request("POST", path, body).expect_json()
+        assert reply == {"count": 1} or [hit["id"] for hit in reply["hits"]] == ["globex"]
+
+    for name, parsing_thread in parsing_threads.items():
+        ticks = measure_thread_ticks(cluster, name) - initial_ticks[name]
+        assert ticks.pop(parsing_thread) > 2 * max(ticks.values(), default=0), (name, ticks)
