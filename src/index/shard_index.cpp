@@ -71,10 +71,10 @@ struct ShardIndex::State {
 
   // Runs one merge with the lock released. Returns false if none is due.
   bool merge_term_tables(std::unique_lock<std::mutex>& lock) EXCLUSIVE_LOCKS_REQUIRED(mutex) {
-    const bool includes_growing_segment = layouts.get_missing_row_count() < options.segment_capacity &&
-                                          !(options.defers_layouts_during_load && load_detector.is_loading());
+    const bool expects_many_rows = layouts.get_missing_row_count() >= options.segment_capacity ||
+                                   (options.defers_layouts_during_load && load_detector.is_loading());
     const std::optional<TermMerge> merge =
-        is_merging_terms ? std::nullopt : rows.plan_term_merge(includes_growing_segment);
+        is_merging_terms ? std::nullopt : rows.plan_term_merge(expects_many_rows);
     if (!merge) {
       return false;
     }
@@ -267,6 +267,9 @@ IndexSnapshotPointer ShardIndex::peek_snapshot() const {
 bool ShardIndex::run_maintenance_step() {
   std::vector<LayoutPointer> dropped_layouts;  // Destroyed after the lock is released.
   MutexLock lock(state_->mutex);
+  if (state_->rows.flush_term_buffer_if_due()) {
+    state_->publish_maintenance();
+  }
   if (state_->merge_term_tables(lock)) {
     return true;
   }

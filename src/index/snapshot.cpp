@@ -51,11 +51,11 @@ std::vector<std::pair<std::string, Version>> IndexSnapshot::find_rows_with_damag
   std::vector<std::pair<std::string, Version>> rows;
   for (const SegmentView& view : segments_) {
     const bool is_due = &view == &segments_[check_number % segments_.size()];
-    for (const auto& [first_row, table] : view.terms->get_parts()) {
-      if (is_due ? table->verify_checksum() : !table->is_damaged()) {
+    for (const TermIndex::Part& part : view.terms->get_parts()) {
+      if (is_due ? part.table->verify_checksum() : !part.table->is_damaged()) {
         continue;
       }
-      for (uint32_t row = first_row; row < first_row + table->get_row_count(); ++row) {
+      for (uint32_t row = part.first_row; row < part.first_row + part.table->get_row_count(); ++row) {
         if (is_row_visible(view, row)) {
           rows.emplace_back(view.segment->get_id(row), view.segment->get_version(row));
         }

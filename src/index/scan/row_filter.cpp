@@ -11,20 +11,37 @@ constexpr size_t kMaxSampleCount = 32;
 constexpr size_t kMaxAcceptedSampleCount = 6;
 constexpr WorkCost kMaxSamplingCost = std::chrono::microseconds(100);
 
+constexpr double kBitmapRowNs = 0.04;
+constexpr double kAcceptedRowNs = 0.5;
+// The terms of wider filters mostly have bitmaps.
+constexpr double kMaxListedShare = 0.25;
+
 }  // namespace
 
 RowFilter::RowFilter(const Filter& filter, std::span<const SegmentView* const> segments)
-    : filter_(filter), segments_(segments), bitmaps_(segments.size()) {}
+    : filter_(filter), segments_(segments), bitmaps_(segments.size()) {
+  for (const SegmentView* view : segments) {
+    row_count_ += view->row_count;
+  }
+  for (const Condition& condition : filter.conditions) {
+    lookup_cost_ += estimate_lookup_cost(condition) * std::ssize(segments);
+  }
+}
 
-double RowFilter::estimate_accepted_share(size_t row_count, WorkCost& cost) const {
+WorkCost RowFilter::estimate_bitmap_cost(double accepted_share) const {
+  const double row_cost_ns = kBitmapRowNs + kAcceptedRowNs * std::min(kMaxListedShare, accepted_share);
+  return lookup_cost_ + WorkCost(std::llround(row_cost_ns * static_cast<double>(row_count_)));
+}
+
+double RowFilter::estimate_accepted_share(WorkCost& cost) const {
   const WorkCost max_cost = cost + kMaxSamplingCost;
   double sample_count = 0;
   double accepted_count = 0;
-  while (row_count > 0 && sample_count < kMaxSampleCount && accepted_count < kMaxAcceptedSampleCount &&
+  while (row_count_ > 0 && sample_count < kMaxSampleCount && accepted_count < kMaxAcceptedSampleCount &&
          cost < max_cost) {
     // Any prefix of the multiples of the golden ratio is evenly distributed modulo 1.
-    auto row =
-        static_cast<size_t>(++sample_count * std::numbers::phi * static_cast<double>(row_count)) % row_count;
+    auto row = static_cast<size_t>(++sample_count * std::numbers::phi * static_cast<double>(row_count_)) %
+               row_count_;
     auto view = segments_.begin();
     for (; row >= (*view)->row_count; ++view) {
       row -= (*view)->row_count;

@@ -23,8 +23,10 @@ class RowFilter {
  public:
   RowFilter(const Filter& filter, std::span<const SegmentView* const> segments);
 
-  // Tests a sample of the row_count rows of the segments.
-  double estimate_accepted_share(size_t row_count, WorkCost& cost) const;
+  // Tests a sample of the rows.
+  double estimate_accepted_share(WorkCost& cost) const;
+  // Returns the cost of build_bitmaps() if the filter accepts that share of the rows.
+  WorkCost estimate_bitmap_cost(double accepted_share) const;
 
   // Continues to build the bitmaps until cost reaches max_cost.
   void build_bitmaps(WorkCost& cost, WorkCost max_cost);
@@ -49,9 +51,10 @@ class RowFilter {
 
  private:
   size_t get_bitmap_count() const { return bitmap_count_.load(std::memory_order_acquire); }
-
   const Filter& filter_;
   const std::span<const SegmentView* const> segments_;
+  size_t row_count_ = 0;
+  WorkCost lookup_cost_{};
   std::vector<std::optional<RowBitmap>> bitmaps_;  // By segment. The first bitmap_count_ are immutable.
   std::atomic<size_t> bitmap_count_ = 0;
   size_t accepted_row_count_ = 0;

@@ -15,7 +15,7 @@ constexpr size_t kMinListedRowCount = 256;
 constexpr double kRowTestNsPerHit = 4000;
 
 double estimate_bitmap_cost_ns(const Search& search) {
-  return static_cast<double>(search.row_count) * (0.04 + 0.5 * std::min(0.25, search.accepted_share));
+  return static_cast<double>(search.filter->estimate_bitmap_cost(search.accepted_share).count());
 }
 
 // True once testing single rows has cost as much as the bitmaps would. That happens when the filter rejects
@@ -43,7 +43,7 @@ Phase plan_search(Search& search, WorkCost& cost) {
     return kRowTestNsPerHit * search.query.k < estimate_bitmap_cost_ns(search) * search.accepted_share;
   };
   if (are_row_tests_cheaper()) {
-    search.accepted_share = search.filter->estimate_accepted_share(search.row_count, cost);
+    search.accepted_share = search.filter->estimate_accepted_share(cost);
   }
   return are_row_tests_cheaper() ? Phase::kSeeding : Phase::kFiltering;
 }

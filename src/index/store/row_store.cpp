@@ -164,15 +164,25 @@ std::vector<SegmentView> RowStore::get_views() const {
   return views;
 }
 
-std::optional<TermMerge> RowStore::plan_term_merge(bool includes_growing_segment) const {
+bool RowStore::flush_term_buffer_if_due() {
+  if (!append_slot_ || !slots_[*append_slot_]->get_term_writer().is_flush_due()) {
+    return false;
+  }
+  slots_[*append_slot_]->get_term_writer().flush_buffer();
+  return true;
+}
+
+std::optional<TermMerge> RowStore::plan_term_merge(bool expects_many_rows) {
+  const double min_open_growth =
+      expects_many_rows ? std::numeric_limits<double>::infinity() : kMinMergeGrowth;
   for (const uint16_t slot : std::views::reverse(slots_by_age_)) {
     const std::shared_ptr<Segment>& segment = slots_[slot];
-    if (!includes_growing_segment && !segment->is_full()) {
-      continue;
-    }
-    if (auto tables = segment->get_term_index()->plan_merge(segment->is_full() ? 1 : kMinMergeGrowth);
-        !tables.empty()) {
-      return TermMerge{segment, std::move(tables)};
+    const double min_growth = segment->is_full() ? 1 : min_open_growth;
+    if (!segment->get_term_index()->plan_merge(min_growth).empty()) {
+      segment->get_term_writer().flush_buffer();
+      if (auto tables = segment->get_term_index()->plan_merge(min_growth); !tables.empty()) {
+        return TermMerge{segment, std::move(tables)};
+      }
     }
   }
   return std::nullopt;

@@ -48,8 +48,11 @@ class RowStore {
   // is no such segment.
   bool run_compaction_step();
 
-  // Returns the merge of the newest segment that needs one.
-  std::optional<TermMerge> plan_term_merge(bool includes_growing_segment) const;
+  // Returns whether it has moved buffered rows to a term table.
+  bool flush_term_buffer_if_due();
+  // Returns the merge of the newest segment that needs one, and flushes its buffer to be part of it. With
+  // expects_many_rows, only filters can cause a merge in the segment that is being filled.
+  std::optional<TermMerge> plan_term_merge(bool expects_many_rows);
   // True if the last append filled a segment of which hardly any term tables have been merged.
   bool has_term_merge_backlog() const;
 

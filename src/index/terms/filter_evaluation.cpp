@@ -3,19 +3,27 @@
 namespace driftless {
 namespace {
 
-constexpr WorkCost kLookupCost{1000};  // The first binary search in a table, which misses the cache.
-constexpr WorkCost kIntervalCost{100};
+constexpr WorkCost kLookupCost{500};
+constexpr WorkCost kIntervalCost{150};
 constexpr WorkCost kPostingCost{1};
-constexpr WorkCost kRowTestCost{200};
+// Testing one run: per ordinal after a lookup, or by decoding its term.
+constexpr WorkCost kOrdinalTestCost{10};
+constexpr WorkCost kTermTestCost{250};
 constexpr size_t kBitmapRowsPerNanosecond = 64;
 
 }  // namespace
+
+WorkCost estimate_lookup_cost(const Condition& condition) {
+  return kLookupCost + kIntervalCost * std::ssize(condition.intervals);
+}
 
 FilterEvaluation::FilterEvaluation(const Filter& filter, const TermIndex& index, uint32_t row_count)
     : filter_(filter), index_(index), row_count_(row_count) {
   if (filter.conditions.empty()) {
     accepted_rows_.emplace(row_count, /*is_full=*/true);
     accepted_row_count_ = next_row_ = row_count;
+  } else {
+    index.record_evaluation();
   }
 }
 
@@ -39,11 +47,14 @@ void FilterEvaluation::run_step(WorkCost& cost) {
 }
 
 void FilterEvaluation::look_up_terms(const TermTable& table, PendingCondition& pending, WorkCost& cost) {
-  pending.terms = table.find_terms(*pending.condition);
-  for (const OrdinalRange terms : *pending.terms) {
-    pending.posting_count += table.count_postings(terms);
+  const auto first_index = static_cast<uint32_t>(terms_.size());
+  table.find_terms(*pending.condition, terms_);
+  pending.term_indexes = {first_index, static_cast<uint32_t>(terms_.size())};
+  pending.posting_count = 0;
+  for (const TermRange& terms : get_terms(pending)) {
+    pending.posting_count += terms.postings.get_size();
   }
-  cost += kLookupCost + kIntervalCost * pending.condition->intervals.size();
+  cost += estimate_lookup_cost(*pending.condition);
 }
 
 // The rarest positive condition is applied first. Negated ones come last, when they may need no lookup.
@@ -65,40 +76,70 @@ bool FilterEvaluation::prepare_next_condition(const TermTable& table, WorkCost& 
 }
 
 bool FilterEvaluation::apply_next_condition(const TermTable& table, WorkCost& cost) {
-  if (applied_count_ == 0) {
-    remaining_run_count_ = table.get_runs().get_run_count();
-    remaining_runs_ = RowBitmap(remaining_run_count_, /*is_full=*/true);
-  }
   PendingCondition& pending = conditions_[applied_count_++];
   const Condition& condition = *pending.condition;
-  const auto test_cost = kRowTestCost * remaining_run_count_;
-  if (!pending.terms && test_cost > kLookupCost + kIntervalCost * condition.intervals.size()) {
+  const uint32_t run_count = table.get_runs().get_run_count();
+  if (applied_count_ == 1) {
+    remaining_run_count_ = run_count;
+    remaining_runs_ = RowBitmap(run_count, /*is_full=*/condition.negated);
+  }
+  if (!pending.term_indexes && kTermTestCost * remaining_run_count_ > estimate_lookup_cost(condition)) {
     look_up_terms(table, pending, cost);
   }
-  if (pending.terms && test_cost > kPostingCost * pending.posting_count) {
-    RowBitmap matching_runs(table.get_runs().get_run_count());
-    for (const OrdinalRange terms : *pending.terms) {
-      table.insert_runs(terms, matching_runs);
-    }
+  if (!pending.term_indexes) {
+    remaining_runs_.retain_rows(
+        [&](uint32_t run) { return table.satisfies_condition(condition, run, cost); });
+  } else if (applied_count_ == 1 && !condition.negated) {
+    insert_postings(table, pending, remaining_runs_, cost);
+  } else if (!try_test_ordinals(table, pending, cost)) {
+    RowBitmap matching_runs(run_count);
+    insert_postings(table, pending, matching_runs, cost);
     remaining_runs_.intersect(matching_runs, condition.negated);
-    cost += kPostingCost * pending.posting_count;
-  } else {
-    remaining_runs_.visit_rows([&](uint32_t run) {
-      if (!table.satisfies_condition(condition, run)) {
-        remaining_runs_.erase(run);
-      }
-    });
-    cost += test_cost;
   }
-  cost += WorkCost(table.get_runs().get_run_count() / kBitmapRowsPerNanosecond);
+  cost += WorkCost(run_count / kBitmapRowsPerNanosecond);
   remaining_run_count_ = remaining_runs_.count_rows();
   return remaining_run_count_ > 0;
+}
+
+void FilterEvaluation::insert_postings(const TermTable& table, const PendingCondition& pending,
+                                       RowBitmap& runs, WorkCost& cost) const {
+  for (const TermRange& terms : get_terms(pending)) {
+    table.insert_runs(terms, runs);
+  }
+  cost += kPostingCost * pending.posting_count;
+}
+
+bool FilterEvaluation::try_test_ordinals(const TermTable& table, const PendingCondition& pending,
+                                         WorkCost& cost) {
+  const auto cost_per_read = kOrdinalTestCost * remaining_run_count_;
+  const auto posting_cost = kPostingCost * pending.posting_count;
+  if (cost_per_read + kLookupCost >= posting_cost) {
+    return false;
+  }
+  const RunOrdinals::Reader reader = table.create_reader(*pending.condition);
+  if (cost_per_read * reader.count_mean_reads() >= posting_cost) {
+    return false;
+  }
+  const auto is_matching = [terms = get_terms(pending)](uint32_t ordinal) {
+    // The last range needs no comparison, and usually is the only one.
+    return std::partition_point(terms.begin(), terms.end() - 1,
+                                [&](const TermRange& range) { return range.ordinals.end <= ordinal; })
+        ->ordinals.contains(ordinal);
+  };
+  remaining_runs_.retain_rows([&, is_negated = pending.condition->negated](uint32_t run) {
+    bool has_match = false;
+    reader.visit_ordinals(run, [&](uint32_t ordinal) { has_match |= is_matching(ordinal); });
+    return has_match != is_negated;
+  });
+  cost += cost_per_read * reader.count_mean_reads();
+  return true;
 }
 
 void FilterEvaluation::finish_table(const TermIndex::Part& part, bool has_rows) {
   if (has_rows) {
     RowBitmap rows = part.table->get_runs().expand_runs(std::exchange(remaining_runs_, {}));
-    accepted_row_count_ += rows.count_rows();
+    const bool has_runs = part.table->get_runs().get_run_count() < part.table->get_row_count();
+    accepted_row_count_ += has_runs ? rows.count_rows() : remaining_run_count_;
     if (part.table->get_row_count() == row_count_) {
       accepted_rows_ = std::move(rows);
     } else {
@@ -108,6 +149,7 @@ void FilterEvaluation::finish_table(const TermIndex::Part& part, bool has_rows) 
   next_row_ += part.table->get_row_count();
   ++part_index_;
   conditions_.clear();
+  terms_.clear();
   applied_count_ = 0;
 }
 

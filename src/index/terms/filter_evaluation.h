@@ -1,11 +1,16 @@
 // Finds all rows of a segment that a filter accepts, in steps of bounded length.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <vector>
 
 #include "index/terms/term_index.h"
 
 namespace driftless {
+
+// Returns the cost of finding the condition's terms in one table.
+WorkCost estimate_lookup_cost(const Condition& condition);
 
 // Not thread-safe. The arguments must outlive it.
 class FilterEvaluation {
@@ -25,14 +30,21 @@ class FilterEvaluation {
  private:
   struct PendingCondition {
     const Condition* condition = nullptr;
-    std::optional<std::vector<OrdinalRange>> terms;  // Set by the lookup, like posting_count.
-    size_t posting_count = 0;
+    std::optional<OrdinalRange> term_indexes;  // In terms_. Set by the lookup, like posting_count.
+    size_t posting_count = SIZE_MAX;
   };
 
   // These return false if no row of the table can be accepted.
   bool prepare_next_condition(const TermTable& table, WorkCost& cost);
   bool apply_next_condition(const TermTable& table, WorkCost& cost);
-  static void look_up_terms(const TermTable& table, PendingCondition& pending, WorkCost& cost);
+  void look_up_terms(const TermTable& table, PendingCondition& pending, WorkCost& cost);
+  void insert_postings(const TermTable& table, const PendingCondition& pending, RowBitmap& runs,
+                       WorkCost& cost) const;
+  // Applies the condition through the forward index, unless its postings are cheaper.
+  bool try_test_ordinals(const TermTable& table, const PendingCondition& pending, WorkCost& cost);
+  std::span<const TermRange> get_terms(const PendingCondition& pending) const {
+    return std::span(terms_).subspan(pending.term_indexes->begin, pending.term_indexes->get_size());
+  }
   void finish_table(const TermIndex::Part& part, bool has_rows);
   RowBitmap& get_accepted_rows();
 
@@ -45,7 +57,8 @@ class FilterEvaluation {
 
   // The state of the current table.
   size_t part_index_ = 0;
-  std::vector<PendingCondition> conditions_;  // Once complete, in the order of application.
+  absl::InlinedVector<PendingCondition, 4> conditions_;  // Once complete, in the order of application.
+  std::vector<TermRange> terms_;
   size_t applied_count_ = 0;
   RowBitmap remaining_runs_;
   size_t remaining_run_count_ = 0;

@@ -17,7 +17,6 @@ class RowBitmap {
 
   bool contains(size_t row) const { return (words_[row / kWordBits] >> (row % kWordBits) & 1) != 0; }
   void insert(size_t row) { words_[row / kWordBits] |= uint64_t{1} << (row % kWordBits); }
-  void erase(size_t row) { words_[row / kWordBits] &= ~(uint64_t{1} << (row % kWordBits)); }
   void prefetch_row(size_t row) const { __builtin_prefetch(&words_[row / kWordBits]); }
 
   // Inserts the rows [begin, end), of which there must be one at least.
@@ -32,7 +31,7 @@ class RowBitmap {
 
   size_t count_rows() const;
 
-  // Calls visit with each row, in order. It may erase that row.
+  // Calls visit with each row, in order.
   template <typename Visitor>
   void visit_rows(const Visitor& visit) const {
     for (size_t first_row = 0; uint64_t bits : words_) {
@@ -41,6 +40,13 @@ class RowBitmap {
       }
       first_row += kWordBits;
     }
+  }
+
+  // Erases the rows for which is_retained is false. No branch depends on it, so its cache misses overlap.
+  template <typename Predicate>
+  void retain_rows(const Predicate& is_retained) {
+    visit_rows(
+        [&](uint32_t row) { words_[row / kWordBits] ^= uint64_t{!is_retained(row)} << (row % kWordBits); });
   }
 
  private:

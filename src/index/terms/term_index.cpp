@@ -9,6 +9,12 @@ constexpr size_t kMaxBufferedBytes = size_t{256} << 10;
 // Bounds the time of one merge, and of evaluating one condition on one table.
 constexpr size_t kMaxMergeInputBytes = size_t{16} << 20;
 
+// A filter's time for one more table, and the time of a merge per decoded byte of its input.
+constexpr WorkCost kTableEvaluationCost{500};
+constexpr WorkCost kMergeByteCost{4};
+constexpr WorkCost kMergeTableCost{20'000};
+constexpr uint64_t kEvaluationsPerFlush = 16;
+
 constexpr WorkCost kRowAccessCost{200};
 constexpr WorkCost kTermAccessCost{25};
 
@@ -53,11 +59,7 @@ RowTerms TermIndex::get_terms(uint32_t row) const {
 
 uint64_t TermIndex::compute_group_key(std::string_view field, uint32_t row, WorkCost& cost) const {
   if (const Part* part = find_part(row)) {
-    if (part->table->is_damaged()) {
-      return 0;
-    }
-    cost += kTermAccessCost * part->table->count_terms(part->find_run(row));
-    return part->table->compute_group_key(field, part->find_run(row));
+    return part->table->is_damaged() ? 0 : part->table->compute_group_key(field, part->find_run(row), cost);
   }
   const RowTerms& fields = *(*buffer_)[row - first_buffered_row_];
   cost += kTermAccessCost * count_terms(fields);
@@ -73,9 +75,9 @@ uint64_t TermIndex::compute_group_key(std::string_view field, uint32_t row, Work
 std::vector<uint64_t> TermIndex::compute_group_keys(std::string_view field, uint32_t row_count,
                                                     WorkCost& cost) const {
   std::vector<uint64_t> keys(std::max(row_count, first_buffered_row_));
-  for (const auto& [first_row, table] : parts_) {
-    if (!table->is_damaged()) {
-      cost += WorkCost(table->add_group_keys(field, std::span(keys).subspan(first_row)));
+  for (const Part& part : parts_) {
+    if (!part.table->is_damaged()) {
+      part.table->compute_group_keys(field, std::span(keys).subspan(part.first_row), cost);
     }
   }
   for (uint32_t row = first_buffered_row_; row < row_count; ++row) {
@@ -94,8 +96,7 @@ bool TermIndex::matches_filter(const Filter& filter, uint32_t row, WorkCost& cos
   const TermTable& table = *part->table;
   cost += kRowAccessCost;
   return !table.is_damaged() && std::ranges::all_of(filter.conditions, [&](const Condition& condition) {
-    cost += kTermAccessCost * table.count_terms(part->find_run(row));
-    return table.satisfies_condition(condition, part->find_run(row));
+    return table.satisfies_condition(condition, part->find_run(row), cost);
   });
 }
 
@@ -108,26 +109,47 @@ uint32_t TermIndex::find_buffered_run_end(uint32_t row, uint32_t row_count) cons
 }
 
 std::vector<TermTable::Pointer> TermIndex::plan_merge(double min_growth) const {
-  for (size_t first = 0; first + 1 < parts_.size(); ++first) {
-    std::vector<TermTable::Pointer> tables;
-    size_t size_bytes = 0;
-    size_t row_count = 0;
-    for (const Part& part : std::span(parts_).subspan(first)) {
-      size_bytes += part.table->get_size_bytes();
-      if (size_bytes > kMaxMergeInputBytes || part.table->is_damaged()) {
-        break;
-      }
-      row_count += part.table->get_row_count();
-      tables.push_back(part.table);
+  const uint64_t evaluation_count = get_evaluation_count();
+  // The sums cover the parts from first up to end, whose size is within the limit.
+  size_t size_bytes = 0;
+  uint64_t table_evaluation_count = 0;
+  for (auto first = parts_.begin(), end = first; first != parts_.end(); ++first) {
+    const auto can_add_part = [&] {
+      return end != parts_.end() && !first->table->is_damaged() && !end->table->is_damaged() &&
+             size_bytes + end->table->get_decoded_size_bytes() <= kMaxMergeInputBytes;
+    };
+    for (; end == first || can_add_part(); ++end) {
+      size_bytes += end->table->get_decoded_size_bytes();
+      table_evaluation_count += evaluation_count - end->creation_evaluation_count;
     }
-    if (tables.size() > 1 && static_cast<double>(row_count) >= min_growth * tables.front()->get_row_count()) {
+    table_evaluation_count -= evaluation_count - first->creation_evaluation_count;
+    const uint32_t row_count =
+        (end == parts_.end() ? first_buffered_row_ : end->first_row) - first->first_row;
+    if (end - first > 1 && (row_count >= min_growth * first->table->get_row_count() ||
+                            kTableEvaluationCost * table_evaluation_count >=
+                                kMergeTableCost * (end - first) + kMergeByteCost * size_bytes)) {
+      std::vector<TermTable::Pointer> tables(end - first);
+      std::ranges::transform(first, end, tables.begin(), &Part::table);
       return tables;
     }
+    size_bytes -= first->table->get_decoded_size_bytes();
   }
   return {};
 }
 
+std::shared_ptr<TermIndex> TermIndex::copy_index() const {
+  auto copy = std::make_shared<TermIndex>();
+  copy->parts_.reserve(parts_.size() + 1);
+  copy->parts_ = parts_;
+  copy->evaluation_count_ = get_evaluation_count();
+  copy->first_buffered_row_ = first_buffered_row_;
+  return copy;
+}
+
 void TermIndexWriter::append_row(RowTermsPointer terms) {
+  if (buffered_row_count_ == 0) {
+    flush_evaluation_count_ = index_->get_evaluation_count() + kEvaluationsPerFlush;
+  }
   buffered_bytes_ += estimate_size_bytes(*terms);
   (*index_->buffer_)[buffered_row_count_++] = std::move(terms);
   if (buffered_row_count_ == index_->buffer_->size() || buffered_bytes_ >= kMaxBufferedBytes) {
@@ -139,20 +161,24 @@ void TermIndexWriter::flush_buffer() {
   if (buffered_row_count_ == 0) {
     return;
   }
-  auto replacement = std::make_shared<TermIndex>();
-  replacement->parts_.reserve(index_->parts_.size() + 1);
-  replacement->parts_ = index_->parts_;
+  std::shared_ptr<TermIndex> replacement = index_->copy_index();
   replacement->parts_.push_back(
       {index_->first_buffered_row_,
-       TermTable::build_from_rows(std::span(*index_->buffer_).first(buffered_row_count_))});
-  replacement->first_buffered_row_ = index_->first_buffered_row_ + buffered_row_count_;
+       TermTable::build_from_rows(std::span(*index_->buffer_).first(buffered_row_count_)),
+       replacement->get_evaluation_count()});
+  replacement->first_buffered_row_ += buffered_row_count_;
   index_ = std::move(replacement);
   buffered_row_count_ = 0;
   buffered_bytes_ = 0;
 }
 
+bool TermIndexWriter::is_flush_due() const {
+  return buffered_row_count_ > 0 && index_->get_evaluation_count() >= flush_evaluation_count_;
+}
+
 void TermIndexWriter::replace_tables(std::span<const TermTable::Pointer> sources, TermTable::Pointer merged) {
-  auto replacement = std::make_shared<TermIndex>(*index_);
+  std::shared_ptr<TermIndex> replacement = index_->copy_index();
+  replacement->buffer_ = index_->buffer_;
   std::vector<TermIndex::Part>& parts = replacement->parts_;
   const auto first = std::ranges::find(parts, sources.front(), &TermIndex::Part::table);
   DRIFTLESS_CHECK(parts.end() - first >= std::ssize(sources));

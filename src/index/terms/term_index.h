@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "index/terms/term_table.h"
-#include "index/work_cost.h"
 
 namespace driftless {
 
@@ -21,6 +20,7 @@ class TermIndex {
 
     uint32_t first_row = 0;
     TermTable::Pointer table;
+    uint64_t creation_evaluation_count = 0;  // The value of get_evaluation_count() at the table's flush.
   };
 
   std::span<const Part> get_parts() const { return parts_; }
@@ -37,8 +37,16 @@ class TermIndex {
   // Returns the first row after a buffered row that does not share its terms, or row_count.
   uint32_t find_buffered_run_end(uint32_t row, uint32_t row_count) const;
 
-  // Returns consecutive tables that should be concatenated, or none. Together they have at least min_growth
-  // times the rows of the first, which bounds how often a row is rewritten.
+  // Counts the filters that visit all tables, to tell when a flush or a merge pays. A concurrent call may be
+  // lost.
+  void record_evaluation() const {
+    evaluation_count_.store(get_evaluation_count() + 1, std::memory_order_relaxed);
+  }
+  uint64_t get_evaluation_count() const { return evaluation_count_.load(std::memory_order_relaxed); }
+
+  // Returns consecutive tables that should be concatenated, or none. Either they have at least min_growth
+  // times the rows of the first, or filters have spent as much time on the others as the merge will take.
+  // Both bound how often a row is rewritten.
   std::vector<TermTable::Pointer> plan_merge(double min_growth) const;
 
  private:
@@ -49,7 +57,11 @@ class TermIndex {
   // Returns null for a buffered row.
   const Part* find_part(uint32_t row) const;
 
+  // Returns an index with the same tables and an empty buffer.
+  std::shared_ptr<TermIndex> copy_index() const;
+
   std::vector<Part> parts_;
+  mutable std::atomic<uint64_t> evaluation_count_ = 0;
   uint32_t first_buffered_row_ = 0;
   std::shared_ptr<Buffer> buffer_ = std::make_shared<Buffer>();
 };
@@ -62,6 +74,8 @@ class TermIndexWriter {
   void append_row(RowTermsPointer terms);
   // Moves the buffered rows to a table.
   void flush_buffer();
+  // True if testing the buffered rows may have cost filters as much as a flush will.
+  bool is_flush_due() const;
   // Replaces sources, a result of plan_merge(), with their concatenation. Merges must not overlap in time.
   void replace_tables(std::span<const TermTable::Pointer> sources, TermTable::Pointer merged);
 
@@ -69,6 +83,7 @@ class TermIndexWriter {
   TermIndex::Pointer index_ = std::make_shared<TermIndex>();
   size_t buffered_row_count_ = 0;
   size_t buffered_bytes_ = 0;
+  uint64_t flush_evaluation_count_ = 0;
 };
 
 size_t estimate_size_bytes(const RowTerms& terms);

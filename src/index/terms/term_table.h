@@ -7,8 +7,9 @@
 #include <vector>
 
 #include "common/passages/filter.h"
-#include "index/terms/packed_array.h"
 #include "index/terms/row_runs.h"
+#include "index/terms/run_ordinals.h"
+#include "index/work_cost.h"
 
 namespace driftless {
 
@@ -16,40 +17,34 @@ using RowTerms = std::vector<FieldTerms>;
 // Consecutive passages of a document have equal metadata, whose terms are extracted and looked up once.
 using RowTermsPointer = std::shared_ptr<const RowTerms>;
 
-// The distinct terms of a table are numbered in the order of their field, and then of their bytes.
-struct OrdinalRange {
-  uint32_t begin = 0;
-  uint32_t end = 0;
-};
-
-// Thread-safe. A field name is stored once. A distinct term takes its bytes and about 5 more, and each run
-// that has it about 4.
+// Thread-safe. A field name is stored once. A distinct term takes 3 bytes plus those in which it differs from
+// its predecessor, and each run that has it 2 to 4.
 class TermTable {
  public:
   using Pointer = std::shared_ptr<const TermTable>;
 
-  // Both take at most 65,536 rows.
+  // Both take 1 to 65,536 rows.
   static Pointer build_from_rows(std::span<const RowTermsPointer> rows);
   static Pointer concatenate_tables(std::span<const Pointer> tables);
 
   uint32_t get_row_count() const { return runs_.get_row_count(); }
   const RowRuns& get_runs() const { return runs_; }
   size_t get_size_bytes() const;
+  // The time and the memory of a concatenation are proportional to this.
+  size_t get_decoded_size_bytes() const { return decoded_size_bytes_; }
 
-  size_t count_terms(uint32_t run) const { return run_offsets_[run + 1] - run_offsets_[run]; }
   RowTerms get_terms(uint32_t run) const;
   // Returns the wrapping sum of hash_term() over the run's terms in field.
-  uint64_t compute_group_key(std::string_view field, uint32_t run) const;
-  // Adds that sum to the element of each row. Returns the number of postings read.
-  size_t add_group_keys(std::string_view field, std::span<uint64_t> keys) const;
-  bool satisfies_condition(const Condition& condition, uint32_t run) const;
+  uint64_t compute_group_key(std::string_view field, uint32_t run, WorkCost& cost) const;
+  // Sets the element of each row to that sum.
+  void compute_group_keys(std::string_view field, std::span<uint64_t> keys, WorkCost& cost) const;
+  bool satisfies_condition(const Condition& condition, uint32_t run, WorkCost& cost) const;
 
-  // Returns the terms in the fields and intervals of condition.
-  std::vector<OrdinalRange> find_terms(const Condition& condition) const;
-  // Returns the number of array elements that insert_runs reads.
-  size_t count_postings(OrdinalRange terms) const;
+  // Appends the terms in the fields and intervals of condition, in order.
+  void find_terms(const Condition& condition, std::vector<TermRange>& terms) const;
+  RunOrdinals::Reader create_reader(const Condition& condition) const;
   // Inserts the runs that have one of the terms.
-  void insert_runs(OrdinalRange terms, RowBitmap& runs) const;
+  void insert_runs(const TermRange& terms, RowBitmap& runs) const;
 
   // Compares the arrays with the checksum from their construction. After a mismatch, is_damaged() is true,
   // and the arrays must not be read.
@@ -60,24 +55,22 @@ class TermTable {
   friend class TermTableBuilder;
   friend class TermTestPeer;
 
-  OrdinalRange find_field_terms(std::string_view field) const;
-  OrdinalRange find_fields(const TermInterval& names) const;
+  void visit_term(uint32_t ordinal,
+                  absl::FunctionRef<void(uint32_t field, std::string_view term)> visit) const;
+  RunOrdinals::Reader create_reader(OrdinalRange fields) const {
+    return {run_ordinals_, dictionary_.get_ordinals(fields)};
+  }
   // A posting list of this length is a bitmap. A shorter one holds run numbers.
-  size_t get_bitmap_length() const { return runs_.get_run_count() / 16 + 1; }
+  uint32_t get_bitmap_length() const { return runs_.get_run_count() / 16 + 2; }
   uint64_t compute_checksum() const;
 
-  RowRuns runs_;
-  uint32_t field_count_ = 0;
   mutable std::atomic<bool> is_damaged_ = false;
-  // In each array of offsets, item i owns the elements from offset i up to offset i + 1.
-  PackedStrings field_names_;
-  PackedArray field_offsets_;  // Into terms_.
-  PackedStrings terms_;
-  PackedArray run_offsets_;
-  PackedArray run_ordinals_;  // Ascending within a run.
-  PackedArray posting_offsets_;
+  TermDictionary dictionary_;
   std::vector<uint16_t> postings_;
-  std::vector<uint32_t> bitmap_ordinals_;  // Ascending: the terms whose posting lists are bitmaps.
+  std::vector<uint32_t> bitmap_offsets_;  // Ascending: where the bitmaps begin in postings_.
+  RowRuns runs_;
+  RunOrdinals run_ordinals_;
+  size_t decoded_size_bytes_ = 0;
   uint64_t checksum_ = 0;
 };
 

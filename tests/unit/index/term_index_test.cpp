@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <random>
+#include <set>
 
 #include "index/selection.h"
 #include "index/terms/filter_evaluation.h"
@@ -21,9 +22,10 @@ RowTerms generate_terms(std::mt19937& random) {
   for (size_t count = random() % 4; count > 0; --count) {
     tags += fmt::format(",\"{}\"", std::array{"7", "7.0", "12", "x", "2020-01-01"}[random() % 5]);
   }
-  return extract_terms(fmt::format(R"({{"office":"{}","amount":{},"signed":"20{:02}-0{}-15","tags":[{}]}})",
-                                   random() % 3 == 0 ? "" : "paris", static_cast<int>(random() % 6000) - 3000,
-                                   random() % 30, 1 + random() % 9, tags));
+  return extract_terms(
+      fmt::format(R"({{"office":"{}","amount":{},"signed":"20{:02}-0{}-15","tags":[{}],"rare{}":1}})",
+                  random() % 3 == 0 ? "" : "paris", static_cast<int>(random() % 6000) - 3000, random() % 30,
+                  1 + random() % 9, tags, random() % 8));
 }
 
 void merge_tables(TermIndexWriter& writer, double min_growth) {
@@ -44,7 +46,9 @@ void expect_index_equals_rows(const TermIndex& index, std::span<const RowTerms> 
         R"({"amount": {"gt": 9, "lt": 3}})", R"({"amount": ["!", -3000, 77, 78, 2999, "z"]})",
         R"({"amount": [5, 6, 7], "signed": {"gte": "2005-01-01"}, "tags": {"none_of": ["x", 12]}})",
         R"({"signed": {"gt": "2010-03-15", "lte": "2012-09-15"}, "tags": {"lte": 7}})",
-        R"({"tags": {"gte": "2020-01-01"}})", R"({"tags": ["7.0", "x"], "office": {"none_of": ""}})"}) {
+        R"({"tags": {"gte": "2020-01-01"}})", R"({"rare3": 1, "amount": {"gt": -2900}})",
+        R"({"amount": {"gt": 2900}, "RARE1": {"none_of_folded": 1}, "signed": {"lt": "2025-01-01"}})",
+        R"({"tags": ["7.0", "x"], "office": {"none_of": ""}})"}) {
     const Filter filter = parse_filter_text(text).value();
     FilterEvaluation evaluation(filter, index, rows.size());
     while (!evaluation.is_finished()) {
@@ -92,6 +96,73 @@ TEST_P(TermRunTest, every_version_equals_filter_on_each_row) {
   for (const auto& [index, row_count] : versions) {
     expect_index_equals_rows(*index, std::span(rows).first(row_count));
   }
+}
+
+// Few distinct bytes make long common prefixes, equal sort keys, and terms that are prefixes of others.
+TEST(TermIndexTest, dictionary_finds_the_same_terms_as_a_sorted_array) {
+  std::mt19937 random(1);
+  for (int round = 0; round < 200; ++round) {
+    const auto generate_term = [&] {
+      std::string term = std::string(round % 3, 'a') + std::string(random() % 2 * (round % 5) * 50, '\xFF');
+      for (size_t length = random() % 12; length > 0; --length) {
+        term += std::array{'\0', 'a', '\xFF'}[random() % 3];
+      }
+      return term;
+    };
+    std::set<std::string> distinct_terms;
+    std::generate_n(std::inserter(distinct_terms, distinct_terms.end()), 1 + round * 2, generate_term);
+    const std::vector<std::string_view> terms(distinct_terms.begin(), distinct_terms.end());
+    std::vector<uint32_t> posting_offsets = {0};
+    while (posting_offsets.size() <= terms.size()) {
+      posting_offsets.push_back(posting_offsets.back() + 1 + random() % 2 * 300);
+    }
+    const TermDictionary dictionary({{{"field", {0, static_cast<uint32_t>(terms.size())}}}}, terms,
+                                    posting_offsets);
+    for (int lookup = 0; lookup < 100; ++lookup) {
+      const auto [begin, end] =
+          std::ranges::minmax({generate_term().substr(0, random() % 300), generate_term()});
+      const uint32_t first = std::ranges::lower_bound(terms, begin) - terms.begin();
+      const uint32_t last = std::ranges::lower_bound(terms, end) - terms.begin();
+      std::vector<TermRange> ranges;
+      dictionary.find_terms(0, {{{begin, end}}}, ranges);
+      ASSERT_EQ(ranges.size(), first < last ? 1 : 0);
+      for (const auto [ordinals, postings] : ranges) {
+        ASSERT_EQ(std::tie(ordinals.begin, ordinals.end, postings.begin, postings.end),
+                  std::tie(first, last, posting_offsets[first], posting_offsets[last]));
+      }
+    }
+  }
+}
+
+TEST(TermIndexTest, only_filters_make_a_few_new_rows_join_the_large_table) {
+  ShardIndex index(SpaceId{1}, {.defers_layouts_during_load = false});
+  const auto put_rows = [&](size_t row_count) {
+    while (index.get_row_count() < row_count) {
+      index.put({std::to_string(index.get_row_count()),
+                 {},
+                 fmt::format(R"({{"matter":{}}})", index.get_row_count() % 50)});
+    }
+    index.publish();
+  };
+  const auto run_maintenance = [&] {
+    while (index.run_maintenance_step()) {
+    }
+    return index.get_snapshot()->get_segments().at(0).terms;
+  };
+  const auto run_filters = [&](int filter_count) {
+    for (const auto filter = make_filter(R"({"matter":1})"); filter_count > 0; --filter_count) {
+      ASSERT_EQ(count_matching_rows(*index.get_snapshot(), *filter, TimePoint::max()).value(), 21);
+    }
+  };
+  put_rows(1000);
+  EXPECT_EQ(run_maintenance()->get_parts().size(), 1);
+  put_rows(1003);
+  EXPECT_EQ(run_maintenance()->get_first_buffered_row(), 1000);
+  run_filters(20);
+  EXPECT_EQ(run_maintenance()->get_first_buffered_row(), 1003);
+  EXPECT_EQ(run_maintenance()->get_parts().size(), 2);
+  run_filters(1000);
+  EXPECT_EQ(run_maintenance()->get_parts().size(), 1);
 }
 
 TEST(TermIndexTest, memory_is_proportional_to_metadata_with_long_names_and_lists) {

@@ -1,0 +1,239 @@
+#include "index/terms/term_dictionary.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <bit>
+#include <cstring>
+#include <ranges>
+
+#include "index/terms/packed_array.h"
+
+namespace driftless {
+namespace {
+
+constexpr uint32_t kVarintBits = 7;
+constexpr uint32_t kVarintContinuation = 1 << kVarintBits;
+
+void append_varint(std::string& bytes, size_t value) {
+  for (; value >= kVarintContinuation; value >>= kVarintBits) {
+    bytes += static_cast<char>(value | kVarintContinuation);
+  }
+  bytes += static_cast<char>(value);
+}
+
+uint32_t read_varint(const char*& bytes) {
+  uint32_t value = 0;
+  for (uint32_t shift = 0;; shift += kVarintBits) {
+    const auto byte = static_cast<uint8_t>(*bytes++);
+    value |= byte % kVarintContinuation << shift;
+    if (byte < kVarintContinuation) [[likely]] {
+      return value;
+    }
+  }
+}
+
+// One term of a block. Most terms have one posting, which takes no byte.
+struct Entry {
+  void append_to(std::string& bytes) const {
+    append_varint(bytes, shared_length);
+    append_varint(bytes, 2 * suffix.size() + (posting_count == 1 ? 0 : 1));
+    if (posting_count != 1) {
+      append_varint(bytes, posting_count);
+    }
+    bytes += suffix;
+  }
+
+  static Entry read_from(const char*& bytes) {
+    const uint32_t shared_length = read_varint(bytes);
+    const uint32_t header = read_varint(bytes);
+    const uint32_t posting_count = header % 2 == 0 ? 1 : read_varint(bytes);
+    return {shared_length, posting_count, {std::exchange(bytes, bytes + header / 2), header / 2}};
+  }
+
+  size_t shared_length = 0;  // Of the longest common prefix with the block's previous term.
+  uint32_t posting_count = 0;
+  std::string_view suffix;
+};
+
+}  // namespace
+
+uint64_t compute_sort_key(std::string_view bytes) {
+  uint64_t key = 0;
+  for (size_t index = 0; index < std::min(bytes.size(), sizeof(key)); ++index) {
+    key |= uint64_t{static_cast<uint8_t>(bytes[index])} << (56 - 8 * index);
+  }
+  return key;
+}
+
+size_t count_common_bytes(std::string_view left, std::string_view right) {
+  return std::ranges::mismatch(left, right).in1 - left.begin();
+}
+
+TermDictionary::TermDictionary(std::span<const FieldInput> fields, std::span<const std::string_view> terms,
+                               std::span<const uint32_t> posting_offsets) {
+  const auto add_field = [this](std::string_view name, uint32_t first_ordinal) {
+    fields_.push_back({static_cast<uint32_t>(names_.size()),
+                       static_cast<uint32_t>(names_.size() + name.size()), first_ordinal,
+                       static_cast<uint32_t>(blocks_.size())});
+    names_ += name;
+  };
+  fields_.reserve(fields.size() + 1);
+  for (const auto& [name, ordinals] : fields) {
+    add_field(name, ordinals.begin);
+    const size_t prefix_length = count_common_bytes(terms[ordinals.begin], terms[ordinals.end - 1]);
+    names_ += terms[ordinals.begin].substr(0, prefix_length);
+    std::string_view previous_term;
+    for (uint32_t ordinal = ordinals.begin; ordinal < ordinals.end; ++ordinal) {
+      const std::string_view term = terms[ordinal].substr(prefix_length);
+      if ((ordinal - ordinals.begin) % kBlockTermCount == 0) {
+        blocks_.push_back(
+            {compute_sort_key(term), static_cast<uint32_t>(entries_.size()), posting_offsets[ordinal]});
+        previous_term = {};
+      }
+      const size_t shared_length = count_common_bytes(std::exchange(previous_term, term), term);
+      Entry{shared_length, posting_offsets[ordinal + 1] - posting_offsets[ordinal],
+            term.substr(shared_length)}
+          .append_to(entries_);
+    }
+  }
+  add_field("", terms.size());
+  blocks_.push_back({0, static_cast<uint32_t>(entries_.size()), posting_offsets.back()});
+  names_.shrink_to_fit();
+  blocks_.shrink_to_fit();
+  entries_.shrink_to_fit();
+}
+
+std::string_view TermDictionary::get_field_name(uint32_t field) const {
+  return {&names_[fields_[field].name_offset], &names_[fields_[field].prefix_offset]};
+}
+
+std::string_view TermDictionary::get_prefix(uint32_t field) const {
+  return {&names_[fields_[field].prefix_offset], &names_[fields_[field + 1].name_offset]};
+}
+
+uint32_t TermDictionary::find_first_field(std::string_view min_name) const {
+  return *std::ranges::partition_point(std::views::iota(0U, get_field_count()),
+                                       [&](uint32_t field) { return get_field_name(field) < min_name; });
+}
+
+OrdinalRange TermDictionary::find_fields(const TermInterval& names) const {
+  const uint32_t begin = find_first_field(names.begin);
+  for (uint32_t end = begin; end < begin + 2; ++end) {
+    if (end == get_field_count() || get_field_name(end) >= names.end) {
+      return {begin, end};
+    }
+  }
+  return {begin, find_first_field(names.end)};
+}
+
+OrdinalRange TermDictionary::find_field(std::string_view name) const {
+  const uint32_t field = find_first_field(name);
+  return {field, field < get_field_count() && get_field_name(field) == name ? field + 1 : field};
+}
+
+uint32_t TermDictionary::find_field_of_term(uint32_t ordinal) const {
+  return std::ranges::upper_bound(fields_, ordinal, {}, &Field::first_ordinal) - fields_.begin() - 1;
+}
+
+TermDictionary::Position TermDictionary::get_block_start(uint32_t field, uint32_t block) const {
+  return {block, fields_[field].first_ordinal + (block - fields_[field].first_block) * kBlockTermCount,
+          blocks_[block].posting_offset};
+}
+
+void TermDictionary::visit_terms(
+    uint32_t field, OrdinalRange ordinals,
+    absl::FunctionRef<void(std::string_view term, const TermRange& range)> visit) const {
+  const std::string_view prefix = get_prefix(field);
+  fmt::memory_buffer term;
+  term.append(prefix);
+  auto [block, ordinal, posting_offset] = get_block_start(
+      field, fields_[field].first_block + (ordinals.begin - fields_[field].first_ordinal) / kBlockTermCount);
+  for (const char* bytes = &entries_[blocks_[block].entry_offset]; ordinal < ordinals.end; ++ordinal) {
+    const Entry entry = Entry::read_from(bytes);
+    term.resize(prefix.size() + entry.shared_length + entry.suffix.size());
+    std::ranges::copy(entry.suffix, term.end() - entry.suffix.size());
+    if (ordinal >= ordinals.begin) {
+      visit({term.data(), term.size()},
+            {{ordinal, ordinal + 1}, {posting_offset, posting_offset + entry.posting_count}});
+    }
+    posting_offset += entry.posting_count;
+  }
+}
+
+TermDictionary::Position TermDictionary::find_lower_bound(uint32_t field, std::string_view term,
+                                                          uint32_t first_block) const {
+  const Field& next_field = fields_[field + 1];
+  const std::string_view prefix = get_prefix(field);
+  if (!term.starts_with(prefix)) {
+    return term < prefix ? get_block_start(field, fields_[field].first_block)
+                         : Position{next_field.first_block - 1, next_field.first_ordinal,
+                                    blocks_[next_field.first_block].posting_offset};
+  }
+  term.remove_prefix(prefix.size());
+  const auto starts_before_term = [&, sort_key = compute_sort_key(term)](const Block& block) {
+    const char* bytes = &entries_[block.entry_offset];
+    return block.sort_key != sort_key ? block.sort_key < sort_key : Entry::read_from(bytes).suffix < term;
+  };
+  // The end of an interval is usually in the block of its beginning.
+  const std::span later_blocks(&blocks_[first_block + 1], &blocks_[next_field.first_block]);
+  if (!later_blocks.empty() &&
+      (first_block == fields_[field].first_block || starts_before_term(later_blocks.front()))) {
+    first_block += std::ranges::partition_point(later_blocks, starts_before_term) - later_blocks.begin();
+  }
+
+  Position position = get_block_start(field, first_block);
+  const uint32_t end_ordinal = std::min(position.ordinal + kBlockTermCount, next_field.first_ordinal);
+  const char* bytes = &entries_[blocks_[first_block].entry_offset];
+  // The previous entry is less than term, and their first matched_length bytes are equal.
+  for (size_t matched_length = 0; position.ordinal < end_ordinal; ++position.ordinal) {
+    const Entry entry = Entry::read_from(bytes);
+    if (entry.shared_length < matched_length) {
+      break;
+    }
+    if (entry.shared_length == matched_length) {
+      const size_t common_length = count_common_bytes(entry.suffix, term.substr(matched_length));
+      matched_length += common_length;
+      if (matched_length == term.size() ||
+          (common_length < entry.suffix.size() &&
+           std::char_traits<char>::lt(term[matched_length], entry.suffix[common_length]))) {
+        break;
+      }
+    }
+    position.posting_offset += entry.posting_count;
+  }
+  return position;
+}
+
+// The shorter of the two lists bounds the iteration count.
+void TermDictionary::find_terms(uint32_t field, std::span<const TermInterval> intervals,
+                                std::vector<TermRange>& ranges) const {
+  if (const OrdinalRange ordinals = get_ordinals({field, field + 1});
+      ordinals.get_size() < intervals.size()) {
+    visit_terms(field, ordinals, [&](std::string_view term, const TermRange& range) {
+      intervals = {std::ranges::upper_bound(intervals, term, {}, &TermInterval::end), intervals.end()};
+      if (!intervals.empty() && intervals.front().begin <= term) {
+        ranges.push_back(range);
+      }
+    });
+    return;
+  }
+  Position end{.block = fields_[field].first_block};
+  for (const TermInterval& interval : intervals) {
+    const Position begin = find_lower_bound(field, interval.begin, end.block);
+    end = find_lower_bound(field, interval.end, begin.block);
+    if (begin.ordinal < end.ordinal) {
+      ranges.push_back({{begin.ordinal, end.ordinal}, {begin.posting_offset, end.posting_offset}});
+    }
+  }
+}
+
+size_t TermDictionary::get_size_bytes() const {
+  return std::span(fields_).size_bytes() + names_.size() + std::span(blocks_).size_bytes() + entries_.size();
+}
+
+uint64_t TermDictionary::compute_checksum(uint64_t seed) const {
+  return hash_elements(fields_, hash_bytes(names_, hash_elements(blocks_, hash_bytes(entries_, seed))));
+}
+
+}  // namespace driftless

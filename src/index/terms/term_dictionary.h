@@ -1,0 +1,99 @@
+// The sorted field names and terms of one term table.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "common/passages/term.h"
+
+namespace driftless {
+
+// Fields are numbered in the order of their names, and terms by their field and then by their bytes.
+struct OrdinalRange {
+  uint32_t get_size() const { return end - begin; }
+  bool contains(uint32_t ordinal) const { return ordinal - begin < get_size(); }
+
+  uint32_t begin = 0;
+  uint32_t end = 0;
+};
+
+// Consecutive terms, and the array elements of their posting lists.
+struct TermRange {
+  OrdinalRange ordinals;
+  OrdinalRange postings;
+};
+
+// Immutable. The terms are front-coded in blocks, without the prefix that all terms of their field share.
+class TermDictionary {
+ public:
+  struct FieldInput {
+    std::string_view name;
+    OrdinalRange terms;  // Not empty.
+  };
+
+  TermDictionary() = default;
+  // Term i owns the postings from posting_offsets[i] up to posting_offsets[i + 1].
+  TermDictionary(std::span<const FieldInput> fields, std::span<const std::string_view> terms,
+                 std::span<const uint32_t> posting_offsets);
+
+  uint32_t get_field_count() const { return fields_.size() - 1; }
+  std::string_view get_field_name(uint32_t field) const;
+  OrdinalRange find_fields(const TermInterval& names) const;
+  // Returns an empty range if there is no such field.
+  OrdinalRange find_field(std::string_view name) const;
+  uint32_t find_field_of_term(uint32_t ordinal) const;
+  OrdinalRange get_ordinals(OrdinalRange fields) const {
+    return {fields_[fields.begin].first_ordinal, fields_[fields.end].first_ordinal};
+  }
+
+  // Visits terms of one field in order. The string is valid only during the call.
+  void visit_terms(uint32_t field, OrdinalRange ordinals,
+                   absl::FunctionRef<void(std::string_view term, const TermRange& range)> visit) const;
+  // Appends the ranges of the field's terms that lie in the sorted intervals.
+  void find_terms(uint32_t field, std::span<const TermInterval> intervals,
+                  std::vector<TermRange>& ranges) const;
+
+  size_t get_size_bytes() const;
+  uint64_t compute_checksum(uint64_t seed) const;
+
+ private:
+  static constexpr uint32_t kBlockTermCount = 16;
+
+  struct Field {
+    uint32_t name_offset = 0;    // In names_.
+    uint32_t prefix_offset = 0;  // In names_: the end of the name, and the start of the terms' prefix.
+    uint32_t first_ordinal = 0;
+    uint32_t first_block = 0;
+  };
+  struct Block {
+    uint64_t sort_key = 0;  // Of the first term, after the prefix.
+    uint32_t entry_offset = 0;
+    uint32_t posting_offset = 0;
+  };
+  struct Position {
+    uint32_t block = 0;  // A search for a greater term may start here.
+    uint32_t ordinal = 0;
+    uint32_t posting_offset = 0;
+  };
+
+  std::string_view get_prefix(uint32_t field) const;
+  uint32_t find_first_field(std::string_view min_name) const;
+  Position get_block_start(uint32_t field, uint32_t block) const;
+  // Returns the position of the field's first term that is not less than term.
+  Position find_lower_bound(uint32_t field, std::string_view term, uint32_t first_block) const;
+
+  // Both vectors end with a sentinel.
+  std::vector<Field> fields_;
+  std::string names_;
+  std::vector<Block> blocks_;
+  std::string entries_;
+};
+
+// Returns the first eight bytes as a number, so that a smaller number implies a smaller string.
+uint64_t compute_sort_key(std::string_view bytes);
+size_t count_common_bytes(std::string_view left, std::string_view right);
+
+}  // namespace driftless
