@@ -2,14 +2,15 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "search/search_options.h"
 
 namespace driftless {
 
 // A queue is standing if most searches are slow while more arrive than end. The limit then falls to what the
-// measured throughput completes in time, by Little's law. A few expensive searches change nothing, and
-// neither does the backlog of a stall, which drains. Not thread-safe.
+// measured throughput completes in time, by Little's law, and follows the median from there. A few expensive
+// searches change nothing, and neither does the backlog of a stall, which drains. Not thread-safe.
 class AdmissionControl {
  public:
   static constexpr size_t kMaxLimit = 8192;
@@ -23,27 +24,28 @@ class AdmissionControl {
   double get_limit() const { return limit_; }
 
  private:
+  using Seconds = std::chrono::duration<double>;
+
   struct Interval {
     TimePoint start_time;
     size_t arrival_count = 0;
     size_t release_count = 0;
-    size_t sample_count = 0;
-    size_t slow_count = 0;  // Above the median's target.
-    size_t late_count = 0;  // Near or above the target latency.
     size_t refusal_count = 0;
+    std::vector<Duration> latencies;
   };
 
-  std::chrono::duration<double> get_median_target() const;
+  Seconds get_median_target() const;
   void finish_interval(TimePoint now);
 
   const Duration target_latency_;
-  double refusal_share_ = 0;  // Of the recent arrivals.
+  Seconds usual_median_{};  // A moving average over the times without refusals.
   size_t running_count_ = 0;
   size_t min_limit_ = 0;
   double limit_ = kMaxLimit;
   Interval interval_;
+  TimePoint overload_end_time_;          // Shortly after the last refusal.
   size_t congested_interval_count_ = 0;  // Consecutive ones.
-  double previous_sustainable_count_ = 0;
+  double previous_throughput_ = 0;       // Per second.
 };
 
 }  // namespace driftless

@@ -22,7 +22,9 @@ class AdmissionControlTest : public testing::Test {
     Totals totals;
     for (size_t step = 0; step < duration_ms; ++step) {
       now += milliseconds(1);
-      for (size_t count = 0; count < completions_per_ms && !queue.empty(); ++count, queue.pop_front()) {
+      for (size_t count = 0;
+           count < completions_per_ms && !queue.empty() && now - queue.front() >= min_latency;
+           ++count, queue.pop_front()) {
         control.release(now, now - queue.front());
         totals.max_latency = std::max(totals.max_latency, now - queue.front());
         ++totals.completed_count;
@@ -39,6 +41,7 @@ class AdmissionControlTest : public testing::Test {
   }
 
   AdmissionControl control{{}};
+  Duration min_latency{};
   TimePoint now = Clock::now();
   std::deque<TimePoint> queue;
 };
@@ -47,7 +50,7 @@ TEST_F(AdmissionControlTest, keeps_throughput_and_bounds_latency_at_twice_the_ca
   simulate(2000, 20, 10);
   const Totals overload = simulate(5000, 20, 10);
   EXPECT_EQ(overload.completed_count, 50000);
-  EXPECT_LE(overload.max_latency, milliseconds(100));
+  EXPECT_LE(overload.max_latency, milliseconds(60));
 
   simulate(500, 8, 10);
   const Totals recovery = simulate(5000, 8, 10);
@@ -57,8 +60,8 @@ TEST_F(AdmissionControlTest, keeps_throughput_and_bounds_latency_at_twice_the_ca
 
 TEST_F(AdmissionControlTest, cuts_the_queue_early_in_an_overload) {
   simulate(1000, 6, 10);
-  EXPECT_LE(simulate(1000, 20, 10).max_latency, milliseconds(230));
-  EXPECT_LE(simulate(400, 20, 10).max_latency, milliseconds(100));
+  EXPECT_LE(simulate(400, 20, 10).max_latency, milliseconds(170));
+  EXPECT_LE(simulate(400, 20, 10).max_latency, milliseconds(60));
 }
 
 TEST_F(AdmissionControlTest, refuses_nothing_after_a_short_stall) {
@@ -72,6 +75,14 @@ TEST_F(AdmissionControlTest, refuses_nothing_in_a_cluster_that_is_slow_without_a
   for (int round = 0; round < 20; ++round) {
     EXPECT_EQ(simulate(50, 7, 6).refused_count + simulate(50, 5, 6).refused_count, 0);
   }
+}
+
+TEST_F(AdmissionControlTest, stops_refusing_after_an_overload_behind_a_slow_network) {
+  min_latency = milliseconds(55);
+  simulate(3000, 8, 10);
+  EXPECT_GT(simulate(1000, 8, 4).refused_count, 0);
+  simulate(1500, 8, 10);
+  EXPECT_EQ(simulate(2000, 8, 10).refused_count, 0);
 }
 
 TEST_F(AdmissionControlTest, bounds_the_queue_of_a_stopped_server) {
