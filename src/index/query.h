@@ -43,6 +43,9 @@ struct IndexQuery {
   std::string group_field;
   // Optional. The search ends soon after it becomes true.
   std::shared_ptr<const std::atomic<bool>> is_cancelled;
+  // An expensive search fails with kOverloaded at this time, or halfway there if it is still waiting for its
+  // turn.
+  TimePoint refusal_time = TimePoint::max();
 };
 
 struct IndexHit {

@@ -32,9 +32,17 @@ void RouteTable::update_max_node_share() {
 }
 
 proto::ExclusionReason select_exclusion_reason(proto::ExclusionReason left, proto::ExclusionReason right) {
-  constexpr std::array kByPrecedence{proto::EXCLUSION_REPAIRING, proto::EXCLUSION_DRIFTED,
-                                     proto::EXCLUSION_OVERLOADED, proto::EXCLUSION_UNVERIFIED};
+  // An overloaded replica is healthy, and so is its shard.
+  constexpr std::array kByPrecedence{proto::EXCLUSION_OVERLOADED, proto::EXCLUSION_REPAIRING,
+                                     proto::EXCLUSION_DRIFTED, proto::EXCLUSION_UNVERIFIED};
   return std::ranges::find(kByPrecedence, left) <= std::ranges::find(kByPrecedence, right) ? left : right;
+}
+
+Error make_overload_error(ShardId shard) {
+  return {
+      ErrorCode::kOverloaded,
+      fmt::format("the replicas of shard {} are overloaded, or cannot finish this search within timeout_ms",
+                  to_underlying(shard))};
 }
 
 proto::ExclusionReason get_exclusion_reason(ErrorCode code) {

@@ -52,6 +52,8 @@ using RouteTablePointer = std::shared_ptr<const RouteTable>;
 // Returns the reason that tells more about a shard whose replicas gave both.
 proto::ExclusionReason select_exclusion_reason(proto::ExclusionReason left, proto::ExclusionReason right);
 
+Error make_overload_error(ShardId shard);
+
 // Returns the reason that stands for a failed request.
 proto::ExclusionReason get_exclusion_reason(ErrorCode code);
 

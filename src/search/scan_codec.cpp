@@ -42,7 +42,7 @@ proto::ScanRequest encode_scan_plans(TimePoint now, std::span<const ScanPlan> pl
     query.set_k(plan.k);
     query.set_text_count(plan.text_count);
     query.set_collapse(request.collapse);
-    // An aggregator has to name the shards that it could not serve before the plan's deadline.
+    // The peer has to name the shards that it cannot serve before the plan's deadline.
     query.set_timeout_ms(convert_to_milliseconds((plan.deadline - now) * 7 / 8));
     if (plan.max_distance) {
       query.set_max_distance(*plan.max_distance);

@@ -108,8 +108,7 @@ Result<std::vector<ShardCandidates>> ScanScheduler::select_retried_shards(TimePo
                            options_.objective.get_failure_timeout());
     } else if (scan.round.is_unrequested(shard)) {
       if (is_overloaded) {
-        return make_error(ErrorCode::kOverloaded, "the replicas of shard {} are overloaded",
-                          to_underlying(shard));
+        return tl::unexpected(make_overload_error(shard));
       }
       scan.round.close_shard(shard);
     }

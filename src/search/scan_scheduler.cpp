@@ -145,6 +145,13 @@ void ScanScheduler::finish_scan(TimePoint now, SearchId id) {
       }
     }
   }
+  std::vector<ShardExclusion> exclusions = scan.round.list_exclusions();
+  if (const auto overloaded =
+          std::ranges::find(exclusions, proto::EXCLUSION_OVERLOADED, &ShardExclusion::reason);
+      overloaded != exclusions.end()) {
+    fail_scan(id, make_overload_error(overloaded->shard));
+    return;
+  }
   std::optional<std::vector<SearchHit>> hits = merge_hits(scan.plan, scan.round.get_hit_lists());
   if (!hits) {
     Result<ScanPlan> plan = plan_repeated_scan(now, scan.plan);
@@ -160,7 +167,7 @@ void ScanScheduler::finish_scan(TimePoint now, SearchId id) {
   events_.outcomes.push_back(
       {id,
        SearchAnswer{std::move(*hits), job.space, static_cast<uint32_t>(job.routes->shards.size()),
-                    scan.round.list_exclusions()},
+                    std::move(exclusions)},
        *scan.batch_time});
   cancel_search(id);
 }

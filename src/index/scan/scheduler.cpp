@@ -12,7 +12,6 @@ using std::chrono::milliseconds;
 // More ordinary searches at once would share the sectors hardly any better.
 constexpr size_t kMaxOrdinaryCount = 384;
 constexpr size_t kMaxWaitingCount = 16384;
-constexpr size_t kMaxExpensiveCount = 256;
 
 constexpr WorkCost kMaxStepCost = microseconds(300);
 constexpr WorkCost kMaxSectorCostPerSearch = microseconds(100);
@@ -26,18 +25,15 @@ constexpr WorkCost kShardAllowance = microseconds(200);
 constexpr WorkCost kHitCost = microseconds(8);
 constexpr WorkCost kFilterByteCost{50};
 
-// Beside ordinary searches, the expensive ones get one part in this many of the threads' time.
-constexpr int kExpensiveShareDivisor = 32;
-constexpr WorkCost kMaxExpensiveBudget = milliseconds(4);
-// The expensive searches that run at once, beside ordinary ones and without them. Several would end
-// together, and their texts would occupy all threads that read texts.
-constexpr size_t kContendedRunnableCount = 1;
-constexpr size_t kUncontendedRunnableCount = 48;
-constexpr Duration kContentionDuration = milliseconds(200);  // After the last ordinary search.
-
 constexpr Duration kAbandonmentCheckInterval = milliseconds(1);
 
 std::optional<Error> check_abandonment(const ScheduledSearch& search, TimePoint now) {
+  // Half of the time is left for the search's own work, or for another replica.
+  if (const TimePoint arrival_time = search.submission->arrival_time;
+      search.is_expensive() && now - arrival_time > (search.search.query.refusal_time - arrival_time) /
+                                                        (search.account.has_had_turn ? 1 : 2)) {
+    return Error{ErrorCode::kOverloaded, "an expensive search cannot end before its deadline"};
+  }
   if (now > search.submission->deadline) {
     return Error{ErrorCode::kTimeout, "the deadline passed before the scan ended"};
   }
@@ -70,8 +66,8 @@ ScheduledSearch::ScheduledSearch(std::shared_ptr<Submission> owner, size_t index
     : submission(std::move(owner)),
       query_index(index),
       search(std::move(query), submission->snapshots),
-      allowance(kBaseAllowance + kShardAllowance * std::ssize(submission->snapshots) +
-                WorkCost(search.row_count / kRowsPerAllowanceNanosecond)) {}
+      account{kBaseAllowance + kShardAllowance * std::ssize(submission->snapshots) +
+              WorkCost(search.row_count / kRowsPerAllowanceNanosecond)} {}
 
 void ScheduledSearch::deliver_result() {
   error = error ? error : search.filter_error;
@@ -121,13 +117,11 @@ void Scheduler::add_search(std::unique_ptr<ScheduledSearch> search) {
 
 bool Scheduler::take_task(TimePoint now, ScanTask& task) {
   fail_abandoned_searches(now);
-  while (!waiting_.empty() && active_.size() - expensive_.size() < kMaxOrdinaryCount) {
+  while (!waiting_.empty() && count_active_ordinary_searches() < kMaxOrdinaryCount) {
     admit_search(now);
   }
-  const WorkCost min_allowance = compute_min_runnable_allowance(now);
-  const auto is_runnable = [&](const ScheduledSearch* search) {
-    return expensive_.empty() || search->allowance >= min_allowance;
-  };
+  expensive_.select_runnable_accounts(now, count_active_ordinary_searches());
+  const auto is_runnable = [](const ScheduledSearch* search) { return search->account.is_runnable; };
   const auto take_step = [&] {
     const auto step = std::ranges::find_if(steps_, [&](const ScheduledSearch* search) {
       return search->last_step_round != round_ && is_runnable(search);
@@ -157,26 +151,6 @@ void Scheduler::admit_search(TimePoint now) {
   advance_search(search);
 }
 
-// The expensive searches that have cost the least run first, so none of them can block the others.
-WorkCost Scheduler::compute_min_runnable_allowance(TimePoint now) {
-  const Duration elapsed =
-      std::min<Duration>(now - std::exchange(last_refill_time_, now), std::chrono::seconds(1));
-  expensive_budget_ = std::min(
-      kMaxExpensiveBudget,
-      expensive_budget_ + elapsed * static_cast<int64_t>(options_.thread_count) / kExpensiveShareDivisor);
-  if (has_ordinary_searches()) {
-    contention_end_time_ = now + kContentionDuration;
-  }
-  if (expensive_.empty() || (has_ordinary_searches() && expensive_budget_ <= WorkCost::zero())) {
-    return WorkCost::zero();
-  }
-  const size_t count = std::min(
-      expensive_.size(), now < contention_end_time_ ? kContendedRunnableCount : kUncontendedRunnableCount);
-  const auto last = expensive_.begin() + static_cast<ptrdiff_t>(count - 1);
-  std::ranges::nth_element(expensive_, last, std::greater(), &ScheduledSearch::allowance);
-  return (*last)->allowance;
-}
-
 void Scheduler::finish_task(const ScanTask& task) {
   for (size_t index = 0; index < task.participants.size(); ++index) {
     ScheduledSearch& search = *task.sector.members[index].search;
@@ -196,30 +170,26 @@ void Scheduler::finish_task(const ScanTask& task) {
 }
 
 void Scheduler::spend_expensive_budget(WorkCost cost) {
-  if (has_ordinary_searches()) {
-    expensive_budget_ -= cost;
+  if (count_active_ordinary_searches() > 0) {
+    expensive_.spend_budget(cost);
   }
 }
 
 void Scheduler::charge_search(ScheduledSearch& search, WorkCost cost) {
   const bool was_expensive = search.is_expensive();
-  search.allowance -= cost;
+  search.account.cost += cost;
   if (was_expensive || !search.is_expensive()) {
     return;
   }
-  // Distinct allowances keep searches of equal cost from all being runnable at once.
-  search.allowance -= WorkCost(expensive_.size());
-  expensive_.push_back(&search);
-  if (expensive_.size() > kMaxExpensiveCount) {
-    set_error(search, {ErrorCode::kOverloaded,
-                       fmt::format("{} expensive searches are already active", kMaxExpensiveCount)});
+  if (const Status status = expensive_.add_account(search.account); !status) {
+    set_error(search, status.error());
   }
 }
 
 void Scheduler::join_ring(ScheduledSearch& search) {
   if (options_.falls_back_to_exhaustive_scan && search.search.pruned_cost) {
     if (!search.is_expensive()) {
-      method_.record_search(*search.search.pruned_cost, active_.size() - expensive_.size());
+      method_.record_search(*search.search.pruned_cost, count_active_ordinary_searches());
     }
     if (method_.is_exhaustive()) {
       search.search.ignore_layouts();
@@ -247,7 +217,8 @@ void Scheduler::advance_search(ScheduledSearch& search) {
   const auto position = std::ranges::find(active_, &search, &std::unique_ptr<ScheduledSearch>::get);
   finished_.push_back(std::move(*position));
   active_.erase(position);
-  if (std::erase(expensive_, &search) > 0 && !search.error) {
+  expensive_.remove_account(search.account);
+  if (search.is_expensive() && !search.error) {
     spend_expensive_budget(estimate_fixed_cost(search.search));
   }
 }

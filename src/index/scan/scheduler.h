@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "index/scan/expensive_lane.h"
 #include "index/scan/method_choice.h"
 #include "index/scan/scan_ring.h"
 #include "index/scan/shared_scans.h"
@@ -25,14 +26,14 @@ struct ScheduledSearch {
 
   // Runs the submission's callback.
   void deliver_result();
-  bool is_expensive() const { return allowance < WorkCost::zero(); }
+  bool is_expensive() const { return account.is_expensive(); }
 
   const std::shared_ptr<Submission> submission;
   const size_t query_index;
   Search search;
 
   // These belong to the Scheduler.
-  WorkCost allowance;  // What the search may still cost.
+  SearchAccount account;
   size_t unfinished_sector_count = 0;
   uint64_t last_step_round = 0;
   bool has_step = false;  // Queued or running.
@@ -51,11 +52,11 @@ struct ScanTask {
   std::vector<ScanParticipant> participants;  // One per member.
 };
 
-// A round starts one step of each search that needs one, and then one sector. While any ordinary search is
-// active, all expensive ones together get a fixed small share of the threads.
+// A round starts one step of each search that needs one, and then one sector.
 class Scheduler {
  public:
-  explicit Scheduler(const ScanEngineOptions& options) : options_(options) {}
+  explicit Scheduler(const ScanEngineOptions& options)
+      : options_(options), expensive_(options.thread_count) {}
 
   // Fails with kOverloaded if no more searches should be added.
   Status check_capacity(TimePoint now) const;
@@ -77,28 +78,23 @@ class Scheduler {
   void fail_searches(absl::FunctionRef<std::optional<Error>(const ScheduledSearch&)> get_error);
   // Withdraws the search's work that has not started.
   void set_error(ScheduledSearch& search, Error error);
-  // Returns the least allowance with which a search may run now.
-  WorkCost compute_min_runnable_allowance(TimePoint now);
   void admit_search(TimePoint now);
   void spend_expensive_budget(WorkCost cost);
   void charge_search(ScheduledSearch& search, WorkCost cost);
   void join_ring(ScheduledSearch& search);
   // Queues whatever the search needs next, or finishes it.
   void advance_search(ScheduledSearch& search);
-  bool has_ordinary_searches() const { return active_.size() > expensive_.size() || !waiting_.empty(); }
+  size_t count_active_ordinary_searches() const { return active_.size() - expensive_.get_account_count(); }
 
   const ScanEngineOptions options_;
   std::deque<std::unique_ptr<ScheduledSearch>> waiting_;
   ScheduledSearches active_;
-  std::vector<ScheduledSearch*> expensive_;  // A subset of active_.
+  ExpensiveLane expensive_;  // Holds a subset of active_.
   std::deque<ScheduledSearch*> steps_;
   ScanRing ring_;
   MethodChoice method_;
   ScheduledSearches finished_;
   uint64_t round_ = 1;
-  WorkCost expensive_budget_{};  // A token bucket.
-  TimePoint last_refill_time_;
-  TimePoint contention_end_time_;
   TimePoint next_abandonment_check_time_;
 };
 

@@ -7,6 +7,7 @@ Result<std::vector<IndexQuery>> decode_scan_queries(const proto::ScanRequest& re
   for (const std::string& text : request.filters()) {
     filters.push_back(std::make_shared<const std::string>(text));
   }
+  const TimePoint now = Clock::now();
   std::vector<IndexQuery> queries;
   queries.reserve(request.queries_size());
   for (const proto::ScanQuery& message : request.queries()) {
@@ -23,6 +24,9 @@ Result<std::vector<IndexQuery>> decode_scan_queries(const proto::ScanRequest& re
     }
     if (message.has_after_distance()) {
       query.after = ResultPosition{message.after_distance(), message.after_id()};
+    }
+    if (message.timeout_ms() != 0) {
+      query.refusal_time = now + std::chrono::milliseconds(message.timeout_ms());
     }
     query.collapse = message.collapse();
     query.group_field = message.collapse_field();

@@ -81,9 +81,9 @@ class SchedulerTest : public testing::Test {
   static inline IndexQuery ordinary_query;
   std::vector<IndexSnapshotPointer> snapshots_ = {snapshot};
   Scheduler scheduler_{{.max_queueing_delay = Duration::max()}};
+  TimePoint now_ = TimePoint() + std::chrono::hours(1);
 
  private:
-  TimePoint now_ = TimePoint() + std::chrono::hours(1);
   std::deque<Outcome> outcomes_;
   std::unique_ptr<ScanWorkspace> workspace_ =
       std::make_unique<ScanWorkspace>(get_kernels(get_supported_instruction_sets().back()));
@@ -114,6 +114,29 @@ TEST_F(SchedulerTest, many_expensive_searches_share_one_budget) {
     total += run_until_finished(submit_query(ordinary_query)).latency;
   }
   EXPECT_LT(total / 500, baseline * 12 / 10);
+}
+
+TEST_F(SchedulerTest, too_many_expensive_searches_are_refused_before_their_deadline_or_answered) {
+  constexpr Duration kRefusalDelay = std::chrono::seconds(1);
+  std::vector<const Outcome*> outcomes;
+  while (outcomes.size() < 100 || !outcomes.back()->hits) {
+    if (outcomes.size() < 100) {
+      outcomes.push_back(
+          &submit_query({.code = ordinary_query.code, .k = 1000, .refusal_time = now_ + kRefusalDelay},
+                        kRefusalDelay + milliseconds(10)));
+    }
+    for (const TimePoint end_time = now_ + milliseconds(25); now_ < end_time;) {
+      run_until_finished(submit_query(ordinary_query));
+    }
+  }
+  size_t answered_count = 0;
+  for (const Outcome* outcome : outcomes) {
+    const Result<IndexHits> hits = run_until_finished(*outcome).hits.value();
+    EXPECT_TRUE(hits || hits.error().code == ErrorCode::kOverloaded);
+    answered_count += hits ? 1 : 0;
+  }
+  EXPECT_GT(answered_count, 20);
+  EXPECT_LT(answered_count, 60);
 }
 
 TEST_F(SchedulerTest, a_simple_filter_over_many_small_shards_is_ordinary) {

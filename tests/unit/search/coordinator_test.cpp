@@ -254,6 +254,14 @@ TEST_F(CoordinatorTest, overload_is_refused_with_few_retries_and_excludes_no_sha
   EXPECT_LT(retried_query_count, 2000 * 8 / 5);
 }
 
+TEST_F(CoordinatorTest, a_late_refusal_for_overload_excludes_no_shard) {
+  get_behavior = [](const SendScan& scan, const ScanPlan&) {
+    return QueryBehavior{700ms, {{scan.shards.front(), proto::EXCLUSION_OVERLOADED}}};
+  };
+  run_searches(1);
+  EXPECT_EQ(outcomes.begin()->second.answer.error().code, ErrorCode::kOverloaded);
+}
+
 TEST_F(CoordinatorTest, short_timeouts_do_not_make_nodes_look_dead) {
   for (ShardRoute& route : routes->shards) {
     route.expected_exclusion = proto::EXCLUSION_UNREACHABLE;
