@@ -13,7 +13,7 @@ struct ShardIndexOptions {
   size_t min_pruned_row_count = 400'000;
   // Rows without a layout are scanned exhaustively, until there are this many.
   size_t min_layout_row_count = 2048;
-  // A rebuild holds the old and the new layout in memory, at 86 bytes a row.
+  // A rebuild holds the old and the new layout in memory, at 90 bytes a row.
   size_t max_layout_row_count = 7'000'000;
   // A restore builds a layout whenever this many rows have arrived.
   size_t restored_layout_row_count = 1'700'000;

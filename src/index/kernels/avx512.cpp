@@ -75,9 +75,10 @@ constexpr bool kAreBroadcastProductsBiased = true;
 }
 
 [[DRIFTLESS_KERNEL]] uint32_t compare_at_most(Ints left, Ints right) {
-  __mmask16 mask = _mm512_cmple_epi32_mask(__m512i(left), __m512i(right));
-  // Otherwise GCC 12 merges the comparison with the zero extension, and may spill 16 bits but reload 32.
-  asm("" : "+k"(mask));
+  // With the intrinsic, GCC 12 merges the zero extension into the comparison, and may spill 16 bits but
+  // reload 32.
+  __mmask16 mask = 0;
+  asm("vpcmpled %2, %1, %0" : "=k"(mask) : "v"(left), "vm"(right));
   return mask;
 }
 

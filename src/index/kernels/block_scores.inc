@@ -33,12 +33,59 @@ template <size_t kBlockCount>
   return mask;
 }
 
-// What kStage adds to the sketches of consecutive blocks, unpacked. Stage 1 repeats the fine groups, because
-// stage 0 has too many pairs to keep their sums.
-template <size_t kStage, size_t kBlockCount>
-class BlockRegisters {
+// The sketches of consecutive blocks up to stage 1. It repeats the groups of stage 0, which has too many pairs to
+// keep their sums.
+template <size_t kBlockCount>
+class FineRegisters {
  public:
-  [[DRIFTLESS_KERNEL, gnu::always_inline]] BlockRegisters(const SketchChunk& chunk, size_t first_block) {
+  [[DRIFTLESS_KERNEL, gnu::always_inline]] FineRegisters(const SketchChunk& chunk, size_t first_block) {
+    const Lanes<int32_t>* head = &chunk.get_groups(0)[first_block * kHeadGroupCount];
+    const Lanes<int32_t>* added = &chunk.get_groups(1)[first_block * kAddedGroupCount];
+#pragma GCC unroll 8
+    for (size_t vector = 0; vector < kVectorCount; ++vector) {
+      const size_t block = vector / kPartCount;
+#pragma GCC unroll 16
+      for (size_t group = 0; group <= kTrailerGroup; ++group) {
+        groups_[group][vector] =
+            load(group < kHeadGroupCount ? head[block * kHeadGroupCount + group] : added[block * kAddedGroupCount + group - kHeadGroupCount], vector % kPartCount);
+      }
+    }
+  }
+
+  // Also sets the blocks' sums.
+  [[DRIFTLESS_KERNEL, gnu::always_inline]] void compute_scores(const SketchBatch& batch, size_t query, Lanes<int32_t>* sums, Ints* scores) const {
+    Ints new_sums[kVectorCount] = {};
+#pragma GCC unroll 16
+    for (size_t group = 0; group < kTrailerGroup; ++group) {
+      const Ints bytes = broadcast(&(group + 1 < kHeadGroupCount ? batch.divided_groups[group]
+                                     : group < kHeadGroupCount   ? batch.masked_group
+                                                                 : batch.stages[1].groups[group - kHeadGroupCount])[query]);
+#pragma GCC unroll 8
+      for (size_t vector = 0; vector < kVectorCount; ++vector) {
+        new_sums[vector] = add_fine_products(new_sums[vector], groups_[group][vector], bytes);
+      }
+    }
+    const Ints trailer = broadcast(&batch.stages[1].trailers[query]);
+#pragma GCC unroll 8
+    for (size_t vector = 0; vector < kVectorCount; ++vector) {
+      store(new_sums[vector], sums[vector / kPartCount], vector % kPartCount);
+      scores[vector] = add_products(new_sums[vector], groups_[kTrailerGroup][vector], trailer);
+    }
+  }
+
+ private:
+  static constexpr size_t kVectorCount = kBlockCount * kPartCount;
+  static constexpr size_t kAddedGroupCount = get_stored_group_count(1);
+  static constexpr size_t kTrailerGroup = get_first_stored_group(kFirstPackedStage) - 1;
+
+  Ints groups_[kTrailerGroup + 1][kVectorCount];
+};
+
+// What a packed stage adds to the sketches of consecutive blocks, unpacked.
+template <size_t kStage, size_t kBlockCount>
+class PackedRegisters {
+ public:
+  [[DRIFTLESS_KERNEL, gnu::always_inline]] PackedRegisters(const SketchChunk& chunk, size_t first_block) {
     constexpr int32_t kLowNibbles = 0x0F0F0F0F;
 #pragma GCC unroll 8
     for (size_t vector = 0; vector < kVectorCount; ++vector) {
@@ -51,21 +98,17 @@ class BlockRegisters {
         groups_[group][vector] = bits & kLowNibbles;
         groups_[group + 1][vector] = bits >> 4 & kLowNibbles;
       }
-#pragma GCC unroll 8
-      for (size_t group = 0; group < kRepeatedGroupCount; ++group) {
-        groups_[kPackedGroupCount + group][vector] = load(chunk.get_groups(0)[block * kFineGroupCount + group], part);
-      }
       trailers_[vector] = load(stored[kStoredGroupCount - 1], part);
       steps_[vector] = trailers_[vector] >> (kLowNormByte * 8) & kMaxPackedValue;
     }
   }
 
-  // Stage 1 sets the blocks' sums, and later stages add to them.
+  // Also adds to the blocks' sums.
   [[DRIFTLESS_KERNEL, gnu::always_inline]] void compute_scores(const SketchBatch& batch, size_t slot, Lanes<int32_t>* sums, Ints* scores) const {
     // Several sums per vector shorten the chain of dependent instructions.
-    constexpr size_t kChainCount = kStage == 1 || (kStage == 2 && !kAreNibbleSumsFinal) ? 1 : 2;
+    constexpr size_t kChainCount = kAreNibbleSumsFinal || kPackedGroupCount > kMaxNibbleGroupCount ? 2 : 1;
     static_assert(kPackedGroupCount <= kChainCount * kMaxNibbleGroupCount);
-    const PackedQueries& queries = batch.stages[kStage];
+    const StageQueries& queries = batch.stages[kStage];
     const Ints level_biases = broadcast(&queries.level_biases[slot]);
     Ints chains[kChainCount][kVectorCount] = {};
 #pragma GCC unroll 16
@@ -77,15 +120,6 @@ class BlockRegisters {
         chain = add_nibble_products(group == 0 && kAreNibbleSumsFinal ? level_biases : chain, groups_[group][vector], bytes);
       }
     }
-    Ints earlier_sums[kVectorCount] = {};
-#pragma GCC unroll 4
-    for (size_t group = 0; group < kRepeatedGroupCount; ++group) {
-      const Ints bytes = broadcast(&(group + 1 == kFineGroupCount ? batch.masked_group : batch.divided_groups[group])[slot]);
-#pragma GCC unroll 8
-      for (size_t vector = 0; vector < kVectorCount; ++vector) {
-        earlier_sums[vector] = add_fine_products(earlier_sums[vector], groups_[kPackedGroupCount + group][vector], bytes);
-      }
-    }
     const Ints trailer = broadcast(&queries.trailers[slot]);
     Ints new_sums[kVectorCount];
 #pragma GCC unroll 8
@@ -95,8 +129,7 @@ class BlockRegisters {
       for (size_t chain = 0; chain < kChainCount; ++chain) {
         products += finish_nibble_products(chains[chain][vector]);
       }
-      new_sums[vector] = shift_right(products, &queries.shifts[slot]) * steps_[vector] +
-                         (kStage == 1 ? earlier_sums[vector] : load(sums[vector / kPartCount], vector % kPartCount));
+      new_sums[vector] = shift_right(products, &queries.shifts[slot]) * steps_[vector] + load(sums[vector / kPartCount], vector % kPartCount);
     }
 #pragma GCC unroll 8
     for (size_t vector = 0; vector < kVectorCount; ++vector) {
@@ -110,10 +143,9 @@ class BlockRegisters {
  private:
   static constexpr size_t kVectorCount = kBlockCount * kPartCount;
   static constexpr size_t kStoredGroupCount = get_stored_group_count(kStage);
-  static constexpr size_t kRepeatedGroupCount = kStage == 1 ? kFineGroupCount : 0;
   static constexpr size_t kPackedGroupCount = kStageAxisCounts[kStage] / kGroupSize;
 
-  Ints groups_[kPackedGroupCount + kRepeatedGroupCount][kVectorCount];
+  Ints groups_[kPackedGroupCount][kVectorCount];
   Ints trailers_[kVectorCount];
   Ints steps_[kVectorCount];
 };
@@ -130,7 +162,7 @@ class BlockRegisters {
     prefetch_sketches<0, 1>(chunk, upcoming_block);
     prefetch_sketches<1, 1>(chunk, upcoming_block);
     Ints scores[kPartCount];
-    BlockRegisters<1, 1>(chunk, block).compute_scores(batch, 0, &row_scores[block], scores);
+    FineRegisters<1>(chunk, block).compute_scores(batch, 0, &row_scores[block], scores);
     std::memcpy(&row_scores[block], scores, sizeof(scores));
   }
   store(original_trailers, batch.stages[1].trailers, 0);

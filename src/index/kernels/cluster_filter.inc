@@ -15,21 +15,18 @@ constexpr size_t kMaxPairCount = FilterWorkspace::kMaxPairCount;
   const size_t part_count = (queries.size + kWidth - 1) / kWidth;
   size_t count = 0;
   for (size_t tile = 0; tile < chunk.get_tile_count(); ++tile) {
-    const TileBox box = chunk.get_boxes()[tile];
+    const auto minimums = Bytes(broadcast(&chunk.get_boxes()[tile].minimums));
+    const auto maximums = Bytes(broadcast(&chunk.get_boxes()[tile].maximums));
     Ints tile_pairs = get_lane_numbers() + static_cast<int32_t>(tile * kTileBlockCount << kBlockShift);
     for (size_t part = 0; part < part_count; ++part) {
-      Ints distances = {};
-#pragma GCC unroll 8
-      for (size_t group = 0; group < kFineGroupCount; ++group) {
-        const auto bytes = Bytes(load(queries.fine_groups[group], part));
-        const UnsignedBytes gaps = UnsignedBytes(select_maximum(bytes, Bytes(broadcast(&box.minimums[group])))) -
-                                   UnsignedBytes(select_minimum(bytes, Bytes(broadcast(&box.maximums[group]))));
-        distances = add_saturated_products(distances, Ints(gaps), Ints(select_minimum(gaps, UnsignedBytes{} + 127)));
-      }
-      count += store_selected(tile_pairs, compare_at_most(distances, load(queries.max_box_distances, part)), pairs + count);
+      const auto bytes = Bytes(load(queries.box_group, part));
+      const auto gaps = Ints(UnsignedBytes(select_maximum(bytes, minimums)) - UnsignedBytes(select_minimum(bytes, maximums)));
+      // One factor is halved to fit a signed byte.
+      const Ints half_distances = add_saturated_products(Ints{}, gaps, gaps >> 1 & ~kBiasBits);
+      count += store_selected(tile_pairs, compare_at_most(2 * half_distances, load(queries.max_box_distances, part)), pairs + count);
       tile_pairs += static_cast<int32_t>(kWidth);
-      stream.advance();
     }
+    stream.advance();
     stream.advance();
   }
   queries.stream = stream;
@@ -71,7 +68,8 @@ constexpr size_t get_mask_block_count(size_t stage) {
 }
 
 template <size_t kStage>
-using StageRegisters = std::conditional_t<kStage == 0, TileRegisters, BlockRegisters<kStage, kPairBlockCounts[kStage]>>;
+using StageRegisters = std::conditional_t<kStage == 0, TileRegisters,
+                                          std::conditional_t<kStage == 1, FineRegisters<kPairBlockCounts[1]>, PackedRegisters<kStage, kPairBlockCounts[kStage]>>>;
 
 // A stage prefetches the sketches of this many runs ahead.
 template <size_t kStage>
@@ -206,17 +204,17 @@ template <size_t kStage>
   }
 }
 
-// Streams those stages of next_chunk of which most blocks will probably be needed.
-inline void start_stream(const SketchChunk& next_chunk, FilterWorkspace& workspace) {
+// Streams up to those stages of the next chunk of which most blocks will probably be needed.
+inline void start_stream(const NextChunk& next, FilterWorkspace& workspace) {
   constexpr float kMinStreamedShare = 0.4F;
   size_t stage = 0;
   while (stage < kStageCount && workspace.needed_shares[stage] > kMinStreamedShare) {
     ++stage;
   }
-  workspace.queries.stream = {next_chunk.get_boxes(), next_chunk.get_groups(stage)};
+  workspace.queries.stream = {next.begin, next.chunk->get_groups(stage)};
 }
 
-[[DRIFTLESS_KERNEL]] void filter_chunk(const ClusterAxes& axes, const SketchChunk& chunk, const SketchChunk& next_chunk,
+[[DRIFTLESS_KERNEL]] void filter_chunk(const ClusterAxes& axes, const SketchChunk& chunk, const NextChunk& next,
                                        FilterWorkspace& workspace) {
   if (workspace.row_masks.empty()) {
     workspace.pairs.fill(std::vector<uint32_t>(kMaxPairCount));
@@ -225,6 +223,6 @@ inline void start_stream(const SketchChunk& next_chunk, FilterWorkspace& workspa
     workspace.row_masks.resize(kTileBlockCount * kMaxPairCount);
   }
   workspace.candidate_count = 0;
-  start_stream(next_chunk, workspace);
+  start_stream(next, workspace);
   run_stages<0>(axes, chunk, filter_boxes(chunk, workspace.queries, workspace.pairs[0].data()), workspace);
 }

@@ -33,13 +33,13 @@ struct SketchInputs {
 };
 
 // The queries that have been sketched for a stage after the first. See sketch.h.
-struct PackedQueries {
+struct StageQueries {
   // Stage 1 has all queries, each in the slot of its index, and does not use these three.
   QuerySet members;
   size_t slot_count;
   BatchArray<uint16_t> slots;  // By query.
 
-  // By slot.
+  // By slot. Stage 1 has divided groups like stage 0, and neither biases nor shifts.
   std::array<BatchArray<int32_t>, kStageAxisCounts.back() / kGroupSize> groups;
   BatchArray<int32_t> level_biases;  // They turn a . b into a . (b - 7.5), and make the shift round up.
   BatchArray<int32_t> shifts;
@@ -71,14 +71,14 @@ struct SketchBatch {
   BatchArray<int32_t> max_distances{};
 
   // Stage 0. Groups are signed bytes.
-  std::array<BatchArray<int32_t>, kFineGroupCount> fine_groups{};
+  BatchArray<int32_t> box_group{};
   // Without a byte dot product instruction, the fine bytes of queries are even, and these are their halves.
-  std::array<BatchArray<int32_t>, kFineGroupCount> divided_groups{};
+  std::array<BatchArray<int32_t>, kHeadGroupCount> divided_groups{};
   BatchArray<int32_t> masked_group{};  // The last of those without the residual norm, for stage 1.
   BatchArray<int32_t> min_scores{};
   BatchArray<int32_t> max_box_distances{};
 
-  std::array<PackedQueries, kStageCount> stages{};  // Element 0 is unused.
+  std::array<StageQueries, kStageCount> stages{};  // Element 0 is unused.
 };
 
 // The blocks that each stage compares with a query at once. More share its loads, but are ruled out less.

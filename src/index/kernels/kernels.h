@@ -24,6 +24,12 @@ struct RowMatch {
   auto operator<=>(const RowMatch&) const = default;
 };
 
+// The chunk that will be filtered after the current one.
+struct NextChunk {
+  const void* begin = nullptr;  // Of the chunk, or of the axes that precede it.
+  const SketchChunk* chunk = nullptr;
+};
+
 // multiply_rows takes a multiple of this many rows.
 inline constexpr size_t kProductRowCount = 8;
 
@@ -50,8 +56,8 @@ struct Kernels {
   void (*sketch_first_stages)(const ClusterAxes& axes, SketchBatch& batch);
 
   // Sets the workspace's candidates to a superset of the pairs within the query's maximum distance.
-  // Prefetches next_chunk meanwhile.
-  void (*filter_chunk)(const ClusterAxes& axes, const SketchChunk& chunk, const SketchChunk& next_chunk,
+  // Prefetches `next` meanwhile.
+  void (*filter_chunk)(const ClusterAxes& axes, const SketchChunk& chunk, const NextChunk& next,
                        FilterWorkspace& workspace);
 
   // Sets one element of row_scores per block. The higher a row's score, the nearer it probably is to the

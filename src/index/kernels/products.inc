@@ -1,6 +1,6 @@
 // The kernels that multiply whole codes. See vectors.inc.
 
-constexpr size_t kPrefetchCodeCount = 48;
+constexpr size_t kPrefetchCodeCount = 64;
 
 // Returns the sums of adjacent lanes of left, and then those of right.
 template <size_t... kLanes>

@@ -1,6 +1,6 @@
 // The kernel that makes the stored form of rows' sketches. See sketching.inc.
 
-// Covers the float32 error of a norm of up to kPackedAxisCount differences.
+// Covers the float32 error of a norm of up to kAxisCount differences.
 [[DRIFTLESS_KERNEL]] inline Floats compute_upper_norms(Floats squared_norms) {
   return compute_square_roots(squared_norms) * (1 + 1e-4F) + 1e-2F;
 }
@@ -11,6 +11,25 @@
   }
 }
 
+[[DRIFTLESS_KERNEL]] inline Ints compute_half_norms(const SketchSummary& sketches) {
+  return select_minimum(sketches.squared_norms / 2, Ints{} + UINT8_MAX * kNormBase);
+}
+
+// Sets the stored groups of stage 1.
+[[DRIFTLESS_KERNEL]] inline void store_fine_stage(ClusterAxes& axes, SketchBatch& batch, size_t part, size_t lane_count, Ints* groups) {
+  Floats coordinates[kStageAxisCounts[1]];
+  add_coordinates<1>(axes, batch.inputs, part, coordinates, batch.stream);
+  round_fine_coordinates<1, 1>(coordinates, batch.inputs, part, groups);
+  constexpr size_t kTrailerGroup = get_stored_group_count(1) - 1;
+  for (size_t group = 0; group < kTrailerGroup; ++group) {
+    groups[group] ^= kBiasBits;
+  }
+  const SketchSummary sketches = summarize_sketches(batch.inputs, part);
+  const Ints norms = compute_half_norms(sketches);
+  groups[kTrailerGroup] = make_trailers(sketches.residual_bytes + kCodeBias, Ints{}, norms / kNormBase, norms % kNormBase);
+  raise_maximum(axes.max_errors[1], sketches.errors, lane_count);
+}
+
 // Sets the stored groups of kStage and the later stages. squared_errors is |e|^2 over the earlier ones.
 template <size_t kStage>
 [[DRIFTLESS_KERNEL]] void pack_stages(ClusterAxes& axes, SketchInputs& inputs, size_t part, size_t lane_count, Floats squared_errors, Ints* groups) {
@@ -18,7 +37,7 @@ template <size_t kStage>
   constexpr float kMaxStepCount = 8.4F;
   constexpr float kMiddleValue = kMaxPackedValue / 2.F;
   constexpr size_t kCount = kStageAxisCounts[kStage];
-  const float* multipliers = &axes.multipliers[get_first_packed_axis(kStage)];
+  const float* multipliers = &axes.multipliers[get_first_axis(kStage) - kFineAxisCount];
   Floats coordinates[kCount];
   PrefetchStream empty_stream;
   add_coordinates<kStage>(axes, inputs, part, coordinates, empty_stream);
@@ -41,8 +60,7 @@ template <size_t kStage>
 
   const SketchSummary sketches = summarize_sketches(inputs, part);
   const Ints error_bytes = truncate_floats(kErrorScale * compute_upper_norms(squared_errors)) + 1;
-  const Ints half_norms = select_minimum(sketches.squared_norms / 2, Ints{} + UINT8_MAX * kNormBase);
-  const Ints norms = ((half_norms + kNormExcess - steps) & ~kMaxPackedValue) + steps;
+  const Ints norms = ((compute_half_norms(sketches) + kNormExcess - steps) & ~kMaxPackedValue) + steps;
   groups[get_first_stored_group(kStage + 1) - 1] =
       make_trailers(sketches.residual_bytes + kCodeBias, select_minimum(error_bytes, Ints{} + UINT8_MAX), norms / kNormBase, norms % kNormBase);
   raise_maximum(axes.max_errors[kStage], error_bytes > UINT8_MAX ? Floats{} + kUnboundedError : sketches.errors, lane_count);
@@ -55,14 +73,15 @@ template <size_t kStage>
 [[DRIFTLESS_KERNEL]] void sketch_rows(ClusterAxes& axes, SketchBatch& batch, RowSketch* rows) {
   for (size_t part = 0; part * kWidth < batch.size; ++part) {
     const size_t lane_count = std::min(kWidth, batch.size - part * kWidth);
-    sketch_fine_stage<1>(axes, batch, part);
+    sketch_head_stage<1>(axes, batch, part);
     Ints groups[get_first_stored_group(kStageCount)] = {};
-    for (size_t group = 0; group < kFineGroupCount; ++group) {
-      groups[group] = load(batch.fine_groups[group], part) ^ kBiasBits;
+    for (size_t group = 0; group < kHeadGroupCount; ++group) {
+      groups[group] = load(batch.divided_groups[group], part) ^ kBiasBits;
     }
     const SketchSummary sketches = summarize_sketches(batch.inputs, part);
     raise_maximum(axes.max_errors[0], sketches.errors, lane_count);
-    pack_stages<1>(axes, batch.inputs, part, lane_count, Floats{}, groups);
+    store_fine_stage(axes, batch, part, lane_count, &groups[get_first_stored_group(1)]);
+    pack_stages<kFirstPackedStage>(axes, batch.inputs, part, lane_count, Floats{}, groups);
     for (size_t lane = 0; lane < lane_count; ++lane, ++rows) {
       rows->squared_norm = sketches.squared_norms[lane] / kNormStep;
       for (size_t group = 0; group < rows->groups.size(); ++group) {

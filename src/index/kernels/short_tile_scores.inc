@@ -10,8 +10,8 @@ class TileRegisters {
       const BlockNorms& norms = chunk.get_norms()[first_block + block];
       initial_scores_[block] = -(merge_low_halves(load_unsigned_shorts(norms.data()), load_unsigned_shorts(&norms[kWidth])) * (kNormStep / 4));
 #pragma GCC unroll 4
-      for (size_t group = 0; group < kFineGroupCount; ++group) {
-        const Lanes<int32_t>& bytes = chunk.get_groups(0)[(first_block + block) * kFineGroupCount + group];
+      for (size_t group = 0; group < kHeadGroupCount; ++group) {
+        const Lanes<int32_t>& bytes = chunk.get_groups(0)[(first_block + block) * kHeadGroupCount + group];
         byte_pairs_[2 * group][block] = merge_low_halves(load(bytes, 0), load(bytes, 1));
         byte_pairs_[2 * group + 1][block] = merge_low_halves(load(bytes, 0) >> 16, load(bytes, 1) >> 16);
       }
@@ -23,7 +23,7 @@ class TileRegisters {
     static_assert(kQueryDivisor == 2 && kTileBlockCount == 4);
     UnsignedShorts half_scores[kTileBlockCount];
 #pragma GCC unroll 8
-    for (size_t pair = 0; pair < 2 * kFineGroupCount; ++pair) {
+    for (size_t pair = 0; pair < 2 * kHeadGroupCount; ++pair) {
       int16_t bytes = 0;
       std::memcpy(&bytes, reinterpret_cast<const char*>(&queries.divided_groups[pair / 2][query]) + pair % 2 * sizeof(bytes), sizeof(bytes));
 #pragma GCC unroll 4
@@ -52,5 +52,5 @@ class TileRegisters {
   }
 
   UnsignedShorts initial_scores_[kTileBlockCount];
-  UnsignedShorts byte_pairs_[2 * kFineGroupCount][kTileBlockCount];
+  UnsignedShorts byte_pairs_[2 * kHeadGroupCount][kTileBlockCount];
 };

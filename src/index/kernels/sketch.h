@@ -17,6 +17,7 @@
 #pragma once
 
 #include <algorithm>
+#include <numeric>
 
 #include "index/kernels/query_panel.h"
 
@@ -24,25 +25,21 @@ namespace driftless {
 
 inline constexpr float kSketchScale = 2;
 
-// Stage 0 compares these groups of bytes: the fine coordinates, and then the residual norm.
-inline constexpr size_t kFineGroupCount = 4;
-inline constexpr size_t kFineAxisCount = kFineGroupCount * kGroupSize - 1;
+// Stage 0 compares these groups of bytes: its coordinates, and then the residual norm.
+inline constexpr size_t kHeadGroupCount = 4;
 
-// The packed coordinates that each stage adds, in multiples of kLaneCount. Two groups of them share 32 bits,
-// the first in the low bits of each byte.
-inline constexpr std::array<size_t, 4> kStageAxisCounts = {0, 16, 32, 48};
+// The coordinates that each stage adds. Two groups of packed ones share 32 bits, the first in the low bits of
+// each byte.
+inline constexpr std::array<size_t, 4> kStageAxisCounts = {kHeadGroupCount * kGroupSize - 1, 16, 32, 40};
 inline constexpr size_t kStageCount = kStageAxisCounts.size();
+inline constexpr size_t kFirstPackedStage = 2;
 
-// Returns the index of a stage's first coordinate among the packed ones.
-constexpr size_t get_first_packed_axis(size_t stage) {
-  size_t axis = 0;
-  for (size_t earlier = 0; earlier < stage; ++earlier) {
-    axis += kStageAxisCounts[earlier];
-  }
-  return axis;
+// Returns the index of a stage's first coordinate.
+constexpr size_t get_first_axis(size_t stage) {
+  return std::accumulate(kStageAxisCounts.begin(), kStageAxisCounts.begin() + stage, size_t{0});
 }
-inline constexpr size_t kPackedAxisCount = get_first_packed_axis(kStageCount);
-inline constexpr size_t kAxisCount = kFineAxisCount + kPackedAxisCount;
+inline constexpr size_t kAxisCount = get_first_axis(kStageCount);
+inline constexpr size_t kFineAxisCount = get_first_axis(kFirstPackedStage);
 
 // The largest b, and the largest s.
 inline constexpr int kMaxPackedValue = 15;
@@ -51,8 +48,8 @@ inline constexpr int kMaxPackedValue = 15;
 enum TrailerByte : uint8_t {
   kResidualByte,
   kPackingErrorByte,  // A row has |e| * kErrorScale, and a query |q| / kErrorScale, both rounded up.
-  // A query has -kNormBase and -1. A row has a number in that base: at most half its squared norm plus
-  // kNormExcess, with s in the lowest four bits.
+  // A query has -kNormBase and -1. A row has a number in that base: at most half its squared norm. A packed
+  // stage adds up to kNormExcess, so that s is in the lowest four bits.
   kHighNormByte,
   kLowNormByte,
 };
@@ -64,12 +61,16 @@ inline constexpr int32_t kNormExcess = kMaxPackedValue + 1;
 // byte, as only for codes far beyond unit length.
 inline constexpr float kUnboundedError = 1e4F;
 
-// These return the vectors per block that the earlier stages take in memory, and that a stage adds.
-constexpr size_t get_first_stored_group(size_t stage) {
-  return stage == 0 ? 0 : kFineGroupCount + get_first_packed_axis(stage) / (2 * kGroupSize) + stage - 1;
-}
+// These return the vectors per block that a stage adds in memory, and that the earlier stages take.
 constexpr size_t get_stored_group_count(size_t stage) {
-  return get_first_stored_group(stage + 1) - get_first_stored_group(stage);
+  return kStageAxisCounts[stage] / (stage < kFirstPackedStage ? kGroupSize : 2 * kGroupSize) + 1;
+}
+constexpr size_t get_first_stored_group(size_t stage) {
+  size_t group = 0;
+  for (size_t earlier = 0; earlier < stage; ++earlier) {
+    group += get_stored_group_count(earlier);
+  }
+  return group;
 }
 
 // A block is kLaneCount rows, one per vector lane. A tile is kTileBlockCount blocks.
@@ -82,17 +83,20 @@ constexpr size_t get_tile_count(size_t row_count) {
   return (row_count + kTileRowCount - 1) / kTileRowCount;
 }
 
-// A cluster's directions are the fine axes, its center, and the packed axes.
-inline constexpr size_t kCenterDirection = kFineAxisCount;
-inline constexpr size_t kFirstPackedDirection = kCenterDirection + 1;
+// A cluster's directions are the axes of stage 0, its center, and the other axes.
+inline constexpr size_t kCenterDirection = kStageAxisCounts[0];
 inline constexpr size_t kDirectionCount = kAxisCount + 1;
+
+constexpr size_t get_first_direction(size_t stage) {
+  return stage == 0 ? 0 : get_first_axis(stage) + 1;
+}
 
 struct alignas(64) ClusterAxes {
   // A coordinate is scale * (direction . code - center_product), with kSketchScale included in the scale.
   std::array<float, kDirectionCount> scales;
   std::array<int32_t, kDirectionCount> center_products;
   std::array<int32_t, kDirectionCount> biased_center_products;  // With the center as a BiasedCode.
-  std::array<float, kPackedAxisCount> multipliers;
+  std::array<float, kAxisCount - kFineAxisCount> multipliers;
   float first_offset;  // Added to the first coordinate, so that its range suits a signed byte.
   // Maximums over the cluster's rows.
   std::array<float, kStageCount> max_errors;
@@ -100,10 +104,14 @@ struct alignas(64) ClusterAxes {
   std::array<Code, kDirectionCount> directions;
 };
 
-// The range of each byte of stage 0 over the rows of a tile, as signed bytes.
+// A box bounds one group of bytes: the first coordinates, and then the residual norm of stage 0. The other
+// coordinates span nearly their whole range in every tile.
+inline constexpr int32_t kBoxCoordinateBits = 0xFFFFFF;
+
+// The range of each of those over the rows of a tile, as signed bytes.
 struct TileBox {
-  std::array<int32_t, kFineGroupCount> minimums;
-  std::array<int32_t, kFineGroupCount> maximums;
+  int32_t minimums;
+  int32_t maximums;
 };
 
 // A row's squared norm in stage 0 is stored rounded down to a multiple of this.
@@ -137,7 +145,10 @@ class SketchChunk {
   size_t get_block_count() const { return tile_count_ * kTileBlockCount; }
 
   TileBox* get_boxes() const { return reinterpret_cast<TileBox*>(lines_); }
-  BlockNorms* get_norms() const { return reinterpret_cast<BlockNorms*>(lines_ + (tile_count_ + 1) / 2); }
+  BlockNorms* get_norms() const {
+    return reinterpret_cast<BlockNorms*>(lines_ +
+                                         (tile_count_ * sizeof(TileBox) + sizeof(Line) - 1) / sizeof(Line));
+  }
   // For each block, the groups that the stage adds.
   Line* get_groups(size_t stage) const {
     return reinterpret_cast<Line*>(get_norms() + get_block_count()) +

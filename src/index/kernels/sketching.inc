@@ -29,6 +29,11 @@ template <int kStep = 1>
   return Ints(UnsignedInts(shifted) * kStep) & 0xFF;
 }
 
+template <int kStep>
+[[DRIFTLESS_KERNEL]] inline Ints divide_bytes(Ints bytes) {
+  return Ints(Bytes(bytes) >> (kStep / 2));
+}
+
 [[DRIFTLESS_KERNEL]] inline Ints make_trailers(Ints residuals, Ints packing_errors, Ints high_norms, Ints low_norms) {
   return (residuals & 0xFF) << (kResidualByte * 8) | packing_errors << (kPackingErrorByte * 8) |
          (high_norms & 0xFF) << (kHighNormByte * 8) | low_norms << (kLowNormByte * 8);
@@ -46,7 +51,9 @@ template <size_t kCount>
 #pragma GCC unroll 4
     for (size_t group = 0; group < kGroupCount; ++group) {
       const Ints components = load(inputs.groups[group], part);
-      stream.advance();
+      if (group % 2 == 0) {
+        stream.advance();
+      }
 #pragma GCC unroll 8
       for (size_t chain = 0; chain < kChainCount; ++chain) {
         sums[chain] = add_broadcast_products(sums[chain], components, &axes.directions[first + chain][group * kGroupSize]);
@@ -89,53 +96,88 @@ template <int kStep = 1>
   return (sketches.squared_norms + 2 * kCodeBias * (load(inputs.fine_sums, part) + sketches.residual_bytes) - limits) >> 1;
 }
 
+// Computes the coordinates of kStage, and subtracts their squares from the inputs' residuals. Returns the sum of
+// those squares. Requires the products of the stage's directions.
+template <size_t kStage>
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline Floats compute_coordinates(const ClusterAxes& axes, const Ints* products, SketchInputs& inputs, size_t part,
+                                                                           Floats* coordinates) {
+  constexpr size_t kCount = kStageAxisCounts[kStage];
+  Floats squares[2] = {};
+#pragma GCC unroll 40
+  for (size_t axis = 0; axis < kCount; ++axis) {
+    coordinates[axis] = to_floats(products[axis]) * axes.scales[get_first_direction(kStage) + axis];
+    squares[axis % 2] += coordinates[axis] * coordinates[axis];
+  }
+  const Floats sum = squares[0] + squares[1];
+  store(load(inputs.squared_residuals, part) - sum, inputs.squared_residuals, part);
+  return sum;
+}
+
+// Computes the coordinates of a stage after the first.
+template <size_t kStage>
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline void add_coordinates(const ClusterAxes& axes, SketchInputs& inputs, size_t part,
+                                                                     Floats* coordinates, PrefetchStream& stream) {
+  Ints products[kStageAxisCounts[kStage]];
+  project_codes<kStageAxisCounts[kStage]>(axes, get_first_direction(kStage), inputs, part, products, stream);
+  const Floats squares = compute_coordinates<kStage>(axes, products, inputs, part, coordinates);
+  if (kStage >= kFirstPackedStage) {
+    store(load(inputs.packed_squared_norms, part) + squares, inputs.packed_squared_norms, part);
+  }
+}
+
+// Sets groups to the signed bytes of the fine coordinates of kStage, and adds them to the inputs' sums.
+template <size_t kStage, int kStep>
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline void round_fine_coordinates(const Floats* coordinates, SketchInputs& inputs, size_t part, Ints* groups) {
+  constexpr size_t kCount = kStageAxisCounts[kStage];
+  Floats squared_errors = load(inputs.fine_squared_errors, part);
+  Ints biased_products = {};
+  Ints sums = {};
+#pragma GCC unroll 8
+  for (size_t first_axis = 0; first_axis < kCount; first_axis += kGroupSize) {
+    Ints bytes = {};
+#pragma GCC unroll 4
+    for (size_t byte = 0; byte < kGroupSize; ++byte) {
+      const Floats clamped = first_axis + byte < kCount ? clamp_to_bytes(coordinates[first_axis + byte]) : Floats{};
+      bytes |= round_to_bytes<kStep>(clamped, clamped, squared_errors) << (byte * 8);
+    }
+    *groups++ = bytes;
+    biased_products = add_products(biased_products, bytes ^ kBiasBits, bytes);
+    sums = add_products(sums, Ints{} + 0x01010101, bytes);
+  }
+  store(load(inputs.fine_squared_norms, part) + biased_products - kCodeBias * sums, inputs.fine_squared_norms, part);
+  store(load(inputs.fine_sums, part) + sums, inputs.fine_sums, part);
+  store(squared_errors, inputs.fine_squared_errors, part);
+}
+
 template <int kStep>
-[[DRIFTLESS_KERNEL]] inline void sketch_fine_stage(const ClusterAxes& axes, SketchBatch& batch, size_t part) {
+[[DRIFTLESS_KERNEL]] inline void sketch_head_stage(const ClusterAxes& axes, SketchBatch& batch, size_t part) {
   // Covers the float32 error of a sketch, relative to its norm. Most arises in the residual norm, where
   // kMinResidualShare (cluster_axes.cpp) keeps it below 1.2e-4.
   constexpr float kArithmeticError = 2e-4F;
   SketchInputs& inputs = batch.inputs;
-  Ints products[kFirstPackedDirection];
-  project_codes<kFirstPackedDirection>(axes, 0, inputs, part, products, batch.stream);
+  Ints products[kCenterDirection + 1];
+  project_codes<kCenterDirection + 1>(axes, 0, inputs, part, products, batch.stream);
   const Ints center_distances = load(batch.squared_norms, part) - 2 * products[kCenterDirection] - axes.center_products[kCenterDirection];
   const Floats squared_distances = to_floats(center_distances) * (kSketchScale * kSketchScale);
-
-  Floats squares = {};
-  Floats squared_errors = {};
-  Ints biased_products = {};
-  Ints sums = {};
-  Ints bytes = {};
-#pragma GCC unroll 8
-  for (size_t group = 0; group < kFineGroupCount; ++group) {
-    bytes = Ints{};
-#pragma GCC unroll 4
-    for (size_t byte = 0; byte < kGroupSize; ++byte) {
-      const size_t axis = group * kGroupSize + byte;
-      if (axis == kFineAxisCount) {
-        continue;
-      }
-      const Floats values = to_floats(products[axis]) * axes.scales[axis];
-      squares += values * values;
-      const Floats clamped = clamp_to_bytes(axis == 0 ? values + axes.first_offset : values);
-      bytes |= round_to_bytes<kStep>(clamped, clamped, squared_errors) << (byte * 8);
-    }
-    store(bytes, batch.fine_groups[group], part);
-    biased_products = add_products(biased_products, bytes ^ kBiasBits, bytes);
-    sums = add_products(sums, Ints{} + 0x01010101, bytes);
-  }
-  store(biased_products - kCodeBias * sums, inputs.fine_squared_norms, part);
-  store(sums, inputs.fine_sums, part);
-  store(squared_errors, inputs.fine_squared_errors, part);
   store(compute_square_roots(squared_distances) * kArithmeticError + 1e-3F, inputs.arithmetic_errors, part);
   store(compute_square_roots(to_floats(load(batch.max_distances, part))) * kSketchScale, inputs.radii, part);
-  store(squared_distances - squares, inputs.squared_residuals, part);
+  store(squared_distances, inputs.squared_residuals, part);
+  store(Ints{}, inputs.fine_squared_norms, part);
+  store(Ints{}, inputs.fine_sums, part);
+  store(Floats{}, inputs.fine_squared_errors, part);
   store(Floats{}, inputs.packed_squared_norms, part);
   store(Floats{}, inputs.product_errors, part);
 
+  Floats coordinates[kStageAxisCounts[0]];
+  compute_coordinates<0>(axes, products, inputs, part, coordinates);
+  coordinates[0] += axes.first_offset;
+  Ints groups[kHeadGroupCount];
+  round_fine_coordinates<0, kStep>(coordinates, inputs, part, groups);
   const SketchSummary sketches = summarize_sketches<kStep>(inputs, part);
-  store(bytes | sketches.residual_bytes << 24, batch.fine_groups.back(), part);
-  for (size_t group = 0; group < kFineGroupCount; ++group) {
-    store(Ints(Bytes(load(batch.fine_groups[group], part)) >> (kStep / 2)), batch.divided_groups[group], part);
+  store((groups[0] & kBoxCoordinateBits) | sketches.residual_bytes << 24, batch.box_group, part);
+  groups[kHeadGroupCount - 1] |= sketches.residual_bytes << 24;
+  for (size_t group = 0; group < kHeadGroupCount; ++group) {
+    store(divide_bytes<kStep>(groups[group]), batch.divided_groups[group], part);
   }
   store(load(batch.divided_groups.back(), part) & 0xFFFFFF, batch.masked_group, part);
   const Ints limits = compute_limits(inputs, part, sketches.errors + axes.max_errors[0]);
@@ -144,28 +186,26 @@ template <int kStep>
   store(is_used ? limits : Ints{} + kNoDistance, batch.max_box_distances, part);
 }
 
-// Computes the coordinates of kStage, and moves their squares from the inputs' residuals to their packed norms.
-template <size_t kStage>
-[[DRIFTLESS_KERNEL, gnu::always_inline]] inline void add_coordinates(const ClusterAxes& axes, SketchInputs& inputs, size_t part,
-                                                                     Floats* coordinates, PrefetchStream& stream) {
-  constexpr size_t kFirstDirection = kFirstPackedDirection + get_first_packed_axis(kStage);
-  constexpr size_t kCount = kStageAxisCounts[kStage];
-  Ints products[kCount];
-  project_codes<kCount>(axes, kFirstDirection, inputs, part, products, stream);
-  Floats squares[2] = {};
-#pragma GCC unroll 48
-  for (size_t axis = 0; axis < kCount; ++axis) {
-    coordinates[axis] = to_floats(products[axis]) * axes.scales[kFirstDirection + axis];
-    squares[axis % 2] += coordinates[axis] * coordinates[axis];
+// Sketches stage 1.
+[[DRIFTLESS_KERNEL]] inline void sketch_fine_stage(const ClusterAxes& axes, SketchBatch& batch, size_t part) {
+  SketchInputs& inputs = batch.inputs;
+  StageQueries& queries = batch.stages[1];
+  Floats coordinates[kStageAxisCounts[1]];
+  add_coordinates<1>(axes, inputs, part, coordinates, batch.stream);
+  Ints groups[kStageAxisCounts[1] / kGroupSize];
+  round_fine_coordinates<1, kQueryDivisor>(coordinates, inputs, part, groups);
+  for (size_t group = 0; group < std::size(groups); ++group) {
+    store(divide_bytes<kQueryDivisor>(groups[group]), queries.groups[group], part);
   }
-  store(load(inputs.squared_residuals, part) - (squares[0] + squares[1]), inputs.squared_residuals, part);
-  store(load(inputs.packed_squared_norms, part) + (squares[0] + squares[1]), inputs.packed_squared_norms, part);
+  const SketchSummary sketches = summarize_sketches(inputs, part);
+  store(make_trailers(sketches.residual_bytes, Ints{}, Ints{} - kNormBase, Ints{} - 1), queries.trailers, part);
+  store(compute_min_scores(inputs, part, sketches, compute_limits(inputs, part, sketches.errors + axes.max_errors[1])), queries.min_scores, part);
 }
 
 // Sketches kStage for one part of inputs, and stores it from first_slot on.
 template <size_t kStage>
 [[DRIFTLESS_KERNEL, gnu::noinline]] void sketch_packed_stage(const ClusterAxes& axes, SketchInputs& inputs, size_t part,
-                                                             PackedQueries& queries, size_t first_slot, PrefetchStream& stream) {
+                                                             StageQueries& queries, size_t first_slot, PrefetchStream& stream) {
   constexpr size_t kCount = kStageAxisCounts[kStage];
   constexpr int32_t kMaxShift = 12;
   constexpr int32_t kExponentBias = 127;
@@ -175,7 +215,7 @@ template <size_t kStage>
   Floats magnitudes = {};
 #pragma GCC unroll 8
   for (size_t axis = 0; axis < kCount; ++axis) {
-    values[axis] *= axes.multipliers[get_first_packed_axis(kStage) + axis];
+    values[axis] *= axes.multipliers[get_first_axis(kStage) - kFineAxisCount + axis];
     magnitudes = select_maximum(magnitudes, get_magnitudes(values[axis]));
   }
   // Brings the largest magnitude between 2^6 and 2^7.
@@ -209,20 +249,20 @@ template <size_t kStage>
 
 // Most queries need stage 1 in most clusters.
 [[DRIFTLESS_KERNEL]] void sketch_first_stages(const ClusterAxes& axes, SketchBatch& batch) {
-  for (PackedQueries& queries : batch.stages) {
+  for (StageQueries& queries : batch.stages) {
     queries.members = {};
     queries.slot_count = 0;
   }
   for (size_t part = 0; part * kWidth < batch.size; ++part) {
-    sketch_fine_stage<kQueryDivisor>(axes, batch, part);
-    sketch_packed_stage<1>(axes, batch.inputs, part, batch.stages[1], part * kWidth, batch.stream);
+    sketch_head_stage<kQueryDivisor>(axes, batch, part);
+    sketch_fine_stage(axes, batch, part);
   }
 }
 
 // Sketches kStage for those of the queries that lack it. They must have the stages before it.
 template <size_t kStage>
 [[DRIFTLESS_KERNEL, gnu::noinline]] void sketch_later_stage(const ClusterAxes& axes, const QuerySet& needed_queries, SketchBatch& batch) {
-  PackedQueries& queries = batch.stages[kStage];
+  StageQueries& queries = batch.stages[kStage];
   SketchInputs& selected = batch.selected_inputs;
   BatchArray<int32_t> indexes;
   size_t count = 0;

@@ -10,8 +10,8 @@ class TileRegisters {
       const size_t part = vector % kPartCount;
       initial_scores_[vector] = load_unsigned_shorts(&chunk.get_norms()[block][part * kWidth]) * (-kNormStep / 2);
 #pragma GCC unroll 8
-      for (size_t group = 0; group < kFineGroupCount; ++group) {
-        groups_[group][vector] = load(chunk.get_groups(0)[block * kFineGroupCount + group], part);
+      for (size_t group = 0; group < kHeadGroupCount; ++group) {
+        groups_[group][vector] = load(chunk.get_groups(0)[block * kHeadGroupCount + group], part);
       }
     }
   }
@@ -20,7 +20,7 @@ class TileRegisters {
   [[DRIFTLESS_KERNEL, gnu::always_inline]] std::array<uint16_t, 2> test_halves(const SketchBatch& queries, size_t query) const {
     Ints scores[kVectorCount];
 #pragma GCC unroll 8
-    for (size_t group = 0; group < kFineGroupCount; ++group) {
+    for (size_t group = 0; group < kHeadGroupCount; ++group) {
       const Ints bytes = broadcast(&queries.divided_groups[group][query]);
 #pragma GCC unroll 16
       for (size_t vector = 0; vector < kVectorCount; ++vector) {
@@ -36,5 +36,5 @@ class TileRegisters {
   static constexpr size_t kVectorCount = kTileBlockCount * kPartCount;
 
   Ints initial_scores_[kVectorCount];
-  Ints groups_[kFineGroupCount][kVectorCount];
+  Ints groups_[kHeadGroupCount][kVectorCount];
 };

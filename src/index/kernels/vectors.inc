@@ -84,9 +84,9 @@ constexpr uint32_t make_lane_mask(size_t count, size_t max_count = kWidth) {
   std::memcpy(elements, &vector, sizeof(vector));
 }
 
-// Into the second-level cache.
+// Into the first-level cache.
 [[DRIFTLESS_KERNEL, gnu::always_inline]] inline void prefetch(const void* address) {
-  __builtin_prefetch(address, 0, 2);
+  __builtin_prefetch(address);
 }
 
 [[DRIFTLESS_KERNEL, gnu::always_inline]] inline void prefetch_code(const BiasedCode& code) {

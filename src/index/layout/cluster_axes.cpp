@@ -101,8 +101,8 @@ ClusterAxes fit_cluster_axes(std::span<const Code> codes, const Kernels& kernels
     const size_t index = std::cmp_less(axis, kCenterDirection) ? axis : axis + 1;
     set_direction(index, rounded.col(axis));
     axes.scales[index] = static_cast<float>(scale / rounded.col(axis).norm());
-    if (index >= kFirstPackedDirection) {
-      axes.multipliers[index - kFirstPackedDirection] = choose_multiplier(variances[axis]);
+    if (std::cmp_greater_equal(axis, kFineAxisCount)) {
+      axes.multipliers[axis - kFineAxisCount] = choose_multiplier(variances[axis]);
     }
   }
   axes.first_offset = axes.scales[0] * static_cast<float>(axes.center_products[0]) - 127;

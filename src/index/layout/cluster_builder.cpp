@@ -11,7 +11,7 @@ namespace {
 
 // Fewer copies of a code cost less as separate rows than through a list.
 constexpr size_t kMinDuplicateCount = 8;
-constexpr size_t kSplitByteCount = kFineGroupCount * kGroupSize;
+constexpr size_t kSplitByteCount = kHeadGroupCount * kGroupSize;
 
 // What decides a row's position in its cluster.
 struct RowKey {
@@ -93,8 +93,8 @@ void order_rows(std::span<RowKey> rows) {
   }
   // Queries differ from a cluster's rows mostly in the first coordinate and the residual norm, so narrow
   // ranges of those rule out more.
-  variances.front() *= 16;
-  variances.back() *= 12;
+  variances.front() *= 25;
+  variances.back() *= 18;
   const size_t widest = std::ranges::max_element(variances) - variances.begin();
   const size_t unit = rows.size() > kTileRowCount ? kTileRowCount : kLaneCount;
   const size_t middle = (rows.size() + unit) / (2 * unit) * unit;
@@ -105,19 +105,19 @@ void order_rows(std::span<RowKey> rows) {
 }
 
 TileBox compute_box(std::span<const RowKey> rows) {
-  std::array<int8_t, kSplitByteCount> minimums;
-  std::array<int8_t, kSplitByteCount> maximums;
+  std::array<int8_t, kGroupSize> minimums;
+  std::array<int8_t, kGroupSize> maximums;
   minimums.fill(INT8_MAX);
   maximums.fill(INT8_MIN);
   for (const RowKey& row : rows) {
-    for (size_t byte = 0; byte < kSplitByteCount; ++byte) {
-      const auto value = static_cast<int8_t>(row.fine_bytes[byte] - kCodeBias);
+    for (size_t byte = 0; byte < kGroupSize; ++byte) {
+      const auto value = static_cast<int8_t>(
+          (byte + 1 < kGroupSize ? row.fine_bytes[byte] : row.fine_bytes.back()) - kCodeBias);
       minimums[byte] = std::min(minimums[byte], value);
       maximums[byte] = std::max(maximums[byte], value);
     }
   }
-  return {std::bit_cast<decltype(TileBox::minimums)>(minimums),
-          std::bit_cast<decltype(TileBox::maximums)>(maximums)};
+  return {std::bit_cast<int32_t>(minimums), std::bit_cast<int32_t>(maximums)};
 }
 
 // keys has one element per row of chunk.
@@ -161,11 +161,14 @@ std::vector<Code> gather_codes(std::span<const LayoutEntry> members, std::span<c
 }
 
 Cluster build_cluster(std::span<const LayoutEntry> members, std::span<const SegmentView> segments,
-                      const ClusterSlot& slot, const Kernels& kernels) {
+                      SketchStorage& storage, const Kernels& kernels) {
   Cluster cluster;
   std::vector<Code> codes = gather_codes(members, segments);
   const std::vector<LayoutEntry> entries = group_duplicates(members, segments, codes, cluster);
-  ClusterAxes& axes = slot.storage->axes[slot.cluster_index] = fit_cluster_axes(codes, kernels);
+  const size_t tile_count = get_tile_count(codes.size());
+  SketchChunk::Line* lines = storage.allocate_cluster(tile_count);
+  ClusterAxes& axes = *new (lines) ClusterAxes(fit_cluster_axes(codes, kernels));
+  lines += SketchStorage::kAxesLineCount;
   cluster.axes = &axes;
 
   const std::vector<RowSketch> sketches = sketch_rows(codes, kernels, axes);
@@ -176,10 +179,6 @@ Cluster build_cluster(std::span<const LayoutEntry> members, std::span<const Segm
   }
   order_rows(keys);
 
-  const size_t tile_count = get_tile_count(keys.size());
-  SketchChunk::Line* lines =
-      &slot.storage
-           ->lines[slot.storage->used_line_count.fetch_add(SketchChunk::get_max_line_count(tile_count))];
   const size_t chunk_count = (tile_count - 1) / kMaxChunkTileCount + 1;
   for (size_t index = 0; index < chunk_count; ++index) {
     const size_t begin = tile_count * index / chunk_count * kTileRowCount;

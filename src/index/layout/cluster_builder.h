@@ -7,17 +7,11 @@
 
 namespace driftless {
 
-// Where one cluster is stored.
-struct ClusterSlot {
-  SketchStorage* storage = nullptr;
-  size_t cluster_index = 0;
-};
-
 // Copies the codes of members, which refer to segments.
 std::vector<Code> gather_codes(std::span<const LayoutEntry> members, std::span<const SegmentView> segments);
 
-// members must not be empty, and the slot's storage must have room for get_tile_count(members.size()) tiles.
+// members must not be empty, and storage must have room for get_tile_count(members.size()) tiles.
 Cluster build_cluster(std::span<const LayoutEntry> members, std::span<const SegmentView> segments,
-                      const ClusterSlot& slot, const Kernels& kernels);
+                      SketchStorage& storage, const Kernels& kernels);
 
 }  // namespace driftless

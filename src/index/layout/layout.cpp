@@ -21,7 +21,6 @@ uint64_t Cluster::compute_checksum() const {
 }
 
 SketchStorage::SketchStorage(size_t cluster_count, size_t tile_count)
-    : axes(cluster_count, PageSize::kHuge),
-      lines(SketchChunk::get_max_line_count(tile_count), PageSize::kHuge) {}
+    : lines(cluster_count * kAxesLineCount + SketchChunk::get_max_line_count(tile_count), PageSize::kHuge) {}
 
 }  // namespace driftless

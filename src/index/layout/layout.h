@@ -44,11 +44,17 @@ struct Cluster {
   std::vector<std::vector<LayoutEntry>> duplicate_lists;  // Each is ordered by ID.
 };
 
-// The memory that clusters point into.
+// The memory that clusters point into. A cluster's axes precede its chunks, so one stream prefetches both.
 struct SketchStorage {
+  static constexpr size_t kAxesLineCount = sizeof(ClusterAxes) / sizeof(SketchChunk::Line);
+
   SketchStorage(size_t cluster_count, size_t tile_count);
 
-  MappedArray<ClusterAxes> axes;
+  // Thread-safe.
+  SketchChunk::Line* allocate_cluster(size_t tile_count) {
+    return &lines[used_line_count.fetch_add(kAxesLineCount + SketchChunk::get_max_line_count(tile_count))];
+  }
+
   MappedArray<SketchChunk::Line> lines;
   std::atomic<size_t> used_line_count = 0;  // Duplicates leave the other lines untouched.
 };

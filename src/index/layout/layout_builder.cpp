@@ -213,9 +213,8 @@ void LayoutBuilder::start_building() {
 }
 
 void LayoutBuilder::build_cluster_at(size_t cluster_index) {
-  const ClusterSlot slot{layout_->storage.get(), cluster_index};
   layout_->clusters[cluster_index] =
-      build_cluster(std::exchange(members_[cluster_index], {}), segments_, slot, kernels_);
+      build_cluster(std::exchange(members_[cluster_index], {}), segments_, *layout_->storage, kernels_);
 }
 
 }  // namespace driftless

@@ -8,11 +8,13 @@ constexpr double kMaxEasyDistanceRatio = 0.6;
 constexpr double kEasyCost = 0.3;
 constexpr size_t kSampledChunkCount = 3;
 // Per pair of a row and a query, in exhaustive comparisons. See journal/scan-kernels.md.
-constexpr std::array<double, kStageCount> kStageCosts = {0.22, 0.58, 0.61, 0.97};
+constexpr std::array<double, kStageCount> kStageCosts = {0.22, 0.45, 0.61, 0.7};
 constexpr double kCandidateCost = 55;
 
 constexpr double kAveragedSearchCount = 64;
 constexpr double kMaxRecordedCost = 3;
+// The exhaustive scan also reads twice the memory, and has unused lanes.
+constexpr double kMaxPrunedCost = 1.3;
 // Both methods run for one rotation after a change, so returning to the layouts has lower limits.
 constexpr double kHysteresisFactor = 0.75;
 
@@ -40,7 +42,7 @@ double estimate_pruned_cost(const Search& search, ScanWorkspace& workspace) {
         clusters[(max_distance + sample * clusters.size() / kSampledChunkCount) % clusters.size()];
     const SketchChunk& chunk = cluster.chunks[sample % cluster.chunks.size()];
     workspace.kernels.sketch_first_stages(*cluster.axes, filter.queries);
-    workspace.kernels.filter_chunk(*cluster.axes, chunk, chunk, filter);
+    workspace.kernels.filter_chunk(*cluster.axes, chunk, {chunk.get_boxes(), &chunk}, filter);
     cost += kCandidateCost * static_cast<double>(filter.candidate_count);
     row_count += chunk.get_row_count();
   }
@@ -57,7 +59,7 @@ void MethodChoice::record_search(double pruned_cost, size_t active_count) {
   mean_pruned_cost_ += (std::min(pruned_cost, kMaxRecordedCost) - mean_pruned_cost_) / kAveragedSearchCount;
   mean_active_count_ += (static_cast<double>(active_count) - mean_active_count_) / kAveragedSearchCount;
   const double limit = is_exhaustive_ ? kHysteresisFactor : 1;
-  is_exhaustive_ = mean_pruned_cost_ > limit && mean_active_count_ > limit * kLaneCount;
+  is_exhaustive_ = mean_pruned_cost_ > limit * kMaxPrunedCost && mean_active_count_ > limit * kLaneCount;
 }
 
 }  // namespace driftless

@@ -96,6 +96,7 @@ void RowVerifier::compare_rows(SearchShare& share, uint32_t segment, const RowBi
   };
   size_t count = 0;
   rows.visit_rows([&, codes, query = &share.search->code](uint32_t row) {
+    __builtin_prefetch(&codes[row], 0, 2);
     pairs_[count] = {&codes[row], query};
     if (++count == kCapacity) {
       offer_pairs(std::exchange(count, 0));

@@ -9,7 +9,7 @@ namespace {
 using Phase = Search::Phase;
 
 // Fetching one row costs about as much as a pruned search spends on this many.
-constexpr size_t kRowsPerListedRow = 40;
+constexpr size_t kRowsPerListedRow = 28;
 constexpr size_t kMinListedRowCount = 256;
 // Without bitmaps, a search spends about this much on testing rows per hit, divided by the accepted share.
 constexpr double kRowTestNsPerHit = 4000;

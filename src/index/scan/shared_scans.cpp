@@ -7,12 +7,6 @@ const SearchLayout& get_layout(const ScanParticipant& participant) {
   return participant.share.search->layouts[participant.source_index];
 }
 
-void prefetch_axes(const ClusterAxes& axes) {
-  for (size_t offset = 0; offset < sizeof(axes); offset += sizeof(SketchChunk::Line)) {
-    __builtin_prefetch(reinterpret_cast<const char*>(&axes) + offset, 0, 2);
-  }
-}
-
 // Takes up to kMaxBatchSize participants.
 void scan_clusters(std::span<ScanParticipant> participants, std::span<const Cluster> clusters,
                    ScanWorkspace& workspace) {
@@ -26,13 +20,13 @@ void scan_clusters(std::span<ScanParticipant> participants, std::span<const Clus
     for (size_t index = 0; index < participants.size(); ++index) {
       filter.queries.max_distances[index] = participants[index].share.search->collector.get_max_distance();
     }
-    prefetch_axes(*next_cluster.axes);
     __builtin_prefetch(next_cluster.chunks.data());
     workspace.kernels.sketch_first_stages(*cluster.axes, filter.queries);
     for (const SketchChunk& chunk : cluster.chunks) {
-      workspace.kernels.filter_chunk(
-          *cluster.axes, chunk,
-          &chunk == &cluster.chunks.back() ? next_cluster.chunks.front() : *(&chunk + 1), filter);
+      const NextChunk next = &chunk == &cluster.chunks.back()
+                                 ? NextChunk{next_cluster.axes, &next_cluster.chunks.front()}
+                                 : NextChunk{(&chunk + 1)->get_boxes(), &chunk + 1};
+      workspace.kernels.filter_chunk(*cluster.axes, chunk, next, filter);
       for (size_t index = 0; index < filter.candidate_count; ++index) {
         ScanParticipant& participant = participants[filter.candidate_queries[index]];
         workspace.verifier.add_entry(participant.share, get_layout(participant), cluster,

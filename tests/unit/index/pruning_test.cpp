@@ -173,7 +173,7 @@ TEST_P(PruningTest, keeps_a_row_at_exactly_the_maximum_distance) {
     std::ranges::transform(queries, workspace.queries.max_distances.begin(),
                            [&](const Code& query) { return compute_distance(query, code); });
     kernels.sketch_first_stages(*cluster.axes, workspace.queries);
-    kernels.filter_chunk(*cluster.axes, chunk, chunk, workspace);
+    kernels.filter_chunk(*cluster.axes, chunk, {cluster.axes, &chunk}, workspace);
     ASSERT_EQ(std::ranges::count(std::span(workspace.candidate_tags).first(workspace.candidate_count), tag),
               kLaneCount)
         << "row=" << row;
