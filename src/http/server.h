@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "common/concurrency/event_loop.h"
+#include "common/concurrency/coroutine.h"
 #include "http/message.h"
 #include "rpc/transport_security.h"
 
@@ -14,11 +14,8 @@ namespace driftless {
 
 class Listener;
 
-// Sends the response. Call it once, from any thread.
-using HttpResponder = Callback<void(HttpResponse)>;
-
 // Runs on loops[loop_index], the loop that owns the connection, and must not block.
-using HttpHandler = std::function<void(size_t loop_index, HttpRequest, HttpResponder)>;
+using HttpHandler = std::function<Task<HttpResponse>(size_t loop_index, HttpRequest)>;
 
 // Runs like the handler, but before a body is read. Returns the body's limit in bytes, or the refusal.
 using HttpHeadCheck = std::function<tl::expected<size_t, HttpResponse>(const HttpRequest& head)>;

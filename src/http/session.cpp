@@ -45,7 +45,15 @@ Task<void> HttpSession::serve_requests() {
       response = co_await decode_body(parser.get_message(), parser.get_max_body_bytes(), request_memory_);
     }
     if (HttpRequest request = std::move(parser.get_message()); !response) {
-      response = co_await run_handler(std::move(request));
+      std::shared_ptr<const HttpService> service = service_.lock();
+      if (!service) {
+        break;
+      }
+      Task<HttpResponse> handler = run_handler(*std::exchange(service, nullptr), std::move(request));
+      response = co_await std::move(handler);
+      // The responses of one turn of the loop are then sent in succession, which saves wake-ups and cache
+      // misses.
+      co_await yield_to_loop();
     }
     request_memory_.resize(0);
     keeps_alive = parser.is_done() && parser.keep_alive();
@@ -121,17 +129,13 @@ std::optional<HttpResponse> HttpSession::accept_head(Parser& parser) {
   return status ? std::nullopt : std::optional(make_error_response(status.error()));
 }
 
-Task<HttpResponse> HttpSession::run_handler(HttpRequest request) {
+Task<HttpResponse> HttpSession::run_handler(const HttpService& service, HttpRequest request) {
   enter_phase(Phase::kHandling);
   // This read notices a disconnect. Behind a pipelined request it would let the buffer grow without limit.
   if (buffer_.get_data().empty()) {
     start_read();
   }
-  co_return co_await await_callback<HttpResponse>([&](HttpResponder respond) {
-    if (const auto service = service_.lock()) {
-      service->handler(loop_index_, std::move(request), std::move(respond));
-    }
-  });
+  return service.handler(loop_index_, std::move(request));
 }
 
 Task<bool> HttpSession::send_response(HttpResponse response, bool omits_body, bool keeps_alive) {
@@ -149,16 +153,18 @@ Task<bool> HttpSession::send_response(HttpResponse response, bool omits_body, bo
 }
 
 Task<bool> HttpSession::write_output(std::string_view head, std::string_view body) {
-  const Status status = co_await await_loop_callback<Status>(
-      [&](Callback<void(Status)> on_written) { stream_->write(head, body, std::move(on_written)); });
-  co_return status.has_value();
+  return await_loop_callback<bool>([this, head, body](auto on_written) {
+    stream_->write(head, body, [on_written = std::move(on_written)](const Status& status) mutable {
+      on_written(status.has_value());
+    });
+  });
 }
 
 Task<bool> HttpSession::read_input() {
   if (disconnect_.stop_requested()) {
-    co_return false;
+    return make_ready_task(false);
   }
-  co_return co_await await_loop_callback<bool>([&](Callback<void(bool)> on_read) {
+  return await_loop_callback<bool>([this](Callback<void(bool)> on_read) {
     start_read();
     *on_read_.lock() = std::move(on_read);
   });

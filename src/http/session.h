@@ -44,7 +44,7 @@ class HttpSession : public std::enable_shared_from_this<HttpSession> {
   Task<std::optional<HttpResponse>> receive_request(Parser& parser);
   std::optional<HttpResponse> parse_input(Parser& parser);
   std::optional<HttpResponse> accept_head(Parser& parser);
-  Task<HttpResponse> run_handler(HttpRequest request);
+  Task<HttpResponse> run_handler(const HttpService& service, HttpRequest request);
   Task<bool> send_response(HttpResponse response, bool omits_body, bool keeps_alive);
   Task<bool> write_output(std::string_view head, std::string_view body);
   // Returns false at the end of the input.

@@ -14,14 +14,14 @@
 namespace driftless {
 namespace {
 
-void serve_metrics(size_t /*loop_index*/, HttpRequest request, HttpResponder respond) {
+Task<HttpResponse> serve_metrics(size_t /*loop_index*/, HttpRequest request) {
   if (request.target == "/metrics") {
-    respond({.body = format_metrics(), .content_type = "text/plain; version=0.0.4"});
-  } else if (request.target == "/healthz") {
-    respond({.body = R"({"status":"ok"})"});
-  } else {
-    respond(make_error_response({ErrorCode::kNotFound, "this address serves only /metrics and /healthz"}));
+    co_return HttpResponse{.body = format_metrics(), .content_type = "text/plain; version=0.0.4"};
   }
+  if (request.target == "/healthz") {
+    co_return HttpResponse{.body = R"({"status":"ok"})"};
+  }
+  co_return make_error_response({ErrorCode::kNotFound, "this address serves only /metrics and /healthz"});
 }
 
 // The name becomes part of etcd keys and of URL paths.

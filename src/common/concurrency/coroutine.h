@@ -59,6 +59,16 @@ Task<Value> await_loop_callback(Start start) {
       std::move(start), boost::asio::use_awaitable);
 }
 
+template <typename Value>
+Task<Value> make_ready_task(Value value) {
+  co_return value;
+}
+
+// Resumes after the tasks that are already queued.
+inline Task<> yield_to_loop() {
+  return boost::asio::post(boost::asio::use_awaitable);
+}
+
 inline Task<> sleep_for(Duration duration) {
   boost::asio::steady_timer timer(co_await boost::asio::this_coro::executor, duration);
   co_await timer.async_wait(boost::asio::use_awaitable);

@@ -125,17 +125,16 @@ Task<HttpResponse> handle_get(const GatewayContext& context, ApiRequest request)
 }
 
 // Proxies normalize paths, which changes an ID such as "a/../b". They forward a query string unchanged.
-void add_id_routes(Router& router, const std::string& method, Role role, const auto& handler) {
+void add_id_routes(Router& router, const std::string& method, Role role, const ApiHandler& handler) {
   router.add_route({method, "/v1/passages/{id}", role, handler});
-  router.add_route({method, "/v1/passage", role, [handler](ApiRequest request, HttpResponder respond) {
+  router.add_route({method, "/v1/passage", role, [handler](ApiRequest request) {
                       Result<QueryParameters> parameters =
                           parse_query_parameters(request.query_string, {"id"});
                       if (!parameters) {
-                        respond(make_error_response(parameters.error()));
-                        return;
+                        return make_ready_task(make_error_response(parameters.error()));
                       }
                       request.path_parameter = std::move((*parameters)["id"]);
-                      handler(std::move(request), std::move(respond));
+                      return run_api_handler(handler, std::move(request));
                     }});
 }
 
@@ -144,8 +143,7 @@ void add_id_routes(Router& router, const std::string& method, Role role, const a
 void add_passage_routes(Router& router, const GatewayContext& context) {
   add_id_routes(router, "PUT", Role::kWrite, std::bind_front(handle_write, std::cref(context)));
   add_id_routes(router, "DELETE", Role::kWrite, std::bind_front(handle_write, std::cref(context)));
-  add_id_routes(router, "GET", Role::kRead,
-                make_coroutine_handler(context.http_loops, std::bind_front(handle_get, std::cref(context))));
+  add_id_routes(router, "GET", Role::kRead, std::bind_front(handle_get, std::cref(context)));
 }
 
 }  // namespace driftless

@@ -47,31 +47,24 @@ HttpResponse make_no_route_response(std::string_view method, std::string_view pa
   return response;
 }
 
-HttpResponder withhold_until_audited(std::shared_ptr<AuditRecord> audit, AuditDurability durability,
-                                     HttpResponder respond) {
-  return [audit = std::move(audit), durability, respond = std::move(respond)](HttpResponse response) mutable {
-    const int http_status = response.status;
-    audit->finish(
-        http_status, durability,
-        [response = std::move(response), respond = std::move(respond)](const Status& status) mutable {
-          respond(status ? std::move(response) : make_error_response(status.error()));
-        });
-  };
-}
-
-Task<> send_result(Task<HttpResponse> task, HttpResponder respond) {
-  HttpResponse response = co_await std::move(task);
-  respond(std::move(response));
+Task<HttpResponse> withhold_until_audited(std::shared_ptr<AuditRecord> audit, AuditDurability durability,
+                                          Task<HttpResponse> handler) {
+  HttpResponse response = co_await std::move(handler);
+  const Status status = co_await await_callback<Status>(
+      [&](auto on_done) { audit->finish(response.status, durability, std::move(on_done)); });
+  co_return status ? std::move(response) : make_error_response(status.error());
 }
 
 }  // namespace
 
-ApiHandler make_coroutine_handler(const std::vector<EventLoop*>& loops,
-                                  std::function<Task<HttpResponse>(ApiRequest)> coroutine) {
-  return [&loops, coroutine = std::move(coroutine)](ApiRequest request, HttpResponder respond) {
-    EventLoop& loop = *loops[request.loop_index];
-    spawn_task(loop, send_result(coroutine(std::move(request)), std::move(respond)));
-  };
+Task<HttpResponse> run_api_handler(const ApiHandler& handler, ApiRequest request) {
+  if (const auto* coroutine = std::get_if<ApiCoroutine>(&handler)) {
+    return (*coroutine)(std::move(request));
+  }
+  return await_callback<HttpResponse>(
+      [&handler, request = std::move(request)](HttpResponder respond) mutable {
+        std::get<ApiCallbackHandler>(handler)(std::move(request), std::move(respond));
+      });
 }
 
 void Router::add_route(Route route) {
@@ -108,20 +101,19 @@ tl::expected<size_t, HttpResponse> Router::check_head(const HttpRequest& head) c
   return match_request(head).map([](const Match& match) { return match.route->max_body_bytes; });
 }
 
-void Router::dispatch_request(size_t loop_index, HttpRequest request, HttpResponder respond) const {
+Task<HttpResponse> Router::dispatch_request(size_t loop_index, HttpRequest request) const {
   tl::expected<Match, HttpResponse> match = match_request(request);
   if (!match) {
-    respond(std::move(match.error()));
-    return;
+    return make_ready_task(std::move(match.error()));
   }
-  if (match->caller.audit) {
-    respond = withhold_until_audited(match->caller.audit, match->route->audit_durability, std::move(respond));
-  }
+  std::shared_ptr<AuditRecord> audit = match->caller.audit;
   const size_t query_start = request.target.find('?');
   std::string query_string = query_start == std::string::npos ? "" : request.target.substr(query_start + 1);
-  match->route->handler({loop_index, std::move(request), std::move(match->path_parameter),
-                         std::move(query_string), std::move(match->caller)},
-                        std::move(respond));
+  Task<HttpResponse> handler = run_api_handler(
+      match->route->handler, {loop_index, std::move(request), std::move(match->path_parameter),
+                              std::move(query_string), std::move(match->caller)});
+  return audit ? withhold_until_audited(std::move(audit), match->route->audit_durability, std::move(handler))
+               : std::move(handler);
 }
 
 HttpResponse make_json_response(Result<std::string> body) {

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <string>
+#include <variant>
 #include <vector>
 
 #include "common/concurrency/coroutine.h"
@@ -36,12 +37,16 @@ struct ApiRequest {
   Caller caller;
 };
 
-// Runs on an event loop, and must not block.
-using ApiHandler = std::function<void(ApiRequest, HttpResponder)>;
+// Sends the response. Call it once, from any thread.
+using HttpResponder = Callback<void(HttpResponse)>;
 
-// Returns a handler that runs a coroutine on the request's loop. loops must outlive it.
-ApiHandler make_coroutine_handler(const std::vector<EventLoop*>& loops,
-                                  std::function<Task<HttpResponse>(ApiRequest)> coroutine);
+using ApiCoroutine = std::function<Task<HttpResponse>(ApiRequest)>;
+using ApiCallbackHandler = std::function<void(ApiRequest, HttpResponder)>;
+// Runs on an event loop, and must not block.
+using ApiHandler = std::variant<ApiCoroutine, ApiCallbackHandler>;
+
+// handler must outlive the result.
+Task<HttpResponse> run_api_handler(const ApiHandler& handler, ApiRequest request);
 
 struct Route {
   std::string method;
@@ -66,7 +71,7 @@ class Router {
 
   // The server's HttpHeadCheck and HttpHandler.
   tl::expected<size_t, HttpResponse> check_head(const HttpRequest& head) const;
-  void dispatch_request(size_t loop_index, HttpRequest request, HttpResponder respond) const;
+  Task<HttpResponse> dispatch_request(size_t loop_index, HttpRequest request) const;
 
  private:
   struct Match {

@@ -30,8 +30,9 @@ Task<HttpResponse> handle_search(const GatewayContext& context, SearchService& s
   if (caller.audit) {
     caller.audit->add_string("query", search->query);
   }
-  search->cancellation = request.http.disconnect;
-  search->memory = request.http.response_memory;
+  search->cancellation = std::move(request.http.disconnect);
+  const std::shared_ptr<MemoryReservation> memory = search->memory = std::move(request.http.response_memory);
+  std::ignore = HttpRequest(std::move(request.http));  // Frees it while it is in the processor's cache.
   const Result<SearchAnswer> answer = co_await search_service.search(std::move(*search));
   if (!answer) {
     co_return make_error_response(answer.error());
@@ -40,8 +41,8 @@ Task<HttpResponse> handle_search(const GatewayContext& context, SearchService& s
     audit_answer(*caller.audit, *answer);
   }
   co_return co_await run_sized_work(context, count_hit_bytes(answer->hits), [&] {
-    return make_json_response(format_search_answer(*answer, Clock::now() - start_time,
-                                                   caller.may_see_versions(), *request.http.response_memory));
+    return make_json_response(
+        format_search_answer(*answer, Clock::now() - start_time, caller.may_see_versions(), *memory));
   });
 }
 
@@ -49,11 +50,9 @@ Task<HttpResponse> handle_search(const GatewayContext& context, SearchService& s
 
 void add_search_routes(Router& router, const GatewayContext& context, SearchService& search_service) {
   // A sync of the audit log on a busy disk would exceed the latency objective.
-  router.add_route(
-      {"POST", "/v1/search", Role::kRead,
-       make_coroutine_handler(context.http_loops,
-                              std::bind_front(handle_search, std::cref(context), std::ref(search_service))),
-       kMaxJsonBodyBytes, AuditDurability::kWritten});
+  router.add_route({"POST", "/v1/search", Role::kRead,
+                    std::bind_front(handle_search, std::cref(context), std::ref(search_service)),
+                    kMaxJsonBodyBytes, AuditDurability::kWritten});
 }
 
 }  // namespace driftless

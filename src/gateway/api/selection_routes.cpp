@@ -171,8 +171,7 @@ Task<HttpResponse> run_handler(const GatewayContext& context, Role role, JsonRou
 
 void add_selection_routes(Router& router, const GatewayContext& context) {
   const auto add_route = [&](Route route, JsonRouteHandler serve) {
-    route.handler = make_coroutine_handler(
-        context.http_loops, std::bind_front(run_handler, std::cref(context), route.role, serve));
+    route.handler = std::bind_front(run_handler, std::cref(context), route.role, serve);
     router.add_route(std::move(route));
   };
   add_route({"POST", "/v1/count", Role::kRead}, serve_count);

@@ -21,13 +21,12 @@ class HttpTest : public testing::Test {
     server_loop_.stop();
   }
 
-  static void echo_request(size_t, HttpRequest request, HttpResponder respond) {
+  static Task<HttpResponse> echo_request(size_t, HttpRequest request) {
     if (request.target == "/overloaded") {
-      respond(make_error_response({ErrorCode::kOverloaded, "queue \"a\" is full"}));
-    } else {
-      respond({.body = request.method + request.target +
-                       std::string(find_header(request.headers, "x-default")) + request.body});
+      co_return make_error_response({ErrorCode::kOverloaded, "queue \"a\" is full"});
     }
+    co_return HttpResponse{.body = request.method + request.target +
+                                   std::string(find_header(request.headers, "x-default")) + request.body};
   }
 
   EventLoop server_loop_{"server"};
