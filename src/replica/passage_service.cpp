@@ -5,13 +5,19 @@
 #include "common/elapsed_time.h"
 #include "common/hash.h"
 #include "common/metrics.h"
+#include "replica/passage_reader.h"
 #include "search/scan_codec.h"
 
 namespace driftless {
 namespace {
 
+constexpr size_t kMinReadThreadCount = 16;
 constexpr size_t kMaxQueuedReadCount = 4096;
 constexpr size_t kTypicalPassageBytes = 1024;
+// Bounds what a fetch reads beyond the end of its reply.
+constexpr int kFetchBatchPassageCount = 64;
+// Reading this many texts takes about a millisecond.
+constexpr size_t kMaxCallerTextCount = 192;
 // A reply ends with the passage that reaches this size, so that scan replies do not queue long behind it.
 constexpr size_t kFullReplyBytes = size_t{256} << 10;
 
@@ -39,44 +45,67 @@ void append_passage(std::string& response, std::string_view row) {
   response.append(row);
 }
 
-// Reads passages in the order of their addition. The first one that is not in memory starts the disk reads of
-// all others, so that they overlap.
-class PassageReader {
+// Adds to the replies to scan queries the texts that they ask for, except the unreadable and too large ones.
+class ReplyTextReader {
  public:
-  PassageReader(const ReplicaHost& host, size_t passage_count) : host_(host) {
-    passages_.reserve(passage_count);
-  }
-
-  void add_passage(ShardId shard, Version version) {
-    passages_.emplace_back(host_.find_data(shard), version);
-  }
-
-  // row is empty if this node lacks the passage.
-  Status read_next_row(std::string& row) {
-    const auto& [data, version] = passages_[next_index_++];
-    row.clear();
-    if (!data || data->store->try_fetch_serialized_passage(version, row)) {
-      return {};
-    }
-    if (!std::exchange(has_prefetched_, true)) {
-      for (const auto& [later_data, later_version] : std::span(passages_).subspan(next_index_)) {
-        if (later_data) {
-          later_data->store->prefetch_passage(later_version);
-        }
+  // text_counts is indexed by QueryReply::query_index.
+  ReplyTextReader(const ReplicaHost& host, std::vector<QueryReply> replies,
+                  std::span<const uint32_t> text_counts, uint32_t shard_count)
+      : reader_(host), replies_(std::move(replies)) {
+    for (QueryReply& reply : replies_) {
+      const uint32_t text_count = text_counts[reply.query_index];
+      for (SearchHit& hit : std::span(reply.hits).first(std::min<size_t>(text_count, reply.hits.size()))) {
+        reader_.add_passage(compute_shard(hit.id, shard_count), hit.version);
+        targets_.push_back({&hit, free_bytes_.size()});
       }
+      free_bytes_.push_back(get_max_inline_text_bytes(text_count));
     }
-    return data->store->fetch_serialized_passage(version, row);
+    contents_->reserve(targets_.size() * kTypicalPassageBytes);
+  }
+
+  size_t get_text_count() const { return targets_.size(); }
+  std::span<const QueryReply> get_replies() const { return replies_; }
+
+  // Returns false if the remaining texts would block.
+  bool read_cached_texts() {
+    return reader_.visit_cached_passages(std::bind_front(&ReplyTextReader::set_text, this));
+  }
+  void read_all_texts() {
+    if (!read_cached_texts()) {
+      std::ignore = reader_.visit_remaining_passages(std::bind_front(&ReplyTextReader::set_text, this));
+    }
   }
 
  private:
-  const ReplicaHost& host_;
-  std::vector<std::pair<ReplicaDataPointer, Version>> passages_;
-  size_t next_index_ = 0;
-  bool has_prefetched_ = false;
+  struct Target {
+    SearchHit* hit;
+    size_t reply_index;
+  };
+
+  void set_text(size_t target_index, std::string_view row) {
+    const auto [hit, reply_index] = targets_[target_index];
+    if (row.size() <= free_bytes_[reply_index] &&
+        passage_.ParseFromArray(row.data(), static_cast<int>(row.size()))) {
+      free_bytes_[reply_index] -= row.size();
+      hit->text = append_content(passage_.text());
+      hit->metadata = append_content(passage_.metadata());
+    }
+  }
+
+  SharedText append_content(std::string_view text) {
+    contents_->append(text);
+    return {contents_, contents_->size() - text.size(), text.size()};
+  }
+
+  PassageReader reader_;
+  std::vector<QueryReply> replies_;
+  std::vector<size_t> free_bytes_;  // Per reply.
+  std::vector<Target> targets_;
+  const std::shared_ptr<std::string> contents_ = std::make_shared<std::string>();
+  proto::StoredPassage passage_;
 };
 
-// Returns a serialized FetchResponse, built from the stored bytes. It needs no fence, because a version names
-// the same committed passage on every replica, forever.
+// Returns a serialized FetchResponse, built from the stored bytes.
 Result<std::string> fetch_passages(const ReplicaHost& host, std::string_view payload) {
   thread_local proto::FetchRequest request;  // Parsing into it again allocates nothing.
   if (!request.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) {
@@ -85,16 +114,21 @@ Result<std::string> fetch_passages(const ReplicaHost& host, std::string_view pay
   }
   std::string response;
   response.reserve(std::min(request.passages_size() * kTypicalPassageBytes, kFullReplyBytes));
-  std::string row;
-  PassageReader reader(host, request.passages_size());
-  for (const proto::PassageReference& reference : request.passages()) {
-    reader.add_passage(ShardId{reference.shard()}, reference.version());
-  }
-  for (int index = 0; index < request.passages_size(); ++index) {
-    DRIFTLESS_RETURN_IF_ERROR(reader.read_next_row(row));
-    append_passage(response, row);
-    if (response.size() >= kFullReplyBytes) {
-      break;
+  std::array<std::string, kFetchBatchPassageCount> rows;
+  const auto store_row = [&](size_t index, std::string_view row) { rows[index] = row; };
+  for (int first = 0; first < request.passages_size() && response.size() < kFullReplyBytes;
+       first += kFetchBatchPassageCount) {
+    const int count = std::min(kFetchBatchPassageCount, request.passages_size() - first);
+    PassageReader reader(host);
+    for (int index = first; index < first + count; ++index) {
+      reader.add_passage(ShardId{request.passages(index).shard()}, request.passages(index).version());
+    }
+    if (!reader.visit_cached_passages(store_row)) {
+      DRIFTLESS_RETURN_IF_ERROR(reader.visit_remaining_passages(store_row));
+    }
+    for (int index = 0; index < count && response.size() < kFullReplyBytes; ++index) {
+      append_passage(response, rows[index]);
+      rows[index].clear();
     }
   }
   return response;
@@ -102,9 +136,11 @@ Result<std::string> fetch_passages(const ReplicaHost& host, std::string_view pay
 
 }  // namespace
 
-// At least two threads, so that one read from a cold disk does not stop all others.
-PassageService::PassageService(ReplicaHost& host, size_t thread_count)
-    : host_(host), read_pool_("passage-read", std::max<size_t>(thread_count, 2), shorten_time_slice) {}
+// Threads that wait for the disk use no core, so there are more of them than cores.
+PassageService::PassageService(ReplicaHost& host, const EventLoop& loop, size_t thread_count)
+    : host_(host),
+      loop_(loop),
+      read_pool_("passage-read", std::max(thread_count, kMinReadThreadCount), shorten_time_slice) {}
 
 void PassageService::register_methods(RpcServer& server) {
   server.register_method<proto::GetRequest, proto::GetResponse>(
@@ -119,26 +155,19 @@ void PassageService::register_methods(RpcServer& server) {
       });
 }
 
-void PassageService::read_texts(std::span<SearchHit> hits, uint32_t text_count, uint32_t shard_count) const {
-  hits = hits.first(std::min<size_t>(text_count, hits.size()));
-  PassageReader reader(host_, hits.size());
-  for (const SearchHit& hit : hits) {
-    reader.add_passage(compute_shard(hit.id, shard_count), hit.version);
+void PassageService::add_texts(std::vector<QueryReply> replies, std::span<const uint32_t> text_counts,
+                               uint32_t shard_count, Callback<void(std::span<const QueryReply>)> on_done) {
+  auto reader = std::make_unique<ReplyTextReader>(host_, std::move(replies), text_counts, shard_count);
+  // A read thread would wait for a core, and then preempt a scan thread in the middle of a task.
+  const size_t max_text_count = loop_.is_current_thread() ? 0 : kMaxCallerTextCount;
+  if (reader->get_text_count() <= max_text_count && reader->read_cached_texts()) {
+    on_done(reader->get_replies());
+    return;
   }
-  std::string row;
-  proto::StoredPassage passage;
-  size_t total_bytes = 0;
-  for (SearchHit& hit : hits) {
-    if (!reader.read_next_row(row) || !passage.ParseFromString(row)) {
-      continue;
-    }
-    total_bytes += row.size();
-    if (total_bytes > get_max_inline_text_bytes(text_count)) {
-      return;
-    }
-    hit.text = std::move(*passage.mutable_text());
-    hit.metadata = std::move(*passage.mutable_metadata());
-  }
+  read_pool_.submit([reader = std::move(reader), on_done = std::move(on_done)]() mutable {
+    reader->read_all_texts();
+    on_done(reader->get_replies());
+  });
 }
 
 template <typename Response>

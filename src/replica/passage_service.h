@@ -2,22 +2,22 @@
 #pragma once
 
 #include "replica/replica_host.h"
-#include "search/search_types.h"
+#include "search/search_messages.h"
 
 namespace driftless {
 
 // Used on the loop's thread, except where noted.
 class PassageService {
  public:
-  PassageService(ReplicaHost& host, size_t thread_count);
+  PassageService(ReplicaHost& host, const EventLoop& loop, size_t thread_count);
 
   void register_methods(RpcServer& server);
 
-  // These three are thread-safe.
-  // Runs task on a thread that may wait for the disk.
-  void submit_task(Callback<void()> task) { read_pool_.submit(std::move(task)); }
-  // Sets the texts of up to text_count first hits. It skips those that are unreadable or too large. Blocks.
-  void read_texts(std::span<SearchHit> hits, uint32_t text_count, uint32_t shard_count) const;
+  // These two are thread-safe.
+  // Sets the texts of the first text_counts[query_index] hits of each reply, except those that are unreadable
+  // or too large. It never waits for the disk. on_done runs during the call, or later on a read thread.
+  void add_texts(std::vector<QueryReply> replies, std::span<const uint32_t> text_counts, uint32_t shard_count,
+                 Callback<void(std::span<const QueryReply>)> on_done);
   void stop() { read_pool_.stop(); }
 
  private:
@@ -26,6 +26,7 @@ class PassageService {
   void submit_read(Responder<Response> respond, Callback<Result<Response>()> read);
 
   ReplicaHost& host_;
+  const EventLoop& loop_;
   ThreadPool read_pool_;
 };
 

@@ -24,6 +24,30 @@ class ArenaResponse {
   proto::ScanResponse* message_ = google::protobuf::Arena::CreateMessage<proto::ScanResponse>(&arena_);
 };
 
+// Moves the IDs and contents out of message.
+Status decode_hits(proto::QueryReply& message, std::vector<SearchHit>& hits) {
+  const size_t content_bytes = message.contents().size();
+  const auto contents = content_bytes == 0
+                            ? nullptr
+                            : std::make_shared<const std::string>(std::move(*message.mutable_contents()));
+  size_t offset = 0;
+  hits.reserve(message.hits_size());
+  for (proto::ScanHit& encoded : *message.mutable_hits()) {
+    const size_t metadata_offset = offset + encoded.text_bytes();
+    hits.emplace_back(std::move(*encoded.mutable_id()), encoded.distance(), encoded.version(),
+                      encoded.replica_index(), encoded.collapse_key(), encoded.copy_count(),
+                      SharedText(contents, offset, encoded.text_bytes()),
+                      SharedText(contents, metadata_offset, encoded.metadata_bytes()));
+    offset = metadata_offset + encoded.metadata_bytes();
+  }
+  if (offset != content_bytes) {
+    return make_error(ErrorCode::kCorruption,
+                      "size mismatch of a scan reply's contents: expected={}, actual={}", offset,
+                      content_bytes);
+  }
+  return {};
+}
+
 }  // namespace
 
 size_t get_max_inline_text_bytes(uint32_t text_count) {
@@ -89,14 +113,14 @@ Result<std::vector<DecodedScanQuery>> decode_scan_request(const proto::ScanReque
   return queries;
 }
 
-std::string encode_scan_response(SpaceId space, std::span<QueryReply> replies, TimePoint arrival_time,
+std::string encode_scan_response(SpaceId space, std::span<const QueryReply> replies, TimePoint arrival_time,
                                  TimePoint now) {
   ArenaResponse storage;
   proto::ScanResponse& response = storage.get_message();
   response.set_space(to_underlying(space));
   response.set_elapsed_us((now - arrival_time) / std::chrono::microseconds(1));
   response.set_arrival_time_us(arrival_time.time_since_epoch() / std::chrono::microseconds(1));
-  for (QueryReply& reply : replies) {
+  for (const QueryReply& reply : replies) {
     proto::QueryReply& message = *response.add_replies();
     message.set_query_index(reply.query_index);
     message.set_shard_row_count(reply.shard_row_count);
@@ -106,7 +130,11 @@ std::string encode_scan_response(SpaceId space, std::span<QueryReply> replies, T
       excluded.set_shard(to_underlying(shard));
       excluded.set_reason(reason);
     }
-    for (SearchHit& hit : reply.hits) {
+    std::string& contents = *message.mutable_contents();
+    if (!reply.hits.empty() && !reply.hits.front().text.empty()) {
+      contents.reserve(count_hit_bytes(reply.hits));
+    }
+    for (const SearchHit& hit : reply.hits) {
       proto::ScanHit& encoded = *message.add_hits();
       encoded.set_id(hit.id);
       encoded.set_distance(hit.distance);
@@ -114,10 +142,9 @@ std::string encode_scan_response(SpaceId space, std::span<QueryReply> replies, T
       encoded.set_replica_index(hit.replica_index);
       encoded.set_collapse_key(hit.collapse_key);
       encoded.set_copy_count(hit.copy_count);
-      if (!hit.text.empty()) {
-        encoded.set_text(std::move(hit.text));
-        encoded.set_metadata(std::move(hit.metadata));
-      }
+      encoded.set_text_bytes(hit.text.size());
+      encoded.set_metadata_bytes(hit.metadata.size());
+      contents.append(hit.text.view()).append(hit.metadata.view());
     }
   }
   return response.SerializeAsString();
@@ -147,16 +174,7 @@ Result<DecodedScanResponse> decode_scan_response(std::string_view payload, std::
     for (const proto::ExcludedShard& excluded : message.excluded()) {
       reply.excluded.push_back({ShardId{excluded.shard()}, excluded.reason()});
     }
-    reply.hits.reserve(message.hits_size());
-    for (proto::ScanHit& encoded : *message.mutable_hits()) {
-      SearchHit& hit =
-          reply.hits.emplace_back(std::move(*encoded.mutable_id()), encoded.distance(), encoded.version(),
-                                  encoded.replica_index(), encoded.collapse_key(), encoded.copy_count());
-      if (!encoded.text().empty()) {
-        hit.text = std::move(*encoded.mutable_text());
-        hit.metadata = std::move(*encoded.mutable_metadata());
-      }
-    }
+    DRIFTLESS_RETURN_IF_ERROR(decode_hits(message, reply.hits));
   }
   return DecodedScanResponse{std::move(replies),
                              TimePoint(std::chrono::microseconds(response.arrival_time_us())),

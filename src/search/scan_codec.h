@@ -23,8 +23,7 @@ struct DecodedScanQuery {
 
 [[nodiscard]] Result<std::vector<DecodedScanQuery>> decode_scan_request(const proto::ScanRequest& message);
 
-// Moves the texts and metadata out of replies.
-std::string encode_scan_response(SpaceId space, std::span<QueryReply> replies, TimePoint arrival_time,
+std::string encode_scan_response(SpaceId space, std::span<const QueryReply> replies, TimePoint arrival_time,
                                  TimePoint now);
 
 struct DecodedScanResponse {

@@ -12,6 +12,7 @@
 #include "common/concurrency/memory_budget.h"
 #include "common/types.h"
 #include "proto/search.pb.h"
+#include "search/shared_text.h"
 
 namespace driftless {
 
@@ -55,8 +56,8 @@ struct SearchHit {
   // In a collapsed search, a hash of the text or of the field's values. Zero if the passage lacks the field.
   uint64_t collapse_key = 0;
   uint64_t copy_count = 0;  // With collapse: the passages that have this text.
-  std::string text;
-  std::string metadata;
+  SharedText text;
+  SharedText metadata;
   std::optional<double> rerank_score;
 };
 

@@ -129,8 +129,8 @@ Result<bool> TextFetcher::fill_texts(SearchId id, std::span<SearchHit> hits) {
     if (!text.has_arrived) {
       return false;
     }
-    hit.text = std::move(text.content.text);
-    hit.metadata = std::move(text.content.metadata);
+    hit.text = SharedText(std::move(text.content.text));
+    hit.metadata = SharedText(std::move(text.content.metadata));
   }
   return true;
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
 
 #include <map>
 #include <optional>
@@ -46,6 +47,9 @@ struct StoredVector {
   Code code{};
   bool operator==(const StoredVector&) const = default;
 };
+
+// Takes the index of a requested passage, and its serialized proto::StoredPassage.
+using PassageRowVisitor = absl::FunctionRef<void(size_t index, std::string_view row)>;
 
 struct TextCheck {
   // Where the next check begins, or zero if this one has reached the last text.

@@ -49,8 +49,9 @@ class ShardView {
   // Reads no records, so it may visit the vectors of superseded versions. range must be short.
   [[nodiscard]] virtual Status visit_stored_vectors(
       SpaceId space, VersionRange range, Callback<void(const StoredVector&) const> visitor) const = 0;
-  // record must come from this view.
-  [[nodiscard]] virtual Result<std::string> read_text(const PassageRecord& record) const = 0;
+  // records must come from this view, and ascend.
+  [[nodiscard]] virtual Result<std::vector<std::string>> read_texts(
+      std::span<const PassageRecord> records) const = 0;
   // The text is valid during the visitor's call.
   [[nodiscard]] virtual Status visit_texts(
       VersionRange range, Callback<bool(PassageRecord&, std::string_view)> visitor) const = 0;
@@ -87,8 +88,9 @@ class ShardStore {
   [[nodiscard]] virtual Result<std::optional<proto::StoredPassage>> fetch_passage(Version version) const = 0;
   // The same without parsing or allocation: replaces the content of row, which is empty for no passage.
   [[nodiscard]] virtual Status fetch_serialized_passage(Version version, std::string& row) const = 0;
-  // The same without blocking. Returns false unless the passage is in memory or in the page cache.
-  [[nodiscard]] virtual bool try_fetch_serialized_passage(Version version, std::string& row) const = 0;
+  // Visits the passages that are in memory or in the page cache, without blocking. versions must not descend,
+  // and visitor must not read passages.
+  virtual void visit_cached_passages(std::span<const Version> versions, PassageRowVisitor visitor) const = 0;
   // Starts the passage's disk read, and does not wait for it.
   virtual void prefetch_passage(Version version) const = 0;
   [[nodiscard]] virtual Result<std::optional<proto::StoredPassage>> find_passage(

@@ -34,7 +34,7 @@ TEST(LatencySimulator, rejects_an_answer_with_a_missing_hit_or_text) {
   SearchAnswer answer{.hits = corpus.find_hits(*query, {{ShardId{0}}}, query->k), .excluded = {{ShardId{1}}}};
   EXPECT_FALSE(Corpus::is_exact(*query, answer));
   for (SearchHit& hit : answer.hits) {
-    hit.text = "text";
+    hit.text = SharedText("text");
   }
   EXPECT_TRUE(Corpus::is_exact(*query, answer));
   answer.excluded.clear();

@@ -55,7 +55,7 @@ bool Corpus::is_exact(const Query& query, const SearchAnswer& answer) {
   std::ranges::sort(distances);
   distances.resize(std::min<size_t>(query.k, distances.size()));
   return std::ranges::equal(answer.hits, distances, {}, &SearchHit::distance) &&
-         std::ranges::none_of(answer.hits, &std::string::empty, &SearchHit::text);
+         std::ranges::none_of(answer.hits, &SharedText::empty, &SearchHit::text);
 }
 
 }  // namespace driftless::latency

@@ -41,8 +41,8 @@ void limit_texts(std::vector<SearchHit>& hits, uint32_t text_count) {
   for (SearchHit& hit : hits) {
     text_bytes += hit.text.size() + hit.metadata.size();
     if (text_bytes > get_max_inline_text_bytes(text_count)) {
-      hit.text.clear();
-      hit.metadata.clear();
+      hit.text = {};
+      hit.metadata = {};
     }
   }
 }

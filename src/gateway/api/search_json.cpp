@@ -115,7 +115,7 @@ void append_hit(std::string& output, const SearchHit& hit, bool shows_version) {
   if (hit.copy_count != 0) {
     fmt::format_to(std::back_inserter(output), R"("copy_count":{},)", hit.copy_count);
   }
-  append_passage_content(output, hit.text, hit.metadata);
+  append_passage_content(output, hit.text.view(), hit.metadata.view());
   output += '}';
 }
 

@@ -14,7 +14,7 @@ Status rerank_answer(const DriftService& drift, const SearchRequest& request, Se
   }
   std::vector<std::string_view> texts(answer.hits.size());
   std::vector<uint32_t> distances(answer.hits.size());
-  std::ranges::transform(answer.hits, texts.begin(), &SearchHit::text);
+  std::ranges::transform(answer.hits, texts.begin(), &SharedText::view, &SearchHit::text);
   std::ranges::transform(answer.hits, distances.begin(), &SearchHit::distance);
   const std::vector<double> scores = compute_rerank_scores(*model, request.query, texts, distances);
   for (size_t index = 0; index < scores.size(); ++index) {

@@ -16,13 +16,13 @@ Result<std::vector<const SearchHit*>> find_mismatches(DriftService& drift, const
                                                       std::span<const SearchHit> hits) {
   // Copies of a boilerplate text have equal distances, which usually makes them adjacent.
   const auto is_new_text = [&](size_t index) {
-    return index == 0 || hits[index].text != hits[index - 1].text;
+    return index == 0 || hits[index].text.view() != hits[index - 1].text.view();
   };
   std::vector<std::string_view> texts;
   texts.reserve(hits.size());
   for (size_t index = 0; index < hits.size(); ++index) {
     if (is_new_text(index)) {
-      texts.emplace_back(hits[index].text);
+      texts.push_back(hits[index].text.view());
     }
   }
   const auto compare_distances = [&](const std::vector<Code>& codes) {

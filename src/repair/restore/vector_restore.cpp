@@ -1,6 +1,7 @@
 #include "repair/restore/vector_restore.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "common/hash.h"
 #include "replica/vectors/digest_check.h"
@@ -92,24 +93,20 @@ class RangeRestorer {
     if (!embedder) {
       return false;
     }
-    std::vector<const PassageRecord*> record_pointers;
-    std::vector<std::string> texts;
-    for (const PassageRecord& record : records) {
-      Result<std::string> text = view_.read_text(record);
-      DRIFTLESS_RETURN_IF_ERROR(text);
-      record_pointers.push_back(&record);
-      texts.push_back(std::move(*text));
-    }
+    const Result<std::vector<std::string>> texts = view_.read_texts(records);
+    DRIFTLESS_RETURN_IF_ERROR(texts);
+    std::vector<const PassageRecord*> record_pointers(records.size());
+    std::iota(record_pointers.begin(), record_pointers.end(), records.data());
     std::vector<VectorRow> rows =
         compute_rows(*embedder, vectors_.get_replica().node.code_cache, record_pointers,
-                     std::vector<std::string_view>(texts.begin(), texts.end()));
+                     std::vector<std::string_view>(texts->begin(), texts->end()));
     PassageBatch disputed;
     std::erase_if(rows, [&](const VectorRow& row) {
       if (compute_code_digest(row.code) == row.record->find_digest(vectors_.get_space())) {
         return false;
       }
       disputed.records.push_back(*row.record);
-      disputed.texts.push_back(texts[row.record - records.data()]);
+      disputed.texts.push_back((*texts)[row.record - records.data()]);
       return true;
     });
     vectors_.store_rows(rows, VectorSource::kReembedded);

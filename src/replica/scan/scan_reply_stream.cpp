@@ -68,21 +68,13 @@ void ScanReplyStream::flush_replies() {
   MutexLock lock(mutex_);
   std::vector<QueryReply> replies = std::exchange(waiting_replies_, {});
   lock.unlock();
-  if (std::ranges::any_of(replies, [&](const QueryReply& reply) {
-        return !reply.hits.empty() && text_counts_[reply.query_index] != 0;
-      })) {
-    passages_.submit_task([self = shared_from_this(), replies = std::move(replies)]() mutable {
-      for (QueryReply& reply : replies) {
-        self->passages_.read_texts(reply.hits, self->text_counts_[reply.query_index], self->shard_count_);
-      }
-      self->send_replies(replies);
-    });
-  } else if (!replies.empty()) {
-    send_replies(replies);
+  if (!replies.empty()) {
+    passages_.add_texts(std::move(replies), text_counts_, shard_count_,
+                        std::bind_front(&ScanReplyStream::send_replies, shared_from_this()));
   }
 }
 
-void ScanReplyStream::send_replies(std::span<QueryReply> replies) {
+void ScanReplyStream::send_replies(std::span<const QueryReply> replies) {
   static prometheus::Histogram& latency = get_latency_histogram(
       "node_scan_seconds", "Time from a scan request's arrival to the reply to a query");
   static prometheus::Counter& query_counter = get_counter("node_queries_total", "Queries in scan requests");

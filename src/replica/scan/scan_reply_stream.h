@@ -36,7 +36,7 @@ class ScanReplyStream : public std::enable_shared_from_this<ScanReplyStream> {
 
  private:
   void flush_replies();
-  void send_replies(std::span<QueryReply> replies);
+  void send_replies(std::span<const QueryReply> replies);
 
   EventLoop& loop_;
   PassageService& passages_;

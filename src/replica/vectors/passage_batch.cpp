@@ -20,16 +20,16 @@ Result<PassageBatch> read_passages(const ShardView& view, std::span<const Versio
     }
     const auto run = versions.first(run_length);
     versions = versions.subspan(run_length);
-    DRIFTLESS_RETURN_IF_ERROR(
-        view.visit_texts({run.front(), run.back() + 1}, [&](PassageRecord& record, std::string_view text) {
-          if (std::ranges::binary_search(run, record.version)) {
-            batch.records.push_back(std::move(record));
-            batch.texts.emplace_back(text);
-          }
-          return true;
-        }));
+    DRIFTLESS_RETURN_IF_ERROR(view.visit_records({run.front(), run.back() + 1}, [&](PassageRecord& record) {
+      if (std::ranges::binary_search(run, record.version)) {
+        batch.records.push_back(std::move(record));
+      }
+      return true;
+    }));
   }
-  return batch;
+  return view.read_texts(batch.records).map([&](std::vector<std::string> texts) {
+    return PassageBatch{std::move(batch.records), std::move(texts)};
+  });
 }
 
 }  // namespace driftless

@@ -1,5 +1,7 @@
 #include "storage/shard/store_view.h"
 
+#include <algorithm>
+
 #include "common/concurrency/mutex.h"
 #include "common/hash.h"
 #include "storage/shard/store_rows.h"
@@ -14,6 +16,12 @@ struct RecordGroup {
   std::vector<std::pair<Version, std::string>> rows;
 };
 using RecordGroupPointer = std::shared_ptr<const RecordGroup>;
+
+// Returns false unless row has the record's text.
+bool parse_passage(const PassageRecord& record, std::string_view row, proto::StoredPassage& passage) {
+  return passage.ParseFromArray(row.data(), static_cast<int>(row.size())) &&
+         hash_bytes(passage.text()) == record.text_hash;
+}
 
 class StoreView final : public ShardView {
  public:
@@ -82,9 +90,23 @@ class StoreView final : public ShardView {
                : tables_.check_status(file->second->visit_vectors(range, visitor));
   }
 
-  Result<std::string> read_text(const PassageRecord& record) const override {
-    thread_local proto::StoredPassage passage;
-    return read_passage(record, passage).map([] { return std::move(*passage.mutable_text()); });
+  Result<std::vector<std::string>> read_texts(std::span<const PassageRecord> records) const override {
+    std::vector<Version> versions(records.size());
+    std::ranges::transform(records, versions.begin(), &PassageRecord::version);
+    std::vector<std::string> texts(records.size());
+    proto::StoredPassage passage;
+    TextPack::visit_cached_rows(*pinned_->packs, versions, [&](size_t index, std::string_view row) {
+      if (parse_passage(records[index], row, passage)) {
+        texts[index] = std::move(*passage.mutable_text());
+      }
+    });
+    for (size_t index = 0; index < records.size(); ++index) {
+      if (texts[index].empty()) {
+        DRIFTLESS_RETURN_IF_ERROR(read_passage(records[index], passage));
+        texts[index] = std::move(*passage.mutable_text());
+      }
+    }
+    return texts;
   }
 
   Status visit_texts(VersionRange range,
@@ -130,8 +152,7 @@ class StoreView final : public ShardView {
           tables_.read_row(Table::kTexts, make_version_key(shard_, record.version), value, snapshot_));
       row = value.ToStringView();
     }
-    if (!passage.ParseFromArray(row.data(), static_cast<int>(row.size())) ||
-        hash_bytes(passage.text()) != record.text_hash) {
+    if (!parse_passage(record, row, passage)) {
       return tables_.report_corruption(
           fmt::format("the text of live version {} is missing or differs from its hash", record.version));
     }

@@ -71,8 +71,8 @@ class TableShardStore final : public ShardStore {
     return texts_.read_row(version, row);
   }
 
-  bool try_fetch_serialized_passage(Version version, std::string& row) const override {
-    return texts_.try_read_row(version, row);
+  void visit_cached_passages(std::span<const Version> versions, PassageRowVisitor visitor) const override {
+    texts_.visit_cached_rows(versions, visitor);
   }
 
   void prefetch_passage(Version version) const override { texts_.prefetch_row(version); }

@@ -1,6 +1,8 @@
 #include "storage/texts/text_dictionary.h"
 
+#define ZSTD_STATIC_LINKING_ONLY
 #include <zdict.h>
+#include <zstd.h>
 
 #include <map>
 
@@ -26,33 +28,23 @@ constexpr size_t kMaxEntropyTableBytes = 1024;
 // Exceeds every row and dictionary.
 constexpr size_t kMaxDecompressedBytes = size_t{1} << 20;
 
-bool decompress_frame(std::string_view frame, const ZSTD_DDict* tables, std::string& output) {
+constexpr size_t kDecoderOutputBytes = 8192;
+constexpr size_t kMaxIdleDecoderCount = 8;
+
+bool decompress_frame_into(std::string_view frame, const ZSTD_DDict* tables, std::span<char> output) {
   thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(),
                                                                                   ZSTD_freeDCtx);
+  return ZSTD_decompress_usingDDict(context.get(), output.data(), output.size(), frame.data(), frame.size(),
+                                    tables) == output.size();
+}
+
+bool decompress_frame(std::string_view frame, const ZSTD_DDict* tables, std::string& output) {
   const size_t size_bytes = ZSTD_getFrameContentSize(frame.data(), frame.size());
   if (size_bytes > kMaxDecompressedBytes) {
     return false;
   }
   output.resize(size_bytes);
-  return ZSTD_decompress_usingDDict(context.get(), output.data(), size_bytes, frame.data(), frame.size(),
-                                    tables) == size_bytes;
-}
-
-// The decoder's lookups in the entropy tables depend on each other, so each cache miss costs a full memory
-// latency, while sequential reads overlap. The processor drops prefetch instructions at this rate. See
-// journal/search-processor-time.md.
-void load_tables_into_cache(const ZSTD_DDict* tables) {
-  constexpr size_t kCacheLineBytes = 64;
-  static constexpr size_t kUsedTableBytes = 18500;  // At the start. Only speed depends on that.
-  static const size_t table_bytes = [] {
-    // An empty dictionary has the size of the structure, so the reads stay within it in any version of zstd.
-    const std::unique_ptr<ZSTD_DDict, decltype(&ZSTD_freeDDict)> empty(ZSTD_createDDict(nullptr, 0),
-                                                                       ZSTD_freeDDict);
-    return std::min(ZSTD_sizeof_DDict(empty.get()), kUsedTableBytes);
-  }();
-  for (size_t offset = 0; offset < table_bytes; offset += kCacheLineBytes) {
-    [[maybe_unused]] const char byte = reinterpret_cast<const volatile char*>(tables)[offset];
-  }
+  return decompress_frame_into(frame, tables, output);
 }
 
 Result<TextDictionaryPointer> select_dictionary(const TextDictionaryPointer& incumbent,
@@ -124,10 +116,9 @@ TextDictionaryPointer TextDictionary::load(const proto::PackDictionary& message)
   }
   std::erase_if(dictionaries_by_hash, [](const auto& entry) { return entry.second.expired(); });
   const auto dictionary = std::make_shared<TextDictionary>();
-  if (std::string bytes; decompress_frame(message.frame(), nullptr, bytes)) {
-    dictionary->tables_.reset(ZSTD_createDDict(bytes.data(), bytes.size()));
-  }
-  if (!dictionary->tables_) {
+  const MutexLock dictionary_lock(dictionary->mutex_);
+  dictionary->first_decoder_ = dictionary->idle_decoders_.emplace_back(Decoder::create(message));
+  if (!dictionary->first_decoder_) {
     return nullptr;
   }
   dictionary->message_ = message;
@@ -139,11 +130,74 @@ bool TextDictionary::is_reusable() const {
   return message_.source_versions_size() >= kMinReusableSourceCount;
 }
 
-bool TextDictionary::decompress_row(std::string_view frame, std::string& row) const {
-  if (thread_local const TextDictionary* last_used = nullptr; std::exchange(last_used, this) != this) {
-    load_tables_into_cache(tables_.get());
+void TextDictionary::decompress_rows(std::span<const std::string_view> frames,
+                                     PassageRowVisitor visitor) const {
+  std::shared_ptr<Decoder> decoder;
+  if (const MutexLock lock(mutex_); !idle_decoders_.empty()) {
+    decoder = std::move(idle_decoders_.back());
+    idle_decoders_.pop_back();
   }
-  return decompress_frame(frame, tables_.get(), row);
+  if (!decoder) {
+    decoder = Decoder::create(message_);
+  }
+  decoder->load_into_cache(frames.size());
+  for (size_t index = 0; index < frames.size(); ++index) {
+    if (const std::optional<std::string_view> row = decoder->decode_row(frames[index])) {
+      visitor(index, *row);
+    }
+  }
+  if (const MutexLock lock(mutex_); idle_decoders_.size() < kMaxIdleDecoderCount) {
+    idle_decoders_.push_back(std::move(decoder));
+  }
+}
+
+bool TextDictionary::decompress_row(std::string_view frame, std::string& row) const {
+  return decompress_frame(frame, first_decoder_->get_tables(), row);
+}
+
+std::shared_ptr<TextDictionary::Decoder> TextDictionary::Decoder::create(
+    const proto::PackDictionary& message) {
+  std::string bytes;
+  if (!decompress_frame(message.frame(), nullptr, bytes)) {
+    return nullptr;
+  }
+  auto decoder = std::make_shared<Decoder>();
+  const size_t table_bytes = ZSTD_estimateDDictSize(bytes.size(), ZSTD_dlm_byRef);
+  decoder->workspace_.resize(table_bytes + bytes.size() + kDecoderOutputBytes);
+  char* const content = &decoder->workspace_[table_bytes];
+  decoder->output_ = {std::ranges::copy(bytes, content).out, kDecoderOutputBytes};
+  decoder->tables_ = ZSTD_initStaticDDict(decoder->workspace_.data(), table_bytes, content, bytes.size(),
+                                          ZSTD_dlm_byRef, ZSTD_dct_auto);
+  return decoder->tables_ != nullptr ? decoder : nullptr;
+}
+
+// The decoder's cache misses depend on each other, so each costs a full memory latency, while sequential
+// reads overlap. The processor drops prefetch instructions at this rate. See
+// journal/search-processor-time.md.
+void TextDictionary::Decoder::load_into_cache(size_t row_count) const {
+  constexpr size_t kMinRowCountForContent = 8;
+  constexpr size_t kPageBytes = 4096;
+  constexpr size_t kCacheLineBytes = 64;
+  const size_t byte_count =
+      row_count < kMinRowCountForContent ? ZSTD_estimateDDictSize(0, ZSTD_dlm_byRef) : workspace_.size();
+  // The first pass overlaps the TLB misses.
+  for (const size_t stride : {kPageBytes, kCacheLineBytes}) {
+    for (size_t offset = 0; offset < byte_count; offset += stride) {
+      [[maybe_unused]] const char byte = static_cast<const volatile char*>(workspace_.data())[offset];
+    }
+  }
+}
+
+std::optional<std::string_view> TextDictionary::Decoder::decode_row(std::string_view frame) {
+  const size_t size_bytes = ZSTD_getFrameContentSize(frame.data(), frame.size());
+  if (size_bytes <= output_.size()) {
+    return decompress_frame_into(frame, tables_, output_.first(size_bytes))
+               ? std::optional(std::string_view(output_.data(), size_bytes))
+               : std::nullopt;
+  }
+  thread_local std::string long_row;
+  return decompress_frame(frame, tables_, long_row) ? std::optional<std::string_view>(long_row)
+                                                    : std::nullopt;
 }
 
 TextCompressor::TextCompressor(const TextDictionary& dictionary) {

@@ -8,6 +8,7 @@
 #include <cstring>
 #include <numeric>
 #include <span>
+#include <utility>
 
 #include "common/hash.h"
 #include "common/limits.h"
@@ -23,6 +24,14 @@ static_assert(kPackVersionCount * (kMaxIdBytes + kMaxTextBytes + kMaxMetadataByt
 rocksdb::Status convert_errno(const std::string& path) {
   return errno == ENOENT ? rocksdb::Status::PathNotFound(path)
                          : rocksdb::Status::IOError(path, strerror(errno));
+}
+
+std::string_view get_block_content(std::string_view block) {
+  return block.substr(0, block.size() - std::min(block.size(), kBlockChecksumBytes));
+}
+
+bool is_block_intact(std::string_view block, uint64_t seed) {
+  return hash_bytes(get_block_content(block), seed) == decode_trailing_number(block);
 }
 
 }  // namespace
@@ -148,15 +157,18 @@ Status TextPack::read_row(Version version, std::string& row) const {
   return {};
 }
 
-bool TextPack::try_read_row(Version version, std::string& row) const {
-  const std::optional<size_t> slot = find_slot(version);
-  std::string_view content;
-  return slot && read_stored_row(*slot, content, RWF_NOWAIT).ok() && decode_row(content, row);
-}
-
 void TextPack::prefetch_row(Version version) const {
   if (const std::optional<size_t> slot = find_slot(version)) {
     posix_fadvise(descriptor_, offsets_[*slot], offsets_[*slot + 1] - offsets_[*slot], POSIX_FADV_WILLNEED);
+  }
+}
+
+void TextPack::prefetch_offset(Version version) const {
+  // The row is in or near this slot, unless the pack has many gaps.
+  const size_t slot = (version - first_version_) * get_text_count() / kPackVersionCount;
+  __builtin_prefetch(&offsets_[slot]);
+  if (!relative_versions_.empty()) {
+    __builtin_prefetch(&relative_versions_[slot]);
   }
 }
 
@@ -168,27 +180,109 @@ bool TextPack::decode_row(std::string_view content, std::string& row) const {
   return true;
 }
 
-rocksdb::Status TextPack::read_stored_row(size_t slot, std::string_view& content, int read_flags) const {
-  return read_block(offsets_[slot], offsets_[slot + 1] - offsets_[slot], get_version(slot), content,
-                    read_flags);
+rocksdb::Status TextPack::read_stored_row(size_t slot, std::string_view& content) const {
+  return read_block(offsets_[slot], offsets_[slot + 1] - offsets_[slot], get_version(slot), content);
 }
 
 rocksdb::Status TextPack::read_block(uint64_t offset, size_t size_bytes, uint64_t seed,
-                                     std::string_view& content, int read_flags) const {
+                                     std::string_view& content) const {
   thread_local std::string buffer;
   buffer.resize(std::max(buffer.size(), size_bytes));
-  const iovec destination{buffer.data(), size_bytes};
-  const ssize_t read_bytes = preadv2(descriptor_, &destination, 1, static_cast<off_t>(offset), read_flags);
+  const ssize_t read_bytes = pread(descriptor_, buffer.data(), size_bytes, static_cast<off_t>(offset));
   if (read_bytes < 0) {
     return convert_errno(path_);
   }
   const std::string_view block(buffer.data(), read_bytes);
-  content = block.substr(0, block.size() - std::min(block.size(), kBlockChecksumBytes));
-  if (block.size() != size_bytes || hash_bytes(content, seed) != decode_trailing_number(block)) {
+  content = get_block_content(block);
+  if (block.size() != size_bytes || !is_block_intact(block, seed)) {
     return rocksdb::Status::Corruption(
         fmt::format("checksum mismatch in {}: offset={}, size={}", path_, offset, size_bytes));
   }
   return rocksdb::Status::OK();
+}
+
+// Takes a batch of rows through each stage in turn, so that their cache misses overlap and the code of the
+// stage stays in the cache.
+class TextPack::CachedRowReader {
+ public:
+  void add_row(const TextPack& pack, size_t slot, size_t index, PassageRowVisitor visitor) {
+    constexpr size_t kMaxBatchBytes = size_t{64} << 10;
+    if (!rows_.empty() && (batch_bytes_ > kMaxBatchBytes || rows_[0].pack->dictionary_ != pack.dictionary_)) {
+      visit_batch(visitor);
+    }
+    const size_t size_bytes = pack.offsets_[slot + 1] - pack.offsets_[slot];
+    rows_.push_back({&pack, slot, index, batch_bytes_, size_bytes});
+    batch_bytes_ += size_bytes;
+  }
+
+  void visit_batch(PassageRowVisitor visitor) {
+    buffer_.resize(std::max(buffer_.size(), std::exchange(batch_bytes_, 0)));
+    frames_.clear();
+    frame_indexes_.clear();
+    for (size_t begin = 0, end = 1; begin < rows_.size(); ++end) {
+      if (end == rows_.size() || rows_[end].pack != rows_[begin].pack ||
+          rows_[end].slot != rows_[end - 1].slot + 1) {
+        read_adjacent_rows(std::span(rows_).subspan(begin, end - begin));
+        begin = end;
+      }
+    }
+    const auto visit_row = [&](size_t index, std::string_view row) { visitor(frame_indexes_[index], row); };
+    if (!frames_.empty() && rows_[0].pack->dictionary_) {
+      rows_[0].pack->dictionary_->decompress_rows(frames_, visit_row);
+    } else {
+      for (size_t index = 0; index < frames_.size(); ++index) {
+        visit_row(index, frames_[index]);
+      }
+    }
+    rows_.clear();
+  }
+
+ private:
+  struct Row {
+    const TextPack* pack;
+    size_t slot;
+    size_t index;   // For the visitor.
+    size_t offset;  // In buffer_.
+    size_t size_bytes;
+  };
+
+  void read_adjacent_rows(std::span<const Row> rows) {
+    const TextPack& pack = *rows[0].pack;
+    const iovec destination{&buffer_[rows[0].offset],
+                            rows.back().offset + rows.back().size_bytes - rows[0].offset};
+    const ssize_t read_bytes =
+        preadv2(pack.descriptor_, &destination, 1, pack.offsets_[rows[0].slot], RWF_NOWAIT);
+    for (const Row& row : rows) {
+      const auto block = std::string_view(buffer_).substr(row.offset, row.size_bytes);
+      if (std::cmp_less_equal(row.offset + row.size_bytes - rows[0].offset, read_bytes) &&
+          is_block_intact(block, pack.get_version(row.slot))) {
+        frames_.push_back(get_block_content(block));
+        frame_indexes_.push_back(row.index);
+      }
+    }
+  }
+
+  std::vector<Row> rows_;  // All have one dictionary.
+  size_t batch_bytes_ = 0;
+  std::string buffer_;
+  std::vector<std::string_view> frames_;
+  std::vector<size_t> frame_indexes_;
+};
+
+void TextPack::visit_cached_rows(const PackList& packs, std::span<const Version> versions,
+                                 PassageRowVisitor visitor) {
+  versions = {versions.begin(), std::ranges::lower_bound(versions, packs.size() * kPackVersionCount)};
+  for (const Version version : versions) {
+    packs[version / kPackVersionCount]->prefetch_offset(version);
+  }
+  thread_local CachedRowReader reader;
+  for (size_t index = 0; index < versions.size(); ++index) {
+    const TextPack& pack = *packs[versions[index] / kPackVersionCount];
+    if (const std::optional<size_t> slot = pack.find_slot(versions[index])) {
+      reader.add_row(pack, *slot, index, visitor);
+    }
+  }
+  reader.visit_batch(visitor);
 }
 
 }  // namespace driftless

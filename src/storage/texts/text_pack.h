@@ -26,6 +26,9 @@ std::filesystem::path get_pack_path(const Tables& tables, ShardId shard, uint64_
 [[nodiscard]] Status remove_other_files(const Tables& tables, const std::filesystem::path& directory,
                                         const std::set<std::filesystem::path>& kept_paths);
 
+class TextPack;
+using PackList = std::vector<std::shared_ptr<const TextPack>>;  // By pack index.
+
 // Thread-safe. It stays readable after its file has been replaced or deleted.
 class TextPack {
  public:
@@ -45,20 +48,25 @@ class TextPack {
 
   // Replaces row by the serialized StoredPassage, or clears it if the pack lacks version.
   [[nodiscard]] Status read_row(Version version, std::string& row) const;
-  // The same without blocking. Returns false unless the row is in the page cache.
-  [[nodiscard]] bool try_read_row(Version version, std::string& row) const;
   void prefetch_row(Version version) const;
+  // Visits the intact rows that are in the page cache, without blocking. versions must not descend.
+  static void visit_cached_rows(const PackList& packs, std::span<const Version> versions,
+                                PassageRowVisitor visitor);
 
   // These two report no failure to the database.
   // Sets content to the stored form of a row, also if it is damaged. It is valid until this thread's next
   // read.
-  rocksdb::Status read_stored_row(size_t slot, std::string_view& content, int read_flags = 0) const;
+  rocksdb::Status read_stored_row(size_t slot, std::string_view& content) const;
   rocksdb::Status read_directory(proto::PackDirectory& directory) const;
 
  private:
+  class CachedRowReader;
+
   TextPack(const Tables& tables, ShardId shard, uint64_t pack_index);
-  rocksdb::Status read_block(uint64_t offset, size_t size_bytes, uint64_t seed, std::string_view& content,
-                             int read_flags = 0) const;
+  rocksdb::Status read_block(uint64_t offset, size_t size_bytes, uint64_t seed,
+                             std::string_view& content) const;
+  // Starts to load the row's offset into the processor's cache.
+  void prefetch_offset(Version version) const;
   bool decode_row(std::string_view content, std::string& row) const;
 
   const Tables& tables_;

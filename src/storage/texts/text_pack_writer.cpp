@@ -5,7 +5,8 @@
 namespace driftless {
 namespace {
 
-constexpr size_t kWriteBufferBytes = size_t{256} << 10;
+// The page cache holds an aligned write in one folio, which a read finds with fewer cache misses.
+constexpr size_t kWriteBytes = size_t{256} << 10;
 
 Status create_directory_durably(const Tables& tables, const std::filesystem::path& path) {
   DRIFTLESS_RETURN_IF_ERROR(tables.check_status(rocksdb::Env::Default()->CreateDirIfMissing(path)));
@@ -69,12 +70,12 @@ Status TextPackWriter::copy_row(const TextPack& pack, size_t slot) {
 
 Status TextPackWriter::append_block(std::string_view content, uint64_t seed) {
   buffer_.append(content).append(Key().append(hash_bytes(content, seed)).view());
-  return buffer_.size() < kWriteBufferBytes ? Status() : flush_buffer();
+  return buffer_.size() < kWriteBytes ? Status() : flush_buffer();
 }
 
 Status TextPackWriter::flush_buffer() {
-  const rocksdb::Status status = file_->Append(buffer_);
-  buffer_.clear();
+  const rocksdb::Status status = file_->Append(std::string_view(buffer_).substr(0, kWriteBytes));
+  buffer_.erase(0, kWriteBytes);
   return tables_.check_status(status);
 }
 
@@ -85,7 +86,9 @@ Status TextPackWriter::finish() {
   const std::string directory = directory_.SerializeAsString();
   DRIFTLESS_RETURN_IF_ERROR(append_block(directory, 0));
   DRIFTLESS_RETURN_IF_ERROR(append_block(Key().append(directory.size() + kBlockChecksumBytes).view(), 0));
-  DRIFTLESS_RETURN_IF_ERROR(flush_buffer());
+  while (!buffer_.empty()) {
+    DRIFTLESS_RETURN_IF_ERROR(flush_buffer());
+  }
   DRIFTLESS_RETURN_IF_ERROR(tables_.check_status(file_->Sync()));
   DRIFTLESS_RETURN_IF_ERROR(tables_.check_status(file_->Close()));
   DRIFTLESS_RETURN_IF_ERROR(

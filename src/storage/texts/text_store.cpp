@@ -14,7 +14,7 @@ namespace {
 constexpr size_t kRewriteDivisor = 4;
 // Consecutive packs have copies of one dictionary, which is in memory and in the processor's caches only
 // once. The maximum bounds what the erasure of one of its sources has to compress again.
-constexpr uint64_t kMaxPacksPerDictionary = 256;
+constexpr uint64_t kMaxPacksPerDictionary = 1024;
 // The texts may change in kind, so a new dictionary is tried this often.
 constexpr uint64_t kPacksPerDictionaryTrial = 16;
 
@@ -159,11 +159,18 @@ Status TextStore::read_row(Version version, std::string& row) const {
   return (*packs)[version / kPackVersionCount]->read_row(version, row);
 }
 
-bool TextStore::try_read_row(Version version, std::string& row) const {
-  if (const std::shared_ptr<const PackList> packs = get_packs();
-      version / kPackVersionCount < packs->size()) {
-    return (*packs)[version / kPackVersionCount]->try_read_row(version, row);
+void TextStore::visit_cached_rows(std::span<const Version> versions, PassageRowVisitor visitor) const {
+  const std::shared_ptr<const PackList> packs = get_packs();
+  TextPack::visit_cached_rows(*packs, versions, visitor);
+  std::string row;
+  for (size_t index = 0; index < versions.size(); ++index) {
+    if (versions[index] / kPackVersionCount >= packs->size() && try_read_unpacked_row(versions[index], row)) {
+      visitor(index, row);
+    }
   }
+}
+
+bool TextStore::try_read_unpacked_row(Version version, std::string& row) const {
   if (read_block_row(version, row)) {
     return true;
   }

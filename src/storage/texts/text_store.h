@@ -17,8 +17,6 @@
 
 namespace driftless {
 
-using PackList = std::vector<std::shared_ptr<const TextPack>>;  // By pack index.
-
 inline Key make_pack_key(ShardId shard, uint64_t pack_index) {
   return std::move(Key(shard, StateRow::kPack).append(pack_index));
 }
@@ -42,7 +40,8 @@ class TextStore {
 
   // See ShardStore::fetch_serialized_passage.
   [[nodiscard]] Status read_row(Version version, std::string& row) const;
-  [[nodiscard]] bool try_read_row(Version version, std::string& row) const;
+  // See ShardStore::visit_cached_passages.
+  void visit_cached_rows(std::span<const Version> versions, PassageRowVisitor visitor) const;
   void prefetch_row(Version version) const;
   // See ShardStore::check_texts.
   [[nodiscard]] Result<TextCheck> check_texts(Version begin, size_t text_count) const;
@@ -63,6 +62,8 @@ class TextStore {
  private:
   [[nodiscard]] Status create_pack(uint64_t pack_index, bool has_backlog);
   bool read_block_row(Version version, std::string& row) const;
+  // Returns false unless the row is in a block or in the database's memory.
+  bool try_read_unpacked_row(Version version, std::string& row) const;
   // Writes batch, together with the deletion of the first block_count blocks.
   [[nodiscard]] Status remove_blocks(size_t block_count, RowBatch& batch);
   [[nodiscard]] Result<bool> is_live(Version version) const;

@@ -41,13 +41,15 @@ void ReleasedGateway::start_search(QueryPointer query, OutcomeCallback on_finish
 
 void ReleasedGateway::receive_scan(const ScanCallPointer& call) {
   slice_.shards = call->shards;
-  enqueue_job(slice_, {*call->queries, [this, call] {
-                         std::vector<QueryReply> replies(call->queries->size());
-                         for (uint32_t index = 0; index < replies.size(); ++index) {
-                           replies[index] = {index, std::vector(kSliceTextCount, SearchHit{.text = "text"})};
-                         }
-                         send_replies(call, std::move(replies), true);
-                       }});
+  enqueue_job(
+      slice_,
+      {*call->queries, [this, call] {
+         std::vector<QueryReply> replies(call->queries->size());
+         for (uint32_t index = 0; index < replies.size(); ++index) {
+           replies[index] = {index, std::vector(kSliceTextCount, SearchHit{.text = SharedText("text")})};
+         }
+         send_replies(call, std::move(replies), true);
+       }});
 }
 
 void ReleasedGateway::enqueue_job(Tier& tier, Job job) {

@@ -135,7 +135,7 @@ void NodeModel::flush_replies(const ScanPointer& scan) {
     }
     for (size_t rank = 0; rank < std::min<size_t>(query.text_count, reply.hits.size());
          ++rank, ++text_count) {
-      reply.hits[rank].text = "text";
+      reply.hits[rank].text = SharedText("text");
     }
   }
   scan->sent_count += replies.size();

@@ -31,7 +31,7 @@ std::string scan_ids(TestCluster& cluster, int node, std::string_view query,
   EXPECT_THAT(response.replies(0).excluded(), IsEmpty());
   std::string ids;
   for (const proto::ScanHit& hit : response.replies(0).hits()) {
-    EXPECT_FALSE(hit.text().empty());
+    EXPECT_GT(hit.text_bytes(), 0);
     ids += hit.id();
   }
   return ids;

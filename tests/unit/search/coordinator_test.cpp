@@ -178,7 +178,8 @@ TEST_F(CoordinatorTest, answers_are_exact_over_the_searched_shards_under_random_
         scan_passages(request.query, request.k, [&](ShardId shard, uint32_t) {
           return std::ranges::count(answer.excluded, shard, &ShardExclusion::shard) == 0;
         });
-    ASSERT_TRUE(std::ranges::equal(answer.hits, expected, {}, &SearchHit::text, &SearchHit::id))
+    ASSERT_TRUE(std::ranges::equal(
+        answer.hits, expected, {}, [](const SearchHit& hit) { return hit.text.view(); }, &SearchHit::id))
         << request.query;
   }
   EXPECT_THAT(count_full_answers(), testing::AllOf(testing::Gt(100), testing::Lt(1000)));

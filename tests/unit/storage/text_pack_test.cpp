@@ -65,6 +65,35 @@ TEST_F(TextPackTest, reads_the_same_texts_from_packs_with_gaps) {
   EXPECT_FALSE(store->has_pack_to_write());
 }
 
+TEST_F(TextPackTest, batch_read_skips_only_missing_and_damaged_rows) {
+  const std::string long_text = make_text(0) + std::string(20'000, 'x');
+  Edits edits{{"long", long_text}};
+  for (int number = kPassageCount + 2; number < 3 * static_cast<int>(kPackVersionCount) + 10; ++number) {
+    edits.emplace_back(std::to_string(number), make_text(number));
+  }
+  commit(make_write("", edits));
+  delete_and_purge(7, 7, 1);
+  write_packs();
+  // The first byte belongs to version 1.
+  std::fstream(get_first_pack_path(), std::ios::in | std::ios::out | std::ios::binary).put('x');
+
+  const std::vector<Version> versions = {0,      1,     2, 3, 3, 6, 8, 8191, 8192, 8193, kPassageCount + 1,
+                                         24'580, 30'000};
+  std::vector<Version> visited;
+  store->visit_cached_passages(versions, [&](size_t index, std::string_view row) {
+    proto::StoredPassage passage;
+    ASSERT_TRUE(passage.ParseFromString(std::string(row)));
+    EXPECT_EQ(passage.text(), versions[index] == kPassageCount + 1
+                                  ? long_text
+                                  : make_text(static_cast<int>(versions[index])));
+    visited.push_back(versions[index]);
+  });
+  if (visited.size() <= 1) {
+    GTEST_SKIP() << "the file system does not support RWF_NOWAIT";
+  }
+  EXPECT_EQ(visited, std::vector(versions.begin() + 2, versions.end() - 1));
+}
+
 TEST_F(TextPackTest, apply_limits_the_pack_backlog_without_a_background_writer) {
   for (int number = kPassageCount + 1; store->get_state().last_version() < 5 * kPackVersionCount;) {
     Edits edits;
