@@ -157,9 +157,11 @@ void ReplicaDriver::purge_superseded_versions() {
   if (!is_running() || !data_ || std::exchange(is_purging_, true)) {
     return;
   }
-  run_storage_action(environment_.text_pool, [this, data = data_] {
-    return data->store->purge_superseded_versions().map(
-        [this]() -> Callback<void()> { return [this] { is_purging_ = false; }; });
+  run_storage_action(environment_.text_pool, [this, data = data_]() -> Result<Callback<void()>> {
+    DRIFTLESS_RETURN_IF_ERROR(data->store->purge_superseded_versions());
+    DRIFTLESS_RETURN_IF_ERROR(data->store->update_tail_pack());
+    environment_.options.budget.charge_thread_time();
+    return [this] { is_purging_ = false; };
   });
 }
 

@@ -162,6 +162,11 @@ class TableShardStore final : public ShardStore {
     return texts_.write_next_pack(get_last_version());
   }
 
+  Status update_tail_pack() override {
+    const MutexLock lock(maintenance_mutex_);
+    return texts_.update_tail_pack(get_last_version());
+  }
+
   Result<bool> schedule_pack_erasure(LogPosition position) override {
     const auto log_start =
         tables_.read_message<proto::LogStart>(Table::kState, Key(shard_, StateRow::kLogStart));

@@ -106,6 +106,21 @@ Result<TextDictionaryPointer> TextDictionary::build(Version begin, Version end, 
   return incumbent ? select_dictionary(incumbent, built, begin, end, read_row) : built;
 }
 
+Result<TextDictionaryPointer> TextDictionary::acquire_shared(Version begin, Version end, RowSource read_row) {
+  static Mutex mutex;
+  static std::weak_ptr<const TextDictionary> shared;
+  static Version sampled_count = 0;
+  const MutexLock lock(mutex);
+  if (TextDictionaryPointer dictionary = shared.lock(); dictionary && end - begin < 2 * sampled_count) {
+    return dictionary;
+  }
+  return build(begin, end, read_row).map([&](TextDictionaryPointer dictionary) {
+    shared = dictionary;
+    sampled_count = end - begin;
+    return dictionary;
+  });
+}
+
 TextDictionaryPointer TextDictionary::load(const proto::PackDictionary& message) {
   static Mutex mutex;
   static std::map<uint64_t, std::weak_ptr<const TextDictionary>> dictionaries_by_hash;

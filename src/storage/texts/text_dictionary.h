@@ -32,6 +32,10 @@ class TextDictionary {
   // nearly as well.
   [[nodiscard]] static Result<TextDictionaryPointer> build(Version begin, Version end, RowSource read_row,
                                                            const TextDictionaryPointer& incumbent = nullptr);
+  // Returns a dictionary that all shards of the process share, so that it stays in the processor's caches. It
+  // may have excerpts of any shard's deleted texts, and so must never be stored.
+  [[nodiscard]] static Result<TextDictionaryPointer> acquire_shared(Version begin, Version end,
+                                                                    RowSource read_row);
   // Returns null if message is invalid.
   static TextDictionaryPointer load(const proto::PackDictionary& message);
 

@@ -11,15 +11,12 @@
 #include <utility>
 
 #include "common/hash.h"
-#include "common/limits.h"
 
 namespace driftless {
 namespace {
 
 // The last block holds the size of the directory's block.
 constexpr size_t kFooterBytes = sizeof(uint64_t) + kBlockChecksumBytes;
-// Offsets have 32 bits.
-static_assert(kPackVersionCount * (kMaxIdBytes + kMaxTextBytes + kMaxMetadataBytes) < (uint64_t{1} << 31));
 
 rocksdb::Status convert_errno(const std::string& path) {
   return errno == ENOENT ? rocksdb::Status::PathNotFound(path)
@@ -65,6 +62,10 @@ Status remove_other_files(const Tables& tables, const std::filesystem::path& dir
   return names.empty() ? Status() : tables.sync_directory(directory);
 }
 
+void append_checked_block(std::string& output, std::string_view content, uint64_t seed) {
+  output.append(content).append(Key().append(hash_bytes(content, seed)).view());
+}
+
 TextPack::TextPack(const Tables& tables, ShardId shard, uint64_t pack_index)
     : tables_(tables),
       shard_(shard),
@@ -96,13 +97,33 @@ Result<std::shared_ptr<const TextPack>> TextPack::open(const Tables& tables, Sha
     pack->relative_versions_.assign(directory.relative_versions().begin(),
                                     directory.relative_versions().end());
   }
-  pack->offsets_.resize(directory.block_sizes_size() + 1);
-  std::partial_sum(directory.block_sizes().begin(), directory.block_sizes().end(),
-                   pack->offsets_.begin() + 1);
+  pack->offsets_.reserve(directory.block_sizes_size());
+  for (const uint32_t size_bytes : directory.block_sizes()) {
+    pack->offsets_.append_block(size_bytes);
+  }
   if (pack->get_text_count() == 0) {
     close(std::exchange(pack->descriptor_, -1));
   }
   return pack;
+}
+
+std::shared_ptr<const TextPack> TextPack::create_temporary(const Tables& tables, ShardId shard,
+                                                           uint64_t pack_index,
+                                                           TextDictionaryPointer dictionary,
+                                                           const TextFrames& frames) {
+  std::shared_ptr<TextPack> pack(new TextPack(tables, shard, pack_index));
+  pack->dictionary_ = std::move(dictionary);
+  pack->offsets_.reserve(frames.size());
+  pack->relative_versions_.reserve(frames.size());
+  std::string blocks;
+  for (const auto& [version, frame] : frames) {
+    append_checked_block(blocks, frame, version);
+    pack->offsets_.append_block(frame.size() + kBlockChecksumBytes);
+    pack->relative_versions_.push_back(version % kPackVersionCount);
+  }
+  pack->descriptor_ =
+      ::open(tables.get_database().GetName().c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, S_IRUSR | S_IWUSR);
+  return write(pack->descriptor_, blocks.data(), blocks.size()) == std::ssize(blocks) ? pack : nullptr;
 }
 
 rocksdb::Status TextPack::read_directory(proto::PackDirectory& directory) const {
@@ -129,10 +150,10 @@ rocksdb::Status TextPack::read_directory(proto::PackDirectory& directory) const 
 std::optional<size_t> TextPack::find_slot(Version version) const {
   // Each missing text moves the later ones down by one slot, so a nearly full pack needs little search.
   const size_t relative_version = version - first_version_;
-  const size_t missing_count = kPackVersionCount - get_text_count();
-  if (missing_count == 0) {
-    return relative_version;
+  if (relative_versions_.empty()) {
+    return get_text_count() > 0 ? std::optional(relative_version) : std::nullopt;
   }
+  const size_t missing_count = relative_versions_.back() + 1 - get_text_count();
   const size_t end_slot = std::min(relative_version + 1, get_text_count());
   const size_t begin_slot = std::min(relative_version - std::min(relative_version, missing_count), end_slot);
   const std::span candidates(relative_versions_.data() + begin_slot, end_slot - begin_slot);
@@ -159,16 +180,8 @@ Status TextPack::read_row(Version version, std::string& row) const {
 
 void TextPack::prefetch_row(Version version) const {
   if (const std::optional<size_t> slot = find_slot(version)) {
-    posix_fadvise(descriptor_, offsets_[*slot], offsets_[*slot + 1] - offsets_[*slot], POSIX_FADV_WILLNEED);
-  }
-}
-
-void TextPack::prefetch_offset(Version version) const {
-  // The row is in or near this slot, unless the pack has many gaps.
-  const size_t slot = (version - first_version_) * get_text_count() / kPackVersionCount;
-  __builtin_prefetch(&offsets_[slot]);
-  if (!relative_versions_.empty()) {
-    __builtin_prefetch(&relative_versions_[slot]);
+    posix_fadvise(descriptor_, static_cast<off_t>(offsets_.get_offset(*slot)),
+                  static_cast<off_t>(offsets_.get_size_bytes(*slot)), POSIX_FADV_WILLNEED);
   }
 }
 
@@ -181,7 +194,7 @@ bool TextPack::decode_row(std::string_view content, std::string& row) const {
 }
 
 rocksdb::Status TextPack::read_stored_row(size_t slot, std::string_view& content) const {
-  return read_block(offsets_[slot], offsets_[slot + 1] - offsets_[slot], get_version(slot), content);
+  return read_block(offsets_.get_offset(slot), offsets_.get_size_bytes(slot), get_version(slot), content);
 }
 
 rocksdb::Status TextPack::read_block(uint64_t offset, size_t size_bytes, uint64_t seed,
@@ -210,7 +223,7 @@ class TextPack::CachedRowReader {
     if (!rows_.empty() && (batch_bytes_ > kMaxBatchBytes || rows_[0].pack->dictionary_ != pack.dictionary_)) {
       visit_batch(visitor);
     }
-    const size_t size_bytes = pack.offsets_[slot + 1] - pack.offsets_[slot];
+    const size_t size_bytes = pack.offsets_.get_size_bytes(slot);
     rows_.push_back({&pack, slot, index, batch_bytes_, size_bytes});
     batch_bytes_ += size_bytes;
   }
@@ -251,7 +264,8 @@ class TextPack::CachedRowReader {
     const iovec destination{&buffer_[rows[0].offset],
                             rows.back().offset + rows.back().size_bytes - rows[0].offset};
     const ssize_t read_bytes =
-        preadv2(pack.descriptor_, &destination, 1, pack.offsets_[rows[0].slot], RWF_NOWAIT);
+        preadv2(pack.descriptor_, &destination, 1, static_cast<off_t>(pack.offsets_.get_offset(rows[0].slot)),
+                RWF_NOWAIT);
     for (const Row& row : rows) {
       const auto block = std::string_view(buffer_).substr(row.offset, row.size_bytes);
       if (std::cmp_less_equal(row.offset + row.size_bytes - rows[0].offset, read_bytes) &&
@@ -269,17 +283,30 @@ class TextPack::CachedRowReader {
   std::vector<size_t> frame_indexes_;
 };
 
-void TextPack::visit_cached_rows(const PackList& packs, std::span<const Version> versions,
-                                 PassageRowVisitor visitor) {
-  versions = {versions.begin(), std::ranges::lower_bound(versions, packs.size() * kPackVersionCount)};
+void TextPack::visit_cached_rows(std::span<const std::shared_ptr<const TextPack>> packs,
+                                 std::span<const Version> versions, PassageRowVisitor visitor) {
+  const Version first_version = packs.empty() ? 0 : packs.front()->first_version_;
+  const auto find_pack = [&](Version version) {
+    const uint64_t index = (version - first_version) / kPackVersionCount;  // Wraps for an earlier version.
+    return index < packs.size() ? packs[index].get() : nullptr;
+  };
   for (const Version version : versions) {
-    packs[version / kPackVersionCount]->prefetch_offset(version);
+    if (const TextPack* pack = find_pack(version)) {
+      // The row is in or near this slot, unless the pack has many gaps.
+      const size_t slot = std::min(version % kPackVersionCount, pack->get_text_count());
+      pack->offsets_.prefetch_offset(slot);
+      if (!pack->relative_versions_.empty()) {
+        __builtin_prefetch(pack->relative_versions_.data() + slot);
+        __builtin_prefetch(&pack->relative_versions_.back());
+      }
+    }
   }
   thread_local CachedRowReader reader;
   for (size_t index = 0; index < versions.size(); ++index) {
-    const TextPack& pack = *packs[versions[index] / kPackVersionCount];
-    if (const std::optional<size_t> slot = pack.find_slot(versions[index])) {
-      reader.add_row(pack, *slot, index, visitor);
+    const TextPack* pack = find_pack(versions[index]);
+    if (const std::optional<size_t> slot =
+            pack != nullptr ? pack->find_slot(versions[index]) : std::nullopt) {
+      reader.add_row(*pack, *slot, index, visitor);
     }
   }
   reader.visit_batch(visitor);

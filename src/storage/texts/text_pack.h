@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "storage/tables/tables.h"
+#include "storage/texts/block_offsets.h"
 #include "storage/texts/text_dictionary.h"
 
 namespace driftless {
@@ -18,6 +19,8 @@ inline constexpr Version kPackVersionCount = 8192;
 // Each block ends with the hash of its content. A text's hash is seeded with its version.
 inline constexpr size_t kBlockChecksumBytes = sizeof(uint64_t);
 
+void append_checked_block(std::string& output, std::string_view content, uint64_t seed);
+
 std::filesystem::path get_pack_root(const Tables& tables);
 std::filesystem::path get_pack_directory(const Tables& tables, ShardId shard);
 std::filesystem::path get_pack_path(const Tables& tables, ShardId shard, uint64_t pack_index);
@@ -25,6 +28,8 @@ std::filesystem::path get_pack_path(const Tables& tables, ShardId shard, uint64_
 // Deletes everything in directory except kept_paths.
 [[nodiscard]] Status remove_other_files(const Tables& tables, const std::filesystem::path& directory,
                                         const std::set<std::filesystem::path>& kept_paths);
+
+using TextFrames = std::vector<std::pair<Version, std::string>>;
 
 class TextPack;
 using PackList = std::vector<std::shared_ptr<const TextPack>>;  // By pack index.
@@ -34,11 +39,17 @@ class TextPack {
  public:
   [[nodiscard]] static Result<std::shared_ptr<const TextPack>> open(const Tables& tables, ShardId shard,
                                                                     uint64_t pack_index);
+  // Writes a pack without a name or a directory, which vanishes with the object. frames are compressed with
+  // dictionary, and ascend. Returns null if the file cannot be written.
+  static std::shared_ptr<const TextPack> create_temporary(const Tables& tables, ShardId shard,
+                                                          uint64_t pack_index,
+                                                          TextDictionaryPointer dictionary,
+                                                          const TextFrames& frames);
   TextPack(const TextPack&) = delete;
   TextPack& operator=(const TextPack&) = delete;
   ~TextPack();
 
-  size_t get_text_count() const { return offsets_.size() - 1; }
+  size_t get_text_count() const { return offsets_.get_block_count(); }
   Version get_version(size_t slot) const {
     return first_version_ + (relative_versions_.empty() ? slot : relative_versions_[slot]);
   }
@@ -49,9 +60,9 @@ class TextPack {
   // Replaces row by the serialized StoredPassage, or clears it if the pack lacks version.
   [[nodiscard]] Status read_row(Version version, std::string& row) const;
   void prefetch_row(Version version) const;
-  // Visits the intact rows that are in the page cache, without blocking. versions must not descend.
-  static void visit_cached_rows(const PackList& packs, std::span<const Version> versions,
-                                PassageRowVisitor visitor);
+  // Visits the intact rows that are in the page cache, without blocking. packs are consecutive.
+  static void visit_cached_rows(std::span<const std::shared_ptr<const TextPack>> packs,
+                                std::span<const Version> versions, PassageRowVisitor visitor);
 
   // These two report no failure to the database.
   // Sets content to the stored form of a row, also if it is damaged. It is valid until this thread's next
@@ -65,8 +76,6 @@ class TextPack {
   TextPack(const Tables& tables, ShardId shard, uint64_t pack_index);
   rocksdb::Status read_block(uint64_t offset, size_t size_bytes, uint64_t seed,
                              std::string_view& content) const;
-  // Starts to load the row's offset into the processor's cache.
-  void prefetch_offset(Version version) const;
   bool decode_row(std::string_view content, std::string& row) const;
 
   const Tables& tables_;
@@ -76,7 +85,7 @@ class TextPack {
   int descriptor_ = -1;  // Closed if the pack is empty.
   TextDictionaryPointer dictionary_;
   std::vector<uint16_t> relative_versions_;  // Ascending. Empty if the pack has every version.
-  std::vector<uint32_t> offsets_;            // One more than texts.
+  BlockOffsets offsets_;
 };
 
 }  // namespace driftless

@@ -1,7 +1,5 @@
 #include "storage/texts/text_pack_writer.h"
 
-#include "common/hash.h"
-
 namespace driftless {
 namespace {
 
@@ -69,7 +67,7 @@ Status TextPackWriter::copy_row(const TextPack& pack, size_t slot) {
 }
 
 Status TextPackWriter::append_block(std::string_view content, uint64_t seed) {
-  buffer_.append(content).append(Key().append(hash_bytes(content, seed)).view());
+  append_checked_block(buffer_, content, seed);
   return buffer_.size() < kWriteBytes ? Status() : flush_buffer();
 }
 

@@ -22,11 +22,12 @@ constexpr uint64_t kPacksPerDictionaryTrial = 16;
 // behind a load, whose blocks would otherwise run out of memory.
 constexpr size_t kGroupsPerRound = 8;
 
-using Frames = std::vector<std::pair<Version, std::string>>;
+// A tail pack is written when it would gain this many versions, and grow by an eighth.
+constexpr Version kMinTailGrowthCount = 256;
 
-Result<Frames> compress_group(const Tables& tables, ShardId shard, Version first_version,
-                              const BlockList& blocks, TextCompressor& compressor) {
-  Frames frames;
+Result<TextFrames> compress_group(const Tables& tables, ShardId shard, Version first_version,
+                                  const BlockList& blocks, TextCompressor& compressor) {
+  TextFrames frames;
   RowCursor rows(tables, Table::kTexts, make_version_group_prefix(shard, first_version));
   for (Version version = first_version; version < first_version + kGroupVersionCount; ++version) {
     if (const std::string* row = find_text_row(blocks, version)) {
@@ -160,11 +161,19 @@ Status TextStore::read_row(Version version, std::string& row) const {
 }
 
 void TextStore::visit_cached_rows(std::span<const Version> versions, PassageRowVisitor visitor) const {
-  const std::shared_ptr<const PackList> packs = get_packs();
+  MutexLock lock(mutex_);
+  const std::shared_ptr<const PackList> packs = packs_;
+  const std::shared_ptr<const TextPack> tail_pack = tail_pack_;
+  lock.unlock();
   TextPack::visit_cached_rows(*packs, versions, visitor);
+  Version packed_end = packs->size() * kPackVersionCount;
+  if (tail_pack && !versions.empty() && versions.back() >= packed_end) {
+    TextPack::visit_cached_rows({&tail_pack, 1}, versions, visitor);
+    packed_end = tail_pack->get_version(tail_pack->get_text_count() - 1) + 1;
+  }
   std::string row;
   for (size_t index = 0; index < versions.size(); ++index) {
-    if (versions[index] / kPackVersionCount >= packs->size() && try_read_unpacked_row(versions[index], row)) {
+    if (versions[index] >= packed_end && try_read_unpacked_row(versions[index], row)) {
       visitor(index, row);
     }
   }
@@ -254,6 +263,7 @@ void TextStore::record_purged_count(uint64_t pack_index, size_t purged_count, co
 }
 
 Status TextStore::schedule_erasure() {
+  set_tail_pack(nullptr, 0);
   std::set<uint64_t> pack_indexes = packs_with_purged_texts_;
   const std::shared_ptr<const PackList> packs = get_packs();
   TextDictionaryPointer clean_dictionary;
@@ -273,6 +283,44 @@ Status TextStore::schedule_erasure() {
   const MutexLock lock(mutex_);
   packs_to_rewrite_.merge(pack_indexes);
   return {};
+}
+
+Status TextStore::update_tail_pack(Version last_version) {
+  const uint64_t pack_index = get_packs()->size();
+  const Version begin = pack_index * kPackVersionCount;
+  const Version end = last_version + 1;
+  const Version copied_end = std::max(begin, tail_pack_end_);
+  if (end < copied_end + std::max(kMinTailGrowthCount, (copied_end - begin) / 8) ||
+      end >= begin + kPackVersionCount || !get_blocks()->empty() || tables_.find_scarce_free_bytes()) {
+    return {};
+  }
+  const Result<TextDictionaryPointer> dictionary =
+      TextDictionary::acquire_shared(begin, end, std::bind_front(&TextStore::read_sample, this));
+  DRIFTLESS_RETURN_IF_ERROR(dictionary);
+  TextCompressor compressor(**dictionary);
+  TextFrames frames;
+  for (Version version = begin; version < end; version += kGroupVersionCount) {
+    Result<TextFrames> group = compress_group(tables_, shard_, version, {}, compressor);
+    DRIFTLESS_RETURN_IF_ERROR(group);
+    std::ranges::move(*group, std::back_inserter(frames));
+  }
+  // Later versions have been applied meanwhile, and the texts between them may be in blocks.
+  std::erase_if(frames, [&](const auto& frame) { return frame.first >= end; });
+  set_tail_pack(
+      frames.empty() ? nullptr : TextPack::create_temporary(tables_, shard_, pack_index, *dictionary, frames),
+      end);
+  return {};
+}
+
+void TextStore::set_tail_pack(std::shared_ptr<const TextPack> pack, Version end) {
+  tail_pack_end_ = end;
+  const MutexLock lock(mutex_);
+  tail_pack_.swap(pack);  // Closes the old file outside the lock.
+}
+
+Result<std::string> TextStore::read_sample(Version version) const {
+  std::string row;
+  return read_row(version, row).map([&] { return std::move(row); });
 }
 
 bool TextStore::has_pack_to_rewrite() const {
@@ -344,10 +392,8 @@ Result<TextDictionaryPointer> TextStore::choose_dictionary(uint64_t pack_index,
 }
 
 Status TextStore::create_pack(uint64_t pack_index, bool has_backlog) {
-  const Result<TextDictionaryPointer> dictionary = choose_dictionary(pack_index, [this](Version version) {
-    std::string row;
-    return read_row(version, row).map([&] { return std::move(row); });
-  });
+  const Result<TextDictionaryPointer> dictionary =
+      choose_dictionary(pack_index, std::bind_front(&TextStore::read_sample, this));
   DRIFTLESS_RETURN_IF_ERROR(dictionary);
   const auto writer = TextPackWriter::create(tables_, shard_, pack_index, *dictionary);
   DRIFTLESS_RETURN_IF_ERROR(writer);
@@ -357,14 +403,14 @@ Status TextStore::create_pack(uint64_t pack_index, bool has_backlog) {
   const size_t groups_per_thread = has_backlog ? kGroupsPerRound / 2 : kGroupsPerRound;
   std::array compressors{TextCompressor(**dictionary), TextCompressor(**dictionary)};
   for (Version round_begin = begin; round_begin < end; round_begin += kGroupsPerRound * kGroupVersionCount) {
-    std::array<Result<Frames>, kGroupsPerRound> groups;
+    std::array<Result<TextFrames>, kGroupsPerRound> groups;
     run_in_parallel(groups.size(), groups_per_thread, [&](size_t first, size_t count) {
       for (size_t index = first; index < first + count; ++index) {
         groups[index] = compress_group(tables_, shard_, round_begin + index * kGroupVersionCount, *blocks,
                                        compressors[first / groups_per_thread]);
       }
     });
-    for (const Result<Frames>& frames : groups) {
+    for (const Result<TextFrames>& frames : groups) {
       DRIFTLESS_RETURN_IF_ERROR(frames);
       for (const auto& [version, frame] : *frames) {
         DRIFTLESS_RETURN_IF_ERROR((*writer)->append_stored_row(version, frame));
@@ -372,6 +418,7 @@ Status TextStore::create_pack(uint64_t pack_index, bool has_backlog) {
       }
     }
   }
+  set_tail_pack(nullptr, 0);
   DRIFTLESS_RETURN_IF_ERROR(publish_pack(**writer));
   RowBatch batch(tables_);
   batch.put(Table::kState, make_pack_key(shard_, pack_index), "");

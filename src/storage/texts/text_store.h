@@ -3,7 +3,7 @@
 // A text is written atomically with its log entry, in a TextBlock or as a row of Table::kTexts. It moves on
 // from a block to a row when the block gets old, and from either to a TextPack once all versions of that are
 // assigned. A pack exists if its StateRow::kPack does. That row lists the purged versions that the file still
-// holds.
+// holds. Rows are slow to read, so searches use the tail pack, a temporary copy of most of them.
 #pragma once
 
 #include <set>
@@ -52,6 +52,9 @@ class TextStore {
   // Selects for a rewrite every pack that has a purged text, or a superseded one in its dictionary.
   [[nodiscard]] Status schedule_erasure();
 
+  // Writes the tail pack again if it lacks many rows.
+  [[nodiscard]] Status update_tail_pack(Version last_version);
+
   bool has_pack_to_rewrite() const;
   bool has_pack_to_write(Version last_version) const;
   // Creates or rewrites one pack, if there is one to write.
@@ -61,6 +64,7 @@ class TextStore {
 
  private:
   [[nodiscard]] Status create_pack(uint64_t pack_index, bool has_backlog);
+  [[nodiscard]] Result<std::string> read_sample(Version version) const;
   bool read_block_row(Version version, std::string& row) const;
   // Returns false unless the row is in a block or in the database's memory.
   bool try_read_unpacked_row(Version version, std::string& row) const;
@@ -71,6 +75,7 @@ class TextStore {
   [[nodiscard]] Result<bool> has_only_live_sources(const TextDictionaryPointer& dictionary) const;
   [[nodiscard]] Result<TextDictionaryPointer> choose_dictionary(uint64_t pack_index,
                                                                 TextDictionary::RowSource read_sample) const;
+  void set_tail_pack(std::shared_ptr<const TextPack> pack, Version end);
   [[nodiscard]] Status publish_pack(TextPackWriter& writer);
   [[nodiscard]] Result<proto::SupersededVersions> read_purged_versions(uint64_t pack_index) const;
   void record_purged_count(uint64_t pack_index, size_t purged_count, const TextPack& pack);
@@ -80,6 +85,8 @@ class TextStore {
   mutable Mutex mutex_;
   std::shared_ptr<const PackList> packs_ GUARDED_BY(mutex_);
   std::shared_ptr<const BlockList> blocks_ GUARDED_BY(mutex_) = std::make_shared<BlockList>();
+  std::shared_ptr<const TextPack> tail_pack_ GUARDED_BY(mutex_);  // May be null.
+  Version tail_pack_end_ = 0;
   // A pack stays here until its rewrite has finished.
   mutable std::set<uint64_t> packs_to_rewrite_ GUARDED_BY(mutex_);
   std::set<uint64_t> packs_with_purged_texts_;

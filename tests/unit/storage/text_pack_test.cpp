@@ -94,6 +94,48 @@ TEST_F(TextPackTest, batch_read_skips_only_missing_and_damaged_rows) {
   EXPECT_EQ(visited, std::vector(versions.begin() + 2, versions.end() - 1));
 }
 
+TEST_F(TextPackTest, tail_pack_serves_rows_until_an_erasure_closes_it) {
+  const auto count_unnamed_files = [&] {
+    return std::ranges::count_if(
+        std::filesystem::directory_iterator("/proc/self/fd"), [&](const auto& entry) {
+          std::error_code ignored;
+          return read_symlink(entry.path(), ignored).string().starts_with((get_path() / "#").string());
+        });
+  };
+  write_packs();
+  delete_and_purge(16'500, 16'500, 1);
+  ASSERT_TRUE(store->update_tail_pack());
+  EXPECT_EQ(count_unnamed_files(), 1);
+  commit(make_write("", {{"new", make_text(kPassageCount + 2)}}));
+
+  const std::vector<Version> versions = {16'383, 16'384,        16'499,           16'500,
+                                         16'501, kPassageCount, kPassageCount + 2};
+  std::vector<Version> visited;
+  store->visit_cached_passages(versions, [&](size_t index, std::string_view row) {
+    EXPECT_NE(row.find(make_text(static_cast<int>(versions[index]))), std::string_view::npos);
+    visited.push_back(versions[index]);
+  });
+  ASSERT_TRUE(store->schedule_pack_erasure(LogPosition{}).value());
+  EXPECT_EQ(count_unnamed_files(), 0);
+  if (visited.size() <= 1) {
+    GTEST_SKIP() << "the file system does not support RWF_NOWAIT";
+  }
+  EXPECT_EQ(visited,
+            (std::vector<Version>{16'383, 16'384, 16'499, 16'501, kPassageCount, kPassageCount + 2}));
+}
+
+TEST(BlockOffsetsTest, returns_the_sums_of_small_and_large_blocks) {
+  BlockOffsets offsets;
+  std::vector<size_t> expected = {0};
+  for (const size_t size_bytes : {65'536, 8, 65'527, 1, 200'000, 300, 65'535}) {
+    offsets.append_block(size_bytes);
+    expected.push_back(expected.back() + size_bytes);
+  }
+  for (size_t index = 0; index < expected.size(); ++index) {
+    EXPECT_EQ(offsets.get_offset(index), expected[index]);
+  }
+}
+
 TEST_F(TextPackTest, apply_limits_the_pack_backlog_without_a_background_writer) {
   for (int number = kPassageCount + 1; store->get_state().last_version() < 5 * kPackVersionCount;) {
     Edits edits;
