@@ -14,9 +14,11 @@ Segment::Segment(uint64_t number, size_t capacity, PageSize page_size)
       codes_(capacity, page_size),
       squared_norms_(capacity),
       attributes_(capacity),
+      high_versions_(capacity),
       deletion_numbers_(capacity),
       deleted_bits_(capacity / kWordBits + 1),
-      id_offsets_(capacity + 1),
+      id_group_offsets_(capacity / kIdGroupRowCount + 2),
+      id_ends_(capacity),
       id_bytes_(capacity * kMaxIdBytes) {
   DRIFTLESS_CHECK(capacity > 0 && capacity <= kMaxCapacity);
 }
@@ -26,10 +28,20 @@ uint32_t Segment::append_row(std::string_view id, const RowValues& values, RowTe
   const uint32_t row = row_count_++;
   codes_[row] = add_bias(values.code);
   squared_norms_[row] = compute_squared_norm(values.code);
-  std::ranges::copy(id, &id_bytes_[id_offsets_[row]]);
-  id_offsets_[row + 1] = id_offsets_[row] + id.size();
-  attributes_[row].version = values.version;
-  attributes_[row].text_hash = values.text_hash;
+  static_assert(kIdGroupRowCount * kMaxIdBytes <= UINT16_MAX);
+  const uint32_t group_offset = id_group_offsets_[row / kIdGroupRowCount];
+  std::ranges::copy(id, &id_bytes_[group_offset + get_relative_id_offset(row)]);
+  id_ends_[row] = get_relative_id_offset(row) + id.size();
+  id_group_offsets_[row / kIdGroupRowCount + 1] = group_offset + id_ends_[row];
+  if (row == 0) {
+    first_version_ = values.version;
+  }
+  const Version version_bits = values.version ^ first_version_;
+  attributes_[row] = {values.text_hash, static_cast<uint32_t>(version_bits)};
+  if (version_bits >> 32 != 0) {
+    high_versions_[row] = version_bits >> 32;
+    has_high_versions_.store(true, std::memory_order_relaxed);
+  }
   terms_.append_row(std::move(terms));
   if (is_full()) {
     terms_.flush_buffer();

@@ -53,9 +53,13 @@ class Segment {
            deletion_numbers_[row] < deletion_count;
   }
   std::string_view get_id(uint32_t row) const {
-    return {&id_bytes_[id_offsets_[row]], id_offsets_[row + 1] - id_offsets_[row]};
+    const size_t begin = get_relative_id_offset(row);
+    return {&id_bytes_[id_group_offsets_[row / kIdGroupRowCount] + begin], id_ends_[row] - begin};
   }
-  Version get_version(uint32_t row) const { return attributes_[row].version; }
+  Version get_version(uint32_t row) const {
+    const Version high_bits = has_high_versions_.load(std::memory_order_relaxed) ? high_versions_[row] : 0;
+    return (high_bits << 32 | attributes_[row].low_version) ^ first_version_;
+  }
   uint64_t get_text_hash(uint32_t row) const { return attributes_[row].text_hash; }
   const BiasedCode& get_code(uint32_t row) const { return codes_[row]; }
   RowValues get_values(uint32_t row) const;
@@ -68,21 +72,32 @@ class Segment {
  private:
   static constexpr size_t kWordBits = 64;
   static constexpr int32_t kClearedNorm = -1;
+  static constexpr size_t kIdGroupRowCount = 64;
 
-  struct Attributes {
-    Version version;
+  struct [[gnu::packed]] Attributes {
     uint64_t text_hash;
+    uint32_t low_version;
   };
+
+  size_t get_relative_id_offset(uint32_t row) const {
+    return row % kIdGroupRowCount == 0 ? 0 : id_ends_[row - 1];
+  }
 
   uint64_t number_;
   size_t capacity_;
   MappedArray<BiasedCode> codes_;
   MappedArray<int32_t> squared_norms_;
   MappedArray<Attributes> attributes_;
+  // Versions are stored as their XOR with the first, so the high halves are zero and take no memory as a
+  // rule.
+  MappedArray<uint32_t> high_versions_;
+  Version first_version_ = 0;
+  std::atomic<bool> has_high_versions_ = false;
   MappedArray<uint16_t> deletion_numbers_;  // The value of deletion_count_ before each row's deletion.
   // One bit per row with a deletion number. Unlike the numbers, these stay in the cache.
   std::vector<std::atomic<uint64_t>> deleted_bits_;
-  MappedArray<uint32_t> id_offsets_;  // Where the ID of each row begins in id_bytes_, and then their end.
+  std::vector<uint32_t> id_group_offsets_;  // Where the IDs of each group of rows begin in id_bytes_.
+  MappedArray<uint16_t> id_ends_;           // Relative to the row's group.
   MappedArray<char> id_bytes_;
   TermIndexWriter terms_;
   uint32_t cleared_count_ = 0;

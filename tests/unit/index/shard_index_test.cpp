@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "common/limits.h"
 #include "index/scan_engine.h"
 #include "unit/index/reference_index.h"
 
@@ -24,6 +25,20 @@ TEST(ShardIndexTest, orders_ties_by_id_as_unsigned_bytes) {
   mirrored.index.publish();
   const ScanResult result = ScanEngine({}).search({mirrored.index.get_snapshot()}, {{.k = 4}});
   EXPECT_EQ(get_ids(result.value()[0]), (std::vector<std::string>{"B", "a", "ab", "b"}));
+}
+
+TEST(ShardIndexTest, keeps_long_ids_and_versions_of_any_size) {
+  ShardIndex index(SpaceId{1});
+  const auto make_id = [](size_t number) {
+    return fmt::format("{:>{}}", number, number < 130 ? kMaxIdBytes : 1);
+  };
+  const auto make_version = [](size_t number) { return (Version{1} << number % 64) + number; };
+  for (size_t number = 0; number < 200; ++number) {
+    index.put({make_id(number), {.version = make_version(number)}});
+  }
+  for (size_t number = 0; number < 200; ++number) {
+    EXPECT_EQ(index.find(make_id(number)).value().version, make_version(number));
+  }
 }
 
 TEST(ShardIndexTest, hides_changes_until_published_even_across_maintenance) {
