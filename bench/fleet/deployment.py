@@ -125,6 +125,7 @@ def load_corpus(machine: Machine) -> None:
         machine.write_result(
             "load", {"passage_count": machine.count, "seconds": round(time.monotonic() - start_time, 1)}
         )
+        machine.wait_for_layouts()
 
 
 def measure_node_size(machine: Machine) -> dict[str, int]:

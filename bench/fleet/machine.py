@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import signal
 import subprocess
 import time
@@ -116,6 +117,15 @@ class Machine:
             return state if is_verified and state["passage_count"] >= passage_count else None
 
         return self.wait_until(poll_state, f"every replica is verified, with {passage_count} passages")
+
+    def wait_for_layouts(self) -> None:
+        def has_layouts(host: str) -> bool:
+            with urllib.request.urlopen(
+                self.get_url("node-metrics", host) + "/metrics", timeout=10
+            ) as response:
+                return not re.search(rb"\ndriftless_rows_awaiting_layout [1-9]", response.read())
+
+        self.wait_until(lambda: all(map(has_layouts, self.node_hosts)), "every node has built its layouts")
 
     def write_result(self, name: str, result: dict[str, Any]) -> None:
         (self.output_directory / f"{name}.json").write_text(json.dumps(result))

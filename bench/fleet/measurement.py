@@ -14,8 +14,6 @@ from .machine import Machine, fetch_json
 PHASES = ("capacity", "storm", "loss")
 MAINTENANCE_PHASES = ("upgrade", "restart")
 CHECK_COUNT_PER_PHASE = 400
-# Nodes build their layouts and compact their tables after a load.
-SETTLING_STEP_COUNT = 2
 STORM_STEP_COUNT = 9
 LOSS_STEP_COUNT = 3
 
@@ -104,7 +102,6 @@ def measure_storm(machine: Machine, rate: int) -> None:
 def measure_phases(machine: Machine) -> None:
     """The last node host is the one that is lost: its node stops without closing a connection."""
     if "control" in machine.roles:
-        time.sleep(SETTLING_STEP_COUNT * machine.step_seconds)
         steps = run_phase(machine, "capacity", machine.rates, 1)
         capacity = max((step["rate"] for step in steps if step["meets_objective"]), default=0)
         machine.write_result(

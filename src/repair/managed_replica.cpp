@@ -142,6 +142,11 @@ bool ManagedReplica::is_reported_verified(SpaceId space) const {
   return vectors && vectors->is_reported_verified();
 }
 
+size_t ManagedReplica::count_rows_awaiting_layout(SpaceId space) const {
+  const auto vectors = find_vectors(space);
+  return vectors ? vectors->count_rows_awaiting_layout() : 0;
+}
+
 uint64_t ManagedReplica::get_passage_count() {
   const Activity activity(*this);
   return activity ? get_context().store->get_state().passage_count() : 0;

@@ -6,6 +6,7 @@
 
 #include "common/concurrency/mutex.h"
 #include "common/concurrency/thread_pool.h"
+#include "common/metrics.h"
 #include "repair/load_monitor.h"
 #include "repair/managed_replica.h"
 
@@ -15,6 +16,7 @@ namespace {
 constexpr Duration kPollInterval = std::chrono::milliseconds(50);
 // One step per interval limits the scrub to about 10,000 vectors and 1,300 texts a second on a node.
 constexpr Duration kScrubStepInterval = std::chrono::milliseconds(50);
+constexpr Duration kMetricsInterval = std::chrono::milliseconds(500);
 constexpr size_t kMaxQueuedRequestCount = 1024;
 
 }  // namespace
@@ -40,6 +42,7 @@ class VectorManager::State {
               [this] { wake_workers(); },
               [this] { return load_monitor_.get_latency_ratio(); }},
         load_monitor_(loop_, rpc_, engine, budget_, [this] { return describe_replicas(); }) {
+    loop_.post_periodically(kMetricsInterval, [this] { update_layout_gauge(); });
     // One more than the budget's cores, because a worker can wait for another process.
     for (size_t index = 0; index <= options_.thread_count; ++index) {
       workers_.emplace_back([this, index] { run_worker(/*is_poller=*/index == 0); });
@@ -130,10 +133,23 @@ class VectorManager::State {
     return replicas;
   }
 
+  SpaceId get_active_space() {
+    const MutexLock lock(mutex_);
+    return SpaceId{settings_->active().space()};
+  }
+
+  void update_layout_gauge() {
+    const SpaceId active_space = get_active_space();
+    size_t row_count = 0;
+    for (const auto& replica : list_replicas()) {
+      row_count += replica->count_rows_awaiting_layout(active_space);
+    }
+    get_gauge("rows_awaiting_layout", "Searchable rows whose layouts are due or being built.")
+        .Set(static_cast<double>(row_count));
+  }
+
   HostedReplicas describe_replicas() {
-    MutexLock lock(mutex_);
-    const SpaceId active_space{settings_->active().space()};
-    lock.unlock();
+    const SpaceId active_space = get_active_space();
     HostedReplicas hosted;
     double total_count = 0;
     double unscanned_count = 0;

@@ -472,6 +472,19 @@ bool SpaceVectors::run_index_maintenance() {
   return has_worked;
 }
 
+size_t SpaceVectors::count_rows_awaiting_layout() const {
+  if (!permits_scans()) {
+    return 0;  // Holding a snapshot would keep codes from being cleared.
+  }
+  static const ShardIndexOptions options;
+  const IndexSnapshotPointer snapshot = index_.peek_snapshot();
+  const size_t row_count = snapshot->count_rows_without_layout();
+  return snapshot->get_row_count() >= options.min_pruned_row_count &&
+                 row_count >= options.min_layout_row_count
+             ? row_count
+             : 0;
+}
+
 bool SpaceVectors::publish() {
   const TimePoint now = Clock::now();
   if (!tracker_.is_model_ready() && replica_->node.drift.is_ready(get_space())) {

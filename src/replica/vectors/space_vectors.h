@@ -98,6 +98,8 @@ class SpaceVectors : public std::enable_shared_from_this<SpaceVectors> {
   void add_to_report(proto::VectorReport& report) const;
 
   bool run_index_maintenance();
+  // Returns the rows without a layout if they are enough to get one, and otherwise zero.
+  size_t count_rows_awaiting_layout() const;
 
  private:
   class Transaction;
