@@ -18,7 +18,7 @@ class ReturnLimiter {
 
  private:
   static constexpr Duration kDuration = std::chrono::seconds(2);
-  static constexpr double kMaxLatencyRatio = 2;
+  static constexpr double kMaxLatencyRatio = 1.5;
   static constexpr size_t kMinRowCount = 250'000;  // A smaller replica does not overload a node.
 
   TimePoint end_time_;
