@@ -2,6 +2,7 @@
 
 #include <cmath>
 #include <numbers>
+#include <ranges>
 
 namespace driftless {
 namespace {
@@ -15,6 +16,8 @@ constexpr double kBitmapRowNs = 0.04;
 constexpr double kAcceptedRowNs = 0.5;
 // The terms of wider filters mostly have bitmaps.
 constexpr double kMaxListedShare = 0.25;
+
+constexpr size_t kPrefetchedSegmentCount = 16;
 
 }  // namespace
 
@@ -51,9 +54,27 @@ double RowFilter::estimate_accepted_share(WorkCost& cost) const {
   return accepted_count / std::max(1.0, sample_count);
 }
 
+void RowFilter::prefetch_segments(size_t first_segment) const {
+  const auto views = segments_.subspan(first_segment) | std::views::take(kPrefetchedSegmentCount);
+  for (const SegmentView* view : views) {
+    __builtin_prefetch(view->terms->get_parts().data());
+  }
+  absl::InlinedVector<const TermTable*, 2 * kPrefetchedSegmentCount> tables;
+  for (const SegmentView* view : views) {
+    // A segment has more tables only for a short time.
+    for (const TermIndex::Part& part : view->terms->get_parts() | std::views::take(2)) {
+      tables.push_back(part.table.get());
+    }
+  }
+  TermTable::prefetch_lookups(tables, filter_);
+}
+
 void RowFilter::build_bitmaps(WorkCost& cost, WorkCost max_cost) {
   for (size_t segment = get_bitmap_count(); segment < segments_.size();) {
     if (!evaluation_) {
+      if (segment % kPrefetchedSegmentCount == 0) {
+        prefetch_segments(segment);
+      }
       evaluation_.emplace(filter_, *segments_[segment]->terms, segments_[segment]->row_count);
     }
     while (!evaluation_->is_finished()) {

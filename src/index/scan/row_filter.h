@@ -51,6 +51,9 @@ class RowFilter {
 
  private:
   size_t get_bitmap_count() const { return bitmap_count_.load(std::memory_order_acquire); }
+  // Starts to load the tables of a few segments from first_segment on.
+  void prefetch_segments(size_t first_segment) const;
+
   const Filter& filter_;
   const std::span<const SegmentView* const> segments_;
   size_t row_count_ = 0;

@@ -136,14 +136,15 @@ bool FilterEvaluation::try_test_ordinals(const TermTable& table, const PendingCo
 }
 
 void FilterEvaluation::finish_table(const TermIndex::Part& part, bool has_rows) {
-  if (has_rows) {
-    RowBitmap rows = part.table->get_runs().expand_runs(std::exchange(remaining_runs_, {}));
-    const bool has_runs = part.table->get_runs().get_run_count() < part.table->get_row_count();
-    accepted_row_count_ += has_runs ? rows.count_rows() : remaining_run_count_;
-    if (part.table->get_row_count() == row_count_) {
-      accepted_rows_ = std::move(rows);
+  const RowRuns& runs = part.table->get_runs();
+  if (has_rows && !runs.is_identity()) {
+    accepted_row_count_ += runs.expand_runs(remaining_runs_, part.first_row, get_accepted_rows());
+  } else if (has_rows) {
+    accepted_row_count_ += remaining_run_count_;
+    if (runs.get_row_count() == row_count_) {
+      accepted_rows_ = std::exchange(remaining_runs_, {});
     } else {
-      get_accepted_rows().insert_shifted(rows, part.first_row);
+      get_accepted_rows().insert_shifted(remaining_runs_, part.first_row);
     }
   }
   next_row_ += part.table->get_row_count();

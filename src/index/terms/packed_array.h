@@ -49,4 +49,13 @@ uint64_t hash_elements(const Array& elements, uint64_t seed) {
   return hash_bytes({reinterpret_cast<const char*>(elements.data()), std::span(elements).size_bytes()}, seed);
 }
 
+// The range may exceed its array.
+inline void prefetch_bytes(const void* address, size_t size_bytes) {
+  constexpr size_t kCacheLineBytes = 64;
+  const size_t misalignment = reinterpret_cast<uintptr_t>(address) % kCacheLineBytes;
+  for (size_t offset = 0; offset < misalignment + size_bytes; offset += kCacheLineBytes) {
+    __builtin_prefetch(static_cast<const char*>(address) + offset);
+  }
+}
+
 }  // namespace driftless

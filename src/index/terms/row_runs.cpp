@@ -26,13 +26,15 @@ uint32_t RowRuns::find_run(uint32_t row) const {
   return run;
 }
 
-RowBitmap RowRuns::expand_runs(RowBitmap runs) const {
-  if (is_identity()) {
-    return runs;
-  }
-  RowBitmap rows(row_count_);
-  runs.visit_rows([&](uint32_t run) { rows.insert_range(offsets_[run], offsets_[run + 1]); });
-  return rows;
+size_t RowRuns::expand_runs(const RowBitmap& runs, uint32_t first_row, RowBitmap& rows) const {
+  size_t row_count = 0;
+  runs.visit_rows([&](uint32_t run) {
+    const uint32_t begin = offsets_[run];
+    const uint32_t end = offsets_[run + 1];
+    rows.insert_range(first_row + begin, first_row + end);
+    row_count += end - begin;
+  });
+  return row_count;
 }
 
 uint64_t RowRuns::compute_checksum() const {

@@ -19,17 +19,16 @@ class RowRuns {
   // Returns the row count for the run after the last.
   uint32_t get_first_row(uint32_t run) const { return is_identity() ? run : offsets_[run]; }
   uint32_t find_run(uint32_t row) const;
-  // Returns the rows of runs.
-  RowBitmap expand_runs(RowBitmap runs) const;
+  // Inserts the rows of runs, offset by first_row, and returns their count. Requires !is_identity().
+  size_t expand_runs(const RowBitmap& runs, uint32_t first_row, RowBitmap& rows) const;
+  // True if each row is a run. Both arrays are then empty.
+  bool is_identity() const { return run_count_ == row_count_; }
 
   size_t get_size_bytes() const { return offsets_.get_size_bytes() + sampled_runs_.get_size_bytes(); }
   uint64_t compute_checksum() const;
 
  private:
   static constexpr uint32_t kRowsPerSample = 16;
-
-  // Both arrays are then empty.
-  bool is_identity() const { return run_count_ == row_count_; }
 
   uint32_t row_count_ = 0;
   uint32_t run_count_ = 0;

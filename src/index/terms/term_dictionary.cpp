@@ -228,12 +228,30 @@ void TermDictionary::find_terms(uint32_t field, std::span<const TermInterval> in
   }
 }
 
+void TermDictionary::prefetch_fields() const {
+  constexpr size_t kMaxPrefetchedBytes = 256;
+  prefetch_bytes(fields_.data(), std::min(kMaxPrefetchedBytes, std::span(fields_).size_bytes()));
+  prefetch_bytes(names_.data(), std::min(kMaxPrefetchedBytes, names_.size()));
+}
+
 size_t TermDictionary::get_size_bytes() const {
   return std::span(fields_).size_bytes() + names_.size() + std::span(blocks_).size_bytes() + entries_.size();
 }
 
 uint64_t TermDictionary::compute_checksum(uint64_t seed) const {
   return hash_elements(fields_, hash_bytes(names_, hash_elements(blocks_, hash_bytes(entries_, seed))));
+}
+
+TermDictionary::BlockSearch::BlockSearch(const TermDictionary& dictionary, uint32_t field,
+                                         std::string_view term)
+    : entries_(dictionary.entries_.data()),
+      block_(&dictionary.blocks_[dictionary.fields_[field].first_block]),
+      block_count_(dictionary.fields_[field + 1].first_block - dictionary.fields_[field].first_block),
+      sort_key_(compute_sort_key(term.substr(std::min(term.size(), dictionary.get_prefix(field).size())))) {}
+
+void TermDictionary::BlockSearch::prefetch_entries() const {
+  constexpr size_t kTypicalBlockBytes = 96;
+  prefetch_bytes(entries_ + block_->entry_offset, kTypicalBlockBytes);
 }
 
 }  // namespace driftless

@@ -34,6 +34,9 @@ class TermDictionary {
     OrdinalRange terms;  // Not empty.
   };
 
+  // A binary search for the block of one term. The cache misses of several overlap if they advance in turn.
+  class BlockSearch;
+
   TermDictionary() = default;
   // Term i owns the postings from posting_offsets[i] up to posting_offsets[i + 1].
   TermDictionary(std::span<const FieldInput> fields, std::span<const std::string_view> terms,
@@ -55,6 +58,8 @@ class TermDictionary {
   // Appends the ranges of the field's terms that lie in the sorted intervals.
   void find_terms(uint32_t field, std::span<const TermInterval> intervals,
                   std::vector<TermRange>& ranges) const;
+
+  void prefetch_fields() const;
 
   size_t get_size_bytes() const;
   uint64_t compute_checksum(uint64_t seed) const;
@@ -90,6 +95,28 @@ class TermDictionary {
   std::string names_;
   std::vector<Block> blocks_;
   std::string entries_;
+};
+
+class TermDictionary::BlockSearch {
+ public:
+  BlockSearch(const TermDictionary& dictionary, uint32_t field, std::string_view term);
+
+  // Halves the range without a branch. Returns false once one block is left.
+  bool advance_search() {
+    const uint32_t half = block_count_ / 2;
+    block_ += half & -static_cast<uint32_t>(block_[half].sort_key < sort_key_);
+    block_count_ -= half;
+    __builtin_prefetch(&block_[block_count_ / 2]);
+    return block_count_ > 1;
+  }
+  void prefetch_entries() const;
+  uint32_t get_posting_offset() const { return block_->posting_offset; }
+
+ private:
+  const char* entries_;
+  const Block* block_;
+  uint32_t block_count_;
+  uint64_t sort_key_;
 };
 
 // Returns the first eight bytes as a number, so that a smaller number implies a smaller string.

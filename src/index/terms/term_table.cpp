@@ -2,6 +2,8 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <ranges>
+
 namespace driftless {
 namespace {
 
@@ -92,6 +94,41 @@ void TermTable::find_terms(const Condition& condition, std::vector<TermRange>& t
   const OrdinalRange fields = dictionary_.find_fields(condition.fields);
   for (uint32_t field = fields.begin; field < fields.end; ++field) {
     dictionary_.find_terms(field, condition.intervals, terms);
+  }
+}
+
+void TermTable::prefetch_lookups(std::span<const TermTable* const> tables, const Filter& filter) {
+  // Further lookups in a table find most of their cache lines loaded.
+  constexpr size_t kMaxSearchesPerTable = 8;
+  for (const TermTable* table : tables) {
+    prefetch_bytes(table, sizeof(TermTable));
+  }
+  for (const TermTable* table : tables) {
+    table->dictionary_.prefetch_fields();
+  }
+  std::vector<std::pair<const TermTable*, TermDictionary::BlockSearch>> searches;
+  searches.reserve(tables.size() * kMaxSearchesPerTable);
+  for (const TermTable* table : tables) {
+    const size_t max_count = searches.size() + (table->is_damaged() ? 0 : kMaxSearchesPerTable);
+    for (const Condition& condition : filter.conditions) {
+      const OrdinalRange fields = condition.negated || searches.size() == max_count
+                                      ? OrdinalRange()
+                                      : table->dictionary_.find_fields(condition.fields);
+      const size_t search_count = fields.get_size() == 0 ? 0 : max_count - searches.size();
+      for (const TermInterval& interval : condition.intervals | std::views::take(search_count)) {
+        searches.emplace_back(table,
+                              TermDictionary::BlockSearch(table->dictionary_, fields.begin, interval.begin));
+      }
+    }
+  }
+  for (bool is_searching = true; std::exchange(is_searching, false);) {
+    for (auto& [table, search] : searches) {
+      is_searching |= search.advance_search();
+    }
+  }
+  for (const auto& [table, search] : searches) {
+    search.prefetch_entries();
+    __builtin_prefetch(&table->postings_[search.get_posting_offset()]);
   }
 }
 

@@ -27,6 +27,10 @@ class TermTable {
   static Pointer build_from_rows(std::span<const RowTermsPointer> rows);
   static Pointer concatenate_tables(std::span<const Pointer> tables);
 
+  // Loads what find_terms() will read for the filter into the cache, with the misses of all tables
+  // overlapping.
+  static void prefetch_lookups(std::span<const TermTable* const> tables, const Filter& filter);
+
   uint32_t get_row_count() const { return runs_.get_row_count(); }
   const RowRuns& get_runs() const { return runs_; }
   size_t get_size_bytes() const;
