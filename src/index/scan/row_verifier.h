@@ -57,7 +57,7 @@ class RowVerifier {
   void flush_rows();
 
   static constexpr WorkCost kBitmapTestCost{3};
-  static constexpr WorkCost kComparisonCost{15};
+  static constexpr WorkCost kComparisonCost{11};
 
  private:
   // Fewer rows at a time would not hide the latency of memory.

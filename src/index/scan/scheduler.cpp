@@ -18,7 +18,8 @@ constexpr WorkCost kMaxSectorCostPerSearch = microseconds(100);
 
 // The allowance of a search. The work of the bounds is not charged, because an exhaustive scan limits it.
 constexpr WorkCost kBaseAllowance = milliseconds(3);
-constexpr size_t kRowsPerAllowanceNanosecond = 2;
+// Covers a filter that reads a posting for every row, and then compares as many rows as a search ever lists.
+constexpr std::chrono::duration<double, std::nano> kRowAllowance{1.5};
 // Covers a filter's lookups in the term tables of one shard, however few rows it has.
 constexpr WorkCost kShardAllowance = microseconds(200);
 // Covers encoding the hit and reading its text.
@@ -43,10 +44,23 @@ std::optional<Error> check_abandonment(const ScheduledSearch& search, TimePoint 
   return std::nullopt;
 }
 
+WorkCost estimate_hit_cost(const Search& search) {
+  return kHitCost * std::min<int64_t>(search.query.k, search.row_count);
+}
+
 // Returns the cost of parsing the filter and of returning the hits.
 WorkCost estimate_fixed_cost(const Search& search) {
-  return kHitCost * std::min<int64_t>(search.query.k, search.row_count) +
+  return estimate_hit_cost(search) +
          kFilterByteCost * (search.query.filter_text ? std::ssize(*search.query.filter_text) : 0);
+}
+
+// Many hits load the text readers and the gateway, however large the shards are.
+WorkCost compute_allowance(const Search& search, size_t shard_count) {
+  if (estimate_hit_cost(search) > kBaseAllowance) {
+    return kBaseAllowance;
+  }
+  return kBaseAllowance + kShardAllowance * shard_count +
+         std::chrono::round<WorkCost>(kRowAllowance * search.row_count);
 }
 
 // Returns one member's share of reading the sector, plus about the most that its bounds can cost.
@@ -66,8 +80,7 @@ ScheduledSearch::ScheduledSearch(std::shared_ptr<Submission> owner, size_t index
     : submission(std::move(owner)),
       query_index(index),
       search(std::move(query), submission->snapshots),
-      account{kBaseAllowance + kShardAllowance * std::ssize(submission->snapshots) +
-              WorkCost(search.row_count / kRowsPerAllowanceNanosecond)} {}
+      account{compute_allowance(search, submission->snapshots.size())} {}
 
 void ScheduledSearch::deliver_result() {
   error = error ? error : search.filter_error;

@@ -8,8 +8,9 @@ namespace {
 
 using Phase = Search::Phase;
 
-// Fetching one row costs about as much as a pruned search spends on this many.
+// Fetching one row costs about as much as a pruned search spends on this many, or an exhaustive one.
 constexpr size_t kRowsPerListedRow = 28;
+constexpr size_t kExhaustiveRowsPerListedRow = 64;
 constexpr size_t kMinListedRowCount = 256;
 // Without bitmaps, a search spends about this much on testing rows per hit, divided by the accepted share.
 constexpr double kRowTestNsPerHit = 4000;
@@ -54,7 +55,8 @@ Phase build_bitmaps(Search& search, SearchShare& share) {
     return Phase::kFiltering;
   }
   const size_t accepted_row_count = search.filter->get_accepted_row_count();
-  if (accepted_row_count <= std::max<size_t>(kMinListedRowCount, search.row_count / kRowsPerListedRow)) {
+  const size_t rows_per_listed_row = search.layouts.empty() ? kExhaustiveRowsPerListedRow : kRowsPerListedRow;
+  if (accepted_row_count <= std::max<size_t>(kMinListedRowCount, search.row_count / rows_per_listed_row)) {
     return accepted_row_count == 0 ? Phase::kListed : Phase::kListing;
   }
   search.accepted_share = static_cast<double>(accepted_row_count) / static_cast<double>(search.row_count);
