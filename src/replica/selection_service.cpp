@@ -39,7 +39,7 @@ Result<proto::SelectResponse> select_passages(const ReplicaData& data, const pro
       passage.set_version(row.version);
     }
   }
-  if (!data.vectors->is_still_verified(*snapshot) || data.is_discarded) {
+  if (!snapshot->is_still_verified() || data.is_discarded) {
     return make_unverified_error();
   }
   return response;

@@ -14,8 +14,8 @@ class FencedScan : public std::enable_shared_from_this<FencedScan> {
       objective_.latency = std::chrono::microseconds(request.objective_us());
     }
     shards_.reserve(request.shards_size());
-    for (const uint32_t shard : request.shards()) {
-      shards_.push_back({{.shard = ShardId{shard}}});
+    for (const uint32_t shard_number : request.shards()) {
+      shards_.push_back({{.shard = ShardId{shard_number}}});
     }
   }
 
@@ -56,9 +56,8 @@ class FencedScan : public std::enable_shared_from_this<FencedScan> {
   }
 
   void acquire_snapshot(FencedShard& shard, ReplicaDriver& driver) {
-    shard.vectors = driver.get_data()->vectors;
-    shard.snapshot =
-        shard.vectors->acquire_snapshot(space_, context_->queries.size(), driver.get_visible_position());
+    shard.snapshot = driver.get_data()->vectors->acquire_snapshot(space_, context_->queries.size(),
+                                                                  driver.get_visible_position());
     if (shard.snapshot) {
       begin_wait(shard);
       driver.wait_until_stable(shard.snapshot->position, objective_.get_fence_broadcast_delay(),

@@ -8,7 +8,7 @@ namespace driftless {
 namespace {
 
 bool has_drifted(const ScannedShard& shard) {
-  return shard.snapshot && !shard.vectors->is_still_verified(*shard.snapshot);
+  return shard.snapshot && !shard.snapshot->is_still_verified();
 }
 
 }  // namespace
@@ -36,6 +36,15 @@ std::shared_ptr<ScanAttempt> ScanAttempt::start(std::shared_ptr<const ScanContex
                            on_result);
   }
   return attempt;
+}
+
+ScanAttempt::ScanAttempt(std::shared_ptr<const ScanContext> context, std::vector<ScannedShard> shards)
+    : context_(std::move(context)), shards_(std::move(shards)) {
+  for (const ScannedShard& shard : shards_) {
+    if (shard.snapshot) {
+      max_shard_row_count_ = std::max(max_shard_row_count_, shard.snapshot->index->get_row_count());
+    }
+  }
 }
 
 void ScanAttempt::confirm() {
@@ -74,11 +83,10 @@ void ScanAttempt::send_reply(size_t query_index, Result<IndexHits> hits) const {
     if (!shard.snapshot || !hits) {
       reply.excluded.push_back(
           {shard.shard, shard.snapshot ? get_exclusion_reason(hits.error().code) : shard.snapshot.error()});
-    } else {
-      reply.shard_row_count = std::max(reply.shard_row_count, shard.snapshot->index->get_row_count());
     }
   }
   if (hits) {
+    reply.shard_row_count = max_shard_row_count_;
     reply.hits = convert_index_hits(context_->queries[query_index], std::move(*hits));
   }
   context_->replies->add_reply(std::move(reply));

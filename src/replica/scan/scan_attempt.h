@@ -16,7 +16,6 @@ struct ScanContext {
 
 struct ScannedShard {
   ShardId shard{};
-  std::shared_ptr<VectorReplica> vectors;
   tl::expected<VerifiedSnapshot, proto::ExclusionReason> snapshot =
       tl::unexpected(proto::EXCLUSION_UNREACHABLE);
 };
@@ -29,8 +28,7 @@ class ScanAttempt {
                                             std::vector<ScannedShard> shards, size_t first_query_index,
                                             size_t query_count);
 
-  ScanAttempt(std::shared_ptr<const ScanContext> context, std::vector<ScannedShard> shards)
-      : context_(std::move(context)), shards_(std::move(shards)) {}
+  ScanAttempt(std::shared_ptr<const ScanContext> context, std::vector<ScannedShard> shards);
 
   // Call it once the read fences have shown that the snapshots are current.
   void confirm();
@@ -41,6 +39,7 @@ class ScanAttempt {
 
   const std::shared_ptr<const ScanContext> context_;
   const std::vector<ScannedShard> shards_;
+  size_t max_shard_row_count_ = 0;
   Mutex mutex_;
   bool is_confirmed_ GUARDED_BY(mutex_) = false;
   std::vector<std::pair<size_t, Result<IndexHits>>> withheld_results_ GUARDED_BY(mutex_);

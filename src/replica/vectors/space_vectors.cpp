@@ -524,7 +524,7 @@ bool SpaceVectors::publish() {
   published_report_ = std::move(report);
   published_state_ = state;
   published_needs_grant_ = tracker_.needs_repair_grant();
-  published_drift_count_ = drift_count_;
+  *published_drift_count_ = drift_count_;
   lock.unlock();
   if (std::exchange(is_index_changed_, false)) {
     index_.publish();
@@ -545,7 +545,8 @@ bool SpaceVectors::is_reported_verified() const {
 void SpaceVectors::retain_snapshot(LogPosition next_position) {
   const MutexLock lock(published_mutex_);
   if (published_state_ == proto::REPLICA_VERIFIED) {
-    retained_snapshots_.push_back({index_.peek_snapshot(), published_drift_count_, published_position_});
+    retained_snapshots_.push_back(
+        {index_.peek_snapshot(), *published_drift_count_, published_position_, published_drift_count_});
   }
   published_position_ = next_position;
 }
@@ -560,7 +561,8 @@ tl::expected<VerifiedSnapshot, proto::ExclusionReason> SpaceVectors::acquire_sna
                                                                                       LogPosition position) {
   const MutexLock lock(published_mutex_);
   if (published_state_ == proto::REPLICA_VERIFIED) {
-    VerifiedSnapshot snapshot{index_.get_snapshot(), published_drift_count_, published_position_};
+    VerifiedSnapshot snapshot{index_.get_snapshot(), *published_drift_count_, published_position_,
+                              published_drift_count_};
     if (const auto retained =
             std::ranges::lower_bound(retained_snapshots_, position, {}, &VerifiedSnapshot::position);
         retained != retained_snapshots_.end()) {
@@ -585,11 +587,6 @@ tl::expected<VerifiedSnapshot, proto::ExclusionReason> SpaceVectors::acquire_sna
     default:
       return tl::unexpected(proto::EXCLUSION_UNVERIFIED);
   }
-}
-
-bool SpaceVectors::is_still_verified(const VerifiedSnapshot& snapshot) const {
-  const MutexLock lock(published_mutex_);
-  return snapshot.drift_count == published_drift_count_;
 }
 
 void SpaceVectors::add_to_report(proto::VectorReport& report) const {

@@ -3,6 +3,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <atomic>
 #include <deque>
 #include <memory>
 #include <optional>
@@ -31,9 +32,13 @@ enum class VectorSource {
 
 // A snapshot of one replica's index in one space, taken while the replica was verified.
 struct VerifiedSnapshot {
+  // Call it before replying. If it is false, a drift was found during the scan: discard the hits.
+  bool is_still_verified() const { return *current_drift_count == drift_count; }
+
   IndexSnapshotPointer index;
   uint64_t drift_count = 0;  // Of the replica, when the snapshot was taken.
   LogPosition position{};    // The index has no effect of a later entry.
+  std::shared_ptr<const std::atomic<uint64_t>> current_drift_count;
 };
 
 // Thread-safe.
@@ -93,7 +98,6 @@ class SpaceVectors : public std::enable_shared_from_this<SpaceVectors> {
   [[nodiscard]] tl::expected<VerifiedSnapshot, proto::ExclusionReason> acquire_snapshot(size_t query_count,
                                                                                         LogPosition position);
   void release_snapshots(LogPosition end_position);
-  bool is_still_verified(const VerifiedSnapshot& snapshot) const;
   // Appends this space. Never waits for a writer.
   void add_to_report(proto::VectorReport& report) const;
 
@@ -156,7 +160,9 @@ class SpaceVectors : public std::enable_shared_from_this<SpaceVectors> {
   proto::SpaceReport published_report_ GUARDED_BY(published_mutex_);
   proto::ReplicaState published_state_ GUARDED_BY(published_mutex_){};  // Of the vectors alone.
   bool published_needs_grant_ GUARDED_BY(published_mutex_) = false;
-  uint64_t published_drift_count_ GUARDED_BY(published_mutex_) = 0;
+  // Changes only under published_mutex_.
+  const std::shared_ptr<std::atomic<uint64_t>> published_drift_count_ =
+      std::make_shared<std::atomic<uint64_t>>();
   LogPosition published_position_ GUARDED_BY(published_mutex_);  // Raised before the index changes.
   // Earlier states of the index, by ascending position. Empty unless the vectors are verified.
   std::deque<VerifiedSnapshot> retained_snapshots_ GUARDED_BY(published_mutex_);

@@ -105,12 +105,6 @@ void VectorReplica::release_snapshots(LogPosition end_position) const {
   }
 }
 
-bool VectorReplica::is_still_verified(const VerifiedSnapshot& snapshot) const {
-  // Retiring a space leaves the snapshots that were taken before it right.
-  const auto vectors = find_vectors(snapshot.index->get_space());
-  return !vectors || vectors->is_still_verified(snapshot);
-}
-
 proto::VectorReport VectorReplica::get_report() const {
   proto::VectorReport report;
   for (const auto& space : list_spaces()) {

@@ -34,8 +34,6 @@ class VectorReplica {
       SpaceId space, size_t query_count = 0, LogPosition position = kMaxLogPosition) const;
   // The state before each applied entry is retained until this call passes its position.
   void release_snapshots(LogPosition end_position) const;
-  // Call it before replying. If it is false, a drift was found during the scan: discard the hits.
-  bool is_still_verified(const VerifiedSnapshot& snapshot) const;
 
   // Never reports REPLICA_RECOVERING, which only the log can tell.
   proto::VectorReport get_report() const;

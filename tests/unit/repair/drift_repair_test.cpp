@@ -97,7 +97,7 @@ TEST(VectorReplica, drifted_vectors_are_tagged_with_their_space_and_wait_for_a_g
   const VerifiedSnapshot snapshot = node.replica->acquire_snapshot(get_reference_space()).value();
   EXPECT_EQ(shard.inject_fault(R"("kind": "partial_upgrade", "stored_fraction": 1)")->reembedded_count(),
             3000);
-  EXPECT_FALSE(node.replica->is_still_verified(snapshot));
+  EXPECT_FALSE(snapshot.is_still_verified());
   ASSERT_TRUE(wait_until([&] { return node.process.list_incidents().at(0).measured_space() != 0; }));
   EXPECT_EQ(node.replica->acquire_snapshot(get_reference_space()).error(), proto::EXCLUSION_DRIFTED);
   EXPECT_TRUE(node.replica->get_report().needs_repair_grant());
