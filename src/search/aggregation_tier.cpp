@@ -46,6 +46,7 @@ RouteTablePointer build_aggregation_tier(const RouteTable& routes, std::span<con
   }
   auto tier = std::make_shared<RouteTable>(RouteTable{.is_aggregation_tier = true});
   const size_t aggregator_count = std::min(gateways.size(), options.max_aggregator_count);
+  tier->aggregator_count = aggregator_count;
   const size_t slice_count =
       std::min(aggregator_count, (routes.nodes.size() - 1) / options.nodes_per_slice + 1);
   std::vector<ShardRoute> slice_routes;

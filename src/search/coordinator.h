@@ -18,8 +18,10 @@ class SearchCoordinator {
   SearchId submit(TimePoint now, SearchJob job);
 
   void receive_scan_replies(TimePoint now, CallId call, std::vector<QueryReply> replies);
-  // Before end_scan: the call's request arrived at this time, by the peer's steady clock.
-  void record_arrival(CallId call, TimePoint arrival_time) { scans_.record_arrival(call, arrival_time); }
+  // Call it for each reply, before end_scan.
+  void record_timing(TimePoint now, CallId call, PeerTiming timing) {
+    scans_.record_timing(now, call, timing);
+  }
   void end_scan(TimePoint now, CallId call, const Status& status);
   // texts has an element for each of the call's first references.
   void receive_texts(TimePoint now, CallId call, Result<std::vector<PassageText>> texts);

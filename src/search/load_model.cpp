@@ -36,6 +36,7 @@ void PeerLoad::record_latency(TimePoint now, const Request& request, size_t unit
 void PeerLoad::record_message(TimePoint now) {
   last_progress_time_ = now;
   failure_time_.reset();
+  unanswered_probe_time_.reset();
 }
 
 void PeerLoad::record_end(TimePoint now, bool has_failed) {
@@ -79,6 +80,11 @@ bool PeerLoad::is_silent(TimePoint now) const {
          std::clamp(get_mean_latency() * 3 / 2, objective_.get_silence_timeout(), objective_.latency);
 }
 
+bool PeerLoad::has_missed_probe(TimePoint now) const {
+  return is_silent(now) && unanswered_probe_time_ &&
+         now - *unanswered_probe_time_ >= objective_.get_probe_timeout();
+}
+
 bool PeerLoad::is_down(TimePoint now) const {
   const Duration timeout = objective_.get_failure_timeout();
   return get_silence(now) >= timeout ||
@@ -90,6 +96,7 @@ bool PeerLoad::try_start_probe(TimePoint now) {
     return false;
   }
   next_probe_time_ = now + objective_.latency;
+  unanswered_probe_time_ = unanswered_probe_time_.value_or(now);
   return true;
 }
 

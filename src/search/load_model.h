@@ -49,6 +49,8 @@ class PeerLoad {
   Duration estimate_latency(TimePoint now, size_t unit_count, double usual_unit_count) const;
   // Whether the peer has had open requests, and has sent nothing, for unusually long.
   bool is_silent(TimePoint now) const;
+  // Whether it is silent, and has had the time to answer a probe.
+  bool has_missed_probe(TimePoint now) const;
   // Whether current evidence says that the peer is dead or cut off.
   bool is_down(TimePoint now) const;
   // Returns true if the caller should send an empty request, whose reply would clear a suspicion.
@@ -68,7 +70,8 @@ class PeerLoad {
   TimePoint last_sample_time_;
   TimePoint last_progress_time_;  // The last message, or the request that ended an idle period.
   TimePoint next_probe_time_;
-  std::optional<TimePoint> failure_time_;  // Set until the next message.
+  std::optional<TimePoint> unanswered_probe_time_;  // Of the first probe since the last message.
+  std::optional<TimePoint> failure_time_;           // Set until the next message.
 };
 
 }  // namespace driftless

@@ -100,7 +100,7 @@ std::vector<SearchHit*> select_winners(const SearchJob& job, std::span<HitList> 
 
 bool may_lack_winner(const ScanPlan& plan, const HitList& list, std::span<SearchHit* const> winners) {
   const bool has_all_winners = winners.size() == plan.job->request->k;
-  if (list.hits.size() >= plan.k) {
+  if (list.hits.size() >= list.k) {
     return !has_all_winners || get_position(&list.hits.back()) < get_position(winners.back());
   }
   return list.max_distance && (!has_all_winners || *list.max_distance < winners.back()->distance);

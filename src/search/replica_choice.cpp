@@ -14,9 +14,9 @@ namespace {
 constexpr double kMinSpeedup = 1.5;
 
 // Spreading saves a node two of three passes, but triples the messages and adds work per query. So it is
-// faster only for a few large shards, and only while the nodes are not close to saturation.
+// faster only for large shards, and only while the nodes are not close to saturation.
 constexpr size_t kMinSpreadRowCount = 2'000'000;
-constexpr size_t kMaxSpreadNodeCount = 16;
+constexpr size_t kMaxSpreadNodeCount = 16;  // For each gateway that shares the messages.
 constexpr double kSpreadSpeedup = 1.5;
 
 using NodeSet = absl::InlinedVector<uint32_t, 8>;
@@ -81,6 +81,7 @@ void ReplicaChooser::record_reply(TimePoint now, Duration latency, size_t shard_
   interval_.max_shard_row_count = std::max(interval_.max_shard_row_count, shard_row_count);
   if (now - interval_.start_time >= objective_.get_recovery_interval()) {
     const Interval interval = std::exchange(interval_, {.start_time = now});
+    previous_min_round_trip_ = interval.min_round_trip;
     const auto unspread_latency =
         interval.total_latency / interval.reply_count * (is_spread_faster_ ? kSpreadSpeedup : 1);
     is_spread_faster_ = interval.max_shard_row_count >= kMinSpreadRowCount &&
@@ -89,7 +90,8 @@ void ReplicaChooser::record_reply(TimePoint now, Duration latency, size_t shard_
 }
 
 ReplicaChoice ReplicaChooser::get_choice(const RouteTable& routes) const {
-  const bool should_spread = is_spread_faster_ && routes.nodes.size() <= kMaxSpreadNodeCount;
+  const size_t gateway_count = routes.aggregation_tier ? routes.aggregation_tier->aggregator_count : 1;
+  const bool should_spread = is_spread_faster_ && routes.nodes.size() <= kMaxSpreadNodeCount * gateway_count;
   return fixed_choice_.value_or(should_spread ? ReplicaChoice::kSpread : ReplicaChoice::kFewestNodes);
 }
 

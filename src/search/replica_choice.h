@@ -32,6 +32,11 @@ class ReplicaChooser {
 
   // A node has answered a query, and its largest shard had shard_row_count rows.
   void record_reply(TimePoint now, Duration latency, size_t shard_row_count);
+  void record_round_trip(Duration duration) {
+    interval_.min_round_trip = std::min(interval_.min_round_trip, duration);
+  }
+  // Returns the network's recent round trip time without queueing, or Duration::max() before the first reply.
+  Duration get_min_round_trip() const { return std::min(interval_.min_round_trip, previous_min_round_trip_); }
   ReplicaChoice get_choice(const RouteTable& routes) const;
   // Assigns each shard to the candidate that is expected to answer query_count queries first, or
   // to the aggregator whose turn it is.
@@ -56,12 +61,14 @@ class ReplicaChooser {
     size_t reply_count = 0;
     Duration total_latency{};
     size_t max_shard_row_count = 0;
+    Duration min_round_trip = Duration::max();
   };
 
   const LatencyObjective objective_;
   const std::optional<ReplicaChoice> fixed_choice_;
   bool is_spread_faster_ = false;
   Interval interval_;
+  Duration previous_min_round_trip_ = Duration::max();
   TurnClock turn_clock_;
   absl::node_hash_map<std::string, PeerLoad> loads_;  // By name.
   // By shard and node name.

@@ -40,6 +40,7 @@ struct RouteTable {
   // If set, scans go to the gateways in it instead of to the nodes.
   std::shared_ptr<const RouteTable> aggregation_tier;
   bool is_aggregation_tier = false;
+  size_t aggregator_count = 0;  // Of such a tier.
 
   const ShardRoute& get_route(ShardId shard) const { return shards[to_underlying(shard)]; }
   ShardId find_shard(std::string_view passage_id) const;

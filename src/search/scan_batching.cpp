@@ -1,6 +1,7 @@
 // The part of ScanScheduler that sends the first requests of searches.
 #include <algorithm>
 
+#include "search/scan_plan.h"
 #include "search/scan_scheduler.h"
 
 namespace driftless {
@@ -13,8 +14,6 @@ constexpr std::chrono::microseconds kIntervalPerRequest{250};
 constexpr std::chrono::microseconds kIntervalPerShard{15};
 // A slow scan hardly notices a longer wait, and fuller batches leave it more processor time.
 constexpr int kMaxBatchesPerLatency = 5;
-// Under congestion many requests miss their aggregator's turn, and their extra batches would add to it.
-constexpr int kMaxAggregatedBatchesPerLatency = 2;
 
 constexpr size_t kMaxBatchQueryCount = 256;
 constexpr size_t kMaxBatchRequestBytes = size_t{1} << 20;
@@ -44,45 +43,61 @@ ReplicaMask get_avoided_replicas(const SearchJob& job, ShardId shard) {
 void ScanScheduler::send_batches(TimePoint now) {
   struct Batch {
     const SearchJob* first_job = nullptr;
-    std::vector<SearchId> searches;
+    std::vector<Scan*> scans;
     size_t request_bytes = 0;
   };
   std::vector<Batch> batches;
   for (const SearchId id : std::exchange(waiting_searches_, {})) {
-    const SearchJob& job = *scans_.at(id).plan.job;
+    Scan& scan = scans_.at(id);
+    const SearchJob& job = *scan.plan.job;
     const auto open_batch = std::ranges::find_if(batches, [&](const Batch& batch) {
-      return batch.searches.size() < kMaxBatchQueryCount && batch.request_bytes < kMaxBatchRequestBytes &&
+      return batch.scans.size() < kMaxBatchQueryCount && batch.request_bytes < kMaxBatchRequestBytes &&
              can_share_batch(*batch.first_job, job);
     });
     Batch& batch = open_batch == batches.end() ? batches.emplace_back(Batch{&job}) : *open_batch;
-    batch.searches.push_back(id);
+    batch.scans.push_back(&scan);
     batch.request_bytes += job.request->query.size() + job.request->filter.size();
   }
   next_batch_time_ = now;
   for (const Batch& batch : batches) {
-    next_batch_time_ = std::max(next_batch_time_, now + send_batch(now, batch.searches));
+    next_batch_time_ = std::max(next_batch_time_, now + send_batch(now, batch.scans));
   }
 }
 
-Duration ScanScheduler::send_batch(TimePoint now, const std::vector<SearchId>& searches) {
-  auto plans = std::make_shared<std::vector<ScanPlan>>();
-  plans->reserve(searches.size());
-  for (const SearchId id : searches) {
-    Scan& scan = scans_.at(id);
-    scan.batch_time = now;
-    plans->push_back(scan.plan);
+Duration ScanScheduler::send_batch(TimePoint now, std::span<Scan* const> scans) {
+  std::vector<SearchId> searches;
+  for (Scan* scan : scans) {
+    scan->batch_time = now;
+    searches.push_back(scan->id);
   }
-  const SearchJob& job = *plans->front().job;
+  const auto create_plans = [scans](size_t shard_count) {
+    auto plans = std::make_shared<std::vector<ScanPlan>>();
+    plans->reserve(scans.size());
+    for (const Scan* scan : scans) {
+      plans->push_back(plan_peer_scan(scan->plan, scan->compute_share(shard_count)));
+    }
+    return plans;
+  };
+  const SearchJob& job = *scans.front()->plan.job;
   const RouteTable& routes = job.get_scan_routes();
   std::vector<NodeAssignment> assignments =
-      chooser_.assign_shards(now, routes, select_healthy_shards(now, searches), searches.size());
+      chooser_.assign_shards(now, routes, select_healthy_shards(now, scans), scans.size());
   const Duration interval = compute_batch_interval(job, assignments);
+  // Consecutive calls with equal shard counts share their plans, which are then encoded once.
+  std::ranges::stable_sort(assignments, std::greater(),
+                           [](const NodeAssignment& assignment) { return assignment.shards.size(); });
+  size_t shard_count = assignments.empty() ? 1 : assignments.front().shards.size();
+  std::shared_ptr<const std::vector<ScanPlan>> plans = create_plans(shard_count);
   for (NodeAssignment& assignment : assignments) {
+    if (shard_count != assignment.shards.size()) {
+      shard_count = assignment.shards.size();
+      plans = create_plans(shard_count);
+    }
     start_call(now, {routes.nodes[assignment.node], assignment.node, std::move(assignment.shards), plans},
-               searches, CallPurpose::kFirst);
+               scans, CallPurpose::kFirst);
   }
   if (!job.slice) {
-    outbox_.actions.emplace_back(ConfirmCodes{searches, plans, compute_call_timeout(now, *plans)});
+    outbox_.actions.emplace_back(ConfirmCodes{std::move(searches), plans, compute_call_timeout(now, *plans)});
   }
   return interval;
 }
@@ -98,16 +113,13 @@ Duration ScanScheduler::compute_batch_interval(const SearchJob& job,
     min_latency = std::min(min_latency.value_or(latency), latency);
   }
   const Duration latency = min_latency.value_or(Duration::zero());
-  if (job.slice) {
-    return latency / kMaxAggregatedBatchesPerLatency;
-  }
   return options_.tick.value_or(
       std::min(std::max(cost, latency / kMaxBatchesPerLatency), options_.objective.get_max_batch_interval()));
 }
 
 std::vector<ShardCandidates> ScanScheduler::select_healthy_shards(TimePoint now,
-                                                                  std::span<const SearchId> searches) {
-  const Scan& first_scan = scans_.at(searches.front());
+                                                                  std::span<Scan* const> scans) {
+  const Scan& first_scan = *scans.front();
   const SearchJob& job = *first_scan.plan.job;
   const RouteTable& routes = job.get_scan_routes();
   std::vector<ShardCandidates> healthy_shards;
@@ -129,12 +141,11 @@ std::vector<ShardCandidates> ScanScheduler::select_healthy_shards(TimePoint now,
     const proto::ExclusionReason reason =
         avoided_replicas != 0 ? proto::EXCLUSION_DRIFTED
                               : route.expected_exclusion.value_or(proto::EXCLUSION_UNREACHABLE);
-    for (const SearchId id : searches) {
-      Scan& scan = scans_.at(id);
-      scan.round.defer_shard(shard, skipped_replicas, reason);
-      queue_retry(id, {&shard, 1});
+    for (Scan* scan : scans) {
+      scan->round.defer_shard(shard, skipped_replicas, reason);
+      queue_retry(scan->id, {&shard, 1});
       if (route.expected_exclusion) {
-        scan.suspect_shards.push_back(shard);
+        scan->suspect_shards.push_back(shard);
       }
     }
   }
@@ -150,16 +161,16 @@ Duration ScanScheduler::compute_call_timeout(TimePoint now, std::span<const Scan
   return timeout;
 }
 
-void ScanScheduler::start_call(TimePoint now, Call call, std::span<const SearchId> searches,
-                               CallPurpose purpose) {
+void ScanScheduler::start_call(TimePoint now, Call call, std::span<Scan* const> scans, CallPurpose purpose) {
   const CallId call_id = outbox_.allocate_call_id();
-  call.queries.reserve(searches.size());
-  for (const SearchId id : searches) {
-    scans_.at(id).query_locations.emplace_back(call_id, call.queries.size());
-    call.queries.push_back({id});
+  call.queries.reserve(scans.size());
+  for (Scan* scan : scans) {
+    scan->query_locations.emplace_back(call_id, call.queries.size());
+    ++scan->open_query_count;
+    call.queries.push_back({scan});
   }
   call.load = &chooser_.get_load(call.peer);
-  call.request = call.load->record_request(now, call.shards.size() * searches.size());
+  call.request = call.load->record_request(now, call.shards.size() * scans.size());
   outbox_.actions.emplace_back(SendScan{call_id, call.peer.address, purpose, call.shards, call.plans,
                                         compute_call_timeout(now, *call.plans)});
   calls_.emplace(call_id, std::move(call));

@@ -16,6 +16,8 @@ constexpr double kMaxFetchProbability = 0.02;
 constexpr double kMaxTextAmplification = 3;
 // With spread scans, a fetch needs three times the messages.
 constexpr double kMaxSpreadTextAmplification = 5;
+// On such a network, a fetch takes less time than reading the texts that lose the merge.
+constexpr std::chrono::microseconds kFastRoundTrip{500};
 constexpr uint32_t kMaxTextCount = 128;
 // A scan leaves the remaining time divided by this to the fetch.
 constexpr int kFetchReserveDivisor = 6;
@@ -46,38 +48,48 @@ double compute_usual_share(const RouteTable& routes, ReplicaChoice choice) {
                   std::ceil(shard_count / static_cast<double>(routes.nodes.size())) / shard_count);
 }
 
-uint32_t compute_text_count(const SearchJob& job, double scanned_share, ReplicaChoice choice) {
-  const double peer_share = std::min(1.0, compute_usual_share(job.get_scan_routes(), choice) / scanned_share);
+uint32_t compute_text_count(const SearchJob& job, double peer_share) {
+  return compute_rare_count(job.get_text_count(), peer_share, kMaxFetchProbability) - 1;
+}
+
+bool should_reply_with_texts(const SearchJob& job, ReplicaChoice choice, Duration round_trip) {
+  const RouteTable& routes = job.get_scan_routes();
+  const auto scanned_count =
+      static_cast<double>(job.slice ? job.slice->shards->size() : routes.shards.size());
+  const double peer_share = std::min(
+      1.0, compute_usual_share(routes, choice) * static_cast<double>(routes.shards.size()) / scanned_count);
   const double max_amplification =
       choice == ReplicaChoice::kSpread ? kMaxSpreadTextAmplification : kMaxTextAmplification;
-  const uint32_t needed_count = job.get_text_count();
-  const uint32_t text_count = compute_rare_count(needed_count, peer_share, kMaxFetchProbability) - 1;
   // An aggregator's fetches share messages, while the requesting gateway would need about one for each text.
-  const bool is_worthwhile = job.get_scan_routes().is_aggregation_tier ||
-                             text_count <= max_amplification * needed_count * peer_share;
-  return is_worthwhile ? text_count : 0;
+  return routes.is_aggregation_tier ||
+         compute_text_count(job, peer_share) <=
+             (round_trip < kFastRoundTrip ? 1 : max_amplification) * job.get_text_count() * peer_share;
 }
 
 }  // namespace
 
-ScanPlan plan_scan(TimePoint now, const SearchJobPointer& job, ReplicaChoice choice) {
-  const RouteTable& routes = job->get_scan_routes();
-  const double scanned_share =
-      job->slice ? static_cast<double>(job->slice->shards->size()) / static_cast<double>(routes.shards.size())
-                 : 1;
-  const double peer_share = std::min(1.0, routes.max_node_share / scanned_share);
-  const uint32_t k = job->request->k;
+ScanPlan plan_scan(TimePoint now, const SearchJobPointer& job, ReplicaChoice choice, Duration round_trip) {
   const uint32_t previous_hit_count = job->request->cursor ? job->request->cursor->hit_count : 0;
   return {.job = job,
-          // Every peer may hold a passage of each collapsed hit. To collapse by field, the merge needs the
-          // hits of the previous pages too, since their values may recur after the cursor on another peer.
+          // To collapse by field, the merge needs the hits of the previous pages too, since their values may
+          // recur after the cursor on another peer.
           .k = job->request->is_collapsed()
-                   ? std::min(k + previous_hit_count, kMaxCollapsedHitCount)
-                   : std::min(k, compute_rare_count(k, peer_share, kMaxRepetitionProbability)),
-          .text_count = previous_hit_count != 0
-                            ? 0
-                            : std::min(kMaxTextCount, compute_text_count(*job, scanned_share, choice)),
-          .deadline = job->deadline - (job->deadline - now) / kFetchReserveDivisor};
+                   ? std::min(job->request->k + previous_hit_count, kMaxCollapsedHitCount)
+                   : job->request->k,
+          .text_count = previous_hit_count == 0 && should_reply_with_texts(*job, choice, round_trip)
+                            ? std::min(kMaxTextCount, job->get_text_count())
+                            : 0,
+          .deadline = job->deadline - (job->deadline - now) / kFetchReserveDivisor,
+          // Every peer may hold a passage of each collapsed hit.
+          .may_reduce_k = !job->request->is_collapsed()};
+}
+
+ScanPlan plan_peer_scan(ScanPlan plan, double peer_share) {
+  if (plan.may_reduce_k) {
+    plan.k = std::min(plan.k, compute_rare_count(plan.k, peer_share, kMaxRepetitionProbability));
+  }
+  plan.text_count = std::min(plan.text_count, compute_text_count(*plan.job, peer_share));
+  return plan;
 }
 
 Result<ScanPlan> plan_repeated_scan(TimePoint now, const ScanPlan& previous) {
@@ -86,19 +98,21 @@ Result<ScanPlan> plan_repeated_scan(TimePoint now, const ScanPlan& previous) {
                       "collapse by field pages through at most {} hits: narrow the filter",
                       kMaxCollapsedHitCount);
   }
-  ScanPlan plan = plan_scan(now, previous.job, ReplicaChoice::kFewestNodes);
+  ScanPlan plan = plan_scan(now, previous.job, ReplicaChoice::kFewestNodes, Duration::max());
   const SearchRequest& request = *plan.job->request;
   plan.k = request.collapse_field.empty() ? request.k : std::min(2 * previous.k, kMaxCollapsedHitCount);
+  plan.may_reduce_k = false;
   return plan;
 }
 
-ScanPlan plan_late_scan(ScanPlan plan, std::optional<uint32_t> kth_distance) {
+ScanPlan plan_late_scan(const ScanPlan& plan, double peer_share, std::optional<uint32_t> kth_distance) {
+  ScanPlan late_plan = plan_peer_scan(plan, peer_share);
   if (kth_distance) {
     // Few hits lie within that distance, and most of them win.
-    plan.max_distance = kth_distance;
-    plan.text_count = std::min(kMaxTextCount, plan.job->get_text_count());
+    late_plan.max_distance = kth_distance;
+    late_plan.text_count = std::min(kMaxTextCount, plan.job->get_text_count());
   }
-  return plan;
+  return late_plan;
 }
 
 }  // namespace driftless

@@ -24,7 +24,7 @@ std::optional<uint32_t> find_kth_distance(const SearchRequest& request, std::spa
 }  // namespace
 
 void ScanScheduler::hedge_call(TimePoint now, Call& call) {
-  const auto is_hedgeable = [](const Query& query) { return query.is_open && !query.is_hedged; };
+  const auto is_hedgeable = [](const Query& query) { return query.scan != nullptr && !query.is_hedged; };
   const Duration min_age = std::min(budget_.get_hedge_delay(), options_.objective.get_silence_timeout());
   const size_t query_count =
       now - call.request.send_time < min_age ? 0 : std::ranges::count_if(call.queries, is_hedgeable);
@@ -33,6 +33,12 @@ void ScanScheduler::hedge_call(TimePoint now, Call& call) {
   }
   chooser_.schedule_probe(now, call.peer);
   const RouteTable& routes = call.plans->front().job->get_scan_routes();
+  // Estimating the alternatives takes time for each shard.
+  if (std::ranges::none_of(call.queries, [&](const Query& query) {
+        return is_hedgeable(query) && find_hedge_reason(now, call, *query.scan, Duration::zero());
+      })) {
+    return;
+  }
   std::vector<ShardCandidates> alternatives;
   for (const ShardId shard : call.shards) {
     const ShardRoute& route = routes.get_route(shard);
@@ -51,30 +57,44 @@ void ScanScheduler::hedge_call(TimePoint now, Call& call) {
     if (!is_hedgeable(query)) {
       continue;
     }
-    if (Scan& scan = scans_.at(query.search); should_hedge(now, call, scan, alternative_latency)) {
+    if (Scan& scan = *query.scan; should_hedge(now, call, scan, alternative_latency)) {
       query.is_hedged = true;
       scan.round.track_request(call.node, call.shards);
-      queue_retry(query.search, call.shards);
+      queue_retry(scan.id, call.shards);
     }
   }
 }
 
 bool ScanScheduler::should_hedge(TimePoint now, const Call& call, const Scan& scan,
                                  Duration alternative_latency) {
-  const LatencyObjective& objective = options_.objective;
-  const Duration age = now - call.request.send_time;
+  const std::optional<HedgeReason> reason = find_hedge_reason(now, call, scan, alternative_latency);
   const double cost = scan.compute_share(call.shards.size());
   // The budget does not apply where the alternative is a partial answer.
+  return reason == HedgeReason::kDeadline ||
+         (reason == HedgeReason::kSilence && budget_.try_spend_on_failover(cost)) ||
+         (reason == HedgeReason::kStraggler && budget_.try_spend_on_hedge(cost));
+}
+
+std::optional<ScanScheduler::HedgeReason> ScanScheduler::find_hedge_reason(
+    TimePoint now, const Call& call, const Scan& scan, Duration alternative_latency) const {
+  const LatencyObjective& objective = options_.objective;
+  const Duration age = now - call.request.send_time;
   if (age >= std::max(objective.latency, scan.plan.deadline - now)) {
-    return true;
+    return HedgeReason::kDeadline;
   }
-  if (call.load->is_silent(now) && age >= alternative_latency) {
-    return budget_.try_spend_on_failover(cost);
+  // Another aggregator would use the same nodes, so it helps only if this one is not merely waiting for them.
+  const bool is_aggregator = scan.plan.job->get_scan_routes().is_aggregation_tier;
+  if ((is_aggregator ? call.load->has_missed_probe(now) : call.load->is_silent(now)) &&
+      age >= alternative_latency) {
+    return HedgeReason::kSilence;
   }
   // An aggregator hedges its own stragglers.
-  return !scan.plan.job->get_scan_routes().is_aggregation_tier && scan.median_latency &&
-         age >= kStragglerRatio * std::max(*scan.median_latency, alternative_latency) &&
-         age >= budget_.get_hedge_delay() && budget_.try_spend_on_hedge(cost);
+  if (!is_aggregator && scan.median_latency &&
+      age >= kStragglerRatio * std::max(*scan.median_latency, alternative_latency) &&
+      age >= budget_.get_hedge_delay()) {
+    return HedgeReason::kStraggler;
+  }
+  return std::nullopt;
 }
 
 void ScanScheduler::queue_retry(SearchId id, std::span<const ShardId> shards) {
@@ -120,7 +140,7 @@ void ScanScheduler::send_retries(TimePoint now) {
   struct Retry {
     NodeAssignment assignment;
     std::vector<ScanPlan> plans;
-    std::vector<SearchId> searches;
+    std::vector<Scan*> scans;
   };
   std::vector<Retry> retries;
   std::map<std::tuple<const RouteTable*, SpaceId, uint32_t, std::vector<ShardId>>, size_t> retry_indexes;
@@ -130,29 +150,30 @@ void ScanScheduler::send_retries(TimePoint now) {
     if (!retried_shards) {
       fail_scan(id, retried_shards.error());
     } else if (scan.round.get_open_count() == 0) {
-      finish_scan(now, id);
+      finish_scan(now, scan);
     } else if (!retried_shards->empty()) {
       const SearchJob& job = *scan.plan.job;
-      const ScanPlan plan =
-          plan_late_scan(scan.plan, find_kth_distance(*job.request, scan.round.get_hit_lists()));
-      report_likely_winners(id, scan);
+      const std::optional<uint32_t> kth_distance =
+          find_kth_distance(*job.request, scan.round.get_hit_lists());
+      report_likely_winners(scan);
       for (NodeAssignment& assignment :
            chooser_.assign_shards(now, job.get_scan_routes(), std::move(*retried_shards), 1)) {
         scan.round.record_request(assignment.node, assignment.shards);
         const auto [entry, is_new] = retry_indexes.try_emplace(
             {&job.get_scan_routes(), job.space, assignment.node, assignment.shards}, retries.size());
         Retry& retry = is_new ? retries.emplace_back(Retry{std::move(assignment)}) : retries[entry->second];
-        retry.plans.push_back(plan);
-        retry.searches.push_back(id);
+        retry.plans.push_back(
+            plan_late_scan(scan.plan, scan.compute_share(retry.assignment.shards.size()), kth_distance));
+        retry.scans.push_back(&scan);
       }
     }
   }
-  for (auto& [assignment, plans, searches] : retries) {
+  for (auto& [assignment, plans, scans] : retries) {
     const NodeRoute& peer = plans.front().job->get_scan_routes().nodes[assignment.node];
     start_call(now,
                {peer, assignment.node, std::move(assignment.shards),
                 std::make_shared<std::vector<ScanPlan>>(std::move(plans))},
-               searches, CallPurpose::kRetry);
+               scans, CallPurpose::kRetry);
   }
 }
 

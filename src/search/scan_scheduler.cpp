@@ -9,7 +9,8 @@ namespace driftless {
 
 void ScanScheduler::submit(TimePoint now, SearchId id, const SearchJobPointer& job) {
   budget_.record_search();
-  start_scan(now, id, plan_scan(now, job, chooser_.get_choice(job->get_scan_routes())));
+  start_scan(now, id,
+             plan_scan(now, job, chooser_.get_choice(job->get_scan_routes()), chooser_.get_min_round_trip()));
 }
 
 void ScanScheduler::start_scan(TimePoint now, SearchId id, ScanPlan plan) {
@@ -18,7 +19,7 @@ void ScanScheduler::start_scan(TimePoint now, SearchId id, ScanPlan plan) {
   }
   const RouteTable& routes = plan.job->get_scan_routes();
   const size_t shard_count = plan.job->slice ? plan.job->slice->shards->size() : routes.shards.size();
-  scans_.emplace(id, Scan{std::move(plan), ScanRound(routes, shard_count)});
+  scans_.emplace(id, Scan{id, std::move(plan), ScanRound(routes, shard_count)});
   waiting_searches_.push_back(id);
 }
 
@@ -29,44 +30,49 @@ void ScanScheduler::cancel_search(SearchId id) {
   }
   std::erase(waiting_searches_, id);
   queued_retries_.erase(id);
-  for (const auto& [call_id, query_index] : scan.mapped().query_locations) {
-    if (Call* call = find_open_call(call_id, query_index)) {
-      close_query(*call, call->queries[query_index]);
-      queued_cancellations_.try_emplace(call_id, CancelScan{call_id, call->peer.address})
-          .first->second.query_indexes.push_back(query_index);
+  visit_open_queries(scan.mapped(), [this](CallId call_id, Call& call, uint32_t query_index) {
+    close_query(call, call.queries[query_index]);
+    queued_cancellations_.try_emplace(call_id, CancelScan{call_id, call.peer.address})
+        .first->second.query_indexes.push_back(query_index);
+  });
+}
+
+void ScanScheduler::visit_open_queries(const Scan& scan,
+                                       absl::FunctionRef<void(CallId, Call&, uint32_t query_index)> visit) {
+  if (scan.open_query_count == 0) {
+    return;
+  }
+  for (const auto& [call_id, query_index] : scan.query_locations) {
+    if (const auto call = calls_.find(call_id);
+        call != calls_.end() && call->second.queries[query_index].scan != nullptr) {
+      visit(call_id, call->second, query_index);
     }
   }
 }
 
-ScanScheduler::Call* ScanScheduler::find_open_call(CallId call_id, uint32_t query_index) {
-  const auto entry = calls_.find(call_id);
-  return entry != calls_.end() && entry->second.queries[query_index].is_open ? &entry->second : nullptr;
-}
-
-void ScanScheduler::close_query(Call& call, Query& query) {
-  query.is_open = false;
+ScanScheduler::Scan& ScanScheduler::close_query(Call& call, Query& query) {
   call.load->release_units(call.shards.size());
+  --query.scan->open_query_count;
+  return *std::exchange(query.scan, nullptr);
 }
 
 void ScanScheduler::receive_replies(TimePoint now, CallId call_id, std::vector<QueryReply> replies) {
   Call& call = calls_.at(call_id);
   call.load->record_message(now);
   for (QueryReply& reply : replies) {
-    if (call.queries.at(reply.query_index).is_open) {
+    if (call.queries.at(reply.query_index).scan != nullptr) {
       receive_reply(now, call, std::move(reply));
     }
   }
 }
 
 void ScanScheduler::receive_reply(TimePoint now, Call& call, QueryReply reply) {
-  const SearchId id = call.queries[reply.query_index].search;
-  close_query(call, call.queries[reply.query_index]);
-  Scan& scan = scans_.at(id);
+  Scan& scan = close_query(call, call.queries[reply.query_index]);
   const Status status = reply.has_too_many_ties
                             ? tl::unexpected(make_tie_error())
                             : scan.plan.job->request->reserve_memory(count_hit_bytes(reply.hits));
   if (!status) {
-    fail_scan(id, status.error());
+    fail_scan(scan.id, status.error());
     return;
   }
   if (reply.excluded.size() < call.shards.size()) {
@@ -82,14 +88,16 @@ void ScanScheduler::receive_reply(TimePoint now, Call& call, QueryReply reply) {
           std::countr_zero(routes.get_route(routes.find_shard(hit.id)).get_replica_bit(call.node));
     }
   }
-  HitList list{std::move(reply.hits), (*call.plans)[reply.query_index].max_distance};
-  advance_scan(now, id, scan.round.record_reply(call.node, call.shards, std::move(list), reply.excluded));
+  const ScanPlan& plan = (*call.plans)[reply.query_index];
+  HitList list{std::move(reply.hits), plan.k, plan.max_distance};
+  advance_scan(now, scan, scan.round.record_reply(call.node, call.shards, std::move(list), reply.excluded));
 }
 
-void ScanScheduler::record_arrival(CallId call_id, TimePoint arrival_time) {
+void ScanScheduler::record_timing(TimePoint now, CallId call_id, PeerTiming timing) {
   const Call& call = calls_.at(call_id);
+  chooser_.record_round_trip(now - call.request.send_time - timing.elapsed);
   if (!call.plans->empty() && call.plans->front().job->get_scan_routes().is_aggregation_tier) {
-    chooser_.get_turn_clock().record_arrival(call.peer, call.request.send_time, arrival_time);
+    chooser_.get_turn_clock().record_arrival(call.peer, call.request.send_time, timing.arrival_time);
   }
 }
 
@@ -98,34 +106,32 @@ void ScanScheduler::end_call(TimePoint now, CallId call_id, const Status& status
   queued_cancellations_.erase(call_id);
   call.load->record_end(now, !status);
   for (Query& query : call.queries) {
-    if (query.is_open) {
-      close_query(call, query);
-      advance_scan(now, query.search,
-                   scans_.at(query.search)
-                       .round.record_failure(call.node, call.shards,
+    if (query.scan != nullptr) {
+      Scan& scan = close_query(call, query);
+      advance_scan(now, scan,
+                   scan.round.record_failure(call.node, call.shards,
                                              status ? ErrorCode::kUnavailable : status.error().code));
     }
   }
 }
 
-void ScanScheduler::advance_scan(TimePoint now, SearchId id, std::span<const ShardId> unserved_shards) {
-  Scan& scan = scans_.at(id);
+void ScanScheduler::advance_scan(TimePoint now, Scan& scan, std::span<const ShardId> unserved_shards) {
   if (scan.round.get_open_count() == 0) {
-    finish_scan(now, id);
+    finish_scan(now, scan);
     return;
   }
-  queue_retry(id, unserved_shards);
+  queue_retry(scan.id, unserved_shards);
   const double open_share = scan.compute_share(scan.round.get_open_count());
   if (!scan.median_latency && open_share <= 0.5) {
     scan.median_latency = now - *scan.batch_time;
   }
 }
 
-void ScanScheduler::report_likely_winners(SearchId id, Scan& scan) {
+void ScanScheduler::report_likely_winners(Scan& scan) {
   if (scan.plan.job->request->is_collapsed()) {
     return;
   }
-  LikelyWinners event{id};
+  LikelyWinners event{scan.id};
   for (const SearchHit* hit : select_best_hits(scan.round.get_hit_lists(), scan.plan.job->get_text_count())) {
     if (hit->text.empty()) {
       event.hits.push_back(*hit);
@@ -134,17 +140,15 @@ void ScanScheduler::report_likely_winners(SearchId id, Scan& scan) {
   events_.likely_winners.push_back(std::move(event));
 }
 
-void ScanScheduler::finish_scan(TimePoint now, SearchId id) {
-  Scan& scan = scans_.at(id);
-  for (const auto& [call_id, query_index] : scan.query_locations) {
-    if (Call* call = find_open_call(call_id, query_index)) {
-      scan.round.track_request(call->node, call->shards);
-      // The age of an unanswered query is a lower bound, so a short deadline says nothing about the peer.
-      if (now - call->request.send_time > call->load->get_mean_latency()) {
-        call->load->record_latency(now, call->request, call->shards.size());
-      }
+void ScanScheduler::finish_scan(TimePoint now, Scan& scan) {
+  const SearchId id = scan.id;
+  visit_open_queries(scan, [&](CallId /*call_id*/, Call& call, uint32_t /*query_index*/) {
+    scan.round.track_request(call.node, call.shards);
+    // The age of an unanswered query is a lower bound, so a short deadline says nothing about the peer.
+    if (now - call.request.send_time > call.load->get_mean_latency()) {
+      call.load->record_latency(now, call.request, call.shards.size());
     }
-  }
+  });
   std::vector<ShardExclusion> exclusions = scan.round.list_exclusions();
   if (const auto overloaded =
           std::ranges::find(exclusions, proto::EXCLUSION_OVERLOADED, &ShardExclusion::reason);
@@ -190,7 +194,7 @@ void ScanScheduler::check_timers(TimePoint now) {
       }
     }
     if (scan.batch_time && (now >= scan.plan.deadline || scan.round.get_open_count() == 0)) {
-      finish_scan(now, id);
+      finish_scan(now, scan);
     } else if (now >= scan.backoff_end_time) {
       queue_retry(id, std::exchange(scan.backoff_shards, {}));
     }

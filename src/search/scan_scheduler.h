@@ -2,6 +2,8 @@
 // Searches share calls, but each ends by itself.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <map>
 #include <vector>
 
@@ -37,7 +39,7 @@ class ScanScheduler {
   // Does nothing after the search's outcome.
   void cancel_search(SearchId id);
   void receive_replies(TimePoint now, CallId call_id, std::vector<QueryReply> replies);
-  void record_arrival(CallId call_id, TimePoint arrival_time);
+  void record_timing(TimePoint now, CallId call_id, PeerTiming timing);
   void end_call(TimePoint now, CallId call_id, const Status& status);
 
   // Ends the scans that have reached their deadline, and queues the hedges and retries that are due.
@@ -50,9 +52,10 @@ class ScanScheduler {
   ScanEvents take_events() { return std::exchange(events_, {}); }
 
  private:
+  enum class HedgeReason { kDeadline, kSilence, kStraggler };
+  struct Scan;
   struct Query {
-    SearchId search{};
-    bool is_open = true;  // An open query's search is in scans_.
+    Scan* scan = nullptr;  // In scans_. Null once the query is closed.
     bool is_hedged = false;
   };
   struct Call {
@@ -65,11 +68,13 @@ class ScanScheduler {
     PeerLoad::Request request;
   };
   struct Scan {
+    SearchId id{};
     ScanPlan plan;
     ScanRound round;
     std::optional<TimePoint> batch_time;     // Unset while it waits for a batch.
     std::optional<Duration> median_latency;  // Until half of the shards had answered.
     std::vector<std::pair<CallId, uint32_t>> query_locations;
+    size_t open_query_count = 0;
     std::vector<ShardId> backoff_shards;  // Retried at backoff_end_time.
     TimePoint backoff_end_time;
     // Those that the controller expects to be excluded.
@@ -84,27 +89,30 @@ class ScanScheduler {
   // scan_scheduler.cpp: replies, and the end of a scan.
   void start_scan(TimePoint now, SearchId id, ScanPlan plan);
   void receive_reply(TimePoint now, Call& call, QueryReply reply);
-  // Returns null unless that query of the call is open.
-  Call* find_open_call(CallId call_id, uint32_t query_index);
-  static void close_query(Call& call, Query& query);
-  void advance_scan(TimePoint now, SearchId id, std::span<const ShardId> unserved_shards);
-  void report_likely_winners(SearchId id, Scan& scan);
-  void finish_scan(TimePoint now, SearchId id);
+  void visit_open_queries(const Scan& scan,
+                          absl::FunctionRef<void(CallId, Call&, uint32_t query_index)> visit);
+  // Returns the query's scan.
+  static Scan& close_query(Call& call, Query& query);
+  void advance_scan(TimePoint now, Scan& scan, std::span<const ShardId> unserved_shards);
+  void report_likely_winners(Scan& scan);
+  void finish_scan(TimePoint now, Scan& scan);
   void fail_scan(SearchId id, Error error);
 
   // scan_batching.cpp: the first requests.
   void send_batches(TimePoint now);
   // Returns the least time until the next batch.
-  Duration send_batch(TimePoint now, const std::vector<SearchId>& searches);
+  Duration send_batch(TimePoint now, std::span<Scan* const> scans);
   Duration compute_batch_interval(const SearchJob& job, std::span<const NodeAssignment> assignments);
   // Returns the shards that take the ordinary path, and defers the others in all the searches.
-  std::vector<ShardCandidates> select_healthy_shards(TimePoint now, std::span<const SearchId> searches);
-  void start_call(TimePoint now, Call call, std::span<const SearchId> searches, CallPurpose purpose);
+  std::vector<ShardCandidates> select_healthy_shards(TimePoint now, std::span<Scan* const> scans);
+  void start_call(TimePoint now, Call call, std::span<Scan* const> scans, CallPurpose purpose);
   Duration compute_call_timeout(TimePoint now, std::span<const ScanPlan> plans) const;
 
   // scan_retries.cpp: the later requests.
   void hedge_call(TimePoint now, Call& call);
   bool should_hedge(TimePoint now, const Call& call, const Scan& scan, Duration alternative_latency);
+  std::optional<HedgeReason> find_hedge_reason(TimePoint now, const Call& call, const Scan& scan,
+                                               Duration alternative_latency) const;
   void queue_retry(SearchId id, std::span<const ShardId> shards);
   void send_retries(TimePoint now);
   // Returns the shards to request now. Each of the others is left to an open request, postponed or closed.

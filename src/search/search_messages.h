@@ -53,6 +53,7 @@ struct ScanPlan {
   uint32_t text_count = 0;  // The first hits whose texts the peer should send without a fetch.
   std::optional<uint32_t> max_distance;
   TimePoint deadline;  // Leaves time for the fetch.
+  bool may_reduce_k = false;
 };
 
 // A peer's answer to one query of a scan.
@@ -62,6 +63,12 @@ struct QueryReply {
   std::vector<ShardExclusion> excluded;
   bool has_too_many_ties = false;
   size_t shard_row_count = 0;  // Of the largest shard that a node has scanned.
+};
+
+// What a peer reports with each reply.
+struct PeerTiming {
+  TimePoint arrival_time;  // Of the request, by the peer's steady clock.
+  Duration elapsed{};      // From then until the reply.
 };
 
 struct TextReference {

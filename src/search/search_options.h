@@ -26,6 +26,7 @@ struct LatencyObjective {
   Duration get_saturated_scan_latency() const { return latency * 4 / 7; }
   // A peer that owes a reply and has sent nothing for this long is probed, and its requests fail over.
   Duration get_silence_timeout() const { return latency * 2 / 5; }
+  Duration get_probe_timeout() const { return latency / 5; }
   // After this long, such a peer counts as down.
   Duration get_failure_timeout() const { return latency * 2; }
   // The half-life of the latency estimate of an unused peer, and the least timeout of a call.

@@ -7,6 +7,9 @@ target_link_libraries(latency_simulator PUBLIC driftless_search driftless_contro
 
 add_executable(simulate_latency main.cpp)
 target_link_libraries(simulate_latency PRIVATE latency_simulator CLI11::CLI11)
+if(NOT DRIFTLESS_SANITIZERS)
+  target_link_libraries(simulate_latency PRIVATE PkgConfig::jemalloc)
+endif()
 
 add_executable(latency_simulator_test calibration_test.cpp scenario_test.cpp)
 target_link_libraries(latency_simulator_test PRIVATE latency_simulator GTest::gmock_main)

@@ -81,6 +81,20 @@ void add_scenario_command(CLI::App& app, const std::string& name, const Scenario
       ->check(CLI::PositiveNumber);
   command.add_option("--node-cores", scenario->node_core_count, "Cores of each node")
       ->check(CLI::PositiveNumber);
+  command
+      .add_option_function<double>(
+          "--query-cost-factor",
+          [scenario](double factor) {
+            scenario->scan_costs.query *= factor;
+            scenario->scan_costs.far_query *= factor;
+          },
+          "Scales each query's own work in the scan")
+      ->check(CLI::PositiveNumber);
+  command
+      .add_option_function<double>(
+          "--warmup", [scenario](double seconds) { scenario->warm_up = Seconds(seconds); },
+          "Unmeasured seconds")
+      ->check(CLI::NonNegativeNumber);
   command.add_option("--gateways", scenario->gateway_count, "All gateways, with the aggregators");
   command.add_option("--dedicated-aggregators", scenario->dedicated_aggregator_count,
                      "Gateways without clients");
@@ -100,6 +114,11 @@ void add_scenario_command(CLI::App& app, const std::string& name, const Scenario
   command.add_flag_callback(
       "--data-center", [scenario] { scenario->environment = kDataCenter; },
       "An ordinary network instead of tunnels");
+  command
+      .add_option_function<double>(
+          "--jitter-ms", [scenario](double value) { scenario->environment.mean_jitter = 1ms * value; },
+          "Mean random delay of a message")
+      ->check(CLI::NonNegativeNumber);
   command.callback([scenario, &options] {
     if (scenario->dedicated_aggregator_count >= scenario->gateway_count) {
       throw CLI::ValidationError(

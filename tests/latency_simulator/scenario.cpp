@@ -4,12 +4,12 @@ namespace driftless::latency {
 namespace {
 
 // Of 5 million passages: halfway between the index benchmark's results on quiet and on busy hosts.
-constexpr ScanCosts kFullShardCosts{.pass = 21ms,
+constexpr ScanCosts kFullShardCosts{.pass = 12ms,
                                     .pass_share_of_one_query = 0.44,
-                                    .query = 630us,
-                                    .far_query = 2650us,
+                                    .query = 560us,
+                                    .far_query = 1850us,
                                     .cost_sigma = 0.5,
-                                    .k_exponent = 0.2,
+                                    .k_exponent = 0.15,
                                     .radius_factor = 0.55,
                                     .sector_count = 8,
                                     .row_count = 5'000'000};
@@ -17,7 +17,7 @@ constexpr ScanCosts kFullShardCosts{.pass = 21ms,
 // On mixed traffic, filters and the first hits cost each query a time that does not depend on the rows.
 ScanCosts get_small_shard_costs(double row_count) {
   ScanCosts costs = get_exhaustive_scan_costs(row_count);
-  costs.far_query = costs.query += 28us;
+  costs.far_query = costs.query += 12us;
   return costs;
 }
 

@@ -81,7 +81,7 @@ void SearchDriver::execute_action(SendScan action) {
     schedule_poll();
     return decode_scan_response(payload, *plans).map([&](DecodedScanResponse response) {
       coordinator_.receive_scan_replies(Clock::now(), call, std::move(response.replies));
-      coordinator_.record_arrival(call, response.arrival_time);
+      coordinator_.record_timing(Clock::now(), call, {response.arrival_time, response.elapsed});
       return response.elapsed;
     });
   };

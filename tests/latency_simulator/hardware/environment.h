@@ -2,7 +2,7 @@
 // value.
 #pragma once
 
-#include "latency_simulator/distributions.h"
+#include "latency_simulator/simulation.h"
 
 namespace driftless::latency {
 

@@ -35,6 +35,7 @@ class Machine {
   void scale_speed(double factor) { mean_speed_ *= factor; }
   void add_background_cores(double core_count) { background_core_count_ += core_count; }
 
+  TimePoint get_time_point() const { return simulation_.get_time_point(); }
   size_t get_core_count() const { return core_count_; }
   Seconds get_scan_time() const { return scan_time_; }
   Seconds get_task_time() const { return task_time_; }

@@ -62,7 +62,7 @@ void CoordinatorDriver::execute_action(SendScan action) {
   const CallId id = action.call;
   const auto receive_replies = [this, id](std::vector<QueryReply> replies, bool is_last) {
     if (open_calls_.contains(id)) {
-      coordinator_.record_arrival(id, open_calls_.at(id)->arrival_time);
+      coordinator_.record_timing(simulation_.get_time_point(), id, open_calls_.at(id)->timing);
       coordinator_.receive_scan_replies(simulation_.get_time_point(), id, std::move(replies));
       schedule_poll();
     }

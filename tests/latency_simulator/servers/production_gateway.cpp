@@ -58,7 +58,6 @@ void ProductionGateway::receive_scan(const ScanCallPointer& call) {
   const auto scan = std::make_shared<SliceScan>(SliceScan{call});
   const auto shards = std::make_shared<std::vector<ShardId>>(call->shards);
   std::ranges::sort(*shards);
-  call->arrival_time = get_fleet().get_simulation().get_time_point();
   call->cancellations.resize(query_count);
   for (uint32_t index = 0; index < query_count; ++index) {
     const ScanQuery& query = (*call->queries)[index];

@@ -17,6 +17,7 @@ void ScanServer::send_scan(const ScanCallPointer& call) {
   const size_t query_count = call->queries->size();
   call->caller.send_message(machine_, kSmallMessageBytes + kQueryBytes * query_count,
                             kQueryCost * query_count, [this, call] {
+                              call->arrival_time = machine_.get_time_point();
                               if (call->queries->empty()) {
                                 send_replies(call, {}, true);
                               } else {
@@ -48,8 +49,10 @@ void ScanServer::send_replies(const ScanCallPointer& call, std::vector<QueryRepl
     text_count += std::ranges::count_if(reply.hits, [](const SearchHit& hit) { return !hit.text.empty(); });
   }
   const Seconds cost = kReplyCost * replies.size() + kHitCost * hit_count + kTextCost * text_count;
+  const PeerTiming timing{call->arrival_time, machine_.get_time_point() - call->arrival_time};
   machine_.send_message(call->caller, kSmallMessageBytes + kHitBytes * hit_count + kTextBytes * text_count,
-                        cost, [call, replies = std::move(replies), is_last]() mutable {
+                        cost, [call, replies = std::move(replies), is_last, timing]() mutable {
+                          call->timing = timing;
                           call->on_replies(std::move(replies), is_last);
                         });
 }

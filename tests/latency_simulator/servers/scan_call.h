@@ -27,6 +27,7 @@ struct ScanCall {
   std::shared_ptr<const std::vector<ScanQuery>> queries;
   // Runs on the caller for each message.
   std::function<void(std::vector<QueryReply> replies, bool is_last)> on_replies;
+  PeerTiming timing;  // Of the message that on_replies runs for.
 
   // These belong to the server.
   TimePoint arrival_time;

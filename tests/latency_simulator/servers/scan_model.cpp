@@ -46,9 +46,11 @@ Seconds ScanModel::compute_pass_cost() const {
       const ScanQuery& scan = (*submission.call->queries)[index];
       ++query_count;
       has_far_query |= scan.query->is_far;
+      // The shards of a request share one distance limit.
+      const double shard_k = scan.k / static_cast<double>(submission.shards.size());
       cost += (scan.query->is_far ? costs_.far_query : costs_.query) * scan.query->cost_factor *
               submission.shards.size() *
-              (scan.max_distance ? costs_.radius_factor : std::pow(scan.k / 10.0, costs_.k_exponent));
+              (scan.max_distance ? costs_.radius_factor : std::pow(shard_k / 10, costs_.k_exponent));
     }
     for (const ShardId shard : submission.shards) {
       passes[shard].first += query_count;

@@ -185,6 +185,18 @@ TEST_F(CoordinatorTest, answers_are_exact_over_the_searched_shards_under_random_
   EXPECT_THAT(count_full_answers(), testing::AllOf(testing::Gt(100), testing::Lt(1000)));
 }
 
+TEST_F(CoordinatorTest, only_an_aggregator_that_misses_its_probe_loses_its_queries) {
+  const std::vector<NodeRoute> gateways{{"a", "a"}, {"b", "b"}};
+  routes->aggregation_tier = build_aggregation_tier(*routes, gateways, 0, {.min_node_count = 1});
+  get_behavior = [](const auto&...) { return QueryBehavior{60ms}; };
+  run_searches(20);
+  EXPECT_EQ(retried_query_count, 0);
+  silent_node = "a";
+  EXPECT_LE(run_searches(20), 200ms);
+  EXPECT_GT(retried_query_count, 0);
+  EXPECT_EQ(count_full_answers(), 20);
+}
+
 TEST_F(CoordinatorTest, a_lost_node_costs_no_search_its_objective) {
   run_searches(200);
   silent_node = routes->nodes[0].address;

@@ -61,7 +61,7 @@ TEST_F(ReplicaChoiceTest, spreads_over_the_primaries_unless_one_is_much_slower) 
   EXPECT_THAT(choose_shard_counts(chooser), ElementsAre(1, 1, 1, 2, 1, 0));
 }
 
-TEST_F(ReplicaChoiceTest, spreads_by_default_only_over_few_large_shards_below_saturation) {
+TEST_F(ReplicaChoiceTest, spreads_by_default_only_over_large_shards_with_spare_nodes_and_gateways) {
   ReplicaChooser chooser({});
   const auto choose_after_reply = [&](int latency_ms, size_t shard_row_count) {
     now += std::chrono::seconds(1);
@@ -71,6 +71,9 @@ TEST_F(ReplicaChoiceTest, spreads_by_default_only_over_few_large_shards_below_sa
   EXPECT_EQ(choose_after_reply(10, 100'000), ReplicaChoice::kFewestNodes);
   EXPECT_EQ(choose_after_reply(24, 5'000'000), ReplicaChoice::kSpread);
   EXPECT_EQ(chooser.get_choice(make_grouped_routes(100)), ReplicaChoice::kFewestNodes);
+  RouteTable fleet = make_grouped_routes(100);
+  fleet.aggregation_tier = build_aggregation_tier(fleet, std::vector<NodeRoute>(20), 0, {});
+  EXPECT_EQ(chooser.get_choice(fleet), ReplicaChoice::kSpread);
   EXPECT_EQ(choose_after_reply(15, 5'000'000), ReplicaChoice::kSpread);
   EXPECT_EQ(choose_after_reply(22, 5'000'000), ReplicaChoice::kFewestNodes);
   EXPECT_EQ(choose_after_reply(31, 5'000'000), ReplicaChoice::kFewestNodes);
