@@ -1,6 +1,7 @@
 #include "index/terms/term_index.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace driftless {
 namespace {
@@ -110,6 +111,9 @@ uint32_t TermIndex::find_buffered_run_end(uint32_t row, uint32_t row_count) cons
 
 std::vector<TermTable::Pointer> TermIndex::plan_merge(double min_growth) const {
   const uint64_t evaluation_count = get_evaluation_count();
+  if (parts_.size() < 2 || (evaluation_count == 0 && std::isinf(min_growth))) {
+    return {};
+  }
   // The sums cover the parts from first up to end, whose size is within the limit.
   size_t size_bytes = 0;
   uint64_t table_evaluation_count = 0;
