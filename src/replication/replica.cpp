@@ -43,6 +43,8 @@ class Replica::State {
       admission_position_ = LogPosition{configuration.activated().position()};
     }
     configuration_ = configuration;
+    is_unassigned_ = configuration_.epoch() != 0 && find_member(configuration_.members(), node_) == nullptr &&
+                     find_member(configuration_.activated().members(), node_) == nullptr;
     informed_peers_.clear();
     if (is_new_activation) {
       quorum_.set_activated_epoch(configuration_.activated(), node_, incarnation_);
@@ -216,9 +218,7 @@ class Replica::State {
   ReplicaStatus get_status() const {
     return {.is_primary = primary_.has_value(),
             .is_serving = is_serving(),
-            .is_removed =
-                configuration_.epoch() != 0 && find_member(configuration_.members(), node_) == nullptr &&
-                find_member(configuration_.activated().members(), node_) == nullptr && !has_forked_log(),
+            .is_removed = is_unassigned_ && !has_forked_log(),
             .last_position = log_.get_last_position(),
             .applied_position = applied_position_,
             .indexed_position = indexed_position_,
@@ -373,6 +373,7 @@ class Replica::State {
   const ReplicaOptions options_;
 
   proto::ShardConfiguration configuration_;
+  bool is_unassigned_ = false;  // Whether configuration_ exists and does not name this node.
   // The peers that are known to have configuration_.
   std::map<std::string, Incarnation> informed_peers_;
 
