@@ -28,6 +28,9 @@ giving up service during a controller outage, so the reply to a revocation names
   `null`.
 - **Audit lines are written before the response**, with one `write` call. A background queue would lose lines in a crash
   and would need a policy for a full queue. Rotation by size was rejected because it deletes evidence.
+- **Only searches skip the sync of their audit line.** Lines were synced once a second, so a power loss could hide who had changed a passage or
+  a key. Responses now wait for a shared sync, which took a get's median from 1.5 to 1.6 ms to 2.0 to 2.9 ms in three pairs of runs. A busy disk
+  would put searches beyond their objective, so their sync follows within 20 ms instead; their median did not change measurably.
 
 ## Handshake storms
 

@@ -34,3 +34,19 @@ A node has at most 8 fetches of 256 KiB open per gateway, which bounds its memor
 
 Admission later refused 12 of 129 small searches, because the large ones filled the limit on running searches. With a separate limit
 for k above 128, two runs refused none.
+
+On an oversubscribed machine, all of 24 searches for 120 MB each were once refused. A refused request kept its reservation until its error was
+sent, so requests that grew together could all fail. A refusal now releases the reservation in the same atomic step. The failed run did not record
+its errors' text, so this cause was read in the code; a unit test shows it.
+
+## Long filters
+
+Normalizing a filter of 2 MB takes 0.2 to 0.4 s if its characters expand 18-fold, and a scan thread did that in one step. A lower size limit would
+have refused released requests, and the parser cannot resume. So filters over 32 KiB are parsed by one low-priority thread of their own, on nodes and gateways.
+
+| Slowest other search beside 16 such filters, two runs each | Before | After |
+|---|---|---|
+| One scan thread, continuous searches | 2,051 and 1,774 ms | 16 and 14 ms |
+| Two scan threads, five searches a second | 177 and 236 ms | 7 and 5 ms |
+
+The 16 themselves now take 5.9 to 7.5 s instead of 3.6 to 4.2 s, and any other search with a body over 32 KiB queues behind them.

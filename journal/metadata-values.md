@@ -22,7 +22,8 @@ visits every distinct value of the field.
 | Every numeric string is a number | One equivalence, but an `allow` for matter `"1234.10"` would show matter `"1234.1"`, and `"007"` would be 7. |
 | A number equals each string that spells it in JSON, and two strings compare as text | Chosen. It is not transitive, so `collapse` unites a number only with its shortest spelling. |
 
-`2024-03`, `2024-061` and `20240301` are treated with the same caution: dates in a range, and text in an equality.
+`2024-03`, `2024-061` and `20240301` are treated with the same caution: dates in a range, and text in an equality. So are `2024/3/1` and
+`2024.03.01`, which are also matter and version numbers. Dates with an English month name, and `2024年3月1日`, are dates in both.
 
 ## Exact numbers
 

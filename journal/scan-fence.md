@@ -37,6 +37,36 @@ rounds beside bulk writes. The simulator had missed it, because its check had be
 | Every read waits until all in-sync members have its position | Not built. A dead member would stop reads until its eviction. |
 | **Wait for that, and write back only after a delay** | Chosen. The wait runs beside the scan. The primary sends one more small message per batch and member. |
 
+## Scans still waited for the slowest apply
+
+With that repair, the slow-disk test failed: a scan waited 11 ms, and 5 of 3,300 were repeated. Its limits were raised to 15 ms and 1%, on the
+belief that a fast replica must either wait for a slow one or make it repeat. That holds only if a scan reads the newest index, and index
+snapshots are immutable and cheap.
+
+| Option | Verdict |
+|---|---|
+| Scan the last position that is known to be stable | Not built. A replica hears of stability after the client may have its acknowledgement. |
+| Fence first, then scan the position that the fence names | Not built. It adds a round trip to every scan in a burst. |
+| Keep a snapshot for each applied batch | Not built. Replicas cut their batches differently, so they would share no position. |
+| **Keep a snapshot for each entry, and make it visible once all have indexed it** | Chosen. The test has its first limits again, 5 ms and no repeat. |
+
+Replicas now differ by a message's delay instead of an apply's. The proof is unchanged, with "visible" for "indexed": when an entry becomes
+visible affects only waiting. So a timeout of 1 to 2 s may make it visible too, which keeps a stalled member from holding scans on versions whose
+texts get purged. A get still reads the newest state, and its write-back can still repeat a lagging member's scans. A replica that is not
+verified retains nothing; its first scans read the newest index and wait as before.
+
+A write takes one more round trip, and the index is published for each entry. On real processes (2 shards, 3 nodes of 2 scan threads, 2,000
+passages, one Zen 5 machine, closed-loop Python clients, old and new alternately):
+
+| | Before | After |
+|---|---|---|
+| Search p99 beside four bulk writers, ms | 13, 26, 26 | 6, 8, 10 |
+| Their passages/s | 70,000, 72,700, 66,700 | 72,700, 65,300, 69,300 |
+| Puts/s of 12 clients, in those runs | 2,067, 2,456, 1,790 | 2,354, 1,710, 922 |
+| The same in four later pairs | 3,304, 3,307, 3,392, 2,752 | 3,156, 3,434, 3,132, 2,989 |
+
+The 922 did not recur and is unexplained. Separate machines were not measured.
+
 ## What the proof needed
 
 - **An acknowledgement waits for the epoch's no-op.** Otherwise a primary that evicts c acknowledges old entries as soon as the new
@@ -51,8 +81,8 @@ entries precede the no-op.
 
 ## Evidence
 
-In the replication simulator, with a write every 300 µs and fsyncs of 40 ms, every scan may reply within 5 ms and none is repeated. With
-applies that lag by up to 20 ms, the slowest waits 11 ms and 5 of 3,300 are repeated; the first version had 5 ms and none, so that is the price of the repair. Through the loss of the primary, the slowest waits under
+In the replication simulator, with a write every 300 µs and fsyncs of 40 ms, every scan may reply within 5 ms and none is repeated. The same holds with
+applies that lag by up to 20 ms. Through the loss of the primary, the slowest waits under
 15 ms. In the first version, without each condition, this many of 400 seeds have a stale scan:
 
 | Removed | Seeds |
@@ -62,5 +92,5 @@ applies that lag by up to 20 ms, the slowest waits 11 ms and 5 of 3,300 are repe
 | Indexing the admission | 6 |
 | Waiting for the epoch's no-op | 3 |
 
-In the final version, of 1,000 seeds: 182 without the wait for a stable position, 62 if scans ignore a written-back position, and 19 without
+With the write-back, of 1,000 seeds: 182 without the wait for a stable position, 62 if scans ignore a written-back position, and 19 without
 the admission.

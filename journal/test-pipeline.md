@@ -16,6 +16,23 @@ next heartbeat, nothing was pending, while `/readyz` answered 200 from the gatew
 The regression test holds one gateway's heartbeats in a proxy, so it fails on the old binary without relying on timing.
 Key revocation and upgrades walk the same member list, so a new term now also learns the gateways from its members.
 
+## Tests that failed rarely
+
+The rebuild test overwrote the largest manifest of a killed node. In 3 of 201 kills, RocksDB was switching manifests and had left two of equal size.
+Overwriting the one that `CURRENT` does not name gave the failure seen in CI each time: no rebuild, and every replica verified. All other tests were then
+read for the same kind of fault, a precondition that is likely but not ensured.
+
+| Assumption | Found by | Now |
+|---|---|---|
+| The largest manifest, log or pack is in use | CI | It is taken from `CURRENT`, the synced markers or the pack rows of the paused node. |
+| `SIGSTOP` has taken effect when `kill` returns | Reading; it fits a paused gateway that once applied a put | The harness waits until every thread has stopped. |
+| "Verified" describes the process that was just started | Reading | The harness first waits for its heartbeat. |
+| A cluster state comes from a controller | Reading | The harness skips a gateway's own copy, which lacks fields. |
+| No file vanishes while a running node's directory is read | Reading | The nodes are paused, or only model files are read. |
+| A kill comes before a snapshot transfer ends | Reading | Otherwise the disk is emptied for the next transfer. |
+| Nobody takes the port of a stopped etcd | Reading | A bound socket holds it. |
+| Of 24 large answers, some fit the memory budget | 30 tests at once on 16 cores | The test was right: see [gateway-memory.md](gateway-memory.md). |
+
 ## clang-tidy
 
 It was the largest part of a run. Processor time for `src/gateway/api/fault_routes.cpp`:
