@@ -146,8 +146,8 @@ class SketchChunk {
 
   TileBox* get_boxes() const { return reinterpret_cast<TileBox*>(lines_); }
   BlockNorms* get_norms() const {
-    return reinterpret_cast<BlockNorms*>(lines_ +
-                                         (tile_count_ * sizeof(TileBox) + sizeof(Line) - 1) / sizeof(Line));
+    constexpr size_t kLineBoxCount = sizeof(Line) / sizeof(TileBox);
+    return reinterpret_cast<BlockNorms*>(lines_ + (tile_count_ + kLineBoxCount - 1) / kLineBoxCount);
   }
   // For each block, the groups that the stage adds.
   Line* get_groups(size_t stage) const {
