@@ -115,7 +115,8 @@ template <size_t kRowCount, size_t kPanelCount>
   Ints sums[kRowCount][kPanelCount] = {};
   for (size_t group = 0; group < kGroupCount; ++group) {
     // Over all groups, this covers as many rows as the tile has.
-    prefetch(reinterpret_cast<const char*>(codes + kPrefetchRowCount) + group * kRowCount * kGroupSize);
+    __builtin_prefetch(reinterpret_cast<const char*>(codes + kPrefetchRowCount) +
+                       group * kRowCount * kGroupSize);
 #pragma GCC unroll 8
     for (size_t row = 0; row < kRowCount; ++row) {
       const Ints components = broadcast(&codes[row].components[group * kGroupSize]);

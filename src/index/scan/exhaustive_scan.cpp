@@ -30,19 +30,19 @@ const SegmentView& get_view(const ScanParticipant& participant) {
 
 }  // namespace
 
-// Distance limits tighten between chunks. These start small, because at first every row matches, and grow to
-// fill the first-level cache.
+// Distance limits tighten between chunks. At first every row matches, so chunks grow only while few rows do.
 void scan_segment_rows(std::span<ScanParticipant> participants, size_t begin, size_t end,
                        ScanWorkspace& workspace) {
   constexpr size_t kFirstChunkRowCount = 16;
-  constexpr size_t kMaxChunkRowCount = 256;
+  constexpr size_t kMaxChunkRowCount = 1024;
+  constexpr size_t kChunkGrowthFactor = 4;
   const SegmentView& longest_view = get_view(*std::ranges::max_element(
       participants, {}, [](const ScanParticipant& participant) { return get_view(participant).row_count; }));
   end = std::min<size_t>(end, longest_view.row_count);
   make_panels(participants, workspace);
+  size_t chunk_row_count = kFirstChunkRowCount;
   for (size_t first_row = begin, end_row = 0; first_row < end; first_row = end_row) {
-    end_row =
-        std::min(end, first_row + std::clamp(first_row - begin, kFirstChunkRowCount, kMaxChunkRowCount));
+    end_row = std::min(end, first_row + chunk_row_count);
     read_max_distances(participants, workspace);
     workspace.matches.clear();
     workspace.kernels.scan_rows(longest_view.segment->get_rows(first_row, end_row), workspace.panels,
@@ -50,6 +50,9 @@ void scan_segment_rows(std::span<ScanParticipant> participants, size_t begin, si
     for (const auto [row, query, distance] : workspace.matches) {
       participants[query].share.offer_row(
           distance, {get_segment_index(participants[query]), static_cast<uint32_t>(first_row + row)});
+    }
+    if (workspace.matches.size() <= std::max(chunk_row_count, participants.size())) {
+      chunk_row_count = std::min(kMaxChunkRowCount, chunk_row_count * kChunkGrowthFactor);
     }
   }
   workspace.scanned_pair_count += (end - begin) * participants.size();

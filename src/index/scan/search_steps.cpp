@@ -14,6 +14,7 @@ constexpr size_t kExhaustiveRowsPerListedRow = 64;
 constexpr size_t kMinListedRowCount = 256;
 // Without bitmaps, a search spends about this much on testing rows per hit, divided by the accepted share.
 constexpr double kRowTestNsPerHit = 4000;
+constexpr double kUnseededRowTestNsPerHit = 8000;
 
 double estimate_bitmap_cost_ns(const Search& search) {
   return static_cast<double>(search.filter->estimate_bitmap_cost(search.accepted_share).count());
@@ -41,7 +42,8 @@ Phase plan_search(Search& search, WorkCost& cost) {
   }
   search.filter.emplace(*query.filter, search.segments);
   const auto are_row_tests_cheaper = [&] {
-    return kRowTestNsPerHit * search.query.k < estimate_bitmap_cost_ns(search) * search.accepted_share;
+    return (search.layouts.empty() ? kUnseededRowTestNsPerHit : kRowTestNsPerHit) * search.query.k <
+           estimate_bitmap_cost_ns(search) * search.accepted_share;
   };
   if (are_row_tests_cheaper()) {
     search.accepted_share = search.filter->estimate_accepted_share(cost);
