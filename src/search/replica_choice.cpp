@@ -18,6 +18,12 @@ constexpr double kMinSpeedup = 1.5;
 constexpr size_t kMinSpreadRowCount = 2'000'000;
 constexpr size_t kMaxSpreadNodeCount = 16;  // For each gateway that shares the messages.
 constexpr double kSpreadSpeedup = 1.5;
+// Small shards gain too if a node has many rows in all, but only while messages are quick. Those slow down as
+// soon as the machines lack processor time.
+constexpr size_t kMinSpreadNodeRowCount = 300'000;
+constexpr size_t kSpreadNodeCount = 3;
+constexpr double kMaxSpreadRoundTripSeconds = 1.5e-3;
+constexpr double kRoundTripWeight = 1.0 / 256;
 
 using NodeSet = absl::InlinedVector<uint32_t, 8>;
 
@@ -75,23 +81,36 @@ size_t select_aggregator(std::span<const Duration> latencies, uint64_t turn,
 
 }  // namespace
 
-void ReplicaChooser::record_reply(TimePoint now, Duration latency, size_t shard_row_count) {
+void ReplicaChooser::record_round_trip(Duration duration) {
+  interval_.min_round_trip = std::min(interval_.min_round_trip, duration);
+  round_trip_seconds_.add_sample(std::chrono::duration<double>(duration).count(), kRoundTripWeight);
+  spreads_small_shards_ &= round_trip_seconds_.get_value() < kSpreadSpeedup * kMaxSpreadRoundTripSeconds;
+}
+
+void ReplicaChooser::record_reply(TimePoint now, Duration latency, size_t shard_count,
+                                  size_t shard_row_count) {
+  interval_.max_scanned_row_count = std::max(interval_.max_scanned_row_count, shard_count * shard_row_count);
   ++interval_.reply_count;
   interval_.total_latency += std::min(latency, objective_.latency);
   interval_.max_shard_row_count = std::max(interval_.max_shard_row_count, shard_row_count);
   if (now - interval_.start_time >= objective_.get_recovery_interval()) {
     const Interval interval = std::exchange(interval_, {.start_time = now});
     previous_min_round_trip_ = interval.min_round_trip;
-    const auto unspread_latency =
-        interval.total_latency / interval.reply_count * (is_spread_faster_ ? kSpreadSpeedup : 1);
-    is_spread_faster_ = interval.max_shard_row_count >= kMinSpreadRowCount &&
-                        unspread_latency < objective_.get_saturated_scan_latency();
+    const bool is_spread = spreads_large_shards_ || spreads_small_shards_;
+    const bool has_slack = interval.total_latency / interval.reply_count * (is_spread ? kSpreadSpeedup : 1) <
+                           objective_.get_saturated_scan_latency();
+    spreads_large_shards_ = has_slack && interval.max_shard_row_count >= kMinSpreadRowCount;
+    spreads_small_shards_ =
+        has_slack &&
+        interval.max_scanned_row_count * (is_spread ? kSpreadNodeCount : 1) >= kMinSpreadNodeRowCount &&
+        (spreads_small_shards_ || round_trip_seconds_.get_value() < kMaxSpreadRoundTripSeconds);
   }
 }
 
 ReplicaChoice ReplicaChooser::get_choice(const RouteTable& routes) const {
   const size_t gateway_count = routes.aggregation_tier ? routes.aggregation_tier->aggregator_count : 1;
-  const bool should_spread = is_spread_faster_ && routes.nodes.size() <= kMaxSpreadNodeCount * gateway_count;
+  const bool should_spread = (spreads_large_shards_ || spreads_small_shards_) &&
+                             routes.nodes.size() <= kMaxSpreadNodeCount * gateway_count;
   return fixed_choice_.value_or(should_spread ? ReplicaChoice::kSpread : ReplicaChoice::kFewestNodes);
 }
 

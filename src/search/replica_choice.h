@@ -30,11 +30,10 @@ class ReplicaChooser {
         fixed_choice_(options.replica_choice),
         turn_clock_(options.get_turn_duration()) {}
 
-  // A node has answered a query, and its largest shard had shard_row_count rows.
-  void record_reply(TimePoint now, Duration latency, size_t shard_row_count);
-  void record_round_trip(Duration duration) {
-    interval_.min_round_trip = std::min(interval_.min_round_trip, duration);
-  }
+  // A node has answered a query for shard_count shards, of which the largest had shard_row_count rows.
+  void record_reply(TimePoint now, Duration latency, size_t shard_count, size_t shard_row_count);
+  // duration excludes the time between the peer's receipt and its reply.
+  void record_round_trip(Duration duration);
   // Returns the network's recent round trip time without queueing, or Duration::max() before the first reply.
   Duration get_min_round_trip() const { return std::min(interval_.min_round_trip, previous_min_round_trip_); }
   ReplicaChoice get_choice(const RouteTable& routes) const;
@@ -61,12 +60,15 @@ class ReplicaChooser {
     size_t reply_count = 0;
     Duration total_latency{};
     size_t max_shard_row_count = 0;
+    size_t max_scanned_row_count = 0;
     Duration min_round_trip = Duration::max();
   };
 
   const LatencyObjective objective_;
   const std::optional<ReplicaChoice> fixed_choice_;
-  bool is_spread_faster_ = false;
+  bool spreads_large_shards_ = false;
+  bool spreads_small_shards_ = false;
+  MovingAverage round_trip_seconds_;
   Interval interval_;
   Duration previous_min_round_trip_ = Duration::max();
   TurnClock turn_clock_;

@@ -77,7 +77,7 @@ void ScanScheduler::receive_reply(TimePoint now, Call& call, QueryReply reply) {
   }
   if (reply.excluded.size() < call.shards.size()) {
     call.load->record_latency(now, call.request, call.shards.size());
-    chooser_.record_reply(now, now - call.request.send_time, reply.shard_row_count);
+    chooser_.record_reply(now, now - call.request.send_time, call.shards.size(), reply.shard_row_count);
   }
   if (const RouteTable& routes = scan.plan.job->get_scan_routes(); !routes.is_aggregation_tier) {
     for (const ShardExclusion& refusal : reply.excluded) {

@@ -65,7 +65,8 @@ TEST_F(ReplicaChoiceTest, spreads_by_default_only_over_large_shards_with_spare_n
   ReplicaChooser chooser({});
   const auto choose_after_reply = [&](int latency_ms, size_t shard_row_count) {
     now += std::chrono::seconds(1);
-    chooser.record_reply(now, milliseconds(latency_ms), shard_row_count);
+    chooser.record_round_trip(milliseconds(3));
+    chooser.record_reply(now, milliseconds(latency_ms), 3, shard_row_count);
     return chooser.get_choice(routes);
   };
   EXPECT_EQ(choose_after_reply(10, 100'000), ReplicaChoice::kFewestNodes);
@@ -77,6 +78,17 @@ TEST_F(ReplicaChoiceTest, spreads_by_default_only_over_large_shards_with_spare_n
   EXPECT_EQ(choose_after_reply(15, 5'000'000), ReplicaChoice::kSpread);
   EXPECT_EQ(choose_after_reply(22, 5'000'000), ReplicaChoice::kFewestNodes);
   EXPECT_EQ(choose_after_reply(31, 5'000'000), ReplicaChoice::kFewestNodes);
+}
+
+TEST_F(ReplicaChoiceTest, spreads_many_small_shards_only_while_messages_are_quick) {
+  ReplicaChooser chooser({});
+  chooser.record_round_trip(milliseconds(1));
+  chooser.record_reply(now, milliseconds(10), 100, 5000);
+  EXPECT_EQ(chooser.get_choice(routes), ReplicaChoice::kSpread);
+  for (int count = 0; count < 200; ++count) {
+    chooser.record_round_trip(milliseconds(5));
+  }
+  EXPECT_EQ(chooser.get_choice(routes), ReplicaChoice::kFewestNodes);
 }
 
 TEST_F(ReplicaChoiceTest, aggregators_take_turns_except_a_slow_one) {
