@@ -44,6 +44,9 @@ class Deployment:
     def get_data_directory(self, name):
         return self.directory / "data" / name
 
+    def get_pid(self, name):
+        return self._processes[name].pid
+
     def restart_leftovers(self):
         self.kill_processes(self._leftover_names)
         self.start_processes(self._leftover_names)

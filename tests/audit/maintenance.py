@@ -11,7 +11,7 @@ import time
 
 from .client_processes import open_record_file
 from .dataset import compute_shard
-from .node_files import DAMAGES, damage_file, find_tags, group_files_by_kind
+from .node_files import DAMAGES, damage_file, find_tags, group_files_by_kind, list_temporary_pack_times
 from .recorder import compact_passage
 
 # No fault is active while an erasure is awaited, so only one round in this many has one.
@@ -32,10 +32,15 @@ class Maintenance:
         if next(self._round_indexes) % ERASURE_ROUND_INTERVAL != 1:
             run_round()
             return
-        start = time.monotonic()
+        self._administrator.log_event("temporary_packs", self._count_temporary_packs(time.time()))
+        start, unix_start = time.monotonic(), time.time()
         erasure_id = self._administrator.start_erasure()
         run_round()
         self._administrator.wait_for_erasure(erasure_id)
+        if pack_count := self._count_temporary_packs(unix_start):
+            raise AssertionError(
+                f"{pack_count} temporary packs from before erasure {erasure_id} are still open"
+            )
         tags_by_path = collections.defaultdict(list)
         for name in self._deployment.list_names("node"):
             for tag, path in find_tags(self._deployment.get_data_directory(name)).items():
@@ -68,6 +73,16 @@ class Maintenance:
         deployment.start_processes([name])
         administrator.log_fault("empty_disk", name)
         administrator.wait_until_healthy()
+
+    def _count_temporary_packs(self, written_before):
+        deployment = self._deployment
+        return sum(
+            modification_time < written_before
+            for name in deployment.list_names("node")
+            for modification_time in list_temporary_pack_times(
+                deployment.get_pid(name), deployment.get_data_directory(name)
+            )
+        )
 
     def _damage_one_file(self, name, is_stopped):
         """Choose among the kinds of file that have been damaged least often."""

@@ -1,5 +1,6 @@
 """The metadata that an audit writes, its filters and wall, and their meaning by Python's own parsers."""
 
+import contextlib
 import unicodedata
 from datetime import UTC, datetime
 from fractions import Fraction
@@ -23,12 +24,17 @@ SPELLINGS = {
         *("2024-03-01T10:00:00.000001Z", "2024-03-01 09:59:59.999999+00", "2024-03-01T04:30:00-0530"),
         *("2024-03-01", "2024-W09-5", "2024-02-29T23:30:00-01:00", "2024-03-01T00:30:00+01:00"),
         *("2024-03-02T00:00:00.000Z", "2024-03-01T23:59:59,5"),
+        *("1 March 2024", "2024/03/01 10:00", "2024年3月2日", "Feb. 29, 2024"),
     ],
 }
+NON_ISO_TIME_FORMATS = ["%d %B %Y", "%Y/%m/%d %H:%M", "%Y年%m月%d日", "%b. %d, %Y"]
 SPELLED_METADATA = [
     {
         **PLAIN_METADATA[index % 72],
         **{name: values[index % len(values)] for name, values in SPELLINGS.items()},
+        # These fill many blocks of a term dictionary, and some are prefixes of others.
+        "docket": f"EU/{index}",
+        "pages": [index, 1000 - 3 * index][: index % 3],
     }
     for index in range(216)
 ]
@@ -52,6 +58,9 @@ def get_party(metadata):
 
 
 def parse_time(text):
+    for time_format in NON_ISO_TIME_FORMATS:
+        with contextlib.suppress(ValueError):
+            return datetime.strptime(text, time_format).replace(tzinfo=UTC)
     parsed = datetime.fromisoformat(text)
     return parsed.replace(tzinfo=parsed.tzinfo or UTC)
 
@@ -60,6 +69,8 @@ def is_signed_between(metadata, first, last):
     return "signed" in metadata and parse_time(first) <= parse_time(metadata["signed"]) <= parse_time(last)
 
 
+# Above 32 KiB, gateways and nodes parse a filter on separate threads.
+LONG_DOCKET_LIST = [f"EU/{index}" for index in range(0, 12_000, 3)]
 # Each entry is a filter and a predicate with the same meaning.
 PLAIN_FILTERS = [
     (None, lambda metadata: True),
@@ -90,6 +101,20 @@ FILTERS = PLAIN_FILTERS + [
         lambda metadata: is_signed_between(metadata, "2024-03-01T10:00", "2024-03-01T10:00"),
     ),
     ({"owner": {"gte": 0}}, lambda metadata: "owner" in metadata),
+    (
+        {"docket": ["EU/1", "EU/17", "EU/215", "EU/"]},
+        lambda metadata: metadata.get("docket") in ("EU/1", "EU/17", "EU/215"),
+    ),
+    (
+        {"pages": {"gt": 200, "lte": 700}, "type": "lease"},
+        lambda metadata: (
+            metadata["type"] == "lease" and any(200 < count <= 700 for count in metadata.get("pages", []))
+        ),
+    ),
+    (
+        {"docket": {"none_of": LONG_DOCKET_LIST}},
+        lambda metadata: metadata.get("docket") not in LONG_DOCKET_LIST,
+    ),
 ]
 PLAIN_WALL = {"allow": {"type": ["license", "lease"]}, "deny": {"client": "acme"}}
 WALL = {**PLAIN_WALL, "deny": {"client": "acme", "matter": 8.0}}

@@ -19,6 +19,17 @@ def list_files(directory):
     return sorted(Path(parent, name) for parent, _, names in os.walk(directory) for name in names)
 
 
+def list_temporary_pack_times(pid, directory):
+    """Return when each open file without a name was written. Only the node's memory has its dictionary."""
+    modification_times = []
+    for path in Path(f"/proc/{pid}/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            status = path.stat()
+            if os.readlink(path) == f"{directory}/database/#{status.st_ino} (deleted)":
+                modification_times.append(status.st_mtime)
+    return modification_times
+
+
 def group_files_by_kind(directory):
     """Return the files outside a quarantined database, by their suffix or by their name without digits."""
     groups = collections.defaultdict(list)
