@@ -117,3 +117,31 @@ On three nodes at 1,000 searches/s, with no partial answer:
 - A rolling restart took 22 to 24 s per node. The worst p99 of 5 s was 48 ms, and nothing was refused.
 - While an upgrade built its space, p99 was 37 to 61 ms, and above 50 ms in 3 of 44 windows. The budget stayed near its floor,
   at about 25,000 passages/s. Without searches it was four times as fast, and limited by the threads that apply the log.
+
+## On one quiet machine
+
+Three 8-core nodes, the gateway and the client on 32 Zen 5 virtual cores; 2 shards of 5 million passages, format 2, mixed traffic.
+No search was refused, and only the drifted shard was excluded.
+
+| Storm at 4,000 searches/s | Injection, s | Full answers after, s | Worst p99 of 5 s, ms |
+|---|---|---|---|
+| `cc71baa` | 16.0 | 14.1 | 49 |
+| With each peer's k planned from its share of all shards | 18.5, 21.0 | 15.1, 15.5 | 61, 71 |
+ROWS
+- In the first run the worst second was the first replica's return, so `ReturnLimiter` now refuses from 1.5 times the target latency, not 2.
+- In the next two, the healthy shard held the whole top k, and by the plan's arithmetic every search with a large k was scanned twice.
+- Reading texts in batches took the injection from about 17 to 13 µs a passage, half of which is the drifted embedder. It is bound by the
+  3 to 4.5 cores that searches leave. Cheaper wrong codes would no longer be the fault that was asked for.
+- GCC had turned Eigen's zeroed matrices into `calloc`, for which jemalloc discards pages. The TLB shootdowns of their faults were 5% of a
+  repair, so the index is compiled with `-fno-builtin-malloc`. We did not profile it again.
+
+At 3,000 searches/s, one run each; higher rates were not tried:
+
+| Event | Worst p99 of 5 s, ms | Notes |
+|---|---|---|
+| A node paused 4 s into the repair | 42 | Full answers after 17.3 s |
+| Rolling restart | 35 | 23 to 26 s a node, never partial |
+| Upgrade to 32%; from 83% through the switch | 39; 36 | About 60,000 passages/s, never partial. The middle ran without searches. |
+
+Pausing the cluster between those two parts made the controller start a new term. It then reported 2 s as remaining with 35 s left, because it
+took the jump from zero to the first report for speed. It now starts from that report.

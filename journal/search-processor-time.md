@@ -59,3 +59,37 @@ dictionaries, and each lookup in zstd's entropy tables waits for the previous on
 On 2.5 million passages with 19 dictionaries, that cut the time in zstd by 37% in one profile. Reading a dictionary's whole content
 too lost with nine dictionaries or ten rows. Decoding right behind the dictionary, which avoids a call of `memmove` per match,
 gained 28% with one cached dictionary and 6% with 38. The node's event loop, with code confirmation, has a flat profile.
+
+## Beside a scan of 5 million passages
+
+The aims were 70 µs on the node and 100 on the gateway at k = 10, and 6 µs a hit on each. **All were missed.** The scan evicts the shared
+cache, and a first touch of a cold object took about 0.4 µs by our estimate, so the costs are chains of cache misses. Callgrind counts only
+about 110,000 instructions a search outside the embedder. Equal runs differ by 20%, and each figure is one run of 2 or 3 s, with format 1.
+
+| µs | Before | After | Estimated floor |
+|---|---|---|---|
+| Node, texts of a search at k = 10 and 3,500/s | 100 | 88 | 50: ten reads of 3.5 and decodings of 1.3 |
+| Node, event loop | 31 | 29 | |
+| Node, a hit at k = 100 | 11.1 | 8.7 | 5 |
+| Gateway, k = 10 at 3,500/s | 171 | 113, 151 | 95: embedding 40, the kernel 33, the rest 20 |
+| Gateway, a hit at k = 100 | 8.3 | 6.0, 7.1 | 5 |
+
+The "after" figures of the node include some of the scan's own copying and system calls. Each change's gain is that of its functions in the profiles:
+
+| Change | µs a search at k = 10 |
+|---|---|
+| Offsets prefetched for a whole reply | 8.4 to 4.2 |
+| zstd decodes right behind a leased copy of the dictionary, without `memmove` | `libc` from 16 to 5 |
+| One dictionary a shard, read into the cache first; reads sorted by version | zstd with `memmove` from 33 to 27 |
+| Packs written in aligned pieces, which the page cache keeps as large folios | `xas_load` from 8.6 to 4.6, with 2 MiB. We kept 256 KiB, unmeasured, since freeing huge pages stalls a virtual machine. |
+| The scan thread reads cached texts itself | No processor time. A read thread had waited 0.25 to 1.1 ms for a core. |
+| The texts of a reply share one buffer | Gateway's allocator, copies and protobuf from 22 to 13.5 |
+| HTTP handlers run inside the session's coroutine | About 3. Sending at once then cost 9 more in wake-ups, so the session yields first. |
+| Larger jemalloc thread caches, with or without huge pages | Allocator from 9 to 5.5, total unchanged; rejected |
+
+Not built: mapping the packs would save about 30 µs, at the costs in [text-storage.md](text-storage.md). Sampling the hits to verify would
+weaken detection, and memoizing their codes would help only on a small corpus.
+
+With the packs evicted every 0.1 s at 1,000 mixed searches/s, p99 was 31 ms before, and 45 and 67 ms after, at unchanged medians. The old reads
+cost 460 µs a search, two thirds of it in the kernel, so four read threads were not the limit. Each run began by freeing 1.7 GB, which may
+itself stall the machine. COLD

@@ -24,7 +24,7 @@ mean training and compressing again. A dictionary of 170 sampled rows lists thei
 | The shard or the model | Files with a life cycle of their own. One deleted sample recompresses the shard, and a model cannot forget. Not built. |
 | One pack | 19 bytes of memory a passage. Not built. |
 | Sixteen packs, each with its own copy | Packs stay self-contained for 5 bytes a row. But the scan evicts a shard's 38 dictionaries from the caches: in a micro-benchmark a row took 3.7 to 4.2 µs, against 2.6 with 10 dictionaries and 2.1 with one. |
-| Up to 256 packs | Chosen. Every 16 packs a new dictionary is tried, and taken if it compresses a fifth better. |
+| Up to 256 packs, later 1,024 | Chosen. Every 16 packs a new dictionary is tried, and taken if it compresses a fifth better. |
 
 On the following four packs, level 3 gave 289 bytes in 7.0 µs, and level 1 gave 321 in 5.9 µs. Level 1 with a 16-bit hash table
 and matches of at least 6 bytes gave 309 in 4.6 µs. That was chosen, because compression was the largest cost of a load.

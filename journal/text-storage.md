@@ -74,3 +74,21 @@ replica in the meantime would have left one copy without anyone knowing.
 Routing the scrub through the ordinary read path was rejected without building it. One flipped bit would rebuild every
 replica of the node, and a shard with one replica would take its node out of service at every pass. The scrub therefore
 reads without reporting a failure, and rewrites the one pack with texts from a peer.
+
+## Tail packs
+
+With 400 shards of 5,000 passages no pack is ever complete, and each text was a RocksDB read of about 20 µs. Stored partial packs would each
+need a dictionary of their own, for erasure, and 100 dictionaries on a node are always cold. An uncompressed copy triples the disk. Neither was built.
+
+A tail pack is an unnamed file, so it has no format and no recovery, and its dictionary is only in memory, so all shards can share one.
+On 12 nodes on one machine at 4,000 searches/s, p50 and p99 went from 22 and 36 ms to 17 and 26 ms once the packs existed. Unpaced, writing them
+took 5 core-seconds a node at once, and 13,000 searches were refused, so they now use the background budget.
+
+## Memory
+
+A node with 10 million passages, by `smaps` and a heap profile, in bytes a passage: codes 128, layouts 89, other row arrays 41 (15 of them
+the ID), the ID table 8, pack offsets 4 to 6, and terms 3. About 170 MiB is fixed. So the excess at 25 million, where the limit is 277, was structural.
+
+Versions in 32 bits, ID offsets in 16 and pack offsets in 16 save 4, 2 and 2 bytes. After a start, that node went from 2,748 to 2,759 MiB
+to 2,656 to 2,688. A storm under searches adds about 125 MiB, and a second one 10 to 20. If that part is fixed, 25 million passages
+extrapolate to 274 bytes each; if it grows with the rows, to 282. We did not run that size, and did not reproduce the rehearsal's 339.

@@ -70,18 +70,21 @@ Duration ScanScheduler::send_batch(TimePoint now, std::span<Scan* const> scans) 
     scan->batch_time = now;
     searches.push_back(scan->id);
   }
-  const auto create_plans = [scans](size_t shard_count) {
+  std::vector<ShardCandidates> healthy_shards = select_healthy_shards(now, scans);
+  // The other shards are likely to be excluded, and the healthy ones then hold all of the top k.
+  const auto healthy_count = static_cast<double>(std::max<size_t>(healthy_shards.size(), 1));
+  const auto create_plans = [=](size_t shard_count) {
     auto plans = std::make_shared<std::vector<ScanPlan>>();
     plans->reserve(scans.size());
     for (const Scan* scan : scans) {
-      plans->push_back(plan_peer_scan(scan->plan, scan->compute_share(shard_count)));
+      plans->push_back(plan_peer_scan(scan->plan, static_cast<double>(shard_count) / healthy_count));
     }
     return plans;
   };
   const SearchJob& job = *scans.front()->plan.job;
   const RouteTable& routes = job.get_scan_routes();
   std::vector<NodeAssignment> assignments =
-      chooser_.assign_shards(now, routes, select_healthy_shards(now, scans), scans.size());
+      chooser_.assign_shards(now, routes, std::move(healthy_shards), scans.size());
   const Duration interval = compute_batch_interval(job, assignments);
   // Consecutive calls with equal shard counts share their plans, which are then encoded once.
   std::ranges::stable_sort(assignments, std::greater(),

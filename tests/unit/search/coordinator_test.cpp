@@ -197,6 +197,25 @@ TEST_F(CoordinatorTest, only_an_aggregator_that_misses_its_probe_loses_its_queri
   EXPECT_EQ(count_full_answers(), 20);
 }
 
+TEST_F(CoordinatorTest, expected_exclusions_cause_no_repeated_scan) {
+  for (size_t shard = 1; shard < routes->shards.size(); ++shard) {
+    routes->shards[shard].expected_exclusion = proto::EXCLUSION_DRIFTED;
+  }
+  get_behavior = [](const SendScan& scan, const ScanPlan&) {
+    QueryBehavior behavior{scan.shards == std::vector{ShardId{0}} ? 15ms : 1ms};
+    for (const ShardId shard : scan.shards) {
+      if (shard != ShardId{0}) {
+        behavior.refusals.push_back({shard, proto::EXCLUSION_DRIFTED});
+      }
+    }
+    return behavior;
+  };
+  const SearchId id = submit({.query = "a", .k = 12});
+  run_for(1s);
+  EXPECT_EQ(outcomes.at(id).answer.value().hits.size(), 12);
+  EXPECT_LT(outcomes.at(id).latency, 30ms);
+}
+
 TEST_F(CoordinatorTest, a_lost_node_costs_no_search_its_objective) {
   run_searches(200);
   silent_node = routes->nodes[0].address;
