@@ -25,6 +25,7 @@ class ProgressEstimator {
     last_ = {now, progress};
   }
 
+  bool has_samples() const { return !samples_.empty(); }
   double get_progress() const { return last_.progress; }
 
   // Returns zero if there is no estimate.

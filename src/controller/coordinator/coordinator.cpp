@@ -45,9 +45,12 @@ proto::ClusterSettings Coordinator::get_settings(proto::MemberRole role) const {
 void Coordinator::advance_time(Duration elapsed, uint64_t unix_time_ms) {
   model_.observed_time += elapsed;
   model_.unix_time_ms = unix_time_ms;
-  model_.build_progress.record_progress(
-      model_.cluster.is_target_published() ? compute_build_progress(model_).progress : 0,
-      TimePoint(model_.observed_time));
+  const bool is_building = model_.cluster.is_target_published();
+  const double progress = is_building ? compute_build_progress(model_).progress : 0;
+  // After a takeover, the progress jumps from zero with the first report, which says nothing about its rate.
+  if (!is_building || progress > 0 || model_.build_progress.has_samples()) {
+    model_.build_progress.record_progress(progress, TimePoint(model_.observed_time));
+  }
   std::vector<std::string> expired_names;
   for (auto& [name, state] : model_.members) {
     if (!state.is_node() && model_.observed_time - state.last_heartbeat_time > kMemberExpiry) {
