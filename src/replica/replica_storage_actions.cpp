@@ -159,8 +159,11 @@ void ReplicaDriver::purge_superseded_versions() {
   }
   run_storage_action(environment_.text_pool, [this, data = data_]() -> Result<Callback<void()>> {
     DRIFTLESS_RETURN_IF_ERROR(data->store->purge_superseded_versions());
-    DRIFTLESS_RETURN_IF_ERROR(data->store->update_tail_pack());
-    environment_.options.budget.charge_thread_time();
+    const Result<bool> has_written = data->store->update_tail_pack();
+    DRIFTLESS_RETURN_IF_ERROR(has_written);
+    if (*has_written) {
+      environment_.options.budget.pace();
+    }
     return [this] { is_purging_ = false; };
   });
 }

@@ -109,8 +109,9 @@ class ShardStore {
   // Packs are files of texts, which are faster to read than rows. Writing one takes some 50 ms.
   virtual bool has_pack_to_write() const = 0;
   [[nodiscard]] virtual Status write_next_pack() = 0;
-  // Speeds up visit_cached_passages for the texts that are in no pack yet. Call it every few seconds.
-  [[nodiscard]] virtual Status update_tail_pack() = 0;
+  // Speeds up visit_cached_passages for the texts that are in no pack yet. Call it every few seconds. Returns
+  // whether it had work.
+  [[nodiscard]] virtual Result<bool> update_tail_pack() = 0;
 
   // Returns false until the log is trimmed, and the superseded versions are purged, up to position. Then it
   // selects the packs that hold any part of a purged text for write_next_pack.

@@ -162,7 +162,7 @@ class TableShardStore final : public ShardStore {
     return texts_.write_next_pack(get_last_version());
   }
 
-  Status update_tail_pack() override {
+  Result<bool> update_tail_pack() override {
     const MutexLock lock(maintenance_mutex_);
     return texts_.update_tail_pack(get_last_version());
   }

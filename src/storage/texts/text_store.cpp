@@ -285,14 +285,14 @@ Status TextStore::schedule_erasure() {
   return {};
 }
 
-Status TextStore::update_tail_pack(Version last_version) {
+Result<bool> TextStore::update_tail_pack(Version last_version) {
   const uint64_t pack_index = get_packs()->size();
   const Version begin = pack_index * kPackVersionCount;
   const Version end = last_version + 1;
   const Version copied_end = std::max(begin, tail_pack_end_);
   if (end < copied_end + std::max(kMinTailGrowthCount, (copied_end - begin) / 8) ||
       end >= begin + kPackVersionCount || !get_blocks()->empty() || tables_.find_scarce_free_bytes()) {
-    return {};
+    return false;
   }
   const Result<TextDictionaryPointer> dictionary =
       TextDictionary::acquire_shared(begin, end, std::bind_front(&TextStore::read_sample, this));
@@ -309,7 +309,7 @@ Status TextStore::update_tail_pack(Version last_version) {
   set_tail_pack(
       frames.empty() ? nullptr : TextPack::create_temporary(tables_, shard_, pack_index, *dictionary, frames),
       end);
-  return {};
+  return true;
 }
 
 void TextStore::set_tail_pack(std::shared_ptr<const TextPack> pack, Version end) {

@@ -53,7 +53,7 @@ class TextStore {
   [[nodiscard]] Status schedule_erasure();
 
   // Writes the tail pack again if it lacks many rows.
-  [[nodiscard]] Status update_tail_pack(Version last_version);
+  [[nodiscard]] Result<bool> update_tail_pack(Version last_version);
 
   bool has_pack_to_rewrite() const;
   bool has_pack_to_write(Version last_version) const;
