@@ -123,8 +123,11 @@ class ScanEngine::State {
         take_statistics(*workspace);
         --running_task_count_;
       }
-      has_task = running_task_count_ < thread_limit_ && scheduler_.take_task(now, task);
-      const bool may_start_another_task = has_task && ++running_task_count_ < thread_limit_;
+      // A callback can take a millisecond, for which no sector may wait. Another thread takes the next task.
+      const bool has_results = scheduler_.has_finished_searches();
+      has_task = !has_results && running_task_count_ < thread_limit_ && scheduler_.take_task(now, task);
+      const bool may_start_another_task =
+          has_task ? ++running_task_count_ < thread_limit_ : has_results && scheduler_.has_searches();
       ScheduledSearches finished = scheduler_.take_finished_searches();
       record_latencies(finished, now);
       if (!has_task && finished.empty()) {

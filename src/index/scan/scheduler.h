@@ -67,6 +67,7 @@ class Scheduler {
   void finish_task(const ScanTask& task);
   // Returns the searches that have a result or an error, and that no task refers to.
   ScheduledSearches take_finished_searches() { return std::exchange(finished_, {}); }
+  bool has_finished_searches() const { return !finished_.empty(); }
 
   void fail_all_searches(const Error& error);
   bool has_searches() const { return !waiting_.empty() || !active_.empty(); }
