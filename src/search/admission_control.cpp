@@ -9,7 +9,7 @@ namespace {
 // The median's target under overload, as a share of the target latency. The 99th percentile is then about
 // twice the median. A cluster that is slow without a queue gains nothing from refusals, so the target stays
 // above its usual median.
-constexpr double kMinMedianShare = 0.45;
+constexpr double kMinMedianShare = 0.4;
 constexpr double kMaxMedianShare = 0.75;
 constexpr double kUsualMedianFactor = 1.25;
 // These durations are multiples of the target latency.
