@@ -44,7 +44,7 @@ TEST(LatencySimulator, rejects_an_answer_with_a_missing_hit_or_text) {
 using SliceFault = testing::TestWithParam<Fault>;
 
 TEST_P(SliceFault, leaves_every_answer_full_and_within_the_objective) {
-  const Recorder result = run_scenario(create_scenario("slice", 1500, 10s, {GetParam()}));
+  const Recorder result = run_scenario(create_scenario("slice", 2500, 10s, {GetParam()}));
   EXPECT_EQ(result.get_share(Outcome::kFull), 1) << result.format_summary();
   EXPECT_LE(result.get_p99_ms(), kObjectiveMs);
 }
@@ -54,7 +54,7 @@ INSTANTIATE_TEST_SUITE_P(OneNode, SliceFault,
                                          Fault::kSlowNode));
 
 TEST(Slice, refuses_overload_early_and_excludes_no_shard) {
-  Scenario scenario = create_scenario("slice", 9000, 2s);
+  Scenario scenario = create_scenario("slice", 12000, 2s);
   scenario.gateway_count = 6;
   const Recorder result = run_scenario(scenario);
   SCOPED_TRACE(result.format_summary());
@@ -66,7 +66,7 @@ TEST(Slice, refuses_overload_early_and_excludes_no_shard) {
 
 TEST(Width, loses_only_the_open_searches_of_a_lost_gateway) {
   const Recorder result =
-      run_scenario(create_scenario("width", 4000, 600ms, {Fault::kLostAggregator, Fault::kLostNode}));
+      run_scenario(create_scenario("width", 6000, 600ms, {Fault::kLostAggregator, Fault::kLostNode}));
   SCOPED_TRACE(result.format_summary());
   EXPECT_GE(result.get_share(Outcome::kFull), 0.99);
   EXPECT_DOUBLE_EQ(result.get_share(Outcome::kFull) + result.get_share(Outcome::kRefused), 1);
@@ -74,8 +74,7 @@ TEST(Width, loses_only_the_open_searches_of_a_lost_gateway) {
 }
 
 TEST(Fleet, storm_of_30_shards_excludes_only_those_and_refuses_nothing) {
-  Scenario scenario = create_scenario("fleet", 1500, 600ms, {Fault::kStorm});
-  scenario.gateway_count = 16;
+  Scenario scenario = create_scenario("fleet", 3000, 600ms, {Fault::kStorm});
   scenario.repair_cost = 700ms;
   const Recorder result = run_scenario(scenario);
   SCOPED_TRACE(result.format_summary());
@@ -85,8 +84,7 @@ TEST(Fleet, storm_of_30_shards_excludes_only_those_and_refuses_nothing) {
 }
 
 TEST(Fleet, of_4000_nodes_answers_in_full_with_one_lost) {
-  Scenario scenario = create_scenario("tenfold-fleet", 1000, 40ms, {Fault::kLostNode});
-  scenario.gateway_count = 96;
+  Scenario scenario = create_scenario("tenfold-fleet", 3000, 40ms, {Fault::kLostNode});
   const Recorder result = run_scenario(scenario);
   EXPECT_EQ(result.get_share(Outcome::kFull), 1) << result.format_summary();
   EXPECT_LE(result.get_p50_ms(), 2 * kObjectiveMs);
