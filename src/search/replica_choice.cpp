@@ -25,6 +25,10 @@ constexpr size_t kSpreadNodeCount = 3;
 constexpr double kMaxSpreadRoundTripSeconds = 1.5e-3;
 constexpr double kRoundTripWeight = 1.0 / 256;
 
+// Texts are a large part of the work only on small shards. Below this round trip, fetching just the winners
+// pays.
+constexpr std::chrono::microseconds kFastRoundTrip{500};
+
 using NodeSet = absl::InlinedVector<uint32_t, 8>;
 
 // Shards that go to the same node.
@@ -95,11 +99,12 @@ void ReplicaChooser::record_reply(TimePoint now, Duration latency, size_t shard_
   interval_.max_shard_row_count = std::max(interval_.max_shard_row_count, shard_row_count);
   if (now - interval_.start_time >= objective_.get_recovery_interval()) {
     const Interval interval = std::exchange(interval_, {.start_time = now});
-    previous_min_round_trip_ = interval.min_round_trip;
+    const bool has_large_shards = interval.max_shard_row_count >= kMinSpreadRowCount;
+    is_fetch_preferred_ = !has_large_shards && interval.min_round_trip < kFastRoundTrip;
     const bool is_spread = spreads_large_shards_ || spreads_small_shards_;
     const bool has_slack = interval.total_latency / interval.reply_count * (is_spread ? kSpreadSpeedup : 1) <
                            objective_.get_saturated_scan_latency();
-    spreads_large_shards_ = has_slack && interval.max_shard_row_count >= kMinSpreadRowCount;
+    spreads_large_shards_ = has_slack && has_large_shards;
     spreads_small_shards_ =
         has_slack &&
         interval.max_scanned_row_count * (is_spread ? kSpreadNodeCount : 1) >= kMinSpreadNodeRowCount &&

@@ -34,8 +34,8 @@ class ReplicaChooser {
   void record_reply(TimePoint now, Duration latency, size_t shard_count, size_t shard_row_count);
   // duration excludes the time between the peer's receipt and its reply.
   void record_round_trip(Duration duration);
-  // Returns the network's recent round trip time without queueing, or Duration::max() before the first reply.
-  Duration get_min_round_trip() const { return std::min(interval_.min_round_trip, previous_min_round_trip_); }
+  // Whether a fetch takes less time than replies with texts that lose the merge.
+  bool is_fetch_preferred() const { return is_fetch_preferred_; }
   ReplicaChoice get_choice(const RouteTable& routes) const;
   // Assigns each shard to the candidate that is expected to answer query_count queries first, or
   // to the aggregator whose turn it is.
@@ -68,9 +68,9 @@ class ReplicaChooser {
   const std::optional<ReplicaChoice> fixed_choice_;
   bool spreads_large_shards_ = false;
   bool spreads_small_shards_ = false;
+  bool is_fetch_preferred_ = false;
   MovingAverage round_trip_seconds_;
   Interval interval_;
-  Duration previous_min_round_trip_ = Duration::max();
   TurnClock turn_clock_;
   absl::node_hash_map<std::string, PeerLoad> loads_;  // By name.
   // By shard and node name.

@@ -16,8 +16,6 @@ constexpr double kMaxFetchProbability = 0.02;
 constexpr double kMaxTextAmplification = 3;
 // With spread scans, a fetch needs three times the messages.
 constexpr double kMaxSpreadTextAmplification = 5;
-// On such a network, a fetch takes less time than reading the texts that lose the merge.
-constexpr std::chrono::microseconds kFastRoundTrip{500};
 constexpr uint32_t kMaxTextCount = 128;
 // A scan leaves the remaining time divided by this to the fetch.
 constexpr int kFetchReserveDivisor = 6;
@@ -52,7 +50,7 @@ uint32_t compute_text_count(const SearchJob& job, double peer_share) {
   return compute_rare_count(job.get_text_count(), peer_share, kMaxFetchProbability) - 1;
 }
 
-bool should_reply_with_texts(const SearchJob& job, ReplicaChoice choice, Duration round_trip) {
+bool should_reply_with_texts(const SearchJob& job, ReplicaChoice choice, bool prefers_fetch) {
   const RouteTable& routes = job.get_scan_routes();
   const auto scanned_count =
       static_cast<double>(job.slice ? job.slice->shards->size() : routes.shards.size());
@@ -63,12 +61,12 @@ bool should_reply_with_texts(const SearchJob& job, ReplicaChoice choice, Duratio
   // An aggregator's fetches share messages, while the requesting gateway would need about one for each text.
   return routes.is_aggregation_tier ||
          compute_text_count(job, peer_share) <=
-             (round_trip < kFastRoundTrip ? 1 : max_amplification) * job.get_text_count() * peer_share;
+             (prefers_fetch ? 1 : max_amplification) * job.get_text_count() * peer_share;
 }
 
 }  // namespace
 
-ScanPlan plan_scan(TimePoint now, const SearchJobPointer& job, ReplicaChoice choice, Duration round_trip) {
+ScanPlan plan_scan(TimePoint now, const SearchJobPointer& job, ReplicaChoice choice, bool prefers_fetch) {
   const uint32_t previous_hit_count = job->request->cursor ? job->request->cursor->hit_count : 0;
   return {.job = job,
           // To collapse by field, the merge needs the hits of the previous pages too, since their values may
@@ -76,7 +74,7 @@ ScanPlan plan_scan(TimePoint now, const SearchJobPointer& job, ReplicaChoice cho
           .k = job->request->is_collapsed()
                    ? std::min(job->request->k + previous_hit_count, kMaxCollapsedHitCount)
                    : job->request->k,
-          .text_count = previous_hit_count == 0 && should_reply_with_texts(*job, choice, round_trip)
+          .text_count = previous_hit_count == 0 && should_reply_with_texts(*job, choice, prefers_fetch)
                             ? std::min(kMaxTextCount, job->get_text_count())
                             : 0,
           .deadline = job->deadline - (job->deadline - now) / kFetchReserveDivisor,
@@ -98,7 +96,7 @@ Result<ScanPlan> plan_repeated_scan(TimePoint now, const ScanPlan& previous) {
                       "collapse by field pages through at most {} hits: narrow the filter",
                       kMaxCollapsedHitCount);
   }
-  ScanPlan plan = plan_scan(now, previous.job, ReplicaChoice::kFewestNodes, Duration::max());
+  ScanPlan plan = plan_scan(now, previous.job, ReplicaChoice::kFewestNodes, /*prefers_fetch=*/false);
   const SearchRequest& request = *plan.job->request;
   plan.k = request.collapse_field.empty() ? request.k : std::min(2 * previous.k, kMaxCollapsedHitCount);
   plan.may_reduce_k = false;

@@ -7,7 +7,7 @@
 namespace driftless {
 
 // Returns the plan of the whole scan.
-ScanPlan plan_scan(TimePoint now, const SearchJobPointer& job, ReplicaChoice choice, Duration round_trip);
+ScanPlan plan_scan(TimePoint now, const SearchJobPointer& job, ReplicaChoice choice, bool prefers_fetch);
 
 // IDs are hashed to shards, so a peer with a small share of the scanned shards rarely holds many of the top
 // k, and is asked for fewer.

@@ -10,7 +10,7 @@ namespace driftless {
 void ScanScheduler::submit(TimePoint now, SearchId id, const SearchJobPointer& job) {
   budget_.record_search();
   start_scan(now, id,
-             plan_scan(now, job, chooser_.get_choice(job->get_scan_routes()), chooser_.get_min_round_trip()));
+             plan_scan(now, job, chooser_.get_choice(job->get_scan_routes()), chooser_.is_fetch_preferred()));
 }
 
 void ScanScheduler::start_scan(TimePoint now, SearchId id, ScanPlan plan) {

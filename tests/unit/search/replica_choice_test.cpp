@@ -91,6 +91,18 @@ TEST_F(ReplicaChoiceTest, spreads_many_small_shards_only_while_messages_are_quic
   EXPECT_EQ(chooser.get_choice(routes), ReplicaChoice::kFewestNodes);
 }
 
+TEST_F(ReplicaChoiceTest, prefers_a_fetch_only_for_small_shards_on_a_fast_network) {
+  const auto is_fetch_preferred = [this](int round_trip_us, size_t shard_row_count) {
+    ReplicaChooser chooser({});
+    chooser.record_round_trip(std::chrono::microseconds(round_trip_us));
+    chooser.record_reply(now, milliseconds(10), 3, shard_row_count);
+    return chooser.is_fetch_preferred();
+  };
+  EXPECT_TRUE(is_fetch_preferred(100, 5000));
+  EXPECT_FALSE(is_fetch_preferred(2000, 5000));
+  EXPECT_FALSE(is_fetch_preferred(100, 5'000'000));
+}
+
 TEST_F(ReplicaChoiceTest, aggregators_take_turns_except_a_slow_one) {
   const std::vector<NodeRoute> gateways{{"a"}, {"b"}, {"c"}};
   routes = *build_aggregation_tier(routes, gateways, 0, {.min_node_count = 1});
