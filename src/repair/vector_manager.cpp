@@ -278,6 +278,13 @@ void VectorManager::register_methods(RpcServer& server) {
   state_->register_method<proto::VectorCheckRequest, proto::VectorCheckResponse>(
       server, [](ManagedReplica& replica, const proto::VectorCheckRequest& request,
                  Responder<proto::VectorCheckResponse> respond) { respond(replica.check_vectors(request)); });
+  state_->register_method<proto::ReplicaReadinessRequest, proto::ReplicaReadinessResponse>(
+      server, [](ManagedReplica& replica, const proto::ReplicaReadinessRequest& request,
+                 Responder<proto::ReplicaReadinessResponse> respond) {
+        proto::ReplicaReadinessResponse response;
+        response.set_is_verified(replica.is_reported_verified(SpaceId{request.space()}));
+        respond(response);
+      });
   state_->register_method<proto::SourceTreeRequest, proto::SourceTreeResponse>(
       server, [](ManagedReplica& replica, const proto::SourceTreeRequest& request,
                  Responder<proto::SourceTreeResponse> respond) {

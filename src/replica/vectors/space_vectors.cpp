@@ -13,6 +13,7 @@ namespace {
 
 // Fewer rows say nothing about the density of the damage.
 constexpr size_t kMinClearedRowCount = 32;
+constexpr Duration kReadinessTimeout = std::chrono::milliseconds(500);
 
 void count_stored_vectors(VectorSource source, size_t row_count) {
   static const auto counters = [] {
@@ -537,6 +538,26 @@ bool SpaceVectors::permits_scans() const {
   return published_state_ == proto::REPLICA_VERIFIED;
 }
 
+void SpaceVectors::poll_peer_readiness() {
+  proto::ReplicaReadinessRequest request;
+  request.set_shard(to_underlying(replica_->shard));
+  request.set_space(space_state_.space());
+  const std::vector<std::string> addresses = replica_->get_role().peer_addresses;
+  const auto missing_count = std::make_shared<size_t>(addresses.size());  // Used on the client's loop.
+  for (const std::string& address : addresses) {
+    replica_->node.rpc.call<proto::ReplicaReadinessResponse>(
+        address, request, kReadinessTimeout,
+        [weak_self = weak_from_this(),
+         missing_count](const Result<proto::ReplicaReadinessResponse>& response) {
+          if (const auto self = weak_self.lock();
+              self && response && response->is_verified() && --*missing_count == 0) {
+            const MutexLock lock(self->published_mutex_);
+            self->return_limiter_.record_verified_peers();
+          }
+        });
+  }
+}
+
 bool SpaceVectors::is_reported_verified() const {
   const MutexLock lock(published_mutex_);
   return published_report_.state() == proto::REPLICA_VERIFIED;
@@ -567,6 +588,9 @@ tl::expected<VerifiedSnapshot, proto::ExclusionReason> SpaceVectors::acquire_sna
             std::ranges::lower_bound(retained_snapshots_, position, {}, &VerifiedSnapshot::position);
         retained != retained_snapshots_.end()) {
       snapshot = *retained;
+    }
+    if (return_limiter_.try_start_peer_poll(Clock::now())) {
+      poll_peer_readiness();
     }
     if (query_count > 0 &&
         !return_limiter_.admit_scan(snapshot.index->get_row_count(), replica_->node.get_scan_latency_ratio(),

@@ -121,6 +121,7 @@ class SpaceVectors : public std::enable_shared_from_this<SpaceVectors> {
   // Removes the rows that it has restored.
   void restore_cleared_codes(CheckedRows& rows, VectorSource source);
   bool permits_scans() const;
+  void poll_peer_readiness();
   void write_vectors(std::span<const StoredVector> vectors);
   bool needs_diagnosis() const EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     return own_embedder_ && own_embedder_ != diagnosed_embedder_.lock();

@@ -184,6 +184,12 @@ TEST(ReturnLimiter, refuses_only_on_an_overloaded_node_just_after_a_large_replic
   ReturnLimiter limiter;
   EXPECT_TRUE(limiter.admit_scan(5'000'000, 3, kStart));
   limiter.record_return(kStart);
+  EXPECT_TRUE(limiter.admit_scan(5'000'000, 0.3, kStart));
+  EXPECT_FALSE(limiter.admit_scan(5'000'000, 0.8, kStart));
+  EXPECT_TRUE(limiter.try_start_peer_poll(kStart));
+  EXPECT_FALSE(limiter.try_start_peer_poll(kStart));
+  limiter.record_verified_peers();
+  EXPECT_FALSE(limiter.try_start_peer_poll(kStart + std::chrono::seconds(1)));
   EXPECT_FALSE(limiter.admit_scan(5'000'000, 3, kStart));
   EXPECT_TRUE(limiter.admit_scan(5'000'000, 1.5, kStart));
   EXPECT_TRUE(limiter.admit_scan(10'000, 3, kStart));
