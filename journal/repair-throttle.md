@@ -121,15 +121,20 @@ On three nodes at 1,000 searches/s, with no partial answer:
 ## On one quiet machine
 
 Three 8-core nodes, the gateway and the client on 32 Zen 5 virtual cores; 2 shards of 5 million passages, format 2, mixed traffic.
-No search was refused, and only the drifted shard was excluded.
+Only the drifted shard was excluded. The run with 101 ms refused 686 searches, and had 73 ms after the repair too; the others refused none.
+The last run had a window of 51 ms, 9 s after the repair.
 
 | Storm at 4,000 searches/s | Injection, s | Full answers after, s | Worst p99 of 5 s, ms |
 |---|---|---|---|
 | `cc71baa` | 16.0 | 14.1 | 49 |
 | With each peer's k planned from its share of all shards | 18.5, 21.0 | 15.1, 15.5 | 61, 71 |
-ROWS
-- In the first run the worst second was the first replica's return, so `ReturnLimiter` now refuses from 1.5 times the target latency, not 2.
-- In the next two, the healthy shard held the whole top k, and by the plan's arithmetic every search with a large k was scanned twice.
+| With k planned from the healthy shards | 17.9, 18.0 | 14.6, 14.8 | 87, 52 |
+| And a busy replica waits for one peer's return | 19.4, 20.6 | 18.1, 15.0 | 101, 71 |
+| **And for all peers, up to 2 s** | 15.5 | 15.3 | 43 |
+
+- The worst second was the first replica's return. Refusing from 1.5 times the target latency instead of 2 did not help: only finished
+  searches show an overload. With two replicas back, the third node still gives three cores to its repair.
+- In the second row, the healthy shard held the whole top k, and by the plan's arithmetic every search with a large k was scanned twice.
 - Reading texts in batches took the injection from about 17 to 13 µs a passage, half of which is the drifted embedder. It is bound by the
   3 to 4.5 cores that searches leave. Cheaper wrong codes would no longer be the fault that was asked for.
 - GCC had turned Eigen's zeroed matrices into `calloc`, for which jemalloc discards pages. The TLB shootdowns of their faults were 5% of a

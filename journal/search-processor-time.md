@@ -92,4 +92,4 @@ weaken detection, and memoizing their codes would help only on a small corpus.
 
 With the packs evicted every 0.1 s at 1,000 mixed searches/s, p99 was 31 ms before, and 45 and 67 ms after, at unchanged medians. The old reads
 cost 460 µs a search, two thirds of it in the kernel, so four read threads were not the limit. Each run began by freeing 1.7 GB, which may
-itself stall the machine. COLD
+itself stall the machine. The cause of that tail was not found.
