@@ -45,3 +45,18 @@ One run each. The gateway does not see the queues between itself and its clients
 The higher threshold is a trade-off: it spares a cluster that is slow without a queue, but cuts a real overload later. The limits of
 `admission_control_test` were raised with it, from 60 to 100 ms at twice the capacity, and at the start of an overload from 170 ms within
 400 ms to 230 ms within 1 s.
+
+## A target from the usual median
+
+The refused share was the wrong way to tell a slow cluster from an overloaded one. The target is now 1.25 times the median of the times without refusals,
+between 40 and 75 ms. The first cut comes when the median exceeds it, the queue grows, and Little's law predicts over 75 ms, for two intervals of 25 ms.
+That restored the test's limits of 60 and 170 ms.
+
+Three eight-core nodes with 6.3 million passages on one machine, offered 14,000 searches/s, one run of 4 s each:
+
+| Least target | Answered/s | p50, ms | p99, ms |
+|---|---|---|---|
+| 45 ms, with a fetch | 10,117 | 53 | 121 |
+| **40 ms, with texts in the replies** | 9,620 | 47 | 89 |
+
+With 45 ms and 400 shards on a saturated machine, p99 was 77 to 133 ms. That was not repeated with 40.

@@ -128,3 +128,18 @@ of 200 to 400 ms occurred in both versions, and their cause was not isolated.
 
 A search still makes three round trips behind its gateway, and its slice's reply waits 5 to 7 ms for texts, of which about 60% lose the merge.
 Not tried: forwarding a late request to the next aggregator, and nodes with two cores.
+
+## Later attempts in the simulator
+
+Width at 6,000 searches/s, p99 in ms, runs of 2.5 or 3 s. A query's fixed cost on a small shard was lowered from 28 to 12 µs, an estimate for the cheaper filters.
+
+| Variant | Usual jitter | 1.2 ms of jitter |
+|---|---|---|
+| With 28 µs | 132 | |
+| With 12 µs, three seeds | 50, 48, 63 | 63, 68, 78 |
+| Turns of 4 ms | 44 | 117, with 4% refused |
+| One forward per turn, at its end | 45, with a quarter fewer scan requests | 63, with 60% more fetches |
+| Both | 46 | 117, with 26% refused |
+| A margin of 1.5 ms; hedges at 1.25 times the median | 52; 55, against 54 | |
+
+None was kept: each gains a few milliseconds at most, and those tried on a noisy network were no better there. A slice's reply still waits about 5 ms for texts.

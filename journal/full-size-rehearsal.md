@@ -44,3 +44,5 @@ machines, as on the slice, where it overestimated the capacity by 45%. For 240 n
 
 The scan is the bottleneck. At saturation, 96 cores answer 1,900 searches/s over 20 shards, which is 2.5 core-ms per search and shard. The
 rehearsal's target needs under 1.6, and 6,000 searches/s on 240 nodes under 0.8, both before any slack for latency.
+
+![Latency and refusals as the rate rises](../docs/images/rehearsal.png)

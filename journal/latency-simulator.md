@@ -80,3 +80,19 @@ core-seconds a replica. On 240 nodes, even 500 searches/s take 55 to 65 ms, or 4
 
 Two runs of 4,000 nodes at 3,000/s were stopped unfinished after 14 minutes. With default options the simulator's memory kept growing, which
 suggests growing queues; the cause was not examined.
+
+## With the cheaper scan
+
+The sections above describe the earlier costs. A pass now takes 12 ms, and a query 0.56 ms or, if far, 1.85 ms. The shards of a request share their k.
+
+A profile of the unfinished 4,000-node run showed mostly retries. An aggregator that merely waited for its nodes counted as silent, so the gateways repeated
+their searches on the same nodes. It now has to miss a probe. With that, a calendar queue and fewer map lookups, the run finishes; it had taken 450 MB when sampled.
+These were not measured apart.
+
+| Change | Fleet p99, ms | Verdict |
+|---|---|---|
+| `spread` at 4,000/s | 63 to 50; with a node lost, 66 to 71 | Now the default with a gateway for every 16 nodes, since it doubles the messages. |
+| Queries a quarter cheaper at 6,000/s, as with a first radius that costs nothing | 103 to 75; with `spread`, 86 to 46 | An upper bound |
+
+The first radius was not built. A sample round adds a round trip and a pass, 15 ms or more, to every search, so it could help only a saturated fleet, and
+would not reach 40 ms. Early replies cannot supply it, because all arrive at about the same time. Exchanging the seeds' distances during the pass is untried.

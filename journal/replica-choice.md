@@ -65,3 +65,18 @@ itself has run only in the simulator. Small shards and large clusters keep `fewe
 On one group of three such nodes, neither a lower priority for the scan threads nor seven threads on eight cores shortened the round trip
 beyond the noise. Under overload there, one node got 8 of 1,600 searches/s: each node's open work was compared with its own usual load, so an
 idle node looked overloaded by any batch. The candidates now share that reference.
+
+## Faults on those 12 machines
+
+One run of 10 s each, with the choice fixed.
+
+| Searches/s | `spread`: p50, p99 in ms | `fewest-nodes` |
+|---|---|---|
+| 2,000 | 27, 43 and 29, 48 | 35, 57 |
+| 2,000, one node paused | 33, 62 | 36, 62 |
+| 2,000, one node at half speed | 32, 80 | 37, 64 |
+| 2,000, and 3,500 writes/s for 4 s | 37, 76 | |
+| 3,000 | 41, 88 and 44, 109 | 43, 66 |
+| 6,000 | | 3,080/s answered, with a p99 of 105 |
+
+The scan is the limit: the nodes are 95% busy at 3,000 searches/s.

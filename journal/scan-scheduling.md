@@ -63,3 +63,17 @@ After that fix (`21d8cda`), the same cluster on an idle 32-core Zen 5 machine, a
 
 One run with format 2, directly after its load, answered only 1,500 to 2,000/s. In a profile, testing the up to 128 buffered rows of each
 shard against the filter took about 40% of the scan threads. Flushing that buffer sooner outside a load has not been tried.
+
+## Expensive searches that starved
+
+An expensive search waited until the gateway excluded its healthy shards. With the cheapest first, equal searches also advanced together, so
+under overload all would miss their deadline. One now keeps its turn unless another has cost a quarter as much. The node refuses it at the query's
+deadline, or halfway there if it has had no turn, and the gateway answers 429. Refusing at once was not built: a closed-loop client would retry
+thousands of times a second.
+
+The share is a tenth of the estimated spare time instead of a 32nd of the threads. The allowance rose to 1.5 ns a row, because filters that accept 2 to 3%
+exceeded it. More than 375 hits are expensive on any node.
+
+Isolation is missed. Beside 16 open expensive searches, in steps of 3 s, p99 went from 25 to 47 and from 30 to 40 ms at 3,000 searches/s, and from 17 to 23 ms
+at 1,000. 25 to 49 expensive searches ended per second. The old share gave +36, −3 and +22% at 1,500/s, so the larger share may be the cause; they were
+not alternated. A hit is also charged only for its work on the node, and not on the gateway's single core.

@@ -34,10 +34,36 @@ All figures are for 5 million passages of the mixed profile on four Zen 5 cores.
 A wide filter gets no bitmap, because testing the terms of the few near rows is cheaper. Metadata correlates with the text, so a sample
 can mislead. A search therefore builds its bitmaps after all, once its tests have cost as much.
 
-## What is left
+## What was left
 
 With hundreds of shards, a shard holds about one passage of a contract, so there are no runs. Each distinct value then costs its bytes plus 5
 in every segment, and each occurrence 4. For the eight fields of the mixed profile that is an estimated 70 to 100 bytes a passage, which
 does not fit the budget of 256. Removing each field's common prefix would save a part of it.
 
 A lookup costs about 2 µs per segment and value, nearly all in cache misses.
+
+## Without runs
+
+With 100 shards a node, testing each shard's buffered rows took 40% of the scan threads, and the tables 82 bytes a row.
+
+- The dictionary is now front-coded in blocks of 16, without each field's common prefix, and holds the posting counts.
+- A frequent field has a column of ordinals, so a further condition costs one read for each remaining run.
+- A segment counts the filters that it evaluates. Its buffer is flushed after 16, and tables are merged once filters have spent as much
+  on them as the merge costs. Without filters, nothing more is rewritten.
+
+`filter_benchmark`, one run each, side by side. The times are microseconds for all bitmaps of one filter.
+
+| Rows | Tables | Bytes a row | Equality | Conjunction | Range | Wall |
+|---|---|---|---|---|---|---|
+| 100 × 5,000 | Old | 82 | 683 | 1,044 | 581 | 681 |
+| | New | 45 | 273 | 525 | 155 | 380 |
+| 2.5 million, no runs | Old | 77 | 603 | 1,383 | 326 | 622 |
+| | New | 39 | 411 | 1,236 | 292 | 585 |
+| 2.5 million, runs of 50 | Old | 1.9 | 177 | 227 | 125 | 243 |
+| | New | 1.1 | 175 | 149 | 84 | 232 |
+
+Searching 16 segments' dictionaries in turn, so that their cache misses overlap, gained nothing in that benchmark, and was removed. That was wrong:
+in the real cluster, with half of the nodes using it, filters fell from 0.48 to 0.36 of the kernel's time.
+
+Large shards without runs are still limited by their postings, and 39 bytes a row still exceed the memory budget. The eight fields carry about 12.
+Columns without postings were not built: each condition would read 10 MB at 5 million rows.

@@ -1,0 +1,48 @@
+# 400 small shards on one machine
+
+## Problem
+
+400 shards × 3 with 2 million passages on 12 node processes answered 4,053 of 6,000 mixed searches/s, with a p99 of 180 ms. The target is 30 ms.
+
+## Roofline
+
+With most of the 32 virtual Zen 5 cores busy, the exhaustive kernel takes 9 ns a row for each panel of 16 queries, and at least 16 ns to
+read the row. One thread alone takes 6 and 7. So the earlier roofline of 4.5 cores assumed an idle machine: full panels need 6.7 cores.
+Two gateways send 250 batches a second, each with about 20 scanning queries. The kernel takes 7.5 cores, the rest of the scan 5.8,
+the nodes' event loops 2.4 and the gateways 2.2.
+
+## Changes
+
+Format 2, 6,000 searches/s, runs of 2 to 5 s on a restarted cluster. They were not alternated with the old code, and the host's speed changed by up to
+1.8 times between them. Each row includes those above it.
+
+| Change | Answered/s | p50, ms | p99, ms |
+|---|---|---|---|
+| Before | 4,053 | 64 | 180 |
+| [New term tables](term-tables.md#without-runs), flushed and merged for filters | All | 41 | 77 |
+| The same with earlier admission control, later runs | 4,306 to 5,953 | 46 to 50 | 77 to 121 |
+| A fetch of 18 texts instead of about 35 in the replies | All | 26 to 33 | 46 to 65 |
+| Texts from temporary packs instead of RocksDB, and overlapping lookups | All | 20 to 25 | 33 to 43 |
+| `spread`, while messages took 1.3 ms | All | 16 | 27 |
+| `spread`, while they took 6 to 7 ms | Some refused | 53 to 56 | 106 to 124 |
+
+So the gateway now spreads small shards only while its mean round trip is below 1.5 ms, and stops at 2.25 ms. Those limits rest on these few
+runs, and the switch itself has run only in a unit test. No run directly followed a load.
+
+Longer chunks in the exhaustive scan, a lower limit for listing rows, and a drift check without locks were not timed by themselves. Each had about 1%
+of the profile. Prefetching into the first-level cache took the kernel from 20.6 to 19 ns a row.
+
+## What failed
+
+| Attempt | Result |
+|---|---|
+| Layouts for shards of 5,000 rows, with clusters of 300 to 4,000 | Nearly all pairs reach stage 0, and a third to a half stage 2. The engine fell back to the exhaustive scan. |
+| A first pass over 64 of the 128 components | Not built. 2.7% of the pairs survive with format 2, but 15% with format 1. The estimated gain is 15 to 30% of the kernel. |
+| Panels of 8 queries | 18.7 against 19.3 ns a row for 24 queries: memory is the limit. |
+| Huge pages for the codes | 18.7 to 19.3 against 20.6 ns, for 2 MiB a shard |
+| Scan threads at nice 10 | p99 91 against 65 ms |
+| Ticks of 4.5 and 6 ms | p99 103 against 87 to 110, and 54 against 34 ms |
+| Both gateways' batches in phase, to share a pass | p99 115 and 133 against 106 and 124 ms, on a saturated host |
+| Texts in the replies once the packs exist | p99 32 against 34 ms, but 91 against 27 with `spread` |
+
+A layout across a node's shards was not built. Requests name different sets of shards, and a repair clears one shard's codes.
