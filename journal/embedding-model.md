@@ -87,3 +87,28 @@ own row twice gives 99%.
 Its first version took capitalized words before "Inc" or "LLC", and scored 0.73 (BM25: 0.79, format 1: 0.27). Many misses were
 no parties: "Insurance Company", "Enterprises", "Financial Group". After seeing that, we kept only names that occur in at most
 three contracts, which gives 0.82 (BM25: 0.94, format 1: 0.29). Names that consist of common words remain the weak case.
+
+## The final fit
+
+1. It chooses up to 114,687 words, stems and word pairs by frequency, and initializes their rows by a truncated SVD.
+2. It trains the rows so that a heading or a span of a passage is nearer to that passage than to others, including its
+   neighbors in the input. So keep the passages of a document together.
+3. It rotates to principal axes and scales each by about its standard deviation, which trades some ranking quality for
+   [faster pruning](variance-exponent.md).
+
+[The manual](../docs/embedding.md#ranking-quality) has the method of this comparison with a narrower fit and with format 1.
+
+| Set | Queries | BM25 | Fitted | Re-ranked | Fitted on CUAD only | Unfitted | Format 1, fitted |
+|---|---|---|---|---|---|---|---|
+| ACORD | 57 | 0.516 | 0.631 | 0.685 | 0.553 | 0.202 | 0.546 |
+| CUAD | 37 | 0.503 | 0.439 | 0.501 | 0.452 | 0.176 | 0.400 |
+| CUAD, reworded | 37 | 0.460 | 0.456 | 0.509 | 0.399 | 0.133 | 0.375 |
+| MAUD | 1,178 | 0.254 | 0.546 | 0.534 | 0.277 | 0.133 | 0.278 |
+| MAUD, reworded | 1,178 | 0.432 | 0.456 | 0.504 | 0.275 | 0.130 | 0.471 |
+| STARD (Chinese) | 1,080 | 0.548 | 0.436 | 0.515 | 0.312 | 0.313 | 0.085 |
+| Legal phrases | 60 | 0.847 | 0.822 | 0.922 | 0.795 | 0.670 | 0.600 |
+| Party names | 104 | 0.942 | 0.805 | 0.901 | 0.786 | 0.514 | 0.290 |
+| Party names, full | 49 | 0.867 | 0.682 | 0.829 | 0.614 | 0.471 | 0.339 |
+
+Unseen words are still matched literally: three invented words
+rank their passage first 99% of the time (`bench/quality/find_by_excerpt.py`).

@@ -21,7 +21,18 @@ back from running members only. Two cases were known to fail:
 | Keep the view on disk, written in the background, and synced only before a replica is deleted | Chosen. The same file gives a gateway its routes while the controllers are down. |
 
 The log covers the milliseconds by which the file lags: a log beyond the activated epoch shows that a later epoch may have
-committed. Three rules in the controller use this evidence; `docs/controller.md` lists them.
+committed.
+
+## The rules
+
+Every term of a controller follows them.
+
+1. It first stores any newer configurations and spaces from the members' `view` files.
+2. It changes an inherited configuration only after a majority of its voters has reported in this term, or is declared lost.
+3. While an inherited epoch is not activated, a log that goes beyond the activated epoch becomes the primary. If a log is ahead of the
+   configuration itself, the shard waits for all its voters.
+4. After any sign of a restore, or if a replica has not reported, the next epoch is at least the Unix time in milliseconds. So no epoch is
+   reused, unless the controllers' clocks go back across a restore.
 
 Keys only ever get created or revoked, so two tables merge without conflict. Keeping the table on gateways alone was
 rejected, because their directories are documented as disposable. Keeping only a revision number on the nodes was rejected,

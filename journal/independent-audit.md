@@ -5,6 +5,23 @@
 The audit passed without running three paths. Its replicas had 2,500 rows, and layouts start at 400,000. Its cluster had 5 nodes,
 and aggregation starts at 32. It neither restored etcd nor damaged a file.
 
+## Scenarios
+
+`tests/run_fault_test.py` and the audit both inject kills, pauses, partitions, empty and old disks, drains, drift and upgrades.
+The first adds full disks and lost etcd members, and
+embeds by its own implementation of [embedding.md](../docs/embedding.md). The audit has a separate client and checker, which
+`tests/audit/test_audit.py` feeds each kind of violation.
+
+| `--scenario` | Adds |
+|---|---|
+| `direct` | Nothing: 20,000 IDs on 8 shards and 5 nodes, with 48 clients |
+| `restores` | Corrupt text packs, and restores of etcd |
+| `aggregated` | To `restores`: gateways that scan for each other |
+| `large` | To `restores`: 1.1 million IDs on 2 shards, pruning and mass edits |
+| `features` | To `aggregated`: documents, requests by filter, collapse by field, re-ranking, conditional and abandoned writes, key changes, metadata in many spellings, both model formats, erasures, and leftover processes of another cluster |
+| `large_features` | To `large`: the requests and erasures of `features` |
+| `damage` | Other faults for `features`: one damaged file on a running or stopped node, then a backup, a drain and a restart |
+
 ## Choices
 
 The `large` scenario reuses the workload and the checker with 1.1 million IDs, so pruned answers meet the same concurrent writes

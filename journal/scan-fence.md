@@ -20,7 +20,7 @@ the apply. On one shard of 5 million passages, p99 rose from 25–30 ms to 43–
 A write already waited for every
 in-sync member's fsync, and with three replicas a backup starts to apply half a round trip before the primary does. So the added wait
 is the slowest apply instead of the primary's own. [replication.md](../docs/replication.md#reads) has the
-proof. Gets keep the stronger fence, so they stay linearizable.
+protocol. Gets keep the stronger fence, so they stay linearizable.
 
 The cost: a member whose apply hangs now delays acknowledgements at once, and not only after 128 entries. Its timeout went from 10 s
 to 5 s, which is within a write's deadline.
@@ -66,6 +66,15 @@ passages, one Zen 5 machine, closed-loop Python clients, old and new alternately
 | The same in four later pairs | 3,304, 3,307, 3,392, 2,752 | 3,156, 3,434, 3,132, 2,989 |
 
 The 922 did not recur and is unexplained. Separate machines were not measured.
+
+## The proof
+
+A scan on member m is repeated unless it saw the no-op of the last admission, and any position that the fence reports as written back.
+That suffices: let the fence be confirmed in epoch F, and let a position have become stable in epoch W before the scan.
+
+1. A majority knew of W by then, and meets the fence's majority. So W ≤ F.
+2. If epochs from W to F only evicted other members, either the position was visible on m, or the two majorities share a member that reports it.
+3. Otherwise the position precedes the no-op of an admission. An epoch that m has missed counts as one.
 
 ## What the proof needed
 

@@ -1,4 +1,4 @@
-// The reads that wait for the fences of one Replica. docs/replication.md has the proof of their guarantees.
+// The reads that wait for the fences of one Replica. journal/scan-fence.md proves their guarantees.
 #pragma once
 
 #include <deque>
