@@ -1,10 +1,12 @@
 """A long filter is parsed on threads that serve no other request.
 
-The tests compare the threads' processor time, which does not depend on the load of the machine.
+The tests compare the threads' processor time, less what their timers use in an idle period of equal length.
 """
 
 import collections
+import contextlib
 import json
+import time
 from pathlib import Path
 
 import pytest
@@ -17,8 +19,9 @@ def measure_thread_ticks(cluster, name):
     """Return the processor time of the process, by thread name."""
     ticks = collections.Counter()
     for task in Path(f"/proc/{cluster.get_process(name)['pid']}/task").iterdir():
-        head, _, tail = (task / "stat").read_text().rpartition(")")
-        ticks[head.partition("(")[2]] += sum(map(int, tail.split()[11:13]))
+        with contextlib.suppress(OSError):  # The thread has exited.
+            head, _, tail = (task / "stat").read_text().rpartition(")")
+            ticks[head.partition("(")[2]] += sum(map(int, tail.split()[11:13]))
     return ticks
 
 
@@ -38,10 +41,14 @@ def test_long_filter_occupies_only_its_own_threads(start_cluster, path, fields, 
     parsing_threads = {"gateway-0": "request-parser", "node-0": node_thread}
     initial_ticks = {name: measure_thread_ticks(cluster, name) for name in parsing_threads}
 
+    start_time = time.monotonic()
     for _ in range(4):
         reply = cluster.client.send_request("POST", path, body).expect_json()
         assert reply == {"count": 1} or [hit["id"] for hit in reply["hits"]] == ["globex"]
 
+    final_ticks = {name: measure_thread_ticks(cluster, name) for name in parsing_threads}
+    time.sleep(time.monotonic() - start_time)
     for name, parsing_thread in parsing_threads.items():
-        ticks = measure_thread_ticks(cluster, name) - initial_ticks[name]
+        idle_ticks = measure_thread_ticks(cluster, name) - final_ticks[name]
+        ticks = final_ticks[name] - initial_ticks[name] - idle_ticks
         assert ticks.pop(parsing_thread) > 2 * max(ticks.values(), default=0), (name, ticks)
