@@ -11,6 +11,8 @@ find_package(Threads REQUIRED)
 find_package(tl-expected REQUIRED)
 find_package(ZLIB REQUIRED)
 find_package(zstd REQUIRED)
+# RocksDB keeps the shared zstd that it was built against, instead of binding to our static copy.
+target_link_options(zstd::libzstd_static INTERFACE "LINKER:--exclude-libs,libzstd.a")
 
 pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET jemalloc)
 pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET prometheus-cpp-core)
