@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include <array>
 #include <cstring>
 
 #include "common/files/file.h"
@@ -21,6 +22,22 @@ constexpr Duration kReopenInterval = std::chrono::seconds(1);
 tl::unexpected<Error> make_file_error(std::string_view operation) {
   return make_error(ErrorCode::kUnavailable, "the gateway cannot {} its audit log: {}", operation,
                     std::strerror(errno));
+}
+
+// A full disk or a power loss can leave a part of a line, which would corrupt the next one.
+bool remove_incomplete_line(int descriptor) {
+  std::array<char, 4096> block;
+  const off_t size_bytes = lseek(descriptor, 0, SEEK_END);
+  off_t end = size_bytes;
+  for (size_t newline = std::string_view::npos; end > 0 && newline == std::string_view::npos;) {
+    const off_t begin = end - std::min<off_t>(end, block.size());
+    if (pread(descriptor, block.data(), end - begin, begin) != end - begin) {
+      return false;
+    }
+    newline = std::string_view(block.data(), end - begin).rfind('\n');
+    end = newline == std::string_view::npos ? begin : begin + static_cast<off_t>(newline) + 1;
+  }
+  return end == size_bytes || ftruncate(descriptor, end) == 0;
 }
 
 }  // namespace
@@ -53,11 +70,14 @@ Status AuditLog::open_file(const std::string& date) {
   std::error_code ignored;  // fopen reports a missing directory.
   fs::create_directories(directory_, ignored);
   fs::permissions(directory_, fs::perms::owner_all, ignored);
-  FILE* file = std::fopen((directory_ / (date + ".jsonl")).c_str(), "abe");
+  FILE* file = std::fopen((directory_ / (date + ".jsonl")).c_str(), "a+be");
   if (file == nullptr) {
     return make_file_error("open");
   }
   file_.reset(file, std::fclose);
+  if (!remove_incomplete_line(fileno(file))) {
+    return make_file_error("repair");
+  }
   file_date_ = date;
   reopen_time_ = Clock::now() + kReopenInterval;
   is_directory_unsynced_ = true;
@@ -71,8 +91,7 @@ Status AuditLog::write_line(const std::string& date, std::string_view line) {
   const int descriptor = fileno(file_.get());
   if (const ssize_t written_bytes = write(descriptor, line.data(), line.size());
       written_bytes != std::ssize(line)) {
-    // A full disk takes a part of the line, which would corrupt the next one.
-    if (written_bytes > 0 && ftruncate(descriptor, lseek(descriptor, 0, SEEK_CUR) - written_bytes) == 0) {
+    if (written_bytes > 0 && remove_incomplete_line(descriptor)) {
       errno = ENOSPC;
     }
     return make_file_error("write");

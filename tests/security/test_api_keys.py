@@ -112,6 +112,19 @@ def test_audit_file_is_created_again_after_its_removal(secured):
     wait_until(lambda: client.search("audit") and read_audit_lines(secured, "shipped"), "a search is logged")
 
 
+@pytest.mark.parametrize("tail", [b'{"format_version":1,"ti', bytes(9000)], ids=["prefix", "zeros"])
+def test_incomplete_audit_line_does_not_corrupt_the_next(private_secured, tail):
+    cluster = private_secured.cluster
+    secret = private_secured.create_key("reader")
+    private_secured.connect(secret).search("before")
+    cluster.kill_processes("gateway-0")
+    with open(max((cluster.get_data_directory("gateway-0") / "audit").iterdir()), "ab") as file:
+        file.write(tail)
+    cluster.start_all()
+    private_secured.connect(secret).search("after")
+    assert [line["query"] for line in read_audit_lines(private_secured, "reader")] == ["before", "after"]
+
+
 def test_answer_is_withheld_if_the_audit_log_cannot_be_written(private_secured):
     audit_directory = private_secured.cluster.get_data_directory("gateway-1") / "audit"
     audit_directory.write_text("not a directory")
