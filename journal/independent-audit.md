@@ -139,3 +139,56 @@ That load took over 200 s, against about 50 s on `6e2808d`, while the machine's 
 
 Two of those three tests timed out before they reached a snapshot or bulk mode. In the third, a gateway that had been paused for 10 s applied a put
 whose client was still connected. P7 allows that. The likely cause is a pause between the check of the request's age and the start of its deadline.
+
+## The audit after the new fence, term tables and text path
+
+A review of all changes from `1311d6d` to `0a5171d` found no wrong answer, loss or leak. It found four mechanisms that the audit did not reach, so the
+scenarios with features now have a field with 216 values (a dictionary block holds 16), a filter above 32 KiB, dates with month names, and a check of
+temporary packs. Such a pack cannot be decoded without its node's memory, so an erasure must close every one that is older than itself. Three of
+six erasures began with 9 to 19 of them open.
+
+### Findings
+
+| Found by | Defect | Fix |
+|---|---|---|
+| Power loss of a gateway | Its audit file ended in zero bytes, so the next line was not valid JSON: 1 of 135,260 lines. All 59,921 answered gets had their line. | `0a5171d` truncates an incomplete line. Its test passes; the power loss was not repeated. |
+| ThreadSanitizer | 29 reports, all on a zstd context or a decompressed block of RocksDB, whose atomics it cannot see. They fail the `thread` stage. | `be711dc` moved the accesses into `libzstd.so`, where they are still reported. The suppression that LZ4 has was not tried for it in this audit. |
+
+### Review of the changed fault tests
+
+| Change since `1311d6d` | Verdict |
+|---|---|
+| The slow-disk fence test and the admission test have their first limits again. | Stricter |
+| A simulated scan reveals its snapshot's position instead of the applied one. | As strict: the product does the same, and the required position is unchanged. |
+| The test of an unacknowledged write pauses a member and shortens the visibility timeout. | As strict: it reaches the same state, and expects the same two repeated scans. |
+| `check_removals.sh` reports the indexed instead of the applied position as visible. | Stricter, since the mutation is smaller. The script was not run. |
+| The damage tests select files in use, the snapshot test forces a transfer, and the erasure test pauses the nodes while it reads. | As strict. The last one cannot see a temporary pack; a unit test and the audit do. |
+| The harness waits for paused threads, a controller's state and restarted nodes. Bundles are found by their directory, and a count comes from the oracle. | As strict or stricter |
+| The test of `cluster up` waits for `passage_count`, and the new test of long filters subtracts idle time. | Looser, and justified: heartbeats carry that count. Neither injects a fault. |
+| The latency scenarios have higher rates, cheaper simulated scans, and the default gateway counts. | Not comparable for latency. Their checks of exactness are unchanged. |
+
+### Results
+
+One run each, four at a time beside the sanitizers on a 32-core machine. A first start on `a164c25` was stopped after about a minute, before any
+verdict, to include a later commit.
+
+| Commit | Scenario | Seed, seconds | Requests | Searches checked | Erasures checked | Faults | Violations |
+|---|---|---|---|---|---|---|---|
+| `baf6e47` | `direct` | 24, 120 | 150,916 | 55,763 | 0 | 105 | 0 |
+| `baf6e47` | `restores` | 27, 120 | 159,587 | 55,447 | 0 | 106 | 0 |
+| `baf6e47` | `aggregated` | 25, 120 | 160,984 | 52,871 | 0 | 99 | 0 |
+| `baf6e47` | `features` | 23, 180 | 245,682 | 93,220 | 2 | 125 | 0 |
+| `baf6e47` | `damage` | 26, 180 | 244,002 | 89,485 | 2 | 55 | 0 |
+| `baf6e47` | `large` | 22, 75 | 74,171 | 22,507 | 0 | 19 | 0 |
+| `baf6e47` | `large_features` | 21, 120 | 165,544 | 56,375 | 1 | 18 | 0 |
+| `baf6e47` | `features`, six machines | 28, 270 | 148,842 | 50,602 | 0 | 89, 5 partitions and 14 power losses, one of all machines | 0 |
+| `0a5171d` | `features` | 29, 40 | 146,170 | 38,526 | 1 | 21 | 0 |
+
+| Other check, on `baf6e47` | Result |
+|---|---|
+| `run_fault_test.py`, seed 3, 150 s | No violation in 143,485 answers |
+| Replication simulator, built from `a164c25` with the same protocol | No failure in seeds 20,000,000 to 20,399,999, whose mode changed every 10,000. A seed takes 25 ms, so a million did not fit. |
+| Eight fuzzers, 4 minutes each | No finding. `storage_fuzzer` reached only 2,917 inputs, and `bundle_fuzzer` 11,505. |
+| ThreadSanitizer | All unit tests pass. So do the assertions of 17 smoke tests and of 82 tests from other selections, with the reports above. |
+| A cluster and a backup of `41f7d39` with 80,157 passages | Both open whole: their new backups hold the same lines, and that release's Python client gets the same hits. Its documented commands that were tried work. |
+| That release's tests of the client, commands and backups | 59 of 61 pass. One expects a fitted model to equal the old binary's, and one a refusal of backup format 2, which is now current. |
