@@ -70,6 +70,9 @@ def kill_node_with_used_file(cluster, name, kind):
         cluster.pause_processes(name)
         if (path := find_used_file(cluster, name, kind)) is None:
             cluster.resume_processes(name)
+            # An idle node syncs nothing, and a restart that keeps the epoch adds no entry to its new log.
+            cluster.client.put_passage("temporary", "This write leaves the corpus unchanged.")
+            cluster.client.delete_passage("temporary")
         return path
 
     path = wait_until(pause_if_file_is_used, f"{name} uses a file of kind {kind!r}")
