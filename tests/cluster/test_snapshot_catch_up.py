@@ -49,7 +49,10 @@ def check_contents(cluster, embedder, passages):
     oracle = Oracle(embedder, passages)
     for query in make_queries(passages, 40, seed=1):
         oracle.check_search(cluster.client, query, k=1000)
-    assert cluster.client.get_cluster_state()["passage_count"] == len(passages)
+    assert cluster.client.count_passages() == len(passages)
+    cluster.wait_for_state(
+        lambda state: state["passage_count"] == len(passages), "heartbeats report passage_count"
+    )
 
 
 def test_snapshot_carries_deletes_versions_and_idempotency_keys(cluster, passages, embedder):
