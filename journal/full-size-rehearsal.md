@@ -46,3 +46,17 @@ The scan is the bottleneck. At saturation, 96 cores answer 1,900 searches/s over
 rehearsal's target needs under 1.6, and 6,000 searches/s on 240 nodes under 0.8, both before any slack for latency.
 
 ![Latency and refusals as the rate rises](../docs/images/rehearsal.png)
+
+## After the second round of speed work
+
+The budget for separate machines did not allow a second rehearsal at a twentieth of the size. `0a5171d` ran at an eightieth instead, with the same
+driver and density: 5 shards × 3 on three eight-core nodes of one machine. It ran unattended, and **missed the latency again**, so the large run
+was still not started. [docs/scaling.md](../docs/scaling.md#measurements) has the rates.
+
+- Saturation is at 2,600 searches/s, or 1.8 core-ms per search and shard, against 2.5 before on other machines.
+- At 1,000/s, p99 was 62 to 80 ms while a shard was being drifted, and 79 to 81 ms with a node frozen. The injection took 47 s and outlasted the traffic.
+  The repair took 8 s more.
+- Memory after that was 287 bytes a passage, against a limit of 277.
+- The default replica choice spreads only while unspread scans take under 29 ms. One pass over five shards takes about that long even at a low rate, so
+  it probably never spread. Forced spreading cut p99 by 14 to 37% below saturation, in one run after a restart, with 13 refusals at 1,500/s. The threshold should
+  depend on the replicas per node; that was not built.

@@ -152,7 +152,7 @@ six erasures began with 9 to 19 of them open.
 | Found by | Defect | Fix |
 |---|---|---|
 | Power loss of a gateway | Its audit file ended in zero bytes, so the next line was not valid JSON: 1 of 135,260 lines. All 59,921 answered gets had their line. | `0a5171d` truncates an incomplete line. Its test passes; the power loss was not repeated. |
-| ThreadSanitizer | 29 reports, all on a zstd context or a decompressed block of RocksDB, whose atomics it cannot see. They fail the `thread` stage. | `be711dc` moved the accesses into `libzstd.so`, where they are still reported. The suppression that LZ4 has was not tried for it in this audit. |
+| ThreadSanitizer | 29 reports, all on a zstd context or a decompressed block of RocksDB, whose atomics it cannot see. They fail the `thread` stage. | `be711dc` moved the accesses into `libzstd.so`, where they are still reported. `fefa5c6` suppresses that library like LZ4, and the six tests that were repeated then passed. |
 
 ### Review of the changed fault tests
 

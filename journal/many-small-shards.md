@@ -46,3 +46,11 @@ of the profile. Prefetching into the first-level cache took the kernel from 20.6
 | Texts in the replies once the packs exist | p99 32 against 34 ms, but 91 against 27 with `spread` |
 
 A layout across a node's shards was not built. Requests name different sets of shards, and a repair clears one shard's codes.
+
+## The final code
+
+`0a5171d` at 6,000 searches/s. Four steps of 10 s directly after a load answered 3,333, 4,086, 4,503 and 5,155 a second, with p99s of 79 to 101 ms.
+At 12,000/s it answered 5,632, with 113 ms. None of 1,000 checked answers was wrong. After another load, steps of 5 s alternated between `fewest-nodes`
+and the default choice: p99 was 93 (3% refused), 80, 62 and 67 ms. So the automatic spreading neither explains the misses nor showed a gain.
+Both runs improved with time since the load. They are worse than the 33 to 43 ms of `dade083`, and the two commits were not alternated, so the host's
+speed cannot be told apart from a regression.

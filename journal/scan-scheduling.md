@@ -77,3 +77,9 @@ exceeded it. More than 375 hits are expensive on any node.
 Isolation is missed. Beside 16 open expensive searches, in steps of 3 s, p99 went from 25 to 47 and from 30 to 40 ms at 3,000 searches/s, and from 17 to 23 ms
 at 1,000. 25 to 49 expensive searches ended per second. The old share gave +36, −3 and +22% at 1,500/s, so the larger share may be the cause; they were
 not alternated. A hit is also charged only for its work on the node, and not on the gateway's single core.
+
+## Isolation on the final code
+
+Beside 16 open expensive searches, the p99 of 3,000 ordinary searches/s rose by 51, 81 and 58%, against a target of 20%. A share of 0.04 instead
+of 0.1 was tried while the host was too noisy to tell them apart, and it answers too few expensive searches for `scheduler_test.cpp`.
+A reply of 1,000 hits also costs the gateway's only core about 7 ms, which the scan's budget does not count.
