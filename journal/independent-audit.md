@@ -187,7 +187,7 @@ verdict, to include a later commit.
 | Other check, on `baf6e47` | Result |
 |---|---|
 | `run_fault_test.py`, seed 3, 150 s | No violation in 143,485 answers |
-| Replication simulator, built from `a164c25` with the same protocol | No failure in seeds 20,000,000 to 20,399,999, whose mode changed every 10,000. A seed takes 25 ms, so a million did not fit. |
+| Replication simulator, built from `a164c25` with the same protocol | No failure in seeds 20,000,000 to 20,399,999, whose mode changed every 10,000. The next 600,000 ran after the audit, 200,000 in each mode, also without a failure. |
 | Eight fuzzers, 4 minutes each | No finding. `storage_fuzzer` reached only 2,917 inputs, and `bundle_fuzzer` 11,505. |
 | ThreadSanitizer | All unit tests pass. So do the assertions of 17 smoke tests and of 82 tests from other selections, with the reports above. |
 | A cluster and a backup of `41f7d39` with 80,157 passages | Both open whole: their new backups hold the same lines, and that release's Python client gets the same hits. Its documented commands that were tried work. |
