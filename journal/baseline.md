@@ -39,3 +39,14 @@ One pass of the baseline takes 55 ms there, so it meets the objective at no rate
 its hardest queries: one exhaustive pass, or a million candidates, uses up the 50 ms. In single runs with steps of
 4 s it reached 208/s with k = 100, 4,066 with the 0.1% filter, 232 with the 50% filter, 509 with 100,000 identical
 passages, 215 with a tenth of the queries off-topic, and 16 with all off-topic.
+
+## Against `8190146` on mixed traffic
+
+One replica of 5 million passages, format 1, four Zen 3 cores with AVX2, three alternating runs in steps of 3 s. None of 3,600 checked answers was wrong.
+
+| Searches/s | Baseline, peak at any latency | `8190146`, within 50 ms |
+|---|---|---|
+| Mixed | 246, 230, 229 | 1,000, 904, 1,000 |
+| Keywords and clauses | 276, 293, 286 | 1,618, 1,426, 1,578 |
+
+The baseline met 50 ms at no rate: its best p99 was 66 ms.

@@ -36,3 +36,8 @@ A database of one million passages has 525 bytes a passage. As one of 400 shards
 `storage_benchmark --count 1000000` on an idle Zen 5 machine: a warm random fetch with its parse takes 5.8 µs. Uncompressed packs had
 taken 2.0 µs on another machine. Ten cold texts take 768 to 884 µs one after another, and 229 to 273 µs when `POSIX_FADV_WILLNEED` starts all reads first.
 The node tries `RWF_NOWAIT` first, so a warm request pays no extra system call.
+
+## Load and size shortly before `baf6e47`
+
+In single runs with the mixed corpus on one AMD Zen 5 virtual machine, three 8-core nodes loaded 130,400 passages/s into 2 shards. At 5
+million passages, each took 534 bytes of disk. With 10 million, a node used 2,676 MiB of memory, and 2,794 after two storms.
