@@ -1,4 +1,4 @@
-"""A cluster directory and a backup that the released commit 41f7d39 wrote open whole."""
+"""The cluster directories and backups that the released commits wrote open whole."""
 
 import json
 import shutil
@@ -11,17 +11,22 @@ from support.cluster import Cluster
 from support.format1_model import write_format1_model
 from support.waiting import wait_until
 
-ARCHIVE_PATH = Path(__file__).with_name("41f7d39.tar.xz")
+# The cluster directories of one release use the same ports.
+RELEASES = [pytest.param(commit, marks=pytest.mark.xdist_group(commit)) for commit in ("41f7d39", "5c69bda")]
+for_each_release = pytest.mark.parametrize("release", RELEASES)
+for_releases_with_documents = pytest.mark.parametrize("release", RELEASES[1:])
 
 
 @pytest.fixture
-def released_directory(tmp_path):
+def released_directory(tmp_path, release):
     directory = tmp_path / "released"
-    with tarfile.open(ARCHIVE_PATH) as archive:
+    with tarfile.open(Path(__file__).with_name(f"{release}.tar.xz")) as archive:
         archive.extractall(directory)
-    write_format1_model(tmp_path / "model")
-    for path in [*directory.rglob("*.model"), directory / "backup/model.bin"]:
-        shutil.copyfile(tmp_path / "model", path)
+    model_path = directory / "cluster/initial.model"
+    if release == "41f7d39":
+        write_format1_model(model_path)
+    for path in {*directory.rglob("*.model"), directory / "backup/model.bin"} - {model_path}:
+        shutil.copyfile(model_path, path)
     return directory
 
 
@@ -55,6 +60,7 @@ def check_keys(cluster, secrets):
     assert {hit["id"] for hit in hits} == {f"edge-{index}" for index in (2, *range(5, 14))}
 
 
+@for_each_release
 def test_a_released_cluster_opens_whole(released_directory, expected):
     with Cluster(released_directory / "cluster", expected["base_port"]) as cluster:
         client = create_client(cluster, expected["secrets"]["admin"])
@@ -74,8 +80,25 @@ def test_a_released_cluster_opens_whole(released_directory, expected):
         check_keys(cluster, expected["secrets"])
 
 
+@for_each_release
 def test_a_released_backup_restores_whole(released_directory, expected, start_cluster):
     cluster = start_cluster(shards=3, gateways=1)
     secret = cluster.run_command("key", "create", "root", "--role", "admin").stdout.strip()
     cluster.run_command("restore", released_directory / "backup", "--api-key", secret)
     check_contents(create_client(cluster, secret), expected, [])
+
+
+@for_releases_with_documents
+def test_released_dates_match_conditions(released_directory, expected):
+    with Cluster(released_directory / "cluster", expected["base_port"]) as cluster:
+        client = create_client(cluster, expected["secrets"]["admin"])
+
+        def list_dates(condition):
+            return [
+                passage["metadata"]["executed"] for passage in client.list_passages({"executed": condition})
+            ]
+
+        assert list_dates("2019-12-31") == ["2019-12-31"]
+        assert list_dates("2024-03-05") == ["5 March 2024"]
+        assert list_dates("2024-04-01") == ["2024-03-31T23:30:00-02:00"]
+        assert list_dates("01/03/2024") == ["01/03/2024"]
