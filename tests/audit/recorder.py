@@ -85,7 +85,9 @@ class Recorder:
     def send_filtered_delete(self, search_filter, lines, key, attempt_index):
         """Delete the matches, for which lines has one delete each. Return the status."""
         expected_counts = {"deleted_count": (0 if attempt_index else len(lines), len(lines))}
-        return self._send_compound_write("/v1/delete", {"filter": search_filter}, key, lines, expected_counts)
+        # An earlier attempt may have deleted the last passages that have the filter's field.
+        body = {"filter": search_filter, "confirm": attempt_index > 0}
+        return self._send_compound_write("/v1/delete", body, key, lines, expected_counts)
 
     def send_count(self, filter_index, key):
         response = self._client.send_request("POST", "/v1/count", {"filter": FILTERS[filter_index][0]}, key)

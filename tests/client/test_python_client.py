@@ -150,11 +150,15 @@ def test_loads_finds_and_deletes_whole_contracts(start_cluster):
         assert [passage.id for passage in client.list_passages(recent, page_size=2)] == [
             f"lease-2#{index}" for index in range(3)
         ]
+        assert client.delete_passages(recent, dry_run=True) == 3
         assert (client.count_passages(), client.delete_passages(recent), client.count_passages(recent)) == (
             6,
             3,
             0,
         )
+        with pytest.raises(RequestError, match="sigend"):
+            client.delete_passages({"sigend": {"none_of": date(2024, 3, 1)}})
+        assert client.delete_passages({"document": {"none_of": "lease-2"}}, confirm=True) == 3
 
 
 def test_conditional_writes_fail_after_a_change(start_cluster):

@@ -25,7 +25,7 @@ def observe_by_get(client):
 
 def observe_by_filtered_delete(client):
     wait_until_absent(lambda: client.count_passages({"matter": 7}))
-    client.send_request("POST", "/v1/delete", {"filter": {"matter": 7}}).expect_json()
+    client.send_request("POST", "/v1/delete", {"filter": {"matter": 7}, "confirm": True}).expect_json()
 
 
 def observe_by_search(client):

@@ -179,6 +179,14 @@ def test_count_list_and_delete_cover_only_visible_passages(secured, walled):
         reader.send_request("POST", path, {"filter": {"office": "paris"}}).expect_error(403)
 
 
+def test_delete_guard_treats_hidden_passages_as_absent(walled):
+    def send_delete(search_filter):
+        return walled.send_request("POST", "/v1/delete", {"filter": search_filter})
+
+    assert 'no passage has the field "Client"' in send_delete({"Client": "other"}).expect_error(400)
+    assert send_delete({"office": "LONDON"}).expect_json() == {"deleted_count": 0}
+
+
 @pytest.mark.parametrize("office", ["london", "paris"], ids=["wholly_hidden", "partly_hidden"])
 def test_hidden_document_cannot_be_amended_or_deleted(secured, walled, office):
     document = {"id": "contract", "text": f"{TEXT} " * 100, "office": office}

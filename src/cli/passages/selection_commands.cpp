@@ -12,23 +12,76 @@ namespace {
 
 namespace json = boost::json;
 
-// The gateway ends a delete that makes no progress, so this only has to exceed the largest one.
-constexpr std::chrono::hours kDeleteTimeout{24};
+// The gateway ends a change that makes no progress, so this only has to exceed the largest one.
+constexpr std::chrono::hours kChangeTimeout{24};
 
 using SelectionCommand = std::function<Status(GatewayClient&, json::object request)>;
 
+struct FilterOptions {
+  std::vector<std::string> expressions;
+  bool matches_any_spelling = false;
+};
+
+Result<json::object> build_filter(const FilterOptions& options) {
+  Result<json::object> filter = parse_filter_expressions("--filter", options.expressions);
+  if (filter && options.matches_any_spelling) {
+    for (auto& [field, operators] : *filter) {
+      json::object folded_operators;
+      for (const auto& [name, operand] : operators.as_object()) {
+        folded_operators[std::string(name) + (name.ends_with("_of") ? "_folded" : "")] = operand;
+      }
+      operators = std::move(folded_operators);
+    }
+  }
+  return filter;
+}
+
 CLI::App* add_selection_command(CLI::App& app, const char* name, const char* description,
                                 SelectionCommand run) {
-  auto expressions = std::make_shared<std::vector<std::string>>();
+  auto options = std::make_shared<FilterOptions>();
   CLI::App* command = app.add_subcommand(name, description);
-  command->add_option("--filter", *expressions, "FIELD=VALUE; also !=, <, <=, > and >=; repeatable")
+  command->add_option("--filter", options->expressions, "FIELD=VALUE; also !=, <, <=, > and >=; repeatable")
       ->allow_extra_args(false);
-  set_client_callback(*command, [expressions, run = std::move(run)](GatewayClient& client) {
-    return parse_filter_expressions("--filter", *expressions).and_then([&](const json::object& filter) {
+  command->add_flag("--any-spelling", options->matches_any_spelling,
+                    "Ignore case, spaces and punctuation in = and !=, as a key's --deny does");
+  set_client_callback(*command, [options, run = std::move(run)](GatewayClient& client) {
+    return build_filter(*options).and_then([&](const json::object& filter) {
       return run(client, {{"filter", filter}});
     });
   });
   return command;
+}
+
+// Adds a command that changes the matches. Its request also has dry_run and confirm.
+CLI::App* add_change_command(CLI::App& app, const char* name, const char* description, SelectionCommand run) {
+  auto is_dry_run = std::make_shared<bool>();
+  auto is_confirmed = std::make_shared<bool>();
+  CLI::App* command = add_selection_command(
+      app, name, description,
+      [is_dry_run, is_confirmed, run = std::move(run)](GatewayClient& client, json::object request) {
+        request["dry_run"] = *is_dry_run;
+        request["confirm"] = *is_confirmed;
+        return run(client, std::move(request));
+      });
+  command->get_option("--filter")->required();
+  command->add_flag("--dry-run", *is_dry_run, "Print the number of matches, and change nothing");
+  command->add_flag("--confirm", *is_confirmed, "Accept a filter that would be refused as a likely mistake");
+  return command;
+}
+
+// participle is "deleted" or "updated".
+Status send_change(GatewayClient& client, const char* path, std::string_view participle,
+                   const json::object& request) {
+  const Result<json::object> response =
+      client.request_json({"POST", path, format_json(request)}, kChangeTimeout);
+  DRIFTLESS_RETURN_IF_ERROR(response);
+  fmt::print("{} passages {}{}\n", response->at(fmt::format("{}_count", participle)).as_int64(),
+             response->contains("dry_run") ? "would be " : "", participle);
+  if (const json::value* refusal = response->if_contains("refusal");
+      refusal != nullptr && refusal->is_string()) {
+    fmt::print(stderr, "warning: this needs --confirm: {}\n", make_printable(refusal->get_string()));
+  }
+  return {};
 }
 
 Status print_count(GatewayClient& client, const json::object& request) {
@@ -37,10 +90,7 @@ Status print_count(GatewayClient& client, const json::object& request) {
 }
 
 Status delete_passages(GatewayClient& client, const json::object& request) {
-  return client.request_json({"POST", "/v1/delete", format_json(request)}, kDeleteTimeout)
-      .map([](const json::object& response) {
-        fmt::print("{} passages deleted\n", response.at("deleted_count").as_int64());
-      });
+  return send_change(client, "/v1/delete", "deleted", request);
 }
 
 Status write_pages(GatewayClient& client, json::object request, uint64_t remaining_count,
@@ -76,9 +126,7 @@ void add_selection_commands(CLI::App& app) {
                         })
       ->add_option("--limit", *limit, "Most passages to print (default: all)")
       ->check(CLI::PositiveNumber);
-  add_selection_command(app, "delete", "Delete the passages that match a filter", delete_passages)
-      ->get_option("--filter")
-      ->required();
+  add_change_command(app, "delete", "Delete the passages that match a filter", delete_passages);
 }
 
 }  // namespace driftless

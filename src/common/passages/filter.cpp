@@ -108,17 +108,20 @@ class FilterBuilder {
     }
     std::optional<Ranges> ranges;
     for (const auto& [name, value] : operand.get_object()) {
-      if (name == "any_of" || name == "none_of" || name == kDenyOperator) {
+      if (name == "any_of" || name == "none_of" || name == kAnySpellingOperator || name == kDenyOperator) {
         DRIFTLESS_RETURN_IF_ERROR(add_value_set(field, name, value));
+      } else if (name == "exists") {
+        DRIFTLESS_RETURN_IF_ERROR(add_existence(field, value));
       } else if (name == "gt" || name == "gte" || name == "lt" || name == "lte") {
         ranges = ranges.value_or(Ranges{{OrderedType::kNumber, find_all_terms(OrderedType::kNumber)},
                                         {OrderedType::kTime, find_all_terms(OrderedType::kTime)}});
         DRIFTLESS_RETURN_IF_ERROR(apply_bound(*ranges, field, name, value));
       } else {
-        return make_error(
-            ErrorCode::kInvalidArgument,
-            "filter.{} has the unknown operator \"{}\", expected any_of, none_of, {}, gt, gte, lt or lte",
-            abbreviate_text(field, 80), abbreviate_text(name, 80), kDenyOperator);
+        return make_error(ErrorCode::kInvalidArgument,
+                          "filter.{} has the unknown operator \"{}\", expected any_of, none_of, {}, {}, "
+                          "exists, gt, gte, lt or lte",
+                          abbreviate_text(field, 80), abbreviate_text(name, 80), kAnySpellingOperator,
+                          kDenyOperator);
       }
     }
     if (!ranges) {
@@ -130,9 +133,10 @@ class FilterBuilder {
 
   Status add_value_set(std::string_view field, std::string_view name, const json::value& operand) {
     DRIFTLESS_RETURN_IF_ERROR(count_values(std::max<size_t>(view_elements(operand).size(), 1)));
-    const TextMatch match = name == kDenyOperator ? TextMatch::kFolded : TextMatch::kCanonical;
+    const TextMatch match = name.ends_with("_folded") ? TextMatch::kFolded : TextMatch::kCanonical;
+    const bool is_requirement = name.starts_with("any_of");
     Intervals required;
-    Intervals& intervals = name == "any_of" ? required : exclusions_[find_equal_fields(field, match)];
+    Intervals& intervals = is_requirement ? required : exclusions_[find_equal_fields(field, match)];
     for (const json::value& element : view_elements(operand)) {
       if (element.is_null() || !is_json_scalar(element)) {
         return make_error(ErrorCode::kInvalidArgument,
@@ -141,16 +145,30 @@ class FilterBuilder {
       }
       std::ranges::move(find_equal_terms(element, match), std::back_inserter(intervals));
     }
-    if (name == "any_of") {
-      add_requirement(field, std::move(required));
+    if (is_requirement) {
+      add_requirement(field, std::move(required), match);
     }
     return {};
   }
 
+  Status add_existence(std::string_view field, const json::value& operand) {
+    if (!operand.is_bool()) {
+      return make_error(ErrorCode::kInvalidArgument, "filter.{}.exists must be true or false, got {}",
+                        abbreviate_text(field, 80), abbreviate_json(operand));
+    }
+    const TermInterval all_terms{"", "\xFF"};
+    if (operand.get_bool()) {
+      add_requirement(field, {all_terms});
+    } else {
+      exclusions_[find_equal_fields(field, TextMatch::kCanonical)].push_back(all_terms);
+    }
+    return count_values(1);
+  }
+
   // Two requirements cannot be intersected, because different elements of a list may satisfy them.
-  void add_requirement(std::string_view field, Intervals unmerged) {
+  void add_requirement(std::string_view field, Intervals unmerged, TextMatch match = TextMatch::kCanonical) {
     Intervals added = merge_intervals(std::move(unmerged));
-    std::vector<Intervals>& requirements = requirements_[find_equal_fields(field, TextMatch::kCanonical)];
+    std::vector<Intervals>& requirements = requirements_[find_equal_fields(field, match)];
     if (std::ranges::none_of(requirements, [&](const Intervals& other) { return is_subset(other, added); })) {
       requirement_count_ -=
           std::erase_if(requirements, [&](const Intervals& other) { return is_subset(added, other); });

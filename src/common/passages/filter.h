@@ -16,11 +16,13 @@ inline constexpr size_t kMaxInlineFilterBytes = size_t{32} << 10;
 
 // Like none_of, but with TextMatch::kFolded for the field and the values. A key's `deny` uses it.
 inline constexpr std::string_view kDenyOperator = "none_of_folded";
+// The same for any_of.
+inline constexpr std::string_view kAnySpellingOperator = "any_of_folded";
 
 // A passage satisfies a condition when "some field in `fields` has a term in `intervals`" differs from
 // `negated`.
 struct Condition {
-  TermInterval fields;                  // One field, except in a deny, which covers all its spellings.
+  TermInterval fields;                  // One field, or all its spellings for a folded operator.
   std::vector<TermInterval> intervals;  // Sorted and disjoint.
   bool negated = false;
 

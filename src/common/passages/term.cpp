@@ -1,6 +1,6 @@
 // The layouts, in which everything that a comparison may treat as equal is adjacent:
 //
-//   text key  folded text, 0xFF, the NFC text unless it equals the folded text
+//   text key  folded text without punctuation, 0xFF, the NFC text unless it equals the former
 //   field     text key
 //   text      't', text key
 //   number    'n', sort key of the decimal, NumberSource, a text key unless the source implies the spelling
@@ -47,7 +47,8 @@ struct Scalar {
 };
 
 std::string append_text_key(std::string prefix, std::string_view folded, std::string_view text) {
-  prefix.append(folded).append(1, kSeparator).append(text == folded ? "" : text);
+  const std::string key = remove_punctuation(folded);
+  prefix.append(key).append(1, kSeparator).append(text == key ? "" : text);
   return prefix;
 }
 
@@ -59,7 +60,7 @@ TermInterval make_prefix_interval(const std::string& prefix) {
 TermInterval make_text_interval(std::string prefix, std::string_view folded, std::string_view text,
                                 TextMatch match) {
   if (match == TextMatch::kFolded) {
-    return make_prefix_interval(append_text_key(std::move(prefix), folded, folded));
+    return make_prefix_interval(append_text_key(std::move(prefix), folded, ""));
   }
   const std::string term = append_text_key(std::move(prefix), folded, text);
   return {term, term + '\0'};

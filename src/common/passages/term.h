@@ -40,7 +40,7 @@ uint64_t hash_term(std::string_view term);
 
 enum class TextMatch {
   kCanonical,  // Ignores only the difference between NFC and NFD.
-  kFolded,     // Also ignores case, compatibility forms, invisible characters and surrounding white space.
+  kFolded,     // Also ignores case, compatibility forms, invisible characters, spaces and punctuation.
 };
 
 // Returns the encodings of the field names that equal name.

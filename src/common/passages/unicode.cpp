@@ -17,6 +17,11 @@ using CodePoints = std::vector<int32_t>;
 
 constexpr int32_t kDotlessI = 0x131;
 constexpr int32_t kCombiningDotAbove = 0x307;
+constexpr int32_t kMinusSign = 0x2212;
+constexpr int32_t kNextLine = 0x85;
+// Besides the quotation marks: accents and modifier letters, which Unicode does not class as punctuation.
+constexpr std::u32string_view kApostrophes =
+    U"`\u00B4\u02B9\u02BB\u02BC\u02BD\u02C8\u02CA\u02CB\u2018\u2019\uA78C\uFF40";
 
 int get_combining_class(int32_t code_point) {
   return utf8proc_get_property(code_point)->combining_class;
@@ -48,6 +53,40 @@ std::string compose_text(CodePoints code_points) {
   return {reinterpret_cast<const char*>(code_points.data()), static_cast<size_t>(byte_count)};
 }
 
+int32_t unify_typography(int32_t code_point) {
+  const utf8proc_category_t category = utf8proc_category(code_point);
+  if ((code_point >= '\t' && code_point <= '\r') || code_point == kNextLine ||
+      (category >= UTF8PROC_CATEGORY_ZS && category <= UTF8PROC_CATEGORY_ZP)) {
+    return ' ';
+  }
+  if (category == UTF8PROC_CATEGORY_PD || code_point == kMinusSign) {
+    return '-';
+  }
+  return kApostrophes.find(static_cast<char32_t>(code_point)) == std::u32string_view::npos ? code_point
+                                                                                           : '\'';
+}
+
+bool is_separator(int32_t code_point) {
+  const utf8proc_category_t category = utf8proc_category(code_point);
+  return code_point == ' ' || category == UTF8PROC_CATEGORY_CC ||
+         (category >= UTF8PROC_CATEGORY_PC && category <= UTF8PROC_CATEGORY_PO);
+}
+
+// The typography comes first, because NFKC turns an acute accent into a space and a combining mark.
+std::string fold_non_ascii_text(std::string_view text) {
+  CodePoints unified = decompose_text(text, UTF8PROC_DECOMPOSE);
+  std::ranges::transform(unified, unified.begin(), unify_typography);
+  CodePoints folded;
+  for (const int32_t code_point :
+       decompose_text(compose_text(std::move(unified)),
+                      UTF8PROC_DECOMPOSE | UTF8PROC_COMPAT | UTF8PROC_CASEFOLD | UTF8PROC_IGNORE)) {
+    if (code_point != kCombiningDotAbove || folded.empty() || folded.back() != 'i') {
+      folded.push_back(code_point == kDotlessI ? 'i' : unify_typography(code_point));
+    }
+  }
+  return compose_text(std::move(folded));
+}
+
 }  // namespace
 
 std::string normalize_text(std::string_view text) {
@@ -57,20 +96,38 @@ std::string normalize_text(std::string_view text) {
 }
 
 std::string fold_text(std::string_view text) {
+  std::string folded;
   if (std::ranges::all_of(text, absl::ascii_isascii)) {
-    std::string folded(trim_white_space(text));
-    absl::AsciiStrToLower(&folded);
-    return folded;
+    folded = absl::AsciiStrToLower(std::string(text));
+    std::ranges::replace_if(folded, absl::ascii_isspace, ' ');
+    std::ranges::replace(folded, '`', '\'');
+  } else {
+    folded = fold_non_ascii_text(text);
   }
-  CodePoints folded;
-  for (const int32_t code_point :
-       decompose_text(normalize_text(text),
-                      UTF8PROC_DECOMPOSE | UTF8PROC_COMPAT | UTF8PROC_CASEFOLD | UTF8PROC_IGNORE)) {
-    if (code_point != kCombiningDotAbove || folded.empty() || folded.back() != 'i') {
-      folded.push_back(code_point == kDotlessI ? 'i' : code_point);
+  absl::RemoveExtraAsciiWhitespace(&folded);
+  return folded;
+}
+
+std::string remove_punctuation(std::string_view folded) {
+  std::string result;
+  bool follows_digit = false;
+  bool follows_separator = false;
+  while (!folded.empty()) {
+    const std::string_view rest = folded;
+    const int32_t code_point = consume_code_point(folded);
+    if (is_separator(code_point)) {
+      follows_separator = true;
+      continue;
     }
+    const bool is_digit = utf8proc_category(code_point) == UTF8PROC_CATEGORY_ND;
+    if (is_digit && follows_digit && follows_separator) {
+      result += ' ';
+    }
+    result.append(rest, 0, rest.size() - folded.size());
+    follows_digit = is_digit;
+    follows_separator = false;
   }
-  return std::string(trim_white_space(compose_text(std::move(folded))));
+  return result;
 }
 
 }  // namespace driftless

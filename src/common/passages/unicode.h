@@ -10,7 +10,12 @@ namespace driftless {
 std::string normalize_text(std::string_view text);
 
 // Returns the NFKC form, case-folded, without invisible characters and surrounding white space. The Turkish
-// dotted and dotless i both become i.
+// dotted and dotless i both become i. Each dash, each character that serves as an apostrophe, and each run of
+// white space becomes one ASCII character.
 std::string fold_text(std::string_view text);
+
+// Removes the punctuation and the spaces from a result of fold_text(), so that "o'brien, inc." equals
+// "obrien inc". One space remains between digits, so that "1-23" differs from "12-3".
+std::string remove_punctuation(std::string_view folded);
 
 }  // namespace driftless

@@ -1,13 +1,11 @@
 // The routes that select passages by a filter: count, list, delete, and the replacement of documents.
-#include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
-#include "common/hash.h"
 #include "common/json.h"
 #include "gateway/api/entity_tags.h"
-#include "gateway/api/json_fields.h"
 #include "gateway/api/routes.h"
 #include "gateway/api/search_json.h"
+#include "gateway/api/selection_request.h"
 #include "gateway/documents/document_write.h"
 #include "gateway/selection/filtered_delete.h"
 #include "gateway/selection/passage_listing.h"
@@ -17,66 +15,6 @@ namespace driftless {
 namespace {
 
 namespace json = boost::json;
-
-struct Selection {
-  std::string requested_filter;
-  std::string filter;  // Its conjunction with the caller's.
-  uint32_t limit = 100;
-  std::string after_id;
-};
-
-constexpr size_t kCursorChecksumDigits = 16;
-
-std::string format_list_cursor(std::string_view last_id) {
-  return absl::WebSafeBase64Escape(
-      fmt::format("{:0{}x}{}", hash_bytes(last_id), kCursorChecksumDigits, last_id));
-}
-
-Result<std::string> parse_list_cursor(const json::value& cursor) {
-  if (std::string bytes; cursor.is_string() &&
-                         absl::WebSafeBase64Unescape(cursor.get_string().c_str(), &bytes) &&
-                         format_list_cursor(bytes.erase(0, kCursorChecksumDigits)) == cursor.get_string()) {
-    return bytes;
-  }
-  return make_error(ErrorCode::kInvalidArgument, "cursor is {}: expected the next_cursor of a list request",
-                    abbreviate_json(cursor));
-}
-
-Status parse_field(std::string_view field, const json::value& value, Selection& selection) {
-  if (field == "limit") {
-    return parse_integer_field(field, value, 1, kMaxResultCount).map([&](uint32_t limit) {
-      selection.limit = limit;
-    });
-  }
-  if (field == "cursor") {
-    return parse_list_cursor(value).map([&](const std::string& id) { selection.after_id = id; });
-  }
-  return serialize_filter(value).map([&](const std::string& text) { selection.requested_filter = text; });
-}
-
-Result<Selection> parse_selection(const ApiRequest& request, std::initializer_list<std::string_view> fields) {
-  const Result<json::value> body =
-      parse_json(request.http.body.empty() ? std::string_view("{}") : request.http.body);
-  DRIFTLESS_RETURN_IF_ERROR(body);
-  if (!is_json_object(*body)) {
-    return make_error(ErrorCode::kInvalidArgument, "the body is {}: expected an object with the field filter",
-                      abbreviate_json(*body));
-  }
-  Selection selection;
-  for (const auto& [field, value] : body->get_object()) {
-    if (std::ranges::count(fields, std::string_view(field)) == 0) {
-      return make_error(ErrorCode::kInvalidArgument, "unknown field \"{}\": expected {}",
-                        abbreviate_text(field, 80), fmt::join(fields, ", "));
-    }
-    DRIFTLESS_RETURN_IF_ERROR(value.is_null() ? Status() : parse_field(field, value, selection));
-  }
-  selection.filter = combine_filters(selection.requested_filter, request.caller.mandatory_filter);
-  if (request.caller.audit) {
-    request.caller.audit->add_json("filter",
-                                   selection.requested_filter.empty() ? "{}" : selection.requested_filter);
-  }
-  return selection;
-}
 
 Task<Result<std::string>> serve_count(const GatewayContext& context, const ApiRequest& request) {
   const Result<Selection> selection = co_await run_request_parser(
@@ -126,14 +64,15 @@ Task<Result<std::string>> serve_list(const GatewayContext& context, const ApiReq
 }
 
 Task<Result<std::string>> serve_delete(const GatewayContext& context, const ApiRequest& request) {
-  const Result<Selection> selection = co_await run_request_parser(
-      context, request.http.body.size(), [&] { return parse_selection(request, {"filter"}); });
+  const Result<Selection> selection = co_await run_request_parser(context, request.http.body.size(), [&] {
+    return parse_selection(request, {"filter", "dry_run", "confirm"});
+  });
   if (!selection) {
     co_return tl::unexpected(selection.error());
   }
-  if (selection->requested_filter.empty()) {
-    co_return make_error(ErrorCode::kInvalidArgument,
-                         "filter is empty: a delete needs at least one condition");
+  if (const auto reply = co_await review_change(context, request, *selection, "deleted_count");
+      !reply || *reply) {
+    co_return reply.map([](const std::optional<std::string>& dry_run_reply) { return *dry_run_reply; });
   }
   FilteredDelete deletion(context, request);
   const FilteredDelete::Predicate no_predicate;

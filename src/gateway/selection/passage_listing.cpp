@@ -12,6 +12,8 @@ namespace {
 // A page ends with the round of fetches that reaches this size.
 constexpr size_t kFullPageBytes = size_t{4} << 20;
 constexpr size_t kPassagesPerFetchRound = 250;
+// Most fields occur in every shard, so the first few answer.
+constexpr size_t kConcurrentExistenceReadCount = 8;
 
 // Returns the page with IDs and versions only.
 Task<Result<PassagePage>> select_page(const GatewayContext& context, const std::string& filter,
@@ -107,6 +109,21 @@ Task<Result<uint64_t>> count_passages(const GatewayContext& context, const std::
   };
   const Status status = co_await visit_shards(context, kMaxConcurrentReadCount, count_matches);
   co_return status.map([&] { return match_count; });
+}
+
+Task<Result<bool>> has_matching_passage(const GatewayContext& context, const std::string& filter) {
+  bool has_match = false;
+  const std::string after_id;
+  const ShardVisitor find_match = [&](ShardId shard) -> Task<Status> {
+    if (has_match) {
+      co_return Status();
+    }
+    const auto reply = co_await select_in_shard(context, shard, filter, after_id, 0);
+    co_return reply.map(
+        [&](const proto::SelectResponse& response) { has_match |= response.match_count() != 0; });
+  };
+  const Status status = co_await visit_shards(context, kConcurrentExistenceReadCount, find_match);
+  co_return status.map([&] { return has_match; });
 }
 
 Task<Result<PassagePage>> list_passages(const GatewayContext& context, const std::string& filter,

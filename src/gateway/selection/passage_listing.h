@@ -12,6 +12,9 @@ namespace driftless {
 
 Task<Result<uint64_t>> count_passages(const GatewayContext& context, const std::string& filter);
 
+// Stops at the first shard that has a match.
+Task<Result<bool>> has_matching_passage(const GatewayContext& context, const std::string& filter);
+
 struct PassagePage {
   std::vector<proto::StoredPassage> passages;  // Ordered by ID. Empty only if is_last.
   bool is_last = true;

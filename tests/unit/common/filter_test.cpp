@@ -167,6 +167,16 @@ TEST(FilterTest, deny_hides_variants_that_equality_keeps_apart) {
                                     {R"("acme")", R"("\u00a0\uff21c\u200bme")"},
                                     {R"("Stra\u00dfe")", R"("STRASSE")"},
                                     {R"("\u0130\u015e I")", R"("i\u015f \u0131")"},
+                                    {R"("O'Brien & Sons")", R"("O\u2019Brien  &\n Sons")"},
+                                    {R"("O'Brien")", R"("O\u02bcBrien")"},
+                                    {R"("O`Brien")", R"("O\u00b4Brien")"},
+                                    {R"("O'Brien")", R"("OBrien")"},
+                                    {R"("Acme, Inc.")", R"("Acme Inc")"},
+                                    {R"("\"A\" S.A.")", R"("\u00ab\u202fA\u202f\u00bb SA")"},
+                                    {R"("Smith-Jones")", R"("Smith \u2013 Jones")"},
+                                    {R"("M-12-3")", R"("m 12\u20113")"},
+                                    {R"("2024-061")", R"("2024\u2013061")"},
+                                    {R"("\u4e09\u83f1\u30fbUFJ")", R"("\u4e09\u83f1\u3000UFJ")"},
                                     {"7", R"(" 7.0 ")"},
                                     {R"("7")", R"("\uff17")"},
                                     {R"("007")", R"("007 ")"},
@@ -175,10 +185,24 @@ TEST(FilterTest, deny_hides_variants_that_equality_keeps_apart) {
     EXPECT_FALSE(matches_value("any_of", left, right)) << right;
     EXPECT_FALSE(matches_value(kDenyOperator, left, right)) << right;
     EXPECT_FALSE(matches_value(kDenyOperator, right, left)) << right;
+    EXPECT_TRUE(matches_value(kAnySpellingOperator, left, right)) << right;
   }
   const std::string_view wall = R"({"client":{"none_of_folded":"acme"}})";
   EXPECT_FALSE(matches(wall, R"({"client":"other","Client ":"acme"})"));
   EXPECT_TRUE(matches(wall, R"({"client":["acme ltd","acm"],"clients":"acme"})"));
+  EXPECT_FALSE(matches(R"({"client_id":{"none_of_folded":"acme"}})", R"({"Client ID":"acme"})"));
+  EXPECT_TRUE(matches_value(kDenyOperator, R"("m-12-3")", R"(["m-1-23","m-123"])"));
+}
+
+TEST(FilterTest, exists_tests_for_a_value_of_any_type) {
+  for (const char* value : {"0", R"("")", R"("\uffff")", R"("2024-03-01")", "[null,false]"}) {
+    EXPECT_TRUE(matches_value("exists", "true", value)) << value;
+    EXPECT_FALSE(matches_value("exists", "false", value)) << value;
+  }
+  for (const char* metadata : {"", R"({"a":null})", R"({"a":[]})", R"({"A":1})"}) {
+    EXPECT_FALSE(matches(R"({"a":{"exists":true}})", metadata)) << metadata;
+    EXPECT_TRUE(matches(R"({"a":{"exists":false}})", metadata)) << metadata;
+  }
 }
 
 TEST(FilterTest, merges_the_conditions_of_a_field_and_limits_the_rest) {
@@ -200,7 +224,7 @@ TEST(FilterTest, merges_the_conditions_of_a_field_and_limits_the_rest) {
 TEST(FilterTest, names_the_field_in_errors) {
   for (const char* filter :
        {R"({"a":null})", R"({"a":{}})", R"({"a":{"like":1}})", R"({"a":{"gt":"01/02/2024"}})",
-        R"({"a":{"gt":1,"lt":"2024-01-01"}})", R"({"a":[[1]]})"}) {
+        R"({"a":{"gt":1,"lt":"2024-01-01"}})", R"({"a":[[1]]})", R"({"a":{"exists":1}})"}) {
     EXPECT_THAT(parse_filter_text(filter).error().message, HasSubstr("filter.a")) << filter;
   }
 }

@@ -29,7 +29,7 @@ from driftless.transport import Gateway, Request, Transport, encode_json
 # How much longer than timeout_ms a search waits for a gateway before it tries the next.
 SEARCH_TIMEOUT_MARGIN_S = 2.0
 DOCUMENT_TIMEOUT_S = 120.0
-DELETE_TIMEOUT_S = 600.0
+CHANGE_TIMEOUT_S = 600.0
 ERASURE_POLL_INTERVAL_S = 0.5
 
 Model = TypeVar("Model", ExcludedShard, Hit, ListedPassage, SearchAnswer, StoredPassage)
@@ -172,12 +172,15 @@ class Client:
                 return
             body["cursor"] = page["next_cursor"]
 
-    def delete_passages(self, filter: Filter) -> int:
-        """Deletes every match of a non-empty filter. Returns how many the last attempt deleted."""
-        request = Request(
-            "POST", "/v1/delete", encode_json({"filter": filter}), str(uuid.uuid4()), DELETE_TIMEOUT_S
-        )
-        return int(self._transport.send_request(request)["deleted_count"])
+    def delete_passages(self, filter: Filter, *, dry_run: bool = False, confirm: bool = False) -> int:
+        """Deletes every match of a non-empty filter. Returns how many the last attempt deleted.
+
+        With dry_run, returns the number of matches and changes nothing. Without confirm, a filter that is
+        a likely mistake raises RequestError: one that names an unknown field, has only negative conditions,
+        or misses another spelling of a value.
+        """
+        body = {"filter": filter, "dry_run": dry_run, "confirm": confirm}
+        return int(self._send_change("/v1/delete", body)["deleted_count"])
 
     def erase_deleted_passages(self, *, timeout_s: float = 3600.0) -> None:
         """Returns when no file of any node holds what was deleted or replaced before the call.
@@ -197,6 +200,13 @@ class Client:
     def get_cluster_state(self) -> dict[str, Any]:
         """Returns the reply of GET /v1/cluster."""
         return self._transport.send_request(Request("GET", "/v1/cluster"))
+
+    def _send_change(self, path: str, body: JsonObject) -> JsonObject:
+        """Sends a request that changes the matches of a filter. A dry run has no outcome that could be unknown."""
+        idempotency_key = None if body["dry_run"] else str(uuid.uuid4())
+        return self._transport.send_request(
+            Request("POST", path, encode_json(body), idempotency_key, CHANGE_TIMEOUT_S)
+        )
 
     def _send_write(
         self,

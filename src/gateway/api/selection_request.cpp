@@ -1,0 +1,113 @@
+#include "gateway/api/selection_request.h"
+
+#include <absl/strings/escaping.h>
+#include <fmt/format.h>
+
+#include "common/hash.h"
+#include "common/json.h"
+#include "gateway/api/json_fields.h"
+#include "gateway/selection/change_guard.h"
+#include "gateway/selection/passage_listing.h"
+
+namespace driftless {
+namespace {
+
+namespace json = boost::json;
+
+constexpr size_t kCursorChecksumDigits = 16;
+
+Result<std::string> parse_list_cursor(const json::value& cursor) {
+  if (std::string bytes; cursor.is_string() &&
+                         absl::WebSafeBase64Unescape(cursor.get_string().c_str(), &bytes) &&
+                         format_list_cursor(bytes.erase(0, kCursorChecksumDigits)) == cursor.get_string()) {
+    return bytes;
+  }
+  return make_error(ErrorCode::kInvalidArgument, "cursor is {}: expected the next_cursor of a list request",
+                    abbreviate_json(cursor));
+}
+
+Status parse_field(std::string_view field, const json::value& value, Selection& selection) {
+  if (field == "limit") {
+    return parse_integer_field(field, value, 1, kMaxResultCount).map([&](uint32_t limit) {
+      selection.limit = limit;
+    });
+  }
+  if (field == "cursor") {
+    return parse_list_cursor(value).map([&](const std::string& id) { selection.after_id = id; });
+  }
+  if (field == "filter") {
+    return serialize_filter(value).map([&](const std::string& text) { selection.requested_filter = text; });
+  }
+  if (field == "dry_run" || field == "confirm") {
+    return parse_boolean_field(field, value).map([&](bool is_set) {
+      (field == "dry_run" ? selection.is_dry_run : selection.is_confirmed) = is_set;
+    });
+  }
+  selection.other_fields[field] = value;
+  return {};
+}
+
+}  // namespace
+
+std::string format_list_cursor(std::string_view last_id) {
+  return absl::WebSafeBase64Escape(
+      fmt::format("{:0{}x}{}", hash_bytes(last_id), kCursorChecksumDigits, last_id));
+}
+
+Result<Selection> parse_selection(const ApiRequest& request, std::initializer_list<std::string_view> fields) {
+  const Result<json::value> body =
+      parse_json(request.http.body.empty() ? std::string_view("{}") : request.http.body);
+  DRIFTLESS_RETURN_IF_ERROR(body);
+  if (!is_json_object(*body)) {
+    return make_error(ErrorCode::kInvalidArgument, "the body is {}: expected an object with the field filter",
+                      abbreviate_json(*body));
+  }
+  Selection selection;
+  for (const auto& [field, value] : body->get_object()) {
+    if (std::ranges::count(fields, std::string_view(field)) == 0) {
+      return make_error(ErrorCode::kInvalidArgument, "unknown field \"{}\": expected {}",
+                        abbreviate_text(field, 80), fmt::join(fields, ", "));
+    }
+    DRIFTLESS_RETURN_IF_ERROR(value.is_null() ? Status() : parse_field(field, value, selection));
+  }
+  selection.filter = combine_filters(selection.requested_filter, request.caller.mandatory_filter);
+  if (request.caller.audit) {
+    request.caller.audit->add_json("filter",
+                                   selection.requested_filter.empty() ? "{}" : selection.requested_filter);
+    if (selection.is_dry_run) {
+      request.caller.audit->add_json("dry_run", "true");
+    }
+  }
+  return selection;
+}
+
+Task<Result<std::optional<std::string>>> review_change(const GatewayContext& context,
+                                                       const ApiRequest& request, const Selection& selection,
+                                                       std::string_view count_field) {
+  if (selection.requested_filter.empty()) {
+    co_return make_error(ErrorCode::kInvalidArgument, "filter is empty: expected at least one condition");
+  }
+  Result<std::optional<std::string>> mistake;
+  if (!selection.is_confirmed) {
+    mistake =
+        co_await find_likely_mistake(context, selection.requested_filter, request.caller.mandatory_filter);
+  }
+  if (!mistake || (!*mistake && !selection.is_dry_run)) {
+    co_return mistake;
+  }
+  const Result<uint64_t> match_count = co_await count_passages(context, selection.filter);
+  if (!match_count) {
+    co_return tl::unexpected(match_count.error());
+  }
+  if (selection.is_dry_run) {
+    co_return format_json(json::object{{count_field, *match_count},
+                                       {"dry_run", true},
+                                       {"refusal", *mistake ? json::value(**mistake) : json::value()}});
+  }
+  co_return make_error(ErrorCode::kInvalidArgument,
+                       "{}. Nothing was changed. The filter matches {} passages; if it is right, repeat the "
+                       "request with \"confirm\": true (--confirm)",
+                       **mistake, *match_count);
+}
+
+}  // namespace driftless

@@ -1,0 +1,35 @@
+// What the routes that select passages by a filter share: the request's body, and the checks before a change.
+#pragma once
+
+#include <boost/json/value.hpp>
+#include <optional>
+#include <string>
+
+#include "gateway/api/router.h"
+#include "gateway/gateway_context.h"
+
+namespace driftless {
+
+struct Selection {
+  std::string requested_filter;
+  std::string filter;  // Its conjunction with the caller's.
+  uint32_t limit = 100;
+  std::string after_id;
+  bool is_dry_run = false;
+  bool is_confirmed = false;
+  boost::json::object other_fields;  // Accepted fields that are not among the above, for the route to parse.
+};
+
+// Parses a body that may have the given fields, and adds the filter to the audit record.
+[[nodiscard]] Result<Selection> parse_selection(const ApiRequest& request,
+                                                std::initializer_list<std::string_view> fields);
+
+std::string format_list_cursor(std::string_view last_id);
+
+// Call this before changing the matches. It refuses an empty filter, and an unconfirmed likely mistake. For a
+// dry run, it returns the whole reply, which has the number of matches under the name count_field.
+Task<Result<std::optional<std::string>>> review_change(const GatewayContext& context,
+                                                       const ApiRequest& request, const Selection& selection,
+                                                       std::string_view count_field);
+
+}  // namespace driftless

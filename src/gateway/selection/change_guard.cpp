@@ -1,0 +1,154 @@
+#include "gateway/selection/change_guard.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+
+#include "common/json.h"
+#include "gateway/documents/document_plan.h"
+#include "gateway/selection/passage_listing.h"
+
+namespace driftless {
+namespace {
+
+namespace json = boost::json;
+
+using Mistake = std::optional<std::string>;
+
+// The message names the spellings of this many passages.
+constexpr uint32_t kSampledPassageCount = 16;
+constexpr size_t kSampleMemoryBytes = size_t{16} << 20;
+
+// The operands of one field's exact comparisons.
+struct FieldOperands {
+  json::array required;
+  json::array excluded;
+};
+
+struct FilterOutline {
+  std::map<std::string, FieldOperands> fields;
+  std::string any_spelling_filter;  // The filter with any_of_folded for each any_of.
+  bool has_requirement = false;
+};
+
+json::object make_condition(std::string_view field, std::string_view name, const json::value& operand) {
+  return {{field, json::object{{name, operand}}}};
+}
+
+FilterOutline outline_filter(const std::string& text) {
+  FilterOutline outline;
+  json::array any_spelling_filter;
+  const auto add_condition = [&](const std::string& field, std::string_view name,
+                                 const json::value& operand) {
+    FieldOperands& operands = outline.fields[field];
+    // A document's ID is no name: two spellings are two documents.
+    const bool has_spellings = (name == "any_of" || name == "none_of") && field != kDocumentField;
+    if (has_spellings) {
+      std::ranges::copy(view_elements(operand),
+                        std::back_inserter(name == "any_of" ? operands.required : operands.excluded));
+    }
+    any_spelling_filter.push_back(
+        make_condition(field, has_spellings && name == "any_of" ? kAnySpellingOperator : name, operand));
+  };
+  const json::value filter = parse_json(text).value();
+  for (const json::value& conditions : view_elements(filter)) {
+    for (const auto& [field, operand] : conditions.as_object()) {
+      if (!is_json_object(operand)) {
+        add_condition(field, "any_of", operand);
+        continue;
+      }
+      for (const auto& [name, value] : operand.get_object()) {
+        add_condition(field, name, value);
+      }
+    }
+  }
+  outline.any_spelling_filter = format_json(any_spelling_filter);
+  outline.has_requirement =
+      !std::ranges::all_of(parse_filter_text(text).value().conditions, &Condition::negated);
+  return outline;
+}
+
+// Returns the passages' values that are spellings of the operands, as FIELD=VALUE.
+std::vector<std::string> list_spellings(const PassagePage& page, const std::string& field,
+                                        const json::array& operands) {
+  const Filter is_spelling =
+      parse_filter_text(format_json(make_condition(field, kAnySpellingOperator, operands))).value();
+  std::vector<std::string> spellings;
+  for (const proto::StoredPassage& passage : page.passages) {
+    const json::value metadata = parse_json(passage.metadata()).value();
+    for (const auto& [name, values] : metadata.as_object()) {
+      for (const json::value& value : view_elements(values)) {
+        std::string spelling = fmt::format("{}={}", abbreviate_text(name, 80), abbreviate_json(value));
+        if (spellings.size() < kSampledPassageCount && std::ranges::count(spellings, spelling) == 0 &&
+            is_spelling.matches(extract_terms(format_json(json::object{{name, value}})))) {
+          spellings.push_back(std::move(spelling));
+        }
+      }
+    }
+  }
+  return spellings;
+}
+
+// Looks among the matches of `filter` for passages that have only other spellings of the operands.
+Task<Result<Mistake>> find_other_spellings(const GatewayContext& context, const std::string& filter,
+                                           const std::string& field, const json::array& operands,
+                                           std::string_view consequence) {
+  if (operands.empty()) {
+    co_return Mistake();
+  }
+  const json::object condition{
+      {field, json::object{{kAnySpellingOperator, operands}, {"none_of", operands}}}};
+  const std::string sample_filter = combine_filters(filter, format_json(condition));
+  const std::string after_id;
+  MemoryReservation memory(std::make_shared<MemoryBudget>("sampled passages", kSampleMemoryBytes));
+  const auto page = co_await list_passages(context, sample_filter, after_id, kSampledPassageCount, memory);
+  if (!page || page->passages.empty()) {
+    co_return page.map([](const PassagePage&) { return Mistake(); });
+  }
+  const std::vector<std::string> spellings =
+      co_await run_work(&context.request_parser, [&] { return list_spellings(*page, field, operands); });
+  co_return fmt::format(
+      "filter.{} {} passages that spell its value differently, such as {}; list each spelling, or match all "
+      "with {} and {} (--any-spelling)",
+      abbreviate_text(field, 80), consequence, fmt::join(spellings, ", "), kAnySpellingOperator,
+      kDenyOperator);
+}
+
+Task<Result<Mistake>> find_unknown_field(const GatewayContext& context, const std::string& mandatory_filter,
+                                         const std::string& field) {
+  const std::string filter =
+      combine_filters(mandatory_filter, format_json(make_condition(field, "exists", true)));
+  const Result<bool> has_field = co_await has_matching_passage(context, filter);
+  co_return has_field.map([&](bool exists) {
+    return exists ? Mistake() : fmt::format("no passage has the field \"{}\"", abbreviate_text(field, 80));
+  });
+}
+
+}  // namespace
+
+Task<Result<Mistake>> find_likely_mistake(const GatewayContext& context, const std::string& requested_filter,
+                                          const std::string& mandatory_filter) {
+  const FilterOutline outline = co_await run_request_parser(context, requested_filter.size(),
+                                                            [&] { return outline_filter(requested_filter); });
+  const std::string filter = combine_filters(requested_filter, mandatory_filter);
+  const std::string any_spelling_filter = combine_filters(outline.any_spelling_filter, mandatory_filter);
+  for (const auto& [field, operands] : outline.fields) {
+    Result<Mistake> mistake = co_await find_unknown_field(context, mandatory_filter, field);
+    if (mistake && !*mistake) {
+      mistake =
+          co_await find_other_spellings(context, any_spelling_filter, field, operands.required, "leaves out");
+    }
+    if (mistake && !*mistake) {
+      mistake = co_await find_other_spellings(context, filter, field, operands.excluded, "does not exclude");
+    }
+    if (!mistake || *mistake) {
+      co_return mistake;
+    }
+  }
+  co_return outline.has_requirement
+      ? Mistake()
+      : "filter has only negative conditions, so it matches every passage that they do not exclude";
+}
+
+}  // namespace driftless

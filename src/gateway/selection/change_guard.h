@@ -1,0 +1,21 @@
+// Protects the requests that change all matches of a filter from a mistyped filter.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "gateway/gateway_context.h"
+
+namespace driftless {
+
+// Returns why requested_filter, a result of serialize_filter(), is probably not what its sender meant:
+//   - It has only negative conditions, so it matches nearly everything.
+//   - It names a field that no passage has.
+//   - Another spelling of one of its values would escape a requirement or an exclusion.
+// It reads only passages that match mandatory_filter, so the answer reveals nothing behind a wall. The
+// context must have a topology.
+Task<Result<std::optional<std::string>>> find_likely_mistake(const GatewayContext& context,
+                                                             const std::string& requested_filter,
+                                                             const std::string& mandatory_filter);
+
+}  // namespace driftless
