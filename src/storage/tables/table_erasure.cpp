@@ -92,7 +92,9 @@ Status erase_deleted_rows(const Tables& tables, std::atomic<bool>& is_cancelled)
   DRIFTLESS_RETURN_IF_ERROR(flush_tables(tables));
   DRIFTLESS_RETURN_IF_ERROR(wait_until(tables, is_cancelled, [&] {
     // This pair scans the directory for obsolete files. RocksDB otherwise finds some only every six hours.
-    DRIFTLESS_CHECK(database.DisableFileDeletions().ok() && database.EnableFileDeletions().ok());
+    // RocksDB disables deletions itself after a failed manifest write, which force=true would cancel.
+    DRIFTLESS_CHECK(database.DisableFileDeletions().ok() &&
+                    database.EnableFileDeletions(/*force=*/false).ok());
     const std::set<fs::path> live_names = list_live_tables(database);
     return std::ranges::all_of(*old_paths, [&](const fs::path& path) {
       return live_names.contains(path.filename()) || rocksdb::Env::Default()->FileExists(path).IsNotFound();
