@@ -51,14 +51,17 @@ rocksdb::Status VectorFile::open_file() {
 rocksdb::Status VectorFile::write_vectors(std::span<const StoredVector> vectors) {
   std::vector<Slot> run;
   run.reserve(vectors.size());
+  const ReaderLock lock(erasure_mutex_);
   for (size_t index = 0; index < vectors.size(); ++index) {
     const auto& [version, measured_space, code] = vectors[index];
-    Slot& slot = run.emplace_back(code, std::bit_cast<decltype(Slot::measured_space)>(measured_space));
-    slot.checksum = slot.compute_checksum(version);
-    if (index + 1 < vectors.size() && vectors[index + 1].version == version + 1) {
+    if (is_erased(version)) {
       continue;
     }
-    const ReaderLock lock(erasure_mutex_);
+    Slot& slot = run.emplace_back(code, std::bit_cast<decltype(Slot::measured_space)>(measured_space));
+    slot.checksum = slot.compute_checksum(version);
+    if (index + 1 < vectors.size() && vectors[index + 1].version == version + 1 && !is_erased(version + 1)) {
+      continue;
+    }
     if (auto status = write_bytes((version + 1 - run.size()) * sizeof(Slot), std::as_bytes(std::span(run)));
         !status.ok()) {
       return status;
@@ -91,6 +94,8 @@ rocksdb::Status VectorFile::erase_vector(Version version) {
   std::array<std::byte, 2 * kBlockBytes> blocks{};
   const auto slot = std::span(blocks).subspan(offset % kBlockBytes, sizeof(Slot));
   const WriterLock lock(erasure_mutex_);
+  are_erased_.resize(std::max<size_t>(are_erased_.size(), version + 1));
+  are_erased_[version] = true;
   if (auto status = read_bytes(first_block_offset, blocks); !status.ok() || are_all_zero(slot)) {
     return status;
   }

@@ -27,7 +27,7 @@ class VectorFile {
   // Call it first. Creates the file if it is missing.
   rocksdb::Status open_file();
 
-  // Not durable until sync_file().
+  // Skips the versions that have been erased. Not durable until sync_file().
   rocksdb::Status write_vectors(std::span<const StoredVector> vectors);
   // Visits the occupied slots of range in ascending order. Takes memory in proportion to the range.
   rocksdb::Status visit_vectors(VersionRange range,
@@ -41,10 +41,14 @@ class VectorFile {
   rocksdb::Status read_bytes(uint64_t offset, std::span<std::byte> bytes) const;
   rocksdb::Status write_bytes(uint64_t offset, std::span<const std::byte> bytes) const;
   rocksdb::Status make_system_error() const;
+  bool is_erased(Version version) const { return version < are_erased_.size() && are_erased_[version]; }
 
   const std::filesystem::path path_;
   int descriptor_ = -1;
   SharedMutex erasure_mutex_;  // Exclusive from finding a block empty until it is freed.
+  // By version. A repair or a backfill may write from a view that is older than the purge. No view is older
+  // than this object.
+  std::vector<bool> are_erased_;
   std::atomic<uint64_t> written_bytes_ = 0;
 };
 

@@ -1,6 +1,7 @@
 #include <future>
 
 #include "common/files/file.h"
+#include "storage/tables/table_erasure.h"
 #include "storage/texts/text_pack.h"
 #include "unit/storage/storage_fixture.h"
 
@@ -117,6 +118,30 @@ TEST_F(ErasureTest, finishes_after_a_restart_with_an_empty_write_ahead_log) {
     is_cancelled = erased.wait_for(std::chrono::seconds(30)) == std::future_status::timeout;
     ASSERT_TRUE(erased.get());
   }
+}
+
+TEST_F(ErasureTest, drops_a_vector_that_is_written_after_its_purge) {
+  commit(make_write("", {{make_secret("id", 5), ""}}));
+  ASSERT_TRUE(store->purge_superseded_versions() && store->purge_superseded_versions());
+  const std::vector<StoredVector> vectors = {
+      {4, kFirstSpace, {4}}, {5, kFirstSpace, {5}}, {6, kFirstSpace, {6}}};
+  ASSERT_TRUE(store->write_vectors(kFirstSpace, vectors));
+  const auto view = store->create_view();
+  EXPECT_EQ(view->find_vector(kFirstSpace, 4).value(), vectors[0]);
+  EXPECT_EQ(view->find_vector(kFirstSpace, 5).value(), std::nullopt);
+  EXPECT_EQ(view->find_vector(kFirstSpace, 6).value(), vectors[2]);
+}
+
+// RocksDB disables file deletions in the same way after a failed manifest write.
+TEST(TableErasureTest, deletes_no_file_while_deletions_are_disabled) {
+  const TemporaryDirectory directory;
+  const auto tables = Tables::open(directory.get_path(), {}).value();
+  ASSERT_TRUE(tables->get_database().DisableFileDeletions().ok());
+  std::atomic<bool> is_cancelled = false;
+  auto erased = std::async(std::launch::async, [&] { return erase_deleted_rows(*tables, is_cancelled); });
+  EXPECT_EQ(erased.wait_for(std::chrono::seconds(1)), std::future_status::timeout);
+  ASSERT_TRUE(tables->get_database().EnableFileDeletions(/*force=*/false).ok());
+  EXPECT_TRUE(erased.get());
 }
 
 TEST_F(ErasureTest, waits_for_an_older_view_of_a_removed_shard) {
