@@ -1,12 +1,14 @@
 """What load balancers and HTTP tools send, and the example settings behind real proxies."""
 
+import contextlib
 import gzip
 import json
 
 import pytest
 from support.binary import run_driftless
-from support.client import CONNECTION_ERRORS, Client, encode_json_lines
+from support.client import CONNECTION_ERRORS, Client, encode_json_lines, make_passage_path
 from support.corpus import write_passages
+from support.proxy import TcpProxy
 from support.secured import SecuredCluster
 from support.waiting import wait_until
 
@@ -24,10 +26,45 @@ def get_proxy_address(secured):
     return f"127.0.0.1:{secured.cluster.base_port + 90}"
 
 
-def map_gateways(secured):
-    return {
-        f"search{index}:7700": url.removeprefix("https://") for index, url in enumerate(secured.cluster.urls)
-    }
+def connect_to_proxy(secured):
+    return Client(
+        f"https://{get_proxy_address(secured)}",
+        headers={"Authorization": f"Bearer {secured.admin_secret}"},
+        ssl_context=secured.create_ssl_context(),
+    )
+
+
+@pytest.fixture
+def gateway_links(secured):
+    """The links from the load balancer to each gateway."""
+    with contextlib.ExitStack() as stack:
+        yield [stack.enter_context(TcpProxy(url.removeprefix("https://"))) for url in secured.cluster.urls]
+
+
+def map_gateways(gateway_links):
+    return {f"search{index}:7700": link.address for index, link in enumerate(gateway_links)}
+
+
+def check_writes_are_not_repeated(secured, gateway_links, id_prefix):
+    """A write whose response is lost gets no status or a 502. A repetition would get a 412."""
+    client = connect_to_proxy(secured)
+    for method, body, condition in [("PUT", {"text": "x"}, "If-None-Match"), ("DELETE", None, "If-Match")]:
+        statuses = []
+        for link_index, link in enumerate(gateway_links):
+            for _ in gateway_links:  # Opens a connection to each gateway.
+                client.send_request("GET", "/readyz")
+            link.lose_next_responses()
+            for write_index in range(len(gateway_links)):
+                passage_id = f"{id_prefix}/../{link_index}%{write_index}"
+                try:
+                    response = client.send_request(
+                        method, make_passage_path(passage_id), body, {condition: "*"}
+                    )
+                    statuses.append(response.status)
+                except CONNECTION_ERRORS:
+                    statuses.append(502)
+                assert (secured.admin.get_passage(passage_id) is not None) == (method == "PUT")
+        assert set(statuses) == {200, 502}
 
 
 def check_proxy(secured, tmp_path):
@@ -51,7 +88,9 @@ def check_proxy(secured, tmp_path):
 @pytest.mark.parametrize(
     "check", ["option httpchk GET /readyz", "option httpchk", "option httpchk HEAD /healthz"]
 )
-def test_haproxy_finds_the_gateways_healthy(secured, start_program, adapt_example, tmp_path, check):
+def test_haproxy_finds_the_gateways_healthy(
+    secured, gateway_links, start_program, adapt_example, tmp_path, check
+):
     stats_address = f"127.0.0.1:{secured.cluster.base_port + 91}"
     replacements = {
         "listen driftless": f"listen stats\n bind {stats_address}\n mode http\n stats uri /\nlisten driftless",
@@ -59,19 +98,21 @@ def test_haproxy_finds_the_gateways_healthy(secured, start_program, adapt_exampl
         "/etc/haproxy/driftless": secured.tls_directory,
         "option httpchk GET /readyz": check,
     }
-    start_program("haproxy", "-f", adapt_example("haproxy.cfg", replacements | map_gateways(secured)))
+    start_program("haproxy", "-f", adapt_example("haproxy.cfg", replacements | map_gateways(gateway_links)))
     check_proxy(secured, tmp_path)
     stats = Client(f"http://{stats_address}")
     wait_until(lambda: stats.send_request("GET", "/;csv").body.count(b"L7OK,200") == 2, "both checks pass")
+    check_writes_are_not_repeated(secured, gateway_links, tmp_path.name)
 
 
-def test_nginx_forwards_requests(secured, start_program, adapt_example, tmp_path):
+@pytest.fixture
+def nginx(secured, gateway_links, start_program, adapt_example, tmp_path):
     replacements = {
         "listen 443": f"listen {get_proxy_address(secured)}",
         "/etc/nginx/driftless/server": secured.tls_directory / "member",
         "/etc/nginx/driftless": secured.tls_directory,
     }
-    site_path = adapt_example("nginx.conf", replacements | map_gateways(secured))
+    site_path = adapt_example("nginx.conf", replacements | map_gateways(gateway_links))
     directories = "".join(
         f"{name}_temp_path {name};" for name in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi")
     )
@@ -81,6 +122,20 @@ def test_nginx_forwards_requests(secured, start_program, adapt_example, tmp_path
     )
     start_program("nginx", "-e", "stderr", "-p", tmp_path, "-c", tmp_path / "main.conf")
     check_proxy(secured, tmp_path)
+
+
+def test_nginx_repeats_no_write(nginx, secured, gateway_links, tmp_path):
+    check_writes_are_not_repeated(secured, gateway_links, tmp_path.name)
+
+
+def test_nginx_moves_searches_away_from_a_dead_gateway(nginx, secured, gateway_links):
+    client = connect_to_proxy(secured)
+    gateway_links[0].lose_next_responses()
+    gateway_links[0].shutdown()
+    gateway_links[0].server_close()
+    for _ in gateway_links:
+        assert client.send_request("GET", "/v1/cluster").status == 200
+    assert all(client.search("notice")["hits"] for _ in range(4))
 
 
 def test_head_is_a_get_without_the_body(secured):

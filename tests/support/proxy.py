@@ -1,4 +1,4 @@
-"""A TCP proxy that can hold back the traffic of one link."""
+"""A TCP proxy that can hold back the traffic of one link, or lose its responses."""
 
 import contextlib
 import select
@@ -11,10 +11,13 @@ class ForwardingHandler(socketserver.BaseRequestHandler):
     def handle(self):
         with contextlib.suppress(OSError), socket.create_connection(self.server.target) as upstream:
             peers = {self.request: upstream, upstream: self.request}
+            loss_epoch = self.server.loss_epoch
             while True:
                 source = select.select(list(peers), [], [])[0][0]
                 self.server.is_forwarding.wait()
                 if not (data := source.recv(65536)):
+                    return
+                if source is upstream and loss_epoch != self.server.loss_epoch:
                     return
                 peers[source].sendall(data)
 
@@ -29,6 +32,7 @@ class TcpProxy(socketserver.ThreadingTCPServer):
         self.target = tuple(target_address.split(":"))
         self.address = "{}:{}".format(*self.server_address)
         self.is_forwarding = threading.Event()
+        self.loss_epoch = 0
         self.resume()
 
     def __enter__(self):
@@ -39,6 +43,10 @@ class TcpProxy(socketserver.ThreadingTCPServer):
         self.resume()
         self.shutdown()
         self.server_close()
+
+    def lose_next_responses(self):
+        """Each connection that is open now closes instead of forwarding the target's next bytes."""
+        self.loss_epoch += 1
 
     def pause(self):
         self.is_forwarding.clear()
