@@ -140,7 +140,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
     }
     HttpResponse response = std::move(parser_->get_message());
     response.content_type = find_header(response.headers, "Content-Type");
-    const bool is_reusable = parser_->keep_alive() && !is_writing_ && !pool_->is_shut_down;
+    const bool is_reusable = parser_->is_persistent() && !is_writing_ && !pool_->is_shut_down;
     if (is_reusable) {
       set_deadline(Clock::now() + kMaxIdleTime);
       pool_->idle_connections.push_back(weak_from_this());

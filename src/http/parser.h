@@ -35,6 +35,8 @@ class HttpParser final : public boost::beast::http::basic_parser<std::is_same_v<
   }
 
   size_t get_max_body_bytes() const { return max_body_bytes_; }
+  // Whether the head allows another message on the connection. keep_alive() would obey a trailer too.
+  bool is_persistent() const { return is_persistent_; }
   Message& get_message() { return message_; }
 
  private:
@@ -83,13 +85,17 @@ class HttpParser final : public boost::beast::http::basic_parser<std::is_same_v<
     }
   }
   void on_field_impl(boost::beast::http::field, Text name, Text value, SystemError& error) override {
+    // Trailers are discarded (RFC 9110, section 6.5.1): neither a proxy nor the head's check has seen them.
+    if (this->is_header_done()) {
+      return;
+    }
     if (message_.headers.size() == kMaxFieldCount) {
       error = boost::beast::http::error::header_limit;
       return;
     }
     message_.headers.emplace_back(name, value);
   }
-  void on_header_impl(SystemError&) override {}
+  void on_header_impl(SystemError&) override { is_persistent_ = this->keep_alive(); }
   void on_body_init_impl(const boost::optional<uint64_t>& body_bytes, SystemError&) override {
     constexpr uint64_t kMaxReservedBytes = 4 << 20;
     message_.body.reserve(std::min(body_bytes.value_or(0), kMaxReservedBytes));
@@ -109,6 +115,7 @@ class HttpParser final : public boost::beast::http::basic_parser<std::is_same_v<
   void on_finish_impl(SystemError&) override {}
 
   size_t max_body_bytes_;
+  bool is_persistent_ = false;
   Message message_;
 };
 

@@ -56,7 +56,7 @@ Task<void> HttpSession::serve_requests() {
       co_await yield_to_loop();
     }
     request_memory_.resize(0);
-    keeps_alive = parser.is_done() && parser.keep_alive();
+    keeps_alive = parser.is_done() && parser.is_persistent();
     bool is_open = co_await send_response(std::move(*response), omits_body, keeps_alive);
     keeps_alive = keeps_alive && is_open;
     if (!parser.is_done()) {

@@ -2,6 +2,7 @@
 
 #include "common/limits.h"
 #include "http/client.h"
+#include "http/parser.h"
 #include "http/server.h"
 
 namespace driftless {
@@ -60,6 +61,24 @@ TEST_F(HttpTest, carries_errors_to_the_client) {
 TEST_F(HttpTest, times_out_when_the_server_stalls) {
   server_loop_.stop();
   EXPECT_EQ(client_->send_blocking({.target = "/a"}, 20ms).error().code, ErrorCode::kTimeout);
+}
+
+TEST(HttpParserTest, discards_trailers) {
+  const std::string_view input =
+      "PUT /a HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nab\r\n1\r\nc\r\n0\r\n"
+      "Authorization: Bearer key\r\nIf-Match: *\r\nContent-Encoding: gzip\r\nConnection: close\r\n\r\n";
+  for (const size_t read_bytes : {size_t{1}, input.size()}) {
+    HttpParser<HttpRequest> parser(100);
+    ReceiveBuffer buffer;
+    for (size_t offset = 0; offset < input.size(); offset += read_bytes) {
+      buffer.commit_read(input.copy(buffer.prepare_read().data(), read_bytes, offset));
+      ASSERT_TRUE(parser.consume(buffer));
+    }
+    ASSERT_TRUE(parser.is_done());
+    EXPECT_EQ(parser.get_message().body, "abc");
+    EXPECT_EQ(parser.get_message().headers, (HttpHeaders{{"Transfer-Encoding", "chunked"}}));
+    EXPECT_TRUE(parser.is_persistent());
+  }
 }
 
 TEST(PercentEncodingTest, round_trips_every_byte_and_keeps_plus_signs) {
