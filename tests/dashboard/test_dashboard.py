@@ -103,6 +103,8 @@ def test_asks_for_an_api_key_and_respects_its_filter(browser, start_cluster):
     assert read_texts(browser, ".hit-id") == []
     submit_form(browser, "api-key", admin_secret)
     wait_for_count(browser, "#key-form[hidden]", 1)
+    assert browser.find_element(By.ID, "query").get_property("value") == ""
+    search_until(browser, "notice", "Full answer")
     wait_for_count(browser, ".hit-id", 2)
 
     click_element(browser, "#sign-out")
@@ -112,6 +114,62 @@ def test_asks_for_an_api_key_and_respects_its_filter(browser, start_cluster):
     submit_form(browser, "api-key", f" “{admin_secret}”\u00a0")
     wait_for_text(browser, "#totals", "Passages")
     assert read_texts(browser, ".hit-id") == [] and "notice" not in browser.current_url
+
+
+def sign_in(browser, secret):
+    wait_for_count(browser, "#key-form:not([hidden])", 1)
+    submit_form(browser, "api-key", secret)
+    wait_for_text(browser, "#totals", "Passages")
+
+
+def test_history_holds_no_search_after_sign_out(browser, start_cluster):
+    cluster = start_cluster(shards=1)
+    cluster.client.put_passage("linked", "secret merger")
+    secret = cluster.run_command("key", "create", "root", "--role", "admin").stdout.strip()
+
+    def read_query():
+        return browser.find_element(By.ID, "query").get_property("value")
+
+    browser.get(f"{cluster.urls[0]}/#q=secret+link")
+    sign_in(browser, secret)
+    wait_for_text(browser, ".hit-id", "linked")
+    for query in ["secret merger", "secret dismissal"]:
+        search_until(browser, query, "Full answer")
+    assert browser.find_element(By.ID, "search-link").get_property("hash") == "#q=secret+dismissal"
+    browser.back()
+    wait_until(lambda: read_query() == "secret merger", "Back shows the user's own previous search")
+    browser.refresh()
+    wait_until(lambda: read_query() == "secret merger", "a reload keeps the search")
+    browser.get(f"{cluster.urls[0]}/healthz")  # Puts the page in the back-forward cache.
+    browser.get(cluster.urls[0])
+    search_until(browser, "secret settlement", "Full answer")
+
+    click_element(browser, "#sign-out")
+    sign_in(browser, secret)
+    entries = browser.execute_cdp_cmd("Page.getNavigationHistory", {})["entries"]
+    assert len(entries) >= 5 and [entry["url"] for entry in entries if "secret" in entry["url"]] == []
+    for entry in reversed(entries[:-1]):
+        browser.back()
+        if entry["url"] == f"{cluster.urls[0]}/":
+            wait_for_text(browser, "#totals", "Passages")
+            assert read_query() == "" and "secret" not in browser.page_source
+
+
+def test_partial_warning_of_a_later_page_is_in_view(browser, start_cluster, sample_passages):
+    cluster = start_cluster(shards=2, replicas=1, nodes=2)
+    cluster.client.load_passages(sample_passages)
+    browser.get(cluster.urls[0])
+    search_until(browser, "termination notice", "Full answer")
+    click_element(browser, "#more-hits")
+    wait_for_count(browser, ".hit-id", 20)
+    cluster.kill_processes("node-1")
+    click_element(browser, "#more-hits")
+    wait_for_text(browser, "#search-status", "Partial answer: 1 of 2 shards")
+    script = """
+        const status = document.getElementById("search-status"), box = status.getBoundingClientRect();
+        return scrollY > innerHeight && document.elementFromPoint(box.x + 20, box.y + box.height / 2) === status;
+    """
+    assert browser.execute_script(script)
 
 
 def test_shows_that_shards_without_a_majority_are_not_searchable(browser, start_cluster):

@@ -87,6 +87,21 @@ def test_filtered_search_has_pages_and_a_url(page, cluster):
     assert not page.find_element(By.ID, "more-hits").is_displayed()
 
 
+def test_more_results_continues_only_the_search_in_the_form(page, cluster):
+    add_filter(page, "year", "≥", "2010")
+    search_until(page, QUERY, "Full answer")
+    more_button = page.find_element(By.ID, "more-hits")
+    for selector in ["#query", '#filters [name="value"]']:
+        page.find_element(By.CSS_SELECTOR, selector).send_keys("0")
+        assert not more_button.is_displayed()
+        page.find_element(By.CSS_SELECTOR, selector).send_keys(Keys.BACKSPACE)
+        assert more_button.is_displayed()
+    click_element(page, "#filters button")
+    wait_for_hits(page, cluster)
+    more_button.click()
+    wait_for_hits(page, cluster, k=20)
+
+
 def test_collapses_and_reranks(page, cluster):
     for label, collapse in [("Hide duplicates", True), ("One hit per", "document"), ("Every passage", False)]:
         Select(page.find_element(By.ID, "collapse")).select_by_visible_text(label)

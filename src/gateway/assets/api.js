@@ -10,19 +10,20 @@ const KEY_PADDING_PATTERN = /^[\s\p{Cf}\p{Quotation_Mark}`]+|[\s\p{Cf}\p{Quotati
 const storedKey = sessionStorage.getItem(KEY_STORAGE_NAME) ?? "";
 export const hasApiKey = KEY_PATTERN.test(storedKey);
 
-// Returns false for text that cannot be a key. The reload discards whatever the previous key has fetched.
+// Returns false for text that cannot be a key. Discards the previous key's searches and what it has fetched.
 export function signIn(pastedText) {
   const key = pastedText.replace(KEY_PADDING_PATTERN, "");
   if (!KEY_PATTERN.test(key)) {
     return false;
   }
+  sessionStorage.clear();
   sessionStorage.setItem(KEY_STORAGE_NAME, key);
   location.reload();
   return true;
 }
 
 export function signOut() {
-  sessionStorage.removeItem(KEY_STORAGE_NAME);
+  sessionStorage.clear();
   history.replaceState(null, "", location.pathname);
   location.reload();
 }

@@ -1,8 +1,9 @@
-// Runs the search that the URL names, and shows its pages.
+// Runs the search of the current history entry, and shows its pages.
 import { requestText } from "./api.js";
 import { createElement, getElement } from "./elements.js";
 import { createHitRow, createWordMatcher } from "./hits.js";
 import { buildRequest, fillForm, readForm } from "./search_form.js";
+import { formatSearchLink, loadSearch, saveSearch } from "./search_history.js";
 
 const PAGE_HIT_COUNT = 10;
 // A re-ranked answer has no cursor, and the same order for every k up to this one.
@@ -48,6 +49,13 @@ async function fetchHits(search) {
   search.answer = search.answer?.partial ? search.answer : answer;
 }
 
+const isFormEdited = () => currentSearch !== null && String(readForm()) !== currentSearch.formState;
+
+// Further pages belong to the search on display, so they are offered only while the form shows that search.
+function renderMoreButton() {
+  getElement("more-hits").hidden = isFormEdited() || !(currentSearch?.cursor || currentSearch?.pendingHits.length > 0);
+}
+
 function renderPage(search) {
   const hits = search.pendingHits.splice(0, PAGE_HIT_COUNT);
   const rows = hits.map((hit) => createHitRow(hit, search.isQueryWord));
@@ -56,7 +64,7 @@ function renderPage(search) {
   if (!isFirstPage) {
     rows[0]?.focus({ preventScroll: true });
   }
-  getElement("more-hits").hidden = !search.cursor && search.pendingHits.length === 0;
+  renderMoreButton();
   hits.flatMap((hit) => Object.keys(hit.metadata)).forEach((name) => search.fieldNames.add(name));
   getElement("field-names").replaceChildren(...[...search.fieldNames].map((value) => createElement("option", { value })));
   renderAnswerStatus(search.answer);
@@ -76,7 +84,6 @@ async function showNextPage() {
   }
   if (search === currentSearch && error) {
     renderStatus("error", `The search failed: ${error.status === 409 ? "the model has changed, so search again" : error.message}`);
-    getElement("search-status").scrollIntoView({ block: "nearest" });
   } else if (search === currentSearch) {
     renderPage(search);
   }
@@ -86,29 +93,38 @@ export function clearSearch() {
   currentSearch = null;
   getElement("hits").replaceChildren();
   getElement("field-names").replaceChildren();
-  getElement("more-hits").hidden = true;
+  getElement("more-hits").hidden = getElement("search-link").hidden = true;
+  getElement("search-link").removeAttribute("href");
+  fillForm(new URLSearchParams());
   renderStatus("muted", "");
 }
 
-function runSearchFromUrl() {
-  const parameters = new URLSearchParams(location.hash.slice(1));
+function runSavedSearch() {
+  const parameters = loadSearch();
   clearSearch();
   fillForm(parameters);
   if (parameters.has("q")) {
     const request = buildRequest(parameters);
-    currentSearch = { request, isQueryWord: createWordMatcher(request.query), pendingHits: [], fieldNames: new Set() };
+    const isQueryWord = createWordMatcher(request.query);
+    currentSearch = { request, isQueryWord, formState: String(readForm()), pendingHits: [], fieldNames: new Set() };
+    Object.assign(getElement("search-link"), { hidden: false, href: formatSearchLink() });
     showNextPage();
   }
 }
 
-getElement("search-form").addEventListener("submit", (event) => {
+const form = getElement("search-form");
+form.addEventListener("submit", (event) => {
   event.preventDefault();
-  const fragment = `#${readForm()}`;
-  if (fragment !== location.hash) {
-    history.pushState(null, "", fragment);
+  saveSearch(readForm());
+  runSavedSearch();
+});
+["input", "change"].forEach((type) => form.addEventListener(type, renderMoreButton));
+form.addEventListener("filter-removed", () => {
+  renderMoreButton();
+  if (isFormEdited() && form.checkValidity()) {
+    form.requestSubmit();
   }
-  runSearchFromUrl();
 });
 getElement("more-hits").addEventListener("click", showNextPage);
-addEventListener("popstate", runSearchFromUrl);
-runSearchFromUrl();
+addEventListener("popstate", runSavedSearch);
+runSavedSearch();

@@ -1,5 +1,4 @@
-// The search form, and its two serializations: the URL's fragment and the body of POST /v1/search.
-// A fragment is never sent, so queries stay out of the logs of proxies.
+// The search form, and its two serializations: URL parameters and the body of POST /v1/search.
 import { getElement } from "./elements.js";
 
 const form = getElement("search-form");
@@ -10,6 +9,7 @@ function addFilterRow(values = []) {
   row.querySelector("button").addEventListener("click", () => {
     row.remove();
     getElement("add-filter").focus();
+    form.dispatchEvent(new Event("filter-removed"));
   });
   getElement("filters").append(row);
   return row;
