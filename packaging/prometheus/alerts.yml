@@ -95,8 +95,9 @@ groups:
         annotations:
           summary: "The 99th percentile of scans on {{ $labels.instance }} is {{ $value | humanizeDuration }}."
           action: "If one node is slow, check its machine. If all are, add nodes."
+      # A counter would miss a controller that restarts, and becomes active again, between two scrapes.
       - alert: DriftlessControllerUnstable
-        expr: sum(increase(driftless_controller_terms_total[15m])) > 5
+        expr: changes(max(driftless_controller_activation_timestamp_seconds)[15m:15s]) > 5
         labels: {severity: warning}
         annotations:
           summary: "The active controller has changed {{ $value | humanize }} times in 15 minutes."

@@ -47,3 +47,13 @@ tests:
             exp_annotations:
               summary: The member certificate of a expires in 10d 0h 0m 0s.
               action: Run `driftless certificates create` again, and restart the process.
+
+  - name: controllers that restart and take over in rotation fire, and a single takeover does not
+    interval: 1m
+    input_series:
+      - {series: 'driftless_controller_activation_timestamp_seconds{instance="a"}', values: 1x19 1200x9 1800x1 1920x1 2040x30}
+      - {series: 'driftless_controller_activation_timestamp_seconds{instance="b"}', values: _x31 1860x1 1980x1 2100x30}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="DriftlessControllerUnstable"})', eval_time: 25m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="DriftlessControllerUnstable"})', eval_time: 36m, exp_samples: [{value: 1}]}
+      - {expr: 'count(ALERTS{alertname="DriftlessControllerUnstable"})', eval_time: 55m, exp_samples: []}

@@ -85,6 +85,8 @@ Status ActiveTerm::load_records() {
   coordinator_.emplace(options_.coordinator, generate_random_id(), *records);
   has_loaded_records_ = true;
   get_counter("controller_terms_total", "Terms that this controller has begun").Increment();
+  get_gauge("controller_activation_timestamp_seconds", "When this controller last became active")
+      .SetToCurrentTime();
   return {};
 }
 

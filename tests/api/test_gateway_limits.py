@@ -79,3 +79,30 @@ def test_idle_connections_yield_their_descriptors(cluster, connect):
     assert [hit["id"] for hit in client.search("audit")["hits"]] == ["a"]
     assert connections[0].recv(1) == b""
     assert "limit on open files" in cluster.read_log("gateway-0")
+
+
+def test_trailers_are_not_headers(cluster, connect):
+    cluster.client.put_passage("a", "old")
+    connection = connect()
+    head = format_head("PUT /v1/passages/a", "Transfer-Encoding: chunked")
+    connection.sendall(head + b'e\r\n{"text":"new"}\r\n0\r\nIf-None-Match: *\r\nContent-Encoding: br\r\n\r\n')
+    assert read_status(connection) == 200
+    assert cluster.client.get_passage("a")["text"] == "new"
+
+
+def test_an_abandoned_search_does_not_count_as_failed(cluster, connect):
+    def read_metrics():
+        return cluster.client.send_request("GET", "/metrics").body.decode()
+
+    def list_outcomes():
+        return [line for line in read_metrics().splitlines() if line.startswith("driftless_searches_total")]
+
+    cluster.client.search("audit")
+    initial_outcomes = list_outcomes()
+    cluster.pause_processes("node-0")
+    body = json.dumps({"query": "audit", "timeout_ms": 60_000}).encode()
+    with connect() as connection:
+        connection.sendall(format_head("POST /v1/search", f"Content-Length: {len(body)}") + body)
+    wait_until(lambda: "driftless_searches_abandoned_total 1" in read_metrics(), "the search ends")
+    cluster.resume_processes("node-0")
+    assert list_outcomes() == initial_outcomes

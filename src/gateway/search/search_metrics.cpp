@@ -34,6 +34,7 @@ void count_search(SearchOutcome outcome) {
     for (const char* name : {"full", "partial", "refused", "failed"}) {
       result.push_back(&get_counter("searches_total", "Searches by outcome.", {{"outcome", name}}));
     }
+    result.push_back(&get_counter("searches_abandoned_total", "Searches whose client has disconnected."));
     return result;
   }();
   counters[to_underlying(outcome)]->Increment();

@@ -23,7 +23,8 @@ void observe_stage(SearchStage stage, Duration duration);
 
 void count_search_batch(size_t search_count);
 
-enum class SearchOutcome { kFull, kPartial, kRefused, kFailed };
+// kAbandoned has a counter of its own, because a client that disconnects says nothing about the cluster.
+enum class SearchOutcome { kFull, kPartial, kRefused, kFailed, kAbandoned };
 
 void count_search(SearchOutcome outcome);
 

@@ -78,6 +78,8 @@ Task<Result<SearchAnswer>> SearchService::search(SearchRequest request) {
   if (answer) {
     answer = complete_answer(*shared_request, std::move(*answer));
   }
+  count_search(shared_request->cancellation.stop_requested() ? SearchOutcome::kAbandoned
+                                                             : classify_outcome(answer));
   record_result(shared_request->k, answer, start_time);
   co_return answer;
 }
@@ -153,7 +155,6 @@ Status SearchService::admit_search(uint32_t k) {
 
 void SearchService::record_result(uint32_t k, const Result<SearchAnswer>& answer, TimePoint start_time) {
   const TimePoint now = Clock::now();
-  count_search(classify_outcome(answer));
   observe_stage(SearchStage::kTotal, now - start_time);
   // The latency of an answer that waited for an unreachable shard says nothing about the load.
   const bool is_representative = answer && std::ranges::count(answer->excluded, proto::EXCLUSION_UNREACHABLE,
