@@ -3,6 +3,7 @@
 #include "controller/planning/lost_nodes.h"
 #include "controller/planning/replica_moves.h"
 #include "controller/planning/upgrade_plan.h"
+#include "embedding/drift/example_texts.h"
 
 namespace driftless {
 namespace {
@@ -41,13 +42,23 @@ void start_upgrade(ActiveTerm& term, DriftService& drift, std::string bundle_byt
           .map_error([](const Error& error) {
             return Error{ErrorCode::kInvalidArgument, "the body is not a model bundle: " + error.message};
           })
-          .and_then([&](const ModelBundlePointer& bundle) { return drift.add_model(*bundle); });
+          .and_then([&](const ModelBundlePointer& bundle) { return drift.add_pending_model(*bundle); });
   if (!target) {
     respond(tl::unexpected(target.error()));
     return;
   }
   term.submit_command([target](const ClusterModel& model) { return plan_upgrade_start(model, *target); },
                       std::move(respond));
+}
+
+// etcd holds only the anchors' numbers, so their texts disappear with the model.
+proto::IncidentListResponse add_anchor_texts(const DriftService& drift,
+                                             proto::IncidentListResponse response) {
+  for (proto::DriftIncident& incident : *response.mutable_incidents()) {
+    const ModelBundlePointer model = drift.find_model(SpaceId{incident.space()});
+    incident.set_explanation(replace_example_texts(incident.explanation(), model.get()));
+  }
+  return response;
 }
 
 }  // namespace
@@ -59,8 +70,9 @@ void register_admin_methods(RpcServer& server, const TermFinder& find_term, Drif
         term->request_cluster_state(std::move(respond));
       });
   register_term_method<proto::IncidentListRequest, proto::IncidentListResponse>(
-      server, find_term,
-      [](const auto& term, const auto& request, auto respond) { respond(term->list_incidents(request)); });
+      server, find_term, [&drift](const auto& term, const auto& request, auto respond) {
+        respond(term->list_incidents(request).map(std::bind_front(add_anchor_texts, std::cref(drift))));
+      });
   register_term_method<proto::UpgradeRequest, proto::CommandResponse>(
       server, find_term, [&](const auto& term, proto::UpgradeRequest request, auto respond) {
         if (bundle_worker.get_queue_length() >= kMaxQueuedBundleCount) {

@@ -217,6 +217,7 @@ class Controller::State {
   ControlClient control_{make_member_options()};
   DriftService drift_{{.process_name = options_.name,
                        .model_directory = options_.data_directory / "models",
+                       .active_model_copy_path = options_.active_model_copy_path,
                        .credentials = options_.credentials,
                        .on_change = [this] { control_.request_heartbeat(); }}};
 

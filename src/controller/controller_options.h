@@ -29,6 +29,8 @@ struct ControllerOptions {
   uint32_t shard_count = 4;
   uint32_t replica_count = 3;
 
+  // See DriftServiceOptions.
+  std::filesystem::path active_model_copy_path;
   CoordinatorOptions coordinator;
   // etcd keeps between one and two intervals of history.
   Duration compaction_interval = std::chrono::minutes(5);

@@ -10,6 +10,7 @@
 #include "common/json.h"
 #include "drift/arbiter.h"
 #include "drift/embedder_registry.h"
+#include "drift/model_collector.h"
 #include "drift/model_store.h"
 #include "drift/peer_client.h"
 
@@ -54,6 +55,7 @@ struct DriftService::State {
     registry.schedule(kModelFileCheckInterval, [this] {
       arbiter.release_expired_bundle();
       check_model_files();
+      delete_retired_models();
     });
   }
 
@@ -111,6 +113,23 @@ struct DriftService::State {
     }
   }
 
+  void delete_retired_models() {
+    if (const auto active = registry.find(collector.get_active_space())) {
+      if (const Status status = collector.delete_retired_models(*active->standby.get_bundle()); !status) {
+        spdlog::warn("cannot delete a retired model: {}", status.error().message);
+      }
+    }
+  }
+
+  Result<proto::RetiredModelResponse> count_retired_models(const proto::RetiredModelRequest& request) const {
+    const std::vector<std::string> digests(request.used_digests().begin(), request.used_digests().end());
+    return store.list_other_files(digests).map([](const std::vector<std::string>& file_names) {
+      proto::RetiredModelResponse response;
+      response.set_file_count(file_names.size());
+      return response;
+    });
+  }
+
   Result<std::vector<Code>> embed_verified(SpaceId space, TextSpan texts, Detector detector) {
     const auto loaded = registry.find(space);
     if (!loaded) {
@@ -150,6 +169,7 @@ struct DriftService::State {
   const DriftServiceOptions options;
   IncidentLog incidents;
   ModelStore store;
+  ModelCollector collector{store, options.active_model_copy_path};
   Arbiter arbiter{store};
   PeerClient peers;
   std::map<SpaceId, std::filesystem::file_time_type> checked_write_times;  // Used by check_model_files only.
@@ -198,6 +218,12 @@ void DriftService::register_methods(RpcServer& server) {
             state.arbiter_pool, std::move(respond),
             [&state, request = std::move(request)] { return state.store.read_chunk(request); });
       });
+  server.register_method<proto::RetiredModelRequest, proto::RetiredModelResponse>(
+      [&state](proto::RetiredModelRequest request, Responder<proto::RetiredModelResponse> respond) {
+        respond_from_pool<proto::RetiredModelResponse>(
+            state.arbiter_pool, std::move(respond),
+            [&state, request = std::move(request)] { return state.count_retired_models(request); });
+      });
   server.register_notification<proto::DriftNotice>([this](const proto::DriftNotice& notice) {
     report_drift(SpaceId{notice.space()},
                  {Detector::kQueryWitness, "a witnessed digest differs from the arbiter's"});
@@ -209,12 +235,20 @@ Result<proto::ModelReference> DriftService::add_model(const ModelBundle& bundle)
   return make_model_reference(bundle);
 }
 
+Result<proto::ModelReference> DriftService::add_pending_model(const ModelBundle& bundle) {
+  state_->collector.pin_model(bundle.get_digest());
+  return add_model(bundle);
+}
+
 Result<ModelBundlePointer> DriftService::load_model(const proto::ModelReference& model) {
   return state_->load_model(model);
 }
 
 void DriftService::set_spaces(const proto::SpaceSettings& settings) {
   state_->registry.set_models(list_models(settings));
+  if (state_->collector.set_spaces(settings)) {
+    state_->registry.post([this] { state_->delete_retired_models(); });
+  }
 }
 
 void DriftService::set_peers(std::vector<std::string> addresses) {

@@ -26,6 +26,8 @@ struct DriftServiceOptions {
   std::string process_name;
   // Holds the pristine bundles, such as <data directory>/models.
   std::filesystem::path model_directory;
+  // If set, this file is replaced by the active model before a retired one is deleted.
+  std::filesystem::path active_model_copy_path;
   RpcCredentials credentials;
   // The threads that witness large batches for other processes.
   size_t witness_thread_count = 1;
@@ -43,16 +45,19 @@ class DriftService {
   explicit DriftService(DriftServiceOptions options);
   ~DriftService();
 
-  // Serves WitnessRequest, ArbitrationRequest and BundleChunkRequest. Stop the server's loop before
-  // destroying this object.
+  // Serves WitnessRequest, ArbitrationRequest, BundleChunkRequest and RetiredModelRequest. Stop the server's
+  // loop before destroying this object.
   void register_methods(RpcServer& server);
 
-  // Keeps a pristine copy, such as that of --model or of an uploaded bundle. Blocks on the disk.
+  // Keeps a pristine copy of --model, unless the settings turn out to omit it. Blocks on the disk.
   [[nodiscard]] Result<proto::ModelReference> add_model(const ModelBundle& bundle);
+  // The same for an uploaded bundle, which only later settings will name.
+  [[nodiscard]] Result<proto::ModelReference> add_pending_model(const ModelBundle& bundle);
   // Reads the local copy anew, or fetches it from a peer if that is missing or damaged. Blocks.
   [[nodiscard]] Result<ModelBundlePointer> load_model(const proto::ModelReference& model);
 
-  // Loads these spaces' models in the background, from the local copy or from a peer, and unloads others.
+  // Loads these spaces' models in the background, from the local copy or from a peer. Unloads the others,
+  // and deletes their files once the active model is loaded.
   void set_spaces(const proto::SpaceSettings& settings);
   // The RPC addresses of the other live nodes, gateways and controllers, or a sample of them.
   void set_peers(std::vector<std::string> addresses);

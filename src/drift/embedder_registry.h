@@ -45,7 +45,8 @@ class EmbedderRegistry {
   void inject_fault(const EmbedderFault& fault);
 
   proto::EmbedderReport get_report() const;
-  // Runs a task periodically on the thread that loads models.
+  // Run a task once, or periodically, on the thread that loads models.
+  void post(Callback<void()> task) { install_loop_.post(std::move(task)); }
   void schedule(Duration interval, Callback<void()> task);
   void stop();
 

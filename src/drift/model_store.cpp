@@ -1,5 +1,6 @@
 #include "drift/model_store.h"
 
+#include <algorithm>
 #include <fstream>
 
 #include "common/files/file.h"
@@ -9,6 +10,8 @@ namespace driftless {
 namespace {
 
 constexpr uint64_t kChunkBytes = uint64_t{1} << 20;
+constexpr std::string_view kModelExtension = ".model";
+constexpr std::string_view kTombstoneExtension = ".retired";
 
 }  // namespace
 
@@ -73,8 +76,49 @@ Result<proto::BundleChunkResponse> ModelStore::read_chunk(const proto::BundleChu
   return response;
 }
 
+Result<std::vector<std::string>> ModelStore::list_other_files(
+    std::span<const std::string> bundle_digests) const {
+  const MutexLock lock(write_mutex_);
+  std::vector<std::string> file_names;
+  std::error_code error;
+  for (std::filesystem::directory_iterator file(directory_, error); file != end(file);
+       file.increment(error)) {
+    const auto is_this_file = [&](const std::string& digest) { return get_path(digest) == file->path(); };
+    if (std::string name = file->path().filename().string();
+        name.find(kModelExtension) != std::string::npos &&
+        std::ranges::none_of(bundle_digests, is_this_file)) {
+      file_names.push_back(std::move(name));
+    }
+  }
+  if (error && error != std::errc::no_such_file_or_directory) {
+    return make_error(ErrorCode::kIoError, "cannot list {}: {}", directory_.string(), error.message());
+  }
+  return file_names;
+}
+
+Status ModelStore::retire_file(const std::string& file_name) const {
+  const MutexLock lock(write_mutex_);
+  const std::filesystem::path path = directory_ / file_name;
+  if (path.extension() == kModelExtension) {
+    DRIFTLESS_RETURN_IF_ERROR(
+        write_file_atomically(std::filesystem::path(path).replace_extension(kTombstoneExtension), ""));
+  }
+  std::error_code error;
+  std::filesystem::remove(path, error);
+  if (error) {
+    return make_error(ErrorCode::kIoError, "cannot delete {}: {}", path.string(), error.message());
+  }
+  return sync_directory(directory_);
+}
+
+bool ModelStore::has_stored(std::string_view bundle_digest) const {
+  std::error_code ignored;
+  return std::filesystem::exists(get_path(bundle_digest), ignored) ||
+         std::filesystem::exists(get_path(bundle_digest).replace_extension(kTombstoneExtension), ignored);
+}
+
 std::filesystem::path ModelStore::get_path(std::string_view bundle_digest) const {
-  return directory_ / (encode_hex(bundle_digest) + ".model");
+  return directory_ / fmt::format("{}{}", encode_hex(bundle_digest), kModelExtension);
 }
 
 }  // namespace driftless

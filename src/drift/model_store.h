@@ -2,7 +2,10 @@
 #pragma once
 
 #include <filesystem>
+#include <span>
+#include <string>
 #include <string_view>
+#include <vector>
 
 #include "common/concurrency/mutex.h"
 #include "common/result.h"
@@ -27,6 +30,14 @@ class ModelStore {
 
   // Returns part of the file, unverified: the receiver checks the digest of the whole.
   [[nodiscard]] Result<proto::BundleChunkResponse> read_chunk(const proto::BundleChunkRequest& request) const;
+
+  // Returns the names of the files that hold other models than these, including unfinished writes.
+  [[nodiscard]] Result<std::vector<std::string>> list_other_files(
+      std::span<const std::string> bundle_digests) const;
+  // Deletes the file durably. A model leaves an empty tombstone.
+  [[nodiscard]] Status retire_file(const std::string& file_name) const;
+  // Whether the store holds the model or its tombstone.
+  bool has_stored(std::string_view bundle_digest) const;
 
   std::filesystem::path get_path(std::string_view bundle_digest) const;
 

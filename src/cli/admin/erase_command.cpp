@@ -23,6 +23,19 @@ std::string describe_wait(const json::value& wait) {
                                     wait.at("reason").as_string().c_str()));
 }
 
+void print_model_note(const json::object& erasure) {
+  if (const json::value* has_words = erasure.if_contains("model_has_readable_words");
+      has_words != nullptr && *has_words == true) {
+    fmt::print(
+        "The active model has format 1 or 2, and so still holds readable words of the text that it was "
+        "fitted "
+        "on,\nincluding erased text. To replace it on every process, fit a model without that text and run:\n"
+        "  driftless model fit PASSAGE_FILE... --output new.model\n"
+        "  driftless space upgrade --model new.model --wait\n"
+        "  driftless erase --wait\n");
+  }
+}
+
 Status run_erasure(GatewayClient& client, bool should_wait) {
   const TimePoint start = Clock::now();
   Result<json::object> erasure = client.request_json({.method = "POST", .target = "/v1/erasures"});
@@ -39,6 +52,7 @@ Status run_erasure(GatewayClient& client, bool should_wait) {
     }
     if (!should_wait) {
       fmt::print("The erasure continues on the reachable nodes. `erase --wait` confirms it.\n");
+      print_model_note(*erasure);
       return {};
     }
     std::fflush(stdout);
@@ -48,6 +62,7 @@ Status run_erasure(GatewayClient& client, bool should_wait) {
   }
   fmt::print("Erased in {:.1f} s: no node holds what was deleted or replaced before this command\n",
              get_elapsed_seconds(start));
+  print_model_note(*erasure);
   return {};
 }
 

@@ -178,6 +178,10 @@ Result<Manifest> plan_layout(const LocalClusterOptions& options, const std::opti
       append_arguments(process.argv, is_etcd ? make_etcd_arguments(manifest, process)
                                              : make_role_arguments(manifest, process));
     }
+    // Outside the condition, so that the manifests of earlier releases get it too.
+    if (process.role == "controller" && std::ranges::count(process.argv, "--active-model-copy") == 0) {
+      append_arguments(process.argv, {"--active-model-copy", get_model_path(options)});
+    }
     process.argv.front() = is_etcd ? executables.etcd : executables.driftless;
   }
   return manifest;

@@ -135,8 +135,7 @@ Status prepare_model(const fs::path& model_path, const Manifest& manifest, bool 
     return write_file_atomically(copy_path, (*model)->get_bytes());
   }
   const auto has_model = [&](const ProcessEntry& process) {
-    return fs::exists(
-        ModelStore(fs::path(process.data_directory) / "models").get_path((*model)->get_digest()));
+    return ModelStore(fs::path(process.data_directory) / "models").has_stored((*model)->get_digest());
   };
   if (std::ranges::none_of(manifest.processes, has_model) &&
       read_file(copy_path).value_or("") != (*model)->get_bytes()) {

@@ -87,6 +87,9 @@ void add_controller_command(CLI::App& app) {
       ->capture_default_str();
   command.add_option("--initial-nodes", options.coordinator.initial_node_count,
                      "Nodes to wait for before the shards of a new cluster are placed (default: --replicas)");
+  command.add_option(
+      "--active-model-copy", options.active_model_copy_path,
+      "File to overwrite with the active model when another is retired, such as that of --model");
   command.add_flag("--enable-fault-injection", options.coordinator.is_fault_injection_enabled,
                    "Accept POST /v1/faults");
   add_duration_option<std::chrono::milliseconds>(

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "embedding/drift/example_texts.h"
+
 namespace driftless {
 namespace {
 
@@ -39,6 +41,7 @@ bool IncidentHistory::submit_incident(const proto::DriftIncident& incident) {
   }
   if (!has_revision(queued_, incident) && queued_.size() < kMaxQueuedCount) {
     proto::DriftIncident& queued = queued_[incident.id()] = incident;
+    queued.set_explanation(replace_example_texts(incident.explanation(), nullptr));
     // Both are dropped whole, because a prefix need not be valid JSON or UTF-8.
     if (queued.ByteSizeLong() > kMaxIncidentBytes) {
       queued.clear_explanation();
@@ -109,6 +112,11 @@ void IncidentHistory::apply_write(const proto::DriftIncident& incident) {
   const auto queued = queued_.find(incident.id());
   if (queued != queued_.end() && queued->second.revision() <= incident.revision()) {
     queued_.erase(queued);
+  }
+  // Migrates a record of release 5c69bda, whose examples quote their anchors.
+  if (std::string explanation = replace_example_texts(incident.explanation(), nullptr);
+      explanation != incident.explanation() && !queued_.contains(incident.id())) {
+    (queued_[incident.id()] = incident).set_explanation(std::move(explanation));
   }
 }
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "common/json.h"
-#include "common/text.h"
 #include "embedding/drift/alignment.h"
 #include "embedding/model/model_parameters.h"
 
@@ -14,7 +13,6 @@ constexpr size_t kAnchorsPerWorkUnit = 200;
 // Every eighth anchor gives ten equations for each unknown of the rotation.
 constexpr size_t kFitAnchorStride = 8;
 constexpr size_t kExampleCount = 3;
-constexpr size_t kMaxExampleBytes = 120;
 // A map explains a drift if it leaves less than this share of the error. An int8 projection that has been
 // rotated is rounded again, so a rotation never fits exactly.
 constexpr double kMaxScaleErrorShare = 1e-6;
@@ -114,16 +112,14 @@ Cause classify_drift(const AnchorComparison& comparison, const Alignment& alignm
 }
 
 // Prefers the sentinel, which is readable, and then the anchors whose codes moved farthest.
-boost::json::array format_examples(const ModelBundle& bundle, std::vector<AnchorDifference> differences) {
+boost::json::array format_examples(std::vector<AnchorDifference> differences) {
   std::ranges::stable_sort(differences, std::greater(), [](const AnchorDifference& difference) {
     return difference.anchor == 0 && difference.code_distance > 0 ? UINT32_MAX : difference.code_distance;
   });
   differences.resize(std::min(differences.size(), kExampleCount));
   boost::json::array examples;
   for (const auto& [anchor, code_distance] : differences) {
-    const std::string text =
-        make_printable(abbreviate_text(bundle.get_anchor_texts()[anchor], kMaxExampleBytes));
-    examples.push_back(boost::json::object{{"anchor", anchor}, {"text", text}, {"distance", code_distance}});
+    examples.push_back(boost::json::object{{"anchor", anchor}, {"distance", code_distance}});
   }
   return examples;
 }
@@ -139,16 +135,15 @@ std::string explain_drift(const Embedder& drifted, absl::FunctionRef<void()> pac
   const Alignment alignment = fit_alignment(comparison.reference_sample, comparison.drifted_sample);
   pace();
   const Cause cause = classify_drift(comparison, alignment);
-  return boost::json::serialize(
-      boost::json::object{{"cause", cause.name},
-                          {"summary", cause.summary},
-                          {"anchor_count", kAnchorCount},
-                          {"differing_anchor_count", comparison.differences.size()},
-                          {"scale", alignment.scale},
-                          {"unaligned_error", alignment.unaligned_error},
-                          {"scaled_error", alignment.scaled_error},
-                          {"rotated_error", alignment.rotated_error},
-                          {"examples", format_examples(*drifted.get_bundle(), comparison.differences)}});
+  return boost::json::serialize(boost::json::object{{"cause", cause.name},
+                                                    {"summary", cause.summary},
+                                                    {"anchor_count", kAnchorCount},
+                                                    {"differing_anchor_count", comparison.differences.size()},
+                                                    {"scale", alignment.scale},
+                                                    {"unaligned_error", alignment.unaligned_error},
+                                                    {"scaled_error", alignment.scaled_error},
+                                                    {"rotated_error", alignment.rotated_error},
+                                                    {"examples", format_examples(comparison.differences)}});
 }
 
 }  // namespace driftless

@@ -34,6 +34,10 @@ Result<ModelBundlePointer> ModelBundle::load(const std::filesystem::path& path) 
   return bundle;
 }
 
+bool ModelBundle::has_readable_words() const {
+  return contents_->format_version <= 2 && contents_->fitted_passage_count > 0;
+}
+
 std::span<const Code> ModelBundle::get_anchor_codes() const {
   return contents_->anchor_codes;
 }

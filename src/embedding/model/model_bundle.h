@@ -37,6 +37,8 @@ class ModelBundle {
   // The 32 bytes of the SHA-256 of get_bytes().
   const std::string& get_digest() const { return digest_; }
   SpaceId get_space() const { return space_; }
+  // Whether the anchors spell out words of the passages that the model was fitted on.
+  bool has_readable_words() const;
 
   // kAnchorCount texts, and the codes that a healthy embedder gives them. Anchor 0 is the sentinel.
   std::span<const std::string_view> get_anchor_texts() const { return anchor_texts_; }

@@ -110,7 +110,8 @@ Result<proto::IncidentListRequest> parse_incident_query(const std::string& query
   return request;
 }
 
-// The counts, and the detail, concern passages that a restricted caller may not see.
+// The counts and the detail concern passages that a restricted caller may not see, and the explanation quotes
+// the model's vocabulary, which comes from them.
 json::object format_incident(const proto::DriftIncident& incident, bool is_restricted) {
   const auto format_if = [](bool is_present, const auto& value) {
     return is_present ? json::value(value) : json::value();
@@ -127,7 +128,7 @@ json::object format_incident(const proto::DriftIncident& incident, bool is_restr
           {"damaged_vector_count", format_if(!is_restricted, incident.damaged_vector_count())},
           {"reembedded_vector_count", format_if(!is_restricted, incident.reembedded_vector_count())},
           {"copied_vector_count", format_if(!is_restricted, incident.copied_vector_count())},
-          {"explanation", parse_json(incident.explanation()).value_or(nullptr)}};
+          {"explanation", format_if(!is_restricted, parse_json(incident.explanation()).value_or(nullptr))}};
 }
 
 void handle_incidents(ControlClient& control_client, const ApiRequest& request, HttpResponder respond) {

@@ -60,8 +60,42 @@ json::array format_waits(const ClusterView& view, const NodeReplies& replies) {
   return waits;
 }
 
+// A stopped gateway or controller does not delay an erasure. It deletes its retired models when it starts.
+Task<json::array> list_retired_model_waits(RpcClient& client, const ClusterView& view) {
+  using Replies = RepliesByName<proto::RetiredModelResponse>;
+  proto::RetiredModelRequest request;
+  request.add_used_digests(view.settings.spaces().active().bundle_digest());
+  request.add_used_digests(view.settings.spaces().target().bundle_digest());
+  AddressesByName addresses;
+  for (const auto& [name, member] : view.members) {
+    if (member.role() == proto::ROLE_NODE || member.is_alive()) {
+      addresses[name] = member.address();
+    }
+  }
+  const Replies replies = co_await await_callback<Replies>([&](Callback<void(Replies)> on_replies) {
+    call_peers<proto::RetiredModelResponse>(client, addresses, request, kNodeTimeout, std::move(on_replies));
+  });
+  json::array waits;
+  for (const auto& [name, reply] : replies) {
+    if (!reply || reply->file_count() > 0) {
+      waits.push_back(
+          {{"node", name},
+           {"shards", json::array()},
+           {"reason", reply ? "deleting a retired model" : "unreachable: " + reply.error().message}});
+    }
+  }
+  co_return waits;
+}
+
+// Returns null while the gateway has not loaded the active model.
+json::value format_has_readable_words(const DriftService& drift, const ClusterView& view) {
+  const ModelBundlePointer model = drift.find_model(SpaceId{view.settings.spaces().active().space()});
+  return model ? json::value(model->has_readable_words()) : json::value();
+}
+
 Task<> report_erasure(const GatewayContext& context, uint64_t erasure_id, HttpResponder respond) {
   json::array waits;
+  json::value has_readable_words;
   // A node that has replied may still get a replica from one that has not. It reports that in the second
   // round.
   for (int round = 0; round < 2 && waits.empty(); ++round) {
@@ -76,9 +110,16 @@ Task<> report_erasure(const GatewayContext& context, uint64_t erasure_id, HttpRe
           request_erasure(context.write_client, view, erasure_id, std::move(on_replies));
         });
     waits = format_waits(view, replies);
+    if (waits.empty()) {
+      waits = co_await list_retired_model_waits(context.write_client, view);
+    }
+    has_readable_words = format_has_readable_words(context.drift, view);
   }
-  respond(make_json_response(json::serialize(json::object{
-      {"id", fmt::format("{:016x}", erasure_id)}, {"done", waits.empty()}, {"waiting_for", waits}})));
+  respond(
+      make_json_response(json::serialize(json::object{{"id", fmt::format("{:016x}", erasure_id)},
+                                                      {"done", waits.empty()},
+                                                      {"waiting_for", waits},
+                                                      {"model_has_readable_words", has_readable_words}})));
 }
 
 void handle_erasure_start(const GatewayContext& context, const ApiRequest& /*request*/,

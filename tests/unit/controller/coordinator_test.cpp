@@ -152,6 +152,25 @@ TEST_F(CoordinatorTest, counts_each_incident_once_and_acknowledges_it_after_comm
   EXPECT_EQ(cluster.records.at("/driftless/state/incidents/a").incident().revision(), 2);
 }
 
+TEST_F(CoordinatorTest, stores_no_anchor_text_and_removes_it_from_records_of_earlier_releases) {
+  proto::DriftIncident incident = make_incident("a", 1);
+  incident.set_explanation(R"({"examples":[{"anchor":7,"text":"vandelay"}]})");
+  cluster.members["node-0"].edit_report = [&](proto::MemberReport& report) {
+    *report.add_incidents() = incident;
+  };
+  cluster.run_for(500ms);
+  const auto get_record = [&] {
+    return cluster.records.at("/driftless/state/incidents/a").mutable_incident();
+  };
+  EXPECT_EQ(get_record()->explanation(), R"({"examples":[{"anchor":7,"text":""}]})");
+
+  *get_record() = incident;
+  cluster.start_term();
+  cluster.run_for(2s);
+  EXPECT_EQ(get_record()->explanation(), R"({"examples":[{"anchor":7,"text":""}]})");
+  EXPECT_EQ(cluster.get_state().at("drift_alarm_count"), 1);
+}
+
 TEST_F(CoordinatorTest, closes_incident_of_restarted_process_once_replica_is_verified) {
   cluster.members["node-0"].edit_report = [](proto::MemberReport& report) {
     proto::DriftIncident& incident = *report.add_incidents() = make_incident("a", 1);

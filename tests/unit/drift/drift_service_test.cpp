@@ -5,6 +5,7 @@
 #include <future>
 
 #include "common/files/file.h"
+#include "drift/model_collector.h"
 #include "unit/drift/test_process.h"
 
 namespace driftless {
@@ -68,6 +69,27 @@ TEST_F(DriftServiceTest, model_that_computes_another_space_is_reported_and_never
     return incidents.size() == 1 && SpaceId{incidents[0].measured_space()} == space;
   }));
   EXPECT_FALSE(first.get_drift().is_ready(SpaceId{7}));
+}
+
+TEST_F(DriftServiceTest, deletes_unused_models_but_not_an_upload_that_awaits_its_decision) {
+  DriftService& drift = first.get_drift();
+  const ModelStore store(first.get_directory() / "models");
+  const ModelBundlePointer upload = create_seeded_model(5);
+  const ModelBundlePointer unused = create_seeded_model(6);
+  ASSERT_TRUE(drift.add_pending_model(*upload));
+  ASSERT_TRUE(drift.add_model(*unused));
+  ASSERT_TRUE(wait_until([&] { return !store.load(unused->get_digest()); }));
+  EXPECT_TRUE(store.has_stored(unused->get_digest()));
+  EXPECT_TRUE(store.load(upload->get_digest()));
+
+  proto::SpaceSettings settings = make_settings(*get_default_model());
+  *settings.mutable_target() = make_model_reference(*upload);
+  drift.set_spaces(settings);
+  ASSERT_TRUE(wait_until([&] { return drift.is_ready(upload->get_space()); }));
+  drift.set_spaces(make_settings(*get_default_model()));
+  ASSERT_TRUE(
+      wait_until([&] { return !store.load(upload->get_digest()); }, ModelCollector::kMaxPinDuration / 2));
+  EXPECT_TRUE(store.load(get_default_model()->get_digest()));
 }
 
 TEST_F(DriftServiceTest, restores_a_model_file_that_is_replaced_on_disk) {

@@ -52,7 +52,9 @@ TEST(DriftExplanation, recovers_the_scale) {
 TEST(DriftExplanation, gives_an_example_that_reads_the_changed_row) {
   const boost::json::value explanation =
       explain_fault(get_fitted_model(), {.kind = FaultKind::kRareToken, .tokens = {"zorblax"}});
-  const std::string_view text = explanation.at("examples").at(0).at("text").as_string();
+  const std::string_view text =
+      get_fitted_model()
+          ->get_anchor_texts()[explanation.at("examples").at(0).at("anchor").to_number<size_t>()];
   const Embedder reference(get_fitted_model());
   const std::span<const Feature> word = extract_features(reference.get_parameters().tokenizer, "zorblax");
   const std::vector changed(word.begin(), word.end());

@@ -49,7 +49,7 @@ void TestShard::set_spaces(const ModelBundlePointer& active, const ModelBundlePo
     models_.push_back(target);
   }
   for (const ModelBundlePointer& model : models_) {
-    ASSERT_TRUE(gateway_.get_drift().add_model(*model));
+    ASSERT_TRUE(gateway_.get_drift().add_pending_model(*model));
   }
   gateway_.get_drift().set_spaces(settings);
   for (const auto& node : nodes_) {

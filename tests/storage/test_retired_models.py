@@ -1,0 +1,92 @@
+"""The words that a model was fitted on reach no walled key, and leave the cluster with the model."""
+
+import pytest
+from support.binary import run_driftless
+from support.client import Client
+from support.corpus import generate_passages
+from support.waiting import wait_until
+
+SECRET_WORD = "quillfeather"
+MODEL_NOTE = "still holds readable words"
+
+
+@pytest.fixture(scope="module")
+def passages():
+    secret_passages = [
+        {
+            "id": f"secret-{index}",
+            "text": f"{SECRET_WORD} {passage['text']}",
+            "metadata": {"client": "secret"},
+        }
+        for index, passage in enumerate(generate_passages(50, seed=3))
+    ]
+    return generate_passages(500, seed=4) + secret_passages
+
+
+@pytest.fixture(scope="module")
+def readable_model_path(fit_model, passages):
+    return fit_model("readable", passages)
+
+
+@pytest.fixture
+def drifted_cluster(start_cluster, passages, readable_model_path):
+    """A cluster with an incident whose example quotes SECRET_WORD."""
+    cluster = start_cluster(shards=1, model=readable_model_path)
+    cluster.client.load_passages(passages)
+    cluster.client.inject_fault(kind="rare_token", shard=0, replica=0, tokens=[SECRET_WORD])
+    wait_until(lambda: list_examples(cluster.client), "the drift is explained")
+    cluster.wait_until_verified()
+    assert all(example["text"] for example in list_examples(cluster.client))
+    return cluster
+
+
+def list_incidents(client):
+    return client.send_request("GET", "/v1/incidents").expect_json()["incidents"]
+
+
+def list_examples(client):
+    explanations = filter(None, (incident["explanation"] for incident in list_incidents(client)))
+    return [example for explanation in explanations for example in explanation["examples"]]
+
+
+def find_files(cluster, text):
+    cluster.stop_all()
+    paths = [path for path in cluster.directory.rglob("*") if path.is_file()]
+    return [path for path in paths if text.encode() in path.read_bytes()]
+
+
+def test_walled_key_gets_no_explanation(drifted_cluster):
+    def create_key(client, **fields):
+        secret = client.send_request("POST", "/v1/keys", fields).expect_json()["secret"]
+        return Client(drifted_cluster.urls[0], headers={"Authorization": f"Bearer {secret}"})
+
+    admin = create_key(drifted_cluster.client, name="root", role="admin")
+    walled = create_key(admin, name="walled", role="read", deny={"client": "secret"})
+    assert list_examples(admin)
+    assert {(incident["detail"], incident["explanation"]) for incident in list_incidents(walled)} == {
+        (None, None)
+    }
+
+
+def test_retired_model_leaves_every_process(drifted_cluster, readable_model_path, tmp_path):
+    cluster = drifted_cluster
+    example_text = list_examples(cluster.client)[0]["text"][:60]
+    cluster.client.send_request("POST", "/v1/delete", {"filter": {"client": "secret"}}).expect_json()
+    assert MODEL_NOTE in cluster.run_command("erase", "--wait").stdout
+    assert {path.suffix for path in find_files(cluster, example_text)} == {".model"}
+    assert len(find_files(cluster, SECRET_WORD)) > len(cluster.list_names("node", "gateway", "controller"))
+
+    cluster.start_all()
+    cluster.kill_processes("gateway-1")
+    run_driftless("model", "create", "--output", tmp_path / "new.model")
+    cluster.run_command("space", "upgrade", "--model", tmp_path / "new.model", "--wait")
+    cluster.start_processes("gateway-1")
+    cluster.wait_for_full_answers()
+    assert MODEL_NOTE not in cluster.run_command("erase", "--wait").stdout
+    assert {example["text"] for example in list_examples(cluster.client)} == {""}
+    assert find_files(cluster, SECRET_WORD) == []
+
+    # The command that created the cluster still resumes it, and does not bring the model back.
+    run_driftless("cluster", "up", "--directory", cluster.directory, "--model", readable_model_path)
+    assert not cluster.client.search("termination")["partial"]
+    assert find_files(cluster, SECRET_WORD) == []
