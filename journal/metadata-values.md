@@ -39,4 +39,4 @@ only one that another implies is dropped. That reduces 10,000 lower bounds to on
 
 499,160 comparisons agreed with Python's `Decimal`, `datetime` and `unicodedata`: random numbers, times in seven spellings, and the
 normal forms and cases of every character below U+30000 that has any. Files with dates such as `01/03/2024` loaded silently and matched
-no range. They are ambiguous, so they stay text, and `load` warns.
+no range. At first they stayed text, and `load` warned; `date-ranges.md` has what replaced that.

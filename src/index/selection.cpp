@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "index/range_check.h"
 #include "index/store/segment.h"
 #include "index/terms/filter_evaluation.h"
 
@@ -15,6 +16,7 @@ constexpr size_t kMinOrderedRowCount = 256;
 // The result includes deleted rows.
 Result<RowBitmap> evaluate_filter(const SegmentView& view, const Filter& filter, TimePoint deadline) {
   WorkCost cost{};
+  DRIFTLESS_RETURN_IF_ERROR(check_ranges_are_decided(filter, view, cost));
   FilterEvaluation evaluation(filter, *view.terms, view.row_count);
   while (!evaluation.is_finished()) {
     if (Clock::now() > deadline) {

@@ -124,7 +124,9 @@ std::string encode_scan_response(SpaceId space, std::span<const QueryReply> repl
     proto::QueryReply& message = *response.add_replies();
     message.set_query_index(reply.query_index);
     message.set_shard_row_count(reply.shard_row_count);
-    message.set_has_too_many_ties(reply.has_too_many_ties);
+    if (!reply.rejection.empty()) {
+      message.set_rejection(reply.rejection);
+    }
     for (const auto& [shard, reason] : reply.excluded) {
       proto::ExcludedShard& excluded = *message.add_excluded();
       excluded.set_shard(to_underlying(shard));
@@ -169,7 +171,7 @@ Result<DecodedScanResponse> decode_scan_response(std::string_view payload, std::
                         format_space_id(space), format_space_id(SpaceId{response.space()}));
     }
     QueryReply& reply = replies.emplace_back(QueryReply{.query_index = message.query_index(),
-                                                        .has_too_many_ties = message.has_too_many_ties(),
+                                                        .rejection = message.rejection(),
                                                         .shard_row_count = message.shard_row_count()});
     for (const proto::ExcludedShard& excluded : message.excluded()) {
       reply.excluded.push_back({ShardId{excluded.shard()}, excluded.reason()});

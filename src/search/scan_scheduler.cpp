@@ -68,8 +68,8 @@ void ScanScheduler::receive_replies(TimePoint now, CallId call_id, std::vector<Q
 
 void ScanScheduler::receive_reply(TimePoint now, Call& call, QueryReply reply) {
   Scan& scan = close_query(call, call.queries[reply.query_index]);
-  const Status status = reply.has_too_many_ties
-                            ? tl::unexpected(make_tie_error())
+  const Status status = !reply.rejection.empty()
+                            ? make_error(ErrorCode::kInvalidArgument, "{}", reply.rejection)
                             : scan.plan.job->request->reserve_memory(count_hit_bytes(reply.hits));
   if (!status) {
     fail_scan(scan.id, status.error());

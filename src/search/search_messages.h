@@ -61,7 +61,7 @@ struct QueryReply {
   uint32_t query_index = 0;
   std::vector<SearchHit> hits;  // Ordered by distance and ID, over the shards that are not excluded.
   std::vector<ShardExclusion> excluded;
-  bool has_too_many_ties = false;
+  std::string rejection;       // If not empty: why the search is invalid, for the client.
   size_t shard_row_count = 0;  // Of the largest shard that a node has scanned.
 };
 

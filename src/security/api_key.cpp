@@ -136,7 +136,8 @@ std::string_view get_role_name(proto::KeyRole role) {
 
 std::string build_mandatory_filter(const proto::ApiKey& key) {
   const json::value deny = parse_optional_filter(key.deny_filter());
-  return combine_filters(key.allow_filter(),
+  const json::value allow = parse_optional_filter(key.allow_filter());
+  return combine_filters(allow.is_null() ? "" : format_json(skip_undecided_values(allow)),
                          deny.is_null() ? "" : format_json(make_deny_filter(deny.as_object())));
 }
 

@@ -101,17 +101,15 @@ def test_load_names_an_unsupported_format(cluster, tmp_path, content, cause):
     assert result.returncode != 0 and cause in result.stderr and len(result.stderr.splitlines()) <= 2
 
 
-def test_load_warns_of_a_date_that_no_range_matches(cluster):
-    for date, is_local in (
-        ("01/03/2024", True),
-        ("2024-03-01 11:00 CET", True),
-        ("1 March 2024", False),
-        ("2024-03-01", False),
-    ):
-        result = cluster.run_command(
-            "load", "-", input=json.dumps({"id": "dated", "text": "a", "signed": date})
-        )
-        assert (date in result.stderr) == is_local
+@pytest.mark.parametrize("encoding", ["utf-16-le", "utf-16-be", "utf-32-le", "utf-32-be", "utf-8"])
+@pytest.mark.parametrize("name", ["lease.txt", "lease.txt.gz"])
+def test_load_refuses_a_text_file_with_nul_bytes(cluster, tmp_path, encoding, name):
+    text = "Either party may terminate.\r\n" + "\0" * (encoding == "utf-8")
+    path = tmp_path / name
+    path.write_bytes(gzip.compress(text.encode(encoding)) if name.endswith(".gz") else text.encode(encoding))
+    result = cluster.run_command("load", "--documents", path, check=False)
+    assert result.returncode != 0 and name in result.stderr and "UTF-16" in result.stderr
+    assert cluster.client.get_passage(f"{path}#0") is None
 
 
 def test_load_accepts_numeric_ids(cluster, tmp_path):

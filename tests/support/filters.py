@@ -7,6 +7,7 @@ from datetime import UTC, datetime
 
 RANGE_OPERATORS = {"gt": operator.gt, "gte": operator.ge, "lt": operator.lt, "lte": operator.le}
 DATE_PATTERN = re.compile(r"\d{4}-\d\d-\d\d")
+YEAR_PATTERN = re.compile(r"(18|19|20|21)\d\d")
 NUMBER_PATTERN = re.compile(r"-?\d+(\.\d+)?([eE][-+]?\d+)?")
 
 
@@ -23,6 +24,7 @@ def parse_time(text):
 def satisfies_bound(text, compare, bound):
     if not isinstance(bound, str):
         return bool(NUMBER_PATTERN.fullmatch(text)) and compare(float(text), bound)
+    text += "-01-01" if YEAR_PATTERN.fullmatch(text) else ""
     if not DATE_PATTERN.match(text):
         return False
     if DATE_PATTERN.fullmatch(bound):

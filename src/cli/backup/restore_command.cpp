@@ -86,7 +86,7 @@ Status restore_backup(const RestoreOptions& options) {
   }
   DRIFTLESS_RETURN_IF_ERROR(restore_model(installer->get_client(), options, *manifest));
   DRIFTLESS_RETURN_IF_ERROR(restore_keys(*installer, options, *manifest));
-  LoadOptions load_options;
+  LoadOptions load_options{.date_order = "keep"};
   for (const BackupFile& file : manifest->passage_files) {
     load_options.files.push_back(options.directory / file.name);
   }

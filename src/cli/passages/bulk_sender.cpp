@@ -25,18 +25,19 @@ Result<boost::json::object> check_line_errors(boost::json::object response) {
 }
 
 Result<boost::json::object> send_with_retries(GatewayClient& client, const std::string& target,
-                                              std::string_view body) {
-  const HttpRequest request{
-      "POST", target, std::string(body), {{"Idempotency-Key", encode_hex(generate_random_bytes(16))}}};
+                                              HttpHeaders headers, std::string_view body) {
+  headers.emplace_back("Idempotency-Key", encode_hex(generate_random_bytes(16)));
+  const HttpRequest request{"POST", target, std::string(body), std::move(headers)};
   return retry_transient_errors([&] { return client.request_json(request).and_then(check_line_errors); });
 }
 
 }  // namespace
 
-BulkSender::BulkSender(GatewayClient& client, std::string target, size_t concurrency,
+BulkSender::BulkSender(GatewayClient& client, std::string target, HttpHeaders headers, size_t concurrency,
                        RejectionHandler on_rejected)
     : client_(client),
       target_(std::move(target)),
+      headers_(std::move(headers)),
       body_bytes_(std::clamp(fetch_shard_count(client).value_or(1) * kBodyBytesPerShard, kMinBodyBytes,
                              kMaxBodyBytes)),
       concurrency_(std::min(concurrency, kMaxBytesInFlight / body_bytes_)),
@@ -68,7 +69,7 @@ Status BulkSender::finish() {
 }
 
 Status BulkSender::send_lines(std::string_view body, Outcome& outcome) {
-  const Result<boost::json::object> response = send_with_retries(client_, target_, body);
+  const Result<boost::json::object> response = send_with_retries(client_, target_, headers_, body);
   if (!response && response.error().code == ErrorCode::kTooLarge) {
     const size_t half_bytes = std::max(body.find('\n') + 1, body.rfind('\n', body.size() / 2) + 1);
     if (half_bytes == body.size()) {

@@ -24,7 +24,8 @@ class BulkSender {
   };
   using RejectionHandler = Callback<void(const LineLocation&, std::string_view message)>;
 
-  BulkSender(GatewayClient& client, std::string target, size_t concurrency, RejectionHandler on_rejected);
+  BulkSender(GatewayClient& client, std::string target, HttpHeaders headers, size_t concurrency,
+             RejectionHandler on_rejected);
 
   // line is the JSON of a passage or a delete with this id. An error means that a request has failed for
   // good.
@@ -55,6 +56,7 @@ class BulkSender {
 
   GatewayClient& client_;
   const std::string target_;
+  const HttpHeaders headers_;
   std::atomic<size_t> body_bytes_;
   const size_t concurrency_;
   RejectionHandler on_rejected_;

@@ -1,6 +1,5 @@
 #include <CLI/CLI.hpp>
 #include <filesystem>
-#include <regex>
 
 #include "cli/client/progress_bar.h"
 #include "cli/commands.h"
@@ -9,8 +8,6 @@
 #include "cli/passages/text_documents.h"
 #include "common/files/input_file.h"
 #include "common/passages/line_reader.h"
-#include "common/passages/timestamp.h"
-#include "common/passages/unicode.h"
 
 namespace driftless {
 namespace {
@@ -47,7 +44,8 @@ class FileLoader {
         options_(options),
         unit_(options.has_documents ? "documents" : "lines"),
         progress_(unit_),
-        sender_(client, options.has_documents ? "/v1/documents" : "/v1/bulk", options.concurrency,
+        sender_(client, options.has_documents ? "/v1/documents" : "/v1/bulk",
+                {{std::string(kDateOrderHeader), options.date_order}}, options.concurrency,
                 std::bind_front(&FileLoader::report_rejection, this)) {
     for (const std::string& file : options.files) {
       total_bytes_ += get_file_size(file);
@@ -96,7 +94,6 @@ class FileLoader {
       }
       has_valid_line = true;
       const Passage& passage = parsed->passage;
-      warn_of_local_date(location, passage.metadata);
       return parsed->is_delete || options_.ignored_fields.empty()
                  ? sender_.add_line(passage.id, line.text, location)
                  : sender_.add_line(passage.id, format_passage_line(passage), location);
@@ -129,37 +126,12 @@ class FileLoader {
   }
 
   // An empty location means that message names it.
-  void print_message(const BulkSender::LineLocation& location, std::string_view message) {
+  void report_rejection(const BulkSender::LineLocation& location, std::string_view message) {
+    ++rejected_count_;
     progress_.clear();
     const std::string prefix =
         location.source.empty() ? "" : fmt::format("{}:{}: ", location.source, location.number);
     fmt::print(stderr, "{}{}\n", make_printable(prefix), make_printable(message));
-  }
-
-  void report_rejection(const BulkSender::LineLocation& location, std::string_view message) {
-    ++rejected_count_;
-    print_message(location, message);
-  }
-
-  // An export spells all its dates alike, so its first lines are a sufficient sample.
-  void warn_of_local_date(const BulkSender::LineLocation& location, const std::string& metadata) {
-    constexpr uint64_t kSampleLineCount = 100;
-    static const std::regex local_date(
-        R"re("((\d\d?[-/.]\d\d?[-/.]\d{4}|\d{4}[-/.]\d\d?[-/.]\d\d? |(\d\d?[- ])?)re"
-        R"re((Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)[a-z]{0,6}[- ](\d\d?, )?\d{4})[^"]{0,16})")re");
-    if (location.number > kSampleLineCount) {
-      return;
-    }
-    for (std::sregex_iterator match(metadata.begin(), metadata.end(), local_date);
-         !has_warned_of_date_ && match != std::sregex_iterator(); ++match) {
-      if (!parse_timestamp(fold_text(match->str(1)))) {
-        has_warned_of_date_ = true;
-        print_message(location,
-                      fmt::format("warning: {} is stored as text, which no date range matches: write dates "
-                                  "as YYYY-MM-DD",
-                                  match->str()));
-      }
-    }
   }
 
   GatewayClient& client_;
@@ -171,7 +143,6 @@ class FileLoader {
   uint64_t completed_bytes_ = 0;
   uint64_t submitted_count_ = 0;
   uint64_t rejected_count_ = 0;
-  bool has_warned_of_date_ = false;
 };
 
 Status run_load(GatewayClient& client, LoadOptions options,
@@ -215,6 +186,11 @@ void add_load_command(CLI::App& app) {
       ->add_option("--ignore-field", options->ignored_fields,
                    "Top-level field to drop, instead of keeping it as metadata or refusing it; repeatable")
       ->allow_extra_args(false);
+  command
+      ->add_option("--date-order", options->date_order,
+                   "How to read metadata such as 01/03/2024, which is then stored as YYYY-MM-DD; keep stores "
+                   "it as written")
+      ->check(CLI::IsMember({"dmy", "mdy", "ymd", "keep"}));
   command->add_flag(
       "--documents", options->has_documents,
       "Split each JSON line, .txt file or .md file into passages, which replace its earlier ones");

@@ -45,11 +45,20 @@ Status visit_file_blocks(const std::filesystem::path& path, BlockVisitor visitor
   if (!file) {
     return make_error(ErrorCode::kIoError, "cannot open {}: {}", path.string(), std::strerror(errno));
   }
-  bool is_first_block = true;
+  uint64_t content_bytes = 0;
   const auto visit_content = [&](std::string_view block, uint64_t file_offset) -> Status {
-    if (std::exchange(is_first_block, false)) {
+    if (content_bytes == 0) {
       DRIFTLESS_RETURN_IF_ERROR(check_signature(path, block));
     }
+    // UTF-16 and UTF-32 spell every ASCII character, and so every line break, with one.
+    if (const size_t index = block.find('\0'); index != std::string_view::npos) {
+      return make_error(
+          ErrorCode::kInvalidArgument,
+          "{}: the file has a NUL byte at offset {}, so it is UTF-16, UTF-32 or binary; expected "
+          "UTF-8 text: convert it with iconv",
+          path.string(), content_bytes + index);
+    }
+    content_bytes += block.size();
     return visitor(block, file_offset);
   };
   std::optional<GzipDecoder> decoder;

@@ -6,6 +6,7 @@
 
 #include "common/json.h"
 #include "common/limits.h"
+#include "common/passages/range.h"
 
 namespace driftless {
 namespace {
@@ -40,31 +41,8 @@ bool is_subset(const Intervals& inner, const Intervals& outer) {
   });
 }
 
-// The bounds of one operator object, as a range of each type that all of them have.
-using Ranges = std::map<OrderedType, TermInterval>;
-
-// name is gt, gte, lt or lte.
-Status apply_bound(Ranges& ranges, std::string_view field, std::string_view name,
-                   const json::value& operand) {
-  Ranges narrowed;
-  for (auto [type, range] : ranges) {
-    if (const std::optional<TermInterval> bound = find_bound_terms(operand, type)) {
-      if (name.starts_with('g')) {
-        range.begin = std::max(range.begin, name == "gte" ? bound->begin : bound->end);
-      } else {
-        range.end = std::min(range.end, name == "lte" ? bound->end : bound->begin);
-      }
-      narrowed[type] = range;
-    }
-  }
-  if (narrowed.empty()) {
-    return make_error(
-        ErrorCode::kInvalidArgument,
-        "filter.{}.{} must be a number or an ISO 8601 date, the same kind in both bounds, got {}",
-        abbreviate_text(field, 80), name, abbreviate_json(operand));
-  }
-  ranges = std::move(narrowed);
-  return {};
+bool is_bound_operator(std::string_view name) {
+  return name == "gt" || name == "gte" || name == "lt" || name == "lte";
 }
 
 class FilterBuilder {
@@ -89,8 +67,8 @@ class FilterBuilder {
     }
     Filter filter;
     for (auto& [fields, requirements] : requirements_) {
-      for (Intervals& intervals : requirements) {
-        filter.conditions.push_back({fields, std::move(intervals)});
+      for (Condition& requirement : requirements) {
+        filter.conditions.push_back(std::move(requirement));
       }
     }
     for (auto& [fields, intervals] : exclusions_) {
@@ -106,16 +84,17 @@ class FilterBuilder {
     if (!is_json_object(operand) || operand.get_object().empty()) {
       return add_value_set(field, "any_of", operand);
     }
-    std::optional<Ranges> ranges;
+    std::optional<Range> range;
+    bool skips_undecided = false;
     for (const auto& [name, value] : operand.get_object()) {
       if (name == "any_of" || name == "none_of" || name == kAnySpellingOperator || name == kDenyOperator) {
         DRIFTLESS_RETURN_IF_ERROR(add_value_set(field, name, value));
       } else if (name == "exists") {
         DRIFTLESS_RETURN_IF_ERROR(add_existence(field, value));
-      } else if (name == "gt" || name == "gte" || name == "lt" || name == "lte") {
-        ranges = ranges.value_or(Ranges{{OrderedType::kNumber, find_all_terms(OrderedType::kNumber)},
-                                        {OrderedType::kTime, find_all_terms(OrderedType::kTime)}});
-        DRIFTLESS_RETURN_IF_ERROR(apply_bound(*ranges, field, name, value));
+      } else if (is_bound_operator(name)) {
+        DRIFTLESS_RETURN_IF_ERROR((range ? *range : range.emplace()).apply_bound(field, name, value));
+      } else if (name == kSkipOperator && value.is_bool() && operand.get_object().size() > 1) {
+        skips_undecided = value.get_bool();
       } else {
         return make_error(ErrorCode::kInvalidArgument,
                           "filter.{} has the unknown operator \"{}\", expected any_of, none_of, {}, {}, "
@@ -124,10 +103,11 @@ class FilterBuilder {
                           kDenyOperator);
       }
     }
-    if (!ranges) {
+    if (!range) {
       return {};
     }
-    add_requirement(field, {(*ranges)[OrderedType::kNumber], (*ranges)[OrderedType::kTime]});
+    add_requirement(field, range->list_accepted_terms(), TextMatch::kCanonical,
+                    skips_undecided ? Intervals() : range->list_undecided_terms());
     return count_values(1);
   }
 
@@ -143,7 +123,7 @@ class FilterBuilder {
                           "filter.{} must be a string, number, boolean or a list of these, got {}",
                           abbreviate_text(field, 80), abbreviate_json(element));
       }
-      std::ranges::move(find_equal_terms(element, match), std::back_inserter(intervals));
+      std::ranges::move(find_equal_terms(field, element, match), std::back_inserter(intervals));
     }
     if (is_requirement) {
       add_requirement(field, std::move(required), match);
@@ -166,12 +146,17 @@ class FilterBuilder {
   }
 
   // Two requirements cannot be intersected, because different elements of a list may satisfy them.
-  void add_requirement(std::string_view field, Intervals unmerged, TextMatch match = TextMatch::kCanonical) {
-    Intervals added = merge_intervals(std::move(unmerged));
-    std::vector<Intervals>& requirements = requirements_[find_equal_fields(field, match)];
-    if (std::ranges::none_of(requirements, [&](const Intervals& other) { return is_subset(other, added); })) {
-      requirement_count_ -=
-          std::erase_if(requirements, [&](const Intervals& other) { return is_subset(added, other); });
+  void add_requirement(std::string_view field, Intervals accepted, TextMatch match = TextMatch::kCanonical,
+                       Intervals undecided = {}) {
+    Condition added{.fields = find_equal_fields(field, match),
+                    .intervals = merge_intervals(std::move(accepted)),
+                    .undecided_intervals = merge_intervals(std::move(undecided))};
+    std::vector<Condition>& requirements = requirements_[added.fields];
+    if (std::ranges::none_of(requirements, [&](const Condition& other) {
+          return is_subset(other.intervals, added.intervals);
+        })) {
+      requirement_count_ -= std::erase_if(
+          requirements, [&](const Condition& other) { return is_subset(added.intervals, other.intervals); });
       requirements.push_back(std::move(added));
       ++requirement_count_;
     }
@@ -191,7 +176,7 @@ class FilterBuilder {
   size_t value_count_ = 0;
   size_t requirement_count_ = 0;
   // Both by Condition::fields.
-  std::map<TermInterval, std::vector<Intervals>> requirements_;
+  std::map<TermInterval, std::vector<Condition>> requirements_;
   std::map<TermInterval, Intervals> exclusions_;
 };
 
@@ -199,6 +184,45 @@ class FilterBuilder {
 
 bool Condition::matches_term(std::string_view term) const {
   return find_interval(intervals, term) != nullptr;
+}
+
+Filter accept_undecided_terms(Filter filter) {
+  for (Condition& condition : filter.conditions) {
+    if (!condition.undecided_intervals.empty()) {
+      std::ranges::move(std::exchange(condition.undecided_intervals, {}),
+                        std::back_inserter(condition.intervals));
+      condition.intervals = merge_intervals(std::move(condition.intervals));
+    }
+  }
+  return filter;
+}
+
+Status check_range_is_decided(const Condition& range, std::string_view id,
+                              std::span<const FieldTerms> fields) {
+  for (const auto& [field, terms] : fields) {
+    for (const std::string& term : terms) {
+      if (range.fields.contains(field) && find_interval(range.undecided_intervals, term) != nullptr) {
+        return make_error(ErrorCode::kInvalidArgument,
+                          "the range on {0} would skip passage \"{1}\", whose {0} is {2}",
+                          abbreviate_text(get_field_name(field), 80), id, explain_undecided_term(term));
+      }
+    }
+  }
+  return {};
+}
+
+json::value skip_undecided_values(json::value filter) {
+  const std::span objects = filter.is_array() ? std::span(filter.get_array()) : std::span(&filter, 1);
+  for (json::value& object : objects) {
+    for (json::key_value_pair& member : object.as_object()) {
+      json::object* operators = member.value().if_object();
+      if (operators != nullptr &&
+          std::ranges::any_of(*operators, is_bound_operator, &json::key_value_pair::key)) {
+        (*operators)[kSkipOperator] = true;
+      }
+    }
+  }
+  return filter;
 }
 
 bool Filter::matches(std::span<const FieldTerms> fields) const {

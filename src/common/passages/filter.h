@@ -19,12 +19,18 @@ inline constexpr std::string_view kDenyOperator = "none_of_folded";
 // The same for any_of.
 inline constexpr std::string_view kAnySpellingOperator = "any_of_folded";
 
+// If true beside a range, the range has no undecided values: they do not match.
+inline constexpr std::string_view kSkipOperator = "skip_unreadable";
+
 // A passage satisfies a condition when "some field in `fields` has a term in `intervals`" differs from
 // `negated`.
 struct Condition {
   TermInterval fields;                  // One field, or all its spellings for a folded operator.
   std::vector<TermInterval> intervals;  // Sorted and disjoint.
   bool negated = false;
+  // Of a range: the values that may be dates, but cannot be compared with its bounds. A search or a selection
+  // that depends on one fails. Sorted and disjoint.
+  std::vector<TermInterval> undecided_intervals;
 
   bool matches_term(std::string_view term) const;
   bool operator==(const Condition&) const = default;
@@ -37,6 +43,17 @@ struct Filter {
   bool matches(std::span<const FieldTerms> fields) const;
   bool operator==(const Filter&) const = default;
 };
+
+// Returns the filter that also accepts the undecided terms of its ranges.
+Filter accept_undecided_terms(Filter filter);
+
+// Fails if fields, the metadata of the passage id, has one of the undecided terms of range.
+[[nodiscard]] Status check_range_is_decided(const Condition& range, std::string_view id,
+                                            std::span<const FieldTerms> fields);
+
+// Sets kSkipOperator in each range of a valid filter. A wall hides what it cannot decide, and an error would
+// name a hidden passage.
+boost::json::value skip_undecided_values(boost::json::value filter);
 
 // Parses a client's filter: an object, or an array of objects that all have to hold. Merges the exclusions of
 // each field, drops conditions that others imply, and enforces the limits on values and conditions.

@@ -78,16 +78,21 @@ bool is_metadata_value(const json::value& value) {
   return std::ranges::all_of(view_elements(value), is_json_scalar);
 }
 
-void append_member(std::string& output, std::string_view field, const json::value& value) {
+Status append_member(std::string& output, std::string_view field, const json::value& value,
+                     DateOrder date_order) {
+  const auto rewritten = apply_date_order(field, value, date_order);
+  DRIFTLESS_RETURN_IF_ERROR(rewritten);
   output += output.empty() ? '{' : ',';
   append_json_string(output, field);
   output += ':';
-  append_json(output, value);
+  const std::optional<json::value>& dates = *rewritten;
+  append_json(output, dates ? *dates : value);
+  return {};
 }
 
 // A wall on a field would miss the passage if the field were dropped.
 Status append_extra_field(std::string& output, std::string_view field, const json::value& value,
-                          const json::object& metadata) {
+                          const json::object& metadata, DateOrder date_order) {
   if (field == "vector" || !is_metadata_value(value)) {
     return make_error(
         ErrorCode::kInvalidArgument,
@@ -98,8 +103,9 @@ Status append_extra_field(std::string& output, std::string_view field, const jso
   }
   const json::value* nested = metadata.if_contains(field);
   if (nested == nullptr) {
-    append_member(output, field, value);
-  } else if (*nested != value) {
+    return append_member(output, field, value, date_order);
+  }
+  if (*nested != value) {
     return make_error(ErrorCode::kInvalidArgument, "field \"{0}\" is {1}, but metadata.{0} is {2}",
                       abbreviate_text(field, 80), abbreviate_json(value), abbreviate_json(*nested));
   }
@@ -122,7 +128,7 @@ Result<std::string> extract_metadata(const json::object& object, const PassageSy
                         "metadata.{} must be a string, number, boolean, null or a list of these, got {}",
                         abbreviate_text(field, 80), abbreviate_json(value));
     }
-    append_member(output, field, value);
+    DRIFTLESS_RETURN_IF_ERROR(append_member(output, field, value, syntax.date_order));
   }
   if (!syntax.ignores_all_extra_fields && !is_api_output(object)) {
     const std::array<std::string_view, 4> known_fields{get_id_field(object), "text", "metadata", "delete"};
@@ -130,7 +136,8 @@ Result<std::string> extract_metadata(const json::object& object, const PassageSy
       const std::string_view field = member.key();
       if (std::ranges::count(known_fields, field) == 0 &&
           std::ranges::count(syntax.ignored_fields, field) == 0) {
-        DRIFTLESS_RETURN_IF_ERROR(append_extra_field(output, field, member.value(), metadata));
+        DRIFTLESS_RETURN_IF_ERROR(
+            append_extra_field(output, field, member.value(), metadata, syntax.date_order));
       }
     }
   }
@@ -195,7 +202,7 @@ Result<PassageLine> parse_passage_line(std::string_view line, const PassageSynta
   return PassageLine{.passage = std::move(*passage)};
 }
 
-Result<Passage> parse_passage_body(std::string_view id, std::string_view body) {
+Result<Passage> parse_passage_body(std::string_view id, std::string_view body, const PassageSyntax& syntax) {
   DRIFTLESS_RETURN_IF_ERROR(validate_id(id));
   ParseBuffer buffer;
   json::monotonic_resource memory(buffer.data(), buffer.size());
@@ -206,7 +213,7 @@ Result<Passage> parse_passage_body(std::string_view id, std::string_view body) {
     return make_error(ErrorCode::kInvalidArgument, "id is {} in the body, but \"{}\" in the path",
                       abbreviate_json(object.at(get_id_field(object))), id);
   }
-  return extract_passage(std::string(id), object, {});
+  return extract_passage(std::string(id), object, syntax);
 }
 
 std::string format_passage_line(const Passage& passage) {

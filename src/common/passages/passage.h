@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "common/limits.h"
+#include "common/passages/date_order.h"
 #include "common/result.h"
 #include "common/text.h"
 
@@ -29,6 +30,7 @@ struct PassageSyntax {
   std::span<const std::string> ignored_fields;
   bool ignores_all_extra_fields = false;
   size_t max_text_bytes = kMaxTextBytes;
+  DateOrder date_order = DateOrder::kKeep;
 };
 
 // Checks that id is valid UTF-8 of 1 to kMaxIdBytes bytes.
@@ -38,7 +40,8 @@ struct PassageSyntax {
 [[nodiscard]] Result<PassageLine> parse_passage_line(std::string_view line, const PassageSyntax& syntax = {});
 
 // Parses {"text", "metadata"}, the body of a PUT for id.
-[[nodiscard]] Result<Passage> parse_passage_body(std::string_view id, std::string_view body);
+[[nodiscard]] Result<Passage> parse_passage_body(std::string_view id, std::string_view body,
+                                                 const PassageSyntax& syntax = {});
 
 // Returns the passage as one JSON line, without the line terminator.
 std::string format_passage_line(const Passage& passage);

@@ -2,17 +2,20 @@
 //
 //   text key  folded text without punctuation, 0xFF, the NFC text unless it equals the former
 //   field     text key
-//   text      't', text key
-//   number    'n', sort key of the decimal, NumberSource, a text key unless the source implies the spelling
-//   time      'd', 5 bytes of seconds, fraction digits, 0, a text key if the spelling is ambiguous
+//   text      TermType, text key
+//   number    TermType, sort key of the decimal, NumberSource, a text key unless the source implies the
+//   spelling time      TermType, 5 bytes of seconds, fraction digits, 0, a text key if the spelling is
+//   ambiguous
 #include "common/passages/term.h"
+
+#include <absl/strings/ascii.h>
 
 #include <algorithm>
 
 #include "common/hash.h"
 #include "common/json.h"
+#include "common/passages/date_order.h"
 #include "common/passages/decimal.h"
-#include "common/passages/timestamp.h"
 #include "common/passages/unicode.h"
 
 namespace driftless {
@@ -20,7 +23,6 @@ namespace {
 
 namespace json = boost::json;
 
-constexpr char kTextType = 't';
 constexpr char kSeparator = '\xFF';  // Never occurs in UTF-8.
 
 // A number equals each string that spells it in JSON, but two strings compare as text: "1.10" is not "1.1".
@@ -28,7 +30,8 @@ enum NumberSource : char { kNumber = 1, kCanonicalString, kJsonString, kJsonStri
 
 // A JSON scalar and what its text spells.
 struct Scalar {
-  explicit Scalar(const json::value& value)
+  // An identifier has an order if it spells a time, but equals only the same text.
+  explicit Scalar(const json::value& value, bool is_identifier = false)
       : is_number(is_json_number(value)),
         text(value.is_string() ? normalize_text(value.get_string()) : format_json(value)),
         folded(fold_text(text)),
@@ -37,6 +40,23 @@ struct Scalar {
     if (!number || (folded.size() == 8 && (folded.starts_with("19") || folded.starts_with("20")))) {
       time = parse_timestamp(folded);
     }
+    if (time && is_identifier) {
+      time->is_ambiguous = true;
+    }
+  }
+
+  TermType get_time_type() const {
+    if (!number) {
+      return TermType::kTime;
+    }
+    return is_number ? TermType::kTimeInNumber : TermType::kTimeInNumericString;
+  }
+
+  TermType get_text_type() const {
+    if (resembles_date(folded)) {
+      return TermType::kTextLikeDate;
+    }
+    return std::ranges::any_of(folded, absl::ascii_isdigit) ? TermType::kTextWithDigit : TermType::kText;
   }
 
   bool is_number;
@@ -67,23 +87,23 @@ TermInterval make_text_interval(std::string prefix, std::string_view folded, std
 }
 
 std::string make_number_prefix(const Decimal& number) {
-  return to_underlying(OrderedType::kNumber) + number.sort_key;
+  return to_underlying(TermType::kNumber) + number.sort_key;
 }
 
-std::string make_time_prefix(int64_t unix_seconds, std::string_view fraction) {
+std::string make_time_prefix(TermType type, int64_t unix_seconds, std::string_view fraction) {
   constexpr int64_t kBiasSeconds = int64_t{1} << 37;  // Exceeds the time from the year 0 to 1970.
-  std::string prefix{to_underlying(OrderedType::kTime)};
+  std::string prefix{to_underlying(type)};
   for (int shift = 32; shift >= 0; shift -= 8) {
     prefix += static_cast<char>((unix_seconds + kBiasSeconds) >> shift);
   }
   return prefix.append(fraction) + '\0';
 }
 
-TermInterval make_time_interval(const Timestamp& time) {
-  const std::string prefix = make_time_prefix(time.unix_seconds, time.fraction);
+TermInterval make_time_interval(TermType type, const Timestamp& time) {
+  const std::string prefix = make_time_prefix(type, time.unix_seconds, time.fraction);
   return time.period_seconds == 0
              ? make_prefix_interval(prefix)
-             : TermInterval{prefix, make_time_prefix(time.unix_seconds + time.period_seconds, "")};
+             : TermInterval{prefix, make_time_prefix(type, time.unix_seconds + time.period_seconds, "")};
 }
 
 NumberSource get_number_source(const Scalar& scalar) {
@@ -109,11 +129,11 @@ void append_terms(std::vector<std::string>& terms, const Scalar& scalar) {
     append_term(make_number_prefix(*scalar.number) + source, source > kCanonicalString);
   }
   if (scalar.time) {
-    append_term(make_time_prefix(scalar.time->unix_seconds, scalar.time->fraction),
+    append_term(make_time_prefix(scalar.get_time_type(), scalar.time->unix_seconds, scalar.time->fraction),
                 scalar.time->is_ambiguous);
   }
   if (!scalar.number && !scalar.time) {
-    append_term({kTextType}, true);
+    append_term({to_underlying(scalar.get_text_type())}, true);
   }
 }
 
@@ -159,9 +179,10 @@ std::vector<FieldTerms> extract_terms(std::string_view metadata) {
     if (fields.empty() || fields.back().field != field) {
       fields.push_back({std::move(field)});
     }
+    const bool is_identifier = is_identifier_field(get_field_name(fields.back().field));
     for (const json::value& element : view_elements(*value)) {
       if (!element.is_null()) {
-        append_terms(fields.back().terms, Scalar(element));
+        append_terms(fields.back().terms, Scalar(element, is_identifier));
       }
     }
   }
@@ -178,7 +199,11 @@ std::string encode_field(std::string_view name) {
 }
 
 uint64_t hash_term(std::string_view term) {
-  if (term.front() != to_underlying(OrderedType::kNumber) || term.back() != kCanonicalString) {
+  const auto type = static_cast<TermType>(term.front());
+  if (type == TermType::kTimeInNumber || type == TermType::kTimeInNumericString) {
+    return 0;  // The value's kNumber term stands for it.
+  }
+  if (type != TermType::kNumber || term.back() != kCanonicalString) {
     return hash_bytes(term);
   }
   std::string number_term(term);
@@ -190,32 +215,66 @@ TermInterval find_equal_fields(std::string_view name, TextMatch match) {
   return make_text_interval("", fold_text(name), normalize_text(name), match);
 }
 
-std::vector<TermInterval> find_equal_terms(const json::value& scalar, TextMatch match) {
-  const Scalar operand(scalar);
+std::vector<TermInterval> find_equal_terms(std::string_view field, const json::value& scalar,
+                                           TextMatch match) {
+  const Scalar operand(scalar, match == TextMatch::kCanonical && is_identifier_field(field));
   if (operand.number) {
     return find_equal_numbers(operand, match);
   }
   if (operand.time && !operand.time->is_ambiguous) {
-    return {make_time_interval(*operand.time)};
+    return {make_time_interval(TermType::kTimeInNumber, *operand.time),
+            make_time_interval(TermType::kTimeInNumericString, *operand.time),
+            make_time_interval(TermType::kTime, *operand.time)};
   }
-  std::string prefix =
-      operand.time ? make_time_prefix(operand.time->unix_seconds, "") : std::string{kTextType};
-  return {make_text_interval(std::move(prefix), operand.folded, operand.text, match)};
+  const auto find_same_text = [&](std::string prefix) {
+    return make_text_interval(std::move(prefix), operand.folded, operand.text, match);
+  };
+  if (operand.time) {
+    return {find_same_text(make_time_term(*operand.time))};
+  }
+  const TermType type = operand.get_text_type();
+  if (match == TextMatch::kCanonical || type == TermType::kText) {
+    return {find_same_text({to_underlying(type)})};
+  }
+  // Punctuation, which a folded comparison ignores, can decide between these types.
+  return {find_same_text({to_underlying(TermType::kTextWithDigit)}),
+          find_same_text({to_underlying(TermType::kTextLikeDate)})};
 }
 
-TermInterval find_all_terms(OrderedType type) {
+TermInterval find_all_terms(TermType type) {
   return make_prefix_interval({to_underlying(type)});
 }
 
-std::optional<TermInterval> find_bound_terms(const json::value& scalar, OrderedType type) {
-  const Scalar bound(scalar);
-  if (type == OrderedType::kNumber && bound.number) {
-    return make_prefix_interval(make_number_prefix(*bound.number));
+std::string make_number_term(int64_t number) {
+  return make_number_prefix(parse_decimal(std::to_string(number)).value_or(Decimal()));
+}
+
+std::string make_time_term(const Timestamp& time) {
+  return make_time_prefix(TermType::kTime, time.unix_seconds, time.fraction);
+}
+
+std::string_view get_field_name(std::string_view field) {
+  const size_t separator = field.find(kSeparator);
+  return separator + 1 == field.size() ? field.substr(0, separator) : field.substr(separator + 1);
+}
+
+std::string_view get_term_text(std::string_view term) {
+  return get_field_name(term.substr(1));
+}
+
+Bound parse_bound(const json::value& scalar) {
+  Scalar operand(scalar);
+  Bound bound;
+  if (operand.number) {
+    bound.terms[TermType::kNumber] = make_prefix_interval(make_number_prefix(*operand.number));
   }
-  if (type == OrderedType::kTime && bound.time) {
-    return make_time_interval(*bound.time);
+  if (operand.folded.size() == 4 && std::ranges::all_of(operand.folded, absl::ascii_isdigit)) {
+    operand.time = make_year_timestamp(bound.year.emplace(std::stoi(operand.folded)));
   }
-  return std::nullopt;
+  if (operand.time) {
+    bound.terms[TermType::kTime] = make_time_interval(TermType::kTime, *operand.time);
+  }
+  return bound;
 }
 
 }  // namespace driftless

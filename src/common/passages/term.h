@@ -5,10 +5,13 @@
 
 #include <boost/json/fwd.hpp>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
+
+#include "common/passages/timestamp.h"
 
 namespace driftless {
 
@@ -46,15 +49,42 @@ enum class TextMatch {
 // Returns the encodings of the field names that equal name.
 TermInterval find_equal_fields(std::string_view name, TextMatch match);
 
-// Returns the terms of the values that equal scalar, which is a string, number or boolean.
-std::vector<TermInterval> find_equal_terms(const boost::json::value& scalar, TextMatch match);
+// Returns the terms of the values of field that equal scalar, which is a string, number or boolean.
+std::vector<TermInterval> find_equal_terms(std::string_view field, const boost::json::value& scalar,
+                                           TextMatch match);
 
-// The values that have an order. The enumerator is the first byte of their terms.
-enum class OrderedType : char { kNumber = 'n', kTime = 'd' };
+// The first byte of a term. A type differs from its relatives only in how ranges treat it.
+enum class TermType : char {
+  kTimeInNumber = 'b',         // 20240301, which has a kNumber term too.
+  kTimeInNumericString = 'c',  // "20240301", likewise.
+  kTime = 'd',
+  kNumber = 'n',
+  kText = 't',
+  kTextWithDigit = 'u',
+  kTextLikeDate = 'v',  // See resembles_date().
+};
 
-TermInterval find_all_terms(OrderedType type);
+// Only the eight-digit numbers from the first to below the limit can be dates.
+inline constexpr int kFirstCompactDate = 19'000'000;
+inline constexpr int kCompactDateLimit = 21'000'000;
 
-// Returns the terms that are neither below nor above scalar, or nothing if scalar is not of that type.
-std::optional<TermInterval> find_bound_terms(const boost::json::value& scalar, OrderedType type);
+TermInterval find_all_terms(TermType type);
+
+// Both return the lower limit of the terms that equal the argument.
+std::string make_number_term(int64_t number);
+std::string make_time_term(const Timestamp& time);
+
+// Returns the NFC text of an encoded field.
+std::string_view get_field_name(std::string_view field);
+// Returns the NFC text of a term that has one of the text types.
+std::string_view get_term_text(std::string_view term);
+
+struct Bound {
+  // For kNumber and kTime, if the scalar is one: the terms that are neither below nor above it.
+  std::map<TermType, TermInterval> terms;
+  std::optional<int> year;  // Set for four digits, which are both.
+};
+
+Bound parse_bound(const boost::json::value& scalar);
 
 }  // namespace driftless

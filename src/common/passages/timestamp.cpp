@@ -1,11 +1,14 @@
 #include "common/passages/timestamp.h"
 
 #include <absl/strings/ascii.h>
+#include <utf8proc.h>
 
 #include <algorithm>
 #include <array>
 #include <chrono>
 
+#include "common/passages/date_order.h"
+#include "common/passages/month_names.h"
 #include "common/text.h"
 
 namespace driftless {
@@ -14,10 +17,9 @@ namespace {
 namespace chrono = std::chrono;
 
 constexpr int64_t kSecondsPerDay = 86400;
-constexpr std::array<std::string_view, 12> kMonthNames = {"january",   "february", "march",    "april",
-                                                          "may",       "june",     "july",     "august",
-                                                          "september", "october",  "november", "december"};
-constexpr size_t kMinMonthNameLength = 3;
+constexpr std::array<std::string_view, 7> kWeekdayNames = {"monday", "tuesday",  "wednesday", "thursday",
+                                                           "friday", "saturday", "sunday"};
+constexpr size_t kMinWeekdayNameLength = 3;
 
 // A failed step clears is_valid_, and the later steps run on harmlessly.
 class TimestampParser {
@@ -26,12 +28,13 @@ class TimestampParser {
 
   std::optional<Timestamp> parse() {
     timestamp_.period_seconds = kSecondsPerDay;
-    const chrono::sys_days day = count_digits() >= 4 ? read_day(read_year()) : read_day_with_month_name();
+    skip_weekday();
+    const chrono::sys_days day = count_digits() >= 4 ? read_day(read_year()) : read_day_with_year_last();
     if (!is_valid_) {
       return std::nullopt;
     }
     timestamp_.unix_seconds = day.time_since_epoch().count() * kSecondsPerDay;
-    if (consume_any_of(text_, "t ")) {
+    if (timestamp_.period_seconds == kSecondsPerDay && consume_one_of({"t", " at ", ", ", " "})) {
       timestamp_.period_seconds = 0;
       timestamp_.is_ambiguous = false;
       timestamp_.unix_seconds += read_time_of_day();
@@ -68,37 +71,109 @@ class TimestampParser {
     return day;
   }
 
-  // Reads "1 march 2024", "01-mar-2024" or "mar. 1, 2024".
-  chrono::sys_days read_day_with_month_name() {
-    const auto read_day_of_month = [this] {
-      const int day = read_integer(1, 2, 31);
-      consume_any_of(text_, ",");
-      is_valid_ &= consume_any_of(text_, " -").has_value();
-      return day;
-    };
-    const std::optional<int> leading_day =
-        count_digits() > 0 ? std::optional(read_day_of_month()) : std::nullopt;
-    const std::string_view name(text_.begin(), std::ranges::find_if_not(text_, absl::ascii_islower));
-    const auto* month = std::ranges::find_if(
-        kMonthNames, [&](std::string_view full_name) { return full_name.starts_with(name); });
-    if (name.size() < kMinMonthNameLength || month == kMonthNames.end()) {
-      is_valid_ = false;
-      return {};
+  chrono::sys_days check_month(chrono::year_month month) {
+    if (month.ok()) {
+      timestamp_.period_seconds *= static_cast<unsigned>((month / chrono::last).day());
     }
-    text_.remove_prefix(name.size());
-    consume_any_of(text_, ".,");
-    is_valid_ &= consume_any_of(text_, " -").has_value();
-    const int day = leading_day ? *leading_day : read_day_of_month();
-    return check_day(read_year() / static_cast<int>(month - kMonthNames.begin() + 1) / day);
+    timestamp_.is_ambiguous = true;
+    return check_day(month / 1);
   }
 
-  // Reads what follows the year's suffix in "2024/3/1" or "2024年3月1日".
-  chrono::sys_days read_month_and_day(chrono::year year, std::string_view month_suffix,
-                                      std::string_view day_suffix) {
-    const int month = read_integer(1, 2, 12);
-    is_valid_ &= consume_prefix(month_suffix);
+  // Removes the first of prefixes with which the text starts.
+  bool consume_one_of(std::initializer_list<std::string_view> prefixes) {
+    return std::ranges::any_of(prefixes, [this](std::string_view prefix) { return consume_prefix(prefix); });
+  }
+
+  std::string_view peek_word() const {
+    return {text_.begin(), std::ranges::find_if(text_, [](char byte) {
+              return absl::ascii_isascii(byte) && !absl::ascii_islower(byte);
+            })};
+  }
+
+  // Skips the punctuation and the particles between the parts of a date that has a month name.
+  void skip_separators() {
+    while (consume_one_of({" ", ",", ".", "-", "/", "the ", "day ", "of ", "de "})) {
+    }
+  }
+
+  void skip_weekday() {
+    const std::string_view word = peek_word();
+    if (word.size() >= kMinWeekdayNameLength &&
+        std::ranges::any_of(kWeekdayNames, [&](std::string_view name) { return name.starts_with(word); })) {
+      text_.remove_prefix(word.size());
+      skip_separators();
+    }
+    consume_prefix("the ");
+  }
+
+  int read_month_name() {
+    const std::optional<int> month = find_month(peek_word());
+    is_valid_ &= month.has_value();
+    text_.remove_prefix(peek_word().size());
+    skip_separators();
+    return month.value_or(0);
+  }
+
+  int read_ordinal_day() {
     const int day = read_integer(1, 2, 31);
-    is_valid_ &= consume_prefix(day_suffix);
+    is_valid_ &= count_digits() == 0;
+    consume_one_of({"st", "nd", "rd", "th", "er", "o ", "°"});
+    return day;
+  }
+
+  // Reads "31.03.2024", "03/2024", "1st march 2024", "01-mar-2024", "mar. 1, 2024" or "march 2024".
+  chrono::sys_days read_day_with_year_last() {
+    std::string_view rest = text_;
+    if (const auto parts = DateParts::consume_parts(rest); parts && parts->read_certain_day()) {
+      timestamp_.is_ambiguous = std::none_of(text_.begin(), rest.begin(), absl::ascii_islower);
+      text_ = rest;
+      return parts->read_certain_day().value_or(chrono::year_month_day());
+    }
+    std::optional<int> day;
+    if (count_digits() > 0) {
+      day = read_ordinal_day();
+      if (text_.size() == std::string_view("/2024").size() && consume_any_of(text_, "/.-")) {
+        return check_month(read_year() / *day);
+      }
+      skip_separators();
+    }
+    const int month = read_month_name();
+    if (!day && count_digits() >= 4) {
+      return check_month(read_year() / month);
+    }
+    if (!day) {
+      day = read_ordinal_day();
+      skip_separators();
+    }
+    return check_day(read_year() / month / *day);
+  }
+
+  // Reads what follows the year's suffix in "2024年3月1日", "2024年3月" or "2024년 3월 1일".
+  chrono::sys_days read_day_with_suffixes(chrono::year year) {
+    consume_prefix(" ");
+    const chrono::year_month month = year / read_integer(1, 2, 12);
+    is_valid_ &= consume_one_of({"月", "월"});
+    if (text_.empty()) {
+      return check_month(month);
+    }
+    consume_prefix(" ");
+    const int day = read_integer(1, 2, 31);
+    is_valid_ &= consume_one_of({"日", "号", "일"});
+    return check_day(month / day);
+  }
+
+  // Reads what follows the first separator in "2024/3/1", "2024. 3. 1." or "2024-mar-01".
+  chrono::sys_days read_month_and_day(chrono::year year, char separator) {
+    if (!peek_word().empty()) {
+      const chrono::year_month month = year / read_month_name();
+      return text_.empty() ? check_month(month) : check_day(month / read_ordinal_day());
+    }
+    timestamp_.is_ambiguous = true;
+    const bool has_spaces = consume_prefix(" ");
+    const int month = read_integer(1, 2, 12);
+    is_valid_ &= separator != ' ' && consume_prefix({&separator, 1}) && has_spaces == consume_prefix(" ");
+    const int day = read_integer(1, 2, 31);
+    consume_prefix(has_spaces ? "." : "");
     return check_day(year / month / day);
   }
 
@@ -112,14 +187,13 @@ class TimestampParser {
   }
 
   chrono::sys_days read_day(chrono::year year) {
-    if (consume_prefix("年")) {
-      return read_month_and_day(year, "月", "日");
+    if (consume_one_of({"年", "년"})) {
+      return read_day_with_suffixes(year);
     }
-    const std::optional<char> separator = consume_any_of(text_, "-/.");
+    const std::optional<char> separator = consume_any_of(text_, "-/. ");
     const bool is_extended = separator == '-';
-    if (separator && (!is_extended || count_digits() == 1)) {
-      timestamp_.is_ambiguous = true;
-      return read_month_and_day(year, {&*separator, 1}, "");
+    if (separator && (!is_extended || count_digits() == 1 || peek_word().size() > 1)) {
+      return read_month_and_day(year, *separator);
     }
     if (consume_any_of(text_, "w")) {
       return read_week_day(year);
@@ -131,10 +205,8 @@ class TimestampParser {
       return day;
     }
     const chrono::year_month month = year / read_integer(2, 2, 12);
-    if (is_extended && text_.empty() && month.ok()) {
-      timestamp_.period_seconds *= static_cast<unsigned>((month / chrono::last).day());
-      timestamp_.is_ambiguous = true;
-      return month / 1;
+    if (is_extended && text_.empty()) {
+      return check_month(month);
     }
     is_valid_ &= is_extended == consume_any_of(text_, "-").has_value();
     timestamp_.is_ambiguous = !is_extended || count_digits() == 1;
@@ -150,7 +222,7 @@ class TimestampParser {
   }
 
   int64_t read_time_of_day() {
-    const int hour = read_integer(1, 2, 24);
+    int hour = read_integer(1, 2, 24);
     const int minute = read_sexagesimal(59);
     const size_t size_before_second = text_.size();
     const int second = read_sexagesimal(60);
@@ -160,17 +232,13 @@ class TimestampParser {
       is_valid_ &= !digits.empty();
       timestamp_.fraction += digits.substr(0, digits.find_last_not_of('0') + 1);
     }
+    if (const bool is_morning = consume_one_of({" am", "am", " a.m."});
+        is_morning || consume_one_of({" pm", "pm", " p.m."})) {
+      is_valid_ &= hour >= 1 && hour <= 12;
+      hour = hour % 12 + (is_morning ? 0 : 12);
+    }
     is_valid_ &= hour < 24 || (minute == 0 && second == 0 && timestamp_.fraction.empty());
     return 3600 * hour + 60 * minute + std::min(second, 59);
-  }
-
-  std::optional<char> read_offset_sign() {
-    constexpr std::string_view kMinusSign = "\u2212";
-    if (!text_.starts_with(kMinusSign)) {
-      return consume_any_of(text_, "+-z");
-    }
-    text_.remove_prefix(kMinusSign.size());
-    return '-';
   }
 
   int64_t read_offset() {
@@ -180,7 +248,7 @@ class TimestampParser {
       text_.remove_prefix(3);
     }
     int64_t offset_seconds = 0;
-    if (const std::optional<char> sign = read_offset_sign(); sign && sign != 'z') {
+    if (const std::optional<char> sign = consume_any_of(text_, "+-z"); sign && sign != 'z') {
       offset_seconds = 3600 * read_integer(1, 2, 23);
       offset_seconds += 60 * read_sexagesimal(59);
       offset_seconds += read_sexagesimal(59);
@@ -203,7 +271,35 @@ class TimestampParser {
 }  // namespace
 
 std::optional<Timestamp> parse_timestamp(std::string_view text) {
-  return TimestampParser(text).parse();
+  // Most metadata values have no digit, and so skip the lookup of names.
+  return std::ranges::any_of(text, absl::ascii_isdigit) ? TimestampParser(text).parse() : std::nullopt;
+}
+
+Timestamp make_year_timestamp(int year) {
+  const chrono::sys_days first_day = chrono::year(year) / 1 / 1;
+  return {.unix_seconds = first_day.time_since_epoch().count() * kSecondsPerDay,
+          .period_seconds = (chrono::year(year).is_leap() ? 366 : 365) * kSecondsPerDay};
+}
+
+bool resembles_date(std::string_view text) {
+  while (!text.empty()) {
+    if (!absl::ascii_isdigit(text.front())) {
+      const int32_t code_point = consume_code_point(text);
+      if (code_point > 0x7F && utf8proc_category(code_point) == UTF8PROC_CATEGORY_ND) {
+        return true;
+      }
+      continue;
+    }
+    if (std::string_view rest = text; DateParts::consume_parts(rest)) {
+      return true;
+    }
+    const std::string_view digits = consume_digits(text);
+    if (const int year = digits.size() == 4 ? std::stoi(std::string(digits)) : 0;
+        year >= kFirstRecentYear && year <= kLastRecentYear) {
+      return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace driftless

@@ -28,7 +28,7 @@ Result<std::shared_ptr<const std::vector<ShardId>>> decode_shards(const proto::S
 // Returns the reply to a query that has failed.
 QueryReply make_refusal(uint32_t query_index, std::span<const ShardId> shards, const Error& error) {
   QueryReply reply{.query_index = query_index,
-                   .has_too_many_ties = error.code == ErrorCode::kInvalidArgument};
+                   .rejection = error.code == ErrorCode::kInvalidArgument ? error.message : ""};
   for (const ShardId shard : shards) {
     reply.excluded.push_back({shard, get_exclusion_reason(error.code)});
   }

@@ -37,7 +37,8 @@ Result<proto::WriteBatch> build_batch(const ApiRequest& request) {
   DRIFTLESS_RETURN_IF_ERROR(validate_id(request.path_parameter));
   const bool is_delete = request.http.method == "DELETE";
   Result<Passage> passage = is_delete ? Passage{.id = request.path_parameter}
-                                      : parse_passage_body(request.path_parameter, request.http.body);
+                                      : parse_passage_body(request.path_parameter, request.http.body,
+                                                           {.date_order = origin->date_order});
   DRIFTLESS_RETURN_IF_ERROR(passage);
   proto::WriteBatch batch;
   DRIFTLESS_RETURN_IF_ERROR(add_mutation(batch, {std::move(*passage), is_delete}, *mandatory_filter));

@@ -25,8 +25,10 @@ Result<std::string> add_document_field(const Passage& document) {
   return text;
 }
 
-Result<SplitDocument> parse_document(const InputLine& input, const Filter& mandatory_filter) {
-  const Result<PassageLine> line = parse_passage_line(input.text, {.max_text_bytes = kMaxDocumentBytes});
+Result<SplitDocument> parse_document(const InputLine& input, const Filter& mandatory_filter,
+                                     DateOrder date_order) {
+  const Result<PassageLine> line =
+      parse_passage_line(input.text, {.max_text_bytes = kMaxDocumentBytes, .date_order = date_order});
   DRIFTLESS_RETURN_IF_ERROR(line);
   SplitDocument document{input.number, line->passage.id};
   if (line->is_delete) {
@@ -63,12 +65,12 @@ std::string make_document_filter(const boost::json::array& document_ids) {
   return fmt::format(R"({{"{}":{}}})", kDocumentField, format_json(document_ids));
 }
 
-Result<DocumentPlan> plan_documents(std::string_view body, const Caller& caller) {
-  const Result<Filter> mandatory_filter = parse_filter_text(caller.mandatory_filter);
+Result<DocumentPlan> plan_documents(std::string_view body, const WriteOrigin& origin) {
+  const Result<Filter> mandatory_filter = parse_filter_text(origin.caller.mandatory_filter);
   DRIFTLESS_RETURN_IF_ERROR(mandatory_filter);
   std::vector<SplitDocument> documents;
   auto errors = collect_line_errors(body, [&](const InputLine& input) {
-    return parse_document(input, *mandatory_filter).map([&](SplitDocument document) {
+    return parse_document(input, *mandatory_filter, origin.date_order).map([&](SplitDocument document) {
       documents.push_back(std::move(document));
     });
   });

@@ -40,6 +40,6 @@ struct DocumentPlan {
 
 // Every passage of a planned document is within the limits and the caller's wall. Fails if more than
 // kMaxInvalidLineCount lines are invalid.
-[[nodiscard]] Result<DocumentPlan> plan_documents(std::string_view body, const Caller& caller);
+[[nodiscard]] Result<DocumentPlan> plan_documents(std::string_view body, const WriteOrigin& origin);
 
 }  // namespace driftless

@@ -234,8 +234,10 @@ class DocumentWrite {
 
 Task<Result<std::string>> write_documents(const GatewayContext& context, const ApiRequest& request) {
   const std::string& body = request.http.body;
-  Result<DocumentPlan> plan =
-      co_await run_sized_work(context, body.size(), [&] { return plan_documents(body, request.caller); });
+  const Result<WriteOrigin> origin = parse_write_origin(request);
+  Result<DocumentPlan> plan = co_await run_sized_work(context, body.size(), [&] {
+    return origin.and_then(std::bind_front(plan_documents, std::string_view(body)));
+  });
   if (!plan) {
     co_return tl::unexpected(plan.error());
   }

@@ -13,11 +13,11 @@ constexpr size_t kMaxBatchMutationCount = 1024;
 
 // Returns the mutation that it has added.
 Result<const proto::Mutation*> add_line(BulkPlan& plan, const InputLine& input,
-                                        const Filter& mandatory_filter, bool is_audited) {
-  Result<PassageLine> line = parse_passage_line(input.text);
+                                        const Filter& mandatory_filter, const WriteOrigin& origin) {
+  Result<PassageLine> line = parse_passage_line(input.text, {.date_order = origin.date_order});
   DRIFTLESS_RETURN_IF_ERROR(line);
   const Passage& passage = line->passage;
-  if (is_audited) {
+  if (origin.caller.audit != nullptr) {
     plan.audited_lines.push_back({input.number, passage.id, line->is_delete});
   }
   const size_t payload_bytes = passage.id.size() + passage.text.size() + passage.metadata.size();
@@ -59,7 +59,7 @@ Result<BulkPlan> plan_bulk(std::string_view body, uint32_t shard_count, const Wr
   plan.batches.resize(shard_count);
   uint64_t request_hash = 0;
   auto errors = collect_line_errors(body, [&](const InputLine& input) {
-    const auto mutation = add_line(plan, input, *mandatory_filter, origin.caller.audit != nullptr);
+    const auto mutation = add_line(plan, input, *mandatory_filter, origin);
     request_hash = mutation ? hash_mutation(**mutation, request_hash) : hash_bytes(input.text, request_hash);
     return mutation ? Status() : tl::unexpected(mutation.error());
   });

@@ -1,5 +1,6 @@
 #include "index/scan/search_steps.h"
 
+#include "index/range_check.h"
 #include "index/scan/method_choice.h"
 #include "index/scan/seeding.h"
 
@@ -39,6 +40,12 @@ Phase plan_search(Search& search, WorkCost& cost) {
   }
   if (!query.filter || query.filter->conditions.empty()) {
     return Phase::kSeeding;
+  }
+  for (const SegmentView* view : search.segments) {
+    if (const Status status = check_ranges_are_decided(*query.filter, *view, cost); !status) {
+      search.filter_error = status.error();
+      return Phase::kListed;
+    }
   }
   search.filter.emplace(*query.filter, search.segments);
   const auto are_row_tests_cheaper = [&] {

@@ -1,5 +1,7 @@
 #include "replica/scan/scan_attempt.h"
 
+#include "search/merge.h"
+
 #include <algorithm>
 
 #include "replica/scan/scan_messages.h"
@@ -77,8 +79,12 @@ void ScanAttempt::send_reply(size_t query_index, Result<IndexHits> hits) const {
     start(context_, std::move(shards), query_index, 1)->confirm();
     return;
   }
-  QueryReply reply{.query_index = static_cast<uint32_t>(query_index),
-                   .has_too_many_ties = !hits && hits.error().code == ErrorCode::kTooLarge};
+  QueryReply reply{.query_index = static_cast<uint32_t>(query_index)};
+  if (!hits && hits.error().code == ErrorCode::kTooLarge) {
+    reply.rejection = make_tie_error().message;
+  } else if (!hits && hits.error().code == ErrorCode::kInvalidArgument) {
+    reply.rejection = hits.error().message;
+  }
   for (const ScannedShard& shard : shards_) {
     if (!shard.snapshot || !hits) {
       reply.excluded.push_back(

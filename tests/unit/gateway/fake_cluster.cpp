@@ -8,6 +8,7 @@
 #include "common/passages/filter.h"
 #include "embedding/model/model_builder.h"
 #include "replication/batch_compression.h"
+#include "search/merge.h"
 
 namespace driftless {
 namespace {
@@ -176,7 +177,7 @@ Result<proto::ScanResponse> FakeCluster::handle_scan(size_t node, const proto::S
     empty_reply.set_query_index(response.replies_size());
     proto::QueryReply& reply = *response.add_replies() = empty_reply;
     if (behavior.has_endless_ties && query.collapse()) {
-      reply.set_has_too_many_ties(true);
+      reply.set_rejection(make_tie_error().message);
       continue;
     }
     const Filter filter =

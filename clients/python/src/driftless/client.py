@@ -50,7 +50,7 @@ class Client:
 
     A request that a gateway fails or refuses goes to the next one, and is repeated for retry_timeout_s.
     Repeated writes are applied once. ssl_context verifies https gateways; the default trusts the system's
-    certificate authorities.
+    certificate authorities. date_order is "dmy", "mdy", "ymd" or "keep", for metadata such as 01/03/2024.
     """
 
     def __init__(
@@ -60,8 +60,10 @@ class Client:
         api_key: str | None = None,
         ssl_context: ssl.SSLContext | None = None,
         retry_timeout_s: float = 30.0,
+        date_order: str | None = None,
     ) -> None:
         headers = {} if api_key is None else {"Authorization": f"Bearer {api_key}"}
+        headers |= {} if date_order is None else {"Date-Order": date_order}
         gateways = [Gateway(url, ssl_context, headers) for url in ([urls] if isinstance(urls, str) else urls)]
         if not gateways:
             raise ValueError("urls must name at least one gateway")

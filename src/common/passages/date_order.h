@@ -1,0 +1,59 @@
+// Dates such as 01/03/2024, whose meaning depends on the order of their parts.
+#pragma once
+
+#include <array>
+#include <boost/json/fwd.hpp>
+#include <chrono>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "common/result.h"
+
+namespace driftless {
+
+// The request header that carries a name for parse_date_order().
+inline constexpr std::string_view kDateOrderHeader = "Date-Order";
+
+// What a write does with such a date.
+enum class DateOrder {
+  kUnspecified,  // Refuses it unless it has one meaning.
+  kKeep,         // Stores it as written.
+  // These rewrite it as YYYY-MM-DD.
+  kDayMonthYear,
+  kMonthDayYear,
+  kYearMonthDay,
+};
+
+// Parses dmy, mdy, ymd or keep. An empty name is kUnspecified.
+[[nodiscard]] Result<DateOrder> parse_date_order(std::string_view name);
+
+// Three parts with equal separators, of which the first has one or two digits.
+class DateParts {
+ public:
+  // Removes the parts from the start of text, whose letters must be lowercase.
+  static std::optional<DateParts> consume_parts(std::string_view& text);
+
+  // Returns nothing if the parts are no date in that order. Two-digit years are 1969 to 2068, as in POSIX.
+  std::optional<std::chrono::year_month_day> read_day(DateOrder order) const;
+  // Returns the day if the year has four digits, and the valid orders agree.
+  std::optional<std::chrono::year_month_day> read_certain_day() const;
+  // True for 10.11.12 and 10-11-12, which are just as often version numbers and bank codes.
+  bool resembles_identifier() const { return !has_full_year_ && !has_month_name_ && separator_ != '/'; }
+
+ private:
+  std::array<int, 3> values_{};
+  char separator_ = 0;
+  bool has_month_name_ = false;  // The second part.
+  bool has_full_year_ = false;   // The third part.
+};
+
+// True for the field that holds a document's ID, which may look like a date.
+bool is_identifier_field(std::string_view field);
+
+// Applies order to the metadata value of field. Returns the value to store, or nothing if that is value.
+[[nodiscard]] Result<std::optional<boost::json::value>> apply_date_order(std::string_view field,
+                                                                         const boost::json::value& value,
+                                                                         DateOrder order);
+
+}  // namespace driftless

@@ -1,0 +1,13 @@
+// The names of the months in English and six other European languages.
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+namespace driftless {
+
+// Returns 1 to 12 if name is a month's name, or at least three bytes that start the names of one month only.
+// name must be lowercase NFC.
+std::optional<int> find_month(std::string_view name);
+
+}  // namespace driftless

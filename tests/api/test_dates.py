@@ -1,0 +1,99 @@
+"""Dates in metadata: a range matches them or fails, and never skips one."""
+
+import json
+
+import pytest
+from support.client import encode_json_lines
+from support.corpus import write_passages
+
+pytestmark = pytest.mark.xdist_group("dates")
+
+KEEP = {"Date-Order": "keep"}
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    return start_module_cluster(shards=3)
+
+
+def make_passages(field, values):
+    return [
+        {"id": f"{field}-{index}", "text": "Payment terms.", "metadata": {field: value}}
+        for index, value in enumerate(values)
+    ]
+
+
+def list_values(cluster, field, condition):
+    return [passage["metadata"][field] for passage in cluster.client.list_passages({field: condition})]
+
+
+def test_year_and_month_bounds_match_every_spelling(cluster):
+    dates = ["2019-12-31", "1st March 2024", "31.03.2024", "4/30/2024 3:00 PM", "2025-01-01T00:00Z"]
+    cluster.client.load_passages(make_passages("signed", dates))
+    assert cluster.run_command("count", "--filter", "signed>=2020").stdout.strip() == "4"
+    assert list_values(cluster, "signed", {"gt": 2019, "lte": 2024}) == dates[1:4]
+    assert list_values(cluster, "signed", {"gte": "2024", "lte": "March 2024"}) == dates[1:3]
+
+
+@pytest.mark.parametrize("path", ["/v1/bulk", "/v1/documents"])
+def test_a_write_refuses_an_ambiguous_date_until_it_has_an_order(cluster, path):
+    field = path.removeprefix("/v1/")
+    body = encode_json_lines(make_passages(field, ["01/03/2024"]))
+    reply = cluster.client.send_request("POST", path, body).expect_json()
+    assert reply["acknowledged"] == 0 and "--date-order" in reply["errors"][0]["message"]
+    cluster.client.send_request("POST", path, body, {"Date-Order": "mdy"}).expect_json()
+    assert list_values(cluster, field, {"gte": 2024}) == ["2024-01-03"]
+    assert "dmy" in cluster.client.send_request("POST", path, body, {"Date-Order": "uk"}).expect_error(400)
+
+
+def test_a_put_refuses_an_ambiguous_date(cluster):
+    body = {"text": "a", "metadata": {"put": ["2024-01-01", "1.3.2024"]}}
+    message = cluster.client.send_request("PUT", "/v1/passages/put", body).expect_error(400)
+    assert "metadata.put" in message and "1.3.2024" in message
+
+
+def test_load_takes_the_date_order(cluster, tmp_path):
+    path = write_passages(tmp_path / "dates.jsonl", make_passages("due", ["01/03/2024", "31/03/24 10:00"]))
+    result = cluster.run_command("load", path, check=False)
+    assert result.returncode != 0 and "dates.jsonl:1" in result.stderr and "--date-order" in result.stderr
+    assert cluster.run_command("load", path, "--date-order", "mdy", check=False).returncode != 0
+    cluster.run_command("load", path, "--date-order", "dmy")
+    assert list_values(cluster, "due", {"gte": "2024-03"}) == ["2024-03-01", "2024-03-31 10:00"]
+
+
+def test_a_range_fails_while_it_depends_on_an_unreadable_date(cluster):
+    client = cluster.client
+    client.load_passages(make_passages("ended", ["2024-05-01"] * 1000 + ["n/a"]))
+    client.put_passage("legacy", "Payment terms.", {"ended": "01/03/2024", "client": "acme"}, KEEP)
+    condition = {"ended": {"gte": 2020}}
+    for path, fields in (
+        ("/v1/search", {"query": "payment", "timeout_ms": 30_000}),
+        ("/v1/count", {}),
+        ("/v1/list", {}),
+        ("/v1/delete", {"dry_run": True}),
+    ):
+        message = client.send_request("POST", path, {"filter": condition} | fields).expect_error(400)
+        assert all(part in message for part in ('"legacy"', "01/03/2024", "--date-order")), path
+    assert client.count_passages(condition | {"client": {"none_of": "acme"}}) == 1000
+    assert client.count_passages({"ended": {"gte": 2020, "skip_unreadable": True}}) == 1000
+    client.delete_passage("legacy")
+    assert client.count_passages(condition) == 1000
+
+
+def test_a_backup_restores_an_ambiguous_date_as_written(start_cluster, tmp_path):
+    source, target = start_cluster(shards=1), start_cluster(shards=1)
+    source.client.put_passage("a", "Payment terms.", {"signed": "01/03/2024"}, KEEP)
+    source.run_command("backup", tmp_path / "backup")
+    target.run_command("restore", tmp_path / "backup")
+    assert target.client.get_passage("a")["metadata"] == {"signed": "01/03/2024"}
+
+
+def test_a_wall_hides_an_unreadable_date_without_naming_it(start_cluster):
+    cluster = start_cluster(shards=1)
+    passages = make_passages("signed", ["2024-05-01", "01/03/2024"])
+    cluster.client.send_bulk(passages, KEEP).expect_json()
+    admin = cluster.run_command("key", "create", "root", "--role", "admin").stdout.strip()
+    flags = ("--role", "read", "--allow", "signed>=2020", "--api-key", admin)
+    reader = cluster.run_command("key", "create", "reader", *flags).stdout.strip()
+    output = cluster.run_command("list", "--filter", "signed<2030", "--api-key", reader).stdout
+    assert [json.loads(line)["id"] for line in output.splitlines()] == ["signed-0"]

@@ -1,0 +1,120 @@
+#include <gmock/gmock.h>
+
+#include "common/json.h"
+#include "common/passages/date_order.h"
+#include "common/passages/filter.h"
+
+namespace driftless {
+namespace {
+
+// Returns "match", "no match" or "error" for a range on a field with this JSON value.
+std::string_view evaluate_range(std::string_view bounds, std::string_view value) {
+  const Filter filter = parse_filter_text(fmt::format(R"({{"a":{{{}}}}})", bounds)).value();
+  const std::vector<FieldTerms> fields = extract_terms(fmt::format(R"({{"a":{}}})", value));
+  if (!check_range_is_decided(filter.conditions.at(0), "id", fields)) {
+    return "error";
+  }
+  return filter.matches(fields) ? "match" : "no match";
+}
+
+std::string quote_text(std::string_view text) {
+  return fmt::format("\"{}\"", text);
+}
+
+// Returns the value to store, or the error message.
+std::string rewrite_text(std::string_view text, std::string_view order) {
+  const boost::json::value value(text);
+  const auto rewritten = apply_date_order("a", value, parse_date_order(order).value());
+  return rewritten ? std::string(rewritten->value_or(value).as_string()) : rewritten.error().message;
+}
+
+TEST(DateTest, reads_every_spelling_with_one_meaning) {
+  for (const char* date : {"31.03.2024",
+                           "31/3/2024",
+                           "03/31/2024",
+                           "31-03-2024",
+                           "31. 3. 2024",
+                           "3/31/2024 1:05 PM",
+                           "31st March 2024",
+                           "March 31st, 2024",
+                           "the 31st day of March, 2024",
+                           "31st of March 2024",
+                           "Sunday, March 31, 2024",
+                           "Sun, 31 Mar 2024 10:00:00 GMT",
+                           "31MAR2024",
+                           "31/Mar/2024",
+                           "2024-Mar-31",
+                           "2024 March 31",
+                           "31. März 2024",
+                           "31 mars 2024",
+                           "31 de marzo de 2024",
+                           "31 maart 2024",
+                           "March 31, 2024 at 11:59 p.m.",
+                           "3/31/2024, 12:00:00 AM",
+                           "2024. 3. 31.",
+                           "2024년 3월 31일"}) {
+    EXPECT_EQ(evaluate_range(R"("gt":"2024-03-30","lt":"2024-04-01")", quote_text(date)), "match") << date;
+    EXPECT_EQ(rewrite_text(date, ""), date);
+  }
+  for (const char* month : {"May 2024", "05/2024", "2024年5月", "2024-May", "5/5/2024", "1er mai 2024"}) {
+    EXPECT_EQ(evaluate_range(R"("gt":"April 2024","lte":"2024-05")", quote_text(month)), "match") << month;
+  }
+  EXPECT_EQ(evaluate_range(R"("gte":"2024-03-01T15:00","lt":"2024-03-01T15:01")", R"("1 Mar 2024 3 PM")"),
+            "match");
+}
+
+TEST(DateTest, reads_a_year_bound_as_its_whole_year_and_as_a_number) {
+  for (const char* value : {R"("2024-01-01")", R"("2024-12-31T23:59:59Z")", "2024", R"("2024")"}) {
+    EXPECT_EQ(evaluate_range(R"("gte":2024,"lte":"2024")", value), "match") << value;
+    EXPECT_EQ(evaluate_range(R"("gte":"2024-01","lt":2025)", value), "match") << value;
+    EXPECT_EQ(evaluate_range(R"("gt":2024)", value), "no match") << value;
+    EXPECT_EQ(evaluate_range(R"("lt":"2024-01-01")", value), "no match") << value;
+  }
+  EXPECT_EQ(evaluate_range(R"("lt":2025)", "20240301"), "no match");
+  EXPECT_EQ(evaluate_range(R"("lt":"2025-01-01")", "20240301"), "match");
+  EXPECT_EQ(evaluate_range(R"("gte":2020)", R"("20240301")"), "match");
+}
+
+TEST(DateTest, fails_instead_of_skipping_what_may_be_a_date) {
+  for (const char* bounds : {R"("gte":2020)", R"("lt":"2030-01-01")", R"("gt":5)"}) {
+    for (const char* text : {"01/03/2024", "1.3.2024", "3/1/24", "31.03.24", "1-Mar-24", "Q1 2024",
+                             "2024-02-30", "2024-03-01 10:00 EST", "٢٠٢٤/٣/١"}) {
+      EXPECT_EQ(evaluate_range(bounds, quote_text(text)), "error") << bounds << text;
+    }
+    EXPECT_EQ(evaluate_range(bounds, R"(["n/a","",true,null])"), "no match") << bounds;
+  }
+  EXPECT_EQ(evaluate_range(R"("gte":1700000000)", R"("2024-03-01")"), "error");
+  EXPECT_EQ(evaluate_range(R"("gte":"2020-01")", "1700000000"), "error");
+  EXPECT_EQ(evaluate_range(R"("gte":"2020-01")", R"("Mar-24")"), "error");
+  EXPECT_EQ(evaluate_range(R"("lt":2025)", R"("20240301")"), "error");
+  EXPECT_EQ(evaluate_range(R"("gte":2025)", R"("20240301")"), "error");
+  EXPECT_EQ(evaluate_range(R"("gte":2020)", R"("7 days")"), "no match");
+  EXPECT_EQ(evaluate_range(R"("gte":2020,"skip_unreadable":true)", R"("01/03/2024")"), "no match");
+}
+
+TEST(DateTest, compares_a_document_id_as_text) {
+  const Filter filter = parse_filter_text(R"({"document":"2024-03-01"})").value();
+  EXPECT_TRUE(filter.matches(extract_terms(R"({"document":"2024-03-01"})")));
+  EXPECT_FALSE(filter.matches(extract_terms(R"({"document":["2024-03-01T10:00","1 March 2024",20240301]})")));
+  EXPECT_FALSE(apply_date_order("document", "01/03/2024", DateOrder::kDayMonthYear).value());
+}
+
+TEST(DateTest, rewrites_a_date_in_the_given_order) {
+  EXPECT_EQ(rewrite_text("01/03/2024", "dmy"), "2024-03-01");
+  EXPECT_EQ(rewrite_text(" 1.3.2024 3:00 PM", "mdy"), "2024-01-03 3:00 PM");
+  EXPECT_EQ(rewrite_text("24/03/01", "ymd"), "2024-03-01");
+  EXPECT_EQ(rewrite_text("1-Mar-99", "mdy"), "1999-03-01");
+  EXPECT_EQ(rewrite_text("31.03.24", "dmy"), "2024-03-31");
+  EXPECT_THAT(rewrite_text("03/31/2024", "dmy"), testing::HasSubstr("no date in the order dmy"));
+  for (const char* date : {"01/03/2024", "1.3.2024 10:00", "3/1/24", "1-Mar-24"}) {
+    EXPECT_THAT(rewrite_text(date, ""), testing::HasSubstr("--date-order")) << date;
+    EXPECT_EQ(rewrite_text(date, "keep"), date);
+  }
+  EXPECT_EQ(rewrite_text("10.11.12", ""), "10.11.12");
+  for (const char* text : {"1.2.24", "10.0.0.1", "40-47-84", "99/99/2024", "01/03/2024-A", "2024-03-01"}) {
+    EXPECT_EQ(rewrite_text(text, "dmy"), text);
+  }
+}
+
+}  // namespace
+}  // namespace driftless
