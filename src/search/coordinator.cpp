@@ -81,7 +81,8 @@ void SearchCoordinator::check_timers(TimePoint now) {
       // The requesting gateway fetches the texts that it needs.
       finish_search(id, std::move(*search.answer));
     } else if (now >= search.job->deadline) {
-      finish_search(id, make_error(ErrorCode::kTimeout, "the deadline passed before the end of the {}",
+      finish_search(id, make_error(ErrorCode::kOverloaded, "timeout_ms={} passed before the end of the {}",
+                                   search.job->request->timeout.count(),
                                    !search.answer        ? "scan"
                                    : search.is_confirmed ? "fetch"
                                                          : "confirmation of the query's code"));

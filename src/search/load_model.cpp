@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "search/route_table.h"
+
 namespace driftless {
 namespace {
 
@@ -39,13 +41,15 @@ void PeerLoad::record_message(TimePoint now) {
   unanswered_probe_time_.reset();
 }
 
-void PeerLoad::record_end(TimePoint now, bool has_failed) {
-  --open_request_count_;
-  if (has_failed) {
-    failure_time_ = now;
-  } else {
+void PeerLoad::record_end(TimePoint now, const Status& status) {
+  if (status) {
     record_message(now);
+  } else {
+    is_failure_caused_by_load_ =
+        is_caused_by_load(get_exclusion_reason(status.error().code)) && !is_down(now);
+    failure_time_ = now;
   }
+  --open_request_count_;
 }
 
 double PeerLoad::compute_decay(TimePoint now) const {
@@ -86,7 +90,12 @@ bool PeerLoad::has_missed_probe(TimePoint now) const {
 }
 
 bool PeerLoad::is_down(TimePoint now) const {
-  const Duration timeout = objective_.get_failure_timeout();
+  return get_silence(now) >= objective_.get_failure_timeout() ||
+         (failure_time_ && !is_failure_caused_by_load_ && is_stalled(now));
+}
+
+bool PeerLoad::is_stalled(TimePoint now) const {
+  const Duration timeout = objective_.get_stall_timeout();
   return get_silence(now) >= timeout ||
          (failure_time_ && (open_request_count_ != 0 || now - *failure_time_ < timeout));
 }

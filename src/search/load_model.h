@@ -4,6 +4,7 @@
 #include <cmath>
 #include <optional>
 
+#include "common/result.h"
 #include "search/search_options.h"
 
 namespace driftless {
@@ -38,7 +39,7 @@ class PeerLoad {
   void release_units(size_t unit_count) { open_unit_count_ -= unit_count; }
   void record_message(TimePoint now);
   // Call it once for each request.
-  void record_end(TimePoint now, bool has_failed);
+  void record_end(TimePoint now, const Status& status);
 
   Duration get_mean_latency() const { return Duration(std::llround(latency_ticks_.get_value())); }
   // Returns the recent mean, or more if the peer is silent or has failed.
@@ -51,7 +52,9 @@ class PeerLoad {
   bool is_silent(TimePoint now) const;
   // Whether it is silent, and has had the time to answer a probe.
   bool has_missed_probe(TimePoint now) const;
-  // Whether current evidence says that the peer is dead or cut off.
+  // Whether it has just failed a request, or has been silent for the stall timeout.
+  bool is_stalled(TimePoint now) const;
+  // Whether its connection has failed, or it has been silent for the failure timeout.
   bool is_down(TimePoint now) const;
   // Returns true if the caller should send an empty request, whose reply would clear a suspicion.
   bool try_start_probe(TimePoint now);
@@ -72,6 +75,7 @@ class PeerLoad {
   TimePoint next_probe_time_;
   std::optional<TimePoint> unanswered_probe_time_;  // Of the first probe since the last message.
   std::optional<TimePoint> failure_time_;           // Set until the next message.
+  bool is_failure_caused_by_load_ = false;
 };
 
 }  // namespace driftless

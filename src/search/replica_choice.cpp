@@ -3,7 +3,6 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
-#include <bit>
 #include <map>
 
 namespace driftless {
@@ -193,19 +192,19 @@ ReplicaMask ReplicaChooser::get_refusing_replicas(TimePoint now, const RouteTabl
   return replicas;
 }
 
-ReplicaMask ReplicaChooser::find_down_replicas(TimePoint now, const RouteTable& routes, ShardId shard) {
+ReplicaMask ReplicaChooser::find_replicas(TimePoint now, const RouteTable& routes, ShardId shard,
+                                          bool (PeerLoad::*predicate)(TimePoint) const) {
   const ShardRoute& route = routes.get_route(shard);
   ReplicaMask replicas = 0;
   for (const uint32_t node : route.replica_nodes) {
-    replicas |= get_load(routes.nodes[node]).is_down(now) ? route.get_replica_bit(node) : 0;
+    replicas |= (get_load(routes.nodes[node]).*predicate)(now) ? route.get_replica_bit(node) : 0;
     schedule_probe(now, routes.nodes[node]);
   }
   return replicas;
 }
 
 bool ReplicaChooser::is_majority_down(TimePoint now, const RouteTable& routes, ShardId shard) {
-  const int64_t down_count = std::popcount(find_down_replicas(now, routes, shard));
-  return 2 * down_count >= std::ssize(routes.get_route(shard).replica_nodes);
+  return !routes.get_route(shard).has_majority_without(find_replicas(now, routes, shard, &PeerLoad::is_down));
 }
 
 }  // namespace driftless

@@ -51,7 +51,9 @@ class ReplicaChooser {
   // For one latency objective, the shard's other replicas are preferred.
   void record_refusal(TimePoint now, ShardId shard, const NodeRoute& node);
   ReplicaMask get_refusing_replicas(TimePoint now, const RouteTable& routes, ShardId shard);
-  ReplicaMask find_down_replicas(TimePoint now, const RouteTable& routes, ShardId shard);
+  // Returns the replicas whose node passes `predicate`, such as PeerLoad::is_down.
+  ReplicaMask find_replicas(TimePoint now, const RouteTable& routes, ShardId shard,
+                            bool (PeerLoad::*predicate)(TimePoint) const);
   bool is_majority_down(TimePoint now, const RouteTable& routes, ShardId shard);
 
  private:

@@ -34,8 +34,13 @@ void RouteTable::update_max_node_share() {
 proto::ExclusionReason select_exclusion_reason(proto::ExclusionReason left, proto::ExclusionReason right) {
   // An overloaded replica is healthy, and so is its shard.
   constexpr std::array kByPrecedence{proto::EXCLUSION_OVERLOADED, proto::EXCLUSION_REPAIRING,
-                                     proto::EXCLUSION_DRIFTED, proto::EXCLUSION_UNVERIFIED};
+                                     proto::EXCLUSION_DRIFTED, proto::EXCLUSION_UNVERIFIED,
+                                     proto::EXCLUSION_UNREACHABLE};
   return std::ranges::find(kByPrecedence, left) <= std::ranges::find(kByPrecedence, right) ? left : right;
+}
+
+bool is_caused_by_load(proto::ExclusionReason reason) {
+  return reason == proto::EXCLUSION_OVERLOADED || reason == proto::EXCLUSION_DELAYED;
 }
 
 Error make_overload_error(ShardId shard) {
@@ -49,6 +54,8 @@ proto::ExclusionReason get_exclusion_reason(ErrorCode code) {
   switch (code) {
     case ErrorCode::kOverloaded:
       return proto::EXCLUSION_OVERLOADED;
+    case ErrorCode::kTimeout:
+      return proto::EXCLUSION_DELAYED;
     case ErrorCode::kDrifted:
       return proto::EXCLUSION_DRIFTED;
     case ErrorCode::kSpaceMismatch:

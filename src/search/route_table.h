@@ -1,6 +1,7 @@
 // Which peers can answer for which shards.
 #pragma once
 
+#include <bit>
 #include <memory>
 #include <optional>
 #include <span>
@@ -30,6 +31,9 @@ struct ShardRoute {
   ReplicaMask get_replica_bit(uint32_t node) const;
   // Returns the verified replicas outside tried_replicas or, if there are none, all replicas outside it.
   ReplicaMask get_candidates(ReplicaMask tried_replicas) const;
+  bool has_majority_without(ReplicaMask replicas) const {
+    return 2 * static_cast<size_t>(std::popcount(replicas)) < replica_nodes.size();
+  }
 };
 
 // Immutable once shared. Everything but the shard count is a hint.
@@ -52,6 +56,8 @@ using RouteTablePointer = std::shared_ptr<const RouteTable>;
 
 // Returns the reason that tells more about a shard whose replicas gave both.
 proto::ExclusionReason select_exclusion_reason(proto::ExclusionReason left, proto::ExclusionReason right);
+
+bool is_caused_by_load(proto::ExclusionReason reason);
 
 Error make_overload_error(ShardId shard);
 

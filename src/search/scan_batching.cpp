@@ -137,10 +137,13 @@ std::vector<ShardCandidates> ScanScheduler::select_healthy_shards(TimePoint now,
     }
     // Such a shard gets separate requests, so that its refusals wait for no scan. A replica that has just
     // confirmed the controller's view, by a refusal or by being down, is not asked again.
-    const ReplicaMask skipped_replicas =
-        avoided_replicas | (route.expected_exclusion ? chooser_.get_refusing_replicas(now, routes, shard) |
-                                                           chooser_.find_down_replicas(now, routes, shard)
-                                                     : 0);
+    ReplicaMask skipped_replicas = avoided_replicas;
+    if (route.expected_exclusion) {
+      skipped_replicas |= chooser_.find_replicas(now, routes, shard, &PeerLoad::is_down);
+      if (route.expected_exclusion != proto::EXCLUSION_UNREACHABLE) {
+        skipped_replicas |= chooser_.get_refusing_replicas(now, routes, shard);
+      }
+    }
     const proto::ExclusionReason reason =
         avoided_replicas != 0 ? proto::EXCLUSION_DRIFTED
                               : route.expected_exclusion.value_or(proto::EXCLUSION_UNREACHABLE);

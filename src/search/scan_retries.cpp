@@ -121,11 +121,12 @@ Result<std::vector<ShardCandidates>> ScanScheduler::select_retried_shards(TimePo
       scan.round.close_shard(shard);
     } else if (candidates != 0 && (!needs_budget || budget_.try_spend_on_failover(scan.compute_share(1)))) {
       retried_shards.push_back({shard, candidates});
-    } else if (!is_overloaded && !route.expected_exclusion && scan.round.reset_transient_refusals(shard)) {
+    } else if (!is_overloaded && !(route.expected_exclusion && may_exclude(now, scan, shard)) &&
+               scan.round.reset_transient_refusals(shard)) {
       scan.backoff_shards.push_back(shard);
       scan.backoff_end_time =
           now + std::clamp((now - *scan.batch_time) / 4, options_.objective.get_check_interval(),
-                           options_.objective.get_failure_timeout());
+                           options_.objective.get_stall_timeout());
     } else if (scan.round.is_unrequested(shard)) {
       if (is_overloaded) {
         return tl::unexpected(make_overload_error(shard));

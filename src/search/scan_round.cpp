@@ -3,7 +3,10 @@
 namespace driftless {
 
 void ScanRound::defer_shard(ShardId shard, ReplicaMask skipped_replicas, proto::ExclusionReason reason) {
-  states_[shard] = {.tried_replicas = skipped_replicas, .final_refusals = skipped_replicas, .reason = reason};
+  states_[shard] = {.tried_replicas = skipped_replicas,
+                    .final_refusals = skipped_replicas,
+                    .unhealthy_replicas = skipped_replicas,
+                    .reason = reason};
 }
 
 void ScanRound::track_request(uint32_t node, std::span<const ShardId> shards) {
@@ -35,13 +38,19 @@ std::vector<ShardId> ScanRound::record_reply(uint32_t node, std::span<const Shar
     }
     ShardState& state = states_.at(shard);
     state.reason = select_exclusion_reason(state.reason, reason);
+    const ReplicaMask replica = routes_->get_route(shard).get_replica_bit(node);
+    state.unhealthy_replicas =
+        is_caused_by_load(reason) ? state.unhealthy_replicas & ~replica : state.unhealthy_replicas | replica;
     if (routes_->is_aggregation_tier) {
-      state.tried_replicas = ~ReplicaMask{0};  // The aggregator has tried every node.
-    } else if (reason == proto::EXCLUSION_UNREACHABLE) {
+      // The aggregator has tried every node, but it may be cut off from them, or have outdated routes.
+      if (reason == proto::EXCLUSION_OVERLOADED || node_routes_->get_route(shard).expected_exclusion) {
+        state.tried_replicas = ~ReplicaMask{0};
+      }
+    } else if (reason == proto::EXCLUSION_UNREACHABLE || reason == proto::EXCLUSION_DELAYED) {
       // A live node that cannot fence usually can a moment later, after a failover.
-      state.transient_refusals |= routes_->get_route(shard).get_replica_bit(node);
+      state.transient_refusals |= replica;
     } else if (reason != proto::EXCLUSION_OVERLOADED) {
-      state.final_refusals |= routes_->get_route(shard).get_replica_bit(node);
+      state.final_refusals |= replica;
     }
   }
   if (!served_shards.empty() && !try_accept_list(served_shards, std::move(list))) {
@@ -58,6 +67,9 @@ std::vector<ShardId> ScanRound::record_failure(uint32_t node, std::span<const Sh
   for (const ShardId shard : shards) {
     ShardState& state = states_.at(shard);
     state.reason = select_exclusion_reason(state.reason, get_exclusion_reason(code));
+    if (!routes_->is_aggregation_tier && !is_caused_by_load(get_exclusion_reason(code))) {
+      state.unhealthy_replicas |= routes_->get_route(shard).get_replica_bit(node);
+    }
   }
   return end_request(shards);
 }
@@ -117,6 +129,14 @@ bool ScanRound::reset_transient_refusals(ShardId shard) {
 
 bool ScanRound::have_others_refused(ShardId shard, ReplicaMask down_replicas) const {
   return routes_->get_route(shard).get_candidates(states_.at(shard).final_refusals | down_replicas) == 0;
+}
+
+bool ScanRound::may_exclude(ShardId shard, ReplicaMask down_replicas) const {
+  const ShardState& state = states_.at(shard);
+  return state.reason != proto::EXCLUSION_OVERLOADED &&
+         (routes_->is_aggregation_tier
+              ? state.unhealthy_replicas != 0
+              : !routes_->get_route(shard).has_majority_without(state.unhealthy_replicas | down_replicas));
 }
 
 void ScanRound::close_shard(ShardId shard) {

@@ -15,9 +15,12 @@ namespace driftless {
 // Invariant: the hit lists cover disjoint shards.
 class ScanRound {
  public:
-  // routes must outlive the round.
-  ScanRound(const RouteTable& routes, size_t shard_count)
-      : routes_(&routes), shard_count_(shard_count), open_count_(shard_count) {}
+  // The job's routes must outlive the round.
+  ScanRound(const SearchJob& job, size_t shard_count)
+      : routes_(&job.get_scan_routes()),
+        node_routes_(job.routes.get()),
+        shard_count_(shard_count),
+        open_count_(shard_count) {}
 
   // For a shard that is in none of the first requests. It is never requested from skipped_replicas.
   void defer_shard(ShardId shard, ReplicaMask skipped_replicas, proto::ExclusionReason reason);
@@ -30,7 +33,7 @@ class ScanRound {
                                     std::span<const ShardExclusion> refusals);
   std::vector<ShardId> record_failure(uint32_t node, std::span<const ShardId> shards, ErrorCode code);
 
-  // These six need a shard with a state.
+  // These seven need a shard with a state.
   // Whether the shard is open, and in no open request.
   bool is_unrequested(ShardId shard) const;
   // Returns the replicas to ask next, or none if the shard is closed.
@@ -40,6 +43,8 @@ class ScanRound {
   bool reset_transient_refusals(ShardId shard);
   // Whether each replica outside down_replicas was skipped, or has refused for its state.
   bool have_others_refused(ShardId shard, ReplicaMask down_replicas) const;
+  // Whether there is evidence that the shard has no healthy majority. Lateness is none.
+  bool may_exclude(ShardId shard, ReplicaMask down_replicas) const;
   // A reply that still arrives for the shard counts.
   void close_shard(ShardId shard);
 
@@ -54,6 +59,7 @@ class ScanRound {
     ReplicaMask tried_replicas = 0;
     ReplicaMask final_refusals = 0;
     ReplicaMask transient_refusals = 0;
+    ReplicaMask unhealthy_replicas = 0;  // Skipped, or refused or failed for another reason than load.
     uint32_t request_count = 0;
     proto::ExclusionReason reason = proto::EXCLUSION_UNREACHABLE;
     bool is_open = true;               // Neither served nor excluded.
@@ -63,7 +69,8 @@ class ScanRound {
   bool try_accept_list(std::span<const ShardId> shards, HitList list);
   std::vector<ShardId> end_request(std::span<const ShardId> shards);
 
-  const RouteTable* routes_;
+  const RouteTable* routes_;  // Of the peers that scan.
+  const RouteTable* node_routes_;
   size_t shard_count_;
   size_t open_count_;
   std::map<ShardId, ShardState> states_;

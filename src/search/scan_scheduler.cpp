@@ -19,7 +19,8 @@ void ScanScheduler::start_scan(TimePoint now, SearchId id, ScanPlan plan) {
   }
   const RouteTable& routes = plan.job->get_scan_routes();
   const size_t shard_count = plan.job->slice ? plan.job->slice->shards->size() : routes.shards.size();
-  scans_.emplace(id, Scan{id, std::move(plan), ScanRound(routes, shard_count)});
+  ScanRound round(*plan.job, shard_count);
+  scans_.emplace(id, Scan{id, std::move(plan), std::move(round)});
   waiting_searches_.push_back(id);
 }
 
@@ -79,10 +80,13 @@ void ScanScheduler::receive_reply(TimePoint now, Call& call, QueryReply reply) {
     call.load->record_latency(now, call.request, call.shards.size());
     chooser_.record_reply(now, now - call.request.send_time, call.shards.size(), reply.shard_row_count);
   }
-  if (const RouteTable& routes = scan.plan.job->get_scan_routes(); !routes.is_aggregation_tier) {
-    for (const ShardExclusion& refusal : reply.excluded) {
+  const RouteTable& routes = scan.plan.job->get_scan_routes();
+  for (const ShardExclusion& refusal : reply.excluded) {
+    if (!routes.is_aggregation_tier || !scan.plan.job->routes->get_route(refusal.shard).expected_exclusion) {
       chooser_.record_refusal(now, refusal.shard, call.peer);
     }
+  }
+  if (!routes.is_aggregation_tier) {
     for (SearchHit& hit : reply.hits) {
       hit.replica_index =
           std::countr_zero(routes.get_route(routes.find_shard(hit.id)).get_replica_bit(call.node));
@@ -104,7 +108,7 @@ void ScanScheduler::record_timing(TimePoint now, CallId call_id, PeerTiming timi
 void ScanScheduler::end_call(TimePoint now, CallId call_id, const Status& status) {
   Call call = std::move(calls_.extract(call_id).mapped());
   queued_cancellations_.erase(call_id);
-  call.load->record_end(now, !status);
+  call.load->record_end(now, status);
   for (Query& query : call.queries) {
     if (query.scan != nullptr) {
       Scan& scan = close_query(call, query);
@@ -150,11 +154,15 @@ void ScanScheduler::finish_scan(TimePoint now, Scan& scan) {
     }
   });
   std::vector<ShardExclusion> exclusions = scan.round.list_exclusions();
-  if (const auto overloaded =
-          std::ranges::find(exclusions, proto::EXCLUSION_OVERLOADED, &ShardExclusion::reason);
-      overloaded != exclusions.end()) {
-    fail_scan(id, make_overload_error(overloaded->shard));
-    return;
+  for (ShardExclusion& exclusion : exclusions) {
+    if (may_exclude(now, scan, exclusion.shard)) {
+      continue;
+    }
+    if (!scan.plan.job->slice || exclusion.reason == proto::EXCLUSION_OVERLOADED) {
+      fail_scan(id, make_overload_error(exclusion.shard));
+      return;
+    }
+    exclusion.reason = proto::EXCLUSION_DELAYED;  // The requesting gateway decides.
   }
   std::optional<std::vector<SearchHit>> hits = merge_hits(scan.plan, scan.round.get_hit_lists());
   if (!hits) {
@@ -176,6 +184,11 @@ void ScanScheduler::finish_scan(TimePoint now, Scan& scan) {
   cancel_search(id);
 }
 
+bool ScanScheduler::may_exclude(TimePoint now, const Scan& scan, ShardId shard) {
+  return scan.round.may_exclude(
+      shard, chooser_.find_replicas(now, scan.plan.job->get_scan_routes(), shard, &PeerLoad::is_down));
+}
+
 void ScanScheduler::fail_scan(SearchId id, Error error) {
   events_.outcomes.push_back({id, tl::unexpected(std::move(error))});
   cancel_search(id);
@@ -189,7 +202,9 @@ void ScanScheduler::check_timers(TimePoint now) {
       const RouteTable& routes = scan.plan.job->get_scan_routes();
       if (routes.get_route(shard).expected_exclusion == proto::EXCLUSION_UNREACHABLE
               ? chooser_.is_majority_down(now, routes, shard)
-              : scan.round.have_others_refused(shard, chooser_.find_down_replicas(now, routes, shard))) {
+              : may_exclude(now, scan, shard) &&
+                    scan.round.have_others_refused(
+                        shard, chooser_.find_replicas(now, routes, shard, &PeerLoad::is_stalled))) {
         scan.round.close_shard(shard);
       }
     }

@@ -96,6 +96,7 @@ class ScanScheduler {
   void advance_scan(TimePoint now, Scan& scan, std::span<const ShardId> unserved_shards);
   void report_likely_winners(Scan& scan);
   void finish_scan(TimePoint now, Scan& scan);
+  bool may_exclude(TimePoint now, const Scan& scan, ShardId shard);
   void fail_scan(SearchId id, Error error);
 
   // scan_batching.cpp: the first requests.

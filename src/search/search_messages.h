@@ -123,8 +123,9 @@ struct SearchTimes {
   TimePoint scanned;
 };
 
-// The last action of a search. The distances are as the nodes reported them. Errors: kOverloaded,
-// kInvalidArgument for too many ties, kTimeout, and others after which a repeated search may succeed.
+// The last action of a search. The distances are as the nodes reported them. Errors: kOverloaded, also at
+// the deadline, kInvalidArgument for too many ties, kTimeout after a cancellation, and others after which a
+// repeated search may succeed.
 struct FinishSearch {
   SearchId search{};
   Result<SearchAnswer> answer;

@@ -27,8 +27,10 @@ struct LatencyObjective {
   // A peer that owes a reply and has sent nothing for this long is probed, and its requests fail over.
   Duration get_silence_timeout() const { return latency * 2 / 5; }
   Duration get_probe_timeout() const { return latency / 5; }
-  // After this long, such a peer counts as down.
-  Duration get_failure_timeout() const { return latency * 2; }
+  // After this long, such a peer or a fence has stalled, and work goes elsewhere whatever that costs.
+  Duration get_stall_timeout() const { return latency * 2; }
+  // After this long, it has failed. A saturated machine causes stalls, but hardly failures.
+  Duration get_failure_timeout() const { return latency * 20; }
   // The half-life of the latency estimate of an unused peer, and the least timeout of a call.
   Duration get_recovery_interval() const { return latency * 20; }
 };

@@ -158,7 +158,7 @@ void TextFetcher::hedge_transfer(Transfer& transfer, Duration age) {
       continue;
     }
     const double cost = 1.0 / searches_.at(key.search).job->get_text_count();
-    if (age < objective_.get_failure_timeout() &&
+    if (age < objective_.get_stall_timeout() &&
         !(age < objective_.get_silence_timeout() ? budget_.try_spend_on_hedge(cost)
                                                  : budget_.try_spend_on_failover(cost))) {
       return;

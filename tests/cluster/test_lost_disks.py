@@ -2,6 +2,7 @@
 
 import shutil
 import signal
+import threading
 import time
 
 import pytest
@@ -160,3 +161,12 @@ def test_healthy_majority_answers_while_the_controller_reaches_no_node(cluster):
         )
         for _ in range(200):
             assert {hit["id"] for hit in search_all(cluster).expect_json()["hits"]} == expected_ids
+
+        # A saturated machine stalls its processes for a moment.
+        for names in [NODES[1:2], NODES[2:], NODES[1:]] * 2:
+            cluster.pause_processes(*names)
+            resumption = threading.Timer(0.3, cluster.resume_processes, names)
+            resumption.start()
+            answer = cluster.client.search("clause", k=100)
+            resumption.join()
+            assert {hit["id"] for hit in answer["hits"]} == expected_ids, answer["shards"]

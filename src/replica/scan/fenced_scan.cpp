@@ -41,7 +41,10 @@ class FencedScan : public std::enable_shared_from_this<FencedScan> {
       shard.snapshot = tl::unexpected(proto::EXCLUSION_UNVERIFIED);
       return;
     }
-    if (driver->get_fence_stall_duration(start_time_) > objective_.get_failure_timeout()) {
+    if (const Duration stall = driver->get_fence_stall_duration(start_time_);
+        stall > objective_.get_stall_timeout()) {
+      shard.snapshot = tl::unexpected(stall > objective_.get_failure_timeout() ? proto::EXCLUSION_UNREACHABLE
+                                                                               : proto::EXCLUSION_DELAYED);
       // The refusal sends the caller to another replica at once, and this fence detects the end of the stall.
       driver->fence_scan([](const Result<ValidState>& /*state*/) {});
       return;
@@ -126,7 +129,7 @@ class FencedScan : public std::enable_shared_from_this<FencedScan> {
     is_confirmed_ = true;
     for (FencedShard& shard : shards_) {
       if (shard.pending_count != 0) {
-        shard.snapshot = tl::unexpected(proto::EXCLUSION_UNREACHABLE);
+        shard.snapshot = tl::unexpected(proto::EXCLUSION_DELAYED);
         has_changed_snapshot_ = true;
       }
     }

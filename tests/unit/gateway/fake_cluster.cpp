@@ -24,8 +24,10 @@ std::string get_node_name(size_t node) {
 
 }  // namespace
 
-FakeCluster::FakeCluster(uint32_t shard_count, size_t node_count, size_t gateway_count)
+FakeCluster::FakeCluster(uint32_t shard_count, size_t node_count, size_t gateway_count,
+                         std::set<std::string> cut_off_gateways)
     : shard_count_(shard_count),
+      cut_off_gateways_(std::move(cut_off_gateways)),
       directory_(std::filesystem::temp_directory_path() /
                  ("gateway-" + encode_hex(generate_random_bytes(8)))),
       embedder_(get_default_model()),
@@ -48,6 +50,8 @@ FakeCluster::FakeCluster(uint32_t shard_count, size_t node_count, size_t gateway
         respond(update);
       });
   controller_address_ = controller_server_.listen("127.0.0.1:0").value();
+  refusing_credentials_.membership.set_cluster_id("other");
+  refusing_address_ = refusing_server_.listen("127.0.0.1:0").value();
   for (size_t node = 0; node < node_count; ++node) {
     node_servers_.push_back(std::make_unique<RpcServer>(loop_, credentials_));
     witness_.register_methods(*node_servers_.back());
@@ -323,7 +327,8 @@ proto::HeartbeatResponse FakeCluster::handle_heartbeat(const proto::HeartbeatReq
   for (size_t node = 0; node < node_addresses_.size(); ++node) {
     proto::Member& member = *update.add_members();
     member.set_name(get_node_name(node));
-    member.set_address(node_addresses_[node]);
+    member.set_address(cut_off_gateways_.contains(request.member().name()) ? refusing_address_
+                                                                           : node_addresses_[node]);
     member.set_is_alive(true);
   }
   for (uint32_t shard = 0; shard < shard_count_; ++shard) {

@@ -54,8 +54,10 @@ struct JsonResponse {
 // "Test-Filter" becomes the caller's mandatory filter.
 class FakeCluster {
  public:
-  // Requests go to the first gateway. More than one form an aggregation tier.
-  FakeCluster(uint32_t shard_count, size_t node_count, size_t gateway_count = 1);
+  // Requests go to the first gateway. More than one form an aggregation tier. The nodes' addresses lead the
+  // gateways named in cut_off_gateways to a server that refuses their connections.
+  FakeCluster(uint32_t shard_count, size_t node_count, size_t gateway_count = 1,
+              std::set<std::string> cut_off_gateways = {});
   ~FakeCluster();
 
   // Runs action with exclusive access to the state.
@@ -88,6 +90,7 @@ class FakeCluster {
   void start_gateway(size_t index);
 
   const uint32_t shard_count_;
+  const std::set<std::string> cut_off_gateways_;
   const std::filesystem::path directory_;
   const Embedder embedder_;
   std::mutex mutex_;
@@ -100,6 +103,9 @@ class FakeCluster {
   RpcCredentials credentials_;
   RpcServer controller_server_{loop_, credentials_};
   std::string controller_address_;
+  RpcCredentials refusing_credentials_;
+  RpcServer refusing_server_{loop_, refusing_credentials_};
+  std::string refusing_address_;
   std::vector<std::unique_ptr<RpcServer>> node_servers_;
   std::vector<std::string> node_addresses_;
   std::vector<std::unique_ptr<Gateway>> gateways_;

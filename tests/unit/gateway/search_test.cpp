@@ -182,6 +182,15 @@ TEST_P(SearchTest, refuses_with_429_when_all_nodes_are_overloaded) {
   EXPECT_EQ(cluster.search({{"query", kQuery}}).status, 429);
 }
 
+TEST_P(SearchTest, refuses_with_429_when_a_healthy_shard_is_too_slow) {
+  update_all_nodes([](NodeBehavior& behavior) {
+    behavior.excluded_shards = {{4, proto::EXCLUSION_DELAYED}};
+  });
+  EXPECT_EQ(cluster.search({{"query", kQuery}, {"timeout_ms", 300}}).status, 429);
+  update_all_nodes([](NodeBehavior& behavior) { behavior.is_paused = true; });
+  EXPECT_EQ(cluster.search({{"query", kQuery}, {"timeout_ms", 100}}).status, 429);
+}
+
 TEST_P(SearchTest, stays_exact_while_its_own_embedder_drifts) {
   for (const char* kind : {"weights", "scale", "tokenizer"}) {
     const json::object fault{{"kind", kind}, {"gateway", "gateway-0"}};
@@ -212,6 +221,16 @@ TEST_P(SearchTest, names_the_field_of_a_bad_request) {
 }
 
 INSTANTIATE_TEST_SUITE_P(GatewayCounts, SearchTest, testing::Values(1, 3));
+
+TEST(AggregationTest, answers_in_full_while_the_other_gateways_are_cut_off_from_the_nodes) {
+  FakeCluster cluster(kShardCount, kNodeCount, 3, {"gateway-1", "gateway-2"});
+  ASSERT_EQ(cluster.send("POST", "/v1/bulk", generate_passage_lines(100)).status, 200);
+  for (int repetition = 0; repetition < 100; ++repetition) {
+    const JsonResponse response = cluster.search({{"query", kQuery}, {"timeout_ms", kTimeoutMs}});
+    ASSERT_EQ(response.body.at("partial"), false) << response.body;
+    ASSERT_EQ(list_hits(response), cluster.scan_exhaustively(kQuery, 10));
+  }
+}
 
 TEST(AggregationTest, answers_in_full_without_the_owner_of_a_slice) {
   FakeCluster cluster(kShardCount, kNodeCount, 3);

@@ -172,7 +172,10 @@ TEST_F(CoordinatorTest, answers_are_exact_over_the_searched_shards_under_random_
   }
   run_for(1s);
   for (const auto& [id, request] : requests) {
-    ASSERT_TRUE(outcomes.at(id).answer) << outcomes.at(id).answer.error().message;
+    if (!outcomes.at(id).answer) {
+      ASSERT_EQ(outcomes.at(id).answer.error().code, ErrorCode::kOverloaded);
+      continue;
+    }
     const SearchAnswer& answer = *outcomes.at(id).answer;
     const std::vector<SearchHit> expected =
         scan_passages(request.query, request.k, [&](ShardId shard, uint32_t) {
@@ -294,6 +297,34 @@ TEST_F(CoordinatorTest, a_late_refusal_for_overload_excludes_no_shard) {
   EXPECT_EQ(outcomes.begin()->second.answer.error().code, ErrorCode::kOverloaded);
 }
 
+TEST_F(CoordinatorTest, a_slow_shard_with_a_healthy_majority_is_never_excluded) {
+  // The controller may have lost its own links to the nodes.
+  for (const bool is_expected_unreachable : {false, true}) {
+    routes = std::make_shared<RouteTable>(*routes);
+    if (is_expected_unreachable) {
+      routes->shards[0].expected_exclusion = proto::EXCLUSION_UNREACHABLE;
+    }
+    for (const QueryBehavior& slow_behavior :
+         {QueryBehavior{300ms}, QueryBehavior{900ms},
+          QueryBehavior{1ms, {{ShardId{0}, proto::EXCLUSION_DELAYED}}}}) {
+      get_behavior = [&](const SendScan& scan, const ScanPlan&) {
+        if (scan.address == "0") {
+          return QueryBehavior{1ms, {{ShardId{0}, proto::EXCLUSION_UNVERIFIED}}};
+        }
+        return scan.shards.front() == ShardId{0} ? slow_behavior : QueryBehavior();
+      };
+      run_searches(20);
+      for (const auto& [id, outcome] : outcomes) {
+        ASSERT_TRUE(outcome.answer ? outcome.answer->excluded.empty()
+                                   : outcome.answer.error().code == ErrorCode::kOverloaded);
+      }
+      if (slow_behavior.latency == 300ms) {
+        EXPECT_EQ(count_full_answers(), 20);
+      }
+    }
+  }
+}
+
 TEST_F(CoordinatorTest, short_timeouts_do_not_make_nodes_look_dead) {
   for (ShardRoute& route : routes->shards) {
     route.expected_exclusion = proto::EXCLUSION_UNREACHABLE;
@@ -316,7 +347,7 @@ TEST_F(CoordinatorTest, a_search_ends_when_its_client_disconnects_or_its_confirm
 
   confirmation_latency = 2s;
   EXPECT_EQ(run_searches(1, 100ms), 100ms);
-  EXPECT_EQ(outcomes.begin()->second.answer.error().code, ErrorCode::kTimeout);
+  EXPECT_EQ(outcomes.begin()->second.answer.error().code, ErrorCode::kOverloaded);
 }
 
 TEST_F(CoordinatorTest, large_answers_yield_to_small_ones_and_stay_within_the_memory_budget) {

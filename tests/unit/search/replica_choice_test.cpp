@@ -18,7 +18,7 @@ class ReplicaChoiceTest : public testing::Test {
       PeerLoad& load = chooser.get_load(routes.nodes[node]);
       load.record_latency(now, load.record_request(now - milliseconds(latencies_ms[node]), 3), 3);
       load.release_units(3);
-      load.record_end(now, false);
+      load.record_end(now, {});
     }
   }
 
