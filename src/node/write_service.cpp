@@ -131,6 +131,10 @@ void WriteService::handle_write(proto::WriteRequest request, Responder<proto::Wr
   shards_.at(shard).pending_bytes += size_bytes;
   const TimePoint start = Clock::now();
   const TimePoint deadline = start + std::chrono::milliseconds(request.timeout_ms());
+  if (request.batch().has_lock_change()) {
+    request.mutable_batch()->mutable_lock_change()->set_time_ms(start.time_since_epoch() /
+                                                                std::chrono::milliseconds(1));
+  }
 
   auto on_applied = [this, shard, size_bytes, start,
                      respond = std::move(respond)](Result<std::vector<Version>> outcome) mutable {

@@ -21,13 +21,9 @@ constexpr size_t kMaxCallerTextCount = 192;
 // A reply ends with the passage that reaches this size, so that scan replies do not queue long behind it.
 constexpr size_t kFullReplyBytes = size_t{256} << 10;
 
-Result<proto::GetResponse> read_passage(const ReplicaData& data, const std::string& id) {
-  Result<std::optional<proto::StoredPassage>> passage = data.store->find_passage(id);
+Result<proto::GetResponse> read_passage(const ShardStore& store, const std::string& id) {
+  Result<std::optional<proto::StoredPassage>> passage = store.find_passage(id);
   DRIFTLESS_RETURN_IF_ERROR(passage);
-  if (data.is_discarded) {
-    return make_error(ErrorCode::kUnavailable, "the replica of shard {} was discarded during the read",
-                      to_underlying(data.store->get_shard()));
-  }
   proto::GetResponse response;
   if (*passage) {
     *response.mutable_passage() = std::move(**passage);
@@ -147,6 +143,8 @@ void PassageService::register_methods(RpcServer& server) {
       [this](proto::GetRequest request, Responder<proto::GetResponse> respond) {
         handle_get(std::move(request), std::move(respond));
       });
+  server.register_method<proto::DocumentRequest, proto::DocumentResponse>(
+      std::bind_front(&PassageService::handle_document_request, this));
   server.register_serialized(
       get_method_id<proto::FetchRequest>(), [this](std::string_view payload, Responder<std::string> respond) {
         submit_read<std::string>(std::move(respond), [this, payload = std::string(payload)] {
@@ -184,27 +182,55 @@ void PassageService::submit_read(Responder<Response> respond, Callback<Result<Re
   });
 }
 
-void PassageService::handle_get(proto::GetRequest request, Responder<proto::GetResponse> respond) {
-  ReplicaDriver* driver = host_.find_replica(ShardId{request.shard()});
+template <typename Response>
+void PassageService::submit_fenced_read(ShardId shard, Responder<Response> respond,
+                                        Callback<Result<Response>(const ShardStore&)> read) {
+  ReplicaDriver* driver = host_.find_replica(shard);
   if (driver == nullptr) {
-    respond(make_error(ErrorCode::kUnavailable, "this node has no replica of shard {}", request.shard()));
+    respond(
+        make_error(ErrorCode::kUnavailable, "this node has no replica of shard {}", to_underlying(shard)));
     return;
   }
-  if (const Status status = host_.check_shard_of_id(request.id(), driver->get_shard()); !status) {
+  driver->fence([this, shard, read = std::move(read),
+                 respond = driver->withhold_until_stable(std::move(respond))](
+                    Result<ReplicaDataPointer> data) mutable {
+    if (!data) {
+      respond(tl::unexpected(data.error()));
+      return;
+    }
+    submit_read<Response>(
+        std::move(respond),
+        [shard, data = std::move(*data), read = std::move(read)]() mutable -> Result<Response> {
+          Result<Response> response = read(*data->store);
+          if (data->is_discarded) {
+            return make_error(ErrorCode::kUnavailable,
+                              "the replica of shard {} was discarded during the read", to_underlying(shard));
+          }
+          return response;
+        });
+  });
+}
+
+void PassageService::handle_get(proto::GetRequest request, Responder<proto::GetResponse> respond) {
+  const ShardId shard{request.shard()};
+  if (const Status status =
+          host_.find_replica(shard) == nullptr ? Status() : host_.check_shard_of_id(request.id(), shard);
+      !status) {
     respond(tl::unexpected(status.error()));
     return;
   }
-  driver->fence(
-      [this, id = std::move(*request.mutable_id()),
-       respond = driver->withhold_until_stable(std::move(respond))](Result<ReplicaDataPointer> data) mutable {
-        if (!data) {
-          respond(tl::unexpected(data.error()));
-          return;
-        }
-        submit_read<proto::GetResponse>(std::move(respond), [data = std::move(*data), id = std::move(id)] {
-          return read_passage(*data, id);
-        });
-      });
+  submit_fenced_read<proto::GetResponse>(
+      shard, std::move(respond),
+      [id = std::move(*request.mutable_id())](const ShardStore& store) { return read_passage(store, id); });
+}
+
+void PassageService::handle_document_request(proto::DocumentRequest request,
+                                             Responder<proto::DocumentResponse> respond) {
+  const ShardId shard{request.shard()};
+  submit_fenced_read<proto::DocumentResponse>(shard, std::move(respond),
+                                              [request = std::move(request)](const ShardStore& store) {
+                                                return store.find_document_passages(request, kFullReplyBytes);
+                                              });
 }
 
 }  // namespace driftless

@@ -1,4 +1,4 @@
-// Serves GetRequest and FetchRequest, which read texts.
+// Serves GetRequest, DocumentRequest and FetchRequest, which read stored passages.
 #pragma once
 
 #include "replica/replica_host.h"
@@ -22,6 +22,11 @@ class PassageService {
 
  private:
   void handle_get(proto::GetRequest request, Responder<proto::GetResponse> respond);
+  void handle_document_request(proto::DocumentRequest request, Responder<proto::DocumentResponse> respond);
+  // Runs a linearizable read on a read thread.
+  template <typename Response>
+  void submit_fenced_read(ShardId shard, Responder<Response> respond,
+                          Callback<Result<Response>(const ShardStore&)> read);
   template <typename Response>
   void submit_read(Responder<Response> respond, Callback<Result<Response>()> read);
 

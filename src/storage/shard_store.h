@@ -95,6 +95,9 @@ class ShardStore {
   virtual void prefetch_passage(Version version) const = 0;
   [[nodiscard]] virtual Result<std::optional<proto::StoredPassage>> find_passage(
       std::string_view id) const = 0;
+  // The response is truncated at about max_bytes.
+  [[nodiscard]] virtual Result<proto::DocumentResponse> find_document_passages(
+      const proto::DocumentRequest& request, size_t max_bytes) const = 0;
 
   // Stores or replaces vectors under the open space that they are meant for. Those of superseded
   // versions and of retired spaces are deleted automatically.

@@ -70,7 +70,7 @@ def test_a_range_fails_while_it_depends_on_an_unreadable_date(cluster):
         ("/v1/search", {"query": "payment", "timeout_ms": 30_000}),
         ("/v1/count", {}),
         ("/v1/list", {}),
-        ("/v1/delete", {"dry_run": True}),
+        ("/v1/delete", {"confirm": True}),
     ):
         message = client.send_request("POST", path, {"filter": condition} | fields).expect_error(400)
         assert all(part in message for part in ('"legacy"', "01/03/2024", "--date-order")), path

@@ -5,6 +5,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from support.client import encode_json_lines
+from support.documents import check_document, make_clauses, make_document, write_documents
+from support.waiting import wait_until
 
 pytestmark = pytest.mark.xdist_group("documents")
 
@@ -12,29 +14,6 @@ pytestmark = pytest.mark.xdist_group("documents")
 @pytest.fixture(scope="module")
 def cluster(start_module_cluster):
     return start_module_cluster()
-
-
-def make_clauses(count, party="Supplier"):
-    return [
-        f"{index % 900 + 1}. Duty\n\nThe {party} shall {'deliver and ' * 10}report on lot {index}."
-        for index in range(count)
-    ]
-
-
-def make_document(document_id, clauses, **metadata):
-    return {"id": document_id, "text": "\n\n".join(clauses), "metadata": metadata}
-
-
-def write_documents(cluster, *lines):
-    return cluster.client.send_request("POST", "/v1/documents", encode_json_lines(lines)).expect_json()
-
-
-def check_document(cluster, document_id, clauses, **metadata):
-    stored = cluster.client.list_passages({"document": document_id})
-    assert {passage["id"]: (passage["text"], passage["metadata"]) for passage in stored} == {
-        f"{document_id}#{index}": (text, metadata | {"document": document_id})
-        for index, text in enumerate(clauses)
-    }
 
 
 def test_each_version_replaces_all_passages_of_the_previous_one(cluster):
@@ -72,6 +51,87 @@ def test_concurrent_amendments_leave_one_whole_version(cluster):
             check_document(cluster, "contended", versions[draft], draft=draft)
 
 
+def test_document_write_does_not_undo_the_delete_of_one_of_its_passages(cluster):
+    document = make_document("undone", make_clauses(10_000))
+    with ThreadPoolExecutor() as executor:
+        write = executor.submit(cluster.get_client(1).send_request, "POST", "/v1/documents", document)
+        wait_until(lambda: cluster.client.get_passage("undone#0"), "passage 0 is written", interval_s=0)
+        cluster.client.delete_passage("undone#0")
+        assert write.result().expect_json()["acknowledged"] == 1
+    assert cluster.client.get_passage("undone#0") is None
+    write_documents(cluster, {"id": "undone", "delete": True})
+    assert cluster.client.count_passages({"document": "undone"}) == 0
+
+
+@pytest.mark.parametrize("metadata", [{}, {"document": None}, {"document": ["other"]}])
+@pytest.mark.parametrize("removal", ["amendment", "delete", "filter"])
+def test_passage_belongs_to_its_document_whatever_its_metadata(cluster, removal, metadata):
+    write_documents(cluster, make_document("edited", make_clauses(3)))
+    for index in (2, 40):
+        cluster.client.put_passage(f"edited#{index}", "A corrected price.", metadata)
+    cluster.client.put_passage("edited#02", "A passage of no document.")
+    if removal == "filter":
+        for is_dry_run in (True, False):
+            body = {"filter": {"document": "edited"}, "dry_run": is_dry_run}
+            assert cluster.client.send_request("POST", "/v1/delete", body).expect_json()["deleted_count"] == 4
+    else:
+        change = {"delete": True} if removal == "delete" else {"text": "New text."}
+        assert write_documents(cluster, {"id": "edited"} | change)["errors"] == []
+    stored = [suffix for suffix in ("1", "2", "40", "02") if cluster.client.get_passage(f"edited#{suffix}")]
+    assert stored == ["02"]
+
+
+def test_delete_by_document_filter_applies_its_other_conditions_to_an_edited_passage(cluster):
+    write_documents(cluster, make_document("partial", make_clauses(3), state="draft"))
+    cluster.client.put_passage("partial#1", "Edited.", {"state": "draft"})
+    cluster.client.put_passage("partial#2", "Edited.", {"state": "signed"})
+    body = {"filter": {"document": {"any_of": ["partial"]}, "state": "draft"}}
+    assert cluster.client.send_request("POST", "/v1/delete", body).expect_json()["deleted_count"] == 2
+    assert [index for index in range(3) if cluster.client.get_passage(f"partial#{index}")] == [2]
+
+
+def test_delete_by_filter_spares_a_document_whose_id_is_a_time_of_the_same_day(cluster):
+    ids = ["2024-03-01", "2024-03-01T10:00"]
+    write_documents(cluster, *(make_document(document_id, make_clauses(2)) for document_id in ids))
+    cluster.run_command("delete", "--filter", f"document={ids[0]}")
+    check_document(cluster, ids[0], [])
+    check_document(cluster, ids[1], make_clauses(2))
+
+
+def test_amendment_keeps_the_fields_that_it_does_not_name(cluster):
+    clauses = make_clauses(4)
+    write_documents(cluster, make_document("fields", clauses, client="acme", state="draft", note="a"))
+    cluster.client.delete_passage("fields#0")
+    cluster.client.put_passage("fields#1", "Edited.", {"matter": 7})
+    write_documents(
+        cluster, make_document("fields", clauses, state="signed"), make_document("fields", clauses, note=None)
+    )
+    check_document(cluster, "fields", clauses, client="acme", matter=7, state="signed", note=None)
+    write_documents(cluster, {"id": "fields", "delete": True}, make_document("fields", clauses))
+    check_document(cluster, "fields", clauses)
+
+
+def test_amendment_must_name_a_field_in_which_the_stored_passages_differ(cluster):
+    clauses = make_clauses(3)
+    write_documents(cluster, make_document("mixed", clauses, client="acme"))
+    cluster.client.put_passage("mixed#1", "Edited.", {"client": "globex"})
+    (error,) = write_documents(cluster, make_document("mixed", clauses))["errors"]
+    assert error["status"] == 409 and "metadata.client" in error["message"]
+    assert cluster.client.get_passage("mixed#1")["text"] == "Edited."
+    write_documents(cluster, make_document("mixed", clauses, client="globex"))
+    check_document(cluster, "mixed", clauses, client="globex")
+
+
+def test_amendment_reads_stored_passages_that_need_several_replies(cluster):
+    passages = [
+        {"id": f"paged#{index}", "text": "Old.", "metadata": {"note": f"{index:016000}"}}
+        for index in range(400)
+    ]
+    cluster.client.load_passages(passages)
+    write_documents(cluster, make_document("paged", make_clauses(2), note="new"))
+    assert sum(cluster.client.get_passage(passage["id"]) is not None for passage in passages) == 2
+
+
 def test_amendment_spares_documents_with_similar_ids(cluster):
     ids = ["caf\u00e9", "cafe\u0301", "caf\u00e9#1"]
     write_documents(
@@ -88,6 +148,8 @@ def test_invalid_document_is_named_and_keeps_its_stored_version(cluster):
         "16 MiB": make_document("kept", ["x" * (2**24 + 1)]),
         "blank": make_document("kept", ["\ufeff \f"]),
         "metadata.document": make_document("kept", ["text"], document="other"),
+        "is null": make_document("null", ["text"], document=None),
+        "expected 1 to 8": make_document([], ["text"]),
         "limit is 512": make_document("i" * 511, ["text"]),
     }
     errors = write_documents(cluster, *invalid_documents.values())["errors"]
@@ -128,3 +190,26 @@ def test_load_of_a_directory_amends_its_documents_and_keeps_their_metadata(clust
         )
         check_document(cluster, "matter/2024/supply.txt", clauses, client="acme")
     assert "needs --documents" in cluster.run_command("load", path, check=False).stderr
+
+
+@pytest.mark.parametrize(
+    "first_spelling", ["{name}/a.txt", "./{name}", "{name}//", "{root}/{name}/.", "../{base}/{name}"]
+)
+def test_every_spelling_of_a_path_amends_the_same_document(cluster, tmp_path, first_spelling):
+    name = tmp_path.name
+    (tmp_path / name).mkdir()
+    spellings = [
+        first_spelling,
+        "{name}/",
+        "./{name}/a.txt",
+        "{name}/./a.txt",
+        "{root}//{name}",
+        "{name}/../{name}",
+    ]
+    for version, spelling in enumerate(spellings):
+        (tmp_path / name / "a.txt").write_text(f"Version {version} of {name}")
+        path = spelling.format(name=name, root=tmp_path, base=tmp_path.name)
+        flags = ["--metadata", f"client={name}" if version == 0 else f"version={version}"]
+        cluster.run_command("load", "--documents", path, *flags, cwd=tmp_path)
+        (passage,) = cluster.client.list_passages({"client": name})
+        assert passage["text"] == f"Version {version} of {name}"

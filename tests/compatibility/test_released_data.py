@@ -1,5 +1,6 @@
 """The cluster directories and backups that the released commits wrote open whole."""
 
+import contextlib
 import json
 import shutil
 import tarfile
@@ -86,6 +87,39 @@ def test_a_released_backup_restores_whole(released_directory, expected, start_cl
     secret = cluster.run_command("key", "create", "root", "--role", "admin").stdout.strip()
     cluster.run_command("restore", released_directory / "backup", "--api-key", secret)
     check_contents(create_client(cluster, secret), expected, [])
+
+
+@for_releases_with_documents
+@pytest.mark.parametrize("source", ["cluster", "backup"])
+def test_released_documents_can_be_amended_and_deleted(released_directory, expected, start_cluster, source):
+    secrets = expected["secrets"]
+    with contextlib.ExitStack() as stack:
+        if source == "cluster":
+            cluster = stack.enter_context(Cluster(released_directory / "cluster", expected["base_port"]))
+        else:
+            cluster = start_cluster(shards=3, gateways=1)
+            secret = cluster.run_command("key", "create", "root", "--role", "admin").stdout.strip()
+            cluster.run_command("restore", released_directory / "backup", "--api-key", secret)
+            secrets = secrets | {"admin": secret}
+        client = create_client(cluster, secrets["admin"])
+
+        def list_texts(reader, search_filter=None):
+            return {passage["id"]: passage["text"] for passage in reader.list_passages(search_filter)}
+
+        other_texts = list_texts(client, {"client": {"none_of": ["Vandelay"]}})
+        for path in ("plain.txt", "./dotted.txt"):
+            (released_directory / path).write_text(f"Amendment of {path}")
+        arguments = ["--documents", "plain.txt", "./dotted.txt", "--api-key", secrets["admin"]]
+        cluster.run_command("load", *arguments, cwd=released_directory)
+        amended_texts = list_texts(client, {"client": "Vandelay"})
+        assert sorted(amended_texts.values()) == ["Amendment of ./dotted.txt", "Amendment of plain.txt"]
+        assert list_texts(client) == other_texts | amended_texts
+        if source == "cluster":
+            assert list_texts(create_client(cluster, secrets["conflicted"])) == other_texts
+
+        client.send_request("POST", "/v1/documents", {"id": "lease#2", "delete": True}).expect_json()
+        deleted_ids = other_texts.keys() - list_texts(client).keys()
+        assert deleted_ids == {f"lease#2#{index}" for index in range(4)}
 
 
 @for_releases_with_documents

@@ -209,6 +209,17 @@ def test_hidden_document_cannot_be_amended_or_deleted(secured, walled, office):
     assert secured.admin.count_passages({"document": "contract"}) == 0
 
 
+@pytest.mark.parametrize("metadata", [{}, {"state": "amended"}, {"Client": "other"}])
+def test_amendment_stays_behind_its_wall(secured, walled, metadata):
+    for fields in ({"office": "paris", "client": "acme"}, metadata):
+        document = {"id": "amended", "text": f"{TEXT} " * 100, "metadata": fields}
+        assert secured.admin.send_request("POST", "/v1/documents", document).expect_json()["errors"] == []
+        secured.admin.delete_passage("amended#0")
+    assert secured.admin.count_passages({"document": "amended"}) > 0
+    assert walled.count_passages({"document": "amended"}) == 0
+    secured.admin.send_request("POST", "/v1/documents", {"id": "amended", "delete": True}).expect_json()
+
+
 def test_audit_log_names_every_passage_of_a_large_delete(secured, walled):
     ids = [f"{index:0500}" for index in range(2500)]
     walled.load_passages(

@@ -40,8 +40,7 @@ Status check_file_format(std::string_view file, std::string_view line, uint64_t 
 class FileLoader {
  public:
   FileLoader(GatewayClient& client, const LoadOptions& options)
-      : client_(client),
-        options_(options),
+      : options_(options),
         unit_(options.has_documents ? "documents" : "lines"),
         progress_(unit_),
         sender_(client, options.has_documents ? "/v1/documents" : "/v1/bulk",
@@ -107,15 +106,9 @@ class FileLoader {
       report_rejection({}, text.error().message);
       return {};
     }
-    const Result<std::string> metadata = options_.text_document_metadata.empty()
-                                             ? fetch_document_metadata(client_, file)
-                                             : options_.text_document_metadata;
-    if (!metadata) {
-      report_rejection({file, 1}, metadata.error().message);
-      return metadata.error().code == ErrorCode::kInvalidArgument ? Status()
-                                                                  : tl::unexpected(metadata.error());
-    }
-    return sender_.add_line(file, format_passage_line({file, *text, *metadata}), {file, 1});
+    const std::vector<std::string> ids = list_document_ids(file);
+    return sender_.add_line(ids.back(), format_document_line(ids, *text, options_.text_document_metadata),
+                            {file, 1});
   }
 
   void count_submission(uint64_t file_offset) {
@@ -134,7 +127,6 @@ class FileLoader {
     fmt::print(stderr, "{}{}\n", make_printable(prefix), make_printable(message));
   }
 
-  GatewayClient& client_;
   const LoadOptions& options_;
   const std::string unit_;
   ProgressBar progress_;

@@ -6,6 +6,8 @@
 #include <filesystem>
 
 #include "cli/client/filter_expression.h"
+#include "common/json.h"
+#include "common/passages/passage.h"
 
 namespace driftless {
 
@@ -55,14 +57,29 @@ Result<std::string> parse_metadata_expressions(const std::vector<std::string>& e
   });
 }
 
-Result<std::string> fetch_document_metadata(GatewayClient& client, const std::string& document_id) {
-  const HttpRequest request{.target = "/v1/passage?id=" + encode_percent(document_id + "#0")};
-  const auto passage = retry_transient_errors([&] { return client.request_json(request); });
-  if (!passage && passage.error().code == ErrorCode::kNotFound) {
-    return "";
+std::vector<std::string> list_document_ids(const std::string& path) {
+  std::error_code error;
+  const fs::path directory = fs::current_path(error);
+  const std::string absolute = (directory / path).lexically_normal();
+  const std::string relative = fs::path(absolute).lexically_proximate(directory);
+  std::vector<std::string> ids{path, relative, "./" + relative, absolute};
+  const bool is_common_spelling = std::ranges::count(ids, path) > 1;
+  const std::string new_id = is_common_spelling ? path : (fs::path(path).is_absolute() ? absolute : relative);
+  std::erase_if(ids, [&](const std::string& id) { return id != path && !validate_id(id); });
+  ids.push_back(new_id);
+  return ids;
+}
+
+std::string format_document_line(std::span<const std::string> ids, std::string_view text,
+                                 std::string_view metadata) {
+  std::string line = R"({"id":)";
+  for (const std::string& id : ids) {
+    line += &id == ids.data() ? '[' : ',';
+    append_json_string(line, id);
   }
-  DRIFTLESS_RETURN_IF_ERROR(passage);
-  return format_json(passage->at("metadata"));
+  line += R"(],"text":)";
+  append_json_string(line, text);
+  return line += metadata.empty() ? "}" : fmt::format(R"(,"metadata":{}}})", metadata);
 }
 
 }  // namespace driftless

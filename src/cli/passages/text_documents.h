@@ -1,10 +1,11 @@
 // The .txt and .md files of `load --documents`.
 #pragma once
 
+#include <span>
 #include <string>
 #include <vector>
 
-#include "cli/client/client_options.h"
+#include "common/result.h"
 
 namespace driftless {
 
@@ -13,11 +14,16 @@ bool is_text_document(const std::string& path);
 // Replaces each directory by the text documents below it, in sorted order, and reports the other files there.
 [[nodiscard]] Result<std::vector<std::string>> expand_directories(const std::vector<std::string>& paths);
 
-// Both return the form of Passage::metadata.
+// Returns the form of Passage::metadata.
 [[nodiscard]] Result<std::string> parse_metadata_expressions(const std::vector<std::string>& expressions);
-// A text file has no metadata of its own. An amendment that dropped the stored one would take it out of its
-// walls.
-[[nodiscard]] Result<std::string> fetch_document_metadata(GatewayClient& client,
-                                                          const std::string& document_id);
+
+// Returns the `id` list of a file's line: the spellings of path under which it may be stored, and last the ID
+// that it gets if it is new. That ID is one of the spellings for any other path to the file, so no load from
+// this directory adds a copy that lacks the stored metadata.
+std::vector<std::string> list_document_ids(const std::string& path);
+
+// Returns a line of POST /v1/documents. metadata has the form of Passage::metadata.
+std::string format_document_line(std::span<const std::string> ids, std::string_view text,
+                                 std::string_view metadata);
 
 }  // namespace driftless

@@ -6,6 +6,7 @@
 #include <charconv>
 
 #include "common/json.h"
+#include "common/passages/document_id.h"
 #include "common/passages/month_names.h"
 #include "common/passages/timestamp.h"
 #include "common/text.h"
@@ -134,7 +135,7 @@ std::optional<chrono::year_month_day> DateParts::read_certain_day() const {
 }
 
 bool is_identifier_field(std::string_view field) {
-  return field == "document";
+  return field == kDocumentField;
 }
 
 Result<std::optional<json::value>> apply_date_order(std::string_view field, const json::value& value,

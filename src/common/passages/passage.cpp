@@ -15,6 +15,7 @@ using ParseBuffer = std::array<unsigned char, 8192>;
 
 // Several times what the largest metadata holds.
 constexpr size_t kMaxPassageValueCount = 65536;
+constexpr size_t kMaxListedIdCount = 8;
 
 Result<json::value> parse_object(std::string_view text, json::memory_resource& memory) {
   auto value = parse_json(text, &memory, kMaxPassageValueCount);
@@ -29,16 +30,37 @@ std::string_view get_id_field(const json::object& object) {
   return object.contains("id") ? "id" : "_id";
 }
 
-Result<std::string> extract_id(const json::object& object) {
+Result<std::string> parse_id(const json::value& id) {
+  if (!id.is_string() && !id.is_int64() && !id.is_uint64()) {
+    return make_error(ErrorCode::kInvalidArgument, "id must be a string or a 64-bit integer, got {}",
+                      abbreviate_json(id));
+  }
+  std::string text = id.is_string() ? std::string(id.get_string()) : json::serialize(id);
+  DRIFTLESS_RETURN_IF_ERROR(validate_id(text));
+  return text;
+}
+
+// Returns a line with only its IDs set.
+Result<PassageLine> extract_ids(const json::object& object, const PassageSyntax& syntax) {
   const json::value* id = object.if_contains(get_id_field(object));
   if (id == nullptr) {
     return make_error(ErrorCode::kInvalidArgument, "id is required");
   }
-  if (!id->is_string() && !id->is_int64() && !id->is_uint64()) {
-    return make_error(ErrorCode::kInvalidArgument, "id must be a string or a 64-bit integer, got {}",
-                      abbreviate_json(*id));
+  if (!syntax.allows_id_list || !id->is_array()) {
+    return parse_id(*id).map(
+        [](std::string text) { return PassageLine{.passage = {.id = std::move(text)}}; });
   }
-  return id->is_string() ? std::string(id->get_string()) : json::serialize(*id);
+  if (id->get_array().empty() || id->get_array().size() > kMaxListedIdCount) {
+    return make_error(ErrorCode::kInvalidArgument, "id is a list of {} elements, expected 1 to {}",
+                      id->get_array().size(), kMaxListedIdCount);
+  }
+  PassageLine line;
+  for (const json::value& element : id->get_array()) {
+    const Result<std::string> text = parse_id(element);
+    DRIFTLESS_RETURN_IF_ERROR(text);
+    line.passage.id = line.listed_ids.emplace_back(*text);
+  }
+  return line;
 }
 
 Result<std::string> extract_text(const json::object& object, size_t max_bytes) {
@@ -185,21 +207,22 @@ Result<PassageLine> parse_passage_line(std::string_view line, const PassageSynta
                       value.error().message);
   }
   const json::object& object = value->get_object();
-  auto id = extract_id(object);
-  DRIFTLESS_RETURN_IF_ERROR(id);
-  DRIFTLESS_RETURN_IF_ERROR(validate_id(*id));
+  Result<PassageLine> parsed = extract_ids(object, syntax);
+  DRIFTLESS_RETURN_IF_ERROR(parsed);
   if (const json::value* is_delete = object.if_contains("delete")) {
     if (!is_delete->is_bool()) {
       return make_error(ErrorCode::kInvalidArgument, "delete must be true or false, got {}",
                         abbreviate_json(*is_delete));
     }
     if (is_delete->get_bool()) {
-      return PassageLine{.passage = {.id = std::move(*id)}, .is_delete = true};
+      parsed->is_delete = true;
+      return parsed;
     }
   }
-  auto passage = extract_passage(std::move(*id), object, syntax);
+  auto passage = extract_passage(std::move(parsed->passage.id), object, syntax);
   DRIFTLESS_RETURN_IF_ERROR(passage);
-  return PassageLine{.passage = std::move(*passage)};
+  parsed->passage = std::move(*passage);
+  return parsed;
 }
 
 Result<Passage> parse_passage_body(std::string_view id, std::string_view body, const PassageSyntax& syntax) {
@@ -209,7 +232,7 @@ Result<Passage> parse_passage_body(std::string_view id, std::string_view body, c
   const auto value = parse_object(body, memory);
   DRIFTLESS_RETURN_IF_ERROR(value);
   const json::object& object = value->get_object();
-  if (object.contains(get_id_field(object)) && extract_id(object) != id) {
+  if (object.contains(get_id_field(object)) && parse_id(object.at(get_id_field(object))) != id) {
     return make_error(ErrorCode::kInvalidArgument, "id is {} in the body, but \"{}\" in the path",
                       abbreviate_json(object.at(get_id_field(object))), id);
   }

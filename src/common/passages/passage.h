@@ -4,6 +4,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "common/limits.h"
 #include "common/passages/date_order.h"
@@ -22,6 +23,8 @@ struct Passage {
 struct PassageLine {
   Passage passage;
   bool is_delete = false;
+  // If the line's id is a list, its elements. passage.id is the last one.
+  std::vector<std::string> listed_ids;
 };
 
 // Fields other than id, text, metadata and delete are extra. Unless ignored, they join the metadata or are
@@ -31,6 +34,7 @@ struct PassageSyntax {
   bool ignores_all_extra_fields = false;
   size_t max_text_bytes = kMaxTextBytes;
   DateOrder date_order = DateOrder::kKeep;
+  bool allows_id_list = false;
 };
 
 // Checks that id is valid UTF-8 of 1 to kMaxIdBytes bytes.

@@ -7,7 +7,6 @@
 #include "common/json.h"
 #include "gateway/api/json_fields.h"
 #include "gateway/selection/change_guard.h"
-#include "gateway/selection/passage_listing.h"
 
 namespace driftless {
 namespace {
@@ -81,6 +80,17 @@ Result<Selection> parse_selection(const ApiRequest& request, std::initializer_li
   return selection;
 }
 
+Result<Selection> parse_change(const GatewayContext& context, const ApiRequest& request,
+                               std::initializer_list<std::string_view> fields) {
+  Result<Selection> selection = parse_selection(request, fields);
+  DRIFTLESS_RETURN_IF_ERROR(selection);
+  Result<WriteTargets> targets =
+      WriteTargets::create(context, selection->requested_filter, request.caller.mandatory_filter);
+  DRIFTLESS_RETURN_IF_ERROR(targets);
+  selection->targets.emplace(std::move(*targets));
+  return selection;
+}
+
 Task<Result<std::optional<std::string>>> review_change(const GatewayContext& context,
                                                        const ApiRequest& request, const Selection& selection,
                                                        std::string_view count_field) {
@@ -92,10 +102,10 @@ Task<Result<std::optional<std::string>>> review_change(const GatewayContext& con
     mistake =
         co_await find_likely_mistake(context, selection.requested_filter, request.caller.mandatory_filter);
   }
-  if (!mistake || (!*mistake && !selection.is_dry_run)) {
+  if (!mistake || (!*mistake && !selection.is_dry_run && !selection.targets->can_be_undecided())) {
     co_return mistake;
   }
-  const Result<uint64_t> match_count = co_await count_passages(context, selection.filter);
+  const Result<uint64_t> match_count = co_await selection.targets->count_targets();
   if (!match_count) {
     co_return tl::unexpected(match_count.error());
   }
@@ -103,6 +113,9 @@ Task<Result<std::optional<std::string>>> review_change(const GatewayContext& con
     co_return format_json(json::object{{count_field, *match_count},
                                        {"dry_run", true},
                                        {"refusal", *mistake ? json::value(**mistake) : json::value()}});
+  }
+  if (!*mistake) {
+    co_return mistake;
   }
   co_return make_error(ErrorCode::kInvalidArgument,
                        "{}. Nothing was changed. The filter matches {} passages; if it is right, repeat the "

@@ -6,7 +6,7 @@
 #include <string>
 
 #include "gateway/api/router.h"
-#include "gateway/gateway_context.h"
+#include "gateway/selection/write_targets.h"
 
 namespace driftless {
 
@@ -17,12 +17,17 @@ struct Selection {
   std::string after_id;
   bool is_dry_run = false;
   bool is_confirmed = false;
+  std::optional<WriteTargets> targets;  // Set by parse_change.
   boost::json::object other_fields;  // Accepted fields that are not among the above, for the route to parse.
 };
 
 // Parses a body that may have the given fields, and adds the filter to the audit record.
 [[nodiscard]] Result<Selection> parse_selection(const ApiRequest& request,
                                                 std::initializer_list<std::string_view> fields);
+
+// The same for a request that changes the matches.
+[[nodiscard]] Result<Selection> parse_change(const GatewayContext& context, const ApiRequest& request,
+                                             std::initializer_list<std::string_view> fields);
 
 std::string format_list_cursor(std::string_view last_id);
 

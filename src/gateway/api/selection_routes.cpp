@@ -65,7 +65,7 @@ Task<Result<std::string>> serve_list(const GatewayContext& context, const ApiReq
 
 Task<Result<std::string>> serve_delete(const GatewayContext& context, const ApiRequest& request) {
   const Result<Selection> selection = co_await run_request_parser(context, request.http.body.size(), [&] {
-    return parse_selection(request, {"filter", "dry_run", "confirm"});
+    return parse_change(context, request, {"filter", "dry_run", "confirm"});
   });
   if (!selection) {
     co_return tl::unexpected(selection.error());
@@ -74,16 +74,15 @@ Task<Result<std::string>> serve_delete(const GatewayContext& context, const ApiR
       !reply || *reply) {
     co_return reply.map([](const std::optional<std::string>& dry_run_reply) { return *dry_run_reply; });
   }
-  FilteredDelete deletion(context, request);
-  const FilteredDelete::Predicate no_predicate;
-  const Status status = co_await deletion.delete_matches(selection->filter, no_predicate);
-  deletion.finish_audit();
+  ChangeAudit deletions(request, "deleted_ids");
+  const Status status = co_await delete_targets(context, request, *selection->targets, deletions);
+  deletions.finish_audit();
   if (!status) {
     co_return make_error(ErrorCode::kUnavailable,
                          "the delete stopped after {} or more passages, so repeat it: {}",
-                         deletion.get_deleted_count(), status.error().message);
+                         deletions.get_passage_count(), status.error().message);
   }
-  co_return fmt::format(R"({{"deleted_count":{}}})", deletion.get_deleted_count());
+  co_return fmt::format(R"({{"deleted_count":{}}})", deletions.get_passage_count());
 }
 
 using JsonRouteHandler = Task<Result<std::string>> (*)(const GatewayContext&, const ApiRequest&);

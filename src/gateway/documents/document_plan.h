@@ -1,4 +1,4 @@
-// Turns the body of POST /v1/documents into passages.
+// Parses the body of POST /v1/documents, and splits its texts into passages.
 #pragma once
 
 #include <string>
@@ -8,38 +8,20 @@
 
 namespace driftless {
 
-// The metadata field that names a passage's document.
-inline constexpr std::string_view kDocumentField = "document";
-
-struct SplitDocument {
+struct DocumentLine {
   uint64_t line_number = 0;
-  std::string id;
-  std::string metadata;            // Of each passage.
-  std::vector<std::string> texts;  // Empty for a delete.
-
-  std::string get_passage_id(size_t index) const { return fmt::format("{}#{}", id, index); }
+  // The line changes the first of these documents that exists, or else the last.
+  std::vector<std::string> ids;
+  std::string metadata;            // As the line gives it.
+  std::vector<std::string> texts;  // Of the passages. Empty for a delete.
 };
-
-struct PassageLocation {
-  std::string_view document_id;
-  size_t index = 0;
-};
-
-// The inverse of SplitDocument::get_passage_id. document_id is empty if passage_id has another form.
-PassageLocation parse_passage_id(std::string_view passage_id);
-
-// Returns a filter for the passages of these documents. It also accepts IDs that differ only in Unicode form,
-// and other passages that have the field.
-std::string make_document_filter(const boost::json::array& document_ids);
-inline constexpr size_t kMaxDocumentsPerFilter = 500;
 
 struct DocumentPlan {
-  std::vector<SplitDocument> documents;
+  std::vector<DocumentLine> lines;
   std::vector<LineError> errors;
 };
 
-// Every passage of a planned document is within the limits and the caller's wall. Fails if more than
-// kMaxInvalidLineCount lines are invalid.
-[[nodiscard]] Result<DocumentPlan> plan_documents(std::string_view body, const WriteOrigin& origin);
+// Fails if more than kMaxInvalidLineCount lines are invalid.
+[[nodiscard]] Result<DocumentPlan> plan_documents(std::string_view body, DateOrder date_order);
 
 }  // namespace driftless

@@ -1,248 +1,254 @@
 #include "gateway/documents/document_write.h"
 
-#include <absl/container/flat_hash_map.h>
-
 #include <map>
-#include <random>
 
-#include "common/hash.h"
 #include "common/json.h"
-#include "gateway/documents/document_plan.h"
-#include "gateway/documents/hidden_documents.h"
-#include "gateway/selection/filtered_delete.h"
+#include "common/passages/document_id.h"
+#include "gateway/documents/document_change.h"
+#include "gateway/documents/document_lock.h"
+#include "gateway/selection/change_audit.h"
+#include "gateway/selection/document_selection.h"
+#include "gateway/selection/shard_selection.h"
 #include "gateway/write/bulk_write.h"
 
 namespace driftless {
 namespace {
 
-// Each passage repeats its document's metadata, so a request is expanded only this much at a time.
+// Bounds the size of a lock, and how long other writers of its documents wait.
+constexpr size_t kMaxGroupLineCount = 500;
+// Each passage repeats its document's metadata, so a group is expanded only this much at a time.
 constexpr size_t kMaxStepBytes = size_t{8} << 20;
-constexpr int kMaxAttemptCount = 6;
 
-struct PendingDocument {
-  const SplitDocument* document = nullptr;
-  // Sums of hash_bytes(ID, version) over its passages.
-  uint64_t written_digest = 0;
-  uint64_t stored_digest = 0;
+// What the groups of one request share.
+struct RequestState {
+  const GatewayContext& context;
+  const ApiRequest& request;
+  const Filter mandatory_filter;
+  ChangeAudit deletions{request, "deleted_ids"};
+  std::map<uint64_t, Error> errors;  // By line number.
+  bool has_sent_mutations = false;
 };
 
-struct PendingPassage {
-  PendingDocument* entry = nullptr;
-  std::string id;
-};
-
-class DocumentWrite {
- public:
-  DocumentWrite(const GatewayContext& context, const ApiRequest& request, DocumentPlan plan)
-      : context_(context),
-        request_(request),
-        documents_(std::move(plan.documents)),
-        old_passage_delete_(context, request) {
-    for (LineError& line : plan.errors) {
-      errors_.emplace(line.line_number, std::move(line.error));
-    }
+std::vector<std::string> list_sorted_ids(std::span<const DocumentLine> lines) {
+  std::vector<std::string> ids;
+  for (const DocumentLine& line : lines) {
+    ids.insert(ids.end(), line.ids.begin(), line.ids.end());
   }
+  std::ranges::sort(ids);
+  ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
+  return ids;
+}
 
-  Task<Result<std::string>> write_all_documents() {
-    Status status = co_await select_pending_documents();
-    if (status) {
-      status = co_await write_until_verified();
-    }
-    add_audit_fields();
-    if (!status) {
-      co_return make_error(ErrorCode::kUnavailable,
-                           "the documents may be partly written, so repeat the request: {}",
-                           status.error().message);
-    }
-    co_return format_reply();
+// Writes consecutive lines under one lock.
+class GroupWrite {
+ public:
+  GroupWrite(RequestState& state, std::span<const DocumentLine> lines) : state_(state), lines_(lines) {}
+
+  Task<Status> write_group() {
+    const std::function<Task<Status>()> write = [this] { return replace_documents(); };
+    co_return co_await lock_.run_locked(state_.request, write);
   }
 
  private:
-  Task<Status> select_pending_documents() {
-    const auto hidden_ids =
-        co_await find_hidden_documents(context_, documents_, request_.caller.mandatory_filter);
-    if (!hidden_ids) {
-      co_return tl::unexpected(hidden_ids.error());
-    }
-    std::map<std::string_view, const SplitDocument*> last_versions;
-    for (const SplitDocument& document : documents_) {
-      if (hidden_ids->contains(document.id)) {
-        errors_[document.line_number] = {ErrorCode::kForbidden,
-                                         "the API key may not change the document with this id"};
-      } else {
-        last_versions[document.id] = &document;
-      }
-    }
-    for (const auto& [id, document] : last_versions) {
-      pending_.push_back({document});
-    }
-    co_return Status();
-  }
+  struct PassageReference {
+    size_t document_index = 0;
+    uint64_t passage_index = 0;
+  };
+  enum class Phase { kPut, kDelete };
 
-  Task<Status> write_until_verified() {
-    for (int attempt_count = 1;; ++attempt_count) {
-      const TimePoint start_time = Clock::now();
-      const Status status = co_await write_pending_documents();
-      std::erase_if(pending_, [&](const PendingDocument& entry) {
-        return entry.stored_digest == entry.written_digest || errors_.contains(entry.document->line_number);
-      });
-      if (!status || pending_.empty()) {
-        co_return status;
-      }
-      if (attempt_count == kMaxAttemptCount) {
-        co_return make_error(ErrorCode::kUnavailable, "other requests keep writing the document \"{}\"",
-                             pending_.front().document->id);
-      }
-      std::random_device random;
-      const Duration backoff =
-          (Clock::now() - start_time) * std::uniform_int_distribution(0, 2 << attempt_count)(random);
-      co_await sleep_for(std::min<Duration>(backoff, kWriteTimeout));
+  Task<Status> replace_documents() {
+    Status status = co_await read_stored_passages();
+    if (status) {
+      status = co_await run_work(&context_.workers, [this] { return apply_lines(); });
     }
-  }
-
-  Task<Status> write_pending_documents() {
-    for (PendingDocument& entry : pending_) {
-      entry.written_digest = 0;
-    }
-    Status status;
-    for (pending_index_ = 0; status && pending_index_ < pending_.size();) {
-      const size_t first_index = pending_index_;
-      status = co_await write_next_passages();
-      if (status) {
-        status = co_await delete_old_passages(
-            std::span(pending_).subspan(first_index, pending_index_ - first_index));
+    for (const Phase phase : {Phase::kPut, Phase::kDelete}) {
+      const std::vector<PassageReference> passages = list_passages(phase);
+      for (std::span rest = passages; status && !rest.empty();) {
+        status = co_await write_step(phase, rest);
       }
     }
     co_return status;
   }
 
-  // Returns the next passages as a bulk body, and appends one element per line to passages.
-  std::string format_next_passages(std::vector<PendingPassage>& passages) {
-    std::string body;
-    const size_t end_index = std::min(pending_.size(), pending_index_ + kMaxDocumentsPerFilter);
-    while (pending_index_ < end_index && body.size() < kMaxStepBytes) {
-      const SplitDocument& document = *pending_[pending_index_].document;
-      if (passage_index_ == document.texts.size()) {
-        ++pending_index_;
-        passage_index_ = 0;
-        continue;
+  Task<Status> read_stored_passages() {
+    const DocumentPageVisitor add_page = [this](const proto::DocumentResponse& page) {
+      for (const proto::DocumentPassage& passage : page.passages()) {
+        DocumentChange& change = changes_[passage.document_index()];
+        change.stored_indexes.push_back(passage.passage_index());
+        change.metadata.insert(page.metadata(static_cast<int>(passage.metadata_index())));
       }
-      passages.push_back({&pending_[pending_index_], document.get_passage_id(passage_index_)});
-      body += format_passage_line({passages.back().id, document.texts[passage_index_], document.metadata});
-      body += '\n';
-      ++passage_index_;
-    }
-    return body;
+      return make_ready_task(Status());
+    };
+    const ShardVisitor read_shard = [&](ShardId shard) {
+      return visit_document_passages(context_, shard, ids_, add_page);
+    };
+    co_return co_await visit_shards(context_, kMaxConcurrentReadCount, read_shard);
   }
 
-  Task<Status> write_next_passages() {
-    const uint32_t shard_count = context_.topology_source.get_shard_count();
-    std::vector<PendingPassage> passages;
-    Result<BulkPlan> plan = co_await run_sized_work(context_, kMaxStepBytes, [&] {
-      const WriteOrigin origin{.caller = {.mandatory_filter = request_.caller.mandatory_filter}};
-      return plan_bulk(format_next_passages(passages), shard_count, origin);
-    });
+  Status apply_lines() {
+    for (const DocumentLine& line : lines_) {
+      if (Status status = apply_document_line(line, ids_, changes_, state_.mandatory_filter); !status) {
+        state_.errors.emplace(line.line_number, std::move(status.error()));
+      }
+    }
+    return {};
+  }
+
+  std::vector<PassageReference> list_passages(Phase phase) const {
+    std::vector<PassageReference> passages;
+    for (size_t document_index = 0; document_index < changes_.size(); ++document_index) {
+      const DocumentChange& change = changes_[document_index];
+      if (change.line == nullptr) {
+        continue;
+      }
+      const size_t passage_count = change.line->texts.size();
+      for (size_t index = 0; phase == Phase::kPut && index < passage_count; ++index) {
+        passages.push_back({document_index, index});
+      }
+      for (const uint64_t index : change.stored_indexes) {
+        if (phase == Phase::kDelete && index >= passage_count) {
+          passages.push_back({document_index, index});
+        }
+      }
+    }
+    return passages;
+  }
+
+  std::string get_passage_id(PassageReference passage) const {
+    return format_passage_id({ids_[passage.document_index], passage.passage_index});
+  }
+
+  // Plans a prefix of passages. A line number is an index in passages.
+  Result<BulkPlan> plan_step(Phase phase, std::span<const PassageReference> passages,
+                             size_t& planned_count) const {
+    BulkPlan plan;
+    plan.batches.resize(context_.topology_source.get_shard_count());
+    for (size_t size_bytes = 0; planned_count < passages.size() && size_bytes < kMaxStepBytes;
+         ++planned_count) {
+      const PassageReference passage = passages[planned_count];
+      PassageLine line{.passage = {get_passage_id(passage)}, .is_delete = phase == Phase::kDelete};
+      if (const DocumentChange& change = changes_[passage.document_index]; !line.is_delete) {
+        line.passage.text = change.line->texts[passage.passage_index];
+        line.passage.metadata = *change.metadata.begin();
+      }
+      size_bytes += line.passage.id.size() + line.passage.text.size() + line.passage.metadata.size();
+      // apply_document_line has checked the metadata against the mandatory filter.
+      DRIFTLESS_RETURN_IF_ERROR(add_bulk_line(plan, planned_count, std::move(line), Filter()));
+    }
+    identify_batches(plan, {.caller = {.mandatory_filter = state_.request.caller.mandatory_filter}}, 0);
+    return plan;
+  }
+
+  // Writes a prefix of passages, and removes it.
+  Task<Status> write_step(Phase phase, std::span<const PassageReference>& passages) {
+    size_t planned_count = 0;
+    Result<BulkPlan> plan =
+        co_await run_work(&context_.workers, [&] { return plan_step(phase, passages, planned_count); });
     if (!plan) {
       co_return tl::unexpected(plan.error());
     }
+    for (std::vector<BulkBatch>& batches : plan->batches) {
+      for (BulkBatch& batch : batches) {
+        *batch.batch.mutable_fencing_token() = lock_.get_fencing_token();
+      }
+    }
+    state_.has_sent_mutations = true;
     const BulkResult result = co_await await_callback<BulkResult>([&](auto on_done) {
-      write_bulk(context_, std::move(*plan), request_.http.connection, std::move(on_done));
+      write_bulk(context_, std::move(*plan), state_.request.http.connection, std::move(on_done));
     });
-    for (const LineError& line : result.errors) {
-      if (line.error.code != ErrorCode::kForbidden) {
-        co_return tl::unexpected(line.error);
-      }
-      errors_.emplace(passages[line.line_number - 1].entry->document->line_number, line.error);
-    }
-    for (const auto& [line_number, version] : result.versions) {
-      passages[line_number - 1].entry->written_digest += hash_bytes(passages[line_number - 1].id, version);
-    }
-    co_return Status();
+    co_return record_result(phase, std::exchange(passages, passages.subspan(planned_count)), result);
   }
 
-  // Also sets each stored_digest, from a read that follows the last delete.
-  Task<Status> delete_old_passages(std::span<PendingDocument> entries) {
-    absl::flat_hash_map<std::string_view, PendingDocument*> entries_by_id;
-    boost::json::array ids;
-    for (PendingDocument& entry : entries) {
-      if (!errors_.contains(entry.document->line_number)) {
-        entries_by_id[entry.document->id] = &entry;
-        ids.emplace_back(entry.document->id);
+  Status record_result(Phase phase, std::span<const PassageReference> passages, const BulkResult& result) {
+    for (const auto& [index, version] : result.versions) {
+      if (phase == Phase::kDelete) {
+        DRIFTLESS_RETURN_IF_ERROR(state_.deletions.record_id(get_passage_id(passages[index])));
       }
     }
-    const std::string filter = combine_filters(make_document_filter(ids), request_.caller.mandatory_filter);
-    bool has_old_passage = !ids.empty();
-    const FilteredDelete::Predicate visit_match = [&](std::string_view id, Version version) {
-      const auto [document_id, index] = parse_passage_id(id);
-      const auto found = entries_by_id.find(document_id);
-      if (found == entries_by_id.end()) {
-        return false;
-      }
-      found->second->stored_digest += hash_bytes(id, version);
-      const bool is_old = index >= found->second->document->texts.size();
-      has_old_passage |= is_old;
-      return is_old;
-    };
-    Status status;
-    while (status && std::exchange(has_old_passage, false)) {
-      for (PendingDocument& entry : entries) {
-        entry.stored_digest = 0;
-      }
-      status = co_await old_passage_delete_.delete_matches(filter, visit_match);
-    }
-    co_return status;
+    // This includes a passage that a put has moved behind the caller's wall since the read. The other
+    // passages are written, so that is no 403 either.
+    return result.errors.empty() ? Status() : tl::unexpected(result.errors.front().error);
   }
 
-  void add_audit_fields() const {
-    if (const auto& audit = request_.caller.audit) {
-      boost::json::array ids;
-      for (const SplitDocument& document : documents_) {
-        ids.emplace_back(document.id);
-      }
-      audit->add_json("documents", format_json(ids));
-    }
-    old_passage_delete_.finish_audit();
-  }
-
-  std::string format_reply() const {
-    BulkResult result;
-    size_t passage_count = 0;
-    for (const SplitDocument& document : documents_) {
-      if (!errors_.contains(document.line_number)) {
-        ++result.acknowledged_count;
-        passage_count += document.texts.size();
-      }
-    }
-    for (const auto& [line_number, error] : errors_) {
-      result.errors.push_back({line_number, error});
-    }
-    return fmt::format(R"({{{},"passage_count":{}}})", format_bulk_fields(result), passage_count);
-  }
-
-  const GatewayContext& context_;
-  const ApiRequest& request_;
-  const std::vector<SplitDocument> documents_;
-  FilteredDelete old_passage_delete_;
-  std::map<uint64_t, Error> errors_;      // By line number.
-  std::vector<PendingDocument> pending_;  // The last line of each ID, until it is verified.
-  // The next passage to write.
-  size_t pending_index_ = 0;
-  size_t passage_index_ = 0;
+  RequestState& state_;
+  const GatewayContext& context_ = state_.context;
+  const std::span<const DocumentLine> lines_;
+  const std::vector<std::string> ids_ = list_sorted_ids(lines_);
+  std::vector<DocumentChange> changes_{ids_.size()};  // Parallel to ids_.
+  DocumentLock lock_{context_, ids_};
 };
+
+size_t count_group_lines(std::span<const DocumentLine> lines) {
+  size_t line_count = 0;
+  for (size_t size_bytes = 0;
+       line_count < std::min(lines.size(), kMaxGroupLineCount) && size_bytes < kMaxStepBytes; ++line_count) {
+    for (const std::string& text : lines[line_count].texts) {
+      size_bytes += text.size();
+    }
+  }
+  return line_count;
+}
+
+std::string format_reply(std::span<const DocumentLine> lines, const std::map<uint64_t, Error>& errors) {
+  BulkResult result;
+  size_t passage_count = 0;
+  for (const DocumentLine& line : lines) {
+    if (!errors.contains(line.line_number)) {
+      ++result.acknowledged_count;
+      passage_count += line.texts.size();
+    }
+  }
+  for (const auto& [line_number, error] : errors) {
+    result.errors.push_back({line_number, error});
+  }
+  return fmt::format(R"({{{},"passage_count":{}}})", format_bulk_fields(result), passage_count);
+}
+
+void add_audit_fields(std::span<const DocumentLine> lines, const RequestState& state) {
+  if (const auto& audit = state.request.caller.audit) {
+    boost::json::array ids;
+    for (const DocumentLine& line : lines) {
+      ids.insert(ids.end(), line.ids.begin(), line.ids.end());
+    }
+    audit->add_json("documents", format_json(std::move(ids)));
+  }
+  state.deletions.finish_audit();
+}
 
 }  // namespace
 
 Task<Result<std::string>> write_documents(const GatewayContext& context, const ApiRequest& request) {
   const std::string& body = request.http.body;
-  const Result<WriteOrigin> origin = parse_write_origin(request);
+  const Result<DateOrder> date_order =
+      parse_write_origin(request).map([](const WriteOrigin& origin) { return origin.date_order; });
   Result<DocumentPlan> plan = co_await run_sized_work(context, body.size(), [&] {
-    return origin.and_then(std::bind_front(plan_documents, std::string_view(body)));
+    return date_order.and_then(std::bind_front(plan_documents, std::string_view(body)));
   });
-  if (!plan) {
-    co_return tl::unexpected(plan.error());
+  Result<Filter> mandatory_filter = parse_filter_text(request.caller.mandatory_filter);
+  if (!plan || !mandatory_filter) {
+    co_return tl::unexpected(plan ? mandatory_filter.error() : plan.error());
   }
-  DocumentWrite write(context, request, std::move(*plan));
-  co_return co_await write.write_all_documents();
+  RequestState state{context, request, std::move(*mandatory_filter)};
+  for (LineError& line : plan->errors) {
+    state.errors.emplace(line.line_number, std::move(line.error));
+  }
+  Status status;
+  for (std::span<const DocumentLine> lines = plan->lines; status && !lines.empty();) {
+    const size_t line_count = count_group_lines(lines);
+    GroupWrite group(state, lines.first(line_count));
+    status = co_await group.write_group();
+    lines = lines.subspan(line_count);
+  }
+  add_audit_fields(plan->lines, state);
+  if (status) {
+    co_return format_reply(plan->lines, state.errors);
+  }
+  if (!state.has_sent_mutations && status.error().code == ErrorCode::kOverloaded) {
+    co_return tl::unexpected(status.error());
+  }
+  co_return make_error(ErrorCode::kUnavailable,
+                       "the documents may be partly written, so repeat the request: {}",
+                       status.error().message);
 }
 
 }  // namespace driftless

@@ -6,7 +6,7 @@
 #include <map>
 
 #include "common/json.h"
-#include "gateway/documents/document_plan.h"
+#include "common/passages/document_id.h"
 #include "gateway/selection/passage_listing.h"
 
 namespace driftless {

@@ -1,89 +1,50 @@
 #include "gateway/selection/filtered_delete.h"
 
-#include "common/json.h"
 #include "gateway/selection/shard_selection.h"
 #include "gateway/write/shard_write.h"
 
 namespace driftless {
 namespace {
 
-// A search waits until the batches before it are applied on every shard, so few deletes are in flight at a
-// time.
-constexpr uint32_t kDeletesPerBatch = 256;
-constexpr size_t kShardsPerConcurrentBatch = 4;
-constexpr size_t kMaxAuditLineBytes = size_t{1} << 20;
-
-}  // namespace
-
-Task<Status> FilteredDelete::delete_matches(const std::string& filter, const Predicate& is_deletable) {
-  const size_t shard_count = context_.topology_source.get_shard_count();
-  const PageVisitor delete_page = [&](ShardId shard, const proto::SelectResponse& page) {
-    std::vector<std::string_view> ids;
-    for (const proto::SelectedPassage& match : page.passages()) {
-      if (!is_deletable || is_deletable(match.id(), match.version())) {
-        ids.emplace_back(match.id());
-      }
-    }
-    return delete_ids(shard, filter, std::move(ids));
-  };
-  const ShardVisitor visit_shard = [&](ShardId shard) {
-    return visit_shard_matches(context_, shard, filter, kDeletesPerBatch, delete_page);
-  };
-  co_return co_await visit_shards(context_, std::max<size_t>(2, shard_count / kShardsPerConcurrentBatch),
-                                  visit_shard);
-}
-
-void FilteredDelete::finish_audit() const {
-  if (request_.caller.audit) {
-    request_.caller.audit->add_json("deleted_ids", fmt::format("[{}]", audited_ids_));
-  }
-}
-
-// The log applies each delete only if the passage still exists and still matches.
-Task<Status> FilteredDelete::delete_ids(ShardId shard, const std::string& filter,
-                                        std::vector<std::string_view> ids) {
-  if (ids.empty()) {
-    co_return Status();
-  }
+// The log applies each delete only if the passage still exists and still matches condition_filter.
+Task<Status> delete_passages(const GatewayContext& context, const ApiRequest& request, ShardId shard,
+                             std::span<const proto::SelectedPassage> passages,
+                             const std::string& condition_filter, ChangeAudit& deletions) {
   proto::WriteBatch batch;
-  for (const std::string_view id : ids) {
+  for (const proto::SelectedPassage& passage : passages) {
     proto::Mutation& mutation = *batch.add_mutations();
-    mutation.set_id(id.data(), id.size());
+    mutation.set_id(passage.id());
     mutation.set_is_delete(true);
     mutation.mutable_condition()->mutable_if_match()->set_matches_any(true);
   }
-  identify_batch(batch, {.caller = {.mandatory_filter = filter}}, 0, 0);
-  const auto reply = co_await await_callback<Result<proto::WriteResponse>>([&](auto on_done) {
-    write_to_shard(context_, shard, std::move(batch), request_.http.connection, OverloadPolicy::kWait,
-                   std::move(on_done));
-  });
+  identify_batch(batch, {.caller = {.mandatory_filter = condition_filter}}, 0, 0);
+  const ClientConnection connection = request.http.connection;
+  const auto reply = co_await commit_to_shard(context, shard, std::move(batch), connection);
   co_return reply.and_then([&](const proto::WriteResponse& response) -> Status {
     for (int index = 0; index < response.versions_size(); ++index) {
       if (check_mutation_applied(response.versions(index))) {
-        DRIFTLESS_RETURN_IF_ERROR(record_deletion(ids[index]));
+        DRIFTLESS_RETURN_IF_ERROR(deletions.record_id(passages[index].id()));
       }
     }
     return {};
   });
 }
 
-Status FilteredDelete::record_deletion(std::string_view id) {
-  ++deleted_count_;
-  if (!request_.caller.audit) {
-    return {};
-  }
-  audited_ids_ += audited_ids_.empty() ? "" : ",";
-  append_json_string(audited_ids_, id);
-  if (audited_ids_.size() < kMaxAuditLineBytes) {
-    return {};
-  }
-  AuditRecord record = *request_.caller.audit;
-  record.add_json("deleted_ids", fmt::format("[{}]", std::exchange(audited_ids_, {})));
-  constexpr int kHttpProcessing = 102;
-  Status outcome;
-  record.finish(kHttpProcessing, AuditDurability::kWritten,
-                [&](Status status) { outcome = std::move(status); });
-  return outcome;
+}  // namespace
+
+Task<Status> delete_targets(const GatewayContext& context, const ApiRequest& request,
+                            const WriteTargets& targets, ChangeAudit& deletions) {
+  const ShardVisitor delete_in_shard = [&](ShardId shard) -> Task<Status> {
+    if (const Status status = co_await commit_barrier(context, shard, request); !status) {
+      co_return status;
+    }
+    const WriteTargets::Visitor delete_batch = [&](std::span<const proto::SelectedPassage> passages,
+                                                   const std::string& condition_filter) {
+      return delete_passages(context, request, shard, passages, condition_filter, deletions);
+    };
+    co_return co_await targets.visit_shard_targets(shard, delete_batch);
+  };
+  co_return co_await visit_shards(context, targets.get_write_concurrency(), delete_in_shard);
 }
 
 }  // namespace driftless

@@ -1,40 +1,14 @@
-// Deletes the passages that match a filter.
+// Deletes the passages that a filter selects.
 #pragma once
 
-#include <functional>
-
-#include "gateway/api/router.h"
-#include "gateway/gateway_context.h"
+#include "gateway/selection/change_audit.h"
+#include "gateway/selection/write_targets.h"
 
 namespace driftless {
 
-// Used on one loop. The context must have a topology. The arguments must outlive it.
-class FilteredDelete {
- public:
-  using Predicate = std::function<bool(std::string_view id, Version version)>;
-
-  FilteredDelete(const GatewayContext& context, const ApiRequest& request)
-      : context_(context), request_(request) {}
-
-  // Deletes each match that was acknowledged before the call, unless an edit ends its match first, or
-  // is_deletable is set and rejects it. filter must include the caller's. After an error, some matches may be
-  // deleted.
-  Task<Status> delete_matches(const std::string& filter, const Predicate& is_deletable);
-
-  uint64_t get_deleted_count() const { return deleted_count_; }
-
-  // Adds deleted_ids to the request's audit record. A large delete has written its earlier IDs on lines of
-  // their own.
-  void finish_audit() const;
-
- private:
-  Task<Status> delete_ids(ShardId shard, const std::string& filter, std::vector<std::string_view> ids);
-  Status record_deletion(std::string_view id);
-
-  const GatewayContext& context_;
-  const ApiRequest& request_;
-  uint64_t deleted_count_ = 0;
-  std::string audited_ids_;  // JSON strings, separated by commas.
-};
+// Deletes each target whose write was acknowledged, failed or abandoned before the call, unless an edit ends
+// its match first. After an error, some targets may be deleted.
+Task<Status> delete_targets(const GatewayContext& context, const ApiRequest& request,
+                            const WriteTargets& targets, ChangeAudit& deletions);
 
 }  // namespace driftless

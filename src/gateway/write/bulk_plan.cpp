@@ -11,15 +11,11 @@ namespace {
 constexpr size_t kMaxBatchPayloadBytes = size_t{512} << 10;
 constexpr size_t kMaxBatchMutationCount = 1024;
 
-// Returns the mutation that it has added.
-Result<const proto::Mutation*> add_line(BulkPlan& plan, const InputLine& input,
-                                        const Filter& mandatory_filter, const WriteOrigin& origin) {
-  Result<PassageLine> line = parse_passage_line(input.text, {.date_order = origin.date_order});
-  DRIFTLESS_RETURN_IF_ERROR(line);
-  const Passage& passage = line->passage;
-  if (origin.caller.audit != nullptr) {
-    plan.audited_lines.push_back({input.number, passage.id, line->is_delete});
-  }
+}  // namespace
+
+Result<const proto::Mutation*> add_bulk_line(BulkPlan& plan, uint64_t line_number, PassageLine line,
+                                             const Filter& mandatory_filter) {
+  const Passage& passage = line.passage;
   const size_t payload_bytes = passage.id.size() + passage.text.size() + passage.metadata.size();
   std::vector<BulkBatch>& batches =
       plan.batches[to_underlying(compute_shard(passage.id, plan.batches.size()))];
@@ -28,13 +24,20 @@ Result<const proto::Mutation*> add_line(BulkPlan& plan, const InputLine& input,
     batches.emplace_back();
   }
   BulkBatch& batch = batches.back();
-  DRIFTLESS_RETURN_IF_ERROR(add_mutation(batch.batch, std::move(*line), mandatory_filter));
-  batch.line_numbers.push_back(input.number);
+  DRIFTLESS_RETURN_IF_ERROR(add_mutation(batch.batch, std::move(line), mandatory_filter));
+  batch.line_numbers.push_back(line_number);
   batch.payload_bytes += payload_bytes;
   return &*batch.batch.mutations().rbegin();
 }
 
-}  // namespace
+void identify_batches(BulkPlan& plan, const WriteOrigin& origin, uint64_t request_hash) {
+  for (std::vector<BulkBatch>& batches : plan.batches) {
+    std::erase_if(batches, [](const BulkBatch& batch) { return batch.line_numbers.empty(); });
+    for (size_t index = 0; index < batches.size(); ++index) {
+      identify_batch(batches[index].batch, origin, request_hash, index);
+    }
+  }
+}
 
 Result<std::vector<LineError>> collect_line_errors(std::string_view body, LineVisitor visitor) {
   std::vector<LineError> errors;
@@ -59,18 +62,19 @@ Result<BulkPlan> plan_bulk(std::string_view body, uint32_t shard_count, const Wr
   plan.batches.resize(shard_count);
   uint64_t request_hash = 0;
   auto errors = collect_line_errors(body, [&](const InputLine& input) {
-    const auto mutation = add_line(plan, input, *mandatory_filter, origin);
+    const auto mutation =
+        parse_passage_line(input.text, {.date_order = origin.date_order}).and_then([&](PassageLine line) {
+          if (origin.caller.audit) {
+            plan.audited_lines.push_back({input.number, line.passage.id, line.is_delete});
+          }
+          return add_bulk_line(plan, input.number, std::move(line), *mandatory_filter);
+        });
     request_hash = mutation ? hash_mutation(**mutation, request_hash) : hash_bytes(input.text, request_hash);
     return mutation ? Status() : tl::unexpected(mutation.error());
   });
   DRIFTLESS_RETURN_IF_ERROR(errors);
   plan.errors = std::move(*errors);
-  for (std::vector<BulkBatch>& batches : plan.batches) {
-    std::erase_if(batches, [](const BulkBatch& batch) { return batch.line_numbers.empty(); });
-    for (size_t index = 0; index < batches.size(); ++index) {
-      identify_batch(batches[index].batch, origin, request_hash, index);
-    }
-  }
+  identify_batches(plan, origin, request_hash);
   return plan;
 }
 

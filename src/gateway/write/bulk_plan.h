@@ -33,6 +33,12 @@ struct BulkPlan {
   std::vector<AuditedLine> audited_lines;  // The lines that could be parsed, if the request is audited.
 };
 
+// Appends line to the batches of its shard, as add_mutation does, and returns its mutation.
+[[nodiscard]] Result<const proto::Mutation*> add_bulk_line(BulkPlan& plan, uint64_t line_number,
+                                                           PassageLine line, const Filter& mandatory_filter);
+// Calls identify_batch for each batch, once all lines are added.
+void identify_batches(BulkPlan& plan, const WriteOrigin& origin, uint64_t request_hash);
+
 inline constexpr size_t kMaxInvalidLineCount = 100000;
 
 // Visits each line, and returns the visitor's errors. Fails if there are more than kMaxInvalidLineCount.

@@ -73,7 +73,7 @@ void watch_primary(const GatewayContext& context, ShardId shard, const std::stri
 class ShardWrite {
  public:
   ShardWrite(const GatewayContext& context, ShardId shard, proto::WriteBatch batch,
-             std::weak_ptr<const Stream> client_connection, OverloadPolicy overload_policy)
+             ClientConnection client_connection, OverloadPolicy overload_policy)
       : context_(context),
         shard_(shard),
         client_connection_(std::move(client_connection)),
@@ -137,7 +137,8 @@ class ShardWrite {
     *request_.mutable_ticket() = *ticket;
     request_.set_timeout_ms(std::chrono::ceil<milliseconds>(remaining).count());
     Result<proto::WriteResponse> reply = co_await call_primary<proto::WriteResponse>(address, request_);
-    if (reply && reply->versions_size() != request_.batch().mutations_size()) {
+    if (reply && !request_.batch().has_lock_change() &&
+        reply->versions_size() != request_.batch().mutations_size()) {
       reply = make_error(ErrorCode::kInternal, "version count mismatch: expected={}, actual={}",
                          request_.batch().mutations_size(), reply->versions_size());
     }
@@ -182,6 +183,7 @@ class ShardWrite {
       case ErrorCode::kInvalidArgument:
       case ErrorCode::kTooLarge:
       case ErrorCode::kForbidden:
+      case ErrorCode::kPreconditionFailed:
       case ErrorCode::kOverloaded:
       case ErrorCode::kNotPrimary:
       case ErrorCode::kSpaceMismatch:
@@ -197,17 +199,20 @@ class ShardWrite {
       return overload_policy_ == OverloadPolicy::kWait || is_outcome_unknown_;
     }
     return code != ErrorCode::kInvalidArgument && code != ErrorCode::kTooLarge &&
-           code != ErrorCode::kForbidden;
+           code != ErrorCode::kForbidden && code != ErrorCode::kPreconditionFailed;
   }
 
   bool has_client_left() const {
-    const std::shared_ptr<const Stream> connection = client_connection_.lock();
+    if (!client_connection_) {
+      return false;
+    }
+    const std::shared_ptr<const Stream> connection = client_connection_->lock();
     return !connection || connection->has_peer_closed();
   }
 
   const GatewayContext& context_;
   const ShardId shard_;
-  const std::weak_ptr<const Stream> client_connection_;
+  const ClientConnection client_connection_;
   const OverloadPolicy overload_policy_;
   const TimePoint deadline_ = Clock::now() + kWriteTimeout;
   proto::WriteRequest request_;
@@ -222,11 +227,31 @@ Task<> run_write(ShardWrite write, Callback<void(Result<proto::WriteResponse>)> 
 }  // namespace
 
 void write_to_shard(const GatewayContext& context, ShardId shard, proto::WriteBatch batch,
-                    std::weak_ptr<const Stream> client_connection, OverloadPolicy overload_policy,
+                    ClientConnection client_connection, OverloadPolicy overload_policy,
                     Callback<void(Result<proto::WriteResponse>)> on_result) {
   spawn_task(context.cluster_loop,
              run_write({context, shard, std::move(batch), std::move(client_connection), overload_policy},
                        std::move(on_result)));
+}
+
+Task<Result<proto::WriteResponse>> commit_to_shard(const GatewayContext& context, ShardId shard,
+                                                   proto::WriteBatch batch,
+                                                   ClientConnection client_connection) {
+  co_return co_await await_callback<Result<proto::WriteResponse>>([&](auto on_done) {
+    write_to_shard(context, shard, std::move(batch), std::move(client_connection), OverloadPolicy::kWait,
+                   std::move(on_done));
+  });
+}
+
+Task<Status> commit_barrier(const GatewayContext& context, ShardId shard, const ApiRequest& request,
+                            const proto::FencingToken* fencing_token) {
+  proto::WriteBatch barrier;
+  if (fencing_token != nullptr) {
+    *barrier.mutable_fencing_token() = *fencing_token;
+  }
+  const ClientConnection connection = request.http.connection;
+  const auto reply = co_await commit_to_shard(context, shard, std::move(barrier), connection);
+  co_return reply ? Status() : tl::unexpected(reply.error());
 }
 
 }  // namespace driftless

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "gateway/write/write_batch.h"
 
@@ -9,12 +10,25 @@ namespace driftless {
 
 enum class OverloadPolicy { kRefuse, kWait };
 
+// The connection whose close abandons a write. Unset for a write that the gateway makes on its own behalf.
+using ClientConnection = std::optional<std::weak_ptr<const Stream>>;
+
 // Witnesses the batch unless it has spaces, and sends it to the primary until that acknowledges it or
 // client_connection closes. The batch is never applied after a write that began after that close or after
 // on_result. Thread-safe. on_result runs on the cluster loop, with one version per mutation. If any attempt
 // may have been applied, the error is kUnavailable.
 void write_to_shard(const GatewayContext& context, ShardId shard, proto::WriteBatch batch,
-                    std::weak_ptr<const Stream> client_connection, OverloadPolicy overload_policy,
+                    ClientConnection client_connection, OverloadPolicy overload_policy,
                     Callback<void(Result<proto::WriteResponse>)> on_result);
+
+// The same as a coroutine, with OverloadPolicy::kWait.
+Task<Result<proto::WriteResponse>> commit_to_shard(const GatewayContext& context, ShardId shard,
+                                                   proto::WriteBatch batch,
+                                                   ClientConnection client_connection);
+
+// Commits an empty batch. A write that failed or was abandoned before the call is then visible to reads, or
+// is never applied. Any write that chooses its mutations by a read needs a barrier before that read.
+Task<Status> commit_barrier(const GatewayContext& context, ShardId shard, const ApiRequest& request,
+                            const proto::FencingToken* fencing_token = nullptr);
 
 }  // namespace driftless

@@ -4,6 +4,7 @@
 
 #include "common/hash.h"
 #include "replication/batch_compression.h"
+#include "replication/document_locks.h"
 #include "replication/write_condition.h"
 
 namespace driftless {
@@ -68,7 +69,9 @@ Result<AppliedEntry> EntryApplier::apply_entry(const CommittedEntry& entry, Deco
   DRIFTLESS_RETURN_IF_ERROR(remove_expired_request());
   switch (record.kind_case()) {
     case proto::LogRecord::kWrite:
-      DRIFTLESS_RETURN_IF_ERROR(apply_write(decoded, entry.payload));
+      DRIFTLESS_RETURN_IF_ERROR(record.write().has_lock_change()
+                                    ? change_document_lock(record.write().lock_change(), entry.epoch)
+                                    : apply_write(decoded, entry.payload));
       break;
     case proto::LogRecord::kOpenSpace:
       if (accept_settings_revision(record.open_space().settings_revision())) {
@@ -101,11 +104,16 @@ Status EntryApplier::apply_write(DecodedEntry& decoded, std::string_view payload
   applied_.request_id = write.request_id();
   const uint64_t content_hash = hash_content(write, decoded.text_hashes);
 
+  const Result<Status> token_status = check_fencing_token(write);
+  DRIFTLESS_RETURN_IF_ERROR(token_status);
+
   std::optional<Error> rejection;
   const Result<std::string> result =
       apply_once(*this, write.request_id(), applied_.position, [&]() -> Result<std::string> {
         const Result<Filter> access_filter =
-            validate_write(write, state_).and_then([&] { return parse_filter_text(write.access_filter()); });
+            token_status->and_then([&] { return validate_write(write, state_); }).and_then([&] {
+              return parse_filter_text(write.access_filter());
+            });
         if (!access_filter) {
           rejection = access_filter.error();
           return tl::unexpected(*rejection);
@@ -132,6 +140,36 @@ Status EntryApplier::apply_write(DecodedEntry& decoded, std::string_view payload
         make_error(ErrorCode::kConflict, "the Idempotency-Key was already used for a different write");
   }
   return {};
+}
+
+Result<proto::DocumentLockTable> EntryApplier::read_lock_table() const {
+  return tables_.read_message<proto::DocumentLockTable>(Table::kState, Key(shard_, StateRow::kDocumentLocks))
+      .map([](std::optional<proto::DocumentLockTable> table) {
+        return std::move(table).value_or(proto::DocumentLockTable());
+      });
+}
+
+Status EntryApplier::change_document_lock(const proto::DocumentLockChange& change, Epoch epoch) {
+  return read_lock_table().map([&](proto::DocumentLockTable table) {
+    if (const auto token = apply_lock_change(table, change, {epoch, applied_.position})) {
+      applied_.versions = std::vector<Version>{token->token(), token->min_token()};
+    }
+    batch_.put(Table::kState, Key(shard_, StateRow::kDocumentLocks), table.SerializeAsString());
+  });
+}
+
+Result<Status> EntryApplier::check_fencing_token(const proto::WriteBatch& write) {
+  if (!write.has_fencing_token()) {
+    return Result<Status>(tl::in_place);
+  }
+  Result<proto::DocumentLockTable> table = read_lock_table();
+  DRIFTLESS_RETURN_IF_ERROR(table);
+  const uint64_t previous_min_token = table->min_token();
+  Status status = apply_fencing_token(*table, write.fencing_token());
+  if (table->min_token() != previous_min_token) {
+    batch_.put(Table::kState, Key(shard_, StateRow::kDocumentLocks), table->SerializeAsString());
+  }
+  return Result<Status>(tl::in_place, std::move(status));
 }
 
 Status EntryApplier::apply_mutations(DecodedEntry& decoded, const Filter& access_filter) {

@@ -37,6 +37,10 @@ class EntryApplier final : private RequestStore {
   [[nodiscard]] Status remove_expired_request();
 
   [[nodiscard]] Status apply_write(DecodedEntry& decoded, std::string_view payload);
+  [[nodiscard]] Result<proto::DocumentLockTable> read_lock_table() const;
+  [[nodiscard]] Status change_document_lock(const proto::DocumentLockChange& change, Epoch epoch);
+  // The outer error is a storage failure, and the inner one rejects the write.
+  [[nodiscard]] Result<Status> check_fencing_token(const proto::WriteBatch& write);
   [[nodiscard]] Status apply_mutations(DecodedEntry& decoded, const Filter& access_filter);
   [[nodiscard]] Result<std::optional<PassageRecord>> find_current_record(const std::string& id,
                                                                          Version stored_version) const;

@@ -3,6 +3,7 @@
 #include "common/concurrency/mutex.h"
 #include "common/concurrency/parallel.h"
 #include "common/gradual_release.h"
+#include "storage/shard/document_reader.h"
 #include "storage/shard/entry_applier.h"
 #include "storage/shard/migration.h"
 #include "storage/shard/snapshot.h"
@@ -90,6 +91,11 @@ class TableShardStore final : public ShardStore {
       return make_error(ErrorCode::kUnavailable, "version {} was purged during the read", **version);
     }
     return passage;
+  }
+
+  Result<proto::DocumentResponse> find_document_passages(const proto::DocumentRequest& request,
+                                                         size_t max_bytes) const override {
+    return read_document_passages(tables_, shard_, request, max_bytes);
   }
 
   Status write_vectors(SpaceId space, std::span<const StoredVector> vectors) override {

@@ -58,6 +58,24 @@ Status RowCursor::finish() {
   return {};
 }
 
+KeyScanner::KeyScanner(const Tables& tables, Table table, const rocksdb::Snapshot* snapshot)
+    : tables_(tables) {
+  rocksdb::ReadOptions options;
+  options.snapshot = snapshot;
+  options.iterate_upper_bound = &upper_bound_;
+  options.ignore_range_deletions = true;
+  iterator_.reset(tables.get_database().NewIterator(options, tables.get_family(table)));
+}
+
+Status KeyScanner::visit_keys(const Key& begin, const Key& end,
+                              absl::FunctionRef<bool(std::string_view key)> visit_key) {
+  upper_bound_ = end;
+  for (iterator_->Seek(begin); iterator_->Valid() && visit_key(iterator_->key().ToStringView());) {
+    iterator_->Next();
+  }
+  return tables_.check_status(iterator_->status());
+}
+
 Status visit_rows(RowCursor&& rows, RowVisitor visitor) {
   for (; rows.has_row(); rows.advance()) {
     DRIFTLESS_RETURN_IF_ERROR(visitor(rows.get_key(), rows.get_value()));

@@ -1,4 +1,4 @@
-// The only way to iterate over rows. Private to this module.
+// The only ways to iterate over rows. Private to this module.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -41,6 +41,25 @@ class RowCursor {
   RowSummary actual_;
   // It must outlive the iterator, which reads it whenever it opens another table file.
   std::optional<PinnedSnapshot> own_snapshot_;
+  std::unique_ptr<rocksdb::Iterator> iterator_;
+};
+
+// Finds the keys in short ranges, which have no summary to be checked against. It ignores range deletions,
+// because RocksDB loses the error of a damaged file only where it merges those (facebook/rocksdb#11782). So
+// it misses no key, but the caller must confirm each by a point lookup.
+class KeyScanner {
+ public:
+  KeyScanner(const Tables& tables, Table table, const rocksdb::Snapshot* snapshot);
+  KeyScanner(const KeyScanner&) = delete;
+  KeyScanner& operator=(const KeyScanner&) = delete;
+
+  // Visits the keys in [begin, end) in ascending order, until visit_key returns false.
+  [[nodiscard]] Status visit_keys(const Key& begin, const Key& end,
+                                  absl::FunctionRef<bool(std::string_view key)> visit_key);
+
+ private:
+  const Tables& tables_;
+  rocksdb::Slice upper_bound_;  // The iterator reads it at each seek, and skips no tombstone beyond it.
   std::unique_ptr<rocksdb::Iterator> iterator_;
 };
 

@@ -32,11 +32,12 @@ enum class StateRow : char {
   kSuperseded = 'g',     // By log position.
   kPack = 'p',           // By pack index.
   kTextBlock = 'b',      // By log position.
+  kDocumentLocks = 'k',
 };
 // All but kLogStart.
-inline constexpr std::array kSnapshotStateRows = {StateRow::kShardState, StateRow::kRequestRecord,
-                                                  StateRow::kRequestId,  StateRow::kSuperseded,
-                                                  StateRow::kPack,       StateRow::kTextBlock};
+inline constexpr std::array kSnapshotStateRows = {
+    StateRow::kShardState, StateRow::kRequestRecord, StateRow::kRequestId,    StateRow::kSuperseded,
+    StateRow::kPack,       StateRow::kTextBlock,     StateRow::kDocumentLocks};
 
 // Builds a key. Numbers are big-endian, so that keys sort as the numbers do.
 class Key {

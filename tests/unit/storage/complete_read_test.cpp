@@ -101,6 +101,26 @@ TEST_F(CompleteReadTest, copies_all_ids_although_their_table_is_damaged) {
   }
 }
 
+TEST_F(CompleteReadTest, fails_a_document_read_at_a_damaged_first_block_of_an_ids_table) {
+  // Its IDs sort first, and span several table files.
+  const std::string document_id = "#" + make_id(0);
+  Edits edits;
+  for (int index = 0; index < 3 * kPassageCount; ++index) {
+    edits.emplace_back(fmt::format("{}#{}", document_id, index), "text");
+  }
+  commit(make_write("document", edits));
+  proto::DocumentRequest request;
+  request.add_document_ids(document_id);
+  const std::filesystem::path path = split_table(Table::kIds);
+  ASSERT_EQ(store->find_document_passages(request, SIZE_MAX).value().passages_size(), edits.size());
+  close();
+  flip_bit(path, 100);
+  reopen();
+  const auto response = store->find_document_passages(request, SIZE_MAX);
+  ASSERT_FALSE(response) << response->passages_size();
+  EXPECT_EQ(response.error().code, ErrorCode::kCorruption);
+}
+
 TEST_F(CompleteReadTest, keeps_a_damaged_table_through_a_compaction) {
   const std::filesystem::path path = split_table(Table::kRecords);
   commit(make_write("", {{make_id(1), "edited"}}));

@@ -1,0 +1,107 @@
+#include "gateway/documents/document_change.h"
+
+#include "common/json.h"
+#include "common/passages/document_id.h"
+
+namespace driftless {
+namespace {
+
+namespace json = boost::json;
+
+json::object parse_metadata(std::string_view metadata) {
+  return metadata.empty() ? json::object() : std::move(parse_json(metadata).value().as_object());
+}
+
+// A number is accepted because a line's id may be one. Null and lists would match no filter on the field.
+Status add_document_field(json::object& metadata, std::string_view id) {
+  const json::value& value = metadata.emplace(kDocumentField, id).first->value();
+  if (value.is_string() ? value.get_string() != id
+                        : value.is_null() || value.is_array() || format_json(value) != id) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "metadata.document is {}, but that field holds the document's id: rename it",
+                      abbreviate_json(value));
+  }
+  return {};
+}
+
+Status add_stored_fields(json::object& metadata, const absl::flat_hash_set<std::string>& stored_metadata) {
+  absl::flat_hash_set<std::string> named_fields;
+  for (const json::key_value_pair& member : metadata) {
+    named_fields.insert(encode_field(member.key()));
+  }
+  for (const std::string& text : stored_metadata) {
+    for (const auto& [field, value] : parse_metadata(text)) {
+      if (named_fields.contains(encode_field(field))) {
+        continue;
+      }
+      json::value& kept_value = metadata[field];
+      if (kept_value.is_null()) {
+        kept_value = value;
+      } else if (!value.is_null() && kept_value != value) {
+        return make_error(
+            ErrorCode::kConflict,
+            "the stored passages of the document differ in metadata.{}, which is {} and {}: give "
+            "that field its new value, or null",
+            abbreviate_text(field, 80), abbreviate_json(kept_value), abbreviate_json(value));
+      }
+    }
+  }
+  return {};
+}
+
+Result<std::string> build_metadata(const DocumentLine& line, std::string_view id,
+                                   const DocumentChange& change) {
+  json::object metadata = parse_metadata(line.metadata);
+  DRIFTLESS_RETURN_IF_ERROR(add_document_field(metadata, id));
+  DRIFTLESS_RETURN_IF_ERROR(add_stored_fields(metadata, change.metadata));
+  std::string text = format_json(std::move(metadata));
+  if (text.size() > kMaxMetadataBytes) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "metadata has {} bytes with the field document and the stored fields, the limit is {}",
+                      text.size(), kMaxMetadataBytes);
+  }
+  return text;
+}
+
+size_t find_target_index(const DocumentLine& line, std::span<const std::string> ids,
+                         std::span<const DocumentChange> changes) {
+  size_t index = 0;
+  for (const std::string& id : line.ids) {
+    index = std::ranges::lower_bound(ids, id) - ids.begin();
+    if (!changes[index].metadata.empty()) {
+      break;
+    }
+  }
+  return index;
+}
+
+}  // namespace
+
+Status apply_document_line(const DocumentLine& line, std::span<const std::string> ids,
+                           std::span<DocumentChange> changes, const Filter& mandatory_filter) {
+  const size_t index = find_target_index(line, ids, changes);
+  DocumentChange& change = changes[index];
+  for (const std::string& metadata : change.metadata) {
+    if (!check_metadata_visible(metadata, mandatory_filter)) {
+      return make_error(ErrorCode::kForbidden, "the API key may not change the document with this id");
+    }
+  }
+  if (line.texts.empty()) {
+    change.metadata.clear();
+    change.line = &line;
+    return {};
+  }
+  if (const size_t id_bytes = format_passage_id({ids[index], line.texts.size() - 1}).size();
+      id_bytes > kMaxIdBytes) {
+    return make_error(ErrorCode::kInvalidArgument, "id has {} bytes with the suffix #{}, the limit is {}",
+                      id_bytes, line.texts.size() - 1, kMaxIdBytes);
+  }
+  const Result<std::string> metadata = build_metadata(line, ids[index], change);
+  DRIFTLESS_RETURN_IF_ERROR(metadata);
+  DRIFTLESS_RETURN_IF_ERROR(check_metadata_visible(*metadata, mandatory_filter));
+  change.metadata = {*metadata};
+  change.line = &line;
+  return {};
+}
+
+}  // namespace driftless

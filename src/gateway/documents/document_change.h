@@ -1,0 +1,30 @@
+// Decides what the lines of a request do to the stored documents. Has no I/O.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <span>
+
+#include "gateway/documents/document_plan.h"
+
+namespace driftless {
+
+// One document, from its stored state to the one that the lines leave.
+struct DocumentChange {
+  std::vector<uint64_t> stored_indexes;  // The N of each stored passage ID#N.
+  // The distinct metadata of the passages. After a line that is not a delete, it has one element.
+  absl::flat_hash_set<std::string> metadata;
+  // The last line that is accepted for this document, if any. It decides the texts.
+  const DocumentLine* line = nullptr;
+};
+
+// Applies line to its document, or fails and changes nothing. ids is sorted, includes line.ids, and is
+// parallel to changes.
+//
+// The new passages keep each stored metadata field that the line does not name, because any field may place
+// the document behind a wall. It fails with kConflict if the stored passages have different values in such a
+// field, and with kForbidden if one of them, or the new metadata, does not match mandatory_filter.
+[[nodiscard]] Status apply_document_line(const DocumentLine& line, std::span<const std::string> ids,
+                                         std::span<DocumentChange> changes, const Filter& mandatory_filter);
+
+}  // namespace driftless

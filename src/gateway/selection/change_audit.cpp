@@ -1,0 +1,37 @@
+#include "gateway/selection/change_audit.h"
+
+#include "common/json.h"
+
+namespace driftless {
+namespace {
+
+constexpr size_t kMaxAuditLineBytes = size_t{1} << 20;
+constexpr int kHttpProcessing = 102;
+
+}  // namespace
+
+Status ChangeAudit::record_id(std::string_view id) {
+  ++passage_count_;
+  if (!request_.caller.audit) {
+    return {};
+  }
+  ids_ += ids_.empty() ? "" : ",";
+  append_json_string(ids_, id);
+  if (ids_.size() < kMaxAuditLineBytes) {
+    return {};
+  }
+  AuditRecord record = *request_.caller.audit;
+  record.add_json(field_, fmt::format("[{}]", std::exchange(ids_, {})));
+  Status outcome;
+  record.finish(kHttpProcessing, AuditDurability::kWritten,
+                [&](Status status) { outcome = std::move(status); });
+  return outcome;
+}
+
+void ChangeAudit::finish_audit() const {
+  if (request_.caller.audit) {
+    request_.caller.audit->add_json(field_, fmt::format("[{}]", ids_));
+  }
+}
+
+}  // namespace driftless

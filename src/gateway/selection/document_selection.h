@@ -1,0 +1,20 @@
+// Finds the stored passages of documents by their IDs. The context must have a topology.
+#pragma once
+
+#include <functional>
+#include <span>
+
+#include "gateway/gateway_context.h"
+#include "proto/write.pb.h"
+
+namespace driftless {
+
+// Each document_index of the page refers to the whole of document_ids.
+using DocumentPageVisitor = std::function<Task<Status>(const proto::DocumentResponse& page)>;
+
+// Visits the passages that one shard holds of these documents, whatever their metadata is.
+Task<Status> visit_document_passages(const GatewayContext& context, ShardId shard,
+                                     std::span<const std::string> document_ids,
+                                     const DocumentPageVisitor& visit_page);
+
+}  // namespace driftless

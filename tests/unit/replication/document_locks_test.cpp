@@ -1,0 +1,80 @@
+#include "replication/document_locks.h"
+
+#include <gtest/gtest.h>
+
+namespace driftless {
+namespace {
+
+using Change = proto::DocumentLockChange;
+
+class DocumentLocksTest : public testing::Test {
+ protected:
+  std::optional<proto::FencingToken> apply_change(Change::Kind kind, uint64_t owner,
+                                                  std::initializer_list<uint64_t> id_hashes = {}) {
+    Change change;
+    change.set_kind(kind);
+    change.set_owner(owner);
+    change.mutable_id_hashes()->Add(id_hashes.begin(), id_hashes.end());
+    change.set_time_ms(time_ms_);
+    point_.position = point_.position + 1;
+    return apply_lock_change(table_, change, point_);
+  }
+
+  proto::DocumentLockTable table_;
+  LogPoint point_{Epoch{1}, LogPosition{}};
+  int64_t time_ms_ = 1'000'000;
+};
+
+TEST_F(DocumentLocksTest, grants_overlapping_locks_in_the_order_of_their_requests) {
+  EXPECT_TRUE(apply_change(Change::REQUEST, 1, {10, 20}));
+  EXPECT_TRUE(apply_change(Change::REQUEST, 2, {30}));
+  EXPECT_FALSE(apply_change(Change::REQUEST, 3));
+  EXPECT_FALSE(apply_change(Change::REQUEST, 4, {40}));
+  apply_change(Change::RELEASE, 1);
+  EXPECT_FALSE(apply_change(Change::REQUEST, 3));
+  apply_change(Change::RELEASE, 2);
+  EXPECT_FALSE(apply_change(Change::REQUEST, 4, {40}));
+  EXPECT_TRUE(apply_change(Change::REQUEST, 3));
+  apply_change(Change::RELEASE, 3);
+  EXPECT_TRUE(apply_change(Change::REQUEST, 4, {40}));
+  EXPECT_EQ(table_.min_token(), 0);
+}
+
+TEST_F(DocumentLocksTest, revokes_only_the_tokens_that_were_not_renewed) {
+  ASSERT_TRUE(apply_change(Change::REQUEST, 1, {10}));
+  const proto::FencingToken paused = apply_change(Change::REQUEST, 2, {20}).value();
+  time_ms_ += kContendedLockTimeout.count();
+  const proto::FencingToken renewed = apply_change(Change::RENEW, 1).value();
+  EXPECT_FALSE(apply_change(Change::REQUEST, 3, {20}));
+  ++time_ms_;
+  const proto::FencingToken successor = apply_change(Change::REQUEST, 3, {20}).value();
+  EXPECT_FALSE(apply_change(Change::RENEW, 2));
+
+  proto::DocumentLockTable other_shard;
+  EXPECT_TRUE(apply_fencing_token(other_shard, paused));
+  EXPECT_TRUE(apply_fencing_token(other_shard, successor));
+  EXPECT_EQ(apply_fencing_token(other_shard, paused).error().code, ErrorCode::kPreconditionFailed);
+  EXPECT_TRUE(apply_fencing_token(other_shard, renewed));
+}
+
+TEST_F(DocumentLocksTest, restarts_the_timeouts_on_the_clock_of_a_new_primary) {
+  for (const int64_t clock_offset_ms : {3'600'000, -7'200'000}) {
+    ASSERT_TRUE(apply_change(Change::REQUEST, 1, {10}));
+    point_.epoch = Epoch{to_underlying(point_.epoch) + 1};
+    time_ms_ += clock_offset_ms;
+    EXPECT_FALSE(apply_change(Change::REQUEST, 2, {10}));
+    time_ms_ += kContendedLockTimeout.count() + 1;
+    EXPECT_TRUE(apply_change(Change::REQUEST, 2, {10}));
+    apply_change(Change::RELEASE, 2);
+  }
+}
+
+TEST_F(DocumentLocksTest, removes_an_abandoned_lock_that_nobody_waits_for) {
+  ASSERT_TRUE(apply_change(Change::REQUEST, 1, {10}));
+  time_ms_ += kIdleLockTimeout.count() + 1;
+  ASSERT_TRUE(apply_change(Change::REQUEST, 2, {20}));
+  EXPECT_EQ(table_.locks_size(), 1);
+}
+
+}  // namespace
+}  // namespace driftless
