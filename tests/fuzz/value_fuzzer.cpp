@@ -6,6 +6,7 @@
 #include <cstdlib>
 
 #include "common/json.h"
+#include "common/passages/date_order.h"
 #include "common/passages/decimal.h"
 #include "common/passages/filter.h"
 #include "common/passages/timestamp.h"
@@ -71,6 +72,32 @@ void check_timestamp(const std::string& text) {
   }
 }
 
+// A date that a write accepts without an order has that meaning under each order that accepts it. A rewritten
+// one is a date with one meaning.
+void check_date_orders(const std::string& text) {
+  const boost::json::value value(text);
+  const std::optional<Timestamp> original = parse_timestamp(fold_text(text));
+  DRIFTLESS_CHECK(!original || apply_date_order("f", value, DateOrder::kUnspecified).has_value());
+  for (const DateOrder order : {DateOrder::kUnspecified, DateOrder::kDayMonthYear, DateOrder::kMonthDayYear,
+                                DateOrder::kYearMonthDay}) {
+    if (const auto rewritten = apply_date_order("f", value, order).value_or(std::nullopt)) {
+      const std::optional<Timestamp> date = parse_timestamp(fold_text(rewritten->as_string()));
+      DRIFTLESS_CHECK(date && order != DateOrder::kUnspecified);
+      DRIFTLESS_CHECK(!original || original->unix_seconds == date->unix_seconds);
+    }
+  }
+}
+
+// A range fails on a text that resembles a date without being one.
+void check_no_date_is_skipped(const std::string& text) {
+  const Filter filter = parse_filter_text(R"({"f":{"lte":"9999-12-31"}})").value();
+  const auto fields = extract_terms(fmt::format(R"({{"f":{}}})", list_json_scalars(text)[0]));
+  const std::string folded = fold_text(text);
+  if (resembles_date(folded) && !parse_decimal(folded) && !parse_timestamp(folded)) {
+    DRIFTLESS_CHECK(!check_range_is_decided(filter.conditions[0], "id", fields));
+  }
+}
+
 void check_values(const std::string& left, const std::string& right) {
   check_number_order(left, right);
   check_timestamp(left);
@@ -78,6 +105,8 @@ void check_values(const std::string& left, const std::string& right) {
     return;
   }
   check_wall_hides_variants(left);
+  check_date_orders(left);
+  check_no_date_is_skipped(left);
   for (const std::string& value : list_json_scalars(left)) {
     for (const std::string& operand : list_json_scalars(right)) {
       check_comparisons(value, operand);

@@ -56,9 +56,7 @@ Status Range::apply_bound(std::string_view field, std::string_view name, const b
 
 std::vector<TermInterval> Range::list_accepted_terms() const {
   std::vector<TermInterval> accepted;
-  for (const auto& [type, interval] : intervals_) {
-    accepted.push_back(interval);
-  }
+  std::ranges::copy(std::views::values(intervals_), std::back_inserter(accepted));
   const bool has_numbers = intervals_.contains(TermType::kNumber);
   // The amount 20240301 is not below 5000.
   if (intervals_.contains(TermType::kTime) && !(has_numbers && has_year_bound_)) {
