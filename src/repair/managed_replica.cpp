@@ -53,7 +53,7 @@ bool ManagedReplica::run_work_step(const proto::SpaceSettings& settings) {
     return false;
   }
   propose_space_change(settings);
-  bool has_worked = false;
+  bool has_worked = text_repair_.run_step();
   for (const auto& space : refresh_tasks()) {
     has_worked |= space->vectors->run_diagnosis_step() || run_rewrite_step(*space) ||
                   space->vectors->run_reinstall_step() || run_restore_step(*space->vectors, space->copier) ||
@@ -122,19 +122,6 @@ Result<proto::VectorCopyResponse> ManagedReplica::read_vectors(const proto::Vect
     return make_closed_error(get_context().shard);
   }
   return read_donor_vectors(*vectors, request);
-}
-
-Result<proto::StoredPassage> ManagedReplica::read_text(const proto::TextCopyRequest& request) {
-  const Activity activity(*this);
-  if (!activity) {
-    return make_closed_error(get_context().shard);
-  }
-  auto passage = get_context().store->fetch_passage(request.version());
-  DRIFTLESS_RETURN_IF_ERROR(passage);
-  if (!*passage) {
-    return make_error(ErrorCode::kNotFound, "shard {} has no version {}", request.shard(), request.version());
-  }
-  return std::move(**passage);
 }
 
 bool ManagedReplica::is_reported_verified(SpaceId space) const {

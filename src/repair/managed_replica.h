@@ -6,6 +6,7 @@
 
 #include "repair/backfill/digest_backfill.h"
 #include "repair/fault_injection.h"
+#include "repair/restore/text_repair.h"
 #include "repair/restore/vector_copy.h"
 #include "repair/scrub/scrubber.h"
 #include "repair/scrub/source_comparison.h"
@@ -34,7 +35,6 @@ class ManagedReplica final : public VectorReplica {
   void inject_fault(const ReplicaFault& fault, Responder<proto::FaultResponse> respond);
   [[nodiscard]] Result<proto::VectorCheckResponse> check_vectors(const proto::VectorCheckRequest& request);
   [[nodiscard]] Result<proto::VectorCopyResponse> read_vectors(const proto::VectorCopyRequest& request);
-  [[nodiscard]] Result<proto::StoredPassage> read_text(const proto::TextCopyRequest& request);
 
   const SourceComparison& get_source_comparison() const { return source_comparison_; }
   bool is_reported_verified(SpaceId space) const;
@@ -64,6 +64,7 @@ class ManagedReplica final : public VectorReplica {
 
   SourceComparison source_comparison_{get_context()};
   TextScrubber text_scrubber_{get_context()};
+  TextRepair text_repair_{get_context()};
   // When the next space change may be proposed. Shared with the callback of the proposal.
   const std::shared_ptr<std::atomic<TimePoint>> next_proposal_time_ =
       std::make_shared<std::atomic<TimePoint>>();

@@ -290,9 +290,6 @@ void VectorManager::register_methods(RpcServer& server) {
                  Responder<proto::SourceTreeResponse> respond) {
         respond(replica.get_source_comparison().get_hashes(request));
       });
-  state_->register_method<proto::TextCopyRequest, proto::StoredPassage>(
-      server, [](ManagedReplica& replica, const proto::TextCopyRequest& request,
-                 Responder<proto::StoredPassage> respond) { respond(replica.read_text(request)); });
   state_->register_method<proto::VectorCopyRequest, proto::VectorCopyResponse>(
       server, [this](ManagedReplica& replica, const proto::VectorCopyRequest& request,
                      Responder<proto::VectorCopyResponse> respond) {

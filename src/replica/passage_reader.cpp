@@ -32,8 +32,12 @@ Status PassageReader::visit_remaining_passages(PassageRowVisitor visitor) {
   std::string row;
   for (const Passage& passage : std::exchange(passages_, {})) {
     if (const ReplicaDataPointer data = host_.find_data(passage.shard)) {
-      DRIFTLESS_RETURN_IF_ERROR(data->store->fetch_serialized_passage(passage.version, row));
-      if (!row.empty()) {
+      const Status status = data->store->fetch_serialized_passage(passage.version, row);
+      if (!status && status.error().code != ErrorCode::kUnavailable) {
+        return status;
+      }
+      // The caller asks another replica for a damaged text, as for a missing one.
+      if (status && !row.empty()) {
         visitor(passage.index, row);
       }
     }

@@ -51,13 +51,6 @@ struct StoredVector {
 // Takes the index of a requested passage, and its serialized proto::StoredPassage.
 using PassageRowVisitor = absl::FunctionRef<void(size_t index, std::string_view row)>;
 
-struct TextCheck {
-  // Where the next check begins, or zero if this one has reached the last text.
-  Version next_version = 0;
-  // Ascending. Either empty, or all the damaged texts of one pack.
-  std::vector<Version> damaged_versions;
-};
-
 // Serialized proto::StoredPassage rows by version. An empty row erases the text of a superseded version.
 using TextReplacements = std::map<Version, std::string>;
 

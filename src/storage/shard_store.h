@@ -75,6 +75,8 @@ struct CommittedEntry {
 
 // Thread-safe. Writes are atomic but not synced: a power loss rolls them back to an earlier log position,
 // from which the log replays them. Vectors may then be missing. Get one from Database::open_shard.
+//
+// A read of a damaged text, here or in a view, fails with kUnavailable, and the store stays usable.
 class ShardStore {
  public:
   virtual ~ShardStore() = default;
@@ -121,10 +123,13 @@ class ShardStore {
   [[nodiscard]] virtual Result<bool> schedule_pack_erasure(LogPosition position) = 0;
   virtual bool has_pack_to_rewrite() const = 0;
 
-  // Verifies the checksums of about text_count versions from begin. Unlike a read, it does not treat a
-  // damaged text in a pack as a failure of the database.
-  [[nodiscard]] virtual Result<TextCheck> check_texts(Version begin, size_t text_count) const = 0;
-  // Rewrites one pack durably. replacements covers the damaged_versions of a check.
+  // Reads about text_count versions from begin, to find damaged texts. Returns where the next check begins,
+  // or zero after the last text.
+  [[nodiscard]] virtual Result<Version> check_texts(Version begin, size_t text_count) const = 0;
+  // Finds the first pack that starts at or after begin and in which a read or a check has met damage. Returns
+  // all its damaged versions, ascending.
+  virtual std::vector<Version> list_damaged_texts(Version begin) const = 0;
+  // Rewrites one pack durably. replacements has some of the versions of one list_damaged_texts.
   [[nodiscard]] virtual Status replace_texts(const TextReplacements& replacements) = 0;
 };
 

@@ -6,7 +6,7 @@ import signal
 
 import pytest
 from support.corpus import generate_passages, make_queries
-from support.database_files import get_current_manifest, get_database, kill_node_with_used_file
+from support.database_files import get_current_manifest, get_database, kill_node_with_used_file, run_ldb
 from support.oracle import Oracle
 from support.waiting import wait_until
 
@@ -73,7 +73,6 @@ def check_node_is_rebuilt(cluster, name, embedder, passages):
 @pytest.mark.parametrize(
     ("kind", "damage"),
     [
-        ("pack", os.unlink),
         ("table", os.unlink),
         ("table", truncate_file),
         ("manifest", overwrite_file),
@@ -133,49 +132,7 @@ def test_only_replica_returns_with_its_restored_file(start_cluster, embedder, pa
     check_answers(cluster, embedder, passages)
 
 
-def test_pack_damaged_under_a_running_node_changes_no_answer(cluster, embedder, passages):
-    overwrite_file(list_files(cluster, "node-0", "*.pack")[0])
-
-    def is_damage_found():
-        check_answers(cluster, embedder, passages)
-        return "checksum mismatch" in cluster.read_log("node-0")
-
-    wait_until(is_damage_found, "a search reads the damaged pack")
-    check_node_is_rebuilt(cluster, "node-0", embedder, passages)
-
-
-def damage_first_texts(cluster, name):
-    """Overwrites some texts of a stopped node, and returns the pack's path and its earlier content."""
-    path = list_files(cluster, name, "000000.pack")[0]
-    content = path.read_bytes()
-    path.write_bytes(b"\xa5" * 20000 + content[20000:])
-    return path, content
-
-
-def test_scrub_replaces_damaged_texts_that_no_request_reads(cluster, embedder, passages):
-    cluster.kill_processes("node-0", signal_number=signal.SIGTERM)
-    path, content = damage_first_texts(cluster, "node-0")
-    cluster.start_processes("node-0")
-    wait_until(lambda: path.read_bytes() == content, "the pack is repaired")
-    cluster.wait_until_verified()
-    check_answers(cluster, embedder, passages)
-    assert "taking all replicas out" not in cluster.read_log("node-0")
-
-
-def test_scrub_keeps_only_replica_in_service(start_cluster, passages):
-    cluster = start_cluster(shards=1, replicas=1, nodes=1, gateways=1, etcd_members=1)
-    cluster.client.load_passages(passages)
-    wait_until(lambda: list_files(cluster, "node-0", "*.pack"), "node-0 has written a pack")
-    cluster.kill_processes("node-0", signal_number=signal.SIGTERM)
-    damage_first_texts(cluster, "node-0")
-    cluster.start_processes("node-0")
-    wait_for_log(cluster, "node-0", "no other replica has supplied it")
-    path = f"/v1/passages/{passages[-1]['id']}"
-    wait_until(lambda: cluster.client.send_request("GET", path).status == 200, "an intact text is returned")
-    assert "taking all replicas out" not in cluster.read_log("node-0")
-
-
-def test_damaged_pack_of_one_shard_does_not_block_another_that_needs_the_node(start_cluster, embedder):
+def test_damaged_replica_of_one_shard_does_not_block_another_that_needs_the_node(start_cluster, embedder):
     cluster = start_cluster(shards=2, nodes=4)
     blocked_nodes, damaged_nodes = (
         {replica["node"] for replica in shard["replicas"]}
@@ -186,11 +143,12 @@ def test_damaged_pack_of_one_shard_does_not_block_another_that_needs_the_node(st
     cluster.kill_processes(*(blocked_nodes - damaged_nodes))
     passages = generate_passages(18000, seed=5)
     cluster.client.load_passages(passages)
-    pack_path = get_database(cluster, damaged_node) / "texts" / "1" / "000000.pack"
-    wait_until(pack_path.exists, f"{pack_path} is written")
-    # A kill could undo the row that names the pack, and the damage would then go unnoticed.
     cluster.kill_processes(damaged_node, other_node, signal_number=signal.SIGTERM)
-    truncate_file(pack_path)
+    # Without its state, the replica of shard 1 contradicts its records.
+    state_key = f"0x{1:016x}{b's'.hex()}"
+    database = get_database(cluster, damaged_node)
+    run_ldb(f"--db={database}", "--column_family=state", "delete", state_key)
+    shutil.rmtree(database / "synced")  # ldb has replaced the files that these markers describe.
 
     cluster.start_processes(*sorted(blocked_nodes))
     wait_for_log(cluster, damaged_node, "shard 1: deleting the damaged replica")

@@ -1,7 +1,5 @@
-// Rereads a replica's texts, and replaces the damaged ones by copies from the other replicas.
+// Rereads a replica's texts, so that TextRepair also learns of the damaged ones that no request reads.
 #pragma once
-
-#include <span>
 
 #include "common/concurrency/mutex.h"
 #include "replica/vectors/replica_context.h"
@@ -21,10 +19,6 @@ class TextScrubber {
   bool run_step();
 
  private:
-  // Returns false if no peer has supplied some live text. Then nothing is changed.
-  [[nodiscard]] Result<bool> repair_texts(std::span<const Version> damaged_versions);
-  std::optional<proto::StoredPassage> fetch_copy(const PassageRecord& record) const;
-
   ReplicaContext& replica_;
   Mutex mutex_;
   TimePoint next_pass_time_ GUARDED_BY(mutex_);

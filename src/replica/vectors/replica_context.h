@@ -75,9 +75,10 @@ class ReplicaContext {
     return role_;
   }
 
-  // Reports a failed read of the store, once.
+  // Reports a failed read of the store, once. kUnavailable is a damaged text, which TextRepair replaces.
   void report_source_damage(const Error& error) {
-    if (!is_source_damaged_.exchange(true) && hooks.on_source_damage) {
+    if (error.code != ErrorCode::kUnavailable && !is_source_damaged_.exchange(true) &&
+        hooks.on_source_damage) {
       hooks.on_source_damage(error);
     }
   }

@@ -138,14 +138,17 @@ class StoreView final : public ShardView {
   }
 
   Status read_passage(const PassageRecord& record, proto::StoredPassage& passage) const {
+    if (record.version / kPackVersionCount < pinned_->packs->size()) {
+      const TextPack& pack = *(*pinned_->packs)[record.version / kPackVersionCount];
+      thread_local std::string packed_row;
+      DRIFTLESS_RETURN_IF_ERROR(pack.read_row(record.version, packed_row));
+      return parse_passage(record, packed_row, passage)
+                 ? Status()
+                 : pack.report_damage(record.version, "it is missing or differs from its hash");
+    }
     rocksdb::PinnableSlice value;
     std::string_view row;
-    if (record.version / kPackVersionCount < pinned_->packs->size()) {
-      thread_local std::string packed_row;
-      DRIFTLESS_RETURN_IF_ERROR(
-          (*pinned_->packs)[record.version / kPackVersionCount]->read_row(record.version, packed_row));
-      row = packed_row;
-    } else if (const std::string* block_row = find_text_row(*pinned_->blocks, record.version)) {
+    if (const std::string* block_row = find_text_row(*pinned_->blocks, record.version)) {
       row = *block_row;
     } else {
       DRIFTLESS_RETURN_IF_ERROR(

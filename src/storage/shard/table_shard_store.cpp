@@ -192,8 +192,12 @@ class TableShardStore final : public ShardStore {
 
   bool has_pack_to_rewrite() const override { return texts_.has_pack_to_rewrite(); }
 
-  Result<TextCheck> check_texts(Version begin, size_t text_count) const override {
-    return begin > get_last_version() ? TextCheck() : texts_.check_texts(begin, text_count);
+  Result<Version> check_texts(Version begin, size_t text_count) const override {
+    return begin > get_last_version() ? 0 : texts_.check_texts(begin, text_count);
+  }
+
+  std::vector<Version> list_damaged_texts(Version begin) const override {
+    return texts_.list_damaged_texts(begin);
   }
 
   Status replace_texts(const TextReplacements& replacements) override {

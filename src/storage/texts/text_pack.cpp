@@ -1,6 +1,7 @@
 #include "storage/texts/text_pack.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -18,9 +19,10 @@ namespace {
 // The last block holds the size of the directory's block.
 constexpr size_t kFooterBytes = sizeof(uint64_t) + kBlockChecksumBytes;
 
+// A missing file and a bad sector are damage. Other errors, such as the limit of open files, are not.
 rocksdb::Status convert_errno(const std::string& path) {
-  return errno == ENOENT ? rocksdb::Status::PathNotFound(path)
-                         : rocksdb::Status::IOError(path, strerror(errno));
+  return errno == ENOENT || errno == EIO ? rocksdb::Status::Corruption(path, strerror(errno))
+                                         : rocksdb::Status::IOError(path, strerror(errno));
 }
 
 std::string_view get_block_content(std::string_view block) {
@@ -28,7 +30,8 @@ std::string_view get_block_content(std::string_view block) {
 }
 
 bool is_block_intact(std::string_view block, uint64_t seed) {
-  return hash_bytes(get_block_content(block), seed) == decode_trailing_number(block);
+  return block.size() > kBlockChecksumBytes &&
+         hash_bytes(get_block_content(block), seed) == decode_trailing_number(block);
 }
 
 }  // namespace
@@ -62,6 +65,10 @@ Status remove_other_files(const Tables& tables, const std::filesystem::path& dir
   return names.empty() ? Status() : tables.sync_directory(directory);
 }
 
+bool is_text_damage(const Error& error) {
+  return error.code == ErrorCode::kUnavailable;
+}
+
 void append_checked_block(std::string& output, std::string_view content, uint64_t seed) {
   output.append(content).append(Key().append(hash_bytes(content, seed)).view());
 }
@@ -79,19 +86,21 @@ TextPack::~TextPack() {
 Result<std::shared_ptr<const TextPack>> TextPack::open(const Tables& tables, ShardId shard,
                                                        uint64_t pack_index) {
   std::shared_ptr<TextPack> pack(new TextPack(tables, shard, pack_index));
-  pack->descriptor_ = ::open(pack->path_.c_str(), O_RDONLY | O_CLOEXEC);
   proto::PackDirectory directory;
-  DRIFTLESS_RETURN_IF_ERROR(tables.check_status(pack->descriptor_ < 0 ? convert_errno(pack->path_)
-                                                                      : pack->read_directory(directory)));
+  const rocksdb::Status status = pack->load_directory(directory);
+  if (status.IsCorruption()) {
+    spdlog::error("cannot read any text of a pack: {}", status.ToString());
+    pack->is_readable_ = false;
+    pack->has_damaged_texts_ = true;
+    for (size_t slot = 0; slot < kPackVersionCount; ++slot) {
+      pack->offsets_.append_block(0);
+    }
+    return pack;
+  }
+  DRIFTLESS_RETURN_IF_ERROR(tables.check_status(status));
   if (directory.format_version() > kPackFormatVersion) {
     return make_error(ErrorCode::kInvalidArgument, "format version mismatch in {}: expected={}, actual={}",
                       pack->path_, kPackFormatVersion, directory.format_version());
-  }
-  if (directory.has_dictionary()) {
-    pack->dictionary_ = TextDictionary::load(directory.dictionary());
-    if (!pack->dictionary_) {
-      return tables.report_corruption(fmt::format("{} has an invalid dictionary", pack->path_));
-    }
   }
   if (directory.relative_versions_size() != kPackVersionCount) {
     pack->relative_versions_.assign(directory.relative_versions().begin(),
@@ -101,6 +110,7 @@ Result<std::shared_ptr<const TextPack>> TextPack::open(const Tables& tables, Sha
   for (const uint32_t size_bytes : directory.block_sizes()) {
     pack->offsets_.append_block(size_bytes);
   }
+  pack->has_damaged_texts_ = std::ranges::count(directory.block_sizes(), kBlockChecksumBytes) > 0;
   if (pack->get_text_count() == 0) {
     close(std::exchange(pack->descriptor_, -1));
   }
@@ -124,6 +134,16 @@ std::shared_ptr<const TextPack> TextPack::create_temporary(const Tables& tables,
   pack->descriptor_ =
       ::open(tables.get_database().GetName().c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, S_IRUSR | S_IWUSR);
   return write(pack->descriptor_, blocks.data(), blocks.size()) == std::ssize(blocks) ? pack : nullptr;
+}
+
+rocksdb::Status TextPack::load_directory(proto::PackDirectory& directory) {
+  descriptor_ = ::open(path_.c_str(), O_RDONLY | O_CLOEXEC);
+  rocksdb::Status status = descriptor_ < 0 ? convert_errno(path_) : read_directory(directory);
+  if (!status.ok() || !directory.has_dictionary() || directory.format_version() > kPackFormatVersion) {
+    return status;
+  }
+  dictionary_ = TextDictionary::load(directory.dictionary());
+  return dictionary_ ? status : rocksdb::Status::Corruption(path_, "invalid dictionary");
 }
 
 rocksdb::Status TextPack::read_directory(proto::PackDirectory& directory) const {
@@ -171,15 +191,37 @@ Status TextPack::read_row(Version version, std::string& row) const {
     return {};
   }
   std::string_view content;
-  DRIFTLESS_RETURN_IF_ERROR(tables_.check_status(read_stored_row(*slot, content)));
-  if (!decode_row(content, row)) {
-    return tables_.report_corruption(fmt::format("cannot decompress version {} in {}", version, path_));
+  DRIFTLESS_RETURN_IF_ERROR(read_stored_row(*slot, content));
+  return decode_row(content, row) ? Status() : report_damage(version, "cannot decompress it");
+}
+
+tl::unexpected<Error> TextPack::report_damage(Version version, std::string_view cause) const {
+  auto error = make_error(ErrorCode::kUnavailable, "the text of version {} in shard {} is damaged: {}",
+                          version, to_underlying(shard_), cause);
+  if (!has_damaged_texts_.exchange(true)) {
+    spdlog::error("{}: {}", path_, error.value().message);
   }
-  return {};
+  const MutexLock lock(mutex_);
+  damaged_versions_.insert(version);
+  return error;
+}
+
+void TextPack::check_rows(Version begin, Version end) const {
+  std::string_view content;
+  for (Version version = begin; version < end; ++version) {
+    if (const std::optional<size_t> slot = find_slot(version)) {
+      std::ignore = read_stored_row(*slot, content);
+    }
+  }
+}
+
+std::vector<Version> TextPack::list_damaged_versions() const {
+  const MutexLock lock(mutex_);
+  return {damaged_versions_.begin(), damaged_versions_.end()};
 }
 
 void TextPack::prefetch_row(Version version) const {
-  if (const std::optional<size_t> slot = find_slot(version)) {
+  if (const std::optional<size_t> slot = find_slot(version); slot && is_readable_) {
     posix_fadvise(descriptor_, static_cast<off_t>(offsets_.get_offset(*slot)),
                   static_cast<off_t>(offsets_.get_size_bytes(*slot)), POSIX_FADV_WILLNEED);
   }
@@ -193,8 +235,18 @@ bool TextPack::decode_row(std::string_view content, std::string& row) const {
   return true;
 }
 
-rocksdb::Status TextPack::read_stored_row(size_t slot, std::string_view& content) const {
-  return read_block(offsets_.get_offset(slot), offsets_.get_size_bytes(slot), get_version(slot), content);
+Status TextPack::read_stored_row(size_t slot, std::string_view& content) const {
+  content = {};
+  const Version version = get_version(slot);
+  if (!is_readable_) {
+    return report_damage(version, "its pack cannot be read");
+  }
+  const rocksdb::Status status =
+      read_block(offsets_.get_offset(slot), offsets_.get_size_bytes(slot), version, content);
+  if (status.IsCorruption()) {
+    return report_damage(version, status.getState());
+  }
+  return tables_.check_status(status);
 }
 
 rocksdb::Status TextPack::read_block(uint64_t offset, size_t size_bytes, uint64_t seed,

@@ -3,6 +3,7 @@
 // The offsets stay in memory, so a text costs one read of exactly its bytes. See journal/text-storage.md.
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <set>
 #include <vector>
@@ -18,6 +19,9 @@ inline constexpr uint32_t kPackFormatVersion = 2;
 inline constexpr Version kPackVersionCount = 8192;
 // Each block ends with the hash of its content. A text's hash is seeded with its version.
 inline constexpr size_t kBlockChecksumBytes = sizeof(uint64_t);
+
+// Whether a read of a pack has failed because of one damaged text, and not because the database has.
+bool is_text_damage(const Error& error);
 
 void append_checked_block(std::string& output, std::string_view content, uint64_t seed);
 
@@ -35,8 +39,13 @@ class TextPack;
 using PackList = std::vector<std::shared_ptr<const TextPack>>;  // By pack index.
 
 // Thread-safe. It stays readable after its file has been replaced or deleted.
+//
+// Damage in a pack is no failure of the database. A read of a damaged text fails with kUnavailable, and the
+// pack records the version until a repair replaces the pack. A block without content is a damaged text.
 class TextPack {
  public:
+  // If the file is missing, or its directory or dictionary is damaged, the pack has every version as a
+  // damaged text.
   [[nodiscard]] static Result<std::shared_ptr<const TextPack>> open(const Tables& tables, ShardId shard,
                                                                     uint64_t pack_index);
   // Writes a pack without a name or a directory, which vanishes with the object. frames are compressed with
@@ -56,6 +65,17 @@ class TextPack {
   std::optional<size_t> find_slot(Version version) const;
   // Null if the pack is empty, or uncompressed as in format version 1.
   const TextDictionaryPointer& get_dictionary() const { return dictionary_; }
+  // False if open could not read the file. The file may hold the only copy of its texts, so only a repair
+  // replaces it.
+  bool is_readable() const { return is_readable_; }
+
+  // Records that the text of version has to be repaired. Returns the error for its reader.
+  tl::unexpected<Error> report_damage(Version version, std::string_view cause) const;
+  bool has_damaged_texts() const { return has_damaged_texts_.load(std::memory_order_relaxed); }
+  // Verifies the checksums of the texts in [begin, end), and records the damaged ones.
+  void check_rows(Version begin, Version end) const;
+  // The recorded versions, ascending.
+  std::vector<Version> list_damaged_versions() const;
 
   // Replaces row by the serialized StoredPassage, or clears it if the pack lacks version.
   [[nodiscard]] Status read_row(Version version, std::string& row) const;
@@ -64,16 +84,16 @@ class TextPack {
   static void visit_cached_rows(std::span<const std::shared_ptr<const TextPack>> packs,
                                 std::span<const Version> versions, PassageRowVisitor visitor);
 
-  // These two report no failure to the database.
   // Sets content to the stored form of a row, also if it is damaged. It is valid until this thread's next
   // read.
-  rocksdb::Status read_stored_row(size_t slot, std::string_view& content) const;
+  [[nodiscard]] Status read_stored_row(size_t slot, std::string_view& content) const;
   rocksdb::Status read_directory(proto::PackDirectory& directory) const;
 
  private:
   class CachedRowReader;
 
   TextPack(const Tables& tables, ShardId shard, uint64_t pack_index);
+  rocksdb::Status load_directory(proto::PackDirectory& directory);
   rocksdb::Status read_block(uint64_t offset, size_t size_bytes, uint64_t seed,
                              std::string_view& content) const;
   bool decode_row(std::string_view content, std::string& row) const;
@@ -86,6 +106,10 @@ class TextPack {
   TextDictionaryPointer dictionary_;
   std::vector<uint16_t> relative_versions_;  // Ascending. Empty if the pack has every version.
   BlockOffsets offsets_;
+  bool is_readable_ = true;
+  mutable std::atomic<bool> has_damaged_texts_ = false;
+  mutable Mutex mutex_;
+  mutable std::set<Version> damaged_versions_ GUARDED_BY(mutex_);
 };
 
 }  // namespace driftless

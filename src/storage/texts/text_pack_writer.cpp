@@ -16,8 +16,8 @@ Status create_directory_durably(const Tables& tables, const std::filesystem::pat
 Result<std::unique_ptr<TextPackWriter>> TextPackWriter::create(const Tables& tables, ShardId shard,
                                                                uint64_t pack_index,
                                                                TextDictionaryPointer dictionary) {
-  // Packs are first written in ascending order.
-  if (pack_index == 0) {
+  // Packs are first written in ascending order. A repair may find the directory deleted.
+  if (std::error_code ignored; pack_index == 0 || !exists(get_pack_directory(tables, shard), ignored)) {
     DRIFTLESS_RETURN_IF_ERROR(create_directory_durably(tables, get_pack_root(tables)));
     DRIFTLESS_RETURN_IF_ERROR(create_directory_durably(tables, get_pack_directory(tables, shard)));
   }
@@ -58,12 +58,19 @@ Status TextPackWriter::append_stored_row(Version version, std::string_view conte
 Status TextPackWriter::copy_row(const TextPack& pack, size_t slot) {
   const Version version = pack.get_version(slot);
   std::string_view content;
-  const rocksdb::Status status = pack.read_stored_row(slot, content);
-  if (status.IsCorruption() || (status.ok() && pack.get_dictionary() == dictionary_)) {
-    return append_stored_row(version, content, status.IsCorruption());
+  Status status = pack.read_stored_row(slot, content);
+  if (status && pack.get_dictionary() == dictionary_) {
+    return append_stored_row(version, content);
   }
   std::string row;
-  return pack.read_row(version, row).and_then([&] { return append_row(version, row); });
+  status = status.and_then([&] { return pack.read_row(version, row); });
+  if (status) {
+    return append_row(version, row);
+  }
+  if (!is_text_damage(status.error())) {
+    return status;
+  }
+  return append_stored_row(version, content, /*is_damaged=*/true);
 }
 
 Status TextPackWriter::append_block(std::string_view content, uint64_t seed) {

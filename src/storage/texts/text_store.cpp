@@ -39,22 +39,6 @@ Result<TextFrames> compress_group(const Tables& tables, ShardId shard, Version f
   return rows.finish().map([&] { return std::move(frames); });
 }
 
-bool is_row_damaged(const TextPack& pack, Version version) {
-  std::string_view content;
-  const std::optional<size_t> slot = pack.find_slot(version);
-  return slot && !pack.read_stored_row(*slot, content).ok();
-}
-
-std::vector<Version> list_damaged_versions(const TextPack& pack, VersionRange range) {
-  std::vector<Version> versions;
-  for (Version version = range.begin; version < range.end; ++version) {
-    if (is_row_damaged(pack, version)) {
-      versions.push_back(version);
-    }
-  }
-  return versions;
-}
-
 }  // namespace
 
 Status TextStore::open_texts() {
@@ -83,7 +67,8 @@ Status TextStore::open_texts() {
   const MutexLock lock(mutex_);
   packs_ = std::move(packs);
   for (uint64_t pack_index = 0; pack_index < packs_->size(); ++pack_index) {
-    if (const TextPack& pack = *(*packs_)[pack_index]; pack.get_text_count() > 0 && !pack.get_dictionary()) {
+    if (const TextPack& pack = *(*packs_)[pack_index];
+        pack.is_readable() && pack.get_text_count() > 0 && !pack.get_dictionary()) {
       packs_to_rewrite_.insert(pack_index);  // Compresses a pack of format version 1.
     }
   }
@@ -198,29 +183,38 @@ void TextStore::prefetch_row(Version version) const {
   }
 }
 
-Result<TextCheck> TextStore::check_texts(Version begin, size_t text_count) const {
+Result<Version> TextStore::check_texts(Version begin, size_t text_count) const {
   const std::shared_ptr<const PackList> packs = get_packs();
   const uint64_t pack_index = begin / kPackVersionCount;
   if (pack_index >= packs->size()) {
     DRIFTLESS_RETURN_IF_ERROR(
         RowCursor(tables_, Table::kTexts, make_version_group_prefix(shard_, begin)).finish());
-    return TextCheck{.next_version = (begin / kGroupVersionCount + 1) * kGroupVersionCount};
+    return (begin / kGroupVersionCount + 1) * kGroupVersionCount;
   }
   const TextPack& pack = *(*packs)[pack_index];
   const VersionRange pack_range{pack_index * kPackVersionCount, (pack_index + 1) * kPackVersionCount};
   const Version end =
       pack.get_text_count() == 0 ? pack_range.end : std::min(begin + text_count, pack_range.end);
   // The directory is in memory too, so a rewrite repairs it.
-  if (proto::PackDirectory directory;
-      begin == pack_range.begin && pack.get_text_count() > 0 && !pack.read_directory(directory).ok()) {
+  if (proto::PackDirectory directory; begin == pack_range.begin && pack.is_readable() &&
+                                      pack.get_text_count() > 0 && !pack.read_directory(directory).ok()) {
     const MutexLock lock(mutex_);
     packs_to_rewrite_.insert(pack_index);
   }
-  if (list_damaged_versions(pack, {begin, end}).empty()) {
-    return TextCheck{.next_version = end};
+  pack.check_rows(begin, end);
+  return end;
+}
+
+std::vector<Version> TextStore::list_damaged_texts(Version begin) const {
+  const std::shared_ptr<const PackList> packs = get_packs();
+  for (uint64_t pack_index = (begin + kPackVersionCount - 1) / kPackVersionCount; pack_index < packs->size();
+       ++pack_index) {
+    if (const TextPack& pack = *(*packs)[pack_index]; pack.has_damaged_texts()) {
+      pack.check_rows(pack_index * kPackVersionCount, (pack_index + 1) * kPackVersionCount);
+      return pack.list_damaged_versions();
+    }
   }
-  return TextCheck{.next_version = pack_range.end,
-                   .damaged_versions = list_damaged_versions(pack, pack_range)};
+  return {};
 }
 
 Result<proto::SupersededVersions> TextStore::read_purged_versions(uint64_t pack_index) const {
@@ -252,7 +246,7 @@ Status TextStore::purge_texts(std::span<const Version> versions, RowBatch& batch
 }
 
 void TextStore::record_purged_count(uint64_t pack_index, size_t purged_count, const TextPack& pack) {
-  if (purged_count == 0) {
+  if (purged_count == 0 || !pack.is_readable()) {
     return;
   }
   packs_with_purged_texts_.insert(pack_index);
@@ -325,7 +319,7 @@ Result<std::string> TextStore::read_sample(Version version) const {
 
 bool TextStore::has_pack_to_rewrite() const {
   const MutexLock lock(mutex_);
-  return !packs_to_rewrite_.empty();
+  return !packs_to_rewrite_.empty() || !std::ranges::all_of(*packs_, &TextPack::is_readable);
 }
 
 bool TextStore::has_pack_to_write(Version last_version) const {
@@ -439,26 +433,33 @@ Status TextStore::rewrite_pack(uint64_t pack_index, const TextReplacements& repl
   const std::shared_ptr<const TextPack> pack = (*get_packs())[pack_index];
   const Result<TextDictionaryPointer> dictionary =
       choose_dictionary(pack_index, [&](Version version) -> Result<std::string> {
-        std::string row;
-        return is_row_damaged(*pack, version)
-                   ? row
-                   : pack->read_row(version, row).map([&] { return std::move(row); });
+        if (const auto replacement = replacements.find(version); replacement != replacements.end()) {
+          return replacement->second;
+        }
+        Result<std::string> row = read_sample(version);
+        return !row && is_text_damage(row.error()) ? "" : row;
       });
   DRIFTLESS_RETURN_IF_ERROR(dictionary);
   const auto writer = TextPackWriter::create(tables_, shard_, pack_index, *dictionary);
   DRIFTLESS_RETURN_IF_ERROR(writer);
-  for (size_t slot = 0; slot < pack->get_text_count(); ++slot) {
-    const Version version = pack->get_version(slot);
+  for (Version version = pack_index * kPackVersionCount; version < (pack_index + 1) * kPackVersionCount;
+       ++version) {
     if (std::ranges::binary_search(purged->versions(), version)) {
       continue;
     }
-    if (const auto replacement = replacements.find(version); replacement == replacements.end()) {
-      DRIFTLESS_RETURN_IF_ERROR((*writer)->copy_row(*pack, slot));
-    } else if (!replacement->second.empty()) {
-      DRIFTLESS_RETURN_IF_ERROR((*writer)->append_row(version, replacement->second));
+    if (const auto replacement = replacements.find(version); replacement != replacements.end()) {
+      if (!replacement->second.empty()) {
+        DRIFTLESS_RETURN_IF_ERROR((*writer)->append_row(version, replacement->second));
+      }
+    } else if (const std::optional<size_t> slot = pack->find_slot(version)) {
+      DRIFTLESS_RETURN_IF_ERROR((*writer)->copy_row(*pack, *slot));
     }
   }
   DRIFTLESS_RETURN_IF_ERROR(publish_pack(**writer));
+  if (pack->has_damaged_texts()) {
+    (*get_packs())[pack_index]->check_rows(pack_index * kPackVersionCount,
+                                           (pack_index + 1) * kPackVersionCount);
+  }
   packs_with_purged_texts_.erase(pack_index);
   RowBatch batch(tables_);
   batch.put(Table::kState, make_pack_key(shard_, pack_index), "");
@@ -470,6 +471,10 @@ Status TextStore::publish_pack(TextPackWriter& writer) {
   const uint64_t pack_index = writer.get_pack_index();
   auto pack = TextPack::open(tables_, shard_, pack_index);
   DRIFTLESS_RETURN_IF_ERROR(pack);
+  if (!(*pack)->is_readable()) {
+    return tables_.report_corruption(
+        fmt::format("cannot read back pack {} of shard {}", pack_index, to_underlying(shard_)));
+  }
   auto packs = std::make_shared<PackList>(*get_packs());
   packs->resize(std::max<size_t>(packs->size(), pack_index + 1));
   (*packs)[pack_index] = std::move(*pack);

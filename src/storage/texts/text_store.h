@@ -44,7 +44,9 @@ class TextStore {
   void visit_cached_rows(std::span<const Version> versions, PassageRowVisitor visitor) const;
   void prefetch_row(Version version) const;
   // See ShardStore::check_texts.
-  [[nodiscard]] Result<TextCheck> check_texts(Version begin, size_t text_count) const;
+  [[nodiscard]] Result<Version> check_texts(Version begin, size_t text_count) const;
+  // See ShardStore::list_damaged_texts.
+  std::vector<Version> list_damaged_texts(Version begin) const;
 
   // Adds the deletion of the texts to batch, which the caller writes before its next call. None may be in a
   // block.
@@ -55,6 +57,7 @@ class TextStore {
   // Writes the tail pack again if it lacks many rows.
   [[nodiscard]] Result<bool> update_tail_pack(Version last_version);
 
+  // Also true while a pack is unreadable, because it may hold any text of its range.
   bool has_pack_to_rewrite() const;
   bool has_pack_to_write(Version last_version) const;
   // Creates or rewrites one pack, if there is one to write.

@@ -58,7 +58,9 @@ TEST_P(DamagedFileTest, destroys_no_data) {
     Result<Texts> texts = read_database(copy.get_path());
     if (!texts) {
       ++failure_count;
-      EXPECT_EQ(texts.error().code, ErrorCode::kCorruption) << texts.error().message;
+      const bool is_text_damage = *path.lexically_relative(copy.get_path()).begin() == "texts";
+      EXPECT_EQ(texts.error().code, is_text_damage ? ErrorCode::kUnavailable : ErrorCode::kCorruption)
+          << texts.error().message;
       fs::copy(entry.path(), path, fs::copy_options::recursive | fs::copy_options::overwrite_existing);
       texts = read_database(copy.get_path());
     }

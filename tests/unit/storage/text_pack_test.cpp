@@ -164,7 +164,7 @@ TEST_F(TextPackTest, rewrites_a_pack_without_its_purged_texts_while_a_view_keeps
   EXPECT_EQ(text_count, kPassageCount);
 }
 
-TEST_F(TextPackTest, compresses_an_uncompressed_pack_and_keeps_its_damaged_text_for_the_scrub) {
+TEST_F(TextPackTest, compresses_an_uncompressed_pack_and_keeps_its_damaged_text_for_the_repair) {
   write_packs();
   close();
   {
@@ -183,7 +183,7 @@ TEST_F(TextPackTest, compresses_an_uncompressed_pack_and_keeps_its_damaged_text_
   EXPECT_EQ(write_packs(), 1);
   EXPECT_LT(file_size(get_first_pack_path()), uncompressed_bytes * 2 / 3);
   EXPECT_EQ(store->fetch_passage(77).value().value().text(), make_text(77));
-  EXPECT_THAT(store->check_texts(0, 64).value().damaged_versions, testing::ElementsAre(16));
+  EXPECT_THAT(store->list_damaged_texts(0), testing::ElementsAre(16));
 }
 
 TEST_F(TextPackTest, rewrites_a_damaged_directory_from_memory) {
@@ -214,18 +214,53 @@ TEST_F(TextPackTest, discards_a_pack_whose_row_was_lost_in_a_crash) {
   EXPECT_EQ(read_all_texts(*store), expected);
 }
 
-TEST_F(TextPackTest, reports_a_damaged_truncated_or_missing_pack) {
+TEST_F(TextPackTest, fails_only_the_reads_of_a_damaged_text_until_it_is_replaced) {
   write_packs();
-  std::fstream(get_first_pack_path()).seekp(8) << "X";
-  EXPECT_EQ(store->fetch_passage(1).error().code, ErrorCode::kCorruption);
-  EXPECT_EQ(store->create_snapshot_reader()->read_chunk(1).error().code, ErrorCode::kCorruption);
-  EXPECT_EQ(failure_count, 2);
-  for (const size_t size : {5000, 3, 0}) {
-    resize_file(get_first_pack_path(), size);
-    EXPECT_EQ(database->open_shard(kShard).error().code, ErrorCode::kCorruption);
+  const std::string row = store->fetch_passage(1).value().value().SerializeAsString();
+  flip_bit(get_first_pack_path(), 8);
+  EXPECT_THAT(store->list_damaged_texts(0), testing::IsEmpty());
+  EXPECT_EQ(store->fetch_passage(1).error().code, ErrorCode::kUnavailable);
+  EXPECT_EQ(store->find_passage("1").error().code, ErrorCode::kUnavailable);
+  EXPECT_EQ(store->create_view()->visit_texts({}, [](auto&, auto) { return true; }).error().code,
+            ErrorCode::kUnavailable);
+  EXPECT_EQ(store->fetch_passage(2).value().value().text(), make_text(2));
+  EXPECT_THAT(store->list_damaged_texts(0), testing::ElementsAre(1));
+  EXPECT_THAT(store->list_damaged_texts(2), testing::IsEmpty());
+
+  ASSERT_TRUE(store->replace_texts({{1, row}}));
+  EXPECT_THAT(store->list_damaged_texts(0), testing::IsEmpty());
+  EXPECT_EQ(read_all_texts(*store), expected);
+  EXPECT_EQ(failure_count, 0);
+}
+
+TEST_F(TextPackTest, snapshot_transfers_a_damaged_text_as_damaged) {
+  write_packs();
+  flip_bit(get_first_pack_path(), 8);
+  TestStorage receiver;
+  const auto reader = store->create_snapshot_reader();
+  ASSERT_TRUE(receiver.database->install_snapshot(kShard, [&] { return reader->read_chunk(65536); }));
+  receiver.reopen();
+  EXPECT_THAT(receiver.store->list_damaged_texts(0), testing::ElementsAre(1));
+  EXPECT_EQ(receiver.store->fetch_passage(1).error().code, ErrorCode::kUnavailable);
+  EXPECT_EQ(receiver.store->fetch_passage(2).value().value().text(), make_text(2));
+  EXPECT_EQ(failure_count + receiver.failure_count, 0);
+}
+
+TEST_F(TextPackTest, keeps_an_unreadable_pack_and_blocks_its_erasure) {
+  write_packs();
+  for (const size_t size_bytes : {5000, 3, 0}) {
+    resize_file(get_first_pack_path(), size_bytes);
+    reopen();
+    delete_and_purge(1, 4000, 1);
+    ASSERT_TRUE(store->schedule_pack_erasure(LogPosition{}).value());
+    write_packs();
+    EXPECT_TRUE(store->has_pack_to_rewrite());
+    EXPECT_EQ(file_size(get_first_pack_path()), size_bytes);
+    EXPECT_THAT(store->list_damaged_texts(0), testing::SizeIs(kPackVersionCount));
+    EXPECT_EQ(store->fetch_passage(5000).error().code, ErrorCode::kUnavailable);
+    EXPECT_EQ(store->fetch_passage(9000).value().value().text(), make_text(9000));
   }
-  remove(get_first_pack_path());
-  EXPECT_EQ(database->open_shard(kShard).error().code, ErrorCode::kCorruption);
+  EXPECT_EQ(failure_count, 0);
 }
 
 TEST_F(TextPackTest, copies_packs_and_rows_in_a_snapshot) {

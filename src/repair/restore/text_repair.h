@@ -1,0 +1,36 @@
+// Replaces a replica's damaged texts by copies from the other replicas, whichever read has found them.
+#pragma once
+
+#include <set>
+#include <span>
+
+#include "common/concurrency/mutex.h"
+#include "replica/vectors/replica_context.h"
+
+namespace driftless {
+
+// Thread-safe.
+class TextRepair {
+ public:
+  explicit TextRepair(ReplicaContext& replica) : replica_(replica) {}
+
+  // Repairs the damaged texts of one pack. Returns false if none is due.
+  bool run_step();
+
+ private:
+  // Returns the live versions that no replica has supplied.
+  [[nodiscard]] Result<std::vector<Version>> repair_texts(std::span<const Version> damaged_versions) const;
+  // Adds to replacements the copies from address that match their records.
+  void fetch_copies(const std::string& address, std::span<const PassageRecord> records,
+                    TextReplacements& replacements) const;
+
+  ReplicaContext& replica_;
+  Mutex mutex_;
+  // A pass visits the damaged packs in ascending order, so one without a copy does not block the others.
+  Version next_version_ GUARDED_BY(mutex_) = 0;  // Zero between passes.
+  TimePoint next_pass_time_ GUARDED_BY(mutex_);
+  // The first unrepaired version of each pack that has been logged.
+  std::set<Version> logged_versions_ GUARDED_BY(mutex_);
+};
+
+}  // namespace driftless
