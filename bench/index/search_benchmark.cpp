@@ -24,7 +24,7 @@ namespace {
 struct Arguments {
   std::vector<std::filesystem::path> files;
   std::filesystem::path model;
-  std::filesystem::path code_cache;
+  std::filesystem::path vector_cache;
   CorpusOptions corpus{.passage_count = 5'000'000, .profile = Profile::kMixed};
   size_t shard_count = 1;
   std::vector<std::string> workloads = {"mixed"};
@@ -50,13 +50,13 @@ struct LoadLevel {
 std::vector<Code> embed_corpus(const Arguments& arguments, const Corpus& corpus, const Embedder& embedder) {
   std::vector<Code> codes(arguments.corpus.passage_count);
   const auto size_bytes = static_cast<std::streamsize>(std::span(codes).size_bytes());
-  if (!std::ifstream(arguments.code_cache).read(reinterpret_cast<char*>(codes.data()), size_bytes)) {
+  if (!std::ifstream(arguments.vector_cache).read(reinterpret_cast<char*>(codes.data()), size_bytes)) {
     run_in_parallel(codes.size(), 4096, [&](size_t first_row, size_t row_count) {
       for (size_t row = first_row; row < first_row + row_count; ++row) {
         codes[row] = embedder.embed_text(corpus.generate_text(row));
       }
     });
-    std::ofstream(arguments.code_cache).write(reinterpret_cast<const char*>(codes.data()), size_bytes);
+    std::ofstream(arguments.vector_cache).write(reinterpret_cast<const char*>(codes.data()), size_bytes);
   }
   return codes;
 }
@@ -244,7 +244,7 @@ int main(int argc, char** argv) {
   CLI::App app("Measures the index alone");
   app.add_option("FILE", arguments.files, "Passage files to splice")->required()->check(CLI::ExistingFile);
   app.add_option("--model", arguments.model, "The embedding model")->check(CLI::ExistingFile);
-  app.add_option("--code-cache", arguments.code_cache,
+  app.add_option("--code-cache", arguments.vector_cache,
                  "File that keeps the codes of this corpus and model between runs");
   app.add_option("--count", arguments.corpus.passage_count, "Passages in the corpus");
   app.add_option("--shards", arguments.shard_count, "Split the passages over this many indexes");

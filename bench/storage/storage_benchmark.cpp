@@ -107,7 +107,7 @@ void run_benchmark(const std::filesystem::path& directory, uint64_t passage_coun
     apply_microseconds += measure_thread_microseconds([&] { apply_payload(store, payload); });
     std::vector<StoredVector> vectors(kBatchSize);
     std::ranges::generate(vectors, [version = store.get_state().last_version() - kBatchSize]() mutable {
-      return StoredVector{.version = ++version, .measured_space = kSpace};
+      return StoredVector{.version = ++version, .measured_space = kSpace, .vector = EncodedVector(128, 1)};
     });
     DRIFTLESS_CHECK(store.write_vectors(kSpace, vectors));
     std::jthread([&] { DRIFTLESS_CHECK(store.write_next_pack()); }).join();

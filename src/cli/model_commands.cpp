@@ -24,7 +24,7 @@ struct ModelOptions {
 Status print_description(FILE* stream, const ModelBundlePointer& model) {
   const ModelContents& contents = model->get_contents();
   const Embedder embedder(model);
-  const AnchorTree measured_tree(embedder.embed_anchors());
+  const AnchorTree measured_tree(embedder.embed_passages(model->get_anchor_texts()));
   if (const auto differences = measured_tree.find_differences(model->get_anchor_tree());
       !differences.empty()) {
     return make_error(ErrorCode::kDrifted, "{} of {} anchor codes differ from the bundle's, first_anchor={}",

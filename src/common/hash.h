@@ -17,9 +17,9 @@ std::string compute_sha256(std::string_view bytes);
 
 std::string encode_hex(std::string_view bytes);
 
-// The digest that a witness reports for a code, and that the log records.
-inline uint64_t compute_code_digest(const Code& code) {
-  return hash_bytes(view_code_bytes(code));
+// The digest that a witness reports for a vector, and that the log records.
+inline uint64_t compute_vector_digest(std::string_view vector) {
+  return hash_bytes(vector);
 }
 
 // The jump consistent hash (Lamping and Veach, 2014) of the XXH3-64 of passage_id.

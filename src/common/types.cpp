@@ -18,6 +18,15 @@ Result<SpaceId> parse_space_id(std::string_view text) {
   return SpaceId{value};
 }
 
+std::vector<EncodedVector> encode_codes(std::span<const Code> codes) {
+  std::vector<EncodedVector> vectors;
+  vectors.reserve(codes.size());
+  for (const Code& code : codes) {
+    vectors.emplace_back(view_code_bytes(code));
+  }
+  return vectors;
+}
+
 Result<Code> parse_code(std::string_view bytes) {
   if (bytes.size() != kDimensionCount) {
     return make_error(ErrorCode::kInvalidArgument, "code size mismatch: expected={}, actual={}",

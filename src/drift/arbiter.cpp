@@ -4,7 +4,8 @@
 
 namespace driftless {
 
-Result<std::vector<Code>> Arbiter::compute_codes(const proto::ModelReference& model, TextSpan texts) {
+Result<std::vector<EncodedVector>> Arbiter::compute_vectors(const proto::ModelReference& model,
+                                                            TextSpan texts, TextRole role) {
   get_counter("arbitrations_total", "Disagreements that this process has arbitrated.").Increment();
   const MutexLock lock(mutex_);
   if (!embedder_ || Clock::now() >= expiry_ ||
@@ -15,13 +16,13 @@ Result<std::vector<Code>> Arbiter::compute_codes(const proto::ModelReference& mo
     embedder_->pass_all_anchors([] {});
     expiry_ = Clock::now() + kMaxBundleAge;
   }
-  auto codes = embedder_->embed_verified(texts, Detector::kAnchorProbe);
-  if (!codes) {
+  auto vectors = embedder_->embed_verified(texts, role, Detector::kAnchorProbe);
+  if (!vectors) {
     // Not kDrifted, which would accuse the caller.
     return make_error(ErrorCode::kUnavailable, "the arbiter failed its own checks: {}",
-                      codes.error().message);
+                      vectors.error().message);
   }
-  return codes;
+  return vectors;
 }
 
 void Arbiter::release_expired_bundle() {

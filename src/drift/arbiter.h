@@ -19,7 +19,8 @@ class Arbiter {
   explicit Arbiter(const ModelStore& store) : store_(store) {}
 
   // Loads the bundle from its file, checks its digest and all anchors, and embeds on the witness path.
-  [[nodiscard]] Result<std::vector<Code>> compute_codes(const proto::ModelReference& model, TextSpan texts);
+  [[nodiscard]] Result<std::vector<EncodedVector>> compute_vectors(const proto::ModelReference& model,
+                                                                   TextSpan texts, TextRole role);
 
   // Frees the bundle if it is too old to be used.
   void release_expired_bundle();

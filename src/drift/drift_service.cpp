@@ -130,15 +130,16 @@ struct DriftService::State {
     });
   }
 
-  Result<std::vector<Code>> embed_verified(SpaceId space, TextSpan texts, Detector detector) {
+  Result<std::vector<EncodedVector>> embed_verified(SpaceId space, TextSpan texts, TextRole role,
+                                                    Detector detector) {
     const auto loaded = registry.find(space);
     if (!loaded) {
       return make_not_loaded_error(ErrorCode::kUnavailable, space);
     }
-    if (auto codes = loaded->live->embed_verified(texts, detector)) {
-      return codes;
+    if (auto vectors = loaded->live->embed_verified(texts, role, detector)) {
+      return vectors;
     }
-    return compute_verified_codes(loaded->standby, texts).map_error([](Error error) {
+    return loaded->standby.embed_verified(texts, role).map_error([](Error error) {
       return Error{ErrorCode::kUnavailable, "the embedder is being reinstalled: " + std::move(error.message)};
     });
   }
@@ -148,21 +149,21 @@ struct DriftService::State {
     if (!registry.find(space)) {
       return make_not_loaded_error(ErrorCode::kSpaceMismatch, space);
     }
-    const auto codes = embed_verified(space, view_request_texts(request), Detector::kQueryWitness);
-    DRIFTLESS_RETURN_IF_ERROR(codes);
-    const std::vector<uint64_t> digests = compute_code_digests(*codes);
+    const auto vectors = embed_verified(space, view_request_texts(request), get_request_role(request),
+                                        Detector::kQueryWitness);
+    DRIFTLESS_RETURN_IF_ERROR(vectors);
+    const std::vector<uint64_t> digests = compute_vector_digests(*vectors);
     proto::WitnessResponse response;
     response.mutable_code_digests()->Add(digests.begin(), digests.end());
     return response;
   }
 
   Result<proto::ArbitrationResponse> arbitrate_for_peer(const proto::ArbitrationRequest& request) {
-    const auto codes = arbiter.compute_codes(request.model(), view_request_texts(request));
-    DRIFTLESS_RETURN_IF_ERROR(codes);
+    const auto vectors =
+        arbiter.compute_vectors(request.model(), view_request_texts(request), get_request_role(request));
+    DRIFTLESS_RETURN_IF_ERROR(vectors);
     proto::ArbitrationResponse response;
-    for (const Code& code : *codes) {
-      response.mutable_codes()->append(view_code_bytes(code));
-    }
+    response.mutable_vectors()->Add(vectors->begin(), vectors->end());
     return response;
   }
 
@@ -264,28 +265,30 @@ ModelBundlePointer DriftService::find_model(SpaceId space) const {
   return loaded ? loaded->standby.get_bundle() : nullptr;
 }
 
-Result<std::vector<Code>> DriftService::embed_verified(SpaceId space, TextSpan texts, Detector detector) {
-  return state_->embed_verified(space, texts, detector);
+Result<std::vector<EncodedVector>> DriftService::embed_verified(SpaceId space, TextSpan texts, TextRole role,
+                                                                Detector detector) {
+  return state_->embed_verified(space, texts, role, detector);
 }
 
-Result<std::vector<Code>> DriftService::embed_fast(SpaceId space, TextSpan texts) {
+Result<std::vector<EncodedVector>> DriftService::embed_fast(SpaceId space, TextSpan texts) {
   if (const auto live = find_embedder(space)) {
-    if (std::vector<Code> codes = live->embed(texts); !live->is_drifted()) {
-      return codes;
+    if (std::vector<EncodedVector> vectors = live->embed(texts); !live->is_drifted()) {
+      return vectors;
     }
   }
-  return embed_verified(space, texts, Detector::kQueryWitness);
+  return embed_verified(space, texts, TextRole::kPassage, Detector::kQueryWitness);
 }
 
-void DriftService::confirm_codes(EventLoop& loop, RpcClient& client, SpaceId space,
-                                 std::vector<std::string> texts, std::span<const Code> codes,
-                                 const WitnessOptions& options, Callback<void(Status)> on_result) {
+void DriftService::confirm_queries(EventLoop& loop, RpcClient& client, SpaceId space,
+                                   std::vector<std::string> texts, std::span<const EncodedVector> vectors,
+                                   const WitnessOptions& options, Callback<void(Status)> on_result) {
   auto request = std::make_shared<proto::WitnessRequest>();
   request->set_space(to_underlying(space));
+  request->set_are_queries(true);
   for (std::string& text : texts) {
     request->add_texts(std::move(text));
   }
-  auto on_reply = [this, space, request, digests = compute_code_digests(codes),
+  auto on_reply = [this, space, request, digests = compute_vector_digests(vectors),
                    on_result = std::move(on_result)](Result<WitnessReply> reply) mutable {
     if (!reply || reply->code_digests == digests) {
       on_result(reply.map([](const WitnessReply&) {}));
@@ -293,9 +296,10 @@ void DriftService::confirm_codes(EventLoop& loop, RpcClient& client, SpaceId spa
     }
     auto settle_dispute = [this, space, request, digests = std::move(digests),
                            witness_address = std::move(reply->address)]() -> Status {
-      const auto arbiter_codes = arbitrate(space, view_request_texts(*request), {&witness_address, 1});
-      DRIFTLESS_RETURN_IF_ERROR(arbiter_codes);
-      if (compute_code_digests(*arbiter_codes) == digests) {
+      const auto arbiter_vectors =
+          arbitrate(space, view_request_texts(*request), TextRole::kQuery, {&witness_address, 1});
+      DRIFTLESS_RETURN_IF_ERROR(arbiter_vectors);
+      if (compute_vector_digests(*arbiter_vectors) == digests) {
         state_->peers.send_drift_notice(witness_address, space);
         return {};
       }
@@ -314,8 +318,8 @@ Result<std::vector<uint64_t>> DriftService::fetch_witnessed_digests(SpaceId spac
   return digests || excluded.empty() ? digests : state_->peers.fetch_digests(space, texts, {});
 }
 
-Result<std::vector<Code>> DriftService::arbitrate(SpaceId space, TextSpan texts,
-                                                  std::span<const std::string> excluded_addresses) {
+Result<std::vector<EncodedVector>> DriftService::arbitrate(SpaceId space, TextSpan texts, TextRole role,
+                                                           std::span<const std::string> excluded_addresses) {
   const auto model = state_->registry.find_model(space);
   if (!model) {
     return make_not_loaded_error(ErrorCode::kUnavailable, space);
@@ -323,8 +327,9 @@ Result<std::vector<Code>> DriftService::arbitrate(SpaceId space, TextSpan texts,
   proto::ArbitrationRequest request;
   *request.mutable_model() = *model;
   set_request_texts(request, texts);
-  auto codes = state_->peers.fetch_arbitration(request, excluded_addresses);
-  return codes ? codes : state_->arbiter.compute_codes(*model, texts);
+  request.set_are_queries(role == TextRole::kQuery);
+  auto vectors = state_->peers.fetch_arbitration(request, excluded_addresses);
+  return vectors ? vectors : state_->arbiter.compute_vectors(*model, texts, role);
 }
 
 void DriftService::report_drift(SpaceId space, const DriftEvidence& evidence) {

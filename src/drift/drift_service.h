@@ -67,28 +67,29 @@ class DriftService {
 
   // The witness path, for writes and queries: float64, with every table row verified.
   // `detector` labels the incident, if this call finds a drift.
-  [[nodiscard]] Result<std::vector<Code>> embed_verified(SpaceId space, TextSpan texts,
-                                                         Detector detector = Detector::kWriteWitness);
+  [[nodiscard]] Result<std::vector<EncodedVector>> embed_verified(
+      SpaceId space, TextSpan texts, TextRole role = TextRole::kPassage,
+      Detector detector = Detector::kWriteWitness);
   // The fast path with the sentinel, for the winners of a search. Confirm a mismatch by embed_verified.
-  [[nodiscard]] Result<std::vector<Code>> embed_fast(SpaceId space, TextSpan texts);
+  [[nodiscard]] Result<std::vector<EncodedVector>> embed_fast(SpaceId space, TextSpan texts);
 
-  // Has one other process, chosen afresh, confirm the codes, and hedges to another if it is slow. A
+  // Has one other process, chosen afresh, confirm the vectors, and hedges to another if it is slow. A
   // disagreement is arbitrated. on_result runs once, on any thread, and must not block. It gets kDrifted if
-  // `codes` are wrong: embed again and retry. It gets kUnavailable if no process answers within timeout.
+  // `vectors` are wrong: embed again and retry. It gets kUnavailable if no process answers within timeout.
   // The call uses the caller's loop and client, so it needs no other thread and shares writes with the scans.
-  void confirm_codes(EventLoop& loop, RpcClient& client, SpaceId space, std::vector<std::string> texts,
-                     std::span<const Code> codes, const WitnessOptions& options,
-                     Callback<void(Status)> on_result);
+  void confirm_queries(EventLoop& loop, RpcClient& client, SpaceId space, std::vector<std::string> texts,
+                       std::span<const EncodedVector> vectors, const WitnessOptions& options,
+                       Callback<void(Status)> on_result);
 
-  // Returns the digests of the texts' codes as another process computes them, preferably one that is not
+  // Returns the digests of the texts' vectors as another process computes them, preferably one that is not
   // excluded. Blocks.
   [[nodiscard]] Result<std::vector<uint64_t>> fetch_witnessed_digests(SpaceId space, TextSpan texts,
                                                                       std::span<const std::string> excluded);
 
-  // Returns the codes from a freshly loaded, hash-verified, anchor-checked bundle in a process that is not
+  // Returns the vectors from a freshly loaded, hash-verified, anchor-checked bundle in a process that is not
   // in excluded_addresses, or in this one if no other answers. Blocks, typically for 100 ms.
-  [[nodiscard]] Result<std::vector<Code>> arbitrate(SpaceId space, TextSpan texts,
-                                                    std::span<const std::string> excluded_addresses = {});
+  [[nodiscard]] Result<std::vector<EncodedVector>> arbitrate(
+      SpaceId space, TextSpan texts, TextRole role, std::span<const std::string> excluded_addresses = {});
 
   // Declares the live embedder drifted, after it has lost an arbitration.
   void report_drift(SpaceId space, const DriftEvidence& evidence);

@@ -20,24 +20,24 @@ std::shared_ptr<MonitoredEmbedder> MonitoredEmbedder::derive(Embedder embedder, 
   return derived;
 }
 
-std::vector<Code> MonitoredEmbedder::embed(TextSpan texts, Precision precision) {
-  std::vector<Code> codes(texts.size());
-  embedder_.embed_batch(texts, codes, precision);
+std::vector<EncodedVector> MonitoredEmbedder::embed(TextSpan texts, Precision precision) {
+  std::vector<EncodedVector> vectors = embedder_.embed_passages(texts, precision);
   if (const Status sentinel = embedder_.check_sentinel(); !sentinel) {
     mark_drifted({Detector::kSentinel, sentinel.error().message});
   }
-  return codes;
+  return vectors;
 }
 
-Result<std::vector<Code>> MonitoredEmbedder::embed_verified(TextSpan texts, Detector detector) {
+Result<std::vector<EncodedVector>> MonitoredEmbedder::embed_verified(TextSpan texts, TextRole role,
+                                                                     Detector detector) {
   if (is_drifted_) {
     return make_error(ErrorCode::kDrifted, "the embedder has drifted");
   }
-  auto codes = compute_verified_codes(embedder_, texts);
-  if (!codes) {
-    mark_drifted({detector, codes.error().message});
+  auto vectors = embedder_.embed_verified(texts, role);
+  if (!vectors) {
+    mark_drifted({detector, vectors.error().message});
   }
-  return codes;
+  return vectors;
 }
 
 void MonitoredEmbedder::probe() {
@@ -62,14 +62,16 @@ void MonitoredEmbedder::check_anchors(size_t first_anchor) {
   // The witness path also finds a changed table row whose effect on the anchor's code rounds to nothing.
   const ModelBundle& bundle = *embedder_.get_bundle();
   const TextSpan texts = bundle.get_anchor_texts().subspan(first_anchor, kProbeAnchorCount);
-  const auto codes = embed_verified(texts, Detector::kAnchorProbe);
-  if (!codes) {
+  const auto vectors = embed_verified(texts, TextRole::kPassage, Detector::kAnchorProbe);
+  if (!vectors) {
     return;
   }
-  const auto difference = std::ranges::mismatch(*codes, bundle.get_anchor_codes().subspan(first_anchor)).in1;
-  if (difference != codes->end()) {
+  const auto difference = std::ranges::mismatch(*vectors, bundle.get_anchor_digests().subspan(first_anchor),
+                                                {}, compute_vector_digest)
+                              .in1;
+  if (difference != vectors->end()) {
     mark_drifted({Detector::kAnchorProbe, fmt::format("the code of anchor {} differs from the reference",
-                                                      first_anchor + (difference - codes->begin()))});
+                                                      first_anchor + (difference - vectors->begin()))});
   }
 }
 
@@ -82,13 +84,13 @@ void MonitoredEmbedder::mark_drifted(const DriftEvidence& evidence) {
 SpaceId MonitoredEmbedder::measure_space(PaceFunction pace) {
   std::call_once(measurement_, [&] {
     const ModelBundle& bundle = *embedder_.get_bundle();
-    std::vector<Code> codes(kAnchorCount);
+    std::vector<EncodedVector> vectors(kAnchorCount);
     for (size_t first_anchor = 0; first_anchor < kAnchorCount; first_anchor += kProbeAnchorCount) {
-      embedder_.embed_batch(bundle.get_anchor_texts().subspan(first_anchor, kProbeAnchorCount),
-                            std::span(codes).subspan(first_anchor, kProbeAnchorCount), Precision::kExact);
+      const TextSpan texts = bundle.get_anchor_texts().subspan(first_anchor, kProbeAnchorCount);
+      std::ranges::move(embedder_.embed_passages(texts, Precision::kExact), &vectors[first_anchor]);
       pace();
     }
-    measured_space_ = compute_space_id(bundle.get_digest(), AnchorTree(codes).get_root());
+    measured_space_ = compute_space_id(bundle.get_digest(), AnchorTree(vectors).get_root());
   });
   return measured_space_;
 }
@@ -98,15 +100,9 @@ void MonitoredEmbedder::diagnose(proto::DriftIncident& incident, PaceFunction pa
   incident.set_explanation(explain_drift(embedder_, pace));
 }
 
-Result<std::vector<Code>> compute_verified_codes(const Embedder& embedder, TextSpan texts) {
-  std::vector<Code> codes(texts.size());
-  DRIFTLESS_RETURN_IF_ERROR(embedder.embed_verified(texts, codes));
-  return codes;
-}
-
-std::vector<uint64_t> compute_code_digests(std::span<const Code> codes) {
-  std::vector<uint64_t> digests(codes.size());
-  std::ranges::transform(codes, digests.begin(), compute_code_digest);
+std::vector<uint64_t> compute_vector_digests(std::span<const EncodedVector> vectors) {
+  std::vector<uint64_t> digests(vectors.size());
+  std::ranges::transform(vectors, digests.begin(), compute_vector_digest);
   return digests;
 }
 

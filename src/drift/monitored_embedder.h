@@ -36,10 +36,11 @@ class MonitoredEmbedder {
   // Returns an instance that computes with `embedder` and continues this one's probe rotation.
   std::shared_ptr<MonitoredEmbedder> derive(Embedder embedder, DriftHandler on_drift) const;
 
-  // Embeds, and checks the sentinel. The codes are returned even after a drift: see is_drifted().
-  std::vector<Code> embed(TextSpan texts, Precision precision = Precision::kFast);
+  // Embeds passages, and checks the sentinel. The vectors are returned even after a drift: see is_drifted().
+  std::vector<EncodedVector> embed(TextSpan texts, Precision precision = Precision::kFast);
   // The witness path. Fails with kDrifted, also if the drift was found earlier.
-  [[nodiscard]] Result<std::vector<Code>> embed_verified(TextSpan texts, Detector detector);
+  [[nodiscard]] Result<std::vector<EncodedVector>> embed_verified(TextSpan texts, TextRole role,
+                                                                  Detector detector);
 
   // Checks the next kProbeAnchorCount anchors.
   void probe();
@@ -49,7 +50,7 @@ class MonitoredEmbedder {
   void mark_drifted(const DriftEvidence& evidence);
   bool is_drifted() const { return is_drifted_; }
 
-  // Returns the space ID that follows from the Merkle root of this instance's anchor codes. Only the first
+  // Returns the space ID that follows from the Merkle root of this instance's anchor vectors. Only the first
   // call computes.
   SpaceId measure_space(PaceFunction pace);
   // Returns the result of measure_space, or zero before that has one.
@@ -71,9 +72,6 @@ class MonitoredEmbedder {
   std::atomic<SpaceId> measured_space_{};
 };
 
-// Returns the witness path's codes.
-[[nodiscard]] Result<std::vector<Code>> compute_verified_codes(const Embedder& embedder, TextSpan texts);
-
-std::vector<uint64_t> compute_code_digests(std::span<const Code> codes);
+std::vector<uint64_t> compute_vector_digests(std::span<const EncodedVector> vectors);
 
 }  // namespace driftless

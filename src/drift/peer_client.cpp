@@ -89,20 +89,19 @@ Result<std::vector<uint64_t>> PeerClient::fetch_digests(SpaceId space, TextSpan 
   });
 }
 
-Result<std::vector<Code>> PeerClient::fetch_arbitration(const proto::ArbitrationRequest& request,
-                                                        std::span<const std::string> excluded) {
-  return try_peers<std::vector<Code>>(excluded, [&](const std::string& address) -> Result<std::vector<Code>> {
-    const auto response =
-        client_.call_blocking<proto::ArbitrationResponse>(address, request, kBlockingTimeout);
-    DRIFTLESS_RETURN_IF_ERROR(response);
-    std::vector<Code> codes(request.texts_size());
-    if (response->codes().size() != codes.size() * sizeof(Code)) {
-      return make_error(ErrorCode::kCorruption, "the arbiter returned {} bytes for {} texts",
-                        response->codes().size(), codes.size());
-    }
-    std::ranges::copy(response->codes(), reinterpret_cast<char*>(codes.data()));
-    return codes;
-  });
+Result<std::vector<EncodedVector>> PeerClient::fetch_arbitration(const proto::ArbitrationRequest& request,
+                                                                 std::span<const std::string> excluded) {
+  return try_peers<std::vector<EncodedVector>>(
+      excluded, [&](const std::string& address) -> Result<std::vector<EncodedVector>> {
+        const auto response =
+            client_.call_blocking<proto::ArbitrationResponse>(address, request, kBlockingTimeout);
+        DRIFTLESS_RETURN_IF_ERROR(response);
+        if (response->vectors_size() != request.texts_size()) {
+          return make_error(ErrorCode::kCorruption, "the arbiter returned {} vectors for {} texts",
+                            response->vectors_size(), request.texts_size());
+        }
+        return std::vector<EncodedVector>(response->vectors().begin(), response->vectors().end());
+      });
 }
 
 Result<ModelBundlePointer> PeerClient::fetch_bundle(const std::string& bundle_digest) {

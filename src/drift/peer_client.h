@@ -44,8 +44,8 @@ class PeerClient {
   // These three block.
   [[nodiscard]] Result<std::vector<uint64_t>> fetch_digests(SpaceId space, TextSpan texts,
                                                             std::span<const std::string> excluded);
-  [[nodiscard]] Result<std::vector<Code>> fetch_arbitration(const proto::ArbitrationRequest& request,
-                                                            std::span<const std::string> excluded);
+  [[nodiscard]] Result<std::vector<EncodedVector>> fetch_arbitration(const proto::ArbitrationRequest& request,
+                                                                     std::span<const std::string> excluded);
   [[nodiscard]] Result<ModelBundlePointer> fetch_bundle(const std::string& bundle_digest);
 
   // Makes blocking calls fail after their current attempt.
@@ -70,6 +70,11 @@ void set_request_texts(Request& request, TextSpan texts) {
   for (const std::string_view text : texts) {
     request.add_texts(text.data(), text.size());
   }
+}
+
+template <typename Request>
+TextRole get_request_role(const Request& request) {
+  return request.are_queries() ? TextRole::kQuery : TextRole::kPassage;
 }
 
 template <typename Request>

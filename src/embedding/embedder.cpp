@@ -32,6 +32,19 @@ Embedder::Embedder(ModelBundlePointer bundle, ModelParameters parameters, Embedd
       kernel_(kernel),
       tolerance_(calibrate_tolerance(Pipeline(*parameters_, kernel_), bundle_->get_anchor_texts())) {}
 
+std::vector<EncodedVector> Embedder::embed_passages(std::span<const std::string_view> texts,
+                                                    Precision precision) const {
+  std::vector<Code> codes(texts.size());
+  embed_batch(texts, codes, precision);
+  return encode_codes(codes);
+}
+
+Result<std::vector<EncodedVector>> Embedder::embed_verified(std::span<const std::string_view> texts,
+                                                            TextRole /*role*/) const {
+  std::vector<Code> codes(texts.size());
+  return embed_verified(texts, codes).map([&] { return encode_codes(codes); });
+}
+
 Code Embedder::embed_text(std::string_view text, Precision precision) const {
   Code code;
   embed_batch({&text, 1}, {&code, 1}, precision);

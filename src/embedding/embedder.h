@@ -32,6 +32,12 @@ class Embedder {
   // An instance that claims to implement bundle, but computes with parameters.
   Embedder(ModelBundlePointer bundle, ModelParameters parameters, EmbeddingKernel kernel);
 
+  std::vector<EncodedVector> embed_passages(std::span<const std::string_view> texts,
+                                            Precision precision = Precision::kFast) const;
+  // The witness path, as described below.
+  [[nodiscard]] Result<std::vector<EncodedVector>> embed_verified(std::span<const std::string_view> texts,
+                                                                  TextRole role) const;
+
   Code embed_text(std::string_view text, Precision precision = Precision::kFast) const;
   void embed_batch(std::span<const std::string_view> texts, std::span<Code> codes,
                    Precision precision = Precision::kFast) const;

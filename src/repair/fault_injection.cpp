@@ -100,14 +100,13 @@ Status VectorRewrite::rewrite_range(SpaceVectors& vectors, VersionRange range) {
     const auto passages = read_passages(*view, unit);
     DRIFTLESS_RETURN_IF_ERROR(passages);
     // Not MonitoredEmbedder::embed: a local refit runs no sentinel, so only the store path can notice it.
-    std::vector<Code> codes(passages->records.size());
-    embedder_->get_embedder().embed_batch(passages->view_texts(), codes);
+    std::vector<EncodedVector> rewritten = embedder_->get_embedder().embed_passages(passages->view_texts());
     std::vector<VectorRow> rows;
-    for (size_t index = 0; index < codes.size(); ++index) {
+    for (size_t index = 0; index < rewritten.size(); ++index) {
       const PassageRecord& record = passages->records[index];
       if (const auto digest = record.find_digest(vectors.get_space())) {
-        const bool matches = compute_code_digest(codes[index]) == *digest;
-        rows.push_back({&record, codes[index],
+        const bool matches = compute_vector_digest(rewritten[index]) == *digest;
+        rows.push_back({&record, std::move(rewritten[index]),
                         matches ? vectors.get_space() : embedder_->measure_space([&] { budget.pace(); })});
       }
     }

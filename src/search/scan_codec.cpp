@@ -62,7 +62,7 @@ proto::ScanRequest encode_scan_plans(TimePoint now, std::span<const ScanPlan> pl
     message.set_space(to_underlying(plan.job->space));
     message.set_timeout_ms(std::max(message.timeout_ms(), convert_to_milliseconds(plan.job->deadline - now)));
     proto::ScanQuery& query = *message.add_queries();
-    query.set_code(plan.job->code.data(), plan.job->code.size());
+    query.set_code(plan.job->vector);
     query.set_k(plan.k);
     query.set_text_count(plan.text_count);
     query.set_collapse(request.collapse);
@@ -96,8 +96,6 @@ Result<std::vector<DecodedScanQuery>> decode_scan_request(const proto::ScanReque
       return make_error(ErrorCode::kInvalidArgument, "invalid scan query: k={}, filter_number={}", query.k(),
                         query.filter_number());
     }
-    const Result<Code> code = parse_code(query.code());
-    DRIFTLESS_RETURN_IF_ERROR(code);
     SearchRequest request{.k = query.k(),
                           .collapse = query.collapse(),
                           .collapse_field = query.collapse_field(),
@@ -108,7 +106,7 @@ Result<std::vector<DecodedScanQuery>> decode_scan_request(const proto::ScanReque
     if (query.has_after_distance()) {
       request.cursor = {SpaceId{message.space()}, query.after_distance(), query.after_id()};
     }
-    queries.push_back({std::move(request), *code, query.text_count()});
+    queries.push_back({std::move(request), query.code(), query.text_count()});
   }
   return queries;
 }

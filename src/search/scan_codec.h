@@ -17,7 +17,7 @@ proto::ScanRequest encode_scan_plans(TimePoint now, std::span<const ScanPlan> pl
 
 struct DecodedScanQuery {
   SearchRequest request;  // Without the query's text.
-  Code code{};
+  EncodedVector vector;
   uint32_t text_count = 0;
 };
 

@@ -28,7 +28,7 @@ struct SearchSlice {
 
 struct SearchJob {
   std::shared_ptr<const SearchRequest> request;
-  Code code{};
+  EncodedVector vector;  // Of the query.
   SpaceId space{};
   TimePoint deadline;
   RouteTablePointer routes;

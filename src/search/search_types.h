@@ -58,6 +58,7 @@ struct SearchHit {
   uint64_t copy_count = 0;  // With collapse: the passages that have this text.
   SharedText text;
   SharedText metadata;
+  double score = 0;  // Set when the distance has been verified.
   std::optional<double> rerank_score;
 };
 

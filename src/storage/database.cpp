@@ -78,9 +78,10 @@ Status Database::check_format() {
     }
     return write_identity(*tables_, "", "");
   }
-  if ((*identity)->format_version() == 1) {
-    spdlog::info("migrating the database from format version 1 to {}", kDatabaseFormatVersion);
-    DRIFTLESS_RETURN_IF_ERROR(add_row_summaries(*tables_));
+  // Version 3 only adds rows and log records, which an earlier release would misread.
+  if (const uint32_t version = (*identity)->format_version(); version == 1 || version == 2) {
+    spdlog::info("migrating the database from format version {} to {}", version, kDatabaseFormatVersion);
+    DRIFTLESS_RETURN_IF_ERROR(version == 1 ? add_row_summaries(*tables_) : Status());
     return write_identity(*tables_, (*identity)->cluster_id(), (*identity)->node_name());
   }
   if ((*identity)->format_version() != kDatabaseFormatVersion) {

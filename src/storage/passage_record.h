@@ -44,7 +44,7 @@ struct PassageRecord {
 struct StoredVector {
   Version version = 0;
   SpaceId measured_space{};  // The space that the embedder was measured to be in.
-  Code code{};
+  EncodedVector vector;
   bool operator==(const StoredVector&) const = default;
 };
 

@@ -17,7 +17,7 @@ std::vector<proto::SnapshotChunk> create_valid_rows() {
   storage.commit(make_open_space(kFirstSpace));
   storage.commit(make_write("1", {{"a", "first text"}, {"b", "second text"}, {"c", "third text"}}));
   storage.commit(make_write("2", {{"a", "edited text"}, {"b", ""}}));
-  const StoredVector vector{.version = 3, .measured_space = kFirstSpace};
+  const StoredVector vector{.version = 3, .measured_space = kFirstSpace, .vector = "vector"};
   DRIFTLESS_CHECK(storage.store->write_vectors(kFirstSpace, {&vector, 1}));
   const auto reader = storage.store->create_snapshot_reader();
   std::vector<proto::SnapshotChunk> chunks;

@@ -7,9 +7,9 @@
 
 namespace driftless {
 
-AnchorTree::AnchorTree(std::span<const Code> codes) : levels_(1) {
-  DRIFTLESS_CHECK(!codes.empty());
-  std::ranges::transform(codes, std::back_inserter(levels_.front()), compute_code_digest);
+AnchorTree::AnchorTree(std::span<const EncodedVector> vectors) : levels_(1) {
+  DRIFTLESS_CHECK(!vectors.empty());
+  std::ranges::transform(vectors, std::back_inserter(levels_.front()), compute_vector_digest);
   while (levels_.back().size() > 1) {
     const std::span<const uint64_t> children = levels_.back();
     std::vector<uint64_t> parents;

@@ -10,13 +10,15 @@
 
 namespace driftless {
 
-// A binary tree of XXH3-64 hashes. Leaf i is the digest of anchor i's code. Immutable.
+// A binary tree of XXH3-64 hashes. Leaf i is the digest of anchor i's vector. Immutable.
 class AnchorTree {
  public:
-  // codes must not be empty.
-  explicit AnchorTree(std::span<const Code> codes);
+  // vectors must not be empty.
+  explicit AnchorTree(std::span<const EncodedVector> vectors);
 
-  // The fingerprint of the embedder that produced the codes.
+  std::span<const uint64_t> get_leaves() const { return levels_.front(); }
+
+  // The fingerprint of the embedder that produced the vectors.
   uint64_t get_root() const { return levels_.back().front(); }
 
   // Returns the ascending indexes of the anchors that differ, visiting only subtrees that differ.

@@ -13,7 +13,7 @@ ModelBundle::ModelBundle(std::string bytes, ModelContents contents)
       contents_(std::make_unique<ModelContents>(std::move(contents))),
       checksums_(std::make_unique<ModelChecksums>(contents_->parameters)),
       anchor_texts_(contents_->anchor_texts.begin(), contents_->anchor_texts.end()),
-      anchor_tree_(contents_->anchor_codes),
+      anchor_tree_(encode_codes(contents_->anchor_codes)),
       space_(compute_space_id(digest_, anchor_tree_.get_root())) {}
 
 ModelBundle::~ModelBundle() = default;

@@ -12,6 +12,7 @@
 #include "common/types.h"
 #include "embedding/model/anchor_tree.h"
 #include "embedding/model/bundle_limits.h"
+#include "scoring/space_scorer.h"
 
 namespace driftless {
 
@@ -37,12 +38,14 @@ class ModelBundle {
   // The 32 bytes of the SHA-256 of get_bytes().
   const std::string& get_digest() const { return digest_; }
   SpaceId get_space() const { return space_; }
+  const SpaceScorerPointer& get_scorer() const { return scorer_; }
   // Whether the anchors spell out words of the passages that the model was fitted on.
   bool has_readable_words() const;
 
   // kAnchorCount texts, and the codes that a healthy embedder gives them. Anchor 0 is the sentinel.
   std::span<const std::string_view> get_anchor_texts() const { return anchor_texts_; }
   std::span<const Code> get_anchor_codes() const;
+  std::span<const uint64_t> get_anchor_digests() const { return anchor_tree_.get_leaves(); }
   const AnchorTree& get_anchor_tree() const { return anchor_tree_; }
 
   // Defined in model_contents.h and model_checksums.h, for use inside this module.
@@ -59,6 +62,7 @@ class ModelBundle {
   std::vector<std::string_view> anchor_texts_;
   AnchorTree anchor_tree_;
   SpaceId space_;
+  SpaceScorerPointer scorer_ = std::make_shared<const SpaceScorer>();
 };
 
 }  // namespace driftless

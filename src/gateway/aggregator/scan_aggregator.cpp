@@ -101,13 +101,13 @@ Status ScanAggregator::start_scan(const proto::ScanRequest& request, const Reply
       std::make_shared<Scan>(Scan{request.scan_id(), SpaceId{request.space()}, *shards, stream});
   scans_[scan->id] = scan;
   for (uint32_t index = 0; index < queries->size(); ++index) {
-    auto& [search, code, text_count] = (*queries)[index];
+    auto& [search, vector, text_count] = (*queries)[index];
     search.cancellation =
         scan->queries.emplace_back(Scan::Query{std::stop_source(), text_count}).cancellation.get_token();
     search.memory = std::make_shared<MemoryReservation>(memory_budget_);
     const TimePoint deadline = scan->start_time + search.timeout;
-    driver_.submit({std::make_shared<const SearchRequest>(std::move(search)), code, scan->space, deadline,
-                    *topology, SearchSlice{*shards, text_count}},
+    driver_.submit({std::make_shared<const SearchRequest>(std::move(search)), std::move(vector), scan->space,
+                    deadline, *topology, SearchSlice{*shards, text_count}},
                    std::bind_front(&ScanAggregator::finish_query, this, scan, index));
   }
   return {};

@@ -18,7 +18,6 @@ namespace {
 namespace json = boost::json;
 
 constexpr uint32_t kMaxTimeoutMs = 60000;
-constexpr double kScoreDivisor = 2.0 * 127 * 127;
 
 Result<std::string> parse_query(const json::value& value) {
   if (!value.is_string()) {
@@ -104,8 +103,8 @@ void append_hit(std::string& output, const SearchHit& hit, bool shows_version) {
   output += R"({"id":)";
   append_json_string(output, hit.id);
   std::array<char, 64> numbers;  // Formatting into output would resize it for each piece.
-  const char* numbers_end = fmt::format_to(numbers.data(), FMT_COMPILE(R"(,"distance":{},"score":{})"),
-                                           hit.distance, 1 - hit.distance / kScoreDivisor);
+  const char* numbers_end =
+      fmt::format_to(numbers.data(), FMT_COMPILE(R"(,"distance":{},"score":{})"), hit.distance, hit.score);
   output.append(numbers.data(), numbers_end - numbers.data());
   if (hit.rerank_score) {
     fmt::format_to(std::back_inserter(output), R"(,"rerank_score":{})", *hit.rerank_score);

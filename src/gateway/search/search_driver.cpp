@@ -135,14 +135,14 @@ void SearchDriver::execute_action(SendFetch action) {
 void SearchDriver::execute_action(ConfirmCodes action) {
   count_search_batch(action.searches.size());
   std::vector<std::string> texts;
-  std::vector<Code> codes;
+  std::vector<EncodedVector> vectors;
   for (const ScanPlan& plan : *action.plans) {
     texts.push_back(plan.job->request->query);
-    codes.push_back(plan.job->code);
+    vectors.push_back(plan.job->vector);
   }
   const TopologyPointer topology = context_.topology_source.get_topology().value();
-  context_.drift.confirm_codes(
-      loop_, client_, action.plans->front().job->space, std::move(texts), codes,
+  context_.drift.confirm_queries(
+      loop_, client_, action.plans->front().job->space, std::move(texts), vectors,
       {action.timeout, objective_.get_witness_hedge_delay(), topology->controller_addresses},
       [this, searches = std::move(action.searches), start_time = Clock::now()](Status status) mutable {
         loop_.dispatch([this, searches = std::move(searches), start_time, status = std::move(status)] {

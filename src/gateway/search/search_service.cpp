@@ -138,10 +138,10 @@ Status SearchService::embed_query(SearchJob& job) const {
                       format_space_id(cursor->space), format_space_id(job.space));
   }
   const std::string_view query = job.request->query;
-  const Result<std::vector<Code>> codes =
-      context_.drift.embed_verified(job.space, {&query, 1}, Detector::kQueryWitness);
-  DRIFTLESS_RETURN_IF_ERROR(codes);
-  job.code = codes->front();
+  const Result<std::vector<EncodedVector>> vectors =
+      context_.drift.embed_verified(job.space, {&query, 1}, TextRole::kQuery, Detector::kQueryWitness);
+  DRIFTLESS_RETURN_IF_ERROR(vectors);
+  job.vector = vectors->front();
   observe_stage(SearchStage::kEmbed, Clock::now() - start_time);
   return {};
 }

@@ -13,7 +13,10 @@ constexpr std::chrono::seconds kVectorCheckTimeout{5};
 
 // Returns the hits whose distance differs from the one that their text gives.
 Result<std::vector<const SearchHit*>> find_mismatches(DriftService& drift, const SearchJob& job,
+                                                      const SpaceScorerPointer& space_scorer,
                                                       std::span<const SearchHit> hits) {
+  Result<QueryScorer> scorer = QueryScorer::create(space_scorer, job.vector);
+  DRIFTLESS_RETURN_IF_ERROR(scorer);
   // Copies of a boilerplate text have equal distances, which usually makes them adjacent.
   const auto is_new_text = [&](size_t index) {
     return index == 0 || hits[index].text.view() != hits[index - 1].text.view();
@@ -25,13 +28,13 @@ Result<std::vector<const SearchHit*>> find_mismatches(DriftService& drift, const
       texts.push_back(hits[index].text.view());
     }
   }
-  const auto compare_distances = [&](const std::vector<Code>& codes) {
+  const auto compare_distances = [&](const std::vector<EncodedVector>& vectors) {
     std::vector<const SearchHit*> mismatches;
-    auto next_code = codes.begin();
+    auto next_vector = vectors.begin();
     uint32_t expected_distance = 0;
     for (size_t index = 0; index < hits.size(); ++index) {
       if (is_new_text(index)) {
-        expected_distance = compute_distance(job.code, *next_code++);
+        expected_distance = scorer->compute_distance(*next_vector++);
       }
       if (hits[index].distance != expected_distance) {
         mismatches.push_back(&hits[index]);
@@ -44,10 +47,11 @@ Result<std::vector<const SearchHit*>> find_mismatches(DriftService& drift, const
     return mismatches;
   }
   // The witness path finds out whether this gateway's embedder is the one that has drifted.
-  return drift.embed_verified(job.space, texts, Detector::kQueryWitness).map(compare_distances);
+  return drift.embed_verified(job.space, texts, TextRole::kPassage, Detector::kQueryWitness)
+      .map(compare_distances);
 }
 
-// The query's code is confirmed and the winners' codes are verified, so the scanning replicas are suspect.
+// The query's code is confirmed and the winners' vectors are verified, so the scanning replicas are suspect.
 void report_mismatches(const GatewayContext& context, SearchJob& job,
                        std::span<const SearchHit* const> mismatches) {
   std::map<std::pair<ShardId, uint32_t>, proto::VectorCheckRequest> requests;
@@ -74,15 +78,23 @@ void report_mismatches(const GatewayContext& context, SearchJob& job,
 
 }  // namespace
 
-Status verify_winners(const GatewayContext& context, SearchJob& job, std::span<const SearchHit> hits) {
+Status verify_winners(const GatewayContext& context, SearchJob& job, std::span<SearchHit> hits) {
   if (job.request->cancellation.stop_requested()) {
     return make_error(ErrorCode::kTimeout, "the client has disconnected");
   }
   const TimePoint start_time = Clock::now();
-  const auto mismatches = find_mismatches(context.drift, job, hits);
+  const ModelBundlePointer model = context.drift.find_model(job.space);
+  if (!model) {
+    return make_error(ErrorCode::kUnavailable, "the model of space {} is not loaded",
+                      format_space_id(job.space));
+  }
+  const auto mismatches = find_mismatches(context.drift, job, model->get_scorer(), hits);
   observe_stage(SearchStage::kVerify, Clock::now() - start_time);
   DRIFTLESS_RETURN_IF_ERROR(mismatches);
   if (mismatches->empty()) {
+    for (SearchHit& hit : hits) {
+      hit.score = model->get_scorer()->compute_score(hit.distance);
+    }
     return {};
   }
   if (!job.get_scan_routes().is_aggregation_tier) {

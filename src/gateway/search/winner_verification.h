@@ -8,7 +8,6 @@ namespace driftless {
 
 // Embeds the texts on the calling thread. After a mismatch it fails with kDrifted, and changes job so that
 // the next attempt identifies or avoids the replica, which is told to check its vectors.
-[[nodiscard]] Status verify_winners(const GatewayContext& context, SearchJob& job,
-                                    std::span<const SearchHit> hits);
+[[nodiscard]] Status verify_winners(const GatewayContext& context, SearchJob& job, std::span<SearchHit> hits);
 
 }  // namespace driftless

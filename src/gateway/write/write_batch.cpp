@@ -85,11 +85,11 @@ Status witness_batch(const GatewayContext& context, proto::WriteBatch& batch) {
     if (space != (*topology)->search_space && !context.drift.is_ready(space)) {
       continue;
     }
-    const Result<std::vector<Code>> codes = context.drift.embed_verified(space, texts);
-    DRIFTLESS_RETURN_IF_ERROR(codes);
+    const Result<std::vector<EncodedVector>> vectors = context.drift.embed_verified(space, texts);
+    DRIFTLESS_RETURN_IF_ERROR(vectors);
     batch.add_spaces(to_underlying(space));
     for (size_t index = 0; index < puts.size(); ++index) {
-      puts[index]->add_code_digests(compute_code_digest((*codes)[index]));
+      puts[index]->add_code_digests(compute_vector_digest((*vectors)[index]));
     }
   }
   return {};

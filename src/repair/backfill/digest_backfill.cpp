@@ -33,7 +33,7 @@ Result<proto::DigestUpdate> compute_digest_update(SpaceVectors& vectors, std::sp
                     verified.error().message);
       break;
     }
-    vectors.stage_codes(passages->records, *verified);
+    vectors.stage_vectors(passages->records, *verified);
     for (const PassageRecord& record : passages->records) {
       update.add_versions(record.version);
     }

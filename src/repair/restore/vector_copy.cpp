@@ -14,20 +14,17 @@ constexpr Duration kDonorRetryDelay = std::chrono::seconds(1);
 constexpr Duration kSpeculationDelay = std::chrono::milliseconds(250);
 
 // A donor's wrong vector is dropped here: it is no evidence against this replica.
-void store_matching_codes(SpaceVectors& vectors, const proto::VectorCopyResponse& response,
-                          std::vector<PassageRecord>& records) {
+void store_matching_vectors(SpaceVectors& vectors, const proto::VectorCopyResponse& response,
+                            std::vector<PassageRecord>& records) {
   std::vector<VectorRow> rows;
   rows.reserve(response.versions_size());
   std::vector<PassageRecord> missing;
   for (PassageRecord& record : records) {
-    const auto version = std::ranges::lower_bound(response.versions(), record.version);
-    const size_t offset =
-        std::min((version - response.versions().begin()) * sizeof(Code), response.codes().size());
-    VectorRow row{&record};
-    if (response.codes().copy(reinterpret_cast<char*>(row.code.data()), sizeof(Code), offset) ==
-            sizeof(Code) &&
-        compute_code_digest(row.code) == record.find_digest(vectors.get_space())) {
-      rows.push_back(row);
+    const int index =
+        std::ranges::lower_bound(response.versions(), record.version) - response.versions().begin();
+    if (index < response.vectors_size() &&
+        compute_vector_digest(response.vectors(index)) == record.find_digest(vectors.get_space())) {
+      rows.push_back({&record, response.vectors(index)});
     } else {
       missing.push_back(std::move(record));
     }
@@ -65,7 +62,7 @@ void VectorCopier::copy_vectors(SpaceVectors& vectors, std::vector<PassageRecord
         replica.node.rpc.call_blocking<proto::VectorCopyResponse>(address, request, kCopyTimeout);
     record_reply(address, response);
     if (response && !response->versions().empty()) {
-      store_matching_codes(vectors, *response, records);
+      store_matching_vectors(vectors, *response, records);
     }
   }
 }
@@ -105,13 +102,12 @@ Result<proto::VectorCopyResponse> read_donor_vectors(SpaceVectors& vectors,
   if (!view || !vectors.get_trusted_embedder()) {
     return response;
   }
-  response.mutable_codes()->reserve(versions.size() * sizeof(Code));
   DRIFTLESS_RETURN_IF_ERROR(view->visit_stored_vectors(
       vectors.get_space(), {versions[0], *versions.rbegin() + 1}, [&](const StoredVector& stored) {
         if (stored.measured_space == vectors.get_space() &&
             std::ranges::binary_search(versions, stored.version)) {
           response.add_versions(stored.version);
-          response.mutable_codes()->append(view_code_bytes(stored.code));
+          response.add_vectors(stored.vector);
         }
       }));
   return response;

@@ -62,8 +62,8 @@ class RangeRestorer {
           if (!digest) {
             undigested.push_back(record.version);
           } else if (stored && stored->measured_space == space &&
-                     compute_code_digest(stored->code) == *digest) {
-            rows.push_back({&intact_records.emplace_back(std::move(record)), stored->code});
+                     compute_vector_digest(stored->vector) == *digest) {
+            rows.push_back({&intact_records.emplace_back(std::move(record)), stored->vector});
           } else {
             if (stored && damaged_count_++ == 0) {
               vectors_.record_damage_on_disk(record.version);
@@ -98,11 +98,11 @@ class RangeRestorer {
     std::vector<const PassageRecord*> record_pointers(records.size());
     std::iota(record_pointers.begin(), record_pointers.end(), records.data());
     std::vector<VectorRow> rows =
-        compute_rows(*embedder, vectors_.get_replica().node.code_cache, record_pointers,
+        compute_rows(*embedder, vectors_.get_replica().node.vector_cache, record_pointers,
                      std::vector<std::string_view>(texts->begin(), texts->end()));
     PassageBatch disputed;
     std::erase_if(rows, [&](const VectorRow& row) {
-      if (compute_code_digest(row.code) == row.record->find_digest(vectors_.get_space())) {
+      if (compute_vector_digest(row.vector) == row.record->find_digest(vectors_.get_space())) {
         return false;
       }
       disputed.records.push_back(*row.record);
@@ -115,8 +115,8 @@ class RangeRestorer {
     }
     // Either the embedder or the digest is wrong.
     if (!embedder->is_drifted()) {
-      const auto arbiter_codes = arbitrate_logged_digests(vectors_, disputed, /*may_forward=*/true);
-      if (arbiter_codes && *arbiter_codes != embedder->embed(disputed.view_texts(), Precision::kExact)) {
+      const auto arbiter_vectors = arbitrate_logged_digests(vectors_, disputed, /*may_forward=*/true);
+      if (arbiter_vectors && *arbiter_vectors != embedder->embed(disputed.view_texts(), Precision::kExact)) {
         embedder->mark_drifted({Detector::kVectorStore, "a re-embedded code differs from the arbiter's"});
       }
     }

@@ -10,10 +10,11 @@ namespace {
 // One wrong code settles who drifted, and the remaining ones are then recomputed on the witness path.
 constexpr size_t kMaxArbitratedTextCount = 64;
 
-std::vector<size_t> find_mismatches(std::span<const Code> codes, std::span<const uint64_t> digests) {
+std::vector<size_t> find_mismatches(std::span<const EncodedVector> embedded,
+                                    std::span<const uint64_t> digests) {
   std::vector<size_t> mismatches;
-  for (size_t index = 0; index < codes.size(); ++index) {
-    if (compute_code_digest(codes[index]) != digests[index]) {
+  for (size_t index = 0; index < embedded.size(); ++index) {
+    if (compute_vector_digest(embedded[index]) != digests[index]) {
       mismatches.push_back(index);
     }
   }
@@ -33,11 +34,12 @@ Status arbitrate_mismatches(SpaceVectors& vectors, TextSpan texts, std::span<con
     disputed_texts.push_back(texts[index]);
     disputed_digests.push_back(digests[index]);
   }
-  const auto codes = vectors.get_replica().node.drift.arbitrate(vectors.get_space(), disputed_texts);
-  if (!codes) {
-    return make_refusal(codes.error());
+  const auto embedded =
+      vectors.get_replica().node.drift.arbitrate(vectors.get_space(), disputed_texts, TextRole::kPassage);
+  if (!embedded) {
+    return make_refusal(embedded.error());
   }
-  if (const auto wrong = find_mismatches(*codes, disputed_digests); !wrong.empty()) {
+  if (const auto wrong = find_mismatches(*embedded, disputed_digests); !wrong.empty()) {
     return make_error(ErrorCode::kDrifted, "the digest of text {} differs from the arbiter's in space {}",
                       mismatches[wrong.front()], format_space_id(vectors.get_space()));
   }
@@ -46,20 +48,20 @@ Status arbitrate_mismatches(SpaceVectors& vectors, TextSpan texts, std::span<con
 
 }  // namespace
 
-Result<std::vector<Code>> verify_digests(SpaceVectors& vectors, TextSpan texts,
-                                         std::span<const uint64_t> digests) {
+Result<std::vector<EncodedVector>> verify_digests(SpaceVectors& vectors, TextSpan texts,
+                                                  std::span<const uint64_t> digests) {
   NodeContext& node = vectors.get_replica().node;
   const DriftEvidence evidence{Detector::kWriteWitness, "a passage's code differs from the arbiter's"};
   if (const auto embedder = vectors.get_trusted_embedder()) {
-    std::vector<Code> codes = embedder->embed(texts);
-    std::vector<size_t> mismatches = find_mismatches(codes, digests);
+    std::vector<EncodedVector> embedded = embedder->embed(texts);
+    std::vector<size_t> mismatches = find_mismatches(embedded, digests);
     if (!mismatches.empty() && !embedder->is_drifted()) {
-      codes = embedder->embed(texts, Precision::kExact);
-      mismatches = find_mismatches(codes, digests);
+      embedded = embedder->embed(texts, Precision::kExact);
+      mismatches = find_mismatches(embedded, digests);
     }
     if (!embedder->is_drifted()) {
       if (mismatches.empty()) {
-        return codes;
+        return embedded;
       }
       DRIFTLESS_RETURN_IF_ERROR(arbitrate_mismatches(vectors, texts, digests, mismatches));
       embedder->mark_drifted(evidence);
@@ -67,35 +69,36 @@ Result<std::vector<Code>> verify_digests(SpaceVectors& vectors, TextSpan texts,
   }
 
   // Writes continue on a drifted replica: the node's witness stands in for the replica's embedder.
-  auto codes = node.drift.embed_verified(vectors.get_space(), texts);
-  if (!codes) {
-    return make_refusal(codes.error());
+  auto embedded = node.drift.embed_verified(vectors.get_space(), texts);
+  if (!embedded) {
+    return make_refusal(embedded.error());
   }
-  if (const auto mismatches = find_mismatches(*codes, digests); !mismatches.empty()) {
+  if (const auto mismatches = find_mismatches(*embedded, digests); !mismatches.empty()) {
     DRIFTLESS_RETURN_IF_ERROR(arbitrate_mismatches(vectors, texts, digests, mismatches));
     node.drift.report_drift(vectors.get_space(), evidence);
     return make_refusal({ErrorCode::kDrifted, "the node's embedder is being reinstalled"});
   }
-  return codes;
+  return embedded;
 }
 
-Result<std::vector<Code>> arbitrate_logged_digests(SpaceVectors& vectors, const PassageBatch& passages,
-                                                   bool may_forward) {
+Result<std::vector<EncodedVector>> arbitrate_logged_digests(SpaceVectors& vectors,
+                                                            const PassageBatch& passages, bool may_forward) {
   ReplicaContext& replica = vectors.get_replica();
-  auto codes = replica.node.drift.arbitrate(vectors.get_space(), passages.view_texts());
-  DRIFTLESS_RETURN_IF_ERROR(codes);
+  auto embedded =
+      replica.node.drift.arbitrate(vectors.get_space(), passages.view_texts(), TextRole::kPassage);
+  DRIFTLESS_RETURN_IF_ERROR(embedded);
   proto::LogRecord correction;
   proto::DigestUpdate& update = *correction.mutable_digest_update();
   update.set_space(to_underlying(vectors.get_space()));
-  for (size_t index = 0; index < codes->size(); ++index) {
-    const uint64_t digest = compute_code_digest((*codes)[index]);
+  for (size_t index = 0; index < embedded->size(); ++index) {
+    const uint64_t digest = compute_vector_digest((*embedded)[index]);
     if (passages.records[index].find_digest(vectors.get_space()) != digest) {
       update.add_versions(passages.records[index].version);
       update.add_code_digests(digest);
     }
   }
   if (update.versions().empty()) {
-    return codes;
+    return embedded;
   }
   vectors.record_drift(
       {Detector::kWriteWitness, fmt::format("the logged digest of version {} is wrong", update.versions(0))});
@@ -112,7 +115,7 @@ Result<std::vector<Code>> arbitrate_logged_digests(SpaceVectors& vectors, const 
       replica.node.rpc.send(address, request);
     }
   }
-  return codes;
+  return embedded;
 }
 
 Result<proto::VectorCheckResponse> check_suspect_vectors(SpaceVectors& vectors,
@@ -133,21 +136,22 @@ Result<proto::VectorCheckResponse> check_suspect_vectors(SpaceVectors& vectors,
     vectors.get_replica().report_source_damage(passages.error());
     return tl::unexpected(passages.error());
   }
-  const auto count_wrong_digests = [&](const std::vector<Code>& codes) {
+  const auto count_wrong_digests = [&](const std::vector<EncodedVector>& embedded) {
     uint32_t wrong_count = 0;
-    for (size_t index = 0; index < codes.size(); ++index) {
+    for (size_t index = 0; index < embedded.size(); ++index) {
       const auto digest = passages->records[index].find_digest(vectors.get_space());
-      wrong_count += digest && *digest != compute_code_digest(codes[index]) ? 1 : 0;
+      wrong_count += digest && *digest != compute_vector_digest(embedded[index]) ? 1 : 0;
     }
     return wrong_count;
   };
   DriftService& drift = vectors.get_replica().node.drift;
-  auto codes = drift.embed_verified(vectors.get_space(), passages->view_texts(), Detector::kQueryWitness);
-  if (codes && count_wrong_digests(*codes) > 0) {
-    codes = arbitrate_logged_digests(vectors, *passages, !request.is_forwarded());
+  auto embedded = drift.embed_verified(vectors.get_space(), passages->view_texts(), TextRole::kPassage,
+                                       Detector::kQueryWitness);
+  if (embedded && count_wrong_digests(*embedded) > 0) {
+    embedded = arbitrate_logged_digests(vectors, *passages, !request.is_forwarded());
   }
-  DRIFTLESS_RETURN_IF_ERROR(codes);
-  response.set_damaged_count(count_wrong_digests(*codes));
+  DRIFTLESS_RETURN_IF_ERROR(embedded);
+  response.set_damaged_count(count_wrong_digests(*embedded));
   return response;
 }
 

@@ -9,7 +9,7 @@
 #include "common/concurrency/mutex.h"
 #include "drift/drift_service.h"
 #include "replica/vectors/chunk_ranking.h"
-#include "replica/vectors/code_cache.h"
+#include "replica/vectors/vector_cache.h"
 #include "rpc/client.h"
 #include "storage/shard_store.h"
 
@@ -49,7 +49,7 @@ struct NodeContext {
   std::function<void()> notify_change;
   std::function<void()> wake_workers;
   std::function<double()> get_scan_latency_ratio;
-  CodeCache code_cache;
+  VectorCache vector_cache;
 };
 
 // Thread-safe. `store` and `hooks` are valid until the replica is closed.

@@ -28,7 +28,9 @@ void count_stored_vectors(VectorSource source, size_t row_count) {
 }
 
 PreparedRow prepare_row(const VectorRow& row, RowTermsPointer terms) {
-  return {row.record->id, {row.record->version, row.record->text_hash, row.code}, std::move(terms)};
+  return {row.record->id,
+          {row.record->version, row.record->text_hash, parse_code(row.vector).value()},
+          std::move(terms)};
 }
 
 // Removes and returns those before end_position.
@@ -200,7 +202,7 @@ void SpaceVectors::apply(std::span<const PassageChange> changes, LogPosition pos
   }
   const std::vector<VectorRow> rows =
       records.empty() ? std::vector<VectorRow>()
-                      : compute_rows(*embedder, replica_->node.code_cache, records, texts);
+                      : compute_rows(*embedder, replica_->node.vector_cache, records, texts);
   CheckedRows checked = write_rows(rows, VectorSource::kWrite);
   extract_row_terms(checked);
 
@@ -263,10 +265,11 @@ void SpaceVectors::restore_cleared_codes(CheckedRows& rows, VectorSource source)
   count_repaired_rows(source, restored_count);
 }
 
-void SpaceVectors::stage_codes(std::span<const PassageRecord> records, std::span<const Code> codes) {
+void SpaceVectors::stage_vectors(std::span<const PassageRecord> records,
+                                 std::span<const EncodedVector> witnessed) {
   std::vector<StoredVector> vectors(records.size());
   for (size_t index = 0; index < records.size(); ++index) {
-    vectors[index] = {records[index].version, get_space(), codes[index]};
+    vectors[index] = {records[index].version, get_space(), witnessed[index]};
   }
   write_vectors(vectors);
 }
@@ -277,10 +280,10 @@ SpaceVectors::CheckedRows SpaceVectors::write_rows(std::span<const VectorRow> ro
   std::vector<StoredVector> vectors;
   vectors.reserve(source == VectorSource::kDisk ? 0 : rows.size());
   for (const VectorRow& row : rows) {
-    const bool matches = compute_code_digest(row.code) == row.record->find_digest(get_space());
+    const bool matches = compute_vector_digest(row.vector) == row.record->find_digest(get_space());
     checked.push_back({&row, matches});
     if (source != VectorSource::kDisk) {
-      vectors.push_back({row.record->version, matches ? get_space() : row.measured_space, row.code});
+      vectors.push_back({row.record->version, matches ? get_space() : row.measured_space, row.vector});
     }
   }
   count_stored_vectors(source, rows.size());
@@ -319,7 +322,7 @@ void SpaceVectors::index_rows(const CheckedRows& rows, VectorSource source) {
     if (source == VectorSource::kRewrite) {
       const std::optional<RowValues> indexed = index_.find(record.id);
       if (!indexed || indexed->version != record.version || tracker_.get_pending().contains(record.version) ||
-          (matches_digest && indexed->code == row->code)) {
+          (matches_digest && holds_vector(record, row->vector))) {
         continue;
       }
     } else if (source != VectorSource::kWrite && !tracker_.get_pending().complete(record.version)) {
@@ -362,10 +365,29 @@ void SpaceVectors::count_repaired_rows(VectorSource source, uint64_t indexed_cou
 }
 
 bool SpaceVectors::is_intact(const PassageRecord& record, const StoredVector* stored) const {
-  return stored &&
-         index_.holds_row({record.id, {record.version, record.text_hash, stored->code}, record.metadata}) &&
-         stored->measured_space == get_space() &&
-         compute_code_digest(stored->code) == record.find_digest(get_space());
+  return stored && stored->measured_space == get_space() &&
+         compute_vector_digest(stored->vector) == record.find_digest(get_space()) &&
+         holds_vector(record, stored->vector);
+}
+
+bool SpaceVectors::holds_vector(const PassageRecord& record, std::string_view vector) const {
+  return index_.holds_row(
+      {record.id, {record.version, record.text_hash, parse_code(vector).value()}, record.metadata});
+}
+
+Result<bool> SpaceVectors::rewrite_missing_vector(const ShardView& view, const PassageRecord& record) {
+  const Result<std::vector<std::string>> texts = view.read_texts({&record, 1});
+  DRIFTLESS_RETURN_IF_ERROR(texts);
+  auto vectors = replica_->node.drift.embed_verified(get_space(), {{texts->front()}});
+  if (!vectors) {
+    return true;  // The next scrub tries again.
+  }
+  const StoredVector stored{record.version, get_space(), std::move(vectors->front())};
+  if (!is_intact(record, &stored)) {
+    return false;
+  }
+  write_vectors({&stored, 1});
+  return true;
 }
 
 Result<size_t> SpaceVectors::check_versions(std::span<const Version> versions, Detector detector) {
@@ -388,10 +410,11 @@ Result<size_t> SpaceVectors::check_versions(std::span<const Version> versions, D
     if (!is_indexed && LogPosition{view->get_state().applied_position()} > tracker_.get_applied_position()) {
       continue;  // Its entry may be about to be applied.
     }
-    if (is_indexed && !*stored && compute_code_digest(indexed->code) == (*record)->find_digest(get_space())) {
-      const VectorRow row{&**record, indexed->code};
-      write_rows({&row, 1}, VectorSource::kRewrite);  // An earlier write failed, which is not drift.
-      continue;
+    const Result<bool> is_rewritten =
+        is_indexed && !*stored ? rewrite_missing_vector(*view, **record) : false;
+    DRIFTLESS_RETURN_IF_ERROR(is_rewritten);
+    if (*is_rewritten) {
+      continue;  // An earlier write failed, which is not drift.
     }
     discard_row((*record)->id, version, detector, "the stored vector or indexed row");
     ++damaged_count;

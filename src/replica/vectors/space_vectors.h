@@ -71,9 +71,9 @@ class SpaceVectors : public std::enable_shared_from_this<SpaceVectors> {
   // differs is tagged with its own space and left out of the index, and the replica becomes drifted.
   void store_rows(std::span<const VectorRow> rows, VectorSource source);
 
-  // Writes witnessed codes to the disk before their digests are logged, so that every replica can then load
+  // Writes witnessed vectors to the disk before their digests are logged, so that every replica can then load
   // or copy them. They reach the index only through store_rows.
-  void stage_codes(std::span<const PassageRecord> records, std::span<const Code> codes);
+  void stage_vectors(std::span<const PassageRecord> records, std::span<const EncodedVector> witnessed);
 
   // True if the index and the disk both hold the vector that the record's digest names, and the index its
   // metadata.
@@ -120,6 +120,10 @@ class SpaceVectors : public std::enable_shared_from_this<SpaceVectors> {
   static void extract_row_terms(CheckedRows& rows);
   // Removes the rows that it has restored.
   void restore_cleared_codes(CheckedRows& rows, VectorSource source);
+  // vector must match the record's digest.
+  bool holds_vector(const PassageRecord& record, std::string_view vector) const;
+  // Recomputes a vector that the disk lacks. Returns false if the index holds another one.
+  Result<bool> rewrite_missing_vector(const ShardView& view, const PassageRecord& record);
   bool permits_scans() const;
   void poll_peer_readiness();
   void write_vectors(std::span<const StoredVector> vectors);

@@ -60,9 +60,9 @@ Status VectorReplica::check_digests(const proto::WriteBatch& batch) {
       digests.push_back(mutation.code_digests(space_index));
     }
     if (!texts.empty()) {
-      const Result<std::vector<Code>> codes = verify_digests(*space, texts, digests);
-      DRIFTLESS_RETURN_IF_ERROR(codes);
-      context_->node.code_cache.insert(*codes);
+      Result<std::vector<EncodedVector>> vectors = verify_digests(*space, texts, digests);
+      DRIFTLESS_RETURN_IF_ERROR(vectors);
+      context_->node.vector_cache.insert(std::move(*vectors));
     }
   }
   return {};

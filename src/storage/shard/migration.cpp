@@ -1,9 +1,97 @@
 #include "storage/shard/migration.h"
 
+#include <algorithm>
+
+#include "common/hash.h"
 #include "storage/tables/row_batch.h"
 #include "storage/tables/row_cursor.h"
 
 namespace driftless {
+namespace {
+
+constexpr size_t kBatchVectorCount = 4096;
+constexpr size_t kVersion1VectorBytes = 128;
+
+// vectors ascend by version.
+Status write_live_vectors(const Tables& tables, const ShardView& view, std::span<StoredVector> vectors,
+                          VectorFile& file) {
+  std::vector<StoredVector> live_vectors;
+  if (!vectors.empty()) {
+    DRIFTLESS_RETURN_IF_ERROR(view.visit_records(
+        {vectors.front().version, vectors.back().version + 1}, [&](const PassageRecord& record) {
+          const auto stored = std::ranges::lower_bound(vectors, record.version, {}, &StoredVector::version);
+          if (stored->version == record.version) {
+            live_vectors.push_back(std::move(*stored));
+          }
+          return true;
+        }));
+  }
+  return tables.check_status(file.write_vectors(live_vectors));
+}
+
+// A key ends in the version. A value is the vector, and then the measured space.
+Status migrate_vector_table(const Tables& tables, const Key& prefix, const ShardView& view,
+                            VectorFile& file) {
+  RowCursor rows(tables, Table::kVectors, prefix, prefix.get_prefix_end(), std::nullopt);
+  if (!rows.has_row()) {
+    return {};
+  }
+  while (rows.has_row()) {
+    std::vector<StoredVector> vectors;
+    for (; rows.has_row() && vectors.size() < kBatchVectorCount; rows.advance()) {
+      if (rows.get_value().size() == kVersion1VectorBytes + sizeof(SpaceId)) {
+        vectors.push_back({decode_trailing_number(rows.get_key()),
+                           SpaceId{decode_trailing_number(rows.get_value())},
+                           EncodedVector(rows.get_value().substr(0, kVersion1VectorBytes))});
+      }
+    }
+    DRIFTLESS_RETURN_IF_ERROR(write_live_vectors(tables, view, vectors, file));
+  }
+  DRIFTLESS_RETURN_IF_ERROR(rows.finish());
+  DRIFTLESS_RETURN_IF_ERROR(tables.check_status(file.sync_files()));
+  RowBatch batch(tables);
+  batch.remove_prefix(Table::kVectors, prefix);
+  return batch.write();
+}
+
+// Slot N holds version N.
+struct __attribute__((packed)) Version1Slot {
+  std::array<char, kVersion1VectorBytes> vector;
+  SpaceId measured_space;
+  uint32_t checksum;
+
+  bool is_occupied(Version version) const {
+    const std::string_view content(reinterpret_cast<const char*>(this), offsetof(Version1Slot, checksum));
+    return checksum == static_cast<uint32_t>(hash_bytes(content, version) | 1);
+  }
+};
+
+Status migrate_vector_file(const Tables& tables, const std::filesystem::path& path, const ShardView& view,
+                           VectorFile& file) {
+  if (std::error_code ignored; !exists(path, ignored)) {
+    return {};
+  }
+  SparseFile old_file(path);
+  DRIFTLESS_RETURN_IF_ERROR(tables.check_status(old_file.open_file()));
+  for (Version begin = 0; begin * sizeof(Version1Slot) < old_file.get_size(); begin += kBatchVectorCount) {
+    std::vector<Version1Slot> slots(kBatchVectorCount);
+    DRIFTLESS_RETURN_IF_ERROR(tables.check_status(
+        old_file.read_bytes(begin * sizeof(Version1Slot), std::as_writable_bytes(std::span(slots)))));
+    std::vector<StoredVector> vectors;
+    for (Version version = begin; version < begin + kBatchVectorCount; ++version) {
+      if (const Version1Slot& slot = slots[version - begin]; slot.is_occupied(version)) {
+        vectors.push_back(
+            {version, slot.measured_space, EncodedVector(slot.vector.data(), kVersion1VectorBytes)});
+      }
+    }
+    DRIFTLESS_RETURN_IF_ERROR(write_live_vectors(tables, view, vectors, file));
+  }
+  DRIFTLESS_RETURN_IF_ERROR(tables.check_status(file.sync_files()));
+  DRIFTLESS_RETURN_IF_ERROR(tables.check_status(rocksdb::Env::Default()->DeleteFile(path)));
+  return tables.sync_directory(path.parent_path());
+}
+
+}  // namespace
 
 Status add_row_summaries(const Tables& tables) {
   // The iterators below are complete if no block is damaged.
@@ -24,30 +112,12 @@ Status add_row_summaries(const Tables& tables) {
   return batch.write();
 }
 
-Status move_vectors_to_files(const Tables& tables, ShardId shard, const VectorFiles& files) {
-  constexpr size_t kBatchVectorCount = 4096;
+Status migrate_vectors(const Tables& tables, ShardId shard, const ShardView& view, const VectorFiles& files) {
   for (const auto& [space, file] : files) {
-    // A key ends in the version. A value is the code, and then the measured space.
     const Key prefix = Key(shard).append(to_underlying(space));
-    RowCursor rows(tables, Table::kVectors, prefix, prefix.get_prefix_end(), std::nullopt);
-    if (!rows.has_row()) {
-      continue;
-    }
-    while (rows.has_row()) {
-      std::vector<StoredVector> vectors;
-      for (; rows.has_row() && vectors.size() < kBatchVectorCount; rows.advance()) {
-        if (const Result<Code> code = parse_code(rows.get_value().substr(0, sizeof(Code)))) {
-          vectors.push_back({decode_trailing_number(rows.get_key()),
-                             SpaceId{decode_trailing_number(rows.get_value())}, *code});
-        }
-      }
-      DRIFTLESS_RETURN_IF_ERROR(tables.check_status(file->write_vectors(vectors)));
-    }
-    DRIFTLESS_RETURN_IF_ERROR(rows.finish());
-    DRIFTLESS_RETURN_IF_ERROR(tables.check_status(file->sync_file()));
-    RowBatch batch(tables);
-    batch.remove_prefix(Table::kVectors, prefix);
-    DRIFTLESS_RETURN_IF_ERROR(batch.write());
+    DRIFTLESS_RETURN_IF_ERROR(migrate_vector_table(tables, prefix, view, *file));
+    DRIFTLESS_RETURN_IF_ERROR(
+        migrate_vector_file(tables, get_version_1_vector_path(tables, shard, space), view, *file));
   }
   return {};
 }

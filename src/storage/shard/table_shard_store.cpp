@@ -43,7 +43,7 @@ class TableShardStore final : public ShardStore {
   Status open_files() {
     DRIFTLESS_RETURN_IF_ERROR(texts_.open_texts());
     DRIFTLESS_RETURN_IF_ERROR(update_vector_files(get_state()));
-    return move_vectors_to_files(tables_, shard_, get_vector_files());
+    return migrate_vectors(tables_, shard_, *create_view(), get_vector_files());
   }
 
   ShardId get_shard() const override { return shard_; }

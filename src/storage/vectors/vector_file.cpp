@@ -1,141 +1,165 @@
 #include "storage/vectors/vector_file.h"
 
-#include <fcntl.h>
-#include <unistd.h>
-
 #include <algorithm>
 #include <bit>
-#include <system_error>
+#include <cstring>
 
-#include "common/gradual_release.h"
 #include "common/hash.h"
 
 namespace driftless {
 namespace {
 
-constexpr uint64_t kBlockBytes = 4096;
-// Large bursts of dirty pages would delay the log's fsync.
-constexpr uint64_t kWritebackBytes = uint64_t{4} << 20;
+constexpr uint64_t kMaxDataBytes = uint64_t{1} << 40;
+constexpr size_t kMaxRecordBytes = (size_t{1} << 23) - 1;
 
-struct Slot {
-  Code code;
-  std::array<char, sizeof(SpaceId)> measured_space;
-  uint32_t checksum;
-
-  // Never zero, so a hole is no vector.
-  uint32_t compute_checksum(Version version) const {
-    return hash_bytes({reinterpret_cast<const char*>(this), offsetof(Slot, checksum)}, version) | 1;
-  }
-};
-static_assert(std::endian::native == std::endian::little && sizeof(Slot) == 140);
-
-bool are_all_zero(std::span<const std::byte> bytes) {
-  return std::ranges::all_of(bytes, [](std::byte byte) { return byte == std::byte{}; });
+uint32_t compute_checksum(Version version, std::string_view record) {
+  return hash_bytes(record, version);
 }
 
 }  // namespace
 
-VectorFile::~VectorFile() {
-  if (descriptor_ >= 0) {
-    GradualRelease::get_instance().close_file(descriptor_);
-  }
-}
+// A record in the data file is the vector, followed by its measured space if that is not the file's.
+struct __attribute__((packed)) VectorFile::Slot {
+  uint64_t offset : 40;
+  uint64_t size_bytes : 23;  // Of the record. Zero in an empty slot.
+  uint64_t has_other_space : 1;
+  uint32_t checksum;
 
-rocksdb::Status VectorFile::open_file() {
-  std::error_code ignored;  // Opening then reports the cause.
-  create_directories(path_.parent_path(), ignored);
-  descriptor_ = open(path_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR);
-  return descriptor_ < 0 ? make_system_error() : rocksdb::Status::OK();
+  Extent get_extent() const { return {offset, uint64_t{offset} + size_bytes}; }
+
+  // Returns the extent of the first slot and of the slots whose records directly follow it, and removes those
+  // from slots.
+  static Extent take_adjacent_records(std::span<const Slot>& slots) {
+    Extent extent = slots.front().get_extent();
+    for (slots = slots.subspan(1);
+         !slots.empty() && (slots[0].size_bytes == 0 || slots[0].offset == extent.end);
+         slots = slots.subspan(1)) {
+      extent.end += slots[0].size_bytes;
+    }
+    return extent;
+  }
+};
+
+rocksdb::Status VectorFile::open_files() {
+  static_assert(std::endian::native == std::endian::little && sizeof(Slot) == 12);
+  const MutexLock lock(mutex_);
+  rocksdb::Status status = slots_.open_file();
+  status = status.ok() ? data_.open_file() : status;
+  std::vector<Slot> slots;
+  status = status.ok() ? read_slots({0, slots_.get_size() / sizeof(Slot)}, slots) : status;
+  std::vector<Extent> extents = {{data_.get_size(), data_.get_size()}};
+  for (std::span<const Slot> remaining = slots; !remaining.empty();) {
+    extents.push_back(Slot::take_adjacent_records(remaining));
+  }
+  std::ranges::sort(extents, {}, &Extent::begin);
+  uint64_t covered_end = 0;
+  for (const Extent& extent : extents) {
+    status = status.ok() ? data_.clear_extent({covered_end, extent.begin}) : status;
+    covered_end = std::max(covered_end, extent.end);
+  }
+  return status.ok() && !(slots.empty() && covered_end == 0) ? data_.sync_file() : status;
 }
 
 rocksdb::Status VectorFile::write_vectors(std::span<const StoredVector> vectors) {
-  std::vector<Slot> run;
-  run.reserve(vectors.size());
-  const ReaderLock lock(erasure_mutex_);
-  for (size_t index = 0; index < vectors.size(); ++index) {
-    const auto& [version, measured_space, code] = vectors[index];
-    if (is_erased(version)) {
-      continue;
+  const MutexLock lock(mutex_);
+  for (size_t begin = 0, end = 0; begin < vectors.size(); begin = std::max(begin + 1, end)) {
+    end = begin;
+    while (end < vectors.size() && vectors[end].version == vectors[begin].version + (end - begin) &&
+           !is_erased(vectors[end].version)) {
+      ++end;
     }
-    Slot& slot = run.emplace_back(code, std::bit_cast<decltype(Slot::measured_space)>(measured_space));
-    slot.checksum = slot.compute_checksum(version);
-    if (index + 1 < vectors.size() && vectors[index + 1].version == version + 1 && !is_erased(version + 1)) {
-      continue;
-    }
-    if (auto status = write_bytes((version + 1 - run.size()) * sizeof(Slot), std::as_bytes(std::span(run)));
+    if (auto status = end > begin ? write_run(vectors.subspan(begin, end - begin)) : rocksdb::Status();
         !status.ok()) {
       return status;
     }
-    run.clear();
-  }
-  const uint64_t size_bytes = vectors.size() * sizeof(Slot);
-  if (written_bytes_.fetch_add(size_bytes) % kWritebackBytes + size_bytes >= kWritebackBytes) {
-    sync_file_range(descriptor_, 0, 0, SYNC_FILE_RANGE_WRITE);
   }
   return {};
 }
 
+rocksdb::Status VectorFile::write_run(std::span<const StoredVector> run) {
+  const uint64_t data_offset = data_.get_size();
+  std::string records;
+  std::vector<Slot> slots;
+  slots.reserve(run.size());
+  for (const auto& [version, measured_space, vector] : run) {
+    const size_t record_offset = records.size();
+    records += vector;
+    if (measured_space != space_) {
+      records.append(reinterpret_cast<const char*>(&measured_space), sizeof(SpaceId));
+    }
+    const std::string_view record = std::string_view(records).substr(record_offset);
+    DRIFTLESS_CHECK(record.size() <= kMaxRecordBytes);
+    slots.push_back({data_offset + record_offset, record.size(), measured_space != space_,
+                     compute_checksum(version, record)});
+  }
+  if (data_offset + records.size() > kMaxDataBytes) {
+    return rocksdb::Status::NoSpace("the vector file has reached 1 TiB");
+  }
+  rocksdb::Status status = clear_data({run.front().version, run.back().version + 1});
+  status = status.ok() ? data_.write_bytes(data_offset, std::as_bytes(std::span(records))) : status;
+  return status.ok() ? slots_.write_bytes(run.front().version * sizeof(Slot), std::as_bytes(std::span(slots)))
+                     : status;
+}
+
 rocksdb::Status VectorFile::visit_vectors(VersionRange range,
                                           absl::FunctionRef<void(const StoredVector&)> visitor) const {
-  std::vector<Slot> slots(range.end - range.begin);
-  rocksdb::Status status = read_bytes(range.begin * sizeof(Slot), std::as_writable_bytes(std::span(slots)));
-  for (Version version = range.begin; status.ok() && version < range.end; ++version) {
-    if (const Slot& slot = slots[version - range.begin];
-        slot.checksum != 0 && slot.checksum == slot.compute_checksum(version)) {
-      visitor({version, std::bit_cast<SpaceId>(slot.measured_space), slot.code});
+  std::vector<Slot> slots;
+  rocksdb::Status status = read_slots(range, slots);
+  std::string records;
+  StoredVector stored;
+  for (std::span<const Slot> remaining = slots; status.ok() && !remaining.empty();) {
+    const Slot* slot = remaining.data();
+    const Extent extent = Slot::take_adjacent_records(remaining);
+    records.resize(extent.get_size());
+    status = data_.read_bytes(extent.begin, std::as_writable_bytes(std::span(records)));
+    for (; status.ok() && slot != remaining.data(); ++slot) {
+      const size_t space_bytes = slot->has_other_space * sizeof(SpaceId);
+      if (slot->size_bytes < std::max<size_t>(1, space_bytes)) {
+        continue;
+      }
+      const auto record = std::string_view(records).substr(slot->offset - extent.begin, slot->size_bytes);
+      stored.version = range.begin + (slot - slots.data());
+      if (slot->checksum == compute_checksum(stored.version, record)) {
+        stored.vector = record.substr(0, record.size() - space_bytes);
+        stored.measured_space = space_;
+        std::memcpy(&stored.measured_space, record.data() + stored.vector.size(), space_bytes);
+        visitor(stored);
+      }
     }
   }
   return status;
 }
 
 rocksdb::Status VectorFile::erase_vector(Version version) {
-  const uint64_t offset = version * sizeof(Slot);
-  const uint64_t first_block_offset = offset - offset % kBlockBytes;
-  std::array<std::byte, 2 * kBlockBytes> blocks{};
-  const auto slot = std::span(blocks).subspan(offset % kBlockBytes, sizeof(Slot));
-  const WriterLock lock(erasure_mutex_);
+  const MutexLock lock(mutex_);
   are_erased_.resize(std::max<size_t>(are_erased_.size(), version + 1));
   are_erased_[version] = true;
-  if (auto status = read_bytes(first_block_offset, blocks); !status.ok() || are_all_zero(slot)) {
-    return status;
-  }
-  std::ranges::fill(slot, std::byte{});
-  rocksdb::Status status = write_bytes(offset, slot);
-  for (const uint64_t block_offset : {uint64_t{0}, kBlockBytes}) {
-    if (are_all_zero(std::span(blocks).subspan(block_offset, kBlockBytes))) {
-      // A failure only leaves the block allocated.
-      fallocate(descriptor_, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
-                static_cast<off_t>(first_block_offset + block_offset), kBlockBytes);
-    }
-  }
+  const rocksdb::Status status = clear_data({version, version + 1});
+  return status.ok() ? slots_.clear_extent({version * sizeof(Slot), (version + 1) * sizeof(Slot)}) : status;
+}
+
+rocksdb::Status VectorFile::sync_files() const {
+  const rocksdb::Status status = data_.sync_file();
+  return status.ok() ? slots_.sync_file() : status;
+}
+
+rocksdb::Status VectorFile::read_slots(VersionRange range, std::vector<Slot>& slots) const {
+  slots.assign(range.end - range.begin, Slot{});
+  rocksdb::Status status =
+      slots_.read_bytes(range.begin * sizeof(Slot), std::as_writable_bytes(std::span(slots)));
+  std::ranges::replace_if(
+      slots, [data_size = data_.get_size()](const Slot& slot) { return slot.get_extent().end > data_size; },
+      Slot{});
   return status;
 }
 
-rocksdb::Status VectorFile::sync_file() const {
-  return fdatasync(descriptor_) == 0 ? rocksdb::Status::OK() : make_system_error();
-}
-
-rocksdb::Status VectorFile::read_bytes(uint64_t offset, std::span<std::byte> bytes) const {
-  return pread(descriptor_, bytes.data(), bytes.size(), static_cast<off_t>(offset)) < 0
-             ? make_system_error()
-             : rocksdb::Status::OK();
-}
-
-rocksdb::Status VectorFile::write_bytes(uint64_t offset, std::span<const std::byte> bytes) const {
-  while (!bytes.empty()) {
-    const ssize_t byte_count = pwrite(descriptor_, bytes.data(), bytes.size(), static_cast<off_t>(offset));
-    if (byte_count < 0) {
-      return make_system_error();
-    }
-    offset += byte_count;
-    bytes = bytes.subspan(byte_count);
+rocksdb::Status VectorFile::clear_data(VersionRange range) {
+  std::vector<Slot> slots;
+  rocksdb::Status status = read_slots(range, slots);
+  for (std::span<const Slot> remaining = slots; status.ok() && !remaining.empty();) {
+    status = data_.clear_extent(Slot::take_adjacent_records(remaining));
   }
-  return {};
-}
-
-rocksdb::Status VectorFile::make_system_error() const {
-  const std::string cause = std::system_category().message(errno);
-  return rocksdb::Status::IOError(path_.string(), cause);
+  return status;
 }
 
 }  // namespace driftless

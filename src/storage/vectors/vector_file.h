@@ -1,55 +1,58 @@
 // The stored vectors of one shard in one space. Private to this module. docs/storage.md specifies the format.
 //
-// A vector's slot follows from its version, so a repair overwrites it in place and causes no compaction. The
-// file needs no atomicity: every vector can be recomputed, and a slot that fails its checksum counts as
-// empty.
+// Vectors differ in size, so they are appended to a data file, and a slot file locates each by its version.
+// The files need no atomicity: every vector can be recomputed, and one that fails its checksum counts as
+// missing.
 #pragma once
 
 #include <absl/functional/function_ref.h>
-#include <rocksdb/status.h>
 
-#include <atomic>
 #include <filesystem>
 
 #include "common/concurrency/mutex.h"
 #include "storage/shard_store.h"
+#include "storage/vectors/sparse_file.h"
 
 namespace driftless {
 
 // Thread-safe.
 class VectorFile {
  public:
-  explicit VectorFile(std::filesystem::path path) : path_(std::move(path)) {}
-  VectorFile(const VectorFile&) = delete;
-  VectorFile& operator=(const VectorFile&) = delete;
-  ~VectorFile();
+  VectorFile(SpaceId space, std::filesystem::path slot_path, std::filesystem::path data_path)
+      : space_(space), slots_(std::move(slot_path)), data_(std::move(data_path)) {}
 
-  // Call it first. Creates the file if it is missing.
-  rocksdb::Status open_file();
+  // Call it first. Creates missing files. Clears the data that a crash has left without a slot, which no
+  // erasure could find.
+  rocksdb::Status open_files();
 
-  // Skips the versions that have been erased. Not durable until sync_file().
+  // Replaces earlier vectors, and skips the versions that have been erased. Not durable until sync_files().
   rocksdb::Status write_vectors(std::span<const StoredVector> vectors);
-  // Visits the occupied slots of range in ascending order. Takes memory in proportion to the range.
+  // Visits the stored vectors of range in ascending order. Takes memory in proportion to the range.
   rocksdb::Status visit_vectors(VersionRange range,
                                 absl::FunctionRef<void(const StoredVector&)> visitor) const;
-  // Overwrites the slot with zeros, and frees its disk blocks if they hold no other vector.
+  // Overwrites the vector and its slot with zeros.
   rocksdb::Status erase_vector(Version version);
-  rocksdb::Status sync_file() const;
+  rocksdb::Status sync_files() const;
 
  private:
-  // Leaves the bytes beyond the end of the file as they are.
-  rocksdb::Status read_bytes(uint64_t offset, std::span<std::byte> bytes) const;
-  rocksdb::Status write_bytes(uint64_t offset, std::span<const std::byte> bytes) const;
-  rocksdb::Status make_system_error() const;
-  bool is_erased(Version version) const { return version < are_erased_.size() && are_erased_[version]; }
+  struct Slot;
 
-  const std::filesystem::path path_;
-  int descriptor_ = -1;
-  SharedMutex erasure_mutex_;  // Exclusive from finding a block empty until it is freed.
+  // A slot that points beyond the data is returned as an empty one.
+  rocksdb::Status read_slots(VersionRange range, std::vector<Slot>& slots) const;
+  // The versions of run are consecutive.
+  rocksdb::Status write_run(std::span<const StoredVector> run) EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  rocksdb::Status clear_data(VersionRange range) EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  bool is_erased(Version version) const EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    return version < are_erased_.size() && are_erased_[version];
+  }
+
+  const SpaceId space_;
+  Mutex mutex_;  // Serializes the changes of both files.
+  SparseFile slots_;
+  SparseFile data_;
   // By version. A repair or a backfill may write from a view that is older than the purge. No view is older
   // than this object.
-  std::vector<bool> are_erased_;
-  std::atomic<uint64_t> written_bytes_ = 0;
+  std::vector<bool> are_erased_ GUARDED_BY(mutex_);
 };
 
 }  // namespace driftless

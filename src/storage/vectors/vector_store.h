@@ -12,6 +12,7 @@ using VectorFiles = std::map<SpaceId, std::shared_ptr<VectorFile>>;
 
 std::filesystem::path get_vector_root(const Tables& tables);
 std::filesystem::path get_vector_directory(const Tables& tables, ShardId shard);
+std::filesystem::path get_version_1_vector_path(const Tables& tables, ShardId shard, SpaceId space);
 
 // Returns the files of the state's open spaces, reusing open_files, and deletes the shard's other files.
 [[nodiscard]] Result<VectorFiles> open_vector_files(const Tables& tables, ShardId shard,

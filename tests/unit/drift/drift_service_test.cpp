@@ -18,16 +18,17 @@ class DriftServiceTest : public testing::Test {
   void SetUp() override {
     first.start();
     first.get_drift().set_peers({});
-    expected_codes = compute_verified_codes(Embedder(get_default_model()), kTexts).value();
+    expected_vectors = Embedder(get_default_model()).embed_passages(kTexts);
+    query_vectors = Embedder(get_default_model()).embed_verified(kTexts, TextRole::kQuery).value();
   }
 
   void TearDown() override { first.get_loop().stop(); }
 
-  Status confirm_codes(std::span<const Code> codes) {
+  Status confirm_queries(std::span<const EncodedVector> vectors) {
     std::promise<Status> promise;
-    first.get_drift().confirm_codes(first.get_loop(), client, space, {kTexts.begin(), kTexts.end()}, codes,
-                                    {std::chrono::seconds(30), std::chrono::milliseconds(8)},
-                                    [&](Status status) { promise.set_value(std::move(status)); });
+    first.get_drift().confirm_queries(first.get_loop(), client, space, {kTexts.begin(), kTexts.end()},
+                                      vectors, {std::chrono::seconds(30), std::chrono::milliseconds(8)},
+                                      [&](Status status) { promise.set_value(std::move(status)); });
     return promise.get_future().get();
   }
 
@@ -39,7 +40,8 @@ class DriftServiceTest : public testing::Test {
   }
 
   const SpaceId space = get_default_model()->get_space();
-  std::vector<Code> expected_codes;
+  std::vector<EncodedVector> expected_vectors;
+  std::vector<EncodedVector> query_vectors;
   TestProcess first;
   TestProcess second;
   RpcClient client{first.get_loop()};
@@ -55,7 +57,7 @@ TEST_F(DriftServiceTest, fetches_a_missing_model_from_a_peer) {
   second.get_drift().set_peers({first.get_address()});
   second.get_drift().set_spaces(make_settings(*get_default_model()));
   ASSERT_TRUE(wait_until([&] { return second.get_drift().is_ready(space); }));
-  EXPECT_EQ(second.get_drift().embed_verified(space, kTexts).value(), expected_codes);
+  EXPECT_EQ(second.get_drift().embed_verified(space, kTexts).value(), expected_vectors);
   EXPECT_TRUE(ModelStore(second.get_directory() / "models").load(get_default_model()->get_digest()));
   EXPECT_TRUE(second.list_incidents().empty());
 }
@@ -106,10 +108,10 @@ TEST_F(DriftServiceTest, returns_right_codes_through_every_kind_of_drift_and_rei
   for (const std::string& fields : kDriftBodies) {
     SCOPED_TRACE(fields);
     ASSERT_TRUE(first.get_drift().inject_fault("{" + fields + "}"));
-    EXPECT_EQ(first.get_drift().embed_verified(space, kTexts).value(), expected_codes);
+    EXPECT_EQ(first.get_drift().embed_verified(space, kTexts).value(), expected_vectors);
     ASSERT_TRUE(wait_for_repair(++incident_count));
     EXPECT_NE(SpaceId{first.list_incidents().back().measured_space()}, space);
-    EXPECT_EQ(first.get_drift().embed_fast(space, kTexts).value(), expected_codes);
+    EXPECT_EQ(first.get_drift().embed_fast(space, kTexts).value(), expected_vectors);
   }
 }
 
@@ -120,20 +122,20 @@ TEST_F(DriftServiceTest, confirms_right_codes_although_one_peer_never_answers) {
   paused.get_loop().stop();
   first.get_drift().set_peers({paused.get_address(), second.get_address()});
   for (int attempt = 0; attempt < 10; ++attempt) {
-    EXPECT_TRUE(confirm_codes(expected_codes));
+    EXPECT_TRUE(confirm_queries(query_vectors));
   }
 }
 
 TEST_F(DriftServiceTest, confirms_nothing_without_a_peer) {
-  EXPECT_EQ(confirm_codes(expected_codes).error().code, ErrorCode::kUnavailable);
+  EXPECT_EQ(confirm_queries(query_vectors).error().code, ErrorCode::kUnavailable);
 }
 
 TEST_F(DriftServiceTest, wrong_query_code_loses_the_arbitration) {
   second.start();
   first.get_drift().set_peers({second.get_address()});
-  std::vector<Code> codes = expected_codes;
-  codes[1][0] ^= 1;
-  EXPECT_EQ(confirm_codes(codes).error().code, ErrorCode::kDrifted);
+  std::vector<EncodedVector> vectors = query_vectors;
+  vectors[1][0] ^= 1;
+  EXPECT_EQ(confirm_queries(vectors).error().code, ErrorCode::kDrifted);
   ASSERT_TRUE(wait_for_repair(1));
   EXPECT_EQ(first.list_incidents()[0].detector(), "query_witness");
   EXPECT_TRUE(second.list_incidents().empty());
@@ -151,7 +153,7 @@ TEST_F(DriftServiceTest, wrong_witness_loses_the_arbitration) {
       });
   server.register_notification<proto::DriftNotice>([&](const proto::DriftNotice&) { is_notified = true; });
   first.get_drift().set_peers({server.listen("127.0.0.1:0").value()});
-  EXPECT_TRUE(confirm_codes(expected_codes));
+  EXPECT_TRUE(confirm_queries(query_vectors));
   EXPECT_TRUE(wait_until([&] { return is_notified.load(); }));
   EXPECT_TRUE(first.list_incidents().empty());
   loop.stop();

@@ -50,8 +50,9 @@ TEST(MonitoredEmbedder, sentinel_finds_broad_drift_in_the_first_batch) {
 
 TEST(MonitoredEmbedder, jitter_raises_no_alarm_and_changes_no_code) {
   MonitoredEmbedder embedder(make_faulty_embedder(R"("kind": "jitter", "magnitude": 0.0001)"), nullptr);
-  EXPECT_TRUE(std::ranges::equal(embedder.embed(get_default_model()->get_anchor_texts()),
-                                 get_default_model()->get_anchor_codes()));
+  EXPECT_TRUE(
+      std::ranges::equal(compute_vector_digests(embedder.embed(get_default_model()->get_anchor_texts())),
+                         get_default_model()->get_anchor_digests()));
   EXPECT_TRUE(embedder.pass_all_anchors([] {}));
 }
 

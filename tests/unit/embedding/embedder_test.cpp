@@ -197,21 +197,21 @@ TEST(Anchors, change_their_codes_with_each_tokenizer_setting) {
     ModelParameters parameters = get_fitted_model()->get_contents().parameters;
     change(parameters.tokenizer);
     const Embedder embedder(get_fitted_model(), parameters, get_fastest_embedding_kernel());
-    EXPECT_NE(AnchorTree(embedder.embed_anchors()).get_root(),
+    EXPECT_NE(AnchorTree(encode_codes(embedder.embed_anchors())).get_root(),
               get_fitted_model()->get_anchor_tree().get_root());
-    EXPECT_FALSE(embedder.embed_verified({}, {}));
+    EXPECT_FALSE(embedder.embed_verified({}, TextRole::kPassage));
   }
 }
 
 TEST(AnchorTree, finds_exactly_the_codes_that_differ) {
   const ModelBundle& model = *get_default_model();
   std::vector<Code> codes(model.get_anchor_codes().begin(), model.get_anchor_codes().end());
-  EXPECT_THAT(AnchorTree(codes).find_differences(model.get_anchor_tree()), testing::IsEmpty());
+  EXPECT_THAT(AnchorTree(encode_codes(codes)).find_differences(model.get_anchor_tree()), testing::IsEmpty());
   const std::vector<uint32_t> changed = {0, 4097, kAnchorCount - 1};
   for (const uint32_t index : changed) {
     codes[index][5] ^= 1;
   }
-  const AnchorTree tree(codes);
+  const AnchorTree tree(encode_codes(codes));
   EXPECT_EQ(tree.find_differences(model.get_anchor_tree()), changed);
   EXPECT_NE(compute_space_id(model.get_digest(), tree.get_root()), model.get_space());
 }

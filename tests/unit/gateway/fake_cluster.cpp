@@ -250,7 +250,7 @@ Version FakeCluster::apply_mutation(const proto::Mutation& mutation, const Filte
     return version;
   }
   const Code code = embedder_.embed_text(mutation.text());
-  DRIFTLESS_CHECK(mutation.code_digests(0) == compute_code_digest(code));
+  DRIFTLESS_CHECK(mutation.code_digests(0) == compute_vector_digest(view_code_bytes(code)));
   proto::StoredPassage& passage = state_.history[version];
   passage.set_id(mutation.id());
   passage.set_version(version);

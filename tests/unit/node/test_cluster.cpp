@@ -175,7 +175,7 @@ proto::WriteRequest TestCluster::make_write(uint32_t shard, const std::map<std::
     mutation.set_is_delete(text.empty());
     mutation.set_text(text);
     if (!text.empty()) {
-      mutation.add_code_digests(compute_code_digest(embed_text(text)));
+      mutation.add_code_digests(compute_vector_digest(embed_text(text)));
     }
   }
   return request;
@@ -215,7 +215,7 @@ proto::ScanRequest TestCluster::make_scan(std::string_view query, const std::vec
   proto::ScanQuery& scan_query = *request.add_queries();
   scan_query.set_k(10);
   scan_query.set_text_count(10);
-  scan_query.set_code(std::string(view_code_bytes(embed_text(query))));
+  scan_query.set_code(embed_text(query, TextRole::kQuery));
   return request;
 }
 

@@ -60,7 +60,9 @@ class TestCluster {
   };
   proto::HeartbeatResponse handle_heartbeat(const proto::HeartbeatRequest& request);
   SpaceId get_space() const { return SpaceId{settings_.spaces().active().space()}; }
-  Code embed_text(std::string_view text) { return drift_.embed_verified(get_space(), {&text, 1}).value()[0]; }
+  EncodedVector embed_text(std::string_view text, TextRole role = TextRole::kPassage) {
+    return drift_.embed_verified(get_space(), {&text, 1}, role).value()[0];
+  }
 
   const ReplicaOptions replication_;
   TemporaryDirectory directory_;

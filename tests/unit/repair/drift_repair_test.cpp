@@ -15,7 +15,7 @@ SpaceId get_reference_space() {
 
 void flip_stored_bit(ShardStore& store, Version version) {
   StoredVector vector = *store.create_view()->find_vector(get_reference_space(), version).value();
-  vector.code[3] ^= 1;
+  vector.vector[3] ^= 1;
   ASSERT_TRUE(store.write_vectors(get_reference_space(), {&vector, 1}));
 }
 

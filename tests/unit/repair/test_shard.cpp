@@ -78,7 +78,7 @@ proto::WriteBatch TestShard::make_batch(const Writes& writes) {
     const Embedder embedder(model);
     for (proto::Mutation& mutation : *batch.mutable_mutations()) {
       if (!mutation.is_delete()) {
-        mutation.add_code_digests(compute_code_digest(embedder.embed_text(mutation.text())));
+        mutation.add_code_digests(compute_vector_digest(embedder.embed_passages({{mutation.text()}})[0]));
       }
     }
   }
@@ -196,7 +196,7 @@ testing::AssertionResult TestShard::wait_until_exact(size_t index, ModelBundlePo
   const Status status = node.store->create_view()->visit_vectors(
       model->get_space(), {}, [&](const PassageRecord& record, const StoredVector* stored) {
         wrong_count += !stored || stored->measured_space != model->get_space() ||
-                       compute_code_digest(stored->code) != record.find_digest(model->get_space());
+                       compute_vector_digest(stored->vector) != record.find_digest(model->get_space());
         return true;
       });
   if (!status || wrong_count > 0) {

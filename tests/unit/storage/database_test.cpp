@@ -182,8 +182,9 @@ class SnapshotTest : public testing::Test {
       storage->commit(make_write("first", {{"deleted", "text"}}));
     }
     source.commit(make_write("second", {{"deleted", ""}, {"healthy", "1"}, {"drifted", "2"}}));
-    ASSERT_TRUE(source.store->write_vectors(kFirstSpace, {{{.version = 3, .measured_space = kFirstSpace},
-                                                           {.version = 4, .measured_space = kSecondSpace}}}));
+    ASSERT_TRUE(source.store->write_vectors(
+        kFirstSpace, {{{.version = 3, .measured_space = kFirstSpace, .vector = "3"},
+                       {.version = 4, .measured_space = kSecondSpace, .vector = "4"}}}));
     reader = source.store->create_snapshot_reader();
   }
 

@@ -124,7 +124,7 @@ TEST_F(ErasureTest, drops_a_vector_that_is_written_after_its_purge) {
   commit(make_write("", {{make_secret("id", 5), ""}}));
   ASSERT_TRUE(store->purge_superseded_versions() && store->purge_superseded_versions());
   const std::vector<StoredVector> vectors = {
-      {4, kFirstSpace, {4}}, {5, kFirstSpace, {5}}, {6, kFirstSpace, {6}}};
+      {4, kFirstSpace, "four"}, {5, kFirstSpace, "five"}, {6, kFirstSpace, "six"}};
   ASSERT_TRUE(store->write_vectors(kFirstSpace, vectors));
   const auto view = store->create_view();
   EXPECT_EQ(view->find_vector(kFirstSpace, 4).value(), vectors[0]);

@@ -124,7 +124,7 @@ TEST_F(ShardStoreTest, view_ignores_later_writes) {
 
 TEST_F(ShardStoreTest, stores_vectors_with_their_measured_space) {
   commit(make_write("", {{"a", "1"}, {"b", "2"}, {"c", "3"}}));
-  const StoredVector drifted{.version = 3, .measured_space = SpaceId{99}, .code = {1, -2, 3}};
+  const StoredVector drifted{.version = 3, .measured_space = SpaceId{99}, .vector = "drifted"};
   ASSERT_TRUE(store->write_vectors(kFirstSpace, {{{.version = 1}, drifted}}));
   commit(make_write("", {{"a", ""}}));
   reopen();

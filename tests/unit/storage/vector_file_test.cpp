@@ -5,28 +5,33 @@
 #include <fstream>
 
 #include "common/files/file.h"
-#include "support/temporary_directory.h"
+#include "unit/storage/storage_fixture.h"
 
 namespace driftless {
 namespace {
 
+using testing::Each;
 using testing::ElementsAre;
 
-constexpr size_t kSlotBytes = 140;
+constexpr size_t kSlotBytes = 12;
 
+// Odd versions are in another space than the file.
 StoredVector make_vector(Version version) {
-  StoredVector vector{version, SpaceId{version + 100}};
-  vector.code.fill(static_cast<int8_t>(version));
-  return vector;
+  return {version, version % 2 == 0 ? kFirstSpace : SpaceId{version},
+          EncodedVector(100 * version, static_cast<char>(version))};
 }
 
 class VectorFileTest : public testing::Test {
  protected:
   void SetUp() override {
-    ASSERT_TRUE(file.open_file().ok());
-    // The slot of version 29 spans two disk blocks.
+    reopen();
     ASSERT_TRUE(
-        file.write_vectors({{make_vector(28), make_vector(29), make_vector(30), make_vector(90)}}).ok());
+        file->write_vectors({{make_vector(28), make_vector(29), make_vector(30), make_vector(90)}}).ok());
+  }
+
+  void reopen() {
+    file.emplace(kFirstSpace, slot_path, data_path);
+    ASSERT_TRUE(file->open_files().ok());
   }
 
   std::vector<Version> list_versions() const {
@@ -35,30 +40,83 @@ class VectorFileTest : public testing::Test {
       EXPECT_EQ(vector, make_vector(vector.version));
       versions.push_back(vector.version);
     };
-    EXPECT_TRUE(file.visit_vectors({0, 200}, add_version).ok());
+    EXPECT_TRUE(file->visit_vectors({0, 200}, add_version).ok());
     return versions;
   }
 
+  size_t count_data_bytes(char value) const {
+    return std::ranges::count(read_file(data_path).value(), value);
+  }
+
   const TemporaryDirectory directory;
-  const std::filesystem::path path = directory.get_path() / "vectors";
-  VectorFile file{path};
+  const std::filesystem::path slot_path = directory.get_path() / "slots";
+  const std::filesystem::path data_path = directory.get_path() / "data";
+  std::optional<VectorFile> file;
 };
 
-TEST_F(VectorFileTest, a_damaged_or_truncated_slot_is_empty) {
+TEST_F(VectorFileTest, a_damaged_or_truncated_vector_is_missing) {
   EXPECT_THAT(list_versions(), ElementsAre(28, 29, 30, 90));
-  std::fstream(path).seekp(29 * kSlotBytes + 5).put('x');
-  std::filesystem::resize_file(path, 91 * kSlotBytes - 8);
+  flip_bit(data_path, 2805);
+  std::filesystem::resize_file(data_path, file_size(data_path) - 1);
+  reopen();
   EXPECT_THAT(list_versions(), ElementsAre(28, 30));
 }
 
+TEST_F(VectorFileTest, a_damaged_slot_hides_only_its_own_vector) {
+  for (size_t offset = 0; offset < kSlotBytes; ++offset) {
+    flip_bit(slot_path, 29 * kSlotBytes + offset);
+    EXPECT_THAT(list_versions(), ElementsAre(28, 30, 90)) << offset;
+    flip_bit(slot_path, 29 * kSlotBytes + offset);
+  }
+}
+
 TEST_F(VectorFileTest, erasure_leaves_only_zeros_and_keeps_the_neighbors) {
-  ASSERT_TRUE(file.erase_vector(28).ok());
-  ASSERT_TRUE(file.erase_vector(30).ok());
+  ASSERT_TRUE(file->erase_vector(28).ok());
+  ASSERT_TRUE(file->erase_vector(30).ok());
   EXPECT_THAT(list_versions(), ElementsAre(29, 90));
   for (const Version version : {29, 90, 5000}) {
-    ASSERT_TRUE(file.erase_vector(version).ok());
+    ASSERT_TRUE(file->erase_vector(version).ok());
   }
-  EXPECT_EQ(read_file(path).value(), std::string(91 * kSlotBytes, '\0'));
+  EXPECT_THAT(read_file(slot_path).value() + read_file(data_path).value(), Each('\0'));
+}
+
+TEST_F(VectorFileTest, a_replaced_vector_leaves_no_copy) {
+  ASSERT_TRUE(file->write_vectors({{{30, kFirstSpace, "drifted"}}}).ok());
+  EXPECT_EQ(count_data_bytes(30), 0);
+  ASSERT_TRUE(file->write_vectors({{make_vector(30)}}).ok());
+  EXPECT_EQ(count_data_bytes('d'), 0);
+  reopen();
+  EXPECT_THAT(list_versions(), ElementsAre(28, 29, 30, 90));
+}
+
+TEST_F(VectorFileTest, opening_clears_the_vectors_whose_slots_were_lost) {
+  std::filesystem::resize_file(slot_path, 31 * kSlotBytes);
+  std::fstream(slot_path).seekp(28 * kSlotBytes) << std::string(kSlotBytes, '\0');
+  reopen();
+  EXPECT_EQ(count_data_bytes(28) + count_data_bytes(90), 0);
+  EXPECT_THAT(list_versions(), ElementsAre(29, 30));
+}
+
+TEST(VectorMigration, keeps_only_the_live_vectors_of_format_version_1) {
+  TestStorage storage;
+  storage.commit(make_open_space(kFirstSpace));
+  storage.commit(make_write("", {{"deleted", "1"}, {"kept", "2"}}));
+  storage.commit(make_write("", {{"deleted", ""}}));
+  storage.close();
+  const auto old_path = storage.get_path() / "vectors/255/0000000000000011.vectors1";
+  std::string content(140, '\0');
+  for (const Version version : {1, 2}) {
+    const std::string slot =
+        std::string(128, static_cast<char>('0' + version)) + "\x11" + std::string(7, '\0');
+    const auto checksum = static_cast<uint32_t>(hash_bytes(slot, version) | 1);
+    content += slot + std::string(reinterpret_cast<const char*>(&checksum), sizeof(checksum));
+  }
+  ASSERT_TRUE(write_file_atomically(old_path, content));
+  storage.reopen();
+  const auto view = storage.store->create_view();
+  EXPECT_EQ(view->find_vector(kFirstSpace, 1).value(), std::nullopt);
+  EXPECT_EQ(view->find_vector(kFirstSpace, 2).value(), (StoredVector{2, kFirstSpace, std::string(128, '2')}));
+  EXPECT_FALSE(exists(old_path));
 }
 
 }  // namespace

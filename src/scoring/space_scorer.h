@@ -1,0 +1,52 @@
+// Compares a query's vector with a passage's, in a space of any model format. It uses no index code.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <optional>
+#include <string_view>
+
+#include "scoring/cell_vector.h"
+
+namespace driftless {
+
+// The part of a model that defines its distances. Immutable, and so thread-safe.
+class SpaceScorer {
+ public:
+  // Formats 1 and 2: a vector is a Code, and the distance is the squared Euclidean one.
+  SpaceScorer() = default;
+  // Format 3.
+  explicit SpaceScorer(CellAxes cell_axes) : cell_axes_(std::move(cell_axes)) {}
+
+  // Returns null for formats 1 and 2.
+  const CellAxes* find_cell_axes() const { return cell_axes_ ? &*cell_axes_ : nullptr; }
+
+  // Returns the score that the API reports. It falls as the distance grows, and is about 1 at best.
+  double compute_score(uint32_t distance) const;
+
+ private:
+  std::optional<CellAxes> cell_axes_;
+};
+
+using SpaceScorerPointer = std::shared_ptr<const SpaceScorer>;
+
+// The distances from one query. Not thread-safe.
+class QueryScorer {
+ public:
+  [[nodiscard]] static Result<QueryScorer> create(SpaceScorerPointer space, std::string_view query_vector);
+
+  // passage_vector must come from an embedder of the space.
+  uint32_t compute_distance(std::string_view passage_vector);
+
+ private:
+  QueryScorer(SpaceScorerPointer space, CellQuery query)
+      : space_(std::move(space)), query_(std::move(query)) {}
+
+  SpaceScorerPointer space_;
+  CellQuery query_;                                            // Has only its code in formats 1 and 2.
+  absl::flat_hash_map<uint8_t, CellCoordinates> projections_;  // By cell.
+  CellPassage passage_;
+};
+
+}  // namespace driftless

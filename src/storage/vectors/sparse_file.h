@@ -1,0 +1,52 @@
+// A file that is read and written at offsets, and whose cleared parts take no disk space. Private to this
+// module.
+#pragma once
+
+#include <rocksdb/status.h>
+
+#include <atomic>
+#include <cstdint>
+#include <filesystem>
+#include <span>
+
+namespace driftless {
+
+// The half-open interval [begin, end) of a file's bytes.
+struct Extent {
+  uint64_t begin = 0;
+  uint64_t end = 0;
+
+  uint64_t get_size() const { return end - begin; }
+};
+
+// Reads are thread-safe. Changes must come from one thread at a time.
+class SparseFile {
+ public:
+  explicit SparseFile(std::filesystem::path path) : path_(std::move(path)) {}
+  SparseFile(const SparseFile&) = delete;
+  SparseFile& operator=(const SparseFile&) = delete;
+  ~SparseFile();
+
+  // Call it first. Creates the file if it is missing.
+  rocksdb::Status open_file();
+  uint64_t get_size() const { return size_bytes_; }
+
+  // Leaves the bytes beyond the end of the file as they are.
+  rocksdb::Status read_bytes(uint64_t offset, std::span<std::byte> bytes) const;
+  // Changes are not durable until sync_file().
+  rocksdb::Status write_bytes(uint64_t offset, std::span<const std::byte> bytes);
+  // Overwrites the extent with zeros, and frees the disk blocks that then hold nothing else.
+  rocksdb::Status clear_extent(Extent extent);
+  rocksdb::Status sync_file() const;
+
+ private:
+  rocksdb::Status clear_window(Extent window);
+  rocksdb::Status make_system_error() const;
+
+  const std::filesystem::path path_;
+  int descriptor_ = -1;
+  std::atomic<uint64_t> size_bytes_ = 0;
+  uint64_t bytes_since_writeback_ = 0;
+};
+
+}  // namespace driftless
