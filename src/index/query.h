@@ -13,6 +13,8 @@
 #include "common/passages/filter.h"
 #include "common/result.h"
 #include "common/types.h"
+#include "index/store/segment_view.h"
+#include "index/terms/row_bitmap.h"
 
 namespace driftless {
 
@@ -30,6 +32,8 @@ struct IndexQuery {
   // If set, the search parses it into `filter`, so that a long one delays neither the caller nor other
   // searches.
   std::shared_ptr<const std::string> filter_text;
+  // If set, only these rows of the submitted snapshots are searched. It excludes a filter.
+  std::shared_ptr<const SegmentRows> accepted_rows;
   // Rows with a greater distance are not returned.
   uint32_t max_distance = std::numeric_limits<uint32_t>::max();
   // Only hits after this position are returned, except as described for collapse.
@@ -55,8 +59,12 @@ struct IndexHit {
   uint64_t text_hash = 0;
   uint32_t copy_count = 1;  // With collapse: the rows with this text that pass the filter.
   uint64_t group_key = 0;   // With group_field: the wrapping sum of hash_term() over the terms of that field.
+  RowLocation location;     // It differs between replicas, so comparisons ignore it.
 
-  bool operator==(const IndexHit&) const = default;
+  bool operator==(const IndexHit& other) const {
+    return distance == other.distance && id == other.id && version == other.version &&
+           text_hash == other.text_hash && copy_count == other.copy_count && group_key == other.group_key;
+  }
 };
 
 // The hits of one query, ordered by distance and then by ID.

@@ -43,46 +43,52 @@ bool offer_row(std::vector<SelectedRow>& heap, size_t limit, const SelectedRow& 
 
 }  // namespace
 
-Result<uint64_t> count_matching_rows(const IndexSnapshot& snapshot, const Filter& filter,
-                                     TimePoint deadline) {
-  uint64_t row_count = 0;
+Result<SegmentRows> select_rows(const IndexSnapshot& snapshot, const Filter& filter, TimePoint deadline) {
+  SegmentRows rows;
   for (const SegmentView& view : snapshot.get_segments()) {
-    const Result<RowBitmap> rows = evaluate_filter(view, filter, deadline);
-    DRIFTLESS_RETURN_IF_ERROR(rows);
+    Result<RowBitmap> segment_rows = evaluate_filter(view, filter, deadline);
+    DRIFTLESS_RETURN_IF_ERROR(segment_rows);
+    rows.push_back(std::move(*segment_rows));
+  }
+  return rows;
+}
+
+uint64_t count_visible_rows(const IndexSnapshot& snapshot, const SegmentRows& rows) {
+  uint64_t row_count = 0;
+  for (size_t index = 0; const SegmentView& view : snapshot.get_segments()) {
+    const RowBitmap& segment_rows = rows[index++];
     if (view.deletion_count == 0) {
-      row_count += rows->count_rows();
+      row_count += segment_rows.count_rows();
     } else {
-      rows->visit_rows([&](uint32_t row) { row_count += is_row_visible(view, row) ? 1 : 0; });
+      segment_rows.visit_rows([&](uint32_t row) { row_count += is_row_visible(view, row) ? 1 : 0; });
     }
   }
   return row_count;
 }
 
-Result<std::vector<SelectedRow>> list_matching_rows(const IndexSnapshot& snapshot, const Filter& filter,
-                                                    std::string_view after_id, size_t limit,
-                                                    TimePoint deadline) {
+std::vector<SelectedRow> list_visible_rows(const IndexSnapshot& snapshot, const SegmentRows& rows,
+                                           std::string_view after_id, size_t limit) {
   std::vector<SelectedRow> heap;
-  for (const SegmentView& view : snapshot.get_segments()) {
-    const Result<RowBitmap> rows = evaluate_filter(view, filter, deadline);
-    DRIFTLESS_RETURN_IF_ERROR(rows);
+  for (size_t index = 0; const SegmentView& view : snapshot.get_segments()) {
+    const RowBitmap& segment_rows = rows[index++];
     const Segment& segment = *view.segment;
     const auto get_id = [&](uint32_t row) { return segment.get_id(row); };
     const auto offer_if_visible = [&](uint32_t row) {
-      return !is_row_visible(view, row) || offer_row(heap, limit, {get_id(row), segment.get_version(row)});
+      return !is_row_visible(view, row) || offer_row(heap, limit, {get_id(row), {&segment, row}});
     };
     size_t ordered_count = 0;
-    if (!after_id.empty() && rows->count_rows() >= kMinOrderedRowCount) {
+    if (!after_id.empty() && segment_rows.count_rows() >= kMinOrderedRowCount) {
       const auto ordered_rows = segment.get_rows_by_id(view.row_count);
       ordered_count = ordered_rows->size();
       for (auto row = std::ranges::upper_bound(*ordered_rows, after_id, {}, get_id);
            row != ordered_rows->end(); ++row) {
-        if (*row < view.row_count && rows->contains(*row) && !offer_if_visible(*row)) {
+        if (*row < view.row_count && segment_rows.contains(*row) && !offer_if_visible(*row)) {
           break;
         }
       }
     }
     if (ordered_count < view.row_count) {
-      rows->visit_rows([&](uint32_t row) {
+      segment_rows.visit_rows([&](uint32_t row) {
         return row >= ordered_count && get_id(row) > after_id && offer_if_visible(row);
       });
     }

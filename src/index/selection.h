@@ -1,4 +1,4 @@
-// Counts and lists the rows of a snapshot that a filter accepts. Both fail with kTimeout at the deadline.
+// Selects, counts and lists the rows of a snapshot.
 #pragma once
 
 #include <string_view>
@@ -6,23 +6,27 @@
 
 #include "common/passages/filter.h"
 #include "index/snapshot.h"
+#include "index/terms/row_bitmap.h"
 
 namespace driftless {
 
+// Returns the rows that filter accepts. Fails with kTimeout at the deadline.
+[[nodiscard]] Result<SegmentRows> select_rows(const IndexSnapshot& snapshot, const Filter& filter,
+                                              TimePoint deadline);
+
+// Counts those of the rows that are not deleted.
+uint64_t count_visible_rows(const IndexSnapshot& snapshot, const SegmentRows& rows);
+
 struct SelectedRow {
   std::string_view id;  // Valid while the snapshot exists.
-  Version version = 0;
+  RowLocation location;
 
-  auto operator<=>(const SelectedRow&) const = default;
+  auto operator<=>(const SelectedRow& other) const { return id <=> other.id; }
+  bool operator==(const SelectedRow& other) const { return id == other.id; }
 };
 
-[[nodiscard]] Result<uint64_t> count_matching_rows(const IndexSnapshot& snapshot, const Filter& filter,
-                                                   TimePoint deadline);
-
-// Returns the first `limit` rows, by ID, after after_id. limit is at least 1.
-[[nodiscard]] Result<std::vector<SelectedRow>> list_matching_rows(const IndexSnapshot& snapshot,
-                                                                  const Filter& filter,
-                                                                  std::string_view after_id, size_t limit,
-                                                                  TimePoint deadline);
+// Returns the first `limit` of the rows, by ID, that are after after_id and not deleted. limit is at least 1.
+std::vector<SelectedRow> list_visible_rows(const IndexSnapshot& snapshot, const SegmentRows& rows,
+                                           std::string_view after_id, size_t limit);
 
 }  // namespace driftless

@@ -36,7 +36,8 @@ NodeInstance::NodeInstance(NodeOptions options, bool is_database_corrupt, Failur
              .request_heartbeat = [this] { control_.request_heartbeat(); }}),
       write_service_(host_, loop_, options_.scan.thread_count),
       passage_service_(host_, loop_, options_.scan.thread_count),
-      selection_service_(host_, options_.scan.thread_count),
+      text_workers_(host_, options_.scan.thread_count),
+      selection_service_(host_, text_workers_, options_.scan.thread_count),
       export_service_(host_, vector_manager_.get_budget(), options_.scan.thread_count) {}
 
 // The loop stops last, because the other threads may be waiting for its replies.
@@ -51,6 +52,7 @@ NodeInstance::~NodeInstance() {
   selection_service_.stop();
   export_service_.stop();
   scan_engine_.stop();
+  text_workers_.stop();
   loop_.stop();
 }
 
@@ -70,7 +72,7 @@ Result<std::string> NodeInstance::start() {
   selection_service_.register_methods(server_);
   erasure_service_.register_methods(server_);
   export_service_.register_methods(server_);
-  register_scan_methods(server_, loop_, host_, scan_engine_, passage_service_);
+  register_scan_methods(server_, loop_, host_, scan_engine_, text_workers_, passage_service_);
   Result<std::string> address = server_.listen(options_.listen_address);
   DRIFTLESS_RETURN_IF_ERROR(address);
   DRIFTLESS_RETURN_IF_ERROR(

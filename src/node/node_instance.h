@@ -9,7 +9,7 @@
 #include "node/write_service.h"
 #include "repair/vector_manager.h"
 #include "replica/passage_service.h"
-#include "replica/selection_service.h"
+#include "replica/selection/selection_service.h"
 
 namespace driftless {
 
@@ -37,6 +37,7 @@ class NodeInstance {
   ReplicaHost host_;
   WriteService write_service_;
   PassageService passage_service_;
+  TextWorkers text_workers_;
   SelectionService selection_service_;
   ExportService export_service_;
   ErasureService erasure_service_{options_, loop_, host_};

@@ -150,6 +150,9 @@ def test_loads_finds_and_deletes_whole_contracts(start_cluster):
         assert [passage.id for passage in client.list_passages(recent, page_size=2)] == [
             f"lease-2#{index}" for index in range(3)
         ]
+        assert client.count_passages(recent, contains="and report", excludes=["landlord"]) == 3
+        assert list(client.list_passages(excludes="the tenant")) == []
+        assert client.search("tenant", contains=["tenant", "pays"], timeout_ms=TIMEOUT_MS).hits == []
         assert client.delete_passages(recent, dry_run=True) == 3
         assert (client.count_passages(), client.delete_passages(recent), client.count_passages(recent)) == (
             6,

@@ -179,6 +179,13 @@ def test_count_list_and_delete_cover_only_visible_passages(secured, walled):
         reader.send_request("POST", path, {"filter": {"office": "paris"}}).expect_error(403)
 
 
+def test_phrases_find_nothing_behind_the_wall(secured, walled):
+    assert secured.admin.count_passages(contains=["secret"]) == len(HIDDEN) // 2
+    assert walled.count_passages(contains=["secret"]) == 0
+    assert walled.list_passages(contains=["secret"]) == walled.search(TEXT, contains=["secret"])["hits"] == []
+    assert list_ids(walled.search(TEXT, excludes=["secret"])) == [passage["id"] for passage in VISIBLE]
+
+
 def test_delete_guard_treats_hidden_passages_as_absent(walled):
     def send_delete(search_filter):
         return walled.send_request("POST", "/v1/delete", {"filter": search_filter})

@@ -104,12 +104,14 @@ class Client:
         body = {"query": query, "timeout_ms": 30_000} | fields
         return self.send_request("POST", "/v1/search", body).expect_json()
 
-    def count_passages(self, search_filter=None):
-        return self.send_request("POST", "/v1/count", {"filter": search_filter}).expect_json()["count"]
+    def count_passages(self, search_filter=None, **fields):
+        return self.send_request("POST", "/v1/count", {"filter": search_filter, **fields}).expect_json()[
+            "count"
+        ]
 
-    def list_passages(self, search_filter=None, limit=1000):
+    def list_passages(self, search_filter=None, limit=1000, **fields):
         """Return the passages of all pages."""
-        passages, body = [], {"filter": search_filter, "limit": limit}
+        passages, body = [], {"filter": search_filter, "limit": limit, **fields}
         while True:
             page = self.send_request("POST", "/v1/list", body).expect_json()
             assert len(page["passages"]) <= limit

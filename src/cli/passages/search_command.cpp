@@ -3,6 +3,7 @@
 #include "cli/client/client_options.h"
 #include "cli/client/filter_expression.h"
 #include "cli/commands.h"
+#include "cli/passages/text_condition_options.h"
 
 namespace driftless {
 namespace {
@@ -15,6 +16,7 @@ struct SearchOptions {
   std::string query;
   int64_t k = 10;
   std::vector<std::string> filters;
+  TextConditionOptions text_conditions;
   int64_t timeout_ms = 1000;
   std::string cursor;
   bool collapse = false;
@@ -59,6 +61,7 @@ Status run_search(GatewayClient& client, const SearchOptions& options) {
   request["collapse"] =
       options.collapse_field ? json::value(*options.collapse_field) : json::value(options.collapse);
   request["rerank"] = options.rerank;
+  options.text_conditions.add_request_fields(request);
   if (!options.cursor.empty()) {
     request["cursor"] = options.cursor;
   }
@@ -80,6 +83,7 @@ void add_search_command(CLI::App& app) {
   command->add_option("--k", options->k, "Number of hits")->capture_default_str();
   command->add_option("--filter", options->filters, "FIELD=VALUE; also !=, <, <=, > and >=; repeatable")
       ->allow_extra_args(false);
+  options->text_conditions.register_flags(*command);
   command->add_option("--timeout-ms", options->timeout_ms, "Deadline of the search")->capture_default_str();
   command->add_flag("--collapse", options->collapse,
                     "Print each distinct text once, with its number of copies");

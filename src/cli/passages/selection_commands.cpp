@@ -4,6 +4,7 @@
 #include "cli/client/client_options.h"
 #include "cli/client/filter_expression.h"
 #include "cli/commands.h"
+#include "cli/passages/text_condition_options.h"
 #include "common/files/output_file.h"
 #include "common/limits.h"
 
@@ -49,6 +50,19 @@ CLI::App* add_selection_command(CLI::App& app, const char* name, const char* des
       return run(client, {{"filter", filter}});
     });
   });
+  return command;
+}
+
+// Adds a command that reads the matches. Its request also has the text conditions.
+CLI::App* add_read_command(CLI::App& app, const char* name, const char* description, SelectionCommand run) {
+  auto text_conditions = std::make_shared<TextConditionOptions>();
+  CLI::App* command = add_selection_command(
+      app, name, description,
+      [text_conditions, run = std::move(run)](GatewayClient& client, json::object request) {
+        text_conditions->add_request_fields(request);
+        return run(client, std::move(request));
+      });
+  text_conditions->register_flags(*command);
   return command;
 }
 
@@ -117,13 +131,13 @@ Status write_pages(GatewayClient& client, json::object request, uint64_t remaini
 }  // namespace
 
 void add_selection_commands(CLI::App& app) {
-  add_selection_command(app, "count", "Print the number of passages that match a filter", print_count);
+  add_read_command(app, "count", "Print the number of passages that match a filter", print_count);
   auto limit = std::make_shared<uint64_t>(std::numeric_limits<uint64_t>::max());
-  add_selection_command(app, "list", "Print the passages that match a filter as JSON Lines, ordered by ID",
-                        [limit](GatewayClient& client, const json::object& request) {
-                          return write_output_file(
-                              "-", std::bind_front(write_pages, std::ref(client), request, *limit));
-                        })
+  add_read_command(app, "list", "Print the passages that match a filter as JSON Lines, ordered by ID",
+                   [limit](GatewayClient& client, const json::object& request) {
+                     return write_output_file(
+                         "-", std::bind_front(write_pages, std::ref(client), request, *limit));
+                   })
       ->add_option("--limit", *limit, "Most passages to print (default: all)")
       ->check(CLI::PositiveNumber);
   add_change_command(app, "delete", "Delete the passages that match a filter", delete_passages);

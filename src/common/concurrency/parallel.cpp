@@ -48,11 +48,20 @@ class ParallelLoop {
 
 void run_in_parallel(size_t item_count, size_t items_per_task,
                      absl::FunctionRef<void(size_t, size_t)> function) {
-  static const size_t core_count = get_core_count();
+  static const size_t helper_count = get_core_count() - 1;
+  if (helper_count == 0 || item_count <= items_per_task) {
+    ParallelLoop(item_count, items_per_task, function).run_tasks();
+    return;
+  }
+  static ThreadPool helpers("parallel", helper_count);
+  run_in_parallel(helpers, helper_count, item_count, items_per_task, function);
+}
+
+void run_in_parallel(ThreadPool& helpers, size_t helper_count, size_t item_count, size_t items_per_task,
+                     absl::FunctionRef<void(size_t, size_t)> function) {
   const auto loop = std::make_shared<ParallelLoop>(item_count, items_per_task, function);
-  const size_t thread_count = std::min(core_count, (item_count + items_per_task - 1) / items_per_task);
+  const size_t thread_count = std::min(helper_count + 1, (item_count + items_per_task - 1) / items_per_task);
   for (size_t index = 1; index < thread_count; ++index) {
-    static ThreadPool helpers("parallel", core_count - 1);
     helpers.submit([loop] { loop->run_tasks(); });
   }
   loop->run_tasks();

@@ -13,4 +13,8 @@ namespace driftless {
 void run_in_parallel(size_t item_count, size_t items_per_task,
                      absl::FunctionRef<void(size_t, size_t)> function);
 
+// The same on the calling thread and at most helper_count threads of helpers, of which the caller may be one.
+void run_in_parallel(ThreadPool& helpers, size_t helper_count, size_t item_count, size_t items_per_task,
+                     absl::FunctionRef<void(size_t, size_t)> function);
+
 }  // namespace driftless

@@ -8,6 +8,7 @@
 #include "common/limits.h"
 #include "common/passages/filter.h"
 #include "common/passages/passage.h"
+#include "embedding/phrases/text_conditions.h"
 #include "embedding/rerank.h"
 #include "gateway/api/json_fields.h"
 #include "gateway/api/search_cursor.h"
@@ -79,10 +80,10 @@ Status parse_field(std::string_view field, const json::value& value, SearchReque
     return assign_result(request.timeout, parse_integer_field(field, value, 1, kMaxTimeoutMs));
   }
   // Ignoring a misspelled "filter" would give a wrong answer.
-  return make_error(
-      ErrorCode::kInvalidArgument,
-      "unknown field {}: expected query, k, filter, collapse, rerank, cursor, allow_partial or timeout_ms",
-      abbreviate_json(json::value(field)));
+  return make_error(ErrorCode::kInvalidArgument,
+                    "unknown field {}: expected query, k, filter, contains, excludes, collapse, rerank, "
+                    "cursor, allow_partial or timeout_ms",
+                    abbreviate_json(json::value(field)));
 }
 
 Status parse_rerank(const json::value& value, SearchRequest& request) {
@@ -128,8 +129,11 @@ Result<SearchRequest> parse_search_request(std::string_view body, std::string_vi
                       abbreviate_json(*document));
   }
   SearchRequest request;
+  TextConditions text_conditions;
   for (const auto& [field, value] : document->get_object()) {
-    DRIFTLESS_RETURN_IF_ERROR(parse_field(field, value, request));
+    DRIFTLESS_RETURN_IF_ERROR(is_text_condition_field(field)
+                                  ? parse_text_condition(field, value, text_conditions)
+                                  : parse_field(field, value, request));
   }
   if (request.query.empty()) {
     return make_error(ErrorCode::kInvalidArgument, "query is missing: expected text to search for");
@@ -143,7 +147,7 @@ Result<SearchRequest> parse_search_request(std::string_view body, std::string_vi
       rerank != nullptr && !rerank->is_null()) {
     DRIFTLESS_RETURN_IF_ERROR(parse_rerank(*rerank, request));
   }
-  request.filter = combine_filters(request.filter, mandatory_filter);
+  request.filter = attach_text_conditions(text_conditions, combine_filters(request.filter, mandatory_filter));
   return request;
 }
 

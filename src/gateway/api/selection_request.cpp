@@ -5,6 +5,7 @@
 
 #include "common/hash.h"
 #include "common/json.h"
+#include "embedding/phrases/text_conditions.h"
 #include "gateway/api/json_fields.h"
 #include "gateway/selection/change_guard.h"
 
@@ -62,14 +63,23 @@ Result<Selection> parse_selection(const ApiRequest& request, std::initializer_li
                       abbreviate_json(*body));
   }
   Selection selection;
+  TextConditions text_conditions;
   for (const auto& [field, value] : body->get_object()) {
     if (std::ranges::count(fields, std::string_view(field)) == 0) {
       return make_error(ErrorCode::kInvalidArgument, "unknown field \"{}\": expected {}",
                         abbreviate_text(field, 80), fmt::join(fields, ", "));
     }
-    DRIFTLESS_RETURN_IF_ERROR(value.is_null() ? Status() : parse_field(field, value, selection));
+    if (!is_text_condition_field(field)) {
+      DRIFTLESS_RETURN_IF_ERROR(value.is_null() ? Status() : parse_field(field, value, selection));
+      continue;
+    }
+    DRIFTLESS_RETURN_IF_ERROR(parse_text_condition(field, value, text_conditions));
+    if (request.caller.audit) {
+      request.caller.audit->add_json(field, format_json(value));
+    }
   }
-  selection.filter = combine_filters(selection.requested_filter, request.caller.mandatory_filter);
+  selection.filter = attach_text_conditions(
+      text_conditions, combine_filters(selection.requested_filter, request.caller.mandatory_filter));
   if (request.caller.audit) {
     request.caller.audit->add_json("filter",
                                    selection.requested_filter.empty() ? "{}" : selection.requested_filter);

@@ -12,7 +12,7 @@ namespace driftless {
 
 struct Selection {
   std::string requested_filter;
-  std::string filter;  // Its conjunction with the caller's.
+  std::string filter;  // Its conjunction with the caller's, and with the text conditions.
   uint32_t limit = 100;
   std::string after_id;
   bool is_dry_run = false;

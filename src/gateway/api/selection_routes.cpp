@@ -17,8 +17,9 @@ namespace {
 namespace json = boost::json;
 
 Task<Result<std::string>> serve_count(const GatewayContext& context, const ApiRequest& request) {
-  const Result<Selection> selection = co_await run_request_parser(
-      context, request.http.body.size(), [&] { return parse_selection(request, {"filter"}); });
+  const Result<Selection> selection = co_await run_request_parser(context, request.http.body.size(), [&] {
+    return parse_selection(request, {"filter", "contains", "excludes"});
+  });
   if (!selection) {
     co_return tl::unexpected(selection.error());
   }
@@ -48,7 +49,7 @@ std::string format_page(const PassagePage& page, const Caller& caller) {
 
 Task<Result<std::string>> serve_list(const GatewayContext& context, const ApiRequest& request) {
   const Result<Selection> selection = co_await run_request_parser(context, request.http.body.size(), [&] {
-    return parse_selection(request, {"filter", "limit", "cursor"});
+    return parse_selection(request, {"filter", "contains", "excludes", "limit", "cursor"});
   });
   if (!selection) {
     co_return tl::unexpected(selection.error());

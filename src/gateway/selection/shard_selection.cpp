@@ -1,9 +1,16 @@
 #include "gateway/selection/shard_selection.h"
 
+#include "embedding/phrases/text_conditions.h"
 #include "gateway/routing/replica_call.h"
 
 namespace driftless {
 namespace {
+
+// Reading texts takes longer than other selections. The limit stays below the 10 s for which a replaced text
+// remains readable, and the grace period lets a node's refusal arrive.
+constexpr std::chrono::milliseconds kTextReadLimit{8000};
+constexpr std::chrono::milliseconds kTextReadGracePeriod{3000};
+constexpr std::chrono::milliseconds kTextReadHedgeDelay{2000};
 
 struct ShardQueue {
   uint32_t shard_count = 0;
@@ -37,9 +44,12 @@ Task<Result<proto::SelectResponse>> select_in_shard(const GatewayContext& contex
   request.set_filter(filter);
   request.set_after_id(after_id);
   request.set_limit(limit);
-  request.set_timeout_ms(kShardReadTimeout.count());
+  const bool reads_texts = has_text_conditions(filter);
+  request.set_timeout_ms((reads_texts ? kTextReadLimit : kShardReadTimeout).count());
   co_return co_await call_any_replica<proto::SelectResponse>(
-      context, shard, request, Clock::now() + kShardReadTimeout, kShardReadHedgeDelay);
+      context, shard, request,
+      Clock::now() + (reads_texts ? kTextReadLimit + kTextReadGracePeriod : kShardReadTimeout),
+      reads_texts ? kTextReadHedgeDelay : kShardReadHedgeDelay);
 }
 
 Task<Status> visit_shard_matches(const GatewayContext& context, ShardId shard, const std::string& filter,

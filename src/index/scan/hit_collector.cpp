@@ -64,8 +64,13 @@ Result<IndexHits> HitCollector::make_hits() {
   IndexHits hits;
   hits.reserve(entries->size());
   for (const auto& [distance, row, segment, group_key, copy_count] : *entries) {
-    hits.push_back({static_cast<uint32_t>(distance), std::string(segment->get_id(row)),
-                    segment->get_version(row), segment->get_text_hash(row), copy_count, group_key});
+    hits.push_back({static_cast<uint32_t>(distance),
+                    std::string(segment->get_id(row)),
+                    segment->get_version(row),
+                    segment->get_text_hash(row),
+                    copy_count,
+                    group_key,
+                    {segment, row}});
   }
   std::ranges::sort(hits, {}, [](const IndexHit& hit) { return std::tie(hit.distance, hit.id); });
   return hits;

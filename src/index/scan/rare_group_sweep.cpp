@@ -66,7 +66,9 @@ RareGroupSweep::Progress RareGroupSweep::advance_sweep(const HitEntry& entry, Wo
 WorkCost RareGroupSweep::run_step() {
   const SegmentView& view = *segments_[segment_index_];
   WorkCost cost{};
-  if (!evaluation_) {
+  if (query_.accepted_rows) {
+    add_rare_rows(view, (*query_.accepted_rows)[segment_index_++], cost);
+  } else if (!evaluation_) {
     evaluation_.emplace(query_.filter ? *query_.filter : no_filter_, *view.terms, view.row_count);
   } else if (!evaluation_->is_finished()) {
     evaluation_->run_step(cost);

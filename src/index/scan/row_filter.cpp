@@ -19,6 +19,8 @@ constexpr double kMaxListedShare = 0.25;
 
 constexpr size_t kPrefetchedSegmentCount = 16;
 
+const Filter kNoFilter;
+
 }  // namespace
 
 RowFilter::RowFilter(const Filter& filter, std::span<const SegmentView* const> segments)
@@ -29,6 +31,18 @@ RowFilter::RowFilter(const Filter& filter, std::span<const SegmentView* const> s
   for (const Condition& condition : filter.conditions) {
     lookup_cost_ += estimate_lookup_cost(condition) * std::ssize(segments);
   }
+}
+
+RowFilter::RowFilter(const SegmentRows& accepted_rows, std::span<const SegmentView* const> segments)
+    : RowFilter(kNoFilter, segments) {
+  DRIFTLESS_CHECK(accepted_rows.size() == segments.size());
+  for (size_t segment = 0; segment < segments.size(); ++segment) {
+    if (const size_t row_count = accepted_rows[segment].count_rows(); row_count > 0) {
+      accepted_row_count_ += row_count;
+      bitmaps_[segment] = accepted_rows[segment];
+    }
+  }
+  bitmap_count_ = segments.size();
 }
 
 WorkCost RowFilter::estimate_bitmap_cost(double accepted_share) const {

@@ -22,6 +22,8 @@ struct SearchRow {
 class RowFilter {
  public:
   RowFilter(const Filter& filter, std::span<const SegmentView* const> segments);
+  // Starts with all its bitmaps.
+  RowFilter(const SegmentRows& accepted_rows, std::span<const SegmentView* const> segments);
 
   // Tests a sample of the rows.
   double estimate_accepted_share(WorkCost& cost) const;

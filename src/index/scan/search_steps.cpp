@@ -30,6 +30,10 @@ bool needs_late_bitmaps(const Search& search) {
 
 Phase plan_search(Search& search, WorkCost& cost) {
   IndexQuery& query = search.query;
+  if (query.accepted_rows) {
+    search.filter.emplace(*query.accepted_rows, search.segments);
+    return Phase::kFiltering;
+  }
   if (query.filter_text && !query.filter) {
     Result<Filter> filter = parse_filter_text(*query.filter_text);
     if (!filter) {

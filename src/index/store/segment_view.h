@@ -17,4 +17,10 @@ struct SegmentView {
   std::shared_ptr<const TermIndex> terms;
 };
 
+// A row of a snapshot. It is valid while the snapshot exists.
+struct RowLocation {
+  const Segment* segment = nullptr;
+  uint32_t row = 0;
+};
+
 }  // namespace driftless

@@ -17,6 +17,7 @@ class RowBitmap {
 
   bool contains(size_t row) const { return (words_[row / kWordBits] >> (row % kWordBits) & 1) != 0; }
   void insert(size_t row) { words_[row / kWordBits] |= uint64_t{1} << (row % kWordBits); }
+  void erase(size_t row) { words_[row / kWordBits] &= ~(uint64_t{1} << (row % kWordBits)); }
   void prefetch_row(size_t row) const { __builtin_prefetch(&words_[row / kWordBits]); }
 
   // Inserts the rows [begin, end), of which there must be one at least.
@@ -53,5 +54,8 @@ class RowBitmap {
   static constexpr size_t kWordBits = 64;
   std::vector<uint64_t> words_;
 };
+
+// One bitmap for each segment of one or more snapshots, in their order. It may include deleted rows.
+using SegmentRows = std::vector<RowBitmap>;
 
 }  // namespace driftless

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "replica/scan/scan_messages.h"
+#include "replica/selection/text_search.h"
 
 namespace driftless {
 namespace {
@@ -18,10 +19,10 @@ bool has_drifted(const ScannedShard& shard) {
 std::shared_ptr<ScanAttempt> ScanAttempt::start(std::shared_ptr<const ScanContext> context,
                                                 std::vector<ScannedShard> shards, size_t first_query_index,
                                                 size_t query_count) {
-  std::vector<IndexSnapshotPointer> snapshots;
+  std::vector<SelectedShard> snapshots;
   for (const ScannedShard& shard : shards) {
     if (shard.snapshot) {
-      snapshots.push_back(shard.snapshot->index);
+      snapshots.push_back({shard.shard, shard.snapshot->index});
     }
   }
   auto attempt = std::make_shared<ScanAttempt>(context, std::move(shards));
@@ -34,8 +35,7 @@ std::shared_ptr<ScanAttempt> ScanAttempt::start(std::shared_ptr<const ScanContex
     }
   } else {
     const auto queries = std::span(context->queries).subspan(first_query_index, query_count);
-    context->engine.submit(std::move(snapshots), {queries.begin(), queries.end()}, context->deadline,
-                           on_result);
+    submit_searches(context->engine, context->text_workers, snapshots, queries, context->deadline, on_result);
   }
   return attempt;
 }

@@ -3,12 +3,14 @@
 
 #include "index/scan_engine.h"
 #include "replica/scan/scan_reply_stream.h"
+#include "replica/selection/text_workers.h"
 
 namespace driftless {
 
 // What the attempts of one ScanRequest share.
 struct ScanContext {
   ScanEngine& engine;
+  TextWorkers& text_workers;
   std::vector<IndexQuery> queries;
   TimePoint deadline;
   std::shared_ptr<ScanReplyStream> replies;

@@ -13,6 +13,7 @@ struct ScanService {
   EventLoop& loop;
   ReplicaHost& host;
   ScanEngine& engine;
+  TextWorkers& text_workers;
   PassageService& passages;
   absl::flat_hash_map<uint64_t, std::weak_ptr<ScanReplyStream>> reply_streams;  // By scan ID.
   std::unique_ptr<MedianQueryDuration> median_duration = std::make_unique<MedianQueryDuration>();
@@ -33,15 +34,15 @@ void handle_scan(ScanService& service, const proto::ScanRequest& request, const 
   }
   const TimePoint deadline = Clock::now() + std::chrono::milliseconds(request.timeout_ms());
   auto context = std::make_shared<const ScanContext>(
-      ScanContext{service.engine, std::move(*queries), deadline, replies});
+      ScanContext{service.engine, service.text_workers, std::move(*queries), deadline, replies});
   start_fenced_scan(service.loop, service.host, request, std::move(context));
 }
 
 }  // namespace
 
 void register_scan_methods(RpcServer& server, EventLoop& loop, ReplicaHost& host, ScanEngine& engine,
-                           PassageService& passages) {
-  const auto service = std::make_shared<ScanService>(ScanService{loop, host, engine, passages});
+                           TextWorkers& text_workers, PassageService& passages) {
+  const auto service = std::make_shared<ScanService>(ScanService{loop, host, engine, text_workers, passages});
   server.register_streamed<proto::ScanRequest>(
       [service](const proto::ScanRequest& request, const ReplyStream& stream) {
         handle_scan(*service, request, stream);

@@ -3,11 +3,12 @@
 
 #include "index/scan_engine.h"
 #include "replica/passage_service.h"
+#include "replica/selection/text_workers.h"
 
 namespace driftless {
 
 // The arguments must outlive the server's loop.
 void register_scan_methods(RpcServer& server, EventLoop& loop, ReplicaHost& host, ScanEngine& engine,
-                           PassageService& passages);
+                           TextWorkers& text_workers, PassageService& passages);
 
 }  // namespace driftless

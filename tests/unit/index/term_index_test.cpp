@@ -13,6 +13,10 @@
 namespace driftless {
 namespace {
 
+uint64_t count_matches(const IndexSnapshot& snapshot, const Filter& filter) {
+  return count_visible_rows(snapshot, select_rows(snapshot, filter, TimePoint::max()).value());
+}
+
 // Sparse and dense values, lists with repeated elements, mixed kinds, and rows without terms.
 RowTerms generate_terms(std::mt19937& random) {
   if (random() % 20 == 0) {
@@ -151,7 +155,7 @@ TEST(TermIndexTest, only_filters_make_a_few_new_rows_join_the_large_table) {
   };
   const auto run_filters = [&](int filter_count) {
     for (const auto filter = make_filter(R"({"matter":1})"); filter_count > 0; --filter_count) {
-      ASSERT_EQ(count_matching_rows(*index.get_snapshot(), *filter, TimePoint::max()).value(), 21);
+      ASSERT_EQ(count_matches(*index.get_snapshot(), *filter), 21);
     }
   };
   put_rows(1000);
@@ -193,9 +197,7 @@ TEST(TermIndexTest, damaged_table_passes_no_wall_and_names_its_rows) {
   mirrored.erase("3");
   mirrored.index.publish();
   const auto count_visible_rows = [&] {
-    return count_matching_rows(*mirrored.index.get_snapshot(), *make_filter(R"({"matter":{"none_of":0}})"),
-                               TimePoint::max())
-        .value();
+    return count_matches(*mirrored.index.get_snapshot(), *make_filter(R"({"matter":{"none_of":0}})"));
   };
   EXPECT_EQ(count_visible_rows(), 146);
   for (int segment = 0; segment < 2; ++segment) {

@@ -20,6 +20,7 @@ from driftless.models import (
     ListedPassage,
     Metadata,
     Passage,
+    Phrases,
     SearchAnswer,
     StoredPassage,
     Version,
@@ -43,6 +44,15 @@ def convert_reply(model: type[Model], reply: JsonObject) -> Model:
 def make_passage_path(passage_id: str) -> str:
     """The ID is a query parameter, because a proxy may normalize a path such as a/../b."""
     return "/v1/passage?id=" + quote(passage_id, safe="")
+
+
+def encode_phrases(contains: Phrases, excludes: Phrases) -> JsonObject:
+    """Returns the request fields of the text conditions."""
+    return {
+        name: [phrases] if isinstance(phrases, str) else list(phrases)
+        for name, phrases in (("contains", contains), ("excludes", excludes))
+        if phrases or isinstance(phrases, str)
+    }
 
 
 class Client:
@@ -84,6 +94,8 @@ class Client:
         *,
         k: int = 10,
         filter: Filter | None = None,
+        contains: Phrases = (),
+        excludes: Phrases = (),
         collapse: bool | str = False,
         rerank: bool = False,
         cursor: str | None = None,
@@ -91,13 +103,14 @@ class Client:
     ) -> SearchAnswer:
         """Returns the exact top k over all shards.
 
+        Only passages that match filter, and have every phrase of contains and none of excludes, are searched.
         collapse=True gives one hit per text, and a field name one hit per value of that metadata field.
         With rerank, returns the k hits of the exact top max(k, 50) with the highest rerank_score.
 
         Raises PartialAnswerError, which carries the hits of the other shards, if any shard was left out.
         """
         options = {"filter": filter, "collapse": collapse or None, "rerank": rerank or None, "cursor": cursor}
-        body = {"query": query, "k": k, "timeout_ms": timeout_ms}
+        body = {"query": query, "k": k, "timeout_ms": timeout_ms} | encode_phrases(contains, excludes)
         body |= {name: value for name, value in options.items() if value is not None}
         timeout_s = max(timeout_ms, 0) / 1000 + SEARCH_TIMEOUT_MARGIN_S
         reply = self._transport.send_request(
@@ -158,15 +171,23 @@ class Client:
         """Like write_passages, for whole documents. Each replaces, or deletes, all its earlier passages."""
         return BulkSender(self._transport, "/v1/documents", DOCUMENT_TIMEOUT_S).send_writes(writes)
 
-    def count_passages(self, filter: Filter | None = None) -> int:
-        request = Request("POST", "/v1/count", encode_json({"filter": filter}))
-        return int(self._transport.send_request(request)["count"])
+    def count_passages(
+        self, filter: Filter | None = None, *, contains: Phrases = (), excludes: Phrases = ()
+    ) -> int:
+        """Counts the passages that match filter, and have every phrase of contains and none of excludes."""
+        body = {"filter": filter} | encode_phrases(contains, excludes)
+        return int(self._transport.send_request(Request("POST", "/v1/count", encode_json(body)))["count"])
 
     def list_passages(
-        self, filter: Filter | None = None, *, page_size: int = 1000
+        self,
+        filter: Filter | None = None,
+        *,
+        contains: Phrases = (),
+        excludes: Phrases = (),
+        page_size: int = 1000,
     ) -> Iterator[ListedPassage]:
         """Yields every match, ordered by ID. The caller may edit or delete passages meanwhile."""
-        body: JsonObject = {"filter": filter, "limit": page_size}
+        body: JsonObject = {"filter": filter, "limit": page_size} | encode_phrases(contains, excludes)
         while True:
             page = self._transport.send_request(Request("POST", "/v1/list", encode_json(body)))
             yield from (convert_reply(ListedPassage, passage) for passage in page["passages"])

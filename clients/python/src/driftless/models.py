@@ -9,6 +9,8 @@ from typing import Any
 Scalar = str | int | float | bool | date | None
 Metadata = Mapping[str, Scalar | Sequence[Scalar]]
 Filter = Mapping[str, Any] | Sequence[Mapping[str, Any]]
+# One phrase, or several.
+Phrases = str | Sequence[str]
 JsonObject = dict[str, Any]
 # None for an API key with a filter.
 Version = int | None

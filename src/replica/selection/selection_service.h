@@ -4,13 +4,14 @@
 #include "common/concurrency/memory_budget.h"
 #include "proto/selection.pb.h"
 #include "replica/replica_host.h"
+#include "replica/selection/text_workers.h"
 
 namespace driftless {
 
 // Used on the loop's thread, except for stop().
 class SelectionService {
  public:
-  SelectionService(ReplicaHost& host, size_t scan_thread_count);
+  SelectionService(ReplicaHost& host, TextWorkers& text_workers, size_t scan_thread_count);
 
   void register_methods(RpcServer& server);
   void stop() { pool_.stop(); }
@@ -19,6 +20,7 @@ class SelectionService {
   void handle_request(proto::SelectRequest request, Responder<proto::SelectResponse> respond);
 
   ReplicaHost& host_;
+  TextWorkers& text_workers_;
   const std::shared_ptr<MemoryBudget> request_budget_;
   ThreadPool pool_;
 };

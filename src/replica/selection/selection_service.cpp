@@ -1,0 +1,124 @@
+#include "replica/selection/selection_service.h"
+
+#include "index/store/segment.h"
+#include "replica/selection/text_selection.h"
+
+namespace driftless {
+namespace {
+
+constexpr size_t kScanThreadsPerThread = 4;
+constexpr size_t kMaxPendingBytes = size_t{64} << 20;
+constexpr size_t kRequestOverheadBytes = 4096;
+
+constexpr size_t kListGrowthFactor = 4;
+
+// Returns rows that include the request's result, and are all matches.
+Result<SegmentRows> select_text_matches(TextWorkers& workers, const SelectedShard& shard,
+                                        const proto::SelectRequest& request, const TextBudget& budget) {
+  Result<TextSelection> selection = TextSelection::create(workers, {shard}, request.filter(), budget);
+  DRIFTLESS_RETURN_IF_ERROR(selection);
+  // A list reads the candidates in the order of their IDs, until its page is full.
+  std::string_view after_id = request.after_id();
+  for (size_t read_count = request.limit(); read_count != 0 && !selection->should_read_all(read_count);
+       read_count *= kListGrowthFactor) {
+    const std::vector<SelectedRow> rows =
+        list_visible_rows(*shard.snapshot, selection->get_candidates(), after_id, read_count);
+    std::vector<RowLocation> locations(rows.size());
+    std::ranges::transform(rows, locations.begin(), &SelectedRow::location);
+    DRIFTLESS_RETURN_IF_ERROR(selection->read_candidates(locations));
+    if (rows.size() < read_count ||
+        count_visible_rows(*shard.snapshot, selection->get_matches()) >= request.limit()) {
+      return selection->get_matches();
+    }
+    after_id = rows.back().id;
+  }
+  return selection->read_all_candidates().map([&] { return selection->get_matches(); });
+}
+
+Result<SegmentRows> select_matches(TextWorkers& workers, const SelectedShard& shard,
+                                   const proto::SelectRequest& request, const TextBudget& budget) {
+  if (has_text_conditions(request.filter())) {
+    return select_text_matches(workers, shard, request, budget);
+  }
+  if (Clock::now() > budget.deadline) {
+    return make_error(ErrorCode::kTimeout, "the selection was queued for timeout_ms={}",
+                      request.timeout_ms());
+  }
+  return parse_filter_text(request.filter()).and_then([&](const Filter& filter) {
+    return select_rows(*shard.snapshot, filter, budget.deadline);
+  });
+}
+
+Result<proto::SelectResponse> select_passages(TextWorkers& workers, const ReplicaDataPointer& data,
+                                              const proto::SelectRequest& request, const TextBudget& budget) {
+  const auto make_unverified_error = [&] {
+    return make_error(ErrorCode::kUnavailable, "the index of shard {} is not verified", request.shard());
+  };
+  const auto snapshot = data->vectors->acquire_snapshot(SpaceId{request.space()});
+  if (!snapshot) {
+    return make_unverified_error();
+  }
+  const SelectedShard shard{ShardId{request.shard()}, snapshot->index};
+  const Result<SegmentRows> rows = select_matches(workers, shard, request, budget);
+  DRIFTLESS_RETURN_IF_ERROR(rows);
+  proto::SelectResponse response;
+  if (request.limit() == 0) {
+    response.set_match_count(count_visible_rows(*shard.snapshot, *rows));
+  } else {
+    for (const auto& [id, location] :
+         list_visible_rows(*shard.snapshot, *rows, request.after_id(), request.limit())) {
+      proto::SelectedPassage& passage = *response.add_passages();
+      passage.set_id(id.data(), id.size());
+      passage.set_version(location.segment->get_version(location.row));
+    }
+  }
+  if (!snapshot->is_still_verified() || data->is_discarded) {
+    return make_unverified_error();
+  }
+  return response;
+}
+
+}  // namespace
+
+SelectionService::SelectionService(ReplicaHost& host, TextWorkers& text_workers, size_t scan_thread_count)
+    : host_(host),
+      text_workers_(text_workers),
+      request_budget_(std::make_shared<MemoryBudget>("pending selections", kMaxPendingBytes)),
+      pool_("selection", std::max<size_t>(1, scan_thread_count / kScanThreadsPerThread)) {}
+
+void SelectionService::register_methods(RpcServer& server) {
+  server.register_method<proto::SelectRequest, proto::SelectResponse>(
+      std::bind_front(&SelectionService::handle_request, this));
+}
+
+void SelectionService::handle_request(proto::SelectRequest request,
+                                      Responder<proto::SelectResponse> respond) {
+  const TimePoint now = Clock::now();
+  const TextBudget budget{now, now + std::chrono::milliseconds(request.timeout_ms())};
+  ReplicaDriver* driver = host_.find_replica(ShardId{request.shard()});
+  auto memory = std::make_unique<MemoryReservation>(request_budget_);
+  const Status admission =
+      driver == nullptr
+          ? make_error(ErrorCode::kUnavailable, "this node has no replica of shard {}", request.shard())
+          : memory->try_grow(kRequestOverheadBytes + request.filter().size());
+  if (!admission) {
+    respond(tl::unexpected(admission.error()));
+    return;
+  }
+  driver->fence([this, budget, request = std::move(request), memory = std::move(memory),
+                 respond = driver->withhold_until_stable(std::move(respond))](
+                    Result<ReplicaDataPointer> data) mutable {
+    const bool reads_texts = has_text_conditions(request.filter());
+    Callback<void()> task = [this, budget, data = std::move(data), request = std::move(request),
+                             memory = std::move(memory), respond = std::move(respond)]() mutable {
+      respond(data ? select_passages(text_workers_, *data, request, budget) : tl::unexpected(data.error()));
+    };
+    if (reads_texts) {
+      text_workers_.submit_request(std::move(task));
+    } else {
+      pool_.submit(std::move(task));
+    }
+  });
+}
+
+}  // namespace driftless

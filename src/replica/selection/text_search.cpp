@@ -1,0 +1,109 @@
+#include "replica/selection/text_search.h"
+
+#include <future>
+
+namespace driftless {
+namespace {
+
+// A probe finds the nearest unread candidates. Each is larger than the one before it.
+constexpr uint32_t kMinProbeSize = 128;
+constexpr uint32_t kProbeGrowthFactor = 4;
+constexpr uint32_t kMaxProbeSize = 65536;
+
+bool has_text_conditions(const IndexQuery& query) {
+  return query.filter_text && driftless::has_text_conditions(*query.filter_text);
+}
+
+std::vector<IndexSnapshotPointer> list_snapshots(const std::vector<SelectedShard>& shards) {
+  std::vector<IndexSnapshotPointer> snapshots(shards.size());
+  std::ranges::transform(shards, snapshots.begin(), &SelectedShard::snapshot);
+  return snapshots;
+}
+
+IndexQuery make_probe(IndexQuery query) {
+  query.k = std::clamp(kProbeGrowthFactor * query.k, kMinProbeSize, kMaxProbeSize);
+  query.collapse = false;
+  if (!query.group_field.empty()) {
+    query.group_field.clear();
+    query.after.reset();
+  } else if (query.after) {
+    query.after->id.clear();  // A collapsed result has all hits at that distance.
+  }
+  return query;
+}
+
+// True if no row at min_unread_distance or beyond can change the hits.
+bool are_hits_final(const IndexQuery& query, const IndexHits& hits, uint32_t min_unread_distance) {
+  const auto counts_toward_k = [&](const IndexHit& hit) {
+    return !query.collapse || !query.after || hit.distance != query.after->distance;
+  };
+  return std::cmp_greater_equal(std::ranges::count_if(hits, counts_toward_k), query.k) &&
+         hits.back().distance < min_unread_distance;
+}
+
+// Reads the candidates from the nearest on, until the matches among them give the final hits. Blocks.
+Result<IndexHits> search_matches(ScanEngine& engine, TextWorkers& workers,
+                                 const std::vector<SelectedShard>& shards, IndexQuery query,
+                                 TimePoint start_time, TimePoint deadline) {
+  const std::shared_ptr<const std::string> filter = std::move(query.filter_text);
+  Result<TextSelection> selection = TextSelection::create(
+      workers, shards, *filter, {start_time, std::min(deadline, query.refusal_time), query.is_cancelled});
+  DRIFTLESS_RETURN_IF_ERROR(selection);
+  const auto search_rows = [&](IndexQuery row_query, const SegmentRows& rows) {
+    row_query.accepted_rows = std::make_shared<SegmentRows>(rows);
+    const auto promise = std::make_shared<std::promise<Result<IndexHits>>>();
+    std::future<Result<IndexHits>> hits = promise->get_future();
+    engine.submit(list_snapshots(shards), {std::move(row_query)}, deadline,
+                  [promise](size_t, Result<IndexHits> result) { promise->set_value(std::move(result)); });
+    return hits.get();
+  };
+
+  for (IndexQuery probe = make_probe(query); !selection->should_read_all(probe.k);
+       probe = make_probe(probe)) {
+    const Result<IndexHits> nearest = search_rows(probe, selection->get_candidates());
+    DRIFTLESS_RETURN_IF_ERROR(nearest);
+    std::vector<RowLocation> rows(nearest->size());
+    std::ranges::transform(*nearest, rows.begin(), &IndexHit::location);
+    DRIFTLESS_RETURN_IF_ERROR(selection->read_candidates(rows));
+    Result<IndexHits> hits = search_rows(query, selection->get_matches());
+    if (!hits || nearest->size() < probe.k || are_hits_final(query, *hits, nearest->back().distance)) {
+      return hits;
+    }
+  }
+  DRIFTLESS_RETURN_IF_ERROR(selection->read_all_candidates());
+  return search_rows(query, selection->get_matches());
+}
+
+}  // namespace
+
+void submit_searches(ScanEngine& engine, TextWorkers& workers, const std::vector<SelectedShard>& shards,
+                     std::span<const IndexQuery> queries, TimePoint deadline, QueryCallback on_result) {
+  if (std::ranges::none_of(queries, [](const IndexQuery& query) { return has_text_conditions(query); })) {
+    engine.submit(list_snapshots(shards), {queries.begin(), queries.end()}, deadline, std::move(on_result));
+    return;
+  }
+  const auto shared_callback = std::make_shared<const QueryCallback>(std::move(on_result));
+  std::vector<IndexQuery> plain_queries;
+  std::vector<size_t> plain_indexes;
+  for (size_t index = 0; index < queries.size(); ++index) {
+    if (!has_text_conditions(queries[index])) {
+      plain_queries.push_back(queries[index]);
+      plain_indexes.push_back(index);
+    } else if (const Status admission = workers.check_admission(); !admission) {
+      (*shared_callback)(index, tl::unexpected(admission.error()));
+    } else {
+      workers.submit_request([&engine, &workers, shards, query = queries[index], start_time = Clock::now(),
+                              deadline, shared_callback, index] {
+        (*shared_callback)(index, search_matches(engine, workers, shards, query, start_time, deadline));
+      });
+    }
+  }
+  if (!plain_queries.empty()) {
+    engine.submit(list_snapshots(shards), std::move(plain_queries), deadline,
+                  [shared_callback, plain_indexes](size_t index, Result<IndexHits> hits) {
+                    (*shared_callback)(plain_indexes[index], std::move(hits));
+                  });
+  }
+}
+
+}  // namespace driftless

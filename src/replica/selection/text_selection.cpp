@@ -1,0 +1,156 @@
+#include "replica/selection/text_selection.h"
+
+#include "index/store/segment.h"
+#include "replica/selection/stored_passages.h"
+
+namespace driftless {
+namespace {
+
+constexpr size_t kMaxBatchRowCount = 512;
+// A round of batches takes some 10 ms. Between rounds, other requests get the threads.
+constexpr size_t kRoundRowsPerCore = 8 * kMaxBatchRowCount;
+
+// Picking rows takes a scan of the index, and reading them one system call each.
+constexpr size_t kReadsPerPick = 2048;
+constexpr size_t kReadsPerPickedRow = 4;
+
+// A node that takes longer than this for each text is busy with other work.
+constexpr Duration kMaxReadTime = std::chrono::microseconds(20);
+// The reading rate predicts the total time once it has been measured for this share of the budget.
+constexpr int kBudgetPerRateMeasurement = 4;
+
+}  // namespace
+
+Result<TextSelection> TextSelection::create(TextWorkers& workers, std::vector<SelectedShard> shards,
+                                            std::string_view filter, TextBudget budget) {
+  TextSelection selection(workers, std::move(shards), std::move(budget));
+  DRIFTLESS_RETURN_IF_ERROR(selection.check_budget(Duration::zero()));
+  selection.conditions_ = detach_text_conditions(filter);
+  const Result<Filter> metadata_filter = parse_filter_text(filter);
+  DRIFTLESS_RETURN_IF_ERROR(metadata_filter);
+  for (const SelectedShard& shard : selection.shards_) {
+    // A version names the same text on every replica, so this may be a successor of the snapshot's replica.
+    const ReplicaDataPointer data = workers.get_host().find_data(shard.shard);
+    if (!data) {
+      return make_error(ErrorCode::kUnavailable, "this node has no replica of shard {}",
+                        to_underlying(shard.shard));
+    }
+    Result<SegmentRows> rows = select_rows(*shard.snapshot, *metadata_filter, selection.budget_.deadline);
+    DRIFTLESS_RETURN_IF_ERROR(rows);
+    for (size_t index = 0; const SegmentView& view : shard.snapshot->get_segments()) {
+      selection.segment_indexes_[view.segment.get()] = selection.segments_.size();
+      selection.segments_.push_back({&view, data});
+      selection.candidate_count_ +=
+          selection.candidates_.emplace_back(std::move((*rows)[index++])).count_rows();
+      selection.matches_.emplace_back(view.row_count);
+    }
+  }
+  return selection;
+}
+
+bool TextSelection::should_read_all(size_t row_count) const {
+  return candidate_count_ <= kReadsPerPick + kReadsPerPickedRow * row_count;
+}
+
+Status TextSelection::read_candidates(std::span<const RowLocation> rows) {
+  std::vector<std::vector<uint32_t>> rows_by_segment(segments_.size());
+  for (const auto [segment, row] : rows) {
+    const size_t index = segment_indexes_.at(segment);
+    rows_by_segment[index].push_back(row);
+    candidates_[index].erase(row);
+  }
+  candidate_count_ -= rows.size();
+  return read_rows(rows.size(), [&](size_t index) { return std::move(rows_by_segment[index]); });
+}
+
+Status TextSelection::read_all_candidates() {
+  return read_rows(std::exchange(candidate_count_, 0), [&](size_t index) {
+    const SegmentView& view = *segments_[index].view;
+    std::vector<uint32_t> rows;
+    std::exchange(candidates_[index], RowBitmap(view.row_count)).visit_rows([&](uint32_t row) {
+      if (is_row_visible(view, row)) {
+        rows.push_back(row);
+      }
+    });
+    return rows;
+  });
+}
+
+Status TextSelection::read_rows(size_t row_count,
+                                absl::FunctionRef<std::vector<uint32_t>(size_t)> list_rows) {
+  const TimePoint start_time = Clock::now();
+  const size_t first_read_count = read_count_;
+  std::vector<Batch> round;
+  size_t round_row_count = 0;
+  for (size_t index = 0; index < segments_.size(); ++index) {
+    const std::vector<uint32_t> rows = list_rows(index);
+    for (std::span rest(rows); !rest.empty();) {
+      const std::span batch_rows = rest.first(std::min(rest.size(), kMaxBatchRowCount));
+      rest = rest.subspan(batch_rows.size());
+      round.push_back({index, {batch_rows.begin(), batch_rows.end()}});
+      round_row_count += batch_rows.size();
+      if (round_row_count < kRoundRowsPerCore * workers_.get_core_count()) {
+        continue;
+      }
+      round_row_count = 0;
+      DRIFTLESS_RETURN_IF_ERROR(read_batches(std::exchange(round, {})));
+      const Duration elapsed = Clock::now() - start_time;
+      const size_t done_count = read_count_ - first_read_count;
+      const bool is_rate_known =
+          elapsed > (budget_.deadline - budget_.start_time) / kBudgetPerRateMeasurement;
+      DRIFTLESS_RETURN_IF_ERROR(check_budget(
+          is_rate_known ? Duration(elapsed / done_count * (row_count - done_count)) : Duration::zero()));
+    }
+  }
+  DRIFTLESS_RETURN_IF_ERROR(read_batches(std::move(round)));
+  return candidate_count_ == 0 ? Status() : check_budget(Duration::zero());
+}
+
+Status TextSelection::read_batches(std::vector<Batch> batches) {
+  for (const Batch& batch : batches) {
+    read_count_ += batch.rows.size();
+  }
+  workers_.run_tasks(batches.size(), [&](size_t index) { read_batch(batches[index]); });
+  for (const Batch& batch : batches) {
+    DRIFTLESS_RETURN_IF_ERROR(batch.status);
+    for (const uint32_t row : batch.rows) {
+      matches_[batch.segment_index].insert(row);
+    }
+  }
+  return {};
+}
+
+void TextSelection::read_batch(Batch& batch) const {
+  const auto& [view, data] = segments_[batch.segment_index];
+  const auto get_version = std::bind_front(&Segment::get_version, view->segment.get());
+  std::vector<uint32_t> rows = std::exchange(batch.rows, {});
+  std::ranges::sort(rows, {}, get_version);
+  std::vector<Version> versions(rows.size());
+  std::ranges::transform(rows, versions.begin(), get_version);
+  batch.status =
+      visit_stored_passages(*data->store, versions, [&](size_t index, const proto::StoredPassage& passage) {
+        if (conditions_.matches_text(passage.text())) {
+          batch.rows.push_back(rows[index]);
+        }
+      });
+}
+
+Status TextSelection::check_budget(Duration remaining_work) const {
+  if (budget_.is_cancelled && *budget_.is_cancelled) {
+    return make_error(ErrorCode::kTimeout, "the request was cancelled");
+  }
+  const TimePoint now = Clock::now();
+  if (now + remaining_work <= budget_.deadline) {
+    return {};
+  }
+  if (now - budget_.start_time > kMaxReadTime * read_count_) {
+    return make_error(ErrorCode::kOverloaded, "a node is too busy to evaluate contains and excludes in time");
+  }
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "contains and excludes would read more texts than a node can within the limit of {} ms: add "
+      "a filter or a rarer word, or raise the timeout_ms of a search",
+      std::chrono::ceil<std::chrono::milliseconds>(budget_.deadline - budget_.start_time).count());
+}
+
+}  // namespace driftless

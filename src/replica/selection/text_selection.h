@@ -1,0 +1,80 @@
+// Finds the rows that match a filter and text conditions, reading as few texts as the caller needs.
+//
+// The index supplies candidates: the rows that pass the filter. Reading a candidate's text either makes it a
+// match or drops it. A count reads all candidates, and a search or a list reads them in the order of its
+// results.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "embedding/phrases/text_conditions.h"
+#include "index/selection.h"
+#include "replica/selection/text_workers.h"
+
+namespace driftless {
+
+struct SelectedShard {
+  ShardId shard{};
+  IndexSnapshotPointer snapshot;
+};
+
+// The time that one request may take.
+struct TextBudget {
+  TimePoint start_time;
+  TimePoint deadline;
+  std::shared_ptr<const std::atomic<bool>> is_cancelled;  // Optional.
+};
+
+// Used on one of the workers' threads. A method that cannot end before the deadline fails with
+// kInvalidArgument if the request is too large, and with kOverloaded if the node is too busy.
+class TextSelection {
+ public:
+  // filter is a result of attach_text_conditions().
+  [[nodiscard]] static Result<TextSelection> create(TextWorkers& workers, std::vector<SelectedShard> shards,
+                                                    std::string_view filter, TextBudget budget);
+
+  // Both cover the segments of all shards, in order.
+  const SegmentRows& get_candidates() const { return candidates_; }
+  const SegmentRows& get_matches() const { return matches_; }
+
+  // True if reading all candidates costs little more than picking row_count of them and reading those.
+  bool should_read_all(size_t row_count) const;
+
+  // rows must be distinct candidates that are not deleted.
+  [[nodiscard]] Status read_candidates(std::span<const RowLocation> rows);
+  [[nodiscard]] Status read_all_candidates();
+
+ private:
+  struct SegmentSource {
+    const SegmentView* view;
+    ReplicaDataPointer data;
+  };
+  // Some rows of one segment: one thread's unit of work.
+  struct Batch {
+    size_t segment_index = 0;
+    std::vector<uint32_t> rows;  // After read_batch, only the matches.
+    Status status;
+  };
+
+  TextSelection(TextWorkers& workers, std::vector<SelectedShard> shards, TextBudget budget)
+      : workers_(workers), shards_(std::move(shards)), budget_(std::move(budget)) {}
+
+  // Calls list_rows(segment_index) for each segment, and reads those rows. row_count is about their total.
+  Status read_rows(size_t row_count, absl::FunctionRef<std::vector<uint32_t>(size_t)> list_rows);
+  Status read_batches(std::vector<Batch> batches);
+  void read_batch(Batch& batch) const;
+  Status check_budget(Duration remaining_work) const;
+
+  TextWorkers& workers_;
+  std::vector<SelectedShard> shards_;
+  TextBudget budget_;
+  TextConditions conditions_;
+  std::vector<SegmentSource> segments_;
+  absl::flat_hash_map<const Segment*, size_t> segment_indexes_;
+  SegmentRows candidates_;
+  SegmentRows matches_;
+  size_t candidate_count_ = 0;  // Including deleted rows.
+  size_t read_count_ = 0;
+};
+
+}  // namespace driftless

@@ -1,0 +1,56 @@
+// The threads of a node that evaluate text conditions.
+#pragma once
+
+#include <algorithm>
+#include <atomic>
+
+#include "common/concurrency/parallel.h"
+#include "replica/replica_host.h"
+
+namespace driftless {
+
+// Thread-safe. A request blocks a thread while it waits for the disk or the scan engine, so there are more
+// threads than cores. They have a low priority, so that ordinary searches keep their latency.
+class TextWorkers {
+ public:
+  TextWorkers(const ReplicaHost& host, size_t core_count)
+      : host_(host),
+        core_count_(core_count),
+        pool_("text-conditions", std::max(kMinThreadCount, 2 * core_count), lower_thread_priority) {}
+
+  // Fails with kOverloaded if too many requests are unfinished.
+  [[nodiscard]] Status check_admission() const {
+    return request_count_ < kMaxRequestCount
+               ? Status()
+               : make_error(ErrorCode::kOverloaded, "{} requests with text conditions are unfinished",
+                            kMaxRequestCount);
+  }
+
+  void submit_request(Callback<void()> request) {
+    ++request_count_;
+    pool_.submit([this, request = std::move(request)]() mutable {
+      request();
+      --request_count_;
+    });
+  }
+
+  // See run_in_parallel. It holds its threads until it returns, so keep each call short.
+  void run_tasks(size_t task_count, absl::FunctionRef<void(size_t task_index)> run_task) {
+    run_in_parallel(pool_, core_count_ - 1, task_count, 1, [&](size_t index, size_t) { run_task(index); });
+  }
+
+  const ReplicaHost& get_host() const { return host_; }
+  size_t get_core_count() const { return core_count_; }
+  void stop() { pool_.stop(); }
+
+ private:
+  static constexpr size_t kMinThreadCount = 8;
+  static constexpr size_t kMaxRequestCount = 512;
+
+  const ReplicaHost& host_;
+  const size_t core_count_;
+  std::atomic<size_t> request_count_ = 0;
+  ThreadPool pool_;
+};
+
+}  // namespace driftless
