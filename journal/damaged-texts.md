@@ -25,3 +25,10 @@ all that is left.
 
 The first test took the first "replaced" line in the log for a finished repair. A peer that is still opening its shard supplies only
 the later texts of a pack, so a repair can take several passes. The line now has both counts.
+
+## Damage in RocksDB's tables
+
+The newest texts and all records are in tables, which cannot be repaired in place: a compaction fails on a damaged block even after its
+rows are deleted. So the database is still quarantined, but the same chain reaction had to go. The node now copies every shard that it
+can still read from the quarantined database, through the snapshot code, and asks its peers only for the damaged shard. Their damage in
+other shards is then not read while this node is empty.

@@ -97,6 +97,9 @@ void ReplicaHost::open_storage(bool should_quarantine) {
         auto database = open_node_database(
             environment_.options, cluster_id, should_quarantine,
             {.on_failure = on_failure, .pace_compaction = [this] { environment_.options.budget.pace(); }});
+        if (database && should_quarantine) {
+          copy_intact_shards(environment_.options, cluster_id, **database, is_stopped_);
+        }
         auto stored_shards = database.and_then([](const auto& opened) { return opened->list_shards(); });
         if (!stored_shards) {
           environment_.on_failure(stored_shards.error());

@@ -75,7 +75,7 @@ class ReplicaHost {
 
   const bool is_database_corrupt_;
   Callback<void()> request_heartbeat_;
-  bool is_stopped_ = false;
+  std::atomic<bool> is_stopped_ = false;
   ReplicaEnvironment environment_;
   absl::flat_hash_map<ShardId, std::shared_ptr<ReplicaDriver>> drivers_;
   // Replicas that cannot be opened in a corrupt database that was kept, and those of them being deleted.

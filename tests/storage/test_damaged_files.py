@@ -1,12 +1,20 @@
 """A damaged or foreign database takes its node out with a clear error, and never changes an answer."""
 
 import os
+import re
 import shutil
 import signal
 
 import pytest
 from support.corpus import generate_passages, make_queries
-from support.database_files import get_current_manifest, get_database, kill_node_with_used_file, run_ldb
+from support.database_files import (
+    flip_bit,
+    get_current_manifest,
+    get_database,
+    kill_node_with_used_file,
+    list_live_tables,
+    run_ldb,
+)
 from support.oracle import Oracle
 from support.waiting import wait_until
 
@@ -155,6 +163,32 @@ def test_damaged_replica_of_one_shard_does_not_block_another_that_needs_the_node
     cluster.wait_until_verified()
     check_answers(cluster, embedder, passages)
     assert not get_database(cluster, damaged_node).with_suffix(".corrupt").exists()
+
+
+@pytest.mark.parametrize("column_family", ["texts", "records"])
+def test_cluster_recovers_from_a_damaged_table_on_every_node(
+    start_cluster, embedder, passages, column_family
+):
+    """Each node's damage is in another shard, so every shard has two intact replicas."""
+    cluster = start_cluster(shards=3, nodes=3)
+    cluster.client.load_passages(passages, batch_size=50)  # The texts of larger writes bypass the table.
+    names = cluster.list_names("node")
+    # A restart writes the tables, which were in memory until then.
+    cluster.kill_processes(*names, signal_number=signal.SIGTERM)
+    cluster.start_processes(*names)
+    cluster.wait_until_verified()
+    cluster.kill_processes(*names, signal_number=signal.SIGTERM)
+    for shard, name in enumerate(names):
+        path = max(list_live_tables(get_database(cluster, name), column_family), key=os.path.getsize)
+        flip_bit(path, path.stat().st_size * (2 * shard + 1) // 6)
+    cluster.start_processes(*names)
+
+    def has_recovered(name):
+        return re.search("moving the corrupt database|deleting the damaged replica", cluster.read_log(name))
+
+    wait_until(lambda: all(map(has_recovered, names)), "every node has dropped its damaged data")
+    cluster.wait_until_verified()
+    check_answers(cluster, embedder, passages)
 
 
 def test_database_of_another_cluster_is_refused_and_kept(cluster, start_cluster, embedder, passages):

@@ -8,7 +8,7 @@ import signal
 
 import pytest
 from support.corpus import generate_passages, make_queries
-from support.database_files import get_database
+from support.database_files import flip_bit, get_database
 from support.oracle import Oracle
 from support.waiting import wait_until
 
@@ -40,14 +40,6 @@ def load_cluster(cluster, passages, shard_count):
 @pytest.fixture
 def cluster(start_cluster, passages):
     return load_cluster(start_cluster(shards=3, nodes=3), passages, 3)
-
-
-def flip_bit(path, offset):
-    with open(path, "r+b") as file:
-        file.seek(offset % path.stat().st_size)
-        value = file.read(1)[0]
-        file.seek(-1, os.SEEK_CUR)
-        file.write(bytes([value ^ 1]))
 
 
 def damage_late_text(path):

@@ -25,8 +25,19 @@ def get_current_manifest(database):
     return database / (database / "CURRENT").read_text().strip()
 
 
-def list_live_tables(database):
+def flip_bit(path, offset):
+    """A negative offset counts from the end of the file."""
+    with open(path, "r+b") as file:
+        file.seek(offset % path.stat().st_size)
+        value = file.read(1)[0]
+        file.seek(-1, os.SEEK_CUR)
+        file.write(bytes([value ^ 1]))
+
+
+def list_live_tables(database, column_family=None):
     manifest = run_ldb("manifest_dump", f"--path={get_current_manifest(database)}")
+    if column_family:
+        manifest = manifest.partition(f'Column family "{column_family}"')[2].partition("Column family")[0]
     numbers = re.findall(r"^ (\d+):\d+\[", manifest, re.MULTILINE)
     return [database / f"{int(number):06}.sst" for number in numbers]
 

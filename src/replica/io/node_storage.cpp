@@ -10,13 +10,15 @@
 namespace driftless {
 namespace {
 
+constexpr size_t kCopyChunkBytes = size_t{1} << 20;
+
 std::filesystem::path get_quarantine_path(const std::filesystem::path& data_directory) {
   return data_directory / "database.corrupt";
 }
 
 Status quarantine_directory(const std::filesystem::path& data_directory,
                             const std::filesystem::path& directory) {
-  spdlog::error("moving the corrupt database to {}; its replicas are rebuilt from other nodes",
+  spdlog::error("moving the corrupt database to {}, and rebuilding its replicas",
                 get_quarantine_path(data_directory).string());
   DRIFTLESS_RETURN_IF_ERROR(remove_quarantined_database(data_directory));
   std::error_code error;
@@ -67,6 +69,30 @@ Result<std::unique_ptr<Database>> open_node_database(const ReplicaHostOptions& o
   DRIFTLESS_RETURN_IF_ERROR(database);
   DRIFTLESS_RETURN_IF_ERROR((*database)->claim_identity(cluster_id, options.name));
   return database;
+}
+
+void copy_intact_shards(const ReplicaHostOptions& options, const std::string& cluster_id, Database& database,
+                        const std::atomic<bool>& is_stopped) {
+  const auto source = Database::open(get_quarantine_path(options.data_directory), {});
+  if (!source || !(*source)->claim_identity(cluster_id, options.name)) {
+    return;
+  }
+  for (const ShardId shard : (*source)->list_shards().value_or(std::vector<ShardId>())) {
+    const Status status =
+        (*source)->open_shard(shard).and_then([&](const std::shared_ptr<ShardStore>& store) {
+          const std::unique_ptr<SnapshotReader> reader = store->create_snapshot_reader();
+          return database.install_snapshot(shard, [&]() -> Result<proto::SnapshotChunk> {
+            if (is_stopped) {
+              return make_error(ErrorCode::kUnavailable, "the node is stopping");
+            }
+            return reader->read_chunk(kCopyChunkBytes);
+          });
+        });
+    if (!status) {
+      spdlog::error("shard {}: the replica is rebuilt from other nodes: {}", to_underlying(shard),
+                    status.error().message);
+    }
+  }
 }
 
 Status remove_quarantined_database(const std::filesystem::path& data_directory) {

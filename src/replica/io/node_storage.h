@@ -28,6 +28,11 @@ std::set<ShardId> find_damaged_shards(Database& database, std::span<const ShardI
                                                                    const std::string& cluster_id,
                                                                    bool should_quarantine,
                                                                    DatabaseHooks hooks);
+// Copies into the empty database each shard that can still be read from database.corrupt. A copy is complete
+// or absent, and catches up like an old disk. A snapshot from a peer could instead meet damage there too, and
+// take that node out while this one is empty.
+void copy_intact_shards(const ReplicaHostOptions& options, const std::string& cluster_id, Database& database,
+                        const std::atomic<bool>& is_stopped);
 
 [[nodiscard]] Status remove_quarantined_database(const std::filesystem::path& data_directory);
 
