@@ -62,6 +62,7 @@ Gateway::Gateway(GatewayOptions options)
   add_export_routes(router_, context_);
   add_bulk_routes(router_, context_);
   add_selection_routes(router_, context_);
+  add_document_routes(router_, context_);
   add_status_routes(router_, context_, control_client_, key_cache_);
   add_erasure_routes(router_, context_);
   add_fault_routes(router_, context_);

@@ -1,6 +1,7 @@
 """Whole documents are split, amended and deleted."""
 
 import gzip
+import json
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -213,3 +214,38 @@ def test_every_spelling_of_a_path_amends_the_same_document(cluster, tmp_path, fi
         cluster.run_command("load", "--documents", path, *flags, cwd=tmp_path)
         (passage,) = cluster.client.list_passages({"client": name})
         assert passage["text"] == f"Version {version} of {name}"
+
+
+def read_document(cluster, query):
+    return cluster.client.send_request("GET", f"/v1/document?{query}")
+
+
+def test_document_is_read_in_numeric_order_across_gaps_and_pages(cluster):
+    clauses = make_clauses(1200)
+    write_documents(cluster, make_document("a b#1", clauses), make_document("a b", make_clauses(2)))
+    cluster.client.delete_passage("a b#1#9")
+    cluster.client.put_passage("a b#1#10", "Edited.")
+    expected_texts = [*clauses[:9], "Edited.", *clauses[11:]]
+    for query, texts, next_start in (
+        ("", expected_texts[:1000], 1001),
+        ("&start=8&limit=3", expected_texts[8:11], 12),
+        ("&start=1198&limit=2", expected_texts[-2:], None),
+        ("&start=1200", [], None),
+    ):
+        page = read_document(cluster, "id=a+b%231" + query).expect_json()
+        assert ([passage["text"] for passage in page["passages"]], page["next_start"]) == (texts, next_start)
+    lines = cluster.run_command("document", "a b#1").stdout.splitlines()
+    assert [json.loads(line)["text"] for line in lines] == expected_texts
+    output = cluster.run_command("document", "a b#1", "--text", "--start", "8", "--limit", "2").stdout
+    assert output == f"{clauses[8]}\n\nEdited.\n\n"
+
+
+def test_document_read_names_an_unknown_id_and_an_invalid_parameter(cluster):
+    assert "unknown" in read_document(cluster, "id=unknown").expect_error(404)
+    for name, query in (
+        ("id", ""),
+        ("start", "id=a&start=-1"),
+        ("limit", "id=a&limit=1001"),
+        ("x", "id=a&x=1"),
+    ):
+        assert name in read_document(cluster, query).expect_error(400)

@@ -107,6 +107,8 @@ def call_passage_operations(api):
         "getPassageByQuery",
         "deletePassageByQuery",
         "writeDocuments",
+        "getDocument",
+        "updatePassages",
         "countPassages",
         "listPassages",
         "deletePassages",

@@ -15,6 +15,7 @@ from driftless import (
     RequestError,
     UnavailableError,
 )
+from support.documents import make_clauses
 
 TIMEOUT_MS = 30_000
 
@@ -137,6 +138,19 @@ def test_uses_tls_and_an_api_key(start_cluster):
         pytest.raises(UnavailableError, match="CERTIFICATE"),
     ):
         client.search("visible")
+
+
+def test_reads_a_document_and_updates_its_metadata(start_cluster):
+    clauses = make_clauses(1100)
+    with Client(start_cluster().urls) as client:
+        client.write_documents([Document("a/b &c", "\n\n".join(clauses), {"state": "draft"})])
+        change = {"set": {"signed": date(2024, 3, 1)}, "remove": ["state"]}
+        assert client.update_passages({"state": "draft"}, **change, dry_run=True) == len(clauses)
+        assert client.update_passages({"state": "draft"}, **change) == len(clauses)
+        assert [passage.text for passage in client.get_document("a/b &c")] == clauses
+        (passage,) = client.get_document("a/b &c", start=7, limit=1)
+        assert (passage.id, passage.metadata) == ("a/b &c#7", {"document": "a/b &c", "signed": "2024-03-01"})
+        assert client.get_document("unknown") is None
 
 
 def test_loads_finds_and_deletes_whole_contracts(start_cluster):

@@ -175,7 +175,7 @@ def test_count_list_and_delete_cover_only_visible_passages(secured, walled):
     reply = walled.send_request("POST", "/v1/delete", {"filter": {"client": ["acme", "other"]}}).expect_json()
     assert reply == {"deleted_count": 1} and secured.admin.count_passages() == len(VISIBLE + HIDDEN)
     reader = secured.connect(secured.create_key("unrestricted-reader"))
-    for path in ("/v1/delete", "/v1/documents"):
+    for path in ("/v1/delete", "/v1/documents", "/v1/update"):
         reader.send_request("POST", path, {"filter": {"office": "paris"}}).expect_error(403)
 
 
@@ -227,6 +227,34 @@ def test_amendment_stays_behind_its_wall(secured, walled, metadata):
     secured.admin.send_request("POST", "/v1/documents", {"id": "amended", "delete": True}).expect_json()
 
 
+def test_document_read_leaves_out_hidden_passages(secured, walled):
+    unknown_reply = walled.send_request("GET", "/v1/document?id=read").expect_json(404)
+    secured.admin.put_passage("read#1", TEXT, {"office": "london"})
+    assert walled.send_request("GET", "/v1/document?id=read").expect_json(404) == unknown_reply
+    secured.admin.put_passage("read#0", TEXT, {"office": "paris"})
+    assert walled.send_request("GET", "/v1/document?id=read&limit=1").expect_json() == {
+        "passages": [{"id": "read#0", "text": TEXT, "metadata": {"office": "paris"}, "version": None}],
+        "next_start": None,
+    }
+    secured.admin.send_request("POST", "/v1/documents", {"id": "read", "delete": True}).expect_json()
+
+
+def test_update_neither_changes_hidden_passages_nor_hides_visible_ones(secured, walled):
+    stored_passages = secured.admin.list_passages()
+    body = {"filter": {"office": ["paris", "london"]}}
+    for change in ({"set": {"office": "london"}}, {"remove": ["office"]}, {"set": {"Client": "ACME"}}):
+        walled.send_request("POST", "/v1/update", body | change).expect_error(403)
+    assert secured.admin.list_passages() == stored_passages
+    for change, noted_count in (
+        ({"set": {"note": 1, "office": "paris"}}, len(VISIBLE)),
+        ({"remove": ["note"]}, 0),
+    ):
+        assert walled.send_request("POST", "/v1/update", body | change).expect_json() == {
+            "updated_count": len(VISIBLE)
+        }
+        assert secured.admin.count_passages({"note": 1}) == noted_count
+
+
 def test_audit_log_names_every_passage_of_a_large_delete(secured, walled):
     ids = [f"{index:0500}" for index in range(2500)]
     walled.load_passages(
@@ -263,7 +291,7 @@ def test_no_other_endpoint_reveals_content_or_counts(secured, walled):
                 if name.endswith(("_count", "_seconds"))
             }
             assert counts <= {"drift_alarm_count", "replica_count"}, path
-        elif path == "/v1/passage":
+        elif path in ("/v1/passage", "/v1/document"):
             walled.send_request("GET", path + "?id=hidden-0").expect_error(404)
         elif path == "/metrics" or path.startswith("/v1/"):
             response.expect_error(403)

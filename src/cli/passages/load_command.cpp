@@ -5,6 +5,7 @@
 #include "cli/commands.h"
 #include "cli/passages/bulk_sender.h"
 #include "cli/passages/load_files.h"
+#include "cli/passages/metadata_options.h"
 #include "cli/passages/text_documents.h"
 #include "common/files/input_file.h"
 #include "common/passages/line_reader.h"
@@ -142,14 +143,14 @@ Status run_load(GatewayClient& client, LoadOptions options,
   Result<std::vector<std::string>> files =
       options.has_documents ? expand_directories(options.files) : options.files;
   DRIFTLESS_RETURN_IF_ERROR(files);
-  Result<std::string> metadata = parse_metadata_expressions(metadata_expressions);
+  const Result<boost::json::object> metadata = parse_metadata_expressions("--metadata", metadata_expressions);
   DRIFTLESS_RETURN_IF_ERROR(metadata);
   if (!metadata->empty() && !(options.has_documents && std::ranges::all_of(*files, is_text_document))) {
     return make_error(ErrorCode::kInvalidArgument,
                       "--metadata needs --documents, and only .txt and .md files");
   }
   options.files = std::move(*files);
-  options.text_document_metadata = std::move(*metadata);
+  options.text_document_metadata = metadata->empty() ? "" : format_json(*metadata);
   return load_files(client, options);
 }
 
@@ -178,11 +179,7 @@ void add_load_command(CLI::App& app) {
       ->add_option("--ignore-field", options->ignored_fields,
                    "Top-level field to drop, instead of keeping it as metadata or refusing it; repeatable")
       ->allow_extra_args(false);
-  command
-      ->add_option("--date-order", options->date_order,
-                   "How to read metadata such as 01/03/2024, which is then stored as YYYY-MM-DD; keep stores "
-                   "it as written")
-      ->check(CLI::IsMember({"dmy", "mdy", "ymd", "keep"}));
+  add_date_order_option(*command, options->date_order);
   command->add_flag(
       "--documents", options->has_documents,
       "Split each JSON line, .txt file or .md file into passages, which replace its earlier ones");

@@ -1,12 +1,14 @@
-// count, list and delete, which select passages by a filter.
+// count, list, delete and update, which select passages by a filter.
 #include <CLI/CLI.hpp>
 
 #include "cli/client/client_options.h"
 #include "cli/client/filter_expression.h"
 #include "cli/commands.h"
+#include "cli/passages/metadata_options.h"
 #include "cli/passages/text_condition_options.h"
 #include "common/files/output_file.h"
 #include "common/limits.h"
+#include "common/passages/date_order.h"
 
 namespace driftless {
 namespace {
@@ -85,9 +87,9 @@ CLI::App* add_change_command(CLI::App& app, const char* name, const char* descri
 
 // participle is "deleted" or "updated".
 Status send_change(GatewayClient& client, const char* path, std::string_view participle,
-                   const json::object& request) {
+                   const json::object& request, HttpHeaders headers = {}) {
   const Result<json::object> response =
-      client.request_json({"POST", path, format_json(request)}, kChangeTimeout);
+      client.request_json({"POST", path, format_json(request), std::move(headers)}, kChangeTimeout);
   DRIFTLESS_RETURN_IF_ERROR(response);
   fmt::print("{} passages {}{}\n", response->at(fmt::format("{}_count", participle)).as_int64(),
              response->contains("dry_run") ? "would be " : "", participle);
@@ -105,6 +107,35 @@ Status print_count(GatewayClient& client, const json::object& request) {
 
 Status delete_passages(GatewayClient& client, const json::object& request) {
   return send_change(client, "/v1/delete", "deleted", request);
+}
+
+struct UpdateOptions {
+  std::vector<std::string> assignments;
+  std::vector<std::string> removed_fields;
+  std::string date_order;
+};
+
+Status update_passages(GatewayClient& client, json::object request, const UpdateOptions& options) {
+  const Result<json::object> assignments = parse_metadata_expressions("--set", options.assignments);
+  DRIFTLESS_RETURN_IF_ERROR(assignments);
+  request["set"] = *assignments;
+  request["remove"] = json::array(options.removed_fields.begin(), options.removed_fields.end());
+  return send_change(client, "/v1/update", "updated", request,
+                     {{std::string(kDateOrderHeader), options.date_order}});
+}
+
+void add_update_command(CLI::App& app) {
+  auto options = std::make_shared<UpdateOptions>();
+  CLI::App* command =
+      add_change_command(app, "update", "Set or remove metadata of the passages that match a filter",
+                         [options](GatewayClient& client, json::object request) {
+                           return update_passages(client, std::move(request), *options);
+                         });
+  command->add_option("--set", options->assignments, "FIELD=VALUE; repeat a field to store a list")
+      ->allow_extra_args(false);
+  command->add_option("--remove", options->removed_fields, "Field to remove; repeatable")
+      ->allow_extra_args(false);
+  add_date_order_option(*command, options->date_order);
 }
 
 Status write_pages(GatewayClient& client, json::object request, uint64_t remaining_count,
@@ -141,6 +172,7 @@ void add_selection_commands(CLI::App& app) {
       ->add_option("--limit", *limit, "Most passages to print (default: all)")
       ->check(CLI::PositiveNumber);
   add_change_command(app, "delete", "Delete the passages that match a filter", delete_passages);
+  add_update_command(app);
 }
 
 }  // namespace driftless

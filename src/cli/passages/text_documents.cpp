@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <filesystem>
 
-#include "cli/client/filter_expression.h"
 #include "common/json.h"
 #include "common/passages/passage.h"
 
@@ -46,15 +45,6 @@ Result<std::vector<std::string>> expand_directories(const std::vector<std::strin
     }
   }
   return files;
-}
-
-Result<std::string> parse_metadata_expressions(const std::vector<std::string>& expressions) {
-  return parse_field_values("--metadata", expressions).map([](boost::json::object metadata) {
-    for (auto& [field, values] : metadata) {
-      values = boost::json::value(values.as_array().size() == 1 ? values.at(0) : values);
-    }
-    return metadata.empty() ? "" : format_json(metadata);
-  });
 }
 
 std::vector<std::string> list_document_ids(const std::string& path) {

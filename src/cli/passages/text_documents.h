@@ -14,9 +14,6 @@ bool is_text_document(const std::string& path);
 // Replaces each directory by the text documents below it, in sorted order, and reports the other files there.
 [[nodiscard]] Result<std::vector<std::string>> expand_directories(const std::vector<std::string>& paths);
 
-// Returns the form of Passage::metadata.
-[[nodiscard]] Result<std::string> parse_metadata_expressions(const std::vector<std::string>& expressions);
-
 // Returns the `id` list of a file's line: the spellings of path under which it may be stored, and last the ID
 // that it gets if it is new. That ID is one of the spellings for any other path to the file, so no load from
 // this directory adds a copy that lacks the stored metadata.

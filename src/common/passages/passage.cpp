@@ -239,6 +239,16 @@ Result<Passage> parse_passage_body(std::string_view id, std::string_view body, c
   return extract_passage(std::string(id), object, syntax);
 }
 
+Result<std::string> serialize_metadata(const json::value& metadata, DateOrder date_order) {
+  json::object line;
+  line["metadata"] = metadata;
+  return extract_metadata(line, {.date_order = date_order});
+}
+
+json::object parse_metadata(std::string_view metadata) {
+  return metadata.empty() ? json::object() : std::move(parse_json(metadata).value().as_object());
+}
+
 std::string format_passage_line(const Passage& passage) {
   std::string line = "{\"id\":";
   append_json_string(line, passage.id);

@@ -47,6 +47,12 @@ struct PassageSyntax {
 [[nodiscard]] Result<Passage> parse_passage_body(std::string_view id, std::string_view body,
                                                  const PassageSyntax& syntax = {});
 
+// Validates a metadata object, and returns it in the form of Passage::metadata.
+[[nodiscard]] Result<std::string> serialize_metadata(const boost::json::value& metadata,
+                                                     DateOrder date_order);
+// The inverse. metadata must have the form of Passage::metadata.
+boost::json::object parse_metadata(std::string_view metadata);
+
 // Returns the passage as one JSON line, without the line terminator.
 std::string format_passage_line(const Passage& passage);
 

@@ -1,20 +1,16 @@
-// The routes that select passages by a filter: count, list, delete, and the replacement of documents.
+// The routes that select passages by a filter: count, list and delete.
 #include <fmt/format.h>
 
 #include "common/json.h"
-#include "gateway/api/entity_tags.h"
+#include "gateway/api/json_routes.h"
+#include "gateway/api/passage_page_json.h"
 #include "gateway/api/routes.h"
-#include "gateway/api/search_json.h"
 #include "gateway/api/selection_request.h"
-#include "gateway/documents/document_write.h"
 #include "gateway/selection/filtered_delete.h"
 #include "gateway/selection/passage_listing.h"
-#include "gateway/write/write_batch.h"
 
 namespace driftless {
 namespace {
-
-namespace json = boost::json;
 
 Task<Result<std::string>> serve_count(const GatewayContext& context, const ApiRequest& request) {
   const Result<Selection> selection = co_await run_request_parser(context, request.http.body.size(), [&] {
@@ -25,26 +21,6 @@ Task<Result<std::string>> serve_count(const GatewayContext& context, const ApiRe
   }
   const Result<uint64_t> result = co_await count_passages(context, selection->filter);
   co_return result.map([](uint64_t match_count) { return fmt::format(R"({{"count":{}}})", match_count); });
-}
-
-std::string format_page(const PassagePage& page, const Caller& caller) {
-  std::string output = R"({"passages":[)";
-  json::array ids;
-  for (const proto::StoredPassage& passage : page.passages) {
-    output += ids.empty() ? R"({"id":)" : R"(,{"id":)";
-    ids.emplace_back(passage.id());
-    append_json_string(output, passage.id());
-    output += ',';
-    append_passage_content(output, passage.text(), passage.metadata());
-    append_version(output, passage.version(), caller.may_see_versions());
-    output += '}';
-  }
-  if (caller.audit) {
-    caller.audit->add_json("ids", format_json(std::move(ids)));
-  }
-  output += R"(],"next_cursor":)";
-  output += page.is_last ? "null}" : fmt::format(R"("{}"}})", format_list_cursor(page.passages.back().id()));
-  return output;
 }
 
 Task<Result<std::string>> serve_list(const GatewayContext& context, const ApiRequest& request) {
@@ -60,8 +36,11 @@ Task<Result<std::string>> serve_list(const GatewayContext& context, const ApiReq
   if (!page) {
     co_return tl::unexpected(page.error());
   }
-  co_return co_await run_sized_work(context, memory.get_byte_count(),
-                                    [&] { return format_page(*page, request.caller); });
+  const std::string next_cursor =
+      page->is_last ? "null" : fmt::format(R"("{}")", format_list_cursor(page->passages.back().id()));
+  co_return co_await run_sized_work(context, memory.get_byte_count(), [&] {
+    return format_passage_page(*page, request.caller, "next_cursor", next_cursor);
+  });
 }
 
 Task<Result<std::string>> serve_delete(const GatewayContext& context, const ApiRequest& request) {
@@ -86,37 +65,12 @@ Task<Result<std::string>> serve_delete(const GatewayContext& context, const ApiR
   co_return fmt::format(R"({{"deleted_count":{}}})", deletions.get_passage_count());
 }
 
-using JsonRouteHandler = Task<Result<std::string>> (*)(const GatewayContext&, const ApiRequest&);
-
-Status check_request(const GatewayContext& context, const ApiRequest& request, Role role) {
-  DRIFTLESS_RETURN_IF_ERROR(context.topology_source.get_topology());
-  if (role == Role::kWrite) {
-    DRIFTLESS_RETURN_IF_ERROR(refuse_write_condition(request));
-    DRIFTLESS_RETURN_IF_ERROR(parse_write_origin(request));
-  }
-  return {};
-}
-
-Task<HttpResponse> run_handler(const GatewayContext& context, Role role, JsonRouteHandler serve,
-                               ApiRequest request) {
-  if (const Status status = check_request(context, request, role); !status) {
-    co_return make_error_response(status.error());
-  }
-  Result<std::string> body = co_await serve(context, request);
-  co_return make_json_response(std::move(body));
-}
-
 }  // namespace
 
 void add_selection_routes(Router& router, const GatewayContext& context) {
-  const auto add_route = [&](Route route, JsonRouteHandler serve) {
-    route.handler = std::bind_front(run_handler, std::cref(context), route.role, serve);
-    router.add_route(std::move(route));
-  };
-  add_route({"POST", "/v1/count", Role::kRead}, serve_count);
-  add_route({"POST", "/v1/list", Role::kRead}, serve_list);
-  add_route({"POST", "/v1/delete", Role::kWrite}, serve_delete);
-  add_route({"POST", "/v1/documents", Role::kWrite, {}, kMaxRequestBodyBytes}, write_documents);
+  add_json_route(router, context, {"POST", "/v1/count", Role::kRead}, serve_count);
+  add_json_route(router, context, {"POST", "/v1/list", Role::kRead}, serve_list);
+  add_json_route(router, context, {"POST", "/v1/delete", Role::kWrite}, serve_delete);
 }
 
 }  // namespace driftless

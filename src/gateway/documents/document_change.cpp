@@ -8,10 +8,6 @@ namespace {
 
 namespace json = boost::json;
 
-json::object parse_metadata(std::string_view metadata) {
-  return metadata.empty() ? json::object() : std::move(parse_json(metadata).value().as_object());
-}
-
 // A number is accepted because a line's id may be one. Null and lists would match no filter on the field.
 Status add_document_field(json::object& metadata, std::string_view id) {
   const json::value& value = metadata.emplace(kDocumentField, id).first->value();

@@ -3,15 +3,11 @@
 #include <algorithm>
 #include <cmath>
 
-#include "gateway/routing/replica_call.h"
 #include "gateway/selection/shard_selection.h"
 
 namespace driftless {
 namespace {
 
-// A page ends with the round of fetches that reaches this size.
-constexpr size_t kFullPageBytes = size_t{4} << 20;
-constexpr size_t kPassagesPerFetchRound = 250;
 // Most fields occur in every shard, so the first few answer.
 constexpr size_t kConcurrentExistenceReadCount = 8;
 
@@ -48,55 +44,6 @@ Task<Result<PassagePage>> select_page(const GatewayContext& context, const std::
   });
 }
 
-// Replaces each passage by the stored one with its version.
-Task<Status> fetch_from_shard(const GatewayContext& context, ShardId shard,
-                              std::span<proto::StoredPassage* const> passages, MemoryReservation& memory) {
-  const TimePoint deadline = Clock::now() + kShardReadTimeout;
-  while (!passages.empty()) {
-    proto::FetchRequest request;
-    for (const proto::StoredPassage* passage : passages) {
-      proto::PassageReference& reference = *request.add_passages();
-      reference.set_shard(to_underlying(shard));
-      reference.set_version(passage->version());
-    }
-    auto reply = co_await call_any_replica<proto::FetchResponse>(context, shard, request, deadline,
-                                                                 kShardReadHedgeDelay);
-    if (Status status = reply ? memory.try_grow(reply->ByteSizeLong()) : tl::unexpected(reply.error());
-        !status) {
-      co_return status;
-    }
-    // A large reply ends early, and a replica other than the selecting one may not have a version yet.
-    for (proto::StoredPassage& stored : *reply->mutable_passages()) {
-      if (passages.empty() || stored.version() != passages.front()->version()) {
-        break;
-      }
-      *passages.front() = std::move(stored);
-      passages = passages.subspan(1);
-    }
-    if (std::ssize(passages) == request.passages_size()) {
-      co_await sleep_for(std::chrono::milliseconds(5));
-      if (Clock::now() >= deadline) {
-        co_return make_error(ErrorCode::kUnavailable, "no replica of shard {} returned a listed passage",
-                             to_underlying(shard));
-      }
-    }
-  }
-  co_return Status();
-}
-
-Task<Status> fetch_passages(const GatewayContext& context, std::span<proto::StoredPassage> passages,
-                            MemoryReservation& memory) {
-  const TopologyPointer topology = context.topology_source.get_topology().value();
-  std::vector<std::vector<proto::StoredPassage*>> passages_by_shard(topology->shards.size());
-  for (proto::StoredPassage& passage : passages) {
-    passages_by_shard[to_underlying(topology->find_shard(passage.id()))].push_back(&passage);
-  }
-  const ShardVisitor fetch_texts = [&](ShardId shard) {
-    return fetch_from_shard(context, shard, passages_by_shard[to_underlying(shard)], memory);
-  };
-  co_return co_await visit_shards(context, kMaxConcurrentReadCount, fetch_texts);
-}
-
 }  // namespace
 
 Task<Result<uint64_t>> count_passages(const GatewayContext& context, const std::string& filter) {
@@ -130,20 +77,11 @@ Task<Result<PassagePage>> list_passages(const GatewayContext& context, const std
                                         const std::string& after_id, uint32_t limit,
                                         MemoryReservation& memory) {
   Result<PassagePage> page = co_await select_page(context, filter, after_id, limit);
-  for (size_t index = 0; page && index < page->passages.size(); index += kPassagesPerFetchRound) {
-    if (index != 0 && memory.get_byte_count() >= kFullPageBytes) {
-      page->passages.resize(index);
-      page->is_last = false;
-      break;
-    }
-    const std::span rest = std::span(page->passages).subspan(index);
-    const Status status =
-        co_await fetch_passages(context, rest.first(std::min(rest.size(), kPassagesPerFetchRound)), memory);
-    if (!status) {
-      co_return tl::unexpected(status.error());
-    }
+  if (!page) {
+    co_return page;
   }
-  co_return page;
+  const Status status = co_await fetch_page_texts(context, *page, memory);
+  co_return status.map([&] { return std::move(*page); });
 }
 
 }  // namespace driftless

@@ -2,11 +2,7 @@
 // topology.
 #pragma once
 
-#include <vector>
-
-#include "common/concurrency/memory_budget.h"
-#include "gateway/gateway_context.h"
-#include "proto/write.pb.h"
+#include "gateway/selection/passage_fetch.h"
 
 namespace driftless {
 
@@ -15,13 +11,8 @@ Task<Result<uint64_t>> count_passages(const GatewayContext& context, const std::
 // Stops at the first shard that has a match.
 Task<Result<bool>> has_matching_passage(const GatewayContext& context, const std::string& filter);
 
-struct PassagePage {
-  std::vector<proto::StoredPassage> passages;  // Ordered by ID. Empty only if is_last.
-  bool is_last = true;
-};
-
-// Returns up to `limit` matches after after_id. A page of large passages ends early. memory grows by the
-// texts.
+// Returns up to `limit` matches after after_id, ordered by ID. A page of large passages ends early. memory
+// grows by the texts.
 Task<Result<PassagePage>> list_passages(const GatewayContext& context, const std::string& filter,
                                         const std::string& after_id, uint32_t limit,
                                         MemoryReservation& memory);

@@ -5,7 +5,6 @@
 
 #include "common/json.h"
 #include "gateway/write/shard_write.h"
-#include "replication/batch_compression.h"
 
 namespace driftless {
 namespace {
@@ -59,10 +58,7 @@ class BulkWrite : public std::enable_shared_from_this<BulkWrite> {
     stream.is_witnessing = true;
     proto::WriteBatch& batch = stream.batches[stream.witnessed_count].batch;
     context_.workers.submit([self = shared_from_this(), shard, &batch] {
-      if (!witness_batch(self->context_, batch)) {
-        batch.clear_spaces();  // write_to_shard witnesses it, with retries.
-      }
-      compress_batch(batch);
+      prepare_batch(self->context_, batch);
       self->context_.cluster_loop.post([self, shard] {
         self->get_stream(shard).is_witnessing = false;
         ++self->get_stream(shard).witnessed_count;

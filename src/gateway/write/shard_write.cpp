@@ -226,6 +226,13 @@ Task<> run_write(ShardWrite write, Callback<void(Result<proto::WriteResponse>)> 
 
 }  // namespace
 
+void prepare_batch(const GatewayContext& context, proto::WriteBatch& batch) {
+  if (!witness_batch(context, batch)) {
+    batch.clear_spaces();  // write_to_shard witnesses it, with retries.
+  }
+  compress_batch(batch);
+}
+
 void write_to_shard(const GatewayContext& context, ShardId shard, proto::WriteBatch batch,
                     ClientConnection client_connection, OverloadPolicy overload_policy,
                     Callback<void(Result<proto::WriteResponse>)> on_result) {

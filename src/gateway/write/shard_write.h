@@ -13,6 +13,9 @@ enum class OverloadPolicy { kRefuse, kWait };
 // The connection whose close abandons a write. Unset for a write that the gateway makes on its own behalf.
 using ClientConnection = std::optional<std::weak_ptr<const Stream>>;
 
+// Witnesses and compresses a large batch ahead of write_to_shard. Call it on a worker.
+void prepare_batch(const GatewayContext& context, proto::WriteBatch& batch);
+
 // Witnesses the batch unless it has spaces, and sends it to the primary until that acknowledges it or
 // client_connection closes. The batch is never applied after a write that began after that close or after
 // on_result. Thread-safe. on_result runs on the cluster loop, with one version per mutation. If any attempt

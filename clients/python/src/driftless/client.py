@@ -6,7 +6,7 @@ import uuid
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import fields
 from typing import Any, TypeVar
-from urllib.parse import quote
+from urllib.parse import quote, urlencode
 
 from driftless.bulk import BulkSender
 from driftless.errors import PartialAnswerError, RequestError
@@ -32,6 +32,7 @@ SEARCH_TIMEOUT_MARGIN_S = 2.0
 DOCUMENT_TIMEOUT_S = 120.0
 CHANGE_TIMEOUT_S = 600.0
 ERASURE_POLL_INTERVAL_S = 0.5
+MAX_PAGE_SIZE = 1000
 
 Model = TypeVar("Model", ExcludedShard, Hit, ListedPassage, SearchAnswer, StoredPassage)
 
@@ -168,8 +169,30 @@ class Client:
         return BulkSender(self._transport, "/v1/bulk").send_writes(writes)
 
     def write_documents(self, writes: Iterable[Document | Deletion]) -> int:
-        """Like write_passages, for whole documents. Each replaces, or deletes, all its earlier passages."""
+        """Like write_passages, for whole documents. Each replaces, or deletes, all its earlier passages.
+
+        An amendment keeps the stored metadata fields that it does not name.
+        """
         return BulkSender(self._transport, "/v1/documents", DOCUMENT_TIMEOUT_S).send_writes(writes)
+
+    def get_document(
+        self, document_id: str, *, start: int = 0, limit: int | None = None
+    ) -> list[ListedPassage] | None:
+        """Returns the passages from ID#start on, in their order, or None if the document does not exist."""
+        passages: list[ListedPassage] = []
+        while True:
+            page_size = MAX_PAGE_SIZE if limit is None else min(limit - len(passages), MAX_PAGE_SIZE)
+            query = urlencode({"id": document_id, "start": start, "limit": page_size})
+            try:
+                page = self._transport.send_request(Request("GET", f"/v1/document?{query}"))
+            except RequestError as error:
+                if error.status == 404 and error.resource == "document":
+                    return None
+                raise
+            passages += (convert_reply(ListedPassage, passage) for passage in page["passages"])
+            if page["next_start"] is None or len(passages) == limit:
+                return passages
+            start = page["next_start"]
 
     def count_passages(
         self, filter: Filter | None = None, *, contains: Phrases = (), excludes: Phrases = ()
@@ -204,6 +227,28 @@ class Client:
         """
         body = {"filter": filter, "dry_run": dry_run, "confirm": confirm}
         return int(self._send_change("/v1/delete", body)["deleted_count"])
+
+    def update_passages(
+        self,
+        filter: Filter,
+        *,
+        set: Metadata | None = None,
+        remove: Sequence[str] = (),
+        dry_run: bool = False,
+        confirm: bool = False,
+    ) -> int:
+        """Sets and removes metadata fields of every match. Returns how many the last attempt matched.
+
+        dry_run and confirm are as for delete_passages.
+        """
+        body = {
+            "filter": filter,
+            "set": dict(set or {}),
+            "remove": remove,
+            "dry_run": dry_run,
+            "confirm": confirm,
+        }
+        return int(self._send_change("/v1/update", body)["updated_count"])
 
     def erase_deleted_passages(self, *, timeout_s: float = 3600.0) -> None:
         """Returns when no file of any node holds what was deleted or replaced before the call.

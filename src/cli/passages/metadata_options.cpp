@@ -1,0 +1,27 @@
+#include "cli/passages/metadata_options.h"
+
+#include <CLI/CLI.hpp>
+
+#include "cli/client/filter_expression.h"
+
+namespace driftless {
+
+Result<boost::json::object> parse_metadata_expressions(std::string_view flag,
+                                                       const std::vector<std::string>& expressions) {
+  return parse_field_values(flag, expressions).map([](boost::json::object metadata) {
+    for (auto& [field, values] : metadata) {
+      values = boost::json::value(values.as_array().size() == 1 ? values.at(0) : values);
+    }
+    return metadata;
+  });
+}
+
+void add_date_order_option(CLI::App& command, std::string& date_order) {
+  command
+      .add_option("--date-order", date_order,
+                  "How to read metadata such as 01/03/2024, which is then stored as YYYY-MM-DD; keep stores "
+                  "it as written")
+      ->check(CLI::IsMember({"dmy", "mdy", "ymd", "keep"}));
+}
+
+}  // namespace driftless

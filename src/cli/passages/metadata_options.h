@@ -1,0 +1,22 @@
+// The options of the commands that write metadata.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "common/json.h"
+
+namespace CLI {
+class App;
+}
+
+namespace driftless {
+
+// Parses FIELD=VALUE expressions. A repeated field becomes a list. flag names the option in error messages.
+[[nodiscard]] Result<boost::json::object> parse_metadata_expressions(
+    std::string_view flag, const std::vector<std::string>& expressions);
+
+// Adds --date-order. date_order becomes a name for parse_date_order().
+void add_date_order_option(CLI::App& command, std::string& date_order);
+
+}  // namespace driftless

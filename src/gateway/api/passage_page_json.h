@@ -1,0 +1,13 @@
+// The reply of the routes that return a page of stored passages.
+#pragma once
+
+#include "gateway/api/router.h"
+#include "gateway/selection/passage_fetch.h"
+
+namespace driftless {
+
+// Returns {"passages": [...], continuation_field: continuation_json}, and adds the IDs to the audit record.
+std::string format_passage_page(const PassagePage& page, const Caller& caller,
+                                std::string_view continuation_field, std::string_view continuation_json);
+
+}  // namespace driftless

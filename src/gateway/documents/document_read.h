@@ -1,0 +1,19 @@
+// Reads the passages of one document in their order.
+#pragma once
+
+#include "gateway/selection/passage_fetch.h"
+
+namespace driftless {
+
+struct DocumentRange {
+  std::string document_id;
+  uint64_t start_index = 0;
+  uint32_t limit = 0;
+};
+
+// Returns up to range.limit passages from ID#start_index on that match mandatory_filter. Fails with kNotFound
+// if no passage of the whole document does. memory grows by the texts. The context must have a topology.
+Task<Result<PassagePage>> read_document(const GatewayContext& context, const DocumentRange& range,
+                                        const Filter& mandatory_filter, MemoryReservation& memory);
+
+}  // namespace driftless

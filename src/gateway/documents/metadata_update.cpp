@@ -1,0 +1,206 @@
+#include "gateway/documents/metadata_update.h"
+
+#include "gateway/documents/document_lock.h"
+#include "gateway/routing/replica_call.h"
+#include "gateway/selection/passage_fetch.h"
+#include "gateway/selection/shard_selection.h"
+#include "gateway/write/shard_write.h"
+
+namespace driftless {
+namespace {
+
+using Passages = std::vector<proto::StoredPassage>;
+
+struct UpdateBatch {
+  proto::WriteBatch batch;
+  std::vector<std::string> written_ids;  // One per mutation.
+  std::vector<std::string> unchanged_ids;
+};
+
+class MetadataUpdate {
+ public:
+  MetadataUpdate(const GatewayContext& context, const ApiRequest& request, const WriteTargets& targets,
+                 const MetadataChange& change, ChangeAudit& updates)
+      : context_(context), request_(request), targets_(targets), change_(change), updates_(updates) {}
+
+  Task<Status> update_all_targets() {
+    const std::function<Task<Status>()> update = [this]() -> Task<Status> {
+      // The first pass finds a passage whose metadata would exceed the limit, before any has changed.
+      if (change_.can_grow_metadata()) {
+        if (const Status status = co_await visit_all_targets(&MetadataUpdate::check_passages); !status) {
+          co_return status;
+        }
+      }
+      co_return co_await visit_all_targets(&MetadataUpdate::write_passages);
+    };
+    const Status status = co_await lock_.run_locked(request_, update);
+    if (status || (!has_sent_mutations_ && (status.error().code == ErrorCode::kInvalidArgument ||
+                                            status.error().code == ErrorCode::kOverloaded))) {
+      co_return status;
+    }
+    co_return make_error(ErrorCode::kUnavailable,
+                         "the update stopped after {} or more passages, so repeat it: {}",
+                         updates_.get_passage_count(), status.error().message);
+  }
+
+ private:
+  using Pass = Task<Status> (MetadataUpdate::*)(ShardId, Passages, const std::string& condition_filter);
+
+  Task<Status> visit_all_targets(Pass pass) {
+    const ShardVisitor visit_shard = [&](ShardId shard) -> Task<Status> {
+      const WriteTargets::Visitor visit_batch = [&](std::span<const proto::SelectedPassage> selected,
+                                                    const std::string& condition_filter) {
+        return visit_stored_targets(pass, shard, selected, condition_filter);
+      };
+      co_return co_await targets_.visit_shard_targets(shard, visit_batch);
+    };
+    co_return co_await visit_shards(context_, targets_.get_write_concurrency(), visit_shard);
+  }
+
+  Task<Status> visit_stored_targets(Pass pass, ShardId shard,
+                                    std::span<const proto::SelectedPassage> selected,
+                                    const std::string& condition_filter) {
+    std::vector<Version> versions(selected.size());
+    std::ranges::transform(selected, versions.begin(), &proto::SelectedPassage::version);
+    Status status;
+    for (std::span<const Version> rest = versions; status && !rest.empty();) {
+      Result<Passages> passages = co_await fetch_leading_passages(context_, shard, rest);
+      if (!passages) {
+        co_return tl::unexpected(passages.error());
+      }
+      rest = rest.subspan(passages->size());
+      status = co_await (this->*pass)(shard, std::move(*passages), condition_filter);
+    }
+    co_return status;
+  }
+
+  Task<Status> check_passages(ShardId /*shard*/, Passages passages, const std::string& /*condition_filter*/) {
+    co_return co_await run_work(&context_.workers, [&]() -> Status {
+      for (const proto::StoredPassage& passage : passages) {
+        DRIFTLESS_RETURN_IF_ERROR(change_.apply_to(passage));
+      }
+      return {};
+    });
+  }
+
+  Task<Status> write_passages(ShardId shard, Passages passages, const std::string& condition_filter) {
+    for (const TimePoint deadline = Clock::now() + kWriteTimeout; !passages.empty();) {
+      if (Clock::now() > deadline) {
+        co_return make_error(ErrorCode::kUnavailable,
+                             "other requests kept writing the passage \"{}\" for {} s", passages.front().id(),
+                             kWriteTimeout.count());
+      }
+      const auto edited_ids = co_await commit_passages(shard, passages);
+      if (!edited_ids) {
+        co_return tl::unexpected(edited_ids.error());
+      }
+      Result<Passages> matches = co_await read_current_matches(shard, *edited_ids, condition_filter);
+      if (!matches) {
+        co_return tl::unexpected(matches.error());
+      }
+      passages = std::move(*matches);
+    }
+    co_return Status();
+  }
+
+  // Returns the IDs of the passages that another write has changed since they were read.
+  Task<Result<std::vector<std::string>>> commit_passages(ShardId shard, const Passages& passages) {
+    Result<UpdateBatch> update = co_await run_work(&context_.workers, [&] { return build_batch(passages); });
+    if (!update) {
+      co_return tl::unexpected(update.error());
+    }
+    Result<proto::WriteResponse> reply;
+    if (!update->written_ids.empty()) {
+      has_sent_mutations_ = true;
+      *update->batch.mutable_fencing_token() = lock_.get_fencing_token();
+      const ClientConnection connection = request_.http.connection;
+      reply = co_await commit_to_shard(context_, shard, std::move(update->batch), connection);
+    }
+    co_return reply.and_then(
+        [&](const proto::WriteResponse& response) { return record_outcomes(*update, response); });
+  }
+
+  Result<UpdateBatch> build_batch(const Passages& passages) const {
+    UpdateBatch update;
+    for (const proto::StoredPassage& passage : passages) {
+      Result<std::string> metadata = change_.apply_to(passage);
+      DRIFTLESS_RETURN_IF_ERROR(metadata);
+      if (*metadata == passage.metadata()) {
+        update.unchanged_ids.push_back(passage.id());
+        continue;
+      }
+      update.written_ids.push_back(passage.id());
+      proto::Mutation& mutation = *update.batch.add_mutations();
+      mutation.set_id(passage.id());
+      mutation.set_text(passage.text());
+      mutation.set_metadata(std::move(*metadata));
+      mutation.mutable_condition()->mutable_if_match()->add_versions(passage.version());
+    }
+    identify_batch(update.batch, {}, 0, 0);
+    prepare_batch(context_, update.batch);
+    return update;
+  }
+
+  Result<std::vector<std::string>> record_outcomes(const UpdateBatch& update,
+                                                   const proto::WriteResponse& response) {
+    std::vector<std::string> edited_ids;
+    for (int index = 0; index < response.versions_size(); ++index) {
+      if (check_mutation_applied(response.versions(index))) {
+        DRIFTLESS_RETURN_IF_ERROR(updates_.record_id(update.written_ids[index]));
+      } else {
+        edited_ids.push_back(update.written_ids[index]);
+      }
+    }
+    for (const std::string& id : update.unchanged_ids) {
+      DRIFTLESS_RETURN_IF_ERROR(updates_.record_id(id));
+    }
+    return edited_ids;
+  }
+
+  Task<Result<Passages>> read_current_matches(ShardId shard, std::span<const std::string> ids,
+                                              const std::string& condition_filter) {
+    Passages passages;
+    for (const std::string& id : ids) {
+      proto::GetRequest request;
+      request.set_shard(to_underlying(shard));
+      request.set_id(id);
+      auto reply = co_await call_any_replica<proto::GetResponse>(
+          context_, shard, request, Clock::now() + kShardReadTimeout, kShardReadHedgeDelay);
+      if (!reply) {
+        co_return tl::unexpected(reply.error());
+      }
+      if (reply->has_passage()) {
+        passages.push_back(std::move(*reply->mutable_passage()));
+      }
+    }
+    if (passages.empty()) {
+      co_return passages;
+    }
+    const Result<Filter> filter = co_await run_request_parser(
+        context_, condition_filter.size(), [&] { return parse_filter_text(condition_filter); });
+    co_return filter.map([&](const Filter& condition) {
+      std::erase_if(passages, [&](const proto::StoredPassage& passage) {
+        return !condition.matches(extract_terms(passage.metadata()));
+      });
+      return std::move(passages);
+    });
+  }
+
+  const GatewayContext& context_;
+  const ApiRequest& request_;
+  const WriteTargets& targets_;
+  const MetadataChange& change_;
+  ChangeAudit& updates_;
+  DocumentLock lock_{context_, {}};
+  bool has_sent_mutations_ = false;
+};
+
+}  // namespace
+
+Task<Status> update_targets(const GatewayContext& context, const ApiRequest& request,
+                            const WriteTargets& targets, const MetadataChange& change, ChangeAudit& updates) {
+  MetadataUpdate update(context, request, targets, change, updates);
+  co_return co_await update.update_all_targets();
+}
+
+}  // namespace driftless

@@ -1,0 +1,18 @@
+// Changes the metadata of the passages that a filter selects.
+#pragma once
+
+#include "gateway/selection/change_audit.h"
+#include "gateway/selection/metadata_change.h"
+#include "gateway/selection/write_targets.h"
+
+namespace driftless {
+
+// Rewrites each target with its stored text and its new metadata, on the condition that it still has the
+// version that was read. It holds the lock of all documents, because an amendment that read a document's
+// metadata before the update would write the old values back.
+//
+// After kUnavailable, some targets may be updated. After any other error, none is.
+Task<Status> update_targets(const GatewayContext& context, const ApiRequest& request,
+                            const WriteTargets& targets, const MetadataChange& change, ChangeAudit& updates);
+
+}  // namespace driftless

@@ -1,0 +1,100 @@
+#include "gateway/selection/passage_fetch.h"
+
+#include "gateway/routing/replica_call.h"
+#include "gateway/selection/shard_selection.h"
+
+namespace driftless {
+namespace {
+
+// A page ends with the round of fetches that reaches this size.
+constexpr size_t kFullPageBytes = size_t{4} << 20;
+constexpr size_t kPassagesPerFetchRound = 250;
+constexpr std::chrono::milliseconds kFetchRetryInterval{5};
+
+// Replaces each passage by the stored one with its version.
+Task<Status> fetch_from_shard(const GatewayContext& context, ShardId shard,
+                              std::span<proto::StoredPassage* const> passages, MemoryReservation& memory) {
+  std::vector<Version> versions;
+  for (const proto::StoredPassage* passage : passages) {
+    versions.push_back(passage->version());
+  }
+  for (size_t index = 0; index < versions.size();) {
+    auto fetched = co_await fetch_leading_passages(context, shard, std::span(versions).subspan(index));
+    if (!fetched) {
+      co_return tl::unexpected(fetched.error());
+    }
+    size_t size_bytes = 0;
+    for (proto::StoredPassage& stored : *fetched) {
+      size_bytes += stored.ByteSizeLong();
+      *passages[index++] = std::move(stored);
+    }
+    if (const Status status = memory.try_grow(size_bytes); !status) {
+      co_return status;
+    }
+  }
+  co_return Status();
+}
+
+Task<Status> fetch_passages(const GatewayContext& context, std::span<proto::StoredPassage> passages,
+                            MemoryReservation& memory) {
+  const TopologyPointer topology = context.topology_source.get_topology().value();
+  std::vector<std::vector<proto::StoredPassage*>> passages_by_shard(topology->shards.size());
+  for (proto::StoredPassage& passage : passages) {
+    passages_by_shard[to_underlying(topology->find_shard(passage.id()))].push_back(&passage);
+  }
+  const ShardVisitor fetch_texts = [&](ShardId shard) {
+    return fetch_from_shard(context, shard, passages_by_shard[to_underlying(shard)], memory);
+  };
+  co_return co_await visit_shards(context, kMaxConcurrentReadCount, fetch_texts);
+}
+
+}  // namespace
+
+Task<Result<std::vector<proto::StoredPassage>>> fetch_leading_passages(const GatewayContext& context,
+                                                                       ShardId shard,
+                                                                       std::span<const Version> versions) {
+  proto::FetchRequest request;
+  for (const Version version : versions) {
+    proto::PassageReference& reference = *request.add_passages();
+    reference.set_shard(to_underlying(shard));
+    reference.set_version(version);
+  }
+  for (const TimePoint deadline = Clock::now() + kShardReadTimeout; Clock::now() < deadline;) {
+    auto reply = co_await call_any_replica<proto::FetchResponse>(context, shard, request, deadline,
+                                                                 kShardReadHedgeDelay);
+    if (!reply) {
+      co_return tl::unexpected(reply.error());
+    }
+    // A large reply ends early, and a replica other than the selecting one may not have a version yet.
+    std::vector<proto::StoredPassage> passages;
+    for (proto::StoredPassage& stored : *reply->mutable_passages()) {
+      if (passages.size() == versions.size() || stored.version() != versions[passages.size()]) {
+        break;
+      }
+      passages.push_back(std::move(stored));
+    }
+    if (!passages.empty()) {
+      co_return passages;
+    }
+    co_await sleep_for(kFetchRetryInterval);
+  }
+  co_return make_error(ErrorCode::kUnavailable, "no replica of shard {} returned a listed passage",
+                       to_underlying(shard));
+}
+
+Task<Status> fetch_page_texts(const GatewayContext& context, PassagePage& page, MemoryReservation& memory) {
+  Status status;
+  for (size_t index = 0; status && index < page.passages.size(); index += kPassagesPerFetchRound) {
+    if (index != 0 && memory.get_byte_count() >= kFullPageBytes) {
+      page.passages.resize(index);
+      page.is_last = false;
+      break;
+    }
+    const std::span rest = std::span(page.passages).subspan(index);
+    status =
+        co_await fetch_passages(context, rest.first(std::min(rest.size(), kPassagesPerFetchRound)), memory);
+  }
+  co_return status;
+}
+
+}  // namespace driftless

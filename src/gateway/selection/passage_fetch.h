@@ -1,0 +1,27 @@
+// Reads the texts and metadata of selected passages by their versions. The context must have a topology.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "common/concurrency/memory_budget.h"
+#include "gateway/gateway_context.h"
+#include "proto/write.pb.h"
+
+namespace driftless {
+
+struct PassagePage {
+  std::vector<proto::StoredPassage> passages;  // Empty only if is_last.
+  bool is_last = true;
+};
+
+// Returns the passages of a non-empty prefix of versions, about 256 KiB at most.
+Task<Result<std::vector<proto::StoredPassage>>> fetch_leading_passages(const GatewayContext& context,
+                                                                       ShardId shard,
+                                                                       std::span<const Version> versions);
+
+// Completes a page whose passages have only IDs and versions. A page of large passages ends early. memory
+// grows by the texts.
+Task<Status> fetch_page_texts(const GatewayContext& context, PassagePage& page, MemoryReservation& memory);
+
+}  // namespace driftless
