@@ -9,6 +9,7 @@
 #include "embedding/fitting/projection_fitting.h"
 #include "embedding/model/model_parameters.h"
 #include "embedding/split_mix.h"
+#include "embedding/text/key_literal.h"
 
 namespace driftless {
 namespace {
@@ -95,7 +96,8 @@ template <typename Function>
 std::shared_ptr<const CharacterTable> reclassify_characters(const CharacterTable& table, Function get_class) {
   std::vector<uint32_t> entries = table.get_entries();
   for (uint32_t code_point = 0x80; code_point < entries.size(); ++code_point) {
-    if (const CharacterClass changed = get_class(code_point); changed != table.get_class(code_point)) {
+    if (const CharacterClass changed = get_class(code_point);
+        changed != table.get_class(code_point) && code_point != kKeyLiteralMarker) {
       entries[code_point] = to_underlying(changed);
     }
   }

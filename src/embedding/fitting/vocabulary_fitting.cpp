@@ -86,7 +86,7 @@ class TermSelection {
 
   // Returns the stop words, and then the other terms by descending frequency, which keeps the entries that
   // most texts read in few cache lines.
-  std::vector<Term> list_terms() {
+  std::vector<Term> list_terms(uint64_t key_mask) {
     remove_excess();
     std::ranges::sort(candidates_, {}, [](const Candidate& candidate) {
       return std::tuple(candidate.kind != TermKind::kStopWord, ~candidate.passage_count, candidate.key,
@@ -95,7 +95,7 @@ class TermSelection {
     std::vector<Term> terms;
     absl::flat_hash_set<uint64_t> compared_bits;
     for (const Candidate& candidate : candidates_) {
-      if (compared_bits.insert(candidate.key >> kRowIndexBits).second) {
+      if (compared_bits.insert(candidate.key & key_mask).second) {
         terms.push_back({candidate.key, candidate.kind, candidate.passage_count, candidate.key});
       }
     }
@@ -205,11 +205,11 @@ void offer_word_pairs(const TokenizerSettings& settings, std::span<const std::st
   });
 }
 
-std::shared_ptr<const Vocabulary> create_vocabulary(std::span<const Term> terms) {
+std::shared_ptr<const Vocabulary> create_vocabulary(std::span<const Term> terms, uint64_t key_mask) {
   std::vector<uint64_t> keys(terms.size());
   std::ranges::transform(terms, keys.begin(), &Term::key);
   const size_t stop_word_count = std::ranges::count(terms, TermKind::kStopWord, &Term::kind);
-  return Vocabulary::create(std::move(keys), stop_word_count, kHashedRowCount).value();
+  return Vocabulary::create(std::move(keys), stop_word_count, kHashedRowCount, key_mask).value();
 }
 
 // Two spaces keep single letters and digits from being joined again.
@@ -285,18 +285,19 @@ FittedVocabulary fit_vocabulary(TokenizerSettings settings, std::span<const std:
   TermSelection selection;
   offer_tokens(counts, texts.size(), selection);
   // The pairs depend on the stop words and on the compounds that are known.
-  settings.vocabulary = create_vocabulary(selection.list_terms());
+  settings.vocabulary = create_vocabulary(selection.list_terms(settings.key_mask), settings.key_mask);
   offer_word_pairs(settings, texts, selection);
 
-  std::vector<Term> terms = selection.list_terms();
-  settings.vocabulary = create_vocabulary(terms);
+  std::vector<Term> terms = selection.list_terms(settings.key_mask);
+  settings.vocabulary = create_vocabulary(terms, settings.key_mask);
   FeatureExtractor extractor;
   for (const std::string_view text : texts) {
     spell_terms(settings, counts, text, extractor, terms);
   }
   // No anchor could cover these.
   std::erase_if(terms, [](const Term& term) { return term.spelling.empty(); });
-  return {create_vocabulary(terms), terms, compute_statistics(terms, counts, texts.size())};
+  return {create_vocabulary(terms, settings.key_mask), terms,
+          compute_statistics(terms, counts, texts.size())};
 }
 
 }  // namespace driftless

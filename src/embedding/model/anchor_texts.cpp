@@ -1,11 +1,14 @@
 #include "embedding/model/anchor_texts.h"
 
+#include <absl/strings/str_replace.h>
+
 #include <algorithm>
 #include <numeric>
 
 #include "common/limits.h"
 #include "embedding/model/model_bundle.h"
 #include "embedding/split_mix.h"
+#include "embedding/text/key_literal.h"
 #include "embedding/text/word_rules.h"
 
 namespace driftless {
@@ -49,15 +52,25 @@ constexpr std::array<std::string_view, 10> kWordRuleTexts = {
     "甲abc乙 丙丁。戊-己",
 };
 
-// Returns spellings, followed by one five-letter word outside the vocabulary for each hashed row.
-std::vector<std::string> find_row_texts(const Vocabulary& vocabulary,
-                                        std::span<const std::string> spellings) {
-  std::vector<std::string> texts(spellings.begin(), spellings.end());
-  texts.resize(vocabulary.get_row_count());
+// The texts from which anchors are composed.
+struct Spellings {
+  std::vector<std::string> rows;   // Element i reads row i.
+  std::vector<std::string> pairs;  // Two words with a space between them, which form a known pair.
+};
+
+bool is_pair(std::string_view spelling) {
+  return spelling.find(' ') != std::string_view::npos;
+}
+
+// Spells the vocabulary with its words, and each hashed row with a five-letter word outside it.
+Spellings spell_with_words(const Vocabulary& vocabulary, std::span<const std::string> words) {
+  Spellings spellings{.rows = {words.begin(), words.end()}};
+  std::ranges::copy_if(words, std::back_inserter(spellings.pairs), is_pair);
+  spellings.rows.resize(vocabulary.get_row_count());
   std::string word = "aaaaa";
   for (size_t missing_count = vocabulary.get_hashed_row_count(); missing_count > 0;) {
     const uint64_t key = compute_token_key(word);
-    if (std::string& text = texts[vocabulary.get_hashed_word_row(key)];
+    if (std::string& text = spellings.rows[vocabulary.get_hashed_word_row(key)];
         text.empty() && vocabulary.find_row(key) == Vocabulary::kNoRow) {
       text = word;
       --missing_count;
@@ -66,7 +79,33 @@ std::vector<std::string> find_row_texts(const Vocabulary& vocabulary,
       word[index] = 'a';
     }
   }
-  return texts;
+  return spellings;
+}
+
+// Spells everything with key literals. words only tells which rows are pairs.
+Spellings spell_with_literals(const Vocabulary& vocabulary, std::span<const std::string> words) {
+  Spellings spellings;
+  const std::vector<uint64_t>& keys = vocabulary.get_keys();
+  std::ranges::transform(keys, std::back_inserter(spellings.rows), format_key_literal);
+  spellings.rows.resize(vocabulary.get_row_count());
+  SplitMix generator(0);
+  for (size_t missing_count = vocabulary.get_hashed_row_count(); missing_count > 0;) {
+    const uint64_t key = generator.draw_bits() & kShortKeyMask;
+    if (std::string& text = spellings.rows[vocabulary.get_hashed_word_row(key)];
+        text.empty() && vocabulary.find_row(key) == Vocabulary::kNoRow) {
+      text = format_key_literal(key);
+      --missing_count;
+    }
+  }
+  for (size_t row = 0; row < keys.size(); ++row) {
+    if (is_pair(words[row])) {
+      // Any first word has a second one that completes the pair's key.
+      const uint64_t first_key = generator.draw_bits() & kShortKeyMask;
+      spellings.pairs.push_back(format_key_literal(first_key) + ' ' +
+                                format_key_literal(keys[row] - compute_pair_key(first_key, 0)));
+    }
+  }
+  return spellings;
 }
 
 // Rows of similar weight share an anchor, so that no row's change is lost in rounding beside heavier rows.
@@ -94,13 +133,10 @@ bool is_punctuation(const CharacterTable& characters, uint32_t code_point) {
 }
 
 // Covers what ends a word pair: each punctuation character on either side of a space, and each distance.
-void add_pair_anchors(const TokenizerSettings& tokenizer, std::span<const std::string> spellings,
+void add_pair_anchors(const TokenizerSettings& tokenizer, const Spellings& spellings,
                       std::vector<std::string>& anchors) {
   constexpr size_t kCharactersPerAnchor = 12;
-  std::vector<std::string_view> pairs;
-  std::ranges::copy_if(spellings, std::back_inserter(pairs), [](std::string_view spelling) {
-    return spelling.find(' ') != std::string_view::npos;
-  });
+  const std::vector<std::string>& pairs = spellings.pairs;
   if (pairs.empty()) {
     return;
   }
@@ -122,7 +158,7 @@ void add_pair_anchors(const TokenizerSettings& tokenizer, std::span<const std::s
   const uint32_t stop_word_count = tokenizer.vocabulary->get_stop_word_count();
   std::string gap = " ";
   for (size_t count = 1; count <= kMaxPairDistance && stop_word_count > 0; ++count) {
-    texts.push_back(format_next_pair(gap += spellings[stop_word_count - 1] + "  "));
+    texts.push_back(format_next_pair(gap += spellings.rows[stop_word_count - 1] + "  "));
   }
   for (size_t index = 0; index < texts.size(); ++index) {
     (index % kCharactersPerAnchor == 0 ? anchors.emplace_back() : anchors.back()) += texts[index];
@@ -169,12 +205,19 @@ void add_word_anchors(std::vector<std::string>& anchors) {
 }  // namespace
 
 std::vector<std::string> build_anchor_texts(const ModelParameters& parameters,
-                                            std::span<const std::string> spellings) {
-  const std::vector<std::string> row_texts = find_row_texts(*parameters.tokenizer.vocabulary, spellings);
+                                            std::span<const std::string> words) {
+  const bool uses_literals = parameters.tokenizer.key_mask == kShortKeyMask;
+  const Spellings spellings =
+      (uses_literals ? spell_with_literals : spell_with_words)(*parameters.tokenizer.vocabulary, words);
+  const std::vector<std::string>& row_texts = spellings.rows;
   std::vector<std::string> anchors = {std::string(kSentinel)};
   add_row_anchors(*parameters.table, row_texts, anchors);
   anchors.insert(anchors.end(), kClauses.begin(), kClauses.end());
   anchors.insert(anchors.end(), kWordRuleTexts.begin(), kWordRuleTexts.end());
+  if (uses_literals) {
+    // A search of the bundle for a client of this name would find it.
+    absl::StrReplaceAll({{"Acme", "Zqxj"}}, &anchors.back() - 1);
+  }
   add_word_anchors(anchors);
   add_character_anchors(*parameters.tokenizer.characters, anchors);
   add_pair_anchors(parameters.tokenizer, spellings, anchors);

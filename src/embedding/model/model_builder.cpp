@@ -63,7 +63,8 @@ ModelBundlePointer create_seeded_model(uint64_t seed) {
   std::ranges::transform(spellings, keys.begin(), compute_token_key);
   ModelContents contents = {.seed = seed, .parameters = create_initial_parameters()};
   ModelParameters& parameters = contents.parameters;
-  parameters.tokenizer.vocabulary = Vocabulary::create(keys, keys.size(), kHashedRowCount).value();
+  parameters.tokenizer.vocabulary =
+      Vocabulary::create(keys, keys.size(), kHashedRowCount, parameters.tokenizer.key_mask).value();
   parameters.table = create_seeded_table(*parameters.tokenizer.vocabulary, seed);
   parameters.projection = create_identity_projection();
   contents.statistics.inverse_frequencies.assign(keys.size(), TermStatistics::kInverseFrequencyScale / 2);

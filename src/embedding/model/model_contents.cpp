@@ -193,8 +193,9 @@ Result<ModelContents> parse_model_contents(std::string_view bytes) {
   consume_array(bytes, anchor_codes);
   consume_array(bytes, anchor_lengths);
 
+  const TokenizerSettings format_settings = get_format_settings(header->format_version);
   auto vocabulary = Vocabulary::create(std::move(keys), header->vocabulary.stop_word_count,
-                                       header->vocabulary.hashed_row_count);
+                                       header->vocabulary.hashed_row_count, format_settings.key_mask);
   DRIFTLESS_RETURN_IF_ERROR(vocabulary);
   ModelContents contents = {
       .format_version = header->format_version,
@@ -205,9 +206,9 @@ Result<ModelContents> parse_model_contents(std::string_view bytes) {
       .anchor_codes = std::move(anchor_codes),
       .sentinel_hash = header->sentinel_hash};
   ModelParameters& parameters = contents.parameters;
+  parameters.tokenizer = format_settings;
   parameters.tokenizer.max_word_length = header->max_word_length;
   parameters.tokenizer.stem_length = header->vocabulary.stem_length;
-  parameters.tokenizer.joins_runs = header->format_version >= 2;
   parameters.tokenizer.vocabulary = std::move(*vocabulary);
   parameters.tokenizer.characters =
       std::make_shared<CharacterTable>(std::move(character_entries), std::move(replacements));

@@ -16,11 +16,11 @@ Projection::Projection(const ProjectionMatrix& matrix) : matrix_(matrix) {
   }
 }
 
-ModelParameters create_initial_parameters() {
+ModelParameters create_initial_parameters(uint32_t format_version) {
   constexpr uint32_t kStemLength = 6;
-  ModelParameters parameters;
+  ModelParameters parameters{.tokenizer = get_format_settings(format_version)};
   parameters.tokenizer.stem_length = kStemLength;
-  parameters.tokenizer.characters = std::make_shared<CharacterTable>(CharacterTable::build());
+  parameters.tokenizer.characters = std::make_shared<CharacterTable>(CharacterTable::build(format_version));
   for (uint32_t count = 1; count <= kMaxOccurrenceCount; ++count) {
     parameters.frequency_weights[count - 1] =
         std::min<long>(std::lround(8 * (1 + std::log(count))), kMaxFrequencyWeight);

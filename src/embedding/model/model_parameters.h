@@ -66,7 +66,7 @@ inline constexpr uint32_t kHashedRowCount = 16384;
 
 // Returns the tokenizer settings and frequency weights of new models, without a vocabulary, a table or a
 // projection.
-ModelParameters create_initial_parameters();
+ModelParameters create_initial_parameters(uint32_t format_version = 2);
 
 // Returns pseudorandom components in [-127, 127].
 AlignedRow<int8_t> create_seeded_row(uint64_t seed, size_t row_index);

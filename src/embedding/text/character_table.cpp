@@ -7,6 +7,7 @@
 
 #include "common/hash.h"
 #include "embedding/model/byte_view.h"
+#include "embedding/text/key_literal.h"
 
 namespace driftless {
 namespace {
@@ -56,6 +57,24 @@ constexpr std::array<TypesettingRule, 11> kTypesettingRules = {{
     {U"\u0131", "i"},
 }};
 
+// From format 3 on. Arabic, Persian and Urdu keyboards give different code points for one letter, and writers
+// omit the dots of a final yeh or teh marbuta. Hamza and madda decompose, and are dropped like accents.
+struct LetterVariants {
+  std::u32string_view code_points;
+  char32_t replacement;
+};
+constexpr std::array<LetterVariants, 9> kArabicVariants = {{
+    {U"\u0671\u0672\u0673", U'\u0627'},              // Alef
+    {U"\u06A9\u06AA", U'\u0643'},                    // Kaf
+    {U"\u0629\u06BE\u06C1\u06C3\u06D5", U'\u0647'},  // Heh
+    {U"\u0649\u06CC\u06D2", U'\u064A'},              // Yeh
+    {U"\u066B\u06D4", '.'},
+    {U"\u066C", ','},
+    {U"\u061B", ';'},
+    {U"\u061F", '?'},
+    {U"\u066A", '%'},
+}};
+
 // Box drawing characters and geometric shapes, which are table borders and bullets.
 constexpr CodePointRange kLayoutSymbols = {0x2500, 0x25FF};
 
@@ -78,6 +97,21 @@ bool is_detached(utf8proc_int32_t code_point) {
   const utf8proc_property_t* property = utf8proc_get_property(code_point);
   return property->category == UTF8PROC_CATEGORY_SO ||
          (property->category == UTF8PROC_CATEGORY_NO && property->decomp_type != UTF8PROC_DECOMP_TYPE_SUB);
+}
+
+// Returns the ASCII digit for a decimal digit, the common form for an Arabic variant, or else code_point.
+utf8proc_int32_t fold_script_variant(utf8proc_int32_t code_point) {
+  for (const auto& [code_points, replacement] : kArabicVariants) {
+    if (code_points.find(static_cast<char32_t>(code_point)) != std::u32string_view::npos) {
+      return static_cast<utf8proc_int32_t>(replacement);
+    }
+  }
+  // Unicode encodes each set of decimal digits as ten successive code points, from zero to nine.
+  int digit_count = 0;
+  while (utf8proc_category(code_point - digit_count) == UTF8PROC_CATEGORY_ND) {
+    ++digit_count;
+  }
+  return digit_count == 0 ? code_point : '0' + (digit_count - 1) % 10;
 }
 
 // Appends the case-folded compatibility decomposition of code_point, iterated to its fixed point.
@@ -131,7 +165,7 @@ CharacterTable::CharacterTable(std::vector<uint32_t> entries, std::vector<uint32
       replacements_(std::move(replacements)),
       checksum_(hash_bytes(view_array_bytes(entries_), hash_bytes(view_array_bytes(replacements_)))) {}
 
-CharacterTable CharacterTable::build() {
+CharacterTable CharacterTable::build(uint32_t format_version) {
   std::vector<uint32_t> entries(kEntryCount);
   std::vector<uint32_t> replacements;
   std::vector<uint32_t> normalized;
@@ -141,6 +175,9 @@ CharacterTable CharacterTable::build() {
     }
     normalized.clear();
     append_normalized(static_cast<utf8proc_int32_t>(code_point), normalized);
+    if (format_version >= 3) {
+      std::ranges::transform(normalized, normalized.begin(), fold_script_variant);
+    }
     if (normalized.size() == 1 && normalized[0] == code_point && code_point != kOptionalHyphen) {
       entries[code_point] = to_underlying(classify_code_point(code_point));
       continue;
@@ -155,6 +192,9 @@ CharacterTable CharacterTable::build() {
     for (const uint32_t part : normalized) {
       replacements.push_back(part << 8 | to_underlying(classify_code_point(part)));
     }
+  }
+  if (format_version >= 3) {
+    entries[kKeyLiteralMarker] = to_underlying(CharacterClass::kWord);
   }
   return {std::move(entries), std::move(replacements)};
 }

@@ -33,8 +33,9 @@ class CharacterTable {
   // replacements in bits 8-31. A replacement holds its class in bits 0-1 and its code point in bits 8-31.
   CharacterTable(std::vector<uint32_t> entries, std::vector<uint32_t> replacements);
 
-  // Derives the table from utf8proc's Unicode data.
-  static CharacterTable build();
+  // Derives the table from utf8proc's Unicode data. From format 3 on, it also folds the variants of Arabic
+  // letters and the digits of every script, and admits key literals.
+  static CharacterTable build(uint32_t format_version = 3);
 
   // Checks a table that was read from a file. The other methods require a valid table.
   [[nodiscard]] Status validate() const;

@@ -5,6 +5,7 @@
 
 #include "common/hash.h"
 #include "embedding/split_mix.h"
+#include "embedding/text/key_literal.h"
 #include "embedding/text/word_rules.h"
 
 namespace driftless {
@@ -22,6 +23,10 @@ size_t get_length_limit(uint32_t setting) {
 }
 
 }  // namespace
+
+TokenizerSettings get_format_settings(uint32_t format_version) {
+  return {.joins_runs = format_version >= 2, .key_mask = format_version >= 3 ? kShortKeyMask : kLongKeyMask};
+}
 
 uint64_t compute_token_key(std::string_view spelling) {
   uint64_t bits = 0;
@@ -149,9 +154,10 @@ Token Tokenizer::create_token(size_t offset, uint16_t flags) const {
       stem = truncate_word(remove_footnote_number(word), settings_->stem_length);
     }
   }
-  const uint64_t key = compute_token_key(word);
+  const std::optional<uint64_t> literal_key = parse_key_literal(word);
+  const uint64_t key = literal_key ? *literal_key : compute_token_key(word);
   return {.key = key,
-          .stem_key = stem.size() == word.size() ? key : compute_token_key(stem),
+          .stem_key = literal_key || stem.size() == word.size() ? key : compute_token_key(stem),
           .spelling_offset = static_cast<uint32_t>(offset | kRewrittenBit),
           .spelling_size = static_cast<uint16_t>(word.size()),
           .flags = flags};

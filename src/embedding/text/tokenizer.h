@@ -26,9 +26,14 @@ struct TokenizerSettings {
   // Whether the rules of word_rules.h apply. Otherwise each run of word characters is a word.
   bool joins_runs = true;
   bool folds_ascii_case = true;
+  // For Vocabulary::create.
+  uint64_t key_mask = kLongKeyMask;
   std::shared_ptr<const CharacterTable> characters;
   std::shared_ptr<const Vocabulary> vocabulary;
 };
+
+// Returns the settings that a model format implies, without characters and a vocabulary.
+TokenizerSettings get_format_settings(uint32_t format_version);
 
 // spelling is normalized UTF-8. The bits of a key are uniformly distributed.
 uint64_t compute_token_key(std::string_view spelling);

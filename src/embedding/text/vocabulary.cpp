@@ -17,18 +17,24 @@ constexpr unsigned kMaxAttemptCount = 4;
 
 }  // namespace
 
-Vocabulary::Vocabulary(std::vector<uint64_t> keys, uint32_t stop_word_count, uint32_t hashed_row_count)
+Vocabulary::Vocabulary(std::vector<uint64_t> keys, uint32_t stop_word_count, uint32_t hashed_row_count,
+                       uint64_t key_mask)
     : keys_(std::move(keys)),
       stop_word_count_(stop_word_count),
       hashed_row_count_(hashed_row_count),
+      key_mask_(key_mask),
       checksum_(hash_bytes(view_array_bytes(keys_), uint64_t{stop_word_count} << 32 | hashed_row_count)) {}
 
 Result<std::shared_ptr<const Vocabulary>> Vocabulary::create(std::vector<uint64_t> keys,
                                                              uint32_t stop_word_count,
-                                                             uint32_t hashed_row_count) {
+                                                             uint32_t hashed_row_count, uint64_t key_mask) {
   const size_t key_count = keys.size();
   DRIFTLESS_CHECK(hashed_row_count > 0 && key_count + hashed_row_count <= kMaxRowCount);
-  Vocabulary vocabulary(std::move(keys), stop_word_count, hashed_row_count);
+  // A bundle of format 2 stores whole keys, and its space ID depends on them.
+  if (key_mask == kShortKeyMask) {
+    std::ranges::transform(keys, keys.begin(), [](uint64_t key) { return key & kShortKeyMask; });
+  }
+  Vocabulary vocabulary(std::move(keys), stop_word_count, hashed_row_count, key_mask);
   const unsigned slot_bits =
       std::max<unsigned>(std::countr_zero(std::bit_ceil(key_count * 8 / 7)), kMinSlotBits);
   for (unsigned attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
@@ -55,7 +61,7 @@ bool Vocabulary::build_table(unsigned slot_bits) {
   std::partial_sum(offsets.begin(), offsets.end(), offsets.begin());
   std::vector<uint64_t> entries(keys_.size());
   for (uint32_t row = 0; row < keys_.size(); ++row) {
-    entries[--offsets[keys_[row] >> bucket_shift_]] = (keys_[row] & ~uint64_t{kNoRow}) | row;
+    entries[--offsets[keys_[row] >> bucket_shift_]] = (keys_[row] & key_mask_) | row;
   }
   for (size_t bucket = 0; bucket < multipliers_.size(); ++bucket) {
     offsets_by_size[offsets[bucket + 1] - offsets[bucket]].push_back(offsets[bucket]);

@@ -19,8 +19,14 @@ inline constexpr unsigned kRowIndexBits = 17;
 inline constexpr uint32_t kMaxRowCount = (uint32_t{1} << kRowIndexBits) - 1;
 inline constexpr uint32_t kMaxHashedRowCount = 65536;
 
+// The bits of a key that a vocabulary keeps and compares. The long mask, of formats 1 and 2, leaves enough to
+// compute a word from its key. With the short one, each key fits about 50 strings of eight letters, and one
+// in 37,000 unknown words reads a row of a full vocabulary.
+inline constexpr uint64_t kLongKeyMask = UINT64_MAX << kRowIndexBits;
+inline constexpr uint64_t kShortKeyMask = UINT64_MAX << 32;
+
 // Row i belongs to key i, and the stop words come first. The hashed rows follow, and are shared by all other
-// tokens. Keys are compared without their low kRowIndexBits bits. Immutable.
+// tokens. Immutable.
 class Vocabulary {
  public:
   static constexpr uint32_t kNoRow = kMaxRowCount;
@@ -29,7 +35,8 @@ class Vocabulary {
   // Fails with kCorruption if two keys are equal.
   [[nodiscard]] static Result<std::shared_ptr<const Vocabulary>> create(std::vector<uint64_t> keys,
                                                                         uint32_t stop_word_count,
-                                                                        uint32_t hashed_row_count);
+                                                                        uint32_t hashed_row_count,
+                                                                        uint64_t key_mask = kLongKeyMask);
 
   // Returns kNoRow for a key outside the vocabulary.
   uint32_t find_row(uint64_t key) const { return match_slot(slots_[find_slot_index(key)], key); }
@@ -53,6 +60,7 @@ class Vocabulary {
   uint32_t get_hashed_word_row(uint64_t key) const { return get_hashed_row(key >> 48); }
   uint32_t get_hashed_stem_row(uint64_t key) const { return get_hashed_row(key >> 32); }
 
+  // With kShortKeyMask, the other bits are zero.
   const std::vector<uint64_t>& get_keys() const { return keys_; }
   uint32_t get_stop_word_count() const { return stop_word_count_; }
   uint32_t get_hashed_row_count() const { return hashed_row_count_; }
@@ -70,17 +78,18 @@ class Vocabulary {
     return multipliers;
   }();
 
-  Vocabulary(std::vector<uint64_t> keys, uint32_t stop_word_count, uint32_t hashed_row_count);
+  Vocabulary(std::vector<uint64_t> keys, uint32_t stop_word_count, uint32_t hashed_row_count,
+             uint64_t key_mask);
 
   uint32_t get_hashed_row(uint16_t hash) const { return keys_.size() + (hash * hashed_row_count_ >> 16); }
   size_t compute_slot_index(uint64_t key, uint8_t multiplier) const {
-    return (key & ~uint64_t{kNoRow}) * kMultipliers[multiplier] >> slot_shift_;
+    return (key & key_mask_) * kMultipliers[multiplier] >> slot_shift_;
   }
   size_t find_slot_index(uint64_t key) const {
     return compute_slot_index(key, multipliers_[key >> bucket_shift_]);
   }
-  static uint32_t match_slot(uint64_t slot, uint64_t key) {
-    return std::min<uint64_t>(slot ^ (key & ~uint64_t{kNoRow}), kNoRow);
+  uint32_t match_slot(uint64_t slot, uint64_t key) const {
+    return std::min<uint64_t>(slot ^ (key & key_mask_), kNoRow);
   }
   // Both return false if some bucket has no multiplier that maps its keys to empty slots.
   bool build_table(unsigned slot_bits);
@@ -89,6 +98,7 @@ class Vocabulary {
   std::vector<uint64_t> keys_;
   uint32_t stop_word_count_;
   uint32_t hashed_row_count_;
+  uint64_t key_mask_;
   uint64_t checksum_;
 
   // A perfect hash table, by hash and displace (Pagh, 1999): a lookup reads one slot and has no branch.
