@@ -10,6 +10,7 @@ from driftless import (
     Client,
     Deletion,
     Document,
+    Group,
     PartialAnswerError,
     Passage,
     RequestError,
@@ -165,6 +166,12 @@ def test_loads_finds_and_deletes_whole_contracts(start_cluster):
             f"lease-2#{index}" for index in range(3)
         ]
         assert client.count_passages(recent, contains="and report", excludes=["landlord"]) == 3
+        assert client.count_passages(distinct="document") == 2
+        assert client.count_groups("signed", contains="tenant") == [
+            Group("2024-03-01", 3),
+            Group("2024-03-02", 3),
+        ]
+        assert client.count_groups("document", recent, distinct="signed") == [Group("lease-2", 1)]
         assert list(client.list_passages(excludes="the tenant")) == []
         assert client.search("tenant", contains=["tenant", "pays"], timeout_ms=TIMEOUT_MS).hits == []
         assert client.delete_passages(recent, dry_run=True) == 3

@@ -186,6 +186,14 @@ def test_phrases_find_nothing_behind_the_wall(secured, walled):
     assert list_ids(walled.search(TEXT, excludes=["secret"])) == [passage["id"] for passage in VISIBLE]
 
 
+def test_groups_and_distinct_values_come_from_visible_passages(walled):
+    def count_values(**fields):
+        return walled.send_request("POST", "/v1/count", fields).expect_json()
+
+    assert count_values(group_by="office") == {"count": 5, "groups": [{"value": "paris", "count": 5}]}
+    assert count_values(group_by="client", distinct="matter") == {"count": 0, "groups": []}
+
+
 def test_delete_guard_treats_hidden_passages_as_absent(walled):
     def send_delete(search_filter):
         return walled.send_request("POST", "/v1/delete", {"filter": search_filter})

@@ -100,9 +100,45 @@ Status send_change(GatewayClient& client, const char* path, std::string_view par
   return {};
 }
 
-Status print_count(GatewayClient& client, const json::object& request) {
-  return client.request_json({"POST", "/v1/count", format_json(request)})
-      .map([](const json::object& response) { fmt::print("{}\n", response.at("count").as_int64()); });
+struct CountOptions {
+  std::optional<std::string> group_field;
+  std::optional<std::string> distinct_field;
+  bool prints_json = false;
+};
+
+Status print_count(const CountOptions& options, GatewayClient& client, json::object request) {
+  if (options.group_field) {
+    request["group_by"] = *options.group_field;
+  }
+  if (options.distinct_field) {
+    request["distinct"] = *options.distinct_field;
+  }
+  const Result<json::object> response = client.request_json({"POST", "/v1/count", format_json(request)});
+  DRIFTLESS_RETURN_IF_ERROR(response);
+  std::string lines;
+  if (options.prints_json || !options.group_field) {
+    lines = format_json(options.prints_json ? *response : response->at("count")) + '\n';
+  } else {
+    for (const json::value& group : response->at("groups").as_array()) {
+      const json::value& value = group.at("value");
+      lines += fmt::format("{}\t{}\n", group.at("count").as_int64(),
+                           value.is_string() ? make_printable(value.get_string()) : format_json(value));
+    }
+  }
+  return write_output_file("-", [&](OutputWriter write_bytes) { return write_bytes(lines); });
+}
+
+void add_count_command(CLI::App& app) {
+  auto options = std::make_shared<CountOptions>();
+  CLI::App* command = add_read_command(app, "count", "Print the number of passages that match a filter",
+                                       [options](GatewayClient& client, json::object request) {
+                                         return print_count(*options, client, std::move(request));
+                                       });
+  command->add_option("--group-by", options->group_field,
+                      "Print a count, a tab and the value for each value of this metadata field");
+  command->add_option("--distinct", options->distinct_field,
+                      "Count the distinct values of this metadata field instead of passages");
+  command->add_flag("--json", options->prints_json, "Print the response as JSON");
 }
 
 Status delete_passages(GatewayClient& client, const json::object& request) {
@@ -162,7 +198,7 @@ Status write_pages(GatewayClient& client, json::object request, uint64_t remaini
 }  // namespace
 
 void add_selection_commands(CLI::App& app) {
-  add_read_command(app, "count", "Print the number of passages that match a filter", print_count);
+  add_count_command(app);
   auto limit = std::make_shared<uint64_t>(std::numeric_limits<uint64_t>::max());
   add_read_command(app, "list", "Print the passages that match a filter as JSON Lines, ordered by ID",
                    [limit](GatewayClient& client, const json::object& request) {

@@ -66,6 +66,10 @@ struct Scalar {
   std::optional<Timestamp> time;
 };
 
+bool is_text_term(std::string_view term) {
+  return term.front() >= to_underlying(TermType::kText);
+}
+
 std::string append_text_key(std::string prefix, std::string_view folded, std::string_view text) {
   const std::string key = remove_punctuation(folded);
   prefix.append(key).append(1, kSeparator).append(text == key ? "" : text);
@@ -198,17 +202,32 @@ std::string encode_field(std::string_view name) {
   return append_text_key("", fold_text(name), normalize_text(name));
 }
 
-uint64_t hash_term(std::string_view term) {
+std::optional<std::string> make_value_key(std::string_view term) {
   const auto type = static_cast<TermType>(term.front());
   if (type == TermType::kTimeInNumber || type == TermType::kTimeInNumericString) {
-    return 0;  // The value's kNumber term stands for it.
+    return std::nullopt;  // The value's kNumber term stands for it.
   }
-  if (type != TermType::kNumber || term.back() != kCanonicalString) {
-    return hash_bytes(term);
+  std::string key(term);
+  if (type == TermType::kNumber && key.back() == kCanonicalString) {
+    key.back() = kNumber;
   }
-  std::string number_term(term);
-  number_term.back() = kNumber;
-  return hash_bytes(number_term);
+  return key;
+}
+
+std::optional<std::string_view> find_key_string(std::string_view value_key) {
+  if (!is_text_term(value_key)) {
+    return std::nullopt;
+  }
+  const std::string_view text = get_term_text(value_key);
+  return text == "true" || text == "false" ? std::nullopt : std::optional(text);
+}
+
+uint64_t hash_term(std::string_view term) {
+  if (is_text_term(term)) {
+    return hash_bytes(term);  // It is its own key.
+  }
+  const std::optional<std::string> key = make_value_key(term);
+  return key ? hash_bytes(*key) : 0;
 }
 
 TermInterval find_equal_fields(std::string_view name, TextMatch match) {

@@ -38,6 +38,14 @@ std::vector<FieldTerms> extract_terms(std::string_view metadata);
 // Canonically equivalent names, such as NFC and NFD, have the same encoding.
 std::string encode_field(std::string_view name);
 
+// Returns the bytes that identify the term's value in a group or a distinct count, under which 7 equals "7".
+// Returns nothing for the second term of a value that has two.
+std::optional<std::string> make_value_key(std::string_view term);
+
+// Returns the string that a key stands for. Returns nothing if it may stand for a number, a time or a
+// boolean, whose spelling only the stored metadata has.
+std::optional<std::string_view> find_key_string(std::string_view value_key);
+
 // Passages collapse by a field if the wrapping sums of this hash over the field's terms are equal.
 uint64_t hash_term(std::string_view term);
 

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "common/json.h"
+#include "gateway/api/count_request.h"
 #include "gateway/api/json_routes.h"
 #include "gateway/api/passage_page_json.h"
 #include "gateway/api/routes.h"
@@ -11,17 +12,6 @@
 
 namespace driftless {
 namespace {
-
-Task<Result<std::string>> serve_count(const GatewayContext& context, const ApiRequest& request) {
-  const Result<Selection> selection = co_await run_request_parser(context, request.http.body.size(), [&] {
-    return parse_selection(request, {"filter", "contains", "excludes"});
-  });
-  if (!selection) {
-    co_return tl::unexpected(selection.error());
-  }
-  const Result<uint64_t> result = co_await count_passages(context, selection->filter);
-  co_return result.map([](uint64_t match_count) { return fmt::format(R"({{"count":{}}})", match_count); });
-}
 
 Task<Result<std::string>> serve_list(const GatewayContext& context, const ApiRequest& request) {
   const Result<Selection> selection = co_await run_request_parser(context, request.http.body.size(), [&] {

@@ -6,11 +6,11 @@
 namespace driftless {
 namespace {
 
-// Reading texts takes longer than other selections. The limit stays below the 10 s for which a replaced text
-// remains readable, and the grace period lets a node's refusal arrive.
-constexpr std::chrono::milliseconds kTextReadLimit{8000};
-constexpr std::chrono::milliseconds kTextReadGracePeriod{3000};
-constexpr std::chrono::milliseconds kTextReadHedgeDelay{2000};
+// For a selection with text conditions or groups. The limit stays below the 10 s for which a replaced text
+// remains readable, and the timeout leaves time for a node's refusal to arrive.
+constexpr std::chrono::milliseconds kExpensiveReadLimit{8000};
+constexpr std::chrono::milliseconds kExpensiveReadTimeout = kExpensiveReadLimit + std::chrono::seconds(3);
+constexpr std::chrono::milliseconds kExpensiveReadHedgeDelay{2000};
 
 struct ShardQueue {
   uint32_t shard_count = 0;
@@ -35,21 +35,28 @@ Task<> drain_queue(std::shared_ptr<ShardQueue> queue, const ShardVisitor& visit_
 
 }  // namespace
 
+Task<Result<std::string>> send_selection(const GatewayContext& context, ShardId shard,
+                                         proto::SelectRequest request) {
+  const bool is_expensive = has_text_conditions(request.filter()) || !request.group_field().empty() ||
+                            !request.distinct_field().empty();
+  request.set_shard(to_underlying(shard));
+  request.set_space(to_underlying(context.topology_source.get_topology().value()->search_space));
+  request.set_is_expensive(is_expensive);
+  request.set_timeout_ms((is_expensive ? kExpensiveReadLimit : kShardReadTimeout).count());
+  return call_any_replica(context, shard, get_method_id<proto::SelectRequest>(), request.SerializeAsString(),
+                          Clock::now() + (is_expensive ? kExpensiveReadTimeout : kShardReadTimeout),
+                          is_expensive ? kExpensiveReadHedgeDelay : kShardReadHedgeDelay);
+}
+
 Task<Result<proto::SelectResponse>> select_in_shard(const GatewayContext& context, ShardId shard,
                                                     const std::string& filter, const std::string& after_id,
                                                     uint32_t limit) {
   proto::SelectRequest request;
-  request.set_shard(to_underlying(shard));
-  request.set_space(to_underlying(context.topology_source.get_topology().value()->search_space));
   request.set_filter(filter);
   request.set_after_id(after_id);
   request.set_limit(limit);
-  const bool reads_texts = has_text_conditions(filter);
-  request.set_timeout_ms((reads_texts ? kTextReadLimit : kShardReadTimeout).count());
-  co_return co_await call_any_replica<proto::SelectResponse>(
-      context, shard, request,
-      Clock::now() + (reads_texts ? kTextReadLimit + kTextReadGracePeriod : kShardReadTimeout),
-      reads_texts ? kTextReadHedgeDelay : kShardReadHedgeDelay);
+  const Result<std::string> reply = co_await send_selection(context, shard, std::move(request));
+  co_return reply.and_then(parse_message<proto::SelectResponse>);
 }
 
 Task<Status> visit_shard_matches(const GatewayContext& context, ShardId shard, const std::string& filter,

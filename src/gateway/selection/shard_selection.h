@@ -14,6 +14,10 @@ inline constexpr std::chrono::milliseconds kShardReadHedgeDelay{250};
 
 inline constexpr size_t kMaxConcurrentReadCount = 64;
 
+// Completes the request with the space and the timeout. Returns the serialized proto::SelectResponse.
+Task<Result<std::string>> send_selection(const GatewayContext& context, ShardId shard,
+                                         proto::SelectRequest request);
+
 // See proto::SelectRequest.
 Task<Result<proto::SelectResponse>> select_in_shard(const GatewayContext& context, ShardId shard,
                                                     const std::string& filter, const std::string& after_id,

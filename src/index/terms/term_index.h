@@ -50,6 +50,7 @@ class TermIndex {
   std::vector<TermTable::Pointer> plan_merge(double min_growth) const;
 
  private:
+  friend class FieldReader;
   friend class TermIndexWriter;
   friend class TermTestPeer;
   using Buffer = std::array<RowTermsPointer, 128>;

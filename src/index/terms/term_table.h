@@ -56,6 +56,7 @@ class TermTable {
   bool is_damaged() const { return is_damaged_.load(std::memory_order_relaxed); }
 
  private:
+  friend class FieldReader;
   friend class TermTableBuilder;
   friend class TermTestPeer;
 

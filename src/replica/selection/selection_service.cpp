@@ -2,6 +2,7 @@
 
 #include "index/store/segment.h"
 #include "replica/selection/text_selection.h"
+#include "replica/selection/value_counting.h"
 
 namespace driftless {
 namespace {
@@ -64,6 +65,10 @@ Result<proto::SelectResponse> select_passages(TextWorkers& workers, const Replic
   proto::SelectResponse response;
   if (request.limit() == 0) {
     response.set_match_count(count_visible_rows(*shard.snapshot, *rows));
+    if (!request.group_field().empty() || !request.distinct_field().empty()) {
+      DRIFTLESS_RETURN_IF_ERROR(
+          count_values(*shard.snapshot, *data->store, *rows, request, budget.deadline, response));
+    }
   } else {
     for (const auto& [id, location] :
          list_visible_rows(*shard.snapshot, *rows, request.after_id(), request.limit())) {
@@ -108,12 +113,12 @@ void SelectionService::handle_request(proto::SelectRequest request,
   driver->fence([this, budget, request = std::move(request), memory = std::move(memory),
                  respond = driver->withhold_until_stable(std::move(respond))](
                     Result<ReplicaDataPointer> data) mutable {
-    const bool reads_texts = has_text_conditions(request.filter());
+    const bool is_expensive = request.is_expensive();
     Callback<void()> task = [this, budget, data = std::move(data), request = std::move(request),
                              memory = std::move(memory), respond = std::move(respond)]() mutable {
       respond(data ? select_passages(text_workers_, *data, request, budget) : tl::unexpected(data.error()));
     };
-    if (reads_texts) {
+    if (is_expensive) {
       text_workers_.submit_request(std::move(task));
     } else {
       pool_.submit(std::move(task));

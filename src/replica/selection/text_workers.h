@@ -1,4 +1,4 @@
-// The threads of a node that evaluate text conditions.
+// The threads of a node for the requests that read stored texts: those with text conditions or groups.
 #pragma once
 
 #include <algorithm>

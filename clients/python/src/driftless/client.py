@@ -15,6 +15,7 @@ from driftless.models import (
     Document,
     ExcludedShard,
     Filter,
+    Group,
     Hit,
     JsonObject,
     ListedPassage,
@@ -29,12 +30,13 @@ from driftless.transport import Gateway, Request, Transport, encode_json
 
 # How much longer than timeout_ms a search waits for a gateway before it tries the next.
 SEARCH_TIMEOUT_MARGIN_S = 2.0
+SELECTION_TIMEOUT_S = 120.0
 DOCUMENT_TIMEOUT_S = 120.0
 CHANGE_TIMEOUT_S = 600.0
 ERASURE_POLL_INTERVAL_S = 0.5
 MAX_PAGE_SIZE = 1000
 
-Model = TypeVar("Model", ExcludedShard, Hit, ListedPassage, SearchAnswer, StoredPassage)
+Model = TypeVar("Model", ExcludedShard, Group, Hit, ListedPassage, SearchAnswer, StoredPassage)
 
 
 def convert_reply(model: type[Model], reply: JsonObject) -> Model:
@@ -195,11 +197,34 @@ class Client:
             start = page["next_start"]
 
     def count_passages(
-        self, filter: Filter | None = None, *, contains: Phrases = (), excludes: Phrases = ()
+        self,
+        filter: Filter | None = None,
+        *,
+        contains: Phrases = (),
+        excludes: Phrases = (),
+        distinct: str | None = None,
     ) -> int:
-        """Counts the passages that match filter, and have every phrase of contains and none of excludes."""
-        body = {"filter": filter} | encode_phrases(contains, excludes)
-        return int(self._transport.send_request(Request("POST", "/v1/count", encode_json(body)))["count"])
+        """Counts the passages that match filter, and have every phrase of contains and none of excludes.
+
+        With distinct, counts the different values that they have in that metadata field instead.
+        """
+        body = {"filter": filter, "distinct": distinct} | encode_phrases(contains, excludes)
+        return int(self._send_selection("/v1/count", body)["count"])
+
+    def count_groups(
+        self,
+        group_by: str,
+        filter: Filter | None = None,
+        *,
+        contains: Phrases = (),
+        excludes: Phrases = (),
+        distinct: str | None = None,
+    ) -> list[Group]:
+        """Like count_passages, but for each value of the metadata field group_by. The largest group is first."""
+        body = {"filter": filter, "group_by": group_by, "distinct": distinct} | encode_phrases(
+            contains, excludes
+        )
+        return [convert_reply(Group, group) for group in self._send_selection("/v1/count", body)["groups"]]
 
     def list_passages(
         self,
@@ -212,7 +237,7 @@ class Client:
         """Yields every match, ordered by ID. The caller may edit or delete passages meanwhile."""
         body: JsonObject = {"filter": filter, "limit": page_size} | encode_phrases(contains, excludes)
         while True:
-            page = self._transport.send_request(Request("POST", "/v1/list", encode_json(body)))
+            page = self._send_selection("/v1/list", body)
             yield from (convert_reply(ListedPassage, passage) for passage in page["passages"])
             if page["next_cursor"] is None:
                 return
@@ -268,6 +293,11 @@ class Client:
     def get_cluster_state(self) -> dict[str, Any]:
         """Returns the reply of GET /v1/cluster."""
         return self._transport.send_request(Request("GET", "/v1/cluster"))
+
+    def _send_selection(self, path: str, body: JsonObject) -> JsonObject:
+        return self._transport.send_request(
+            Request("POST", path, encode_json(body), timeout_s=SELECTION_TIMEOUT_S)
+        )
 
     def _send_change(self, path: str, body: JsonObject) -> JsonObject:
         """Sends a request that changes the matches of a filter. A dry run has no outcome that could be unknown."""

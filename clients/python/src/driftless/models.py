@@ -69,6 +69,14 @@ class Hit:
 
 
 @dataclass(frozen=True)
+class Group:
+    """One value of a metadata field, with the number of its passages or distinct values."""
+
+    value: str | int | float | bool
+    count: int
+
+
+@dataclass(frozen=True)
 class ExcludedShard:
     shard: int
     reason: str
