@@ -27,7 +27,6 @@ def test_reply_has_documented_fields(client, sample_oracle, embedders_by_space):
     assert answer["partial"] is False and answer["took_ms"] >= 0
     for hit in answer["hits"]:
         assert isinstance(hit["distance"], int)
-        assert hit["score"] == pytest.approx(1 - hit["distance"] / (2 * 127**2), abs=1e-4)
         assert hit["version"] == client.get_passage(hit["id"])["version"]
 
 

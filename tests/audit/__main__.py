@@ -108,13 +108,13 @@ def record_history(settings, administrator, run_fault_round, metrics_urls, durat
     return violations + join_processes(start_processes(run_final_process, settings, CLIENT_PROCESS_COUNT))
 
 
-def check_history(directory, codes, shard_count):
+def check_history(directory, distances, shard_count):
     gc.disable()  # The records hold millions of objects and no cycles.
     records = []
     for path in directory.glob("*.record.gz"):
         with gzip.open(path, "rt") as lines:
             records.extend(map(json.loads, lines))
-    checker = Checker(codes, shard_count)
+    checker = Checker(distances, shard_count)
     return checker.check_records(records), checker.counts
 
 
@@ -142,7 +142,7 @@ def main():
     generator = random.Random(arguments.seed)
     scenario = SCENARIOS[arguments.scenario]
     texts = generate_texts(arguments.seed, scenario.text_count)
-    model_paths, codes = fit_models(arguments.binary, texts, directory, scenario.has_features)
+    model_paths, distances = fit_models(arguments.binary, texts, directory, scenario.has_features)
     if arguments.gateways:
         gateways = dict(gateway.split("=", 1) for gateway in arguments.gateways)
         metrics_urls, foreign_urls = arguments.node_metrics, []
@@ -179,7 +179,7 @@ def main():
     if not arguments.gateways and not violations:
         deployment.kill_processes(deployment.names)
 
-    history_violations, counts = check_history(directory, codes, administrator.shard_count)
+    history_violations, counts = check_history(directory, distances, administrator.shard_count)
     violations += history_violations
     (directory / "violations.jsonl").write_text(
         "".join(json.dumps(violation) + "\n" for violation in violations)

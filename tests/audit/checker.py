@@ -34,12 +34,12 @@ def list_passages(record):
 
 
 class Checker:
-    """codes maps each space ID to the codes of the texts. `violations` lists {kind, detail, record}."""
+    """distances maps each space ID to its TextDistances. `violations` lists {kind, detail, record}."""
 
-    def __init__(self, codes, shard_count):
+    def __init__(self, distances, shard_count):
         self.violations = []
         self.counts = collections.Counter()
-        self._codes = codes
+        self._distances = distances
         self._shard_count = shard_count
         self._writes = {}
         self._writes_by_id = {}
@@ -75,7 +75,7 @@ class Checker:
             [write for writes in self._writes_by_id.values() for write in writes], self._shard_count
         )
         searches = [record for record in answers if record["operation"] == "search"]
-        SearchChecker(table, self._writes, self._codes, self._report).check_searches(searches)
+        SearchChecker(table, self._writes, self._distances, self._report).check_searches(searches)
         for record in answers:
             if (check := SELECTION_CHECKS.get(record["operation"])) and (violation := check(table, record)):
                 self._report(*violation, record)
@@ -230,7 +230,7 @@ class Checker:
         if operation == "get":
             passage = record["passage"]
             expected = (record["id"], compute_shard(record["id"], self._shard_count), True)
-            if (passage["id"], passage["shard"], passage["space"] in self._codes) != expected:
+            if (passage["id"], passage["shard"], passage["space"] in self._distances) != expected:
                 self._report("malformed_reply", "wrong id, shard or space", record)
         elif operation == "erasure":
             self._check_erasure(record)

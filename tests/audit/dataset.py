@@ -1,11 +1,12 @@
-"""The fixed IDs and texts of an audit, and the codes that `model embed` gives the texts."""
+"""The fixed IDs and texts of an audit, and the distances between the texts."""
 
 import json
 import random
 import subprocess
+from functools import cache
 
-import numpy as np
 import xxhash
+from support.embedder import Embedder
 from support.format1_model import write_format1_model
 
 # The models are fitted on these first texts, and many passages share each of them.
@@ -73,25 +74,45 @@ def generate_texts(seed, text_count):
     return [" ".join(word_list) + f" §{index}." for index, word_list in enumerate(word_lists)]
 
 
+class TextDistances:
+    """The distances between the texts in one space. matrix has their vectors, and get_query(index) a Query."""
+
+    def __init__(self, matrix, get_query):
+        self._matrix = matrix
+        self._get_query = get_query
+        self.compute_score = matrix.compute_score
+
+    def compute_distances(self, query_index):
+        return self._matrix.compute_distances(self._get_query(query_index))
+
+
+def embed_texts(binary, model_path, texts, text_path):
+    """Return the TextDistances. `model embed` gives the passages' vectors, because there may be very many."""
+    vector_path = model_path.with_suffix(".vectors")
+    subprocess.check_output(
+        [binary, "model", "embed", "--model", model_path, text_path, "--output", vector_path]
+    )
+    embedder = Embedder(model_path)
+    matrix = embedder.create_matrix(embedder.split_vectors(vector_path.read_bytes()))
+    return TextDistances(matrix, cache(lambda index: embedder.embed_queries([texts[index]])[0]))
+
+
 def fit_models(binary, texts, directory, has_format1_model):
-    """Create two models. Return their bundle paths and the codes of texts, both by space ID."""
+    """Create two models. Return their bundle paths and their TextDistances, both by space ID."""
     text_path, common_text_path = directory / "texts.jsonl", directory / "common-texts.jsonl"
     lines = [json.dumps({"id": index, "text": text}) + "\n" for index, text in enumerate(texts)]
     text_path.write_text("".join(lines))
     common_text_path.write_text("".join(lines[:COMMON_TEXT_COUNT]))
-    model_paths, codes = {}, {}
+    model_paths, distances = {}, {}
     for seed in (1, 2):
-        model_path, code_path = directory / f"{seed}.model", directory / f"{seed}.codes"
+        model_path = directory / f"{seed}.model"
         if has_format1_model and seed == 1:
             write_format1_model(model_path)
         else:
             subprocess.check_output(
                 [binary, "model", "fit", common_text_path, "--output", model_path, "--seed", str(seed)]
             )
-        subprocess.check_output(
-            [binary, "model", "embed", "--model", model_path, text_path, "--output", code_path]
-        )
         space = json.loads(subprocess.check_output([binary, "model", "inspect", model_path]))["space"]
         model_paths[space] = model_path
-        codes[space] = np.fromfile(code_path, np.int8).reshape(len(texts), 128)
-    return model_paths, codes
+        distances[space] = embed_texts(binary, model_path, texts, text_path)
+    return model_paths, distances

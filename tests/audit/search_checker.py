@@ -15,15 +15,6 @@ PROCESS_COUNT = min(os.cpu_count(), 8)
 MIN_RERANK_DEPTH = 50
 
 
-def compute_distances(vectors, norms, queries):
-    """Yield the squared Euclidean distances from each query to all texts.
-
-    Every intermediate value is an integer below 128 * 256² < 2²⁴, which float32 holds exactly.
-    """
-    for query, products in zip(queries, (-2 * vectors[queries]) @ vectors.T, strict=True):
-        yield (products + norms + norms[query]).astype(np.int32)
-
-
 def select_rows(table, name, values):
     """Return the rows of table whose column name, by which it is sorted, has one of the distinct values."""
     starts = np.searchsorted(table[name], values, "left")
@@ -45,12 +36,11 @@ def check_batch_in_worker(batch):
 class SearchChecker:
     """writes are by tag. report(kind, detail, record) receives each violation."""
 
-    def __init__(self, table, writes, codes, report):
+    def __init__(self, table, writes, distances, report):
         self._table = table
         self._writes = writes
         self._report = report
-        self._vectors = {space: space_codes.astype(np.float32) for space, space_codes in codes.items()}
-        self._norms = {space: (vectors * vectors).sum(axis=1) for space, vectors in self._vectors.items()}
+        self._distances = distances
 
     def check_searches(self, records):
         rerank_scores = {}
@@ -73,12 +63,11 @@ class SearchChecker:
         states = {name: column[is_visible] for name, column in self._table.by_id.items()}
         for space in {record["reply"]["space"] for record in batch}:
             records = [record for record in batch if record["reply"]["space"] == space]
-            if space not in self._vectors:
+            if space not in self._distances:
                 yield from (("wrong_space", space, record) for record in records)
                 continue
-            queries = [record["query"] for record in records]
-            distance_rows = compute_distances(self._vectors[space], self._norms[space], queries)
-            for record, distances in zip(records, distance_rows, strict=True):
+            for record in records:
+                distances = self._distances[space].compute_distances(record["query"])
                 violation = self._check_shard_report(record) or self._check_hits(record, distances)
                 violation = violation or self._check_completeness(record, distances, states)
                 if violation:
@@ -135,7 +124,8 @@ class SearchChecker:
             return "wrong_space", reply["space"]
         for hit in hits:
             distance = int(text_distances[hit["text"]])
-            if hit["distance"] != distance or abs(hit["score"] - (1 - distance / (2 * 127**2))) > 1e-4:
+            score = self._distances[reply["space"]].compute_score(distance)
+            if hit["distance"] != distance or abs(hit["score"] - score) > 1e-4:
                 return "wrong_distance", f"{hit}, expected distance {distance}"
             if not FILTERS[record["filter"]][1](hit["metadata"]):
                 return "hit_outside_filter", str(hit)

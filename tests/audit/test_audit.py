@@ -2,16 +2,20 @@
 
 import numpy as np
 import pytest
+from support.scoring import CodeMatrix, Query
 
 from .checker import Checker
-from .dataset import compute_shard
+from .dataset import TextDistances, compute_shard
 from .metadata import build_metadata
 from .recorder import MUST_BE_ABSENT
 from .workload import HIDDEN_METADATA_INDEX, VISIBLE_METADATA_INDEX
 
 SHARD_COUNT = 2
 # Text t is at distance t² from text 0 in the old space, and 4 t² in the new one.
-CODES = {"old": np.arange(8, dtype=np.int8)[:, None], "new": np.arange(0, 16, 2, dtype=np.int8)[:, None]}
+DISTANCES = {
+    space: TextDistances(CodeMatrix(scale * np.arange(8)[:, None]), lambda _: Query(np.zeros(1), {}))
+    for space, scale in (("old", 1), ("new", 2))
+}
 # A tag is the ID followed by the version. None is a delete.
 TEXTS = {"a1": 1, "b2": 2, "c3": 3, "d4": 3, "e5": 1, "a6": 5, "b7": None, "c8": 0, "d9": 4, "e8": 2}
 
@@ -89,7 +93,7 @@ def build_history():
 
 
 def check_history(records):
-    return {violation["kind"] for violation in Checker(CODES, SHARD_COUNT).check_records(records)}
+    return {violation["kind"] for violation in Checker(DISTANCES, SHARD_COUNT).check_records(records)}
 
 
 def test_correct_history_passes():

@@ -69,8 +69,8 @@ def test_file_variant_loads_like_clean_file(cluster, passages, model_path, embed
     cluster.run_command("load", path)
     assert list_stored_passages(cluster, passages) == passages
     run_driftless("model", "embed", "--model", model_path, path, "--output", tmp_path / "codes")
-    expected_codes = embedder.embed_texts([passage["text"] for passage in passages])
-    assert (tmp_path / "codes").read_bytes() == expected_codes.tobytes()
+    expected_vectors = embedder.embed_passages([passage["text"] for passage in passages])
+    assert embedder.split_vectors((tmp_path / "codes").read_bytes()) == expected_vectors
 
 
 def test_load_keeps_extra_fields_and_refuses_objects_unless_ignored(cluster, passages, tmp_path):

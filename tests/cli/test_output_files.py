@@ -16,7 +16,7 @@ def embed_arguments(model_path, tmp_path):
 
 @pytest.fixture
 def expected_code(embedder):
-    return embedder.embed_texts(["notice"]).tobytes()
+    return embedder.format_vectors(embedder.embed_passages(["notice"]))
 
 
 def test_writes_through_a_symlink_and_keeps_its_target_after_an_error(

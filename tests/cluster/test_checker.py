@@ -5,17 +5,21 @@ import pytest
 from support.checker import check_history
 from support.history import ACKNOWLEDGED, REJECTED, UNKNOWN, Get, History, Search, Write, compute_content_key
 from support.oracle import compute_shard
+from support.scoring import CodeMatrix, Query
 
 SHARD_COUNT = 2
 
 
 class NumberEmbedder:
-    """Embeds the text "7" as (7, 0, 0, ...), at distance 49 from the query "0"."""
+    """Embeds the text "7" as the code (7), at distance 49 from the query "0"."""
 
-    def embed_texts(self, texts):
-        codes = np.zeros((len(texts), 128), np.int8)
-        codes[:, 0] = [int(text) for text in texts]
-        return codes
+    create_matrix = CodeMatrix
+
+    def embed_passages(self, texts):
+        return np.array([int(text) for text in texts]).reshape(-1, 1)
+
+    def embed_queries(self, texts):
+        return [Query(code, {}) for code in self.embed_passages(texts)]
 
 
 class HistoryBuilder:

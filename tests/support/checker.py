@@ -10,7 +10,7 @@ import numpy as np
 
 from .filters import matches_filter
 from .history import NO_REPLY
-from .oracle import CodeMatrix, compute_shard
+from .oracle import compute_shard
 from .timeline import Timeline, describe_states
 
 EXCLUSION_REASONS = {"unverified", "drifted", "repairing", "overloaded", "unreachable"}
@@ -92,16 +92,16 @@ class AnswerChecker:
         self._text_indexes = np.array(
             [text_indexes.setdefault(write.text, len(text_indexes)) for write in writes]
         )
-        self._matrix = CodeMatrix(embedder.embed_texts(list(text_indexes)))
+        self._matrix = embedder.create_matrix(embedder.embed_passages(list(text_indexes)))
         self._filter_masks = {}
 
     def check_searches(self, searches):
         searches_by_query = defaultdict(list)
         for search in searches:
             searches_by_query[search.query].append(search)
-        query_codes = self._embedder.embed_texts(list(searches_by_query))
-        for query_code, group in zip(query_codes, searches_by_query.values(), strict=True):
-            distances = self._matrix.compute_distances(query_code).astype(np.int64)
+        queries = self._embedder.embed_queries(list(searches_by_query))
+        for query, group in zip(queries, searches_by_query.values(), strict=True):
+            distances = self._matrix.compute_distances(query).astype(np.int64)
             sort_keys = (distances << 32)[self._text_indexes] | self._id_ranks
             checked = [(search, self._check_hits(search, sort_keys)) for search in group]
             checked = [(search, hit_keys) for search, hit_keys in checked if hit_keys is not None]

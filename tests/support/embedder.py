@@ -1,6 +1,7 @@
 """The embedder of docs/embedding.md, which shares no code with the product."""
 
 import hashlib
+import re
 import struct
 from collections import Counter
 from functools import cache
@@ -10,13 +11,14 @@ from pathlib import Path
 import numpy as np
 import xxhash
 
+from .scoring import CodeMatrix, Query
 from .tokenizer import CHARACTER_COUNT, CharacterMap, find_stem, split_tokens, truncate_word
 
 DIMENSION_COUNT = 128
 ANCHOR_COUNT = 10000
-IGNORED_KEY_BITS = 17
 MAX_PAIR_DISTANCE = 3
 UINT64_MASK = 2**64 - 1
+KEY_LITERAL = re.compile("\ufdd0[0-9a-f]{8}")
 HEADER = struct.Struct("<8sIIQQQQII")
 
 
@@ -28,6 +30,8 @@ def mix_bits(value):
 
 @cache
 def compute_key(spelling):
+    if KEY_LITERAL.fullmatch(spelling):
+        return int(spelling[1:], 16) << 32
     encoded = spelling.encode()
     return mix_bits(
         int.from_bytes(encoded, "little") if len(encoded) <= 8 else xxhash.xxh3_64_intdigest(encoded)
@@ -38,16 +42,16 @@ class Embedder:
     def __init__(self, model_path=None, content=None):
         """Read the bundle at model_path, or view the bytes of content without verifying their checksum."""
         self._content = content or Path(model_path).read_bytes()
-        magic, self._version, self._max_word_length, checksum, *_, replacement_count, anchor_text_bytes = (
+        magic, self.version, self._max_word_length, checksum, *_, replacement_count, anchor_text_bytes = (
             HEADER.unpack_from(self._content)
         )
         assert magic == b"DRFTMODL"
-        assert self._version in (1, 2)
+        assert self.version in (1, 2)
         assert content or checksum == xxhash.xxh3_64_intdigest(self._content[24:], seed=self._max_word_length)
         self._offset = HEADER.size
         self._frequency_weights = self._read_array("u1", 32).astype(np.float64)
         self._key_count, self._stop_word_count, self._hashed_row_count, self._stem_length, *_ = (
-            self._read_array("<u4", 6).tolist() if self._version == 2 else (0, 0, 65536, 0)
+            self._read_array("<u4", 6).tolist() if self.version >= 2 else (0, 0, 65536, 0)
         )
         self.rows = self._read_array("i1", self._key_count + self._hashed_row_count, DIMENSION_COUNT)
         self._weights = self._read_array("<u2", len(self.rows))
@@ -56,12 +60,40 @@ class Embedder:
             self._read_array("<u4", CHARACTER_COUNT), self._read_array("<u4", replacement_count)
         )
         keys = self._read_array("<u8", self._key_count).tolist()
-        self._vocabulary = {key >> IGNORED_KEY_BITS: row for row, key in enumerate(keys)}
+        self._ignored_key_bits = 32 if self.version >= 3 else 17
+        self._vocabulary = {key >> self._ignored_key_bits: row for row, key in enumerate(keys)}
         self._read_array("<u2", self._key_count)
         self._look_up_word = cache(self._compute_word_rows)
         self.anchor_codes = self._read_array("i1", ANCHOR_COUNT, DIMENSION_COUNT)
         self._anchor_lengths = self._read_array("<u4", ANCHOR_COUNT)
         assert self._offset + anchor_text_bytes == len(self._content)
+
+    def embed_passages(self, texts):
+        """Return the bytes of each text's stored vector."""
+        return [code.tobytes() for code in self.embed_texts(texts)]
+
+    def embed_queries(self, texts):
+        return [Query(code, {}) for code in self.embed_texts(texts)]
+
+    def create_matrix(self, vectors):
+        return CodeMatrix(np.frombuffer(b"".join(vectors), np.int8).reshape(-1, DIMENSION_COUNT))
+
+    def format_vectors(self, vectors):
+        """Return what `model embed` writes."""
+        size_bytes = 4 if self.version >= 3 else 0
+        return b"".join(len(vector).to_bytes(4, "little")[:size_bytes] + vector for vector in vectors)
+
+    def split_vectors(self, content):
+        """Return the vectors in the content of a file that `model embed` wrote."""
+        vectors, offset = [], 0
+        while offset < len(content):
+            size = DIMENSION_COUNT
+            if self.version >= 3:
+                size, offset = int.from_bytes(content[offset : offset + 4], "little"), offset + 4
+            vectors.append(content[offset : offset + size])
+            offset += size
+        assert offset == len(content)
+        return vectors
 
     def embed_texts(self, texts):
         """Return the int8 codes, [len(texts), 128]."""
@@ -81,7 +113,7 @@ class Embedder:
     def list_rows(self, text):
         """Return the row of each occurrence of a token or a word pair in text."""
         rows, previous_stem_key, distance = [], 0, MAX_PAIR_DISTANCE
-        for token in split_tokens(self._character_map.normalize_text(text), joins_runs=self._version == 2):
+        for token in split_tokens(self._character_map.normalize_text(text), joins_runs=self.version >= 2):
             words = [self._look_up_word(token.spelling)]
             if token.parts and words[0][0][0] >= self._key_count:
                 rows += words[0][0]
@@ -116,7 +148,7 @@ class Embedder:
         return array
 
     def _find_row(self, key, default=None):
-        return self._vocabulary.get(key >> IGNORED_KEY_BITS, default)
+        return self._vocabulary.get(key >> self._ignored_key_bits, default)
 
     def _compute_hashed_row(self, bits):
         return self._key_count + ((bits & 0xFFFF) * self._hashed_row_count >> 16)
@@ -124,7 +156,8 @@ class Embedder:
     def _compute_word_rows(self, spelling):
         """Return the rows of a token and the key of its stem."""
         word = truncate_word(spelling, self._max_word_length)
-        key, stem_key = compute_key(word), compute_key(find_stem(word, self._stem_length))
+        stem = word if KEY_LITERAL.fullmatch(word) else find_stem(word, self._stem_length)
+        key, stem_key = compute_key(word), compute_key(stem)
         rows = [self._find_row(key, self._compute_hashed_row(key >> 48))]
         if rows[0] >= self._key_count and self._stem_length:
             rows.append(self._find_row(stem_key, self._compute_hashed_row(stem_key >> 32)))

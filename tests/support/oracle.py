@@ -17,29 +17,19 @@ def compute_shard(passage_id, shard_count):
     return shard
 
 
-class CodeMatrix:
-    """Exact squared distances to a set of codes: every sum is an integer below 2**24, so float32 holds it."""
-
-    def __init__(self, codes):
-        self._codes = codes.astype(np.float32)
-        self._squared_norms = np.square(self._codes).sum(axis=1)
-
-    def compute_distances(self, query_code):
-        query = query_code.astype(np.float32)
-        return (self._squared_norms + query @ query - 2 * (self._codes @ query)).astype(np.int32)
-
-
 class Oracle:
-    """Searches a fixed list of passages. embedder is any object with embed_texts()."""
+    """Searches a fixed list of passages."""
 
     def __init__(self, embedder, passages):
         self._embedder = embedder
         self.passages = sorted(passages, key=lambda passage: passage["id"].encode())
-        self._matrix = CodeMatrix(embedder.embed_texts([passage["text"] for passage in self.passages]))
+        self._matrix = embedder.create_matrix(
+            embedder.embed_passages([passage["text"] for passage in self.passages])
+        )
 
     def rank_passages(self, query, search_filter=None):
         """Yield (passage, distance) for each passage that matches search_filter, in answer order."""
-        distances = self._matrix.compute_distances(self._embedder.embed_texts([query])[0])
+        distances = self._matrix.compute_distances(self._embedder.embed_queries([query])[0])
         for index in np.argsort(distances, kind="stable"):
             if matches_filter(self.passages[index].get("metadata", {}), search_filter):
                 yield self.passages[index], int(distances[index])
@@ -60,6 +50,8 @@ class Oracle:
         assert not answer["partial"], answer["shards"]
         expected_hits = self.search(query, k, search_filter)
         assert list_hits(answer) == expected_hits, f"query={query!r}, k={k}, filter={search_filter}"
+        for hit in answer["hits"]:
+            assert abs(hit["score"] - self._matrix.compute_score(hit["distance"])) < 1e-4, hit
         return answer
 
 
