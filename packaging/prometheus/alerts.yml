@@ -101,7 +101,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The active controller has changed {{ $value | humanize }} times in 15 minutes."
-          action: "Look for 'the term ends' in the controllers' logs, and at etcd's disk latency."
+          action: "Look for 'the tenure ends' in the controllers' logs, and at etcd's disk latency."
       - alert: DriftlessErasureOverdue
         expr: time() - (driftless_node_erased_until_timestamp_seconds > 0) > 24 * 3600
         labels: {severity: warning}

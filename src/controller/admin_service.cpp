@@ -10,32 +10,32 @@ namespace {
 
 constexpr size_t kMaxQueuedBundleCount = 2;
 
-// The handler gets the active term. A standby refuses.
+// The handler gets the active tenure. A standby refuses.
 template <typename Request, typename Response, typename Handler>
-void register_term_method(RpcServer& server, const TermFinder& find_term, Handler handler) {
+void register_tenure_method(RpcServer& server, const TenureFinder& find_tenure, Handler handler) {
   server.register_method<Request, Response>(
-      [find_term, handler](Request request, Responder<Response> respond) {
-        if (const auto term = find_term()) {
-          handler(*term, std::move(request), std::move(respond));
+      [find_tenure, handler](Request request, Responder<Response> respond) {
+        if (const auto tenure = find_tenure()) {
+          handler(*tenure, std::move(request), std::move(respond));
         } else {
-          respond(tl::unexpected(term.error()));
+          respond(tl::unexpected(tenure.error()));
         }
       });
 }
 
 // plan(model, request) returns the decision.
 template <typename Request, typename Plan>
-void register_command(RpcServer& server, const TermFinder& find_term, Plan plan) {
-  register_term_method<Request, proto::CommandResponse>(
-      server, find_term,
-      [plan](const auto& term, Request request, Responder<proto::CommandResponse> respond) {
-        term->submit_command([plan, request](const ClusterModel& model) { return plan(model, request); },
-                             std::move(respond));
+void register_command(RpcServer& server, const TenureFinder& find_tenure, Plan plan) {
+  register_tenure_method<Request, proto::CommandResponse>(
+      server, find_tenure,
+      [plan](const auto& tenure, Request request, Responder<proto::CommandResponse> respond) {
+        tenure->submit_command([plan, request](const ClusterModel& model) { return plan(model, request); },
+                               std::move(respond));
       });
 }
 
 // The bundle is durable here before the cluster record names it, so that the members can fetch it.
-void start_upgrade(ActiveTerm& term, DriftService& drift, std::string bundle_bytes,
+void start_upgrade(ActiveTenure& tenure, DriftService& drift, std::string bundle_bytes,
                    Responder<proto::CommandResponse> respond) {
   const auto target =
       ModelBundle::parse(std::move(bundle_bytes))
@@ -47,8 +47,8 @@ void start_upgrade(ActiveTerm& term, DriftService& drift, std::string bundle_byt
     respond(tl::unexpected(target.error()));
     return;
   }
-  term.submit_command([target](const ClusterModel& model) { return plan_upgrade_start(model, *target); },
-                      std::move(respond));
+  tenure.submit_command([target](const ClusterModel& model) { return plan_upgrade_start(model, *target); },
+                        std::move(respond));
 }
 
 // etcd holds only the anchors' numbers, so their texts disappear with the model.
@@ -63,36 +63,36 @@ proto::IncidentListResponse add_anchor_texts(const DriftService& drift,
 
 }  // namespace
 
-void register_admin_methods(RpcServer& server, const TermFinder& find_term, DriftService& drift,
+void register_admin_methods(RpcServer& server, const TenureFinder& find_tenure, DriftService& drift,
                             ThreadPool& bundle_worker) {
-  register_term_method<proto::ClusterStateRequest, proto::ClusterStateResponse>(
-      server, find_term, [](const auto& term, const auto& /*request*/, auto respond) {
-        term->request_cluster_state(std::move(respond));
+  register_tenure_method<proto::ClusterStateRequest, proto::ClusterStateResponse>(
+      server, find_tenure, [](const auto& tenure, const auto& /*request*/, auto respond) {
+        tenure->request_cluster_state(std::move(respond));
       });
-  register_term_method<proto::IncidentListRequest, proto::IncidentListResponse>(
-      server, find_term, [&drift](const auto& term, const auto& request, auto respond) {
-        respond(term->list_incidents(request).map(std::bind_front(add_anchor_texts, std::cref(drift))));
+  register_tenure_method<proto::IncidentListRequest, proto::IncidentListResponse>(
+      server, find_tenure, [&drift](const auto& tenure, const auto& request, auto respond) {
+        respond(tenure->list_incidents(request).map(std::bind_front(add_anchor_texts, std::cref(drift))));
       });
-  register_term_method<proto::UpgradeRequest, proto::CommandResponse>(
-      server, find_term, [&](const auto& term, proto::UpgradeRequest request, auto respond) {
+  register_tenure_method<proto::UpgradeRequest, proto::CommandResponse>(
+      server, find_tenure, [&](const auto& tenure, proto::UpgradeRequest request, auto respond) {
         if (bundle_worker.get_queue_length() >= kMaxQueuedBundleCount) {
           respond(make_error(ErrorCode::kOverloaded, "{} other bundles are waiting", kMaxQueuedBundleCount));
           return;
         }
         bundle_worker.submit(
-            [&drift, term, request = std::move(request), respond = std::move(respond)]() mutable {
-              start_upgrade(*term, drift, std::move(*request.mutable_bundle()), std::move(respond));
+            [&drift, tenure, request = std::move(request), respond = std::move(respond)]() mutable {
+              start_upgrade(*tenure, drift, std::move(*request.mutable_bundle()), std::move(respond));
             });
       });
   register_command<proto::UpgradeAbortRequest>(
-      server, find_term,
+      server, find_tenure,
       [](const ClusterModel& model, const auto& /*request*/) { return plan_upgrade_abort(model); });
-  register_command<proto::DrainRequest>(server, find_term,
+  register_command<proto::DrainRequest>(server, find_tenure,
                                         [](const ClusterModel& model, const auto& request) {
                                           return plan_drain(model, request.node(), request.is_draining());
                                         });
   register_command<proto::NodeRemovalRequest>(
-      server, find_term, [](const ClusterModel& model, const auto& request) {
+      server, find_tenure, [](const ClusterModel& model, const auto& request) {
         return request.is_lost() ? plan_node_loss(model, request.node())
                                  : plan_node_removal(model, request.node());
       });

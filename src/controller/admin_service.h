@@ -4,17 +4,17 @@
 #include <memory>
 
 #include "common/concurrency/thread_pool.h"
-#include "controller/active_term.h"
+#include "controller/active_tenure.h"
 #include "drift/drift_service.h"
 
 namespace driftless {
 
 // Fails with kNotPrimary on a standby.
-using TermFinder = std::function<Result<std::shared_ptr<ActiveTerm>>()>;
+using TenureFinder = std::function<Result<std::shared_ptr<ActiveTenure>>()>;
 
 // Serves ClusterStateRequest, IncidentListRequest, UpgradeRequest, UpgradeAbortRequest, DrainRequest and
 // NodeRemovalRequest. bundle_worker validates and stores uploaded bundles.
-void register_admin_methods(RpcServer& server, const TermFinder& find_term, DriftService& drift,
+void register_admin_methods(RpcServer& server, const TenureFinder& find_tenure, DriftService& drift,
                             ThreadPool& bundle_worker);
 
 }  // namespace driftless

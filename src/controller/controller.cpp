@@ -82,8 +82,8 @@ class Controller::State {
 
     loop_.post_periodically(kTickInterval, [this, last_tick = Clock::now()]() mutable {
       const TimePoint previous_tick = std::exchange(last_tick, Clock::now());
-      if (const auto term = find_term()) {
-        (*term)->advance_time(std::min(last_tick - previous_tick, kMaxObservedTickInterval));
+      if (const auto tenure = find_tenure()) {
+        (*tenure)->advance_time(std::min(last_tick - previous_tick, kMaxObservedTickInterval));
       }
     });
     election_thread_ = std::jthread([this](const std::stop_token& stop) { run_elections(stop); });
@@ -97,16 +97,16 @@ class Controller::State {
     drift_.register_methods(server_);
     control_.register_methods(server_);
     register_admin_methods(
-        server_, [this] { return find_term(); }, drift_, bundle_worker_);
+        server_, [this] { return find_tenure(); }, drift_, bundle_worker_);
     server_.allow_without_membership<proto::HeartbeatRequest>();
     server_.allow_without_membership<proto::ClusterStateRequest>();  // For `cluster up`.
     server_.register_method<proto::HeartbeatRequest, proto::HeartbeatResponse>(
         [this](auto request, auto respond) {
-          const auto term = find_term();
-          if (!term && request.member().role() == proto::ROLE_NODE) {
+          const auto tenure = find_tenure();
+          if (!tenure && request.member().role() == proto::ROLE_NODE) {
             takeover_monitor_.record_refused_heartbeat(request.member().name(), Clock::now());
           }
-          respond(term.and_then([&](const auto& active) { return active->handle_heartbeat(request); }));
+          respond(tenure.and_then([&](const auto& active) { return active->handle_heartbeat(request); }));
         });
   }
 
@@ -141,17 +141,17 @@ class Controller::State {
                 }};
   }
 
-  Result<std::shared_ptr<ActiveTerm>> find_term() const {
-    const MutexLock lock(term_mutex_);
-    if (!term_) {
+  Result<std::shared_ptr<ActiveTenure>> find_tenure() const {
+    const MutexLock lock(tenure_mutex_);
+    if (!tenure_) {
       return make_error(ErrorCode::kNotPrimary, "{} is not the active controller", options_.name);
     }
-    return term_;
+    return tenure_;
   }
 
-  void set_term(std::shared_ptr<ActiveTerm> term) {
-    const MutexLock lock(term_mutex_);
-    term_ = std::move(term);
+  void set_tenure(std::shared_ptr<ActiveTenure> tenure) {
+    const MutexLock lock(tenure_mutex_);
+    tenure_ = std::move(tenure);
   }
 
   void run_elections(const std::stop_token& stop) {
@@ -171,7 +171,7 @@ class Controller::State {
       if (result) {
         control_.set_controller_addresses({result->leader.address()});
         if (result->has_won) {
-          serve_term(stop, election, result->revision);
+          serve_tenure(stop, election, result->revision);
         }
       } else if (Clock::now() >= next_log_time) {
         spdlog::warn("cannot campaign: {}", result.error().message);
@@ -180,26 +180,27 @@ class Controller::State {
     } while (sleep_unless_stopped(stop, kCampaignInterval));
   }
 
-  void serve_term(const std::stop_token& stop, Election& election, EtcdRevision leader_revision) {
-    const auto term = std::make_shared<ActiveTerm>(options_, initial_model_, *etcd_, leader_revision, rpc_);
-    set_term(term);
+  void serve_tenure(const std::stop_token& stop, Election& election, EtcdRevision leader_revision) {
+    const auto tenure =
+        std::make_shared<ActiveTenure>(options_, initial_model_, *etcd_, leader_revision, rpc_);
+    set_tenure(tenure);
     Status renewal;
     TimePoint renewal_time = Clock::now();
-    while (sleep_unless_stopped(stop, renewal ? kRenewalInterval : kTickInterval) && !term->has_failed()) {
-      renewal = election.renew_term();
+    while (sleep_unless_stopped(stop, renewal ? kRenewalInterval : kTickInterval) && !tenure->has_failed()) {
+      renewal = election.renew_tenure();
       if (renewal) {
         renewal_time = Clock::now();
       } else if (renewal.error().code == ErrorCode::kNotPrimary ||
                  Clock::now() - renewal_time > kRenewalTimeout) {
-        spdlog::warn("the term ends: {}", renewal.error().message);
+        spdlog::warn("the tenure ends: {}", renewal.error().message);
         break;
       }
     }
-    set_term(nullptr);
-    term->stop();
+    set_tenure(nullptr);
+    tenure->stop();
     // If this fails, the lease expires.
-    std::ignore = election.resign_term();
-    if (!term->has_loaded_records()) {
+    std::ignore = election.resign_tenure();
+    if (!tenure->has_loaded_records()) {
       sleep_unless_stopped(stop, kFailedLoadDelay);
     }
   }
@@ -224,8 +225,8 @@ class Controller::State {
   ThreadPool bundle_worker_{"bundles", 1};
   TakeoverMonitor takeover_monitor_;
 
-  mutable Mutex term_mutex_;
-  std::shared_ptr<ActiveTerm> term_ GUARDED_BY(term_mutex_);  // Null on a standby.
+  mutable Mutex tenure_mutex_;
+  std::shared_ptr<ActiveTenure> tenure_ GUARDED_BY(tenure_mutex_);  // Null on a standby.
   std::jthread election_thread_;
 };
 

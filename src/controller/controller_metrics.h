@@ -5,7 +5,7 @@
 
 namespace driftless {
 
-// model is null when a term has ended, or has not begun.
+// model is null when a tenure has ended, or has not begun.
 void publish_cluster_metrics(const ClusterModel* model);
 
 }  // namespace driftless

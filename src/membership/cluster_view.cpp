@@ -31,7 +31,7 @@ std::vector<std::string> ClusterView::list_peer_addresses(std::string_view own_n
 
 void ClusterView::apply_update(const proto::ViewUpdate& update) {
   ++generation;
-  term = update.term();
+  tenure = update.tenure();
   if (update.has_all_members()) {
     members.clear();
   }
@@ -78,7 +78,7 @@ proto::ViewUpdate ClusterView::to_update() const {
 }
 
 void ClusterView::describe_in(proto::HeartbeatRequest& request) const {
-  request.set_term(term);
+  request.set_tenure(tenure);
   request.set_view_version(view_version);
   if (request.base_sequence() != 0) {
     return;

@@ -17,7 +17,7 @@ struct ClusterView {
   // Increases with every new view of this process. Use it to invalidate what is derived from a view.
   uint64_t generation = 0;
   // Those of the last update.
-  uint64_t term = 0;
+  uint64_t tenure = 0;
   uint64_t view_version = 0;
   proto::ClusterSettings settings;
   // Nodes, gateways and controllers, including this process, by name.
@@ -37,7 +37,7 @@ struct ClusterView {
   void apply_update(const proto::ViewUpdate& update);
   // Stores the configuration in its shard's assignment, and returns true, if it is newer than the one there.
   bool apply_configuration(const proto::ShardConfiguration& configuration);
-  // Returns an update of no term, which turns an empty view into this one.
+  // Returns an update of no tenure, which turns an empty view into this one.
   proto::ViewUpdate to_update() const;
 
   // Sets the fields that tell the controller which update this view needs. request.base_sequence must be set.

@@ -200,7 +200,7 @@ class ControlClient::State {
       DRIFTLESS_RETURN_IF_ERROR(write_cluster_id(options_.data_directory, update.settings().cluster_id()));
       load_state(update.settings().cluster_id());
     }
-    if (!view_ || view_->term != update.term()) {
+    if (!view_ || view_->tenure != update.tenure()) {
       keys_.mark_stale();
     }
     view_store_.record_update(update);

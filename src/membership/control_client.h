@@ -35,7 +35,7 @@ struct ControlClientOptions {
 };
 
 // Thread-safe. While no controller answers, the last view stays in force. A gateway that has none
-// after three seconds uses the one on its disk, whose term is zero.
+// after three seconds uses the one on its disk, whose tenure is zero.
 class ControlClient {
  public:
   explicit ControlClient(ControlClientOptions options);

@@ -33,7 +33,7 @@ def test_standby_replaces_paused_controller_and_fails_over_node(start_cluster):
     cluster.client.load_passages([{"id": str(index), "text": "notice"} for index in range(20)])
 
     cluster.resume_processes(paused_name)
-    wait_until(lambda: "the term ends" in cluster.read_log(paused_name), "the old controller steps down")
+    wait_until(lambda: "the tenure ends" in cluster.read_log(paused_name), "the old controller steps down")
     cluster.kill_processes(active_name)
     cluster.start_processes("node-0")
     assert cluster.wait_until_verified()["passage_count"] == 20

@@ -19,8 +19,8 @@ constexpr std::chrono::seconds kRequestTimeout{1};
 constexpr std::chrono::milliseconds kViewWriteDelay{20};
 constexpr std::chrono::seconds kRebuildTimeout{3};
 
-// One term of one controller. It may outlive its lease, but then etcd refuses its decisions.
-struct Term {
+// One tenure of one controller. It may outlive its lease, but then etcd refuses its decisions.
+struct Tenure {
   uint64_t number = 0;
   Coordinator coordinator;
   bool is_committing = false;
@@ -45,7 +45,7 @@ class CoordinatorControlPlane : public ControlPlane {
       : cluster_(cluster),
         network_(cluster.get_network()),
         names_(cluster.get_controller_names()),
-        terms_(names_.size()),
+        tenures_(names_.size()),
         desired_nodes_(list_hosting_nodes(cluster.get_configuration())) {
     proto::StoredRecord record;
     record.mutable_cluster()->set_cluster_id("simulated");
@@ -72,14 +72,14 @@ class CoordinatorControlPlane : public ControlPlane {
     cluster_.get_scheduler().schedule_task(kRequestTimeout,
                                            [finish] { finish(make_error(ErrorCode::kTimeout, "no reply")); });
     network_.send_packet(node, names_[index], [=, this] {
-      const auto response = terms_[index] ? terms_[index]->coordinator.handle_heartbeat(request)
-                                          : make_error(ErrorCode::kNotPrimary, "not active");
+      const auto response = tenures_[index] ? tenures_[index]->coordinator.handle_heartbeat(request)
+                                            : make_error(ErrorCode::kNotPrimary, "not active");
       network_.send_packet(names_[index], node, [finish, response] { finish(response); });
       run_coordinator(index);
     });
   }
 
-  void restart_controller(size_t controller_index) override { terms_[controller_index].reset(); }
+  void restart_controller(size_t controller_index) override { tenures_[controller_index].reset(); }
 
   void store_configuration(const std::string& node, const proto::ShardConfiguration& configuration,
                            bool is_synced) override {
@@ -98,38 +98,38 @@ class CoordinatorControlPlane : public ControlPlane {
       records_ = records;
       desired_nodes_ = desired_nodes;
       cluster_.restore_configuration(configuration);
-      ++leader_term_;
-      std::ranges::fill(terms_, nullptr);
+      ++leader_tenure_;
+      std::ranges::fill(tenures_, nullptr);
     };
   }
 
-  // Edits the record in etcd, which ends the term.
+  // Edits the record in etcd, which ends the tenure.
   void declare_lost(const std::string& node) override {
     for (auto& [key, record] : records_) {
       if (record.node().name() == node) {
         record.mutable_node()->set_is_lost(true);
         record_lost_replica(*record.mutable_node(), cluster_.get_configuration());
-        end_term();
+        end_tenure();
       }
     }
   }
 
   const std::vector<std::string>& get_desired_nodes() const override { return desired_nodes_; }
 
-  // Edits the record in etcd, which ends the term.
+  // Edits the record in etcd, which ends the tenure.
   void set_desired_nodes(std::vector<std::string> nodes) override {
     for (auto& [key, record] : records_) {
       if (record.has_shard()) {
         record.mutable_shard()->mutable_desired_nodes()->Assign(nodes.begin(), nodes.end());
         desired_nodes_ = nodes;
-        end_term();
+        end_tenure();
       }
     }
   }
 
  private:
-  void end_term() {
-    ++leader_term_;
+  void end_tenure() {
+    ++leader_tenure_;
     lease_end_time_ = {};
   }
 
@@ -199,10 +199,10 @@ class CoordinatorControlPlane : public ControlPlane {
 
   void schedule_tick() {
     cluster_.get_scheduler().schedule_task(kControllerTickInterval, [this] {
-      for (size_t index = 0; index < terms_.size(); ++index) {
+      for (size_t index = 0; index < tenures_.size(); ++index) {
         update_leadership(index);
-        if (terms_[index]) {
-          terms_[index]->coordinator.advance_time(
+        if (tenures_[index]) {
+          tenures_[index]->coordinator.advance_time(
               kControllerTickInterval, cluster_.get_scheduler().get_time() / std::chrono::milliseconds(1));
           run_coordinator(index);
         }
@@ -211,24 +211,24 @@ class CoordinatorControlPlane : public ControlPlane {
     });
   }
 
-  // A controller that cannot reach etcd keeps its term, as one does that was paused past its lease.
+  // A controller that cannot reach etcd keeps its tenure, as one does that was paused past its lease.
   void update_leadership(size_t index) {
     const SimulatedTime time = cluster_.get_scheduler().get_time();
     if (network_.is_link_cut(names_[index], kEtcdName) || network_.is_link_cut(kEtcdName, names_[index])) {
       return;
     }
-    if (terms_[index] && terms_[index]->number != leader_term_) {
-      terms_[index].reset();
+    if (tenures_[index] && tenures_[index]->number != leader_tenure_) {
+      tenures_[index].reset();
     }
-    if (!terms_[index] && time >= lease_end_time_) {
-      start_term(index);
+    if (!tenures_[index] && time >= lease_end_time_) {
+      start_tenure(index);
     }
-    if (terms_[index]) {
+    if (tenures_[index]) {
       lease_end_time_ = time + kLeaseDuration;
     }
   }
 
-  void start_term(size_t index) {
+  void start_tenure(size_t index) {
     cluster_.get_scheduler().write_trace("{} becomes active", names_[index]);
     std::vector<proto::StoredRecord> records;
     records.reserve(records_.size());
@@ -238,28 +238,29 @@ class CoordinatorControlPlane : public ControlPlane {
     const CoordinatorOptions options{.initial_node_count = cluster_.get_node_names().size(),
                                      .failure_timeout = cluster_.get_options().failure_timeout,
                                      .rebuild_timeout = kRebuildTimeout};
-    ++leader_term_;
-    terms_[index] = std::make_shared<Term>(Term{leader_term_, Coordinator(options, leader_term_, records)});
+    ++leader_tenure_;
+    tenures_[index] =
+        std::make_shared<Tenure>(Tenure{leader_tenure_, Coordinator(options, leader_tenure_, records)});
   }
 
   void run_coordinator(size_t index) {
-    const std::shared_ptr<Term> term = terms_[index];
-    if (!term) {
+    const std::shared_ptr<Tenure> tenure = tenures_[index];
+    if (!tenure) {
       return;
     }
-    if (!term->is_committing && term->coordinator.has_unplanned_changes()) {
-      if (Decision decision = term->coordinator.plan_decision(); decision.get_record_count() > 0) {
+    if (!tenure->is_committing && tenure->coordinator.has_unplanned_changes()) {
+      if (Decision decision = tenure->coordinator.plan_decision(); decision.get_record_count() > 0) {
         commit_decision(index, std::move(decision));
       }
     }
-    for (const std::string& address : term->coordinator.take_prompt_addresses()) {
+    for (const std::string& address : tenure->coordinator.take_prompt_addresses()) {
       network_.send_packet(names_[index], address, [&node = cluster_.get_node(address)] {
         node.run_task([&node] { node.send_report(); });
       });
     }
   }
 
-  // The term ends unless the transaction is known to have committed.
+  // The tenure ends unless the transaction is known to have committed.
   void commit_decision(size_t index, Decision decision) {
     struct Transaction {
       Decision decision;
@@ -267,23 +268,23 @@ class CoordinatorControlPlane : public ControlPlane {
       bool is_finished = false;
     };
     const auto transaction = std::make_shared<Transaction>(Transaction{std::move(decision)});
-    const std::shared_ptr<Term> term = terms_[index];
-    term->is_committing = true;
+    const std::shared_ptr<Tenure> tenure = tenures_[index];
+    tenure->is_committing = true;
     const auto finish = [=, this](bool is_committed) {
-      if (std::exchange(transaction->is_finished, true) || terms_[index] != term) {
+      if (std::exchange(transaction->is_finished, true) || tenures_[index] != tenure) {
         return;
       }
       if (!is_committed) {
-        terms_[index].reset();
+        tenures_[index].reset();
         return;
       }
-      term->coordinator.apply_decision(transaction->decision);
-      term->is_committing = false;
+      tenure->coordinator.apply_decision(transaction->decision);
+      tenure->is_committing = false;
       run_coordinator(index);
     };
     cluster_.get_scheduler().schedule_task(kRequestTimeout, [finish] { finish(false); });
     network_.send_packet(names_[index], kEtcdName, [=, this] {
-      if (term->number == leader_term_ && !std::exchange(transaction->is_executed, true)) {
+      if (tenure->number == leader_tenure_ && !std::exchange(transaction->is_executed, true)) {
         execute_decision(transaction->decision);
         network_.send_packet(kEtcdName, names_[index], [finish] { finish(true); });
       }
@@ -319,13 +320,13 @@ class CoordinatorControlPlane : public ControlPlane {
   Network& network_;
   const std::vector<std::string> names_;
   // Null for a standby controller.
-  std::vector<std::shared_ptr<Term>> terms_;
+  std::vector<std::shared_ptr<Tenure>> tenures_;
   std::map<std::string, Agent> agents_;
   std::map<std::string, ClusterView> durable_views_;
 
   // The state of etcd.
   std::map<std::string, proto::StoredRecord> records_;
-  uint64_t leader_term_ = 0;
+  uint64_t leader_tenure_ = 0;
   SimulatedTime lease_end_time_{0};
   // A copy from the shard's record.
   std::vector<std::string> desired_nodes_;

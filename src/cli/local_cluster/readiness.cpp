@@ -12,7 +12,7 @@ namespace {
 constexpr Duration kProbeTimeout = std::chrono::seconds(2);
 
 // The controller's pending_condition covers only the members that it considers alive. That leaves out an
-// added node before its first heartbeat, and, in a new term, each gateway and controller that has not
+// added node before its first heartbeat, and, in a new tenure, each gateway and controller that has not
 // reported yet.
 std::string check_members_have_joined(const Manifest& manifest, std::string_view cluster_state) {
   const boost::json::value state = parse_json(cluster_state).value();

@@ -19,9 +19,9 @@ constexpr Duration kMemberExpiry = std::chrono::minutes(10);
 
 }  // namespace
 
-Coordinator::Coordinator(CoordinatorOptions options, uint64_t term,
+Coordinator::Coordinator(CoordinatorOptions options, uint64_t tenure,
                          std::span<const proto::StoredRecord> records)
-    : options_(options), term_(term), round_(term) {
+    : options_(options), tenure_(tenure), round_(tenure) {
   DRIFTLESS_CHECK(!records.empty() && records.front().has_cluster());
   for (const proto::StoredRecord& record : records) {
     apply_record(record, true);

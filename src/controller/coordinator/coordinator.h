@@ -24,18 +24,18 @@ struct CoordinatorOptions {
   std::optional<size_t> repair_limit;
 };
 
-// Lives for one term. Not thread-safe.
+// Lives for one tenure. Not thread-safe.
 class Coordinator {
  public:
-  // records are those in etcd, the cluster record first. term must be unique and nonzero.
-  Coordinator(CoordinatorOptions options, uint64_t term, std::span<const proto::StoredRecord> records);
+  // records are those in etcd, the cluster record first. tenure must be unique and nonzero.
+  Coordinator(CoordinatorOptions options, uint64_t tenure, std::span<const proto::StoredRecord> records);
 
   [[nodiscard]] Result<proto::HeartbeatResponse> handle_heartbeat(const proto::HeartbeatRequest& request);
 
   // elapsed must leave out any time in which heartbeats could not be handled.
   void advance_time(Duration elapsed, uint64_t unix_time_ms);
 
-  // Returns the next change of the records, which may be empty. Apply it, or end the term, before planning
+  // Returns the next change of the records, which may be empty. Apply it, or end the tenure, before planning
   // again. Heartbeats may be handled in between.
   Decision plan_decision();
   // Call it once etcd has committed the decision.
@@ -90,7 +90,7 @@ class Coordinator {
   void prompt_members();
 
   const CoordinatorOptions options_;
-  const uint64_t term_;
+  const uint64_t tenure_;
   ClusterModel model_;
   IncidentHistory incidents_;
   RestoreRecovery recovery_;
@@ -101,7 +101,7 @@ class Coordinator {
   Duration next_periodic_time_{};
   Duration next_commit_record_time_{};
   bool has_unrecorded_commits_ = false;
-  uint64_t round_;  // Starts at term_, so that the rounds of different terms differ.
+  uint64_t round_;  // Starts at tenure_, so that the rounds of different tenures differ.
   bool is_warming_up_ = true;
   bool has_unplanned_changes_ = true;
   bool are_grants_stale_ = true;

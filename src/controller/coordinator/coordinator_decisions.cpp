@@ -187,7 +187,7 @@ void Coordinator::apply_decision(const Decision& decision) {
   has_unplanned_changes_ = true;
 }
 
-// A member that has not reported in this term keeps its liveness until the failure timeout.
+// A member that has not reported in this tenure keeps its liveness until the failure timeout.
 MemberState& Coordinator::add_unreported_member(const proto::Member& member) {
   MemberState& state = model_.members[member.name()];
   if (state.member_version == 0) {

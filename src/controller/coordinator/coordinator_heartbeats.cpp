@@ -52,7 +52,7 @@ Result<proto::HeartbeatResponse> Coordinator::handle_heartbeat(const proto::Hear
   sender.sequence = request.sequence();
   sender.round = request.round();
   sender.key_revision = request.key_revision();
-  sender.applied_view_version = request.term() == term_ ? request.view_version() : 0;
+  sender.applied_view_version = request.tenure() == tenure_ ? request.view_version() : 0;
   sender.last_heartbeat_time = model_.observed_time;
   recovery_.collect_lost_decisions(model_, request);
   apply_report(sender, request);
@@ -79,7 +79,7 @@ Result<proto::HeartbeatResponse> Coordinator::handle_heartbeat(const proto::Hear
     return response;
   }
   prompted_members_.erase(sender.member.name());
-  if (sender.round != round_ && round_ != term_) {
+  if (sender.round != round_ && round_ != tenure_) {
     prompted_members_.insert(sender.member.name());
   }
   if (sender.applied_view_version != view_version_) {
@@ -143,9 +143,10 @@ void Coordinator::apply_report(MemberState& sender, const proto::HeartbeatReques
       publish_assignment(shard, request.member().name());
     }
   }
-  // A heartbeat that does not name this term may be a delayed one, from before decisions that etcd has lost.
+  // A heartbeat that does not name this tenure may be a delayed one, from before decisions that etcd has
+  // lost.
   for (const auto& [shard, status] : sender.replicas) {
-    if (request.term() == term_ &&
+    if (request.tenure() == tenure_ &&
         model_.get_shard(shard).reported_nodes.insert(request.member().name()).second) {
       changed_shards.insert(shard);
     }
@@ -185,7 +186,7 @@ void Coordinator::finish_warm_up() {
 proto::ViewUpdate Coordinator::collect_update(const MemberState& receiver) const {
   const ViewVersion base_version = receiver.applied_view_version;
   proto::ViewUpdate update;
-  update.set_term(term_);
+  update.set_tenure(tenure_);
   update.set_view_version(view_version_);
   if (model_.settings_version > base_version) {
     *update.mutable_settings() = get_settings(receiver.member.role());

@@ -34,7 +34,7 @@ Result<ElectionResult> Election::run_campaign(EtcdRevision deposed_revision) {
   return ElectionResult{candidate_, won_revision_, true};
 }
 
-Status Election::renew_term() {
+Status Election::renew_tenure() {
   if (Status renewal = etcd_.renew_lease(lease_); !renewal && renewal.error().code != ErrorCode::kNotFound) {
     return renewal;
   }
@@ -47,7 +47,7 @@ Status Election::renew_term() {
   return {};
 }
 
-Status Election::resign_term() {
+Status Election::resign_tenure() {
   return etcd_.revoke_lease(lease_);
 }
 

@@ -8,7 +8,7 @@ namespace driftless {
 
 struct ElectionResult {
   proto::LeaderRecord leader;
-  // Of the leader key. It identifies the term, and all of the term's transactions compare it.
+  // Of the leader key. It identifies the tenure, and all of the tenure's transactions compare it.
   EtcdRevision revision = 0;
   bool has_won = false;
 };
@@ -20,15 +20,15 @@ class Election {
   Election(EtcdClient& etcd, proto::LeaderRecord candidate) : etcd_(etcd), candidate_(std::move(candidate)) {}
 
   // Writes the key if it is absent, if it names this controller, as after a restart, or if it still has
-  // deposed_revision. Each win is a new term, which fences the transactions of all earlier ones.
+  // deposed_revision. Each win is a new tenure, which fences the transactions of all earlier ones.
   [[nodiscard]] Result<ElectionResult> run_campaign(EtcdRevision deposed_revision = 0);
 
-  // Call it several times a second after a win. Fails with kNotPrimary if the term is over. Any other error
+  // Call it several times a second after a win. Fails with kNotPrimary if the tenure is over. Any other error
   // leaves that open.
-  [[nodiscard]] Status renew_term();
+  [[nodiscard]] Status renew_tenure();
 
   // Deletes the key, if this controller holds it, so that another takes over at once.
-  [[nodiscard]] Status resign_term();
+  [[nodiscard]] Status resign_tenure();
 
  private:
   EtcdClient& etcd_;

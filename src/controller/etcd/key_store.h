@@ -8,7 +8,7 @@
 
 namespace driftless {
 
-// Independent of the controller's term: every change is a compare-and-swap on the table's revision key.
+// Independent of the controller's tenure: every change is a compare-and-swap on the table's revision key.
 class KeyStore {
  public:
   // Stop the server's loop before destroying this object.

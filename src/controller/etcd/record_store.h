@@ -1,4 +1,4 @@
-// Reads and changes the durable state on behalf of one term.
+// Reads and changes the durable state on behalf of one tenure.
 #pragma once
 
 #include <algorithm>
@@ -14,7 +14,7 @@ namespace driftless {
 // Not thread-safe. Every method blocks.
 class RecordStore {
  public:
-  // leader_revision is that of the leader key which this term has written.
+  // leader_revision is that of the leader key which this tenure has written.
   RecordStore(EtcdClient& etcd, EtcdRevision leader_revision)
       : etcd_(etcd), leader_revision_(leader_revision), last_revision_(leader_revision) {}
 
@@ -22,12 +22,12 @@ class RecordStore {
   [[nodiscard]] Result<std::vector<proto::StoredRecord>> load_records();
 
   // Succeeds only if neither the leader key nor one of the decision's keys has changed since this store read
-  // or wrote it. After an error the term must end: the next one rewrites the leader key before it loads, so
+  // or wrote it. After an error the tenure must end: the next one rewrites the leader key before it loads, so
   // a transaction that is still under way either precedes that load or fails.
   [[nodiscard]] Status commit(const Decision& decision);
 
   // Call it periodically. Discards etcd's history from before the previous call, which bounds the size of its
-  // database. The first call keeps kInheritedRevisionCount revisions, so that short terms compact too.
+  // database. The first call keeps kInheritedRevisionCount revisions, so that short tenures compact too.
   // The current values are never affected.
   [[nodiscard]] Status compact_history();
 

@@ -15,7 +15,7 @@
 
 namespace driftless {
 
-// Counts the changes of one term that members have to learn.
+// Counts the changes of one tenure that members have to learn.
 using ViewVersion = uint64_t;
 
 struct MemberState {
@@ -24,7 +24,7 @@ struct MemberState {
   // Nodes only. Unset until the node's registration is in etcd.
   std::optional<proto::NodeRecord> record;
 
-  // sequence is zero until the first heartbeat of this term.
+  // sequence is zero until the first heartbeat of this tenure.
   uint64_t incarnation = 0;
   uint64_t superseded_incarnation = 0;
   uint64_t sequence = 0;
@@ -37,7 +37,7 @@ struct MemberState {
   std::map<ShardId, proto::ReplicaStatus> replicas;
   proto::EmbedderReport embedder;
   bool has_corrupt_database = false;
-  // The shards that the node hosts, has hosted or has reported in this term, with their last change.
+  // The shards that the node hosts, has hosted or has reported in this tenure, with their last change.
   std::map<ShardId, ViewVersion> assignment_versions;
 
   bool is_node() const { return member.role() == proto::ROLE_NODE; }
@@ -64,14 +64,14 @@ struct ShardState {
   // The last entry that any replica has reported as applied. The CommitRecord follows it.
   LogPoint committed;
 
-  // A term cannot tell whether etcd was restored before it began. These fields guard against that case.
-  // Whether the record's epoch was read from etcd or from a member, and not issued by this term.
+  // A tenure cannot tell whether etcd was restored before it began. These fields guard against that case.
+  // Whether the record's epoch was read from etcd or from a member, and not issued by this tenure.
   bool is_epoch_inherited = false;
   // Whether an epoch after the record's activated one may have been activated too.
   bool is_activation_uncertain = false;
-  // The nodes that have reported a replica of the shard since they learned of this term.
+  // The nodes that have reported a replica of the shard since they learned of this tenure.
   std::set<std::string> reported_nodes;
-  // The greatest epoch of any configuration or log that was reported in this term.
+  // The greatest epoch of any configuration or log that was reported in this tenure.
   Epoch max_reported_epoch{};
 
   ShardId get_id() const { return ShardId{route.shard()}; }
@@ -84,14 +84,14 @@ struct ClusterModel {
   proto::ClusterRecord cluster;
   std::map<std::string, MemberState, std::less<>> members;
   std::vector<ShardState> shards;
-  // The time for which this term has been able to receive heartbeats. It stands still while the controller
+  // The time for which this tenure has been able to receive heartbeats. It stands still while the controller
   // is paused or starved, so that such a controller declares no member dead.
   Duration observed_time{};
   uint64_t unix_time_ms = 0;
-  // Of the last change of the spaces, or of the start of the term.
+  // Of the last change of the spaces, or of the start of the tenure.
   ViewVersion settings_version = 0;
   Duration settings_change_time{};
-  // Of the current upgrade in this term. It keeps the progress from falling when a node restarts.
+  // Of the current upgrade in this tenure. It keeps the progress from falling when a node restarts.
   ProgressEstimator build_progress;
 
   ShardState& get_shard(ShardId shard) { return shards[to_underlying(shard)]; }

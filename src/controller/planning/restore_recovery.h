@@ -39,10 +39,11 @@ class RestoreRecovery {
 // Whether the replica has seen a later epoch than the configuration's.
 bool has_later_epoch(const proto::ReplicaReport& report, const proto::ShardConfiguration& configuration);
 
-// The same for any report of this term, also of a node that has failed since.
+// The same for any report of this tenure, also of a node that has failed since.
 bool has_later_epoch(const ShardState& shard);
 
-// Call it before next replaces the shard's configuration. is_inherited means that this term did not plan it.
+// Call it before next replaces the shard's configuration. is_inherited means that this tenure did not plan
+// it.
 void track_inheritance(ShardState& shard, const proto::ShardConfiguration& next, bool is_inherited);
 
 // An inherited configuration may be changed only after a majority of its voters has reported no newer one.

@@ -1,4 +1,4 @@
-// The steps of an online model upgrade. Each is a change of the cluster record, so any term resumes it.
+// The steps of an online model upgrade. Each is a change of the cluster record, so any tenure resumes it.
 //
 // A write needs a digest for every space that its shard has open. Gateways therefore learn of a space before
 // nodes open it, and forget it only after nodes have retired it, so that no write waits for either.

@@ -131,7 +131,7 @@ TEST(ElectionTest, deposed_controller_cannot_commit) {
   ElectionResult result;
   ASSERT_TRUE(wait_until([&] { return (result = second.run_campaign().value()).has_won; }));
   EXPECT_EQ(deposed_store.commit(make_decision(2)).error().code, ErrorCode::kConflict);
-  EXPECT_EQ(first.renew_term().error().code, ErrorCode::kNotPrimary);
+  EXPECT_EQ(first.renew_tenure().error().code, ErrorCode::kNotPrimary);
   EXPECT_EQ(RecordStore(*etcd, result.revision).load_records().value().at(0).cluster().shard_count(), 1);
 }
 
@@ -171,7 +171,7 @@ TEST(RecordStoreTest, compacts_history_from_before_previous_call) {
   EXPECT_EQ(store.load_records().value().at(0).cluster().shard_count(), 3);
 }
 
-TEST(RecordStoreTest, first_compaction_discards_history_of_earlier_terms) {
+TEST(RecordStoreTest, first_compaction_discards_history_of_earlier_tenures) {
   EtcdServer server;
   const auto etcd = server.create_client();
   const EtcdRevision revision = etcd->commit({{}, {{std::string(kLeaderKey), "leader"}}}).value();

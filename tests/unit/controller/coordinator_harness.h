@@ -47,7 +47,7 @@ class CoordinatorHarness {
       start_member(fmt::format("node-{}", index));
     }
     start_member("gateway-0", proto::ROLE_GATEWAY);
-    start_term();
+    start_tenure();
   }
 
   // Starts a new incarnation, without a stored view.
@@ -55,13 +55,13 @@ class CoordinatorHarness {
     members[name] = {.role = role, .incarnation = ++incarnation_count_};
   }
 
-  void start_term() {
+  void start_tenure() {
     std::vector<proto::StoredRecord> loaded;
     loaded.reserve(records.size());
     for (const auto& [key, record] : records) {
       loaded.push_back(record);
     }
-    coordinator.emplace(options_, ++term_count_ << 32, loaded);
+    coordinator.emplace(options_, ++tenure_count_ << 32, loaded);
   }
 
   proto::HeartbeatRequest make_heartbeat(const std::string& name) {
@@ -152,7 +152,7 @@ class CoordinatorHarness {
  private:
   CoordinatorOptions options_;
   uint64_t incarnation_count_ = 0;
-  uint64_t term_count_ = 0;
+  uint64_t tenure_count_ = 0;
   uint64_t unix_time_ms_ = 0;
 };
 

@@ -68,9 +68,9 @@ TEST_F(CoordinatorTest, fails_over_after_timeout_and_readmits_restarted_node) {
   EXPECT_EQ(cluster.get_route(0).primary(), "node-0");
 }
 
-TEST_F(CoordinatorTest, new_term_changes_nothing_and_sends_no_view_before_nodes_report) {
+TEST_F(CoordinatorTest, new_tenure_changes_nothing_and_sends_no_view_before_nodes_report) {
   const size_t transaction_count = cluster.transaction_count;
-  cluster.start_term();
+  cluster.start_tenure();
   cluster.members["node-2"].is_running = false;
   cluster.run_for(1500ms);
   EXPECT_FALSE(cluster.members["gateway-0"].last_response.has_update());
@@ -81,9 +81,9 @@ TEST_F(CoordinatorTest, new_term_changes_nothing_and_sends_no_view_before_nodes_
   EXPECT_EQ(cluster.transaction_count, transaction_count);
 }
 
-TEST_F(CoordinatorTest, new_term_fails_over_node_that_never_reports) {
+TEST_F(CoordinatorTest, new_tenure_fails_over_node_that_never_reports) {
   cluster.members["node-0"].is_running = false;
-  cluster.start_term();
+  cluster.start_tenure();
   cluster.run_for(2500ms);
   EXPECT_EQ(cluster.get_route(0).primary(), "node-1");
 }
@@ -142,7 +142,7 @@ TEST_F(CoordinatorTest, counts_each_incident_once_and_acknowledges_it_after_comm
   cluster.run_for(200ms);
   EXPECT_EQ(node.last_response.stored_incidents_size(), 1);
 
-  cluster.start_term();
+  cluster.start_tenure();
   node.edit_report = [](proto::MemberReport& report) {
     *report.add_incidents() = make_incident("a", 2);
     *report.add_incidents() = make_incident("b", 1);
@@ -165,7 +165,7 @@ TEST_F(CoordinatorTest, stores_no_anchor_text_and_removes_it_from_records_of_ear
   EXPECT_EQ(get_record()->explanation(), R"({"examples":[{"anchor":7,"text":""}]})");
 
   *get_record() = incident;
-  cluster.start_term();
+  cluster.start_tenure();
   cluster.run_for(2s);
   EXPECT_EQ(get_record()->explanation(), R"({"examples":[{"anchor":7,"text":""}]})");
   EXPECT_EQ(cluster.get_state().at("drift_alarm_count"), 1);

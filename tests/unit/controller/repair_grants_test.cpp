@@ -74,12 +74,12 @@ TEST_F(RepairGrantsTest, excluded_shard_displaces_repair_of_covered_shard) {
   EXPECT_EQ(grants.rbegin()->shard, ShardId{7});
 }
 
-TEST_F(RepairGrantsTest, keeps_running_repairs_through_new_damage_and_new_term) {
+TEST_F(RepairGrantsTest, keeps_running_repairs_through_new_damage_and_new_tenure) {
   damaged = {{ShardId{5}, "node-0"}, {ShardId{6}, "node-1"}, {ShardId{7}, "node-2"}};
   const std::set<RepairGrant> running = collect_grants();
   damaged.insert({{ShardId{0}, "node-0"}, {ShardId{1}, "node-1"}});
   EXPECT_EQ(collect_grants(), running);
-  cluster.start_term();
+  cluster.start_tenure();
   EXPECT_EQ(collect_grants(), running);
 }
 

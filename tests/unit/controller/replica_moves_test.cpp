@@ -107,7 +107,7 @@ TEST(ReplicaMovesTest, drains_through_controller_change_and_removes_stopped_node
   ASSERT_EQ(cluster.run_command(plan_drain, "node-1", true), "");
   EXPECT_THAT(cluster.run_command(plan_drain, "node-2", true), HasSubstr("add a node first"));
   cluster.run_for(500ms);
-  cluster.start_term();
+  cluster.start_tenure();
   run_until_settled(cluster);
   EXPECT_THAT(cluster.run_command(plan_node_removal, "node-1"), HasSubstr("still running"));
 

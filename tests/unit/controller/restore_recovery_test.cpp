@@ -27,7 +27,7 @@ class RestoreRecoveryTest : public testing::Test {
     cluster.run_for(10s);
     lost_route = cluster.get_route(0);
     cluster.records = snapshot;
-    cluster.start_term();
+    cluster.start_tenure();
   }
 
   CoordinatorHarness cluster{1, 3, 3};
@@ -88,7 +88,7 @@ TEST(InheritedEpochTest, next_epoch_exceeds_the_clock_unless_every_replica_has_r
   for (const bool has_reported : {false, true}) {
     CoordinatorHarness cluster(1, 3, 3);
     cluster.run_for(2s);
-    cluster.start_term();
+    cluster.start_tenure();
     cluster.run_for(has_reported ? 1s : 0s);
     cluster.members["node-1"].is_running = false;
     cluster.run_for(4s);
@@ -97,22 +97,22 @@ TEST(InheritedEpochTest, next_epoch_exceeds_the_clock_unless_every_replica_has_r
   }
 }
 
-TEST(InheritedEpochTest, heartbeat_from_before_the_term_confirms_nothing) {
-  constexpr uint64_t kTerm = 7;
+TEST(InheritedEpochTest, heartbeat_from_before_the_tenure_confirms_nothing) {
+  constexpr uint64_t kTenure = 7;
   std::vector<proto::StoredRecord> records(1);
   records[0].mutable_cluster()->set_shard_count(1);
-  Coordinator coordinator({}, kTerm, records);
+  Coordinator coordinator({}, kTenure, records);
   proto::HeartbeatRequest request;
   request.set_incarnation(1);
   request.mutable_member()->set_name("a");
   request.mutable_member()->set_address("a");
   request.mutable_member()->set_is_alive(true);
   request.mutable_report()->add_replicas()->mutable_log()->set_incarnation(1);
-  for (const uint64_t term : {kTerm - 1, kTerm}) {
-    request.set_term(term);
-    request.set_sequence(term);
+  for (const uint64_t tenure : {kTenure - 1, kTenure}) {
+    request.set_tenure(tenure);
+    request.set_sequence(tenure);
     ASSERT_TRUE(coordinator.handle_heartbeat(request));
-    EXPECT_EQ(coordinator.get_model().shards[0].reported_nodes.contains("a"), term == kTerm);
+    EXPECT_EQ(coordinator.get_model().shards[0].reported_nodes.contains("a"), tenure == kTenure);
   }
 }
 
@@ -125,11 +125,11 @@ TEST(InheritedEpochTest, waits_for_majority_of_voters_that_could_have_activated_
   EXPECT_EQ(check_unconfirmed_configuration(shard), "");
 }
 
-TEST(NewTermTest, keeps_gateway_that_has_not_reported_until_the_failure_timeout) {
+TEST(NewTenureTest, keeps_gateway_that_has_not_reported_until_the_failure_timeout) {
   CoordinatorHarness cluster(1, 3, 3);
   cluster.run_for(2s);
   cluster.members["gateway-0"].is_running = false;
-  cluster.start_term();
+  cluster.start_tenure();
   cluster.run_for(500ms);
   const ClusterView& view = cluster.members["node-0"].view;
   ASSERT_FALSE(cluster.coordinator->is_warming_up());

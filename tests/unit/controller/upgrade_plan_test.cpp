@@ -63,9 +63,9 @@ class UpgradePlanTest : public testing::Test {
 
 TEST_F(UpgradePlanTest, completes_through_repeated_controller_changes) {
   ASSERT_EQ(start_upgrade(kTargetSpace), "");
-  for (int term = 0; term < 6; ++term) {
+  for (int tenure = 0; tenure < 6; ++tenure) {
     run_and_check(400ms);
-    cluster.start_term();
+    cluster.start_tenure();
   }
   run_and_check(4s);
   EXPECT_EQ(get_progress().stage, "");

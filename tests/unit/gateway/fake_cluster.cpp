@@ -311,7 +311,7 @@ proto::HeartbeatResponse FakeCluster::handle_heartbeat(const proto::HeartbeatReq
   const std::lock_guard lock(mutex_);
   proto::HeartbeatResponse response;
   proto::ViewUpdate& update = *response.mutable_update();
-  update.set_term(1);
+  update.set_tenure(1);
   update.set_view_version(++view_version_);
   proto::ClusterSettings& settings = *update.mutable_settings();
   settings.set_cluster_id("test");

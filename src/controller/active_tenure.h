@@ -23,12 +23,12 @@ using Command = Callback<Result<Decision>(const ClusterModel&)>;
 
 // Thread-safe. Its own thread loads the records and then commits one decision at a time. Until the records
 // are loaded, and after a failure, requests are refused with kNotPrimary.
-class ActiveTerm {
+class ActiveTenure {
  public:
   // initial_model becomes the reference if etcd holds no cluster yet. The references must outlive stop().
-  ActiveTerm(const ControllerOptions& options, const proto::ModelReference& initial_model, EtcdClient& etcd,
-             EtcdRevision leader_revision, RpcClient& rpc);
-  ~ActiveTerm() { stop(); }
+  ActiveTenure(const ControllerOptions& options, const proto::ModelReference& initial_model, EtcdClient& etcd,
+               EtcdRevision leader_revision, RpcClient& rpc);
+  ~ActiveTenure() { stop(); }
 
   [[nodiscard]] Result<proto::HeartbeatResponse> handle_heartbeat(const proto::HeartbeatRequest& request);
 
@@ -44,7 +44,7 @@ class ActiveTerm {
   // Call it periodically on the thread that handles heartbeats. See Coordinator::advance_time.
   void advance_time(Duration elapsed);
 
-  // Whether etcd has failed or refused a transaction, which ends the term.
+  // Whether etcd has failed or refused a transaction, which ends the tenure.
   bool has_failed() const { return has_failed_; }
   // Whether the records were readable, and of this controller's cluster.
   bool has_loaded_records() const { return has_loaded_records_; }

@@ -1,4 +1,4 @@
-#include "controller/active_term.h"
+#include "controller/active_tenure.h"
 
 #include <spdlog/spdlog.h>
 
@@ -26,13 +26,13 @@ tl::unexpected<Error> make_inactive_error() {
 
 }  // namespace
 
-ActiveTerm::ActiveTerm(const ControllerOptions& options, const proto::ModelReference& initial_model,
-                       EtcdClient& etcd, EtcdRevision leader_revision, RpcClient& rpc)
+ActiveTenure::ActiveTenure(const ControllerOptions& options, const proto::ModelReference& initial_model,
+                           EtcdClient& etcd, EtcdRevision leader_revision, RpcClient& rpc)
     : options_(options), initial_model_(initial_model), rpc_(rpc), store_(etcd, leader_revision) {
   thread_ = std::thread([this] {
     set_thread_name("decisions");
     if (const Status status = load_records().and_then([this] { return commit_decisions(); }); !status) {
-      spdlog::error("the term ends: {}", status.error().message);
+      spdlog::error("the tenure ends: {}", status.error().message);
       has_failed_ = true;
     }
     const MutexLock lock(mutex_);
@@ -49,7 +49,7 @@ ActiveTerm::ActiveTerm(const ControllerOptions& options, const proto::ModelRefer
   });
 }
 
-void ActiveTerm::stop() {
+void ActiveTenure::stop() {
   {
     const MutexLock lock(mutex_);
     is_stopping_ = true;
@@ -60,7 +60,7 @@ void ActiveTerm::stop() {
   }
 }
 
-Status ActiveTerm::load_records() {
+Status ActiveTenure::load_records() {
   auto records = store_.load_records();
   DRIFTLESS_RETURN_IF_ERROR(records);
   const auto joined_cluster_id = read_cluster_id(options_.data_directory);
@@ -84,13 +84,13 @@ Status ActiveTerm::load_records() {
   const MutexLock lock(mutex_);
   coordinator_.emplace(options_.coordinator, generate_random_id(), *records);
   has_loaded_records_ = true;
-  get_counter("controller_terms_total", "Terms that this controller has begun").Increment();
+  get_counter("controller_terms_total", "Tenures that this controller has begun").Increment();
   get_gauge("controller_activation_timestamp_seconds", "When this controller last became active")
       .SetToCurrentTime();
   return {};
 }
 
-Result<proto::StoredRecord> ActiveTerm::create_cluster() {
+Result<proto::StoredRecord> ActiveTenure::create_cluster() {
   Decision decision;
   proto::ClusterRecord& cluster = *decision.written.emplace_back().mutable_cluster();
   cluster.set_cluster_id(encode_hex(generate_random_bytes(8)));
@@ -101,7 +101,7 @@ Result<proto::StoredRecord> ActiveTerm::create_cluster() {
   return store_.commit(decision).map([&] { return decision.written.front(); });
 }
 
-Status ActiveTerm::commit_decisions() {
+Status ActiveTenure::commit_decisions() {
   MutexLock lock(mutex_);
   const auto can_run_command = [this]() EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     return !commands_.empty() && coordinator_->is_accepting_commands();
@@ -119,7 +119,7 @@ Status ActiveTerm::commit_decisions() {
   return {};
 }
 
-Status ActiveTerm::commit_decision(const Decision& decision, std::unique_lock<std::mutex>& lock) {
+Status ActiveTenure::commit_decision(const Decision& decision, std::unique_lock<std::mutex>& lock) {
   if (decision.get_record_count() > 0) {
     lock.unlock();
     const Status status = store_.commit(decision);
@@ -131,7 +131,7 @@ Status ActiveTerm::commit_decision(const Decision& decision, std::unique_lock<st
   return {};
 }
 
-Status ActiveTerm::run_next_command(std::unique_lock<std::mutex>& lock) {
+Status ActiveTenure::run_next_command(std::unique_lock<std::mutex>& lock) {
   QueuedCommand command = std::move(commands_.front());
   commands_.pop_front();
   const Result<Decision> decision = command.plan(coordinator_->get_model());
@@ -150,7 +150,7 @@ Status ActiveTerm::run_next_command(std::unique_lock<std::mutex>& lock) {
   return {};
 }
 
-void ActiveTerm::compact_history(std::unique_lock<std::mutex>& lock) {
+void ActiveTenure::compact_history(std::unique_lock<std::mutex>& lock) {
   if (Clock::now() < next_compaction_time_) {
     return;
   }
@@ -162,7 +162,7 @@ void ActiveTerm::compact_history(std::unique_lock<std::mutex>& lock) {
   lock.lock();
 }
 
-void ActiveTerm::submit_command(Command command, Responder<proto::CommandResponse> respond) {
+void ActiveTenure::submit_command(Command command, Responder<proto::CommandResponse> respond) {
   const MutexLock lock(mutex_);
   if (!coordinator_) {
     respond(make_inactive_error());
@@ -174,7 +174,7 @@ void ActiveTerm::submit_command(Command command, Responder<proto::CommandRespons
   }
 }
 
-Result<proto::IncidentListResponse> ActiveTerm::list_incidents(const proto::IncidentListRequest& request) {
+Result<proto::IncidentListResponse> ActiveTenure::list_incidents(const proto::IncidentListRequest& request) {
   const MutexLock lock(mutex_);
   if (!coordinator_) {
     return make_inactive_error();
@@ -182,7 +182,7 @@ Result<proto::IncidentListResponse> ActiveTerm::list_incidents(const proto::Inci
   return coordinator_->get_incidents().list_incidents(request);
 }
 
-Result<proto::HeartbeatResponse> ActiveTerm::handle_heartbeat(const proto::HeartbeatRequest& request) {
+Result<proto::HeartbeatResponse> ActiveTenure::handle_heartbeat(const proto::HeartbeatRequest& request) {
   const MutexLock lock(mutex_);
   if (!coordinator_) {
     return make_inactive_error();
@@ -195,7 +195,7 @@ Result<proto::HeartbeatResponse> ActiveTerm::handle_heartbeat(const proto::Heart
   return response;
 }
 
-void ActiveTerm::request_cluster_state(Responder<proto::ClusterStateResponse> respond) {
+void ActiveTenure::request_cluster_state(Responder<proto::ClusterStateResponse> respond) {
   const MutexLock lock(mutex_);
   if (!coordinator_ || coordinator_->is_warming_up()) {
     respond(make_inactive_error());
@@ -208,7 +208,7 @@ void ActiveTerm::request_cluster_state(Responder<proto::ClusterStateResponse> re
   }
 }
 
-void ActiveTerm::advance_time(Duration elapsed) {
+void ActiveTenure::advance_time(Duration elapsed) {
   const MutexLock lock(mutex_);
   if (!coordinator_) {
     return;
@@ -221,7 +221,7 @@ void ActiveTerm::advance_time(Duration elapsed) {
   }
 }
 
-void ActiveTerm::handle_coordinator_change() {
+void ActiveTenure::handle_coordinator_change() {
   advance_round();
   proto::HeartbeatPrompt prompt;
   prompt.set_round(coordinator_->get_round());
@@ -233,7 +233,7 @@ void ActiveTerm::handle_coordinator_change() {
   }
 }
 
-void ActiveTerm::advance_round() {
+void ActiveTenure::advance_round() {
   const Duration round_age = Clock::now() - round_start_time_;
   if (!round_responders_.empty() && (round_age > kRoundTimeout || coordinator_->is_round_complete())) {
     const proto::ClusterStateResponse response = report_cluster_state(*coordinator_, options_.name);
