@@ -19,6 +19,18 @@ constexpr Duration kSyncDelay = std::chrono::milliseconds(20);
 // A file that the operator has moved away is created again after this long.
 constexpr Duration kReopenInterval = std::chrono::seconds(1);
 
+// A repeated status read gets one line in each period. The count bounds the memory.
+constexpr Duration kStatusReadPeriod = std::chrono::minutes(10);
+constexpr size_t kMaxRecentLineCount = 16384;
+
+// Dashboards and monitoring poll these, and none returns a passage.
+bool is_status_read(const HttpRequest& request) {
+  constexpr size_t kMaxTargetBytes = 64;
+  const std::string_view path = std::string_view(request.target).substr(0, request.target.find('?'));
+  return request.method == "GET" && request.target.size() <= kMaxTargetBytes &&
+         (path == "/v1/cluster" || path == "/v1/incidents" || path == "/metrics");
+}
+
 tl::unexpected<Error> make_file_error(std::string_view operation) {
   return make_error(ErrorCode::kUnavailable, "the gateway cannot {} its audit log: {}", operation,
                     std::strerror(errno));
@@ -63,6 +75,29 @@ void AuditLog::append_line(std::string_view fields, AuditDurability durability,
     sync_loop_.post([this] { sync_files(); });
   }
   sync_callbacks_.push_back(std::move(on_done));
+}
+
+void AuditLog::append_line_unless_repeated(const std::string& fields, AuditDurability durability,
+                                           Callback<void(Status)> on_done) {
+  MutexLock lock(mutex_);
+  if (const TimePoint now = Clock::now();
+      now >= recent_fields_expiry_ || recent_fields_.size() >= kMaxRecentLineCount) {
+    recent_fields_.clear();
+    recent_fields_expiry_ = now + kStatusReadPeriod;
+  }
+  const bool is_repeated = recent_fields_.contains(fields);
+  lock.unlock();
+  if (is_repeated) {
+    on_done(Status());
+    return;
+  }
+  append_line(fields, durability, [this, fields, on_done = std::move(on_done)](Status status) mutable {
+    if (status) {
+      const MutexLock recent_lock(mutex_);
+      recent_fields_.insert(fields);
+    }
+    on_done(std::move(status));
+  });
 }
 
 Status AuditLog::open_file(const std::string& date) {
@@ -119,7 +154,8 @@ void AuditLog::sync_files() {
   }
 }
 
-AuditRecord::AuditRecord(AuditLog& log, std::string_view key_name, const HttpRequest& request) : log_(log) {
+AuditRecord::AuditRecord(AuditLog& log, std::string_view key_name, const HttpRequest& request)
+    : log_(log), is_status_read_(is_status_read(request)) {
   add_string("key", key_name);
   add_string("method", request.method);
   add_string("path", make_printable(request.target));
@@ -136,7 +172,11 @@ void AuditRecord::add_json(std::string_view name, std::string_view json) {
 
 void AuditRecord::finish(int http_status, AuditDurability durability, Callback<void(Status)> on_done) {
   add_json("status", std::to_string(http_status));
-  log_.append_line(fields_, durability, std::move(on_done));
+  if (is_status_read_) {
+    log_.append_line_unless_repeated(fields_, durability, std::move(on_done));
+  } else {
+    log_.append_line(fields_, durability, std::move(on_done));
+  }
 }
 
 }  // namespace driftless

@@ -1,4 +1,5 @@
-// The audit log: one JSON line per authenticated request. docs/security.md specifies it.
+// The audit log: one JSON line per authenticated request, except for repeated reads of the cluster's status.
+// docs/security.md specifies it.
 #pragma once
 
 #include <cstdio>
@@ -29,6 +30,9 @@ class AuditLog {
   // fields is a sequence of `,"name":value`. on_done runs once: with kWritten in this call, and otherwise on
   // any thread.
   void append_line(std::string_view fields, AuditDurability durability, Callback<void(Status)> on_done);
+  // Like append_line, but succeeds without a line if equal fields were appended a few minutes ago.
+  void append_line_unless_repeated(const std::string& fields, AuditDurability durability,
+                                   Callback<void(Status)> on_done);
   // Syncs the remaining lines. No line may follow.
   void stop();
 
@@ -43,6 +47,9 @@ class AuditLog {
   std::shared_ptr<FILE> file_ GUARDED_BY(mutex_);
   std::string file_date_ GUARDED_BY(mutex_);
   TimePoint reopen_time_ GUARDED_BY(mutex_);
+  // The fields that append_line_unless_repeated has appended in the current period.
+  std::set<std::string> recent_fields_ GUARDED_BY(mutex_);
+  TimePoint recent_fields_expiry_ GUARDED_BY(mutex_);
   // What the next sync covers.
   std::set<std::shared_ptr<FILE>> unsynced_files_ GUARDED_BY(mutex_);
   bool is_directory_unsynced_ GUARDED_BY(mutex_) = false;
@@ -64,6 +71,7 @@ class AuditRecord {
  private:
   AuditLog& log_;
   std::string fields_;
+  bool is_status_read_;
 };
 
 }  // namespace driftless

@@ -23,6 +23,7 @@ def browser(tmp_path):
     """A headless Chromium. The test fails if a script throws or violates the content security policy."""
     options = webdriver.ChromeOptions()
     options.binary_location = shutil.which("chromium")
+    options.accept_insecure_certs = True  # A test cluster has its own certificate authority.
     # Chromium's sandbox refuses to start as root.
     sandbox_flags = ["--no-sandbox"] if os.geteuid() == 0 else []
     for flag in [*CHROMIUM_FLAGS, *sandbox_flags, f"--user-data-dir={tmp_path / 'profile'}"]:

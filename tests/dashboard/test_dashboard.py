@@ -6,6 +6,7 @@ from support.browser import (
     read_texts,
     run_search,
     search_until,
+    sign_in,
     submit_form,
     wait_for_count,
     wait_for_text,
@@ -114,12 +115,6 @@ def test_asks_for_an_api_key_and_respects_its_filter(browser, start_cluster):
     submit_form(browser, "api-key", f" “{admin_secret}”\u00a0")
     wait_for_text(browser, "#totals", "Passages")
     assert read_texts(browser, ".hit-id") == [] and "notice" not in browser.current_url
-
-
-def sign_in(browser, secret):
-    wait_for_count(browser, "#key-form:not([hidden])", 1)
-    submit_form(browser, "api-key", secret)
-    wait_for_text(browser, "#totals", "Passages")
 
 
 def test_history_holds_no_search_after_sign_out(browser, start_cluster):

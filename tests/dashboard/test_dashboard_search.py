@@ -5,6 +5,7 @@ from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
 from selenium.webdriver.support.select import Select
 from support.browser import (
+    add_filter,
     click_element,
     read_texts,
     run_search,
@@ -51,14 +52,6 @@ def page(request, browser, cluster):
     assert browser.execute_script("return document.documentElement.scrollWidth") <= request.param
     buttons = browser.find_elements(By.CSS_SELECTOR, "button:not(.shard)")
     assert max(button.rect["height"] for button in buttons) < 40
-
-
-def add_filter(page, field, operator, value):
-    click_element(page, "#add-filter")
-    controls = page.find_elements(By.CSS_SELECTOR, "#filters > :last-child > *")
-    controls[0].send_keys(field)
-    Select(controls[1]).select_by_visible_text(operator)
-    controls[2].send_keys(value)
 
 
 def wait_for_hits(page, cluster, **fields):

@@ -2,6 +2,7 @@
 
 from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
+from selenium.webdriver.support.select import Select
 
 from .waiting import wait_until
 
@@ -49,3 +50,17 @@ def set_window_width(browser, width):
     """A window cannot be as narrow as a phone, so this emulates the device."""
     metrics = {"width": width, "height": 900, "deviceScaleFactor": 1, "mobile": width < 600}
     browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", metrics)
+
+
+def sign_in(browser, secret):
+    wait_for_count(browser, "#key-form:not([hidden])", 1)
+    submit_form(browser, "api-key", secret)
+    wait_for_text(browser, "#totals", "Passages")
+
+
+def add_filter(browser, field, operator, value):
+    click_element(browser, "#add-filter")
+    controls = browser.find_elements(By.CSS_SELECTOR, "#filters > :last-child > *")
+    controls[0].send_keys(field)
+    Select(controls[1]).select_by_visible_text(operator)
+    controls[2].send_keys(value)

@@ -38,7 +38,7 @@ function readErrorMessage(status, text) {
 }
 
 // Returns the response's body, or throws an Error with a message for the user and the HTTP status, if any.
-export async function requestText(path, body) {
+export async function requestText(path, body, timeoutMs = REQUEST_TIMEOUT_MS) {
   let response, text;
   try {
     response = await fetch(path, {
@@ -46,12 +46,12 @@ export async function requestText(path, body) {
       body: body && JSON.stringify(body),
       headers: { "Content-Type": "application/json", ...(hasApiKey && { Authorization: `Bearer ${storedKey}` }) },
       cache: "no-store",
-      signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+      signal: AbortSignal.timeout(timeoutMs),
     });
     text = await response.text();
   } catch (error) {
     const isTimeout = error.name === "TimeoutError";
-    throw new Error(`the gateway ${isTimeout ? `has not answered in ${REQUEST_TIMEOUT_MS / 1000} s` : "cannot be reached"}`);
+    throw new Error(`the gateway ${isTimeout ? `has not answered in ${timeoutMs / 1000} s` : "cannot be reached"}`);
   }
   if (!response.ok || response.headers.get("Content-Type")?.startsWith("text/html")) {
     throw Object.assign(new Error(readErrorMessage(response.status, text)), { status: response.status });
@@ -60,3 +60,7 @@ export async function requestText(path, body) {
 }
 
 export const requestJson = async (path) => JSON.parse(await requestText(path));
+
+// Keeps each number as its source text, because a JavaScript number would round 9007199254740993.
+export const parseExactJson = (text) =>
+  JSON.parse(text, (_, value, context) => (typeof value === "number" ? (context?.source ?? String(value)) : value));

@@ -42,6 +42,9 @@ async function updateIncidents() {
 // Each panel has its own loop, so that a slow endpoint does not delay the others.
 async function pollForever(update) {
   for (;;) {
+    if (document.hidden) {
+      await new Promise((resolve) => document.addEventListener("visibilitychange", resolve, { once: true }));
+    }
     await update().catch(reportError);
     await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
   }

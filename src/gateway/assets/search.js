@@ -1,8 +1,11 @@
 // Runs the search of the current history entry, and shows its pages.
-import { requestText } from "./api.js";
+import { parseExactJson, requestText } from "./api.js";
 import { createElement, getElement } from "./elements.js";
-import { createHitRow, createWordMatcher } from "./hits.js";
-import { buildRequest, fillForm, readForm } from "./search_form.js";
+import { hideFieldValues } from "./field_values.js";
+import { createHitRow } from "./hits.js";
+import { createWordMatcher } from "./passage_text.js";
+import { describeTextConditions } from "./query_syntax.js";
+import { buildRequest, fillForm, quoteInput, readForm } from "./search_form.js";
 import { formatSearchLink, loadSearch, saveSearch } from "./search_history.js";
 
 const PAGE_HIT_COUNT = 10;
@@ -13,10 +16,9 @@ const MAX_LISTED_SHARD_COUNT = 20;
 // The search on display. A reply for any other is dropped.
 let currentSearch = null;
 
-// Metadata keeps its numbers as their source text, because a JavaScript number would round 9007199254740993.
+// Metadata keeps its numbers as their source text.
 function parseAnswer(text) {
-  const answer = JSON.parse(text);
-  const exact = JSON.parse(text, (_, value, context) => (typeof value === "number" ? (context?.source ?? value) : value));
+  const [answer, exact] = [JSON.parse(text), parseExactJson(text)];
   answer.hits.forEach((hit, index) => (hit.metadata = exact.hits[index].metadata));
   return answer;
 }
@@ -45,6 +47,7 @@ async function fetchHits(search) {
   const answer = parseAnswer(await requestText("v1/search", { ...search.request, k, cursor: search.cursor }));
   search.pendingHits = answer.hits;
   search.cursor = answer.next_cursor;
+  search.isAtRerankLimit = search.request.rerank && answer.hits.length === k;
   // Later pages do not bring back what a partial page has left out.
   search.answer = search.answer?.partial ? search.answer : answer;
 }
@@ -56,17 +59,34 @@ function renderMoreButton() {
   getElement("more-hits").hidden = isFormEdited() || !(currentSearch?.cursor || currentSearch?.pendingHits.length > 0);
 }
 
+function renderNotes({ request, fieldNames, pendingHits, isAtRerankLimit }) {
+  const notes = describeTextConditions(request);
+  if (typeof request.collapse === "string" && getElement("hits").hasChildNodes() && !fieldNames.has(request.collapse.normalize())) {
+    notes.push(`No hit has the field “${request.collapse}”, so every passage is listed.`);
+  }
+  getElement("search-notes").textContent = notes.join(" ");
+  getElement("rerank-limit").hidden = !isAtRerankLimit || pendingHits.length > 0;
+}
+
 function renderPage(search) {
   const hits = search.pendingHits.splice(0, PAGE_HIT_COUNT);
   const rows = hits.map((hit) => createHitRow(hit, search.isQueryWord));
   const isFirstPage = !getElement("hits").hasChildNodes();
   getElement("hits").append(...rows);
   if (!isFirstPage) {
-    rows[0]?.focus({ preventScroll: true });
+    (rows[0] ?? getElement("hits").lastElementChild).focus({ preventScroll: true });
   }
   renderMoreButton();
-  hits.flatMap((hit) => Object.keys(hit.metadata)).forEach((name) => search.fieldNames.add(name));
-  getElement("field-names").replaceChildren(...[...search.fieldNames].map((value) => createElement("option", { value })));
+  for (const [name, value] of hits.flatMap((hit) => Object.entries(hit.metadata))) {
+    if ([value].flat().some((element) => element !== null)) {
+      search.fieldNames.add(name.normalize());
+    }
+  }
+  // After a search without hits, the earlier names help to correct the filter.
+  if (search.fieldNames.size > 0) {
+    getElement("field-names").replaceChildren(...[...search.fieldNames].map((name) => createElement("option", { value: quoteInput(name) })));
+  }
+  renderNotes(search);
   renderAnswerStatus(search.answer);
 }
 
@@ -89,34 +109,51 @@ async function showNextPage() {
   }
 }
 
-export function clearSearch() {
+function clearResults() {
   currentSearch = null;
   getElement("hits").replaceChildren();
-  getElement("field-names").replaceChildren();
-  getElement("more-hits").hidden = getElement("search-link").hidden = true;
+  getElement("search-notes").replaceChildren();
+  getElement("more-hits").hidden = getElement("rerank-limit").hidden = getElement("search-link").hidden = true;
   getElement("search-link").removeAttribute("href");
-  fillForm(new URLSearchParams());
   renderStatus("muted", "");
+  hideFieldValues();
+}
+
+export function clearSearch() {
+  clearResults();
+  getElement("field-names").replaceChildren();
+  fillForm(new URLSearchParams());
+}
+
+// The form must show the search of the current history entry.
+function runSearch(parameters) {
+  clearResults();
+  if (!parameters.has("q")) {
+    return;
+  }
+  const request = buildRequest(parameters);
+  if (request.query.trim() === "" && request.excludes.length > 0) {
+    renderStatus("error", "The query only excludes words. Add one to search for.");
+    return;
+  }
+  const isQueryWord = createWordMatcher(request.query);
+  currentSearch = { request, isQueryWord, formState: String(readForm()), pendingHits: [], fieldNames: new Set() };
+  Object.assign(getElement("search-link"), { hidden: false, href: formatSearchLink() });
+  showNextPage();
 }
 
 function runSavedSearch() {
   const parameters = loadSearch();
-  clearSearch();
   fillForm(parameters);
-  if (parameters.has("q")) {
-    const request = buildRequest(parameters);
-    const isQueryWord = createWordMatcher(request.query);
-    currentSearch = { request, isQueryWord, formState: String(readForm()), pendingHits: [], fieldNames: new Set() };
-    Object.assign(getElement("search-link"), { hidden: false, href: formatSearchLink() });
-    showNextPage();
-  }
+  runSearch(parameters);
 }
 
 const form = getElement("search-form");
 form.addEventListener("submit", (event) => {
   event.preventDefault();
+  // Filling the form again would replace the filter row that has the keyboard focus.
   saveSearch(readForm());
-  runSavedSearch();
+  runSearch(readForm());
 });
 ["input", "change"].forEach((type) => form.addEventListener(type, renderMoreButton));
 form.addEventListener("filter-removed", () => {

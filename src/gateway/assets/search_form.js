@@ -1,7 +1,23 @@
 // The search form, and its two serializations: URL parameters and the body of POST /v1/search.
 import { getElement } from "./elements.js";
+import { parseQuery } from "./query_syntax.js";
+
+// Reading texts can take longer than the gateway's default timeout.
+const PHRASE_TIMEOUT_MS = 4000;
 
 const form = getElement("search-form");
+
+// An input cannot hold a line break, and is trimmed. As on the command line, a JSON string spells any text.
+export const quoteInput = (text) => (/^$|^["\s]|\s$|[\r\n]/.test(text) ? JSON.stringify(text) : text);
+
+export function unquoteInput(input = "") {
+  const text = input.trim();
+  try {
+    return text.startsWith('"') ? JSON.parse(text) : text;
+  } catch {
+    return text;
+  }
+}
 
 function addFilterRow(values = []) {
   const row = getElement("filter-template").content.firstElementChild.cloneNode(true);
@@ -40,11 +56,11 @@ export function fillForm(parameters) {
 }
 
 // Several "is" rows of one field are alternatives. All other rows have to hold.
-function buildFilter(parameters) {
+export function buildFilter(rows) {
   const conditions = [];
   const alternativesByField = new Map();
-  for (const [rawField, operator, rawValue] of listFilters(parameters)) {
-    const [field, value] = [rawField.trim(), rawValue?.trim() ?? ""];
+  for (const [rawField, operator, rawValue] of rows) {
+    const [field, value] = [unquoteInput(rawField), unquoteInput(rawValue)];
     if (operator !== "any_of") {
       conditions.push({ [field]: { [operator]: operator === "none_of" ? [value] : value } });
     } else {
@@ -56,12 +72,31 @@ function buildFilter(parameters) {
 }
 
 export function buildRequest(parameters) {
+  const { query, contains, excludes } = parseQuery(parameters.get("q"));
   return {
-    query: parameters.get("q"),
-    filter: buildFilter(parameters),
+    query,
+    contains,
+    excludes,
+    timeout_ms: contains.length + excludes.length > 0 ? PHRASE_TIMEOUT_MS : undefined,
+    filter: buildFilter(listFilters(parameters)),
     collapse: { text: true, field: (parameters.get("by") ?? "document").trim() }[parameters.get("collapse")],
     rerank: parameters.has("rerank") || undefined,
   };
+}
+
+// Returns the row's field, operator and value.
+export const readFilterRow = (row) => [...row.querySelectorAll("[name]")].map((control) => control.value);
+
+// Searches again, for passages with this value only. The field's other "is" rows would be alternatives, so they go.
+export function filterByValue(field, value) {
+  for (const row of [...getElement("filters").children]) {
+    const [rowField, operator, rowValue] = readFilterRow(row);
+    if (rowValue === "" || (unquoteInput(rowField) === field && operator === "any_of")) {
+      row.remove();
+    }
+  }
+  addFilterRow([quoteInput(field), "any_of", quoteInput(value)]).querySelector("button").focus();
+  form.requestSubmit();
 }
 
 getElement("add-filter").addEventListener("click", () => addFilterRow().firstElementChild.focus());
