@@ -6,8 +6,8 @@ set -euo pipefail
 directory=${1:?expected a directory}
 shift
 workloads=("$@")
-(($#)) || workloads=(mixed:3000 ordinary:6000 off-topic other-language question two-topics long-clause party-name
-  equality conjunction range wall range-3% k100 isolation:3000)
+(($#)) || workloads=(mixed:8000 node-time:8000 node-time:50 off-topic other-language question two-topics long-clause
+  party-name keywords clause equality conjunction range wall range-3% k100 isolation:3000)
 
 run_load() {
   "$(dirname "$0")/single_shard.sh" run "$directory" --warmup 1 "$@"
@@ -22,6 +22,19 @@ measure_load() {
          p99_ms: $step.searches.p99_ms, checked: .check.checked, wrong: .check.wrong}'
 }
 
+# Prints the node's processor time per search at one rate, beyond that of a run with writes only.
+measure_node_time() {
+  local seconds=${STEP_SECONDS:-10} ticks=()
+  for step_rate in 0.001 "$rate"; do
+    ticks+=("$("$(dirname "$0")/single_shard.sh" node-ticks "$directory")")
+    report=$("$(dirname "$0")/single_shard.sh" run "$directory" --rate "$step_rate" --warmup 0 --duration "$seconds" --check-count 0)
+  done
+  ticks+=("$("$(dirname "$0")/single_shard.sh" node-ticks "$directory")")
+  jq -c --arg workload "$workload" --argjson ticks $((ticks[2] - 2 * ticks[1] + ticks[0])) '.steps[0]
+    | {$workload, rate, met: .meets_objective, p50_ms: .searches.p50_ms, p99_ms: .searches.p99_ms,
+       node_ms_per_search: ($ticks * 10 / .searches.count)}' <<<"$report"
+}
+
 # Keeps 16 searches in flight that are off-topic, have k = 1000, and filter for 3% of the passages.
 send_expensive_searches() {
   run_load --query-kind off-topic --k 1000 --filter-kind range --selectivity 0.03,0.03 --rate 1000 --max-in-flight 16 \
@@ -32,10 +45,11 @@ send_expensive_searches() {
 ordinary_options=(--mix '1,1' --k 10 --filter-kind none)
 for argument in "${workloads[@]}"; do
   IFS=: read -r workload rate <<<"$argument"
-  rate=${rate:-1500}
+  rate=${rate:-4000}
   case $workload in
     mixed) measure_load --find-capacity ;;
     latency) measure_load ;;
+    node-time) measure_node_time ;;
     ordinary) measure_load --find-capacity "${ordinary_options[@]}" ;;
     equality | conjunction | range | wall) measure_load --find-capacity --filter-kind "$workload" ;;
     range-3%) measure_load --find-capacity --filter-kind range --selectivity 0.03,0.03 ;;

@@ -7,15 +7,15 @@ import argparse
 import shlex
 from pathlib import Path
 
-from . import deployment, maintenance, measurement
+from . import checking, deployment, loading, maintenance, phases
 from .machine import Machine
 
 STEPS = {
     "start": deployment.start_roles,
-    "load": deployment.load_corpus,
-    "measure": measurement.measure_phases,
-    "check": measurement.check_answers,
-    "run": measurement.run_custom_traffic,
+    "load": loading.load_corpus,
+    "measure": phases.measure_phases,
+    "check": checking.check_runs,
+    "run": maintenance.run_custom_traffic,
     "storm": maintenance.measure_storm_alone,
     "upgrade": maintenance.measure_upgrade,
     "restart": maintenance.measure_rolling_restart,
@@ -34,6 +34,18 @@ def parse_machine() -> Machine:
         help="control: etcd, controller and client",
     )
     add("--steps", nargs="+", choices=STEPS, default=["start", "load", "measure", "check"])
+    add(
+        "--phases",
+        nargs="+",
+        choices=phases.PHASES,
+        default=["capacity", "storm", "loss"],
+        help="of the measure step",
+    )
+    add(
+        "--run-name",
+        default="",
+        help="subdirectory for the results; use a new one for each command on a cluster",
+    )
     add("--host", required=True, help="this machine, as the host lists name it")
     add("--bind-address", help="by default --host")
     add("--control-host", required=True)
@@ -43,6 +55,7 @@ def parse_machine() -> Machine:
     add("--server-driftless", help="another binary for the servers, to compare versions")
     add("--model", type=Path, required=True)
     add("--files", nargs="+", type=Path, required=True, help="passage files to splice")
+    add("--profile", choices=["mixed", "stale"], default="mixed")
     add("--count", type=int, required=True, help="passages in all shards together")
     add("--shards", type=int, required=True)
     add("--replicas", type=int, default=3)
@@ -51,20 +64,39 @@ def parse_machine() -> Machine:
     add("--output-directory", type=Path, required=True, help="for logs and results")
     for command in ("node", "gateway", "controller", "run"):
         add(f"--{command}-options", type=shlex.split, default=[], help="further options, as one string")
-    add("--rates", default="1000,2000,3000,3600,4400,5200,6000", help="searches/s of the capacity steps")
+    add(
+        "--rates",
+        default="1000,3000,4500,6000,8000,10000,13000,17000",
+        help="searches/s of the capacity phase",
+    )
+    add(
+        "--target-rate",
+        type=int,
+        default=6000,
+        help="searches/s of the other phases, unless the capacity is lower",
+    )
+    add("--fault-rate", type=int, help="searches/s of the phases with a fault, whatever the capacity")
+    add("--write-burst-rate", type=int, default=3500, help="writes/s of the writes phase")
     add("--step-seconds", type=float, default=10)
     add("--storm-shards", type=int, default=30)
     add("--upgrade-model", type=Path, help="the target of the upgrade step")
-    add("--timeout-seconds", type=float, default=1200, help="for each wait")
-    return Machine(**vars(parser.parse_args()))
+    add("--timeout-seconds", type=float, default=300, help="for each wait without progress")
+    machine = Machine(**vars(parser.parse_args()))
+    if "gateway-loss" in machine.phases and len(machine.gateway_hosts) < 2:
+        parser.error("the phase gateway-loss needs at least two --gateway-hosts")
+    return machine
 
 
 def main() -> None:
     machine = parse_machine()
-    for directory in (machine.data_directory, machine.output_directory):
+    for directory in (machine.data_directory, machine.result_directory):
         directory.mkdir(parents=True, exist_ok=True)
-    for step in machine.steps:
-        STEPS[step](machine)
+    try:
+        for step in machine.steps:
+            STEPS[step](machine)
+    except BaseException as error:
+        machine.write_result("failure.signal", {"error": repr(error)})  # Ends the other machines' waits.
+        raise
 
 
 if __name__ == "__main__":

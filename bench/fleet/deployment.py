@@ -1,13 +1,9 @@
-"""The steps that start, load and stop a machine's part of the cluster."""
+"""The steps that start and stop a machine's part of the cluster."""
 
-import re
 import shutil
-import subprocess
 import sys
-import time
-from pathlib import Path
 
-from .machine import Machine, fetch_json
+from .machine import Machine
 
 
 def start_server(machine: Machine, service: str, role: str, name: str, *options: object) -> None:
@@ -65,6 +61,15 @@ def start_control_plane(machine: Machine) -> None:
     )
 
 
+def start_usage_sampler(machine: Machine) -> None:
+    services = {"node": "node-metrics", "gateway": "gateway"}
+    urls = [f"{role}={machine.get_url(services[role])}/metrics" for role in machine.roles if role in services]
+    interval_s = max(0.2, machine.step_seconds / 5)
+    machine.start_process(
+        "sampler", sys.executable, "-m", f"{__package__}.sampler", machine.data_directory, interval_s, *urls
+    )
+
+
 def start_roles(machine: Machine) -> None:
     port = machine.get_address("results").rpartition(":")[2]
     machine.start_process(
@@ -78,6 +83,7 @@ def start_roles(machine: Machine) -> None:
         "--directory",
         machine.output_directory,
     )
+    start_usage_sampler(machine)
     if "control" in machine.roles:
         start_control_plane(machine)
     if "node" in machine.roles:
@@ -96,55 +102,15 @@ def start_roles(machine: Machine) -> None:
         start_gateway(machine, "gateway", machine.gateway_hosts.index(machine.host), *machine.gateway_options)
 
 
-def load_shards(machine: Machine, shards: list[int]) -> None:
-    """Loads through a temporary gateway on this machine."""
-    start_gateway(machine, "loader", machine.node_hosts.index(machine.host), f"--model={machine.model}")
-    machine.wait_until(lambda: fetch_json(machine.get_url("loader") + "/readyz"), "the loader is ready")
-    selection = [f"--shard-count={machine.shards}", f"--shards={','.join(map(str, shards))}"]
-    with subprocess.Popen(machine.make_bench_command("corpus", *selection), stdout=subprocess.PIPE) as corpus:
-        command = [machine.driftless, "load", "-", f"--url={machine.get_url('loader')}"]
-        subprocess.run(command, stdin=corpus.stdout, check=True)
-    machine.stop_process("loader")
-
-
-def load_corpus(machine: Machine) -> None:
-    """The control machine assigns each shard to its primary's machine, which generates its passages."""
-    if "control" in machine.roles:
-        shards = machine.wait_until_verified(0)["shards"]
-        primaries = [
-            max(shard["replicas"], key=lambda replica: bool(replica["primary"]))["node"] for shard in shards
-        ]
-        machine.write_result("assignment", {"primaries": primaries})
-    start_time = time.monotonic()
-    if "node" in machine.roles:
-        primaries = machine.fetch_result(machine.control_host, "assignment")["primaries"]
-        if own_shards := [shard for shard, node in enumerate(primaries) if node == machine.get_node_name()]:
-            load_shards(machine, own_shards)
-    if "control" in machine.roles:
-        machine.wait_until_verified(machine.count)
-        machine.write_result(
-            "load", {"passage_count": machine.count, "seconds": round(time.monotonic() - start_time, 1)}
-        )
-        machine.wait_for_layouts()
-
-
-def measure_node_size(machine: Machine) -> dict[str, int]:
-    (memory_kib,) = re.findall(
-        r"RssAnon:\s*(\d+)", Path(f"/proc/{machine.find_pid('node')}/status").read_text()
-    )
-    usage = subprocess.run(["du", "-sB1", machine.data_directory / "node"], capture_output=True, check=False)
-    return {"memory_bytes": int(memory_kib) << 10, "disk_bytes": int(usage.stdout.split()[0])}
-
-
 def stop_roles(machine: Machine) -> None:
     for path in machine.data_directory.glob("*.pid"):
         machine.stop_process(path.stem)
 
 
 def remove_cluster(machine: Machine) -> None:
-    """Stops the processes, and deletes their data and the results that the next run would wait for."""
+    """Stops the processes, and deletes their data and the files that the next run would wait for."""
     stop_roles(machine)
     for path in machine.data_directory.glob("*.pid"):
         shutil.rmtree(path.with_suffix(""), ignore_errors=True)
-    for name in ("assignment", "loss-start", "loss", "node", "restarted"):
-        (machine.output_directory / f"{name}.json").unlink(missing_ok=True)
+    for path in machine.result_directory.glob("*.signal.json"):
+        path.unlink()

@@ -1,5 +1,6 @@
-"""The steps that measure searches, at the last of --rates, during a repair, an upgrade or a rolling restart."""
+"""The steps that measure searches, at --target-rate, during a repair, an upgrade or a rolling restart."""
 
+import json
 import signal
 import subprocess
 import time
@@ -7,21 +8,31 @@ from typing import Any
 
 from .deployment import start_roles
 from .machine import Machine, fetch_json
-from .measurement import STORM_STEP_COUNT, measure_storm, run_phase, summarize_step
+from .phases import measure_storm
+from .traffic import make_run_command, run_traffic, summarize_step
 
 
-def get_rate(machine: Machine) -> int:
-    return int(machine.rates.rpartition(",")[2])
+def run_custom_traffic(machine: Machine) -> None:
+    """Runs `bench run` with nothing but --run-options."""
+    if "control" in machine.roles:
+        output = subprocess.run(
+            make_run_command(machine, machine.gateway_hosts), stdout=subprocess.PIPE, check=True
+        )
+        report = json.loads(output.stdout)
+        machine.write_result("run-report", report, is_printed=False)
+        machine.write_result(
+            "run", {"steps": list(map(summarize_step, report["steps"])), "check": report.get("check")}
+        )
 
 
 def measure_storm_alone(machine: Machine) -> None:
     if "control" in machine.roles:
-        measure_storm(machine, get_rate(machine))
+        machine.write_result("storm", measure_storm(machine, "storm", machine.target_rate))
 
 
 def measure_upgrade(machine: Machine) -> None:
     """The result's progress has a row of elapsed seconds, reported progress and remaining seconds per poll."""
-    url = machine.get_url("gateway", machine.gateway_hosts[0])
+    url = machine.cluster_url
     progress: list[tuple[Any, ...]] = []
 
     def upgrade_model() -> None:
@@ -34,31 +45,34 @@ def measure_upgrade(machine: Machine) -> None:
             time.sleep(5)
 
     if "control" in machine.roles:
-        (step,) = run_phase(machine, "upgrade", get_rate(machine), STORM_STEP_COUNT, upgrade_model)
+        step = run_traffic(machine, "upgrade", machine.target_rate, 1, upgrade_model)
         machine.write_result("upgrade", summarize_step(step) | {"progress": progress})
 
 
 def restart_node(machine: Machine) -> None:
-    """Waits for the previous node host. Its turn ends when every replica is verified again."""
-    (machine.output_directory / "restarted.json").unlink(missing_ok=True)
-    time.sleep(machine.step_seconds)
-    if index := machine.node_hosts.index(machine.host):
-        machine.fetch_result(machine.node_hosts[index - 1], "restarted")
+    """Restarts the node when it is signalled, and reports when every replica is verified again."""
+    machine.fetch_result(machine.control_host, f"restart-{machine.get_node_name()}.signal")
     start_time = time.time()
     machine.signal_process("node", signal.SIGTERM)
     machine.wait_until(lambda: machine.find_pid("node") is None, "the node has exited")
     start_roles(machine)
     time.sleep(2)  # Exceeds the controller's failure timeout, so the state is not that of the old process.
-    machine.wait_until_verified(0)
+    machine.wait_until_verified()
     machine.write_result(
-        "restarted", {"start_unix_s": start_time, "seconds": round(time.time() - start_time, 1)}
+        "restarted.signal", {"start_unix_s": start_time, "seconds": round(time.time() - start_time, 1)}
     )
 
 
 def measure_rolling_restart(machine: Machine) -> None:
+    restarts = []
+
+    def restart_nodes() -> None:
+        for index, host in enumerate(machine.node_hosts):
+            machine.write_result(f"restart-node-{index}.signal", {"is_due": True}, is_printed=False)
+            restarts.append(machine.fetch_result(host, "restarted.signal"))
+
     if "control" in machine.roles:
-        (step,) = run_phase(machine, "restart", get_rate(machine), STORM_STEP_COUNT)
-        restarts = [machine.fetch_result(host, "restarted") for host in machine.node_hosts]
+        step = run_traffic(machine, "restart", machine.target_rate, 1, restart_nodes)
         intervals = [
             (round(item["start_unix_s"] - step["start_unix_s"]), item["seconds"]) for item in restarts
         ]

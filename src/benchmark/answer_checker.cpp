@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "benchmark/batch_scorer.h"
 #include "common/concurrency/mutex.h"
 #include "common/concurrency/parallel.h"
 #include "common/text.h"
@@ -11,48 +12,37 @@
 namespace driftless {
 namespace {
 
-constexpr uint64_t kChunkPassageCount = 128;
+constexpr uint64_t kChunkPassageCount = 4096;
 constexpr size_t kMaxQuotedBytes = 200;
-
-using WideCode = std::array<int16_t, kDimensionCount>;
-
-WideCode widen_code(const Code& code) {
-  WideCode wide;
-  std::ranges::copy(code, wide.begin());
-  return wide;
-}
-
-#if defined(__x86_64__) && !defined(__SANITIZE_THREAD__)
-[[gnu::target_clones("avx2", "default")]]
-#endif
-void compute_distances(const WideCode& query, std::span<const WideCode> codes, uint32_t* distances) {
-  for (const WideCode& code : codes) {
-    int32_t distance = 0;
-    for (size_t dimension = 0; dimension < kDimensionCount; ++dimension) {
-      const auto difference = static_cast<int16_t>(code[dimension] - query[dimension]);
-      distance += difference * difference;
-    }
-    *distances++ = distance;
-  }
-}
 
 // An answer is right if each hit is a possible state of its passage, and each other passage has a possible
 // state in which it would not be a hit. That needs no top-k selection, and judges overlapping writes per ID.
 class AnswerChecker {
  public:
-  AnswerChecker(const Corpus& corpus, const Embedder& embedder, std::span<const SampledAnswer> samples,
-                const std::deque<WriteRecord>& writes)
-      : corpus_(corpus), embedder_(embedder), samples_(samples), errors_(samples.size()) {
-    end_index_ = corpus.get_options().passage_count;
-    for (const WriteRecord& write : writes) {
-      if (write.outcome != Outcome::kRefused && write.outcome != Outcome::kDropped) {
-        writes_[write.passage_index].push_back(&write);
+  // scorer has the queries of all samples of logs, in order.
+  AnswerChecker(const Corpus& corpus, const Embedder& embedder, const BatchScorer& scorer,
+                std::span<const AnswerLog> logs)
+      : corpus_(corpus),
+        embedder_(embedder),
+        scorer_(scorer),
+        end_index_(corpus.get_options().passage_count) {
+    for (const AnswerLog& log : logs) {
+      for (const WriteRecord& write : log.writes) {
+        if (write.outcome != Outcome::kRefused && write.outcome != Outcome::kDropped) {
+          writes_[{&log, write.passage_index}].push_back(&write);
+          if (write.state) {
+            written_revisions_[write.passage_index].push_back(*write.state);
+          }
+        }
+        end_index_ = std::max(end_index_, write.passage_index + 1);
       }
-      end_index_ = std::max(end_index_, write.passage_index + 1);
+      for (const SampledAnswer& sample : log.samples) {
+        samples_.push_back({sample, &log});
+        const std::vector<AnswerHit>& hits = sample.answer.hits;
+        max_distances_.push_back(hits.size() >= sample.query.k ? hits.back().distance : UINT32_MAX);
+      }
     }
-    for (const SampledAnswer& sample : samples) {
-      query_codes_.push_back(embedder.embed_text(sample.query.text, Precision::kExact));
-    }
+    errors_.resize(samples_.size());
   }
 
   std::vector<std::string> find_errors(CorpusPart part) {
@@ -67,21 +57,29 @@ class AnswerChecker {
   }
 
  private:
+  struct Sample : SampledAnswer {
+    const AnswerLog* log;
+  };
+
   void report_error(size_t sample, std::string_view id, std::string_view problem) {
     const MutexLock lock(mutex_);
     errors_[sample] = fmt::format("query {} \"{}\": {} {}", samples_[sample].query.index,
                                   abbreviate_text(samples_[sample].query.text, kMaxQuotedBytes), id, problem);
   }
 
-  std::span<const WriteRecord* const> get_writes(uint64_t index) const {
-    const auto entry = writes_.find(index);
+  std::span<const WriteRecord* const> get_writes(uint64_t index, const Sample& sample) const {
+    const auto entry = writes_.find({sample.log, index});
     return entry == writes_.end() ? std::span<const WriteRecord* const>() : entry->second;
   }
 
+  uint32_t compute_distance(size_t sample_index, std::string_view text) const {
+    return scorer_.compute_distance(sample_index, embedder_.embed_passages({&text, 1}).front());
+  }
+
   // A state is impossible once a write that began after its acknowledgement is itself acknowledged.
-  std::vector<PassageState> list_possible_states(uint64_t index, const SampledAnswer& sample) const {
+  std::vector<PassageState> list_possible_states(uint64_t index, const Sample& sample) const {
     std::optional<TimePoint> last_visible_start;
-    for (const WriteRecord* write : get_writes(index)) {
+    for (const WriteRecord* write : get_writes(index, sample)) {
       if (write->outcome == Outcome::kFull && write->reply_time < sample.scheduled_time) {
         last_visible_start = write->scheduled_time;
       }
@@ -90,7 +88,7 @@ class AnswerChecker {
     if (!last_visible_start) {
       states.push_back(index < corpus_.get_options().passage_count ? PassageState(0) : std::nullopt);
     }
-    for (const WriteRecord* write : get_writes(index)) {
+    for (const WriteRecord* write : get_writes(index, sample)) {
       const bool is_overwritten = write->outcome == Outcome::kFull && write->reply_time < last_visible_start;
       if (!is_overwritten && write->scheduled_time <= sample.reply_time) {
         states.push_back(write->state);
@@ -99,17 +97,16 @@ class AnswerChecker {
     return states;
   }
 
-  bool is_searched(uint64_t index, const PassageLabels& labels, const SampledAnswer& sample) const {
+  bool is_searched(uint64_t index, const PassageLabels& labels, const Sample& sample) const {
     const Answer& answer = sample.answer;
     return sample.query.filter.accepts(labels) &&
            (answer.excluded_shards.empty() ||
             std::ranges::count(answer.excluded_shards,
-                               to_underlying(compute_shard(Corpus::format_id(index), answer.shard_count))) ==
-                0);
+                               to_underlying(Corpus::compute_passage_shard(index, answer.shard_count))) == 0);
   }
 
   void check_hits(size_t sample_index) {
-    const SampledAnswer& sample = samples_[sample_index];
+    const Sample& sample = samples_[sample_index];
     const std::vector<AnswerHit>& hits = sample.answer.hits;
     if (hits.size() > sample.query.k || sample.answer.is_partial == sample.answer.excluded_shards.empty()) {
       report_error(sample_index, "the answer", "has more than k hits, or `partial` contradicts `excluded`");
@@ -120,7 +117,7 @@ class AnswerChecker {
       const auto matches_hit = [&](const PassageState& state) {
         const std::string text = corpus_.generate_text(*index, state.value_or(0));
         return state && hash_bytes(text) == hit.text_hash &&
-               compute_distance(embedder_.embed_text(text), query_codes_[sample_index]) == hit.distance;
+               compute_distance(sample_index, text) == hit.distance;
       };
       if (std::ranges::count(hits, hit.id, &AnswerHit::id) > 1 ||
           (rank > 0 &&
@@ -136,53 +133,64 @@ class AnswerChecker {
 
   // Checks that no answer omits a passage with an index in [begin, end).
   void check_omissions(uint64_t begin, uint64_t end) {
-    std::vector<std::pair<uint64_t, uint64_t>> revisions;  // Passage index and revision, ascending.
-    std::vector<WideCode> codes;
-    std::vector<PassageLabels> labels;
+    std::vector<std::pair<uint64_t, uint64_t>> revisions;  // Passage index and revision.
     for (uint64_t index = begin; index < end; ++index) {
-      const auto add_revision = [&](uint64_t revision) {
-        revisions.emplace_back(index, revision);
-        codes.push_back(widen_code(embedder_.embed_text(corpus_.generate_text(index, revision))));
-      };
-      labels.push_back(corpus_.generate_labels(index));
-      add_revision(0);
-      for (const WriteRecord* write : get_writes(index)) {
-        if (write->state) {
-          add_revision(*write->state);
+      revisions.emplace_back(index, 0);
+      if (const auto written = written_revisions_.find(index); written != written_revisions_.end()) {
+        for (const uint64_t revision : written->second) {
+          revisions.emplace_back(index, revision);
         }
       }
     }
-    std::vector<uint32_t> distances(codes.size());
-    for (size_t sample_index = 0; sample_index < samples_.size(); ++sample_index) {
-      const SampledAnswer& sample = samples_[sample_index];
-      const std::vector<AnswerHit>& hits = sample.answer.hits;
-      const bool has_k_hits = hits.size() >= sample.query.k;
-      const uint32_t max_distance = has_k_hits ? hits.back().distance : std::numeric_limits<uint32_t>::max();
-      compute_distances(widen_code(query_codes_[sample_index]), codes, distances.data());
-      for (size_t position = 0; position < codes.size(); ++position) {
-        const uint64_t index = revisions[position].first;
-        if (distances[position] > max_distance || !is_searched(index, labels[index - begin], sample)) {
-          continue;
-        }
-        const std::string id = Corpus::format_id(index);
-        const auto must_be_hit = [&](const PassageState& state) {
-          const auto revision = std::ranges::lower_bound(revisions, std::pair(index, state.value_or(0)));
-          return state && (!has_k_hits || std::tie(distances[revision - revisions.begin()], id) <
-                                              std::tie(max_distance, hits.back().id));
-        };
-        if (std::ranges::count(hits, id, &AnswerHit::id) == 0 &&
-            std::ranges::all_of(list_possible_states(index, sample), must_be_hit)) {
-          report_error(sample_index, id, fmt::format("at distance {} is missing", distances[position]));
+    std::vector<std::string> texts;
+    texts.reserve(revisions.size());
+    for (const auto& [index, revision] : revisions) {
+      texts.push_back(corpus_.generate_text(index, revision));
+    }
+    const auto vectors = embedder_.embed_passages(std::vector<std::string_view>(texts.begin(), texts.end()));
+    scorer_.visit_distances(vectors, [&](size_t position, std::span<const uint32_t> distances) {
+      const auto [index, revision] = revisions[position];
+      std::optional<PassageLabels> labels;
+      for (size_t sample_index = 0; sample_index < distances.size(); ++sample_index) {
+        if (distances[sample_index] <= max_distances_[sample_index]) [[unlikely]] {
+          labels = labels ? labels : corpus_.generate_labels(index);
+          if (is_searched(index, *labels, samples_[sample_index])) {
+            check_omission(sample_index, index, revision, distances[sample_index]);
+          }
         }
       }
+    });
+  }
+
+  void check_omission(size_t sample_index, uint64_t index, uint64_t revision, uint32_t distance) {
+    const Sample& sample = samples_[sample_index];
+    const std::vector<AnswerHit>& hits = sample.answer.hits;
+    const std::string id = Corpus::format_id(index);
+    const auto is_in_top_k = [&](uint32_t state_distance) {
+      return hits.size() < sample.query.k ||
+             std::tie(state_distance, id) < std::tie(hits.back().distance, hits.back().id);
+    };
+    const auto must_be_hit = [&](const PassageState& state) {
+      return state && (*state == revision ||
+                       is_in_top_k(compute_distance(sample_index, corpus_.generate_text(index, *state))));
+    };
+    if (!is_in_top_k(distance) || std::ranges::count(hits, id, &AnswerHit::id) > 0) {
+      return;
+    }
+    const std::vector<PassageState> states = list_possible_states(index, sample);
+    if (std::ranges::count(states, PassageState(revision)) > 0 && std::ranges::all_of(states, must_be_hit)) {
+      report_error(sample_index, id, fmt::format("at distance {} is missing", distance));
     }
   }
 
   const Corpus& corpus_;
   const Embedder& embedder_;
-  std::span<const SampledAnswer> samples_;
-  std::vector<Code> query_codes_;
-  absl::flat_hash_map<uint64_t, std::vector<const WriteRecord*>> writes_;  // By passage index.
+  const BatchScorer& scorer_;
+  std::vector<Sample> samples_;
+  std::vector<uint32_t> max_distances_;  // By sample. No passage beyond it can be missing.
+  // By log and passage index.
+  absl::flat_hash_map<std::pair<const AnswerLog*, uint64_t>, std::vector<const WriteRecord*>> writes_;
+  absl::flat_hash_map<uint64_t, std::vector<uint64_t>> written_revisions_;  // Of all logs, by passage index.
   uint64_t end_index_;
   Mutex mutex_;
   std::vector<std::string> errors_ GUARDED_BY(mutex_);  // One per sample, and empty if it is right.
@@ -190,13 +198,21 @@ class AnswerChecker {
 
 }  // namespace
 
-std::vector<std::string> check_answers(const Corpus& corpus, const Embedder& embedder,
-                                       std::span<const SampledAnswer> samples,
-                                       const std::deque<WriteRecord>& writes, CorpusPart part) {
-  if (samples.empty()) {
-    return {};
+Result<std::vector<std::string>> check_answers(const Corpus& corpus, const Embedder& embedder,
+                                               std::span<const AnswerLog> logs, CorpusPart part) {
+  std::vector<std::string_view> query_texts;
+  for (const AnswerLog& log : logs) {
+    for (const SampledAnswer& sample : log.samples) {
+      query_texts.emplace_back(sample.query.text);
+    }
   }
-  return AnswerChecker(corpus, embedder, samples, writes).find_errors(part);
+  if (query_texts.empty()) {
+    return std::vector<std::string>();
+  }
+  return embedder.embed_verified(query_texts, TextRole::kQuery).map([&](std::vector<EncodedVector> vectors) {
+    const BatchScorer scorer(embedder.get_bundle()->get_scorer(), std::move(vectors));
+    return AnswerChecker(corpus, embedder, scorer, logs).find_errors(part);
+  });
 }
 
 }  // namespace driftless

@@ -1,7 +1,6 @@
 // Checks answers against an exhaustive scan that shares no code with the index.
 #pragma once
 
-#include <deque>
 #include <span>
 #include <string>
 #include <vector>
@@ -17,12 +16,12 @@ struct CorpusPart {
   uint64_t count = 1;
 };
 
-// Returns one message per wrong answer. It regenerates and embeds that part of the corpus on all cores, in
-// constant memory. A write acknowledged before a search must be visible to it, and an overlapping write may
-// be. A partial answer must be exact over the shards that it does not exclude. `writes` are in the order of
-// their scheduled times, with ascending revisions.
-std::vector<std::string> check_answers(const Corpus& corpus, const Embedder& embedder,
-                                       std::span<const SampledAnswer> samples,
-                                       const std::deque<WriteRecord>& writes, CorpusPart part = {});
+// Returns one message per wrong answer. It regenerates and embeds that part of the corpus once for all logs,
+// on all cores and in constant memory. Each log's run must have begun on the unchanged corpus. A write
+// acknowledged before a search must be visible to it, and an overlapping write may be. A partial answer must
+// be exact over the shards that it does not exclude.
+[[nodiscard]] Result<std::vector<std::string>> check_answers(const Corpus& corpus, const Embedder& embedder,
+                                                             std::span<const AnswerLog> logs,
+                                                             CorpusPart part = {});
 
 }  // namespace driftless

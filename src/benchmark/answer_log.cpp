@@ -92,28 +92,38 @@ Result<AnswerLog> parse_answer_log(std::string_view text) {
   }
 }
 
-Status check_answer_log(const Corpus& corpus, const Embedder& embedder, const AnswerLog& log, CorpusPart part,
-                        boost::json::object& report) {
+Status check_answer_logs(const Corpus& corpus, const Embedder& embedder, std::vector<AnswerLog> logs,
+                         CorpusPart part, boost::json::object& report) {
   const SpaceId space = embedder.get_bundle()->get_space();
-  std::vector<SampledAnswer> samples = log.samples;
-  const size_t other_space_count =
-      std::erase_if(samples, [&](const SampledAnswer& sample) { return sample.answer.space != space; });
-  fmt::print(stderr, "checking {} answers against {} passages\n", samples.size(),
+  SpaceId other_space{};
+  size_t other_space_count = 0;
+  size_t checked_count = 0;
+  json::array checked_counts;
+  for (AnswerLog& log : logs) {
+    other_space_count += std::erase_if(log.samples, [&](const SampledAnswer& sample) {
+      other_space = sample.answer.space;
+      return other_space != space;
+    });
+    checked_count += log.samples.size();
+    checked_counts.push_back(log.samples.size());
+  }
+  fmt::print(stderr, "checking {} answers against {} passages\n", checked_count,
              corpus.get_options().passage_count / part.count);
-  std::vector<std::string> errors = check_answers(corpus, embedder, samples, log.writes, part);
-  const size_t wrong_count = errors.size();
-  errors.resize(std::min(wrong_count, kMaxReportedErrorCount));
-  report["check"] = {{"checked", samples.size()},
+  Result<std::vector<std::string>> errors = check_answers(corpus, embedder, logs, part);
+  DRIFTLESS_RETURN_IF_ERROR(errors);
+  const size_t wrong_count = errors->size();
+  errors->resize(std::min(wrong_count, kMaxReportedErrorCount));
+  report["check"] = {{"checked", checked_count},
+                     {"checked_by_log", std::move(checked_counts)},
                      {"wrong", wrong_count},
                      {"in_other_space", other_space_count},
-                     {"examples", boost::json::value_from(errors)}};
+                     {"examples", boost::json::value_from(*errors)}};
   if (wrong_count > 0) {
-    return make_error(ErrorCode::kInternal, "{} of {} checked answers are wrong", wrong_count,
-                      samples.size());
+    return make_error(ErrorCode::kInternal, "{} of {} checked answers are wrong", wrong_count, checked_count);
   }
-  if (samples.empty() && other_space_count > 0) {
+  if (checked_count == 0 && other_space_count > 0) {
     return make_error(ErrorCode::kSpaceMismatch, "the cluster answers in space {}, but --model has space {}",
-                      format_space_id(log.samples.front().answer.space), format_space_id(space));
+                      format_space_id(other_space), format_space_id(space));
   }
   return {};
 }

@@ -31,25 +31,41 @@ boost::json::object format_kinds(std::span<const char* const> names,
 
 // Runs the steps of options, and appends one report for each. Returns whether the last met the objective.
 bool run_steps(LoadGenerator& generator, const RunOptions& options, boost::json::array& reports) {
-  TimePoint begin = generator.run_phases(plan_phases(options)) + convert_seconds(options.warmup_s);
+  const std::vector<LoadPhase> phases = plan_phases(options);
+  auto next_phase = phases.begin();
+  std::vector<double> durations_s(options.rates.size(), options.duration_s);
+  fmt::print(stderr, "sending traffic\n");
+  TimePoint begin =
+      convert_seconds(options.warmup_s) + generator.run_phases([&]() -> std::optional<LoadPhase> {
+        if (next_phase != phases.end()) {
+          return *next_phase++;
+        }
+        if (!options.should_extend || !options.should_extend()) {
+          return std::nullopt;
+        }
+        durations_s.back() += options.window_s;
+        return LoadPhase{options.window_s, options.rates.back(), options.writes_per_s};
+      });
   const auto summarize = [&](double offset_s, double duration_s) {
     return IntervalStatistics(generator.get_searches(), generator.get_writes(),
                               begin + convert_seconds(offset_s), duration_s);
   };
-  const auto summarize_windows = [&](double window_s) {
+  const auto summarize_windows = [&](double window_s, double step_duration_s) {
     boost::json::array windows;
-    for (size_t index = 0; static_cast<double>(index) * window_s < options.duration_s; ++index) {
+    for (size_t index = 0; static_cast<double>(index) * window_s < step_duration_s; ++index) {
       const double offset_s = static_cast<double>(index) * window_s;
       boost::json::object window =
-          summarize(offset_s, std::min(window_s, options.duration_s - offset_s)).format_json();
+          summarize(offset_s, std::min(window_s, step_duration_s - offset_s)).format_json();
       window["start_s"] = offset_s;
       windows.push_back(std::move(window));
     }
     return windows;
   };
   bool meets_objective = false;
-  for (const double rate : options.rates) {
-    const IntervalStatistics total = summarize(0, options.duration_s);
+  for (size_t step = 0; step < options.rates.size(); ++step) {
+    const double rate = options.rates[step];
+    const double step_duration_s = durations_s[step];
+    const IntervalStatistics total = summarize(0, step_duration_s);
     const RequestStatistics& searches = total.searches;
     meets_objective =
         searches.compute_latency_ms(0.99) <= options.max_p99_ms && searches.get_full_share() >= kMinFullShare;
@@ -60,15 +76,14 @@ bool run_steps(LoadGenerator& generator, const RunOptions& options, boost::json:
     report["rate"] = std::llround(rate);
     report["start_unix_s"] = convert_to_unix_time(begin);
     report["meets_objective"] = meets_objective;
-    report["query_kinds"] = format_kinds(kQueryKindNames, total.searches_by_kind, options.duration_s);
-    report["filter_kinds"] =
-        format_kinds(kFilterKindNames, total.searches_by_filter_kind, options.duration_s);
-    report["windows"] = summarize_windows(options.window_s);
+    report["query_kinds"] = format_kinds(kQueryKindNames, total.searches_by_kind, step_duration_s);
+    report["filter_kinds"] = format_kinds(kFilterKindNames, total.searches_by_filter_kind, step_duration_s);
+    report["windows"] = summarize_windows(options.window_s, step_duration_s);
     if (options.timeline_step_s > 0) {
-      report["timeline"] = summarize_windows(options.timeline_step_s);
+      report["timeline"] = summarize_windows(options.timeline_step_s, step_duration_s);
     }
     reports.push_back(std::move(report));
-    begin += convert_seconds(options.duration_s);
+    begin += convert_seconds(step_duration_s);
   }
   return meets_objective;
 }
@@ -129,7 +144,7 @@ Result<RunReport> run_benchmark(const Corpus& corpus, const Embedder& embedder,
   const Status restored = generator.restore_corpus();
   const AnswerLog log{generator.get_samples(), generator.get_writes()};
   const Status checked = options.answer_log_path.empty()
-                             ? check_answer_log(corpus, embedder, log, {}, report.json)
+                             ? check_answer_logs(corpus, embedder, {log}, {}, report.json)
                              : write_file_atomically(options.answer_log_path, format_answer_log(log));
   report.status = checked ? restored : checked;
   return report;

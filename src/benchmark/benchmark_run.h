@@ -20,6 +20,8 @@ struct RunOptions {
   double burst_writes_per_s = 3500;
   double burst_start_s = 0;
   double burst_duration_s = 0;
+  // If set, it is called at the end of the last step. While it returns true, that step gains another window.
+  std::function<bool()> should_extend;
   // Repeats the first step at other rates, to find the highest that meets the objective.
   bool find_capacity = false;
   // The objective: this p99, with 99.9% of answers full.

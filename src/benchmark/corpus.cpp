@@ -15,6 +15,20 @@ constexpr uint64_t kBoilerplateCount = 2000;
 constexpr double kExactCopyShare = 0.05;
 constexpr double kNearCopyShare = 0.05;
 constexpr size_t kNearCopySuffixBytes = 30;
+constexpr double kUnseenTextShare = 1.0 / 3;
+constexpr uint64_t kUnseenWordCount = 1000;
+// The most frequent unseen word is then in half of the changed passages.
+constexpr size_t kMaxUnseenWordsPerPassage = 14;
+
+// Returns a pronounceable word of no language.
+std::string invent_word(RandomStream random) {
+  std::string word;
+  for (int syllable = 0; syllable < 4; ++syllable) {
+    word += random.draw_element(std::string_view("bdfgjkmnpqvwxz"));
+    word += random.draw_element(std::string_view("aiouy"));
+  }
+  return word;
+}
 
 }  // namespace
 
@@ -26,6 +40,12 @@ Result<Corpus> Corpus::load(std::span<const std::filesystem::path> paths, const 
 
 std::string Corpus::format_id(uint64_t index) {
   return fmt::format("{}{}", kIdPrefix, index);
+}
+
+ShardId Corpus::compute_passage_shard(uint64_t index, uint32_t shard_count) {
+  std::array<char, 32> id;
+  char* digits = std::ranges::copy(kIdPrefix, id.data()).out;
+  return compute_shard({id.data(), std::to_chars(digits, id.data() + id.size(), index).ptr}, shard_count);
 }
 
 std::optional<uint64_t> Corpus::parse_id(std::string_view id) {
@@ -64,8 +84,13 @@ std::string Corpus::generate_text(uint64_t index, uint64_t revision) const {
     const Source& base = random.draw_element(sources_.sources);
     return splice_text(base, base.group_range, random);
   }
-  const Source& base =
-      sources_.sources[generate_labels(text_index).source->document_range.draw_index(random)];
+  std::string text = generate_mixed_text(text_index, random);
+  insert_unseen_words(text, kMaxUnseenWordsPerPassage, random);
+  return text;
+}
+
+std::string Corpus::generate_mixed_text(uint64_t index, RandomStream& random) const {
+  const Source& base = sources_.sources[generate_labels(index).source->document_range.draw_index(random)];
   const double choice = random.draw_fraction();
   if (choice >= kExactCopyShare + kNearCopyShare) {
     return splice_text(base, base.language_range, random);
@@ -74,6 +99,21 @@ std::string Corpus::generate_text(uint64_t index, uint64_t revision) const {
   return choice < kExactCopyShare
              ? boilerplate
              : fmt::format("{} {}", boilerplate, draw_excerpt(base.text, kNearCopySuffixBytes, random));
+}
+
+void Corpus::insert_unseen_words(std::string& text, size_t max_word_count, RandomStream& random) const {
+  if (options_.profile != Profile::kStale || random.draw_fraction() >= kUnseenTextShare) {
+    return;
+  }
+  for (size_t count = random.draw_integer(1, max_word_count); count > 0; --count) {
+    const size_t offset = std::min(text.find(' ', random.draw_integer(0, text.size())), text.size());
+    text.insert(offset, ' ' + invent_word({options_.seed, RandomPurpose::kUnseenWord,
+                                           random.draw_zipf_rank(kUnseenWordCount)}));
+  }
+}
+
+bool Corpus::is_fitted(const Source& source) const {
+  return options_.profile == Profile::kStale ? source.group == 0 : source.is_fitted || !is_mixed();
 }
 
 PassageLabels Corpus::generate_labels(uint64_t index) const {

@@ -8,7 +8,8 @@
 namespace driftless {
 
 // docs/benchmark.md describes the corpus and the traffic of each.
-enum class Profile { kBasic, kMixed };
+enum class Profile { kBasic, kMixed, kStale };
+inline constexpr std::array kProfileNames = {"basic", "mixed", "stale"};
 
 struct CorpusOptions {
   uint64_t seed = 1;
@@ -27,6 +28,8 @@ class Corpus {
                                            const CorpusOptions& options);
 
   static std::string format_id(uint64_t index);
+  // Allocates nothing, because each loader calls it for every index of the corpus.
+  static ShardId compute_passage_shard(uint64_t index, uint32_t shard_count);
   static std::optional<uint64_t> parse_id(std::string_view id);
 
   // Revision 0 is the loaded text. Another revision is an unrelated text, for edits.
@@ -37,11 +40,19 @@ class Corpus {
   // Returns one of the texts that the mixed corpus repeats, by Zipf's law.
   const std::string& draw_boilerplate(RandomStream& random) const;
 
+  // In the stale profile, inserts into a third of the texts from one to max_word_count words that no source
+  // has.
+  void insert_unseen_words(std::string& text, size_t max_word_count, RandomStream& random) const;
+
   const CorpusOptions& get_options() const { return options_; }
   const SourceSet& get_sources() const { return sources_; }
-  bool is_mixed() const { return options_.profile == Profile::kMixed; }
+  // The stale profile extends the mixed one.
+  bool is_mixed() const { return options_.profile != Profile::kBasic; }
+  // Whether the profile's model is fitted on source.
+  bool is_fitted(const Source& source) const;
 
  private:
+  std::string generate_mixed_text(uint64_t index, RandomStream& random) const;
   std::string splice_text(const Source& base, SourceRange others, RandomStream& random) const;
 
   SourceSet sources_;

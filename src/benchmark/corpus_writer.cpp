@@ -20,7 +20,7 @@ struct Chunk {
 Chunk generate_chunk(const Corpus& corpus, const PassageSelection& selection, uint64_t begin, uint64_t end) {
   Chunk chunk;
   for (uint64_t index = begin; index < end; ++index) {
-    const ShardId shard = compute_shard(Corpus::format_id(index), selection.shard_count);
+    const ShardId shard = Corpus::compute_passage_shard(index, selection.shard_count);
     if (std::ranges::count(selection.shards, to_underlying(shard)) > 0) {
       const Passage passage = corpus.generate_passage(index);
       chunk.text_hashes.push_back(hash_bytes(passage.text));

@@ -16,7 +16,7 @@ constexpr double kEditShare = 0.3;
 constexpr double kDeleteShare = 0.1;
 constexpr size_t kMaxErrorMessageCount = 5;
 // The client waits longer than the timeout that it asks for, so that the gateway's own reply arrives.
-constexpr Duration kSearchTimeoutMargin = seconds(1);
+constexpr Duration kSearchGracePeriod = seconds(1);
 constexpr Duration kWriteTimeout = seconds(15);
 constexpr size_t kRestoreBatchLineCount = 2000;
 constexpr int kRestoreAttemptCount = 30;
@@ -62,17 +62,17 @@ LoadGenerator::~LoadGenerator() {
   }
 }
 
-TimePoint LoadGenerator::run_phases(std::span<const LoadPhase> phases) {
+TimePoint LoadGenerator::run_phases(Callback<std::optional<LoadPhase>()> get_next_phase) {
   const TimePoint start_time = Clock::now();
   double phase_end_s = 0;
-  for (const LoadPhase& phase : phases) {
-    const double requests_per_s = phase.searches_per_s + phase.writes_per_s;
+  while (const std::optional<LoadPhase> phase = get_next_phase()) {
+    const double requests_per_s = phase->searches_per_s + phase->writes_per_s;
     double elapsed_s = phase_end_s;
-    phase_end_s += phase.duration_s;
+    phase_end_s += phase->duration_s;
     while ((elapsed_s -= std::log(1 - random_.draw_fraction()) / requests_per_s) < phase_end_s) {
       const TimePoint scheduled_time = start_time + convert_seconds(elapsed_s);
       std::this_thread::sleep_until(scheduled_time);
-      if (random_.draw_fraction() * requests_per_s < phase.searches_per_s) {
+      if (random_.draw_fraction() * requests_per_s < phase->searches_per_s) {
         send_search(scheduled_time);
       } else {
         send_write(scheduled_time);
@@ -95,7 +95,7 @@ void LoadGenerator::send_search(TimePoint scheduled_time) {
   ++searches_in_flight_;
   HttpRequest request{"POST", "/v1/search", query.format_request_body(options_.timeout_ms)};
   choose_client().send(
-      std::move(request), milliseconds(options_.timeout_ms) + kSearchTimeoutMargin,
+      std::move(request), milliseconds(options_.timeout_ms) + kSearchGracePeriod,
       [this, &record, query = std::move(query)](const Result<HttpResponse>& response) mutable {
         record.reply_time = Clock::now();
         record.outcome = classify_response(response);

@@ -37,8 +37,9 @@ class LoadGenerator {
                                                                      LoadOptions options);
   ~LoadGenerator();
 
-  // Runs the phases back to back, and waits for all replies. Returns the time at which the first began.
-  TimePoint run_phases(std::span<const LoadPhase> phases);
+  // Runs phases back to back until get_next_phase returns none, and waits for all replies. Returns the time
+  // at which the first began.
+  TimePoint run_phases(Callback<std::optional<LoadPhase>()> get_next_phase);
 
   // Undoes all writes, so that the cluster holds exactly the corpus again.
   [[nodiscard]] Status restore_corpus();

@@ -18,6 +18,7 @@ constexpr uint64_t kPopularQueryCount = 1000;
 constexpr double kIdenticalShare = 0.1;
 constexpr size_t kKeywordWindowBytes = 120;
 constexpr size_t kMinKeywordBytes = 5;
+constexpr size_t kMaxUnseenWordsPerQuery = 3;
 constexpr double kFilteredShare = 0.3;
 constexpr double kLargeKShare = 0.15;
 
@@ -177,6 +178,7 @@ BenchmarkQuery generate_query(const Corpus& corpus, const QueryOptions& options,
   BenchmarkQuery query{.kind = draw_kind(options.mix.empty() ? profile_mix : options.mix, random),
                        .index = query_index};
   query.text = generate_text(corpus, query.kind, random);
+  corpus.insert_unseen_words(query.text, kMaxUnseenWordsPerQuery, random);
 
   random = RandomStream(options.seed, RandomPurpose::kQueryOptions, query_index);
   const bool has_large_k = corpus.is_mixed() && random.draw_fraction() < kLargeKShare;

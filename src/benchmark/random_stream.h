@@ -20,7 +20,8 @@ enum class RandomPurpose : uint64_t {
   kQueryOptions,
   kContract,
   kBoilerplate,
-  kWrittenPassage
+  kWrittenPassage,
+  kUnseenWord
 };
 
 // Maps a uniform fraction to a rank in [1, rank_count], with a probability of about 1 / rank.

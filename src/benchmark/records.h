@@ -59,6 +59,12 @@ struct SampledAnswer {
   Answer answer;
 };
 
+// What one run leaves for the exhaustive check.
+struct AnswerLog {
+  std::vector<SampledAnswer> samples;
+  std::deque<WriteRecord> writes;  // In the order of their scheduled times, with ascending revisions.
+};
+
 // Parses the body of a successful POST /v1/search.
 [[nodiscard]] Result<Answer> parse_answer(std::string_view body);
 

@@ -1,4 +1,6 @@
 #include <fmt/format.h>
+#include <poll.h>
+#include <unistd.h>
 
 #include <CLI/CLI.hpp>
 #include <iostream>
@@ -25,6 +27,7 @@ struct BenchArguments {
   ClientOptions client;
   LoadOptions load;
   RunOptions run;
+  std::vector<std::filesystem::path> answer_log_paths;
   CorpusPart part;
   bool prints_requests = false;
 };
@@ -44,7 +47,7 @@ Status print_corpus(const Corpus& corpus, const BenchArguments& arguments) {
 Status print_sources(const Corpus& corpus, const BenchArguments& /*arguments*/) {
   size_t index = 0;
   for (const Source& source : corpus.get_sources().sources) {
-    if (source.is_fitted || !corpus.is_mixed()) {
+    if (corpus.is_fitted(source)) {
       fmt::print("{}\n", format_passage_line({fmt::format("source-{}", index++), source.text}));
     }
   }
@@ -83,12 +86,28 @@ Status check_saved_answers(const Corpus& corpus, const BenchArguments& arguments
   }
   const Result<ModelBundlePointer> bundle = load_model_or_default(arguments.model);
   DRIFTLESS_RETURN_IF_ERROR(bundle);
-  const Result<AnswerLog> log = read_file(arguments.run.answer_log_path).and_then(parse_answer_log);
-  DRIFTLESS_RETURN_IF_ERROR(log);
+  std::vector<AnswerLog> logs;
+  for (const std::filesystem::path& path : arguments.answer_log_paths) {
+    Result<AnswerLog> log = read_file(path).and_then(parse_answer_log);
+    DRIFTLESS_RETURN_IF_ERROR(log);
+    logs.push_back(std::move(*log));
+  }
   boost::json::object report;
-  Status status = check_answer_log(corpus, Embedder(*bundle), *log, arguments.part, report);
+  Status status = check_answer_logs(corpus, Embedder(*bundle), std::move(logs), arguments.part, report);
   fmt::print("{}\n", boost::json::serialize(report));
   return status;
+}
+
+// Adds an option that takes one of `names`, and passes its index to on_choice.
+void add_choice(CLI::App& command, const std::string& name, std::span<const char* const> names,
+                const std::string& description, const std::function<void(int)>& on_choice) {
+  const std::vector<std::string> choices(names.begin(), names.end());
+  command
+      .add_option_function<std::string>(
+          name,
+          [=](const std::string& choice) { on_choice(std::ranges::find(choices, choice) - choices.begin()); },
+          description)
+      ->check(CLI::IsMember(choices));
 }
 
 // Adds a subcommand that takes the options that define a corpus, and runs action on that corpus.
@@ -104,17 +123,11 @@ CLI::App& add_corpus_command(CLI::App& parent, const std::string& name, const st
   command.add_option("--seed", arguments->corpus.seed, "Seed of the corpus");
   command.add_option("--identical-count", arguments->corpus.identical_count,
                      "Give the first this many passages one text");
-  command
-      .add_option_function<std::string>(
-          "--profile",
-          [arguments](const std::string& name) {
-            arguments->corpus.profile = name == "mixed" ? Profile::kMixed : Profile::kBasic;
-          },
-          "The corpus and the traffic; by default basic")
-      ->check(CLI::IsMember({"basic", "mixed"}));
+  add_choice(command, "--profile", kProfileNames, "The corpus and the traffic; by default basic",
+             [arguments](int profile) { arguments->corpus.profile = Profile{profile}; });
   command.callback([arguments, action] {
     if (arguments->load.queries.filter_kind > FilterKind::kNone &&
-        arguments->corpus.profile != Profile::kMixed) {
+        arguments->corpus.profile == Profile::kBasic) {
       throw CLI::RequiresError("--filter-kind", "--profile mixed");
     }
     exit_on_error(Corpus::load(arguments->files, arguments->corpus).and_then([&](const Corpus& corpus) {
@@ -122,18 +135,6 @@ CLI::App& add_corpus_command(CLI::App& parent, const std::string& name, const st
     }));
   });
   return command;
-}
-
-// Adds an option that takes one of `names`, and passes its index to on_choice.
-void add_choice(CLI::App& command, const std::string& name, std::span<const char* const> names,
-                const std::string& description, const std::function<void(int)>& on_choice) {
-  const std::vector<std::string> choices(names.begin(), names.end());
-  command
-      .add_option_function<std::string>(
-          name,
-          [=](const std::string& choice) { on_choice(std::ranges::find(choices, choice) - choices.begin()); },
-          description)
-      ->check(CLI::IsMember(choices));
 }
 
 void add_query_options(CLI::App& command, QueryOptions& options) {
@@ -184,6 +185,15 @@ void add_run_options(CLI::App& command, BenchArguments& arguments) {
       ->delimiter(',')
       ->allow_extra_args(false);
   add_positive("--duration", run.duration_s, "Seconds per step");
+  command.add_flag_callback(
+      "--extend-until-input",
+      [&run] {
+        run.should_extend = [] {
+          pollfd input{STDIN_FILENO, POLLIN, 0};
+          return poll(&input, 1, 0) <= 0;
+        };
+      },
+      "Extend the last step by whole windows until standard input has data or is closed");
   add_non_negative("--warmup", run.warmup_s, "Seconds of unreported load before the first step");
   add_positive("--window", run.window_s, "Seconds per reported window");
   add_non_negative("--timeline-step", run.timeline_step_s, "Seconds per point of a timeline for plots");
@@ -238,7 +248,9 @@ void add_bench_commands(CLI::App& app) {
 
   CLI::App& check = add_corpus_command(bench, "check", "Check saved answers against a part of the corpus",
                                        arguments, check_saved_answers);
-  check.add_option("--answer-log", arguments->run.answer_log_path, "File from `bench run`")->required();
+  check.add_option("--answer-log", arguments->answer_log_paths, "File from `bench run`; repeatable")
+      ->required()
+      ->allow_extra_args(false);
   check.add_option("--model", arguments->model, "The cluster's model");
   check.add_option("--part", arguments->part.index, "The part to check, from 0");
   check.add_option("--part-count", arguments->part.count, "Parts that the corpus is divided into");

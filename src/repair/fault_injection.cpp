@@ -13,7 +13,7 @@ namespace {
 constexpr size_t kProjectionSampleCount = 2000;
 
 bool is_selected(Version version, const ReplicaFault& fault) {
-  const uint64_t hash = hash_bytes(std::to_string(version), fault.embedder_fault.seed);
+  const uint64_t hash = hash_bytes(std::to_string(version), fault.embedder_fault->seed);
   return std::ldexp(static_cast<double>(hash >> 11), -53) < fault.stored_fraction;
 }
 
@@ -22,11 +22,18 @@ bool is_selected(Version version, const ReplicaFault& fault) {
 Result<ReplicaFault> parse_replica_fault(std::string_view body) {
   const auto json = parse_json(body);
   DRIFTLESS_RETURN_IF_ERROR(json);
+  ReplicaFault fault;
+  boost::json::error_code error;
+  if (const auto* value = json->find_pointer("/hold_repair_seconds", error)) {
+    fault.repair_hold = std::chrono::seconds(value->to_number<uint32_t>(error));
+    if (!json->as_object().contains("kind")) {
+      return fault;
+    }
+  }
   const auto embedder_fault = parse_embedder_fault(*json);
   DRIFTLESS_RETURN_IF_ERROR(embedder_fault);
-  ReplicaFault fault{*embedder_fault};
+  fault.embedder_fault = *embedder_fault;
   if (const auto* value = json->as_object().if_contains("stored_fraction"); value && !value->is_null()) {
-    boost::json::error_code error;
     fault.stored_fraction = value->to_number<double>(error);
     if (error || fault.stored_fraction < 0 || fault.stored_fraction > 1) {
       return make_error(ErrorCode::kInvalidArgument,

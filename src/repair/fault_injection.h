@@ -11,7 +11,9 @@
 namespace driftless {
 
 struct ReplicaFault {
-  EmbedderFault embedder_fault;
+  // If set, replaces the time for which the repair is held back, so that several faults can begin together.
+  std::optional<Duration> repair_hold;
+  std::optional<EmbedderFault> embedder_fault;  // Unset if the request only changes that time.
   double stored_fraction = 0;
 };
 

@@ -53,10 +53,13 @@ bool ManagedReplica::run_work_step(const proto::SpaceSettings& settings) {
     return false;
   }
   propose_space_change(settings);
+  // A drifted replica restores no vector before its embedder is reinstalled.
+  const bool is_repair_held = Clock::now() < repair_hold_end_time_.load();
   bool has_worked = text_repair_.run_step();
   for (const auto& space : refresh_tasks()) {
     has_worked |= space->vectors->run_diagnosis_step() || run_rewrite_step(*space) ||
-                  space->vectors->run_reinstall_step() || run_restore_step(*space->vectors, space->copier) ||
+                  (!is_repair_held && space->vectors->run_reinstall_step()) ||
+                  run_restore_step(*space->vectors, space->copier) ||
                   space->backfill.run_step(space->vectors);
     has_worked |= space->vectors->run_index_maintenance();
   }
@@ -88,8 +91,11 @@ void ManagedReplica::inject_fault(const ReplicaFault& fault, Responder<proto::Fa
     reply->add(make_closed_error(get_context().shard));
     return;
   }
-  for (const auto& space : spaces) {
-    const auto embedder = inject_embedder_fault(*space->vectors, fault.embedder_fault);
+  if (fault.repair_hold) {
+    repair_hold_end_time_ = Clock::now() + *fault.repair_hold;
+  }
+  for (const auto& space : fault.embedder_fault ? spaces : TaskList()) {
+    const auto embedder = inject_embedder_fault(*space->vectors, *fault.embedder_fault);
     if (!embedder) {
       // A space whose model is still being loaded has no live embedder to change.
       if (embedder.error().code != ErrorCode::kUnavailable || spaces.size() == 1) {

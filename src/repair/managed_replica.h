@@ -68,6 +68,7 @@ class ManagedReplica final : public VectorReplica {
   // When the next space change may be proposed. Shared with the callback of the proposal.
   const std::shared_ptr<std::atomic<TimePoint>> next_proposal_time_ =
       std::make_shared<std::atomic<TimePoint>>();
+  std::atomic<TimePoint> repair_hold_end_time_;  // See ReplicaFault::repair_hold.
   Mutex tasks_mutex_;
   TaskList tasks_ GUARDED_BY(tasks_mutex_);
 };

@@ -39,6 +39,28 @@ def test_replaced_model_files_are_reported_and_restored(
     assert all(path.read_bytes() == model_path.read_bytes() for path in paths)
 
 
+def test_held_repair_waits_for_its_release(sensitive_cluster):
+    cluster = sensitive_cluster
+    for shard in (1, 2):
+        cluster.client.inject_fault(kind="weights", shard=shard, stored_fraction=1, hold_repair_seconds=600)
+
+    def wait_for_states(*expected):
+        def has_states(state):
+            return [
+                {replica["state"] for replica in shard["replicas"]} for shard in state["shards"][1:3]
+            ] == [{name} for name in expected]
+
+        cluster.wait_for_state(has_states, f"shards 1 and 2 are {expected}")
+
+    wait_for_states("drifted", "drifted")
+    cluster.client.inject_fault(shard=2, hold_repair_seconds=0)
+    wait_for_states("drifted", "verified")
+    for body in ({"shard": 1, "hold_repair_seconds": -1}, {"gateway": "gateway-0", "hold_repair_seconds": 1}):
+        cluster.client.send_request("POST", "/v1/faults", body).expect_error(400)
+    cluster.client.inject_fault(shard=1, hold_repair_seconds=0)
+    cluster.wait_until_verified()
+
+
 def test_idle_drift_is_found_by_the_anchor_probe_and_explained(sensitive_cluster, embedders_by_space):
     cluster = sensitive_cluster
     cluster.client.inject_fault(**DRIFTS["scale_up"], shard=1, replica=0)

@@ -9,17 +9,25 @@ from support.corpus import write_passages
 from support.ports import PortRange
 
 NODE_HOSTS = ["127.0.0.2", "127.0.0.3", "127.0.0.4"]
-ROLES = {"127.0.0.1": ["control", "gateway"]} | dict.fromkeys(NODE_HOSTS, ["node"])
+ROLES = {"127.0.0.1": ["control", "gateway"], "127.0.0.5": ["gateway"]} | dict.fromkeys(NODE_HOSTS, ["node"])
+PHASES = ["capacity", "writes", "storm", "slow-node", "gateway-loss", "loss"]
 
 
 def test_loads_measures_and_checks_a_fleet(tmp_path, model_path, sample_passages):
     ports = PortRange()
     options = [
-        *("--control-host=127.0.0.1", "--gateway-hosts=127.0.0.1", "--node-hosts", *NODE_HOSTS),
+        *(
+            "--control-host=127.0.0.1",
+            "--gateway-hosts",
+            "127.0.0.1",
+            "127.0.0.5",
+            "--node-hosts",
+            *NODE_HOSTS,
+        ),
         *(f"--driftless={BINARY}", f"--model={model_path}", f"--base-port={ports.base_port}"),
         f"--files={write_passages(tmp_path / 'sources.jsonl', sample_passages)}",
         *("--count=3000", "--shards=4", "--storm-shards=1", "--rates=100", "--step-seconds=0.5"),
-        "--timeout-seconds=120",
+        *("--write-burst-rate=100", "--timeout-seconds=120", "--phases", *PHASES),
     ]
 
     def run_steps(*steps):
@@ -38,5 +46,20 @@ def test_loads_measures_and_checks_a_fleet(tmp_path, model_path, sample_passages
     finally:
         run_steps("remove")
         ports.release()
-    check = json.loads((tmp_path / "127.0.0.1/output/check.json").read_text())
+
+    def read_result(name):
+        return json.loads((tmp_path / f"127.0.0.1/output/{name}.json").read_text())
+
+    check = read_result("check")
     assert check["checked"] > 300 and check["errors"] == []
+    assert list(check["checked_by_run"]) == ["capacity-100", *PHASES[1:]] and all(
+        check["checked_by_run"].values()
+    )
+    storm = read_result("storm")
+    assert storm["excluded_shards"] == storm["drifted_shards"] == [0]
+    assert (
+        storm["injection_end_s"] < storm["verified_s"] < read_result("storm-report")["steps"][0]["duration_s"]
+    )
+    usage = read_result("usage")["intervals"]["storm"]
+    assert usage["nodes"]["mean"]["node"] > 0 and set(usage["busy_and_stolen_cores_by_host"]) == set(ROLES)
+    assert any(name.startswith("search_stage_seconds") for name in usage["gateway_metrics"])

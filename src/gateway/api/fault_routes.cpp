@@ -46,6 +46,22 @@ Status add_shard_targets(FaultPlan& plan, const json::object& body, const Cluste
   return {};
 }
 
+// A request that holds or releases a shard's repair needs no kind.
+Status check_kind_and_hold(const json::value& body) {
+  const json::object* fields = body.if_object();
+  if (fields != nullptr && fields->contains("hold_repair_seconds")) {
+    DRIFTLESS_RETURN_IF_ERROR(parse_integer_field("hold_repair_seconds", fields->at("hold_repair_seconds"), 0,
+                                                  std::chrono::seconds(kFaultTimeout).count()));
+    if (!fields->contains("shard")) {
+      return make_error(ErrorCode::kInvalidArgument, "hold_repair_seconds needs a shard as the target");
+    }
+    if (!fields->contains("kind") && !fields->contains("stored_fraction")) {
+      return {};
+    }
+  }
+  return parse_embedder_fault(body).map([](const EmbedderFault& /*fault*/) {});
+}
+
 Result<FaultPlan> plan_fault(const std::string& body, const ClusterView& view) {
   if (!view.settings.is_fault_injection_enabled()) {
     return make_error(ErrorCode::kForbidden, "the cluster was started without --enable-fault-injection");
@@ -56,7 +72,7 @@ Result<FaultPlan> plan_fault(const std::string& body, const ClusterView& view) {
   }
   const Result<json::value> document = parse_json(body);
   DRIFTLESS_RETURN_IF_ERROR(document);
-  DRIFTLESS_RETURN_IF_ERROR(parse_embedder_fault(*document));
+  DRIFTLESS_RETURN_IF_ERROR(check_kind_and_hold(*document));
   const json::object& fields = document->as_object();
   if (const json::value* fraction = fields.if_contains("stored_fraction");
       fraction != nullptr &&

@@ -20,8 +20,8 @@ class AnswerCheckerTest : public testing::Test {
   }
   bool is_accepted(const SampledAnswer& sample, const std::deque<WriteRecord>& writes = {}) const {
     const AnswerLog log = parse_answer_log(format_answer_log({{sample}, writes})).value();
-    return check_answers(corpus, cluster.embedder, log.samples, log.writes, {0, 2}).empty() &&
-           check_answers(corpus, cluster.embedder, log.samples, log.writes, {1, 2}).empty();
+    return check_answers(corpus, cluster.embedder, {&log, 1}, {0, 2}).value().empty() &&
+           check_answers(corpus, cluster.embedder, {&log, 1}, {1, 2}).value().empty();
   }
 
   Corpus corpus = create_sample_corpus({.passage_count = 300});
@@ -80,6 +80,15 @@ TEST_F(AnswerCheckerTest, requires_an_acknowledged_insert) {
   cluster.put(corpus.generate_passage(300));
   EXPECT_TRUE(is_accepted(search(), {write}));
   EXPECT_FALSE(is_accepted(search()));
+}
+
+TEST_F(AnswerCheckerTest, judges_each_log_by_its_own_writes) {
+  const AnswerLog unchanged{{search()}};
+  cluster.rows.erase(Corpus::format_id(5));
+  const AnswerLog deleting{{search()}, {{{make_time(1), make_time(2), Outcome::kFull}, 5, std::nullopt}}};
+  EXPECT_EQ(check_answers(corpus, cluster.embedder, std::array{unchanged, deleting}).value().size(), 0);
+  EXPECT_EQ(
+      check_answers(corpus, cluster.embedder, std::array{deleting, AnswerLog{{search()}}}).value().size(), 1);
 }
 
 TEST_F(AnswerCheckerTest, checks_a_partial_answer_over_the_searched_shards) {

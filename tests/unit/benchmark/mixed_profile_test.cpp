@@ -1,5 +1,8 @@
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
 #include <gtest/gtest.h>
 
+#include <ranges>
 #include <set>
 #include <sstream>
 
@@ -52,6 +55,32 @@ TEST_F(MixedProfileTest, contracts_share_metadata_and_repeat_boilerplate) {
   EXPECT_NE(corpus.generate_passage(49).metadata, corpus.generate_passage(50).metadata);
   std::ostringstream output;
   EXPECT_NEAR(write_corpus(corpus, {0, 10'000}, output).value().duplicate_count, 400, 100);
+}
+
+TEST_F(MixedProfileTest, stale_profile_adds_the_same_unseen_words_to_a_third_of_passages_and_queries) {
+  const Corpus stale = create_sample_corpus({.profile = Profile::kStale});
+  std::map<std::string, int> passage_counts;  // By word. Every word of the sources has a digit.
+  const auto list_unseen_words = [](const std::string& text) {
+    std::set<std::string> words = absl::StrSplit(text, ' ', absl::SkipEmpty());
+    std::erase_if(words,
+                  [](const std::string& word) { return std::ranges::any_of(word, absl::ascii_isdigit); });
+    return words;
+  };
+  int changed_passage_count = 0;
+  for (uint64_t index = 0; index < 6000; ++index) {
+    changed_passage_count += stale.generate_text(index) != corpus.generate_text(index) ? 1 : 0;
+    for (const std::string& word : list_unseen_words(stale.generate_text(index))) {
+      ++passage_counts[word];
+    }
+  }
+  EXPECT_NEAR(changed_passage_count, 2000, 150);
+  EXPECT_NEAR(std::ranges::max(std::views::values(passage_counts)), 1000, 150);
+  int matching_query_count = 0;
+  for (uint64_t index = 0; index < 3000; ++index) {
+    const auto words = list_unseen_words(generate_query(stale, {.mix = {1}}, index).text);
+    matching_query_count += !words.empty() && passage_counts.contains(*words.begin()) ? 1 : 0;
+  }
+  EXPECT_NEAR(matching_query_count, 1000, 150);
 }
 
 }  // namespace

@@ -32,14 +32,20 @@ class ReferenceCluster {
     }
   }
 
-  void put(const Passage& passage) { rows[passage.id] = {passage.text, embedder.embed_text(passage.text)}; }
+  void put(const Passage& passage) {
+    const std::string_view text = passage.text;
+    rows[passage.id] = {passage.text, embedder.embed_passages({&text, 1}).front()};
+  }
 
   std::vector<AnswerHit> search(std::string_view text, size_t k) const {
-    const Code code = embedder.embed_text(text);
+    QueryScorer scorer =
+        QueryScorer::create(embedder.get_bundle()->get_scorer(),
+                            embedder.embed_verified({&text, 1}, TextRole::kQuery).value().front())
+            .value();
     std::vector<AnswerHit> hits;
     hits.reserve(rows.size());
     for (const auto& [id, row] : rows) {
-      hits.push_back({id, compute_distance(code, row.second), hash_bytes(row.first)});
+      hits.push_back({id, scorer.compute_distance(row.second), hash_bytes(row.first)});
     }
     std::ranges::stable_sort(hits, {}, &AnswerHit::distance);
     hits.resize(std::min(k, hits.size()));
@@ -47,7 +53,7 @@ class ReferenceCluster {
   }
 
   Embedder embedder{get_default_model()};
-  std::map<std::string, std::pair<std::string, Code>> rows;
+  std::map<std::string, std::pair<std::string, EncodedVector>> rows;
 };
 
 }  // namespace driftless
