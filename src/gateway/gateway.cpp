@@ -10,7 +10,7 @@ std::vector<std::unique_ptr<EventLoop>> create_loops(size_t loop_count) {
   std::vector<std::unique_ptr<EventLoop>> loops;
   loops.reserve(loop_count);
   for (size_t index = 0; index < loop_count; ++index) {
-    loops.push_back(std::make_unique<EventLoop>(index == 0 ? "gateway-cluster" : "gateway-http"));
+    loops.push_back(std::make_unique<EventLoop>(index == 0 ? "gateway-search" : "gateway-http"));
   }
   return loops;
 }
@@ -35,9 +35,11 @@ AccessOptions make_access_options(const GatewayOptions& options) {
 Gateway::Gateway(GatewayOptions options)
     : options_(std::move(options)),
       loops_(create_loops(options_.loop_count)),
-      workers_("gateway-worker", options_.worker_count, lower_thread_priority),
-      read_client_(*loops_.front(), options_.credentials),
-      write_client_(*loops_.front(), options_.credentials),
+      workers_("gateway-worker", options_.worker_count),
+      search_workers_("search-worker", options_.worker_count),
+      search_client_(*loops_.front(), options_.credentials),
+      replica_client_(cluster_loop_, options_.credentials),
+      write_client_(cluster_loop_, options_.credentials),
       control_client_(make_control_options()),
       drift_({.process_name = options_.name,
               .model_directory = options_.data_directory / "models",
@@ -45,16 +47,16 @@ Gateway::Gateway(GatewayOptions options)
               .on_change = [this] { control_client_.request_heartbeat(); }}),
       topology_source_(options_.name, options_.search.aggregation,
                        [this] { control_client_.request_heartbeat(); }),
-      context_{
-          *loops_.front(), select_http_loops(loops_), workers_, request_parser_, read_client_, write_client_,
-          drift_,          topology_source_},
+      context_{*loops_.front(), cluster_loop_, workers_, search_workers_, search_client_,
+               replica_client_, write_client_, drift_,   topology_source_},
       search_service_(context_, options_.search),
       scan_aggregator_(context_, rpc_loop_, options_.credentials, options_.search),
       key_cache_(options_.name, rpc_loop_, control_client_, options_.credentials),
       access_control_(make_access_options(options_), key_cache_),
       rpc_server_(rpc_loop_, options_.credentials),
-      http_server_(context_.http_loops, std::bind_front(&Router::dispatch_request, &router_),
-                   options_.http_tls, std::bind_front(&Router::check_head, &router_)) {
+      http_server_(select_http_loops(loops_), std::bind_front(&Router::dispatch_request, &router_),
+                   options_.http_tls, std::bind_front(&Router::check_head, &router_), &workers_) {
+  cluster_loop_.post(lower_thread_priority);
   router_.set_authorizer(std::bind_front(&AccessControl::authorize_request, &access_control_));
   add_key_routes(router_, key_cache_);
   add_search_routes(router_, context_, search_service_);
@@ -80,10 +82,11 @@ Gateway::~Gateway() {
     loop->stop();
   }
   rpc_loop_.stop();
+  cluster_loop_.stop();
   control_client_.stop();
   drift_.stop();
   workers_.stop();
-  request_parser_.stop();
+  search_workers_.stop();
   access_control_.stop();
 }
 

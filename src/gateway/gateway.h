@@ -6,7 +6,6 @@
 #include <string>
 #include <vector>
 
-#include "common/concurrency/thread_pool.h"
 #include "gateway/access/access_control.h"
 #include "gateway/aggregator/scan_aggregator.h"
 #include "gateway/api/router.h"
@@ -25,7 +24,7 @@ struct GatewayOptions {
   std::vector<std::string> controller_addresses;
   RpcCredentials credentials;
   TlsContextPointer http_tls;  // For clients, which need no certificate. Set if RPC uses TLS.
-  // Event loops. With more than one, the first talks to the nodes and the others serve HTTP.
+  // Event loops. With more than one, the first runs the searches' calls to nodes and the others serve HTTP.
   size_t loop_count = 1;
   size_t worker_count = 1;
   SearchOptions search;
@@ -52,9 +51,11 @@ class Gateway {
   std::vector<std::unique_ptr<EventLoop>> loops_;
   // Serves other processes, whose query confirmations must not queue behind this gateway's searches.
   EventLoop rpc_loop_{"gateway-rpc"};
-  ThreadPool workers_;
-  ThreadPool request_parser_{"request-parser", 1, lower_thread_priority};
-  RpcClient read_client_;
+  EventLoop cluster_loop_{"gateway-cluster"};
+  WorkQueue workers_;
+  WorkQueue search_workers_;
+  RpcClient search_client_;
+  RpcClient replica_client_;
   RpcClient write_client_;
   ControlClient control_client_;
   DriftService drift_;
@@ -64,7 +65,7 @@ class Gateway {
   ScanAggregator scan_aggregator_;
   KeyCache key_cache_;
   AccessControl access_control_;
-  Router router_;
+  Router router_{context_};
   RpcServer rpc_server_;
   HttpServer http_server_;
 };

@@ -37,6 +37,8 @@ class HttpParser final : public boost::beast::http::basic_parser<std::is_same_v<
   size_t get_max_body_bytes() const { return max_body_bytes_; }
   // Whether the head allows another message on the connection. keep_alive() would obey a trailer too.
   bool is_persistent() const { return is_persistent_; }
+  // Counts the bytes so far, also those that the caller has taken out of the message.
+  size_t get_body_bytes() const { return body_bytes_; }
   Message& get_message() { return message_; }
 
  private:
@@ -96,15 +98,13 @@ class HttpParser final : public boost::beast::http::basic_parser<std::is_same_v<
     message_.headers.emplace_back(name, value);
   }
   void on_header_impl(SystemError&) override { is_persistent_ = this->keep_alive(); }
-  void on_body_init_impl(const boost::optional<uint64_t>& body_bytes, SystemError&) override {
-    constexpr uint64_t kMaxReservedBytes = 4 << 20;
-    message_.body.reserve(std::min(body_bytes.value_or(0), kMaxReservedBytes));
-  }
+  void on_body_init_impl(const boost::optional<uint64_t>&, SystemError&) override {}
   size_t on_body_impl(Text body, SystemError& error) override {
-    if (message_.body.size() + body.size() > max_body_bytes_) {
+    if (body_bytes_ + body.size() > max_body_bytes_) {
       error = boost::beast::http::error::body_limit;
       return 0;
     }
+    body_bytes_ += body.size();
     message_.body.append(body);
     return body.size();
   }
@@ -115,6 +115,7 @@ class HttpParser final : public boost::beast::http::basic_parser<std::is_same_v<
   void on_finish_impl(SystemError&) override {}
 
   size_t max_body_bytes_;
+  size_t body_bytes_ = 0;
   bool is_persistent_ = false;
   Message message_;
 };

@@ -85,9 +85,9 @@ struct HttpServer::State : HttpService {
 };
 
 HttpServer::HttpServer(std::vector<EventLoop*> loops, HttpHandler handler, TlsContextPointer tls,
-                       HttpHeadCheck check_head)
+                       HttpHeadCheck check_head, WorkQueue* body_workers)
     : state_(std::make_shared<State>(
-          State{{std::move(handler), std::move(check_head),
+          State{{std::move(handler), std::move(check_head), body_workers,
                  std::make_shared<MemoryBudget>("bodies of the requests", kRequestBudgetBytes),
                  std::make_shared<MemoryBudget>("responses", kResponseBudgetBytes)},
                 std::move(loops),
@@ -105,10 +105,9 @@ Result<std::string> HttpServer::listen(const std::string& address) {
   const auto accept = [session_lists, weak_state = std::weak_ptr(state_)](size_t loop_index,
                                                                           std::unique_ptr<Stream> stream) {
     if (const auto state = weak_state.lock()) {
-      spawn_task(
-          *state->loops[loop_index],
-          SessionList::run_session(session_lists[loop_index],
-                                   std::make_shared<HttpSession>(loop_index, state, std::move(stream))));
+      spawn_task(*state->loops[loop_index],
+                 SessionList::run_session(session_lists[loop_index],
+                                          std::make_shared<HttpSession>(state, std::move(stream))));
     }
   };
   auto listener = Listener::create(address, state_->loops, state_->tls, accept,

@@ -13,9 +13,10 @@
 namespace driftless {
 
 class Listener;
+class WorkQueue;
 
-// Runs on loops[loop_index], the loop that owns the connection, and must not block.
-using HttpHandler = std::function<Task<HttpResponse>(size_t loop_index, HttpRequest)>;
+// Runs on the loop that owns the connection, and must not block.
+using HttpHandler = std::function<Task<HttpResponse>(HttpRequest)>;
 
 // Runs like the handler, but before a body is read. Returns the body's limit in bytes, or the refusal.
 using HttpHeadCheck = std::function<tl::expected<size_t, HttpResponse>(const HttpRequest& head)>;
@@ -25,8 +26,9 @@ using HttpHeadCheck = std::function<tl::expected<size_t, HttpResponse>(const Htt
 // connections of slow clients when a budget runs low, and idle ones when descriptors do.
 class HttpServer {
  public:
+  // body_workers decompress bodies and join large ones. If it is null, the connection's loop does.
   HttpServer(std::vector<EventLoop*> loops, HttpHandler handler, TlsContextPointer tls = nullptr,
-             HttpHeadCheck check_head = nullptr);
+             HttpHeadCheck check_head = nullptr, WorkQueue* body_workers = nullptr);
   ~HttpServer();
 
   // Binds "host:port" and returns the bound address. Port 0 selects a free port.

@@ -5,8 +5,9 @@
 #include <boost/beast/core/string.hpp>
 #include <boost/beast/http/status.hpp>
 
+#include "common/concurrency/work_queue.h"
 #include "common/limits.h"
-#include "http/content_coding.h"
+#include "http/request_body.h"
 
 namespace driftless {
 namespace {
@@ -18,13 +19,16 @@ constexpr std::chrono::seconds kReadTimeout{30};
 constexpr std::chrono::seconds kContendedTransferTimeout{2};
 // Reserved before a handler runs, so that no work starts while unread responses fill the budget.
 constexpr size_t kMinResponseBytes = 1024;
+constexpr size_t kBodyPartBytes = size_t{256} << 10;
+// Joining is quick, and does not wait behind decompression.
+constexpr FlowId kJoiningFlow{1};
+constexpr FlowId kDecompressionFlow{2};
 
 }  // namespace
 
-HttpSession::HttpSession(size_t loop_index, const std::shared_ptr<const HttpService>& service,
-                         std::unique_ptr<Stream> stream)
-    : loop_index_(loop_index),
-      service_(service),
+HttpSession::HttpSession(const std::shared_ptr<const HttpService>& service, std::unique_ptr<Stream> stream)
+    : service_(service),
+      body_workers_(service->body_workers),
       stream_(std::move(stream)),
       request_memory_(service->request_budget),
       response_memory_(std::make_shared<MemoryReservation>(service->response_budget)) {}
@@ -40,10 +44,11 @@ Task<void> HttpSession::serve_requests() {
     if (omits_body) {
       parser.get_message().method = "GET";
     }
-    if (!response && has_encoded_body(parser.get_message())) {
-      enter_phase(Phase::kHandling);
-      response = co_await decode_body(parser.get_message(), parser.get_max_body_bytes(), request_memory_);
+    if (!response &&
+        (!body_parts_.empty() || is_encoded_body(parser.get_message().headers, parser.get_message().body))) {
+      response = co_await finish_body(parser);
     }
+    body_parts_.clear();
     if (HttpRequest request = std::move(parser.get_message()); !response) {
       std::shared_ptr<const HttpService> service = service_.lock();
       if (!service) {
@@ -106,8 +111,11 @@ std::optional<HttpResponse> HttpSession::parse_input(Parser& parser) {
   }
   const Status status =
       parser.consume(buffer_)
-          .and_then([&] { return request_memory_.try_resize(parser.get_message().body.size()); })
+          .and_then([&] { return request_memory_.try_resize(parser.get_body_bytes()); })
           .and_then([&] { return response_memory_->try_resize(parser.is_done() ? kMinResponseBytes : 0); });
+  if (std::string& body = parser.get_message().body; body.size() >= kBodyPartBytes) {
+    body_parts_.push_back(std::exchange(body, {}));
+  }
   return status ? std::nullopt : std::optional(make_error_response(status.error()));
 }
 
@@ -129,13 +137,25 @@ std::optional<HttpResponse> HttpSession::accept_head(Parser& parser) {
   return status ? std::nullopt : std::optional(make_error_response(status.error()));
 }
 
+Task<std::optional<HttpResponse>> HttpSession::finish_body(Parser& parser) {
+  enter_phase(Phase::kHandling);
+  HttpRequest& request = parser.get_message();
+  body_parts_.push_back(std::exchange(request.body, {}));
+  const FlowId flow =
+      is_encoded_body(request.headers, body_parts_.front()) ? kDecompressionFlow : kJoiningFlow;
+  co_return co_await run_in_flow(body_workers_, flow, [&] {
+    return assemble_body(request, std::exchange(body_parts_, {}), parser.get_max_body_bytes(),
+                         request_memory_);
+  });
+}
+
 Task<HttpResponse> HttpSession::run_handler(const HttpService& service, HttpRequest request) {
   enter_phase(Phase::kHandling);
   // This read notices a disconnect. Behind a pipelined request it would let the buffer grow without limit.
   if (buffer_.get_data().empty()) {
     start_read();
   }
-  return service.handler(loop_index_, std::move(request));
+  return service.handler(std::move(request));
 }
 
 Task<bool> HttpSession::send_response(HttpResponse response, bool omits_body, bool keeps_alive) {

@@ -16,6 +16,7 @@ namespace driftless {
 struct HttpService {
   HttpHandler handler;
   HttpHeadCheck check_head;
+  WorkQueue* body_workers = nullptr;
   std::shared_ptr<MemoryBudget> request_budget;
   std::shared_ptr<MemoryBudget> response_budget;
 };
@@ -23,8 +24,7 @@ struct HttpService {
 // Create it with std::make_shared, and use it on its loop's thread only.
 class HttpSession : public std::enable_shared_from_this<HttpSession> {
  public:
-  HttpSession(size_t loop_index, const std::shared_ptr<const HttpService>& service,
-              std::unique_ptr<Stream> stream);
+  HttpSession(const std::shared_ptr<const HttpService>& service, std::unique_ptr<Stream> stream);
 
   // Returns when the connection has closed, or the service is gone.
   Task<void> serve_requests();
@@ -44,6 +44,7 @@ class HttpSession : public std::enable_shared_from_this<HttpSession> {
   Task<std::optional<HttpResponse>> receive_request(Parser& parser);
   std::optional<HttpResponse> parse_input(Parser& parser);
   std::optional<HttpResponse> accept_head(Parser& parser);
+  Task<std::optional<HttpResponse>> finish_body(Parser& parser);
   Task<HttpResponse> run_handler(const HttpService& service, HttpRequest request);
   Task<bool> send_response(HttpResponse response, bool omits_body, bool keeps_alive);
   Task<bool> write_output(std::string_view head, std::string_view body);
@@ -52,10 +53,13 @@ class HttpSession : public std::enable_shared_from_this<HttpSession> {
   void start_read();
   void enter_phase(Phase phase);
 
-  const size_t loop_index_;
   const std::weak_ptr<const HttpService> service_;
+  WorkQueue* const body_workers_;
   const std::shared_ptr<Stream> stream_;
   ReceiveBuffer buffer_;
+  // The beginning of a large body, whose rest is in the parser. One growing string would be copied on the
+  // loop.
+  std::vector<std::string> body_parts_;
   // The continuation of the read in progress, which owns it. It is null while nothing awaits that read.
   std::weak_ptr<Callback<void(bool)>> on_read_;
   std::stop_source disconnect_;

@@ -18,8 +18,8 @@ class ReceiveBuffer {
   // Returns free space after the data, for the next read. Invalidates views from get_data().
   std::span<char> prepare_read() {
     const size_t data_bytes = end_ - begin_;
-    if (data_bytes == 0 || capacity_ - end_ < kMinReadBytes) {
-      const size_t needed_bytes = std::max(2 * data_bytes, 4 * kMinReadBytes);
+    if (data_bytes == 0 || capacity_ - end_ < read_bytes_ / 4) {
+      const size_t needed_bytes = std::max(2 * data_bytes, read_bytes_);
       if (capacity_ < needed_bytes || capacity_ > std::max(needed_bytes, kMaxIdleBytes)) {
         auto storage = std::make_unique_for_overwrite<char[]>(needed_bytes);
         std::copy_n(storage_.get() + begin_, data_bytes, storage.get());
@@ -34,13 +34,20 @@ class ReceiveBuffer {
     return {storage_.get() + end_, capacity_ - end_};
   }
 
-  void commit_read(size_t byte_count) { end_ += byte_count; }
+  void commit_read(size_t byte_count) {
+    end_ += byte_count;
+    if (end_ == capacity_) {
+      read_bytes_ = kLargeReadBytes;
+    }
+  }
 
  private:
-  static constexpr size_t kMinReadBytes = size_t{16} << 10;
+  static constexpr size_t kSmallReadBytes = size_t{4} << 10;
+  static constexpr size_t kLargeReadBytes = size_t{64} << 10;
   static constexpr size_t kMaxIdleBytes = size_t{4} << 20;
 
   std::unique_ptr<char[]> storage_;
+  size_t read_bytes_ = kSmallReadBytes;  // Large once a read has filled the buffer.
   size_t capacity_ = 0;
   size_t begin_ = 0;
   size_t end_ = 0;

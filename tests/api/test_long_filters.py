@@ -1,4 +1,4 @@
-"""A long filter is parsed on threads that serve no other request.
+"""A long filter is parsed on threads that serve no ordinary search.
 
 The tests compare the threads' processor time, less what their timers use in an idle period of equal length.
 """
@@ -38,7 +38,7 @@ def test_long_filter_occupies_only_its_own_threads(start_cluster, path, fields, 
         [{"id": name, "text": "audit", "client": name} for name in ("acme", "globex")]
     )
     body = json.dumps({"filter": LONG_FILTER} | fields, ensure_ascii=False).encode()
-    parsing_threads = {"gateway-0": "request-parser", "node-0": node_thread}
+    parsing_threads = {"gateway-0": "gateway-worker", "node-0": node_thread}
     initial_ticks = {name: measure_thread_ticks(cluster, name) for name in parsing_threads}
 
     start_time = time.monotonic()

@@ -14,7 +14,7 @@
 namespace driftless {
 namespace {
 
-Task<HttpResponse> serve_metrics(size_t /*loop_index*/, HttpRequest request) {
+Task<HttpResponse> serve_metrics(HttpRequest request) {
   if (request.target == "/metrics") {
     co_return HttpResponse{.body = format_metrics(), .content_type = "text/plain; version=0.0.4"};
   }

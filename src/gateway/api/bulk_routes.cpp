@@ -36,15 +36,16 @@ Result<BulkPlan> plan_request(const GatewayContext& context, const ApiRequest& r
   });
 }
 
-void handle_bulk(const GatewayContext& context, ApiRequest request, HttpResponder respond) {
-  // The HTTP server's budget for unanswered bodies bounds the workers' queue.
-  context.workers.submit([&context, request = std::move(request), respond = std::move(respond)]() mutable {
-    Result<BulkPlan> plan = plan_request(context, request);
-    if (!plan) {
-      respond(make_error_response(plan.error()));
-      return;
-    }
-    auto send_result = [audit = request.caller.audit, lines = std::move(plan->audited_lines),
+Task<HttpResponse> handle_bulk(const GatewayContext& context, ApiRequest request) {
+  Result<BulkPlan> plan = co_await run_work(&context.workers, [&] { return plan_request(context, request); });
+  if (!plan) {
+    co_return make_error_response(plan.error());
+  }
+  std::string().swap(request.http.body);
+  std::vector<AuditedLine> lines = std::move(plan->audited_lines);
+  co_return co_await await_callback<HttpResponse>([&](HttpResponder respond) {
+    // Runs on a worker.
+    auto send_result = [audit = request.caller.audit, lines = std::move(lines),
                         respond = std::move(respond)](const BulkResult& result) mutable {
       if (audit) {
         add_audit_fields(lines, result, *audit);

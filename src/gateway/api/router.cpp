@@ -6,6 +6,7 @@
 #include <set>
 
 #include "common/text.h"
+#include "gateway/limits/route_limiter.h"
 
 namespace driftless {
 namespace {
@@ -55,6 +56,23 @@ Task<HttpResponse> withhold_until_audited(std::shared_ptr<AuditRecord> audit, Au
   co_return status ? std::move(response) : make_error_response(status.error());
 }
 
+Task<HttpResponse> add_auditing(std::shared_ptr<AuditRecord> audit, AuditDurability durability,
+                                Task<HttpResponse> handler) {
+  return audit ? withhold_until_audited(std::move(audit), durability, std::move(handler))
+               : std::move(handler);
+}
+
+Task<> forward_response(Task<HttpResponse> handler, HttpResponder respond) {
+  respond(co_await std::move(handler));
+}
+
+Task<HttpResponse> run_on_executor(TaskExecutor executor, Task<HttpResponse> handler) {
+  return await_callback<HttpResponse>(
+      [executor = std::move(executor), handler = std::move(handler)](HttpResponder respond) mutable {
+        spawn_task(executor, forward_response(std::move(handler), std::move(respond)));
+      });
+}
+
 }  // namespace
 
 Task<HttpResponse> run_api_handler(const ApiHandler& handler, ApiRequest request) {
@@ -67,8 +85,13 @@ Task<HttpResponse> run_api_handler(const ApiHandler& handler, ApiRequest request
       });
 }
 
+Router::Router(const GatewayContext& context) : context_(context) {}
+
+Router::~Router() = default;
+
 void Router::add_route(Route route) {
-  routes_.push_back(std::move(route));
+  auto limiter = std::make_unique<RouteLimiter>(context_, route);
+  entries_.push_back({std::move(route), std::move(limiter)});
 }
 
 void Router::set_authorizer(Authorizer authorizer) {
@@ -78,7 +101,8 @@ void Router::set_authorizer(Authorizer authorizer) {
 tl::expected<Router::Match, HttpResponse> Router::match_request(const HttpRequest& request) const {
   const std::string_view path = std::string_view(request.target).substr(0, request.target.find('?'));
   std::set<std::string_view> allowed_methods;
-  for (const Route& route : routes_) {
+  for (const Entry& entry : entries_) {
+    const Route& route = entry.route;
     const auto encoded_parameter = match_path(route.path, path);
     if (!encoded_parameter) {
       continue;
@@ -92,28 +116,36 @@ tl::expected<Router::Match, HttpResponse> Router::match_request(const HttpReques
     if (!caller || !parameter) {
       return tl::unexpected(make_error_response(caller ? parameter.error() : caller.error()));
     }
-    return Match{&route, std::move(*parameter), std::move(*caller)};
+    return Match{&entry, std::move(*parameter), std::move(*caller)};
   }
   return tl::unexpected(make_no_route_response(request.method, path, allowed_methods));
 }
 
 tl::expected<size_t, HttpResponse> Router::check_head(const HttpRequest& head) const {
-  return match_request(head).map([](const Match& match) { return match.route->max_body_bytes; });
+  return match_request(head).map([](const Match& match) { return match.entry->route.max_body_bytes; });
 }
 
-Task<HttpResponse> Router::dispatch_request(size_t loop_index, HttpRequest request) const {
-  tl::expected<Match, HttpResponse> match = match_request(request);
+Task<HttpResponse> Router::dispatch_request(HttpRequest http_request) const {
+  tl::expected<Match, HttpResponse> match = match_request(http_request);
   if (!match) {
     return make_ready_task(std::move(match.error()));
   }
+  const auto& [route, limiter] = *match->entry;
   std::shared_ptr<AuditRecord> audit = match->caller.audit;
-  const size_t query_start = request.target.find('?');
-  std::string query_string = query_start == std::string::npos ? "" : request.target.substr(query_start + 1);
-  Task<HttpResponse> handler = run_api_handler(
-      match->route->handler, {loop_index, std::move(request), std::move(match->path_parameter),
-                              std::move(query_string), std::move(match->caller)});
-  return audit ? withhold_until_audited(std::move(audit), match->route->audit_durability, std::move(handler))
-               : std::move(handler);
+  const size_t query_start = http_request.target.find('?');
+  std::string query_string =
+      query_start == std::string::npos ? "" : http_request.target.substr(query_start + 1);
+  ApiRequest request{std::move(http_request), std::move(match->path_parameter), std::move(query_string),
+                     std::move(match->caller)};
+  if (route.priority == RoutePriority::kLatencyCritical &&
+      request.http.body.size() <= kMaxInlineFilterBytes) {
+    return add_auditing(std::move(audit), route.audit_durability,
+                        run_api_handler(route.handler, std::move(request)));
+  }
+  TaskExecutor executor = limiter->make_executor(request);
+  return run_on_executor(std::move(executor),
+                         add_auditing(std::move(audit), route.audit_durability,
+                                      limiter->run_handler(route.handler, std::move(request))));
 }
 
 HttpResponse make_json_response(Result<std::string> body) {

@@ -14,6 +14,9 @@
 
 namespace driftless {
 
+struct GatewayContext;
+class RouteLimiter;
+
 // Each role includes the ones before it.
 enum class Role { kNone, kRead, kWrite, kAdmin };
 
@@ -29,7 +32,6 @@ struct Caller {
 };
 
 struct ApiRequest {
-  size_t loop_index = 0;  // The event loop that runs the handler.
   HttpRequest http;
   // The decoded remainder of the path, for a route whose path ends in "{...}".
   std::string path_parameter;
@@ -48,6 +50,13 @@ using ApiHandler = std::variant<ApiCoroutine, ApiCallbackHandler>;
 // handler must outlive the result.
 Task<HttpResponse> run_api_handler(const ApiHandler& handler, ApiRequest request);
 
+enum class RoutePriority {
+  // The handler runs on the cluster loop, under the limits of a RouteLimiter.
+  kLimited,
+  // The handler of a small request runs at once on the connection's loop, and must limit its own work.
+  kLatencyCritical,
+};
+
 struct Route {
   std::string method;
   std::string path;  // Literal, or a prefix followed by one parameter: "/v1/passages/{id}".
@@ -56,6 +65,7 @@ struct Route {
   size_t max_body_bytes = kMaxJsonBodyBytes;
   // What the response waits for.
   AuditDurability audit_durability = AuditDurability::kSynced;
+  RoutePriority priority = RoutePriority::kLimited;
 };
 
 // Identifies the sender of a request, or refuses it. Called for every route, also with Role::kNone, and
@@ -65,17 +75,25 @@ using Authorizer = std::function<Result<Caller>(const HttpRequest&, Role require
 // Configure it before the server listens. After that, the const methods are thread-safe.
 class Router {
  public:
+  explicit Router(const GatewayContext& context);
+  ~Router();
+
   void add_route(Route route);
   // Without an authorizer, every request has an unrestricted caller.
   void set_authorizer(Authorizer authorizer);
 
   // The server's HttpHeadCheck and HttpHandler.
   tl::expected<size_t, HttpResponse> check_head(const HttpRequest& head) const;
-  Task<HttpResponse> dispatch_request(size_t loop_index, HttpRequest request) const;
+  Task<HttpResponse> dispatch_request(HttpRequest request) const;
 
  private:
+  struct Entry {
+    Route route;
+    std::unique_ptr<RouteLimiter> limiter;
+  };
+
   struct Match {
-    const Route* route = nullptr;
+    const Entry* entry = nullptr;
     std::string path_parameter;
     Caller caller;
   };
@@ -83,7 +101,8 @@ class Router {
   // Returns the route that the request's sender may call, or the refusal.
   tl::expected<Match, HttpResponse> match_request(const HttpRequest& request) const;
 
-  std::vector<Route> routes_;
+  const GatewayContext& context_;
+  std::vector<Entry> entries_;
   Authorizer authorizer_;
 };
 

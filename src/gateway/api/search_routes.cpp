@@ -52,7 +52,7 @@ void add_search_routes(Router& router, const GatewayContext& context, SearchServ
   // A sync of the audit log on a busy disk would exceed the latency objective.
   router.add_route({"POST", "/v1/search", Role::kRead,
                     std::bind_front(handle_search, std::cref(context), std::ref(search_service)),
-                    kMaxJsonBodyBytes, AuditDurability::kWritten});
+                    kMaxJsonBodyBytes, AuditDurability::kWritten, RoutePriority::kLatencyCritical});
 }
 
 }  // namespace driftless

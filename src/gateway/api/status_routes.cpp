@@ -75,13 +75,20 @@ void add_status_routes(Router& router, const GatewayContext& context, ControlCli
   router.add_route(
       {"GET", "/v1/cluster", Role::kRead, std::bind_front(handle_cluster_state, std::ref(control_client))});
   router.add_route({"GET", "/metrics", Role::kRead, handle_metrics});
-  router.add_route({"GET", "/healthz", Role::kNone, handle_liveness});
+  const auto add_probe = [&](const char* method, const char* path, const ApiHandler& handler) {
+    router.add_route({.method = method,
+                      .path = path,
+                      .role = Role::kNone,
+                      .handler = handler,
+                      .priority = RoutePriority::kLatencyCritical});
+  };
+  add_probe("GET", "/healthz", handle_liveness);
   const ApiHandler check_readiness =
       std::bind_front(handle_readiness, std::cref(context), std::cref(control_client), std::cref(keys));
-  router.add_route({"GET", "/readyz", Role::kNone, check_readiness});
+  add_probe("GET", "/readyz", check_readiness);
   // HAProxy's checks use this method unless told otherwise, and by default the path "/".
   for (const char* path : {"/", "/readyz"}) {
-    router.add_route({"OPTIONS", path, Role::kNone, check_readiness});
+    add_probe("OPTIONS", path, check_readiness);
   }
 }
 

@@ -30,13 +30,17 @@ std::vector<std::string> list_replica_addresses(const Topology& topology, ShardI
 
 Task<Result<std::string>> call_any_replica(const GatewayContext& context, ShardId shard, MethodId method,
                                            std::string payload, TimePoint deadline, Duration hedge_delay) {
+  const TaskExecutor executor = co_await boost::asio::this_coro::executor;
   while (true) {
+    if (const Status status = check_client_connected(executor); !status) {
+      co_return tl::unexpected(status.error());
+    }
     HedgedRequest request{list_replica_addresses(*context.topology_source.get_topology().value(), shard),
                           method, payload, deadline, hedge_delay};
     Result<std::string> reply =
         co_await await_callback<Result<std::string>>([&](Callback<void(Result<std::string>)> on_done) {
           call_hedged(
-              context.cluster_loop, context.read_client, std::move(request),
+              context.cluster_loop, context.replica_client, std::move(request),
               [on_done = std::move(on_done)](const Result<HedgedReply>& result) mutable {
                 on_done(result.map([](const HedgedReply& view) { return std::string(view.payload); }));
               });

@@ -7,7 +7,7 @@
 namespace driftless {
 
 // Asks a further replica after a failure or hedge_delay, and starts over until the deadline while the
-// replicas are unavailable. context must have a topology.
+// replicas are unavailable and the client is connected. context must have a topology.
 Task<Result<std::string>> call_any_replica(const GatewayContext& context, ShardId shard, MethodId method,
                                            std::string payload, TimePoint deadline, Duration hedge_delay);
 

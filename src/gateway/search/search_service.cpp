@@ -61,7 +61,7 @@ void submit_job(EventLoop& loop, SearchDriver& driver, SearchJob job,
 SearchService::SearchService(const GatewayContext& context, const SearchOptions& options)
     : context_(context),
       objective_(options.objective),
-      driver_(context, context.cluster_loop, context.read_client, options),
+      driver_(context, context.search_loop, context.search_client, options),
       ordinary_admission_(options),
       large_admission_(options) {}
 
@@ -109,7 +109,7 @@ Task<Result<SearchAnswer>> SearchService::attempt_search(SearchJob& job) {
     co_return tl::unexpected(status.error());
   }
   Result<SearchAnswer> answer = co_await await_callback<Result<SearchAnswer>>(
-      [&](auto on_answer) { submit_job(context_.cluster_loop, driver_, job, std::move(on_answer)); });
+      [&](auto on_answer) { submit_job(context_.search_loop, driver_, job, std::move(on_answer)); });
   if (!answer) {
     co_return answer;
   }

@@ -69,7 +69,7 @@ void report_mismatches(const GatewayContext& context, SearchJob& job,
                  request.versions_size(), to_underlying(shard));
     request.set_shard(to_underlying(shard));
     request.set_space(to_underlying(job.space));
-    context.read_client.call<proto::VectorCheckResponse>(
+    context.search_client.call<proto::VectorCheckResponse>(
         node.address, request, kVectorCheckTimeout,
         [&context](const Result<proto::VectorCheckResponse>&) { context.topology_source.request_refresh(); });
     job.avoided_replicas.push_back({shard, node.name});

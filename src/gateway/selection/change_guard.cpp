@@ -107,7 +107,7 @@ Task<Result<Mistake>> find_other_spellings(const GatewayContext& context, const 
     co_return page.map([](const PassagePage&) { return Mistake(); });
   }
   const std::vector<std::string> spellings =
-      co_await run_work(&context.request_parser, [&] { return list_spellings(*page, field, operands); });
+      co_await run_work(&context.workers, [&] { return list_spellings(*page, field, operands); });
   co_return fmt::format(
       "filter.{} {} passages that spell its value differently, such as {}; list each spelling, or match all "
       "with {} and {} (--any-spelling)",

@@ -77,6 +77,9 @@ Task<Status> visit_shard_matches(const GatewayContext& context, ShardId shard, c
 Task<Status> visit_shards(const GatewayContext& context, size_t max_concurrency,
                           const ShardVisitor& visit_shard) {
   const auto executor = co_await boost::asio::this_coro::executor;
+  if (const RequestScope* scope = find_request_scope(executor)) {
+    max_concurrency = std::min(max_concurrency, scope->max_shard_concurrency);
+  }
   co_return co_await await_callback<Status>([&](Callback<void(Status)> on_done) {
     const auto queue = std::make_shared<ShardQueue>();
     queue->shard_count = context.topology_source.get_shard_count();

@@ -67,9 +67,8 @@ class BenchmarkRunTest : public testing::Test {
   bool loses_deletes = false;
   bool refuses_searches = false;
   EventLoop loop{"gateway"};
-  HttpServer server{{&loop}, [this](size_t, const HttpRequest& request) {
-                      return make_ready_task(handle_request(request));
-                    }};
+  HttpServer server{{&loop},
+                    [this](const HttpRequest& request) { return make_ready_task(handle_request(request)); }};
 };
 
 TEST_F(BenchmarkRunTest, passes_a_correct_gateway_and_restores_the_corpus) {

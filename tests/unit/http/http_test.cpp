@@ -22,7 +22,7 @@ class HttpTest : public testing::Test {
     server_loop_.stop();
   }
 
-  static Task<HttpResponse> echo_request(size_t, HttpRequest request) {
+  static Task<HttpResponse> echo_request(HttpRequest request) {
     if (request.target == "/overloaded") {
       co_return make_error_response({ErrorCode::kOverloaded, "queue \"a\" is full"});
     }

@@ -94,7 +94,7 @@ TEST_F(EtcdClientTest, keeps_revisions_through_compaction_and_restart) {
 
 TEST_F(EtcdClientTest, moves_to_next_endpoint_after_failure) {
   EventLoop loop("failing-member");
-  HttpServer failing_member({&loop}, [](size_t, const HttpRequest&) {
+  HttpServer failing_member({&loop}, [](const HttpRequest&) {
     return make_ready_task(HttpResponse{.status = 503, .body = R"({"error":"etcdserver: no leader"})"});
   });
   const std::string failing_url = "http://" + failing_member.listen("127.0.0.1:0").value();
