@@ -114,7 +114,8 @@ std::optional<HttpResponse> HttpSession::parse_input(Parser& parser) {
           .and_then([&] { return request_memory_.try_resize(parser.get_body_bytes()); })
           .and_then([&] { return response_memory_->try_resize(parser.is_done() ? kMinResponseBytes : 0); });
   if (std::string& body = parser.get_message().body; body.size() >= kBodyPartBytes) {
-    body_parts_.push_back(std::exchange(body, {}));
+    body_parts_.push_back(body);  // The copy has no spare capacity.
+    body.clear();
   }
   return status ? std::nullopt : std::optional(make_error_response(status.error()));
 }

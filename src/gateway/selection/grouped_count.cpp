@@ -96,11 +96,11 @@ Task<Result<GroupedCount>> count_groups(const GatewayContext& context, const Gro
       co_return tl::unexpected(reply.error());
     }
     const Result<size_t> added_bytes =
-        co_await run_work(&context.request_parser, [&] { return merger->add_reply(*reply); });
+        co_await run_work(&context.workers, [&] { return merger->add_reply(*reply); });
     co_return added_bytes.and_then([&](size_t byte_count) { return memory.try_grow(byte_count); });
   };
   const Status status = co_await visit_shards(context, kMaxConcurrentShardCount, merge_shard);
-  co_return co_await run_work(&context.request_parser, [&] {
+  co_return co_await run_work(&context.workers, [&] {
     const std::unique_ptr<GroupMerger> finished_merger = std::move(merger);
     return status.map([&] { return finished_merger->make_count(!request.distinct_field.empty()); });
   });
