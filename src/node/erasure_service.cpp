@@ -15,6 +15,9 @@ using std::chrono::seconds;
 
 constexpr Duration kIdlePollInterval = seconds(1);
 constexpr Duration kPassPollInterval = std::chrono::milliseconds(50);
+// For the running reads that have selected a deleted passage, and not read its text yet. A slower one starts
+// over.
+constexpr Duration kReadGracePeriod = seconds(1);
 // After a scheduled pass that some replica blocked.
 constexpr seconds kRetryInterval = std::chrono::minutes(30);
 constexpr size_t kMaxRememberedRequestCount = 1024;
@@ -185,6 +188,8 @@ void ErasureService::fence_replicas(Pass& pass) {
 
 Status ErasureService::erase_files(Database& database, const Pass& pass) {
   const TimePoint start = Clock::now();
+  while (Clock::now() < start + kReadGracePeriod && sleep_for(kPassPollInterval)) {
+  }
   DRIFTLESS_RETURN_IF_ERROR(wait_for_targets(
       pass.targets, "purging deleted passages",
       [](const Target& target) { return target.data->store->schedule_pack_erasure(target.position); }));

@@ -118,8 +118,8 @@ class ShardStore {
   // whether it had work.
   [[nodiscard]] virtual Result<bool> update_tail_pack() = 0;
 
-  // Returns false until the log is trimmed, and the superseded versions are purged, up to position. Then it
-  // selects the packs that hold any part of a purged text for write_next_pack.
+  // Returns false until the log is trimmed up to position. Then it purges the versions that were superseded
+  // up to there, and selects the packs that hold any part of a purged text for write_next_pack.
   [[nodiscard]] virtual Result<bool> schedule_pack_erasure(LogPosition position) = 0;
   virtual bool has_pack_to_rewrite() const = 0;
 

@@ -150,15 +150,7 @@ class TableShardStore final : public ShardStore {
     Result<std::vector<LogPosition>> positions = list_unpurged_positions(end_position);
     DRIFTLESS_RETURN_IF_ERROR(positions);
     // Rows take more disk space than their block.
-    if (positions->empty() && !is_erasure_waiting_ && tables_.find_scarce_free_bytes()) {
-      return {};
-    }
-    DRIFTLESS_RETURN_IF_ERROR(texts_.spill_blocks(end_position));
-    while (!positions->empty()) {
-      DRIFTLESS_RETURN_IF_ERROR(purge_batch(*positions));
-    }
-    purge_begin_position_ = end_position;
-    return {};
+    return positions->empty() && tables_.find_scarce_free_bytes() ? Status() : purge_until(end_position);
   }
 
   bool has_pack_to_write() const override { return texts_.has_pack_to_write(get_last_version()); }
@@ -177,16 +169,11 @@ class TableShardStore final : public ShardStore {
     const auto log_start =
         tables_.read_message<proto::LogStart>(Table::kState, Key(shard_, StateRow::kLogStart));
     DRIFTLESS_RETURN_IF_ERROR(log_start);
-    const Result<std::vector<LogPosition>> unpurged_positions = list_unpurged_positions(position + 1);
-    DRIFTLESS_RETURN_IF_ERROR(unpurged_positions);
-    const std::shared_ptr<const BlockList> blocks = texts_.get_blocks();
-    is_erasure_waiting_ = LogPosition{log_start->value_or(proto::LogStart()).position()} < position ||
-                          !unpurged_positions->empty() ||
-                          (!blocks->empty() && blocks->front()->get_position() <= position);
-    if (is_erasure_waiting_) {
+    if (LogPosition{log_start->value_or(proto::LogStart()).position()} < position) {
       return false;
     }
     const MutexLock lock(maintenance_mutex_);
+    DRIFTLESS_RETURN_IF_ERROR(purge_until(position + 1));
     return texts_.schedule_erasure().map([] { return true; });
   }
 
@@ -279,6 +266,18 @@ class TableShardStore final : public ShardStore {
     return positions;
   }
 
+  // Purges the versions that were superseded below end_position.
+  Status purge_until(LogPosition end_position) EXCLUSIVE_LOCKS_REQUIRED(maintenance_mutex_) {
+    Result<std::vector<LogPosition>> positions = list_unpurged_positions(end_position);
+    DRIFTLESS_RETURN_IF_ERROR(positions);
+    DRIFTLESS_RETURN_IF_ERROR(texts_.spill_blocks(end_position));
+    while (!positions->empty()) {
+      DRIFTLESS_RETURN_IF_ERROR(purge_batch(*positions));
+    }
+    purge_begin_position_ = std::max(purge_begin_position_, end_position);
+    return {};
+  }
+
   // Purges the versions that some of the log positions superseded, and removes those positions from the list.
   Status purge_batch(std::vector<LogPosition>& positions) {
     RowBatch batch(tables_);
@@ -306,7 +305,6 @@ class TableShardStore final : public ShardStore {
   VectorFiles vector_files_ GUARDED_BY(state_mutex_);
 
   Mutex maintenance_mutex_;
-  std::atomic<bool> is_erasure_waiting_ = false;
   TextStore texts_{tables_, shard_};
   LogPosition purge_begin_position_ GUARDED_BY(maintenance_mutex_) = LogPosition{};
   LogPosition next_purge_end_position_ GUARDED_BY(maintenance_mutex_) = LogPosition{};

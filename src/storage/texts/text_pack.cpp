@@ -1,7 +1,9 @@
 #include "storage/texts/text_pack.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <spdlog/spdlog.h>
+#include <sys/statfs.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -23,6 +25,13 @@ constexpr size_t kFooterBytes = sizeof(uint64_t) + kBlockChecksumBytes;
 rocksdb::Status convert_errno(const std::string& path) {
   return errno == ENOENT || errno == EIO ? rocksdb::Status::Corruption(path, strerror(errno))
                                          : rocksdb::Status::IOError(path, strerror(errno));
+}
+
+// Returns the flags of preadv2 for a read that must not wait for a disk. tmpfs has none, and refuses
+// RWF_NOWAIT.
+int choose_cached_read_flags(const std::string& directory) {
+  struct statfs file_system = {};
+  return statfs(directory.c_str(), &file_system) == 0 && file_system.f_type == TMPFS_MAGIC ? 0 : RWF_NOWAIT;
 }
 
 std::string_view get_block_content(std::string_view block) {
@@ -77,7 +86,8 @@ TextPack::TextPack(const Tables& tables, ShardId shard, uint64_t pack_index)
     : tables_(tables),
       shard_(shard),
       first_version_(pack_index * kPackVersionCount),
-      path_(get_pack_path(tables, shard, pack_index)) {}
+      path_(get_pack_path(tables, shard, pack_index)),
+      cached_read_flags_(choose_cached_read_flags(tables.get_database().GetName())) {}
 
 TextPack::~TextPack() {
   close(descriptor_);
@@ -317,7 +327,13 @@ class TextPack::CachedRowReader {
                             rows.back().offset + rows.back().size_bytes - rows[0].offset};
     const ssize_t read_bytes =
         preadv2(pack.descriptor_, &destination, 1, static_cast<off_t>(pack.offsets_.get_offset(rows[0].slot)),
-                RWF_NOWAIT);
+                pack.cached_read_flags_);
+    if (static std::atomic_flag has_warned;
+        read_bytes < 0 && errno == EOPNOTSUPP && !has_warned.test_and_set()) {
+      spdlog::warn(
+          "the file system of {} does not support RWF_NOWAIT, so searches read their texts more slowly",
+          pack.path_);
+    }
     for (const Row& row : rows) {
       const auto block = std::string_view(buffer_).substr(row.offset, row.size_bytes);
       if (std::cmp_less_equal(row.offset + row.size_bytes - rows[0].offset, read_bytes) &&

@@ -102,6 +102,7 @@ class TextPack {
   const ShardId shard_;
   const Version first_version_;
   const std::string path_;
+  const int cached_read_flags_;
   int descriptor_ = -1;  // Closed if the pack is empty.
   TextDictionaryPointer dictionary_;
   std::vector<uint16_t> relative_versions_;  // Ascending. Empty if the pack has every version.

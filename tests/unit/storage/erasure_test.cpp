@@ -43,10 +43,10 @@ class ErasureTest : public testing::Test, protected TestStorage {
 
   void erase_files() {
     const LogPosition position{store->get_state().applied_position()};
-    ASSERT_TRUE(log->trim_entries({Epoch{1}, position}));
     EXPECT_FALSE(store->schedule_pack_erasure(position).value());
-    ASSERT_TRUE(store->purge_superseded_versions() && store->purge_superseded_versions());
-    reopen();
+    ASSERT_TRUE(log->trim_entries({Epoch{1}, position}));
+    EXPECT_TRUE(store->schedule_pack_erasure(position).value());
+    reopen();  // Forgets the schedule, but not the purge.
     EXPECT_TRUE(store->schedule_pack_erasure(position).value());
     write_packs();
     ASSERT_TRUE(database->erase_deleted_rows(is_cancelled));
