@@ -6,7 +6,8 @@ from math import inf
 
 from .client import CONNECTION_LOST, NOT_SENT
 from .condition_checker import check_conditions
-from .dataset import compute_shard
+from .dataset import compute_shard, list_passage_ids
+from .document_checker import check_whole_versions
 from .metadata import METADATA, build_metadata, is_inside_wall
 from .recorder import is_unapplied
 from .search_checker import SearchChecker
@@ -21,6 +22,7 @@ READ_COUNT_NAMES = {
     "export": "exports",
     "count": "counts",
     "list": "lists",
+    "document": "document reads",
     "erasure": "erasures",
 }
 SELECTION_CHECKS = {"count": check_count, "list": check_list}
@@ -71,6 +73,10 @@ class Checker:
         answers = [record for record in reads if record["status"] == 200]
         for record in answers:
             self._check_read(record)
+        document_reads = [record for record in reads if record["operation"] == "document"]
+        for record in document_reads:
+            self._check_document_read(record)
+        self.counts["whole versions checked"] = check_whole_versions(records, document_reads, self._report)
         table = StateTable(
             [write for writes in self._writes_by_id.values() for write in writes], self._shard_count
         )
@@ -110,7 +116,7 @@ class Checker:
             expected_statuses = {200, 412}
         elif operation == "write":
             expected_statuses = {200, 403} if record["key"] == "walled" else {200}
-        elif operation == "get":
+        elif operation in ("get", "document"):
             expected_statuses = {200, 404}
         else:
             expected_statuses = {200, 409} if record.get("after") else {200}
@@ -238,6 +244,13 @@ class Checker:
             for passage_id in self._writes_by_id.keys() - {passage["id"] for passage in record["passages"]}:
                 if compute_shard(passage_id, self._shard_count) == record["shard"]:
                     self._check_absence("missing_from_export", passage_id, record)
+
+    def _check_document_read(self, record):
+        ids = [passage["id"] for passage in record["passages"]]
+        if ids != [passage_id for passage_id in list_passage_ids(record["id"]) if passage_id in ids]:
+            self._report("invalid_hit_list", "passages are out of order, or of another document", record)
+        for passage_id in set(list_passage_ids(record["id"])).difference(ids):
+            self._check_absence("missing_from_document", passage_id, record)
 
     def _check_erasure(self, record):
         """No file holds a write that was replaced, and not sent again, before the erasure began."""

@@ -14,12 +14,17 @@ COMMON_TEXT_COUNT = 4000
 RARE_WORDS = ["estoppel", "novation", "usufruct"]
 ID_PREFIXES = ["doc-", "Doc/", "a b?%#", "é", "\uff5e", "\U0001f4c4"]
 DOCUMENT_PREFIX = "contracts/"
+MAX_DOCUMENT_PASSAGE_COUNT = 12
 # A paragraph above this size becomes one passage of its document.
 MIN_PARAGRAPH_BYTES = 200
 
 
 def find_document_id(passage_id):
     return passage_id.rpartition("#")[0] if passage_id.startswith(DOCUMENT_PREFIX) else None
+
+
+def list_passage_ids(document_id):
+    return [f"{document_id}#{index}" for index in range(MAX_DOCUMENT_PASSAGE_COUNT)]
 
 
 def compute_shard(passage_id, shard_count):

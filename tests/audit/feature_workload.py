@@ -3,12 +3,32 @@
 import itertools
 import time
 
-from .dataset import COMMON_TEXT_COUNT, DOCUMENT_PREFIX, MIN_PARAGRAPH_BYTES
-from .metadata import COLLAPSE_KEYS, FILTERS, METADATA, is_inside_wall
-from .recorder import MUST_BE_ABSENT
+from .dataset import (
+    COMMON_TEXT_COUNT,
+    DOCUMENT_PREFIX,
+    MAX_DOCUMENT_PASSAGE_COUNT,
+    MIN_PARAGRAPH_BYTES,
+    list_passage_ids,
+)
+from .metadata import (
+    COLLAPSE_KEYS,
+    EDITED_METADATA_INDEX,
+    FILTERS,
+    METADATA,
+    PLAIN_METADATA,
+    SHARED_METADATA,
+    is_inside_wall,
+)
+from .recorder import MUST_BE_ABSENT, build_document_lines
 from .workload import FINAL_TIMEOUT_S, Worker
 
-MAX_DOCUMENT_PASSAGE_COUNT = 12
+# An amendment keeps the fields that it does not name, so all versions of a document have the same fields.
+PLAIN_INDEXES = range(len(PLAIN_METADATA))
+SPELLED_INDEXES = range(len(PLAIN_METADATA), len(SHARED_METADATA))
+CONTENDED_DOCUMENT_ID = f"{DOCUMENT_PREFIX}contended"
+# The workers amend that document at multiples of this time, so that their requests overlap.
+CONTENTION_INTERVAL_S = 1
+ABANDON_TIMEOUTS_S = [0.001, 0.003, 0.01, 0.03, 0.1, 0.5]
 CONTENDED_IDS = [f"contended-{index}" for index in range(6)]
 ADMIN_REQUESTS = [
     ("GET", "/v1/keys", None),
@@ -23,6 +43,7 @@ READ_REQUESTS = [
     ("POST", "/v1/count", {}),
     ("POST", "/v1/list", {}),
     ("GET", "/v1/passage?id=doc-0", None),
+    ("GET", "/v1/document?id=doc", None),
     ("GET", "/v1/export/passages?shard=0", None),
 ]
 
@@ -60,6 +81,8 @@ class FeatureWorker(Worker):
     def run_writes(self, stop_event):
         actions = {
             self._write_document: 3,
+            self._amend_contended_document: 0.5,
+            self._delete_edited_document: 1,
             self._delete_by_filter: 3,
             self._write_conditionally: 12,
             self._abandon_write: 8,
@@ -86,24 +109,62 @@ class FeatureWorker(Worker):
     def _choose_filter(self):
         return self._generator.randrange(len(FILTERS)) if self._generator.random() < 0.7 else 0
 
-    def _write_document(self):
-        """Amend or delete a document. A repeated request runs again, so each attempt has its own tag."""
-        generator = self._generator
-        document_id = f"{DOCUMENT_PREFIX}{self._owner}/../#{generator.randrange(3)}"
-        texts = generator.choices(self._paragraphs, k=generator.randint(0, MAX_DOCUMENT_PASSAGE_COUNT))
-        texts[1:3] = texts[:1] * len(
-            texts[1:3]
-        )  # Copies make the document's passages neighbors in an answer.
-        metadata_index = self._choose_metadata()
-        repeat_until(
-            lambda: self._recorder.send_document(
-                document_id, texts, metadata_index, next(self._tags), MAX_DOCUMENT_PASSAGE_COUNT
-            )
+    def _choose_paragraphs(self):
+        texts = self._generator.choices(
+            self._paragraphs, k=self._generator.randint(0, MAX_DOCUMENT_PASSAGE_COUNT)
         )
-        self._recorder.send_get(f"{document_id}#{generator.randrange(MAX_DOCUMENT_PASSAGE_COUNT)}")
+        # Copies make the document's passages neighbors in an answer.
+        texts[1:3] = texts[:1] * len(texts[1:3])
+        return texts
+
+    def _amend_document(self, document_id, metadata_indexes):
+        """Amend or delete it, often after an abandoned amendment. Return its texts.
+
+        A repeated request runs again, so each attempt has its own tag.
+        """
+        generator, send_document = self._generator, self._recorder.send_document
+        if generator.random() < 0.3:
+            version = self._choose_paragraphs(), generator.choice(metadata_indexes), next(self._tags)
+            send_document(document_id, *version, generator.choice(ABANDON_TIMEOUTS_S))
+        texts, metadata_index = self._choose_paragraphs(), generator.choice(metadata_indexes)
+        repeat_until(lambda: send_document(document_id, texts, metadata_index, next(self._tags)))
+        return texts
+
+    def _write_document(self):
+        generator, number = self._generator, self._generator.randrange(3)
+        document_id = f"{DOCUMENT_PREFIX}{self._owner}/../#{number}"
+        metadata_indexes = SPELLED_INDEXES if number else PLAIN_INDEXES
+        texts = self._amend_document(document_id, metadata_indexes)
+        if generator.random() < 0.2:
+            update = document_id, texts, generator.choice(metadata_indexes)
+            repeat_until(lambda: self._recorder.send_document_update(*update, next(self._tags)))
+        self._recorder.send_get(generator.choice(list_passage_ids(document_id)))
         self._recorder.send_get(f"{document_id}#{min(len(texts), MAX_DOCUMENT_PASSAGE_COUNT - 1)}")
+        self._recorder.send_document_read(document_id, self._choose_key())
         if texts:
             self._recorder.send_search(texts[0], 5, 0, {"collapse": "document"}, self._choose_key())
+
+    def _amend_contended_document(self):
+        time.sleep(-time.monotonic() % CONTENTION_INTERVAL_S)
+        self._amend_document(CONTENDED_DOCUMENT_ID, SPELLED_INDEXES)
+        self._recorder.send_document_read(CONTENDED_DOCUMENT_ID)
+
+    def _delete_edited_document(self):
+        """Put one passage without the field `document`, often without waiting, and delete the document."""
+        generator, document_id = self._generator, f"{DOCUMENT_PREFIX}{self._owner}/edited"
+        self._amend_document(document_id, PLAIN_INDEXES)
+        line = self._create_line(generator.choice(list_passage_ids(document_id))) | {
+            "metadata": EDITED_METADATA_INDEX
+        }
+        self._recorder.send_write([line], False, timeout_s=generator.choice(ABANDON_TIMEOUTS_S))
+        if generator.random() < 0.5:
+            repeat_until(lambda: self._recorder.send_document(document_id, [], 0, next(self._tags)))
+        else:
+            deletes = build_document_lines(document_id, [], 0, next(self._tags))
+            repeat_until(
+                lambda: self._recorder.send_filtered_delete({"document": document_id}, deletes, "admin", 0)
+            )
+        self._recorder.send_document_read(document_id)
 
     def _delete_by_filter(self):
         generator = self._generator
@@ -122,14 +183,21 @@ class FeatureWorker(Worker):
             for passage_id, metadata_index in self._owned_passages.items()
             if key == "admin" or is_inside_wall(METADATA[metadata_index])
         ]
-        attempt_indexes = itertools.count()
-        repeat_until(
-            lambda: self._recorder.send_filtered_delete(
-                {"owner": self._owner}, deletes, key, next(attempt_indexes)
-            )
-        )
+        # After a failed attempt, any number of the matches may remain.
+        min_match_counts = itertools.chain([len(deletes)], itertools.repeat(0))
         for line in deletes:
             del self._owned_passages[line["id"]]
+        abandoned_id = f"owned-{self._owner}-abandoned"
+        metadata_index = next(index for index in self._owned_metadata if is_inside_wall(METADATA[index]))
+        abandoned_put = self._create_line(abandoned_id) | {"metadata": metadata_index}
+        self._recorder.send_write([abandoned_put], False, timeout_s=generator.choice(ABANDON_TIMEOUTS_S))
+        deletes.append(self._create_line(abandoned_id, delete_probability=1))
+        repeat_until(
+            lambda: self._recorder.send_filtered_delete(
+                {"owner": self._owner}, deletes, key, next(min_match_counts)
+            )
+        )
+        self._recorder.send_get(abandoned_id)
         for line in lines[:4]:
             self._recorder.send_get(line["id"])
 

@@ -46,6 +46,9 @@ METADATA = SHARED_METADATA + [
     for owner in range(OWNER_COUNT)
     for client in ("globex", "Acme")
 ]
+# Only a put of one passage of a document has this entry, and it leaves out the field `document`.
+EDITED_METADATA_INDEX = len(METADATA)
+METADATA.append(PLAIN_METADATA[4])
 
 
 def get_matter(metadata):

@@ -1,10 +1,11 @@
 """Sends requests, and records each with its reply and its start and end on the monotonic clock."""
 
+import itertools
 import json
 import urllib.parse
 
 from .client import NOT_SENT
-from .dataset import find_document_id
+from .dataset import find_document_id, list_passage_ids
 from .metadata import FILTERS, build_metadata
 
 # The `condition` of a line is this, or the version that it must replace.
@@ -25,6 +26,16 @@ def compact_passage(passage, text_indexes):
     if (document_id := find_document_id(passage["id"])) and metadata.pop("document", None) == document_id:
         metadata["tag"] += passage["id"].removeprefix(document_id)
     return {**passage, "text": text_indexes.get(passage["text"], passage["text"]), "metadata": metadata}
+
+
+def build_document_lines(document_id, texts, metadata_index, tag):
+    """Return a put for each text index, and a delete for each further ID that the document can have."""
+    return [
+        {"tag": f"{tag}#{index}", "id": passage_id, "text": text, "metadata": metadata_index}
+        for index, (passage_id, text) in enumerate(
+            itertools.zip_longest(list_passage_ids(document_id), texts)
+        )
+    ]
 
 
 class Recorder:
@@ -64,30 +75,41 @@ class Recorder:
         self._record("write", response, key, lines=lines, statuses=statuses, reply=reply)
         return statuses
 
-    def send_document(self, document_id, texts, metadata_index, tag, max_passage_count):
+    def send_document(self, document_id, texts, metadata_index, tag, timeout_s=None):
         """Write a document with one paragraph per text index, or delete it if there is none. Return the status."""
         body = {"id": document_id, "delete": True}
         if texts:
             text = "\r\n\r\n".join(self._texts[index] for index in texts)
             body = {"id": document_id, "text": text, "metadata": build_metadata(metadata_index, tag)}
-        lines = [
-            {
-                "tag": f"{tag}#{index}",
-                "id": f"{document_id}#{index}",
-                "text": text,
-                "metadata": metadata_index,
-            }
-            for index, text in enumerate(texts + [None] * (max_passage_count - len(texts)))
-        ]
+        lines = build_document_lines(document_id, texts, metadata_index, tag)
         expected_counts = {"acknowledged": (1, 1), "passage_count": (len(texts), len(texts))}
-        return self._send_compound_write("/v1/documents", body, "admin", lines, expected_counts)
+        return self._send_compound_write("/v1/documents", body, "admin", lines, expected_counts, timeout_s)
 
-    def send_filtered_delete(self, search_filter, lines, key, attempt_index):
+    def send_document_update(self, document_id, texts, metadata_index, tag):
+        """Set every metadata field of a document that has these texts. Return the status."""
+        body = {
+            "filter": {"document": document_id},
+            "set": build_metadata(metadata_index, tag),
+            "confirm": True,
+        }
+        lines = build_document_lines(document_id, texts, metadata_index, tag)[: len(texts)]
+        return self._send_compound_write(
+            "/v1/update", body, "admin", lines, {"updated_count": (len(texts),) * 2}
+        )
+
+    def send_filtered_delete(self, search_filter, lines, key, min_match_count):
         """Delete the matches, for which lines has one delete each. Return the status."""
-        expected_counts = {"deleted_count": (0 if attempt_index else len(lines), len(lines))}
-        # An earlier attempt may have deleted the last passages that have the filter's field.
-        body = {"filter": search_filter, "confirm": attempt_index > 0}
+        expected_counts = {"deleted_count": (min_match_count, len(lines))}
+        # Without a match, no passage may have the filter's field.
+        body = {"filter": search_filter, "confirm": min_match_count == 0}
         return self._send_compound_write("/v1/delete", body, key, lines, expected_counts)
+
+    def send_document_read(self, document_id, key="admin"):
+        path = "/v1/document?" + urllib.parse.urlencode({"id": document_id})
+        response = self._client.send_request("GET", path, key=key)
+        passages = response.parse_json()["passages"] if response.status == 200 else []
+        passages = [self._compact_passage(passage) for passage in passages]
+        return self._record("document", response, key, id=document_id, passages=passages)
 
     def send_count(self, filter_index, key):
         response = self._client.send_request("POST", "/v1/count", {"filter": FILTERS[filter_index][0]}, key)
@@ -159,9 +181,9 @@ class Recorder:
                     "export", response, "admin", shard=shard, passages=list(passages.values())
                 )
 
-    def _send_compound_write(self, path, body, key, lines, expected_counts):
+    def _send_compound_write(self, path, body, key, lines, expected_counts, timeout_s=None):
         """Record the request as a write of lines. expected_counts has the bounds of fields of its reply."""
-        response = self._client.send_request("POST", path, body, key)
+        response = self._client.send_request("POST", path, body, key, timeout_s=timeout_s)
         reply = response.parse_json() if response.status == 200 else {}
         counts = {name: (reply.get(name, -1), *bounds) for name, bounds in expected_counts.items() if reply}
         statuses = [response.status] * len(lines)

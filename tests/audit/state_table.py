@@ -3,7 +3,7 @@
 import numpy as np
 
 from .dataset import compute_shard, find_document_id
-from .metadata import COLLAPSE_KEYS, FILTERS, METADATA, is_inside_wall
+from .metadata import COLLAPSE_KEYS, EDITED_METADATA_INDEX, FILTERS, METADATA, is_inside_wall
 
 STATE_TYPE = [
     ("id", "i8"),
@@ -51,6 +51,6 @@ class StateTable:
 
     def get_groups(self, field, id_ranks, metadata_indexes):
         """Return equal integers for the states that collapse by field, and 0 for those that count singly."""
-        return (
-            self._document_groups[id_ranks] if field == "document" else self._groups[field][metadata_indexes]
-        )
+        if field == "document":
+            return self._document_groups[id_ranks] * (metadata_indexes != EDITED_METADATA_INDEX)
+        return self._groups[field][metadata_indexes]

@@ -7,7 +7,7 @@ from support.scoring import CodeMatrix, Query
 from .checker import Checker
 from .dataset import TextDistances, compute_shard
 from .metadata import build_metadata
-from .recorder import MUST_BE_ABSENT
+from .recorder import MUST_BE_ABSENT, build_document_lines
 from .workload import HIDDEN_METADATA_INDEX, VISIBLE_METADATA_INDEX
 
 SHARD_COUNT = 2
@@ -216,3 +216,46 @@ def test_correct_feature_records_pass():
 )
 def test_doctored_feature_records_are_rejected(expected_kind, records):
     assert expected_kind in check_history(build_history() + records)
+
+
+DOCUMENT_ID = "contracts/a"
+
+
+def build_document_write(start, tag, passage_count, status=200):
+    lines = build_document_lines(DOCUMENT_ID, [1] * passage_count, VISIBLE_METADATA_INDEX, tag)
+    return build_record(
+        "write", start, status, lines=lines, statuses=[status] * len(lines), reply={}, path="/v1/documents"
+    )
+
+
+def build_document_read(tags):
+    passages = [
+        {
+            "id": DOCUMENT_ID + tag[1:],
+            "text": 1,
+            "metadata": build_metadata(VISIBLE_METADATA_INDEX, tag),
+            "version": ord(tag[0]),
+        }
+        for tag in tags.split()
+    ]
+    return build_record("document", 10, 200 if passages else 404, id=DOCUMENT_ID, passages=passages)
+
+
+@pytest.mark.parametrize(
+    ("second_start", "first_status", "tags", "expected_kinds"),
+    [
+        (0.5, 200, "x#0 x#1 x#2", set()),
+        (0.5, 200, "y#0 y#1", set()),
+        (0.5, 200, "y#0 x#1", {"mixed_document"}),
+        (0.5, 200, "x#0 x#1", {"mixed_document"}),
+        (0.5, 200, "y#1 y#0", {"mixed_document", "invalid_hit_list"}),
+        (0.5, 200, "", {"mixed_document", "missing_from_document"}),
+        # A failed amendment may leave a mix, but not after a later one has succeeded.
+        (0.5, 503, "y#0 x#1", set()),
+        (2, 503, "y#0 y#1 x#2", {"mixed_document", "stale_document"}),
+    ],
+)
+def test_document_must_be_one_whole_version(second_start, first_status, tags, expected_kinds):
+    writes = [build_document_write(0, "x", 3, first_status), build_document_write(second_start, "y", 2)]
+    kinds = check_history([*writes, build_document_read(tags)])
+    assert kinds >= expected_kinds if expected_kinds else not kinds
