@@ -159,6 +159,41 @@ def test_invalid_document_is_named_and_keeps_its_stored_version(cluster):
     check_document(cluster, "kept", make_clauses(3))
 
 
+def test_request_that_would_repeat_large_metadata_too_often_is_refused(cluster):
+    def make_large_document(document_id, passage_count):
+        return make_document(document_id, make_clauses(passage_count), note="x" * 16_000)
+
+    documents = [
+        make_large_document(f"large-{index}", count) for index, count in enumerate([3000, 1200, 1200, 20])
+    ]
+    reply = write_documents(cluster, *documents)
+    assert [(error["line"], "alone" in error["message"]) for error in reply["errors"]] == [
+        (1, False),
+        (3, True),
+    ]
+    assert (
+        cluster.client.count_passages({"note": "x" * 16_000, "document": [line["id"] for line in documents]})
+        == 1220
+    )
+
+
+def test_errors_keep_their_line_numbers_across_groups(cluster):
+    lines = [json.dumps({"id": f"many-{index}", "text": "Text.", "test": "many"}) for index in range(1500)]
+    lines[700], lines[701], lines[1400] = (
+        "{",
+        "",
+        json.dumps({"id": "many", "text": "Text.", "document": "other"}),
+    )
+    reply = cluster.client.send_request("POST", "/v1/documents", "\r\n".join(lines).encode()).expect_json()
+    assert [error["line"] for error in reply["errors"]] == [701, 1401]
+    assert (
+        reply["acknowledged"]
+        == reply["passage_count"]
+        == cluster.client.count_passages({"test": "many"})
+        == 1497
+    )
+
+
 def test_load_reads_text_files_as_users_save_them_and_json_lines(cluster, tmp_path):
     clauses = make_clauses(1000)
     text = "\n\n".join(clauses)

@@ -1,6 +1,6 @@
 // Documents of any valid UTF-8: the passages must be valid, within the limit, and lose only white space.
 #include "common/json.h"
-#include "gateway/documents/document_splitter.h"
+#include "gateway/documents/splitting/document_splitter.h"
 
 namespace driftless {
 namespace {

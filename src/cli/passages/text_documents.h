@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "common/result.h"
+#include "common/passages/line_reader.h"
 
 namespace driftless {
 
@@ -13,6 +13,11 @@ bool is_text_document(const std::string& path);
 
 // Replaces each directory by the text documents below it, in sorted order, and reports the other files there.
 [[nodiscard]] Result<std::vector<std::string>> expand_directories(const std::vector<std::string>& paths);
+
+// Visits the passages into which `load --documents` would split the inputs. They have only texts. An invalid
+// input is an error that names it.
+[[nodiscard]] Status visit_document_passages(std::span<const std::filesystem::path> paths,
+                                             Callback<Status(Passage)> visitor);
 
 // Returns the `id` list of a file's line: the spellings of path under which it may be stored, and last the ID
 // that it gets if it is new. That ID is one of the spellings for any other path to the file, so no load from

@@ -8,6 +8,9 @@ namespace {
 
 namespace json = boost::json;
 
+// About what a passage's vector and rows take on a disk.
+constexpr size_t kPassageOverheadBytes = 256;
+
 // A number is accepted because a line's id may be one. Null and lists would match no filter on the field.
 Status add_document_field(json::object& metadata, std::string_view id) {
   const json::value& value = metadata.emplace(kDocumentField, id).first->value();
@@ -59,6 +62,26 @@ Result<std::string> build_metadata(const DocumentLine& line, std::string_view id
   return text;
 }
 
+Status check_expansion(const DocumentLine& line, size_t id_bytes, size_t metadata_bytes,
+                       DocumentRules& rules) {
+  size_t input_bytes = metadata_bytes;
+  for (const std::string& text : line.texts) {
+    input_bytes += text.size();
+  }
+  const size_t stored_bytes = line.texts.size() * (id_bytes + metadata_bytes + kPassageOverheadBytes);
+  const size_t excess_bytes = stored_bytes - std::min(stored_bytes, kMaxExpansionFactor * input_bytes);
+  if (excess_bytes > rules.remaining_excess_bytes) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "metadata has {} bytes and is stored with each of {} passages, which takes {} bytes; the limit is "
+        "{} times the document's {} bytes, plus 16 MiB for each request: shorten the metadata{}",
+        metadata_bytes, line.texts.size(), stored_bytes, kMaxExpansionFactor, input_bytes,
+        excess_bytes > kMaxExcessBytes ? "" : ", or send the document alone");
+  }
+  rules.remaining_excess_bytes -= excess_bytes;
+  return {};
+}
+
 size_t find_target_index(const DocumentLine& line, std::span<const std::string> ids,
                          std::span<const DocumentChange> changes) {
   size_t index = 0;
@@ -74,11 +97,11 @@ size_t find_target_index(const DocumentLine& line, std::span<const std::string> 
 }  // namespace
 
 Status apply_document_line(const DocumentLine& line, std::span<const std::string> ids,
-                           std::span<DocumentChange> changes, const Filter& mandatory_filter) {
+                           std::span<DocumentChange> changes, DocumentRules& rules) {
   const size_t index = find_target_index(line, ids, changes);
   DocumentChange& change = changes[index];
   for (const std::string& metadata : change.metadata) {
-    if (!check_metadata_visible(metadata, mandatory_filter)) {
+    if (!check_metadata_visible(metadata, rules.mandatory_filter)) {
       return make_error(ErrorCode::kForbidden, "the API key may not change the document with this id");
     }
   }
@@ -94,7 +117,8 @@ Status apply_document_line(const DocumentLine& line, std::span<const std::string
   }
   const Result<std::string> metadata = build_metadata(line, ids[index], change);
   DRIFTLESS_RETURN_IF_ERROR(metadata);
-  DRIFTLESS_RETURN_IF_ERROR(check_metadata_visible(*metadata, mandatory_filter));
+  DRIFTLESS_RETURN_IF_ERROR(check_metadata_visible(*metadata, rules.mandatory_filter));
+  DRIFTLESS_RETURN_IF_ERROR(check_expansion(line, ids[index].size(), metadata->size(), rules));
   change.metadata = {*metadata};
   change.line = &line;
   return {};

@@ -18,13 +18,25 @@ struct DocumentChange {
   const DocumentLine* line = nullptr;
 };
 
+// Each passage stores its document's metadata. So that a small request cannot fill a disk, the passages of a
+// document may be this many times as large as its text and metadata.
+inline constexpr size_t kMaxExpansionFactor = 40;
+// What the documents of one request may have beyond that, together.
+inline constexpr size_t kMaxExcessBytes = size_t{16} << 20;
+
+// What the lines of one request are checked against.
+struct DocumentRules {
+  Filter mandatory_filter;
+  size_t remaining_excess_bytes = kMaxExcessBytes;
+};
+
 // Applies line to its document, or fails and changes nothing. ids is sorted, includes line.ids, and is
 // parallel to changes.
 //
 // The new passages keep each stored metadata field that the line does not name, because any field may place
 // the document behind a wall. It fails with kConflict if the stored passages have different values in such a
-// field, and with kForbidden if one of them, or the new metadata, does not match mandatory_filter.
+// field, and with kForbidden if one of them, or the new metadata, does not match the mandatory filter.
 [[nodiscard]] Status apply_document_line(const DocumentLine& line, std::span<const std::string> ids,
-                                         std::span<DocumentChange> changes, const Filter& mandatory_filter);
+                                         std::span<DocumentChange> changes, DocumentRules& rules);
 
 }  // namespace driftless

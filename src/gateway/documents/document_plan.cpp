@@ -1,39 +1,57 @@
 #include "gateway/documents/document_plan.h"
 
-#include "gateway/documents/document_splitter.h"
+#include "common/json.h"
+#include "gateway/documents/splitting/document_splitter.h"
 
 namespace driftless {
 namespace {
 
-Result<DocumentLine> parse_document(const InputLine& input, DateOrder date_order) {
+// These bound the size of a lock, and how long other writers of its documents wait.
+constexpr size_t kMaxGroupLineCount = 500;
+constexpr size_t kFullGroupBytes = size_t{8} << 20;
+
+Result<PassageLine> parse_document_line(std::string_view text, DateOrder date_order) {
   Result<PassageLine> line = parse_passage_line(
-      input.text, {.max_text_bytes = kMaxDocumentBytes, .date_order = date_order, .allows_id_list = true});
-  DRIFTLESS_RETURN_IF_ERROR(line);
-  DocumentLine document{input.number, std::move(line->listed_ids), std::move(line->passage.metadata)};
-  if (document.ids.empty()) {
-    document.ids.push_back(std::move(line->passage.id));
-  }
-  if (line->is_delete) {
-    return document;
-  }
-  document.texts = split_document(line->passage.text);
-  if (document.texts.empty()) {
+      text, {.max_text_bytes = kMaxDocumentBytes, .date_order = date_order, .allows_id_list = true});
+  if (line && !line->is_delete && is_blank(remove_byte_order_mark(line->passage.text))) {
     return make_error(ErrorCode::kInvalidArgument, "text must not be blank");
   }
-  return document;
+  return line;
 }
 
 }  // namespace
 
 Result<DocumentPlan> plan_documents(std::string_view body, DateOrder date_order) {
-  std::vector<DocumentLine> lines;
+  std::vector<DocumentGroup> groups;
+  size_t group_line_count = 0;
   auto errors = collect_line_errors(body, [&](const InputLine& input) {
-    return parse_document(input, date_order).map([&](DocumentLine line) {
-      lines.push_back(std::move(line));
+    return parse_document_line(input.text, date_order).map([&](const PassageLine&) {
+      if (groups.empty() || group_line_count == kMaxGroupLineCount ||
+          groups.back().text.size() >= kFullGroupBytes) {
+        groups.push_back({input.text, input.number});
+        group_line_count = 0;
+      }
+      groups.back().text = {groups.back().text.begin(), input.text.end()};
+      ++group_line_count;
     });
   });
   DRIFTLESS_RETURN_IF_ERROR(errors);
-  return DocumentPlan{std::move(lines), std::move(*errors)};
+  return DocumentPlan{std::move(groups), std::move(*errors)};
+}
+
+std::vector<DocumentLine> parse_document_group(const DocumentGroup& group, DateOrder date_order) {
+  std::vector<DocumentLine> lines;
+  std::ignore = visit_buffer_lines(group.text, [&](const InputLine& input) {
+    if (Result<PassageLine> line = parse_document_line(input.text, date_order)) {
+      if (line->listed_ids.empty()) {
+        line->listed_ids.push_back(std::move(line->passage.id));
+      }
+      lines.push_back({group.first_line_number + input.number - 1, std::move(line->listed_ids),
+                       std::move(line->passage.metadata), split_document(line->passage.text)});
+    }
+    return Status();
+  });
+  return lines;
 }
 
 }  // namespace driftless

@@ -16,12 +16,22 @@ struct DocumentLine {
   std::vector<std::string> texts;  // Of the passages. Empty for a delete.
 };
 
+// Consecutive lines of the body, which are written under one lock.
+struct DocumentGroup {
+  std::string_view text;
+  uint64_t first_line_number = 0;
+};
+
 struct DocumentPlan {
-  std::vector<DocumentLine> lines;
+  std::vector<DocumentGroup> groups;
   std::vector<LineError> errors;
 };
 
+// Validates the lines, and keeps none of them, so that a request holds only one group in its parsed form.
 // Fails if more than kMaxInvalidLineCount lines are invalid.
 [[nodiscard]] Result<DocumentPlan> plan_documents(std::string_view body, DateOrder date_order);
+
+// Returns the group's valid lines.
+std::vector<DocumentLine> parse_document_group(const DocumentGroup& group, DateOrder date_order);
 
 }  // namespace driftless

@@ -1,8 +1,5 @@
 #include "gateway/documents/document_write.h"
 
-#include <map>
-
-#include "common/json.h"
 #include "common/passages/document_id.h"
 #include "gateway/documents/document_change.h"
 #include "gateway/documents/document_lock.h"
@@ -14,8 +11,6 @@
 namespace driftless {
 namespace {
 
-// Bounds the size of a lock, and how long other writers of its documents wait.
-constexpr size_t kMaxGroupLineCount = 500;
 // Each passage repeats its document's metadata, so a group is expanded only this much at a time.
 constexpr size_t kMaxStepBytes = size_t{8} << 20;
 
@@ -23,9 +18,11 @@ constexpr size_t kMaxStepBytes = size_t{8} << 20;
 struct RequestState {
   const GatewayContext& context;
   const ApiRequest& request;
-  const Filter mandatory_filter;
+  DocumentRules rules;
+  ChangeAudit documents{request, "documents"};
   ChangeAudit deletions{request, "deleted_ids"};
-  std::map<uint64_t, Error> errors;  // By line number.
+  BulkResult result;  // Its errors are in no order yet.
+  size_t passage_count = 0;
   bool has_sent_mutations = false;
 };
 
@@ -45,6 +42,11 @@ class GroupWrite {
   GroupWrite(RequestState& state, std::span<const DocumentLine> lines) : state_(state), lines_(lines) {}
 
   Task<Status> write_group() {
+    for (const std::string& id : ids_) {
+      if (const Status status = state_.documents.record_id(id); !status) {
+        co_return status;
+      }
+    }
     const std::function<Task<Status>()> write = [this] { return replace_documents(); };
     co_return co_await lock_.run_locked(state_.request, write);
   }
@@ -87,8 +89,11 @@ class GroupWrite {
 
   Status apply_lines() {
     for (const DocumentLine& line : lines_) {
-      if (Status status = apply_document_line(line, ids_, changes_, state_.mandatory_filter); !status) {
-        state_.errors.emplace(line.line_number, std::move(status.error()));
+      if (Status status = apply_document_line(line, ids_, changes_, state_.rules)) {
+        ++state_.result.acknowledged_count;
+        state_.passage_count += line.texts.size();
+      } else {
+        state_.result.errors.push_back({line.line_number, std::move(status.error())});
       }
     }
     return {};
@@ -178,41 +183,21 @@ class GroupWrite {
   DocumentLock lock_{context_, ids_};
 };
 
-size_t count_group_lines(std::span<const DocumentLine> lines) {
-  size_t line_count = 0;
-  for (size_t size_bytes = 0;
-       line_count < std::min(lines.size(), kMaxGroupLineCount) && size_bytes < kMaxStepBytes; ++line_count) {
-    for (const std::string& text : lines[line_count].texts) {
-      size_bytes += text.size();
+Task<Status> write_groups(RequestState& state, std::span<const DocumentGroup> groups, DateOrder date_order) {
+  for (const DocumentGroup& group : groups) {
+    const std::vector<DocumentLine> lines =
+        co_await run_work(&state.context.workers, [&] { return parse_document_group(group, date_order); });
+    GroupWrite write(state, lines);
+    if (const Status status = co_await write.write_group(); !status) {
+      co_return status;
     }
   }
-  return line_count;
+  co_return Status();
 }
 
-std::string format_reply(std::span<const DocumentLine> lines, const std::map<uint64_t, Error>& errors) {
-  BulkResult result;
-  size_t passage_count = 0;
-  for (const DocumentLine& line : lines) {
-    if (!errors.contains(line.line_number)) {
-      ++result.acknowledged_count;
-      passage_count += line.texts.size();
-    }
-  }
-  for (const auto& [line_number, error] : errors) {
-    result.errors.push_back({line_number, error});
-  }
-  return fmt::format(R"({{{},"passage_count":{}}})", format_bulk_fields(result), passage_count);
-}
-
-void add_audit_fields(std::span<const DocumentLine> lines, const RequestState& state) {
-  if (const auto& audit = state.request.caller.audit) {
-    boost::json::array ids;
-    for (const DocumentLine& line : lines) {
-      ids.insert(ids.end(), line.ids.begin(), line.ids.end());
-    }
-    audit->add_json("documents", format_json(std::move(ids)));
-  }
-  state.deletions.finish_audit();
+std::string format_reply(RequestState& state) {
+  std::ranges::sort(state.result.errors, {}, &LineError::line_number);
+  return fmt::format(R"({{{},"passage_count":{}}})", format_bulk_fields(state.result), state.passage_count);
 }
 
 }  // namespace
@@ -228,20 +213,14 @@ Task<Result<std::string>> write_documents(const GatewayContext& context, const A
   if (!plan || !mandatory_filter) {
     co_return tl::unexpected(plan ? mandatory_filter.error() : plan.error());
   }
-  RequestState state{context, request, std::move(*mandatory_filter)};
-  for (LineError& line : plan->errors) {
-    state.errors.emplace(line.line_number, std::move(line.error));
-  }
-  Status status;
-  for (std::span<const DocumentLine> lines = plan->lines; status && !lines.empty();) {
-    const size_t line_count = count_group_lines(lines);
-    GroupWrite group(state, lines.first(line_count));
-    status = co_await group.write_group();
-    lines = lines.subspan(line_count);
-  }
-  add_audit_fields(plan->lines, state);
+  RequestState state{context, request, {std::move(*mandatory_filter)}};
+  state.result.errors = std::move(plan->errors);
+  const Status status = co_await write_groups(state, plan->groups, *date_order);
+  state.documents.finish_audit();
+  state.deletions.finish_audit();
   if (status) {
-    co_return format_reply(plan->lines, state.errors);
+    co_return co_await run_work(state.result.errors.empty() ? nullptr : &context.workers,
+                                [&] { return format_reply(state); });
   }
   if (!state.has_sent_mutations && status.error().code == ErrorCode::kOverloaded) {
     co_return tl::unexpected(status.error());

@@ -1,4 +1,4 @@
-// Counts the passages that a request changes without naming them, and lists them in the audit log.
+// Counts the IDs that a request changes, and lists them in the audit log, however many they are.
 #pragma once
 
 #include "gateway/api/router.h"

@@ -1,6 +1,7 @@
-#include "gateway/documents/document_splitter.h"
+#include "gateway/documents/splitting/document_splitter.h"
 
 #include <absl/strings/str_join.h>
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include <random>
@@ -44,6 +45,93 @@ TEST(DocumentSplitterTest, cuts_a_long_paragraph_at_sentences) {
     const std::vector<std::string> passages = split_document(repeat_text(sentence, 500));
     EXPECT_GT(passages.size(), 5);
     EXPECT_THAT(passages, testing::Each(testing::EndsWith(ending)));
+  }
+}
+
+TEST(DocumentSplitterTest, continues_a_sentence_across_page_headers_and_footers) {
+  for (const char* page_break :
+       {"\n\nPage 3 of 12\n\n\f", "\n\n- 3 -\n\n", "\n3\n\f",
+        "\n\nAcme Inc. All rights reserved.\n\niv\n\n\f",
+        "\n\nPrivate and confidential\n\nPage 3\n\n\fSUPPLY AGREEMENT\nExecution Version\n\n"}) {
+    for (const char* rest : {"thirty days.", "Thirty Days.", "30 days.", "14.2. That applies."}) {
+      const std::string text =
+          "1. " + kSentence + " It is\nliable as the law sets out in" + page_break + rest;
+      EXPECT_EQ(split_document(text + " " + kSentence).size(), 1) << page_break << rest;
+    }
+  }
+}
+
+TEST(DocumentSplitterTest, cuts_before_a_clause_that_follows_a_recurring_header) {
+  std::string text;
+  for (int page = 1; page <= 4; ++page) {
+    text += fmt::format("Acme Lease\n{0}. {1}\nSigned copy {0}/4\n\f", page, kSentence);
+  }
+  const std::vector<std::string> passages = split_document(text);
+  ASSERT_EQ(passages.size(), 4);
+  EXPECT_THAT(passages[2], testing::StartsWith("3. The Supplier"));
+}
+
+TEST(DocumentSplitterTest, takes_no_amount_date_or_cross_reference_for_a_clause) {
+  for (const char* text :
+       {"It pays. 1.500 Units are free.", "It pays. 2.5 Million Dollars are due.",
+        "It pays.\n12.50 EUR is due.", "It pays. 7.5% Interest accrues.", "It ends.\n31.03.2024 Is the day.",
+        "Es endet am\n2. März 2024.", "See cl. 1.2 Payment.", "It pays under clause\n1.2. The rest is free.",
+        "It pays. 14.2 Survives.", "It pays.\nSection 7 of the Act applies.",
+        "It pays.\nClause 5.2 (Fees) applies.", "Er zahlt.\n§ 433 Absatz 2 gilt entsprechend.",
+        "甲方付款。\n第三方不得主张权利。", "甲方付款。\n第五条的规定适用。"}) {
+    EXPECT_EQ(split_document("1.1 " + kSentence + " " + text + " It reports.").size(), 1) << text;
+  }
+}
+
+TEST(DocumentSplitterTest, keeps_a_short_item_in_its_own_clause) {
+  for (const char* item : {"(b) a sale of its shares.", "(b) a sale", "Rent is waived."}) {
+    const std::vector<std::string> clauses{"13. CONTROL\n\n" + kSentence + "\n\n" + item, "14. Reserved",
+                                           "15. Notices\n\n" + kSentence, "16. It is void.",
+                                           "17. " + kSentence};
+    EXPECT_EQ(split_document(absl::StrJoin(clauses, "\n\n")), clauses);
+  }
+}
+
+TEST(DocumentSplitterTest, keeps_a_table_of_contents_together) {
+  for (const char* page_column : {"", " . . . . . . . . 7"}) {
+    std::string contents;
+    for (int number = 1; number <= 30; ++number) {
+      contents += fmt::format("{}. Payment Terms{}\n", number, page_column);
+    }
+    EXPECT_LE(split_document(contents).size(), 2);
+  }
+}
+
+TEST(DocumentSplitterTest, cuts_a_table_only_between_rows) {
+  for (const char* row :
+       {"| {0}. First. | 4.2 Blue. Sold in boxes. | Last |\n", "  {0}.    First. 4.2 Blue.      12.50 Last\n",
+        "  {0}.    First. Sold in      12.50\n         boxes. Blue. Last\n\n", "{0}.\tFirst. Blue.\tLast\n",
+        "| {0}. | First. |\n|    | Last |\n+----+--------+\n"}) {
+    std::string table;
+    for (int number = 1; number <= 200; ++number) {
+      table += fmt::format(fmt::runtime(row), number);
+    }
+    const std::vector<std::string> passages = split_document(table);
+    EXPECT_LT(passages.size(), 15) << row;
+    for (const std::string& passage : passages) {
+      EXPECT_TRUE(passage.find("First") < passage.find("Last") &&
+                  passage.rfind("First") < passage.rfind("Last"))
+          << passage;
+    }
+  }
+}
+
+TEST(DocumentSplitterTest, keeps_closing_quotes_and_combining_marks_in_unspaced_scripts) {
+  for (const char* sentence : {"合同载明：“供方应当按期交付全部货物。”",
+                               "料率は１．５％とし，乙は「支払う．」", "（甲方应当按期付款！）"}) {
+    EXPECT_THAT(split_document(repeat_text(sentence, 300)), testing::Each(testing::StartsWith(sentence)));
+  }
+  for (const char* syllable : {"ที่", "เก้", "e\u0301", "👩\u200D💻"}) {
+    for (size_t padding = 0; padding < 12; ++padding) {
+      const std::vector<std::string> passages =
+          split_document(std::string(padding, 'a') + repeat_text(syllable, 2000));
+      EXPECT_THAT(passages, testing::Each(testing::EndsWith(syllable)));
+    }
   }
 }
 

@@ -1,0 +1,231 @@
+#include "gateway/documents/splitting/boundaries.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "common/text.h"
+#include "gateway/documents/splitting/clause_marker.h"
+#include "gateway/documents/splitting/page_layout.h"
+#include "gateway/documents/splitting/punctuation.h"
+
+namespace driftless {
+namespace {
+
+// A longer line is a whole paragraph of text that is not wrapped.
+constexpr size_t kMaxWrappedLineBytes = 120;
+// The size of a heading that ends with a point, such as "7.1 Notices."
+constexpr size_t kMaxPunctuatedHeadingBytes = 40;
+
+// A line outside the page margins.
+struct BodyLine {
+  const LayoutLine* layout = nullptr;
+  Ending ending = Ending::kSentence;
+  bool follows_page_break = false;
+  ClauseMarker clause;      // Its depth is zero unless the line starts a clause.
+  bool is_heading = false;  // Also the first row of a table, and a rule below either.
+
+  bool is_in_table() const { return layout->kind != LineKind::kText; }
+  bool starts_paragraph() const { return layout->starts_paragraph || follows_page_break; }
+};
+
+// True for "(b) a merger" and "- a merger".
+bool starts_list_item(std::string_view text) {
+  return starts_with_any(text, {"(", "- ", "* ", "•"}) || starts_with_lowercase(text);
+}
+
+bool is_subordinate(const ClauseMarker& clause, const ClauseMarker& heading) {
+  const bool is_other_clause =
+      clause.number.size() > 1 && !heading.number.empty() && clause.number.front() != heading.number.front();
+  return clause.depth > heading.depth && !is_other_clause;
+}
+
+// Classifies the position between two texts on one line, or on two lines of a paragraph.
+std::optional<BoundaryKind> classify_running_text(Ending ending, std::string_view after) {
+  if (ending == Ending::kSentence && !starts_with_lowercase(after)) {
+    return BoundaryKind::kSentence;
+  }
+  if (ending == Ending::kItem) {
+    return BoundaryKind::kPhrase;
+  }
+  return ending == Ending::kContinued ? std::optional(BoundaryKind::kComma) : std::nullopt;
+}
+
+class BoundaryFinder {
+ public:
+  explicit BoundaryFinder(std::string_view document) : document_(document) {}
+
+  std::vector<Boundary> find_all_boundaries() && {
+    bool follows_margin = false;
+    for (size_t index = 0; index < lines_.size(); ++index) {
+      const LayoutLine& layout = lines_[index];
+      if (layout.kind == LineKind::kPageMargin) {
+        follows_margin = true;
+        add_boundary(layout.text, BoundaryKind::kLine);
+        continue;
+      }
+      BodyLine line{&layout, classify_ending(layout.text),
+                    std::exchange(follows_margin, false) || layout.starts_page};
+      identify_line(line, index + 1 == lines_.size() || lines_[index + 1].starts_paragraph ||
+                              lines_[index + 1].kind == LineKind::kRule);
+      add_line_boundary(line);
+      if (!line.is_in_table()) {
+        add_inner_boundaries(line);
+      }
+      line.is_heading |= layout.kind == LineKind::kRule && previous_.is_heading && !line.starts_paragraph();
+      previous_ = std::move(line);
+    }
+    return std::move(boundaries_);
+  }
+
+ private:
+  void add_boundary(std::string_view after, BoundaryKind kind) {
+    boundaries_.push_back({static_cast<uint32_t>(after.data() - document_.data()), kind});
+  }
+
+  void identify_line(BodyLine& line, bool ends_paragraph) {
+    const std::string_view text = line.layout->text;
+    if (line.is_in_table()) {
+      line.is_heading = line.layout->kind == LineKind::kTableRow &&
+                        (previous_.layout == nullptr || !previous_.is_in_table());
+      return;
+    }
+    const bool is_in_sentence = previous_.layout != nullptr && !previous_.is_heading &&
+                                !previous_.is_in_table() && previous_.ending != Ending::kSentence &&
+                                previous_.ending != Ending::kItem &&
+                                (!line.layout->starts_paragraph || line.follows_page_break);
+    if (const auto marker = parse_clause_marker(text)) {
+      const bool is_after_reference = is_in_sentence && ends_with_reference_word(previous_.layout->text);
+      if (!is_after_reference && clauses_.accept_marker(*marker, is_in_sentence)) {
+        line.clause = *marker;
+      }
+    }
+    const bool is_short = line.ending == Ending::kOpen && text.size() < kMaxWrappedLineBytes;
+    if (line.clause.depth != 0) {
+      line.is_heading = (is_short && (ends_paragraph || text.size() < kMaxWrappedLineBytes / 2)) ||
+                        (line.ending == Ending::kSentence && text.size() < kMaxPunctuatedHeadingBytes);
+    } else {
+      const bool is_title =
+          text.size() < kMaxPunctuatedHeadingBytes && (previous_.layout == nullptr || previous_.is_heading);
+      line.is_heading = is_short && !is_in_sentence && !starts_list_item(text) &&
+                        ((line.starts_paragraph() && (ends_paragraph || is_title)) ||
+                         (previous_.is_heading && is_uppercase(text)));
+    }
+  }
+
+  void add_line_boundary(const BodyLine& line) {
+    if (previous_.layout == nullptr) {
+      is_title_ = line.is_heading;
+      heading_ = line.clause;
+      return;
+    }
+    const bool follows_title = previous_.is_heading && is_title_;
+    const bool is_sibling = line.clause.depth != 0 && !is_subordinate(line.clause, heading_);
+    BoundaryKind kind = classify_line_break(line);
+    if (line.clause.depth != 0) {
+      kind = follows_title && !is_sibling ? BoundaryKind::kLine : BoundaryKind::kClause;
+    }
+    // Consecutive headings of one level are a table of contents, or a list. Only the last can have a text.
+    if (follows_title && is_sibling && previous_.ending == Ending::kOpen) {
+      if (std::exchange(is_in_heading_list_, true)) {
+        boundaries_[clause_boundary_index_].kind = BoundaryKind::kTableRow;
+      }
+    } else if (kind == BoundaryKind::kClause) {
+      is_in_heading_list_ = false;
+    }
+    if (kind == BoundaryKind::kClause) {
+      clause_boundary_index_ = boundaries_.size();
+    }
+    if (kind == BoundaryKind::kClause || line.clause.depth != 0) {
+      heading_ = line.clause;
+    }
+    is_title_ = kind == BoundaryKind::kClause || follows_title;
+    add_boundary(line.layout->text, kind);
+  }
+
+  // For a line that starts no numbered clause.
+  BoundaryKind classify_line_break(const BodyLine& line) const {
+    const std::string_view text = line.layout->text;
+    if (previous_.is_heading) {
+      return BoundaryKind::kLine;
+    }
+    if (line.is_in_table() && previous_.is_in_table()) {
+      if (line.layout->kind != LineKind::kTableRow) {
+        return BoundaryKind::kLine;
+      }
+      return line.starts_paragraph() || previous_.layout->kind == LineKind::kRule
+                 ? BoundaryKind::kSeparatedTableRow
+                 : BoundaryKind::kTableRow;
+    }
+    if (!line.starts_paragraph()) {
+      const auto kind = classify_running_text(previous_.ending, text);
+      return kind == BoundaryKind::kSentence && previous_.layout->text.size() >= kMaxWrappedLineBytes
+                 ? BoundaryKind::kParagraph
+                 : kind.value_or(BoundaryKind::kLine);
+    }
+    if (previous_.ending == Ending::kSentence || previous_.is_in_table()) {
+      return line.is_heading && is_uppercase(text) ? BoundaryKind::kClause : BoundaryKind::kParagraph;
+    }
+    if (line.follows_page_break && previous_.ending != Ending::kItem) {
+      return BoundaryKind::kLine;
+    }
+    const bool is_continued = previous_.ending == Ending::kContinued || starts_with_lowercase(text) ||
+                              absl::ascii_isdigit(text.front());
+    return is_continued ? BoundaryKind::kPhrase : BoundaryKind::kParagraph;
+  }
+
+  void add_inner_boundaries(const BodyLine& line) {
+    const std::string_view text = line.layout->text;
+    size_t clause_offset = line.clause.depth != 0 ? 0 : SIZE_MAX;
+    int clause_depth = line.clause.depth;
+    for (size_t offset = 0; offset < text.size();) {
+      const size_t end = offset + measure_punctuation(text, offset);
+      if (end == offset) {
+        ++offset;
+        continue;
+      }
+      offset = end + measure_closing_marks(text.substr(end));
+      const std::string_view after = trim_white_space(text.substr(offset));
+      // Only scripts without spaces have full-width punctuation.
+      const bool is_separated = after.size() < text.size() - offset || !absl::ascii_isascii(text[end - 1]);
+      auto kind = is_separated && !after.empty() && measure_punctuation(after, 0) == 0
+                      ? classify_running_text(classify_ending(text.substr(0, offset)), after)
+                      : std::nullopt;
+      if (kind == BoundaryKind::kSentence && absl::ascii_isdigit(after.front())) {
+        const auto marker = parse_clause_marker(after);
+        if (marker && !marker->is_doubtful && clauses_.accept_marker(*marker, true)) {
+          const bool follows_title = clause_offset != SIZE_MAX &&
+                                     offset - clause_offset < kMaxPunctuatedHeadingBytes &&
+                                     marker->depth > clause_depth;
+          kind = follows_title ? BoundaryKind::kLine : BoundaryKind::kClause;
+          clause_offset = offset;
+          clause_depth = marker->depth;
+          offset = std::min(text.find(' ', after.data() - text.data()), text.size());
+        }
+      }
+      if (kind) {
+        add_boundary(after, *kind);
+      }
+    }
+  }
+
+  const std::string_view document_;
+  const std::vector<LayoutLine> lines_ = analyze_layout(document_);
+  std::vector<Boundary> boundaries_;
+  ClauseSequence clauses_;
+  BodyLine previous_;
+  // Whether only headings lie between the last clause boundary and previous_, and the last one's marker.
+  bool is_title_ = false;
+  ClauseMarker heading_;
+  size_t clause_boundary_index_ = 0;
+  bool is_in_heading_list_ = false;  // That boundary follows a heading without a text.
+};
+
+}  // namespace
+
+std::vector<Boundary> find_boundaries(std::string_view document) {
+  return BoundaryFinder(document).find_all_boundaries();
+}
+
+}  // namespace driftless

@@ -1,0 +1,30 @@
+// Finds the positions at which a document may be cut, and ranks them.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+#include <vector>
+
+namespace driftless {
+
+// In ascending order of preference.
+enum class BoundaryKind : uint8_t {
+  kLine,
+  kComma,
+  kPhrase,
+  kSentence,
+  kTableRow,
+  kSeparatedTableRow,  // After a rule or a blank line, so the row above has no further line.
+  kParagraph,
+  kClause,
+};
+
+struct Boundary {
+  uint32_t offset = 0;  // Of the first byte after the cut, which is no white space.
+  BoundaryKind kind = BoundaryKind::kLine;
+};
+
+// The lines of document end with LF or a form feed. The offsets ascend.
+std::vector<Boundary> find_boundaries(std::string_view document);
+
+}  // namespace driftless

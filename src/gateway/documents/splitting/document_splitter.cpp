@@ -1,0 +1,93 @@
+#include "gateway/documents/splitting/document_splitter.h"
+
+#include <absl/strings/str_replace.h>
+
+#include <algorithm>
+#include <span>
+
+#include "common/json.h"
+#include "common/text.h"
+#include "gateway/documents/splitting/boundaries.h"
+#include "gateway/documents/splitting/punctuation.h"
+
+namespace driftless {
+namespace {
+
+// A passage ends at the next clause, or else at the first new paragraph after this size.
+constexpr size_t kMinParagraphBytes = 200;
+// A shorter last paragraph of a clause stays with the one before it.
+constexpr size_t kMinLastParagraphBytes = 80;
+// A paragraph that exceeds kMaxSplitPassageBytes is rather cut before this size, so that no tiny rest
+// remains.
+constexpr size_t kPreferredForcedCutBytes = 1500;
+
+// For a text that exceeds the limit and has no boundary: the last space, or else the last whole character.
+size_t find_cut_within_sentence(std::string_view text) {
+  if (const size_t space = text.find_last_of(" \t\n", kPreferredForcedCutBytes);
+      space != std::string_view::npos && space >= kMinParagraphBytes) {
+    return space;
+  }
+  for (size_t offset = kPreferredForcedCutBytes; offset >= kMinParagraphBytes; --offset) {
+    if (is_character_boundary(text, offset)) {
+      return offset;
+    }
+  }
+  size_t offset = kPreferredForcedCutBytes;
+  while ((text[offset] & 0xC0) == 0x80) {
+    --offset;
+  }
+  return offset;
+}
+
+// Returns the end of the passage that starts at begin. boundaries are those after begin.
+size_t find_passage_end(std::string_view document, size_t begin, std::span<const Boundary> boundaries) {
+  const auto measure_text = [&](size_t first, size_t last) {
+    return trim_white_space(document.substr(first, last - first)).size();
+  };
+  std::optional<size_t> paragraph_offset;
+  std::tuple best_cut(BoundaryKind::kLine, false, size_t{0});
+  for (size_t index = 0;; ++index) {
+    const bool is_end = index == boundaries.size();
+    const size_t offset = is_end ? document.size() : boundaries[index].offset;
+    const BoundaryKind kind = is_end ? BoundaryKind::kClause : boundaries[index].kind;
+    const size_t size_bytes = measure_text(begin, offset);
+    if (size_bytes > kMaxSplitPassageBytes ||
+        (paragraph_offset && measure_text(*paragraph_offset, offset) >= kMinLastParagraphBytes)) {
+      break;
+    }
+    if (kind == BoundaryKind::kClause) {
+      return offset;
+    }
+    if (kind == BoundaryKind::kParagraph && size_bytes >= kMinParagraphBytes && !paragraph_offset) {
+      paragraph_offset = offset;
+    }
+    if (kind >= BoundaryKind::kTableRow || size_bytes >= kMinParagraphBytes) {
+      best_cut = std::max(best_cut, {kind, size_bytes <= kPreferredForcedCutBytes, offset});
+    }
+  }
+  const size_t end = paragraph_offset.value_or(std::get<size_t>(best_cut));
+  return end != 0 ? end : begin + find_cut_within_sentence(document.substr(begin));
+}
+
+}  // namespace
+
+std::vector<std::string> split_document(std::string_view document) {
+  std::string normalized(remove_byte_order_mark(document));
+  absl::StrReplaceAll({{"\r\n", "\n"}, {"\r", "\n"}}, &normalized);
+  const std::vector<Boundary> boundaries = find_boundaries(normalized);
+  std::vector<std::string> passages;
+  auto next_boundary = boundaries.begin();
+  std::string_view rest = trim_white_space(normalized);
+  const std::string_view text(normalized.data(), rest.data() + rest.size());
+  while (!rest.empty()) {
+    const size_t begin = rest.data() - text.data();
+    next_boundary = std::find_if(next_boundary, boundaries.end(),
+                                 [&](Boundary boundary) { return boundary.offset > begin; });
+    const size_t length = find_passage_end(text, begin, {next_boundary, boundaries.end()}) - begin;
+    std::ranges::replace(passages.emplace_back(trim_white_space(rest.substr(0, length))), '\f', '\n');
+    rest = trim_white_space(rest.substr(length));
+  }
+  return passages;
+}
+
+}  // namespace driftless
