@@ -10,27 +10,28 @@
 namespace driftless {
 namespace {
 
-using BatchFunction = void (*)(const Embedder&, std::span<const std::string_view>, std::span<Code>);
+using BatchFunction = void (*)(const Embedder&, std::span<const std::string_view>);
 
-constexpr std::array<std::pair<const char*, BatchFunction>, 3> kPaths = {{
-    {"fast", [](auto& embedder, auto texts, auto codes) { embedder.embed_batch(texts, codes); }},
-    {"exact",
-     [](auto& embedder, auto texts, auto codes) { embedder.embed_batch(texts, codes, Precision::kExact); }},
+constexpr std::array<std::pair<const char*, BatchFunction>, 4> kPaths = {{
+    {"fast", [](auto& embedder, auto texts) { embedder.embed_passages(texts); }},
+    {"exact", [](auto& embedder, auto texts) { embedder.embed_passages(texts, Precision::kExact); }},
     {"witness",
-     [](auto& embedder, auto texts, auto codes) { DRIFTLESS_CHECK(embedder.embed_verified(texts, codes)); }},
+     [](auto& embedder, auto texts) { DRIFTLESS_CHECK(embedder.embed_verified(texts, TextRole::kPassage)); }},
+    {"query",
+     [](auto& embedder, auto texts) { DRIFTLESS_CHECK(embedder.embed_verified(texts, TextRole::kQuery)); }},
 }};
 constexpr std::array<const char*, 3> kKernelNames = {"sse2", "avx2", "avx512"};
 
 void time_batches(benchmark::State& state, const Embedder& embedder, BatchFunction embed,
                   std::span<const std::string_view> texts) {
-  std::vector<Code> codes(state.range(0));
+  const size_t batch_size = state.range(0);
   size_t first = 0;
   for (auto iteration : state) {
-    embed(embedder, texts.subspan(first, codes.size()), codes);
-    first = (first + codes.size()) % (texts.size() - codes.size());
+    embed(embedder, texts.subspan(first, batch_size));
+    first = (first + batch_size) % (texts.size() - batch_size);
   }
   state.counters["per_passage"] =
-      benchmark::Counter(static_cast<double>(codes.size()),
+      benchmark::Counter(static_cast<double>(batch_size),
                          benchmark::Counter::kIsIterationInvariantRate | benchmark::Counter::kInvert);
 }
 

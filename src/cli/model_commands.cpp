@@ -10,6 +10,8 @@
 #include "embedding/model/byte_view.h"
 #include "embedding/model/model_builder.h"
 #include "embedding/model/model_contents.h"
+#include "embedding/vector_encoder.h"
+#include "scoring/distance_matrix.h"
 
 namespace driftless {
 namespace {
@@ -18,7 +20,9 @@ struct ModelOptions {
   std::vector<std::filesystem::path> input_paths;
   std::filesystem::path model_path;
   std::filesystem::path output_path;
-  uint64_t seed = 0;
+  std::filesystem::path query_path;
+  std::vector<std::filesystem::path> cell_paths;
+  FitOptions fit;
 };
 
 Status print_description(FILE* stream, const ModelBundlePointer& model) {
@@ -27,10 +31,11 @@ Status print_description(FILE* stream, const ModelBundlePointer& model) {
   const AnchorTree measured_tree(embedder.embed_passages(model->get_anchor_texts()));
   if (const auto differences = measured_tree.find_differences(model->get_anchor_tree());
       !differences.empty()) {
-    return make_error(ErrorCode::kDrifted, "{} of {} anchor codes differ from the bundle's, first_anchor={}",
-                      differences.size(), kAnchorCount, differences.front());
+    return make_error(ErrorCode::kDrifted,
+                      "{} of {} anchor vectors differ from the bundle's, first_anchor={}", differences.size(),
+                      kAnchorCount, differences.front());
   }
-  const boost::json::object description = {
+  boost::json::object description = {
       {"space", format_space_id(model->get_space())},
       {"digest", encode_hex(model->get_digest())},
       {"anchor_root", fmt::format("{:016x}", measured_tree.get_root())},
@@ -44,6 +49,13 @@ Status print_description(FILE* stream, const ModelBundlePointer& model) {
       {"anchor_count", kAnchorCount},
       {"max_word_length", contents.parameters.tokenizer.max_word_length},
       {"tolerance", embedder.get_tolerance()}};
+  if (const CellAxes* axes = model->get_scorer()->find_cell_axes()) {
+    const TermSettings& terms = contents.parameters.terms->settings;
+    description["cell_count"] = axes->cell_count;
+    description["axis_count"] = axes->axis_count;
+    description["max_query_term_count"] = terms.max_query_term_count;
+    description["query_weight_sum"] = terms.query_weight_sum;
+  }
   fmt::print(stream, "{}\n", boost::json::serialize(description));
   return {};
 }
@@ -59,24 +71,40 @@ Status save_model(const Result<ModelBundlePointer>& model, const std::filesystem
   return print_description(is_standard_output(path) ? stderr : stdout, *model);
 }
 
-Status write_codes(const Embedder& embedder, std::span<const std::filesystem::path> input_paths,
-                   OutputWriter write_bytes) {
+Status fit_files(const ModelOptions& options) {
+  const auto texts = sample_passage_texts(options.input_paths, options.fit.seed, print_progress);
+  DRIFTLESS_RETURN_IF_ERROR(texts);
+  const auto cell_texts = options.cell_paths.empty()
+                              ? std::vector<std::string>()
+                              : sample_passage_texts(options.cell_paths, options.fit.seed, print_progress);
+  DRIFTLESS_RETURN_IF_ERROR(cell_texts);
+  const std::vector<std::string_view> views(texts->begin(), texts->end());
+  const std::vector<std::string_view> cell_views(cell_texts->begin(), cell_texts->end());
+  FitOptions fit = options.fit;
+  fit.cell_texts = cell_views;
+  return save_model(fit_model(views, fit, print_progress), options.output_path);
+}
+
+// Calls visit_batch with the vectors of successive passages of the files, which are computed on all cores.
+Status embed_in_batches(const ModelBundlePointer& model, std::span<const std::filesystem::path> paths,
+                        TextRole role, absl::FunctionRef<Status(std::span<EncodedVector>)> visit_batch) {
   constexpr size_t kBatchBytes = size_t{16} << 20;
   constexpr size_t kTextsPerTask = 1024;
   std::vector<std::string> batch;
   size_t batch_bytes = 0;
   const auto flush_batch = [&] {
     const std::vector<std::string_view> texts(batch.begin(), batch.end());
-    std::vector<Code> codes(texts.size());
+    std::vector<EncodedVector> vectors(texts.size());
     run_in_parallel(texts.size(), kTextsPerTask, [&](size_t first, size_t count) {
-      embedder.embed_batch(std::span(texts).subspan(first, count), std::span(codes).subspan(first, count),
-                           Precision::kExact);
+      std::ranges::move(*encode_texts(model->get_contents().parameters,
+                                      std::span(texts).subspan(first, count), {.role = role}),
+                        &vectors[first]);
     });
     batch.clear();
     batch_bytes = 0;
-    return write_bytes(view_array_bytes(codes));
+    return visit_batch(vectors);
   };
-  DRIFTLESS_RETURN_IF_ERROR(visit_passages(input_paths, [&](Passage passage) -> Status {
+  DRIFTLESS_RETURN_IF_ERROR(visit_passages(paths, [&](Passage passage) -> Status {
     batch_bytes += passage.text.size() + sizeof(Code);
     batch.push_back(std::move(passage.text));
     return batch_bytes >= kBatchBytes ? flush_batch() : Status();
@@ -84,11 +112,51 @@ Status write_codes(const Embedder& embedder, std::span<const std::filesystem::pa
   return flush_batch();
 }
 
-Status embed_files(const ModelOptions& options) {
+Status write_vectors(const ModelOptions& options) {
   const Result<ModelBundlePointer> model = load_model_or_default(options.model_path);
   DRIFTLESS_RETURN_IF_ERROR(model);
+  const bool has_variable_size = (*model)->get_scorer()->find_cell_axes() != nullptr;
   return write_output_file(options.output_path, [&](OutputWriter write_bytes) {
-    return write_codes(Embedder(*model), options.input_paths, write_bytes);
+    return embed_in_batches(*model, options.input_paths, TextRole::kPassage,
+                            [&](std::span<EncodedVector> vectors) {
+                              std::string bytes;
+                              for (const EncodedVector& vector : vectors) {
+                                const std::array size = {static_cast<uint32_t>(vector.size())};
+                                bytes.append(has_variable_size ? view_array_bytes(size) : "").append(vector);
+                              }
+                              return write_bytes(bytes);
+                            });
+  });
+}
+
+Result<std::vector<EncodedVector>> embed_files(const ModelBundlePointer& model,
+                                               std::span<const std::filesystem::path> paths, TextRole role) {
+  std::vector<EncodedVector> vectors;
+  return embed_in_batches(model, paths, role,
+                          [&](std::span<EncodedVector> batch) {
+                            std::ranges::move(batch, std::back_inserter(vectors));
+                            return Status();
+                          })
+      .map([&] { return std::move(vectors); });
+}
+
+Status write_distances(const ModelOptions& options) {
+  constexpr size_t kMaxBufferedDistanceCount = size_t{64} << 20;
+  const Result<ModelBundlePointer> model = load_model_or_default(options.model_path);
+  DRIFTLESS_RETURN_IF_ERROR(model);
+  const auto queries = embed_files(*model, {&options.query_path, 1}, TextRole::kQuery);
+  DRIFTLESS_RETURN_IF_ERROR(queries);
+  const auto passages = embed_files(*model, options.input_paths, TextRole::kPassage);
+  DRIFTLESS_RETURN_IF_ERROR(passages);
+  const size_t batch_query_count = kMaxBufferedDistanceCount / (passages->size() + 1) + 1;
+  return write_output_file(options.output_path, [&](OutputWriter write_bytes) -> Status {
+    for (size_t first = 0; first < queries->size(); first += batch_query_count) {
+      const auto batch =
+          std::span(*queries).subspan(first, std::min(batch_query_count, queries->size() - first));
+      DRIFTLESS_RETURN_IF_ERROR(
+          write_bytes(view_array_bytes(compute_distance_matrix((*model)->get_scorer(), batch, *passages))));
+    }
+    return {};
   });
 }
 
@@ -100,24 +168,43 @@ void add_model_commands(CLI::App& app) {
   const auto options = std::make_shared<ModelOptions>();
 
   CLI::App* fit = model->add_subcommand("fit", "Fit a model on passages");
-  fit->callback([options] {
-    exit_on_error(save_model(fit_model_on_files(options->input_paths, options->seed, print_progress),
-                             options->output_path));
-  });
+  fit->add_option("--axes", options->fit.axis_count,
+                  "Coordinates of a passage in format 3; more rank better, fewer scan faster")
+      ->check(CLI::IsMember({16, 24, 32}))
+      ->capture_default_str();
+  fit->add_option("--cell-passages", options->cell_paths,
+                  "Fit the cells on this file instead, to evaluate them on other documents")
+      ->allow_extra_args(false);
+  fit->callback([options] { exit_on_error(fit_files(*options)); });
   CLI::App* create =
       model->add_subcommand("create", "Write an unfitted model; seed 0 gives the default model");
-  create->callback(
-      [options] { exit_on_error(save_model(create_seeded_model(options->seed), options->output_path)); });
+  create->callback([options] {
+    exit_on_error(save_model(create_seeded_model(options->fit.seed, options->fit.format_version),
+                             options->output_path));
+  });
   for (CLI::App* command : {fit, create}) {
     command->add_option("--output", options->output_path, "Model bundle to write")->required();
-    command->add_option("--seed", options->seed, "Seed of all pseudorandom choices")->capture_default_str();
+    command->add_option("--seed", options->fit.seed, "Seed of all pseudorandom choices")
+        ->capture_default_str();
+    command
+        ->add_option("--format", options->fit.format_version,
+                     "Model format: 3 has cells and terms, 2 has 128-byte codes")
+        ->check(CLI::IsMember({2, 3}))
+        ->capture_default_str();
   }
 
-  CLI::App* embed = model->add_subcommand("embed", "Write 128 int8 bytes per passage, in input order");
-  embed->add_option("--model", options->model_path, "Model bundle (default: the unfitted model)");
-  embed->add_option("--output", options->output_path, "File of codes to write")->required();
-  embed->callback([options] { exit_on_error(embed_files(*options)); });
-  for (CLI::App* command : {fit, embed}) {
+  CLI::App* embed = model->add_subcommand("embed", "Write the stored vector of each passage, in input order");
+  embed->callback([options] { exit_on_error(write_vectors(*options)); });
+  CLI::App* distances =
+      model->add_subcommand("distances", "Write a row of int32 distances to all passages for each query");
+  distances->add_option("--queries", options->query_path, "Passage file whose texts are the queries")
+      ->required();
+  distances->callback([options] { exit_on_error(write_distances(*options)); });
+  for (CLI::App* command : {embed, distances}) {
+    command->add_option("--model", options->model_path, "Model bundle (default: the unfitted model)");
+    command->add_option("--output", options->output_path, "Binary file to write")->required();
+  }
+  for (CLI::App* command : {fit, embed, distances}) {
     command->add_option("FILE", options->input_paths, "JSON Lines passages, plain or gzip")->required();
   }
 

@@ -100,10 +100,4 @@ void MonitoredEmbedder::diagnose(proto::DriftIncident& incident, PaceFunction pa
   incident.set_explanation(explain_drift(embedder_, pace));
 }
 
-std::vector<uint64_t> compute_vector_digests(std::span<const EncodedVector> vectors) {
-  std::vector<uint64_t> digests(vectors.size());
-  std::ranges::transform(vectors, digests.begin(), compute_vector_digest);
-  return digests;
-}
-
 }  // namespace driftless

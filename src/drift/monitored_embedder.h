@@ -72,6 +72,4 @@ class MonitoredEmbedder {
   std::atomic<SpaceId> measured_space_{};
 };
 
-std::vector<uint64_t> compute_vector_digests(std::span<const EncodedVector> vectors);
-
 }  // namespace driftless

@@ -4,6 +4,7 @@
 
 #include "embedding/model/model_contents.h"
 #include "embedding/pipeline.h"
+#include "embedding/vector_encoder.h"
 
 namespace driftless {
 namespace {
@@ -34,15 +35,27 @@ Embedder::Embedder(ModelBundlePointer bundle, ModelParameters parameters, Embedd
 
 std::vector<EncodedVector> Embedder::embed_passages(std::span<const std::string_view> texts,
                                                     Precision precision) const {
-  std::vector<Code> codes(texts.size());
-  embed_batch(texts, codes, precision);
-  return encode_codes(codes);
+  return *encode_texts(
+      *parameters_, texts,
+      {.kernel = kernel_,
+       .float32_tolerance = precision == Precision::kFast ? std::optional(tolerance_) : std::nullopt});
 }
 
 Result<std::vector<EncodedVector>> Embedder::embed_verified(std::span<const std::string_view> texts,
-                                                            TextRole /*role*/) const {
-  std::vector<Code> codes(texts.size());
-  return embed_verified(texts, codes).map([&] { return encode_codes(codes); });
+                                                            TextRole role) const {
+  const ModelChecksums& checksums = bundle_->get_checksums();
+  auto vectors =
+      encode_texts(*parameters_, texts, {.role = role, .kernel = kernel_, .checksums = &checksums});
+  if (!vectors) {
+    return make_error(ErrorCode::kDrifted,
+                      "checksum of the weight rows, projection, cells and terms differs from space {}",
+                      format_space_id(bundle_->get_space()));
+  }
+  if (compute_settings_checksum(*parameters_) != checksums.settings) {
+    return make_error(ErrorCode::kDrifted, "checksum of the embedder settings differs from space {}",
+                      format_space_id(bundle_->get_space()));
+  }
+  return check_sentinel().map([&] { return std::move(*vectors); });
 }
 
 Code Embedder::embed_text(std::string_view text, Precision precision) const {
@@ -59,19 +72,6 @@ void Embedder::embed_batch(std::span<const std::string_view> texts, std::span<Co
   } else {
     pipeline.embed_exact(texts, codes);
   }
-}
-
-Status Embedder::embed_verified(std::span<const std::string_view> texts, std::span<Code> codes) const {
-  const ModelChecksums& checksums = bundle_->get_checksums();
-  if (!Pipeline(*parameters_, kernel_).embed_exact(texts, codes, &checksums)) {
-    return make_error(ErrorCode::kDrifted, "checksum of the weight rows and projection differs from space {}",
-                      format_space_id(bundle_->get_space()));
-  }
-  if (compute_settings_checksum(*parameters_) != checksums.settings) {
-    return make_error(ErrorCode::kDrifted, "checksum of the embedder settings differs from space {}",
-                      format_space_id(bundle_->get_space()));
-  }
-  return check_sentinel();
 }
 
 Status Embedder::check_sentinel() const {

@@ -1,4 +1,4 @@
-// Turns text into codes. docs/embedding.md specifies the algorithm.
+// Turns text into vectors. docs/embedding.md specifies the algorithm.
 #pragma once
 
 #include <memory>
@@ -23,7 +23,7 @@ enum class Precision {
 
 // One embedder instance. Immutable, and so thread-safe; cheap to copy. Instances share the bundle's weight
 // table until a fault (embedder_fault.h) gives one its own copy. Every text has a code, also if it is blank
-// or invalid UTF-8. Batches are faster than single texts. codes.size() must equal texts.size().
+// or invalid UTF-8. Batches are faster than single texts.
 class Embedder {
  public:
   // A pristine instance, with its tolerance calibrated from its measured float32 error (under 1 ms).
@@ -34,23 +34,20 @@ class Embedder {
 
   std::vector<EncodedVector> embed_passages(std::span<const std::string_view> texts,
                                             Precision precision = Precision::kFast) const;
-  // The witness path, as described below.
+  // The witness path. Computes in float64, and verifies the settings, the projection, the sentinel, and every
+  // table row, term and cell that it reads against the bundle. Fails with kDrifted.
   [[nodiscard]] Result<std::vector<EncodedVector>> embed_verified(std::span<const std::string_view> texts,
                                                                   TextRole role) const;
 
+  // The codes, from which format 3 derives its vectors. codes.size() must equal texts.size().
   Code embed_text(std::string_view text, Precision precision = Precision::kFast) const;
   void embed_batch(std::span<const std::string_view> texts, std::span<Code> codes,
                    Precision precision = Precision::kFast) const;
 
-  // The witness path. Computes in float64, and verifies the settings, the projection, every table row that
-  // it reads, and the sentinel against the bundle. On kDrifted, the codes must not be used.
-  [[nodiscard]] Status embed_verified(std::span<const std::string_view> texts, std::span<Code> codes) const;
-
   // Returns kDrifted if the sentinel's unrounded float64 output differs from the bundle's. About 2 us.
   [[nodiscard]] Status check_sentinel() const;
 
-  // Returns the codes of all anchors. Compare them with ModelBundle::get_anchor_codes(), or pass them to
-  // AnchorTree and compute_space_id for the space that this instance is measured to be in.
+  // Returns the codes of all anchors. Compare them with ModelBundle::get_anchor_codes().
   std::vector<Code> embed_anchors(Precision precision = Precision::kFast) const;
 
   EmbeddingVector compute_vector(std::string_view text) const;

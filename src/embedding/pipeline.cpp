@@ -128,7 +128,8 @@ uint64_t sum_row_checksums(const ModelParameters& parameters, const ModelChecksu
                            std::span<const Feature> features) {
   uint64_t sum = 0;
   for (const Feature& feature : features) {
-    sum += parameters.frequency_weights[feature.occurrence_count - 1] * checksums.rows[feature.row];
+    sum += parameters.frequency_weights[feature.occurrence_count - 1] *
+           (checksums.rows[feature.row] ^ get_term_bits(parameters, feature.row));
   }
   return sum;
 }
@@ -188,14 +189,15 @@ class SumTile {
 template <size_t RegisterBytes>
 bool compute_vectors(const ModelParameters& parameters, EmbeddingKernel kernel,
                      std::span<const std::string_view> texts, const ModelChecksums* checksums,
-                     Consumer consume) {
+                     FeatureVisitor visit_features, Consumer consume) {
   SumTile<RegisterBytes> tile(*parameters.projection, checksums, consume);
   FeatureExtractor& extractor = get_thread_feature_extractor();
   WeightedRows& weighted_rows = get_thread_weighted_rows();
-  std::span<const uint32_t> rows =
-      extractor.analyze_text(parameters.tokenizer, texts.empty() ? "" : texts[0], kernel).rows;
+  TextAnalysis analysis = extractor.analyze_text(parameters.tokenizer, texts.empty() ? "" : texts[0], kernel);
   while (!texts.empty()) {
-    const std::span<const Feature> features = extractor.count_occurrences(rows);
+    const TextFeatures text = extractor.count_occurrences(analysis);
+    const std::span<const Feature> features = text.features;
+    visit_features(text);
     // The stages of the next text alternate with those of this one, and hide their cache misses. The
     // processor would drop prefetches if they were all issued at once.
     texts = texts.subspan(1);
@@ -220,7 +222,7 @@ bool compute_vectors(const ModelParameters& parameters, EmbeddingKernel kernel,
     }
     if (!texts.empty()) {
       prefetch_text(texts.size() > 1 ? texts[1] : "");
-      rows = extractor.finish_analysis().rows;
+      analysis = extractor.finish_analysis();
     }
   }
   return tile.project_entries();
@@ -228,9 +230,9 @@ bool compute_vectors(const ModelParameters& parameters, EmbeddingKernel kernel,
 
 bool run_pipeline(const ModelParameters& parameters, EmbeddingKernel kernel,
                   std::span<const std::string_view> texts, const ModelChecksums* checksums,
-                  Consumer consume) {
+                  FeatureVisitor visit_features, Consumer consume) {
   return run_with_kernel(kernel, [&]<size_t Bytes>(RegisterSize<Bytes>) {
-    return compute_vectors<Bytes>(parameters, kernel, texts, checksums, consume);
+    return compute_vectors<Bytes>(parameters, kernel, texts, checksums, visit_features, consume);
   });
 }
 
@@ -248,25 +250,27 @@ std::vector<EmbeddingKernel> list_embedding_kernels() {
   return kernels;
 }
 
-size_t Pipeline::embed_fast(std::span<const std::string_view> texts, std::span<Code> codes,
-                            double tolerance) const {
+size_t Pipeline::embed_fast(std::span<const std::string_view> texts, std::span<Code> codes, double tolerance,
+                            FeatureVisitor visit_features) const {
   DRIFTLESS_CHECK(texts.size() == codes.size());
   size_t recomputed_count = 0;
-  run_pipeline(parameters_, kernel_, texts, nullptr, [&](size_t index, const AlignedRow<double>& projected) {
-    run_with_kernel(kernel_, [&](auto /*register_size*/) {
-      if (!round_vector(normalize_vector<float>(parameters_, projected), tolerance, codes[index])) {
-        round_vector(normalize_vector<double>(parameters_, projected), 0, codes[index]);
-        ++recomputed_count;
-      }
-    });
-  });
+  run_pipeline(
+      parameters_, kernel_, texts, nullptr, visit_features,
+      [&](size_t index, const AlignedRow<double>& projected) {
+        run_with_kernel(kernel_, [&](auto /*register_size*/) {
+          if (!round_vector(normalize_vector<float>(parameters_, projected), tolerance, codes[index])) {
+            round_vector(normalize_vector<double>(parameters_, projected), 0, codes[index]);
+            ++recomputed_count;
+          }
+        });
+      });
   return recomputed_count;
 }
 
 bool Pipeline::embed_exact(std::span<const std::string_view> texts, std::span<Code> codes,
-                           const ModelChecksums* checksums) const {
+                           const ModelChecksums* checksums, FeatureVisitor visit_features) const {
   DRIFTLESS_CHECK(texts.size() == codes.size());
-  return run_pipeline(parameters_, kernel_, texts, checksums,
+  return run_pipeline(parameters_, kernel_, texts, checksums, visit_features,
                       [&](size_t index, const AlignedRow<double>& projected) {
                         run_with_kernel(kernel_, [&](auto /*register_size*/) {
                           round_vector(normalize_vector<double>(parameters_, projected), 0, codes[index]);
@@ -276,7 +280,7 @@ bool Pipeline::embed_exact(std::span<const std::string_view> texts, std::span<Co
 
 AlignedRow<double> Pipeline::compute_projected_sum(std::string_view text) const {
   AlignedRow<double> result;
-  run_pipeline(parameters_, kernel_, {&text, 1}, nullptr,
+  run_pipeline(parameters_, kernel_, {&text, 1}, nullptr, ignore_features,
                [&](size_t /*index*/, const AlignedRow<double>& projected) { result = projected; });
   return result;
 }

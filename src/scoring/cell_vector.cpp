@@ -28,15 +28,25 @@ int32_t compute_dot_product(const std::array<int8_t, Size>& left, const std::arr
 }  // namespace
 
 EncodedVector encode_cell_passage(const CellPassage& passage, uint32_t axis_count) {
+  EncodedVector vector = encode_passage_terms(passage.terms, axis_count);
+  set_passage_position(passage.cell, std::span(passage.coordinates).first(axis_count), vector);
+  return vector;
+}
+
+EncodedVector encode_passage_terms(std::span<const TermKey> terms, uint32_t axis_count) {
   thread_local std::vector<uint8_t> buffer;
-  buffer.resize(std::max(buffer.size(), 1 + axis_count + kMaxVarintBytes * passage.terms.size()));
-  buffer[0] = passage.cell;
-  uint8_t* end = std::copy_n(passage.coordinates.begin(), axis_count, &buffer[1]);
+  buffer.resize(std::max(buffer.size(), 1 + axis_count + kMaxVarintBytes * terms.size()));
+  uint8_t* end = buffer.data() + 1 + axis_count;
   TermKey previous_key = 0;
-  for (const TermKey key : passage.terms) {
+  for (const TermKey key : terms) {
     end = CodedOutputStream::WriteVarint32ToArray(key - std::exchange(previous_key, key), end);
   }
   return {reinterpret_cast<const char*>(buffer.data()), static_cast<size_t>(end - buffer.data())};
+}
+
+void set_passage_position(uint8_t cell, std::span<const int8_t> coordinates, EncodedVector& vector) {
+  vector[0] = static_cast<char>(cell);
+  std::ranges::copy(coordinates, &vector[1]);
 }
 
 Status decode_cell_passage(std::string_view bytes, const CellAxes& axes, CellPassage& passage) {

@@ -5,6 +5,7 @@
 
 #include <array>
 #include <cstdint>
+#include <span>
 #include <string_view>
 #include <vector>
 
@@ -59,6 +60,9 @@ struct CellQuery {
 };
 
 EncodedVector encode_cell_passage(const CellPassage& passage, uint32_t axis_count);
+// The two steps of encode_cell_passage, for an embedder that knows the terms before the cell.
+EncodedVector encode_passage_terms(std::span<const TermKey> terms, uint32_t axis_count);
+void set_passage_position(uint8_t cell, std::span<const int8_t> coordinates, EncodedVector& vector);
 // Overwrites passage, and reuses its memory.
 [[nodiscard]] Status decode_cell_passage(std::string_view bytes, const CellAxes& axes, CellPassage& passage);
 

@@ -4,13 +4,11 @@ namespace driftless {
 namespace {
 
 constexpr double kUnitDotProduct = 127 * 127;
-// A perfect cosine, and all of the query's terms.
-constexpr double kBestCellScore = 1.6 * kUnitDotProduct;
 
 }  // namespace
 
 double SpaceScorer::compute_score(uint32_t distance) const {
-  return cell_axes_ ? (kZeroScoreDistance - static_cast<double>(distance)) / kBestCellScore
+  return cell_axes_ ? (kZeroScoreDistance - static_cast<double>(distance)) / kUnitDotProduct
                     : 1 - distance / (2 * kUnitDotProduct);
 }
 

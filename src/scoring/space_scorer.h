@@ -22,7 +22,8 @@ class SpaceScorer {
   // Returns null for formats 1 and 2.
   const CellAxes* find_cell_axes() const { return cell_axes_ ? &*cell_axes_ : nullptr; }
 
-  // Returns the score that the API reports. It falls as the distance grows, and is about 1 at best.
+  // Returns the score that the API reports. It falls as the distance grows, and is a cosine, plus
+  // the weights of the matched terms in format 3.
   double compute_score(uint32_t distance) const;
 
  private:

@@ -18,6 +18,12 @@ using Int32Register = typename Register<int32_t, Bytes>::Type;
 template <size_t Bytes>
 using Uint8Register = typename Register<uint8_t, Bytes>::Type;
 
+inline int32_t load_factor_pair(const int16_t* factors) {
+  int32_t pair = 0;
+  std::memcpy(&pair, factors, sizeof(pair));
+  return pair;
+}
+
 // Each adds to every lane of sums the dot product of its two values with the two halves of factors.
 inline void add_dot_products(const Int16Register<16>& values, int32_t factors, Int32Register<16>& sums) {
   sums += reinterpret_cast<Int32Register<16>>(

@@ -17,12 +17,6 @@ struct SplitSum {
   std::array<AlignedRow<int16_t>, 2> halves;
 };
 
-inline int32_t load_factor_pair(const int16_t* factors) {
-  int32_t pair = 0;
-  std::memcpy(&pair, factors, sizeof(pair));
-  return pair;
-}
-
 // Within each 16 bytes, alternates the four elements of left and of right from index First on.
 template <size_t First, typename Vector, size_t... Index>
 Vector interleave_elements(const Vector& left, const Vector& right,

@@ -7,9 +7,17 @@
 
 namespace driftless {
 
-AnchorTree::AnchorTree(std::span<const EncodedVector> vectors) : levels_(1) {
-  DRIFTLESS_CHECK(!vectors.empty());
-  std::ranges::transform(vectors, std::back_inserter(levels_.front()), compute_vector_digest);
+std::vector<uint64_t> compute_vector_digests(std::span<const EncodedVector> vectors) {
+  std::vector<uint64_t> digests(vectors.size());
+  std::ranges::transform(vectors, digests.begin(), compute_vector_digest);
+  return digests;
+}
+
+AnchorTree::AnchorTree(std::span<const EncodedVector> vectors)
+    : AnchorTree(compute_vector_digests(vectors)) {}
+
+AnchorTree::AnchorTree(std::vector<uint64_t> digests) : levels_{std::move(digests)} {
+  DRIFTLESS_CHECK(!levels_.front().empty());
   while (levels_.back().size() > 1) {
     const std::span<const uint64_t> children = levels_.back();
     std::vector<uint64_t> parents;

@@ -10,11 +10,14 @@
 
 namespace driftless {
 
+std::vector<uint64_t> compute_vector_digests(std::span<const EncodedVector> vectors);
+
 // A binary tree of XXH3-64 hashes. Leaf i is the digest of anchor i's vector. Immutable.
 class AnchorTree {
  public:
-  // vectors must not be empty.
+  // The argument must not be empty.
   explicit AnchorTree(std::span<const EncodedVector> vectors);
+  explicit AnchorTree(std::vector<uint64_t> digests);
 
   std::span<const uint64_t> get_leaves() const { return levels_.front(); }
 

@@ -2,13 +2,17 @@
 
 #include <algorithm>
 
+#include "common/concurrency/parallel.h"
 #include "common/passages/line_reader.h"
+#include "embedding/fitting/cell_fitting.h"
 #include "embedding/fitting/model_fitting.h"
 #include "embedding/fitting/projection_fitting.h"
+#include "embedding/fitting/term_fitting.h"
 #include "embedding/model/anchor_texts.h"
 #include "embedding/model/model_contents.h"
 #include "embedding/pipeline.h"
 #include "embedding/split_mix.h"
+#include "embedding/vector_encoder.h"
 
 namespace driftless {
 namespace {
@@ -42,6 +46,16 @@ void limit_sample_bytes(std::vector<SampledText>& sample, SplitMix& generator) {
   }
 }
 
+std::vector<Code> compute_codes(const ModelParameters& parameters, std::span<const std::string_view> texts) {
+  constexpr size_t kTextsPerTask = 1024;
+  std::vector<Code> codes(texts.size());
+  run_in_parallel(texts.size(), kTextsPerTask, [&](size_t first, size_t count) {
+    Pipeline(parameters, get_fastest_embedding_kernel())
+        .embed_exact(texts.subspan(first, count), std::span(codes).subspan(first, count));
+  });
+  return codes;
+}
+
 // Adds the anchors and their reference outputs.
 ModelBundlePointer build_bundle(ModelContents contents, std::span<const std::string> spellings) {
   contents.anchor_texts = build_anchor_texts(contents.parameters, spellings);
@@ -49,6 +63,7 @@ ModelBundlePointer build_bundle(ModelContents contents, std::span<const std::str
   const Pipeline pipeline(contents.parameters, get_fastest_embedding_kernel());
   contents.anchor_codes.resize(texts.size());
   pipeline.embed_exact(texts, contents.anchor_codes);
+  contents.anchor_digests = compute_vector_digests(*encode_texts(contents.parameters, texts));
   contents.sentinel_hash = pipeline.hash_exact_vector(texts.front());
   Result<ModelBundlePointer> bundle = ModelBundle::parse(serialize_model_contents(contents));
   DRIFTLESS_CHECK(bundle.has_value());
@@ -57,17 +72,23 @@ ModelBundlePointer build_bundle(ModelContents contents, std::span<const std::str
 
 }  // namespace
 
-ModelBundlePointer create_seeded_model(uint64_t seed) {
+ModelBundlePointer create_seeded_model(uint64_t seed, uint32_t format_version) {
   const std::vector<std::string> spellings(kEnglishStopWords.begin(), kEnglishStopWords.end());
   std::vector<uint64_t> keys(spellings.size());
   std::ranges::transform(spellings, keys.begin(), compute_token_key);
-  ModelContents contents = {.seed = seed, .parameters = create_initial_parameters()};
+  ModelContents contents = {.format_version = format_version,
+                            .seed = seed,
+                            .parameters = create_initial_parameters(format_version)};
   ModelParameters& parameters = contents.parameters;
   parameters.tokenizer.vocabulary =
       Vocabulary::create(keys, keys.size(), kHashedRowCount, parameters.tokenizer.key_mask).value();
   parameters.table = create_seeded_table(*parameters.tokenizer.vocabulary, seed);
   parameters.projection = create_identity_projection();
   contents.statistics.inverse_frequencies.assign(keys.size(), TermStatistics::kInverseFrequencyScale / 2);
+  if (format_version >= 3) {
+    parameters.cells = create_seeded_cells(seed, kDefaultAxisCount);
+    parameters.terms = create_unfitted_terms(*parameters.tokenizer.vocabulary);
+  }
   return build_bundle(std::move(contents), spellings);
 }
 
@@ -80,23 +101,32 @@ Result<ModelBundlePointer> load_model_or_default(const std::filesystem::path& pa
   return path.empty() ? get_default_model() : ModelBundle::load(path);
 }
 
-ModelBundlePointer fit_model(std::span<const std::string_view> texts, uint64_t seed,
+ModelBundlePointer fit_model(std::span<const std::string_view> texts, const FitOptions& options,
                              const FitProgress& report_progress) {
   DRIFTLESS_CHECK(!texts.empty());
-  ModelContents contents = {
-      .seed = seed, .fitted_passage_count = texts.size(), .parameters = create_initial_parameters()};
+  ModelContents contents = {.format_version = options.format_version,
+                            .seed = options.seed,
+                            .fitted_passage_count = texts.size(),
+                            .parameters = create_initial_parameters(options.format_version)};
   report_progress(fmt::format("counting the words and word pairs of {} passages", texts.size()));
   const FittedVocabulary fitted = fit_vocabulary(contents.parameters.tokenizer, texts);
   contents.parameters.tokenizer.vocabulary = fitted.vocabulary;
   contents.statistics = fitted.statistics;
-  fit_weights(texts, fitted.terms, seed, report_progress, contents.parameters);
+  fit_weights(texts, fitted.terms, options.seed, report_progress, contents.parameters);
+  if (options.format_version >= 3) {
+    report_progress("fitting the cells");
+    contents.parameters.cells =
+        fit_cells(compute_codes(contents.parameters, options.cell_texts.empty() ? texts : options.cell_texts),
+                  options.axis_count, options.seed);
+    contents.parameters.terms = fit_terms(fitted, texts.size());
+  }
   std::vector<std::string> spellings(fitted.terms.size());
   std::ranges::transform(fitted.terms, spellings.begin(), &Term::spelling);
   return build_bundle(std::move(contents), spellings);
 }
 
-Result<ModelBundlePointer> fit_model_on_files(std::span<const std::filesystem::path> paths, uint64_t seed,
-                                              const FitProgress& report_progress) {
+Result<std::vector<std::string>> sample_passage_texts(std::span<const std::filesystem::path> paths,
+                                                      uint64_t seed, const FitProgress& report_progress) {
   std::vector<SampledText> sample;
   uint64_t passage_count = 0;
   SplitMix generator(seed);
@@ -117,9 +147,9 @@ Result<ModelBundlePointer> fit_model_on_files(std::span<const std::filesystem::p
   }
   limit_sample_bytes(sample, generator);
   std::ranges::sort(sample, {}, &SampledText::input_index);  // BatchSampler uses the input's order.
-  std::vector<std::string_view> texts(sample.size());
-  std::ranges::transform(sample, texts.begin(), &SampledText::text);
-  return fit_model(texts, seed, report_progress);
+  std::vector<std::string> texts(sample.size());
+  std::ranges::transform(sample, texts.begin(), [](SampledText& sampled) { return std::move(sampled.text); });
+  return texts;
 }
 
 }  // namespace driftless

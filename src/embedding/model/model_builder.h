@@ -11,8 +11,20 @@
 
 namespace driftless {
 
+inline constexpr uint32_t kDefaultModelFormat = 2;
+// journal/cell-space.md compares 16, 24 and 32.
+inline constexpr uint32_t kDefaultAxisCount = 24;
+
+struct FitOptions {
+  uint64_t seed = 0;
+  uint32_t format_version = kDefaultModelFormat;  // 2 or 3.
+  uint32_t axis_count = kDefaultAxisCount;        // Of format 3: 16, 24 or 32.
+  // If not empty, the cells of format 3 are fitted on these texts instead.
+  std::span<const std::string_view> cell_texts;
+};
+
 // An unfitted model: every row is pseudorandom. Each seed gives another space.
-ModelBundlePointer create_seeded_model(uint64_t seed);
+ModelBundlePointer create_seeded_model(uint64_t seed, uint32_t format_version = kDefaultModelFormat);
 
 // The unfitted model of seed 0, created on the first call. Thread-safe.
 ModelBundlePointer get_default_model();
@@ -22,12 +34,12 @@ ModelBundlePointer get_default_model();
 
 // Fits a vocabulary and trains its rows, on all cores. texts must not be empty.
 // The result does not depend on the number of cores.
-ModelBundlePointer fit_model(std::span<const std::string_view> texts, uint64_t seed,
+ModelBundlePointer fit_model(std::span<const std::string_view> texts, const FitOptions& options,
                              const FitProgress& report_progress = ignore_progress);
 
-// Fits on a uniform sample of the passages in JSON Lines files, so memory does not grow with their size.
-[[nodiscard]] Result<ModelBundlePointer> fit_model_on_files(std::span<const std::filesystem::path> paths,
-                                                            uint64_t seed,
-                                                            const FitProgress& report_progress);
+// Returns a uniform sample of the passages in JSON Lines files, in their order, so that the memory of a fit
+// does not grow with their size. Fails if they hold no passage.
+[[nodiscard]] Result<std::vector<std::string>> sample_passage_texts(
+    std::span<const std::filesystem::path> paths, uint64_t seed, const FitProgress& report_progress);
 
 }  // namespace driftless

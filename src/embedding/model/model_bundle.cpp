@@ -13,8 +13,11 @@ ModelBundle::ModelBundle(std::string bytes, ModelContents contents)
       contents_(std::make_unique<ModelContents>(std::move(contents))),
       checksums_(std::make_unique<ModelChecksums>(contents_->parameters)),
       anchor_texts_(contents_->anchor_texts.begin(), contents_->anchor_texts.end()),
-      anchor_tree_(encode_codes(contents_->anchor_codes)),
-      space_(compute_space_id(digest_, anchor_tree_.get_root())) {}
+      anchor_tree_(contents_->anchor_digests),
+      space_(compute_space_id(digest_, anchor_tree_.get_root())),
+      scorer_(contents_->parameters.cells
+                  ? std::make_shared<SpaceScorer>(contents_->parameters.cells->get_axes())
+                  : std::make_shared<SpaceScorer>()) {}
 
 ModelBundle::~ModelBundle() = default;
 

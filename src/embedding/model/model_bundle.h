@@ -62,7 +62,7 @@ class ModelBundle {
   std::vector<std::string_view> anchor_texts_;
   AnchorTree anchor_tree_;
   SpaceId space_;
-  SpaceScorerPointer scorer_ = std::make_shared<const SpaceScorer>();
+  SpaceScorerPointer scorer_;
 };
 
 }  // namespace driftless

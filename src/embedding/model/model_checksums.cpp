@@ -8,7 +8,9 @@
 namespace driftless {
 
 ModelChecksums::ModelChecksums(const ModelParameters& pristine)
-    : rows(pristine.table->rows.size()), settings(compute_settings_checksum(pristine)) {
+    : rows(pristine.table->rows.size()),
+      cells(pristine.cells ? pristine.cells->compute_checksums() : CellChecksums()),
+      settings(compute_settings_checksum(pristine)) {
   SplitMix generator(0);
   for (uint64_t& multiplier : multipliers) {
     multiplier = generator.draw_bits() | 1;
@@ -20,7 +22,8 @@ ModelChecksums::ModelChecksums(const ModelParameters& pristine)
   const WeightTable& table = *pristine.table;
   run_with_kernel(get_fastest_embedding_kernel(), [&](auto /*register_size*/) {
     for (size_t row = 0; row < rows.size(); ++row) {
-      rows[row] = table.weights[row] * compute_linear_checksum(table.rows[row], input_multipliers);
+      rows[row] = (table.weights[row] * compute_linear_checksum(table.rows[row], input_multipliers)) ^
+                  get_term_bits(pristine, row);
     }
   });
 }
@@ -34,7 +37,10 @@ uint64_t compute_settings_checksum(const ModelParameters& parameters) {
                                           tokenizer.characters->get_checksum(),
                                           tokenizer.vocabulary->get_checksum(),
                                           std::bit_cast<uint64_t>(parameters.output_scale)};
-  return hash_bytes(view_array_bytes(fields), hash_bytes(view_array_bytes(parameters.frequency_weights)));
+  const std::array<TermSettings, 1> term_settings = {parameters.terms ? parameters.terms->settings
+                                                                      : TermSettings()};
+  return hash_bytes(view_array_bytes(fields), hash_bytes(view_array_bytes(parameters.frequency_weights),
+                                                         hash_bytes(view_array_bytes(term_settings))));
 }
 
 }  // namespace driftless

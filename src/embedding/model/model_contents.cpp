@@ -5,8 +5,10 @@
 #include <numeric>
 
 #include "common/hash.h"
-#include "embedding/model/bundle_limits.h"
+#include "embedding/model/anchor_tree.h"
+#include "embedding/model/bundle_fields.h"
 #include "embedding/model/byte_view.h"
+#include "embedding/model/cell_section.h"
 
 namespace driftless {
 namespace {
@@ -15,7 +17,7 @@ constexpr std::array<char, 8> kMagic = {'D', 'R', 'F', 'T', 'M', 'O', 'D', 'L'};
 
 struct BundleHeader {
   std::array<char, 8> magic = kMagic;
-  uint32_t format_version = kBundleFormatVersion;
+  uint32_t format_version = kLatestModelFormat;
   uint32_t max_word_length = 0;
   uint64_t checksum = 0;  // Of all bytes after this field.
   uint64_t seed = 0;
@@ -50,6 +52,7 @@ uint64_t compute_bundle_checksum(const BundleHeader& header, std::string_view by
   return hash_bytes(bytes.substr(offsetof(BundleHeader, seed)), header.max_word_length);
 }
 
+// Without the cell section of format 3.
 size_t compute_bundle_size(const Headers& header) {
   return header.get_stored_size() + header.get_row_count() * (kDimensionCount + sizeof(uint16_t)) +
          header.vocabulary.key_count * (sizeof(uint64_t) + sizeof(uint16_t)) + sizeof(ProjectionMatrix) +
@@ -64,9 +67,9 @@ Result<Headers> parse_header(std::string_view bytes) {
                       "not a model bundle: expected a header that starts with {}", view_array_bytes(kMagic));
   }
   std::memcpy(&header, bytes.data(), sizeof(header));
-  if (header.format_version < 1 || header.format_version > kBundleFormatVersion) {
+  if (header.format_version < 1 || header.format_version > kLatestModelFormat) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "unsupported model bundle version: expected=1 to {}, actual={}", kBundleFormatVersion,
+                      "unsupported model bundle version: expected=1 to {}, actual={}", kLatestModelFormat,
                       header.format_version);
   }
   if (header.format_version == 1) {
@@ -76,7 +79,8 @@ Result<Headers> parse_header(std::string_view bytes) {
     return make_error(ErrorCode::kTooLarge, "model bundle is too large: bytes={}, limit={}", bytes.size(),
                       kMaxBundleBytes);
   }
-  if (bytes.size() != compute_bundle_size(header)) {
+  if (header.format_version < 3 ? bytes.size() != compute_bundle_size(header)
+                                : bytes.size() < compute_bundle_size(header)) {
     return make_error(ErrorCode::kCorruption, "model bundle size mismatch: expected={}, actual={}",
                       compute_bundle_size(header), bytes.size());
   }
@@ -86,22 +90,6 @@ Result<Headers> parse_header(std::string_view bytes) {
                       checksum);
   }
   return header;
-}
-
-// Moves the first bytes of input into array. parse_header has checked that they exist.
-template <typename Array>
-void consume_array(std::string_view& input, Array& array) {
-  const std::span<std::byte> output = std::as_writable_bytes(std::span(array));
-  std::copy_n(std::as_bytes(std::span(input)).data(), output.size(), output.data());
-  input.remove_prefix(output.size());
-}
-
-Status check_range(std::string_view field, uint64_t value, uint64_t minimum, uint64_t maximum) {
-  if (value < minimum || value > maximum) {
-    return make_error(ErrorCode::kCorruption, "model bundle field out of range: {}={}, limits={} to {}",
-                      field, value, minimum, maximum);
-  }
-  return {};
 }
 
 Status validate_header(const Headers& header) {
@@ -131,14 +119,15 @@ std::string serialize_model_contents(const ModelContents& contents) {
   const ModelParameters& parameters = contents.parameters;
   const CharacterTable& characters = *parameters.tokenizer.characters;
   const Vocabulary& vocabulary = *parameters.tokenizer.vocabulary;
-  DRIFTLESS_CHECK(contents.format_version == kBundleFormatVersion);
+  DRIFTLESS_CHECK(contents.format_version >= 2);
   std::vector<uint32_t> anchor_lengths;
   std::string anchor_text;
   for (const std::string& text : contents.anchor_texts) {
     anchor_lengths.push_back(text.size());
     anchor_text += text;
   }
-  Headers header = {{.max_word_length = parameters.tokenizer.max_word_length,
+  Headers header = {{.format_version = contents.format_version,
+                     .max_word_length = parameters.tokenizer.max_word_length,
                      .seed = contents.seed,
                      .fitted_passage_count = contents.fitted_passage_count,
                      .sentinel_hash = contents.sentinel_hash,
@@ -163,6 +152,9 @@ std::string serialize_model_contents(const ModelContents& contents) {
   bytes += view_array_bytes(contents.anchor_codes);
   bytes += view_array_bytes(anchor_lengths);
   bytes += anchor_text;
+  if (contents.format_version >= 3) {
+    bytes += serialize_cell_section(contents);
+  }
   std::memcpy(bytes.data(), &header, sizeof(header));
   header.checksum = compute_bundle_checksum(header, bytes);
   std::memcpy(bytes.data(), &header, sizeof(header));
@@ -218,10 +210,16 @@ Result<ModelContents> parse_model_contents(std::string_view bytes) {
   DRIFTLESS_RETURN_IF_ERROR(validate_parameters(parameters));
 
   const uint64_t total_length = std::accumulate(anchor_lengths.begin(), anchor_lengths.end(), uint64_t{0});
-  DRIFTLESS_RETURN_IF_ERROR(check_range("total_anchor_length", total_length, bytes.size(), bytes.size()));
+  DRIFTLESS_RETURN_IF_ERROR(
+      check_range("total_anchor_length", total_length, header->anchor_text_bytes, header->anchor_text_bytes));
   for (const uint32_t length : anchor_lengths) {
     contents.anchor_texts.emplace_back(bytes.substr(0, length));
     bytes.remove_prefix(length);
+  }
+  if (contents.format_version >= 3) {
+    DRIFTLESS_RETURN_IF_ERROR(parse_cell_section(bytes, contents));
+  } else {
+    contents.anchor_digests = compute_vector_digests(encode_codes(contents.anchor_codes));
   }
   return contents;
 }

@@ -5,11 +5,10 @@
 #include <string_view>
 #include <vector>
 
+#include "embedding/model/bundle_limits.h"
 #include "embedding/model/model_parameters.h"
 
 namespace driftless {
-
-inline constexpr uint32_t kBundleFormatVersion = 2;
 
 // What re-ranking knows about the fitted passages. The defaults apply to unfitted models and to format 1.
 struct TermStatistics {
@@ -22,17 +21,19 @@ struct TermStatistics {
 };
 
 struct ModelContents {
-  uint32_t format_version = kBundleFormatVersion;
+  uint32_t format_version = kLatestModelFormat;
   uint64_t seed = 0;
   uint64_t fitted_passage_count = 0;  // Zero for an unfitted model.
   ModelParameters parameters;
   TermStatistics statistics;
   std::vector<std::string> anchor_texts;
   std::vector<Code> anchor_codes;
+  std::vector<uint64_t>
+      anchor_digests;          // Of the passage vectors. Before format 3, they follow from the codes.
   uint64_t sentinel_hash = 0;  // Pipeline::hash_exact_vector of anchor 0.
 };
 
-// contents.format_version must be kBundleFormatVersion. Format 1 is only read.
+// contents.format_version must be at least 2. Format 1 is only read.
 std::string serialize_model_contents(const ModelContents& contents);
 [[nodiscard]] Result<ModelContents> parse_model_contents(std::string_view bytes);
 

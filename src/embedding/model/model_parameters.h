@@ -12,6 +12,9 @@
 
 namespace driftless {
 
+class CellModel;
+struct TermModel;
+
 template <typename Element>
 struct alignas(64) AlignedRow : std::array<Element, kDimensionCount> {};
 
@@ -56,6 +59,9 @@ struct ModelParameters {
   FrequencyWeights frequency_weights{};
   std::shared_ptr<const WeightTable> table;
   std::shared_ptr<const Projection> projection;
+  // Both are null before format 3.
+  std::shared_ptr<const CellModel> cells;
+  std::shared_ptr<const TermModel> terms;
   // Only faults change the fields below, and bundles do not store them.
   double output_scale = 1;
   std::vector<float> jitter;  // Empty, or 2 * kDimensionCount offsets for the float32 path's output.

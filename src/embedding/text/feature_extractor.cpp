@@ -74,10 +74,20 @@ TextAnalysis FeatureExtractor::finish_analysis() {
 }
 
 std::span<const Feature> FeatureExtractor::count_occurrences(std::span<const uint32_t> rows) {
-  Feature* output = grow_buffer(features_, rows.size());
+  return take_features(add_occurrences(rows, 0));
+}
+
+TextFeatures FeatureExtractor::count_occurrences(const TextAnalysis& analysis) {
+  const size_t direct_row_count = analysis.tokens.size() + analysis.pairs.size();
+  const size_t direct_count = add_occurrences(analysis.rows.first(direct_row_count), 0);
+  return {analysis, take_features(add_occurrences(analysis.rows.subspan(direct_row_count), direct_count)),
+          direct_count};
+}
+
+size_t FeatureExtractor::add_occurrences(std::span<const uint32_t> rows, size_t feature_count) {
+  Feature* output = grow_buffer(features_, feature_count + rows.size());
   uint8_t* counts = occurrence_counts_.data();
   counts[Vocabulary::kNoRow] = kMaxOccurrenceCount;
-  size_t feature_count = 0;
 #pragma GCC unroll 2
   for (const uint32_t row : rows) {
     const uint32_t count = counts[row];
@@ -85,7 +95,12 @@ std::span<const Feature> FeatureExtractor::count_occurrences(std::span<const uin
     output[feature_count].row = row;
     feature_count += count < 1;
   }
-  const std::span<Feature> features(output, feature_count);
+  return feature_count;
+}
+
+std::span<const Feature> FeatureExtractor::take_features(size_t feature_count) {
+  uint8_t* counts = occurrence_counts_.data();
+  const std::span<Feature> features(features_.data(), feature_count);
 #pragma GCC unroll 2
   for (Feature& feature : features) {
     feature.occurrence_count = std::exchange(counts[feature.row], 0);

@@ -30,6 +30,14 @@ struct Feature {
   auto operator<=>(const Feature&) const = default;
 };
 
+struct TextFeatures {
+  TextAnalysis analysis;
+  std::span<const Feature> features;
+  // The first features are those of tokens and word pairs. The rest are read only as the stems of unknown
+  // tokens.
+  size_t direct_feature_count = 0;
+};
+
 // Reuses its buffers, so each result is valid until the next call of the same method.
 class FeatureExtractor {
  public:
@@ -46,10 +54,15 @@ class FeatureExtractor {
 
   // Returns the distinct rows other than Vocabulary::kNoRow, in the order of their first occurrences.
   std::span<const Feature> count_occurrences(std::span<const uint32_t> rows);
+  TextFeatures count_occurrences(const TextAnalysis& analysis);
 
   std::string_view get_spelling(const Token& token) const { return tokenizer_.get_spelling(token); }
 
  private:
+  // Adds the rows to the first feature_count features, and returns their new number.
+  size_t add_occurrences(std::span<const uint32_t> rows, size_t feature_count);
+  std::span<const Feature> take_features(size_t feature_count);
+
   const TokenizerSettings* settings_ = nullptr;
   std::string_view text_;
   EmbeddingKernel kernel_{};

@@ -30,11 +30,12 @@ TEST_P(DriftTest, is_reproducible_and_detected_by_anchors_and_witness) {
   const ModelBundle& model = *get_fitted_model();
   const Embedder faulty = create_faulty_embedder(GetParam());
   std::vector<Code> codes = faulty.embed_anchors();
-  EXPECT_NE(AnchorTree(encode_codes(codes)).get_root(), model.get_anchor_tree().get_root());
+  EXPECT_NE(AnchorTree(faulty.embed_passages(model.get_anchor_texts())).get_root(),
+            model.get_anchor_tree().get_root());
   EXPECT_TRUE(codes == create_faulty_embedder(GetParam()).embed_anchors(Precision::kExact));
-  EXPECT_FALSE(faulty.embed_verified(model.get_anchor_texts(), codes));
+  EXPECT_FALSE(faulty.embed_verified(model.get_anchor_texts(), TextRole::kPassage));
   EXPECT_EQ(faulty.check_sentinel().has_value(), parse_fault_text(GetParam())->kind == FaultKind::kRareToken);
-  EXPECT_TRUE(Embedder(get_fitted_model()).embed_verified(model.get_anchor_texts(), codes));
+  EXPECT_TRUE(Embedder(get_fitted_model()).embed_verified(model.get_anchor_texts(), TextRole::kPassage));
 }
 
 INSTANTIATE_TEST_SUITE_P(

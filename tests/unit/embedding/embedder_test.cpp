@@ -63,9 +63,8 @@ TEST(Embedder, every_kernel_and_path_gives_the_reference_codes) {
         EXPECT_TRUE(codes == expected);
         EXPECT_TRUE(std::ranges::equal(embedder.embed_anchors(precision), model->get_anchor_codes()));
       }
-      std::vector<Code> codes(texts.size());
-      EXPECT_TRUE(embedder.embed_verified(texts, codes));
-      EXPECT_TRUE(codes == expected);
+      EXPECT_TRUE(embedder.embed_verified(texts, TextRole::kPassage).value() ==
+                  embedder.embed_passages(texts));
     }
   }
 }
@@ -137,13 +136,12 @@ TEST(Embedder, witness_detects_a_one_unit_change_only_in_rows_that_it_reads) {
   table->weights[find_word_row(get_fitted_model(), "lien")] += 1;
   parameters.table = table;
   const Embedder embedder(get_fitted_model(), parameters, get_fastest_embedding_kernel());
-  Code code;
   const auto verify_text = [&](std::string_view text) {
-    return embedder.embed_verified({&text, 1}, {&code, 1});
+    return embedder.embed_verified({&text, 1}, TextRole::kPassage);
   };
   EXPECT_TRUE(verify_text("funds held in trust"));
   for (const std::string_view text : {"funds held in escrow", "a lien on the funds"}) {
-    const Status status = verify_text(text);
+    const auto status = verify_text(text);
     ASSERT_FALSE(status);
     EXPECT_EQ(status.error().code, ErrorCode::kDrifted);
   }
@@ -197,7 +195,7 @@ TEST(Anchors, change_their_codes_with_each_tokenizer_setting) {
     ModelParameters parameters = get_fitted_model()->get_contents().parameters;
     change(parameters.tokenizer);
     const Embedder embedder(get_fitted_model(), parameters, get_fastest_embedding_kernel());
-    EXPECT_NE(AnchorTree(encode_codes(embedder.embed_anchors())).get_root(),
+    EXPECT_NE(AnchorTree(embedder.embed_passages(get_fitted_model()->get_anchor_texts())).get_root(),
               get_fitted_model()->get_anchor_tree().get_root());
     EXPECT_FALSE(embedder.embed_verified({}, TextRole::kPassage));
   }
@@ -205,13 +203,13 @@ TEST(Anchors, change_their_codes_with_each_tokenizer_setting) {
 
 TEST(AnchorTree, finds_exactly_the_codes_that_differ) {
   const ModelBundle& model = *get_default_model();
-  std::vector<Code> codes(model.get_anchor_codes().begin(), model.get_anchor_codes().end());
-  EXPECT_THAT(AnchorTree(encode_codes(codes)).find_differences(model.get_anchor_tree()), testing::IsEmpty());
+  std::vector<EncodedVector> vectors = Embedder(get_default_model()).embed_passages(model.get_anchor_texts());
+  EXPECT_THAT(AnchorTree(vectors).find_differences(model.get_anchor_tree()), testing::IsEmpty());
   const std::vector<uint32_t> changed = {0, 4097, kAnchorCount - 1};
   for (const uint32_t index : changed) {
-    codes[index][5] ^= 1;
+    vectors[index][5] ^= 1;
   }
-  const AnchorTree tree(encode_codes(codes));
+  const AnchorTree tree(vectors);
   EXPECT_EQ(tree.find_differences(model.get_anchor_tree()), changed);
   EXPECT_NE(compute_space_id(model.get_digest(), tree.get_root()), model.get_space());
 }

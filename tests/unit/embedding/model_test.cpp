@@ -43,7 +43,7 @@ TEST(ModelBundle, depends_only_on_its_seed_and_texts) {
     cpu_set_t cores{};
     CPU_SET(sched_getcpu(), &cores);
     ASSERT_EQ(sched_setaffinity(0, sizeof(cores), &cores), 0);
-    EXPECT_EQ(fit_model(get_training_texts(), 1)->get_space(), expected);
+    EXPECT_EQ(fit_model(get_training_texts(), {.seed = 1})->get_space(), expected);
   });
 }
 
@@ -56,7 +56,7 @@ TEST(ModelBundle, rejects_damaged_files) {
     damaged[offset] ^= 2;
     return get_parse_error(damaged);
   };
-  EXPECT_THAT(flip_bit(8), HasSubstr("version: expected=1 to 2, actual=0"));
+  EXPECT_THAT(flip_bit(8), HasSubstr("version: expected=1 to 3, actual=0"));
   for (const size_t offset : {size_t{12}, size_t{16}, size_t{60}, size_t{100000}, bytes.size() - 1}) {
     EXPECT_THAT(flip_bit(offset), HasSubstr("checksum mismatch")) << "offset=" << offset;
   }
@@ -100,7 +100,7 @@ TEST(ModelFitting, accepts_degenerate_corpora) {
   const std::vector<std::string_view> texts = {"lease of the premises", "transfer of the shares"};
   for (const std::string_view text :
        {"?!", "a", "one two three four five six seven eight nine", long_words.c_str()}) {
-    const Embedder embedder(fit_model(std::vector(130, text), 1));
+    const Embedder embedder(fit_model(std::vector(130, text), {.seed = 1}));
     EXPECT_EQ(find_nearest_text(embedder, texts, "shares"), 1) << text;
   }
 }
@@ -130,7 +130,8 @@ TEST(ModelFitting, finds_unseen_words_and_chinese_by_part_of_the_text) {
       "任何一方均可提前三十日书面通知解除本合同", "承租人应当按照约定的期限支付租金"};
   texts.insert(texts.end(), get_training_texts().begin(), get_training_texts().end());
   const std::vector<std::string_view> one_text = {"a corpus of one passage"};
-  for (const ModelBundlePointer& model : {get_fitted_model(), get_default_model(), fit_model(one_text, 1)}) {
+  for (const ModelBundlePointer& model :
+       {get_fitted_model(), get_default_model(), fit_model(one_text, {.seed = 1})}) {
     const Embedder embedder(model);
     EXPECT_EQ(find_nearest_text(embedder, texts, "quuxington frobnicate"), 0);
     EXPECT_EQ(find_nearest_text(embedder, texts, "snarfblat wombatine"), 1);

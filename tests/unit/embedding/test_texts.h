@@ -41,7 +41,7 @@ inline const std::vector<std::string_view>& get_training_texts() {
 }
 
 inline const ModelBundlePointer& get_fitted_model() {
-  static const ModelBundlePointer model = fit_model(get_training_texts(), 1);
+  static const ModelBundlePointer model = fit_model(get_training_texts(), {.seed = 1});
   return model;
 }
 

@@ -1,0 +1,151 @@
+#include "embedding/cells/cell_model.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <limits>
+
+#include "embedding/cells/packed_matrix.h"
+#include "embedding/split_mix.h"
+
+namespace driftless {
+namespace {
+
+static_assert(kMaxAxisCount == PackedMatrix::kBlockRowCount && kMaxCellCount % kMaxAxisCount == 0);
+
+// Odd, so that no change of a single product is lost modulo 2^32.
+constexpr std::array<uint32_t, kMaxCellCount> kRowMultipliers = [] {
+  std::array<uint32_t, kMaxCellCount> multipliers{};
+  for (size_t row = 0; row < multipliers.size(); ++row) {
+    multipliers[row] = static_cast<uint32_t>(mix_bits(row + 1)) | 1;
+  }
+  return multipliers;
+}();
+
+CellChecksums::ColumnSums sum_columns(std::span<const Code> rows) {
+  CellChecksums::ColumnSums sums{};
+  for (size_t row = 0; row < rows.size(); ++row) {
+    for (size_t dimension = 0; dimension < kDimensionCount; ++dimension) {
+      sums[dimension] += kRowMultipliers[row] * static_cast<uint32_t>(rows[row][dimension]);
+    }
+  }
+  return sums;
+}
+
+bool verify_products(std::span<const int32_t> products, const Code& code,
+                     const CellChecksums::ColumnSums& column_sums) {
+  uint32_t difference = 0;
+  for (size_t row = 0; row < products.size(); ++row) {
+    difference += kRowMultipliers[row] * static_cast<uint32_t>(products[row]);
+  }
+  for (size_t dimension = 0; dimension < kDimensionCount; ++dimension) {
+    difference -= column_sums[dimension] * static_cast<uint32_t>(code[dimension]);
+  }
+  return difference == 0;
+}
+
+// Returns the index of the first maximum. A product has at most 22 bits and a sign, which leaves 8 for it.
+uint8_t find_maximum(std::span<const int32_t> products) {
+  int32_t maximum = INT32_MIN;
+  for (int32_t index = 0; index < static_cast<int32_t>(products.size()); ++index) {
+    maximum = std::max(maximum, products[index] * 256 + (255 - index));
+  }
+  return 255 - (maximum & 255);
+}
+
+CellCoordinates normalize_coordinates(const std::array<int32_t, kMaxAxisCount>& products, double scale) {
+  // Adding this constant rounds half to even.
+  constexpr double kRoundingConstant = 1.5 / std::numeric_limits<double>::epsilon();
+  constexpr double kLimit = INT8_MAX;
+  int64_t squared_norm = 0;
+  for (const int64_t product : products) {
+    squared_norm += product * product;
+  }
+  const double factor = kLimit * scale / std::sqrt(static_cast<double>(std::max<int64_t>(squared_norm, 1)));
+  CellCoordinates coordinates;
+  for (size_t axis = 0; axis < kMaxAxisCount; ++axis) {
+    const double scaled = std::clamp(products[axis] * factor, -kLimit, kLimit);
+    coordinates[axis] =
+        static_cast<int8_t>(static_cast<int32_t>((scaled + kRoundingConstant) - kRoundingConstant));
+  }
+  return coordinates;
+}
+
+std::span<const Code> view_cell_axes(const CellAxes& axes, size_t cell) {
+  return std::span(axes.axes).subspan(cell * axes.axis_count, axes.axis_count);
+}
+
+}  // namespace
+
+CellModel::CellModel(std::vector<Code> centers, CellAxes axes)
+    : centers_(std::move(centers)),
+      axes_(std::move(axes)),
+      packed_centers_(std::make_unique<PackedMatrix>(centers_)) {
+  DRIFTLESS_CHECK(centers_.size() == axes_.cell_count && axes_.cell_count <= kMaxCellCount &&
+                  axes_.axis_count <= kMaxAxisCount);
+  for (size_t cell = 0; cell < axes_.cell_count; ++cell) {
+    std::array<Code, kMaxAxisCount> rows{};
+    std::ranges::copy(view_cell_axes(axes_, cell), rows.begin());
+    packed_axes_.emplace_back(rows);
+  }
+}
+
+CellModel::~CellModel() = default;
+
+CellChecksums CellModel::compute_checksums() const {
+  CellChecksums checksums = {.centers = sum_columns(centers_)};
+  for (size_t cell = 0; cell < axes_.cell_count; ++cell) {
+    checksums.axes.push_back(sum_columns(view_cell_axes(axes_, cell)));
+  }
+  return checksums;
+}
+
+bool CellModel::locate_codes(std::span<const Code> codes, std::span<CellPosition> positions,
+                             EmbeddingKernel kernel, double scale, const CellChecksums* checksums) const {
+  DRIFTLESS_CHECK(codes.size() == positions.size());
+  return run_with_kernel(kernel, [&]<size_t Bytes>(RegisterSize<Bytes>) {
+    bool is_verified = checksums == nullptr || checksums->axes.size() == axes_.cell_count;
+    // Two passes, so that the centers stay in the L1 cache.
+    for (size_t index = 0; index < codes.size(); ++index) {
+      std::array<int32_t, kMaxCellCount> buffer;
+      packed_centers_->multiply<Bytes>(CodeFactors(codes[index]), buffer.data());
+      const std::span<const int32_t> products(buffer.data(), axes_.cell_count);
+      positions[index].cell = find_maximum(products);
+      is_verified = is_verified &&
+                    (checksums == nullptr || verify_products(products, codes[index], checksums->centers));
+    }
+    for (size_t index = 0; index < codes.size(); ++index) {
+      CellPosition& position = positions[index];
+      std::array<int32_t, kMaxAxisCount> products;
+      packed_axes_[position.cell].multiply<Bytes>(CodeFactors(codes[index]), products.data());
+      position.coordinates = normalize_coordinates(products, scale);
+      is_verified = is_verified && (checksums == nullptr ||
+                                    verify_products(products, codes[index], checksums->axes[position.cell]));
+    }
+    return is_verified;
+  });
+}
+
+std::shared_ptr<const CellModel> create_seeded_cells(uint64_t seed, uint32_t axis_count) {
+  constexpr int8_t kComponent = 11;  // 128 / sqrt(kDimensionCount)
+  CellAxes axes = {.cell_count = kMaxCellCount, .axis_count = axis_count};
+  std::vector<Code> centers;
+  SplitMix generator(~seed);
+  // Rows of a Hadamard matrix, whose columns get other signs in each cell. The first is the center.
+  for (size_t cell = 0; cell < axes.cell_count; ++cell) {
+    Code& center = centers.emplace_back();
+    for (int8_t& component : center) {
+      component = static_cast<int8_t>(generator.draw_boolean(0.5F) ? kComponent : -kComponent);
+    }
+    for (size_t axis = 0; axis < axis_count; ++axis) {
+      Code& row = axes.axes.emplace_back();
+      for (size_t dimension = 0; dimension < kDimensionCount; ++dimension) {
+        row[dimension] =
+            static_cast<int8_t>(center[dimension] * (1 - 2 * (std::popcount(axis & dimension) % 2)));
+      }
+    }
+  }
+  return std::make_shared<CellModel>(std::move(centers), std::move(axes));
+}
+
+}  // namespace driftless

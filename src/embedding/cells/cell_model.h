@@ -1,0 +1,57 @@
+// The cell stage of format 3: it reduces a passage's code to a cell, and to coordinates along that cell's
+// axes.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "embedding/kernels/embedding_kernel.h"
+#include "scoring/cell_vector.h"
+
+namespace driftless {
+
+class PackedMatrix;
+
+struct CellPosition {
+  uint8_t cell = 0;
+  CellCoordinates coordinates{};
+};
+
+// The checksums of a pristine CellModel. As for the weight table, the checksum of a matrix's products must
+// equal the dot product of the code with these sums of its columns.
+struct CellChecksums {
+  using ColumnSums = std::array<uint32_t, kDimensionCount>;
+
+  ColumnSums centers;
+  std::vector<ColumnSums> axes;  // By cell.
+};
+
+// Immutable, and so thread-safe.
+class CellModel {
+ public:
+  // centers holds a unit vector times 128 for each of axes.cell_count cells.
+  CellModel(std::vector<Code> centers, CellAxes axes);
+  ~CellModel();
+
+  const std::vector<Code>& get_centers() const { return centers_; }
+  const CellAxes& get_axes() const { return axes_; }
+  CellChecksums compute_checksums() const;
+
+  // Sets the position of each code. The coordinates have the length 127 * scale. With checksums, returns
+  // false if a center, an axis that was read, or the arithmetic differs.
+  bool locate_codes(std::span<const Code> codes, std::span<CellPosition> positions, EmbeddingKernel kernel,
+                    double scale = 1, const CellChecksums* checksums = nullptr) const;
+
+ private:
+  std::vector<Code> centers_;
+  CellAxes axes_;
+  std::unique_ptr<const PackedMatrix> packed_centers_;
+  std::vector<PackedMatrix> packed_axes_;  // By cell.
+};
+
+// The cells of an unfitted model, whose codes have no preferred direction: orthogonal pseudorandom axes.
+std::shared_ptr<const CellModel> create_seeded_cells(uint64_t seed, uint32_t axis_count);
+
+}  // namespace driftless
