@@ -151,7 +151,7 @@ class Machine:
         def poll_state() -> Any:
             state = fetch_json(self.cluster_url + "/v1/cluster")
             states = [replica["state"] for shard in state["shards"] for replica in shard["replicas"]]
-            is_verified = states == ["verified"] * self.shards * self.replicas
+            is_verified = state["active_controller"] and states == ["verified"] * self.shards * self.replicas
             return state if is_verified and state["passage_count"] >= passage_count else None
 
         return self.wait_until(poll_state, f"every replica is verified, with {passage_count} passages", 0.5)

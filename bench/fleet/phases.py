@@ -181,13 +181,24 @@ def get_faulty_host(machine: Machine, phase: str) -> str:
     return (machine.node_hosts if LOCAL_FAULTS[phase][0] == "node" else machine.gateway_hosts)[-1]
 
 
+def wait_until_healthy(machine: Machine) -> None:
+    def wait_for_full_answer(host: str) -> None:
+        url, body = machine.get_url("gateway", host) + "/v1/search", {"query": "agreement"}
+        machine.wait_until(lambda: not fetch_json(url, body)["partial"], f"{host} gives a full answer")
+
+    machine.wait_until_verified()
+    map_concurrently(wait_for_full_answer, machine.gateway_hosts)
+
+
 def send_phases(machine: Machine) -> None:
     """A phase that fails is reported, and does not cost the later ones their measurement."""
     rate = machine.fault_rate or machine.target_rate
     failed_phases = []
+    # The other machines may still be restarting their servers.
+    map_concurrently(lambda host: machine.fetch_result(host, "ready.signal"), machine.list_hosts())
     for phase in machine.phases:
         try:
-            machine.wait_until_verified()
+            wait_until_healthy(machine)
             result = PHASES[phase](machine, phase, rate)
             if phase == "capacity" and not machine.fault_rate:
                 rate = choose_rate(machine, result)
@@ -213,5 +224,6 @@ def cause_faults(machine: Machine) -> None:
 
 
 def measure_phases(machine: Machine) -> None:
+    machine.write_result("ready.signal", {"host": machine.host}, is_printed=False)
     tasks = [send_phases, cause_faults] if "control" in machine.roles else [cause_faults]
     map_concurrently(lambda task: task(machine), tasks)
