@@ -5,9 +5,7 @@
 In the gateway, so that the command line, the Python client and plain HTTP share one splitter. The cost: a proxy's body limit bounds a
 document. Behind nginx's default of 1 MiB, 530 of 531 real documents loaded, and the German civil code was refused by name.
 
-The splitter was tried on a real contract as Word and PDF files, through `pandoc`, `pdftotext` and `pdftotext -layout`, and on text without any
-line breaks. The first version cut in the middle of sentences at page breaks. A form feed now ranks below any sentence end. Page
-headers and footers stay in the text: guessing them wrongly would lose words.
+[document-splitting.md](document-splitting.md) has the splitter's rules.
 
 ## Replacing a document
 
@@ -18,7 +16,7 @@ Its passages are hashed to all shards, and there are no transactions across shar
 | Delete all, then write | Not built. Searches miss the contract meanwhile, and a crash loses it. |
 | Keep the passage count in passage 0 | Not built. A crash between the two steps leaves a tail that nothing finds. |
 | Write, then delete by filter what lies beyond the new end | Built first. Two concurrent, acknowledged amendments left a mix of both, within ten tries in each of two runs. |
-| The same, then compare the stored versions with the written ones, and repeat after a random delay | Chosen. The delete's own listing is that read, unless it deleted something. |
+| The same, then compare the stored versions with the written ones, and repeat after a random delay | Released, and wrong. [document-order.md](document-order.md) has its faults and its successor. |
 
 ## The order of a list
 

@@ -1,0 +1,77 @@
+# One order for the writes of a document
+
+## Problem
+
+A document's passages are hashed to all shards. The first design wrote them, deleted by the filter `document=ID` what lay beyond the new
+end, compared the stored versions with the written ones, and wrote everything again if they differed. Random faults passed it. Aimed
+schedules found five wrong answers and a leak:
+
+| Observed | Cause |
+|---|---|
+| A write that got a 503 appeared after an acknowledged delete, or left its tail in a later amendment. | The read that chose the IDs missed entries that were logged but not committed. |
+| Without any fault, a deleted passage came back, in a document of 10,000 passages. | The write took a concurrent delete for a race, and ran twice. |
+| An edited passage survived its document; `document: null` made one undeletable; `2024-03-01` also deleted `2024-03-01T10:00`. | The identity was a metadata value, compared as filters compare. |
+| An amendment without metadata removed a wall. | Only the command line kept the old metadata, from passage 0, by one request for each file. |
+
+## Options for the order
+
+Only the last was built. The others have a counterexample or a cost that can be counted.
+
+| Option | Why not |
+|---|---|
+| Store a document on one shard, and write it as one log entry | The shard of an ID would change, which moves all stored data. A 16 MiB entry also stalls that shard's searches. |
+| Conditional writes on the versions that were read | Two amendments each win some passages, and neither can repair that without writing twice. |
+| A generation for each document, kept on each shard as a fence | Up to one more row for each passage. The rows outlive a deleted document, which an erasure promises not to. |
+| A lock in the primary's memory, checked between taking a write ticket and sending the batch | Nothing is stored, but every new epoch of the lock's shard would fail all document writes in progress, and each batch would block its shard for another round trip. |
+| A lease that expires by time alone | A paused gateway writes after its lease. Safety would depend on clocks. |
+| **A lock queue in one shard's log, with a fencing token** | Chosen. |
+
+The queue is one row of shard 0, and holds 8 bytes for each document of a request in progress. A token is the log position of a lock's last
+renewal. An expired lock therefore has a lower token than every live one, and a revocation is a single number that each shard keeps. A new
+holder sends it with the barrier that it needs anyway. A lock is granted in the order of the requests, since an update, which locks all
+documents, would otherwise starve behind a load.
+
+The primary stamps lock entries with its monotonic clock, and the timeouts restart with each epoch, so a failover revokes nothing and no
+two clocks are compared.
+
+Spreading the locks over all shards would gain no availability, because a document write needs every shard. It would also make a
+request for 500 documents take hundreds of locks, in a fixed order.
+
+## The barrier
+
+An empty batch takes a write ticket like any write, so every failed or abandoned write is logged before it or never
+([abandoned-writes.md](abandoned-writes.md)). Once it is acknowledged, a read sees all of them. A primary could wait for its log to
+drain without logging anything, but would then need its own proof that it is still the primary.
+
+## Identity
+
+A node finds the passages `ID#N` by a seek in its `ids` table, so the data of both earlier releases needs no migration. The read does not
+use the index or the threads of counts and lists, so heavy counts no longer starve document writes.
+
+The range has no stored summary to check it against ([complete-reads.md](complete-reads.md)). The RocksDB bug that drops rows needs the merging of
+range deletions, so this iterator ignores them, and confirms each key by a point lookup. Paging through the index by ID was the
+alternative, at one binary search for each document and segment.
+
+## Metadata of an amendment
+
+| Option | Verdict |
+|---|---|
+| Keep the old metadata only if the line has none | `--metadata state=signed` still removes the wall. |
+| Keep the fields that some key's wall names | A key that is created later sees the contract. |
+| Merge differing values into a list | Safe for `deny`, but widens an `allow`. |
+| **Keep every field that the line does not name, and refuse if the passages disagree on one** | Chosen. |
+
+An update must exclude amendments, or one that read the metadata before the update would write it back afterwards. It cannot know its
+documents in advance, so it locks all of them.
+
+## Repeated metadata
+
+A document of 2 MiB with 16 KB of metadata took 646 MiB of disk, because each of 22,000 passages stores the metadata. Storing it once would
+change the record, the text pack, the snapshot and the backup, and passages of one document share no shard. The expansion is limited
+instead. A fixed allowance for each document would let a request of 100 small documents take 1.6 GB, so the allowance is for each request.
+
+## Tests
+
+The audit's clients used to repeat a failed document write before their next one, and had their documents to themselves. They now abandon
+amendments and puts after 1 to 500 ms, amend one shared document at the same moment, edit passages, update and read documents. Besides the
+checks for each ID, a read that overlaps no write must show one whole version.
