@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Times documents, count, list, delete and collapse through each interface, while `bench run` searches.
+"""Times documents, count, list, update, delete and collapse through each interface, while `bench run` searches.
 
 The cluster must hold the mixed corpus of `driftless bench`, a part of which this deletes. Each output line has one
 operation's duration and the latency of the concurrent searches.
@@ -28,6 +28,8 @@ class Interface(Protocol):
     def list_passages(self, conditions: Conditions, limit: int) -> int: ...
     def delete_passages(self, conditions: Conditions) -> int: ...
     def write_documents(self, documents: list[Document]) -> int: ...
+    def read_document(self, document_id: str, start: int, limit: int) -> int: ...
+    def update_passages(self, conditions: Conditions, field: str, value: str) -> int: ...
     def search_collapsed(self, query: str, field: str) -> int: ...
 
 
@@ -61,6 +63,21 @@ class HttpInterface:
     def write_documents(self, documents: list[Document]) -> int:
         return int(self.send_request("documents", encode_documents(documents))["passage_count"])
 
+    def read_document(self, document_id: str, start: int, limit: int) -> int:
+        read_count = 0
+        while True:
+            query = f"id={document_id}&start={start}&limit={min(limit - read_count, 1000)}"
+            with urllib.request.urlopen(f"{self._url}/v1/document?{query}") as response:
+                page = json.load(response)
+            read_count, start = read_count + len(page["passages"]), page["next_start"]
+            if start is None or read_count >= limit:
+                return read_count
+
+    def update_passages(self, conditions: Conditions, field: str, value: str) -> int:
+        return int(
+            self.send_request("update", {"filter": conditions, "set": {field: value}})["updated_count"]
+        )
+
     def search_collapsed(self, query: str, field: str) -> int:
         return len(
             self.send_request("search", {"query": query, "collapse": field, "timeout_ms": TIMEOUT_MS})["hits"]
@@ -89,6 +106,14 @@ class CommandInterface:
         summary = self.run_command(["load", "--documents", "-"], {}, encode_documents(documents))
         return int(re.findall(rb"(\d+) passages,", summary)[0])
 
+    def read_document(self, document_id: str, start: int, limit: int) -> int:
+        return self.run_command(["document", document_id, f"--start={start}", f"--limit={limit}"], {}).count(
+            b"\n"
+        )
+
+    def update_passages(self, conditions: Conditions, field: str, value: str) -> int:
+        return int(self.run_command(["update", f"--set={field}={value}"], conditions).split()[0])
+
     def search_collapsed(self, query: str, field: str) -> int:
         arguments = ["search", query, "--json", f"--collapse-field={field}", f"--timeout-ms={TIMEOUT_MS}"]
         return len(json.loads(self.run_command(arguments, {}))["hits"])
@@ -109,6 +134,12 @@ class PythonInterface:
 
     def write_documents(self, documents: list[Document]) -> int:
         return self._client.write_documents(documents)
+
+    def read_document(self, document_id: str, start: int, limit: int) -> int:
+        return len(self._client.get_document(document_id, start=start, limit=limit) or [])
+
+    def update_passages(self, conditions: Conditions, field: str, value: str) -> int:
+        return self._client.update_passages(conditions, set={field: value})
 
     def search_collapsed(self, query: str, field: str) -> int:
         return len(self._client.search(query, collapse=field, timeout_ms=TIMEOUT_MS).hits)
@@ -148,6 +179,18 @@ def make_operations(texts: list[str], passage_count: int) -> dict[str, Callable[
         "amend a contract": lambda api: api.write_documents([make_document(201, random.randint(50, 150))]),
         "load 200 contracts": lambda api: api.write_documents(contracts),
         "load a large document": lambda api: api.write_documents([large_document]),
+        # These read what the loads above have written.
+        "read a contract": lambda api: api.read_document(f"document-{random.randrange(200)}", 0, 1000),
+        "read 3 passages of a large document": lambda api: api.read_document(
+            large_document.id, random.randrange(10_000), 3
+        ),
+        "read a large document": lambda api: api.read_document(large_document.id, 0, 1_000_000),
+        "update a contract": lambda api: api.update_passages(
+            draw_contracts(1), "review", f"r{random.random()}"
+        ),
+        "update 1,000 contracts": lambda api: api.update_passages(
+            draw_contracts(1000), "review", f"r{random.random()}"
+        ),
         "delete a contract": lambda api: api.delete_passages(draw_contracts(1)),
         "delete 1,000 contracts": lambda api: api.delete_passages(draw_contracts(1000)),
     }

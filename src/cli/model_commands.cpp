@@ -1,6 +1,7 @@
 #include <CLI/CLI.hpp>
 
 #include "cli/commands.h"
+#include "cli/passages/text_documents.h"
 #include "common/concurrency/parallel.h"
 #include "common/files/output_file.h"
 #include "common/hash.h"
@@ -22,6 +23,7 @@ struct ModelOptions {
   std::filesystem::path output_path;
   std::filesystem::path query_path;
   std::vector<std::filesystem::path> cell_paths;
+  bool has_documents = false;
   FitOptions fit;
 };
 
@@ -71,12 +73,27 @@ Status save_model(const Result<ModelBundlePointer>& model, const std::filesystem
   return print_description(is_standard_output(path) ? stderr : stdout, *model);
 }
 
+Result<std::vector<std::string>> sample_files(const ModelOptions& options,
+                                              std::span<const std::filesystem::path> paths) {
+  const auto visit_files = options.has_documents ? visit_document_passages : visit_passages;
+  return sample_passage_texts(
+             [&](Callback<Status(Passage)> visitor) { return visit_files(paths, std::move(visitor)); },
+             options.fit.seed, print_progress)
+      .map_error([&](Error error) {
+        if (!options.has_documents && std::ranges::any_of(paths, [](const std::filesystem::path& path) {
+              return is_text_document(path) || is_directory(path);
+            })) {
+          error.message += "; text files and directories need --documents";
+        }
+        return error;
+      });
+}
+
 Status fit_files(const ModelOptions& options) {
-  const auto texts = sample_passage_texts(options.input_paths, options.fit.seed, print_progress);
+  const auto texts = sample_files(options, options.input_paths);
   DRIFTLESS_RETURN_IF_ERROR(texts);
-  const auto cell_texts = options.cell_paths.empty()
-                              ? std::vector<std::string>()
-                              : sample_passage_texts(options.cell_paths, options.fit.seed, print_progress);
+  const auto cell_texts =
+      options.cell_paths.empty() ? std::vector<std::string>() : sample_files(options, options.cell_paths);
   DRIFTLESS_RETURN_IF_ERROR(cell_texts);
   const std::vector<std::string_view> views(texts->begin(), texts->end());
   const std::vector<std::string_view> cell_views(cell_texts->begin(), cell_texts->end());
@@ -175,6 +192,9 @@ void add_model_commands(CLI::App& app) {
   fit->add_option("--cell-passages", options->cell_paths,
                   "Fit the cells on this file instead, to evaluate them on other documents")
       ->allow_extra_args(false);
+  fit->add_flag("--documents", options->has_documents,
+                "Read and split whole documents, as `load --documents` does: JSON Lines, .txt and .md files, "
+                "and directories");
   fit->callback([options] { exit_on_error(fit_files(*options)); });
   CLI::App* create =
       model->add_subcommand("create", "Write an unfitted model; seed 0 gives the default model");

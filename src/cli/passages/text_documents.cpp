@@ -36,7 +36,7 @@ Result<std::vector<std::string>> expand_directories(const std::vector<std::strin
       }
     }
     if (error || files.size() == first_index) {
-      return make_error(ErrorCode::kInvalidArgument, "cannot load the directory {}: {}", path,
+      return make_error(ErrorCode::kInvalidArgument, "cannot read the directory {}: {}", path,
                         error ? error.message() : "it has no .txt or .md file");
     }
     std::sort(files.begin() + first_index, files.end());

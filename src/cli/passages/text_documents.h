@@ -1,4 +1,4 @@
-// The .txt and .md files of `load --documents`.
+// The .txt and .md files of `load --documents` and `model fit --documents`.
 #pragma once
 
 #include <span>

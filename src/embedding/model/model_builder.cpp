@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "common/concurrency/parallel.h"
-#include "common/passages/line_reader.h"
 #include "embedding/fitting/cell_fitting.h"
 #include "embedding/fitting/model_fitting.h"
 #include "embedding/fitting/projection_fitting.h"
@@ -125,13 +124,13 @@ ModelBundlePointer fit_model(std::span<const std::string_view> texts, const FitO
   return build_bundle(std::move(contents), spellings);
 }
 
-Result<std::vector<std::string>> sample_passage_texts(std::span<const std::filesystem::path> paths,
-                                                      uint64_t seed, const FitProgress& report_progress) {
+Result<std::vector<std::string>> sample_passage_texts(PassageSource visit_source, uint64_t seed,
+                                                      const FitProgress& report_progress) {
   std::vector<SampledText> sample;
   uint64_t passage_count = 0;
   SplitMix generator(seed);
   // Reservoir sampling (Vitter, 1985).
-  DRIFTLESS_RETURN_IF_ERROR(visit_passages(paths, [&](Passage passage) -> Status {
+  DRIFTLESS_RETURN_IF_ERROR(visit_source([&](Passage passage) -> Status {
     if (++passage_count <= kMaxSamplePassageCount) {
       sample.push_back({passage_count, passage.text.substr(0, kMaxSampleTextBytes)});
     } else if (const uint64_t index = generator.draw_bits() % passage_count; index < sample.size()) {

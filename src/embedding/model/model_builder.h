@@ -1,11 +1,14 @@
 // Creates model bundles: unfitted from a seed, or fitted on passages.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <filesystem>
 #include <span>
 #include <string_view>
 
+#include "common/passages/passage.h"
 #include "embedding/fitting/fit_progress.h"
 #include "embedding/model/model_bundle.h"
 
@@ -37,9 +40,12 @@ ModelBundlePointer get_default_model();
 ModelBundlePointer fit_model(std::span<const std::string_view> texts, const FitOptions& options,
                              const FitProgress& report_progress = ignore_progress);
 
-// Returns a uniform sample of the passages in JSON Lines files, in their order, so that the memory of a fit
-// does not grow with their size. Fails if they hold no passage.
-[[nodiscard]] Result<std::vector<std::string>> sample_passage_texts(
-    std::span<const std::filesystem::path> paths, uint64_t seed, const FitProgress& report_progress);
+// Visits passages in their order, as visit_passages does.
+using PassageSource = absl::FunctionRef<Status(Callback<Status(Passage)> visitor)>;
+
+// Returns a uniform sample of the passages, in their order, so that the memory of a fit does not grow with
+// their number. Fails if there is none.
+[[nodiscard]] Result<std::vector<std::string>> sample_passage_texts(PassageSource visit_source, uint64_t seed,
+                                                                    const FitProgress& report_progress);
 
 }  // namespace driftless
