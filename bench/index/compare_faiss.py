@@ -84,7 +84,7 @@ def measure_index(arguments: argparse.Namespace) -> dict[str, float]:
             *arguments.files,
             f"--model={arguments.model}",
             f"--count={arguments.count}",
-            f"--code-cache={arguments.directory / 'corpus.codes'}",
+            f"--vector-cache={arguments.directory / 'corpus.codes'}",
             f"--workloads={','.join(INDEX_WORKLOADS)}",
             "--concurrency=128",
         ]

@@ -24,6 +24,7 @@ struct Arguments {
 };
 
 void load_shard(const Arguments& arguments, const Corpus& corpus, size_t shard, ShardIndex& index) {
+  static constexpr Code kCode{};
   constexpr size_t kChunkRowCount = 1 << 18;
   for (size_t first_row = 0; first_row < arguments.shard_row_count; first_row += kChunkRowCount) {
     std::vector<RowTermsPointer> terms(std::min(kChunkRowCount, arguments.shard_row_count - first_row));
@@ -35,7 +36,8 @@ void load_shard(const Arguments& arguments, const Corpus& corpus, size_t shard, 
       }
     });
     for (size_t row = first_row; RowTermsPointer & row_terms : terms) {
-      index.put_rows(std::array{PreparedRow{std::to_string(row++), {}, std::move(row_terms)}});
+      index.put_rows(
+          std::array{PreparedRow{std::to_string(row++), {}, view_code_bytes(kCode), std::move(row_terms)}});
     }
   }
   index.publish();

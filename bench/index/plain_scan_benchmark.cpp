@@ -12,17 +12,17 @@ namespace {
 constexpr size_t kRowCount = 2'000'000;
 
 // Components in [-19, 19] give about the norm of a real code.
-Code generate_code(std::mt19937_64& random) {
+EncodedVector generate_vector(std::mt19937_64& random) {
   Code code;
   std::ranges::generate(code, [&] { return static_cast<int>(random() % 39) - 19; });
-  return code;
+  return EncodedVector(view_code_bytes(code));
 }
 
 IndexSnapshotPointer build_snapshot() {
   std::mt19937_64 random(1);
   ShardIndex index(SpaceId{1});
   for (size_t row = 0; row < kRowCount; ++row) {
-    index.put({std::to_string(row), {.code = generate_code(random)}});
+    index.put({std::to_string(row), {}, generate_vector(random)});
   }
   index.publish();
   return index.get_snapshot();
@@ -33,7 +33,7 @@ void measure_scan(benchmark::State& state, InstructionSet instruction_set,
   std::mt19937_64 random(2);
   ScanEngine engine({.instruction_set = instruction_set});
   std::vector<IndexQuery> queries(state.range(0));
-  std::ranges::generate(queries, [&] { return IndexQuery{generate_code(random)}; });
+  std::ranges::generate(queries, [&] { return IndexQuery{generate_vector(random)}; });
   while (state.KeepRunning()) {
     DRIFTLESS_CHECK(engine.search({snapshot}, queries).has_value());
   }

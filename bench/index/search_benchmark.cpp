@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
+#include <ctime>
 #include <deque>
 #include <fstream>
 #include <latch>
@@ -21,6 +22,8 @@
 namespace driftless {
 namespace {
 
+constexpr uint32_t kProbeHitCount = 3;
+
 struct Arguments {
   std::vector<std::filesystem::path> files;
   std::filesystem::path model;
@@ -34,7 +37,7 @@ struct Arguments {
   size_t thread_count = get_core_count();
   std::string kernel = "auto";
   bool is_exhaustive = false;
-  bool knows_threshold = false;
+  std::vector<std::string> thresholds = {"none"};
   size_t check_count = 128;
   ShardIndexOptions index{.min_pruned_row_count = 0, .defers_layouts_during_load = false};
 };
@@ -47,32 +50,71 @@ struct LoadLevel {
   double rate = 0;
 };
 
-std::vector<Code> embed_corpus(const Arguments& arguments, const Corpus& corpus, const Embedder& embedder) {
-  std::vector<Code> codes(arguments.corpus.passage_count);
-  const auto size_bytes = static_cast<std::streamsize>(std::span(codes).size_bytes());
-  if (!std::ifstream(arguments.vector_cache).read(reinterpret_cast<char*>(codes.data()), size_bytes)) {
-    run_in_parallel(codes.size(), 4096, [&](size_t first_row, size_t row_count) {
-      for (size_t row = first_row; row < first_row + row_count; ++row) {
-        codes[row] = embedder.embed_text(corpus.generate_text(row));
-      }
-    });
-    std::ofstream(arguments.vector_cache).write(reinterpret_cast<const char*>(codes.data()), size_bytes);
+// The vectors of all passages, concatenated.
+struct CorpusVectors {
+  std::string_view get_vector(size_t row) const {
+    return {&bytes[offsets[row]], offsets[row + 1] - offsets[row]};
   }
-  return codes;
+
+  std::vector<char> bytes;
+  std::vector<size_t> offsets;
+};
+
+template <typename Element>
+bool read_elements(const std::filesystem::path& path, std::vector<Element>& elements, size_t count) {
+  elements.resize(count);
+  return std::ifstream(path)
+      .read(reinterpret_cast<char*>(elements.data()), std::span(elements).size_bytes())
+      .good();
 }
 
-void load_shards(const Corpus& corpus, std::span<const Code> codes, std::deque<ShardIndex>& shards) {
+template <typename Element>
+void write_elements(const std::filesystem::path& path, const std::vector<Element>& elements) {
+  std::ofstream(path).write(reinterpret_cast<const char*>(elements.data()), std::span(elements).size_bytes());
+}
+
+CorpusVectors embed_corpus(const Arguments& arguments, const Corpus& corpus, const Embedder& embedder) {
+  const std::filesystem::path offset_path = arguments.vector_cache.string() + ".offsets";
+  if (CorpusVectors cached; read_elements(offset_path, cached.offsets, arguments.corpus.passage_count + 1) &&
+                            read_elements(arguments.vector_cache, cached.bytes, cached.offsets.back())) {
+    return cached;
+  }
+  std::vector<EncodedVector> vectors(arguments.corpus.passage_count);
+  run_in_parallel(vectors.size(), 4096, [&](size_t first_row, size_t row_count) {
+    for (size_t row = first_row; row < first_row + row_count; ++row) {
+      vectors[row] = embedder.embed_passages({{corpus.generate_text(row)}}).front();
+    }
+  });
+  CorpusVectors result{.offsets = {0}};
+  for (const EncodedVector& vector : vectors) {
+    result.bytes.insert(result.bytes.end(), vector.begin(), vector.end());
+    result.offsets.push_back(result.bytes.size());
+  }
+  if (!arguments.vector_cache.empty()) {
+    write_elements(arguments.vector_cache, result.bytes);
+    write_elements(offset_path, result.offsets);
+  }
+  return result;
+}
+
+double get_processor_seconds() {
+  return static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
+}
+
+void load_shards(const Corpus& corpus, const CorpusVectors& vectors, std::deque<ShardIndex>& shards) {
+  const size_t row_count = vectors.offsets.size() - 1;
   run_in_parallel(shards.size(), 1, [&](size_t shard, size_t) {
-    shards[shard].reserve(codes.size() / shards.size());
+    shards[shard].reserve(row_count / shards.size());
     std::string metadata;
     RowTermsPointer terms;
-    for (size_t row = shard; row < codes.size(); row += shards.size()) {
+    for (size_t row = shard; row < row_count; row += shards.size()) {
       if (std::string next_metadata = corpus.generate_labels(row).format_metadata();
           next_metadata != metadata) {
         metadata = std::move(next_metadata);
         terms = std::make_shared<const RowTerms>(extract_terms(metadata));
       }
-      shards[shard].put_rows(std::array{PreparedRow{Corpus::format_id(row), {row, row, codes[row]}, terms}});
+      shards[shard].put_rows(
+          std::array{PreparedRow{Corpus::format_id(row), {row, row}, vectors.get_vector(row), terms}});
     }
   });
 }
@@ -125,7 +167,7 @@ std::vector<IndexQuery> generate_queries(const Corpus& corpus, const Embedder& e
   std::vector<IndexQuery> queries;
   while (queries.size() < query_count) {
     const BenchmarkQuery query = generate_query(corpus, options, queries.size());
-    queries.push_back({embedder.embed_text(query.text), query.k,
+    queries.push_back({embedder.embed_verified({{query.text}}, TextRole::kQuery).value().front(), query.k,
                        std::make_shared<Filter>(parse_filter_text(query.filter.format_json()).value())});
   }
   return queries;
@@ -165,53 +207,88 @@ Answers run_queries(ScanEngine& engine, const Snapshots& snapshots, std::span<co
   return answers;
 }
 
-// Returns false if an answer differs from that of exhaustive_snapshots, which have no layouts.
-bool measure_workload(const std::string& workload, std::vector<IndexQuery> queries,
-                      const Arguments& arguments, const Snapshots& snapshots,
-                      const Snapshots& exhaustive_snapshots) {
-  const auto search_all = [&](const Snapshots& searched, size_t query_count) {
-    ScanEngine engine({.thread_count = get_core_count(), .max_queueing_delay = Duration::max()});
-    return run_queries(engine, searched, std::span(queries).first(query_count), {.concurrency = 128}).hits;
-  };
-  const std::vector<IndexHits> expected =
-      search_all(exhaustive_snapshots, std::min(arguments.check_count, queries.size()));
-  for (size_t index = 0;
-       const IndexHits& hits : search_all(snapshots, arguments.knows_threshold ? queries.size() : 0)) {
-    queries[index++].max_distance = hits.empty() ? 0 : hits.back().distance;
-  }
-  std::vector<LoadLevel> levels;
-  std::ranges::transform(arguments.concurrencies, std::back_inserter(levels),
-                         [](size_t count) { return LoadLevel{count}; });
-  std::ranges::transform(arguments.rates, std::back_inserter(levels),
-                         [](double rate) { return LoadLevel{.rate = rate}; });
-  return std::ranges::all_of(levels, [&](LoadLevel load) {
-    constexpr size_t kMaxQueriesPerSlot = 200;
-    ScanEngine engine({arguments.thread_count, arguments.index.instruction_set, Duration::max()});
-    const size_t query_count =
-        load.rate > 0 ? queries.size() : std::min(queries.size(), kMaxQueriesPerSlot * load.concurrency);
-    const TimePoint start = Clock::now();
-    auto [hits, latencies_ms] = run_queries(engine, snapshots, std::span(queries).first(query_count), load);
-    const double queries_per_s = static_cast<double>(query_count) / get_elapsed_seconds(start);
-    const auto [expected_end, actual_end] = std::ranges::mismatch(expected, hits);
-    const bool is_exact = expected_end == expected.end() || actual_end == hits.end();
+std::vector<IndexHits> search_all(const Snapshots& snapshots, std::span<const IndexQuery> queries) {
+  ScanEngine engine({.thread_count = get_core_count(), .max_queueing_delay = Duration::max()});
+  return run_queries(engine, snapshots, queries, {.concurrency = 128}).hits;
+}
 
-    std::ranges::sort(latencies_ms);
-    const ScanStatistics statistics = engine.get_statistics();
-    const auto get_percent = [&](uint64_t count) {
-      return 100.0 * static_cast<double>(count) /
-             static_cast<double>(query_count * arguments.corpus.passage_count);
-    };
-    std::vector<double> stage_percents(statistics.stage_pair_counts.size());
-    std::ranges::transform(statistics.stage_pair_counts, stage_percents.begin(), get_percent);
-    fmt::print(R"({{"workload":"{}","concurrency":{},"per_s":{:.0f},"p50_ms":{:.1f},"p99_ms":{:.1f},)"
-               R"("scanned_percent":{:.2f},"stage_percents":[{:.1f}],"candidate_percent":{:.3f},"exact":{}}})"
-               "\n",
-               workload, load.concurrency, queries_per_s, latencies_ms[query_count / 2],
-               latencies_ms[query_count * 99 / 100], get_percent(statistics.scanned_pair_count),
-               fmt::join(stage_percents, ","), get_percent(statistics.candidate_count), is_exact);
-    std::fflush(stdout);
-    return is_exact;
-  });
+struct Workload {
+  std::string name;
+  std::vector<IndexQuery> queries;
+  std::vector<IndexHits> expected;  // Of the first queries, from snapshots without layouts.
+};
+
+// Gives the queries the max_distance that the mode names, or makes them probes.
+Workload apply_threshold(Workload workload, std::string_view mode, const Snapshots& snapshots) {
+  if (mode == "none") {
+    return workload;
+  }
+  std::vector<IndexHits> results = search_all(snapshots, workload.queries);
+  for (size_t index = 0; index < results.size(); ++index) {
+    IndexQuery& query = workload.queries[index];
+    if (const IndexHits& hits = results[index]; mode == "probe") {
+      query.is_probe = true;
+      query.k = kProbeHitCount;
+    } else {
+      query.max_distance = hits.empty() ? 0 : (mode == "best" ? hits.front() : hits.back()).distance;
+    }
+    if (index < workload.expected.size()) {
+      std::erase_if(workload.expected[index],
+                    [&](const IndexHit& hit) { return hit.distance > query.max_distance; });
+    }
+  }
+  if (mode == "probe") {
+    workload.expected = std::move(results);
+  }
+  return workload;
+}
+
+// Returns the share of the probes' hits that are as near as an exact search's would be.
+double compute_recall(std::span<const IndexHits> expected, std::span<const IndexHits> actual) {
+  double found_count = 0;
+  double total_count = 0;
+  for (size_t index = 0; index < actual.size(); ++index) {
+    const size_t count = std::min<size_t>(kProbeHitCount, expected[index].size());
+    total_count += static_cast<double>(count);
+    for (const IndexHit& hit : actual[index]) {
+      found_count += hit.distance <= expected[index][count - 1].distance ? 1 : 0;
+    }
+  }
+  return found_count / total_count;
+}
+
+// Returns false if an answer differs from the expected one.
+bool measure_workload(const Workload& workload, std::string_view mode, LoadLevel load,
+                      const Arguments& arguments, const Snapshots& snapshots) {
+  ScanEngine engine({arguments.thread_count, arguments.index.instruction_set, Duration::max()});
+  const auto query_count = static_cast<double>(workload.queries.size());
+  const TimePoint start = Clock::now();
+  auto [hits, latencies_ms] = run_queries(engine, snapshots, workload.queries, load);
+  const double queries_per_s = query_count / get_elapsed_seconds(start);
+  const bool is_exact =
+      mode == "probe" || std::equal(workload.expected.begin(), workload.expected.end(), hits.begin());
+
+  std::ranges::sort(latencies_ms);
+  const ScanStatistics statistics = engine.get_statistics();
+  const auto get_percent = [&](uint64_t count) {
+    return 100.0 * static_cast<double>(count) / query_count /
+           static_cast<double>(arguments.corpus.passage_count);
+  };
+  std::vector<double> stage_percents(statistics.stage_pair_counts.size());
+  std::ranges::transform(statistics.stage_pair_counts, stage_percents.begin(), get_percent);
+  fmt::print(
+      R"({{"workload":"{}","threshold":"{}","concurrency":{},"per_s":{:.0f},"task_us":{:.0f},"p50_ms":{:.2f},)"
+      R"("p99_ms":{:.2f},"scanned_percent":{:.2f},"stage_percents":[{:.2f}],"candidate_percent":{:.3f},{}}})"
+      "\n",
+      workload.name, mode, load.concurrency, queries_per_s,
+      std::chrono::duration<double, std::micro>(engine.take_activity().task_time).count() / query_count,
+      latencies_ms[hits.size() / 2], latencies_ms[hits.size() * 99 / 100],
+      get_percent(statistics.scanned_pair_count), fmt::join(stage_percents, ","),
+      get_percent(statistics.candidate_count),
+      mode == "probe" ? fmt::format(R"("recall":{:.2f})", compute_recall(workload.expected, hits))
+                      : fmt::format(R"("exact":{})", is_exact));
+  std::fflush(stdout);
+  return is_exact;
 }
 
 bool run_benchmark(const Arguments& arguments) {
@@ -219,21 +296,42 @@ bool run_benchmark(const Arguments& arguments) {
   const Embedder embedder(load_model_or_default(arguments.model).value());
   std::deque<ShardIndex> shards;
   for (size_t shard = 0; shard < arguments.shard_count; ++shard) {
-    shards.emplace_back(SpaceId{1}, arguments.index);
+    shards.emplace_back(SpaceId{1}, arguments.index).set_scorer(embedder.get_bundle()->get_scorer());
   }
   load_shards(corpus, embed_corpus(arguments, corpus, embedder), shards);
-  const Snapshots exhaustive_snapshots = publish_shards(shards);
+  std::vector<Workload> workloads;
+  for (const std::string& name : arguments.workloads) {
+    Workload& workload = workloads.emplace_back(
+        Workload{name, generate_queries(corpus, embedder, parse_workload(name), arguments.query_count)});
+    workload.expected =
+        search_all(publish_shards(shards),
+                   std::span(workload.queries).first(std::min(arguments.check_count, arguments.query_count)));
+  }
   if (!arguments.is_exhaustive) {
     const TimePoint start = Clock::now();
+    const double start_processor_seconds = get_processor_seconds();
+    publish_shards(shards);
     build_layouts(shards);
-    fmt::print(stderr, "built layouts in {:.1f} s on {} cores\n", get_elapsed_seconds(start),
-               get_core_count());
+    fmt::print(stderr, "built layouts in {:.1f} s on {} cores, with {:.1f} s of processor time\n",
+               get_elapsed_seconds(start), get_core_count(),
+               get_processor_seconds() - start_processor_seconds);
   }
-  return std::ranges::all_of(arguments.workloads, [&](const std::string& workload) {
-    return measure_workload(
-        workload, generate_queries(corpus, embedder, parse_workload(workload), arguments.query_count),
-        arguments, publish_shards(shards), exhaustive_snapshots);
-  });
+  std::vector<LoadLevel> levels;
+  std::ranges::transform(arguments.concurrencies, std::back_inserter(levels),
+                         [](size_t count) { return LoadLevel{count}; });
+  std::ranges::transform(arguments.rates, std::back_inserter(levels),
+                         [](double rate) { return LoadLevel{.rate = rate}; });
+  const Snapshots snapshots = publish_shards(shards);
+  bool is_exact = true;
+  for (const Workload& workload : workloads) {
+    for (const std::string& mode : arguments.thresholds) {
+      const Workload limited = apply_threshold(workload, mode, snapshots);
+      for (const LoadLevel load : levels) {
+        is_exact &= measure_workload(limited, mode, load, arguments, snapshots);
+      }
+    }
+  }
+  return is_exact;
 }
 
 }  // namespace
@@ -244,8 +342,8 @@ int main(int argc, char** argv) {
   CLI::App app("Measures the index alone");
   app.add_option("FILE", arguments.files, "Passage files to splice")->required()->check(CLI::ExistingFile);
   app.add_option("--model", arguments.model, "The embedding model")->check(CLI::ExistingFile);
-  app.add_option("--code-cache", arguments.vector_cache,
-                 "File that keeps the codes of this corpus and model between runs");
+  app.add_option("--vector-cache", arguments.vector_cache,
+                 "File that keeps the vectors of this corpus and model between runs");
   app.add_option("--count", arguments.corpus.passage_count, "Passages in the corpus");
   app.add_option("--shards", arguments.shard_count, "Split the passages over this many indexes");
   app.add_option(
@@ -259,8 +357,10 @@ int main(int argc, char** argv) {
   app.add_option("--threads", arguments.thread_count, "Scan threads");
   app.add_option("--kernel", arguments.kernel, "auto, avx512-vnni, avx2 or portable");
   app.add_flag("--exhaustive", arguments.is_exhaustive, "Build no layouts");
-  app.add_flag("--known-threshold", arguments.knows_threshold,
-               "Give each query its k-th distance: the limit of seeding");
+  app.add_option("--thresholds", arguments.thresholds,
+                 "Each query's max_distance: none, its kth or its best distance; or probe, to measure probes")
+      ->delimiter(',')
+      ->check(CLI::IsMember({"none", "kth", "best", "probe"}));
   app.add_option("--check-count", arguments.check_count, "Answers to compare with the exhaustive scan");
   app.add_option("--cluster-row-count", arguments.index.cluster_row_count, "Mean rows per cluster");
   CLI11_PARSE(app, argc, argv);

@@ -25,8 +25,8 @@ struct ResultPosition {
 };
 
 struct IndexQuery {
-  Code code{};
-  uint32_t k = 10;  // At least 1.
+  EncodedVector vector = EncodedVector(sizeof(Code), 0);  // A query's. Zeros are valid in every space.
+  uint32_t k = 10;                                        // At least 1.
   // Applied before the top k are chosen. Null accepts all rows.
   std::shared_ptr<const Filter> filter;
   // If set, the search parses it into `filter`, so that a long one delays neither the caller nor other
@@ -45,6 +45,9 @@ struct IndexQuery {
   // From encode_field(), or empty. Rows with the same terms in this field give one hit: the first in the
   // order of results. Rows without the field count singly. `after` and `collapse` are then ignored.
   std::string group_field;
+  // A probe searches only the most promising rows, ahead of the other searches. Its hits are real, but may be
+  // fewer than k and not the nearest, so they serve only to choose the max_distance of an exact search.
+  bool is_probe = false;
   // Optional. The search ends soon after it becomes true.
   std::shared_ptr<const std::atomic<bool>> is_cancelled;
   // An expensive search fails with kOverloaded at this time, or halfway there if it is still waiting for its

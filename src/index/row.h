@@ -12,7 +12,6 @@ namespace driftless {
 struct RowValues {
   Version version = 0;
   uint64_t text_hash = 0;  // Equal for equal texts.
-  Code code{};
 
   bool operator==(const RowValues&) const = default;
 };
@@ -21,6 +20,7 @@ struct RowValues {
 struct IndexRow {
   std::string_view id;
   RowValues values;
+  std::string_view vector;    // A passage's EncodedVector.
   std::string_view metadata;  // As in Passage::metadata.
 };
 

@@ -27,10 +27,6 @@ Status validate_submission(std::span<const IndexSnapshotPointer> snapshots,
     if (query.k == 0) {
       return make_error(ErrorCode::kInvalidArgument, "k is 0; the minimum is 1");
     }
-    if (std::ranges::min(query.code) < -127) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "a query code has the component -128; the minimum is -127");
-    }
   }
   return {};
 }
@@ -57,7 +53,7 @@ void resubmit_query(ScanEngine& engine, const std::shared_ptr<Submission>& origi
 class ScanEngine::State {
  public:
   explicit State(const ScanEngineOptions& options)
-      : kernels_(get_kernels(options.instruction_set)), scheduler_(options) {
+      : instruction_set_(options.instruction_set), scheduler_(options) {
     DRIFTLESS_CHECK(options.thread_count > 0);
     for (size_t index = 0; index < options.thread_count; ++index) {
       threads_.emplace_back([this] { run_worker(); });
@@ -111,7 +107,7 @@ class ScanEngine::State {
  private:
   void run_worker() {
     set_thread_name("scan");
-    const auto workspace = std::make_unique<ScanWorkspace>(kernels_);
+    const auto workspace = std::make_unique<ScanWorkspace>(instruction_set_);
     ScanTask task;
     TimePoint now;
     for (bool has_task = false;;) {
@@ -120,7 +116,7 @@ class ScanEngine::State {
       if (has_task) {
         activity_.task_time += now - task_start_time;
         scheduler_.finish_task(task);
-        take_statistics(*workspace);
+        take_statistics(workspace->dense);
         --running_task_count_;
       }
       // A callback can take a millisecond, for which no sector may wait. Another thread takes the next task.
@@ -158,7 +154,7 @@ class ScanEngine::State {
     }
   }
 
-  void take_statistics(ScanWorkspace& workspace) EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+  void take_statistics(DenseWorkspace& workspace) EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     const auto get_pair_counter = [](const std::string& kind) -> prometheus::Counter& {
       return get_counter("index_pairs_total", "Pairs of a row and a query, by how the index handled them",
                          {{"kind", kind}});
@@ -178,7 +174,7 @@ class ScanEngine::State {
     }
   }
 
-  const Kernels& kernels_;
+  const InstructionSet instruction_set_;
   mutable Mutex mutex_;
   std::condition_variable work_available_;
   Scheduler scheduler_ GUARDED_BY(mutex_);

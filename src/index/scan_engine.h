@@ -42,8 +42,8 @@ class ScanEngine {
   // Finds each query's exact top k over the union of snapshots, which must hold different IDs. Runs on_result
   // once per query, as soon as that query has ended: on the scan threads, possibly on several at once, or for
   // a refusal on the calling thread. It must not block. Errors: kSpaceMismatch if the snapshots' spaces
-  // differ, kInvalidArgument for k = 0 or a bad filter_text, kOverloaded, kTimeout at the deadline or after a
-  // cancellation, kTooLarge beyond kMaxTiedTextCount, and kUnavailable after stop().
+  // differ, kInvalidArgument for k = 0, a malformed vector or a bad filter_text, kOverloaded, kTimeout at the
+  // deadline or after a cancellation, kTooLarge beyond kMaxTiedTextCount, and kUnavailable after stop().
   void submit(std::vector<IndexSnapshotPointer> snapshots, std::vector<IndexQuery> queries,
               TimePoint deadline, QueryCallback on_result);
 

@@ -1,7 +1,7 @@
 #include "index/shard_index.h"
 
 #include "common/concurrency/mutex.h"
-#include "index/layout/layout_set.h"
+#include "index/dense/dense_retriever.h"
 
 namespace driftless {
 namespace {
@@ -13,15 +13,16 @@ class LoadDetector {
   // The only method that is thread-safe.
   void record_search() { was_searched_.store(true, std::memory_order_relaxed); }
 
-  bool is_loading() {
+  WriteActivity get_activity() {
     const TimePoint now = Clock::now();
     if (const std::chrono::duration<double> elapsed = now - window_start_; elapsed >= kWindow) {
       const bool was_searched = was_searched_.exchange(false, std::memory_order_relaxed);
-      is_loading_ = !was_searched && write_count_ > kMinLoadRowsPerS * elapsed.count();
+      activity_.rows_per_second = write_count_ / elapsed.count();
+      activity_.is_loading = !was_searched && activity_.rows_per_second > kMinLoadRowsPerS;
       write_count_ = 0;
       window_start_ = now;
     }
-    return is_loading_;
+    return activity_;
   }
 
  private:
@@ -31,27 +32,31 @@ class LoadDetector {
   TimePoint window_start_ = Clock::now();
   double write_count_ = 0;
   std::atomic<bool> was_searched_ = false;
-  bool is_loading_ = true;
+  WriteActivity activity_{.is_loading = true};
 };
 
 }  // namespace
 
 struct ShardIndex::State {
   State(SpaceId index_space, const ShardIndexOptions& index_options)
-      : space(index_space), options(index_options), rows(options.segment_capacity) {}
+      : space(index_space), options(index_options) {}
 
-  // Creates an object that reads codes without the lock.
-  template <typename Reader, typename... Arguments>
-  std::shared_ptr<Reader> create_reader(Arguments&&... arguments) {
-    ++*reader_count;
-    return {new Reader(std::forward<Arguments>(arguments)...), [count = reader_count](Reader* reader) {
-              delete reader;
-              --*count;
-            }};
+  LayoutSet& get_layouts() EXCLUSIVE_LOCKS_REQUIRED(mutex) { return retriever->get_layout_set(); }
+
+  WriteActivity get_activity() EXCLUSIVE_LOCKS_REQUIRED(mutex) {
+    WriteActivity activity = load_detector.get_activity();
+    activity.is_loading &= options.defers_layouts_during_load;
+    return activity;
   }
 
   void publish() EXCLUSIVE_LOCKS_REQUIRED(mutex) {
-    auto replacement = create_reader<const IndexSnapshot>(space, rows.get_views(), layouts.get_layouts());
+    ++*reader_count;
+    IndexSnapshotPointer replacement(
+        new IndexSnapshot(space, scorer, rows.get_views(), get_layouts().get_layouts()),
+        [count = reader_count](const IndexSnapshot* released) {
+          delete released;
+          --*count;
+        });
     has_unpublished_changes = false;
     const MutexLock lock(snapshot_mutex);
     snapshot.swap(replacement);
@@ -71,8 +76,8 @@ struct ShardIndex::State {
 
   // Runs one merge with the lock released. Returns false if none is due.
   bool merge_term_tables(std::unique_lock<std::mutex>& lock) EXCLUSIVE_LOCKS_REQUIRED(mutex) {
-    const bool expects_many_rows = layouts.get_missing_row_count() >= options.segment_capacity ||
-                                   (options.defers_layouts_during_load && load_detector.is_loading());
+    const bool expects_many_rows =
+        get_layouts().get_missing_row_count() >= options.segment_capacity || get_activity().is_loading;
     const std::optional<TermMerge> merge =
         is_merging_terms ? std::nullopt : rows.plan_term_merge(expects_many_rows);
     if (!merge) {
@@ -97,49 +102,47 @@ struct ShardIndex::State {
     return snapshot;
   }
 
-  // Runs one step of the builder with the lock released. Returns false if none can run now.
-  bool run_build_step(std::unique_lock<std::mutex>& lock) EXCLUSIVE_LOCKS_REQUIRED(mutex) {
-    const std::shared_ptr<LayoutBuilder> running_builder = builder;
-    lock.unlock();
-    const LayoutBuilder::StepResult step = running_builder->run_step();
-    lock.lock();
-    if (builder == running_builder) {
-      layouts.record_build_step(step);
-      if (step.layout) {
-        builder.reset();
+  // Runs one step of a job with the lock released. Returns false if none can run now.
+  bool run_job_step(std::unique_lock<std::mutex>& lock) EXCLUSIVE_LOCKS_REQUIRED(mutex) {
+    std::vector<BuildJobPointer> jobs = retriever->update_jobs(get_activity());
+    for (const BuildJobPointer& job : jobs) {
+      ++*reader_count;
+      lock.unlock();
+      const BuildJob::StepResult step = job->run_step();
+      lock.lock();
+      --*reader_count;
+      retriever->record_step(*job, step);
+      if (step.is_last) {
         publish_maintenance();
       }
+      if (step.did_work) {
+        lock.unlock();  // A finished job frees its inputs.
+        jobs.clear();
+        lock.lock();
+        return true;
+      }
     }
-    return step.did_work;
-  }
-
-  void start_layout_if_needed() EXCLUSIVE_LOCKS_REQUIRED(mutex) {
-    if (builder ||
-        (!layouts.is_warming_up() && options.defers_layouts_during_load && load_detector.is_loading())) {
-      return;
-    }
-    if (const std::optional<PositionRange> positions = layouts.plan_next_layout()) {
-      builder = create_reader<LayoutBuilder>(rows.get_views(), *positions, options, page_pool);
-    }
+    return false;
   }
 
   const SpaceId space;
   const ShardIndexOptions options;
 
   Mutex mutex;
-  RowStore rows GUARDED_BY(mutex);
+  SpaceScorerPointer scorer GUARDED_BY(mutex) = std::make_shared<const SpaceScorer>();
+  RowStore rows GUARDED_BY(mutex){
+      options.segment_capacity,
+      [this](PageSize page_size) NO_THREAD_SAFETY_ANALYSIS { return retriever->create_column(page_size); }};
+  std::unique_ptr<Retriever> retriever GUARDED_BY(mutex) = create_dense_retriever(rows, options);
   bool has_unpublished_changes GUARDED_BY(mutex) = false;
   bool is_merging_terms GUARDED_BY(mutex) = false;
-  LayoutSet layouts GUARDED_BY(mutex){rows, options};
-  std::shared_ptr<LayoutBuilder> builder GUARDED_BY(mutex);
-  std::shared_ptr<PagePool> page_pool GUARDED_BY(mutex);  // From clearing codes to the end of the warm-up.
-  // The snapshots and builders that exist. They may outlive the index.
+  // The snapshots that exist, which may outlive the index, and the job steps that are running.
   const std::shared_ptr<std::atomic<size_t>> reader_count = std::make_shared<std::atomic<size_t>>();
   LoadDetector load_detector;  // Requires mutex, except for record_search.
 
   Mutex snapshot_mutex;
   IndexSnapshotPointer snapshot GUARDED_BY(snapshot_mutex);
-  std::atomic<size_t> term_check_count = 0;
+  std::atomic<size_t> check_count = 0;
 };
 
 ShardIndex::ShardIndex(SpaceId space, const ShardIndexOptions& options)
@@ -153,6 +156,13 @@ SpaceId ShardIndex::get_space() const {
   return state_->space;
 }
 
+void ShardIndex::set_scorer(SpaceScorerPointer scorer) {
+  const MutexLock lock(state_->mutex);
+  DRIFTLESS_CHECK(state_->rows.list_segments().empty());
+  state_->scorer = std::move(scorer);
+  state_->publish();
+}
+
 void ShardIndex::reserve(size_t row_count) {
   const MutexLock lock(state_->mutex);
   state_->rows.reserve(row_count);
@@ -160,34 +170,27 @@ void ShardIndex::reserve(size_t row_count) {
 
 void ShardIndex::set_missing_row_count(size_t row_count) {
   const MutexLock lock(state_->mutex);
-  state_->layouts.set_missing_row_count(row_count);
+  state_->get_layouts().set_missing_row_count(row_count);
 }
 
 double ShardIndex::get_warm_up_progress() const {
   const MutexLock lock(state_->mutex);
-  return state_->layouts.get_warm_up_progress();
+  return state_->get_layouts().get_warm_up_progress();
 }
 
 bool ShardIndex::try_clear_codes(std::span<const std::string_view> ids) {
   MutexLock lock(state_->mutex);
-  state_->builder.reset();
+  if (!state_->retriever->prepare_clearing()) {
+    return false;
+  }
   state_->publish();
   if (*state_->reader_count > 1) {
     return false;
   }
-  const std::vector<LayoutPointer> dropped_layouts = state_->layouts.drop_all_layouts();
-  for (const std::string_view id : ids) {
-    state_->rows.clear_code(id);
-  }
+  Callback<void()> finish_clearing = state_->retriever->clear_vectors(ids);
   state_->publish();
-  if (!state_->page_pool) {
-    state_->page_pool = std::make_shared<PagePool>();
-  }
-  const std::shared_ptr<PagePool> page_pool = state_->page_pool;
   lock.unlock();
-  for (const LayoutPointer& layout : dropped_layouts) {
-    page_pool->take_pages(layout->storage->lines.release_mapping());
-  }
+  finish_clearing();
   return true;
 }
 
@@ -195,7 +198,9 @@ std::vector<bool> ShardIndex::restore_cleared_codes(std::span<const PreparedRow>
   std::vector<bool> are_restored(rows.size());
   const MutexLock lock(state_->mutex);
   for (size_t index = 0; index < rows.size(); ++index) {
-    are_restored[index] = state_->rows.restore_cleared_code(rows[index].id, rows[index].values);
+    const std::optional<RowStore::StoredRow> stored = state_->rows.find_row(rows[index].id);
+    are_restored[index] = stored && stored->segment->get_version(stored->row) == rows[index].values.version &&
+                          state_->retriever->restore_cleared_vector(*stored, rows[index].vector);
   }
   return are_restored;
 }
@@ -206,7 +211,8 @@ bool ShardIndex::has_cleared_codes() const {
 }
 
 void ShardIndex::put(const IndexRow& row) {
-  PreparedRow prepared{row.id, row.values, std::make_shared<const RowTerms>(extract_terms(row.metadata))};
+  PreparedRow prepared{row.id, row.values, row.vector,
+                       std::make_shared<const RowTerms>(extract_terms(row.metadata))};
   put_rows({&prepared, 1});
 }
 
@@ -216,9 +222,9 @@ void ShardIndex::put_rows(std::span<const PreparedRow> rows) {
   for (size_t index = 0; index < rows.size(); ++index) {
     state_->rows.prefetch_entry(rows[std::min(index + kPrefetchDistance, rows.size() - 1)].id);
     state_->record_change();
-    state_->rows.put(rows[index].id, rows[index].values, rows[index].terms);
+    state_->rows.put(rows[index].id, rows[index].values, rows[index].vector, rows[index].terms);
     // Small tables repeat their terms, so a load that outruns the maintenance has to help it.
-    if (state_->layouts.get_missing_row_count() == 0 && state_->rows.has_term_merge_backlog()) {
+    if (state_->get_layouts().get_missing_row_count() == 0 && state_->rows.has_term_merge_backlog()) {
       state_->merge_term_tables(lock);
     }
   }
@@ -237,17 +243,28 @@ void ShardIndex::publish() {
 
 std::optional<RowValues> ShardIndex::find(std::string_view id) const {
   const MutexLock lock(state_->mutex);
-  return state_->rows.find(id);
+  const std::optional<RowStore::StoredRow> stored = state_->rows.find_row(id);
+  return stored ? std::optional(stored->segment->get_values(stored->row)) : std::nullopt;
 }
 
 bool ShardIndex::holds_row(const IndexRow& row) const {
   const RowTerms terms = extract_terms(row.metadata);
   const MutexLock lock(state_->mutex);
-  return state_->rows.holds_row(row.id, row.values, terms);
+  const std::optional<RowStore::StoredRow> stored = state_->rows.find_intact_row(row.id, row.values, terms);
+  return stored && state_->retriever->holds_vector(*stored, row.vector);
 }
 
-std::vector<std::pair<std::string, Version>> ShardIndex::find_rows_with_damaged_terms() {
-  return state_->get_snapshot()->find_rows_with_damaged_terms(state_->term_check_count++);
+std::vector<std::pair<std::string, Version>> ShardIndex::find_damaged_rows() {
+  return state_->get_snapshot()->find_damaged_rows(state_->check_count++);
+}
+
+size_t ShardIndex::count_rows_awaiting_layout() const {
+  const IndexSnapshotPointer snapshot = peek_snapshot();
+  const size_t row_count = snapshot->count_rows_without_layout();
+  return snapshot->get_row_count() >= state_->options.min_pruned_row_count &&
+                 row_count >= state_->options.min_layout_row_count
+             ? row_count
+             : 0;
 }
 
 size_t ShardIndex::get_row_count() const {
@@ -273,20 +290,13 @@ bool ShardIndex::run_maintenance_step() {
   if (state_->merge_term_tables(lock)) {
     return true;
   }
-  if (!state_->layouts.is_warming_up()) {
-    state_->page_pool.reset();
-  }
-  if (!state_->builder) {
-    dropped_layouts = state_->layouts.get_missing_row_count() > 0
-                          ? state_->layouts.drop_depleted_layouts()
-                          : state_->layouts.drop_next_cluster_if_damaged();
-  }
-  if (!dropped_layouts.empty() || state_->rows.run_compaction_step()) {
+  dropped_layouts = state_->retriever->drop_obsolete_layouts();
+  if (!dropped_layouts.empty() ||
+      (state_->retriever->permits_compaction() && state_->rows.run_compaction_step())) {
     state_->publish_maintenance();
     return true;
   }
-  state_->start_layout_if_needed();
-  return state_->builder && state_->run_build_step(lock);
+  return state_->run_job_step(lock);
 }
 
 }  // namespace driftless

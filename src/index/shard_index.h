@@ -16,6 +16,7 @@ namespace driftless {
 struct PreparedRow {
   std::string_view id;
   RowValues values;
+  std::string_view vector;
   RowTermsPointer terms;
 };
 
@@ -27,6 +28,8 @@ class ShardIndex {
   ~ShardIndex();
 
   SpaceId get_space() const;
+  // Selects the retriever, which is that of formats 1 and 2 until then. Requires that no row has been put.
+  void set_scorer(SpaceScorerPointer scorer);
 
   // Makes the next inserts faster, up to row_count rows in all.
   void reserve(size_t row_count);
@@ -45,7 +48,8 @@ class ShardIndex {
   bool erase(std::string_view id);
   // Zeroes the codes of these rows and drops all layouts. Unlike erase(), it keeps their IDs, terms and
   // memory for restore_cleared_code(). Returns false, and clears nothing, while an earlier snapshot or build
-  // step exists. No snapshot may be searched from this call until has_cleared_codes() is false.
+  // step exists, and always in format 3. No snapshot may be searched from this call until has_cleared_codes()
+  // is false.
   [[nodiscard]] bool try_clear_codes(std::span<const std::string_view> ids);
   // Gives each row's code to the cleared row with its ID and version, and returns for each whether there is
   // one.
@@ -60,9 +64,12 @@ class ShardIndex {
   bool holds_row(const IndexRow& row) const;
   size_t get_row_count() const;
 
-  // Verifies the checksums of the next segment's term tables. Returns the ID and the version of each
-  // published row in any table that has failed. Filters reject those rows until they are put again.
-  std::vector<std::pair<std::string, Version>> find_rows_with_damaged_terms();
+  // Verifies the checksums of the next segment's term tables, and of the next partition of each format 3
+  // layout. Returns the ID and the version of each published row in any that has failed. Until those rows are
+  // erased, filters reject the rows of a table, and searches fail on a partition.
+  std::vector<std::pair<std::string, Version>> find_damaged_rows();
+  // Returns the rows without a layout if they are enough to get one, and otherwise zero.
+  size_t count_rows_awaiting_layout() const;
 
   // Returns the state at the last publish(). Never waits for a writer, and never returns null.
   IndexSnapshotPointer get_snapshot() const;

@@ -1,12 +1,12 @@
 #include "index/snapshot.h"
 
-#include "index/layout/layout_planner.h"
+#include "index/layout/layout.h"
 
 namespace driftless {
 
-IndexSnapshot::IndexSnapshot(SpaceId space, std::vector<SegmentView> segments,
+IndexSnapshot::IndexSnapshot(SpaceId space, SpaceScorerPointer scorer, std::vector<SegmentView> segments,
                              const std::vector<LayoutPointer>& layouts)
-    : space_(space), segments_(std::move(segments)) {
+    : space_(space), scorer_(std::move(scorer)), segments_(std::move(segments)) {
   auto view = segments_.begin();
   for (const LayoutPointer& layout : layouts) {
     std::vector<uint32_t> indexes;
@@ -46,9 +46,13 @@ void IndexSnapshot::visit_rows(
   }
 }
 
-std::vector<std::pair<std::string, Version>> IndexSnapshot::find_rows_with_damaged_terms(
-    size_t check_number) const {
+std::vector<std::pair<std::string, Version>> IndexSnapshot::find_damaged_rows(size_t check_number) const {
   std::vector<std::pair<std::string, Version>> rows;
+  const auto add_row = [&](const SegmentView& view, uint32_t row) {
+    if (is_row_visible(view, row)) {
+      rows.emplace_back(view.segment->get_id(row), view.segment->get_version(row));
+    }
+  };
   for (const SegmentView& view : segments_) {
     const bool is_due = &view == &segments_[check_number % segments_.size()];
     for (const TermIndex::Part& part : view.terms->get_parts()) {
@@ -56,11 +60,17 @@ std::vector<std::pair<std::string, Version>> IndexSnapshot::find_rows_with_damag
         continue;
       }
       for (uint32_t row = part.first_row; row < part.first_row + part.table->get_row_count(); ++row) {
-        if (is_row_visible(view, row)) {
-          rows.emplace_back(view.segment->get_id(row), view.segment->get_version(row));
-        }
+        add_row(view, row);
       }
     }
+  }
+  for (const LayoutView& view : layouts_) {
+    view.layout->visit_damaged_rows(check_number, [&](LayoutEntry entry) {
+      if (const uint32_t index = view.segment_indexes[entry.get_segment_index()];
+          index != LayoutView::kDroppedSegment) {
+        add_row(segments_[index], entry.get_row());
+      }
+    });
   }
   return rows;
 }

@@ -9,6 +9,7 @@
 
 #include "index/row.h"
 #include "index/store/segment_view.h"
+#include "scoring/space_scorer.h"
 
 namespace driftless {
 
@@ -25,26 +26,28 @@ struct LayoutView {
 class IndexSnapshot {
  public:
   // Both lists are ordered by position. No row before the end of the last layout is left out of the layouts.
-  IndexSnapshot(SpaceId space, std::vector<SegmentView> segments,
+  IndexSnapshot(SpaceId space, SpaceScorerPointer scorer, std::vector<SegmentView> segments,
                 const std::vector<std::shared_ptr<const Layout>>& layouts);
   IndexSnapshot(const IndexSnapshot&) = delete;
   IndexSnapshot& operator=(const IndexSnapshot&) = delete;
 
   SpaceId get_space() const { return space_; }
+  const SpaceScorerPointer& get_scorer() const { return scorer_; }
   // Returns the number of rows that are not deleted.
   size_t get_row_count() const;
   // Returns about how many of them every search has to scan.
   size_t count_rows_without_layout() const;
   // Visits the rows that are not deleted, in no particular order.
   void visit_rows(absl::FunctionRef<void(std::string_view id, const RowValues& values)> visitor) const;
-  // See ShardIndex. Verifies the segment at check_number modulo the segment count.
-  std::vector<std::pair<std::string, Version>> find_rows_with_damaged_terms(size_t check_number) const;
+  // See ShardIndex. check_number selects the segment and the part of each layout that are verified.
+  std::vector<std::pair<std::string, Version>> find_damaged_rows(size_t check_number) const;
 
   const std::vector<SegmentView>& get_segments() const { return segments_; }
   const std::vector<LayoutView>& get_layouts() const { return layouts_; }
 
  private:
   SpaceId space_;
+  SpaceScorerPointer scorer_;
   std::vector<SegmentView> segments_;
   std::vector<LayoutView> layouts_;
 };

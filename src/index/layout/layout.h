@@ -1,17 +1,17 @@
-// A secondary index that lets a search skip most of a range of rows.
+// An arrangement of a range of rows that lets a search skip most of them. Each retriever has its own kind.
 #pragma once
 
-#include <bit>
+#include <absl/functional/function_ref.h>
+
 #include <memory>
+#include <span>
 #include <vector>
 
-#include "index/kernels/kernels.h"
-#include "index/store/mapped_array.h"
 #include "index/store/segment.h"
 
 namespace driftless {
 
-// A row of a layout's segments or, if is_duplicate_list(), several rows with the same code.
+// A row of a layout's segments or, if is_duplicate_list(), several rows with the same vector.
 class LayoutEntry {
  public:
   static constexpr size_t kMaxSegmentCount = size_t{1} << 15;
@@ -27,6 +27,7 @@ class LayoutEntry {
   bool is_duplicate_list() const { return (bits_ & kDuplicateFlag) != 0; }
   size_t get_list_index() const { return bits_ & ~kDuplicateFlag; }
   size_t get_segment_index() const { return bits_ >> kRowBits; }
+  bool operator==(const LayoutEntry&) const = default;
   uint32_t get_row() const { return bits_ & (Segment::kMaxCapacity - 1); }
 
  private:
@@ -34,50 +35,42 @@ class LayoutEntry {
   uint32_t bits_;
 };
 
-// Similar rows, sketched along their own principal axes.
-struct Cluster {
-  uint64_t compute_checksum() const;
-
-  uint64_t checksum = 0;
-  const ClusterAxes* axes = nullptr;
-  std::vector<SketchChunk> chunks;                        // Their tags are LayoutEntry values.
-  std::vector<std::vector<LayoutEntry>> duplicate_lists;  // Each is ordered by ID.
-};
-
-// The memory that clusters point into. A cluster's axes precede its chunks, so one stream prefetches both.
-struct SketchStorage {
-  static constexpr size_t kAxesLineCount = sizeof(ClusterAxes) / sizeof(SketchChunk::Line);
-
-  SketchStorage(size_t cluster_count, size_t tile_count);
-
-  // Thread-safe.
-  SketchChunk::Line* allocate_cluster(size_t tile_count) {
-    return &lines[used_line_count.fetch_add(kAxesLineCount + SketchChunk::get_max_line_count(tile_count))];
-  }
-
-  MappedArray<SketchChunk::Line> lines;
-  std::atomic<size_t> used_line_count = 0;  // Duplicates leave the other lines untouched.
-};
-
 struct PositionRange {
   RowPosition begin = 0;
   RowPosition end = 0;
 };
 
-// Holds every row of `positions` that was not deleted when it was built, and is immutable from then on. It
-// only selects rows: distances always come from the segments, and so does visibility.
+// Holds every row of `positions` that was not deleted when it was built, and is immutable from then on.
+// Visibility always comes from the segments.
 struct Layout {
+  virtual ~Layout() = default;
+
+  // Sets all fields but row_count. Returns those of the segments that have rows in range.
+  std::vector<SegmentView> cover_positions(std::span<const SegmentView> segments, PositionRange range);
+
+  // For a layout that holds the only copy of its vectors. Verifies a part of it, which check_number selects,
+  // and visits the rows of every part that has failed.
+  virtual void visit_damaged_rows(size_t /*check_number*/,
+                                  absl::FunctionRef<void(LayoutEntry)> /*visit*/) const {}
+
   PositionRange positions;
   std::vector<uint64_t> segment_numbers;  // By LayoutEntry::get_segment_index(), ascending.
   size_t row_count = 0;
   double initial_live_estimate = 0;  // estimate_live_rows() of positions, when it was built.
-  // One per cluster, and then padding. No cluster is empty.
-  std::vector<BiasedCode> centroids;
-  std::vector<int32_t> centroid_norms;
-  std::vector<Cluster> clusters;
-  std::unique_ptr<SketchStorage> storage;
 };
 
 using LayoutPointer = std::shared_ptr<const Layout>;
+
+// Returns about how many rows of `positions` are not deleted. It is exact for whole segments.
+double estimate_live_rows(std::span<const SegmentView> segments, PositionRange positions);
+
+RowPosition get_end_position(std::span<const SegmentView> segments);
+
+// Whether so many of its rows are deleted that the layout should be rebuilt.
+bool is_layout_depleted(std::span<const SegmentView> segments, const Layout& layout);
+
+// Returns the end of the first of the fewest equal parts of `positions` that fit max_row_count.
+RowPosition find_split_position(std::span<const SegmentView> segments, PositionRange positions,
+                                double max_row_count);
 
 }  // namespace driftless

@@ -1,9 +1,9 @@
-// The layouts of one index, and the one that is being built.
+// The layouts of one index, and the progress of its warm-up.
 #pragma once
 
 #include <optional>
 
-#include "index/layout/layout_builder.h"
+#include "index/layout/layout.h"
 #include "index/store/row_store.h"
 
 namespace driftless {
@@ -11,45 +11,39 @@ namespace driftless {
 // Not thread-safe.
 class LayoutSet {
  public:
-  // Both must outlive it.
-  LayoutSet(const RowStore& rows, const ShardIndexOptions& options) : rows_(rows), options_(options) {}
+  // rows must outlive it. An index of fewer than min_warmed_row_count rows needs no warm-up.
+  LayoutSet(const RowStore& rows, size_t min_warmed_row_count)
+      : rows_(rows), min_warmed_row_count_(min_warmed_row_count) {}
 
   // Ordered by position.
   const std::vector<LayoutPointer>& get_layouts() const { return layouts_; }
+  RowPosition get_covered_end() const { return layouts_.empty() ? 0 : layouts_.back()->positions.end; }
 
   // See ShardIndex.
   void set_missing_row_count(size_t row_count);
   size_t get_missing_row_count() const { return missing_row_count_; }
   bool is_warming_up() const { return missing_row_count_ > 0 || warm_up_end_; }
   double get_warm_up_progress() const;
+  // For when no further layout is due.
+  void end_warm_up() { warm_up_end_.reset(); }
 
-  // Returns the rows that should get a layout now, if any.
-  std::optional<PositionRange> plan_next_layout();
-  void record_build_step(const LayoutBuilder::StepResult& step);
-
-  // These drop a layout together with the later ones, so that their rows are scanned until they have a new
-  // one. They return the dropped layouts, for the caller to free.
-  std::vector<LayoutPointer> drop_all_layouts() { return drop_layouts(layouts_.begin()); }
-  // Drops a layout that has lost many rows.
-  std::vector<LayoutPointer> drop_depleted_layouts();
-  // A flipped bit in a sketch could hide a row. Verifies the checksum of the next cluster, if that is due.
-  std::vector<LayoutPointer> drop_next_cluster_if_damaged();
+  void record_progress(double finished_row_count) { finished_row_count_ += finished_row_count; }
+  void discard_progress() { finished_row_count_ = 0; }
+  // Replaces the layouts that begin within its positions.
+  void install_layout(const LayoutPointer& layout);
+  // Removes the layouts [begin, end), and returns them for the caller to free. Unless they are the last
+  // ones, all their rows must be deleted.
+  std::vector<LayoutPointer> drop_layouts(size_t begin, size_t end);
 
  private:
-  RowPosition get_covered_end() const { return layouts_.empty() ? 0 : layouts_.back()->positions.end; }
-  std::optional<PositionRange> plan_restored_layout(std::span<const SegmentView> segments) const;
-  void install_layout(const LayoutPointer& layout);
-  std::vector<LayoutPointer> drop_layouts(std::vector<LayoutPointer>::iterator first);
   void end_warm_up_if_covered();
 
   const RowStore& rows_;
-  const ShardIndexOptions& options_;
+  const size_t min_warmed_row_count_;
   std::vector<LayoutPointer> layouts_;
   size_t missing_row_count_ = 0;
   std::optional<RowPosition> warm_up_end_;  // Where the restored rows end, until they have layouts.
   double finished_row_count_ = 0;           // The progress of the layout that is being built.
-  size_t checked_cluster_count_ = 0;
-  TimePoint next_check_time_;
 };
 
 }  // namespace driftless

@@ -13,11 +13,13 @@ constexpr WorkCost kOfferCost{100};
 
 }  // namespace
 
-HitCollector::HitCollector(const IndexQuery& query, const std::vector<const SegmentView*>& segments)
+HitCollector::HitCollector(const IndexQuery& query, const std::vector<const SegmentView*>& segments,
+                           RowScorer& scorer)
     : query_(query),
       max_distance_(static_cast<int32_t>(std::min(query.max_distance, kLargestDistance))),
       hits_(make_hit_set(query)),
-      sweep_(query.group_field.empty() ? nullptr : std::make_unique<RareGroupSweep>(query, segments)) {}
+      sweep_(query.group_field.empty() ? nullptr
+                                       : std::make_unique<RareGroupSweep>(query, segments, scorer)) {}
 
 HitCollector::~HitCollector() = default;
 

@@ -6,6 +6,7 @@
 
 #include "common/concurrency/mutex.h"
 #include "index/query.h"
+#include "index/scan/row_scorer.h"
 #include "index/store/segment.h"
 
 namespace driftless {
@@ -16,7 +17,7 @@ class RareGroupSweep;
 // Thread-safe. The arguments must outlive it.
 class HitCollector {
  public:
-  HitCollector(const IndexQuery& query, const std::vector<const SegmentView*>& segments);
+  HitCollector(const IndexQuery& query, const std::vector<const SegmentView*>& segments, RowScorer& scorer);
   ~HitCollector();
 
   // No row with a greater distance can be in the result. It only decreases.

@@ -1,7 +1,5 @@
 #include "index/scan/rare_group_sweep.h"
 
-#include "index/instruction_set.h"
-
 namespace driftless {
 namespace {
 
@@ -13,12 +11,12 @@ constexpr size_t kMaxFrequentGroupCount = 128;
 
 constexpr WorkCost kCreditPerOffer{1000};
 constexpr WorkCost kKeyCost{3};
-constexpr WorkCost kDistanceCost{20};
 
 }  // namespace
 
-RareGroupSweep::RareGroupSweep(const IndexQuery& query, const std::vector<const SegmentView*>& segments)
-    : query_(query), segments_(segments), rare_hits_(make_hit_set(query)) {}
+RareGroupSweep::RareGroupSweep(const IndexQuery& query, const std::vector<const SegmentView*>& segments,
+                               RowScorer& scorer)
+    : query_(query), segments_(segments), scorer_(scorer), rare_hits_(make_hit_set(query)) {}
 
 RareGroupSweep::Progress RareGroupSweep::record_offer(const HitEntry& entry, WorkCost& cost) {
   if (is_busy_.test_and_set(std::memory_order_acquire)) {
@@ -67,14 +65,15 @@ WorkCost RareGroupSweep::run_step() {
   const SegmentView& view = *segments_[segment_index_];
   WorkCost cost{};
   if (query_.accepted_rows) {
-    add_rare_rows(view, (*query_.accepted_rows)[segment_index_++], cost);
+    add_rare_rows((*query_.accepted_rows)[segment_index_], cost);
+    ++segment_index_;
   } else if (!evaluation_) {
     evaluation_.emplace(query_.filter ? *query_.filter : no_filter_, *view.terms, view.row_count);
   } else if (!evaluation_->is_finished()) {
     evaluation_->run_step(cost);
   } else {
     if (evaluation_->get_accepted_row_count() != 0) {
-      add_rare_rows(view, evaluation_->take_accepted_rows(), cost);
+      add_rare_rows(evaluation_->take_accepted_rows(), cost);
     }
     evaluation_.reset();
     ++segment_index_;
@@ -82,11 +81,10 @@ WorkCost RareGroupSweep::run_step() {
   return cost;
 }
 
-void RareGroupSweep::add_rare_rows(const SegmentView& view, const RowBitmap& rows, WorkCost& cost) {
+void RareGroupSweep::add_rare_rows(const RowBitmap& rows, WorkCost& cost) {
+  const SegmentView& view = *segments_[segment_index_];
   const std::vector<uint64_t> keys = view.terms->compute_group_keys(query_.group_field, view.row_count, cost);
-  const BiasedCode code = add_bias(query_.code);
   std::vector<uint32_t> rare_rows;
-  std::vector<CodePair> pairs;
   // A direct-mapped cache of frequent keys. A miss only costs a comparison. The 1 keeps key 0 from a false
   // hit.
   std::array<uint64_t, 1024> frequent_keys{1};
@@ -96,18 +94,15 @@ void RareGroupSweep::add_rare_rows(const SegmentView& view, const RowBitmap& row
   rows.visit_rows([&](uint32_t row) {
     if (frequent_keys[keys[row] % frequent_keys.size()] != keys[row] && is_row_visible(view, row)) {
       rare_rows.push_back(row);
-      pairs.push_back({&view.segment->get_code(row), &code});
     }
   });
-  std::vector<int32_t> distances(pairs.size());
-  static const Kernels& kernels = get_kernels(get_supported_instruction_sets().back());
-  kernels.compute_distances(pairs, distances.data());
+  const std::vector<int32_t> distances = scorer_.compute_distances(segment_index_, rare_rows, cost);
   for (size_t index = 0; const uint32_t row : rare_rows) {
     if (const int32_t distance = distances[index++]; std::cmp_less_equal(distance, query_.max_distance)) {
       rare_hits_->add_entry({distance, row, view.segment.get(), keys[row]});
     }
   }
-  cost += kKeyCost * view.row_count + kDistanceCost * pairs.size();
+  cost += kKeyCost * view.row_count;
 }
 
 }  // namespace driftless

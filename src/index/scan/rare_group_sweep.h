@@ -10,6 +10,7 @@
 #include <atomic>
 
 #include "index/scan/hit_sets.h"
+#include "index/scan/row_scorer.h"
 #include "index/terms/filter_evaluation.h"
 
 namespace driftless {
@@ -17,7 +18,7 @@ namespace driftless {
 // Thread-safe. The arguments must outlive it.
 class RareGroupSweep {
  public:
-  RareGroupSweep(const IndexQuery& query, const std::vector<const SegmentView*>& segments);
+  RareGroupSweep(const IndexQuery& query, const std::vector<const SegmentView*>& segments, RowScorer& scorer);
 
   struct Progress {
     std::vector<HitEntry> rare_hits;  // Returned once, by the call that completes the sweep.
@@ -38,10 +39,12 @@ class RareGroupSweep {
 
   Progress advance_sweep(const HitEntry& entry, WorkCost& cost);
   WorkCost run_step();
-  void add_rare_rows(const SegmentView& view, const RowBitmap& rows, WorkCost& cost);
+  // rows are those of the segment at segment_index_.
+  void add_rare_rows(const RowBitmap& rows, WorkCost& cost);
 
   const IndexQuery& query_;
   const std::vector<const SegmentView*>& segments_;
+  RowScorer& scorer_;
   const Filter no_filter_;
   std::atomic_flag is_busy_;  // Guards the members below.
   size_t offer_count_ = 0;

@@ -1,26 +1,14 @@
 // The memory that one scan thread reuses from task to task.
 #pragma once
 
-#include <vector>
-
-#include "index/scan/row_verifier.h"
+#include "index/dense/scan/dense_workspace.h"
 
 namespace driftless {
 
 struct ScanWorkspace {
-  explicit ScanWorkspace(const Kernels& scan_kernels) : kernels(scan_kernels), verifier(scan_kernels) {}
+  explicit ScanWorkspace(InstructionSet instruction_set) : dense(get_kernels(instruction_set)) {}
 
-  const Kernels& kernels;
-  RowVerifier verifier;
-  FilterWorkspace filter;
-  std::vector<QueryPanel> panels;
-  std::vector<Lanes<int32_t>> max_distances;
-  std::vector<RowMatch> matches;
-
-  // Counts since the engine last took them.
-  uint64_t scanned_pair_count = 0;
-  uint64_t covered_pair_count = 0;
-  uint64_t candidate_count = 0;
+  DenseWorkspace dense;
 };
 
 }  // namespace driftless

@@ -1,7 +1,6 @@
 #include "index/scan/scheduler.h"
 
-#include "index/scan/exhaustive_scan.h"
-#include "index/scan/search_steps.h"
+#include "index/dense/scan/exhaustive_scan.h"
 
 namespace driftless {
 namespace {
@@ -31,14 +30,14 @@ constexpr Duration kAbandonmentCheckInterval = milliseconds(1);
 std::optional<Error> check_abandonment(const ScheduledSearch& search, TimePoint now) {
   // Half of the time is left for the search's own work, or for another replica.
   if (const TimePoint arrival_time = search.submission->arrival_time;
-      search.is_expensive() && now - arrival_time > (search.search.query.refusal_time - arrival_time) /
+      search.is_expensive() && now - arrival_time > (search.search->query.refusal_time - arrival_time) /
                                                         (search.account.has_had_turn ? 1 : 2)) {
     return Error{ErrorCode::kOverloaded, "an expensive search cannot end before its deadline"};
   }
   if (now > search.submission->deadline) {
     return Error{ErrorCode::kTimeout, "the deadline passed before the scan ended"};
   }
-  if (const auto& flag = search.search.query.is_cancelled; flag && flag->load(std::memory_order_relaxed)) {
+  if (const auto& flag = search.search->query.is_cancelled; flag && flag->load(std::memory_order_relaxed)) {
     return Error{ErrorCode::kTimeout, "the scan was cancelled"};
   }
   return std::nullopt;
@@ -79,26 +78,29 @@ WorkCost estimate_sector_cost(const Sector& sector) {
 ScheduledSearch::ScheduledSearch(std::shared_ptr<Submission> owner, size_t index, IndexQuery query)
     : submission(std::move(owner)),
       query_index(index),
-      search(std::move(query), submission->snapshots),
-      account{compute_allowance(search, submission->snapshots.size())} {}
+      search(Search::create(std::move(query), submission->snapshots)),
+      account{compute_allowance(*search, submission->snapshots.size())} {}
 
 void ScheduledSearch::deliver_result() {
-  error = error ? error : search.filter_error;
-  submission->on_result(query_index, error ? tl::unexpected(*error) : search.collector.make_hits());
+  error = error ? error : search->error;
+  submission->on_result(query_index, error ? tl::unexpected(*error) : search->collector.make_hits());
 }
 
 void ScanTask::run_work(ScanWorkspace& workspace) {
   participants.clear();
+  step_cost = {};
+  if (step_owner != nullptr) {
+    step_owner->search->run_step(step_cost, kMaxStepCost, workspace);
+    return;
+  }
   for (const auto [member, source_index] : sector.members) {
     participants.push_back(
-        {{&member->search, is_step ? kMaxStepCost : kMaxSectorCostPerSearch}, source_index});
+        {{static_cast<DenseSearch*>(member->search.get()), kMaxSectorCostPerSearch}, source_index});
   }
-  if (is_step) {
-    run_search_step(participants.front().share, workspace);
-  } else if (sector.is_layout) {
-    scan_layout_clusters(participants, sector.begin, sector.end, workspace);
+  if (sector.is_layout) {
+    scan_layout_clusters(participants, sector.begin, sector.end, workspace.dense);
   } else {
-    scan_segment_rows(participants, sector.begin, sector.end, workspace);
+    scan_segment_rows(participants, sector.begin, sector.end, workspace.dense);
   }
   for (ScanParticipant& participant : participants) {
     participant.share.move_deferred_rows_to_backlog();
@@ -143,8 +145,7 @@ bool Scheduler::take_task(TimePoint now, ScanTask& task) {
       return false;
     }
     (*step)->last_step_round = round_;
-    task.is_step = true;
-    task.sector.members = {{*step, 0}};
+    task.step_owner = *step;
     steps_.erase(step);
     return true;
   };
@@ -152,7 +153,7 @@ bool Scheduler::take_task(TimePoint now, ScanTask& task) {
     return true;
   }
   ++round_;
-  task.is_step = false;
+  task.step_owner = nullptr;
   return ring_.take_sector(is_runnable, task.sector) || take_step();
 }
 
@@ -160,26 +161,29 @@ void Scheduler::admit_search(TimePoint now) {
   ScheduledSearch& search = *active_.emplace_back(std::move(waiting_.front()));
   waiting_.pop_front();
   search.error = check_abandonment(search, now);
-  charge_search(search, estimate_fixed_cost(search.search));
+  charge_search(search, estimate_fixed_cost(*search.search));
   advance_search(search);
 }
 
 void Scheduler::finish_task(const ScanTask& task) {
+  if (task.step_owner != nullptr) {
+    task.step_owner->has_step = false;
+    record_work(*task.step_owner, task.step_cost);
+  }
   for (size_t index = 0; index < task.participants.size(); ++index) {
     ScheduledSearch& search = *task.sector.members[index].search;
-    WorkCost cost = task.participants[index].share.cost;
-    if (task.is_step) {
-      search.has_step = false;
-    } else {
-      --search.unfinished_sector_count;
-    }
-    if (search.is_expensive()) {
-      cost += task.is_step ? WorkCost::zero() : estimate_sector_cost(task.sector);
-      spend_expensive_budget(cost);
-    }
-    charge_search(search, cost);
-    advance_search(search);
+    --search.unfinished_sector_count;
+    record_work(search, task.participants[index].share.cost +
+                            (search.is_expensive() ? estimate_sector_cost(task.sector) : WorkCost::zero()));
   }
+}
+
+void Scheduler::record_work(ScheduledSearch& search, WorkCost cost) {
+  if (search.is_expensive()) {
+    spend_expensive_budget(cost);
+  }
+  charge_search(search, cost);
+  advance_search(search);
 }
 
 void Scheduler::spend_expensive_budget(WorkCost cost) {
@@ -199,30 +203,32 @@ void Scheduler::charge_search(ScheduledSearch& search, WorkCost cost) {
   }
 }
 
-void Scheduler::join_ring(ScheduledSearch& search) {
-  if (options_.falls_back_to_exhaustive_scan && search.search.pruned_cost) {
+void Scheduler::join_ring(ScheduledSearch& search, DenseSearch& member) {
+  if (options_.falls_back_to_exhaustive_scan && member.pruned_cost) {
     if (!search.is_expensive()) {
-      method_.record_search(*search.search.pruned_cost, count_active_ordinary_searches());
+      method_.record_search(*member.pruned_cost, count_active_ordinary_searches());
     }
     if (method_.is_exhaustive()) {
-      search.search.ignore_layouts();
+      member.ignore_layouts();
     }
   }
-  search.unfinished_sector_count = ring_.add_search(&search, search.search);
+  search.unfinished_sector_count = ring_.add_search(&search, member);
 }
 
 void Scheduler::advance_search(ScheduledSearch& search) {
   if (search.has_step) {
     return;
   }
-  if (!search.error && needs_search_step(search.search)) {
+  const bool has_failed = search.error || search.search->error;
+  if (!has_failed && search.search->needs_step()) {
     search.has_step = true;
-    steps_.push_back(&search);
+    const auto is_probe = [](const ScheduledSearch* other) { return other->search->query.is_probe; };
+    steps_.insert(is_probe(&search) ? std::ranges::find_if_not(steps_, is_probe) : steps_.end(), &search);
     return;
   }
-  if (!search.error && search.search.phase == Search::Phase::kScanning &&
-      !std::exchange(search.has_joined_ring, true)) {
-    join_ring(search);
+  if (DenseSearch* member = search.search->find_shared_pass_member();
+      member != nullptr && !has_failed && !std::exchange(search.has_joined_ring, true)) {
+    join_ring(search, *member);
   }
   if (search.unfinished_sector_count > 0) {
     return;
@@ -232,7 +238,7 @@ void Scheduler::advance_search(ScheduledSearch& search) {
   active_.erase(position);
   expensive_.remove_account(search.account);
   if (search.is_expensive() && !search.error) {
-    spend_expensive_budget(estimate_fixed_cost(search.search));
+    spend_expensive_budget(estimate_fixed_cost(*search.search));
   }
 }
 

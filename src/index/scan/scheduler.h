@@ -5,10 +5,11 @@
 #include <memory>
 #include <vector>
 
+#include "index/dense/scan/method_choice.h"
+#include "index/dense/scan/scan_ring.h"
+#include "index/dense/scan/shared_scans.h"
 #include "index/scan/expensive_lane.h"
-#include "index/scan/method_choice.h"
-#include "index/scan/scan_ring.h"
-#include "index/scan/shared_scans.h"
+#include "index/scan/scan_workspace.h"
 #include "index/scan_engine.h"
 
 namespace driftless {
@@ -30,7 +31,7 @@ struct ScheduledSearch {
 
   const std::shared_ptr<Submission> submission;
   const size_t query_index;
-  Search search;
+  const std::unique_ptr<Search> search;
 
   // These belong to the Scheduler.
   SearchAccount account;
@@ -47,9 +48,10 @@ using ScheduledSearches = std::vector<std::unique_ptr<ScheduledSearch>>;
 struct ScanTask {
   void run_work(ScanWorkspace& workspace);
 
-  bool is_step = false;
-  Sector sector;                              // Of a step, only the single member is set.
-  std::vector<ScanParticipant> participants;  // One per member.
+  ScheduledSearch* step_owner = nullptr;  // Null for a sector.
+  WorkCost step_cost{};
+  Sector sector;
+  std::vector<ScanParticipant> participants;  // One per member of the sector.
 };
 
 // A round starts one step of each search that needs one, and then one sector.
@@ -82,7 +84,8 @@ class Scheduler {
   void admit_search(TimePoint now);
   void spend_expensive_budget(WorkCost cost);
   void charge_search(ScheduledSearch& search, WorkCost cost);
-  void join_ring(ScheduledSearch& search);
+  void record_work(ScheduledSearch& search, WorkCost cost);
+  void join_ring(ScheduledSearch& search, DenseSearch& member);
   // Queues whatever the search needs next, or finishes it.
   void advance_search(ScheduledSearch& search);
   size_t count_active_ordinary_searches() const { return active_.size() - expensive_.get_account_count(); }

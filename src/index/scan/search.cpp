@@ -1,34 +1,21 @@
 #include "index/scan/search.h"
 
+#include "index/dense/scan/dense_search.h"
+#include "index/range_check.h"
+
 namespace driftless {
 
-void RowBacklog::push_chunk(const Chunk& chunk) {
-  constexpr size_t kMaxChunkRowCount = 4096;
-  const MutexLock lock(mutex_);
-  for (std::span<const SearchRow> rows = chunk.rows; !rows.empty();) {
-    const std::span<const SearchRow> part = rows.first(std::min(kMaxChunkRowCount, rows.size()));
-    chunks_.push_back({.rows = {part.begin(), part.end()}});
-    rows = rows.subspan(part.size());
+std::unique_ptr<Search> Search::create(IndexQuery query, std::span<const IndexSnapshotPointer> snapshots) {
+  const Result<Code> code = parse_code(query.vector);
+  auto search = std::make_unique<DenseSearch>(std::move(query), code.value_or(Code{}), snapshots);
+  if (!code && !snapshots.empty()) {
+    search->error = code.error();
   }
-  if (!chunk.duplicates.empty()) {
-    chunks_.push_back({.duplicates = chunk.duplicates});
-  }
-  is_empty_.store(chunks_.empty(), std::memory_order_relaxed);
-}
-
-RowBacklog::Chunk RowBacklog::pop_chunk() {
-  const MutexLock lock(mutex_);
-  Chunk chunk = std::move(chunks_.back());
-  chunks_.pop_back();
-  is_empty_.store(chunks_.empty(), std::memory_order_relaxed);
-  return chunk;
+  return search;
 }
 
 Search::Search(IndexQuery index_query, std::span<const IndexSnapshotPointer> snapshots)
-    : code(add_bias(index_query.code)),
-      squared_norm(compute_squared_norm(index_query.code)),
-      query(std::move(index_query)),
-      collector(query, segments) {
+    : query(std::move(index_query)), collector(query, segments, *this) {
   for (const IndexSnapshotPointer& snapshot : snapshots) {
     RowPosition uncovered_begin = 0;
     for (const LayoutView& view : snapshot->get_layouts()) {
@@ -50,12 +37,29 @@ Search::Search(IndexQuery index_query, std::span<const IndexSnapshotPointer> sna
   }
 }
 
-void Search::ignore_layouts() {
-  layouts.clear();
-  first_uncovered_rows.clear();
-  for (uint32_t segment = 0; segment < segments.size(); ++segment) {
-    first_uncovered_rows.push_back({segment, 0});
+void Search::prepare_filter(WorkCost& cost) {
+  if (query.accepted_rows) {
+    filter.emplace(*query.accepted_rows, segments);
+    return;
   }
+  if (query.filter_text && !query.filter) {
+    Result<Filter> parsed = parse_filter_text(*query.filter_text);
+    if (!parsed) {
+      error = parsed.error();
+      return;
+    }
+    query.filter = std::make_shared<const Filter>(std::move(*parsed));
+  }
+  if (!query.filter || query.filter->conditions.empty()) {
+    return;
+  }
+  for (const SegmentView* view : segments) {
+    if (const Status status = check_ranges_are_decided(*query.filter, *view, cost); !status) {
+      error = status.error();
+      return;
+    }
+  }
+  filter.emplace(*query.filter, segments);
 }
 
 }  // namespace driftless

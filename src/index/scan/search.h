@@ -1,17 +1,19 @@
-// The state of one query in progress.
+// The state of one query in progress that every retriever shares.
 #pragma once
 
 #include <memory>
 #include <span>
 #include <vector>
 
-#include "common/concurrency/mutex.h"
 #include "index/layout/layout.h"
 #include "index/scan/hit_collector.h"
 #include "index/scan/row_filter.h"
 #include "index/snapshot.h"
 
 namespace driftless {
+
+struct DenseSearch;
+struct ScanWorkspace;
 
 // A layout in one of a search's snapshots.
 struct SearchLayout {
@@ -33,45 +35,32 @@ struct DuplicateRows {
   std::span<const LayoutEntry> entries;
 };
 
-// Rows that exceeded a search's share of a task. Its own steps compare them later. Thread-safe.
-class RowBacklog {
- public:
-  struct Chunk {
-    std::vector<SearchRow> rows;
-    std::vector<DuplicateRows> duplicates;
-  };
+struct Search : RowScorer {
+  // Returns the search of the snapshots' retriever. They must have one space, and outlive it. If the query is
+  // malformed, the search has an error and needs no step.
+  static std::unique_ptr<Search> create(IndexQuery query, std::span<const IndexSnapshotPointer> snapshots);
 
-  bool is_empty() const { return is_empty_.load(std::memory_order_relaxed); }
-  // Splits chunk, so that one step can compare each part.
-  void push_chunk(const Chunk& chunk);
-  // Requires !is_empty(), and a single consumer.
-  Chunk pop_chunk();
-
- private:
-  std::atomic<bool> is_empty_ = true;
-  Mutex mutex_;
-  std::vector<Chunk> chunks_ GUARDED_BY(mutex_);
-};
-
-struct Search {
-  enum class Phase {
-    kPlanning,
-    kFiltering,  // Building the filter's bitmaps.
-    kListing,    // Comparing the few rows that the filter accepts.
-    kListed,     // All of them have been compared, or are in the backlog.
-    kSeeding,
-    kScanning,  // Part of the shared scan.
-  };
-
-  // The snapshots must outlive it.
   Search(IndexQuery index_query, std::span<const IndexSnapshotPointer> snapshots);
 
-  // Makes all rows uncovered.
-  void ignore_layouts();
+  // The work that a search shares with no other runs in steps. Neither method may overlap a step of the same
+  // search, and neither may be called once it has an error.
+  virtual bool needs_step() const = 0;
+  // Works until cost reaches about max_cost, or needs_step() is false.
+  virtual void run_step(WorkCost& cost, WorkCost max_cost, ScanWorkspace& workspace) = 0;
+  // Returns null unless the search is ready for the pass that dense searches share.
+  virtual DenseSearch* find_shared_pass_member() { return nullptr; }
 
-  // These are immutable once the search has joined the shared scan.
-  BiasedCode code;
-  int32_t squared_norm;
+  // Sets `filter` if the query restricts the rows, or `error` if its filter is invalid.
+  void prepare_filter(WorkCost& cost);
+  // Gives the collector a row that is visible and passes the filter, and ignores others. Returns false if
+  // rows with the same distance and a greater ID cannot change the result.
+  bool offer_row(int32_t distance, SearchRow row, WorkCost& cost) {
+    const SegmentView& view = *segments[row.segment];
+    return !is_row_visible(view, row.row) || (filter && !filter->accepts_row(row, cost)) ||
+           collector.offer_row(distance, view, row.row, cost);
+  }
+
+  // These are immutable once the search has joined the shared pass.
   IndexQuery query;
   std::vector<const SegmentView*> segments;  // Of all snapshots.
   std::vector<SearchLayout> layouts;
@@ -81,14 +70,8 @@ struct Search {
   // These are thread-safe.
   HitCollector collector;
   std::optional<RowFilter> filter;
-  RowBacklog backlog;
 
-  // Only the search's own steps use these.
-  Phase phase = Phase::kPlanning;
-  double accepted_share = 1;          // An estimate, until the filter has its bitmaps.
-  std::optional<double> pruned_cost;  // From estimate_pruned_cost(), if the search has layouts.
-  size_t next_listed_segment = 0;
-  std::optional<Error> filter_error;
+  std::optional<Error> error;  // Only a step sets it.
 };
 
 }  // namespace driftless

@@ -17,10 +17,15 @@ constexpr double kMinMergeGrowth = 1.5;
 constexpr size_t kRowsPerDeletion = 5;
 constexpr size_t kCapacityPerDeletion = 64;
 
+uint32_t get_cleared_count(const Segment& segment) {
+  return segment.get_vectors() ? segment.get_vectors()->get_cleared_count() : 0;
+}
+
 }  // namespace
 
-RowStore::RowStore(size_t segment_capacity)
+RowStore::RowStore(size_t segment_capacity, ColumnFactory create_column)
     : segment_capacity_(segment_capacity),
+      create_column_(std::move(create_column)),
       id_tables_(size_t{1} << kIdTableBits, IdTable(0, IdHash{this}, IdEqual{this})) {}
 
 void RowStore::reserve(size_t row_count) {
@@ -34,28 +39,30 @@ size_t RowStore::get_table_index(std::string_view id) {
 }
 
 RowStore::RowAddress RowStore::append_row(std::string_view id, const RowValues& values,
-                                          RowTermsPointer terms) {
+                                          std::string_view vector, RowTermsPointer terms) {
   if (!append_slot_) {
     const size_t slot = std::ranges::find(slots_, nullptr) - slots_.begin();
     DRIFTLESS_CHECK(slot <= std::numeric_limits<uint16_t>::max());
     slots_.resize(std::max(slots_.size(), slot + 1));
     // A huge page would be mostly empty in a small index, and a node may hold hundreds of those.
     const PageSize page_size = row_count_ + 1 >= segment_capacity_ ? PageSize::kHuge : PageSize::kSmall;
-    slots_[slot] = std::make_shared<Segment>(next_segment_number_++, segment_capacity_, page_size);
+    slots_[slot] =
+        std::make_shared<Segment>(next_segment_number_++, segment_capacity_, create_column_(page_size));
     slots_by_age_.push_back(slot);
     append_slot_ = slot;
   }
-  const RowAddress address{
-      *append_slot_, static_cast<uint16_t>(slots_[*append_slot_]->append_row(id, values, std::move(terms)))};
+  const RowAddress address{*append_slot_, static_cast<uint16_t>(slots_[*append_slot_]->append_row(
+                                              id, values, vector, std::move(terms)))};
   if (address.row == segment_capacity_ - 1) {
     append_slot_.reset();
   }
   return address;
 }
 
-void RowStore::put(std::string_view id, const RowValues& values, RowTermsPointer terms) {
+void RowStore::put(std::string_view id, const RowValues& values, std::string_view vector,
+                   RowTermsPointer terms) {
   IdTable& table = id_tables_[get_table_index(id)];
-  const RowAddress address = append_row(id, values, std::move(terms));
+  const RowAddress address = append_row(id, values, vector, std::move(terms));
   const auto [entry, inserted] = table.insert(address);
   if (inserted) {
     ++row_count_;
@@ -100,54 +107,36 @@ std::optional<RowStore::RowAddress> RowStore::find_address(std::string_view id) 
   return entry == nullptr ? std::nullopt : std::optional(last_found_ = *entry);
 }
 
-bool RowStore::holds_row(std::string_view id, const RowValues& values, const RowTerms& terms) const {
+std::optional<RowStore::StoredRow> RowStore::find_intact_row(std::string_view id, const RowValues& values,
+                                                             const RowTerms& terms) const {
   const RowAddress* entry = find_entry(id);
   if (entry == nullptr) {
-    return false;
-  }
-  const Segment& segment = *slots_[entry->slot];
-  const uint32_t row = entry->row;
-  return segment.get_values(row) == values && !segment.is_deleted(row, segment.get_deletion_count()) &&
-         *segment.get_rows(row, row + 1).squared_norms == compute_squared_norm(values.code) &&
-         segment.get_term_index()->get_terms(row) == terms;
-}
-
-std::optional<RowValues> RowStore::find(std::string_view id) const {
-  const std::optional<RowAddress> entry = find_address(id);
-  if (!entry) {
     return std::nullopt;
   }
-  return slots_[entry->slot]->get_values(entry->row);
+  Segment& segment = *slots_[entry->slot];
+  const uint32_t row = entry->row;
+  const bool is_intact = segment.get_values(row) == values &&
+                         !segment.is_deleted(row, segment.get_deletion_count()) &&
+                         segment.get_term_index()->get_terms(row) == terms;
+  return is_intact ? std::optional(StoredRow{&segment, row}) : std::nullopt;
 }
 
-void RowStore::clear_code(std::string_view id) {
+std::optional<RowStore::StoredRow> RowStore::find_row(std::string_view id) const {
   const std::optional<RowAddress> entry = find_address(id);
-  DRIFTLESS_CHECK(entry);
-  slots_[entry->slot]->replace_code(entry->row, std::nullopt);
-}
-
-bool RowStore::restore_cleared_code(std::string_view id, const RowValues& values) {
-  const std::optional<RowAddress> entry = find_address(id);
-  Segment* segment = entry ? slots_[entry->slot].get() : nullptr;
-  if (segment == nullptr || !segment->is_code_cleared(entry->row) ||
-      segment->get_version(entry->row) != values.version) {
-    return false;
-  }
-  segment->replace_code(entry->row, values.code);
-  return true;
+  return entry ? std::optional(StoredRow{slots_[entry->slot].get(), entry->row}) : std::nullopt;
 }
 
 size_t RowStore::count_cleared_rows() const {
   size_t row_count = 0;
   for (const uint16_t slot : slots_by_age_) {
-    row_count += slots_[slot]->get_cleared_count();
+    row_count += get_cleared_count(*slots_[slot]);
   }
   return row_count;
 }
 
 RowPosition RowStore::find_first_cleared_segment() const {
   for (const uint16_t slot : slots_by_age_) {
-    if (slots_[slot]->get_cleared_count() > 0) {
+    if (get_cleared_count(*slots_[slot]) > 0) {
       return slots_[slot]->get_position(0);
     }
   }
@@ -159,9 +148,15 @@ std::vector<SegmentView> RowStore::get_views() const {
   views.reserve(slots_by_age_.size());
   for (const uint16_t slot : slots_by_age_) {
     views.push_back({slots_[slot], slots_[slot]->get_row_count(), slots_[slot]->get_deletion_count(),
-                     slots_[slot]->get_term_index()});
+                     slots_[slot]->get_term_index(), slots_[slot]->get_vectors()});
   }
   return views;
+}
+
+std::vector<std::shared_ptr<Segment>> RowStore::list_segments() const {
+  std::vector<std::shared_ptr<Segment>> segments(slots_by_age_.size());
+  std::ranges::transform(slots_by_age_, segments.begin(), [&](uint16_t slot) { return slots_[slot]; });
+  return segments;
 }
 
 bool RowStore::flush_term_buffer_if_due() {
@@ -193,13 +188,19 @@ bool RowStore::has_term_merge_backlog() const {
          slots_[slots_by_age_.back()]->get_term_index()->get_parts().size() > kMaxUnmergedTableCount;
 }
 
+bool RowStore::is_compaction_due(const Segment& segment) const {
+  return segment.get_deletion_count() > segment_capacity_ / kCapacityPerDeletion &&
+         segment.get_deletion_count() * kRowsPerDeletion >= segment.get_row_count();
+}
+
 std::optional<uint16_t> RowStore::choose_slot_to_compact() const {
   std::optional<uint16_t> chosen_slot;
-  size_t most_deletions = segment_capacity_ / kCapacityPerDeletion;
+  size_t most_deletions = 0;
   for (const uint16_t slot : slots_by_age_) {
-    const size_t deletion_count = slots_[slot]->get_deletion_count();
-    if (deletion_count > most_deletions &&
-        deletion_count * kRowsPerDeletion >= slots_[slot]->get_row_count()) {
+    const Segment& segment = *slots_[slot];
+    const size_t deletion_count = segment.get_deletion_count();
+    if (deletion_count > most_deletions && is_compaction_due(segment) &&
+        (segment.get_vectors() || deletion_count == segment.get_row_count())) {
       chosen_slot = slot;
       most_deletions = deletion_count;
     }
@@ -227,14 +228,15 @@ bool RowStore::run_compaction_step() {
       break;
     }
     if (!segment.is_deleted(compaction_row_, segment.get_deletion_count())) {
-      if (segment.get_term_index()->is_row_damaged(compaction_row_) ||
-          segment.is_code_cleared(compaction_row_)) {
+      const std::optional<EncodedVector> vector = segment.get_vectors()->find_vector(compaction_row_);
+      if (!vector || segment.get_term_index()->is_row_damaged(compaction_row_)) {
         return false;  // The row is about to be repaired.
       }
       const std::string_view id = segment.get_id(compaction_row_);
       RowTerms terms = segment.get_term_index()->get_terms(compaction_row_);
-      moved_bytes += sizeof(RowValues) + estimate_size_bytes(terms);
-      put(id, segment.get_values(compaction_row_), std::make_shared<const RowTerms>(std::move(terms)));
+      moved_bytes += sizeof(RowValues) + vector->size() + estimate_size_bytes(terms);
+      put(id, segment.get_values(compaction_row_), *vector,
+          std::make_shared<const RowTerms>(std::move(terms)));
     }
   }
   return true;

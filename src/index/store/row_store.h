@@ -21,31 +21,37 @@ struct TermMerge {
 // An edit deletes the old row and appends a new one. Not thread-safe.
 class RowStore {
  public:
-  explicit RowStore(size_t segment_capacity);
+  using ColumnFactory = Callback<std::shared_ptr<VectorColumn>(PageSize page_size)>;
+  struct StoredRow {
+    Segment* segment;
+    uint32_t row;
+  };
+
+  RowStore(size_t segment_capacity, ColumnFactory create_column);
   RowStore(const RowStore&) = delete;
   RowStore& operator=(const RowStore&) = delete;
 
   void reserve(size_t row_count);
-  void put(std::string_view id, const RowValues& values, RowTermsPointer terms);
+  void put(std::string_view id, const RowValues& values, std::string_view vector, RowTermsPointer terms);
   void prefetch_entry(std::string_view id) const { id_tables_[get_table_index(id)].prefetch(id); }
   bool erase(std::string_view id);
-  std::optional<RowValues> find(std::string_view id) const;
-  // True if everything that a search reads about the row of id agrees with values and terms.
-  bool holds_row(std::string_view id, const RowValues& values, const RowTerms& terms) const;
+  std::optional<StoredRow> find_row(std::string_view id) const;
+  // Returns the row of id if its entry in the ID table, its values and its terms are all intact.
+  std::optional<StoredRow> find_intact_row(std::string_view id, const RowValues& values,
+                                           const RowTerms& terms) const;
   size_t get_row_count() const { return row_count_; }
 
-  // See ShardIndex. id must be known.
-  void clear_code(std::string_view id);
-  bool restore_cleared_code(std::string_view id, const RowValues& values);
   size_t count_cleared_rows() const;
   // Returns where the first segment with a cleared code begins, or the greatest position.
   RowPosition find_first_cleared_segment() const;
 
   // Returns the current state of all segments, oldest first.
   std::vector<SegmentView> get_views() const;
+  std::vector<std::shared_ptr<Segment>> list_segments() const;
 
+  bool is_compaction_due(const Segment& segment) const;
   // Moves some rows out of a segment with many deletions, and drops it once empty. Returns false if there
-  // is no such segment.
+  // is no such segment with its vectors.
   bool run_compaction_step();
 
   // Returns whether it has moved buffered rows to a term table.
@@ -81,7 +87,8 @@ class RowStore {
   using IdTable = absl::flat_hash_set<RowAddress, IdHash, IdEqual>;
 
   static size_t get_table_index(std::string_view id);
-  RowAddress append_row(std::string_view id, const RowValues& values, RowTermsPointer terms);
+  RowAddress append_row(std::string_view id, const RowValues& values, std::string_view vector,
+                        RowTermsPointer terms);
   const RowAddress* find_entry(std::string_view id) const;
   // First tries the row after the last one found, because repair visits rows in the order of their appends.
   std::optional<RowAddress> find_address(std::string_view id) const;
@@ -90,6 +97,7 @@ class RowStore {
   std::optional<uint16_t> choose_slot_to_compact() const;
 
   size_t segment_capacity_;
+  ColumnFactory create_column_;
   std::vector<std::shared_ptr<Segment>> slots_;  // Null where free.
   std::vector<uint16_t> slots_by_age_;
   std::optional<uint16_t> append_slot_;

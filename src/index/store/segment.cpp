@@ -8,11 +8,10 @@
 
 namespace driftless {
 
-Segment::Segment(uint64_t number, size_t capacity, PageSize page_size)
+Segment::Segment(uint64_t number, size_t capacity, std::shared_ptr<VectorColumn> vectors)
     : number_(number),
       capacity_(capacity),
-      codes_(capacity, page_size),
-      squared_norms_(capacity),
+      vectors_(std::move(vectors)),
       attributes_(capacity),
       high_versions_(capacity),
       deletion_numbers_(capacity),
@@ -23,11 +22,11 @@ Segment::Segment(uint64_t number, size_t capacity, PageSize page_size)
   DRIFTLESS_CHECK(capacity > 0 && capacity <= kMaxCapacity);
 }
 
-uint32_t Segment::append_row(std::string_view id, const RowValues& values, RowTermsPointer terms) {
+uint32_t Segment::append_row(std::string_view id, const RowValues& values, std::string_view vector,
+                             RowTermsPointer terms) {
   DRIFTLESS_CHECK(id.size() <= kMaxIdBytes);
   const uint32_t row = row_count_++;
-  codes_[row] = add_bias(values.code);
-  squared_norms_[row] = compute_squared_norm(values.code);
+  vectors_->set_vector(row, vector);
   static_assert(kIdGroupRowCount * kMaxIdBytes <= UINT16_MAX);
   const uint32_t group_offset = id_group_offsets_[row / kIdGroupRowCount];
   std::ranges::copy(id, &id_bytes_[group_offset + get_relative_id_offset(row)]);
@@ -50,21 +49,11 @@ uint32_t Segment::append_row(std::string_view id, const RowValues& values, RowTe
 }
 
 void Segment::delete_row(uint32_t row) {
-  if (is_code_cleared(row)) {
-    replace_code(row, Code{});
+  if (vectors_) {
+    vectors_->record_deletion(row);
   }
   deletion_numbers_[row] = deletion_count_++;
   deleted_bits_[row / kWordBits].fetch_or(uint64_t{1} << (row % kWordBits), std::memory_order_release);
-}
-
-void Segment::replace_code(uint32_t row, const std::optional<Code>& code) {
-  cleared_count_ += (code ? 0 : 1) - (is_code_cleared(row) ? 1 : 0);
-  codes_[row] = add_bias(code.value_or(Code{}));
-  squared_norms_[row] = code ? compute_squared_norm(*code) : kClearedNorm;
-}
-
-RowValues Segment::get_values(uint32_t row) const {
-  return {get_version(row), get_text_hash(row), remove_bias(codes_[row])};
 }
 
 std::shared_ptr<const std::vector<uint16_t>> Segment::get_rows_by_id(uint32_t row_count) const {

@@ -7,10 +7,10 @@
 #include <string_view>
 
 #include "common/concurrency/mutex.h"
-#include "index/kernels/kernels.h"
 #include "index/row.h"
 #include "index/store/mapped_array.h"
 #include "index/store/segment_view.h"
+#include "index/store/vector_column.h"
 #include "index/terms/term_index.h"
 
 namespace driftless {
@@ -25,26 +25,25 @@ class Segment {
  public:
   static constexpr size_t kMaxCapacity = size_t{1} << kRowBits;
 
-  Segment(uint64_t number, size_t capacity, PageSize page_size);
+  Segment(uint64_t number, size_t capacity, std::shared_ptr<VectorColumn> vectors);
 
   uint64_t get_number() const { return number_; }
   RowPosition get_position(uint32_t row) const { return (number_ << kRowBits) + row; }
 
   // Returns the new row's number. Requires that the segment is not full.
-  uint32_t append_row(std::string_view id, const RowValues& values, RowTermsPointer terms);
+  uint32_t append_row(std::string_view id, const RowValues& values, std::string_view vector,
+                      RowTermsPointer terms);
   // Requires that row is not deleted yet.
   void delete_row(uint32_t row);
-  // Requires that no thread reads the row's code. Without a code, the row is cleared.
-  void replace_code(uint32_t row, const std::optional<Code>& code);
-  bool is_code_cleared(uint32_t row) const { return squared_norms_[row] == kClearedNorm; }
-  // Counts those that are not deleted.
-  uint32_t get_cleared_count() const { return cleared_count_; }
 
   // For the writer. Readers take these from their view.
   uint32_t get_row_count() const { return row_count_; }
   uint32_t get_deletion_count() const { return deletion_count_; }
   const TermIndex::Pointer& get_term_index() const { return terms_.get_index(); }
   TermIndexWriter& get_term_writer() { return terms_; }
+  const std::shared_ptr<VectorColumn>& get_vectors() const { return vectors_; }
+  // Requires a full segment. Without vectors, its rows cannot be compacted.
+  void replace_vectors(std::shared_ptr<VectorColumn> vectors) { vectors_ = std::move(vectors); }
   bool is_full() const { return row_count_ == capacity_; }
 
   // True if row was among the first deletion_count rows to be deleted.
@@ -61,17 +60,12 @@ class Segment {
     return (high_bits << 32 | attributes_[row].low_version) ^ first_version_;
   }
   uint64_t get_text_hash(uint32_t row) const { return attributes_[row].text_hash; }
-  const BiasedCode& get_code(uint32_t row) const { return codes_[row]; }
-  RowValues get_values(uint32_t row) const;
-  RowRange get_rows(size_t first_row, size_t end_row) const {
-    return {&codes_[first_row], &squared_norms_[first_row], end_row - first_row};
-  }
+  RowValues get_values(uint32_t row) const { return {get_version(row), get_text_hash(row)}; }
   // Returns the first n rows ordered by ID, where n is at least about row_count, which a view must cover.
   std::shared_ptr<const std::vector<uint16_t>> get_rows_by_id(uint32_t row_count) const;
 
  private:
   static constexpr size_t kWordBits = 64;
-  static constexpr int32_t kClearedNorm = -1;
   static constexpr size_t kIdGroupRowCount = 64;
 
   struct [[gnu::packed]] Attributes {
@@ -85,8 +79,7 @@ class Segment {
 
   uint64_t number_;
   size_t capacity_;
-  MappedArray<BiasedCode> codes_;
-  MappedArray<int32_t> squared_norms_;
+  std::shared_ptr<VectorColumn> vectors_;
   MappedArray<Attributes> attributes_;
   // Versions are stored as their XOR with the first, so the high halves are zero and take no memory as a
   // rule.
@@ -100,7 +93,6 @@ class Segment {
   MappedArray<uint16_t> id_ends_;           // Relative to the row's group.
   MappedArray<char> id_bytes_;
   TermIndexWriter terms_;
-  uint32_t cleared_count_ = 0;
   uint32_t row_count_ = 0;
   uint32_t deletion_count_ = 0;
   mutable Mutex sort_mutex_;

@@ -8,6 +8,7 @@ namespace driftless {
 
 class Segment;
 class TermIndex;
+class VectorColumn;
 
 // The state of one segment at the time of a snapshot. Later appends and deletions are invisible.
 struct SegmentView {
@@ -15,6 +16,7 @@ struct SegmentView {
   uint32_t row_count = 0;  // Including deleted rows.
   uint32_t deletion_count = 0;
   std::shared_ptr<const TermIndex> terms;
+  std::shared_ptr<const VectorColumn> vectors;  // Null once the layouts hold them all.
 };
 
 // A row of a snapshot. It is valid while the snapshot exists.

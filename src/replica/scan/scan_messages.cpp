@@ -11,14 +11,12 @@ Result<std::vector<IndexQuery>> decode_scan_queries(const proto::ScanRequest& re
   std::vector<IndexQuery> queries;
   queries.reserve(request.queries_size());
   for (const proto::ScanQuery& message : request.queries()) {
-    const Result<Code> code = parse_code(message.code());
-    DRIFTLESS_RETURN_IF_ERROR(code);
     if (message.filter_number() >= filters.size()) {
       return make_error(ErrorCode::kInvalidArgument, "filter_number is {}, but the request has {} filters",
                         message.filter_number(), request.filters_size());
     }
-    IndexQuery& query = queries.emplace_back(
-        IndexQuery{.code = *code, .k = message.k(), .filter_text = filters[message.filter_number()]});
+    IndexQuery& query = queries.emplace_back(IndexQuery{
+        .vector = message.code(), .k = message.k(), .filter_text = filters[message.filter_number()]});
     if (message.has_max_distance()) {
       query.max_distance = message.max_distance();
     }

@@ -52,7 +52,8 @@ void RepairTracker::finish_reinstall() {
 
 std::optional<VersionRange> RepairTracker::claim_pending(bool may_repair, TimePoint now,
                                                          const ChunkRanking& ranking) {
-  if (!is_embedder_trusted() || now < retry_time_ || (needs_repair_grant() && !may_repair)) {
+  if (!is_model_ready_ || !is_embedder_trusted() || now < retry_time_ ||
+      (needs_repair_grant() && !may_repair)) {
     return std::nullopt;
   }
   return pending_.claim(ranking);

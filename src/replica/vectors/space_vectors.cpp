@@ -28,9 +28,7 @@ void count_stored_vectors(VectorSource source, size_t row_count) {
 }
 
 PreparedRow prepare_row(const VectorRow& row, RowTermsPointer terms) {
-  return {row.record->id,
-          {row.record->version, row.record->text_hash, parse_code(row.vector).value()},
-          std::move(terms)};
+  return {row.record->id, {row.record->version, row.record->text_hash}, row.vector, std::move(terms)};
 }
 
 // Removes and returns those before end_position.
@@ -334,6 +332,12 @@ void SpaceVectors::index_rows(const CheckedRows& rows, VectorSource source) {
       damaged.push_back(&record);
     }
   }
+  adopt_model_if_loaded();
+  if (!tracker_.is_model_ready()) {  // It was unloaded right after these rows were embedded.
+    for (const PreparedRow& row : std::exchange(prepared, {})) {
+      tracker_.get_pending().insert(row.values.version);
+    }
+  }
   index_.put_rows(prepared);
   is_index_changed_ |= !prepared.empty();
   const bool are_codes_cleared = source == VectorSource::kRewrite && try_clear_codes(damaged);
@@ -371,8 +375,7 @@ bool SpaceVectors::is_intact(const PassageRecord& record, const StoredVector* st
 }
 
 bool SpaceVectors::holds_vector(const PassageRecord& record, std::string_view vector) const {
-  return index_.holds_row(
-      {record.id, {record.version, record.text_hash, parse_code(vector).value()}, record.metadata});
+  return index_.holds_row({record.id, {record.version, record.text_hash}, vector, record.metadata});
 }
 
 Result<bool> SpaceVectors::rewrite_missing_vector(const ShardView& view, const PassageRecord& record) {
@@ -423,14 +426,14 @@ Result<size_t> SpaceVectors::check_versions(std::span<const Version> versions, D
 }
 
 void SpaceVectors::check_next_term_tables() {
-  const auto rows = index_.find_rows_with_damaged_terms();
+  const auto rows = index_.find_damaged_rows();
   if (rows.empty()) {
     return;
   }
   const Transaction transaction(*this);
   for (const auto& [id, version] : rows) {
     if (const std::optional<RowValues> indexed = index_.find(id); indexed && indexed->version == version) {
-      discard_row(id, version, Detector::kScrub, "the term table");
+      discard_row(id, version, Detector::kScrub, "the index entry");
     }
   }
 }
@@ -500,20 +503,19 @@ size_t SpaceVectors::count_rows_awaiting_layout() const {
   if (!permits_scans()) {
     return 0;  // Holding a snapshot would keep codes from being cleared.
   }
-  static const ShardIndexOptions options;
-  const IndexSnapshotPointer snapshot = index_.peek_snapshot();
-  const size_t row_count = snapshot->count_rows_without_layout();
-  return snapshot->get_row_count() >= options.min_pruned_row_count &&
-                 row_count >= options.min_layout_row_count
-             ? row_count
-             : 0;
+  return index_.count_rows_awaiting_layout();
+}
+
+void SpaceVectors::adopt_model_if_loaded() {
+  if (const auto model = tracker_.is_model_ready() ? nullptr : replica_->node.drift.find_model(get_space())) {
+    index_.set_scorer(model->get_scorer());
+    tracker_.set_model_ready();
+  }
 }
 
 bool SpaceVectors::publish() {
   const TimePoint now = Clock::now();
-  if (!tracker_.is_model_ready() && replica_->node.drift.is_ready(get_space())) {
-    tracker_.set_model_ready();
-  }
+  adopt_model_if_loaded();
   index_.set_missing_row_count(tracker_.get_remaining_count());
   tracker_.set_warm_up_progress(index_.get_warm_up_progress());
   if (tracker_.settle(now)) {

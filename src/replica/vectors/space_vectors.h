@@ -140,6 +140,8 @@ class SpaceVectors : public std::enable_shared_from_this<SpaceVectors> {
   void note_drift(const DriftEvidence& evidence) EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Keeps the index as it is before the entry at next_position.
   void retain_snapshot(LogPosition next_position) EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // The index takes no row before this has given it the model's scorer.
+  void adopt_model_if_loaded() EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Returns true if the state changed.
   bool publish() EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 

@@ -1,4 +1,4 @@
-#include "index/kernels/kernels.h"
+#include "index/dense/kernels/kernels.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "index/store/page_pool.h"
+#include "index/dense/layout/page_pool.h"
 
 #include <gtest/gtest.h>
 

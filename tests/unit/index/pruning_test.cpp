@@ -3,7 +3,8 @@
 
 #include <thread>
 
-#include "index/layout/layout.h"
+#include "index/dense/code_column.h"
+#include "index/dense/layout/dense_layout.h"
 #include "index/scan_engine.h"
 #include "unit/index/reference_index.h"
 
@@ -27,6 +28,8 @@ class CodeGenerator {
   CodeGenerator(Distribution distribution, uint64_t seed) : distribution_(distribution), random_(seed) {
     std::ranges::generate(centers_, [&] { return generate_uniform_code(random_, 18); });
   }
+
+  EncodedVector generate_vector() { return encode_code(generate_code()); }
 
   Code generate_code() {
     switch (distribution_) {
@@ -77,12 +80,13 @@ ShardIndexOptions make_options(InstructionSet instruction_set) {
           .instruction_set = instruction_set};
 }
 
-IndexQuery generate_query(const Code& code, const ReferenceIndex& reference, std::mt19937_64& random) {
+IndexQuery generate_query(const EncodedVector& vector, const ReferenceIndex& reference,
+                          std::mt19937_64& random) {
   const std::vector<std::shared_ptr<const Filter>> filters = {
       nullptr, nullptr, make_filter(R"({"part":{"none_of":0}})"), make_filter(R"({"part":["1", "2"]})"),
       make_filter(R"({"rare":["1"]})")};
   const std::array<uint32_t, 4> hit_counts = {1, 10, 10, 300};
-  IndexQuery query{code, hit_counts[random() % hit_counts.size()], filters[random() % filters.size()]};
+  IndexQuery query{vector, hit_counts[random() % hit_counts.size()], filters[random() % filters.size()]};
   query.collapse = random() % 4 == 0;
   query.group_field = random() % 6 == 0 ? encode_field("rare") : "";
   if (const IndexHits hits = search_reference(reference, query); !hits.empty()) {
@@ -111,7 +115,7 @@ TEST_P(PruningTest, never_drops_a_true_result) {
         std::tuple(20, 900, 2), std::tuple(0, 0, 1000)}) {
     const auto generate_id = [&] { return std::to_string(random() % 3000); };
     for (int put = 0; put < put_count; ++put) {
-      mirrored.put(generate_id(), generator.generate_code(),
+      mirrored.put(generate_id(), generator.generate_vector(),
                    fmt::format(R"({{"part":{},"rare":{}}})", random() % 4, random() % 50), random() % 3);
     }
     for (int erase = 0; erase < erase_count; ++erase) {
@@ -126,7 +130,7 @@ TEST_P(PruningTest, never_drops_a_true_result) {
     for (const size_t batch_size : {1, 1, 1, 3, 3, 3, 18}) {
       std::vector<IndexQuery> queries(batch_size);
       std::ranges::generate(
-          queries, [&] { return generate_query(generator.generate_code(), mirrored.reference, random); });
+          queries, [&] { return generate_query(generator.generate_vector(), mirrored.reference, random); });
       const ScanResult result = engine.search({snapshot}, queries);
       ASSERT_EQ(parallel_engine.search({snapshot}, queries).value(), result.value());
       for (size_t index = 0; index < queries.size(); ++index) {
@@ -149,11 +153,11 @@ TEST_P(PruningTest, keeps_a_row_at_exactly_the_maximum_distance) {
   CodeGenerator generator(static_cast<Distribution>(seed % to_underlying(Distribution::kCount)), seed);
   MirroredIndex mirrored(make_options(instruction_set));
   for (int row = 0; row < 200; ++row) {
-    mirrored.put(std::to_string(row), generator.generate_code());
+    mirrored.put(std::to_string(row), generator.generate_vector());
   }
   mirrored.finish_maintenance();
   const IndexSnapshotPointer snapshot = mirrored.index.get_snapshot();
-  const Cluster& cluster = snapshot->get_layouts().at(0).layout->clusters.at(0);
+  const Cluster& cluster = get_dense_layout(snapshot->get_layouts().at(0).layout).clusters.at(0);
 
   std::vector<Code> queries(kLaneCount);
   std::ranges::generate(queries, [&] { return generator.generate_code(); });
@@ -169,7 +173,7 @@ TEST_P(PruningTest, keeps_a_row_at_exactly_the_maximum_distance) {
     const uint32_t tag = chunk.get_tags()[row / kLaneCount][row % kLaneCount];
     auto entry = std::bit_cast<LayoutEntry>(tag);
     entry = entry.is_duplicate_list() ? cluster.duplicate_lists[entry.get_list_index()].front() : entry;
-    const Code code = snapshot->get_segments().at(0).segment->get_values(entry.get_row()).code;
+    const Code code = remove_bias(get_codes(snapshot->get_segments().at(0)).get_code(entry.get_row()));
     std::ranges::transform(queries, workspace.queries.max_distances.begin(),
                            [&](const Code& query) { return compute_distance(query, code); });
     kernels.sketch_first_stages(*cluster.axes, workspace.queries);
@@ -184,12 +188,12 @@ TEST(LayoutTest, rules_out_most_rows_of_clustered_data) {
   CodeGenerator generator(Distribution::kClustered, 1);
   MirroredIndex mirrored({.min_pruned_row_count = 0, .defers_layouts_during_load = false});
   for (int row = 0; row < 10'000; ++row) {
-    mirrored.put(std::to_string(row), generator.generate_code(), fmt::format(R"({{"half":{}}})", row % 2));
+    mirrored.put(std::to_string(row), generator.generate_vector(), fmt::format(R"({{"half":{}}})", row % 2));
   }
   mirrored.finish_maintenance();
   std::vector<IndexQuery> queries(20);
   std::ranges::generate(queries, [&] {
-    return IndexQuery{generator.generate_code(), 10, make_filter(R"({"half":["1"]})")};
+    return IndexQuery{generator.generate_vector(), 10, make_filter(R"({"half":["1"]})")};
   });
   ScanEngine engine({});
   EXPECT_EQ(engine.search({mirrored.index.get_snapshot()}, queries).value()[0],
@@ -204,11 +208,11 @@ TEST(LayoutTest, searches_more_queries_than_one_kernel_call_takes) {
   CodeGenerator generator(Distribution::kClustered, 1);
   MirroredIndex mirrored({.min_pruned_row_count = 0, .defers_layouts_during_load = false});
   for (int row = 0; row < 3000; ++row) {
-    mirrored.put(std::to_string(row), generator.generate_code());
+    mirrored.put(std::to_string(row), generator.generate_vector());
   }
   mirrored.finish_maintenance();
   std::vector<IndexQuery> queries(2 * kMaxBatchSize + 20);
-  std::ranges::generate(queries, [&] { return IndexQuery{generator.generate_code()}; });
+  std::ranges::generate(queries, [&] { return IndexQuery{generator.generate_vector()}; });
   // With these, most pairs pass all stages, which fills the lists.
   for (IndexQuery& query : std::span(queries).first(queries.size() / 2 - 16)) {
     query.k = 400;
@@ -227,7 +231,7 @@ TEST(LayoutTest, scans_exhaustively_while_most_bounds_fail) {
   CodeGenerator generator(Distribution::kIsotropic, 1);
   MirroredIndex mirrored({.min_pruned_row_count = 0, .defers_layouts_during_load = false});
   for (size_t row = 0; row < kRowCount; ++row) {
-    mirrored.put(std::to_string(row), generator.generate_code());
+    mirrored.put(std::to_string(row), generator.generate_vector());
   }
   mirrored.finish_maintenance();
   ScanEngine engine({});
@@ -236,8 +240,8 @@ TEST(LayoutTest, scans_exhaustively_while_most_bounds_fail) {
     std::vector<IndexQuery> queries;
     queries.reserve(200);
     for (size_t index = 0; index < 200; ++index) {
-      queries.push_back({index % far_period == 0 ? generator.generate_code()
-                                                 : mirrored.reference[std::to_string(index)].values.code,
+      queries.push_back({index % far_period == 0 ? generator.generate_vector()
+                                                 : mirrored.reference[std::to_string(index)].vector,
                          1});
     }
     const uint64_t earlier_count = engine.get_statistics().scanned_pair_count;
@@ -255,7 +259,7 @@ TEST(LayoutTest, is_rebuilt_after_a_bit_flips_in_a_sketch) {
   CodeGenerator generator(Distribution::kClustered, 1);
   MirroredIndex mirrored(make_options(InstructionSet::kPortable));
   for (int row = 0; row < 900; ++row) {
-    mirrored.put(std::to_string(row), generator.generate_code());
+    mirrored.put(std::to_string(row), generator.generate_vector());
   }
   const auto get_layout_after_maintenance = [&] {
     for (int poll = 0; poll < 5; ++poll) {
@@ -266,7 +270,7 @@ TEST(LayoutTest, is_rebuilt_after_a_bit_flips_in_a_sketch) {
   };
   const LayoutPointer original = get_layout_after_maintenance();
   EXPECT_EQ(get_layout_after_maintenance(), original);
-  original->storage->lines[20][0] ^= 1;
+  get_dense_layout(original).storage->lines[20][0] ^= 1;
   const LayoutPointer rebuilt = get_layout_after_maintenance();
   EXPECT_NE(rebuilt, original);
   EXPECT_EQ(rebuilt->row_count, 900);
@@ -276,7 +280,7 @@ TEST(LayoutTest, is_built_once_a_load_has_ended) {
   MirroredIndex mirrored({.min_pruned_row_count = 0, .min_layout_row_count = 100});
   std::mt19937_64 random(1);
   for (int row = 0; row < 500; ++row) {
-    mirrored.put(std::to_string(row), generate_uniform_code(random));
+    mirrored.put(std::to_string(row), generate_uniform_vector(random));
   }
   mirrored.index.publish();
   const TimePoint deadline = Clock::now() + std::chrono::seconds(30);

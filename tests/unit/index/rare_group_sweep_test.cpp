@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "index/scan/hit_collector.h"
+#include "index/scan/search.h"
 #include "index/scan_engine.h"
 #include "unit/index/reference_index.h"
 
@@ -18,16 +18,16 @@ std::string generate_metadata(std::mt19937_64& random) {
 }
 
 // Offers the rows within the collector's bound, as a scan does, and returns their number.
-size_t offer_near_rows(HitCollector& collector, const IndexQuery& query,
-                       std::span<const SegmentView* const> segments) {
+size_t offer_near_rows(Search& search) {
   size_t offer_count = 0;
   WorkCost cost{};
-  for (const SegmentView* view : segments) {
-    for (uint32_t row = 0; row < view->row_count; ++row) {
-      const int32_t distance = compute_distance(query.code, view->segment->get_values(row).code);
-      if (distance <= collector.get_max_distance() && is_row_visible(*view, row) &&
-          view->terms->matches_filter(*query.filter, row, cost)) {
-        collector.offer_row(distance, *view, row, cost);
+  for (uint32_t segment = 0; segment < search.segments.size(); ++segment) {
+    const SegmentView& view = *search.segments[segment];
+    for (uint32_t row = 0; row < view.row_count; ++row) {
+      const int32_t distance = search.compute_distances(segment, {&row, 1}, cost).front();
+      if (distance <= search.collector.get_max_distance() && is_row_visible(view, row) &&
+          view.terms->matches_filter(*search.query.filter, row, cost)) {
+        search.collector.offer_row(distance, view, row, cost);
         ++offer_count;
       }
     }
@@ -39,27 +39,23 @@ TEST(RareGroupSweepTest, bounds_a_search_with_few_groups_and_finds_the_rare_ones
   std::mt19937_64 random(1);
   MirroredIndex mirrored({.segment_capacity = 4096});
   for (size_t count = 0; count < kRowCount; ++count) {
-    mirrored.put(std::to_string(random() % (4 * kRowCount)), generate_uniform_code(random, 1),
+    mirrored.put(std::to_string(random() % (4 * kRowCount)), generate_uniform_vector(random, 1),
                  generate_metadata(random));
   }
   mirrored.finish_maintenance();
   const IndexSnapshotPointer snapshot = mirrored.index.get_snapshot();
-  std::vector<const SegmentView*> segments;
-  for (const SegmentView& view : snapshot->get_segments()) {
-    segments.push_back(&view);
-  }
   ScanEngine engine({.thread_count = 3});
   for (const char* filter : {"", R"({"part":{"none_of":0}})", R"({"group":[0,"a"]})"}) {
     for (const uint32_t hit_count : {3, 7, 10, 40}) {
-      const IndexQuery query{.code = generate_uniform_code(random, 1),
+      const IndexQuery query{.vector = generate_uniform_vector(random, 1),
                              .k = hit_count,
                              .filter = make_filter(filter),
                              .group_field = encode_field("group")};
       const IndexHits expected_hits = search_reference(mirrored.reference, query);
       EXPECT_EQ(engine.search({snapshot}, {query}).value().front(), expected_hits);
-      HitCollector collector(query, segments);
-      EXPECT_LT(offer_near_rows(collector, query, segments), kRowCount / 4);
-      EXPECT_EQ(collector.make_hits().value(), expected_hits);
+      const std::unique_ptr<Search> search = Search::create(query, {&snapshot, 1});
+      EXPECT_LT(offer_near_rows(*search), kRowCount / 4);
+      EXPECT_EQ(search->collector.make_hits().value(), expected_hits);
     }
   }
 }

@@ -18,8 +18,13 @@ inline void PrintTo(const IndexHit& hit, std::ostream* stream) {
   *stream << hit.id << "@" << hit.version << ":" << hit.distance << "x" << hit.copy_count;
 }
 
+inline EncodedVector encode_code(const Code& code) {
+  return EncodedVector(view_code_bytes(code));
+}
+
 struct ReferenceRow {
   RowValues values;
+  EncodedVector vector;
   std::vector<FieldTerms> terms;
 };
 using ReferenceIndex = std::map<std::string, ReferenceRow>;
@@ -67,10 +72,12 @@ inline IndexHits group_hits(const IndexHits& hits, const ReferenceIndex& rows, c
   return groups;
 }
 
-inline IndexHits search_reference(const ReferenceIndex& rows, const IndexQuery& query) {
+inline IndexHits search_reference(const ReferenceIndex& rows, const IndexQuery& query,
+                                  const SpaceScorerPointer& space = std::make_shared<SpaceScorer>()) {
+  QueryScorer scorer = QueryScorer::create(space, query.vector).value();
   IndexHits hits;
   for (const auto& [id, row] : rows) {
-    const uint32_t distance = compute_distance(query.code, row.values.code);
+    const uint32_t distance = scorer.compute_distance(row.vector);
     if (distance <= query.max_distance && (!query.filter || query.filter->matches(row.terms))) {
       hits.push_back({distance, id, row.values.version, row.values.text_hash});
     }
@@ -93,12 +100,12 @@ inline IndexHits search_reference(const ReferenceIndex& rows, const IndexQuery& 
 struct MirroredIndex {
   explicit MirroredIndex(const ShardIndexOptions& options = {}) : index(SpaceId{1}, options) {}
 
-  // Rows with one code have the same text if they have the same text_variant.
-  void put(const std::string& id, const Code& code, const std::string& metadata = "",
+  // Rows with one vector have the same text if they have the same text_variant.
+  void put(const std::string& id, const EncodedVector& vector, const std::string& metadata = "",
            uint64_t text_variant = 0) {
-    const RowValues values{++last_version, hash_bytes(view_code_bytes(code), text_variant), code};
-    index.put({id, values, metadata});
-    reference[id] = {values, extract_terms(metadata)};
+    const RowValues values{++last_version, hash_bytes(vector, text_variant)};
+    index.put({id, values, vector, metadata});
+    reference[id] = {values, vector, extract_terms(metadata)};
   }
 
   void erase(const std::string& id) {
@@ -123,6 +130,12 @@ inline Code generate_uniform_code(std::mt19937_64& random, int limit = 127) {
   std::ranges::generate(code, [&] { return std::uniform_int_distribution<int>(-limit, limit)(random); });
   return code;
 }
+
+inline EncodedVector generate_uniform_vector(std::mt19937_64& random, int limit = 127) {
+  return encode_code(generate_uniform_code(random, limit));
+}
+
+inline const EncodedVector kZeroVector = encode_code({});
 
 inline std::shared_ptr<const Filter> make_filter(std::string_view text) {
   return std::make_shared<const Filter>(parse_filter_text(text).value());

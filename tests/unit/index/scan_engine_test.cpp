@@ -50,7 +50,7 @@ TEST(ScanEngineTest, shared_round_keeps_each_submission_to_its_snapshots) {
     ReferenceIndex merged;
     for (size_t shard = 0; shard < shards.size(); ++shard) {
       for (int edit = 0; edit < 10; ++edit) {
-        shards[shard].put(fmt::format("{}-{}", random() % 50, shard), generate_uniform_code(random, 1));
+        shards[shard].put(fmt::format("{}-{}", random() % 50, shard), generate_uniform_vector(random, 1));
       }
       shards[shard].index.publish();
       if (random() % 3 != 0) {
@@ -58,7 +58,7 @@ TEST(ScanEngineTest, shared_round_keeps_each_submission_to_its_snapshots) {
         merged.insert(shards[shard].reference.begin(), shards[shard].reference.end());
       }
     }
-    const IndexQuery query{generate_uniform_code(random, 1), 20};
+    const IndexQuery query{generate_uniform_vector(random, 1), 20};
     searches.emplace_back(submit_query(engine, snapshots, query), search_reference(merged, query));
   }
   release.set_value();
@@ -77,11 +77,11 @@ TEST(ScanEngineTest, searches_that_join_a_pass_at_any_sector_see_every_row_once)
   ScanEngine engine({.thread_count = 3, .max_queueing_delay = Duration::max()});
   std::vector<std::tuple<IndexSnapshotPointer, IndexQuery, IndexHits>> cases;
   for (int row = 1; row <= 2000; ++row) {
-    mirrored.put(std::to_string(row), generate_uniform_code(random, 2),
+    mirrored.put(std::to_string(row), generate_uniform_vector(random, 2),
                  fmt::format(R"({{"part":{}}})", row % 3));
     if (row % 100 == 0) {
       mirrored.finish_maintenance();
-      const IndexQuery query{generate_uniform_code(random, 2), row % 200 == 0 ? 5U : 2000U,
+      const IndexQuery query{generate_uniform_vector(random, 2), row % 200 == 0 ? 5U : 2000U,
                              row % 300 == 0 ? make_filter(R"({"part":["1"]})") : nullptr};
       cases.emplace_back(mirrored.index.get_snapshot(), query, search_reference(mirrored.reference, query));
     }
@@ -100,7 +100,7 @@ TEST(ScanEngineTest, searches_that_join_a_pass_at_any_sector_see_every_row_once)
 TEST(ScanEngineTest, answers_every_submission_when_stopped_under_load) {
   MirroredIndex mirrored({.segment_capacity = 16});
   for (int row = 0; row < 500; ++row) {
-    mirrored.put(std::to_string(row), Code{}, R"({"kind":"clause"})");
+    mirrored.put(std::to_string(row), kZeroVector, R"({"kind":"clause"})");
   }
   mirrored.index.publish();
   for (int attempt = 0; attempt < 30; ++attempt) {
@@ -128,13 +128,15 @@ TEST(ScanEngineTest, rejects_mixed_space_merge) {
 TEST(ScanEngineTest, rejects_invalid_queries) {
   ScanEngine engine({});
   EXPECT_EQ(engine.search({}, {{.k = 0}}).error().code, ErrorCode::kInvalidArgument);
-  EXPECT_EQ(engine.search({}, {{.code = {-128}}}).error().code, ErrorCode::kInvalidArgument);
+  const IndexSnapshotPointer snapshot = ShardIndex(SpaceId{1}).get_snapshot();
+  EXPECT_EQ(engine.search({snapshot}, {{encode_code({-128})}}).error().code, ErrorCode::kInvalidArgument);
+  EXPECT_EQ(engine.search({snapshot}, {{"short"}}).error().code, ErrorCode::kInvalidArgument);
 }
 
 TEST(ScanEngineTest, parses_filter_text_and_fails_only_the_query_with_a_malformed_one) {
   MirroredIndex mirrored;
-  mirrored.put("a", Code{}, R"({"part":1})");
-  mirrored.put("b", Code{}, R"({"part":2})");
+  mirrored.put("a", kZeroVector, R"({"part":1})");
+  mirrored.put("b", kZeroVector, R"({"part":2})");
   mirrored.index.publish();
   ScanEngine engine({});
   const auto submit_filter = [&](const char* text) {
@@ -150,8 +152,8 @@ TEST(ScanEngineTest, parses_filter_text_and_fails_only_the_query_with_a_malforme
 
 TEST(ScanEngineTest, answers_every_query_with_a_long_filter_under_its_own_index) {
   MirroredIndex mirrored;
-  mirrored.put("a", Code{}, R"({"part":1})");
-  mirrored.put("b", Code{}, R"({"part":2})");
+  mirrored.put("a", kZeroVector, R"({"part":1})");
+  mirrored.put("b", kZeroVector, R"({"part":2})");
   mirrored.index.publish();
   const auto make_query = [](const char* text) {
     return IndexQuery{.filter_text =

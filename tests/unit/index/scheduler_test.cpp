@@ -23,22 +23,24 @@ class SchedulerTest : public testing::Test {
     std::mt19937_64 random(1);
     ShardIndex index(SpaceId{1}, {.min_pruned_row_count = 0, .defers_layouts_during_load = false});
     for (uint64_t row = 0; row < kMaxTiedTextCount + 1; ++row) {
-      index.put({fmt::format("tied-{}", row), {row, row, Code{}}, row % 2 == 0 ? R"({"even":true})" : ""});
+      index.put(
+          {fmt::format("tied-{}", row), {row, row}, kZeroVector, row % 2 == 0 ? R"({"even":true})" : ""});
     }
     for (uint64_t row = 0; row < 2000; ++row) {
       std::string values = "0";
       for (int count = 0; count < 100; ++count) {
         values += fmt::format(",{}", random() % 100'000);
       }
-      index.put({std::to_string(row),
-                 {row, row, generate_uniform_code(random, 19)},
-                 fmt::format(R"({{"amount":[{}]}})", values)});
+      const EncodedVector vector = generate_uniform_vector(random, 19);
+      if (row == 7) {
+        ordinary_query = {.vector = vector, .k = 1};
+      }
+      index.put({std::to_string(row), {row, row}, vector, fmt::format(R"({{"amount":[{}]}})", values)});
     }
     index.publish();
     while (index.run_maintenance_step()) {
     }
     snapshot = index.get_snapshot();
-    ordinary_query = {.code = index.find("7")->code, .k = 1};
   }
 
   static std::vector<IndexQuery> make_expensive_queries() {
@@ -64,7 +66,7 @@ class SchedulerTest : public testing::Test {
     for (ScanTask task; !outcome.hits;) {
       if (scheduler_.take_task(now_, task)) {
         task.run_work(*workspace_);
-        now_ += microseconds(200);
+        now_ += microseconds(200) + task.step_cost;
         for (const ScanParticipant& participant : task.participants) {
           now_ += participant.share.cost;
         }
@@ -86,7 +88,7 @@ class SchedulerTest : public testing::Test {
  private:
   std::deque<Outcome> outcomes_;
   std::unique_ptr<ScanWorkspace> workspace_ =
-      std::make_unique<ScanWorkspace>(get_kernels(get_supported_instruction_sets().back()));
+      std::make_unique<ScanWorkspace>(get_supported_instruction_sets().back());
 };
 
 TEST_F(SchedulerTest, ordinary_searches_overtake_expensive_ones_which_still_finish) {
@@ -122,7 +124,7 @@ TEST_F(SchedulerTest, too_many_expensive_searches_are_refused_before_their_deadl
   while (outcomes.size() < 100 || !outcomes.back()->hits) {
     if (outcomes.size() < 100) {
       outcomes.push_back(
-          &submit_query({.code = ordinary_query.code, .k = 1000, .refusal_time = now_ + kRefusalDelay},
+          &submit_query({.vector = ordinary_query.vector, .k = 1000, .refusal_time = now_ + kRefusalDelay},
                         kRefusalDelay + milliseconds(10)));
     }
     for (const TimePoint end_time = now_ + milliseconds(25); now_ < end_time;) {
@@ -143,7 +145,8 @@ TEST_F(SchedulerTest, a_simple_filter_over_many_small_shards_is_ordinary) {
   ShardIndex index(SpaceId{1}, {});
   for (uint64_t row = 0; row < 200; ++row) {
     index.put({std::to_string(row),
-               {row, row, Code{}},
+               {row, row},
+               kZeroVector,
                fmt::format(R"({{"amount":[{},-1,-2,-3,-4,-5,-6,-7,-8,-9]}})", row)});
   }
   index.publish();
@@ -165,6 +168,14 @@ TEST_F(SchedulerTest, stops_a_running_search_at_its_deadline) {
     EXPECT_LT(outcome.latency, milliseconds(3));
     EXPECT_FALSE(scheduler_.has_searches());
   }
+}
+
+TEST_F(SchedulerTest, a_probe_overtakes_waiting_searches_and_finds_real_hits) {
+  const Outcome& exact = submit_query(ordinary_query);
+  IndexQuery query = ordinary_query;
+  query.is_probe = true;
+  EXPECT_EQ(run_until_finished(submit_query(query)).hits->value().size(), 1);
+  EXPECT_FALSE(exact.hits);
 }
 
 TEST_F(SchedulerTest, stops_a_cancelled_search) {

@@ -26,7 +26,7 @@ TEST(SelectionTest, pages_through_full_and_open_segments_in_id_order) {
     }
     const std::string id = std::to_string(random() % 4000);
     const bool is_match = random() % 3 != 0;
-    index.put({.id = id, .metadata = is_match ? R"({"a":1})" : ""});
+    index.put({.id = id, .vector = kZeroVector, .metadata = is_match ? R"({"a":1})" : ""});
     expected_ids.erase(id);
     if (is_match) {
       expected_ids.insert(id);
@@ -54,7 +54,7 @@ TEST(SelectionTest, search_of_selected_rows_equals_the_filtered_search) {
   MirroredIndex mirrored({.segment_capacity = 4096});
   std::mt19937_64 random(1);
   for (int step = 0; step < 30000; ++step) {
-    mirrored.put(std::to_string(random() % 25000), generate_uniform_code(random),
+    mirrored.put(std::to_string(random() % 25000), generate_uniform_vector(random),
                  fmt::format(R"({{"a":{},"b":{}}})", random() % 100, random() % 1000 == 0 ? step : 0));
   }
   mirrored.finish_maintenance();
@@ -62,7 +62,7 @@ TEST(SelectionTest, search_of_selected_rows_equals_the_filtered_search) {
   ScanEngine engine({});
   for (const char* filter : {R"({"a":100})", R"({"a":1})", R"({"a":{"gt":20}})"}) {
     for (const std::string& group_field : {std::string(), encode_field("b")}) {
-      IndexQuery query{generate_uniform_code(random), 50, make_filter(filter)};
+      IndexQuery query{generate_uniform_vector(random), 50, make_filter(filter)};
       query.group_field = group_field;
       const IndexHits expected = search_reference(mirrored.reference, query);
       query.accepted_rows = std::make_shared<SegmentRows>(

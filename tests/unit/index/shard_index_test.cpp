@@ -20,7 +20,7 @@ std::vector<std::string> get_ids(const IndexHits& hits) {
 TEST(ShardIndexTest, orders_ties_by_id_as_unsigned_bytes) {
   MirroredIndex mirrored;
   for (const char* id : {"\xC3\xA9", "b", "ab", "a", "B"}) {
-    mirrored.put(id, Code{});
+    mirrored.put(id, kZeroVector);
   }
   mirrored.index.publish();
   const ScanResult result = ScanEngine({}).search({mirrored.index.get_snapshot()}, {{.k = 4}});
@@ -34,7 +34,7 @@ TEST(ShardIndexTest, keeps_long_ids_and_versions_of_any_size) {
   };
   const auto make_version = [](size_t number) { return (Version{1} << number % 64) + number; };
   for (size_t number = 0; number < 200; ++number) {
-    index.put({make_id(number), {.version = make_version(number)}});
+    index.put({make_id(number), {.version = make_version(number)}, kZeroVector});
   }
   for (size_t number = 0; number < 200; ++number) {
     EXPECT_EQ(index.find(make_id(number)).value().version, make_version(number));
@@ -44,7 +44,7 @@ TEST(ShardIndexTest, keeps_long_ids_and_versions_of_any_size) {
 TEST(ShardIndexTest, hides_changes_until_published_even_across_maintenance) {
   MirroredIndex mirrored({.segment_capacity = 4});
   for (const char* id : {"a", "b", "c", "d"}) {
-    mirrored.put(id, Code{});
+    mirrored.put(id, kZeroVector);
   }
   mirrored.index.publish();
   mirrored.index.erase("a");
@@ -60,7 +60,7 @@ TEST(ShardIndexTest, hides_changes_until_published_even_across_maintenance) {
 TEST(ShardIndexTest, compaction_releases_edited_rows) {
   MirroredIndex mirrored({.segment_capacity = 128});
   for (int edit = 0; edit < 5000; ++edit) {
-    mirrored.put(std::to_string(edit % 100), Code{});
+    mirrored.put(std::to_string(edit % 100), kZeroVector);
   }
   mirrored.finish_maintenance();
   size_t stored_row_count = 0;
@@ -87,7 +87,7 @@ IndexQuery generate_query(std::mt19937_64& random) {
       make_filter(R"({"half":0,"tags":{"none_of":"t2"}})"),
       make_filter(R"({"half":{"gte":0.5,"lte":2}})"),
       make_filter(R"({"absent":["x"]})")};
-  IndexQuery query{generate_uniform_code(random, 1), static_cast<uint32_t>(1 + random() % 40),
+  IndexQuery query{generate_uniform_vector(random, 1), static_cast<uint32_t>(1 + random() % 40),
                    filters[random() % filters.size()]};
   if (random() % 4 == 0) {
     query.max_distance = 150;
@@ -108,7 +108,7 @@ TEST_P(ReferenceModelTest, old_and_new_snapshots_match_after_random_operations) 
   std::vector<std::pair<IndexSnapshotPointer, ReferenceIndex>> history;
   for (int operation = 1; operation <= 6000; ++operation) {
     const std::string id = fmt::format("id-{}", random() % 700);
-    const Code code = generate_uniform_code(random, 1);
+    const EncodedVector code = generate_uniform_vector(random, 1);
     const bool exists = mirrored.reference.contains(id);
     ASSERT_EQ(mirrored.index.find(id), exists ? std::optional(mirrored.reference[id].values) : std::nullopt);
     const uint64_t choice = random() % 20;
@@ -153,12 +153,12 @@ TEST(ShardIndexTest, repeated_broad_filters_follow_appends_and_old_snapshots) {
       make_filter(R"({"signed":{"gte":"2020-09-14","lte":"2023-11-14"}})")};
   std::vector<std::tuple<IndexSnapshotPointer, IndexQuery, IndexHits>> cases;
   for (int row = 1; row <= 10'000; ++row) {
-    mirrored.put(std::to_string(row), generate_uniform_code(random),
+    mirrored.put(std::to_string(row), generate_uniform_vector(random),
                  fmt::format(R"({{"office":{},"signed":"{}-03-01"}})", row % 2, 2018 + row % 7));
     if (row % 3300 == 0) {
       mirrored.index.publish();
       for (const std::shared_ptr<const Filter>& filter : filters) {
-        const IndexQuery query{generate_uniform_code(random), 500, filter};
+        const IndexQuery query{generate_uniform_vector(random), 500, filter};
         cases.emplace_back(mirrored.index.get_snapshot(), query, search_reference(mirrored.reference, query));
       }
       for (const auto& [snapshot, query, expected] : cases) {
@@ -178,7 +178,7 @@ TEST(ShardIndexTest, concurrent_edits_never_hide_or_duplicate_a_row) {
                           .cluster_row_count = 100,
                           .defers_layouts_during_load = false});
   const auto edit_row = [&](size_t row) {
-    mirrored.put(std::to_string(row), generate_uniform_code(random, 20), R"({"kind":"clause"})");
+    mirrored.put(std::to_string(row), generate_uniform_vector(random, 20), R"({"kind":"clause"})");
     mirrored.index.publish();
   };
   for (size_t row = 0; row < kRowCount; ++row) {

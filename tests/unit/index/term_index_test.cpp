@@ -144,6 +144,7 @@ TEST(TermIndexTest, only_filters_make_a_few_new_rows_join_the_large_table) {
     while (index.get_row_count() < row_count) {
       index.put({std::to_string(index.get_row_count()),
                  {},
+                 kZeroVector,
                  fmt::format(R"({{"matter":{}}})", index.get_row_count() % 50)});
     }
     index.publish();
@@ -192,7 +193,7 @@ TEST(TermIndexTest, memory_is_proportional_to_metadata_with_long_names_and_lists
 TEST(TermIndexTest, damaged_table_passes_no_wall_and_names_its_rows) {
   MirroredIndex mirrored({.segment_capacity = 100});
   for (int row = 0; row < 150; ++row) {
-    mirrored.put(std::to_string(row), Code{}, fmt::format(R"({{"matter":{}}})", row % 50));
+    mirrored.put(std::to_string(row), kZeroVector, fmt::format(R"({{"matter":{}}})", row % 50));
   }
   mirrored.erase("3");
   mirrored.index.publish();
@@ -201,11 +202,11 @@ TEST(TermIndexTest, damaged_table_passes_no_wall_and_names_its_rows) {
   };
   EXPECT_EQ(count_visible_rows(), 146);
   for (int segment = 0; segment < 2; ++segment) {
-    EXPECT_TRUE(mirrored.index.find_rows_with_damaged_terms().empty());
+    EXPECT_TRUE(mirrored.index.find_damaged_rows().empty());
   }
   TermTestPeer::flip_posting_bit(
       *mirrored.index.get_snapshot()->get_segments()[0].terms->get_parts()[0].table);
-  EXPECT_EQ(mirrored.index.find_rows_with_damaged_terms().size(), 99);
+  EXPECT_EQ(mirrored.index.find_damaged_rows().size(), 99);
   EXPECT_EQ(count_visible_rows(), 49);
 }
 

@@ -4,7 +4,7 @@
 #include <random>
 
 #include "index/scan_engine.h"
-#include "index/shard_index.h"
+#include "unit/index/reference_index.h"
 
 namespace driftless {
 namespace {
@@ -20,9 +20,8 @@ class WarmUpTest : public testing::Test {
     for (size_t row = 0; row < row_count; ++row) {
       index.set_missing_row_count(row_count - row);
       index.run_maintenance_step();
-      RowValues values{.version = row + 1};
-      std::ranges::generate(values.code, [&] { return random() % 20; });
-      index.put({std::to_string(row), values});
+      vectors[row] = generate_uniform_vector(random, 19);
+      index.put({std::to_string(row), {.version = row + 1}, vectors[row]});
     }
     index.set_missing_row_count(0);
     index.publish();
@@ -36,7 +35,8 @@ class WarmUpTest : public testing::Test {
     }
   }
 
-  std::mt19937 random{1};
+  std::mt19937_64 random{1};
+  std::vector<EncodedVector> vectors{kRowCount};
   ShardIndex index{SpaceId{1},
                    {.segment_capacity = 256,
                     .min_pruned_row_count = 1000,
@@ -67,12 +67,12 @@ TEST_F(WarmUpTest, clearing_destroys_codes_and_layouts_and_never_changes_a_held_
   const std::vector<std::string_view> id_views(ids.begin(), ids.end());
   IndexSnapshotPointer held_snapshot = index.get_snapshot();
   EXPECT_FALSE(index.try_clear_codes(id_views));
-  EXPECT_EQ(index.find("7"), expected[7]);
+  EXPECT_TRUE(index.holds_row({"7", expected[7], vectors[7]}));
   held_snapshot.reset();
   ASSERT_TRUE(index.try_clear_codes(id_views));
-  EXPECT_EQ(index.find("7")->code, Code{});
+  EXPECT_FALSE(index.holds_row({"7", expected[7], vectors[7]}));
   EXPECT_TRUE(index.get_snapshot()->get_layouts().empty());
-  EXPECT_FALSE(index.restore_cleared_codes({{{"7", expected[8]}}}).at(0));
+  EXPECT_FALSE(index.restore_cleared_codes({{{"7", expected[8], vectors[8]}}}).at(0));
 
   // Enough deletions that the last segments are due for compaction while they have cleared codes.
   const auto is_erased = [](size_t row) { return row > 2000 && row % 3 == 0; };
@@ -82,7 +82,8 @@ TEST_F(WarmUpTest, clearing_destroys_codes_and_layouts_and_never_changes_a_held_
   for (size_t row = 0; row < kRowCount; ++row) {
     index.set_missing_row_count(kRowCount - row);
     index.run_maintenance_step();
-    ASSERT_EQ(index.restore_cleared_codes({{{ids[row], expected[row]}}}).at(0), !is_erased(row));
+    ASSERT_EQ(index.restore_cleared_codes({{{ids[row], expected[row], vectors[row]}}}).at(0),
+              !is_erased(row));
   }
   index.publish();
   EXPECT_FALSE(index.has_cleared_codes());
@@ -91,7 +92,7 @@ TEST_F(WarmUpTest, clearing_destroys_codes_and_layouts_and_never_changes_a_held_
   finish_warm_up();
   ScanEngine engine({});
   for (size_t row = 0; row < kRowCount; row += 7) {
-    const auto hits = engine.search({index.get_snapshot()}, {{.code = expected[row].code, .k = 1}}).value();
+    const auto hits = engine.search({index.get_snapshot()}, {{.vector = vectors[row], .k = 1}}).value();
     EXPECT_EQ(hits[0][0].id == ids[row] && hits[0][0].distance == 0, !is_erased(row));
   }
 }

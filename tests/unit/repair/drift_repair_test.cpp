@@ -196,7 +196,9 @@ TEST(VectorReplica, background_scrub_repairs_metadata_that_changes_in_memory) {
     EXPECT_EQ(incident.detector(), "scrub");
     EXPECT_EQ(incident.damaged_vector_count(), is_buffered ? 1 : 128);
     const Filter filter = parse_filter_text(R"({"client":"acme"})").value();
-    EXPECT_EQ(count_matching_rows(*get_snapshot(), filter, TimePoint::max()).value(), writes.size());
+    const IndexSnapshotPointer snapshot = get_snapshot();
+    EXPECT_EQ(count_visible_rows(*snapshot, select_rows(*snapshot, filter, TimePoint::max()).value()),
+              writes.size());
   }
 }
 

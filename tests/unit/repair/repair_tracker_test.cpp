@@ -67,9 +67,11 @@ TEST(VersionSet, version_that_changes_during_a_claim_cannot_be_completed) {
 
 TEST(RepairTracker, is_unverified_until_the_model_and_every_vector_are_ready) {
   RepairTracker tracker(LogPosition{10}, 5000);
-  complete_all(tracker, false, kStart);
-  EXPECT_EQ(tracker.get_state(true), proto::REPLICA_UNVERIFIED);
+  EXPECT_FALSE(tracker.claim_pending(true, kStart));
+  EXPECT_EQ(RepairTracker(LogPosition{10}, 0).get_state(true), proto::REPLICA_UNVERIFIED);
   tracker.set_model_ready();
+  EXPECT_EQ(tracker.get_state(true), proto::REPLICA_UNVERIFIED);
+  complete_all(tracker, false, kStart);
   EXPECT_EQ(tracker.get_state(true), proto::REPLICA_VERIFIED);
 }
 

@@ -1,6 +1,10 @@
 #include "unit/repair/test_shard.h"
 
+#include <map>
+#include <ranges>
+
 #include "common/hash.h"
+#include "index/scan_engine.h"
 
 namespace driftless {
 namespace {
@@ -173,11 +177,26 @@ testing::AssertionResult TestShard::is_exact_or_excluded(size_t index, ModelBund
     return testing::AssertionSuccess();
   }
   const Embedder embedder(model);
+  // The index need not be able to return a vector, so its distances from several queries stand for it.
+  const std::vector<std::string_view> query_texts = {"passage", "the text of an agreement", "notice 7"};
+  std::vector<IndexQuery> queries;
+  std::vector<QueryScorer> scorers;
+  for (const auto vectors = embedder.embed_verified(query_texts, TextRole::kQuery);
+       const EncodedVector& vector : vectors.value()) {
+    queries.push_back({vector, static_cast<uint32_t>(snapshot->index->get_row_count() + 1)});
+    scorers.push_back(QueryScorer::create(model->get_scorer(), vector).value());
+  }
+  const std::vector<IndexHits> results = ScanEngine({}).search({snapshot->index}, queries).value();
+  std::map<std::string, std::vector<uint32_t>> distances;
+  for (const IndexHit& hit : results | std::views::join) {
+    distances[hit.id].push_back(hit.distance);
+  }
   size_t right_count = 0;
-  snapshot->index->visit_rows([&](std::string_view id, const RowValues& values) {
-    const auto expected = expected_texts_.find(std::string(id));
-    right_count += expected != expected_texts_.end() && embedder.embed_text(expected->second) == values.code;
-  });
+  for (const auto& [id, text] : expected_texts_) {
+    const EncodedVector vector = embedder.embed_passages({{text}}).front();
+    right_count += std::ranges::equal(distances[id], scorers, {}, {},
+                                      [&](QueryScorer& scorer) { return scorer.compute_distance(vector); });
+  }
   if (right_count != expected_texts_.size() || right_count != snapshot->index->get_row_count()) {
     return testing::AssertionFailure()
            << right_count << " of " << snapshot->index->get_row_count() << " rows are right, and "

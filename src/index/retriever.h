@@ -1,0 +1,61 @@
+// The part of a ShardIndex that depends on the kind of space: how vectors are stored and laid out.
+//
+// dense/ implements it for model formats 1 and 2, and cells/ for format 3. Each also has its own Search.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "index/layout/build_job.h"
+#include "index/layout/layout_set.h"
+
+namespace driftless {
+
+// What an index has lately been used for.
+struct WriteActivity {
+  double rows_per_second = 0;
+  // Rows arrive in bulk, and nobody searches, so a layout would be obsolete before it is used.
+  bool is_loading = false;
+};
+
+// Not thread-safe: the index calls it under its lock.
+class Retriever {
+ public:
+  // rows must outlive it.
+  Retriever(RowStore& rows, size_t min_warmed_row_count)
+      : rows_(rows), layouts_(rows, min_warmed_row_count) {}
+  virtual ~Retriever() = default;
+
+  LayoutSet& get_layout_set() { return layouts_; }
+
+  virtual std::shared_ptr<VectorColumn> create_column(PageSize page_size) const = 0;
+  // True if everything that a search reads about the row's vector agrees with this one.
+  virtual bool holds_vector(RowStore::StoredRow row, std::string_view vector) const = 0;
+
+  // Removes layouts that have lost their use, and returns them for the caller to free.
+  virtual std::vector<LayoutPointer> drop_obsolete_layouts() = 0;
+  // Compaction appends rows without a layout, so it may have to wait for the jobs.
+  virtual bool permits_compaction() const = 0;
+  // Starts the jobs that are due. Returns all unfinished ones, the most urgent first.
+  virtual std::vector<BuildJobPointer> update_jobs(const WriteActivity& activity) = 0;
+  // Applies the result of a step. A job that has been abandoned meanwhile is ignored.
+  virtual void record_step(const BuildJob& job, const BuildJob::StepResult& step) = 0;
+
+  // See ShardIndex::try_clear_codes(). The first call abandons the jobs, and returns false if the retriever
+  // cannot clear vectors. The second requires that nothing reads the vectors, and returns work for after the
+  // lock is released.
+  virtual bool prepare_clearing() { return false; }
+  virtual Callback<void()> clear_vectors(std::span<const std::string_view> /*ids*/) {
+    return [] {};
+  }
+  // Returns false if the row is not cleared.
+  virtual bool restore_cleared_vector(RowStore::StoredRow /*row*/, std::string_view /*vector*/) {
+    return false;
+  }
+
+ protected:
+  RowStore& rows_;
+  LayoutSet layouts_;
+};
+
+}  // namespace driftless
