@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Times documents, count, list, update, delete and collapse through each interface, while `bench run` searches.
+"""Times documents, counts, phrases, list, update, delete and collapse through each interface, beside `bench run`.
 
 The cluster must hold the mixed corpus of `driftless bench`, a part of which this deletes. Each output line has one
 operation's duration and the latency of the concurrent searches.
@@ -24,17 +24,22 @@ TIMEOUT_MS = 30_000
 
 
 class Interface(Protocol):
-    def count_passages(self, conditions: Conditions) -> int: ...
+    def count_passages(self, conditions: Conditions, **options: str) -> int: ...
     def list_passages(self, conditions: Conditions, limit: int) -> int: ...
     def delete_passages(self, conditions: Conditions) -> int: ...
     def write_documents(self, documents: list[Document]) -> int: ...
     def read_document(self, document_id: str, start: int, limit: int) -> int: ...
     def update_passages(self, conditions: Conditions, field: str, value: str) -> int: ...
     def search_collapsed(self, query: str, field: str) -> int: ...
+    def search_phrase(self, query: str, conditions: Conditions, **options: str) -> int: ...
 
 
 def encode_documents(documents: list[Document]) -> bytes:
     return "\n".join(json.dumps(vars(document)) for document in documents).encode()
+
+
+def format_flags(options: dict[str, str]) -> list[str]:
+    return [f"--{name.replace('_', '-')}={value}" for name, value in options.items()]
 
 
 class HttpInterface:
@@ -46,8 +51,13 @@ class HttpInterface:
         with urllib.request.urlopen(f"{self._url}/v1/{name}", data) as response:
             return json.load(response)
 
-    def count_passages(self, conditions: Conditions) -> int:
-        return int(self.send_request("count", {"filter": conditions})["count"])
+    def count_passages(self, conditions: Conditions, **options: str) -> int:
+        reply = self.send_request("count", {"filter": conditions, **options})
+        return len(reply["groups"]) if "groups" in reply else int(reply["count"])
+
+    def search_phrase(self, query: str, conditions: Conditions, **options: str) -> int:
+        body = {"query": query, "filter": conditions, "timeout_ms": TIMEOUT_MS, **options}
+        return len(self.send_request("search", body)["hits"])
 
     def list_passages(self, conditions: Conditions, limit: int) -> int:
         listed_count, cursor = 0, None
@@ -93,8 +103,13 @@ class CommandInterface:
         flags = [f"--filter={field}={value}" for field, values in conditions.items() for value in values]
         return subprocess.check_output([self._binary, *arguments, "--url", self._url, *flags], input=stdin)
 
-    def count_passages(self, conditions: Conditions) -> int:
-        return int(self.run_command(["count"], conditions))
+    def count_passages(self, conditions: Conditions, **options: str) -> int:
+        output = self.run_command(["count", *format_flags(options)], conditions)
+        return output.count(b"\n") if "group_by" in options else int(output)
+
+    def search_phrase(self, query: str, conditions: Conditions, **options: str) -> int:
+        arguments = ["search", query, "--json", f"--timeout-ms={TIMEOUT_MS}", *format_flags(options)]
+        return len(json.loads(self.run_command(arguments, conditions))["hits"])
 
     def list_passages(self, conditions: Conditions, limit: int) -> int:
         return self.run_command(["list", f"--limit={limit}"], conditions).count(b"\n")
@@ -123,8 +138,13 @@ class PythonInterface:
     def __init__(self, url: str) -> None:
         self._client = Client(url)
 
-    def count_passages(self, conditions: Conditions) -> int:
-        return self._client.count_passages(conditions)
+    def count_passages(self, conditions: Conditions, **options: str) -> int:
+        if group_field := options.pop("group_by", None):
+            return len(self._client.count_groups(group_field, conditions, **options))
+        return self._client.count_passages(conditions, **options)
+
+    def search_phrase(self, query: str, conditions: Conditions, **options: Any) -> int:
+        return len(self._client.search(query, filter=conditions, timeout_ms=TIMEOUT_MS, **options).hits)
 
     def list_passages(self, conditions: Conditions, limit: int) -> int:
         return sum(1 for _ in itertools.islice(self._client.list_passages(conditions), limit))
@@ -161,6 +181,11 @@ def make_operations(texts: list[str], passage_count: int) -> dict[str, Callable[
     def draw_query() -> str:
         return " ".join(re.findall(r"\w+", random.choice(texts))[5:13]) or "notice"
 
+    names = sorted({name for text in texts for name in re.findall(r"[A-Z]\w+ [A-Z]\w+(?=, Inc\.)", text)})
+
+    def draw_name() -> str:
+        return str(random.choice(names))
+
     def make_document(number: int, paragraph_count: int) -> Document:
         return Document(f"document-{number}", "\n\n".join(random.choices(texts, k=paragraph_count)))
 
@@ -170,8 +195,33 @@ def make_operations(texts: list[str], passage_count: int) -> dict[str, Callable[
         "idle": stay_idle,
         "count all": lambda api: api.count_passages({}),
         "count half": lambda api: api.count_passages({"office": ["office-0"]}),
+        "group half by type": lambda api: api.count_passages(
+            {"office": ["office-0"]}, group_by="contract_type"
+        ),
+        "group half by contract": lambda api: api.count_passages(
+            {"office": ["office-0"]}, group_by="contract"
+        ),
+        "group half by date": lambda api: api.count_passages({"office": ["office-0"]}, group_by="signed"),
+        "group contracts by type": lambda api: api.count_passages(
+            {}, group_by="contract_type", distinct="contract"
+        ),
+        "phrase: count a name": lambda api: api.count_passages({}, contains=draw_name()),
+        "phrase: contracts with a name": lambda api: api.count_passages(
+            {}, contains=draw_name(), group_by="contract"
+        ),
+        "phrase: count in 1,000 contracts": lambda api: api.count_passages(
+            draw_contracts(1000), contains="as is"
+        ),
+        "phrase: search a name": lambda api: api.search_phrase(draw_query(), {}, contains=draw_name()),
+        "phrase: search stop words": lambda api: api.search_phrase(draw_query(), {}, contains="as is"),
+        "phrase: search without a word": lambda api: api.search_phrase(
+            draw_query(), {}, excludes="agreement"
+        ),
+        "phrase: search in 1,000 contracts": lambda api: api.search_phrase(
+            draw_query(), draw_contracts(1000), contains="of is the as"
+        ),
         "list a contract": lambda api: api.list_passages(draw_contracts(1), 1000),
-        "list 100,000": lambda api: api.list_passages({"office": ["office-0"]}, 100_000),
+        "list 500,000": lambda api: api.list_passages({"office": ["office-0"]}, 500_000),
         "collapse by contract": lambda api: api.search_collapsed(draw_query(), "contract"),
         "collapse by contract_type": lambda api: api.search_collapsed(draw_query(), "contract_type"),
         "collapse by office": lambda api: api.search_collapsed(draw_query(), "office"),

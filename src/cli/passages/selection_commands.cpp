@@ -1,5 +1,6 @@
 // count, list, delete and update, which select passages by a filter.
 #include <CLI/CLI.hpp>
+#include <future>
 
 #include "cli/client/client_options.h"
 #include "cli/client/filter_expression.h"
@@ -174,25 +175,32 @@ void add_update_command(CLI::App& app) {
   add_date_order_option(*command, options->date_order);
 }
 
+Status write_passage_lines(const json::object& page, OutputWriter write_bytes) {
+  std::string lines;
+  for (const json::value& passage : page.at("passages").as_array()) {
+    append_json(lines, passage);
+    lines += '\n';
+  }
+  return write_bytes(lines);
+}
+
+// Each page is written while the next one is fetched.
 Status write_pages(GatewayClient& client, json::object request, uint64_t remaining_count,
                    OutputWriter write_bytes) {
+  std::future<Status> written = std::async(std::launch::deferred, [] { return Status(); });
   do {
     request["limit"] = std::min(remaining_count, kMaxResultCount);
     const auto fetch_page = [&] { return client.request_json({"POST", "/v1/list", format_json(request)}); };
     // Without retries of the first page, a wrong URL fails at once.
-    const Result<json::object> page =
+    Result<json::object> page =
         request.contains("cursor") ? retry_transient_errors(fetch_page) : fetch_page();
+    DRIFTLESS_RETURN_IF_ERROR(written.get());
     DRIFTLESS_RETURN_IF_ERROR(page);
-    std::string lines;
-    for (const json::value& passage : page->at("passages").as_array()) {
-      append_json(lines, passage);
-      lines += '\n';
-      --remaining_count;
-    }
-    DRIFTLESS_RETURN_IF_ERROR(write_bytes(lines));
+    remaining_count -= page->at("passages").as_array().size();
     request["cursor"] = page->at("next_cursor");
+    written = std::async(std::launch::async, write_passage_lines, std::move(*page), write_bytes);
   } while (remaining_count != 0 && !request["cursor"].is_null());
-  return {};
+  return written.get();
 }
 
 }  // namespace

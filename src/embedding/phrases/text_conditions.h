@@ -14,6 +14,9 @@ namespace driftless {
 inline constexpr size_t kMaxPhraseCount = 64;  // In each of the two lists.
 inline constexpr size_t kMaxPhraseBytes = 4096;
 
+// Builds the character table, which would otherwise delay the first request by tens of milliseconds.
+void prepare_text_conditions();
+
 // Returns the words of text without case and accents, with one space before, between and after them. Each
 // character of a script without spaces is a word. The result is valid until this thread's next call.
 std::string_view normalize_words(std::string_view text);

@@ -7,11 +7,20 @@ namespace driftless {
 
 std::string format_passage_page(const PassagePage& page, const Caller& caller,
                                 std::string_view continuation_field, std::string_view continuation_json) {
+  constexpr size_t kSyntaxBytes = 64;
   std::string output = R"({"passages":[)";
+  // Growing by steps would copy the page about twice. The quarter more is for escapes.
+  size_t size_bytes = 0;
+  for (const proto::StoredPassage& passage : page.passages) {
+    size_bytes += kSyntaxBytes + passage.id().size() + passage.text().size() + passage.metadata().size();
+  }
+  output.reserve(size_bytes + size_bytes / 4);
   boost::json::array ids;
   for (const proto::StoredPassage& passage : page.passages) {
-    output += ids.empty() ? R"({"id":)" : R"(,{"id":)";
-    ids.emplace_back(passage.id());
+    output += &passage == page.passages.data() ? R"({"id":)" : R"(,{"id":)";
+    if (caller.audit) {
+      ids.emplace_back(passage.id());
+    }
     append_json_string(output, passage.id());
     output += ',';
     append_passage_content(output, passage.text(), passage.metadata());
@@ -21,7 +30,8 @@ std::string format_passage_page(const PassagePage& page, const Caller& caller,
   if (caller.audit) {
     caller.audit->add_json("ids", format_json(std::move(ids)));
   }
-  return output += fmt::format(R"(],"{}":{}}})", continuation_field, continuation_json);
+  output += fmt::format(R"(],"{}":{}}})", continuation_field, continuation_json);
+  return output;
 }
 
 }  // namespace driftless

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "common/json.h"
+#include "embedding/phrases/text_conditions.h"
 #include "gateway/api/count_request.h"
 #include "gateway/api/json_routes.h"
 #include "gateway/api/passage_page_json.h"
@@ -58,6 +59,7 @@ Task<Result<std::string>> serve_delete(const GatewayContext& context, const ApiR
 }  // namespace
 
 void add_selection_routes(Router& router, const GatewayContext& context) {
+  prepare_text_conditions();
   add_json_route(router, context, {"POST", "/v1/count", Role::kRead}, serve_count);
   add_json_route(router, context, {"POST", "/v1/list", Role::kRead}, serve_list);
   add_json_route(router, context, {"POST", "/v1/delete", Role::kWrite}, serve_delete);

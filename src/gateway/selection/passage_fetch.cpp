@@ -8,7 +8,8 @@ namespace {
 
 // A page ends with the round of fetches that reaches this size.
 constexpr size_t kFullPageBytes = size_t{4} << 20;
-constexpr size_t kPassagesPerFetchRound = 250;
+// The first round shows how large the passages are, and a later one takes as many as should fill the page.
+constexpr size_t kFirstRoundPassageCount = 128;
 constexpr std::chrono::milliseconds kFetchRetryInterval{5};
 
 // Replaces each passage by the stored one with its version.
@@ -84,15 +85,18 @@ Task<Result<std::vector<proto::StoredPassage>>> fetch_leading_passages(const Gat
 
 Task<Status> fetch_page_texts(const GatewayContext& context, PassagePage& page, MemoryReservation& memory) {
   Status status;
-  for (size_t index = 0; status && index < page.passages.size(); index += kPassagesPerFetchRound) {
-    if (index != 0 && memory.get_byte_count() >= kFullPageBytes) {
+  size_t round_size = kFirstRoundPassageCount;
+  for (size_t index = 0; status && index < page.passages.size();) {
+    if (round_size == 0) {
       page.passages.resize(index);
       page.is_last = false;
       break;
     }
-    const std::span rest = std::span(page.passages).subspan(index);
-    status =
-        co_await fetch_passages(context, rest.first(std::min(rest.size(), kPassagesPerFetchRound)), memory);
+    round_size = std::min(round_size, page.passages.size() - index);
+    status = co_await fetch_passages(context, std::span(page.passages).subspan(index, round_size), memory);
+    index += round_size;
+    const size_t size_bytes = std::clamp<size_t>(memory.get_byte_count(), 1, kFullPageBytes);
+    round_size = (kFullPageBytes - size_bytes) * index / size_bytes;
   }
   co_return status;
 }

@@ -5,10 +5,11 @@
 namespace driftless {
 namespace {
 
-// A probe finds the nearest unread candidates. Each is larger than the one before it.
+// A probe finds the nearest unread candidates. Each is larger than the one before it, up to a size that does
+// not delay the other searches of the engine.
 constexpr uint32_t kMinProbeSize = 128;
 constexpr uint32_t kProbeGrowthFactor = 4;
-constexpr uint32_t kMaxProbeSize = 65536;
+constexpr uint32_t kMaxProbeSize = 4096;
 
 bool has_text_conditions(const IndexQuery& query) {
   return query.filter_text && driftless::has_text_conditions(*query.filter_text);

@@ -12,7 +12,7 @@ constexpr size_t kRoundRowsPerCore = 8 * kMaxBatchRowCount;
 
 // Picking rows takes a scan of the index, and reading them one system call each.
 constexpr size_t kReadsPerPick = 2048;
-constexpr size_t kReadsPerPickedRow = 4;
+constexpr size_t kReadsPerPickedRow = 8;
 
 // A node that takes longer than this for each text is busy with other work.
 constexpr Duration kMaxReadTime = std::chrono::microseconds(20);
@@ -49,7 +49,7 @@ Result<TextSelection> TextSelection::create(TextWorkers& workers, std::vector<Se
 }
 
 bool TextSelection::should_read_all(size_t row_count) const {
-  return candidate_count_ <= kReadsPerPick + kReadsPerPickedRow * row_count;
+  return candidate_count_ <= kReadsPerPick + kReadsPerPickedRow * (read_count_ + row_count);
 }
 
 Status TextSelection::read_candidates(std::span<const RowLocation> rows) {

@@ -37,7 +37,7 @@ class TextSelection {
   const SegmentRows& get_candidates() const { return candidates_; }
   const SegmentRows& get_matches() const { return matches_; }
 
-  // True if reading all candidates costs little more than picking row_count of them and reading those.
+  // True if reading all candidates costs no more than the picks so far and one of row_count more rows.
   bool should_read_all(size_t row_count) const;
 
   // rows must be distinct candidates that are not deleted.

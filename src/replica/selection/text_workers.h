@@ -5,6 +5,7 @@
 #include <atomic>
 
 #include "common/concurrency/parallel.h"
+#include "embedding/phrases/text_conditions.h"
 #include "replica/replica_host.h"
 
 namespace driftless {
@@ -16,7 +17,9 @@ class TextWorkers {
   TextWorkers(const ReplicaHost& host, size_t core_count)
       : host_(host),
         core_count_(core_count),
-        pool_("text-conditions", std::max(kMinThreadCount, 2 * core_count), lower_thread_priority) {}
+        pool_("text-conditions", std::max(kMinThreadCount, 2 * core_count), lower_thread_priority) {
+    pool_.submit(prepare_text_conditions);
+  }
 
   // Fails with kOverloaded if too many requests are unfinished.
   [[nodiscard]] Status check_admission() const {

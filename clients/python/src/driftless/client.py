@@ -238,7 +238,8 @@ class Client:
         body: JsonObject = {"filter": filter, "limit": page_size} | encode_phrases(contains, excludes)
         while True:
             page = self._send_selection("/v1/list", body)
-            yield from (convert_reply(ListedPassage, passage) for passage in page["passages"])
+            for passage in page["passages"]:
+                yield ListedPassage(passage["id"], passage["text"], passage["metadata"], passage["version"])
             if page["next_cursor"] is None:
                 return
             body["cursor"] = page["next_cursor"]
