@@ -46,7 +46,8 @@ drain without logging anything, but would then need its own proof that it is sti
 ## Identity
 
 A node finds the passages `ID#N` by a seek in its `ids` table, so the data of both earlier releases needs no migration. The read does not
-use the index or the threads of counts and lists, so heavy counts no longer starve document writes.
+use the index or the threads of counts and lists, so heavy counts no longer starve document writes: beside 48 clients that
+counted with a filter of 1.9 MB, 70 of 145 document writes got a 503 before, and none of 238 now (one run each).
 
 The range has no stored summary to check it against ([complete-reads.md](complete-reads.md)). The RocksDB bug that drops rows needs the merging of
 range deletions, so this iterator ignores them, and confirms each key by a point lookup. Paging through the index by ID was the

@@ -55,8 +55,8 @@ TEST(DocumentSplitterTest, continues_a_sentence_across_page_headers_and_footers)
         "\n\nPrivate and confidential\n\nPage 3\n\n\fSUPPLY AGREEMENT\nExecution Version\n\n"}) {
     for (const char* rest : {"thirty days.", "Thirty Days.", "30 days.", "14.2. That applies."}) {
       const std::string text =
-          "1. " + kSentence + " It is\nliable as the law sets out in" + page_break + rest;
-      EXPECT_EQ(split_document(text + " " + kSentence).size(), 1) << page_break << rest;
+          fmt::format("1. {0} It is\nliable as the law sets out in{1}{2} {0}", kSentence, page_break, rest);
+      EXPECT_EQ(split_document(text).size(), 1) << page_break << rest;
     }
   }
 }

@@ -107,8 +107,8 @@ std::optional<ClauseMarker> parse_named_clause(std::string_view text) {
   }
   text = trim_white_space(text.substr(keyword->size()));
   const size_t label_length = std::min(text.find_first_not_of("ABCDEFGHIJKLMNOPQRSTUVWXYZ"), text.size());
-  ClauseMarker marker;
-  if (label_length == 0 && (marker.number = consume_number(text)).empty()) {
+  ClauseMarker marker{label_length == 0 ? consume_number(text) : ClauseNumber()};
+  if (label_length == 0 && marker.number.empty()) {
     return std::nullopt;
   }
   text.remove_prefix(label_length);
