@@ -1,9 +1,10 @@
-"""The product's codes equal those of the documented algorithm, for each kind of bundle."""
+"""The product's vectors and distances equal those of the documented algorithm, for each kind of bundle."""
 
 import random
 
 import numpy as np
 import pytest
+import xxhash
 from support.binary import get_model_space, run_driftless
 from support.corpus import MULTILINGUAL_TEXTS, write_passages
 from support.embedder import Embedder
@@ -11,35 +12,83 @@ from support.format1_model import write_format1_model
 
 # Random sequences of these reach every rule of the tokenizer.
 FRAGMENTS = [*"ab1 0  .,-_()/:'%\n\xad\x1f\x1e\x01\xa0\u200b™¹é法人。д", " a", ".b", ")(", " " * 47]
-FRAGMENTS += ["00", "250", ",000", "non", "written notice", "Termination", " of ", " the "]
+FRAGMENTS += [
+    "00",
+    "250",
+    ",000",
+    "non",
+    "written notice",
+    "Termination",
+    " of ",
+    " the ",
+    "\u0663",
+    "\u066c",
+    "\u06cc",
+    "\ufdd0",
+    "\ufdd01234abcd",
+]
 
 
-@pytest.fixture(scope="module", params=["fitted", "unfitted", "format1"])
-def bundle_path(request, model_path, tmp_path_factory):
+@pytest.fixture(scope="module", params=["fit-3", "create-3", "fit-2", "create-2", "create-1"])
+def bundle_path(request, sample_passages, tmp_path_factory):
     path = tmp_path_factory.mktemp("bundle") / "model"
-    if request.param == "unfitted":
-        run_driftless("model", "create", "--output", path)
-        return path
-    return model_path if request.param == "fitted" else write_format1_model(path)
+    command, format_version = request.param.split("-")
+    if format_version == "1":
+        return write_format1_model(path)
+    inputs = [write_passages(path.with_name("input.jsonl"), sample_passages)] if command == "fit" else []
+    run_driftless("model", command, *inputs, "--output", path, "--format", format_version)
+    return path
 
 
-def test_model_embed_equals_documented_algorithm(bundle_path, sample_passages, tmp_path):
+@pytest.fixture(scope="module")
+def texts(sample_passages):
     generator = random.Random(1)
     texts = [passage["text"] for passage in sample_passages]
     texts += [word for text in MULTILINGUAL_TEXTS for word in text.split() if word.strip()]
     texts += ["?", "!!! ...", "a\0b", "x" * 65536, "notice " * 9000, "a1b2 3.14 O'Neil_x", "中", "a中b文c"]
-    texts += ["ab-" * 20000, "1" + ",000" * 9000, "合同" * 9000]
-    texts += ["".join(generator.choices(FRAGMENTS, k=generator.randint(1, 25))) + "." for _ in range(5000)]
-    passage_path = write_passages(tmp_path / "texts.jsonl", [{"id": "x", "text": text} for text in texts])
-    run_driftless("model", "embed", "--model", bundle_path, passage_path, "--output", tmp_path / "codes")
-    codes = np.fromfile(tmp_path / "codes", np.int8).reshape(-1, 128)
-    is_equal = (codes == Embedder(bundle_path).embed_texts(texts)).all(axis=1)
-    assert [texts[index][:100] for index in np.flatnonzero(~is_equal)] == []
+    texts += ["ab-" * 20000, "1" + ",000" * 9000, "合同" * 9000, " ".join(map(str, range(5000)))]
+    return texts + [
+        "".join(generator.choices(FRAGMENTS, k=generator.randint(1, 25))) + "." for _ in range(5000)
+    ]
 
 
-def test_anchor_codes_and_space_id_follow_documented_algorithm(bundle_path):
+def write_texts(path, texts):
+    return write_passages(path, [{"id": "x", "text": text} for text in texts])
+
+
+def test_model_embed_equals_documented_algorithm(bundle_path, texts, tmp_path):
+    passage_path = write_texts(tmp_path / "texts.jsonl", texts)
+    run_driftless("model", "embed", "--model", bundle_path, passage_path, "--output", tmp_path / "vectors")
+    embedder = Embedder(bundle_path)
+    cases = zip(
+        texts,
+        embedder.split_vectors((tmp_path / "vectors").read_bytes()),
+        embedder.embed_passages(texts),
+        strict=True,
+    )
+    assert [text[:100] for text, actual, expected in cases if actual != expected] == []
+
+
+def test_model_distances_equals_documented_algorithm(bundle_path, texts, tmp_path):
+    passages = texts[::5]
+    run_driftless(
+        *("model", "distances", "--model", bundle_path, "--output", tmp_path / "distances"),
+        *("--queries", write_texts(tmp_path / "queries.jsonl", texts)),
+        write_texts(tmp_path / "passages.jsonl", passages),
+    )
+    embedder = Embedder(bundle_path)
+    matrix = embedder.create_matrix(embedder.embed_passages(passages))
+    rows = np.fromfile(tmp_path / "distances", "<i4").reshape(-1, len(passages))
+    cases = zip(texts, rows, embedder.embed_queries(texts), strict=True)
+    assert [text[:100] for text, row, query in cases if any(row != matrix.compute_distances(query))] == []
+
+
+def test_anchors_and_space_id_follow_documented_algorithm(bundle_path):
     embedder = Embedder(bundle_path)
     anchor_texts = embedder.list_anchor_texts()
+    vectors = embedder.embed_passages(anchor_texts)
     assert np.array_equal(embedder.embed_texts(anchor_texts), embedder.anchor_codes)
+    assert list(map(xxhash.xxh3_64_intdigest, vectors)) == embedder.list_anchor_digests()
     assert embedder.compute_space_id() == get_model_space(bundle_path)
-    assert len({row for text in anchor_texts for row in embedder.list_rows(text)}) == len(embedder.rows)
+    assert len({row for text in anchor_texts for row in embedder.analyze_text(text)[0]}) == len(embedder.rows)
+    assert not embedder.cells or len({vector[0] for vector in vectors}) == len(embedder.cells.centers)

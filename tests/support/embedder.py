@@ -7,11 +7,13 @@ from collections import Counter
 from functools import cache
 from itertools import pairwise
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 import xxhash
 
-from .scoring import CodeMatrix, Query
+from .cells import CellSection
+from .scoring import CellMatrix, CodeMatrix, Query
 from .tokenizer import CHARACTER_COUNT, CharacterMap, find_stem, split_tokens, truncate_word
 
 DIMENSION_COUNT = 128
@@ -38,6 +40,12 @@ def compute_key(spelling):
     )
 
 
+class Word(NamedTuple):
+    rows: list  # The first is the word's own.
+    terms: list  # Of format 3, as (key, weight).
+    stem_key: int
+
+
 class Embedder:
     def __init__(self, model_path=None, content=None):
         """Read the bundle at model_path, or view the bytes of content without verifying their checksum."""
@@ -46,7 +54,7 @@ class Embedder:
             HEADER.unpack_from(self._content)
         )
         assert magic == b"DRFTMODL"
-        assert self.version in (1, 2)
+        assert self.version in (1, 2, 3)
         assert content or checksum == xxhash.xxh3_64_intdigest(self._content[24:], seed=self._max_word_length)
         self._offset = HEADER.size
         self._frequency_weights = self._read_array("u1", 32).astype(np.float64)
@@ -63,19 +71,32 @@ class Embedder:
         self._ignored_key_bits = 32 if self.version >= 3 else 17
         self._vocabulary = {key >> self._ignored_key_bits: row for row, key in enumerate(keys)}
         self._read_array("<u2", self._key_count)
-        self._look_up_word = cache(self._compute_word_rows)
+        self._look_up_word = cache(self._analyze_word)
         self.anchor_codes = self._read_array("i1", ANCHOR_COUNT, DIMENSION_COUNT)
         self._anchor_lengths = self._read_array("<u4", ANCHOR_COUNT)
-        assert self._offset + anchor_text_bytes == len(self._content)
+        self._anchor_text = self._read_array("u1", anchor_text_bytes)
+        self.cells = None
+        if self.version >= 3:
+            self.cells = CellSection(self._read_array, self._key_count, DIMENSION_COUNT)
+            self._anchor_digests = self._read_array("<u8", ANCHOR_COUNT)
+        assert self._offset == len(self._content)
 
     def embed_passages(self, texts):
         """Return the bytes of each text's stored vector."""
-        return [code.tobytes() for code in self.embed_texts(texts)]
+        codes, term_lists = self._embed_with_terms(texts)
+        if not self.cells:
+            return [code.tobytes() for code in codes]
+        return list(map(self.cells.encode_passage, codes, term_lists))
 
     def embed_queries(self, texts):
-        return [Query(code, {}) for code in self.embed_texts(texts)]
+        return [
+            Query(code, self.cells.weigh_query_terms(terms) if self.cells else {})
+            for code, terms in zip(*self._embed_with_terms(texts), strict=True)
+        ]
 
     def create_matrix(self, vectors):
+        if self.cells:
+            return CellMatrix(self.cells.axes, vectors)
         return CodeMatrix(np.frombuffer(b"".join(vectors), np.int8).reshape(-1, DIMENSION_COUNT))
 
     def format_vectors(self, vectors):
@@ -97,9 +118,14 @@ class Embedder:
 
     def embed_texts(self, texts):
         """Return the int8 codes, [len(texts), 128]."""
-        sums = np.zeros((len(texts), DIMENSION_COUNT))
+        return self._embed_with_terms(texts)[0]
+
+    def _embed_with_terms(self, texts):
+        sums, term_lists = np.zeros((len(texts), DIMENSION_COUNT)), []
         for index, text in enumerate(texts):
-            counts = Counter(self.list_rows(text))
+            row_list, terms = self.analyze_text(text)
+            term_lists.append(terms)
+            counts = Counter(row_list)
             rows = list(counts)
             frequencies = np.minimum(list(counts.values()), 32)
             sums[index] = (self._frequency_weights[frequencies - 1] * self._weights[rows]) @ self.rows[rows]
@@ -108,35 +134,44 @@ class Embedder:
         squares = projected * projected
         while squares.shape[1] > 1:
             squares = np.add(*np.hsplit(squares, 2))
-        return np.rint(projected * (1 / np.sqrt(squares)) * 127).astype(np.int8)
+        return np.rint(projected * (1 / np.sqrt(squares)) * 127).astype(np.int8), term_lists
 
-    def list_rows(self, text):
-        """Return the row of each occurrence of a token or a word pair in text."""
-        rows, previous_stem_key, distance = [], 0, MAX_PAIR_DISTANCE
+    def analyze_text(self, text):
+        """Return the row of each occurrence of a token or a word pair in text, and the set of its terms."""
+        rows, terms, previous_stem_key, distance = [], set(), 0, MAX_PAIR_DISTANCE
         for token in split_tokens(self._character_map.normalize_text(text), joins_runs=self.version >= 2):
-            words = [self._look_up_word(token.spelling)]
-            if token.parts and words[0][0][0] >= self._key_count:
-                rows += words[0][0]
+            words = [self._look_up_word(token.spelling, token.is_unspaced)]
+            if token.parts and words[0].rows[0] >= self._key_count:
+                rows += words[0].rows
+                terms.update(words[0].terms)
                 if self._key_count == self._stop_word_count:
                     rows.append(rows[-2])
                 words = map(self._look_up_word, token.parts)
             distance += MAX_PAIR_DISTANCE * token.starts_phrase
-            for word_rows, stem_key in words:
-                rows += word_rows
+            for word in words:
+                rows += word.rows
+                terms.update(word.terms)
                 distance += 1
-                if word_rows[0] >= self._stop_word_count:
-                    pair_row = self._find_row(previous_stem_key + stem_key & UINT64_MASK)
+                if word.rows[0] >= self._stop_word_count:
+                    pair_row = self._find_row(previous_stem_key + word.stem_key & UINT64_MASK)
                     if distance <= MAX_PAIR_DISTANCE and pair_row is not None:
                         rows.append(pair_row)
-                    previous_stem_key, distance = stem_key, 0
-        return rows or [self._compute_hashed_row(mix_bits(xxhash.xxh3_64_intdigest(text.encode())) >> 48)]
+                        terms.update(self.cells.get_row_terms(pair_row) if self.cells else ())
+                    previous_stem_key, distance = word.stem_key, 0
+        rows = rows or [self._compute_hashed_row(mix_bits(xxhash.xxh3_64_intdigest(text.encode())) >> 48)]
+        return rows, terms
 
     def list_anchor_texts(self):
-        ends = (self._offset + np.cumsum(self._anchor_lengths, dtype=np.int64)).tolist()
-        return [self._content[start:end].decode() for start, end in pairwise([self._offset, *ends])]
+        ends = np.cumsum(self._anchor_lengths, dtype=np.int64).tolist()
+        return [self._anchor_text[start:end].tobytes().decode() for start, end in pairwise([0, *ends])]
+
+    def list_anchor_digests(self):
+        if self.cells:
+            return self._anchor_digests.tolist()
+        return [xxhash.xxh3_64_intdigest(code.tobytes()) for code in self.anchor_codes]
 
     def compute_space_id(self):
-        hashes = [xxhash.xxh3_64_intdigest(code.tobytes()) for code in self.anchor_codes]
+        hashes = self.list_anchor_digests()
         while len(hashes) > 1:
             pairs = (np.array(hashes[index : index + 2], "<u8") for index in range(0, len(hashes), 2))
             hashes = [xxhash.xxh3_64_intdigest(pair.tobytes()) for pair in pairs]
@@ -153,12 +188,16 @@ class Embedder:
     def _compute_hashed_row(self, bits):
         return self._key_count + ((bits & 0xFFFF) * self._hashed_row_count >> 16)
 
-    def _compute_word_rows(self, spelling):
-        """Return the rows of a token and the key of its stem."""
+    def _analyze_word(self, spelling, is_unspaced=False):
         word = truncate_word(spelling, self._max_word_length)
         stem = word if KEY_LITERAL.fullmatch(word) else find_stem(word, self._stem_length)
         key, stem_key = compute_key(word), compute_key(stem)
-        rows = [self._find_row(key, self._compute_hashed_row(key >> 48))]
-        if rows[0] >= self._key_count and self._stem_length:
+        if (row := self._find_row(key)) is not None:
+            return Word([row], self.cells.get_row_terms(row) if self.cells else [], stem_key)
+        rows, terms = [self._compute_hashed_row(key >> 48)], []
+        if self._stem_length:
             rows.append(self._find_row(stem_key, self._compute_hashed_row(stem_key >> 32)))
-        return rows, stem_key
+        if self._stem_length and self.cells:
+            can_share_stem = stem != word or (len(word.encode()) >= self._stem_length and not is_unspaced)
+            terms = self.cells.list_unknown_terms(key, stem_key, self._find_row(stem_key), can_share_stem)
+        return Word(rows, terms, stem_key)

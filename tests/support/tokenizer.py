@@ -31,6 +31,7 @@ class Token(NamedTuple):
     spelling: str
     starts_phrase: bool
     parts: tuple = ()
+    is_unspaced: bool = False
 
 
 class CharacterMap(dict):
@@ -113,14 +114,14 @@ def split_tokens(text, joins_runs):
         parts, end = [run[0]], run.end()
         if text[end] == "\x02":
             if text[start - 2] == "\x02":
-                yield Token(text[start - 3] + run[0], True)
+                yield Token(text[start - 3] + run[0], True, is_unspaced=True)
         elif joins_runs and (text[end] != " " or len(run[0]) == 1 or text[end - 1] <= "9"):
             parts[0], end = read_word(text, start)
             while joiner := COMPOUND_JOINER.match(text, end):
                 part, end = read_word(text, joiner.end())
                 parts.append(part)
         if len(parts) == 1:
-            yield Token(parts[0], starts_phrase)
+            yield Token(parts[0], starts_phrase, is_unspaced=text[end] == "\x02")
         else:
             joined = re.sub(r"(?<![0-9])-|-(?![0-9])", "", "-".join(parts))
             yield Token(joined, starts_phrase, tuple(parts))
