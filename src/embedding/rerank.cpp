@@ -16,13 +16,18 @@ constexpr double kBm25LengthNormalization = 0.5;  // b
 // Relative to the weight of a stem.
 constexpr double kWholeWordWeight = 0.25;
 constexpr double kPairWeight = 0.25;
-constexpr double kOrthogonalDistance = 2.0 * 127 * 127;
+// From format 3 on, a stem's saturated count is at least this in a text that has the query's word, and at
+// most this in one that has only other words of the stem. No repetition or brevity then outweighs the whole
+// word.
+constexpr double kWholeWordThreshold = 0.8;
 
 // The stems, whole words and word pairs of a query, with their BM25 weights.
 class QueryTerms {
  public:
   QueryTerms(const ModelContents& model, std::span<const Token> tokens)
-      : vocabulary_(*model.parameters.tokenizer.vocabulary), statistics_(model.statistics) {
+      : vocabulary_(*model.parameters.tokenizer.vocabulary),
+        statistics_(model.statistics),
+        prefers_whole_words_(model.format_version >= 3) {
     for (const Token& token : tokens) {
       const uint32_t word_row = vocabulary_.find_row(token.key);
       const double weight = get_inverse_frequency(
@@ -37,6 +42,7 @@ class QueryTerms {
                      kPairWeight * get_inverse_frequency(vocabulary_.find_row(pair_key)));
         });
     counts_.resize(weights_.size());
+    stem_matches_.resize(weights_.size());
   }
 
   // Returns the BM25 score of a text's tokens, divided by the sum of the query's weights.
@@ -49,13 +55,16 @@ class QueryTerms {
     const auto count_key = [&](const TermIndexes& indexes, uint64_t key) {
       if (const auto entry = indexes.find(key); entry != indexes.end()) {
         count_term(entry->second);
+        return true;
       }
+      return false;
     };
     visit_matches(
         tokens,
         [&](const Token& token, size_t stem_index) {
           count_term(stem_index);
-          count_key(word_indexes_, token.key);
+          const StemMatch match = count_key(word_indexes_, token.key) ? kWholeWord : kOtherWord;
+          stem_matches_[stem_index] = std::max(stem_matches_[stem_index], match);
         },
         [&](uint64_t pair_key) { count_key(pair_indexes_, pair_key); });
     const double relative_length = static_cast<double>(tokens.size()) / statistics_.mean_token_count;
@@ -63,14 +72,22 @@ class QueryTerms {
     double score = 0;
     for (const size_t index : matched_indexes_) {
       const double count = std::exchange(counts_[index], 0);
-      score += weights_[index] * count * (kBm25Saturation + 1) / (count + saturation);
+      double term_score = weights_[index] * count * (kBm25Saturation + 1) / (count + saturation);
+      if (const StemMatch match = std::exchange(stem_matches_[index], kNone);
+          prefers_whole_words_ && match != kNone) {
+        const double threshold = weights_[index] * kWholeWordThreshold;
+        term_score = match == kWholeWord ? std::max(term_score, threshold) : std::min(term_score, threshold);
+      }
+      score += term_score;
     }
     matched_indexes_.clear();
     return total_weight_ > 0 ? score / total_weight_ : 0;
   }
 
  private:
-  // Maps keys to indexes into weights_ and counts_.
+  enum StemMatch : uint8_t { kNone, kOtherWord, kWholeWord };
+
+  // Maps keys to indexes into weights_, counts_ and stem_matches_.
   using TermIndexes = absl::flat_hash_map<uint64_t, size_t>;
 
   double get_inverse_frequency(uint32_t row) const {
@@ -110,12 +127,14 @@ class QueryTerms {
 
   const Vocabulary& vocabulary_;
   const TermStatistics& statistics_;
+  const bool prefers_whole_words_;
   TermIndexes stem_indexes_;
   TermIndexes word_indexes_;
   TermIndexes pair_indexes_;
   std::vector<double> weights_;
   double total_weight_ = 0;
-  std::vector<uint32_t> counts_;  // All zero between texts.
+  std::vector<uint32_t> counts_;         // All zero between texts.
+  std::vector<StemMatch> stem_matches_;  // Likewise.
   std::vector<size_t> matched_indexes_;
 };
 
@@ -130,7 +149,7 @@ std::vector<double> compute_rerank_scores(const ModelBundle& model, std::string_
   QueryTerms terms(model.get_contents(), tokenizer.split_text(settings, query));
   std::vector<double> scores(texts.size());
   for (size_t index = 0; index < texts.size(); ++index) {
-    scores[index] = 1 - distances[index] / kOrthogonalDistance +
+    scores[index] = model.get_scorer()->compute_score(distances[index]) +
                     kBm25Weight * terms.compute_score(tokenizer.split_text(settings, texts[index]));
   }
   return scores;
