@@ -25,9 +25,9 @@ void add_fault_command(CLI::App& app) {
   auto request = std::make_shared<boost::json::object>();
   CLI::App& command =
       *app.add_subcommand("fault", "Inject a drift; needs --enable-fault-injection on the cluster");
-  add_field_option<std::string>(
-      command, *request, "kind,--kind", "kind",
-      "weights, rare_token, tokenizer, normalization, scale, projection, partial_upgrade or jitter")
+  add_field_option<std::string>(command, *request, "kind,--kind", "kind",
+                                "weights, rare_token, tokenizer, normalization, scale, projection, "
+                                "partial_upgrade, jitter, cells or terms")
       ->required();
   add_field_option<int64_t>(command, *request, "--shard", "shard", "Target shard");
   add_field_option<int64_t>(command, *request, "--replica", "replica", "Index of one replica of the shard");
@@ -37,7 +37,8 @@ void add_fault_command(CLI::App& app) {
   add_field_option<uint64_t>(command, *request, "--seed", "seed", "Seed of the noise");
   add_field_option<double>(command, *request, "--stored-fraction,--stored_fraction", "stored_fraction",
                            "Share of the stored vectors to re-embed with the drifted embedder");
-  add_field_option<std::string>(command, *request, "--variant", "variant", "non_ascii or unicode_form");
+  add_field_option<std::string>(command, *request, "--variant", "variant",
+                                "non_ascii, unicode_form or query_weights");
   add_field_option<std::vector<std::string>>(command, *request, "--tokens", "tokens",
                                              "Words of a rare_token fault")
       ->delimiter(',');

@@ -5,6 +5,7 @@
 #include "common/json.h"
 #include "embedding/drift/alignment.h"
 #include "embedding/model/model_parameters.h"
+#include "embedding/vector_encoder.h"
 
 namespace driftless {
 namespace {
@@ -22,11 +23,15 @@ constexpr double kMinUnrelatedError = 0.7;
 
 struct AnchorDifference {
   size_t anchor;
-  uint32_t code_distance;  // Zero if only the unrounded vectors differ.
+  uint32_t code_distance;  // Zero if only the unrounded vectors, the cells or the terms differ.
 };
 
 struct AnchorComparison {
   std::vector<AnchorDifference> differences;
+  // Of format 3. These count only the anchors whose 128-dimensional vectors agree.
+  size_t moved_anchor_count = 0;  // To another cell, or within their cell.
+  size_t term_difference_count = 0;
+  size_t query_difference_count = 0;
   bool has_different_features = false;
   // Also once the reference's normalization has been applied to the text.
   bool has_different_normalized_features = false;
@@ -58,6 +63,34 @@ void compare_features(const Embedder& reference, const Embedder& drifted, std::s
       list_sorted_features(reference, normalized) != list_sorted_features(drifted, normalized);
 }
 
+EncodedVector encode_text(const Embedder& embedder, std::string_view text, TextRole role) {
+  return encode_texts(embedder.get_parameters(), {&text, 1}, {.role = role, .kernel = embedder.get_kernel()})
+      .value_or(std::vector<EncodedVector>(1))
+      .front();
+}
+
+// Compares the stages after the code. Returns true if they differ.
+bool compare_cells_and_terms(const Embedder& reference, const Embedder& drifted, std::string_view text,
+                             AnchorComparison& comparison) {
+  const CellAxes* axes = reference.get_bundle()->get_scorer()->find_cell_axes();
+  if (axes == nullptr) {
+    return false;
+  }
+  const EncodedVector expected = encode_text(reference, text, TextRole::kPassage);
+  const EncodedVector actual = encode_text(drifted, text, TextRole::kPassage);
+  const size_t position_bytes = 1 + axes->axis_count;
+  if (actual.compare(0, position_bytes, expected, 0, position_bytes) != 0) {
+    ++comparison.moved_anchor_count;
+  } else if (actual != expected) {
+    ++comparison.term_difference_count;
+  } else if (encode_text(drifted, text, TextRole::kQuery) != encode_text(reference, text, TextRole::kQuery)) {
+    ++comparison.query_difference_count;
+  } else {
+    return false;
+  }
+  return true;
+}
+
 AnchorComparison compare_anchors(const Embedder& reference, const Embedder& drifted,
                                  absl::FunctionRef<void()> pace) {
   using RowView = Eigen::Map<const Eigen::RowVector<double, kDimensionCount>>;
@@ -71,6 +104,8 @@ AnchorComparison compare_anchors(const Embedder& reference, const Embedder& drif
       const Code code = drifted.embed_text(text, Precision::kExact);
       comparison.differences.push_back({anchor, compute_distance(code, bundle.get_anchor_codes()[anchor])});
       compare_features(reference, drifted, text, comparison);
+    } else if (compare_cells_and_terms(reference, drifted, text, comparison)) {
+      comparison.differences.push_back({anchor, 0});
     }
     if (anchor % kFitAnchorStride == 0) {
       comparison.reference_sample.row(anchor / kFitAnchorStride) = RowView(expected.data());
@@ -90,6 +125,19 @@ Cause classify_drift(const AnchorComparison& comparison, const Alignment& alignm
   if (comparison.has_different_features) {
     return {"normalization",
             "Case folding or the Unicode form differs: text that is already normalized agrees."};
+  }
+  if (comparison.moved_anchor_count > 0) {
+    return {"cells",
+            fmt::format("The centers or axes of the cells differ: {} anchors with equal codes have moved.",
+                        comparison.moved_anchor_count)};
+  }
+  if (comparison.term_difference_count > 0) {
+    return {"terms", fmt::format("The term table differs: {} anchors with equal codes have other terms.",
+                                 comparison.term_difference_count)};
+  }
+  if (comparison.query_difference_count > 0) {
+    return {"terms", fmt::format("The term weights differ for {} anchors as queries. Stored vectors agree.",
+                                 comparison.query_difference_count)};
   }
   if (comparison.differences.size() < kAnchorCount / 2) {
     return {"weights", fmt::format("Single rows of the weight table differ, in {} of the {} anchors.",

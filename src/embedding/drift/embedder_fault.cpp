@@ -6,6 +6,8 @@
 #include <cmath>
 
 #include "common/json.h"
+#include "embedding/cells/cell_model.h"
+#include "embedding/cells/term_model.h"
 #include "embedding/fitting/projection_fitting.h"
 #include "embedding/model/model_parameters.h"
 #include "embedding/split_mix.h"
@@ -22,7 +24,7 @@ struct FaultName {
   FaultKind value;
 };
 
-constexpr std::array<FaultName, 10> kFaultNames = {{
+constexpr std::array<FaultName, 13> kFaultNames = {{
     {"weights", "", FaultKind::kWeights},
     {"rare_token", "", FaultKind::kRareToken},
     {"tokenizer", "", FaultKind::kTokenizer},
@@ -33,6 +35,9 @@ constexpr std::array<FaultName, 10> kFaultNames = {{
     {"projection", "", FaultKind::kProjection},
     {"partial_upgrade", "", FaultKind::kPartialUpgrade},
     {"jitter", "", FaultKind::kJitter},
+    {"cells", "", FaultKind::kCells},
+    {"terms", "", FaultKind::kTerms},
+    {"terms", "query_weights", FaultKind::kQueryWeights},
 }};
 
 tl::unexpected<Error> reject_field(std::string_view field, const boost::json::value& value,
@@ -61,20 +66,21 @@ Result<FaultKind> parse_kind(const boost::json::object& body) {
     }
   }
   if (is_known_kind) {
-    return reject_field(
-        "variant", variant,
-        "absent, non_ascii for the kind tokenizer, or unicode_form for the kind normalization");
+    return reject_field("variant", variant,
+                        "absent, non_ascii for the kind tokenizer, unicode_form for normalization, or "
+                        "query_weights for terms");
   }
-  return reject_field(
-      "kind", kind,
-      "weights, rare_token, tokenizer, normalization, scale, projection, partial_upgrade or jitter");
+  return reject_field("kind", kind,
+                      "weights, rare_token, tokenizer, normalization, scale, projection, partial_upgrade, "
+                      "jitter, cells or terms");
 }
 
 // Rounds stochastically, so that noise below one quantization step still changes a share of the entries.
-void add_weight_noise(const EmbedderFault& fault, WeightTable& table) {
+template <typename Rows>
+void add_noise(const EmbedderFault& fault, Rows& rows) {
   const double amplitude = std::sqrt(3.0) * fault.magnitude;  // The standard deviation is the magnitude.
   SplitMix generator(fault.seed);
-  for (AlignedRow<int8_t>& row : table.rows) {
+  for (auto& row : rows) {
     for (int8_t& entry : row) {
       const double noisy = entry * (1 + amplitude * generator.draw_signed_unit());
       const double dithered = std::clamp(noisy + 0.5 * generator.draw_signed_unit(), -127.0, 127.0);
@@ -118,6 +124,34 @@ void change_character_rules(FaultKind kind, TokenizerSettings& tokenizer) {
     return is_uppercase == (kind == FaultKind::kCaseFolding) ? classify_code_point(code_point)
                                                              : table.get_class(code_point);
   });
+}
+
+std::shared_ptr<const CellModel> add_cell_noise(const EmbedderFault& fault, const CellModel& cells) {
+  std::vector<Code> centers = cells.get_centers();
+  CellAxes axes = cells.get_axes();
+  add_noise(fault, centers);
+  add_noise(fault, axes.axes);
+  return std::make_shared<CellModel>(std::move(centers), std::move(axes));
+}
+
+// Gives the magnitude's share of the known rows, and at least one, the stem term of another word.
+void renumber_terms(const EmbedderFault& fault, std::span<RowTerms> rows) {
+  const auto stride = static_cast<size_t>(
+      std::max(std::min(1 / std::abs(fault.magnitude), static_cast<double>(rows.size())), 1.0));
+  for (size_t row = fault.seed % stride; row < rows.size(); row += stride) {
+    KnownTerm& stem = rows[row].stem;
+    stem = KnownTerm::create(stem.get_key() % (kFirstHashedTermKey - 1) + 1, std::max(stem.get_weight(), 1U));
+  }
+}
+
+std::shared_ptr<const TermModel> change_terms(const EmbedderFault& fault, const ModelParameters& parameters) {
+  auto terms = std::make_shared<TermModel>(*parameters.terms);
+  if (fault.kind == FaultKind::kQueryWeights) {
+    terms->settings.query_weight_sum /= 2;
+  } else {
+    renumber_terms(fault, std::span(terms->rows).first(parameters.tokenizer.vocabulary->get_keys().size()));
+  }
+  return terms;
 }
 
 std::vector<float> create_jitter(const EmbedderFault& fault) {
@@ -171,7 +205,7 @@ Embedder apply_fault(const Embedder& embedder, const EmbedderFault& fault,
   };
   switch (fault.kind) {
     case FaultKind::kWeights:
-      add_weight_noise(fault, copy_table());
+      add_noise(fault, copy_table().rows);
       break;
     case FaultKind::kRareToken:
       replace_token_rows(fault, parameters.tokenizer, copy_table());
@@ -196,6 +230,13 @@ Embedder apply_fault(const Embedder& embedder, const EmbedderFault& fault,
     case FaultKind::kPartialUpgrade:
       parameters.table = create_seeded_table(*parameters.tokenizer.vocabulary,
                                              fault.seed ^ to_underlying(embedder.get_bundle()->get_space()));
+      break;
+    case FaultKind::kCells:
+      parameters.cells = parameters.cells ? add_cell_noise(fault, *parameters.cells) : nullptr;
+      break;
+    case FaultKind::kTerms:
+    case FaultKind::kQueryWeights:
+      parameters.terms = parameters.terms ? change_terms(fault, parameters) : nullptr;
       break;
     case FaultKind::kJitter:
       parameters.jitter = create_jitter(fault);

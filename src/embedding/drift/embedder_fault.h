@@ -24,6 +24,10 @@ enum class FaultKind {
   kProjection,
   kPartialUpgrade,
   kJitter,
+  // These have no effect before format 3.
+  kCells,
+  kTerms,
+  kQueryWeights,  // "terms" with the variant "query_weights".
 };
 
 struct EmbedderFault {

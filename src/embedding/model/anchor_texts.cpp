@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "common/limits.h"
+#include "embedding/model/cell_anchors.h"
 #include "embedding/model/model_bundle.h"
 #include "embedding/split_mix.h"
 #include "embedding/text/key_literal.h"
@@ -221,6 +222,9 @@ std::vector<std::string> build_anchor_texts(const ModelParameters& parameters,
   add_word_anchors(anchors);
   add_character_anchors(*parameters.tokenizer.characters, anchors);
   add_pair_anchors(parameters.tokenizer, spellings, anchors);
+  if (parameters.cells) {
+    std::ranges::move(build_cell_anchors(parameters, row_texts, anchors), std::back_inserter(anchors));
+  }
 
   SplitMix generator(0);
   for (size_t size = 256; size <= kMaxTextBytes; size *= 2) {

@@ -1,4 +1,5 @@
-// Builds anchor texts for coverage: every weight row, every character rule, many scripts, long texts.
+// Builds anchor texts for coverage: every weight row with its terms, every cell, every character rule, many
+// scripts, long texts.
 #pragma once
 
 #include <span>
