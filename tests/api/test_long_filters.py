@@ -3,26 +3,14 @@
 The tests compare the threads' processor time, less what their timers use in an idle period of equal length.
 """
 
-import collections
-import contextlib
 import json
 import time
-from pathlib import Path
 
 import pytest
+from support.processes import count_thread_ticks
 
 # Compatibility normalization expands this character to 18.
 LONG_FILTER = {"client": {"none_of": ["acme"] + [f"{index}" + "\ufdfa" * 60 for index in range(9000)]}}
-
-
-def measure_thread_ticks(cluster, name):
-    """Return the processor time of the process, by thread name."""
-    ticks = collections.Counter()
-    for task in Path(f"/proc/{cluster.get_process(name)['pid']}/task").iterdir():
-        with contextlib.suppress(OSError):  # The thread has exited.
-            head, _, tail = (task / "stat").read_text().rpartition(")")
-            ticks[head.partition("(")[2]] += sum(map(int, tail.split()[11:13]))
-    return ticks
 
 
 @pytest.mark.parametrize(
@@ -39,16 +27,16 @@ def test_long_filter_occupies_only_its_own_threads(start_cluster, path, fields, 
     )
     body = json.dumps({"filter": LONG_FILTER} | fields, ensure_ascii=False).encode()
     parsing_threads = {"gateway-0": "gateway-worker", "node-0": node_thread}
-    initial_ticks = {name: measure_thread_ticks(cluster, name) for name in parsing_threads}
+    initial_ticks = {name: count_thread_ticks(cluster, name) for name in parsing_threads}
 
     start_time = time.monotonic()
     for _ in range(4):
         reply = cluster.client.send_request("POST", path, body).expect_json()
         assert reply == {"count": 1} or [hit["id"] for hit in reply["hits"]] == ["globex"]
 
-    final_ticks = {name: measure_thread_ticks(cluster, name) for name in parsing_threads}
+    final_ticks = {name: count_thread_ticks(cluster, name) for name in parsing_threads}
     time.sleep(time.monotonic() - start_time)
     for name, parsing_thread in parsing_threads.items():
-        idle_ticks = measure_thread_ticks(cluster, name) - final_ticks[name]
+        idle_ticks = count_thread_ticks(cluster, name) - final_ticks[name]
         ticks = final_ticks[name] - initial_ticks[name] - idle_ticks
         assert ticks.pop(parsing_thread) > 2 * max(ticks.values(), default=0), (name, ticks)

@@ -1,7 +1,6 @@
 #include "index/scan/expensive_lane.h"
 
 #include <algorithm>
-#include <utility>
 
 namespace driftless {
 namespace {
@@ -12,7 +11,7 @@ constexpr size_t kMaxAccountCount = 256;
 // The threads' spare time goes into more passes, which cost as much as this many searches each.
 constexpr double kSearchesPerPass = 16;
 constexpr double kSpareTimeShare = 0.1;
-constexpr WorkCost kMaxBudget = milliseconds(4);
+constexpr double kMaxBudgetSeconds = 0.004;
 // The searches that run at once, beside ordinary ones and without them. Several would end together, and their
 // texts would occupy all threads that read texts.
 constexpr size_t kContendedRunnableCount = 1;
@@ -24,6 +23,8 @@ constexpr int kPreemptionCostRatio = 4;
 
 }  // namespace
 
+ExpensiveLane::ExpensiveLane(size_t thread_count) : thread_count_(thread_count), budget_(kMaxBudgetSeconds) {}
+
 Status ExpensiveLane::add_account(SearchAccount& account) {
   accounts_.push_back(&account);
   if (accounts_.size() > kMaxAccountCount) {
@@ -33,12 +34,9 @@ Status ExpensiveLane::add_account(SearchAccount& account) {
 }
 
 void ExpensiveLane::select_runnable_accounts(TimePoint now, size_t ordinary_count) {
-  const Duration elapsed =
-      std::min<Duration>(now - std::exchange(last_refill_time_, now), std::chrono::seconds(1));
   const double spare_thread_count = static_cast<double>(thread_count_) * kSearchesPerPass /
                                     (kSearchesPerPass + static_cast<double>(ordinary_count));
-  budget_ = std::min(kMaxBudget,
-                     budget_ + std::chrono::round<WorkCost>(elapsed * spare_thread_count * kSpareTimeShare));
+  budget_.refill(now, spare_thread_count * kSpareTimeShare);
   if (ordinary_count > 0) {
     contention_end_time_ = now + kContentionDuration;
   }
@@ -48,7 +46,7 @@ void ExpensiveLane::select_runnable_accounts(TimePoint now, size_t ordinary_coun
     ranking_.emplace_back(account->cost / (account->has_had_turn ? kPreemptionCostRatio : 1),
                           ranking_.size());
   }
-  if (ordinary_count > 0 && budget_ <= WorkCost::zero()) {
+  if (ordinary_count > 0 && budget_.get_token_count() <= 0) {
     return;
   }
   const size_t count = std::min(

@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "common/concurrency/token_bucket.h"
 #include "common/result.h"
 #include "common/types.h"
 #include "index/work_cost.h"
@@ -22,7 +23,7 @@ struct SearchAccount {
 // the others' pass by about a tenth. Not thread-safe.
 class ExpensiveLane {
  public:
-  explicit ExpensiveLane(size_t thread_count) : thread_count_(thread_count) {}
+  explicit ExpensiveLane(size_t thread_count);
 
   // Fails with kOverloaded if there are too many. The account has to be removed even then.
   Status add_account(SearchAccount& account);
@@ -32,14 +33,13 @@ class ExpensiveLane {
   // Sets is_runnable in each account.
   void select_runnable_accounts(TimePoint now, size_t ordinary_count);
   // Call it only for work that competed with ordinary searches.
-  void spend_budget(WorkCost cost) { budget_ -= cost; }
+  void spend_budget(WorkCost cost) { budget_.spend_tokens(std::chrono::duration<double>(cost).count()); }
 
  private:
   const size_t thread_count_;
   std::vector<SearchAccount*> accounts_;              // The oldest first.
   std::vector<std::pair<WorkCost, size_t>> ranking_;  // Each account's priority and index.
-  WorkCost budget_{};                                 // A token bucket.
-  TimePoint last_refill_time_;
+  TokenBucket budget_;                                // A token is a second of work.
   TimePoint contention_end_time_;
 };
 

@@ -1,10 +1,7 @@
 // Limits the searches on a restored replica whose layouts are still being built.
 #pragma once
 
-#include <algorithm>
-#include <utility>
-
-#include "common/types.h"
+#include "common/concurrency/token_bucket.h"
 
 namespace driftless {
 
@@ -14,20 +11,19 @@ namespace driftless {
 class PlainScanLimiter {
  public:
   explicit PlainScanLimiter(size_t core_count)
-      : rows_per_second_(kRowsPerCoreSecond * static_cast<double>(core_count)) {}
+      : rows_per_second_(kRowsPerCoreSecond * static_cast<double>(core_count)),
+        rows_(kMaxBurstSeconds * rows_per_second_) {}
 
   [[nodiscard]] bool admit_rows(size_t row_count, TimePoint now) {
-    const double elapsed_seconds =
-        std::chrono::duration<double>(now - std::exchange(last_time_, now)).count();
-    balance_seconds_ = std::min(balance_seconds_ + elapsed_seconds, kMaxBurstSeconds);
+    rows_.refill(now, rows_per_second_);
     if (now < refusal_end_time_) {
       return false;
     }
-    balance_seconds_ -= static_cast<double>(row_count) / rows_per_second_;
-    if (balance_seconds_ < 0) {
+    rows_.spend_tokens(static_cast<double>(row_count));
+    if (rows_.get_token_count() < 0) {
       refusal_end_time_ = now + kRefusalDuration;
     }
-    return balance_seconds_ >= 0;
+    return rows_.get_token_count() >= 0;
   }
 
  private:
@@ -37,8 +33,7 @@ class PlainScanLimiter {
   static constexpr Duration kRefusalDuration = std::chrono::seconds(5);
 
   const double rows_per_second_;
-  double balance_seconds_ = 0;
-  TimePoint last_time_;
+  TokenBucket rows_;
   TimePoint refusal_end_time_;
 };
 

@@ -1,0 +1,85 @@
+#include <gtest/gtest.h>
+
+#include <future>
+#include <latch>
+
+#include "gateway/gateway_context.h"
+#include "gateway/limits/admission_queue.h"
+
+namespace driftless {
+namespace {
+
+using namespace std::chrono_literals;
+
+class RequestLimitsTest : public testing::Test {
+ protected:
+  void TearDown() override { loop_.stop(); }
+
+  static Task<> store_status(Task<Status> task, std::promise<Status> result) {
+    result.set_value(co_await std::move(task));
+  }
+
+  std::future<Status> start_request(Task<Status> task, std::stop_token disconnect = {}) {
+    std::promise<Status> result;
+    std::future<Status> future = result.get_future();
+    spawn_task(make_scoped_executor(loop_, {.disconnect = std::move(disconnect)}),
+               store_status(std::move(task), std::move(result)));
+    return future;
+  }
+
+  EventLoop loop_{"cluster"};
+};
+
+TEST_F(RequestLimitsTest, admits_small_requests_beside_one_oversized_and_waiting_ones_in_order) {
+  AdmissionQueue queue(100, 1h);
+  ASSERT_TRUE(start_request(queue.acquire_memory(1000)).get());
+  std::future<Status> second = start_request(queue.acquire_memory(1000));
+  std::future<Status> third = start_request(queue.acquire_memory(60));
+  ASSERT_TRUE(start_request(queue.acquire_memory(25)).get());
+  EXPECT_EQ(second.wait_for(0s), std::future_status::timeout);
+
+  loop_.post([&] { queue.release_memory(1000); });
+  EXPECT_TRUE(second.get());
+  EXPECT_EQ(third.wait_for(0s), std::future_status::timeout);
+  loop_.post([&] { queue.release_memory(1000); });
+  EXPECT_TRUE(third.get());
+}
+
+TEST_F(RequestLimitsTest, refuses_a_request_that_waits_until_the_timeout) {
+  AdmissionQueue queue(100, 1ms);
+  ASSERT_TRUE(start_request(queue.acquire_memory(70)).get());
+  EXPECT_EQ(start_request(queue.acquire_memory(70)).get().error().code, ErrorCode::kOverloaded);
+  EXPECT_TRUE(start_request(queue.acquire_memory(30)).get());
+}
+
+TEST_F(RequestLimitsTest, ends_the_wait_of_a_disconnected_client) {
+  AdmissionQueue queue(100, 1h);
+  ASSERT_TRUE(start_request(queue.acquire_memory(70)).get());
+  const std::stop_source disconnect;
+  std::future<Status> waiting = start_request(queue.acquire_memory(70), disconnect.get_token());
+  disconnect.request_stop();
+  EXPECT_FALSE(waiting.get());
+}
+
+TEST_F(RequestLimitsTest, skips_the_queued_work_of_a_disconnected_client) {
+  std::latch worker_released(1);
+  WorkQueue workers("worker", 1);
+  workers.submit([&] { worker_released.wait(); });
+  int run_count = 0;
+  const auto count_run = [&] {
+    ++run_count;
+    return Status();
+  };
+  const std::stop_source disconnect;
+  std::future<Status> abandoned = start_request(run_work(&workers, count_run), disconnect.get_token());
+  std::future<Status> awaited = start_request(run_work(&workers, count_run));
+  disconnect.request_stop();
+  worker_released.count_down();
+
+  EXPECT_EQ(abandoned.get().error().code, ErrorCode::kUnavailable);
+  EXPECT_TRUE(awaited.get());
+  EXPECT_EQ(run_count, 1);
+}
+
+}  // namespace
+}  // namespace driftless
