@@ -1,7 +1,5 @@
 #include "scoring/cell_vector.h"
 
-#include <google/protobuf/io/coded_stream.h>
-
 #include <algorithm>
 #include <bit>
 #include <cstring>
@@ -9,10 +7,10 @@
 namespace driftless {
 namespace {
 
-using google::protobuf::io::CodedInputStream;
-using google::protobuf::io::CodedOutputStream;
-
-constexpr size_t kMaxVarintBytes = 5;
+// The code of a key has at most 32 zeros, a one, and 32 more bits.
+constexpr size_t kMaxKeyBytes = 9;
+// Keys are ranks by frequency, so the gap after a key is typically about a 32nd of that key.
+constexpr int kGapShift = 5;
 constexpr size_t kQueryTermBytes = sizeof(TermKey) + 1;
 static_assert(std::endian::native == std::endian::little);
 
@@ -25,6 +23,38 @@ int32_t compute_dot_product(const std::array<int8_t, Size>& left, const std::arr
   return sum;
 }
 
+int compute_code_order(uint64_t min_key) {
+  return std::bit_width(min_key >> kGapShift);
+}
+
+// Returns at least 57 bits from bit_offset on. bytes must extend 8 bytes beyond it.
+uint64_t load_bits(const char* bytes, size_t bit_offset) {
+  uint64_t word = 0;
+  std::memcpy(&word, bytes + bit_offset / 8, sizeof(word));
+  return word >> bit_offset % 8;
+}
+
+// Appends fields of up to 56 bits, the lowest bit first. It overwrites up to 8 bytes beyond its end.
+class BitWriter {
+ public:
+  explicit BitWriter(char* output) : output_(output) {}
+
+  void append_bits(uint64_t bits, int bit_count) {
+    pending_bits_ |= bits << pending_count_;
+    pending_count_ += bit_count;
+    std::memcpy(output_, &pending_bits_, sizeof(pending_bits_));
+    output_ += pending_count_ / 8;
+    pending_bits_ >>= pending_count_ / 8 * 8;
+    pending_count_ %= 8;
+  }
+  char* get_end() const { return output_ + (pending_count_ + 7) / 8; }
+
+ private:
+  char* output_;
+  uint64_t pending_bits_ = 0;
+  unsigned pending_count_ = 0;
+};
+
 }  // namespace
 
 EncodedVector encode_cell_passage(const CellPassage& passage, uint32_t axis_count) {
@@ -34,14 +64,20 @@ EncodedVector encode_cell_passage(const CellPassage& passage, uint32_t axis_coun
 }
 
 EncodedVector encode_passage_terms(std::span<const TermKey> terms, uint32_t axis_count) {
-  thread_local std::vector<uint8_t> buffer;
-  buffer.resize(std::max(buffer.size(), 1 + axis_count + kMaxVarintBytes * terms.size()));
-  uint8_t* end = buffer.data() + 1 + axis_count;
-  TermKey previous_key = 0;
+  thread_local std::string buffer;
+  buffer.resize(std::max(buffer.size(), 1 + axis_count + kMaxKeyBytes * terms.size() + sizeof(uint64_t)));
+  BitWriter writer(std::fill_n(buffer.data(), 1 + axis_count, 0));
+  uint64_t min_key = 0;
   for (const TermKey key : terms) {
-    end = CodedOutputStream::WriteVarint32ToArray(key - std::exchange(previous_key, key), end);
+    DRIFTLESS_CHECK(key >= min_key);
+    const int order = compute_code_order(min_key);
+    const uint64_t value = key - min_key + (uint64_t{1} << order);
+    const int width = std::bit_width(value) - 1;
+    writer.append_bits(uint64_t{1} << (width - order), width - order + 1);
+    writer.append_bits(value ^ uint64_t{1} << width, width);
+    min_key = uint64_t{key} + 1;
   }
-  return {reinterpret_cast<const char*>(buffer.data()), static_cast<size_t>(end - buffer.data())};
+  return {buffer.data(), writer.get_end()};
 }
 
 void set_passage_position(uint8_t cell, std::span<const int8_t> coordinates, EncodedVector& vector) {
@@ -60,14 +96,27 @@ Status decode_cell_passage(std::string_view bytes, const CellAxes& axes, CellPas
   std::memcpy(passage.coordinates.data(), &bytes[1], axes.axis_count);
   bytes.remove_prefix(1 + axes.axis_count);
   passage.terms.clear();
-  CodedInputStream input(reinterpret_cast<const uint8_t*>(bytes.data()), static_cast<int>(bytes.size()));
-  for (TermKey key = 0; std::cmp_less(input.CurrentPosition(), bytes.size());) {
-    uint32_t delta = 0;
-    if (!input.ReadVarint32(&delta) || (key + delta <= key && !passage.terms.empty())) {
-      return make_error(ErrorCode::kInvalidArgument, "term {} of a passage vector is malformed",
-                        passage.terms.size());
+  thread_local std::string padded;
+  padded.assign(bytes).append(2 * sizeof(uint64_t), '\0');
+  const char* const bits = padded.data();
+  size_t bit_offset = 0;
+  for (uint64_t min_key = 0, word = load_bits(bits, 0); word != 0; word = load_bits(bits, bit_offset)) {
+    const int zero_count = std::countr_zero(word);
+    const int order = compute_code_order(min_key);
+    const int width = std::min(zero_count + order, 33);  // A wider value gives no valid key either.
+    const uint64_t low_bits = load_bits(bits, bit_offset + zero_count + 1) & ((uint64_t{1} << width) - 1);
+    const uint64_t key = min_key + low_bits + (uint64_t{1} << width) - (uint64_t{1} << order);
+    bit_offset += zero_count + 1 + width;
+    if (key > UINT32_MAX || bit_offset > 8 * bytes.size()) {
+      bit_offset = 8 * bytes.size() + 1;
+      break;
     }
-    passage.terms.push_back(key += delta);
+    passage.terms.push_back(key);
+    min_key = key + 1;
+  }
+  if ((bit_offset + 7) / 8 != bytes.size()) {
+    return make_error(ErrorCode::kInvalidArgument, "term {} of a passage vector is malformed",
+                      passage.terms.size());
   }
   return {};
 }

@@ -61,6 +61,11 @@ struct CellQuery {
 
 EncodedVector encode_cell_passage(const CellPassage& passage, uint32_t axis_count);
 // The two steps of encode_cell_passage, for an embedder that knows the terms before the cell.
+//
+// The keys follow the cell and the coordinates as Exp-Golomb codes, the lowest bit first, padded with zeros
+// to a byte. Let min_key be the previous key plus 1, or 0; order the bit width of min_key / 32; value = key -
+// min_key + 2^order; and width the bit width of value minus 1. A code is (width - order) zeros, a one, and
+// the low width bits of value.
 EncodedVector encode_passage_terms(std::span<const TermKey> terms, uint32_t axis_count);
 void set_passage_position(uint8_t cell, std::span<const int8_t> coordinates, EncodedVector& vector);
 // Overwrites passage, and reuses its memory.

@@ -58,27 +58,39 @@ class CellMatrix:
 
 
 def encode_terms(keys):
-    """Return the differences between the ascending keys, as base-128 integers with the low digit first."""
-    encoded, previous_key = bytearray(), 0
+    """Return the Exp-Golomb codes of the gaps between the ascending keys."""
+    bits, bit_count, min_key = 0, 0, 0
     for key in keys:
-        difference, previous_key = key - previous_key, key
-        while difference >= 128:
-            encoded.append(difference & 127 | 128)
-            difference >>= 7
-        encoded.append(difference)
-    return bytes(encoded)
+        order = (min_key // 32).bit_length()
+        value = key - min_key + 2**order
+        width = value.bit_length() - 1
+        bit_count += width - order
+        bits |= (1 + 2 * (value - 2**width)) << bit_count
+        bit_count += 1 + width
+        min_key = key + 1
+    return bits.to_bytes((bit_count + 7) // 8, "little")
 
 
 def decode_terms(encoded_lists):
     """Return the keys in all results of encode_terms(), and for each key the index of its list."""
-    digits = np.frombuffer(b"".join(encoded_lists), np.uint8)
-    ends = np.flatnonzero(digits < 128)
-    lengths = np.diff(ends, prepend=-1)
-    differences = np.zeros(len(ends), np.int64)
-    for offset in range(lengths.max(initial=0)):
-        is_longer = lengths > offset
-        differences[is_longer] = differences[is_longer] << 7 | digits[ends[is_longer] - offset] & 127
-    rows = np.cumsum([len(encoded) for encoded in encoded_lists]).searchsorted(ends, "right")
-    sums = np.cumsum(differences)
-    first_indexes = rows.searchsorted(rows)
-    return sums - (sums - differences)[first_indexes], rows
+    padded = b"".join(encoded + bytes(8) for encoded in encoded_lists) + bytes(8)
+    words = np.ndarray(len(padded) - 7, "<i8", padded, strides=1)  # One starts at every byte.
+
+    def load_bits(bit_offsets):
+        return words[bit_offsets // 8] >> bit_offsets % 8 & 2**56 - 1
+
+    # Each pass decodes the next key of every list that has one.
+    rows = np.arange(len(encoded_lists))
+    bit_offsets = 8 * np.cumsum([0] + [len(encoded) + 8 for encoded in encoded_lists])[:-1]
+    min_keys = np.zeros_like(rows)
+    all_keys, all_rows = [min_keys[:0]], [rows[:0]]
+    while (has_key := (bits := load_bits(bit_offsets)) != 0).any():
+        rows, bit_offsets, min_keys, bits = (array[has_key] for array in (rows, bit_offsets, min_keys, bits))
+        prefix_sizes = np.frexp(bits & -bits)[1].astype(np.int64)
+        orders = np.frexp(min_keys // 32)[1].astype(np.int64)
+        widths = prefix_sizes - 1 + orders
+        keys = min_keys + (load_bits(bit_offsets + prefix_sizes) & 2**widths - 1) + 2**widths - 2**orders
+        all_keys.append(keys)
+        all_rows.append(rows)
+        bit_offsets, min_keys = bit_offsets + prefix_sizes + widths, keys + 1
+    return np.concatenate(all_keys), np.concatenate(all_rows)

@@ -23,12 +23,23 @@ TEST(CellVector, decodes_what_it_encodes) {
   EXPECT_EQ(decode_cell_query(encode_cell_query(query)).value(), query);
 }
 
+TEST(CellVector, encodes_keys_as_specified) {
+  // 0 gives the bit 1. 5 gives 001 and 10, 70 gives 0000001 and 100000, and 72 gives 1 and 10.
+  EXPECT_EQ(encode_passage_terms(std::array<TermKey, 4>{0, 5, 70, 72}, 0).substr(1), "\x19\x30\x18");
+  CellPassage decoded;
+  for (const std::vector<TermKey>& terms : std::vector<std::vector<TermKey>>{
+           {}, {0}, {UINT32_MAX}, {0, UINT32_MAX}, {31, 32, 33, 1 << 20, UINT32_MAX - 1, UINT32_MAX}}) {
+    ASSERT_TRUE(decode_cell_passage(encode_passage_terms(terms, 16), make_axes(), decoded));
+    EXPECT_EQ(decoded.terms, terms);
+  }
+}
+
 TEST(CellVector, refuses_malformed_bytes) {
   CellPassage decoded;
   const EncodedVector valid = encode_cell_passage({1, {}, {300}}, 16);
   for (const EncodedVector& bytes :
        {valid.substr(0, 16), valid.substr(0, 18), valid + '\0', encode_cell_passage({2}, 16),
-        encode_cell_passage({1, {}, {7, 6}}, 16)}) {
+        encode_cell_passage({1, {}, {UINT32_MAX}}, 16) + "\xff\xff\xff\xff\xff"}) {
     EXPECT_FALSE(decode_cell_passage(bytes, make_axes(), decoded));
   }
   for (const CellQuery& query :
