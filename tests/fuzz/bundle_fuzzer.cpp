@@ -1,13 +1,14 @@
-// Model bundles: the default one with some fields replaced and its checksum repaired. If it is accepted, it
-// embeds a text that holds every character whose table entry was replaced.
+// Model bundles: an unfitted one of format 2 or 3, with some fields replaced and its checksum repaired. If it
+// is accepted, it embeds a text that holds every character whose table entry was replaced.
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include <cstring>
 
 #include "common/hash.h"
+#include "embedding/cells/cell_model.h"
 #include "embedding/model/model_builder.h"
 #include "embedding/model/model_contents.h"
-#include "embedding/pipeline.h"
+#include "embedding/vector_encoder.h"
 
 namespace driftless {
 namespace {
@@ -23,6 +24,10 @@ constexpr size_t kRowCount = kKeyCount + kHashedRowCount;
 constexpr size_t kRowWeightsOffset = kHeaderBytes + kRowCount * kDimensionCount;
 constexpr size_t kEntriesOffset = kRowWeightsOffset + kRowCount * 2 + kDimensionCount * kDimensionCount;
 constexpr size_t kReplacementsOffset = kEntriesOffset + CharacterTable::kEntryCount * sizeof(uint32_t);
+// Of format 3. The header of the cell section follows the anchor texts, and the terms precede the digests.
+constexpr size_t kAnchorTextBytesOffset = 52;
+constexpr size_t kCellHeaderFieldCount = 6;
+constexpr size_t kTermsOffsetFromEnd = (kKeyCount + kAnchorCount) * sizeof(uint64_t);
 
 enum class Edit {
   kHeaderByte,
@@ -32,7 +37,9 @@ enum class Edit {
   kReplacement,
   kVocabularyKey,
   kAnchorBoundary,
-  kMaxValue = kAnchorBoundary
+  kCellHeaderField,
+  kRowTerm,
+  kMaxValue = kRowTerm
 };
 
 uint32_t load_field(std::string_view bytes, size_t offset) {
@@ -47,8 +54,9 @@ void store_field(std::string& bytes, size_t offset, Value value) {
 }
 
 // Appends to text the character that reaches the edited field, if there is one.
-void apply_edit(FuzzedDataProvider& provider, uint32_t replacement_count, std::string& bytes,
+void apply_edit(FuzzedDataProvider& provider, std::string_view original, std::string& bytes,
                 std::string& text) {
+  const uint32_t replacement_count = load_field(original, kReplacementCountOffset);
   const auto choose_index = [&](size_t count) {
     return provider.ConsumeIntegralInRange<uint32_t>(0, count - 1);
   };
@@ -58,6 +66,10 @@ void apply_edit(FuzzedDataProvider& provider, uint32_t replacement_count, std::s
     append_utf8(code_point, text);
   };
   const size_t keys_offset = kReplacementsOffset + replacement_count * sizeof(uint32_t);
+  const size_t lengths_offset =
+      keys_offset + kKeyCount * (sizeof(uint64_t) + sizeof(uint16_t)) + kAnchorCount * sizeof(Code);
+  const size_t cells_offset =
+      lengths_offset + kAnchorCount * sizeof(uint32_t) + load_field(original, kAnchorTextBytesOffset);
   const auto value = provider.ConsumeIntegral<uint32_t>();
   switch (provider.ConsumeEnum<Edit>()) {
     case Edit::kHeaderByte:
@@ -81,23 +93,47 @@ void apply_edit(FuzzedDataProvider& provider, uint32_t replacement_count, std::s
       return store_field(bytes, keys_offset + choose_index(kKeyCount) * sizeof(uint64_t),
                          uint64_t{value % 8} << (value >> 26));
     case Edit::kAnchorBoundary: {  // Keeps the sum of the anchor lengths, modulo 2^32.
-      const size_t offset = keys_offset + kKeyCount * (sizeof(uint64_t) + sizeof(uint16_t)) +
-                            kAnchorCount * sizeof(Code) + choose_index(kAnchorCount - 1) * sizeof(uint32_t);
+      const size_t offset = lengths_offset + choose_index(kAnchorCount - 1) * sizeof(uint32_t);
       store_field(bytes, offset, load_field(bytes, offset) + value);
       store_field(bytes, offset + sizeof(uint32_t), load_field(bytes, offset + sizeof(uint32_t)) - value);
+      return;
     }
+    case Edit::kCellHeaderField:
+      if (cells_offset < bytes.size()) {
+        store_field(bytes, cells_offset + choose_index(kCellHeaderFieldCount) * sizeof(uint32_t),
+                    value >> (value % 32));
+      }
+      return;
+    case Edit::kRowTerm:
+      text += " the of shall ";
+      return store_field(
+          bytes, bytes.size() - kTermsOffsetFromEnd + choose_index(2 * kKeyCount) * sizeof(uint32_t), value);
+  }
+}
+
+// The scorer must accept whatever the encoder gives.
+void check_vectors(const ModelParameters& parameters, std::span<const std::string_view> texts) {
+  const auto scorer = parameters.cells ? std::make_shared<const SpaceScorer>(parameters.cells->get_axes())
+                                       : std::make_shared<const SpaceScorer>();
+  const auto passages = encode_texts(parameters, texts, {.float32_tolerance = 0});
+  const auto queries = encode_texts(parameters, texts, {.role = TextRole::kQuery});
+  DRIFTLESS_CHECK(passages && queries);
+  for (const EncodedVector& query : *queries) {
+    DRIFTLESS_CHECK(QueryScorer::create(scorer, query).value().compute_distance(passages->front()) <=
+                    INT32_MAX);
   }
 }
 
 void check_bundle(FuzzedDataProvider& provider) {
-  static const std::string original(load_model_or_default({}).value()->get_bytes());
+  static const std::array models{create_seeded_model(0, 2), create_seeded_model(0, 3)};
+  const std::string_view original = provider.PickValueInArray(models)->get_bytes();
   static std::string bytes;
   bytes = original;
   DRIFTLESS_CHECK(load_field(original, kKeyCountOffset) == kKeyCount);
   std::string text = provider.ConsumeRandomLengthString(32);
   const int edit_count = provider.ConsumeIntegralInRange(0, 16);
   for (int index = 0; index < edit_count && provider.remaining_bytes() > 0; ++index) {
-    apply_edit(provider, load_field(original, kReplacementCountOffset), bytes, text);
+    apply_edit(provider, original, bytes, text);
   }
   store_field(bytes, kChecksumOffset,
               hash_bytes(std::string_view(bytes).substr(kChecksumOffset + sizeof(uint64_t)),
@@ -108,10 +144,7 @@ void check_bundle(FuzzedDataProvider& provider) {
   DRIFTLESS_CHECK(contents || edit_count > 0);
   if (contents) {
     const std::string_view texts[] = {text, contents->anchor_texts.front()};
-    std::array<Code, 2> codes;
-    const Pipeline pipeline(contents->parameters, get_fastest_embedding_kernel());
-    pipeline.embed_fast(texts, codes, /*tolerance=*/0);
-    pipeline.embed_exact(texts, codes);
+    check_vectors(contents->parameters, texts);
     contents->parameters.tokenizer.characters->normalize_text(text);
   }
 }
