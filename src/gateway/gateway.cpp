@@ -15,9 +15,13 @@ std::vector<std::unique_ptr<EventLoop>> create_loops(size_t loop_count) {
   return loops;
 }
 
+// With fewer loops, the search loop serves HTTP too. Most of a search's time is spent on its HTTP loop, so a
+// single one would saturate beside an idle core.
+constexpr size_t kMinLoopCountWithSearchLoop = 3;
+
 std::vector<EventLoop*> select_http_loops(const std::vector<std::unique_ptr<EventLoop>>& loops) {
   std::vector<EventLoop*> http_loops;
-  for (size_t index = loops.size() == 1 ? 0 : 1; index < loops.size(); ++index) {
+  for (size_t index = loops.size() < kMinLoopCountWithSearchLoop ? 0 : 1; index < loops.size(); ++index) {
     http_loops.push_back(loops[index].get());
   }
   return http_loops;
