@@ -41,3 +41,22 @@ The node tries `RWF_NOWAIT` first, so a warm request pays no extra system call.
 
 In single runs with the mixed corpus on one AMD Zen 5 virtual machine, three 8-core nodes loaded 130,400 passages/s into 2 shards. At 5
 million passages, each took 534 bytes of disk. With 10 million, a node used 2,676 MiB of memory, and 2,794 after two storms.
+
+## Room for format 3's vectors
+
+A format 3 vector took 189 bytes on the mixed corpus (122 terms as varint gaps) plus a 12-byte slot, against 140 before. That would have
+been 595 bytes a passage, and the limit is 540.
+
+| Change | Bytes a passage | Cost | Kept |
+|---|---|---|---|
+| Exp-Golomb gaps, with an order that follows the previous key | -40 | None measured | Yes |
+| The same with the order one, two or three bits higher | -35, -27, -15 | | No |
+| Huffman coding of the varint bytes, estimated from their entropy | -29 | | No |
+| zstd level 3 with a 17-bit hash table, and no dictionary ID in a frame | -12 | 4.7 µs a row instead of 4.2 | Yes |
+| Level 3 with its default table; level 5 | +11; -25 | 5.1; 18.9 µs | No |
+| A 256 KiB dictionary at level 3 | +1, because each pack stores it | 5.6 µs | No |
+| LZ4 for the last level of the ID table | -13 | A lookup of an existing ID decompresses 4 KiB | Yes |
+
+An ideal code for the gaps' bit widths would save only 6 bytes more than Exp-Golomb. The row figures are from 11,808 rows after the
+dictionary's own pack, and the ID table's from 2 million passages of one shard in 400, one run each. Shorter checksums and frames without
+zstd's magic number would save 8 more bytes, but need a new pack format; they were not built.

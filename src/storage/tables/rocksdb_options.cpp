@@ -102,6 +102,9 @@ rocksdb::ColumnFamilyOptions make_family_options(Table table, std::shared_ptr<ro
     options.bottommost_compression_opts.enabled = true;
     options.bottommost_compression_opts.level = 1;
   }
+  if (table == Table::kIds) {
+    options.bottommost_compression = rocksdb::kLZ4Compression;
+  }
   options.compression = rocksdb::kNoCompression;
   if (table == Table::kIds || table == Table::kState) {
     // Most lookups are for keys that do not exist yet.

@@ -12,9 +12,9 @@
 namespace driftless {
 namespace {
 
-// Level 1 needs a larger hash table than its default to find the matches in the dictionary.
-constexpr int kCompressionLevel = 1;
-constexpr int kHashTableBits = 16;
+// The default hash table is too small to find the matches in the dictionary. See journal/text-compression.md.
+constexpr int kCompressionLevel = 3;
+constexpr int kHashTableBits = 17;
 constexpr int kMinMatchBytes = 6;
 // One version in this many is sampled. One sample in kContentStride becomes content, and the others give the
 // symbol frequencies.
@@ -91,7 +91,6 @@ Result<TextDictionaryPointer> TextDictionary::build(Version begin, Version end, 
   }
 
   std::string dictionary(content.size() + kMaxEntropyTableBytes, '\0');
-  // Every frame repeats dictID, so it should fit one byte.
   const size_t size_bytes = ZDICT_finalizeDictionary(
       dictionary.data(), dictionary.size(), content.data(), content.size(), samples.data(),
       sample_sizes.data(), sample_sizes.size(), {.compressionLevel = kCompressionLevel, .dictID = 1});
@@ -221,6 +220,7 @@ TextCompressor::TextCompressor(const TextDictionary& dictionary) {
   ZSTD_CCtx_setParameter(context_.get(), ZSTD_c_compressionLevel, kCompressionLevel);
   ZSTD_CCtx_setParameter(context_.get(), ZSTD_c_hashLog, kHashTableBits);
   ZSTD_CCtx_setParameter(context_.get(), ZSTD_c_minMatch, kMinMatchBytes);
+  ZSTD_CCtx_setParameter(context_.get(), ZSTD_c_dictIDFlag, 0);
   DRIFTLESS_CHECK(ZSTD_CCtx_loadDictionary(context_.get(), bytes.data(), bytes.size()) == 0);
 }
 
