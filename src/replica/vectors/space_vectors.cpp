@@ -13,7 +13,6 @@ namespace {
 
 // Fewer rows say nothing about the density of the damage.
 constexpr size_t kMinClearedRowCount = 32;
-constexpr Duration kReadinessTimeout = std::chrono::milliseconds(500);
 
 void count_stored_vectors(VectorSource source, size_t row_count) {
   static const auto counters = [] {
@@ -29,16 +28,6 @@ void count_stored_vectors(VectorSource source, size_t row_count) {
 
 PreparedRow prepare_row(const VectorRow& row, RowTermsPointer terms) {
   return {row.record->id, {row.record->version, row.record->text_hash}, row.vector, std::move(terms)};
-}
-
-// Removes and returns those before end_position.
-std::vector<VerifiedSnapshot> take_snapshots(std::deque<VerifiedSnapshot>& snapshots,
-                                             LogPosition end_position) {
-  std::vector<VerifiedSnapshot> taken;
-  for (; !snapshots.empty() && snapshots.front().position < end_position; snapshots.pop_front()) {
-    taken.push_back(std::move(snapshots.front()));
-  }
-  return taken;
 }
 
 }  // namespace
@@ -71,7 +60,7 @@ SpaceVectors::SpaceVectors(std::shared_ptr<ReplicaContext> replica, proto::Space
       space_state_(std::move(space_state)),
       index_(SpaceId{space_state_.space()}),
       tracker_(applied_position, last_version, replica_->node.repair_delay),
-      published_position_(applied_position) {
+      published_(std::make_shared<PublishedVectors>(*replica_, index_, applied_position)) {
   index_.reserve(replica_->store->get_state().passage_count());
   publish();
 }
@@ -205,7 +194,7 @@ void SpaceVectors::apply(std::span<const PassageChange> changes, LogPosition pos
   extract_row_terms(checked);
 
   const Transaction transaction(*this);
-  retain_snapshot(position);
+  published_->retain_snapshot(position);
   for (const PassageRecord* record : stale_records) {
     is_index_changed_ |= index_.erase(record->id);
     tracker_.get_pending().erase(record->version);
@@ -352,7 +341,8 @@ void SpaceVectors::index_rows(const CheckedRows& rows, VectorSource source) {
 // again.
 bool SpaceVectors::try_clear_codes(std::span<const PassageRecord* const> records) {
   if (records.size() < kMinClearedRowCount ||
-      2 * records.size() < records.back()->version - records.front()->version || permits_scans()) {
+      2 * records.size() < records.back()->version - records.front()->version ||
+      published_->permits_scans()) {
     return false;
   }
   std::vector<std::string_view> ids(records.size());
@@ -500,7 +490,7 @@ bool SpaceVectors::run_index_maintenance() {
 }
 
 size_t SpaceVectors::count_rows_awaiting_layout() const {
-  if (!permits_scans()) {
+  if (!published_->permits_scans()) {
     return 0;  // Holding a snapshot would keep codes from being cleared.
   }
   return index_.count_rows_awaiting_layout();
@@ -537,111 +527,12 @@ bool SpaceVectors::publish() {
   if (state == proto::REPLICA_VERIFIED && std::exchange(is_index_changed_, false)) {
     index_.publish();
   }
-  std::vector<VerifiedSnapshot> invalid_snapshots;  // Destroyed after the lock is released.
-  MutexLock lock(published_mutex_);
-  if (state != proto::REPLICA_VERIFIED) {
-    invalid_snapshots = take_snapshots(retained_snapshots_, kMaxLogPosition);
-  }
   const bool is_changed =
-      report.state() != published_report_.state() || tracker_.needs_repair_grant() != published_needs_grant_;
-  if (published_report_.state() == proto::REPLICA_REPAIRING && report.state() == proto::REPLICA_VERIFIED) {
-    return_limiter_.record_return(Clock::now());
-  }
-  published_report_ = std::move(report);
-  published_state_ = state;
-  published_needs_grant_ = tracker_.needs_repair_grant();
-  *published_drift_count_ = drift_count_;
-  lock.unlock();
+      published_->set_status({std::move(report), state, tracker_.needs_repair_grant()}, drift_count_);
   if (std::exchange(is_index_changed_, false)) {
     index_.publish();
   }
   return is_changed;
-}
-
-bool SpaceVectors::permits_scans() const {
-  const MutexLock lock(published_mutex_);
-  return published_state_ == proto::REPLICA_VERIFIED;
-}
-
-void SpaceVectors::poll_peer_readiness() {
-  proto::ReplicaReadinessRequest request;
-  request.set_shard(to_underlying(replica_->shard));
-  request.set_space(space_state_.space());
-  const std::vector<std::string> addresses = replica_->get_role().peer_addresses;
-  const auto missing_count = std::make_shared<size_t>(addresses.size());  // Used on the client's loop.
-  for (const std::string& address : addresses) {
-    replica_->node.rpc.call<proto::ReplicaReadinessResponse>(
-        address, request, kReadinessTimeout,
-        [weak_self = weak_from_this(),
-         missing_count](const Result<proto::ReplicaReadinessResponse>& response) {
-          if (const auto self = weak_self.lock();
-              self && response && response->is_verified() && --*missing_count == 0) {
-            const MutexLock lock(self->published_mutex_);
-            self->return_limiter_.record_verified_peers();
-          }
-        });
-  }
-}
-
-bool SpaceVectors::is_reported_verified() const {
-  const MutexLock lock(published_mutex_);
-  return published_report_.state() == proto::REPLICA_VERIFIED;
-}
-
-void SpaceVectors::retain_snapshot(LogPosition next_position) {
-  const MutexLock lock(published_mutex_);
-  if (published_state_ == proto::REPLICA_VERIFIED) {
-    retained_snapshots_.push_back(
-        {index_.peek_snapshot(), *published_drift_count_, published_position_, published_drift_count_});
-  }
-  published_position_ = next_position;
-}
-
-void SpaceVectors::release_snapshots(LogPosition end_position) {
-  std::vector<VerifiedSnapshot> released_snapshots;  // Destroyed after the lock is released.
-  const MutexLock lock(published_mutex_);
-  released_snapshots = take_snapshots(retained_snapshots_, end_position);
-}
-
-tl::expected<VerifiedSnapshot, proto::ExclusionReason> SpaceVectors::acquire_snapshot(size_t query_count,
-                                                                                      LogPosition position) {
-  const MutexLock lock(published_mutex_);
-  if (published_state_ == proto::REPLICA_VERIFIED) {
-    VerifiedSnapshot snapshot{index_.get_snapshot(), *published_drift_count_, published_position_,
-                              published_drift_count_};
-    if (const auto retained =
-            std::ranges::lower_bound(retained_snapshots_, position, {}, &VerifiedSnapshot::position);
-        retained != retained_snapshots_.end()) {
-      snapshot = *retained;
-    }
-    if (return_limiter_.try_start_peer_poll(Clock::now())) {
-      poll_peer_readiness();
-    }
-    if (query_count > 0 &&
-        !return_limiter_.admit_scan(snapshot.index->get_row_count(), replica_->node.get_scan_latency_ratio(),
-                                    Clock::now())) {
-      return tl::unexpected(proto::EXCLUSION_REPAIRING);
-    }
-    if (published_report_.state() == proto::REPLICA_VERIFIED || query_count == 0 ||
-        plain_scan_limiter_.admit_rows(query_count * snapshot.index->count_rows_without_layout(),
-                                       Clock::now())) {
-      return snapshot;
-    }
-  }
-  switch (published_report_.state()) {
-    case proto::REPLICA_DRIFTED:
-      return tl::unexpected(proto::EXCLUSION_DRIFTED);
-    case proto::REPLICA_REPAIRING:
-      return tl::unexpected(proto::EXCLUSION_REPAIRING);
-    default:
-      return tl::unexpected(proto::EXCLUSION_UNVERIFIED);
-  }
-}
-
-void SpaceVectors::add_to_report(proto::VectorReport& report) const {
-  const MutexLock lock(published_mutex_);
-  *report.add_spaces() = published_report_;
-  report.set_needs_repair_grant(report.needs_repair_grant() || published_needs_grant_);
 }
 
 }  // namespace driftless

@@ -3,8 +3,6 @@
 
 #include <absl/functional/function_ref.h>
 
-#include <atomic>
-#include <deque>
 #include <memory>
 #include <optional>
 #include <span>
@@ -13,11 +11,9 @@
 #include "common/concurrency/mutex.h"
 #include "drift/monitored_embedder.h"
 #include "index/shard_index.h"
-#include "proto/search.pb.h"
-#include "replica/vectors/plain_scan_limiter.h"
+#include "replica/vectors/published_vectors.h"
 #include "replica/vectors/repair_tracker.h"
 #include "replica/vectors/replica_context.h"
-#include "replica/vectors/return_limiter.h"
 #include "replica/vectors/vector_row.h"
 
 namespace driftless {
@@ -28,17 +24,6 @@ enum class VectorSource {
   kReembedded,  // A pending version, from its text.
   kCopied,      // A pending version, from another replica.
   kRewrite,     // A new code for a passage that is already indexed.
-};
-
-// A snapshot of one replica's index in one space, taken while the replica was verified.
-struct VerifiedSnapshot {
-  // Call it before replying. If it is false, a drift was found during the scan: discard the hits.
-  bool is_still_verified() const { return *current_drift_count == drift_count; }
-
-  IndexSnapshotPointer index;
-  uint64_t drift_count = 0;  // Of the replica, when the snapshot was taken.
-  LogPosition position{};    // The index has no effect of a later entry.
-  std::shared_ptr<const std::atomic<uint64_t>> current_drift_count;
 };
 
 // Thread-safe.
@@ -93,13 +78,8 @@ class SpaceVectors : public std::enable_shared_from_this<SpaceVectors> {
   // Runs `update` under the lock, and publishes the state that results.
   void update_tracker(absl::FunctionRef<void(RepairTracker&)> update);
 
-  bool is_reported_verified() const;
-  // Counts as a search, which makes the index build layouts even during a bulk load.
-  [[nodiscard]] tl::expected<VerifiedSnapshot, proto::ExclusionReason> acquire_snapshot(size_t query_count,
-                                                                                        LogPosition position);
-  void release_snapshots(LogPosition end_position);
-  // Appends this space. Never waits for a writer.
-  void add_to_report(proto::VectorReport& report) const;
+  PublishedVectors& get_published() const { return *published_; }
+  bool is_reported_verified() const { return published_->is_reported_verified(); }
 
   bool run_index_maintenance();
   // Returns the rows without a layout if they are enough to get one, and otherwise zero.
@@ -124,8 +104,6 @@ class SpaceVectors : public std::enable_shared_from_this<SpaceVectors> {
   bool holds_vector(const PassageRecord& record, std::string_view vector) const;
   // Recomputes a vector that the disk lacks. Returns false if the index holds another one.
   Result<bool> rewrite_missing_vector(const ShardView& view, const PassageRecord& record);
-  bool permits_scans() const;
-  void poll_peer_readiness();
   void write_vectors(std::span<const StoredVector> vectors);
   bool needs_diagnosis() const EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     return own_embedder_ && own_embedder_ != diagnosed_embedder_.lock();
@@ -138,8 +116,6 @@ class SpaceVectors : public std::enable_shared_from_this<SpaceVectors> {
   void discard_row(std::string_view id, Version version, Detector detector, std::string_view subject)
       EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void note_drift(const DriftEvidence& evidence) EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  // Keeps the index as it is before the entry at next_position.
-  void retain_snapshot(LogPosition next_position) EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // The index takes no row before this has given it the model's scorer.
   void adopt_model_if_loaded() EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Returns true if the state changed.
@@ -161,20 +137,7 @@ class SpaceVectors : public std::enable_shared_from_this<SpaceVectors> {
       false;  // Otherwise, damage was counted when it became pending.
   uint64_t drift_count_ GUARDED_BY(mutex_) = 0;
   bool is_index_changed_ GUARDED_BY(mutex_) = false;
-
-  // Searches take this lock, so it is held only to copy values.
-  mutable Mutex published_mutex_;
-  proto::SpaceReport published_report_ GUARDED_BY(published_mutex_);
-  proto::ReplicaState published_state_ GUARDED_BY(published_mutex_){};  // Of the vectors alone.
-  bool published_needs_grant_ GUARDED_BY(published_mutex_) = false;
-  // Changes only under published_mutex_.
-  const std::shared_ptr<std::atomic<uint64_t>> published_drift_count_ =
-      std::make_shared<std::atomic<uint64_t>>();
-  LogPosition published_position_ GUARDED_BY(published_mutex_);  // Raised before the index changes.
-  // Earlier states of the index, by ascending position. Empty unless the vectors are verified.
-  std::deque<VerifiedSnapshot> retained_snapshots_ GUARDED_BY(published_mutex_);
-  PlainScanLimiter plain_scan_limiter_{replica_->node.core_count};
-  ReturnLimiter return_limiter_ GUARDED_BY(published_mutex_);
+  const std::shared_ptr<PublishedVectors> published_;
 };
 
 }  // namespace driftless

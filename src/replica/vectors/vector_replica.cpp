@@ -95,20 +95,20 @@ void VectorReplica::apply(std::span<const AppliedEntry> entries) {
 tl::expected<VerifiedSnapshot, proto::ExclusionReason> VectorReplica::acquire_snapshot(
     SpaceId space, size_t query_count, LogPosition position) const {
   const auto vectors = find_vectors(space);
-  return vectors ? vectors->acquire_snapshot(query_count, position)
+  return vectors ? vectors->get_published().acquire_snapshot(query_count, position)
                  : tl::unexpected(proto::EXCLUSION_UNVERIFIED);
 }
 
 void VectorReplica::release_snapshots(LogPosition end_position) const {
   for (const auto& space : list_spaces()) {
-    space->release_snapshots(end_position);
+    space->get_published().release_snapshots(end_position);
   }
 }
 
 proto::VectorReport VectorReplica::get_report() const {
   proto::VectorReport report;
   for (const auto& space : list_spaces()) {
-    space->add_to_report(report);
+    space->get_published().add_to_report(report);
   }
   return report;
 }
