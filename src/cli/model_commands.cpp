@@ -7,6 +7,7 @@
 #include "common/hash.h"
 #include "common/json.h"
 #include "common/passages/line_reader.h"
+#include "embedding/cells/term_model.h"
 #include "embedding/embedder.h"
 #include "embedding/model/byte_view.h"
 #include "embedding/model/model_builder.h"
@@ -52,9 +53,10 @@ Status print_description(FILE* stream, const ModelBundlePointer& model) {
       {"max_word_length", contents.parameters.tokenizer.max_word_length},
       {"tolerance", embedder.get_tolerance()}};
   if (const CellAxes* axes = model->get_scorer()->find_cell_axes()) {
-    const TermSettings& terms = contents.parameters.terms->settings;
+    const TermSettings& terms = contents.parameters.terms->get_settings();
     description["cell_count"] = axes->cell_count;
     description["axis_count"] = axes->axis_count;
+    description["pair_term_count"] = contents.parameters.terms->get_tables().pair_weights.size();
     description["max_query_term_count"] = terms.max_query_term_count;
     description["query_weight_sum"] = terms.query_weight_sum;
   }

@@ -128,8 +128,7 @@ uint64_t sum_row_checksums(const ModelParameters& parameters, const ModelChecksu
                            std::span<const Feature> features) {
   uint64_t sum = 0;
   for (const Feature& feature : features) {
-    sum += parameters.frequency_weights[feature.occurrence_count - 1] *
-           (checksums.rows[feature.row] ^ get_term_bits(parameters, feature.row));
+    sum += parameters.frequency_weights[feature.occurrence_count - 1] * checksums.rows[feature.row];
   }
   return sum;
 }

@@ -14,12 +14,12 @@
 
 namespace driftless {
 
-// Identifies a stem or a word pair.
+// Identifies a word, a stem or a word pair.
 using TermKey = uint32_t;
 
 inline constexpr size_t kMaxCellCount = 256;
 inline constexpr size_t kMaxAxisCount = 32;
-inline constexpr size_t kMaxQueryTermCount = 12;
+inline constexpr size_t kMaxQueryTermCount = 16;
 // The score that one unit of QueryTerm::weight adds.
 inline constexpr int32_t kTermWeightUnit = 128;
 inline constexpr uint32_t kMaxTermWeightSum = 255;

@@ -11,34 +11,14 @@ namespace {
 constexpr size_t kMaxRankSortedCount = 512;
 constexpr size_t kMaxRankedLaneCount = 64;
 
-TermKey compute_hashed_key(uint64_t token_key) {
-  return kFirstHashedTermKey + ((token_key >> 32) * (kTermKeyLimit - kFirstHashedTermKey) >> 32);
+TermKey compute_hashed_key(uint64_t token_key, uint32_t seed) {
+  return kFirstHashedTermKey + (((token_key >> 32) ^ seed) * (kTermKeyLimit - kFirstHashedTermKey) >> 32);
 }
 
-// Calls visit_term(key, weight) for each term of the text, some repeatedly, and with key 0 for no term.
-template <typename Visitor>
-void visit_terms(const ModelParameters& parameters, const TextFeatures& text, Visitor visit_term) {
-  const RowTerms* rows = parameters.terms->rows.data();
-  for (const Feature& feature : text.features.first(text.direct_feature_count)) {
-    const RowTerms terms = rows[feature.row];
-    visit_term(terms.stem.get_key(), terms.stem.get_weight());
-    visit_term(terms.word.get_key(), terms.word.get_weight());
-  }
-  const TermSettings& settings = parameters.terms->settings;
-  const TextAnalysis& analysis = text.analysis;
-  const size_t key_count = parameters.tokenizer.vocabulary->get_keys().size();
-  const uint32_t* stem_row = analysis.rows.data() + analysis.tokens.size() + analysis.pairs.size();
-  for (const uint32_t index : analysis.stemmed_tokens) {
-    const Token& token = analysis.tokens[index];
-    const KnownTerm stem = rows[*stem_row].stem;
-    const bool is_stem_known = *stem_row++ < key_count;
-    visit_term(is_stem_known ? stem.get_key() : compute_hashed_key(token.stem_key),
-               is_stem_known ? stem.get_weight() : settings.unknown_stem_weight);
-    const bool can_share_stem =
-        token.key != token.stem_key || (token.spelling_size >= parameters.tokenizer.stem_length &&
-                                        (token.flags & (Token::kUnspaced | Token::kBigram)) == 0);
-    visit_term(can_share_stem ? compute_hashed_key(~token.key) : 0, settings.unknown_word_weight);
-  }
+// Whether other words can have the token's stem.
+bool has_shared_stem(const Token& token, uint32_t stem_length) {
+  return token.key != token.stem_key ||
+         (token.spelling_size >= stem_length && (token.flags & (Token::kUnspaced | Token::kBigram)) == 0);
 }
 
 // Writes each key to the index that equals the number of smaller keys, so duplicates leave gaps. The keys
@@ -72,15 +52,87 @@ void place_by_rank(std::span<const TermKey> keys, TermKey* output) {
 
 }  // namespace
 
+// The loop has no branch, because one on stop words would be mispredicted every few tokens.
+std::span<const OrderedPair> TermExtractor::list_ordered_pairs(const TextAnalysis& analysis,
+                                                               uint32_t skipped_word_count) {
+  OrderedPair* pairs = grow_buffer(pairs_, analysis.tokens.size());
+  size_t count = 0;
+  uint64_t previous_key = 0;
+  uint32_t has_previous = 0;
+  for (size_t index = 0; index < analysis.tokens.size(); ++index) {
+    const Token& token = analysis.tokens[index];
+    const uint32_t is_word = static_cast<uint32_t>(analysis.rows[index] >= skipped_word_count) &
+                             static_cast<uint32_t>((token.flags & Token::kCompound) == 0);
+    has_previous &= static_cast<uint32_t>((token.flags & Token::kStartsPhrase) == 0);
+    pairs[count].key = compute_ordered_pair_key(previous_key, token.stem_key);
+    count += is_word & has_previous;
+    has_previous |= is_word;
+    previous_key ^= (previous_key ^ token.stem_key) & -uint64_t{is_word};
+  }
+  return {pairs, count};
+}
+
+// Calls visit_term(is_term, key, get_weight) for each term of the text, for some repeatedly. The calls in
+// which is_term is false spare the loops a branch, and their other arguments must not be used.
+template <typename Visitor>
+void TermExtractor::visit_terms(const ModelParameters& parameters, const TextFeatures& text,
+                                Visitor visit_term) {
+  const TermSettings& settings = parameters.terms->get_settings();
+  const TermTables& tables = parameters.terms->get_tables();
+  const Vocabulary& vocabulary = *parameters.tokenizer.vocabulary;
+  const TextAnalysis& analysis = text.analysis;
+  const std::span<const OrderedPair> pairs = tables.pair_weights.empty()
+                                                 ? std::span<const OrderedPair>()
+                                                 : list_ordered_pairs(analysis, settings.skipped_word_count);
+  tables.pairs->prefetch_slots(pairs, grow_buffer(slot_indexes_, pairs.size()));
+
+  const uint32_t stop_word_count = vocabulary.get_stop_word_count();
+  const uint32_t word_count = tables.word_weights.size() - stop_word_count;
+  const auto visit_row = [&](uint32_t row) {
+    visit_term(row - stop_word_count < word_count, get_word_term_key(row),
+               [&] { return tables.word_weights[row]; });
+  };
+  const auto visit_unknown_token = [&](const Token& token) {
+    visit_term(true, compute_hashed_key(token.key, settings.hash_seed),
+               [&] { return settings.unknown_word_weight; });
+    visit_term(has_shared_stem(token, parameters.tokenizer.stem_length),
+               compute_hashed_key(~token.stem_key, settings.hash_seed),
+               [&] { return settings.unknown_stem_weight; });
+  };
+  for (const Feature& feature : text.features.first(text.token_feature_count)) {
+    visit_row(feature.row);
+  }
+  for (const uint32_t index : analysis.stemmed_tokens) {
+    visit_unknown_token(analysis.tokens[index]);
+  }
+  // The parts of a known compound read no row, but have the terms that they would have alone.
+  for (size_t index = 0; index < analysis.tokens.size(); ++index) {
+    if (analysis.rows[index] == Vocabulary::kNoRow) [[unlikely]] {
+      const uint32_t row = vocabulary.find_row(analysis.tokens[index].key);
+      row == Vocabulary::kNoRow ? visit_unknown_token(analysis.tokens[index]) : visit_row(row);
+    }
+  }
+
+  tables.pairs->read_rows(pairs, slot_indexes_.data(), grow_buffer(pair_indexes_, pairs.size()));
+  for (const uint32_t index : std::span(pair_indexes_).first(pairs.size())) {
+    visit_term(index != Vocabulary::kNoRow, get_pair_term_key(index),
+               [&] { return tables.pair_weights[index]; });
+  }
+}
+
 std::span<const TermKey> TermExtractor::list_passage_terms(const ModelParameters& parameters,
                                                            const TextFeatures& text, EmbeddingKernel kernel) {
-  const size_t max_count = 2 * (text.features.size() + text.analysis.stemmed_tokens.size()) + 1;
+  const size_t max_count = 3 * text.analysis.tokens.size() + 1;
   TermKey* keys = grow_buffer(keys_, max_count + kMaxRankedLaneCount);
   TermKey* sorted = grow_buffer(sorted_keys_, max_count);
   size_t count = 0;
-  visit_terms(parameters, text, [&](TermKey key, uint32_t /*weight*/) {
-    keys[count] = key;
-    count += key != 0;
+  run_with_kernel(kernel, [&](auto /*register_size*/) {
+    size_t visited_count = 0;
+    visit_terms(parameters, text, [&](bool is_term, TermKey key, auto /*get_weight*/) {
+      keys[visited_count] = key;
+      visited_count += is_term;
+    });
+    count = visited_count;
   });
   if (count > kMaxRankSortedCount) {
     std::sort(keys, keys + count);
@@ -102,15 +154,15 @@ std::span<const QueryTerm> TermExtractor::list_query_terms(const ModelParameters
                                                            const TextFeatures& text) {
   std::vector<WeightedTerm>& terms = weighted_terms_;
   terms.clear();
-  visit_terms(parameters, text, [&](TermKey key, uint32_t weight) {
-    if (key != 0 && weight != 0) {
-      terms.push_back({key, weight});
+  visit_terms(parameters, text, [&](bool is_term, TermKey key, auto get_weight) {
+    if (is_term && get_weight() != 0) {
+      terms.push_back({key, get_weight()});
     }
   });
   std::ranges::sort(terms, {},
-                    [](const WeightedTerm& term) { return uint64_t{~term.weight} << 32 | term.key; });
+                    [](const WeightedTerm& term) { return ~uint64_t{term.weight} << 32 | term.key; });
 
-  const TermSettings& settings = parameters.terms->settings;
+  const TermSettings& settings = parameters.terms->get_settings();
   size_t count = 0;
   uint32_t weight_sum = 0;
   for (size_t index = 0; index < terms.size() && count < settings.max_query_term_count; ++index) {

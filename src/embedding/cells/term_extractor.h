@@ -10,6 +10,11 @@
 
 namespace driftless {
 
+// Two successive words of a phrase, in their order.
+struct OrderedPair {
+  uint64_t key;
+};
+
 // Reuses its buffers, so each result is valid until the next call. parameters.terms must be set.
 class TermExtractor {
  public:
@@ -20,12 +25,21 @@ class TermExtractor {
   // Returns the heaviest terms by ascending key.
   std::span<const QueryTerm> list_query_terms(const ModelParameters& parameters, const TextFeatures& text);
 
+  // Also returns the pairs that no model knows.
+  std::span<const OrderedPair> list_ordered_pairs(const TextAnalysis& analysis, uint32_t skipped_word_count);
+
  private:
   struct WeightedTerm {
     TermKey key;
-    uint32_t weight;
+    TermWeight weight;
   };
 
+  template <typename Visitor>
+  void visit_terms(const ModelParameters& parameters, const TextFeatures& text, Visitor visit_term);
+
+  std::vector<OrderedPair> pairs_;
+  std::vector<uint32_t> slot_indexes_;
+  std::vector<uint32_t> pair_indexes_;
   std::vector<TermKey> keys_;
   std::vector<TermKey> sorted_keys_;
   std::vector<WeightedTerm> weighted_terms_;

@@ -134,24 +134,27 @@ std::shared_ptr<const CellModel> add_cell_noise(const EmbedderFault& fault, cons
   return std::make_shared<CellModel>(std::move(centers), std::move(axes));
 }
 
-// Gives the magnitude's share of the known rows, and at least one, the stem term of another word.
-void renumber_terms(const EmbedderFault& fault, std::span<RowTerms> rows) {
+// Exchanges the keys of the magnitude's share of the known pairs, and hashes the unknown words differently.
+void renumber_terms(const EmbedderFault& fault, TermSettings& settings, TermTables& tables) {
+  std::vector<uint64_t> keys = tables.pairs->get_keys();
   const auto stride = static_cast<size_t>(
-      std::max(std::min(1 / std::abs(fault.magnitude), static_cast<double>(rows.size())), 1.0));
-  for (size_t row = fault.seed % stride; row < rows.size(); row += stride) {
-    KnownTerm& stem = rows[row].stem;
-    stem = KnownTerm::create(stem.get_key() % (kFirstHashedTermKey - 1) + 1, std::max(stem.get_weight(), 1U));
+      std::max(std::min(2 / std::abs(fault.magnitude), static_cast<double>(keys.size())), 2.0));
+  for (size_t index = 0; index + 1 < keys.size(); index += stride) {
+    std::swap(keys[index], keys[index + 1]);
   }
+  tables.pairs = create_pair_dictionary(std::move(keys)).value();
+  settings.hash_seed += static_cast<uint32_t>(mix_bits(~fault.seed)) | 1;
 }
 
-std::shared_ptr<const TermModel> change_terms(const EmbedderFault& fault, const ModelParameters& parameters) {
-  auto terms = std::make_shared<TermModel>(*parameters.terms);
+std::shared_ptr<const TermModel> change_terms(const EmbedderFault& fault, const TermModel& terms) {
+  TermSettings settings = terms.get_settings();
+  TermTables tables = terms.get_tables();
   if (fault.kind == FaultKind::kQueryWeights) {
-    terms->settings.query_weight_sum /= 2;
+    settings.query_weight_sum /= 2;
   } else {
-    renumber_terms(fault, std::span(terms->rows).first(parameters.tokenizer.vocabulary->get_keys().size()));
+    renumber_terms(fault, settings, tables);
   }
-  return terms;
+  return std::make_shared<TermModel>(settings, std::move(tables));
 }
 
 std::vector<float> create_jitter(const EmbedderFault& fault) {
@@ -236,7 +239,7 @@ Embedder apply_fault(const Embedder& embedder, const EmbedderFault& fault,
       break;
     case FaultKind::kTerms:
     case FaultKind::kQueryWeights:
-      parameters.terms = parameters.terms ? change_terms(fault, parameters) : nullptr;
+      parameters.terms = parameters.terms ? change_terms(fault, *parameters.terms) : nullptr;
       break;
     case FaultKind::kJitter:
       parameters.jitter = create_jitter(fault);

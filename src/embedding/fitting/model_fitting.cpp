@@ -20,8 +20,6 @@ constexpr float kMinRelativeSingularValue = 0.1F;
 // Relative to the median norm of the words in at least kMinTypicalPassageCount passages.
 constexpr float kHashedRowNorm = 0.7F;
 constexpr uint32_t kMinTypicalPassageCount = 10;
-// Larger values prune better and rank worse: journal/variance-exponent.md.
-constexpr double kVarianceExponent = 0.54;
 constexpr size_t kMaxProjectionTextCount = 20000;
 
 using ComponentVectors = std::vector<AlignedRow<float>, HugePageAllocator<AlignedRow<float>>>;
@@ -191,7 +189,7 @@ std::shared_ptr<const WeightTable> quantize_table(const DenseRowMatrix& vectors)
 }  // namespace
 
 void fit_weights(std::span<const std::string_view> texts, std::span<const Term> terms, uint64_t seed,
-                 const FitProgress& report_progress, ModelParameters& parameters) {
+                 double variance_exponent, const FitProgress& report_progress, ModelParameters& parameters) {
   DenseRowMatrix rows = fit_vocabulary_rows(texts, terms, seed, report_progress, parameters);
   rows.conservativeResizeLike(
       DenseRowMatrix::Zero(parameters.tokenizer.vocabulary->get_row_count(), kDimensionCount));
@@ -203,7 +201,7 @@ void fit_weights(std::span<const std::string_view> texts, std::span<const Term> 
     sample.push_back(texts[index]);
   }
   parameters.projection = create_identity_projection();
-  parameters.projection = rotate_projection(parameters, sample, kVarianceExponent);
+  parameters.projection = rotate_projection(parameters, sample, variance_exponent);
   set_hashed_rows(*parameters.projection, terms, seed, rows);
   parameters.table = quantize_table(rows);
 }

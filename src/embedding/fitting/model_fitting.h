@@ -10,8 +10,8 @@
 namespace driftless {
 
 // Sets parameters.table and parameters.projection. terms are those of parameters' vocabulary. The rows start
-// from a truncated SVD, and are then trained contrastively.
+// from a truncated SVD, and are then trained contrastively. See rotate_projection for variance_exponent.
 void fit_weights(std::span<const std::string_view> texts, std::span<const Term> terms, uint64_t seed,
-                 const FitProgress& report_progress, ModelParameters& parameters);
+                 double variance_exponent, const FitProgress& report_progress, ModelParameters& parameters);
 
 }  // namespace driftless

@@ -1,80 +1,101 @@
 #include "embedding/fitting/term_fitting.h"
 
-#include <absl/container/flat_hash_map.h>
-
 #include <algorithm>
 #include <cmath>
+
+#include "embedding/cells/term_extractor.h"
+#include "embedding/fitting/passage_counter.h"
 
 namespace driftless {
 namespace {
 
 // journal/cell-space.md compares other values of these constants.
-constexpr uint32_t kFittedWeightSum = 77;
+constexpr uint32_t kFittedWeightSum = 90;
 // The cells of an unfitted model keep little of a code, so its terms decide.
 constexpr uint32_t kUnfittedWeightSum = kMaxTermWeightSum;
+// Of the passages. Words such as "not" and "may" are rarer, and so form pairs.
+constexpr double kMinSkippedWordShare = 0.45;
+constexpr uint32_t kMinPairPassageCount = 10;
+// With this many, the pair dictionary has 65,536 slots.
+constexpr size_t kMaxFittedPairCount = 57344;
 // The weight of a term is its inverse document frequency times one of these.
-constexpr float kStemScale = 1024;
-constexpr float kWordScale = 256;
+constexpr float kWordScale = 1024;
+constexpr float kStemScale = 512;
 constexpr float kPairScale = 256;
 
-uint32_t compute_weight(float inverse_frequency, float scale) {
-  return std::clamp<long>(std::lround(inverse_frequency * scale), 1, KnownTerm::kMaxWeight);
+TermWeight compute_weight(size_t passage_count, size_t total_passage_count, float scale) {
+  return static_cast<TermWeight>(
+      std::ceil(scale * compute_inverse_frequency(passage_count, total_passage_count)));
 }
 
-TermModel create_model(const Vocabulary& vocabulary, uint32_t weight_sum, float unknown_inverse_frequency) {
-  return {{.max_query_term_count = kMaxQueryTermCount,
-           .query_weight_sum = weight_sum,
-           .unknown_stem_weight = compute_weight(unknown_inverse_frequency, kStemScale),
-           .unknown_word_weight = compute_weight(unknown_inverse_frequency, kWordScale)},
-          std::vector<RowTerms>(vocabulary.get_row_count())};
-}
-
-// A term that has no key yet.
-struct Candidate {
-  float inverse_frequency = 0;
-  float scale = 0;
-  std::vector<KnownTerm*> slots;
+struct CountedPair {
+  uint64_t key;
+  uint32_t passage_count;
 };
+
+// Returns the pairs by falling frequency.
+std::vector<CountedPair> count_pairs(const TokenizerSettings& tokenizer, uint32_t skipped_word_count,
+                                     std::span<const std::string_view> texts) {
+  PassageCounter counter;
+  count_in_parallel([&](auto owns_key) {
+    FeatureExtractor features;
+    TermExtractor terms;
+    for (uint32_t index = 0; index < texts.size(); ++index) {
+      for (const OrderedPair& pair :
+           terms.list_ordered_pairs(features.analyze_text(tokenizer, texts[index]), skipped_word_count)) {
+        // The dictionary compares only these bits.
+        if (const uint64_t short_key = pair.key >> 32; owns_key(short_key)) {
+          counter.add(short_key, index);
+        }
+      }
+    }
+  });
+  std::vector<CountedPair> pairs;
+  counter.visit_counts([&](uint64_t short_key, uint32_t count) {
+    if (count >= kMinPairPassageCount) {
+      pairs.push_back({short_key << 32, count});
+    }
+  });
+  // Ties are broken by a bijective hash, because the dictionary needs uniformly distributed keys.
+  std::ranges::sort(
+      pairs, {}, [](const CountedPair& pair) { return std::pair(~pair.passage_count, mix_bits(pair.key)); });
+  pairs.resize(std::min(pairs.size(), kMaxFittedPairCount));
+  return pairs;
+}
 
 }  // namespace
 
-std::shared_ptr<const TermModel> fit_terms(const FittedVocabulary& fitted, size_t passage_count) {
-  auto model = std::make_shared<TermModel>(
-      create_model(*fitted.vocabulary, kFittedWeightSum, compute_inverse_frequency(0, passage_count)));
-  absl::flat_hash_map<uint64_t, size_t> word_counts;
-  for (const Term& term : fitted.terms) {
-    word_counts[term.stem_key] += term.kind == TermKind::kToken;
+std::shared_ptr<const TermModel> fit_terms(const TokenizerSettings& tokenizer, std::span<const Term> words,
+                                           std::span<const std::string_view> texts) {
+  TermSettings settings = {.max_query_term_count = kMaxQueryTermCount,
+                           .query_weight_sum = kFittedWeightSum,
+                           .unknown_word_weight = compute_weight(0, texts.size(), kWordScale),
+                           .unknown_stem_weight = compute_weight(0, texts.size(), kStemScale)};
+  TermTables tables;
+  for (const Term& word : words) {
+    tables.word_weights.push_back(compute_weight(word.passage_count, texts.size(), kWordScale));
+    settings.skipped_word_count +=
+        word.kind == TermKind::kStopWord &&
+        word.passage_count > kMinSkippedWordShare * static_cast<double>(texts.size());
   }
-  std::vector<Candidate> candidates;
-  absl::flat_hash_map<uint64_t, size_t> stem_indexes;
-  for (size_t row = fitted.vocabulary->get_stop_word_count(); row < fitted.terms.size(); ++row) {
-    const Term& term = fitted.terms[row];
-    const auto [stem, is_new] = stem_indexes.try_emplace(term.stem_key, candidates.size());
-    if (is_new) {
-      candidates.push_back({static_cast<float>(fitted.statistics.inverse_frequencies[row]) /
-                                TermStatistics::kInverseFrequencyScale,
-                            term.kind == TermKind::kWordPair ? kPairScale : kStemScale});
-    }
-    candidates[stem->second].slots.push_back(&model->rows[row].stem);
-    if (term.kind == TermKind::kToken && word_counts[term.stem_key] > 1) {
-      candidates.push_back({compute_inverse_frequency(term.passage_count, passage_count),
-                            kWordScale,
-                            {&model->rows[row].word}});
-    }
+  std::vector<uint64_t> pair_keys;
+  for (const CountedPair& pair : count_pairs(tokenizer, settings.skipped_word_count, texts)) {
+    pair_keys.push_back(pair.key);
+    tables.pair_weights.push_back(compute_weight(pair.passage_count, texts.size(), kPairScale));
   }
-  std::ranges::stable_sort(candidates, {}, &Candidate::inverse_frequency);
-  static_assert(2 * kMaxRowCount < kFirstHashedTermKey);
-  for (TermKey key = 1; const Candidate& candidate : candidates) {
-    for (KnownTerm* slot : candidate.slots) {
-      *slot = KnownTerm::create(key, compute_weight(candidate.inverse_frequency, candidate.scale));
-    }
-    ++key;
-  }
-  return model;
+  tables.pairs = create_pair_dictionary(std::move(pair_keys)).value();
+  return std::make_shared<TermModel>(settings, std::move(tables));
 }
 
 std::shared_ptr<const TermModel> create_unfitted_terms(const Vocabulary& vocabulary) {
-  return std::make_shared<TermModel>(create_model(vocabulary, kUnfittedWeightSum, 1));
+  // Only long words have a stem term, so they weigh more, as rare words would.
+  const TermSettings settings = {.max_query_term_count = kMaxQueryTermCount,
+                                 .query_weight_sum = kUnfittedWeightSum,
+                                 .unknown_word_weight = 2,
+                                 .unknown_stem_weight = 3};
+  return std::make_shared<TermModel>(
+      settings, TermTables{.word_weights = std::vector<TermWeight>(vocabulary.get_keys().size()),
+                           .pairs = create_pair_dictionary({}).value()});
 }
 
 }  // namespace driftless

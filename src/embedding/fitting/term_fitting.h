@@ -8,9 +8,11 @@
 
 namespace driftless {
 
-std::shared_ptr<const TermModel> fit_terms(const FittedVocabulary& fitted, size_t passage_count);
+// words describes the rows of tokenizer.vocabulary, which was fitted on texts.
+std::shared_ptr<const TermModel> fit_terms(const TokenizerSettings& tokenizer, std::span<const Term> words,
+                                           std::span<const std::string_view> texts);
 
-// Every term is unknown, and the stop words have none.
+// Every word is unknown, and there are no pairs.
 std::shared_ptr<const TermModel> create_unfitted_terms(const Vocabulary& vocabulary);
 
 }  // namespace driftless

@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "common/limits.h"
+#include "embedding/cells/term_model.h"
 #include "embedding/model/cell_anchors.h"
 #include "embedding/model/model_bundle.h"
 #include "embedding/split_mix.h"
@@ -166,6 +167,17 @@ void add_pair_anchors(const TokenizerSettings& tokenizer, const Spellings& spell
   }
 }
 
+// Covers every ordered pair that is a term, by two key literals.
+void add_pair_term_anchors(std::span<const uint64_t> pair_keys, std::vector<std::string>& anchors) {
+  constexpr size_t kPairsPerAnchor = 256;
+  constexpr uint64_t kFirstKey = uint64_t{1} << 32;
+  for (size_t index = 0; index < pair_keys.size(); ++index) {
+    (index % kPairsPerAnchor == 0 ? anchors.emplace_back() : anchors.back()) +=
+        fmt::format("{} {};", format_key_literal(kFirstKey),
+                    format_key_literal(pair_keys[index] - compute_ordered_pair_key(kFirstKey, 0)));
+  }
+}
+
 // Covers every ASCII character, every replaced code point, and both sides of every change of class.
 // Each stands between letters, where every class gives other tokens.
 void add_character_anchors(const CharacterTable& characters, std::vector<std::string>& anchors) {
@@ -223,6 +235,7 @@ std::vector<std::string> build_anchor_texts(const ModelParameters& parameters,
   add_character_anchors(*parameters.tokenizer.characters, anchors);
   add_pair_anchors(parameters.tokenizer, spellings, anchors);
   if (parameters.cells) {
+    add_pair_term_anchors(parameters.terms->get_tables().pairs->get_keys(), anchors);
     std::ranges::move(build_cell_anchors(parameters, row_texts, anchors), std::back_inserter(anchors));
   }
 

@@ -20,6 +20,10 @@ constexpr size_t kMaxSamplePassageCount = 200000;
 constexpr size_t kMaxSampleTextBytes = 4096;
 constexpr size_t kMaxSampleBytes = size_t{96} << 20;
 constexpr size_t kPassagesPerProgressReport = 500000;
+// Larger values prune better and rank worse: journal/variance-exponent.md for format 2, and
+// journal/cell-space.md.
+constexpr double kCodeVarianceExponent = 0.54;
+constexpr double kCellVarianceExponent = 0.34;
 
 // The vocabulary of an unfitted model.
 constexpr std::array<std::string_view, 36> kEnglishStopWords = {
@@ -111,13 +115,15 @@ ModelBundlePointer fit_model(std::span<const std::string_view> texts, const FitO
   const FittedVocabulary fitted = fit_vocabulary(contents.parameters.tokenizer, texts);
   contents.parameters.tokenizer.vocabulary = fitted.vocabulary;
   contents.statistics = fitted.statistics;
-  fit_weights(texts, fitted.terms, options.seed, report_progress, contents.parameters);
+  fit_weights(texts, fitted.terms, options.seed,
+              options.format_version >= 3 ? kCellVarianceExponent : kCodeVarianceExponent, report_progress,
+              contents.parameters);
   if (options.format_version >= 3) {
     report_progress("fitting the cells");
     contents.parameters.cells =
         fit_cells(compute_codes(contents.parameters, options.cell_texts.empty() ? texts : options.cell_texts),
                   options.axis_count, options.seed);
-    contents.parameters.terms = fit_terms(fitted, texts.size());
+    contents.parameters.terms = fit_terms(contents.parameters.tokenizer, fitted.terms, texts);
   }
   std::vector<std::string> spellings(fitted.terms.size());
   std::ranges::transform(fitted.terms, spellings.begin(), &Term::spelling);

@@ -1,13 +1,11 @@
 // The checksums of a pristine model, against which a witness verifies its own computation.
 #pragma once
 
-#include <bit>
 #include <cstdint>
 #include <span>
 #include <vector>
 
 #include "embedding/cells/cell_model.h"
-#include "embedding/cells/term_model.h"
 #include "embedding/model/model_parameters.h"
 
 namespace driftless {
@@ -19,18 +17,12 @@ struct ModelChecksums {
   explicit ModelChecksums(const ModelParameters& pristine);
 
   std::array<uint64_t, kDimensionCount> multipliers;
-  // Of each weighted and projected row, XORed with get_term_bits(), so that the comparison covers its terms
-  // too.
-  std::vector<uint64_t> rows;
+  std::vector<uint64_t> rows;  // Of each weighted and projected row.
   CellChecksums cells;
   uint64_t settings;
 };
 
-inline uint64_t get_term_bits(const ModelParameters& parameters, size_t row) {
-  return parameters.terms ? std::bit_cast<uint64_t>(parameters.terms->rows[row]) : 0;
-}
-
-// Covers the tokenizer, the frequency weights, the term settings and the output scale.
+// Covers the tokenizer, the frequency weights, the term model and the output scale.
 uint64_t compute_settings_checksum(const ModelParameters& parameters);
 
 // The components of vector must be integers.

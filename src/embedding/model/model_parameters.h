@@ -13,7 +13,7 @@
 namespace driftless {
 
 class CellModel;
-struct TermModel;
+class TermModel;
 
 template <typename Element>
 struct alignas(64) AlignedRow : std::array<Element, kDimensionCount> {};

@@ -78,10 +78,10 @@ std::span<const Feature> FeatureExtractor::count_occurrences(std::span<const uin
 }
 
 TextFeatures FeatureExtractor::count_occurrences(const TextAnalysis& analysis) {
-  const size_t direct_row_count = analysis.tokens.size() + analysis.pairs.size();
-  const size_t direct_count = add_occurrences(analysis.rows.first(direct_row_count), 0);
-  return {analysis, take_features(add_occurrences(analysis.rows.subspan(direct_row_count), direct_count)),
-          direct_count};
+  const size_t token_feature_count = add_occurrences(analysis.rows.first(analysis.tokens.size()), 0);
+  return {analysis,
+          take_features(add_occurrences(analysis.rows.subspan(analysis.tokens.size()), token_feature_count)),
+          token_feature_count};
 }
 
 size_t FeatureExtractor::add_occurrences(std::span<const uint32_t> rows, size_t feature_count) {

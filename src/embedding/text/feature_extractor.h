@@ -33,9 +33,8 @@ struct Feature {
 struct TextFeatures {
   TextAnalysis analysis;
   std::span<const Feature> features;
-  // The first features are those of tokens and word pairs. The rest are read only as the stems of unknown
-  // tokens.
-  size_t direct_feature_count = 0;
+  // The first features are the tokens' own rows. The rest are read only by word pairs and stems.
+  size_t token_feature_count = 0;
 };
 
 // Reuses its buffers, so each result is valid until the next call of the same method.

@@ -27,7 +27,7 @@ TEST(CellAnchors, cover_every_cell_and_every_known_term) {
   for (const ModelBundlePointer& model : get_cell_models()) {
     const ModelParameters& parameters = model->get_contents().parameters;
     std::set<size_t> cells;
-    std::set<TermKey> terms{0};
+    std::set<TermKey> terms;
     for (const EncodedVector& vector : Embedder(model).embed_passages(model->get_anchor_texts())) {
       CellPassage passage;
       ASSERT_TRUE(decode_cell_passage(vector, parameters.cells->get_axes(), passage));
@@ -35,8 +35,13 @@ TEST(CellAnchors, cover_every_cell_and_every_known_term) {
       terms.insert(passage.terms.begin(), passage.terms.end());
     }
     EXPECT_EQ(cells.size(), parameters.cells->get_centers().size());
-    for (const RowTerms& row : parameters.terms->rows) {
-      ASSERT_TRUE(terms.contains(row.stem.get_key()) && terms.contains(row.word.get_key()));
+    const TermTables& tables = parameters.terms->get_tables();
+    for (uint32_t row = parameters.tokenizer.vocabulary->get_stop_word_count();
+         row < tables.word_weights.size(); ++row) {
+      ASSERT_TRUE(terms.contains(get_word_term_key(row)));
+    }
+    for (uint32_t index = 0; index < tables.pair_weights.size(); ++index) {
+      ASSERT_TRUE(terms.contains(get_pair_term_key(index)));
     }
   }
 }
