@@ -74,5 +74,12 @@ instead. A fixed allowance for each document would let a request of 100 small do
 ## Tests
 
 The audit's clients used to repeat a failed document write before their next one, and had their documents to themselves. They now abandon
-amendments and puts after 1 to 500 ms, amend one shared document at the same moment, edit passages, update and read documents. Besides the
+amendments and puts after 1 to 500 ms, send two amendments at once, edit passages, update and read documents. Besides the
 checks for each ID, a read that overlaps no write must show one whole version.
+
+A build without barriers and locks showed whether the audit can see these faults (`features`, seed 2, 120 s, one run each).
+
+| Workload | That build | The real one |
+|---|---|---|
+| All clients amend one document at whole seconds; an abandoned put is one step of a longer action | No violation in 83,557 operations. The clients spent each fault blocked in an earlier step. | None in 125,238 |
+| One client sends two amendments at once; a loop of only an abandoned put and a document delete | 9 mixed documents, and 13 reads or files that had a deleted passage, in 74,895 | None in 82,854 |

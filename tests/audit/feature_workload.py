@@ -1,7 +1,9 @@
 """Clients for documents, requests by filter, conditional and abandoned writes, and changes of API keys."""
 
+import io
 import itertools
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from .dataset import (
     COMMON_TEXT_COUNT,
@@ -25,9 +27,6 @@ from .workload import FINAL_TIMEOUT_S, Worker
 # An amendment keeps the fields that it does not name, so all versions of a document have the same fields.
 PLAIN_INDEXES = range(len(PLAIN_METADATA))
 SPELLED_INDEXES = range(len(PLAIN_METADATA), len(SHARED_METADATA))
-CONTENDED_DOCUMENT_ID = f"{DOCUMENT_PREFIX}contended"
-# The workers amend that document at multiples of this time, so that their requests overlap.
-CONTENTION_INTERVAL_S = 1
 ABANDON_TIMEOUTS_S = [0.001, 0.003, 0.01, 0.03, 0.1, 0.5]
 CONTENDED_IDS = [f"contended-{index}" for index in range(6)]
 ADMIN_REQUESTS = [
@@ -72,6 +71,12 @@ class FeatureWorker(Worker):
             if len(text.encode()) > MIN_PARAGRAPH_BYTES
         ]
         self._abandoned_ids = itertools.cycle(f"abandoned-{owner}-{index}" for index in range(8))
+        self._abandoned_document_ids = itertools.cycle(
+            f"{DOCUMENT_PREFIX}{owner}/abandoned-{index}" for index in range(8)
+        )
+        # For a concurrent request. Its records are copied to output, which is not thread-safe.
+        self._output, self._second_output = output, io.StringIO()
+        self._second_recorder = self._create_recorder(settings.urls, self._second_output)
         # The metadata index of each live passage with this owner.
         self._owned_passages = {}
         self._foreign_recorder = settings.foreign_urls and self._create_recorder(
@@ -81,7 +86,8 @@ class FeatureWorker(Worker):
     def run_writes(self, stop_event):
         actions = {
             self._write_document: 3,
-            self._amend_contended_document: 0.5,
+            self._amend_concurrently: 2,
+            self._abandon_before_document_delete: 8,
             self._delete_edited_document: 1,
             self._delete_by_filter: 3,
             self._write_conditionally: 12,
@@ -144,10 +150,38 @@ class FeatureWorker(Worker):
         if texts:
             self._recorder.send_search(texts[0], 5, 0, {"collapse": "document"}, self._choose_key())
 
-    def _amend_contended_document(self):
-        time.sleep(-time.monotonic() % CONTENTION_INTERVAL_S)
-        self._amend_document(CONTENDED_DOCUMENT_ID, SPELLED_INDEXES)
-        self._recorder.send_document_read(CONTENDED_DOCUMENT_ID)
+    def _amend_concurrently(self):
+        generator, document_id = self._generator, f"{DOCUMENT_PREFIX}{self._owner}/contended"
+        versions = [
+            (document_id, self._choose_paragraphs(), generator.choice(SPELLED_INDEXES), next(self._tags))
+            for _ in range(2)
+        ]
+        with ThreadPoolExecutor(1) as executor:
+            other_write = executor.submit(self._second_recorder.send_document, *versions[0])
+            self._recorder.send_document(*versions[1])
+            other_write.result()
+        self._output.write(self._second_output.getvalue())
+        self._second_output.seek(0)
+        self._second_output.truncate()
+        self._recorder.send_document_read(document_id)
+
+    def _abandon_before_document_delete(self):
+        """Like _abandon_write, with a delete that has to find the ID by a read."""
+        generator, document_id = self._generator, next(self._abandoned_document_ids)
+        passage_id = f"{document_id}#0"
+        self._recorder.send_get(passage_id)
+        line = self._create_line(passage_id) | {"metadata": EDITED_METADATA_INDEX}
+        self._recorder.send_write([line], False, timeout_s=generator.choice(ABANDON_TIMEOUTS_S))
+        self._delete_document(document_id)
+
+    def _delete_document(self, document_id):
+        if self._generator.random() < 0.5:
+            repeat_until(lambda: self._recorder.send_document(document_id, [], 0, next(self._tags)))
+        else:
+            deletes = build_document_lines(document_id, [], 0, next(self._tags))
+            repeat_until(
+                lambda: self._recorder.send_filtered_delete({"document": document_id}, deletes, "admin", 0)
+            )
 
     def _delete_edited_document(self):
         """Put one passage without the field `document`, often without waiting, and delete the document."""
@@ -157,13 +191,7 @@ class FeatureWorker(Worker):
             "metadata": EDITED_METADATA_INDEX
         }
         self._recorder.send_write([line], False, timeout_s=generator.choice(ABANDON_TIMEOUTS_S))
-        if generator.random() < 0.5:
-            repeat_until(lambda: self._recorder.send_document(document_id, [], 0, next(self._tags)))
-        else:
-            deletes = build_document_lines(document_id, [], 0, next(self._tags))
-            repeat_until(
-                lambda: self._recorder.send_filtered_delete({"document": document_id}, deletes, "admin", 0)
-            )
+        self._delete_document(document_id)
         self._recorder.send_document_read(document_id)
 
     def _delete_by_filter(self):
