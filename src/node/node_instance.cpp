@@ -72,7 +72,7 @@ Result<std::string> NodeInstance::start() {
   selection_service_.register_methods(server_);
   erasure_service_.register_methods(server_);
   export_service_.register_methods(server_);
-  register_scan_methods(server_, loop_, host_, scan_engine_, text_workers_, passage_service_);
+  register_scan_methods(server_, loop_, host_, scan_engine_, text_workers_, passage_service_, drift_);
   Result<std::string> address = server_.listen(options_.listen_address);
   DRIFTLESS_RETURN_IF_ERROR(address);
   DRIFTLESS_RETURN_IF_ERROR(

@@ -60,7 +60,7 @@ class ReplyTextReader {
   }
 
   size_t get_text_count() const { return targets_.size(); }
-  std::span<const QueryReply> get_replies() const { return replies_; }
+  std::vector<QueryReply> take_replies() { return std::move(replies_); }
 
   // Returns false if the remaining texts would block.
   bool read_cached_texts() {
@@ -154,17 +154,17 @@ void PassageService::register_methods(RpcServer& server) {
 }
 
 void PassageService::add_texts(std::vector<QueryReply> replies, std::span<const uint32_t> text_counts,
-                               uint32_t shard_count, Callback<void(std::span<const QueryReply>)> on_done) {
+                               uint32_t shard_count, Callback<void(std::vector<QueryReply>)> on_done) {
   auto reader = std::make_unique<ReplyTextReader>(host_, std::move(replies), text_counts, shard_count);
   // A read thread would wait for a core, and then preempt a scan thread in the middle of a task.
   const size_t max_text_count = loop_.is_current_thread() ? 0 : kMaxCallerTextCount;
   if (reader->get_text_count() <= max_text_count && reader->read_cached_texts()) {
-    on_done(reader->get_replies());
+    on_done(reader->take_replies());
     return;
   }
   read_pool_.submit([reader = std::move(reader), on_done = std::move(on_done)]() mutable {
     reader->read_all_texts();
-    on_done(reader->get_replies());
+    on_done(reader->take_replies());
   });
 }
 

@@ -3,84 +3,100 @@
 #include <algorithm>
 #include <map>
 
+#include "search/scan_codec.h"
+
 namespace driftless {
 namespace {
 
 constexpr size_t kMinAggregatorsPerSlice = 2;
-constexpr size_t kMaxAggregatorsPerSlice = 16;
 // Delays only raise a sample, so the offset follows lower samples at once, and higher ones slowly.
 constexpr int kOffsetRiseDivisor = 64;
 // A greater rise means that the peer's machine has restarted.
 constexpr std::chrono::seconds kMaxOffsetRise{1};
 
 // Shards that share their lowest node stay in one slice, so that one request to a node serves them all.
-std::map<uint32_t, std::vector<size_t>> group_shards(const RouteTable& routes) {
-  std::map<uint32_t, std::vector<size_t>> groups;
-  for (size_t index = 0; index < routes.shards.size(); ++index) {
-    const std::vector<uint32_t>& nodes = routes.shards[index].replica_nodes;
-    groups[nodes.empty() ? 0 : std::ranges::min(nodes)].push_back(index);
+std::vector<std::vector<ShardId>> divide_shards(const RouteTable& routes, size_t slice_count) {
+  std::map<uint32_t, std::vector<ShardId>> groups;
+  for (const ShardId shard : *routes.all_shards) {
+    const std::vector<uint32_t>& nodes = routes.get_route(shard).replica_nodes;
+    groups[nodes.empty() ? 0 : std::ranges::min(nodes)].push_back(shard);
   }
-  return groups;
-}
-
-// Adds the nodes of one slice to tier. Its aggregators are gateways[members[i]].
-ShardRoute add_slice(RouteTable& tier, std::span<const NodeRoute> gateways, size_t own_index, size_t slice,
-                     std::vector<size_t> members) {
-  ShardRoute route{.verified_replicas = (1U << members.size()) - 1};
-  if (std::ranges::count(members, own_index) == 0) {
-    members.push_back(own_index);
+  std::vector<std::vector<ShardId>> slices(slice_count);
+  size_t assigned_count = 0;
+  for (const auto& [node, shards] : groups) {
+    std::vector<ShardId>& slice = slices[assigned_count * slice_count / routes.shards.size()];
+    slice.insert(slice.end(), shards.begin(), shards.end());
+    assigned_count += shards.size();
   }
-  for (const size_t member : members) {
-    route.replica_nodes.push_back(tier.nodes.size());
-    tier.nodes.push_back({fmt::format("{}/{}", gateways[member].name, slice), gateways[member].address});
-  }
-  return route;
+  std::erase_if(slices, [](const std::vector<ShardId>& shards) { return shards.empty(); });
+  return slices;
 }
 
 }  // namespace
 
-RouteTablePointer build_aggregation_tier(const RouteTable& routes, std::span<const NodeRoute> gateways,
-                                         size_t own_index, const AggregationOptions& options) {
+std::vector<SliceRoute> build_slices(const RouteTable& routes, std::span<const NodeRoute> gateways,
+                                     const AggregationOptions& options) {
   if (gateways.size() < 2 || routes.nodes.empty() || routes.nodes.size() < options.min_node_count) {
-    return nullptr;
+    return {};
   }
-  auto tier = std::make_shared<RouteTable>(RouteTable{.is_aggregation_tier = true});
   const size_t aggregator_count = std::min(gateways.size(), options.max_aggregator_count);
-  tier->aggregator_count = aggregator_count;
-  const size_t slice_count =
-      std::min(aggregator_count, (routes.nodes.size() - 1) / options.nodes_per_slice + 1);
-  std::vector<ShardRoute> slice_routes;
-  for (size_t slice = 0; slice < slice_count; ++slice) {
-    const size_t first = slice * aggregator_count / slice_count;
-    const size_t end = (slice + 1) * aggregator_count / slice_count;
-    std::vector<size_t> members(std::min(
-        aggregator_count, std::clamp(end - first, kMinAggregatorsPerSlice, kMaxAggregatorsPerSlice)));
-    std::ranges::generate(members, [&, member = first]() mutable { return member++ % aggregator_count; });
-    slice_routes.push_back(add_slice(*tier, gateways, own_index, slice, std::move(members)));
-  }
-  tier->shards.resize(routes.shards.size());
-  size_t assigned_count = 0;
-  for (const auto& [node, shard_indexes] : group_shards(routes)) {
-    for (const size_t index : shard_indexes) {
-      tier->shards[index] = slice_routes[assigned_count * slice_count / routes.shards.size()];
+  std::vector<std::vector<ShardId>> shard_lists = divide_shards(
+      routes, std::min(aggregator_count, (routes.nodes.size() - 1) / options.nodes_per_slice + 1));
+  std::vector<SliceRoute> slices(shard_lists.size());
+  for (size_t index = 0; index < slices.size(); ++index) {
+    std::ranges::sort(shard_lists[index]);
+    slices[index].shards = std::make_shared<const std::vector<ShardId>>(std::move(shard_lists[index]));
+    const size_t first = index * aggregator_count / slices.size();
+    const size_t end = std::max((index + 1) * aggregator_count / slices.size(),
+                                first + std::min(aggregator_count, kMinAggregatorsPerSlice));
+    for (size_t member = first; member < end; ++member) {
+      slices[index].aggregators.push_back(gateways[member % aggregator_count]);
     }
-    assigned_count += shard_indexes.size();
   }
-  tier->update_max_node_share();
-  return tier;
+  return slices;
 }
 
-void TurnClock::record_arrival(const NodeRoute& peer, TimePoint send_time, TimePoint arrival_time) {
+QueryReply make_slice_reply(uint32_t query_index, std::span<const ShardId> shards, uint32_t text_count,
+                            Result<UnverifiedAnswer> result) {
+  QueryReply reply{.query_index = query_index};
+  if (!result) {
+    reply.rejection = result.error().code == ErrorCode::kInvalidArgument ? result.error().message : "";
+    for (const ShardId shard : shards) {
+      reply.excluded.push_back({shard, get_exclusion_reason(result.error().code)});
+    }
+    return reply;
+  }
+  reply.hits = std::move(result->answer.hits);
+  reply.excluded = std::move(result->answer.excluded);
+  reply.threshold = std::move(result->threshold);
+  reply.is_confirmed = result->is_confirmed;
+  // Further texts are unlikely to win, or too large for a reply. The requesting gateway can fetch them.
+  size_t text_bytes = 0;
+  for (uint32_t rank = 0; SearchHit & hit : reply.hits) {
+    text_bytes += hit.text.size() + hit.metadata.size();
+    if (++rank > text_count || text_bytes > get_max_inline_text_bytes(text_count)) {
+      hit.text = {};
+      hit.metadata = {};
+    }
+  }
+  return reply;
+}
+
+void SlotClock::record_arrival(const NodeRoute& peer, TimePoint send_time, TimePoint arrival_time) {
   const Duration sample = arrival_time - send_time;
   Duration& offset = offsets_.try_emplace(peer.address, sample).first->second;
   const Duration rise = sample - offset;
   offset += rise > Duration::zero() && rise < kMaxOffsetRise ? rise / kOffsetRiseDivisor : rise;
 }
 
-uint64_t TurnClock::get_turn(TimePoint now, const RouteTable& tier) const {
-  const auto entry = offsets_.find(tier.nodes.front().address);
-  return (now.time_since_epoch() + (entry == offsets_.end() ? Duration::zero() : entry->second)) /
-         turn_duration_;
+TimeSlot SlotClock::get_time_slot(TimePoint now, const RouteTable& routes) const {
+  const auto entry = offsets_.find(routes.slices.front().aggregators.front().address);
+  const Duration time = now.time_since_epoch() + (entry == offsets_.end() ? Duration::zero() : entry->second);
+  // The grace period is for the searches that the network delays. They would miss the probe, or need a batch
+  // of their own.
+  const Duration grace_period = slot_duration_ * 2 / 5;
+  return {static_cast<uint64_t>(time / slot_duration_),
+          slot_duration_ - time % slot_duration_ + grace_period};
 }
 
 }  // namespace driftless

@@ -2,139 +2,309 @@
 
 #include <algorithm>
 
+#include "search/scan_plan.h"
+
 namespace driftless {
 namespace {
 
-std::span<SearchHit> select_text_hits(const SearchJob& job, std::vector<SearchHit>& hits) {
-  return std::span(hits).first(std::min<size_t>(job.get_text_count(), hits.size()));
+// Spreading saves a node two of three circular passes, but triples the messages. So it is faster only for
+// large shards, and few nodes for each gateway that shares the messages.
+constexpr size_t kMinSpreadRowCount = 2'000'000;
+constexpr size_t kMaxSpreadNodeCount = 16;
+// A scan leaves the remaining time divided by this to the fetch.
+constexpr int kFetchReserveDivisor = 6;
+
+// Returns the time since the previous call for the same search.
+Duration end_stage(TimePoint now, TimePoint& stage_start_time) {
+  return now - std::exchange(stage_start_time, now);
 }
 
 }  // namespace
 
 SearchCoordinator::SearchCoordinator(const SearchOptions& options)
-    : objective_(options.objective), scans_(options, outbox_), texts_(options, outbox_) {}
+    : options_(options), chooser_(options.objective), calls_(options, chooser_, actions_), queue_(options) {}
 
 SearchId SearchCoordinator::submit(TimePoint now, SearchJob job) {
   const SearchId id{++submitted_count_};
-  next_check_time_ = std::min({next_check_time_, job.deadline, now + objective_.get_min_hedge_delay()});
-  const auto shared_job = std::make_shared<const SearchJob>(std::move(job));
-  searches_.emplace(id, Search{shared_job, {.submitted = now}, shared_job->slice.has_value()});
-  scans_.submit(now, id, shared_job);
+  next_check_time_ =
+      std::min({next_check_time_, job.deadline, now + options_.objective.get_check_interval()});
+  ScanLimits limits = plan_scan(job);
+  searches_.emplace(id, Search{std::make_shared<const SearchJob>(std::move(job)), std::move(limits), now});
+  enqueue_search(now, id, /*may_forward=*/true);
   return id;
 }
 
-void SearchCoordinator::receive_scan_replies(TimePoint now, CallId call, std::vector<QueryReply> replies) {
-  scans_.receive_replies(now, call, std::move(replies));
-  apply_scan_events(now);
-}
-
-void SearchCoordinator::end_scan(TimePoint now, CallId call, const Status& status) {
-  scans_.end_call(now, call, status);
-  apply_scan_events(now);
-}
-
-void SearchCoordinator::receive_texts(TimePoint now, CallId call, Result<std::vector<PassageText>> texts) {
-  for (const SearchId id : texts_.receive_texts(now, call, std::move(texts))) {
-    finish_if_complete(id);
-  }
-}
-
-void SearchCoordinator::receive_confirmation(std::span<const SearchId> searches, const Status& status) {
-  for (const SearchId id : searches) {
-    const auto entry = searches_.find(id);
-    if (entry == searches_.end() || std::exchange(entry->second.is_confirmed, true)) {
-      continue;
-    }
-    if (status) {
-      finish_if_complete(id);
-    } else {
-      finish_search(id, make_error(ErrorCode::kUnavailable, "{}", status.error().message));
-    }
-  }
+void SearchCoordinator::enqueue_search(TimePoint now, SearchId id, bool may_forward) {
+  Search& search = searches_.at(id);
+  const SearchJob& job = *search.job;
+  search.batch = &queue_.add_search(
+      now, id, search.job, may_forward && !job.routes->slices.empty() && !job.slice && !job.is_direct);
 }
 
 std::vector<SearchAction> SearchCoordinator::poll(TimePoint now) {
   if (now >= next_check_time_) {
     check_timers(now);
   }
-  scans_.send_requests(now);
-  apply_scan_events(now);
-  texts_.send_requests(now);
-  return std::exchange(outbox_.actions, {});
+  do {
+    for (Round& round : calls_.take_finished_rounds()) {
+      finish_round(now, std::move(round));
+    }
+    while (Batch* batch = queue_.find_due_batch(now, calls_.is_idle(), calls_.get_earliest_send_time())) {
+      advance_batch(now, *batch);
+    }
+    calls_.send_requests(now);
+  } while (calls_.has_finished_rounds());
+  return std::exchange(actions_, {});
 }
 
 TimePoint SearchCoordinator::get_wakeup_time() const {
-  return searches_.empty() ? TimePoint::max() : std::min(next_check_time_, scans_.get_next_batch_time());
+  return std::min(searches_.empty() ? TimePoint::max() : next_check_time_,
+                  queue_.get_due_time(calls_.is_idle(), calls_.get_earliest_send_time()));
 }
 
 void SearchCoordinator::check_timers(TimePoint now) {
-  scans_.check_timers(now);
-  apply_scan_events(now);
-  texts_.check_timers(now);
-  next_check_time_ = now + objective_.get_check_interval();
+  calls_.check_timers(now);
+  for (Round& round : calls_.take_finished_rounds()) {
+    finish_round(now, std::move(round));
+  }
+  next_check_time_ = now + options_.objective.get_check_interval();
   for (auto entry = searches_.begin(); entry != searches_.end();) {
-    auto& [id, search] = *entry++;
+    const auto& [id, search] = *entry++;
     if (search.job->request->cancellation.stop_requested()) {
-      finish_search(id, make_error(ErrorCode::kTimeout, "the client has disconnected"));
-    } else if (search.job->slice && search.answer &&
-               now - search.times.scanned >= search.job->deadline - now) {
-      // The requesting gateway fetches the texts that it needs.
-      finish_search(id, std::move(*search.answer));
+      finish_search(now, id, make_error(ErrorCode::kTimeout, "the client has disconnected"));
     } else if (now >= search.job->deadline) {
-      finish_search(id, make_error(ErrorCode::kOverloaded, "timeout_ms={} passed before the end of the {}",
-                                   search.job->request->timeout.count(),
-                                   !search.answer        ? "scan"
-                                   : search.is_confirmed ? "fetch"
-                                                         : "confirmation of the query's code"));
+      finish_search(now, id,
+                    make_error(ErrorCode::kOverloaded, "the search cannot end within timeout_ms={}",
+                               search.job->request->timeout.count()));
     } else {
       next_check_time_ = std::min(next_check_time_, search.job->deadline);
     }
   }
 }
 
-void SearchCoordinator::apply_scan_events(TimePoint now) {
-  ScanEvents events = scans_.take_events();
-  for (const auto& [id, hits] : events.likely_winners) {
-    if (const auto entry = searches_.find(id); entry != searches_.end()) {
-      texts_.request_texts(id, entry->second.job, hits);
+void SearchCoordinator::advance_batch(TimePoint now, Batch& batch) {
+  std::erase_if(batch.searches, [this](SearchId id) { return !searches_.contains(id); });
+  if (batch.searches.empty()) {
+    queue_.remove_batch(batch);
+    return;
+  }
+  if (batch.is_forwarded) {
+    forward_batch(now, batch);
+    return;
+  }
+  const BatchTargets targets =
+      select_nodes(now, chooser_, *batch.job, batch.searches.size(), select_preference(batch));
+  if (!std::exchange(batch.is_closing, true)) {
+    Duration node_latency = Duration::max();
+    for (const BatchTargets::Target& target : targets.targets) {
+      node_latency = std::min(node_latency, chooser_.get_load(target.peer).get_mean_latency());
+    }
+    queue_.record_requests(now, targets.targets.size(), batch.job->get_shards()->size(), node_latency);
+    start_probes(now, batch, targets);
+    if (batch.open_probe_count != 0) {
+      batch.due_time = TimePoint::max();
+      return;
     }
   }
-  for (ScanOutcome& outcome : events.outcomes) {
-    apply_scan_outcome(now, std::move(outcome));
-  }
+  start_scans(now, batch, targets);
 }
 
-void SearchCoordinator::apply_scan_outcome(TimePoint now, ScanOutcome outcome) {
-  const SearchId id = outcome.search;
-  if (!outcome.answer) {
-    finish_search(id, std::move(outcome.answer));
+void SearchCoordinator::forward_batch(TimePoint now, Batch& batch) {
+  const RouteTable& routes = *batch.job->routes;
+  TimeSlot time_slot = calls_.get_slot_clock().get_time_slot(now, routes);
+  if (calls_.is_idle()) {
+    time_slot.remaining_time = {};
+  }
+  if (const std::optional<BatchTargets> targets = select_aggregators(now, chooser_, routes, time_slot)) {
+    start_scans(now, batch, *targets);
     return;
   }
-  Search& search = searches_.at(id);
-  search.times.batched = outcome.batch_time;
-  search.times.scanned = now;
-  search.answer = std::move(*outcome.answer);
-  texts_.request_texts(id, search.job, select_text_hits(*search.job, search.answer->hits));
-  finish_if_complete(id);
+  for (const SearchId id : batch.searches) {
+    enqueue_search(now, id, /*may_forward=*/false);
+  }
+  queue_.remove_batch(batch);
 }
 
-void SearchCoordinator::finish_if_complete(SearchId id) {
-  Search& search = searches_.at(id);
-  if (!search.answer || !search.is_confirmed) {
+ReplicaPreference SearchCoordinator::select_preference(const Batch& batch) const {
+  const RouteTable& routes = *batch.job->routes;
+  const size_t gateway_count =
+      routes.slices.empty() ? 1 : routes.slices.size() * routes.slices.front().aggregators.size();
+  const bool should_spread = !batch.job->has_cells && calls_.get_shard_row_count() >= kMinSpreadRowCount &&
+                             routes.nodes.size() <= kMaxSpreadNodeCount * gateway_count;
+  return {options_.replica_choice ? options_.replica_choice == ReplicaChoice::kSpread : should_spread,
+          batch.time_slot};
+}
+
+void SearchCoordinator::start_probes(TimePoint now, Batch& batch, BatchTargets targets) {
+  const RouteTablePointer& routes = batch.job->routes;
+  std::vector<BatchTargets::Target>& nodes = targets.targets;
+  if (nodes.empty() || options_.probed_node_count == 0 ||
+      !needs_probe(*batch.job, routes->compute_share(nodes.front().shards->size()))) {
     return;
   }
-  const Result<bool> is_complete = texts_.fill_texts(id, select_text_hits(*search.job, search.answer->hits));
-  if (!is_complete && !search.job->slice) {
-    finish_search(id, tl::unexpected(is_complete.error()));
-  } else if (is_complete.value_or(true)) {
-    finish_search(id, std::move(*search.answer));
+  targets.deferred_shards.clear();
+  std::ranges::rotate(nodes, nodes.begin() + static_cast<ptrdiff_t>(
+                                                 probe_count_++ * options_.probed_node_count % nodes.size()));
+  nodes.resize(std::min(nodes.size(), options_.probed_node_count));
+  auto shards = std::make_shared<std::vector<ShardId>>();
+  for (const BatchTargets::Target& node : nodes) {
+    shards->insert(shards->end(), node.shards->begin(), node.shards->end());
+  }
+  std::vector<Round*> rounds;
+  for (const SearchId id : batch.searches) {
+    if (Search& search = searches_.at(id); search.limits.may_guess) {
+      search.is_probing = true;
+      search.result.times.batch += end_stage(now, search.stage_start_time);
+      const ScanPlan plan{
+          search.job, {.k = search.limits.k, .may_guess = true}, now + options_.objective.get_step_timeout()};
+      rounds.push_back(&calls_.add_round({id, RoundKind::kProbe, plan, ShardCoverage(routes, shards), now}));
+    }
+  }
+  batch.open_probe_count = rounds.size();
+  if (!rounds.empty()) {
+    send_first_requests(now, calls_, targets, rounds);
   }
 }
 
-void SearchCoordinator::finish_search(SearchId id, Result<SearchAnswer> answer) {
-  scans_.cancel_search(id);
-  texts_.remove_search(id);
-  outbox_.actions.emplace_back(FinishSearch{id, std::move(answer), searches_.extract(id).mapped().times});
+void SearchCoordinator::start_scans(TimePoint now, Batch& batch, const BatchTargets& targets) {
+  std::vector<Round*> rounds;
+  for (const SearchId id : batch.searches) {
+    Search& search = searches_.at(id);
+    search.batch = nullptr;
+    search.result.times.batch += end_stage(now, search.stage_start_time);
+    const TimePoint deadline = search.job->deadline - (search.job->deadline - now) / kFetchReserveDivisor;
+    rounds.push_back(&calls_.add_round({.search = id,
+                                        .plan = {search.job, search.limits, deadline},
+                                        .coverage = ShardCoverage(batch.job->routes, batch.job->get_shards()),
+                                        .start_time = now,
+                                        .is_confirmed = search.result.is_confirmed}));
+  }
+  send_first_requests(now, calls_, targets, rounds);
+  queue_.remove_batch(batch);
+}
+
+void SearchCoordinator::finish_round(TimePoint now, Round round) {
+  Search& search = searches_.at(round.search);
+  switch (round.kind) {
+    case RoundKind::kProbe:
+      finish_probe(now, search, round);
+      break;
+    case RoundKind::kScan:
+      finish_scan(now, search, round);
+      break;
+    case RoundKind::kFetch:
+      finish_fetch(now, search, round);
+      break;
+  }
+}
+
+void SearchCoordinator::finish_probe(TimePoint now, Search& search, Round& round) {
+  if (round.status) {
+    const double share =
+        round.get_routes().compute_share(round.coverage.get_shards().size() - round.exclusions.size());
+    search.limits.threshold = guess_threshold(round.coverage.get_hit_lists(), share, search.limits.k);
+  }
+  search.result.times.probe += end_stage(now, search.stage_start_time);
+  end_probe(now, search);
+}
+
+void SearchCoordinator::end_probe(TimePoint now, Search& search) {
+  if (std::exchange(search.is_probing, false) && --search.batch->open_probe_count == 0) {
+    search.batch->due_time = now;
+  }
+}
+
+void SearchCoordinator::finish_scan(TimePoint now, Search& search, Round& round) {
+  if (!round.status) {
+    finish_search(now, round.search, round.status);
+    return;
+  }
+  const SearchJob& job = *search.job;
+  UnverifiedAnswer& result = search.result;
+  result.times.scan += end_stage(now, search.stage_start_time);
+  result.is_confirmed = round.is_confirmed;
+  std::vector<SearchHit> hits = merge_hits(job, round.coverage.get_hit_lists());
+  // With collapse by text, each list has all that can win.
+  if (round.threshold && !job.request->collapse &&
+      (hits.size() < job.request->k || round.threshold->precedes(hits.back()))) {
+    if (!job.slice) {
+      Result<ScanLimits> limits = plan_repeated_scan(job, search.limits, hits);
+      if (!limits) {
+        finish_search(now, round.search, tl::unexpected(limits.error()));
+        return;
+      }
+      search.limits = std::move(*limits);
+      result.times.has_repeated_scan = true;
+      enqueue_search(now, round.search, /*may_forward=*/true);
+      return;
+    }
+    // Only the requesting gateway can tell whether the other slices make up for the missing hits.
+    std::erase_if(hits, [&](const SearchHit& hit) { return round.threshold->precedes(hit); });
+    result.threshold = round.threshold;
+  }
+  result.routes = round.coverage.get_routes();
+  result.answer = {std::move(hits), job.space, static_cast<uint32_t>(result.routes->shards.size()),
+                   std::move(round.exclusions)};
+  complete_texts(now, round.search, search);
+}
+
+void SearchCoordinator::complete_texts(TimePoint now, SearchId id, Search& search) {
+  const SearchJob& job = *search.job;
+  const RouteTablePointer& routes = search.result.routes;
+  const std::vector<SearchHit>& hits = search.result.answer.hits;
+  const size_t text_count = job.slice ? std::min<size_t>(search.limits.text_count, hits.size()) : hits.size();
+  std::vector<FetchedText> texts;
+  std::vector<ShardId> shards;
+  for (size_t index = 0; index < text_count; ++index) {
+    if (hits[index].text.empty()) {
+      texts.push_back(
+          {{shards.emplace_back(routes->find_shard(hits[index].id)), hits[index].version}, index});
+    }
+  }
+  if (texts.empty()) {
+    finish_search(now, id, {});
+    return;
+  }
+  std::ranges::sort(shards);
+  shards.erase(std::ranges::unique(shards).begin(), shards.end());
+  // An aggregator leaves the requesting gateway the time to fetch them itself.
+  const TimePoint deadline =
+      job.slice ? std::min(now + (job.deadline - now) / 2, now + options_.objective.latency) : job.deadline;
+  Round& round = calls_.add_round(
+      {id,
+       RoundKind::kFetch,
+       {search.job, search.limits, deadline},
+       ShardCoverage(routes, std::make_shared<const std::vector<ShardId>>(std::move(shards))),
+       now,
+       std::move(texts)});
+  std::ranges::for_each(round.coverage.get_shards(),
+                        std::bind_front(&ShardCoverage::watch_shard, &round.coverage));
+}
+
+void SearchCoordinator::finish_fetch(TimePoint now, Search& search, Round& round) {
+  search.result.times.fetch += end_stage(now, search.stage_start_time);
+  for (FetchedText& text : round.texts) {
+    SearchHit& hit = search.result.answer.hits[text.hit_index];
+    hit.text = SharedText(std::move(text.content.text));
+    hit.metadata = SharedText(std::move(text.content.metadata));
+  }
+  if (search.job->slice) {
+    finish_search(now, round.search, {});
+  } else if (!round.status) {
+    finish_search(now, round.search, round.status);
+  } else if (!round.exclusions.empty()) {
+    finish_search(now, round.search,
+                  make_error(ErrorCode::kUnavailable, "no replica returned the text of a scanned version"));
+  } else {
+    complete_texts(now, round.search, search);
+  }
+}
+
+void SearchCoordinator::finish_search(TimePoint now, SearchId id, const Status& status) {
+  calls_.cancel_round(id);
+  const auto entry = searches_.extract(id);
+  end_probe(now, entry.mapped());
+  actions_.emplace_back(FinishSearch{id, status.map([&] { return std::move(entry.mapped().result); })});
 }
 
 }  // namespace driftless

@@ -1,11 +1,15 @@
-// The state machine that runs embedded searches: batch, scan, merge and fetch. It has no I/O, clock or
-// thread. Gateways and aggregators drive it with sockets, and the latency simulator with a model of them.
+// The state machine that runs embedded searches. It has no I/O, clock or thread. Gateways and aggregators
+// drive it with sockets, and the latency simulator with a model of them.
+//
+// A search waits for a batch, and then passes through rounds. In a wide cluster, a probe of a few nodes first
+// gives it a threshold. The scan returns the hits within that threshold with their texts, and is repeated if
+// the threshold was too tight. A fetch follows only if a winner lacks its text.
 #pragma once
 
 #include <map>
 
-#include "search/scan_scheduler.h"
-#include "search/text_fetcher.h"
+#include "search/batch_queue.h"
+#include "search/fan_out.h"
 
 namespace driftless {
 
@@ -17,15 +21,14 @@ class SearchCoordinator {
   // Leads to one FinishSearch, by the job's deadline or soon after its request's cancellation.
   SearchId submit(TimePoint now, SearchJob job);
 
-  void receive_scan_replies(TimePoint now, CallId call, std::vector<QueryReply> replies);
-  // Call it for each reply, before end_scan.
-  void record_timing(TimePoint now, CallId call, PeerTiming timing) {
-    scans_.record_timing(now, call, timing);
+  void receive_scan_replies(TimePoint now, CallId call, ScanReplies replies) {
+    calls_.receive_replies(now, call, std::move(replies));
   }
-  void end_scan(TimePoint now, CallId call, const Status& status);
+  void end_scan(TimePoint now, CallId call, const Status& status) { calls_.end_call(now, call, status); }
   // texts has an element for each of the call's first references.
-  void receive_texts(TimePoint now, CallId call, Result<std::vector<PassageText>> texts);
-  void receive_confirmation(std::span<const SearchId> searches, const Status& status);
+  void receive_texts(TimePoint now, CallId call, Result<std::vector<PassageText>> texts) {
+    calls_.receive_texts(now, call, std::move(texts));
+  }
 
   [[nodiscard]] std::vector<SearchAction> poll(TimePoint now);
   // Returns TimePoint::max() if no search is running.
@@ -34,23 +37,38 @@ class SearchCoordinator {
  private:
   struct Search {
     SearchJobPointer job;
-    SearchTimes times;
-    bool is_confirmed = false;
-    std::optional<SearchAnswer> answer;  // Set by the scan. Its hits may lack texts.
+    ScanLimits limits;
+    TimePoint stage_start_time;
+    Batch* batch = nullptr;  // In queue_, until the scan starts.
+    bool is_probing = false;
+    UnverifiedAnswer result;
   };
 
+  void enqueue_search(TimePoint now, SearchId id, bool may_forward);
   void check_timers(TimePoint now);
-  void apply_scan_events(TimePoint now);
-  void apply_scan_outcome(TimePoint now, ScanOutcome outcome);
-  void finish_if_complete(SearchId id);
-  void finish_search(SearchId id, Result<SearchAnswer> answer);
+  void advance_batch(TimePoint now, Batch& batch);
+  void forward_batch(TimePoint now, Batch& batch);
+  void start_probes(TimePoint now, Batch& batch, BatchTargets targets);
+  void start_scans(TimePoint now, Batch& batch, const BatchTargets& targets);
+  ReplicaPreference select_preference(const Batch& batch) const;
 
-  const LatencyObjective objective_;
-  SearchOutbox outbox_;
-  ScanScheduler scans_;
-  TextFetcher texts_;
+  void finish_round(TimePoint now, Round round);
+  void finish_probe(TimePoint now, Search& search, Round& round);
+  void finish_scan(TimePoint now, Search& search, Round& round);
+  void finish_fetch(TimePoint now, Search& search, Round& round);
+  // Fetches the texts that the hits lack, or finishes the search.
+  void complete_texts(TimePoint now, SearchId id, Search& search);
+  static void end_probe(TimePoint now, Search& search);
+  void finish_search(TimePoint now, SearchId id, const Status& status);
+
+  const SearchOptions options_;
+  std::vector<SearchAction> actions_;
+  ReplicaChooser chooser_;
+  CallTable calls_;
+  BatchQueue queue_;
   std::map<SearchId, Search> searches_;
   uint64_t submitted_count_ = 0;
+  uint64_t probe_count_ = 0;
   TimePoint next_check_time_ = TimePoint::max();
 };
 

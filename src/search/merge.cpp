@@ -28,7 +28,7 @@ std::vector<SearchHit*> select_distinct_texts(const SearchJob& job, std::span<Hi
   absl::flat_hash_map<std::pair<uint64_t, uint32_t>, size_t> text_indexes;
   std::vector<SearchHit*> texts;
   for (HitList& list : lists) {
-    for (SearchHit& hit : list.hits) {
+    for (SearchHit& hit : list) {
       const auto [entry, is_new] = text_indexes.try_emplace({hit.collapse_key, hit.distance}, texts.size());
       if (is_new) {
         texts.push_back(&hit);
@@ -65,8 +65,8 @@ std::vector<SearchHit*> select_distinct_texts(const SearchJob& job, std::span<Hi
 std::vector<SearchHit*> select_distinct_values(const SearchRequest& request, std::span<HitList> lists) {
   std::vector<std::span<SearchHit>> heap;
   for (HitList& list : lists) {
-    if (!list.hits.empty()) {
-      heap.emplace_back(list.hits);
+    if (!list.empty()) {
+      heap.emplace_back(list);
     }
   }
   const auto get_first_position = [](std::span<SearchHit> hits) { return get_position(hits.data()); };
@@ -90,29 +90,13 @@ std::vector<SearchHit*> select_distinct_values(const SearchRequest& request, std
   return winners;
 }
 
-std::vector<SearchHit*> select_winners(const SearchJob& job, std::span<HitList> lists) {
-  const SearchRequest& request = *job.request;
-  if (!request.is_collapsed()) {
-    return select_best_hits(lists, request.k);
-  }
-  return request.collapse ? select_distinct_texts(job, lists) : select_distinct_values(request, lists);
-}
-
-bool may_lack_winner(const ScanPlan& plan, const HitList& list, std::span<SearchHit* const> winners) {
-  const bool has_all_winners = winners.size() == plan.job->request->k;
-  if (list.hits.size() >= list.k) {
-    return !has_all_winners || get_position(&list.hits.back()) < get_position(winners.back());
-  }
-  return list.max_distance && (!has_all_winners || *list.max_distance < winners.back()->distance);
-}
-
 }  // namespace
 
 std::vector<SearchHit*> select_best_hits(std::span<HitList> lists, size_t count) {
   std::vector<SearchHit*> hits;
   hits.reserve(count);
   for (HitList& list : lists) {
-    for (SearchHit& hit : std::span(list.hits).first(std::min(count, list.hits.size()))) {
+    for (SearchHit& hit : std::span(list).first(std::min(count, list.size()))) {
       hits.push_back(&hit);
     }
   }
@@ -120,12 +104,20 @@ std::vector<SearchHit*> select_best_hits(std::span<HitList> lists, size_t count)
   return hits;
 }
 
-std::optional<std::vector<SearchHit>> merge_hits(const ScanPlan& plan, std::span<HitList> lists) {
-  const SearchRequest& request = *plan.job->request;
-  const std::vector<SearchHit*> winners = select_winners(*plan.job, lists);
-  if (!request.collapse &&
-      std::ranges::any_of(lists, [&](const HitList& list) { return may_lack_winner(plan, list, winners); })) {
-    return std::nullopt;
+std::optional<HitPosition> find_position(std::span<HitList> lists, size_t rank) {
+  const std::vector<SearchHit*> hits = select_best_hits(lists, rank);
+  return hits.size() == rank ? std::optional(HitPosition{hits.back()->distance, hits.back()->id})
+                             : std::nullopt;
+}
+
+std::vector<SearchHit> merge_hits(const SearchJob& job, std::span<HitList> lists) {
+  const SearchRequest& request = *job.request;
+  std::vector<SearchHit*> winners;
+  if (request.collapse) {
+    winners = select_distinct_texts(job, lists);
+  } else {
+    winners =
+        request.is_collapsed() ? select_distinct_values(request, lists) : select_best_hits(lists, request.k);
   }
   std::vector<SearchHit> hits;
   hits.reserve(winners.size());

@@ -9,20 +9,17 @@
 
 namespace driftless {
 
-// One peer's hits. The lists of one query cover disjoint shards.
-struct HitList {
-  std::vector<SearchHit> hits;  // Ordered by distance and ID.
-  // Those of the peer's plan.
-  uint32_t k = UINT32_MAX;
-  std::optional<uint32_t> max_distance;
-};
+// One peer's hits, ordered by distance and ID. The lists of one query cover disjoint shards.
+using HitList = std::vector<SearchHit>;
 
 // Returns the first `count` hits of all lists, in order, without collapsing any.
 std::vector<SearchHit*> select_best_hits(std::span<HitList> lists, size_t count);
 
-// Moves the job's hits out of the lists. Returns nothing if a hit that a peer left out, beyond its k or
-// max_distance, could change them.
-std::optional<std::vector<SearchHit>> merge_hits(const ScanPlan& plan, std::span<HitList> lists);
+// Returns the position of the hit with that rank, counted from 1, or nothing if there are fewer.
+std::optional<HitPosition> find_position(std::span<HitList> lists, size_t rank);
+
+// Moves the job's hits out of the lists.
+std::vector<SearchHit> merge_hits(const SearchJob& job, std::span<HitList> lists);
 
 // The error of a search that exceeds kMaxTiedTextCount.
 Error make_tie_error();

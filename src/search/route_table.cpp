@@ -20,15 +20,16 @@ ShardId RouteTable::find_shard(std::string_view passage_id) const {
   return compute_shard(passage_id, shards.size());
 }
 
-void RouteTable::update_max_node_share() {
-  std::vector<size_t> replica_counts(nodes.size());
-  size_t max_replica_count = 1;
-  for (const ShardRoute& route : shards) {
-    for (const uint32_t node : route.replica_nodes) {
-      max_replica_count = std::max(max_replica_count, ++replica_counts[node]);
-    }
-  }
-  max_node_share = static_cast<double>(max_replica_count) / static_cast<double>(shards.size());
+double RouteTable::compute_share(size_t shard_count) const {
+  return std::min(1.0, static_cast<double>(shard_count) / static_cast<double>(searchable_shard_count));
+}
+
+void RouteTable::summarize_shards() {
+  std::vector<ShardId> ids(shards.size());
+  std::ranges::generate(ids, [number = 0U]() mutable { return ShardId{number++}; });
+  all_shards = std::make_shared<const std::vector<ShardId>>(std::move(ids));
+  searchable_shard_count = std::max<size_t>(
+      1, std::ranges::count_if(shards, [](const ShardRoute& route) { return !route.expected_exclusion; }));
 }
 
 proto::ExclusionReason select_exclusion_reason(proto::ExclusionReason left, proto::ExclusionReason right) {
@@ -41,13 +42,6 @@ proto::ExclusionReason select_exclusion_reason(proto::ExclusionReason left, prot
 
 bool is_caused_by_load(proto::ExclusionReason reason) {
   return reason == proto::EXCLUSION_OVERLOADED || reason == proto::EXCLUSION_DELAYED;
-}
-
-Error make_overload_error(ShardId shard) {
-  return {
-      ErrorCode::kOverloaded,
-      fmt::format("the replicas of shard {} are overloaded, or cannot finish this search within timeout_ms",
-                  to_underlying(shard))};
 }
 
 proto::ExclusionReason get_exclusion_reason(ErrorCode code) {

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "common/result.h"
 #include "common/types.h"
 #include "proto/search.pb.h"
 
@@ -15,6 +16,7 @@ namespace driftless {
 
 // Has one bit for each element of ShardRoute::replica_nodes.
 using ReplicaMask = uint32_t;
+using ShardList = std::shared_ptr<const std::vector<ShardId>>;
 
 struct NodeRoute {
   std::string name;  // Unique, and the same in later tables.
@@ -34,22 +36,33 @@ struct ShardRoute {
   bool has_majority_without(ReplicaMask replicas) const {
     return 2 * static_cast<size_t>(std::popcount(replicas)) < replica_nodes.size();
   }
+  // Whether the controller hears from the replicas, and none of them is verified.
+  bool is_reported_unverified() const {
+    return expected_exclusion && expected_exclusion != proto::EXCLUSION_UNREACHABLE;
+  }
+};
+
+// Some shards, and the gateways that scan them for all others.
+struct SliceRoute {
+  ShardList shards;
+  std::vector<NodeRoute> aggregators;
 };
 
 // Immutable once shared. Everything but the shard count is a hint.
 struct RouteTable {
   std::vector<NodeRoute> nodes;
   std::vector<ShardRoute> shards;
-  double max_node_share = 1;  // The largest fraction of the shards that one node hosts.
-  // If set, scans go to the gateways in it instead of to the nodes.
-  std::shared_ptr<const RouteTable> aggregation_tier;
-  bool is_aggregation_tier = false;
-  size_t aggregator_count = 0;  // Of such a tier.
+  std::vector<SliceRoute> slices;  // Empty without an aggregation tier.
+  // These two are set by summarize_shards().
+  ShardList all_shards;
+  size_t searchable_shard_count = 0;
 
   const ShardRoute& get_route(ShardId shard) const { return shards[to_underlying(shard)]; }
   ShardId find_shard(std::string_view passage_id) const;
-  // Call it once nodes and shards are complete.
-  void update_max_node_share();
+  // Returns the share of a search's passages that shard_count shards are expected to hold.
+  double compute_share(size_t shard_count) const;
+  // Call it once the shards are complete.
+  void summarize_shards();
 };
 
 using RouteTablePointer = std::shared_ptr<const RouteTable>;
@@ -58,8 +71,6 @@ using RouteTablePointer = std::shared_ptr<const RouteTable>;
 proto::ExclusionReason select_exclusion_reason(proto::ExclusionReason left, proto::ExclusionReason right);
 
 bool is_caused_by_load(proto::ExclusionReason reason);
-
-Error make_overload_error(ShardId shard);
 
 // Returns the reason that stands for a failed request.
 proto::ExclusionReason get_exclusion_reason(ErrorCode code);

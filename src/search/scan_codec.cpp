@@ -8,6 +8,9 @@ namespace driftless {
 namespace {
 
 constexpr size_t kInlineBytesPerText = 4096;
+// A node embeds such a text on its event loop. Longer ones are confirmed by a call of their own.
+constexpr size_t kMaxWitnessedTextBytes = 8192;
+constexpr std::chrono::microseconds kMicrosecond{1};
 
 uint32_t convert_to_milliseconds(Duration duration) {
   return std::max<int64_t>(1, std::chrono::ceil<std::chrono::milliseconds>(duration).count());
@@ -34,8 +37,8 @@ Status decode_hits(proto::QueryReply& message, std::vector<SearchHit>& hits) {
   hits.reserve(message.hits_size());
   for (proto::ScanHit& encoded : *message.mutable_hits()) {
     const size_t metadata_offset = offset + encoded.text_bytes();
-    hits.emplace_back(std::move(*encoded.mutable_id()), encoded.distance(), encoded.version(),
-                      encoded.replica_index(), encoded.collapse_key(), encoded.copy_count(),
+    hits.emplace_back(std::move(*encoded.mutable_id()), encoded.distance(), encoded.version(), std::nullopt,
+                      encoded.collapse_key(), encoded.copy_count(),
                       SharedText(contents, offset, encoded.text_bytes()),
                       SharedText(contents, metadata_offset, encoded.metadata_bytes()));
     offset = metadata_offset + encoded.metadata_bytes();
@@ -48,35 +51,48 @@ Status decode_hits(proto::QueryReply& message, std::vector<SearchHit>& hits) {
   return {};
 }
 
+void encode_position(uint32_t distance, const std::string& id, proto::HitPosition& message) {
+  message.set_distance(distance);
+  message.set_id(id);
+}
+
+template <typename Message>
+std::optional<HitPosition> decode_threshold(const Message& message) {
+  return message.has_threshold()
+             ? std::optional(HitPosition{message.threshold().distance(), message.threshold().id()})
+             : std::nullopt;
+}
+
 }  // namespace
 
 size_t get_max_inline_text_bytes(uint32_t text_count) {
   return kInlineBytesPerText * text_count;
 }
 
-proto::ScanRequest encode_scan_plans(TimePoint now, std::span<const ScanPlan> plans) {
+std::string encode_scan_plans(TimePoint now, std::span<const ScanPlan> plans) {
   proto::ScanRequest message;
   absl::flat_hash_map<std::string_view, uint32_t> filter_numbers;
-  for (const ScanPlan& plan : plans) {
-    const SearchRequest& request = *plan.job->request;
-    message.set_space(to_underlying(plan.job->space));
-    message.set_timeout_ms(std::max(message.timeout_ms(), convert_to_milliseconds(plan.job->deadline - now)));
+  for (const auto& [job, limits, deadline] : plans) {
+    const SearchRequest& request = *job->request;
+    message.set_space(to_underlying(job->space));
+    message.set_timeout_ms(std::max(message.timeout_ms(), convert_to_milliseconds(deadline - now)));
     proto::ScanQuery& query = *message.add_queries();
-    query.set_code(plan.job->vector);
-    query.set_k(plan.k);
-    query.set_text_count(plan.text_count);
+    query.set_vector(job->vector);
+    query.set_k(limits.k);
+    query.set_text_count(limits.text_count);
+    query.set_may_guess(limits.may_guess);
     query.set_collapse(request.collapse);
-    // The peer has to name the shards that it cannot serve before the plan's deadline.
-    query.set_timeout_ms(convert_to_milliseconds((plan.deadline - now) * 7 / 8));
-    if (plan.max_distance) {
-      query.set_max_distance(*plan.max_distance);
+    // The peer's refusal has to arrive before the plan's deadline.
+    query.set_timeout_ms(convert_to_milliseconds((deadline - now) * 7 / 8));
+    if (limits.threshold) {
+      encode_position(limits.threshold->distance, limits.threshold->id, *query.mutable_threshold());
     }
     if (!request.collapse_field.empty()) {
       query.set_collapse_field(request.collapse_field);
     } else if (request.cursor) {
       // A text's smallest ID may be on another node, so only the merge can order it relative to the cursor.
-      query.set_after_distance(request.cursor->distance);
-      query.set_after_id(request.collapse ? "" : request.cursor->id);
+      encode_position(request.cursor->distance, request.collapse ? "" : request.cursor->id,
+                      *query.mutable_after());
     }
     if (!request.filter.empty()) {
       const auto [entry, is_new] = filter_numbers.try_emplace(request.filter, message.filters_size() + 1);
@@ -86,11 +102,36 @@ proto::ScanRequest encode_scan_plans(TimePoint now, std::span<const ScanPlan> pl
       query.set_filter_number(entry->second);
     }
   }
-  return message;
+  return message.SerializeAsString();
+}
+
+std::string encode_scan_call(const SendScan& call, uint64_t scan_id, LatencyObjective objective) {
+  proto::ScanRequest message;
+  for (const ShardId shard : *call.shards) {
+    message.add_shards(to_underlying(shard));
+  }
+  message.set_scan_id(scan_id);
+  message.set_objective_us(objective.latency / kMicrosecond);
+  message.set_is_probe(call.purpose == CallPurpose::kProbe);
+  if (call.time_slot) {
+    message.set_time_slot(call.time_slot->number);
+    message.set_remaining_slot_us(
+        std::chrono::ceil<std::chrono::microseconds>(call.time_slot->remaining_time).count());
+  }
+  for (const uint32_t index : call.witnessed_indexes) {
+    if (const std::string& text = (*call.plans)[index].job->request->query;
+        !text.empty() && text.size() <= kMaxWitnessedTextBytes) {
+      proto::WitnessedText& witnessed = *message.add_witnessed_texts();
+      witnessed.set_query_index(index);
+      witnessed.set_text(text);
+    }
+  }
+  return message.SerializeAsString();
 }
 
 Result<std::vector<DecodedScanQuery>> decode_scan_request(const proto::ScanRequest& message) {
   std::vector<DecodedScanQuery> queries;
+  queries.reserve(message.queries_size());
   for (const proto::ScanQuery& query : message.queries()) {
     if (query.k() == 0 || std::cmp_greater(query.filter_number(), message.filters_size())) {
       return make_error(ErrorCode::kInvalidArgument, "invalid scan query: k={}, filter_number={}", query.k(),
@@ -103,54 +144,65 @@ Result<std::vector<DecodedScanQuery>> decode_scan_request(const proto::ScanReque
     if (query.filter_number() != 0) {
       request.filter = message.filters(static_cast<int>(query.filter_number()) - 1);
     }
-    if (query.has_after_distance()) {
-      request.cursor = {SpaceId{message.space()}, query.after_distance(), query.after_id()};
+    if (query.has_after()) {
+      request.cursor = {SpaceId{message.space()}, query.after().distance(), query.after().id()};
     }
-    queries.push_back({std::move(request), query.code(), query.text_count()});
+    queries.push_back({std::move(request),
+                       query.vector(),
+                       {query.k(), query.text_count(), decode_threshold(query), query.may_guess()}});
+  }
+  for (const proto::WitnessedText& witnessed : message.witnessed_texts()) {
+    if (witnessed.query_index() >= queries.size()) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "a witnessed text has query_index={}, but the request has {} queries",
+                        witnessed.query_index(), queries.size());
+    }
+    queries[witnessed.query_index()].request.query = witnessed.text();
   }
   return queries;
 }
 
-std::string encode_scan_response(SpaceId space, std::span<const QueryReply> replies, TimePoint arrival_time,
-                                 TimePoint now) {
+std::string encode_scan_response(SpaceId space, const ScanReplies& replies) {
   ArenaResponse storage;
   proto::ScanResponse& response = storage.get_message();
   response.set_space(to_underlying(space));
-  response.set_elapsed_us((now - arrival_time) / std::chrono::microseconds(1));
-  response.set_arrival_time_us(arrival_time.time_since_epoch() / std::chrono::microseconds(1));
-  for (const QueryReply& reply : replies) {
+  response.set_elapsed_us(replies.elapsed / kMicrosecond);
+  response.set_arrival_time_us(replies.arrival_time.time_since_epoch() / kMicrosecond);
+  response.set_shard_row_count(replies.shard_row_count);
+  for (const QueryReply& reply : replies.replies) {
     proto::QueryReply& message = *response.add_replies();
     message.set_query_index(reply.query_index);
-    message.set_shard_row_count(reply.shard_row_count);
+    message.set_is_confirmed(reply.is_confirmed);
     if (!reply.rejection.empty()) {
       message.set_rejection(reply.rejection);
+    }
+    if (reply.threshold) {
+      encode_position(reply.threshold->distance, reply.threshold->id, *message.mutable_threshold());
     }
     for (const auto& [shard, reason] : reply.excluded) {
       proto::ExcludedShard& excluded = *message.add_excluded();
       excluded.set_shard(to_underlying(shard));
       excluded.set_reason(reason);
     }
-    std::string& contents = *message.mutable_contents();
     if (!reply.hits.empty() && !reply.hits.front().text.empty()) {
-      contents.reserve(count_hit_bytes(reply.hits));
+      message.mutable_contents()->reserve(count_hit_bytes(reply.hits));
     }
     for (const SearchHit& hit : reply.hits) {
       proto::ScanHit& encoded = *message.add_hits();
       encoded.set_id(hit.id);
       encoded.set_distance(hit.distance);
       encoded.set_version(hit.version);
-      encoded.set_replica_index(hit.replica_index);
       encoded.set_collapse_key(hit.collapse_key);
       encoded.set_copy_count(hit.copy_count);
       encoded.set_text_bytes(hit.text.size());
       encoded.set_metadata_bytes(hit.metadata.size());
-      contents.append(hit.text.view()).append(hit.metadata.view());
+      message.mutable_contents()->append(hit.text.view()).append(hit.metadata.view());
     }
   }
   return response.SerializeAsString();
 }
 
-Result<DecodedScanResponse> decode_scan_response(std::string_view payload, std::span<const ScanPlan> plans) {
+Result<ScanReplies> decode_scan_response(std::string_view payload, std::span<const ScanPlan> plans) {
   ArenaResponse storage;
   proto::ScanResponse& response = storage.get_message();
   if (!response.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) {
@@ -170,15 +222,15 @@ Result<DecodedScanResponse> decode_scan_response(std::string_view payload, std::
     }
     QueryReply& reply = replies.emplace_back(QueryReply{.query_index = message.query_index(),
                                                         .rejection = message.rejection(),
-                                                        .shard_row_count = message.shard_row_count()});
+                                                        .threshold = decode_threshold(message),
+                                                        .is_confirmed = message.is_confirmed()});
     for (const proto::ExcludedShard& excluded : message.excluded()) {
       reply.excluded.push_back({ShardId{excluded.shard()}, excluded.reason()});
     }
     DRIFTLESS_RETURN_IF_ERROR(decode_hits(message, reply.hits));
   }
-  return DecodedScanResponse{std::move(replies),
-                             TimePoint(std::chrono::microseconds(response.arrival_time_us())),
-                             std::chrono::microseconds(response.elapsed_us())};
+  return ScanReplies{std::move(replies), TimePoint(std::chrono::microseconds(response.arrival_time_us())),
+                     std::chrono::microseconds(response.elapsed_us()), response.shard_row_count()};
 }
 
 }  // namespace driftless

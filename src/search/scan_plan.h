@@ -1,22 +1,31 @@
 // Decides how many hits and texts each peer is asked for.
+//
+// IDs are hashed to shards, so the number of a search's top k that some shards hold is binomial. All guesses
+// here follow from that.
 #pragma once
 
-#include "search/search_messages.h"
-#include "search/search_options.h"
+#include "search/merge.h"
 
 namespace driftless {
 
-// Returns the plan of the whole scan.
-ScanPlan plan_scan(TimePoint now, const SearchJobPointer& job, ReplicaChoice choice, bool prefers_fetch);
+// Returns the limits of the whole scan.
+ScanLimits plan_scan(const SearchJob& job);
 
-// IDs are hashed to shards, so a peer with a small share of the scanned shards rarely holds many of the top
-// k, and is asked for fewer.
-ScanPlan plan_peer_scan(ScanPlan plan, double peer_share);
+// Returns the limits that follow a merge that may lack a hit. `hits` is its result. Fails beyond
+// kMaxCollapsedHitCount.
+[[nodiscard]] Result<ScanLimits> plan_repeated_scan(const SearchJob& job, const ScanLimits& previous,
+                                                    std::span<const SearchHit> hits);
 
-// Returns the plan that follows an incomplete merge. Fails beyond kMaxCollapsedHitCount.
-[[nodiscard]] Result<ScanPlan> plan_repeated_scan(TimePoint now, const ScanPlan& previous);
+// These two return the limits for a peer that holds `share` of the searched passages.
+ScanLimits plan_aggregator_scan(ScanLimits limits, double share);
+ScanLimits plan_node_scan(ScanLimits limits, double share);
 
-// Returns the plan of a hedge or a retry. kth_distance is that of the replies so far, if they have k hits.
-ScanPlan plan_late_scan(const ScanPlan& plan, double peer_share, std::optional<uint32_t> kth_distance);
+// Whether nodes with that share need a threshold to reply with the texts of a usual search, and a probe is
+// cheap.
+bool needs_probe(const SearchJob& job, double node_share);
+
+// Returns a threshold that k hits of the whole cluster very probably reach, from any hits among sample_share
+// of its passages. Missing hits only make it looser.
+std::optional<HitPosition> guess_threshold(std::span<HitList> sample, double sample_share, uint32_t k);
 
 }  // namespace driftless

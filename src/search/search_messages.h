@@ -14,46 +14,68 @@ namespace driftless {
 enum class SearchId : uint64_t {};
 enum class CallId : uint64_t {};
 
+// A position in the order of hits.
+struct HitPosition {
+  uint32_t distance = 0;
+  std::string id;
+
+  auto operator<=>(const HitPosition&) const = default;
+  bool precedes(const SearchHit& hit) const {
+    return std::tie(distance, id) < std::tie(hit.distance, hit.id);
+  }
+};
+
+// How much of a search's result a peer returns.
+struct ScanLimits {
+  uint32_t k = 0;
+  uint32_t text_count = 0;               // The first hits that should come with their texts.
+  std::optional<HitPosition> threshold;  // Hits after it are left out.
+  // Whether tighter limits may be guessed. The merge notices a wrong guess, and the scan is then repeated.
+  bool may_guess = false;
+};
+
+// The period in which all gateways forward their searches to the same aggregator.
+struct TimeSlot {
+  uint64_t number = 0;
+  Duration remaining_time{};  // With a grace period. Zero asks for a batch at once.
+};
+
+// The part of another gateway's search that an aggregator runs.
+struct SearchSlice {
+  ShardList shards;  // Sorted and distinct.
+  ScanLimits limits;
+  TimeSlot time_slot;
+};
+
 // Identifies a replica across route tables.
 struct ReplicaName {
   ShardId shard{};
   std::string node_name;
 };
 
-// The part of another gateway's search that an aggregator runs.
-struct SearchSlice {
-  std::shared_ptr<const std::vector<ShardId>> shards;  // Sorted and distinct.
-  uint32_t text_count = 0;  // The first hits whose texts are fetched, if that is quick.
-};
-
 struct SearchJob {
+  // Without the query's text, no node confirms the vector.
   std::shared_ptr<const SearchRequest> request;
   EncodedVector vector;  // Of the query.
   SpaceId space{};
   TimePoint deadline;
   RouteTablePointer routes;
+  bool has_cells =
+      false;  // Of the space. Its index then answers a probe cheaply, and makes no circular pass.
   std::optional<SearchSlice> slice;
-  // Bypasses the aggregation tier, so that SearchHit::replica_index is exact.
-  bool is_direct = false;
+  bool is_direct = false;  // Bypasses the aggregation tier, so that SearchHit::node is set.
   std::vector<ReplicaName> avoided_replicas;  // Needs is_direct.
 
-  // Returns the table of the peers that scan for this job.
-  const RouteTable& get_scan_routes() const {
-    return routes->aggregation_tier && !slice && !is_direct ? *routes->aggregation_tier : *routes;
-  }
-  uint32_t get_text_count() const { return slice ? slice->text_count : request->k; }
+  const ShardList& get_shards() const { return slice ? slice->shards : routes->all_shards; }
 };
 
 using SearchJobPointer = std::shared_ptr<const SearchJob>;
 
-// What one peer is asked for, so that the merged replies answer a job.
+// One query of a scan request.
 struct ScanPlan {
   SearchJobPointer job;
-  uint32_t k = 0;           // Less than the request's if the peer has few shards. The merge checks it.
-  uint32_t text_count = 0;  // The first hits whose texts the peer should send without a fetch.
-  std::optional<uint32_t> max_distance;
-  TimePoint deadline;  // Leaves time for the fetch.
-  bool may_reduce_k = false;
+  ScanLimits limits;
+  TimePoint deadline;
 };
 
 // A peer's answer to one query of a scan.
@@ -61,21 +83,22 @@ struct QueryReply {
   uint32_t query_index = 0;
   std::vector<SearchHit> hits;  // Ordered by distance and ID, over the shards that are not excluded.
   std::vector<ShardExclusion> excluded;
-  std::string rejection;       // If not empty: why the search is invalid, for the client.
-  size_t shard_row_count = 0;  // Of the largest shard that a node has scanned.
+  std::string rejection;                 // If not empty: why the search is invalid, for the client.
+  std::optional<HitPosition> threshold;  // Set by an aggregator that may have left out the hits after it.
+  bool is_confirmed = false;             // A node has computed the same vector from the query's text.
 };
 
-// What a peer reports with each reply.
-struct PeerTiming {
-  TimePoint arrival_time;  // Of the request, by the peer's steady clock.
-  Duration elapsed{};      // From then until the reply.
+// One message of the stream that answers a scan.
+struct ScanReplies {
+  std::vector<QueryReply> replies;
+  TimePoint arrival_time;      // Of the request, by the peer's steady clock.
+  Duration elapsed{};          // From then until this message.
+  size_t shard_row_count = 0;  // Of the largest shard that a node has scanned.
 };
 
 struct TextReference {
   ShardId shard{};
   Version version = 0;
-
-  auto operator<=>(const TextReference&) const = default;
 };
 
 struct PassageText {
@@ -83,15 +106,17 @@ struct PassageText {
   std::string metadata;
 };
 
-enum class CallPurpose { kFirst, kRetry, kProbe };
+enum class CallPurpose { kScan, kRetry, kProbe, kPing };
 
-// Pass each reply to receive_scan_replies, and then the call's status to end_scan.
+// Pass each message to receive_scan_replies, and then the call's status to end_scan.
 struct SendScan {
   CallId call{};
   std::string address;
-  CallPurpose purpose = CallPurpose::kFirst;
-  std::vector<ShardId> shards;
-  std::shared_ptr<const std::vector<ScanPlan>> plans;  // All in one space. Empty in a probe.
+  CallPurpose purpose = CallPurpose::kScan;
+  ShardList shards;
+  std::shared_ptr<const std::vector<ScanPlan>> plans;  // All in one space. Empty in a ping.
+  std::vector<uint32_t> witnessed_indexes;             // The plans whose query texts are sent too.
+  std::optional<TimeSlot> time_slot;                   // Set for an aggregator.
   Duration timeout{};
 };
 
@@ -110,36 +135,31 @@ struct SendFetch {
   Duration timeout{};
 };
 
-// Has another process confirm the codes of one batch. Pass the result to receive_confirmation.
-struct ConfirmCodes {
-  std::vector<SearchId> searches;
-  std::shared_ptr<const std::vector<ScanPlan>> plans;  // One per search, all in one space.
-  Duration timeout{};
-};
-
+// The time that a search has spent in each stage.
 struct SearchTimes {
-  TimePoint submitted;
-  TimePoint batched;
-  TimePoint scanned;
+  Duration batch{};
+  Duration probe{};
+  Duration scan{};
+  Duration fetch{};
+  bool has_repeated_scan = false;
 };
 
-// The last action of a search. The distances are as the nodes reported them. Errors: kOverloaded, also at
-// the deadline, kInvalidArgument for too many ties, kTimeout after a cancellation, and others after which a
-// repeated search may succeed.
+// The hits of a search, with their distances as the nodes have reported them.
+struct UnverifiedAnswer {
+  SearchAnswer answer;
+  RouteTablePointer routes;              // The table that SearchHit::node refers to.
+  std::optional<HitPosition> threshold;  // Of a slice, as in QueryReply.
+  bool is_confirmed = false;             // Likewise.
+  SearchTimes times;
+};
+
+// The last action of a search. Errors: kOverloaded, also at the deadline, kInvalidArgument after a rejection,
+// kTimeout after a cancellation, and kUnavailable, after which a repeated search may succeed.
 struct FinishSearch {
   SearchId search{};
-  Result<SearchAnswer> answer;
-  SearchTimes times;  // Complete only with an answer.
+  Result<UnverifiedAnswer> result;
 };
 
-using SearchAction = std::variant<SendScan, CancelScan, SendFetch, ConfirmCodes, FinishSearch>;
-
-// Collects the actions of a coordinator's parts.
-struct SearchOutbox {
-  std::vector<SearchAction> actions;
-  uint64_t call_count = 0;
-
-  CallId allocate_call_id() { return CallId{++call_count}; }
-};
+using SearchAction = std::variant<SendScan, CancelScan, SendFetch, FinishSearch>;
 
 }  // namespace driftless

@@ -16,6 +16,9 @@
 
 namespace driftless {
 
+// Searches for more hits have limits of their own, so that they cannot delay or displace ordinary ones.
+inline constexpr uint32_t kMaxOrdinaryK = 128;
+
 // The last hit of the previous page.
 struct SearchCursor {
   SpaceId space{};
@@ -50,9 +53,8 @@ struct SearchHit {
   std::string id;
   uint32_t distance = 0;
   Version version = 0;
-  // The replica that scanned it, as an index into ShardRoute::replica_nodes. From an aggregator, it is a
-  // hint.
-  uint32_t replica_index = 0;
+  // The index in RouteTable::nodes of the node that scanned it. Unset if an aggregator has passed it on.
+  std::optional<uint32_t> node;
   // In a collapsed search, a hash of the text or of the field's values. Zero if the passage lacks the field.
   uint64_t collapse_key = 0;
   uint64_t copy_count = 0;  // With collapse: the passages that have this text.

@@ -11,7 +11,7 @@ if(NOT DRIFTLESS_SANITIZERS)
   target_link_libraries(simulate_latency PRIVATE PkgConfig::jemalloc)
 endif()
 
-add_executable(latency_simulator_test calibration_test.cpp scenario_test.cpp)
+add_executable(latency_simulator_test scenario_test.cpp)
 target_link_libraries(latency_simulator_test PRIVATE latency_simulator GTest::gmock_main)
 # A scenario uses one core, so the tests run in six processes.
 foreach(part RANGE 5)

@@ -1,8 +1,6 @@
 #include "latency_simulator/fleet.h"
 
 #include "controller/planning/placement.h"
-#include "latency_simulator/released/released_gateway.h"
-#include "latency_simulator/servers/production_gateway.h"
 
 namespace driftless::latency {
 namespace {
@@ -21,11 +19,7 @@ Fleet::Fleet(Scenario scenario)
     nodes_.emplace_back(*this);
   }
   for (size_t index = 0; index < scenario_.gateway_count; ++index) {
-    if (scenario_.design == Design::kProduction) {
-      gateways_.push_back(std::make_unique<ProductionGateway>(*this));
-    } else {
-      gateways_.push_back(std::make_unique<ReleasedGateway>(*this));
-    }
+    gateways_.push_back(std::make_unique<GatewayModel>(*this));
   }
   place_replicas();
   publish_routes();
@@ -54,7 +48,6 @@ void Fleet::place_replicas() {
     route.verified_replicas = (1U << kReplicaCount) - 1;
     std::ranges::sort(route.replica_nodes);
   }
-  routes_.update_max_node_share();
 }
 
 void Fleet::publish_routes() {
@@ -66,11 +59,11 @@ void Fleet::publish_routes() {
       live_gateways.push_back({name, name});
     }
   }
-  for (size_t index = 0; index < live_gateways.size(); ++index) {
-    const auto routes = std::make_shared<RouteTable>(routes_);
-    routes->aggregation_tier =
-        build_aggregation_tier(routes_, live_gateways, index, scenario_.search.aggregation);
-    gateways_[std::stoul(live_gateways[index].name) - nodes_.size()]->set_routes(routes);
+  routes_.summarize_shards();
+  routes_.slices = build_slices(routes_, live_gateways, scenario_.search.aggregation);
+  const auto routes = std::make_shared<const RouteTable>(routes_);
+  for (const std::unique_ptr<GatewayModel>& gateway : gateways_) {
+    gateway->set_routes(routes);
   }
 }
 

@@ -1,7 +1,6 @@
-// Runs one scenario of the latency simulator, or compares the simulator with the measured runs.
+// Runs one scenario of the latency simulator.
 #include <CLI/CLI.hpp>
 
-#include "latency_simulator/released/measured_runs.h"
 #include "latency_simulator/run.h"
 
 namespace driftless::latency {
@@ -14,45 +13,16 @@ struct RunOptions {
   bool is_verbose = false;
 };
 
-// Returns the medians of p50 and of p99 over the seeds.
-std::pair<double, double> run_seeds(Scenario scenario, const RunOptions& options, bool prints_runs) {
-  std::vector<Seconds> p50_values;
-  std::vector<Seconds> p99_values;
+void run_seeds(Scenario scenario, const RunOptions& options) {
   scenario.duration = Seconds(options.duration_s);
   for (scenario.seed = options.first_seed; scenario.seed < options.first_seed + options.seed_count;
        ++scenario.seed) {
     const Recorder result = run_scenario(scenario);
-    p50_values.emplace_back(1ms * result.get_p50_ms());
-    p99_values.emplace_back(1ms * result.get_p99_ms());
-    if (prints_runs || options.is_verbose) {
-      fmt::print("seed {}: {}\n", scenario.seed, result.format_summary());
-    }
+    fmt::print("seed {}: {}\n", scenario.seed, result.format_summary());
     if (options.is_verbose) {
       fmt::print("{}\n", result.format_details(scenario.duration));
     }
   }
-  return {compute_quantile_ms(p50_values, 0.5), compute_quantile_ms(p99_values, 0.5)};
-}
-
-std::string format_comparison(double simulated_ms, const std::optional<MeasuredRange>& measured) {
-  return fmt::format("{:5.1f} ms", simulated_ms) +
-         (measured ? fmt::format(", measured {} to {}: {:+.0f}%", measured->minimum_ms, measured->maximum_ms,
-                                 100 * measured->compute_error(simulated_ms))
-                   : "");
-}
-
-void add_calibrate_command(CLI::App& app, const RunOptions& options) {
-  CLI::App& command = *app.add_subcommand("calibrate", "Simulate the measured runs of release 41f7d39");
-  const CLI::Option* prefix = command.add_option("prefix", "Of the names of the runs");
-  command.callback([&options, prefix] {
-    for (const MeasuredRun& run : list_measured_runs()) {
-      if (run.name.starts_with(prefix->as<std::string>())) {
-        const auto [p50_ms, p99_ms] = run_seeds(run.scenario, options, false);
-        fmt::print("{:<24} p50 {:<38} p99 {}\n", run.name, format_comparison(p50_ms, run.p50),
-                   format_comparison(p99_ms, run.p99));
-      }
-    }
-  });
 }
 
 void add_milliseconds_option(CLI::App& command, const std::string& name, std::optional<Duration>& duration) {
@@ -103,11 +73,14 @@ void add_scenario_command(CLI::App& app, const std::string& name, const Scenario
   command.add_option("--aggregators", scenario->search.aggregation.max_aggregator_count, "As on a gateway")
       ->check(CLI::PositiveNumber);
   command.add_option("--aggregation-nodes", scenario->search.aggregation.min_node_count, "As on a gateway");
-  command.add_option("--nodes-per-slice", scenario->search.aggregation.nodes_per_slice, "For aggregation")
+  command.add_option("--nodes-per-slice", scenario->search.aggregation.nodes_per_slice, "As on a gateway")
       ->check(CLI::PositiveNumber);
+  command.add_option("--probed-nodes", scenario->search.probed_node_count, "As on a gateway");
+  command.add_option("--probe-recall", scenario->scan_costs.probe_recall,
+                     "The share of a node's best hits that a probe finds");
   command.add_option("--hedge-budget", scenario->search.hedge_budget_ratio, "As on a gateway");
-  add_milliseconds_option(command, "--tick-ms", scenario->search.tick);
-  add_milliseconds_option(command, "--aggregation-tick-ms", scenario->search.aggregation_tick);
+  add_milliseconds_option(command, "--tick-ms", scenario->search.batch_interval);
+  add_milliseconds_option(command, "--aggregation-tick-ms", scenario->search.time_slot);
   command.add_flag_callback(
       "--spread", [scenario] { scenario->search.replica_choice = ReplicaChoice::kSpread; },
       "As --replica-choice spread on a gateway");
@@ -125,7 +98,7 @@ void add_scenario_command(CLI::App& app, const std::string& name, const Scenario
           fmt::format("--gateways is {}: expected more than the {} dedicated aggregators",
                       scenario->gateway_count, scenario->dedicated_aggregator_count));
     }
-    run_seeds(*scenario, options, true);
+    run_seeds(*scenario, options);
   });
 }
 
@@ -143,7 +116,6 @@ int main(int argc, char** argv) {
       ->check(CLI::PositiveNumber)
       ->capture_default_str();
   app.add_flag("-v", options.is_verbose, "Print stages, message rates and utilization");
-  latency::add_calibrate_command(app, options);
   for (const auto& [name, scenario] : latency::get_scenarios()) {
     latency::add_scenario_command(app, name, scenario, options);
   }

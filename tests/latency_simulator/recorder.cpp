@@ -19,15 +19,22 @@ void Recorder::record_search(Outcome outcome, Seconds latency) {
   }
 }
 
-void Recorder::record_scan(size_t unit_count, bool is_retry) {
+void Recorder::record_call(const SendScan& call) {
   ++scan_count;
-  (is_retry ? retried_unit_count : first_unit_count) += unit_count;
+  if (call.purpose != CallPurpose::kProbe && !call.time_slot) {
+    (call.purpose == CallPurpose::kRetry ? retried_unit_count : first_unit_count) +=
+        call.shards->size() * call.plans->size();
+  }
 }
 
-void Recorder::record_stages(const std::string& prefix, const SearchTimes& times, TimePoint end_time) {
-  record_stage(prefix + "batch", times.batched - times.submitted);
-  record_stage(prefix + "scan", times.scanned - times.batched);
-  record_stage(prefix + "fetch", end_time - times.scanned);
+void Recorder::record_stages(const std::string& prefix, const SearchTimes& times) {
+  for (const auto& [stage, duration] : {std::pair("batch", times.batch), std::pair("probe", times.probe),
+                                        std::pair("scan", times.scan), std::pair("fetch", times.fetch)}) {
+    if (duration != Duration::zero()) {
+      stage_latencies[prefix + stage].emplace_back(duration);
+    }
+  }
+  repetition_count += times.has_repeated_scan ? 1 : 0;
 }
 
 double Recorder::get_share(Outcome outcome) const {
@@ -50,16 +57,18 @@ std::string Recorder::format_summary() const {
 }
 
 std::string Recorder::format_details(Seconds duration) const {
-  std::string text = "  p50/p99 in ms:";
+  std::string text = "  count, p50/p99 in ms:";
   for (const auto& [stage, samples] : stage_latencies) {
-    text += fmt::format(" {}={:.1f}/{:.1f}", stage, compute_quantile_ms(samples, 0.5),
+    text += fmt::format(" {}={},{:.1f}/{:.1f}", stage, samples.size(), compute_quantile_ms(samples, 0.5),
                         compute_quantile_ms(samples, 0.99));
   }
   return text + fmt::format(
-                    "\n  scans/s={:.0f} fetches/s={:.0f} retried={:.1f}% nodes: scan={:.0f}% other={:.0f}% "
+                    "\n  scans/s={:.0f} fetches/s={:.0f} texts/s={:.0f} repetitions={} retried={:.1f}% "
+                    "nodes: scan={:.0f}% other={:.0f}% "
                     "busiest gateway={:.0f}%, thread={:.0f}%",
                     static_cast<double>(scan_count) / duration.count(),
                     static_cast<double>(fetch_count) / duration.count(),
+                    static_cast<double>(text_count) / duration.count(), repetition_count,
                     100 * static_cast<double>(retried_unit_count) / static_cast<double>(first_unit_count),
                     100 * node_scan_utilization, 100 * node_task_utilization, 100 * max_gateway_utilization,
                     100 * max_gateway_thread_utilization);

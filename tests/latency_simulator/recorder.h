@@ -28,7 +28,9 @@ struct Recorder {
   std::map<std::string, std::vector<Seconds>> stage_latencies;
   size_t scan_count = 0;
   size_t fetch_count = 0;
-  // A unit is one query on one shard, in any tier.
+  size_t text_count = 0;  // That nodes have sent.
+  size_t repetition_count = 0;
+  // A unit is one query on one shard of a node.
   size_t first_unit_count = 0;
   size_t retried_unit_count = 0;
   // Shares of the measured interval.
@@ -38,9 +40,8 @@ struct Recorder {
   double max_gateway_thread_utilization = 0;
 
   void record_search(Outcome outcome, Seconds latency);
-  void record_scan(size_t unit_count, bool is_retry);
-  void record_stage(const std::string& stage, Seconds latency) { stage_latencies[stage].push_back(latency); }
-  void record_stages(const std::string& prefix, const SearchTimes& times, TimePoint end_time);
+  void record_call(const SendScan& call);
+  void record_stages(const std::string& prefix, const SearchTimes& times);
 
   double get_p50_ms() const { return compute_quantile_ms(latencies, 0.5); }
   double get_p99_ms() const { return compute_quantile_ms(latencies, 0.99); }

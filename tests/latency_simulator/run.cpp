@@ -49,19 +49,16 @@ class Run {
     }
     simulation_.schedule_at(send_time, [this, send_time] {
       GatewayModel& gateway = select_gateway(query_random_);
-      const RouteTablePointer& tier = gateway.get_routes()->aggregation_tier;
-      const auto slice_count = static_cast<size_t>(tier ? std::ceil(1 / tier->max_node_share) : 1);
       ++unanswered_count_;
-      gateway.send_search(client_,
-                          fleet_.get_corpus().draw_query(query_random_, scenario_.traffic,
-                                                         scenario_.scan_costs.cost_sigma, slice_count),
-                          [this, send_time](Outcome outcome) {
-                            --unanswered_count_;
-                            if (send_time >= scenario_.warm_up || outcome == Outcome::kWrong) {
-                              fleet_.get_recorder().record_search(outcome,
-                                                                  simulation_.get_time() - send_time);
-                            }
-                          });
+      gateway.send_search(
+          client_,
+          fleet_.get_corpus().draw_query(query_random_, scenario_.traffic, scenario_.scan_costs.cost_sigma),
+          [this, send_time](Outcome outcome) {
+            --unanswered_count_;
+            if (send_time >= scenario_.warm_up || outcome == Outcome::kWrong) {
+              fleet_.get_recorder().record_search(outcome, simulation_.get_time() - send_time);
+            }
+          });
       schedule_search(send_time +
                       Seconds(draw_exponential(query_random_) / scenario_.traffic.searches_per_s));
     });

@@ -8,11 +8,6 @@
 
 namespace driftless::latency {
 
-enum class Design : uint8_t {
-  kProduction,  // The code of src/search.
-  kReleased,    // A model of release 41f7d39.
-};
-
 // Each lasts until the end of the run, except that drifted shards are repaired.
 enum class Fault : uint8_t {
   kWriteBurst,
@@ -26,17 +21,16 @@ enum class Fault : uint8_t {
 
 struct Scenario {
   uint64_t seed = 1;
-  Design design = Design::kProduction;
   Environment environment = kTunnelledMachines;
 
   uint32_t shard_count = 0;  // Each has three replicas.
   uint32_t node_count = 0;
-  size_t node_core_count = 8;
+  size_t node_core_count = 6;
   ScanCosts scan_costs;
 
   size_t gateway_count = 2;
   size_t dedicated_aggregator_count = 0;  // The first gateways, which get no client requests.
-  size_t gateway_core_count = 8;
+  size_t gateway_core_count = 4;
   size_t gateway_thread_count = 4;
   SearchOptions search;
 
@@ -48,9 +42,6 @@ struct Scenario {
   uint32_t drifted_shard_count = 30;
   Seconds repair_cost = 35s;  // For each replica.
 };
-
-// Returns the costs of a shard that is too small for a layout.
-ScanCosts get_exhaustive_scan_costs(double row_count);
 
 // Returns the predefined clusters by name.
 const std::map<std::string, Scenario>& get_scenarios();

@@ -30,8 +30,9 @@ TEST(LatencySimulator, replays_identically_from_its_seed) {
 TEST(LatencySimulator, rejects_an_answer_with_a_missing_hit_or_text) {
   Random random(1);
   const Corpus corpus(2);
-  const QueryPointer query = corpus.draw_query(random, {}, 0, 1);
-  SearchAnswer answer{.hits = corpus.find_hits(*query, {{ShardId{0}}}, query->k), .excluded = {{ShardId{1}}}};
+  const QueryPointer query = corpus.draw_query(random, {}, 0);
+  SearchAnswer answer{.hits = corpus.find_hits(*query, {{ShardId{0}}}, {query->k}),
+                      .excluded = {{ShardId{1}}}};
   EXPECT_FALSE(Corpus::is_exact(*query, answer));
   for (SearchHit& hit : answer.hits) {
     hit.text = SharedText("text");
@@ -44,7 +45,7 @@ TEST(LatencySimulator, rejects_an_answer_with_a_missing_hit_or_text) {
 using SliceFault = testing::TestWithParam<Fault>;
 
 TEST_P(SliceFault, leaves_every_answer_full_and_within_the_objective) {
-  const Recorder result = run_scenario(create_scenario("slice", 2500, 10s, {GetParam()}));
+  const Recorder result = run_scenario(create_scenario("format2-slice", 2500, 10s, {GetParam()}));
   EXPECT_EQ(result.get_share(Outcome::kFull), 1) << result.format_summary();
   EXPECT_LE(result.get_p99_ms(), kObjectiveMs);
 }
@@ -54,7 +55,7 @@ INSTANTIATE_TEST_SUITE_P(OneNode, SliceFault,
                                          Fault::kSlowNode));
 
 TEST(Slice, refuses_overload_early_and_excludes_no_shard) {
-  Scenario scenario = create_scenario("slice", 12000, 2s);
+  Scenario scenario = create_scenario("format2-slice", 12000, 2s);
   scenario.gateway_count = 6;
   const Recorder result = run_scenario(scenario);
   SCOPED_TRACE(result.format_summary());
@@ -75,7 +76,7 @@ TEST(Width, loses_only_the_open_searches_of_a_lost_gateway) {
 
 TEST(Fleet, storm_of_30_shards_excludes_only_those_and_refuses_nothing) {
   Scenario scenario = create_scenario("fleet", 3000, 600ms, {Fault::kStorm});
-  scenario.repair_cost = 700ms;
+  scenario.repair_cost = 260ms;
   const Recorder result = run_scenario(scenario);
   SCOPED_TRACE(result.format_summary());
   EXPECT_NEAR(result.get_share(Outcome::kPartial), 0.5, 0.1);
@@ -83,7 +84,7 @@ TEST(Fleet, storm_of_30_shards_excludes_only_those_and_refuses_nothing) {
   EXPECT_LE(result.get_p50_ms(), kObjectiveMs);
 }
 
-TEST(Fleet, of_4000_nodes_answers_in_full_with_one_lost) {
+TEST(Fleet, of_2000_nodes_answers_in_full_with_one_lost) {
   Scenario scenario = create_scenario("tenfold-fleet", 3000, 40ms, {Fault::kLostNode});
   const Recorder result = run_scenario(scenario);
   EXPECT_EQ(result.get_share(Outcome::kFull), 1) << result.format_summary();

@@ -15,13 +15,13 @@ Corpus::Corpus(uint32_t shard_count) : ids_(shard_count) {
   }
 }
 
-QueryPointer Corpus::draw_query(Random& random, const Traffic& traffic, double cost_sigma,
-                                size_t slice_count) const {
+QueryPointer Corpus::draw_query(Random& random, const Traffic& traffic, double cost_sigma) const {
   auto query = std::make_shared<Query>();
   query->k = draw_uniform(random) < traffic.large_k_share ? 25 + random.draw_below(76) : 10;
   query->is_far = draw_uniform(random) < traffic.far_share;
   query->cost_factor = draw_lognormal(random, cost_sigma);
-  query->neighbors.resize((query->k + 10) * (slice_count + 1));
+  // That is enough for a probe to find its threshold, and for a node to have the hits that it is asked for.
+  query->neighbors.resize(8 * query->k + 200);
   for (uint32_t rank = 0; rank < query->neighbors.size(); ++rank) {
     query->neighbors[rank] = {static_cast<ShardId>(random.draw_below(ids_.size())), rank};
   }
@@ -29,19 +29,27 @@ QueryPointer Corpus::draw_query(Random& random, const Traffic& traffic, double c
   return query;
 }
 
-std::vector<SearchHit> Corpus::find_hits(const Query& query, std::span<const ShardId> shards, uint32_t k,
-                                         uint32_t max_distance) const {
+std::vector<SearchHit> Corpus::find_hits(const Query& query, std::span<const ShardId> shards,
+                                         const ScanLimits& limits, double recall) const {
+  const uint32_t max_distance = limits.threshold ? limits.threshold->distance : UINT32_MAX;
   std::vector<SearchHit> hits;
   for (const ShardId shard : shards) {
     for (auto neighbor = std::ranges::lower_bound(query.neighbors, std::pair(shard, 0U));
          neighbor != query.neighbors.end() && neighbor->first == shard && neighbor->second <= max_distance;
          ++neighbor) {
-      hits.push_back(
-          {.id = ids_[to_underlying(shard)], .distance = neighbor->second, .version = neighbor->second + 1});
+      if (std::fmod(std::numbers::phi * (neighbor->second + to_underlying(shard)), 1) < recall) {
+        hits.push_back({.id = ids_[to_underlying(shard)],
+                        .distance = neighbor->second,
+                        .version = neighbor->second + 1});
+      }
     }
   }
   std::ranges::sort(hits, {}, &SearchHit::distance);
-  hits.resize(std::min<size_t>(k, hits.size()));
+  hits.resize(std::min<size_t>(limits.k, hits.size()));
+  static const SharedText text(std::string("text"));
+  for (SearchHit& hit : std::span(hits).first(std::min<size_t>(limits.text_count, hits.size()))) {
+    hit.text = text;
+  }
   return hits;
 }
 

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "latency_simulator/distributions.h"
-#include "search/search_types.h"
+#include "search/search_messages.h"
 
 namespace driftless::latency {
 
@@ -32,12 +32,10 @@ class Corpus {
  public:
   explicit Corpus(uint32_t shard_count);
 
-  // The query has enough neighbors for each of slice_count slices to hold k of them, almost always.
-  QueryPointer draw_query(Random& random, const Traffic& traffic, double cost_sigma,
-                          size_t slice_count) const;
-  // Returns the first k of the query's neighbors on the shards, without texts.
-  std::vector<SearchHit> find_hits(const Query& query, std::span<const ShardId> shards, uint32_t k,
-                                   uint32_t max_distance = UINT32_MAX) const;
+  QueryPointer draw_query(Random& random, const Traffic& traffic, double cost_sigma) const;
+  // Returns the query's neighbors on the shards, of which a probe finds only the share `recall`.
+  std::vector<SearchHit> find_hits(const Query& query, std::span<const ShardId> shards,
+                                   const ScanLimits& limits, double recall = 1) const;
   // Whether the answer is the top k of the shards that it does not exclude, with texts.
   static bool is_exact(const Query& query, const SearchAnswer& answer);
 

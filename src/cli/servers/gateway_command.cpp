@@ -44,10 +44,10 @@ CLI::Option* add_milliseconds_option(CLI::App& command, const std::string& name,
 }
 
 void add_search_options(CLI::App& command, SearchOptions& options) {
-  add_milliseconds_option(command, "--tick-ms", options.tick,
+  add_milliseconds_option(command, "--tick-ms", options.batch_interval,
                           "Least time between batches of searches (default: grows with the fan-out)");
-  add_milliseconds_option(command, "--aggregation-tick-ms", options.aggregation_tick,
-                          "Duration of an aggregator's turn (default: an eighth of the objective)")
+  add_milliseconds_option(command, "--aggregation-tick-ms", options.time_slot,
+                          "Duration of an aggregator's time slot (default: a tenth of the objective)")
       ->check(CLI::Range(0.1, 60000.0));
   command
       .add_option("--aggregation-nodes", options.aggregation.min_node_count,
@@ -57,11 +57,21 @@ void add_search_options(CLI::App& command, SearchOptions& options) {
       .add_option("--aggregators", options.aggregation.max_aggregator_count,
                   "At most this many gateways, the first by name, aggregate (default: all)")
       ->check(CLI::PositiveNumber);
+  command
+      .add_option("--nodes-per-slice", options.aggregation.nodes_per_slice,
+                  "At most this many nodes share an aggregator")
+      ->check(CLI::PositiveNumber)
+      ->capture_default_str();
+  command
+      .add_option("--probed-nodes", options.probed_node_count,
+                  "Nodes that a batch probes for its thresholds; with 0, texts are fetched instead")
+      ->capture_default_str();
   const std::map<std::string, ReplicaChoice> choices{{"fewest-nodes", ReplicaChoice::kFewestNodes},
                                                      {"spread", ReplicaChoice::kSpread}};
   command
-      .add_option("--replica-choice", options.replica_choice,
-                  "How a batch's shards are divided among the nodes (default: by shard size and load)")
+      .add_option(
+          "--replica-choice", options.replica_choice,
+          "How a batch's shards are divided among the nodes (default: by model format and shard size)")
       ->transform(CLI::CheckedTransformer(choices));
   command
       .add_option("--hedge-budget", options.hedge_budget_ratio,

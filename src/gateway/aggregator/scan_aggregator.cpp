@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "gateway/search/search_metrics.h"
+#include "search/aggregation_tier.h"
 #include "search/scan_codec.h"
 
 namespace driftless {
@@ -10,8 +11,7 @@ namespace {
 
 constexpr size_t kMemoryBudgetBytes = size_t{256} << 20;
 
-Result<std::shared_ptr<const std::vector<ShardId>>> decode_shards(const proto::ScanRequest& message,
-                                                                  const Topology& topology) {
+Result<ShardList> decode_shards(const proto::ScanRequest& message, const Topology& topology) {
   if (message.shards().empty() || std::ranges::max(message.shards()) >= topology.shards.size()) {
     return make_error(ErrorCode::kInvalidArgument, "a scan needs shards from 0 to {}",
                       topology.shards.size() - 1);
@@ -25,28 +25,6 @@ Result<std::shared_ptr<const std::vector<ShardId>>> decode_shards(const proto::S
   return shards;
 }
 
-// Returns the reply to a query that has failed.
-QueryReply make_refusal(uint32_t query_index, std::span<const ShardId> shards, const Error& error) {
-  QueryReply reply{.query_index = query_index,
-                   .rejection = error.code == ErrorCode::kInvalidArgument ? error.message : ""};
-  for (const ShardId shard : shards) {
-    reply.excluded.push_back({shard, get_exclusion_reason(error.code)});
-  }
-  return reply;
-}
-
-// Drops the texts that are too large for a reply. The requesting gateway fetches them.
-void limit_texts(std::vector<SearchHit>& hits, uint32_t text_count) {
-  size_t text_bytes = 0;
-  for (SearchHit& hit : hits) {
-    text_bytes += hit.text.size() + hit.metadata.size();
-    if (text_bytes > get_max_inline_text_bytes(text_count)) {
-      hit.text = {};
-      hit.metadata = {};
-    }
-  }
-}
-
 }  // namespace
 
 struct ScanAggregator::Scan {
@@ -57,7 +35,7 @@ struct ScanAggregator::Scan {
 
   uint64_t id = 0;
   SpaceId space{};
-  std::shared_ptr<const std::vector<ShardId>> shards;
+  ShardList shards;
   ReplyStream stream;
   std::vector<Query> queries;
   size_t finished_count = 0;
@@ -68,7 +46,7 @@ ScanAggregator::ScanAggregator(const GatewayContext& context, EventLoop& loop, R
                                const SearchOptions& options)
     : context_(context),
       client_(loop, std::move(credentials)),
-      driver_(context, loop, client_, options),
+      driver_(loop, client_, options),
       memory_budget_(std::make_shared<MemoryBudget>("aggregated scans", kMemoryBudgetBytes)) {}
 
 void ScanAggregator::register_methods(RpcServer& server) {
@@ -101,30 +79,35 @@ Status ScanAggregator::start_scan(const proto::ScanRequest& request, const Reply
       std::make_shared<Scan>(Scan{request.scan_id(), SpaceId{request.space()}, *shards, stream});
   scans_[scan->id] = scan;
   for (uint32_t index = 0; index < queries->size(); ++index) {
-    auto& [search, vector, text_count] = (*queries)[index];
-    search.cancellation =
-        scan->queries.emplace_back(Scan::Query{std::stop_source(), text_count}).cancellation.get_token();
+    auto& [search, vector, limits] = (*queries)[index];
+    search.cancellation = scan->queries.emplace_back(Scan::Query{std::stop_source(), limits.text_count})
+                              .cancellation.get_token();
     search.memory = std::make_shared<MemoryReservation>(memory_budget_);
     const TimePoint deadline = scan->start_time + search.timeout;
-    driver_.submit({std::make_shared<const SearchRequest>(std::move(search)), std::move(vector), scan->space,
-                    deadline, *topology, SearchSlice{*shards, text_count}},
-                   std::bind_front(&ScanAggregator::finish_query, this, scan, index));
+    driver_.submit(
+        {.request = std::make_shared<const SearchRequest>(std::move(search)),
+         .vector = std::move(vector),
+         .space = scan->space,
+         .deadline = deadline,
+         .routes = *topology,
+         .has_cells = has_cells(context_.drift, scan->space),
+         .slice = SearchSlice{*shards,
+                              std::move(limits),
+                              {request.time_slot(), std::chrono::microseconds(request.remaining_slot_us())}}},
+        std::bind_front(&ScanAggregator::finish_query, this, scan, index));
   }
   return {};
 }
 
 void ScanAggregator::finish_query(const std::shared_ptr<Scan>& scan, uint32_t query_index,
-                                  Result<SearchAnswer> answer, const SearchTimes& times) {
-  const TimePoint now = Clock::now();
-  const Scan::Query& query = scan->queries[query_index];
-  if (answer) {
-    observe_stage(SearchStage::kAggregate, times.scanned - times.submitted);
-    observe_stage(SearchStage::kPrefetch, now - times.scanned);
+                                  Result<UnverifiedAnswer> result) {
+  if (result) {
+    observe_search_times(result->times, /*is_aggregator=*/true);
   }
-  QueryReply reply = answer ? QueryReply{query_index, std::move(answer->hits), std::move(answer->excluded)}
-                            : make_refusal(query_index, *scan->shards, answer.error());
-  limit_texts(reply.hits, query.text_count);
-  std::string payload = encode_scan_response(scan->space, {&reply, 1}, scan->start_time, now);
+  ScanReplies message{.arrival_time = scan->start_time, .elapsed = Clock::now() - scan->start_time};
+  message.replies.push_back(
+      make_slice_reply(query_index, *scan->shards, scan->queries[query_index].text_count, std::move(result)));
+  std::string payload = encode_scan_response(scan->space, message);
   if (++scan->finished_count < scan->queries.size()) {
     scan->stream.send_part(std::move(payload));
   } else {

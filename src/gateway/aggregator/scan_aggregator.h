@@ -4,6 +4,7 @@
 
 #include <memory>
 
+#include "gateway/gateway_context.h"
 #include "gateway/search/search_driver.h"
 
 namespace driftless {
@@ -14,15 +15,14 @@ class ScanAggregator {
   ScanAggregator(const GatewayContext& context, EventLoop& loop, RpcCredentials credentials,
                  const SearchOptions& options);
 
-  // Serves ScanRequest as a node does, for any shards. An excluded shard has been tried on all its replicas.
+  // Serves ScanRequest as a node does, for any shards. It gives up on a shard whose replicas refuse or stall.
   void register_methods(RpcServer& server);
 
  private:
   struct Scan;
 
   [[nodiscard]] Status start_scan(const proto::ScanRequest& request, const ReplyStream& stream);
-  void finish_query(const std::shared_ptr<Scan>& scan, uint32_t query_index, Result<SearchAnswer> answer,
-                    const SearchTimes& times);
+  void finish_query(const std::shared_ptr<Scan>& scan, uint32_t query_index, Result<UnverifiedAnswer> result);
 
   const GatewayContext& context_;
   RpcClient client_;

@@ -77,11 +77,7 @@ void add_gateways(Topology& topology, const std::string& own_name, const Aggrega
     }
   }
   topology.gateway_count = gateways.size();
-  if (const auto own_entry = std::ranges::find(gateways, own_name, &NodeRoute::name);
-      own_entry != gateways.end()) {
-    topology.aggregation_tier =
-        build_aggregation_tier(topology, gateways, own_entry - gateways.begin(), options);
-  }
+  topology.slices = build_slices(topology, gateways, options);
 }
 
 }  // namespace
@@ -112,7 +108,7 @@ void TopologySource::update(const ClusterViewPointer& view, bool is_controller_c
       topology->shards.back().expected_exclusion = predict_exclusion(route);
     }
   }
-  topology->update_max_node_share();
+  topology->summarize_shards();
   add_gateways(*topology, own_name_, aggregation_);
   const MutexLock lock(mutex_);
   topology_ = std::move(topology);

@@ -20,15 +20,27 @@ Result<std::vector<PassageText>> decode_texts(std::span<const TextReference> ref
       texts[index] = {std::move(*passage.mutable_text()), std::move(*passage.mutable_metadata())};
     }
   }
+  count_received_texts(TextSource::kFetch, texts.size());
   return texts;
+}
+
+size_t count_texts(const ScanReplies& message) {
+  size_t count = 0;
+  for (const QueryReply& reply : message.replies) {
+    count += std::ranges::count(reply.hits, false, [](const SearchHit& hit) { return hit.text.empty(); });
+  }
+  return count;
 }
 
 }  // namespace
 
-SearchDriver::SearchDriver(const GatewayContext& context, EventLoop& loop, RpcClient& client,
-                           const SearchOptions& options)
-    : context_(context),
-      loop_(loop),
+bool has_cells(const DriftService& drift, SpaceId space) {
+  const ModelBundlePointer model = drift.find_model(space);
+  return model && model->get_scorer()->find_cell_axes() != nullptr;
+}
+
+SearchDriver::SearchDriver(EventLoop& loop, RpcClient& client, const SearchOptions& options)
+    : loop_(loop),
       client_(client),
       objective_(options.objective),
       first_scan_id_(generate_random_id()),
@@ -65,24 +77,19 @@ void SearchDriver::execute_action(SendScan action) {
   const TimePoint send_time = Clock::now();
   if (serialized_plans_.lock() != action.plans) {
     serialized_plans_ = action.plans;
-    serialized_queries_ = encode_scan_plans(send_time, *action.plans).SerializeAsString();
+    serialized_queries_ = encode_scan_plans(send_time, *action.plans);
   }
-  proto::ScanRequest call_fields;
-  for (const ShardId shard : action.shards) {
-    call_fields.add_shards(to_underlying(shard));
-  }
-  call_fields.set_scan_id(first_scan_id_ + to_underlying(action.call));
-  call_fields.set_objective_us(objective_.latency / std::chrono::microseconds(1));
   count_node_request(NodeRequestKind::kSent);
   if (action.purpose == CallPurpose::kRetry) {
     count_node_request(NodeRequestKind::kHedged);
   }
   const auto receive_response = [this, call = action.call, plans = action.plans](std::string_view payload) {
     schedule_poll();
-    return decode_scan_response(payload, *plans).map([&](DecodedScanResponse response) {
-      coordinator_.receive_scan_replies(Clock::now(), call, std::move(response.replies));
-      coordinator_.record_timing(Clock::now(), call, {response.arrival_time, response.elapsed});
-      return response.elapsed;
+    return decode_scan_response(payload, *plans).map([&](ScanReplies replies) {
+      const Duration elapsed = replies.elapsed;
+      count_received_texts(TextSource::kScan, count_texts(replies));
+      coordinator_.receive_scan_replies(Clock::now(), call, std::move(replies));
+      return elapsed;
     });
   };
   const auto on_reply = [this, call = action.call, send_time,
@@ -96,11 +103,11 @@ void SearchDriver::execute_action(SendScan action) {
     coordinator_.end_scan(Clock::now(), call, peer_time.map([](Duration) {}));
     schedule_poll();
   };
-  // Concatenated protobuf messages parse as their union. The queries of an invalid part stay open until the
-  // call ends, and are then retried.
+  // The queries of an invalid part stay open until the call ends, and are then retried.
   client_.call_serialized(
       action.address, get_method_id<proto::ScanRequest>(),
-      serialized_queries_ + call_fields.SerializeAsString(), action.timeout, on_reply,
+      serialized_queries_ + encode_scan_call(action, first_scan_id_ + to_underlying(action.call), objective_),
+      action.timeout, on_reply,
       [receive_response](std::string_view payload) { std::ignore = receive_response(payload); });
 }
 
@@ -132,29 +139,8 @@ void SearchDriver::execute_action(SendFetch action) {
       });
 }
 
-void SearchDriver::execute_action(ConfirmCodes action) {
-  count_search_batch(action.searches.size());
-  std::vector<std::string> texts;
-  std::vector<EncodedVector> vectors;
-  for (const ScanPlan& plan : *action.plans) {
-    texts.push_back(plan.job->request->query);
-    vectors.push_back(plan.job->vector);
-  }
-  const TopologyPointer topology = context_.topology_source.get_topology().value();
-  context_.drift.confirm_queries(
-      loop_, client_, action.plans->front().job->space, std::move(texts), vectors,
-      {action.timeout, objective_.get_witness_hedge_delay(), topology->controller_addresses},
-      [this, searches = std::move(action.searches), start_time = Clock::now()](Status status) mutable {
-        loop_.dispatch([this, searches = std::move(searches), start_time, status = std::move(status)] {
-          observe_stage(SearchStage::kConfirm, Clock::now() - start_time);
-          coordinator_.receive_confirmation(searches, status);
-          schedule_poll();
-        });
-      });
-}
-
 void SearchDriver::execute_action(FinishSearch action) {
-  callbacks_.extract(action.search).mapped()(std::move(action.answer), action.times);
+  callbacks_.extract(action.search).mapped()(std::move(action.result));
 }
 
 }  // namespace driftless

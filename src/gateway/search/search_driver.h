@@ -3,18 +3,21 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "gateway/gateway_context.h"
+#include "drift/drift_service.h"
+#include "rpc/client.h"
 #include "search/coordinator.h"
 
 namespace driftless {
 
-using SearchCallback = Callback<void(Result<SearchAnswer>, const SearchTimes&)>;
+using SearchCallback = Callback<void(Result<UnverifiedAnswer>)>;
+
+// Returns the value of SearchJob::has_cells.
+bool has_cells(const DriftService& drift, SpaceId space);
 
 // Use it on the loop's thread only. Callbacks run there too.
 class SearchDriver {
  public:
-  SearchDriver(const GatewayContext& context, EventLoop& loop, RpcClient& client,
-               const SearchOptions& options);
+  SearchDriver(EventLoop& loop, RpcClient& client, const SearchOptions& options);
 
   void submit(SearchJob job, SearchCallback on_finished);
 
@@ -25,10 +28,8 @@ class SearchDriver {
   void execute_action(SendScan action);
   void execute_action(const CancelScan& action);
   void execute_action(SendFetch action);
-  void execute_action(ConfirmCodes action);
   void execute_action(FinishSearch action);
 
-  const GatewayContext& context_;
   EventLoop& loop_;
   RpcClient& client_;
   const LatencyObjective objective_;

@@ -5,27 +5,50 @@
 #include "common/metrics.h"
 
 namespace driftless {
+namespace {
 
-void observe_stage(SearchStage stage, Duration duration) {
-  static const std::vector<prometheus::Histogram*> histograms = [] {
-    std::vector<prometheus::Histogram*> result;
-    for (const char* name : {"embed", "tick", "scan", "aggregate", "network", "prefetch", "confirm", "fetch",
-                             "verify", "total"}) {
-      result.push_back(&get_latency_histogram("search_stage_seconds", "Duration of each stage of a search.",
-                                              {{"stage", name}}));
-    }
-    return result;
-  }();
-  histograms[to_underlying(stage)]->Observe(std::chrono::duration<double>(duration).count());
+std::vector<prometheus::Histogram*> get_stage_histograms(std::initializer_list<const char*> names) {
+  std::vector<prometheus::Histogram*> histograms;
+  for (const char* name : names) {
+    histograms.push_back(&get_latency_histogram("search_stage_seconds", "Duration of each stage of a search.",
+                                                {{"stage", name}}));
+  }
+  return histograms;
 }
 
-void count_search_batch(size_t search_count) {
-  static prometheus::Counter& batch_counter =
-      get_counter("search_batches_total", "Batches sent to the nodes.");
-  static prometheus::Counter& query_counter =
-      get_counter("search_batched_queries_total", "Queries in those batches, including repeated ones.");
-  batch_counter.Increment();
-  query_counter.Increment(static_cast<double>(search_count));
+void observe_duration(prometheus::Histogram* histogram, Duration duration) {
+  histogram->Observe(std::chrono::duration<double>(duration).count());
+}
+
+}  // namespace
+
+void observe_stage(SearchStage stage, Duration duration) {
+  static const auto histograms = get_stage_histograms({"embed", "network", "confirm", "verify", "total"});
+  observe_duration(histograms[to_underlying(stage)], duration);
+}
+
+void observe_search_times(const SearchTimes& times, bool is_aggregator) {
+  static const auto own_histograms = get_stage_histograms({"batch", "probe", "scan", "fetch"});
+  static const auto aggregator_histograms =
+      get_stage_histograms({"aggregate_batch", "aggregate_probe", "aggregate", "aggregate_fetch"});
+  static prometheus::Counter& repetition_counter = get_counter(
+      "search_repeated_scans_total", "Searches that were scanned again, because a limit was too tight.");
+  for (size_t index = 0; const Duration duration : {times.batch, times.probe, times.scan, times.fetch}) {
+    if (duration != Duration::zero()) {
+      observe_duration((is_aggregator ? aggregator_histograms : own_histograms)[index], duration);
+    }
+    ++index;
+  }
+  if (times.has_repeated_scan) {
+    repetition_counter.Increment();
+  }
+}
+
+void count_received_texts(TextSource source, size_t text_count) {
+  static constexpr const char* kHelp = "Texts that nodes and aggregators have sent for searches.";
+  static prometheus::Counter& scan_counter = get_counter("search_texts_total", kHelp, {{"source", "scan"}});
+  static prometheus::Counter& fetch_counter = get_counter("search_texts_total", kHelp, {{"source", "fetch"}});
+  (source == TextSource::kScan ? scan_counter : fetch_counter).Increment(static_cast<double>(text_count));
 }
 
 void count_search(SearchOutcome outcome) {

@@ -1,27 +1,22 @@
 // Prometheus metrics for the stages of a search.
 #pragma once
 
-#include "common/types.h"
+#include "search/search_messages.h"
 
 namespace driftless {
 
-// kNetwork is observed once per scan request, kConfirm once per batch, and the others once per search.
-enum class SearchStage {
-  kEmbed,
-  kTick,
-  kScan,
-  kAggregate,
-  kNetwork,
-  kPrefetch,
-  kConfirm,
-  kFetch,
-  kVerify,
-  kTotal
-};
+// kNetwork is observed once per scan request, and the others at most once per attempt of a search.
+enum class SearchStage { kEmbed, kNetwork, kConfirm, kVerify, kTotal };
 
 void observe_stage(SearchStage stage, Duration duration);
 
-void count_search_batch(size_t search_count);
+// Observes the stages that the search has passed through in a coordinator, its gateway's own or an
+// aggregator's.
+void observe_search_times(const SearchTimes& times, bool is_aggregator);
+
+enum class TextSource { kScan, kFetch };
+
+void count_received_texts(TextSource source, size_t text_count);
 
 // kAbandoned has a counter of its own, because a client that disconnects says nothing about the cluster.
 enum class SearchOutcome { kFull, kPartial, kRefused, kFailed, kAbandoned };

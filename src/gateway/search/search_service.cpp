@@ -11,8 +11,6 @@
 namespace driftless {
 namespace {
 
-constexpr uint32_t kMaxOrdinaryK = 128;
-
 bool is_retryable(const Error& error) {
   return error.code != ErrorCode::kInvalidArgument && error.code != ErrorCode::kOverloaded &&
          error.code != ErrorCode::kConflict;
@@ -39,29 +37,12 @@ SearchOutcome classify_outcome(const Result<SearchAnswer>& answer) {
   return answer.error().code == ErrorCode::kOverloaded ? SearchOutcome::kRefused : SearchOutcome::kFailed;
 }
 
-// Thread-safe.
-void submit_job(EventLoop& loop, SearchDriver& driver, SearchJob job,
-                Callback<void(Result<SearchAnswer>)> on_answer) {
-  SearchCallback on_finished = [on_answer = std::move(on_answer)](Result<SearchAnswer> answer,
-                                                                  const SearchTimes& times) mutable {
-    if (answer) {
-      observe_stage(SearchStage::kTick, times.batched - times.submitted);
-      observe_stage(SearchStage::kScan, times.scanned - times.batched);
-      observe_stage(SearchStage::kFetch, Clock::now() - times.scanned);
-    }
-    on_answer(std::move(answer));
-  };
-  loop.dispatch([&driver, job = std::move(job), on_finished = std::move(on_finished)]() mutable {
-    driver.submit(std::move(job), std::move(on_finished));
-  });
-}
-
 }  // namespace
 
 SearchService::SearchService(const GatewayContext& context, const SearchOptions& options)
     : context_(context),
       objective_(options.objective),
-      driver_(context, context.search_loop, context.search_client, options),
+      driver_(context.search_loop, context.search_client, options),
       ordinary_admission_(options),
       large_admission_(options) {}
 
@@ -108,23 +89,50 @@ Task<Result<SearchAnswer>> SearchService::attempt_search(SearchJob& job) {
   if (const Status status = embed_query(job); !status) {
     co_return tl::unexpected(status.error());
   }
-  Result<SearchAnswer> answer = co_await await_callback<Result<SearchAnswer>>(
-      [&](auto on_answer) { submit_job(context_.search_loop, driver_, job, std::move(on_answer)); });
-  if (!answer) {
-    co_return answer;
+  Result<UnverifiedAnswer> result = co_await await_callback<Result<UnverifiedAnswer>>([&](auto on_finished) {
+    context_.search_loop.dispatch([this, job, on_finished = std::move(on_finished)]() mutable {
+      driver_.submit(std::move(job), std::move(on_finished));
+    });
+  });
+  if (!result) {
+    co_return tl::unexpected(result.error());
   }
+  observe_search_times(result->times, /*is_aggregator=*/false);
+  SearchAnswer& answer = result->answer;
   // After an upgrade, shards retire the space that this attempt ran in.
-  if (!answer->excluded.empty() &&
+  if (!answer.excluded.empty() &&
       context_.topology_source.get_topology().value()->search_space != job.space) {
     co_return make_error(ErrorCode::kSpaceMismatch, "the active space changed during the search");
   }
-  const Status status = co_await run_sized_work(context_, count_hit_bytes(answer->hits), [&] {
-    return verify_winners(context_, job, answer->hits).and_then([&] {
-      return job.request->reranked_hit_count ? rerank_answer(context_.drift, *job.request, *answer)
-                                             : Status();
+  Status status;
+  if (!result->is_confirmed) {
+    status = co_await confirm_vector(job);
+  }
+  if (status) {
+    job.routes = result->routes;
+    status = co_await run_sized_work(context_, count_hit_bytes(answer.hits), [&] {
+      return verify_winners(context_, job, answer.hits).and_then([&] {
+        return job.request->reranked_hit_count ? rerank_answer(context_.drift, *job.request, answer)
+                                               : Status();
+      });
     });
+  }
+  co_return status.map([&] { return std::move(answer); });
+}
+
+Task<Status> SearchService::confirm_vector(const SearchJob& job) {
+  const TimePoint start_time = Clock::now();
+  const TopologyPointer topology = context_.topology_source.get_topology().value();
+  const Status status = co_await await_callback<Status>([&](auto on_result) {
+    context_.drift.confirm_queries(
+        context_.search_loop, context_.search_client, job.space, {job.request->query}, {&job.vector, 1},
+        {job.deadline - start_time, objective_.get_step_timeout(), topology->controller_addresses},
+        std::move(on_result));
   });
-  co_return status.map([&] { return std::move(*answer); });
+  observe_stage(SearchStage::kConfirm, Clock::now() - start_time);
+  co_return status.map_error([](const Error& error) {
+    return Error{ErrorCode::kUnavailable, error.message};
+  });
 }
 
 Status SearchService::embed_query(SearchJob& job) const {
@@ -142,6 +150,7 @@ Status SearchService::embed_query(SearchJob& job) const {
       context_.drift.embed_verified(job.space, {&query, 1}, TextRole::kQuery, Detector::kQueryWitness);
   DRIFTLESS_RETURN_IF_ERROR(vectors);
   job.vector = vectors->front();
+  job.has_cells = has_cells(context_.drift, job.space);
   observe_stage(SearchStage::kEmbed, Clock::now() - start_time);
   return {};
 }

@@ -3,6 +3,7 @@
 
 #include "common/concurrency/coroutine.h"
 #include "common/concurrency/mutex.h"
+#include "gateway/gateway_context.h"
 #include "gateway/search/search_driver.h"
 #include "search/admission_control.h"
 
@@ -21,7 +22,9 @@ class SearchService {
                                                  TimePoint deadline);
   // After a wrong distance, it changes job so that the next attempt avoids the replica.
   Task<Result<SearchAnswer>> attempt_search(SearchJob& job);
-  // Sets the job's routes, space and code.
+  // Has another process check the query's vector, if no node has done so during the scan.
+  Task<Status> confirm_vector(const SearchJob& job);
+  // Sets the job's routes, space and vector.
   [[nodiscard]] Status embed_query(SearchJob& job) const;
   [[nodiscard]] Status admit_search(uint32_t k);
   void record_result(uint32_t k, const Result<SearchAnswer>& answer, TimePoint start_time);

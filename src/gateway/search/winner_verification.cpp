@@ -56,15 +56,16 @@ void report_mismatches(const GatewayContext& context, SearchJob& job,
                        std::span<const SearchHit* const> mismatches) {
   std::map<std::pair<ShardId, uint32_t>, proto::VectorCheckRequest> requests;
   for (const SearchHit* hit : mismatches) {
-    requests[{job.routes->find_shard(hit->id), hit->replica_index}].add_versions(hit->version);
+    if (hit->node) {
+      requests[{job.routes->find_shard(hit->id), *hit->node}].add_versions(hit->version);
+    }
   }
   for (auto& [replica, request] : requests) {
-    const auto [shard, replica_index] = replica;
-    const std::vector<uint32_t>& replica_nodes = job.routes->get_route(shard).replica_nodes;
-    if (replica_index >= replica_nodes.size()) {
+    const auto [shard, node_index] = replica;
+    if (std::ranges::count(job.routes->get_route(shard).replica_nodes, node_index) == 0) {
       continue;  // A damaged ID names a shard that its node does not host.
     }
-    const NodeRoute& node = job.routes->nodes[replica_nodes[replica_index]];
+    const NodeRoute& node = job.routes->nodes[node_index];
     spdlog::warn("{} reported wrong distances for {} passages of shard {}", node.name,
                  request.versions_size(), to_underlying(shard));
     request.set_shard(to_underlying(shard));
@@ -97,9 +98,7 @@ Status verify_winners(const GatewayContext& context, SearchJob& job, std::span<S
     }
     return {};
   }
-  if (!job.get_scan_routes().is_aggregation_tier) {
-    report_mismatches(context, job, *mismatches);
-  }
+  report_mismatches(context, job, *mismatches);
   job.is_direct = true;
   return make_error(ErrorCode::kDrifted, "a replica reported a wrong distance");
 }

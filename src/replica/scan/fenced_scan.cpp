@@ -24,7 +24,7 @@ class FencedScan : public std::enable_shared_from_this<FencedScan> {
     attempt_ = start_attempt();
     has_changed_snapshot_ = false;
     confirm_if_ready();
-    schedule_timer(objective_.get_fence_broadcast_delay(), &FencedScan::broadcast_fences);
+    schedule_timer(objective_.get_step_timeout(), &FencedScan::broadcast_fences);
   }
 
  private:
@@ -42,7 +42,7 @@ class FencedScan : public std::enable_shared_from_this<FencedScan> {
       return;
     }
     if (const Duration stall = driver->get_fence_stall_duration(start_time_);
-        stall > objective_.get_stall_timeout()) {
+        stall > objective_.get_silence_timeout()) {
       shard.snapshot = tl::unexpected(stall > objective_.get_failure_timeout() ? proto::EXCLUSION_UNREACHABLE
                                                                                : proto::EXCLUSION_DELAYED);
       // The refusal sends the caller to another replica at once, and this fence detects the end of the stall.
@@ -63,7 +63,7 @@ class FencedScan : public std::enable_shared_from_this<FencedScan> {
                                                                   driver.get_visible_position());
     if (shard.snapshot) {
       begin_wait(shard);
-      driver.wait_until_stable(shard.snapshot->position, objective_.get_fence_broadcast_delay(),
+      driver.wait_until_stable(shard.snapshot->position, objective_.get_step_timeout(),
                                std::bind_front(&FencedScan::end_wait, shared_from_this(), std::ref(shard)));
     }
   }
@@ -159,6 +159,21 @@ class FencedScan : public std::enable_shared_from_this<FencedScan> {
 void start_fenced_scan(EventLoop& loop, ReplicaHost& host, const proto::ScanRequest& request,
                        std::shared_ptr<const ScanContext> context) {
   std::make_shared<FencedScan>(loop, host, request, std::move(context))->start();
+}
+
+void start_probe(ReplicaHost& host, const proto::ScanRequest& request,
+                 std::shared_ptr<const ScanContext> context) {
+  std::vector<ScannedShard> shards;
+  for (const uint32_t shard_number : request.shards()) {
+    ScannedShard& shard = shards.emplace_back(ScannedShard{ShardId{shard_number}});
+    if (const ReplicaDriver* driver = host.find_replica(shard.shard);
+        driver != nullptr && driver->is_serving() && driver->get_data()) {
+      shard.snapshot = driver->get_data()->vectors->acquire_snapshot(SpaceId{request.space()}, 0,
+                                                                     driver->get_visible_position());
+    }
+  }
+  const size_t query_count = context->queries.size();
+  ScanAttempt::start(std::move(context), std::move(shards), 0, query_count)->confirm();
 }
 
 }  // namespace driftless

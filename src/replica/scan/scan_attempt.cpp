@@ -92,10 +92,9 @@ void ScanAttempt::send_reply(size_t query_index, Result<IndexHits> hits) const {
     }
   }
   if (hits) {
-    reply.shard_row_count = max_shard_row_count_;
     reply.hits = convert_index_hits(context_->queries[query_index], std::move(*hits));
   }
-  context_->replies->add_reply(std::move(reply));
+  context_->replies->add_reply(std::move(reply), max_shard_row_count_);
 }
 
 }  // namespace driftless

@@ -2,34 +2,22 @@
 
 namespace driftless {
 
-Result<std::vector<IndexQuery>> decode_scan_queries(const proto::ScanRequest& request) {
-  std::vector<std::shared_ptr<const std::string>> filters = {nullptr};
-  for (const std::string& text : request.filters()) {
-    filters.push_back(std::make_shared<const std::string>(text));
+IndexQuery convert_scan_query(TimePoint now, DecodedScanQuery scan) {
+  SearchRequest& request = scan.request;
+  IndexQuery query{.vector = std::move(scan.vector), .k = scan.limits.k};
+  if (!request.filter.empty()) {
+    query.filter_text = std::make_shared<const std::string>(std::move(request.filter));
   }
-  const TimePoint now = Clock::now();
-  std::vector<IndexQuery> queries;
-  queries.reserve(request.queries_size());
-  for (const proto::ScanQuery& message : request.queries()) {
-    if (message.filter_number() >= filters.size()) {
-      return make_error(ErrorCode::kInvalidArgument, "filter_number is {}, but the request has {} filters",
-                        message.filter_number(), request.filters_size());
-    }
-    IndexQuery& query = queries.emplace_back(IndexQuery{
-        .vector = message.code(), .k = message.k(), .filter_text = filters[message.filter_number()]});
-    if (message.has_max_distance()) {
-      query.max_distance = message.max_distance();
-    }
-    if (message.has_after_distance()) {
-      query.after = ResultPosition{message.after_distance(), message.after_id()};
-    }
-    if (message.timeout_ms() != 0) {
-      query.refusal_time = now + std::chrono::milliseconds(message.timeout_ms());
-    }
-    query.collapse = message.collapse();
-    query.group_field = message.collapse_field();
+  if (scan.limits.threshold) {
+    query.max_distance = scan.limits.threshold->distance;
   }
-  return queries;
+  if (request.cursor) {
+    query.after = ResultPosition{request.cursor->distance, request.cursor->id};
+  }
+  query.refusal_time = now + request.timeout;
+  query.collapse = request.collapse;
+  query.group_field = request.collapse_field;
+  return query;
 }
 
 std::vector<SearchHit> convert_index_hits(const IndexQuery& query, IndexHits hits) {

@@ -4,11 +4,11 @@
 #include <vector>
 
 #include "index/query.h"
-#include "search/search_types.h"
+#include "search/scan_codec.h"
 
 namespace driftless {
 
-[[nodiscard]] Result<std::vector<IndexQuery>> decode_scan_queries(const proto::ScanRequest& request);
+IndexQuery convert_scan_query(TimePoint now, DecodedScanQuery scan);
 
 std::vector<SearchHit> convert_index_hits(const IndexQuery& query, IndexHits hits);
 

@@ -2,39 +2,31 @@
 
 #include <algorithm>
 
-#include "common/elapsed_time.h"
 #include "common/metrics.h"
-#include "search/scan_codec.h"
-#include "search/search_options.h"
 
 namespace driftless {
 namespace {
 
-// The first reply of a message waits for at least its query's duration divided by this.
-constexpr int kCoalescingDivisor = 8;
-constexpr int kMedianStepDivisor = 64;
+// Replies wait for the next one for the request's age divided by kQuietTimeDivisor, within these limits.
+constexpr int kQuietTimeDivisor = 4;
+constexpr Duration kMinQuietTime = std::chrono::milliseconds(1);
+constexpr Duration kMaxQuietTime = std::chrono::milliseconds(4);
 
 }  // namespace
 
-Duration MedianQueryDuration::add_sample(Duration duration) {
-  const Duration estimate = estimate_;
-  const Duration step = estimate / kMedianStepDivisor;
-  return estimate_ = duration > estimate ? estimate + step : estimate - step;
-}
-
-ScanReplyStream::ScanReplyStream(EventLoop& loop, PassageService& passages,
-                                 MedianQueryDuration& median_duration, uint32_t shard_count,
-                                 const proto::ScanRequest& request, ReplyStream stream)
+ScanReplyStream::ScanReplyStream(EventLoop& loop, PassageService& passages, uint32_t shard_count,
+                                 SpaceId space, ReplyStream stream, std::span<const DecodedScanQuery> queries,
+                                 std::vector<bool> confirmations)
     : loop_(loop),
       passages_(passages),
-      median_duration_(median_duration),
-      max_wait_(LatencyObjective{std::chrono::microseconds(request.objective_us())}.get_max_batch_interval()),
       shard_count_(shard_count),
+      space_(space),
       stream_(std::move(stream)),
-      space_{request.space()},
-      cancellations_(request.queries_size()) {
-  for (const proto::ScanQuery& query : request.queries()) {
-    text_counts_.push_back(query.text_count());
+      confirmations_(std::move(confirmations)),
+      cancellations_(queries.size()) {
+  for (const DecodedScanQuery& query : queries) {
+    text_counts_.push_back(query.limits.text_count);
+    thresholds_.push_back(query.limits.threshold);
   }
 }
 
@@ -48,19 +40,37 @@ std::shared_ptr<const std::atomic<bool>> ScanReplyStream::get_cancellation(size_
   return {shared_from_this(), &cancellations_[query_index]};
 }
 
-void ScanReplyStream::add_reply(QueryReply reply) {
-  const Duration duration = Clock::now() - start_time_;
-  const Duration median_duration = median_duration_.add_sample(duration);
+void ScanReplyStream::add_reply(QueryReply reply, size_t shard_row_count) {
+  reply.is_confirmed = confirmations_[reply.query_index];
+  // The index knows only the threshold's distance, which every copy of a boilerplate text has.
+  if (const std::optional<HitPosition>& threshold = thresholds_[reply.query_index]) {
+    std::erase_if(reply.hits, [&](const SearchHit& hit) { return threshold->precedes(hit); });
+  }
+  shard_row_count_ = shard_row_count;
+  const TimePoint now = Clock::now();
+  const Duration quiet_time =
+      std::clamp((now - start_time_) / kQuietTimeDivisor, kMinQuietTime, kMaxQuietTime);
   MutexLock lock(mutex_);
   waiting_replies_.push_back(std::move(reply));
+  flush_time_ = now + quiet_time;
   const bool is_first_waiting = waiting_replies_.size() == 1;
   const bool is_last = ++added_count_ == text_counts_.size();
   lock.unlock();
   if (is_last) {
     flush_replies();
   } else if (is_first_waiting) {
-    loop_.post_after(std::min(max_wait_, std::max(median_duration - duration, duration / kCoalescingDivisor)),
-                     [self = shared_from_this()] { self->flush_replies(); });
+    loop_.post_after(quiet_time, std::bind_front(&ScanReplyStream::flush_when_quiet, shared_from_this()));
+  }
+}
+
+void ScanReplyStream::flush_when_quiet() {
+  MutexLock lock(mutex_);
+  const Duration remaining_time = waiting_replies_.empty() ? Duration::zero() : flush_time_ - Clock::now();
+  lock.unlock();
+  if (remaining_time > Duration::zero()) {
+    loop_.post_after(remaining_time, std::bind_front(&ScanReplyStream::flush_when_quiet, shared_from_this()));
+  } else {
+    flush_replies();
   }
 }
 
@@ -74,21 +84,24 @@ void ScanReplyStream::flush_replies() {
   }
 }
 
-void ScanReplyStream::send_replies(std::span<const QueryReply> replies) {
+void ScanReplyStream::send_replies(std::vector<QueryReply> replies) {
   static prometheus::Histogram& latency = get_latency_histogram(
       "node_scan_seconds", "Time from a scan request's arrival to the reply to a query");
   static prometheus::Counter& query_counter = get_counter("node_queries_total", "Queries in scan requests");
+  static prometheus::Counter& message_counter =
+      get_counter("node_scan_replies_total", "Messages that answer scan requests");
   static prometheus::Counter& exclusion_counter =
       get_counter("node_excluded_shards_total", "Shards that this node left out of the reply to a query");
-  std::string payload = encode_scan_response(space_, replies, start_time_, Clock::now());
-  const double elapsed_seconds = get_elapsed_seconds(start_time_);
-  for (const QueryReply& reply : replies) {
-    latency.Observe(elapsed_seconds);
+  const ScanReplies message{std::move(replies), start_time_, Clock::now() - start_time_, shard_row_count_};
+  std::string payload = encode_scan_response(space_, message);
+  message_counter.Increment();
+  for (const QueryReply& reply : message.replies) {
+    latency.Observe(std::chrono::duration<double>(message.elapsed).count());
     query_counter.Increment();
     exclusion_counter.Increment(static_cast<double>(reply.excluded.size()));
   }
   const MutexLock lock(mutex_);
-  sent_count_ += replies.size();
+  sent_count_ += message.replies.size();
   if (sent_count_ < text_counts_.size()) {
     stream_.send_part(std::move(payload));
   } else {

@@ -15,37 +15,72 @@ struct ScanService {
   ScanEngine& engine;
   TextWorkers& text_workers;
   PassageService& passages;
+  DriftService& drift;
   absl::flat_hash_map<uint64_t, std::weak_ptr<ScanReplyStream>> reply_streams;  // By scan ID.
-  std::unique_ptr<MedianQueryDuration> median_duration = std::make_unique<MedianQueryDuration>();
 };
 
-void handle_scan(ScanService& service, const proto::ScanRequest& request, const ReplyStream& stream) {
-  Result<std::vector<IndexQuery>> queries = decode_scan_queries(request);
-  if (!queries || queries->empty()) {
-    stream.finish(queries.map([](const auto&) { return std::string(); }));
-    return;
+// Returns, for each query, whether it came with a text that has the query's vector. The gateway has any other
+// query confirmed by a call that can arbitrate.
+std::vector<bool> confirm_vectors(DriftService& drift, SpaceId space,
+                                  std::span<const DecodedScanQuery> queries) {
+  std::vector<std::string_view> texts;
+  for (const DecodedScanQuery& query : queries) {
+    if (!query.request.query.empty()) {
+      texts.push_back(query.request.query);
+    }
   }
-  const auto replies =
-      std::make_shared<ScanReplyStream>(service.loop, service.passages, *service.median_duration,
-                                        service.host.get_shard_count(), request, stream);
-  service.reply_streams[request.scan_id()] = replies;
-  for (size_t index = 0; index < queries->size(); ++index) {
-    (*queries)[index].is_cancelled = replies->get_cancellation(index);
+  std::vector<bool> confirmations(queries.size());
+  if (texts.empty()) {
+    return confirmations;
   }
-  const TimePoint deadline = Clock::now() + std::chrono::milliseconds(request.timeout_ms());
-  auto context = std::make_shared<const ScanContext>(
-      ScanContext{service.engine, service.text_workers, std::move(*queries), deadline, replies});
-  start_fenced_scan(service.loop, service.host, request, std::move(context));
+  const auto vectors = drift.embed_verified(space, texts, TextRole::kQuery, Detector::kQueryWitness);
+  for (size_t index = 0, text_index = 0; vectors && index < queries.size(); ++index) {
+    confirmations[index] =
+        !queries[index].request.query.empty() && (*vectors)[text_index++] == queries[index].vector;
+  }
+  return confirmations;
+}
+
+Status start_scan(ScanService& service, const proto::ScanRequest& request, const ReplyStream& stream) {
+  const TimePoint now = Clock::now();
+  Result<std::vector<DecodedScanQuery>> queries = decode_scan_request(request);
+  DRIFTLESS_RETURN_IF_ERROR(queries);
+  const auto replies = std::make_shared<ScanReplyStream>(
+      service.loop, service.passages, service.host.get_shard_count(), SpaceId{request.space()}, stream,
+      *queries, confirm_vectors(service.drift, SpaceId{request.space()}, *queries));
+  ScanContext context{service.engine,
+                      service.text_workers,
+                      {},
+                      now + std::chrono::milliseconds(request.timeout_ms()),
+                      replies};
+  for (DecodedScanQuery& query : *queries) {
+    IndexQuery& index_query = context.queries.emplace_back(convert_scan_query(now, std::move(query)));
+    index_query.is_probe = request.is_probe();
+    index_query.is_cancelled = replies->get_cancellation(context.queries.size() - 1);
+  }
+  auto shared_context = std::make_shared<const ScanContext>(std::move(context));
+  if (request.is_probe()) {
+    start_probe(service.host, request, std::move(shared_context));
+  } else {
+    service.reply_streams[request.scan_id()] = replies;
+    start_fenced_scan(service.loop, service.host, request, std::move(shared_context));
+  }
+  return {};
 }
 
 }  // namespace
 
 void register_scan_methods(RpcServer& server, EventLoop& loop, ReplicaHost& host, ScanEngine& engine,
-                           TextWorkers& text_workers, PassageService& passages) {
-  const auto service = std::make_shared<ScanService>(ScanService{loop, host, engine, text_workers, passages});
+                           TextWorkers& text_workers, PassageService& passages, DriftService& drift) {
+  const auto service =
+      std::make_shared<ScanService>(ScanService{loop, host, engine, text_workers, passages, drift});
   server.register_streamed<proto::ScanRequest>(
       [service](const proto::ScanRequest& request, const ReplyStream& stream) {
-        handle_scan(*service, request, stream);
+        if (request.queries().empty()) {
+          stream.finish("");
+        } else if (const Status status = start_scan(*service, request, stream); !status) {
+          stream.finish(tl::unexpected(status.error()));
+        }
       });
   server.register_notification<proto::ScanCancel>([service](const proto::ScanCancel& message) {
     if (const auto replies = service->reply_streams[message.scan_id()].lock()) {

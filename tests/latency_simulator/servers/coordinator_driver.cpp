@@ -9,10 +9,11 @@ constexpr Seconds kPollCost = 3us;
 
 }  // namespace
 
-CoordinatorDriver::CoordinatorDriver(GatewayModel& gateway)
-    : gateway_(gateway),
-      simulation_(gateway.get_fleet().get_simulation()),
-      coordinator_(gateway.get_fleet().get_scenario().search) {}
+CoordinatorDriver::CoordinatorDriver(Fleet& fleet, Machine& machine)
+    : fleet_(fleet),
+      machine_(machine),
+      simulation_(fleet.get_simulation()),
+      coordinator_(fleet.get_scenario().search) {}
 
 void CoordinatorDriver::submit(SearchJob job, SearchCallback on_finished) {
   callbacks_.emplace(coordinator_.submit(simulation_.get_time_point(), std::move(job)),
@@ -22,7 +23,7 @@ void CoordinatorDriver::submit(SearchJob job, SearchCallback on_finished) {
 
 void CoordinatorDriver::schedule_poll() {
   if (!std::exchange(is_poll_scheduled_, true)) {
-    gateway_.get_machine().run_task(ThreadKind::kEventLoop, kPollCost, [this] { poll_coordinator(); });
+    machine_.run_task(ThreadKind::kEventLoop, kPollCost, [this] { poll_coordinator(); });
   }
 }
 
@@ -33,7 +34,7 @@ void CoordinatorDriver::poll_coordinator() {
   }
   if (const TimePoint time = coordinator_.get_wakeup_time(); time < timer_time_) {
     timer_time_ = time;
-    gateway_.get_machine().run_after(time - simulation_.get_time_point(), [this, time] {
+    machine_.run_after(time - simulation_.get_time_point(), [this, time] {
       if (timer_time_ == time) {
         timer_time_ = TimePoint::max();
         schedule_poll();
@@ -50,19 +51,10 @@ void CoordinatorDriver::end_scan(CallId call, const Status& status) {
 }
 
 void CoordinatorDriver::execute_action(SendScan action) {
-  if (std::exchange(last_plans_, action.plans) != action.plans) {
-    last_queries_ = std::make_shared<std::vector<ScanQuery>>();
-    for (const ScanPlan& plan : *action.plans) {
-      last_queries_->push_back({static_cast<const SimulatedRequest&>(*plan.job->request).source, plan.k,
-                                plan.text_count, plan.max_distance, plan.deadline});
-    }
-  }
-  gateway_.get_fleet().get_recorder().record_scan(action.shards.size() * action.plans->size(),
-                                                  action.purpose == CallPurpose::kRetry);
+  fleet_.get_recorder().record_call(action);
   const CallId id = action.call;
-  const auto receive_replies = [this, id](std::vector<QueryReply> replies, bool is_last) {
+  const auto receive_replies = [this, id](ScanReplies replies, bool is_last) {
     if (open_calls_.contains(id)) {
-      coordinator_.record_timing(simulation_.get_time_point(), id, open_calls_.at(id)->timing);
       coordinator_.receive_scan_replies(simulation_.get_time_point(), id, std::move(replies));
       schedule_poll();
     }
@@ -70,16 +62,15 @@ void CoordinatorDriver::execute_action(SendScan action) {
       end_scan(id, {});
     }
   };
-  const ScanCallPointer& call = open_calls_[id] = std::make_shared<ScanCall>(
-      ScanCall{gateway_.get_machine(), std::move(action.shards), last_queries_, receive_replies});
-  gateway_.get_fleet().get_server(action.address).send_scan(call);
   simulation_.schedule_after(action.timeout,
                              [this, id] { end_scan(id, make_error(ErrorCode::kTimeout, "no reply")); });
+  const ScanCallPointer& call = open_calls_[id] =
+      std::make_shared<ScanCall>(ScanCall{machine_, std::move(action), receive_replies});
+  fleet_.get_server(call->request.address).send_scan(call);
 }
 
 void CoordinatorDriver::execute_action(CancelScan action) {
-  gateway_.get_fleet()
-      .get_server(action.address)
+  fleet_.get_server(action.address)
       .send_cancellation(open_calls_.at(action.call), std::move(action.query_indexes));
 }
 
@@ -92,24 +83,16 @@ void CoordinatorDriver::execute_action(const SendFetch& action) {
     }
   };
   const size_t text_count = action.references.size();
-  gateway_.get_fleet()
-      .get_node(std::stoul(action.address))
-      .send_fetch(gateway_.get_machine(), text_count,
-                  [finish, text_count] { finish(std::vector(text_count, PassageText{"text"})); });
+  fleet_.get_node(std::stoul(action.address)).send_fetch(machine_, text_count, [finish, text_count] {
+    finish(std::vector(text_count, PassageText{"text"}));
+  });
   simulation_.schedule_after(action.timeout,
                              [finish] { finish(make_error(ErrorCode::kTimeout, "no reply")); });
 }
 
-void CoordinatorDriver::execute_action(const ConfirmCodes& action) {
-  gateway_.confirm_codes(action.searches.size(), [this, searches = action.searches] {
-    coordinator_.receive_confirmation(searches, {});
-    schedule_poll();
-  });
-}
-
 void CoordinatorDriver::execute_action(FinishSearch action) {
   const auto entry = callbacks_.extract(action.search);
-  entry.mapped()(std::move(action));
+  entry.mapped()(std::move(action.result));
 }
 
 }  // namespace driftless::latency

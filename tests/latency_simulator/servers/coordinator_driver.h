@@ -1,23 +1,18 @@
 // Performs the actions of a production SearchCoordinator on a simulated gateway.
 #pragma once
 
-#include <map>
-
-#include "latency_simulator/servers/gateway_model.h"
+#include "latency_simulator/servers/scan_call.h"
 #include "search/coordinator.h"
 
 namespace driftless::latency {
 
-// Lets the driver find the query of a plan.
-struct SimulatedRequest : SearchRequest {
-  QueryPointer source;
-};
+class Fleet;
 
 class CoordinatorDriver {
  public:
-  using SearchCallback = Callback<void(FinishSearch)>;
+  using SearchCallback = Callback<void(Result<UnverifiedAnswer>)>;
 
-  explicit CoordinatorDriver(GatewayModel& gateway);
+  CoordinatorDriver(Fleet& fleet, Machine& machine);
 
   // job.request must be a SimulatedRequest.
   void submit(SearchJob job, SearchCallback on_finished);
@@ -29,17 +24,14 @@ class CoordinatorDriver {
   void execute_action(SendScan action);
   void execute_action(CancelScan action);
   void execute_action(const SendFetch& action);
-  void execute_action(const ConfirmCodes& action);
   void execute_action(FinishSearch action);
 
-  GatewayModel& gateway_;
+  Fleet& fleet_;
+  Machine& machine_;
   Simulation& simulation_;
   SearchCoordinator coordinator_;
   absl::flat_hash_map<SearchId, SearchCallback> callbacks_;
   absl::flat_hash_map<CallId, ScanCallPointer> open_calls_;  // Null for a fetch.
-  // The calls of one batch share their queries.
-  std::shared_ptr<const std::vector<ScanPlan>> last_plans_;
-  std::shared_ptr<std::vector<ScanQuery>> last_queries_;
   bool is_poll_scheduled_ = false;
   TimePoint timer_time_ = TimePoint::max();
 };

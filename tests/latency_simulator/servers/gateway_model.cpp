@@ -9,14 +9,26 @@ constexpr size_t kRequestBytes = 500;
 constexpr Seconds kRequestCost = 25us;
 constexpr Seconds kSearchCost = 10us;  // On the event loop.
 constexpr Seconds kWinnerCost = 7us;
-constexpr Seconds kWitnessCost = 5us;
+constexpr Seconds kSliceQueryCost = 6us;
+
+Outcome classify_answer(const Fleet& fleet, const Query& query, const SearchAnswer& answer) {
+  if (!Corpus::is_exact(query, answer)) {
+    return Outcome::kWrong;
+  }
+  if (!std::ranges::all_of(answer.excluded, std::bind_front(&Fleet::has_drifted, &fleet),
+                           &ShardExclusion::shard)) {
+    return Outcome::kHealthyShardExcluded;
+  }
+  return answer.excluded.empty() ? Outcome::kFull : Outcome::kPartial;
+}
 
 }  // namespace
 
 GatewayModel::GatewayModel(Fleet& fleet)
     : ScanServer(fleet.create_machine(fleet.get_scenario().gateway_core_count,
                                       fleet.get_scenario().gateway_thread_count - 1)),
-      fleet_(fleet) {}
+      fleet_(fleet),
+      admission_(fleet.get_scenario().search) {}
 
 void GatewayModel::send_search(Machine& client, QueryPointer query, OutcomeCallback on_answered) {
   auto respond = [this, &client, k = query->k, on_answered = std::move(on_answered)](Outcome outcome) {
@@ -37,28 +49,56 @@ void GatewayModel::send_search(Machine& client, QueryPointer query, OutcomeCallb
       ThreadKind::kWorker);
 }
 
-void GatewayModel::confirm_codes(size_t query_count, std::function<void()> on_confirmed) {
-  ask_witness(query_count, std::make_shared<std::function<void()>>(std::move(on_confirmed)));
+SearchJob GatewayModel::create_job(QueryPointer query, uint32_t k, TimePoint deadline,
+                                   std::stop_token cancellation) const {
+  auto request = std::make_shared<SimulatedRequest>();
+  request->k = k;
+  request->cancellation = std::move(cancellation);
+  request->source = std::move(query);
+  return {.request = std::move(request),
+          .deadline = deadline,
+          .routes = routes_,
+          .has_cells = fleet_.get_scenario().scan_costs.probe_factor != 0};
 }
 
-void GatewayModel::ask_witness(size_t query_count,
-                               const std::shared_ptr<std::function<void()>>& on_confirmed) {
-  if (!*on_confirmed) {
+void GatewayModel::start_search(QueryPointer query, OutcomeCallback on_finished) {
+  if (!admission_.acquire(fleet_.get_scenario().gateway_count)) {
+    on_finished(Outcome::kRefused);
     return;
   }
-  const Scenario& scenario = fleet_.get_scenario();
-  Machine& witness =
-      fleet_.get_node(fleet_.get_simulation().get_random().draw_below(scenario.node_count)).get_machine();
-  get_machine().send_message(witness, kRequestBytes * query_count, kWitnessCost * query_count,
-                             [=, this, &witness] {
-                               witness.send_message(get_machine(), kSmallMessageBytes, {}, [on_confirmed] {
-                                 if (*on_confirmed) {
-                                   std::exchange(*on_confirmed, nullptr)();
-                                 }
-                               });
-                             });
-  get_machine().run_after(scenario.search.objective.get_witness_hedge_delay(),
-                          [=, this] { ask_witness(query_count, on_confirmed); });
+  const TimePoint start_time = get_machine().get_time_point();
+  searches_.submit(
+      create_job(query, query->k, start_time + SearchRequest().timeout, {}),
+      [this, query, start_time,
+       on_finished = std::move(on_finished)](const Result<UnverifiedAnswer>& result) {
+        const TimePoint now = get_machine().get_time_point();
+        admission_.release(now, result ? std::optional(now - start_time) : std::nullopt);
+        if (result) {
+          fleet_.get_recorder().record_stages("", result->times);
+        }
+        on_finished(result ? classify_answer(fleet_, *query, result->answer) : Outcome::kRefused);
+      });
+}
+
+void GatewayModel::receive_scan(const ScanCallPointer& call) {
+  const std::vector<ScanPlan>& plans = *call->request.plans;
+  get_machine().run_task(ThreadKind::kEventLoop, kSliceQueryCost * plans.size(), [] {});
+  for (uint32_t index = 0; index < plans.size(); ++index) {
+    SearchJob job = create_job(get_query(plans[index]), plans[index].limits.k, plans[index].deadline,
+                               call->get_cancellation(index).get_token());
+    job.slice = {call->request.shards, plans[index].limits, call->request.time_slot.value()};
+    slices_.submit(std::move(job), std::bind_front(&GatewayModel::finish_query, this, call, index));
+  }
+}
+
+void GatewayModel::finish_query(const ScanCallPointer& call, uint32_t query_index,
+                                Result<UnverifiedAnswer> result) {
+  if (result) {
+    fleet_.get_recorder().record_stages("slice ", result->times);
+  }
+  const ScanLimits& limits = (*call->request.plans)[query_index].limits;
+  send_replies(call,
+               {make_slice_reply(query_index, *call->request.shards, limits.text_count, std::move(result))});
 }
 
 }  // namespace driftless::latency

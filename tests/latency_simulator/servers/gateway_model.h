@@ -1,12 +1,12 @@
-// What the gateways of both designs share: HTTP, embedding, the witness and the verification of winners.
+// A gateway and aggregator that runs the code of src/search. HTTP, embedding and the verification of winners
+// only take their time.
 #pragma once
 
 #include "latency_simulator/recorder.h"
-#include "latency_simulator/servers/scan_call.h"
+#include "latency_simulator/servers/coordinator_driver.h"
+#include "search/admission_control.h"
 
 namespace driftless::latency {
-
-class Fleet;
 
 class GatewayModel : public ScanServer {
  public:
@@ -18,20 +18,19 @@ class GatewayModel : public ScanServer {
   void send_search(Machine& client, QueryPointer query, OutcomeCallback on_answered);
   void set_routes(RouteTablePointer routes) { routes_ = std::move(routes); }
 
-  Fleet& get_fleet() const { return fleet_; }
-  const RouteTablePointer& get_routes() const { return routes_; }
-  // Asks another process, and a further one after each hedge delay. on_confirmed runs once.
-  void confirm_codes(size_t query_count, std::function<void()> on_confirmed);
-
- protected:
-  // Runs on the event loop, once the query is embedded.
-  virtual void start_search(QueryPointer query, OutcomeCallback on_finished) = 0;
-
  private:
-  void ask_witness(size_t query_count, const std::shared_ptr<std::function<void()>>& on_confirmed);
+  // Runs on the event loop, once the query is embedded.
+  void start_search(QueryPointer query, OutcomeCallback on_finished);
+  SearchJob create_job(QueryPointer query, uint32_t k, TimePoint deadline,
+                       std::stop_token cancellation) const;
+  void receive_scan(const ScanCallPointer& call) override;
+  void finish_query(const ScanCallPointer& call, uint32_t query_index, Result<UnverifiedAnswer> result);
 
   Fleet& fleet_;
   RouteTablePointer routes_;
+  AdmissionControl admission_;
+  CoordinatorDriver searches_{fleet_, get_machine()};
+  CoordinatorDriver slices_{fleet_, get_machine()};
 };
 
 }  // namespace driftless::latency

@@ -1,7 +1,5 @@
 #include "latency_simulator/servers/node_model.h"
 
-#include <numeric>
-
 #include "latency_simulator/fleet.h"
 
 namespace driftless::latency {
@@ -28,34 +26,33 @@ std::optional<proto::ExclusionReason> NodeModel::find_exclusion(ShardId shard) c
     return proto::EXCLUSION_REPAIRING;
   }
   if (fence_stall_start_time_ && fleet_.get_simulation().get_time() - *fence_stall_start_time_ >
-                                     fleet_.get_scenario().search.objective.get_failure_timeout()) {
-    return proto::EXCLUSION_UNREACHABLE;
+                                     fleet_.get_scenario().search.objective.get_silence_timeout()) {
+    return proto::EXCLUSION_DELAYED;
   }
   return engine_.is_overloaded() ? std::optional(proto::EXCLUSION_OVERLOADED) : std::nullopt;
 }
 
 void NodeModel::receive_scan(const ScanCallPointer& call) {
   const auto scan = std::make_shared<Scan>(Scan{call, fleet_.get_simulation().get_time()});
-  for (const ShardId shard : call->shards) {
+  for (const ShardId shard : *call->request.shards) {
     if (const auto reason = find_exclusion(shard)) {
       scan->excluded.push_back({shard, *reason});
     } else {
       scan->shards.push_back(shard);
-      scan->follows_fence |=
-          fleet_.get_scenario().design == Design::kReleased && unapplied_counts_[shard] != 0;
     }
   }
-  if (scan->shards.empty()) {
-    scan->is_confirmed = true;
-    scan->unsent_indexes.resize(call->queries->size());
-    std::iota(scan->unsent_indexes.begin(), scan->unsent_indexes.end(), 0);
-    flush_replies(scan);
-    return;
+  scan->is_scanned = scan->shards.empty();
+  scan->is_confirmed = scan->shards.empty() || call->request.purpose == CallPurpose::kProbe;
+  flush_replies(scan);
+  if (!scan->is_scanned) {
+    engine_.submit(call, scan->shards, [this, scan] {
+      scan->is_scanned = true;
+      flush_replies(scan);
+    });
   }
-  if (!scan->follows_fence) {
-    submit_scan(scan);
+  if (!scan->is_confirmed) {
+    start_fence(scan);
   }
-  start_fence(scan);
 }
 
 std::vector<NodeModel*> NodeModel::list_peers(ShardId shard) {
@@ -80,8 +77,7 @@ void NodeModel::start_fence(const ScanPointer& scan) {
   fence_stall_start_time_ = fence_stall_start_time_.value_or(scan->start_time);
   const std::vector<NodeModel*> peers = list_peers(scan->shards.front());
   request_confirmation(scan, *peers.front());
-  const Seconds broadcast_delay = fleet_.get_scenario().search.objective.get_fence_broadcast_delay();
-  get_machine().run_after(scan->follows_fence ? Seconds::zero() : broadcast_delay,
+  get_machine().run_after(fleet_.get_scenario().search.objective.get_step_timeout(),
                           [this, scan, peer = peers.back()] {
                             if (!scan->is_confirmed) {
                               request_confirmation(scan, *peer);
@@ -99,48 +95,29 @@ void NodeModel::request_confirmation(const ScanPointer& scan, NodeModel& peer) {
       }
       fastest_peer_ = &peer;
       fence_stall_start_time_.reset();
-      if (scan->follows_fence) {
-        get_machine().run_task(ThreadKind::kWorker, kWriteStageCost, [this, scan] { submit_scan(scan); });
-      }
       flush_replies(scan);
     });
   });
 }
 
-void NodeModel::submit_scan(const ScanPointer& scan) {
-  engine_.submit(scan->call, scan->shards, [this, scan](uint32_t query_index) {
-    scan->unsent_indexes.push_back(query_index);
-    if (scan->sent_count + scan->unsent_indexes.size() == scan->call->queries->size()) {
-      flush_replies(scan);
-    }
-  });
-}
-
 void NodeModel::flush_replies(const ScanPointer& scan) {
-  if (!scan->is_confirmed || scan->unsent_indexes.empty()) {
+  if (!scan->is_confirmed || !scan->is_scanned) {
     return;
   }
+  const ScanCosts& costs = fleet_.get_scenario().scan_costs;
+  const double recall = scan->call->request.purpose == CallPurpose::kProbe ? costs.probe_recall : 1;
   std::vector<QueryReply> replies;
-  replies.reserve(scan->unsent_indexes.size());
   size_t text_count = 0;
-  for (const uint32_t index : std::exchange(scan->unsent_indexes, {})) {
-    const ScanQuery& query = (*scan->call->queries)[index];
-    QueryReply& reply =
-        replies.emplace_back(QueryReply{.query_index = index,
-                                        .excluded = scan->excluded,
-                                        .shard_row_count = fleet_.get_scenario().scan_costs.row_count});
-    if (!scan->call->is_cancelled(index)) {
-      reply.hits = fleet_.get_corpus().find_hits(*query.query, scan->shards, query.k,
-                                                 query.max_distance.value_or(UINT32_MAX));
+  for (uint32_t index = 0; const ScanPlan& plan : *scan->call->request.plans) {
+    QueryReply& reply = replies.emplace_back(QueryReply{.query_index = index, .excluded = scan->excluded});
+    if (!scan->call->is_cancelled(index++)) {
+      reply.hits = fleet_.get_corpus().find_hits(*get_query(plan), scan->shards, plan.limits, recall);
     }
-    for (size_t rank = 0; rank < std::min<size_t>(query.text_count, reply.hits.size());
-         ++rank, ++text_count) {
-      reply.hits[rank].text = SharedText("text");
-    }
+    text_count += std::min<size_t>(plan.limits.text_count, reply.hits.size());
   }
-  scan->sent_count += replies.size();
-  read_texts(text_count, [this, scan, replies = std::move(replies)]() mutable {
-    send_replies(scan->call, std::move(replies), true);
+  fleet_.get_recorder().text_count += text_count;
+  read_texts(text_count, [this, scan, row_count = costs.row_count, replies = std::move(replies)]() mutable {
+    send_replies(scan->call, std::move(replies), row_count);
   });
 }
 
@@ -157,6 +134,7 @@ void NodeModel::read_texts(size_t text_count, Callback<void()> on_read) {
 
 void NodeModel::send_fetch(Machine& caller, size_t text_count, Callback<void()> on_fetched) {
   ++fleet_.get_recorder().fetch_count;
+  fleet_.get_recorder().text_count += text_count;
   caller.send_message(
       get_machine(), kSmallMessageBytes, {},
       [=, this, &caller, on_fetched = std::move(on_fetched)]() mutable {
@@ -184,16 +162,9 @@ void NodeModel::replicate_stage(ShardId shard, size_t size_bytes, Seconds durati
 }
 
 void NodeModel::send_write(Machine& caller, ShardId shard) {
-  const auto count_unapplied = [this, shard](int change) {
-    for (const uint32_t node : fleet_.get_routes().get_route(shard).replica_nodes) {
-      fleet_.get_node(node).unapplied_counts_[shard] += change;
-    }
-  };
   caller.send_message(get_machine(), kTextBytes, {}, [=, this, &caller] {
-    count_unapplied(1);
     replicate_stage(shard, kTextBytes, kSyncDuration, [=, this, &caller] {
       replicate_stage(shard, kSmallMessageBytes, {}, [=, this, &caller] {
-        count_unapplied(-1);
         get_machine().send_message(caller, kSmallMessageBytes, {}, [] {});
       });
     });

@@ -1,8 +1,6 @@
 // A node: read fences, scans, text reads and the replication of writes.
 #pragma once
 
-#include <map>
-
 #include "latency_simulator/servers/scan_model.h"
 
 namespace driftless::latency {
@@ -26,10 +24,8 @@ class NodeModel : public ScanServer {
     Seconds start_time;
     std::vector<ShardId> shards;  // Those that are scanned.
     std::vector<ShardExclusion> excluded;
-    bool follows_fence = false;
     bool is_confirmed = false;
-    std::vector<uint32_t> unsent_indexes;
-    size_t sent_count = 0;
+    bool is_scanned = false;
   };
   using ScanPointer = std::shared_ptr<Scan>;
 
@@ -37,7 +33,6 @@ class NodeModel : public ScanServer {
   std::optional<proto::ExclusionReason> find_exclusion(ShardId shard) const;
   void start_fence(const ScanPointer& scan);
   void request_confirmation(const ScanPointer& scan, NodeModel& peer);
-  void submit_scan(const ScanPointer& scan);
   void flush_replies(const ScanPointer& scan);
   void read_texts(size_t text_count, Callback<void()> on_read);
 
@@ -51,7 +46,6 @@ class NodeModel : public ScanServer {
   bool has_peer_links_ = true;
   NodeModel* fastest_peer_ = nullptr;
   std::optional<Seconds> fence_stall_start_time_;
-  std::map<ShardId, size_t> unapplied_counts_;
 };
 
 }  // namespace driftless::latency

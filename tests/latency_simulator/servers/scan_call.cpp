@@ -3,7 +3,7 @@
 namespace driftless::latency {
 namespace {
 
-constexpr size_t kQueryBytes = 145;
+constexpr size_t kQueryBytes = 230;
 constexpr size_t kHitBytes = 28;
 // On the receiver's event loop.
 constexpr Seconds kQueryCost = 1us;
@@ -14,12 +14,12 @@ constexpr Seconds kTextCost = 0.5us;
 }  // namespace
 
 void ScanServer::send_scan(const ScanCallPointer& call) {
-  const size_t query_count = call->queries->size();
+  const size_t query_count = call->request.plans->size();
   call->caller.send_message(machine_, kSmallMessageBytes + kQueryBytes * query_count,
                             kQueryCost * query_count, [this, call] {
                               call->arrival_time = machine_.get_time_point();
-                              if (call->queries->empty()) {
-                                send_replies(call, {}, true);
+                              if (call->request.plans->empty()) {
+                                send_replies(call, {});
                               } else {
                                 receive_scan(call);
                               }
@@ -30,31 +30,39 @@ void ScanServer::send_cancellation(const ScanCallPointer& call, std::vector<uint
   call->caller.send_message(machine_, kSmallMessageBytes, {},
                             [call, query_indexes = std::move(query_indexes)] {
                               for (const uint32_t index : query_indexes) {
-                                call->cancelled_indexes.insert(index);
-                                if (!call->cancellations.empty()) {
-                                  call->cancellations[index].request_stop();
-                                }
+                                call->get_cancellation(index).request_stop();
                               }
                             });
 }
 
-void ScanServer::send_replies(const ScanCallPointer& call, std::vector<QueryReply> replies, bool is_last) {
-  size_t hit_count = 0;
-  size_t text_count = 0;
+void ScanServer::send_replies(const ScanCallPointer& call, std::vector<QueryReply> replies,
+                              size_t shard_row_count) {
+  Packet& packet = unsent_packets_[&call->caller];
   for (const QueryReply& reply : replies) {
-    // The corpus models only the hits that can matter, but a real reply without a radius is full.
-    const ScanQuery& scan = (*call->queries)[reply.query_index];
-    hit_count +=
-        scan.max_distance || reply.excluded.size() == call->shards.size() ? reply.hits.size() : scan.k;
-    text_count += std::ranges::count_if(reply.hits, [](const SearchHit& hit) { return !hit.text.empty(); });
+    const size_t text_count =
+        std::ranges::count(reply.hits, false, [](const SearchHit& hit) { return hit.text.empty(); });
+    packet.size_bytes += kHitBytes * reply.hits.size() + kTextBytes * text_count;
+    packet.handler_cost += kReplyCost + kHitCost * reply.hits.size() + kTextCost * text_count;
   }
-  const Seconds cost = kReplyCost * replies.size() + kHitCost * hit_count + kTextCost * text_count;
-  const PeerTiming timing{call->arrival_time, machine_.get_time_point() - call->arrival_time};
-  machine_.send_message(call->caller, kSmallMessageBytes + kHitBytes * hit_count + kTextBytes * text_count,
-                        cost, [call, replies = std::move(replies), is_last, timing]() mutable {
-                          call->timing = timing;
-                          call->on_replies(std::move(replies), is_last);
-                        });
+  call->sent_count += replies.size();
+  ScanReplies message{std::move(replies), call->arrival_time, machine_.get_time_point() - call->arrival_time,
+                      shard_row_count};
+  packet.handlers.emplace_back([call, message = std::move(message),
+                                is_last = call->sent_count == call->request.plans->size()]() mutable {
+    call->on_replies(std::move(message), is_last);
+  });
+  if (packet.handlers.size() > 1) {
+    return;
+  }
+  machine_.run_task(ThreadKind::kEventLoop, {}, [this, &caller = call->caller] {
+    Packet full_packet = std::move(unsent_packets_.extract(&caller).mapped());
+    machine_.send_message(caller, kSmallMessageBytes + full_packet.size_bytes, full_packet.handler_cost,
+                          [handlers = std::move(full_packet.handlers)]() mutable {
+                            for (Callback<void()>& handler : handlers) {
+                              handler();
+                            }
+                          });
+  });
 }
 
 }  // namespace driftless::latency

@@ -2,7 +2,7 @@
 #pragma once
 
 #include <functional>
-#include <set>
+#include <map>
 
 #include "latency_simulator/hardware/machine.h"
 #include "latency_simulator/workload.h"
@@ -13,28 +13,30 @@ namespace driftless::latency {
 inline constexpr size_t kTextBytes = 750;
 inline constexpr size_t kSmallMessageBytes = 100;
 
-struct ScanQuery {
-  QueryPointer query;
-  uint32_t k = 0;
-  uint32_t text_count = 0;
-  std::optional<uint32_t> max_distance;
-  TimePoint deadline;
+// Lets a server find the query of a plan.
+struct SimulatedRequest : SearchRequest {
+  QueryPointer source;
 };
+
+inline const QueryPointer& get_query(const ScanPlan& plan) {
+  return static_cast<const SimulatedRequest&>(*plan.job->request).source;
+}
 
 struct ScanCall {
   Machine& caller;
-  std::vector<ShardId> shards;
-  std::shared_ptr<const std::vector<ScanQuery>> queries;
+  SendScan request;
   // Runs on the caller for each message.
-  std::function<void(std::vector<QueryReply> replies, bool is_last)> on_replies;
-  PeerTiming timing;  // Of the message that on_replies runs for.
+  std::function<void(ScanReplies replies, bool is_last)> on_replies;
 
   // These belong to the server.
   TimePoint arrival_time;
-  std::set<uint32_t> cancelled_indexes;
-  std::vector<std::stop_source> cancellations;  // On an aggregator, one per query.
+  size_t sent_count = 0;
+  std::map<uint32_t, std::stop_source> cancellations;  // By query index.
 
-  bool is_cancelled(uint32_t query_index) const { return cancelled_indexes.contains(query_index); }
+  std::stop_source& get_cancellation(uint32_t query_index) { return cancellations[query_index]; }
+  bool is_cancelled(uint32_t query_index) const {
+    return cancellations.contains(query_index) && cancellations.at(query_index).stop_requested();
+  }
 };
 
 using ScanCallPointer = std::shared_ptr<ScanCall>;
@@ -52,10 +54,18 @@ class ScanServer {
  protected:
   // The call has at least one query.
   virtual void receive_scan(const ScanCallPointer& call) = 0;
-  void send_replies(const ScanCallPointer& call, std::vector<QueryReply> replies, bool is_last);
+  // The replies of one loop iteration to one caller share a packet.
+  void send_replies(const ScanCallPointer& call, std::vector<QueryReply> replies, size_t shard_row_count = 0);
 
  private:
+  struct Packet {
+    size_t size_bytes = 0;
+    Seconds handler_cost{};
+    std::vector<Callback<void()>> handlers;
+  };
+
   Machine machine_;
+  absl::flat_hash_map<const Machine*, Packet> unsent_packets_;  // By caller.
 };
 
 }  // namespace driftless::latency

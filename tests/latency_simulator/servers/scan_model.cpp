@@ -15,6 +15,16 @@ bool ScanModel::is_overloaded() const {
 }
 
 void ScanModel::submit(ScanCallPointer call, std::vector<ShardId> shards, ResultCallback on_result) {
+  if (call->request.purpose == CallPurpose::kProbe) {
+    // A probe overtakes the scans, on all cores.
+    const Seconds cost = costs_.query * costs_.probe_factor * shards.size() * call->request.plans->size() /
+                         machine_.get_core_count();
+    for (size_t core = 1; core < machine_.get_core_count(); ++core) {
+      machine_.run_task(ThreadKind::kWorker, cost, [] {});
+    }
+    machine_.run_task(ThreadKind::kWorker, cost, std::move(on_result));
+    return;
+  }
   waiting_.push_back({std::move(call), std::move(shards), std::move(on_result), simulation_.get_time(),
                       costs_.sector_count});
   if (!is_scanning_) {
@@ -24,7 +34,7 @@ void ScanModel::submit(ScanCallPointer call, std::vector<ShardId> shards, Result
 
 void ScanModel::start_sector() {
   for (; !waiting_.empty() && running_query_count_ < kMaxRunningQueryCount; waiting_.pop_front()) {
-    running_query_count_ += waiting_.front().call->queries->size();
+    running_query_count_ += waiting_.front().call->request.plans->size();
     running_.push_back(std::move(waiting_.front()));
   }
   is_scanning_ = !running_.empty();
@@ -34,32 +44,28 @@ void ScanModel::start_sector() {
 }
 
 Seconds ScanModel::compute_pass_cost() const {
-  std::map<ShardId, std::pair<size_t, bool>> passes;  // The query count, and whether a query is far.
+  std::map<ShardId, size_t> query_counts;
   Seconds cost{};
   for (const Submission& submission : running_) {
     size_t query_count = 0;
-    bool has_far_query = false;
-    for (uint32_t index = 0; index < submission.call->queries->size(); ++index) {
-      if (submission.call->is_cancelled(index)) {
+    for (uint32_t index = 0; const ScanPlan& plan : *submission.call->request.plans) {
+      if (submission.call->is_cancelled(index++)) {
         continue;
       }
-      const ScanQuery& scan = (*submission.call->queries)[index];
+      const Query& query = *get_query(plan);
       ++query_count;
-      has_far_query |= scan.query->is_far;
       // The shards of a request share one distance limit.
-      const double shard_k = scan.k / static_cast<double>(submission.shards.size());
-      cost += (scan.query->is_far ? costs_.far_query : costs_.query) * scan.query->cost_factor *
+      const double shard_k = plan.limits.k / static_cast<double>(submission.shards.size());
+      cost += (query.is_far ? costs_.far_query : costs_.query) * query.cost_factor *
               submission.shards.size() *
-              (scan.max_distance ? costs_.radius_factor : std::pow(shard_k / 10, costs_.k_exponent));
+              (plan.limits.threshold ? costs_.threshold_factor : std::pow(shard_k / 10, costs_.k_exponent));
     }
     for (const ShardId shard : submission.shards) {
-      passes[shard].first += query_count;
-      passes[shard].second |= has_far_query;
+      query_counts[shard] += query_count;
     }
   }
-  for (const auto& [shard, pass] : passes) {
-    cost += costs_.pass * (1 - std::pow(1 - costs_.pass_share_of_one_query, pass.first)) +
-            (pass.second ? costs_.far_pass : Seconds::zero());
+  for (const auto& [shard, query_count] : query_counts) {
+    cost += costs_.pass * (1 - std::pow(1 - costs_.pass_share_of_one_query, query_count));
   }
   return cost;
 }
@@ -69,10 +75,8 @@ void ScanModel::finish_sector() {
     if (--submission.remaining_sector_count != 0) {
       return false;
     }
-    running_query_count_ -= submission.call->queries->size();
-    for (uint32_t index = 0; index < submission.call->queries->size(); ++index) {
-      submission.on_result(index);
-    }
+    running_query_count_ -= submission.call->request.plans->size();
+    submission.on_result();
     return true;
   });
   start_sector();

@@ -14,11 +14,12 @@ struct ScanCosts {
   Seconds pass;
   double pass_share_of_one_query = 1;  // Each query needs this share of the fixed part, independently.
   Seconds query;                       // With k = 10.
-  Seconds far_pass{};                  // Added if the pass has a query that is far from the corpus.
   Seconds far_query;
-  double cost_sigma = 0;     // Of the logarithm of a query's cost.
-  double k_exponent = 0;     // A query's cost grows with this power of k.
-  double radius_factor = 1;  // Replaces that growth if the query has a max_distance.
+  double cost_sigma = 0;        // Of the logarithm of a query's cost.
+  double k_exponent = 0;        // A query's cost grows with this power of k.
+  double threshold_factor = 1;  // Replaces that growth if the query has a threshold.
+  double probe_factor = 0;      // Likewise for a probe. Zero in a space without cells.
+  double probe_recall = 1;
   // A query joins the circular pass at the next sector, and leaves after all of them.
   size_t sector_count = 1;
   size_t row_count = 0;  // As replies report it.
@@ -26,13 +27,13 @@ struct ScanCosts {
 
 class ScanModel {
  public:
-  using ResultCallback = Callback<void(uint32_t query_index)>;
+  using ResultCallback = Callback<void()>;
 
   ScanModel(Simulation& simulation, Machine& machine, const ScanCosts& costs)
       : simulation_(simulation), machine_(machine), costs_(costs) {}
 
   bool is_overloaded() const;
-  // Runs on_result once for each query of the call. shards must not be empty.
+  // Runs on_result when all queries of the call have ended. shards must not be empty.
   void submit(ScanCallPointer call, std::vector<ShardId> shards, ResultCallback on_result);
 
  private:

@@ -180,6 +180,13 @@ Result<proto::ScanResponse> FakeCluster::handle_scan(size_t node, const proto::S
   for (const proto::ScanQuery& query : request.queries()) {
     empty_reply.set_query_index(response.replies_size());
     proto::QueryReply& reply = *response.add_replies() = empty_reply;
+    for (const proto::WitnessedText& witnessed : request.witnessed_texts()) {
+      if (witnessed.query_index() == reply.query_index()) {
+        const std::string_view text = witnessed.text();
+        reply.set_is_confirmed(embedder_.embed_verified({&text, 1}, TextRole::kQuery).value().front() ==
+                               query.vector());
+      }
+    }
     if (behavior.has_endless_ties && query.collapse()) {
       reply.set_rejection(make_tie_error().message);
       continue;
@@ -187,7 +194,7 @@ Result<proto::ScanResponse> FakeCluster::handle_scan(size_t node, const proto::S
     const Filter filter =
         parse_filter_text(query.filter_number() == 0 ? "" : request.filters(query.filter_number() - 1))
             .value();
-    const Code query_code = parse_code(query.code()).value();
+    const Code query_code = parse_code(query.vector()).value();
     std::vector<std::pair<uint32_t, std::string>> hits;
     for (const auto& [id, passage] : state_.passages) {
       if (shards.contains(compute_shard(id, shard_count_)) &&
@@ -202,8 +209,7 @@ Result<proto::ScanResponse> FakeCluster::handle_scan(size_t node, const proto::S
     std::map<std::string, uint32_t> copy_counts;  // By text.
     std::erase_if(hits, [&](const auto& hit) {
       const bool is_copy = query.collapse() && ++copy_counts[state_.passages.at(hit.second).text()] > 1;
-      return is_copy ||
-             (query.has_after_distance() && hit <= std::pair(query.after_distance(), query.after_id()));
+      return is_copy || (query.has_after() && hit <= std::pair(query.after().distance(), query.after().id()));
     });
     size_t counted_hit_count = 0;
     for (const auto& [distance, id] : hits) {
@@ -213,7 +219,7 @@ Result<proto::ScanResponse> FakeCluster::handle_scan(size_t node, const proto::S
         break;
       }
       counted_hit_count +=
-          query.collapse() && query.has_after_distance() && distance == query.after_distance() ? 0 : 1;
+          query.collapse() && query.has_after() && distance == query.after().distance() ? 0 : 1;
       proto::ScanHit& hit = *reply.add_hits();
       hit.set_id(id);
       hit.set_distance(distance);

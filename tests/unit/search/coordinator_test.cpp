@@ -20,6 +20,7 @@ constexpr uint32_t kPassageCount = 400;
 struct QueryBehavior {
   Duration latency = 10ms;
   std::vector<ShardExclusion> refusals;
+  uint32_t distance_error = 0;  // Subtracted from each distance.
 };
 
 // A coordinator in front of scripted nodes, on a simulated clock. The query's text seeds the distances.
@@ -28,13 +29,39 @@ class CoordinatorTest : public testing::Test {
   struct Outcome {
     Result<SearchAnswer> answer;
     Duration latency;
+    bool has_repeated_scan = false;
   };
 
   SearchId submit(SearchRequest request) {
     const TimePoint deadline = now + request.timeout;
-    return coordinator.submit(now, {.request = std::make_shared<SearchRequest>(std::move(request)),
-                                    .deadline = deadline,
-                                    .routes = routes});
+    const SearchId id =
+        coordinator.submit(now, {.request = std::make_shared<SearchRequest>(std::move(request)),
+                                 .deadline = deadline,
+                                 .routes = routes,
+                                 .has_cells = has_cells});
+    submission_times[id] = now;
+    return id;
+  }
+
+  void widen_cluster() {
+    routes = std::make_shared<RouteTable>(make_grouped_routes(30));
+    has_cells = true;
+  }
+
+  void add_aggregators() {
+    routes->slices =
+        build_slices(*routes, std::vector<NodeRoute>{{"a", "a"}, {"b", "b"}}, {.min_node_count = 1});
+  }
+
+  void expect_exact_answer(SearchId id, const SearchRequest& request) const {
+    const SearchAnswer& answer = outcomes.at(id).answer.value();
+    const std::vector<SearchHit> expected =
+        scan_passages(request.query, request.k, [&](ShardId shard, const SearchHit&) {
+          return std::ranges::count(answer.excluded, shard, &ShardExclusion::shard) == 0;
+        });
+    EXPECT_TRUE(std::ranges::equal(
+        answer.hits, expected, {}, [](const SearchHit& hit) { return hit.text.view(); }, &SearchHit::id))
+        << request.query;
   }
 
   void run_for(Duration duration) {
@@ -74,8 +101,8 @@ class CoordinatorTest : public testing::Test {
     for (Version version = 1; version <= kPassageCount; ++version) {
       const std::string id = std::to_string(version);
       const auto distance = static_cast<uint32_t>(hash_bytes(fmt::format("{}/{}", query, id)) % 200);
-      if (accepts_hit(routes->find_shard(id), distance)) {
-        hits.push_back({id, distance, version});
+      if (SearchHit hit{id, distance, version}; accepts_hit(routes->find_shard(id), hit)) {
+        hits.push_back(std::move(hit));
       }
     }
     std::ranges::sort(hits, {}, [](const SearchHit& hit) { return std::tie(hit.distance, hit.id); });
@@ -95,21 +122,32 @@ class CoordinatorTest : public testing::Test {
     TimePoint end_time = now + 1ms;
     for (uint32_t index = 0; const ScanPlan& plan : *scan.plans) {
       const QueryBehavior behavior = get_behavior(scan, plan);
-      const auto accepts_hit = [&](ShardId shard, uint32_t distance) {
-        return std::ranges::count(scan.shards, shard) >
+      const auto accepts_hit = [&](ShardId shard, const SearchHit& hit) {
+        return std::ranges::count(*scan.shards, shard) >
                    std::ranges::count(behavior.refusals, shard, &ShardExclusion::shard) &&
-               distance <= plan.max_distance.value_or(distance);
+               !(plan.limits.threshold && plan.limits.threshold->precedes(hit));
       };
-      const QueryReply reply{index++, scan_passages(plan.job->request->query, plan.k, accepts_hit),
-                             behavior.refusals};
+      QueryReply reply{.query_index = index,
+                       .hits = scan_passages(plan.job->request->query, plan.limits.k, accepts_hit),
+                       .excluded = behavior.refusals,
+                       .is_confirmed = std::ranges::count(scan.witnessed_indexes, index) != 0};
+      ++index;
+      for (uint32_t rank = 0; SearchHit & hit : reply.hits) {
+        hit.distance -= std::min(hit.distance, behavior.distance_error);
+        if (rank++ < plan.limits.text_count && metadata_bytes == 0) {
+          hit.text = SharedText(hit.id);
+          ++text_count;
+        }
+      }
       events.emplace(now + behavior.latency,
-                     [=, this] { coordinator.receive_scan_replies(now, scan.call, {reply}); });
+                     [=, this] { coordinator.receive_scan_replies(now, scan.call, {{reply}}); });
       end_time = std::max(end_time, now + behavior.latency);
     }
     events.emplace(end_time, [=, this] { coordinator.end_scan(now, scan.call, {}); });
   }
 
   void execute_action(const SendFetch& fetch) {
+    ++fetch_count;
     Result<std::vector<PassageText>> texts;
     for (const TextReference& reference : fetch.references) {
       texts->push_back({std::to_string(reference.version), std::string(metadata_bytes, ' ')});
@@ -125,12 +163,12 @@ class CoordinatorTest : public testing::Test {
   void execute_action(const CancelScan& cancellation) {
     cancelled_query_count += cancellation.query_indexes.size();
   }
-  void execute_action(const ConfirmCodes& batch) {
-    events.emplace(now + confirmation_latency,
-                   [=, this] { coordinator.receive_confirmation(batch.searches, {}); });
-  }
   void execute_action(const FinishSearch& finish) {
-    EXPECT_TRUE(outcomes.emplace(finish.search, Outcome{finish.answer, now - finish.times.submitted}).second);
+    confirmed_count += finish.result && finish.result->is_confirmed ? 1 : 0;
+    const Outcome outcome{finish.result.map([](const UnverifiedAnswer& result) { return result.answer; }),
+                          now - submission_times.at(finish.search),
+                          finish.result && finish.result->times.has_repeated_scan};
+    EXPECT_TRUE(outcomes.emplace(finish.search, outcome).second);
   }
 
   std::shared_ptr<RouteTable> routes = std::make_shared<RouteTable>(make_grouped_routes(8));
@@ -142,26 +180,41 @@ class CoordinatorTest : public testing::Test {
     return QueryBehavior();
   };
   std::string silent_node;
-  Duration confirmation_latency = 2ms;
+  bool has_cells = false;
   size_t max_fetched_count = SIZE_MAX;
-  size_t metadata_bytes = 0;
+  size_t metadata_bytes = 0;  // If not zero, texts are too large for a scan's reply.
 
   std::map<SearchId, Outcome> outcomes;
   std::map<std::string, size_t> query_counts;  // By node.
   size_t retried_query_count = 0;
   size_t cancelled_query_count = 0;
+  size_t fetch_count = 0;
+  size_t text_count = 0;  // In the replies to scans.
+  size_t confirmed_count = 0;
+  std::map<SearchId, TimePoint> submission_times;
 };
 
-TEST_F(CoordinatorTest, answers_are_exact_over_the_searched_shards_under_random_delays_and_refusals) {
+// The parameter selects a wide cluster, whose searches begin with a probe.
+class RandomFaultTest : public CoordinatorTest, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(Widths, RandomFaultTest, testing::Bool());
+
+TEST_P(RandomFaultTest, answers_are_exact_over_the_searched_shards_under_random_delays_and_refusals) {
+  if (GetParam()) {
+    widen_cluster();
+  }
   std::mt19937 generator(1);
   get_behavior = [&](const SendScan& scan, const ScanPlan&) {
     QueryBehavior behavior{1ms * (1 + generator() % (generator() % 10 == 0 ? 300 : 10))};
-    for (const ShardId shard : scan.shards) {
+    for (const ShardId shard : *scan.shards) {
       if (generator() % 8 == 0) {
         behavior.refusals.push_back(
             {shard, generator() % 2 == 0 ? proto::EXCLUSION_DRIFTED : proto::EXCLUSION_UNREACHABLE});
       }
     }
+    // A probe has no fence, and its node may have drifted.
+    behavior.distance_error =
+        scan.purpose == CallPurpose::kProbe && generator() % 20 == 0 ? generator() % 50 : 0;
     return behavior;
   };
   std::map<SearchId, SearchRequest> requests;
@@ -176,21 +229,71 @@ TEST_F(CoordinatorTest, answers_are_exact_over_the_searched_shards_under_random_
       ASSERT_EQ(outcomes.at(id).answer.error().code, ErrorCode::kOverloaded);
       continue;
     }
-    const SearchAnswer& answer = *outcomes.at(id).answer;
-    const std::vector<SearchHit> expected =
-        scan_passages(request.query, request.k, [&](ShardId shard, uint32_t) {
-          return std::ranges::count(answer.excluded, shard, &ShardExclusion::shard) == 0;
-        });
-    ASSERT_TRUE(std::ranges::equal(
-        answer.hits, expected, {}, [](const SearchHit& hit) { return hit.text.view(); }, &SearchHit::id))
-        << request.query;
+    expect_exact_answer(id, request);
   }
   EXPECT_THAT(count_full_answers(), testing::AllOf(testing::Gt(100), testing::Lt(1000)));
 }
 
-TEST_F(CoordinatorTest, only_an_aggregator_that_misses_its_probe_loses_its_queries) {
-  const std::vector<NodeRoute> gateways{{"a", "a"}, {"b", "b"}};
-  routes->aggregation_tier = build_aggregation_tier(*routes, gateways, 0, {.min_node_count = 1});
+TEST_F(CoordinatorTest, a_probe_lets_a_wide_scan_return_few_texts_and_saves_the_fetch) {
+  widen_cluster();
+  get_behavior = [](const SendScan& scan, const ScanPlan&) {
+    return QueryBehavior{scan.purpose == CallPurpose::kProbe ? 2ms : 10ms};
+  };
+  run_searches(200);
+  EXPECT_EQ(count_full_answers(), 200);
+  EXPECT_EQ(confirmed_count, 200);
+  const auto repeated_count =
+      std::ranges::count_if(outcomes, [](const auto& entry) { return entry.second.has_repeated_scan; });
+  EXPECT_LE(repeated_count, 2);
+  EXPECT_LE(fetch_count, 10 * repeated_count);
+  EXPECT_LT(text_count, 200 * 40);
+
+  has_cells = false;
+  text_count = 0;
+  run_searches(200);
+  EXPECT_EQ(count_full_answers(), 200);
+  EXPECT_GT(fetch_count, 0);
+  EXPECT_EQ(text_count, 0);
+}
+
+TEST_F(CoordinatorTest, a_threshold_that_is_too_tight_causes_a_repeated_scan) {
+  widen_cluster();
+  get_behavior = [](const SendScan& scan, const ScanPlan&) {
+    return QueryBehavior{.latency = 2ms, .distance_error = scan.purpose == CallPurpose::kProbe ? 200U : 0U};
+  };
+  const SearchRequest request{.query = "a"};
+  const SearchId id = submit(request);
+  run_for(1s);
+  expect_exact_answer(id, request);
+  EXPECT_TRUE(outcomes.at(id).has_repeated_scan);
+}
+
+TEST_F(CoordinatorTest, a_scan_does_not_wait_for_a_lost_probe) {
+  widen_cluster();
+  get_behavior = [](const SendScan& scan, const ScanPlan&) {
+    return QueryBehavior{scan.purpose == CallPurpose::kProbe ? 900ms : 10ms};
+  };
+  EXPECT_LE(run_searches(1), 25ms);
+  EXPECT_EQ(count_full_answers(), 1);
+}
+
+TEST_F(CoordinatorTest, an_idle_gateway_waits_for_no_timer) {
+  get_behavior = [](const auto&...) { return QueryBehavior{1ms}; };
+  for (int repetition = 0; repetition < 5; ++repetition) {
+    const SearchId id = submit({.query = "a", .k = 1});
+    run_for(1100us);
+    EXPECT_EQ(outcomes.at(id).latency, 1ms);
+  }
+  add_aggregators();
+  get_behavior = [](const SendScan& scan, const ScanPlan&) {
+    EXPECT_EQ(scan.time_slot.value().remaining_time, Duration::zero());
+    return QueryBehavior{1ms};
+  };
+  EXPECT_EQ(run_searches(1), 1ms);
+}
+
+TEST_F(CoordinatorTest, only_an_aggregator_that_misses_its_ping_loses_its_queries) {
+  add_aggregators();
   get_behavior = [](const auto&...) { return QueryBehavior{60ms}; };
   run_searches(20);
   EXPECT_EQ(retried_query_count, 0);
@@ -200,13 +303,26 @@ TEST_F(CoordinatorTest, only_an_aggregator_that_misses_its_probe_loses_its_queri
   EXPECT_EQ(count_full_answers(), 20);
 }
 
+TEST_F(CoordinatorTest, the_nodes_are_asked_for_the_shards_that_an_aggregator_cannot_reach) {
+  add_aggregators();
+  for (const proto::ExclusionReason reason :
+       {proto::EXCLUSION_UNREACHABLE, proto::EXCLUSION_DELAYED, proto::EXCLUSION_UNVERIFIED}) {
+    get_behavior = [reason](const SendScan& scan, const ScanPlan&) {
+      return scan.time_slot ? QueryBehavior{1ms, {{scan.shards->front(), reason}}} : QueryBehavior();
+    };
+    run_searches(20);
+    EXPECT_EQ(count_full_answers(), 20);
+  }
+}
+
 TEST_F(CoordinatorTest, expected_exclusions_cause_no_repeated_scan) {
   for (size_t shard = 1; shard < routes->shards.size(); ++shard) {
     routes->shards[shard].expected_exclusion = proto::EXCLUSION_DRIFTED;
   }
+  routes->summarize_shards();
   get_behavior = [](const SendScan& scan, const ScanPlan&) {
-    QueryBehavior behavior{scan.shards == std::vector{ShardId{0}} ? 15ms : 1ms};
-    for (const ShardId shard : scan.shards) {
+    QueryBehavior behavior{*scan.shards == std::vector{ShardId{0}} ? 15ms : 1ms};
+    for (const ShardId shard : *scan.shards) {
       if (shard != ShardId{0}) {
         behavior.refusals.push_back({shard, proto::EXCLUSION_DRIFTED});
       }
@@ -236,7 +352,7 @@ TEST_F(CoordinatorTest, searches_do_not_wait_for_a_lost_replica_of_a_repairing_s
   routes->shards[0].expected_exclusion = proto::EXCLUSION_REPAIRING;
   std::string repaired_node;
   get_behavior = [&](const SendScan& scan, const ScanPlan&) {
-    return scan.shards.front() == ShardId{0} && scan.address != repaired_node
+    return scan.shards->front() == ShardId{0} && scan.address != repaired_node
                ? QueryBehavior{1ms, {{ShardId{0}, proto::EXCLUSION_REPAIRING}}}
                : QueryBehavior();
   };
@@ -254,9 +370,9 @@ TEST_F(CoordinatorTest, searches_do_not_wait_for_a_lost_replica_of_a_repairing_s
   EXPECT_EQ(count_full_answers(), 200);
 }
 
-TEST_F(CoordinatorTest, a_straggler_is_hedged_with_a_radius_and_then_cancelled) {
+TEST_F(CoordinatorTest, a_straggler_is_hedged_with_a_threshold_and_then_cancelled) {
   get_behavior = [](const SendScan& scan, const ScanPlan& plan) {
-    EXPECT_EQ(plan.max_distance.has_value(), scan.purpose == CallPurpose::kRetry);
+    EXPECT_EQ(plan.limits.threshold.has_value(), scan.purpose == CallPurpose::kRetry);
     return QueryBehavior{scan.address == "0" ? 500ms : 10ms};
   };
   EXPECT_LE(run_searches(1), 35ms);
@@ -277,7 +393,7 @@ TEST_F(CoordinatorTest, an_expensive_query_neither_delays_its_batch_nor_is_hedge
 TEST_F(CoordinatorTest, overload_is_refused_with_few_retries_and_excludes_no_shard) {
   get_behavior = [](const SendScan& scan, const ScanPlan&) {
     QueryBehavior behavior{1ms};
-    for (const ShardId shard : scan.shards) {
+    for (const ShardId shard : *scan.shards) {
       behavior.refusals.push_back({shard, proto::EXCLUSION_OVERLOADED});
     }
     return behavior;
@@ -291,7 +407,7 @@ TEST_F(CoordinatorTest, overload_is_refused_with_few_retries_and_excludes_no_sha
 
 TEST_F(CoordinatorTest, a_late_refusal_for_overload_excludes_no_shard) {
   get_behavior = [](const SendScan& scan, const ScanPlan&) {
-    return QueryBehavior{700ms, {{scan.shards.front(), proto::EXCLUSION_OVERLOADED}}};
+    return QueryBehavior{700ms, {{scan.shards->front(), proto::EXCLUSION_OVERLOADED}}};
   };
   run_searches(1);
   EXPECT_EQ(outcomes.begin()->second.answer.error().code, ErrorCode::kOverloaded);
@@ -311,7 +427,7 @@ TEST_F(CoordinatorTest, a_slow_shard_with_a_healthy_majority_is_never_excluded) 
         if (scan.address == "0") {
           return QueryBehavior{1ms, {{ShardId{0}, proto::EXCLUSION_UNVERIFIED}}};
         }
-        return scan.shards.front() == ShardId{0} ? slow_behavior : QueryBehavior();
+        return scan.shards->front() == ShardId{0} ? slow_behavior : QueryBehavior();
       };
       run_searches(20);
       for (const auto& [id, outcome] : outcomes) {
@@ -335,7 +451,7 @@ TEST_F(CoordinatorTest, short_timeouts_do_not_make_nodes_look_dead) {
   EXPECT_EQ(count_full_answers(), 20);
 }
 
-TEST_F(CoordinatorTest, a_search_ends_when_its_client_disconnects_or_its_confirmation_is_late) {
+TEST_F(CoordinatorTest, a_search_ends_when_its_client_disconnects_or_its_deadline_passes) {
   get_behavior = [](const auto&...) { return QueryBehavior{15ms}; };
   std::stop_source disconnect;
   const SearchId abandoned = submit({.query = "a", .cancellation = disconnect.get_token()});
@@ -345,8 +461,8 @@ TEST_F(CoordinatorTest, a_search_ends_when_its_client_disconnects_or_its_confirm
   EXPECT_FALSE(outcomes.at(abandoned).answer);
   EXPECT_EQ(cancelled_query_count, 8);
 
-  confirmation_latency = 2s;
-  EXPECT_EQ(run_searches(1, 100ms), 100ms);
+  get_behavior = [](const auto&...) { return QueryBehavior{2s}; };
+  EXPECT_LE(run_searches(1, 100ms), 100ms);
   EXPECT_EQ(outcomes.begin()->second.answer.error().code, ErrorCode::kOverloaded);
 }
 

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "search/aggregation_tier.h"
 #include "unit/search/grouped_routes.h"
 
 namespace driftless {
@@ -23,14 +24,14 @@ class ReplicaChoiceTest : public testing::Test {
   }
 
   // Returns the number of shards for each node.
-  std::vector<size_t> choose_shard_counts(ReplicaChooser& chooser) const {
+  std::vector<size_t> choose_shard_counts(ReplicaChooser& chooser, ReplicaPreference preference = {}) const {
     std::vector<ShardCandidates> shards;
     shards.reserve(routes.shards.size());
     for (uint32_t index = 0; const ShardRoute& route : routes.shards) {
       shards.push_back({ShardId{index++}, route.get_candidates(0)});
     }
     std::vector<size_t> shard_counts(routes.nodes.size());
-    for (const NodeAssignment& assignment : chooser.assign_shards(now, routes, shards, 1)) {
+    for (const NodeAssignment& assignment : chooser.assign_shards(now, routes, shards, 1, preference)) {
       shard_counts[assignment.node] = assignment.shards.size();
     }
     return shard_counts;
@@ -56,77 +57,46 @@ TEST_F(ReplicaChoiceTest, spares_the_only_verified_replica_of_a_shard) {
 }
 
 TEST_F(ReplicaChoiceTest, spreads_over_the_primaries_unless_one_is_much_slower) {
-  ReplicaChooser chooser({.replica_choice = ReplicaChoice::kSpread});
+  ReplicaChooser chooser({});
   record_latencies(chooser, {40, 30, 40, 30, 40, 200});
-  EXPECT_THAT(choose_shard_counts(chooser), ElementsAre(1, 1, 1, 2, 1, 0));
+  EXPECT_THAT(choose_shard_counts(chooser, {.prefers_primary = true}), ElementsAre(1, 1, 1, 2, 1, 0));
 }
 
-TEST_F(ReplicaChoiceTest, spreads_by_default_only_over_large_shards_with_spare_nodes_and_gateways) {
+TEST_F(ReplicaChoiceTest, time_slots_rotate_through_the_replicas_except_a_slow_one) {
   ReplicaChooser chooser({});
-  const auto choose_after_reply = [&](int latency_ms, size_t shard_row_count) {
-    now += std::chrono::seconds(1);
-    chooser.record_round_trip(milliseconds(3));
-    chooser.record_reply(now, milliseconds(latency_ms), 3, shard_row_count);
-    return chooser.get_choice(routes);
-  };
-  EXPECT_EQ(choose_after_reply(10, 100'000), ReplicaChoice::kFewestNodes);
-  EXPECT_EQ(choose_after_reply(24, 5'000'000), ReplicaChoice::kSpread);
-  EXPECT_EQ(chooser.get_choice(make_grouped_routes(100)), ReplicaChoice::kFewestNodes);
-  RouteTable fleet = make_grouped_routes(100);
-  fleet.aggregation_tier = build_aggregation_tier(fleet, std::vector<NodeRoute>(20), 0, {});
-  EXPECT_EQ(chooser.get_choice(fleet), ReplicaChoice::kSpread);
-  EXPECT_EQ(choose_after_reply(15, 5'000'000), ReplicaChoice::kSpread);
-  EXPECT_EQ(choose_after_reply(22, 5'000'000), ReplicaChoice::kFewestNodes);
-  EXPECT_EQ(choose_after_reply(31, 5'000'000), ReplicaChoice::kFewestNodes);
-}
-
-TEST_F(ReplicaChoiceTest, spreads_many_small_shards_only_while_messages_are_quick) {
-  ReplicaChooser chooser({});
-  chooser.record_round_trip(milliseconds(1));
-  chooser.record_reply(now, milliseconds(10), 100, 5000);
-  EXPECT_EQ(chooser.get_choice(routes), ReplicaChoice::kSpread);
-  for (int count = 0; count < 200; ++count) {
-    chooser.record_round_trip(milliseconds(5));
+  record_latencies(chooser, {10, 12, 14, 10, 40, 12});
+  std::vector<size_t> total_counts(routes.nodes.size());
+  for (uint64_t time_slot = 0; time_slot < 6; ++time_slot) {
+    std::ranges::transform(total_counts, choose_shard_counts(chooser, {.time_slot = time_slot}),
+                           total_counts.begin(), std::plus());
   }
-  EXPECT_EQ(chooser.get_choice(routes), ReplicaChoice::kFewestNodes);
+  EXPECT_THAT(total_counts, ElementsAre(6, 6, 6, 9, 0, 9));
 }
 
-TEST_F(ReplicaChoiceTest, prefers_a_fetch_only_for_small_shards_on_a_fast_network) {
-  const auto is_fetch_preferred = [this](int round_trip_us, size_t shard_row_count) {
-    ReplicaChooser chooser({});
-    chooser.record_round_trip(std::chrono::microseconds(round_trip_us));
-    chooser.record_reply(now, milliseconds(10), 3, shard_row_count);
-    return chooser.is_fetch_preferred();
-  };
-  EXPECT_TRUE(is_fetch_preferred(100, 5000));
-  EXPECT_FALSE(is_fetch_preferred(2000, 5000));
-  EXPECT_FALSE(is_fetch_preferred(100, 5'000'000));
-}
-
-TEST_F(ReplicaChoiceTest, aggregators_take_turns_except_a_slow_one) {
-  const std::vector<NodeRoute> gateways{{"a"}, {"b"}, {"c"}};
-  routes = *build_aggregation_tier(routes, gateways, 0, {.min_node_count = 1});
+TEST_F(ReplicaChoiceTest, aggregators_share_the_time_slots_except_slow_and_suspended_ones) {
   ReplicaChooser chooser({});
-  record_latencies(chooser, {25, 49, 30});
-  std::vector<std::vector<size_t>> choices(3);
-  for (std::vector<size_t>& choice : choices) {
-    choice = choose_shard_counts(chooser);
-    now += SearchOptions().get_turn_duration();
+  record_latencies(chooser, {25, 80, 30, 45, 25, 25});
+  chooser.get_load(routes.nodes[5]).suspend(now);
+  std::map<std::string, size_t> slot_counts;
+  for (uint64_t time_slot = 0; time_slot < 40; ++time_slot) {
+    ++slot_counts[chooser.select_aggregator(now, {.aggregators = routes.nodes}, time_slot)->name];
   }
-  EXPECT_THAT(choices, testing::UnorderedElementsAre(ElementsAre(6, 0, 0), ElementsAre(0, 0, 6),
-                                                     ElementsAre(0, 0, 6)));
+  EXPECT_EQ(slot_counts, (std::map<std::string, size_t>{{"0", 10}, {"2", 10}, {"3", 10}, {"4", 10}}));
+  EXPECT_EQ(chooser.select_aggregator(now, {.aggregators = {routes.nodes[5]}}, 0), nullptr);
 }
 
-TEST_F(ReplicaChoiceTest, gateways_with_different_clocks_agree_on_the_turn) {
+TEST_F(ReplicaChoiceTest, gateways_with_different_clocks_agree_on_the_time_slot) {
+  routes.slices = {{.aggregators = routes.nodes}};
   const milliseconds skew(123'456);
   const milliseconds reference_offset(777'005);
-  TurnClock first_clock(milliseconds(10));
-  TurnClock second_clock(milliseconds(10));
+  SlotClock first_clock(milliseconds(10));
+  SlotClock second_clock(milliseconds(10));
   first_clock.record_arrival(routes.nodes[0], now, now + reference_offset);
   for (const int delay_ms : {40, 0, 90}) {
     second_clock.record_arrival(routes.nodes[0], now + skew, now + reference_offset + milliseconds(delay_ms));
   }
-  EXPECT_EQ(first_clock.get_turn(now, routes), second_clock.get_turn(now + skew, routes));
+  EXPECT_EQ(first_clock.get_time_slot(now, routes).number,
+            second_clock.get_time_slot(now + skew, routes).number);
 }
 
 }  // namespace

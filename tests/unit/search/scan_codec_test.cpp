@@ -11,7 +11,7 @@ std::string encode_example() {
   const QueryReply reply{.hits = {{.id = "a", .text = SharedText("first"), .metadata = SharedText("{}")},
                                   {.id = "b"},
                                   {.id = "c", .text = SharedText("third")}}};
-  return encode_scan_response(SpaceId{}, {&reply, 1}, {}, {});
+  return encode_scan_response(SpaceId{}, {{reply}});
 }
 
 TEST(ScanCodecTest, assigns_each_hit_its_own_text_and_metadata) {
@@ -23,6 +23,33 @@ TEST(ScanCodecTest, assigns_each_hit_its_own_text_and_metadata) {
   EXPECT_TRUE(hits[1].text.empty());
   EXPECT_EQ(hits[2].text.view(), "third");
   EXPECT_TRUE(hits[2].metadata.empty());
+}
+
+TEST(ScanCodecTest, a_receiver_gets_every_limit_and_only_the_witnessed_texts) {
+  const auto make_plan = [](std::string text, ScanLimits limits) {
+    const auto request =
+        std::make_shared<SearchRequest>(SearchRequest{.query = std::move(text), .filter = "{}"});
+    return ScanPlan{std::make_shared<SearchJob>(SearchJob{.request = request, .vector = "vector"}),
+                    std::move(limits)};
+  };
+  const SendScan call{
+      .shards = std::make_shared<std::vector<ShardId>>(),
+      .plans = std::make_shared<std::vector<ScanPlan>>(std::vector{
+          make_plan("first", {.k = 7, .text_count = 3, .threshold = HitPosition{0, "id"}, .may_guess = true}),
+          make_plan("second", {.k = 1}), make_plan(std::string(65536, 'a'), {.k = 1})}),
+      .witnessed_indexes = {1, 2}};
+  proto::ScanRequest message;
+  ASSERT_TRUE(message.ParseFromString(encode_scan_plans({}, *call.plans) + encode_scan_call(call, 1, {})));
+  const std::vector<DecodedScanQuery> queries = decode_scan_request(message).value();
+  ASSERT_EQ(queries.size(), 3);
+  const ScanLimits& limits = queries[0].limits;
+  EXPECT_EQ(std::tie(limits.k, limits.text_count, limits.may_guess), std::tuple(7U, 3U, true));
+  EXPECT_EQ(limits.threshold, (HitPosition{0, "id"}));
+  EXPECT_FALSE(queries[1].limits.threshold);
+  EXPECT_EQ(queries[2].request.filter, "{}");
+  EXPECT_EQ(queries[0].request.query, "");
+  EXPECT_EQ(queries[1].request.query, "second");
+  EXPECT_EQ(queries[2].request.query, "");
 }
 
 TEST(ScanCodecTest, rejects_sizes_that_differ_from_the_contents) {

@@ -41,6 +41,10 @@ class PeerLoad {
   // Call it once for each request.
   void record_end(TimePoint now, const Status& status);
 
+  // Keeps searches away from an aggregator that reaches no node, although it answers pings.
+  void suspend(TimePoint now) { suspension_end_time_ = now + objective_.get_failure_timeout(); }
+  bool is_suspended(TimePoint now) const { return now < suspension_end_time_; }
+
   Duration get_mean_latency() const { return Duration(std::llround(latency_ticks_.get_value())); }
   // Returns the recent mean, or more if the peer is silent or has failed.
   Duration get_latency(TimePoint now) const;
@@ -50,14 +54,14 @@ class PeerLoad {
   Duration estimate_latency(TimePoint now, size_t unit_count, double usual_unit_count) const;
   // Whether the peer has had open requests, and has sent nothing, for unusually long.
   bool is_silent(TimePoint now) const;
-  // Whether it is silent, and has had the time to answer a probe.
-  bool has_missed_probe(TimePoint now) const;
+  // Whether it is silent, and has had the time to answer a ping.
+  bool has_missed_ping(TimePoint now) const;
   // Whether it has just failed a request, or has been silent for the stall timeout.
   bool is_stalled(TimePoint now) const;
   // Whether its connection has failed, or it has been silent for the failure timeout.
   bool is_down(TimePoint now) const;
   // Returns true if the caller should send an empty request, whose reply would clear a suspicion.
-  bool try_start_probe(TimePoint now);
+  bool try_start_ping(TimePoint now);
 
  private:
   // Returns the share of the estimate that its age has left.
@@ -72,9 +76,10 @@ class PeerLoad {
   size_t open_request_count_ = 0;
   TimePoint last_sample_time_;
   TimePoint last_progress_time_;  // The last message, or the request that ended an idle period.
-  TimePoint next_probe_time_;
-  std::optional<TimePoint> unanswered_probe_time_;  // Of the first probe since the last message.
-  std::optional<TimePoint> failure_time_;           // Set until the next message.
+  TimePoint next_ping_time_;
+  TimePoint suspension_end_time_;
+  std::optional<TimePoint> unanswered_ping_time_;  // Of the first ping since the last message.
+  std::optional<TimePoint> failure_time_;          // Set until the next message.
   bool is_failure_caused_by_load_ = false;
 };
 

@@ -1,4 +1,4 @@
-#include "search/load_model.h"
+#include "search/peer_load.h"
 
 #include <algorithm>
 #include <cmath>
@@ -38,7 +38,7 @@ void PeerLoad::record_latency(TimePoint now, const Request& request, size_t unit
 void PeerLoad::record_message(TimePoint now) {
   last_progress_time_ = now;
   failure_time_.reset();
-  unanswered_probe_time_.reset();
+  unanswered_ping_time_.reset();
 }
 
 void PeerLoad::record_end(TimePoint now, const Status& status) {
@@ -53,8 +53,7 @@ void PeerLoad::record_end(TimePoint now, const Status& status) {
 }
 
 double PeerLoad::compute_decay(TimePoint now) const {
-  return std::exp2(std::chrono::duration<double>(last_sample_time_ - now) /
-                   objective_.get_recovery_interval());
+  return std::exp2(std::chrono::duration<double>(last_sample_time_ - now) / objective_.get_failure_timeout());
 }
 
 Duration PeerLoad::get_silence(TimePoint now) const {
@@ -62,7 +61,7 @@ Duration PeerLoad::get_silence(TimePoint now) const {
 }
 
 Duration PeerLoad::get_unresponsive_latency(TimePoint now) const {
-  return failure_time_ ? objective_.get_recovery_interval() : get_silence(now);
+  return failure_time_ ? objective_.get_failure_timeout() : get_silence(now);
 }
 
 Duration PeerLoad::get_latency(TimePoint now) const {
@@ -84,9 +83,9 @@ bool PeerLoad::is_silent(TimePoint now) const {
          std::clamp(get_mean_latency() * 3 / 2, objective_.get_silence_timeout(), objective_.latency);
 }
 
-bool PeerLoad::has_missed_probe(TimePoint now) const {
-  return is_silent(now) && unanswered_probe_time_ &&
-         now - *unanswered_probe_time_ >= objective_.get_probe_timeout();
+bool PeerLoad::has_missed_ping(TimePoint now) const {
+  return is_silent(now) && unanswered_ping_time_ &&
+         now - *unanswered_ping_time_ >= objective_.get_step_timeout();
 }
 
 bool PeerLoad::is_down(TimePoint now) const {
@@ -100,12 +99,12 @@ bool PeerLoad::is_stalled(TimePoint now) const {
          (failure_time_ && (open_request_count_ != 0 || now - *failure_time_ < timeout));
 }
 
-bool PeerLoad::try_start_probe(TimePoint now) {
-  if (now < next_probe_time_ || !(failure_time_ || is_silent(now))) {
+bool PeerLoad::try_start_ping(TimePoint now) {
+  if (now < next_ping_time_ || !(failure_time_ || is_silent(now))) {
     return false;
   }
-  next_probe_time_ = now + objective_.latency;
-  unanswered_probe_time_ = unanswered_probe_time_.value_or(now);
+  next_ping_time_ = now + objective_.latency;
+  unanswered_ping_time_ = unanswered_ping_time_.value_or(now);
   return true;
 }
 

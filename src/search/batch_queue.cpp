@@ -1,0 +1,92 @@
+#include "search/batch_queue.h"
+
+#include <algorithm>
+
+namespace driftless {
+namespace {
+
+// The interval between batches keeps their fixed cost a small share of the processor time. A request costs
+// packets, and a shard costs its node a read fence and a pass.
+constexpr std::chrono::microseconds kIntervalPerRequest{350};
+constexpr std::chrono::microseconds kIntervalPerShard{15};
+// A slow scan hardly notices a longer wait, and fuller batches leave it more processor time.
+constexpr int kMaxBatchesPerLatency = 5;
+
+constexpr size_t kMaxBatchQueryCount = 256;
+constexpr size_t kMaxBatchRequestBytes = size_t{1} << 20;
+
+bool can_join(TimePoint now, const Batch& batch, const SearchJob& job) {
+  const SearchJob& other = *batch.job;
+  if (batch.searches.size() >= kMaxBatchQueryCount || batch.request_bytes >= kMaxBatchRequestBytes ||
+      job.space != other.space || !job.avoided_replicas.empty() || !other.avoided_replicas.empty() ||
+      job.slice.has_value() != other.slice.has_value()) {
+    return false;
+  }
+  if (!job.slice) {
+    return !batch.is_closing;
+  }
+  const bool is_overdue = !batch.is_closing && batch.due_time < now;
+  return (job.slice->time_slot.number <= batch.time_slot || is_overdue) &&
+         *job.slice->shards == *other.slice->shards;
+}
+
+}  // namespace
+
+Batch& BatchQueue::add_search(TimePoint now, SearchId id, const SearchJobPointer& job, bool is_forwarded) {
+  const auto entry = std::ranges::find_if(batches_, [&](const Batch& batch) {
+    return batch.is_forwarded == is_forwarded && can_join(now, batch, *job);
+  });
+  Batch& batch =
+      entry != batches_.end()
+          ? *entry
+          : batches_.emplace_back(
+                Batch{.is_forwarded = is_forwarded,
+                      .time_slot = job->slice ? std::optional(job->slice->time_slot.number) : std::nullopt,
+                      .due_time = TimePoint::max()});
+  batch.job = job;
+  batch.searches.push_back(id);
+  batch.request_bytes += job->request->query.size() + job->request->filter.size();
+  if (!batch.is_closing && (!job->slice || job->slice->time_slot.number == batch.time_slot)) {
+    batch.due_time = std::min(batch.due_time,
+                              now + (job->slice ? job->slice->time_slot.remaining_time : Duration::zero()));
+  }
+  return batch;
+}
+
+TimePoint BatchQueue::get_due_time(const Batch& batch, bool is_idle, TimePoint earliest_send_time) const {
+  if (batch.is_forwarded || batch.is_closing) {
+    return batch.due_time;
+  }
+  // The batches that were waiting when one was sent leave with it.
+  const bool keeps_interval = !is_idle && !batch.time_slot && batch.due_time > last_send_time_;
+  return std::max(
+      {batch.due_time, earliest_send_time, keeps_interval ? last_send_time_ + interval_ : TimePoint()});
+}
+
+TimePoint BatchQueue::get_due_time(bool is_idle, TimePoint earliest_send_time) const {
+  TimePoint time = TimePoint::max();
+  for (const Batch& batch : batches_) {
+    time = std::min(time, get_due_time(batch, is_idle, earliest_send_time));
+  }
+  return time;
+}
+
+Batch* BatchQueue::find_due_batch(TimePoint now, bool is_idle, TimePoint earliest_send_time) {
+  const auto entry = std::ranges::find_if(
+      batches_, [&](const Batch& batch) { return get_due_time(batch, is_idle, earliest_send_time) <= now; });
+  return entry == batches_.end() ? nullptr : &*entry;
+}
+
+void BatchQueue::record_requests(TimePoint now, size_t request_count, size_t shard_count,
+                                 Duration node_latency) {
+  const Duration cost = kIntervalPerRequest * request_count + kIntervalPerShard * shard_count;
+  last_send_time_ = now;
+  interval_ = options_.batch_interval.value_or(
+      std::min(std::max(cost, node_latency / kMaxBatchesPerLatency), options_.objective.get_step_timeout()));
+}
+
+void BatchQueue::remove_batch(const Batch& batch) {
+  batches_.remove_if([&](const Batch& other) { return &other == &batch; });
+}
+
+}  // namespace driftless

@@ -1,0 +1,392 @@
+#include "search/call_table.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "search/scan_plan.h"
+
+namespace driftless {
+namespace {
+
+// A probe does not wait for the slowest of its nodes.
+constexpr double kMaxOpenProbeShare = 0.25;
+// A gateway behind user-space tunnels handles about 15,000 messages a second, with its clients' and its
+// peers'.
+constexpr std::chrono::microseconds kMinRequestInterval{300};
+constexpr int kMaxRequestBurst = 200;
+constexpr size_t kMaxQueriesPerLateCall = 64;
+// A reply has a limited size, so this bounds the bytes that a scan's reply may queue behind.
+constexpr size_t kMaxLargeFetchesPerPeer = 8;
+
+void lower_threshold(std::optional<HitPosition>& threshold, uint32_t distance, const std::string& id) {
+  if (!threshold || std::tie(distance, id) < std::tie(threshold->distance, threshold->id)) {
+    threshold = {distance, id};
+  }
+}
+
+// Records the position up to which a reply to `limits` is complete.
+void record_threshold(Round& round, const ScanLimits& limits, const QueryReply& reply) {
+  if (reply.hits.size() >= limits.k) {
+    lower_threshold(round.threshold, reply.hits.back().distance, reply.hits.back().id);
+  }
+  for (const std::optional<HitPosition>* threshold : {&limits.threshold, &reply.threshold}) {
+    if (*threshold) {
+      lower_threshold(round.threshold, (*threshold)->distance, (*threshold)->id);
+    }
+  }
+}
+
+bool is_large_fetch(const Round& round) {
+  return round.kind == RoundKind::kFetch && round.plan.limits.k > kMaxOrdinaryK;
+}
+
+}  // namespace
+
+CallTable::CallTable(const SearchOptions& options, ReplicaChooser& chooser,
+                     std::vector<SearchAction>& actions)
+    : objective_(options.objective),
+      chooser_(chooser),
+      actions_(actions),
+      policy_(options, chooser),
+      slot_clock_(options.get_time_slot()) {}
+
+Round& CallTable::add_round(Round round) {
+  if (round.kind == RoundKind::kScan) {
+    policy_.earn_budget();
+  }
+  changed_rounds_.insert(round.search);
+  return rounds_.emplace(round.search, std::move(round)).first->second;
+}
+
+void CallTable::cancel_round(SearchId search) {
+  if (const auto entry = rounds_.extract(search)) {
+    cancel_queries(entry.mapped());
+  }
+}
+
+void CallTable::cancel_queries(const Round& round) {
+  changed_rounds_.erase(round.search);
+  visit_open_queries(round, [this](CallId call_id, Call& call, uint32_t query_index) {
+    close_query(call, call.queries[query_index]);
+    if (call.is_scan) {
+      cancellations_.try_emplace(call_id, CancelScan{call_id, call.peer.address})
+          .first->second.query_indexes.push_back(query_index);
+    }
+  });
+}
+
+void CallTable::visit_open_queries(const Round& round,
+                                   absl::FunctionRef<void(CallId, Call&, uint32_t query_index)> visit) {
+  for (const auto& [call_id, query_index] : round.query_locations) {
+    if (const auto call = calls_.find(call_id);
+        call != calls_.end() && call->second.queries[query_index].round != nullptr) {
+      visit(call_id, call->second, query_index);
+    }
+  }
+}
+
+// A call outlasts the deadlines of its searches, so a client's short timeout is no failure of the peer.
+std::pair<CallId, Duration> CallTable::open_call(TimePoint now, Call call) {
+  const CallId call_id{++call_count_};
+  Duration timeout = objective_.get_failure_timeout();
+  for (uint32_t index = 0; const Query& query : call.queries) {
+    query.round->query_locations.emplace_back(call_id, index++);
+    query.round->coverage.record_request(call.peer_index, call.get_shards(query));
+    timeout = std::max(timeout, query.round->plan.job->deadline - now);
+  }
+  if (call.peer_index) {
+    earliest_send_time_ =
+        std::max(earliest_send_time_, now - kMaxRequestBurst * kMinRequestInterval) + kMinRequestInterval;
+  }
+  call.load = &chooser_.get_load(call.peer);
+  call.request = call.load->record_request(now, call.get_query_unit_count() * call.queries.size());
+  calls_.emplace(call_id, std::move(call));
+  return {call_id, timeout};
+}
+
+void CallTable::start_scan(TimePoint now, ScanCall call, std::span<Round* const> rounds) {
+  SendScan& message = call.message;
+  message.address = call.peer.address;
+  std::vector<Query> queries(rounds.size());
+  std::ranges::transform(rounds, queries.begin(), [](Round* round) { return Query{round}; });
+  std::tie(message.call, message.timeout) = open_call(
+      now, {.peer = std::move(call.peer),
+            .peer_index = call.peer_index,
+            .is_scan = message.purpose == CallPurpose::kScan || message.purpose == CallPurpose::kRetry,
+            .shards = message.shards,
+            .plans = message.plans,
+            .queries = std::move(queries)});
+  actions_.emplace_back(std::move(message));
+}
+
+Round& CallTable::close_query(Call& call, Query& query) {
+  call.load->release_units(call.get_query_unit_count());
+  return *std::exchange(query.round, nullptr);
+}
+
+void CallTable::receive_replies(TimePoint now, CallId call_id, ScanReplies message) {
+  Call& call = calls_.at(call_id);
+  call.load->record_message(now);
+  if (call.is_scan && !call.peer_index) {
+    slot_clock_.record_arrival(call.peer, call.request.send_time, message.arrival_time);
+  }
+  shard_row_count_ = message.shard_row_count != 0 ? message.shard_row_count : shard_row_count_;
+  for (QueryReply& reply : message.replies) {
+    if (call.queries.at(reply.query_index).round != nullptr) {
+      receive_reply(now, call, std::move(reply));
+    }
+  }
+}
+
+void CallTable::receive_reply(TimePoint now, Call& call, QueryReply reply) {
+  Round& round = close_query(call, call.queries[reply.query_index]);
+  round.status = reply.rejection.empty()
+                     ? round.plan.job->request->reserve_memory(count_hit_bytes(reply.hits))
+                     : make_error(ErrorCode::kInvalidArgument, "{}", reply.rejection);
+  round.is_confirmed |= reply.is_confirmed;
+  if (call.is_scan && reply.excluded.size() < call.shards->size()) {
+    call.load->record_latency(now, call.request, call.shards->size());
+    record_threshold(round, (*call.plans)[reply.query_index].limits, reply);
+  } else if (call.is_scan && !call.peer_index && round.status &&
+             reply.excluded.front().reason != proto::EXCLUSION_OVERLOADED) {
+    call.load->suspend(now);
+  }
+  if (call.peer_index) {
+    for (const ShardExclusion& refusal : reply.excluded) {
+      chooser_.record_refusal(now, refusal.shard, call.peer);
+    }
+  }
+  for (SearchHit& hit : reply.hits) {
+    hit.node = call.peer_index;
+  }
+  round.coverage.record_reply(call.peer_index, *call.shards, std::move(reply.hits), reply.excluded);
+  advance_round(now, round);
+}
+
+void CallTable::receive_texts(TimePoint now, CallId call_id, Result<std::vector<PassageText>> texts) {
+  Call& call = calls_.at(call_id);
+  size_t first_index = 0;
+  for (Query& query : texts ? std::span(call.queries) : std::span<Query>()) {
+    size_t index = std::exchange(first_index, first_index + query.text_indexes.size());
+    if (query.round == nullptr) {
+      continue;
+    }
+    Round& round = close_query(call, query);
+    std::vector<ShardExclusion> refusals;
+    for (const size_t text_index : query.text_indexes) {
+      FetchedText& target = round.texts[text_index];
+      if (index >= texts->size() || !round.status) {
+        break;  // The reply has ended early. A further round fetches the rest.
+      }
+      if (PassageText& content = (*texts)[index++]; content.text.empty()) {
+        refusals.push_back({target.reference.shard, proto::EXCLUSION_UNVERIFIED});
+      } else if (target.content.text.empty()) {
+        round.status = round.plan.job->request->reserve_memory(content.text.size() + content.metadata.size());
+        target.content = std::move(content);
+      }
+    }
+    round.coverage.record_reply(call.peer_index, query.shards, {}, refusals);
+    advance_round(now, round);
+  }
+  end_call(now, call_id, texts.map([](const auto& /*texts*/) {}));
+}
+
+void CallTable::end_call(TimePoint now, CallId call_id, const Status& status) {
+  Call call = std::move(calls_.extract(call_id).mapped());
+  cancellations_.erase(call_id);
+  call.load->record_end(now, status);
+  if (call.is_large_fetch) {
+    --large_fetch_counts_[call.peer.name];
+  }
+  for (Query& query : call.queries) {
+    if (query.round != nullptr) {
+      Round& round = close_query(call, query);
+      round.coverage.record_failure(call.peer_index, call.get_shards(query),
+                                    status ? ErrorCode::kUnavailable : status.error().code);
+      advance_round(now, round);
+    }
+  }
+}
+
+void CallTable::advance_round(TimePoint now, Round& round) {
+  const double open_share = round.compute_work_share(round.coverage.get_open_count());
+  if (!round.status || open_share <= (round.kind == RoundKind::kProbe ? kMaxOpenProbeShare : 0)) {
+    finish_round(now, round);
+    return;
+  }
+  if (!round.median_latency && open_share <= 0.5) {
+    round.median_latency = now - round.start_time;
+  }
+  if (!round.coverage.list_watched_shards().empty()) {
+    changed_rounds_.insert(round.search);
+  }
+}
+
+void CallTable::finish_round(TimePoint now, Round& round) {
+  visit_open_queries(round, [now](CallId /*call_id*/, Call& call, uint32_t /*query_index*/) {
+    // The age of an unanswered query is a lower bound, so a short deadline says nothing about the peer.
+    if (call.is_scan && now - call.request.send_time > call.load->get_mean_latency()) {
+      call.load->record_latency(now, call.request, call.shards->size());
+    }
+  });
+  if (round.status) {
+    policy_.exclude_unserved_shards(now, round);
+  }
+  auto entry = rounds_.extract(round.search);
+  cancel_queries(entry.mapped());
+  finished_rounds_.push_back(std::move(entry.mapped()));
+}
+
+void CallTable::check_timers(TimePoint now) {
+  policy_.earn_budget();
+  for (auto entry = rounds_.begin(); entry != rounds_.end();) {
+    Round& round = (entry++)->second;
+    if (now >= round.plan.deadline) {
+      finish_round(now, round);
+    } else if (!round.coverage.list_watched_shards().empty()) {
+      changed_rounds_.insert(round.search);
+    }
+  }
+  for (auto& [call_id, call] : calls_) {
+    if (now - call.request.send_time < policy_.get_min_hedge_delay()) {
+      continue;
+    }
+    chooser_.schedule_ping(now, call.peer, *call.load);
+    for (Query& query : call.queries) {
+      const OpenRequest request{call.peer_index, *call.load, call.request.send_time, call.get_shards(query),
+                                call.queries.size()};
+      if (query.round != nullptr && !query.is_hedged && policy_.should_hedge(now, *query.round, request)) {
+        hedge_query(now, call, query);
+      }
+    }
+  }
+}
+
+void CallTable::hedge_query(TimePoint now, const Call& call, Query& query) {
+  query.is_hedged = true;
+  Round* round = query.round;
+  if (!call.peer_index) {
+    // In another aggregator's batch, the search costs the nodes no further messages.
+    const RouteTable& routes = round->get_routes();
+    const TimeSlot time_slot = slot_clock_.get_time_slot(now, routes);
+    const SliceRoute& slice = *std::ranges::find(routes.slices, call.shards, &SliceRoute::shards);
+    if (const NodeRoute* aggregator = chooser_.select_aggregator(now, slice, time_slot.number);
+        aggregator != nullptr && aggregator->name != call.peer.name) {
+      SendScan message{
+          .purpose = CallPurpose::kRetry,
+          .shards = call.shards,
+          .plans = std::make_shared<std::vector<ScanPlan>>(1, (*call.plans)[&query - call.queries.data()]),
+          .witnessed_indexes = {0},
+          .time_slot = time_slot};
+      start_scan(now, {*aggregator, std::nullopt, std::move(message)}, {&round, 1});
+      return;
+    }
+  }
+  std::ranges::for_each(call.get_shards(query),
+                        std::bind_front(&ShardCoverage::watch_shard, &round->coverage));
+  changed_rounds_.insert(round->search);
+}
+
+void CallTable::send_requests(TimePoint now) {
+  for (LateCall& call : now < earliest_send_time_ ? std::vector<LateCall>() : collect_late_calls(now)) {
+    if (call.queries.front().round->kind == RoundKind::kFetch) {
+      start_fetch(now, std::move(call));
+    } else {
+      start_retry(now, std::move(call));
+    }
+  }
+  for (NodeRoute& peer : chooser_.take_ping_targets()) {
+    start_scan(now,
+               {.peer = std::move(peer),
+                .message = {.purpose = CallPurpose::kPing,
+                            .shards = std::make_shared<std::vector<ShardId>>(),
+                            .plans = std::make_shared<std::vector<ScanPlan>>()}},
+               {});
+  }
+  for (auto& [call_id, cancellation] : std::exchange(cancellations_, {})) {
+    actions_.emplace_back(std::move(cancellation));
+  }
+}
+
+std::vector<CallTable::LateCall> CallTable::collect_late_calls(TimePoint now) {
+  std::vector<LateCall> calls;
+  // The queries of a scan call have the same shards. The key of a fetch has none.
+  std::map<std::tuple<const RouteTable*, SpaceId, uint32_t, std::vector<ShardId>>, size_t> call_indexes;
+  for (const SearchId search : std::exchange(changed_rounds_, {})) {
+    Round& round = rounds_.at(search);
+    std::vector<ShardCandidates> requests = policy_.select_requests(now, round);
+    if (!round.status || round.coverage.get_open_count() == 0) {
+      finish_round(now, round);
+      continue;
+    }
+    const RouteTable& routes = round.get_routes();
+    const bool is_fetch = round.kind == RoundKind::kFetch;
+    for (auto& [node, shards] : chooser_.assign_shards(now, routes, std::move(requests), 1)) {
+      const NodeRoute& peer = routes.nodes[node];
+      if (is_large_fetch(round)) {
+        if (size_t& open_count = large_fetch_counts_[peer.name]; open_count < kMaxLargeFetchesPerPeer) {
+          ++open_count;
+          calls.push_back({peer, node, {Query{.round = &round, .shards = std::move(shards)}}});
+        }
+        continue;
+      }
+      size_t& index =
+          call_indexes
+              .try_emplace({&routes, round.plan.job->space, node, is_fetch ? std::vector<ShardId>() : shards},
+                           calls.size())
+              .first->second;
+      if (index == calls.size() || calls[index].queries.size() >= kMaxQueriesPerLateCall) {
+        index = calls.size();
+        calls.push_back({peer, node});
+      }
+      calls[index].queries.push_back({.round = &round, .shards = std::move(shards)});
+    }
+  }
+  return calls;
+}
+
+void CallTable::start_retry(TimePoint now, LateCall call) {
+  SendScan message{
+      .purpose = CallPurpose::kRetry,
+      .shards = std::make_shared<const std::vector<ShardId>>(std::move(call.queries.front().shards))};
+  std::vector<ScanPlan> plans;
+  std::vector<Round*> rounds;
+  for (const Query& query : call.queries) {
+    Round& round = *rounds.emplace_back(query.round);
+    if (!round.is_confirmed) {
+      message.witnessed_indexes.push_back(plans.size());
+    }
+    ScanLimits& limits = plans.emplace_back(round.plan).limits;
+    // No hit after the k-th of the other replies can win.
+    if (const auto position = round.plan.job->request->is_collapsed()
+                                  ? std::nullopt
+                                  : find_position(round.coverage.get_hit_lists(), limits.k)) {
+      lower_threshold(limits.threshold, position->distance, position->id);
+    }
+    limits = plan_node_scan(std::move(limits), round.get_routes().compute_share(message.shards->size()));
+  }
+  message.plans = std::make_shared<const std::vector<ScanPlan>>(std::move(plans));
+  start_scan(now, {std::move(call.peer), call.node, std::move(message)}, rounds);
+}
+
+void CallTable::start_fetch(TimePoint now, LateCall call) {
+  SendFetch message{.address = call.peer.address};
+  for (Query& query : call.queries) {
+    std::ranges::sort(query.shards);
+    for (size_t index = 0; index < query.round->texts.size(); ++index) {
+      const FetchedText& text = query.round->texts[index];
+      if (text.content.text.empty() && std::ranges::binary_search(query.shards, text.reference.shard)) {
+        query.text_indexes.push_back(index);
+        message.references.push_back(text.reference);
+      }
+    }
+  }
+  std::tie(message.call, message.timeout) =
+      open_call(now, {.peer = std::move(call.peer),
+                      .peer_index = call.node,
+                      .is_large_fetch = is_large_fetch(*call.queries.front().round),
+                      .queries = std::move(call.queries)});
+  actions_.emplace_back(std::move(message));
+}
+
+}  // namespace driftless

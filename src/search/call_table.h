@@ -1,0 +1,112 @@
+// The rounds in progress and their calls to peers. Rounds share calls, but each ends by itself.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
+
+#include <map>
+#include <set>
+
+#include "search/aggregation_tier.h"
+#include "search/retry_policy.h"
+
+namespace driftless {
+
+// A request to one peer, for the same shards in several rounds.
+struct ScanCall {
+  NodeRoute peer;
+  PeerIndex peer_index;
+  SendScan message;  // CallTable sets its ID, address and timeout.
+};
+
+class CallTable {
+ public:
+  // The arguments must outlive the table.
+  CallTable(const SearchOptions& options, ReplicaChooser& chooser, std::vector<SearchAction>& actions);
+
+  // A search has one round at a time. The reference is valid until the round ends.
+  Round& add_round(Round round);
+  // Forgets the search's round, if it has one, and cancels its queries.
+  void cancel_round(SearchId search);
+  bool is_idle() const { return rounds_.empty(); }
+  bool has_finished_rounds() const { return !finished_rounds_.empty(); }
+  std::vector<Round> take_finished_rounds() { return std::exchange(finished_rounds_, {}); }
+
+  // The message has one plan for each round.
+  void start_scan(TimePoint now, ScanCall call, std::span<Round* const> rounds);
+  void receive_replies(TimePoint now, CallId call_id, ScanReplies message);
+  void receive_texts(TimePoint now, CallId call_id, Result<std::vector<PassageText>> texts);
+  void end_call(TimePoint now, CallId call_id, const Status& status);
+
+  // Ends the rounds that have reached their deadline, and marks the hedges and retries that are due.
+  void check_timers(TimePoint now);
+  // Sends the requests for watched shards, pings and cancellations.
+  void send_requests(TimePoint now);
+
+  // Requests to nodes are paced. Those that wait share their messages, so a gateway that falls behind sends
+  // fewer messages for each search instead of more.
+  TimePoint get_earliest_send_time() const { return earliest_send_time_; }
+  const SlotClock& get_slot_clock() const { return slot_clock_; }
+  // Returns the size of a large shard, as a node has last reported it.
+  size_t get_shard_row_count() const { return shard_row_count_; }
+
+ private:
+  struct Query {
+    Round* round = nullptr;  // In rounds_. Null once the query is closed.
+    bool is_hedged = false;
+    // In a fetch: its own shards, and its indexes into Round::texts.
+    std::vector<ShardId> shards;
+    std::vector<size_t> text_indexes;
+  };
+  struct Call {
+    NodeRoute peer;
+    PeerIndex peer_index;
+    bool is_scan = false;  // Only scans count toward the peer's load and latency.
+    bool is_large_fetch = false;
+    ShardList shards;  // Null in a fetch.
+    std::shared_ptr<const std::vector<ScanPlan>> plans;
+    std::vector<Query> queries;
+    PeerLoad* load = nullptr;
+    PeerLoad::Request request;
+
+    std::span<const ShardId> get_shards(const Query& query) const { return shards ? *shards : query.shards; }
+    size_t get_query_unit_count() const { return is_scan ? shards->size() : 0; }
+  };
+  // The requests of several rounds that will share a call.
+  struct LateCall {
+    NodeRoute peer;
+    uint32_t node = 0;
+    std::vector<Query> queries;
+  };
+
+  std::vector<LateCall> collect_late_calls(TimePoint now);
+  void start_retry(TimePoint now, LateCall call);
+  void start_fetch(TimePoint now, LateCall call);
+  // Returns the call's ID and timeout.
+  std::pair<CallId, Duration> open_call(TimePoint now, Call call);
+  static Round& close_query(Call& call, Query& query);
+  void receive_reply(TimePoint now, Call& call, QueryReply reply);
+  void advance_round(TimePoint now, Round& round);
+  void finish_round(TimePoint now, Round& round);
+  void hedge_query(TimePoint now, const Call& call, Query& query);
+  void cancel_queries(const Round& round);
+  void visit_open_queries(const Round& round,
+                          absl::FunctionRef<void(CallId, Call&, uint32_t query_index)> visit);
+
+  const LatencyObjective objective_;
+  ReplicaChooser& chooser_;
+  std::vector<SearchAction>& actions_;
+  RetryPolicy policy_;
+  SlotClock slot_clock_;
+  std::map<SearchId, Round> rounds_;
+  std::map<CallId, Call> calls_;
+  uint64_t call_count_ = 0;
+  TimePoint earliest_send_time_;
+  std::set<SearchId> changed_rounds_;  // Those whose watched shards need a decision.
+  std::map<CallId, CancelScan> cancellations_;
+  absl::flat_hash_map<std::string, size_t> large_fetch_counts_;  // The open ones, by peer name.
+  std::vector<Round> finished_rounds_;
+  size_t shard_row_count_ = 0;
+};
+
+}  // namespace driftless

@@ -1,0 +1,122 @@
+#include "search/fan_out.h"
+
+#include <algorithm>
+
+#include "search/scan_plan.h"
+
+namespace driftless {
+namespace {
+
+ReplicaMask get_avoided_replicas(const SearchJob& job, ShardId shard) {
+  ReplicaMask replicas = 0;
+  for (const ReplicaName& replica : job.avoided_replicas) {
+    const ShardRoute& route = job.routes->get_route(shard);
+    for (const uint32_t node : route.replica_nodes) {
+      const bool is_avoided = replica.shard == shard && replica.node_name == job.routes->nodes[node].name;
+      replicas |= is_avoided ? route.get_replica_bit(node) : 0;
+    }
+  }
+  return replicas;
+}
+
+// A replica that has just confirmed the controller's view, by a refusal or by being down, is not asked again.
+ReplicaMask find_skipped_replicas(TimePoint now, ReplicaChooser& chooser, const RouteTable& routes,
+                                  ShardId shard) {
+  const ShardRoute& route = routes.get_route(shard);
+  return (route.expected_exclusion ? chooser.find_replicas(now, routes, shard, &PeerLoad::is_down) : 0) |
+         (route.is_reported_unverified() ? chooser.get_refusing_replicas(now, routes, shard) : 0);
+}
+
+std::shared_ptr<const std::vector<ScanPlan>> plan_call(const BatchTargets::Target& target,
+                                                       std::span<Round* const> rounds) {
+  const double share = rounds.front()->get_routes().compute_share(target.shards->size());
+  auto plans = std::make_shared<std::vector<ScanPlan>>();
+  plans->reserve(rounds.size());
+  for (const Round* round : rounds) {
+    ScanLimits& limits = plans->emplace_back(round->plan).limits;
+    limits = target.peer_index ? plan_node_scan(std::move(limits), share)
+                               : plan_aggregator_scan(std::move(limits), share);
+  }
+  return plans;
+}
+
+}  // namespace
+
+std::optional<BatchTargets> select_aggregators(TimePoint now, ReplicaChooser& chooser,
+                                               const RouteTable& routes, TimeSlot time_slot) {
+  BatchTargets result{.time_slot = time_slot};
+  for (const SliceRoute& slice : routes.slices) {
+    const NodeRoute* aggregator = chooser.select_aggregator(now, slice, time_slot.number);
+    if (aggregator == nullptr) {
+      return std::nullopt;
+    }
+    result.targets.push_back({*aggregator, std::nullopt, slice.shards});
+  }
+  return result;
+}
+
+BatchTargets select_nodes(TimePoint now, ReplicaChooser& chooser, const SearchJob& job, size_t query_count,
+                          ReplicaPreference preference) {
+  const RouteTable& routes = *job.routes;
+  BatchTargets result;
+  std::vector<ShardCandidates> candidates;
+  candidates.reserve(job.get_shards()->size());
+  for (const ShardId shard : *job.get_shards()) {
+    const ShardRoute& route = routes.get_route(shard);
+    const ReplicaMask avoided_replicas = get_avoided_replicas(job, shard);
+    const ReplicaMask skipped_replicas =
+        avoided_replicas | find_skipped_replicas(now, chooser, routes, shard);
+    if (avoided_replicas == 0 && !route.is_reported_unverified() &&
+        route.has_majority_without(skipped_replicas)) {
+      candidates.push_back({shard, route.get_candidates(0)});
+    } else {
+      result.deferred_shards.push_back(
+          {shard, skipped_replicas,
+           avoided_replicas != 0 ? proto::EXCLUSION_DRIFTED
+                                 : route.expected_exclusion.value_or(proto::EXCLUSION_UNREACHABLE)});
+    }
+  }
+  for (auto& [node, shards] :
+       chooser.assign_shards(now, routes, std::move(candidates), query_count, preference)) {
+    result.targets.push_back(
+        {routes.nodes[node], node, std::make_shared<const std::vector<ShardId>>(std::move(shards))});
+  }
+  // Consecutive calls with equal shard counts share their plans, which are then encoded once.
+  std::ranges::stable_sort(result.targets, std::greater(),
+                           [](const BatchTargets::Target& target) { return target.shards->size(); });
+  return result;
+}
+
+void send_first_requests(TimePoint now, CallTable& calls, const BatchTargets& batch_targets,
+                         std::span<Round* const> rounds) {
+  const std::vector<BatchTargets::Target>& targets = batch_targets.targets;
+  const bool is_probe = rounds.front()->kind == RoundKind::kProbe;
+  std::vector<std::vector<uint32_t>> witnessed_indexes(targets.size());
+  for (uint32_t index = 0; index < rounds.size(); ++index) {
+    Round& round = *rounds[index];
+    for (const auto& [shard, skipped_replicas, reason] : batch_targets.deferred_shards) {
+      round.coverage.defer_shard(shard, skipped_replicas, reason);
+    }
+    if (!is_probe && !round.is_confirmed && !targets.empty()) {
+      witnessed_indexes[to_underlying(round.search) % targets.size()].push_back(index);
+    }
+  }
+  std::shared_ptr<const std::vector<ScanPlan>> plans;
+  for (size_t index = 0; index < targets.size(); ++index) {
+    const BatchTargets::Target& target = targets[index];
+    if (index == 0 || target.shards->size() != targets[index - 1].shards->size()) {
+      plans = plan_call(target, rounds);
+    }
+    calls.start_scan(now,
+                     {target.peer,
+                      target.peer_index,
+                      {.purpose = is_probe ? CallPurpose::kProbe : CallPurpose::kScan,
+                       .shards = target.shards,
+                       .plans = plans,
+                       .witnessed_indexes = std::move(witnessed_indexes[index]),
+                       .time_slot = batch_targets.time_slot}},
+                     rounds);
+  }
+}
+
+}  // namespace driftless

@@ -1,0 +1,51 @@
+// Decides what happens to a shard whose request is slow, refused or lost: a hedge, a retry, its exclusion
+// from the answer, or the refusal of the search. Scans, forwarded searches and fetches all follow these
+// rules.
+#pragma once
+
+#include "common/concurrency/token_bucket.h"
+#include "search/replica_choice.h"
+#include "search/round.h"
+
+namespace driftless {
+
+// One round's part of a call that has not been answered.
+struct OpenRequest {
+  PeerIndex peer;
+  const PeerLoad& load;
+  TimePoint send_time;
+  std::span<const ShardId> shards;
+  size_t query_count = 0;  // Of the call.
+};
+
+class RetryPolicy {
+ public:
+  RetryPolicy(const SearchOptions& options, ReplicaChooser& chooser);
+
+  // Call it for each search, and once in each check interval so that a few searches can always fail over.
+  void earn_budget();
+
+  // No younger request is hedged.
+  Duration get_min_hedge_delay() const { return 2 * objective_.get_check_interval(); }
+  bool should_hedge(TimePoint now, const Round& round, const OpenRequest& request);
+  // Returns the watched shards to request now. It may close others, or fail the round.
+  std::vector<ShardCandidates> select_requests(TimePoint now, Round& round);
+  // Lists the shards that no reply has served in round.exclusions, or fails the round if one may be healthy.
+  void exclude_unserved_shards(TimePoint now, Round& round);
+
+ private:
+  bool is_straggler(TimePoint now, const Round& round, const OpenRequest& request) const;
+  // Returns the latency that is expected of another replica.
+  Duration estimate_alternative(TimePoint now, const Round& round, const OpenRequest& request);
+  bool is_hopeless(TimePoint now, Round& round, ShardId shard);
+  bool lacks_healthy_majority(TimePoint now, Round& round, ShardId shard);
+
+  const LatencyObjective objective_;
+  const double budget_ratio_;
+  ReplicaChooser& chooser_;
+  // Limits hedges and retries to a fraction of the work, so that they cannot cause or prolong an overload. A
+  // token is the work of one round.
+  TokenBucket budget_;
+};
+
+}  // namespace driftless
