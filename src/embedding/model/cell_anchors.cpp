@@ -47,9 +47,9 @@ size_t find_cell(const CellModel& cells, const Code& code) {
 
 // Returns the rows that are nearest to center, in no particular but a fixed order.
 std::vector<uint32_t> list_candidate_rows(std::span<const Code> row_codes, const Code& center) {
-  std::vector<std::pair<uint32_t, uint32_t>> distances;
+  std::vector<std::pair<uint32_t, uint32_t>> distances(row_codes.size());
   for (uint32_t row = 0; row < row_codes.size(); ++row) {
-    distances.emplace_back(compute_distance(row_codes[row], center), row);
+    distances[row] = {compute_distance(row_codes[row], center), row};
   }
   std::vector<uint32_t> rows(std::min(kCandidateRowCount, distances.size()));
   std::ranges::partial_sort(distances, distances.begin() + std::ssize(rows));
