@@ -24,10 +24,11 @@ constexpr size_t kRowCount = kKeyCount + kHashedRowCount;
 constexpr size_t kRowWeightsOffset = kHeaderBytes + kRowCount * kDimensionCount;
 constexpr size_t kEntriesOffset = kRowWeightsOffset + kRowCount * 2 + kDimensionCount * kDimensionCount;
 constexpr size_t kReplacementsOffset = kEntriesOffset + CharacterTable::kEntryCount * sizeof(uint32_t);
-// Of format 3. The header of the cell section follows the anchor texts, and the terms precede the digests.
+// Of format 3. The header of the cell section follows the anchor texts, and the word weights precede the
+// digests.
 constexpr size_t kAnchorTextBytesOffset = 52;
-constexpr size_t kCellHeaderFieldCount = 6;
-constexpr size_t kTermsOffsetFromEnd = (kKeyCount + kAnchorCount) * sizeof(uint64_t);
+constexpr size_t kCellHeaderFieldCount = 8;
+constexpr size_t kWeightsOffsetFromEnd = kKeyCount * sizeof(uint16_t) + kAnchorCount * sizeof(uint64_t);
 
 enum class Edit {
   kHeaderByte,
@@ -38,8 +39,8 @@ enum class Edit {
   kVocabularyKey,
   kAnchorBoundary,
   kCellHeaderField,
-  kRowTerm,
-  kMaxValue = kRowTerm
+  kWordWeight,
+  kMaxValue = kWordWeight
 };
 
 uint32_t load_field(std::string_view bytes, size_t offset) {
@@ -104,10 +105,11 @@ void apply_edit(FuzzedDataProvider& provider, std::string_view original, std::st
                     value >> (value % 32));
       }
       return;
-    case Edit::kRowTerm:
+    case Edit::kWordWeight:
       text += " the of shall ";
-      return store_field(
-          bytes, bytes.size() - kTermsOffsetFromEnd + choose_index(2 * kKeyCount) * sizeof(uint32_t), value);
+      return store_field(bytes,
+                         bytes.size() - kWeightsOffsetFromEnd + choose_index(kKeyCount) * sizeof(uint16_t),
+                         static_cast<uint16_t>(value));
   }
 }
 

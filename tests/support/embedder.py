@@ -138,28 +138,45 @@ class Embedder:
 
     def analyze_text(self, text):
         """Return the row of each occurrence of a token or a word pair in text, and the set of its terms."""
-        rows, terms, previous_stem_key, distance = [], set(), 0, MAX_PAIR_DISTANCE
-        for token in split_tokens(self._character_map.normalize_text(text), joins_runs=self.version >= 2):
+        tokens = list(split_tokens(self._character_map.normalize_text(text), joins_runs=self.version >= 2))
+        rows = self._list_rows(tokens) or [
+            self._compute_hashed_row(mix_bits(xxhash.xxh3_64_intdigest(text.encode())) >> 48)
+        ]
+        return rows, self._collect_terms(tokens) if self.cells else set()
+
+    def _list_rows(self, tokens):
+        rows, previous_stem_key, distance = [], 0, MAX_PAIR_DISTANCE
+        for token in tokens:
             words = [self._look_up_word(token.spelling, token.is_unspaced)]
             if token.parts and words[0].rows[0] >= self._key_count:
                 rows += words[0].rows
-                terms.update(words[0].terms)
                 if self._key_count == self._stop_word_count:
                     rows.append(rows[-2])
                 words = map(self._look_up_word, token.parts)
             distance += MAX_PAIR_DISTANCE * token.starts_phrase
             for word in words:
                 rows += word.rows
-                terms.update(word.terms)
                 distance += 1
                 if word.rows[0] >= self._stop_word_count:
                     pair_row = self._find_row(previous_stem_key + word.stem_key & UINT64_MASK)
                     if distance <= MAX_PAIR_DISTANCE and pair_row is not None:
                         rows.append(pair_row)
-                        terms.update(self.cells.get_row_terms(pair_row) if self.cells else ())
                     previous_stem_key, distance = word.stem_key, 0
-        rows = rows or [self._compute_hashed_row(mix_bits(xxhash.xxh3_64_intdigest(text.encode())) >> 48)]
-        return rows, terms
+        return rows
+
+    def _collect_terms(self, tokens):
+        terms, phrases = set(), [[]]
+        for token in tokens:
+            word = self._look_up_word(token.spelling, token.is_unspaced)
+            is_known_compound = token.parts and word.rows[0] < self._key_count
+            terms.update(word.terms)
+            if token.starts_phrase:
+                phrases.append([])
+            for part in map(self._look_up_word, token.parts) if token.parts else [word]:
+                terms.update(part.terms)
+                if is_known_compound or part.rows[0] >= self.cells.skipped_word_count:
+                    phrases[-1].append(part.stem_key)
+        return terms.union(*map(self.cells.list_pair_terms, phrases))
 
     def list_anchor_texts(self):
         ends = np.cumsum(self._anchor_lengths, dtype=np.int64).tolist()
@@ -193,11 +210,12 @@ class Embedder:
         stem = word if KEY_LITERAL.fullmatch(word) else find_stem(word, self._stem_length)
         key, stem_key = compute_key(word), compute_key(stem)
         if (row := self._find_row(key)) is not None:
-            return Word([row], self.cells.get_row_terms(row) if self.cells else [], stem_key)
+            has_term = self.cells and row >= self._stop_word_count
+            return Word([row], [self.cells.get_word_term(row)] if has_term else [], stem_key)
         rows, terms = [self._compute_hashed_row(key >> 48)], []
         if self._stem_length:
             rows.append(self._find_row(stem_key, self._compute_hashed_row(stem_key >> 32)))
         if self._stem_length and self.cells:
             can_share_stem = stem != word or (len(word.encode()) >= self._stem_length and not is_unspaced)
-            terms = self.cells.list_unknown_terms(key, stem_key, self._find_row(stem_key), can_share_stem)
+            terms = self.cells.list_unknown_terms(key, stem_key, can_share_stem)
         return Word(rows, terms, stem_key)
