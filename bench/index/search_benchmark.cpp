@@ -16,6 +16,7 @@
 #include "common/elapsed_time.h"
 #include "embedding/embedder.h"
 #include "embedding/model/model_builder.h"
+#include "index/layout/layout.h"
 #include "index/scan_engine.h"
 #include "index/shard_index.h"
 
@@ -322,6 +323,15 @@ bool run_benchmark(const Arguments& arguments) {
   std::ranges::transform(arguments.rates, std::back_inserter(levels),
                          [](double rate) { return LoadLevel{.rate = rate}; });
   const Snapshots snapshots = publish_shards(shards);
+  double size_bytes = 0;
+  for (const IndexSnapshotPointer& snapshot : snapshots) {
+    for (const LayoutView& view : snapshot->get_layouts()) {
+      size_bytes += static_cast<double>(view.layout->get_size_bytes());
+    }
+  }
+  fmt::print(stderr, "{} layouts in the first shard; all take {:.1f} bytes a row\n",
+             snapshots.front()->get_layouts().size(),
+             size_bytes / static_cast<double>(arguments.corpus.passage_count));
   bool is_exact = true;
   for (const Workload& workload : workloads) {
     for (const std::string& mode : arguments.thresholds) {
@@ -363,6 +373,7 @@ int main(int argc, char** argv) {
       ->check(CLI::IsMember({"none", "kth", "best", "probe"}));
   app.add_option("--check-count", arguments.check_count, "Answers to compare with the exhaustive scan");
   app.add_option("--cluster-row-count", arguments.index.cluster_row_count, "Mean rows per cluster");
+  app.add_option("--partition-tile-count", arguments.index.cells.partition_tile_count, "Tiles per partition");
   CLI11_PARSE(app, argc, argv);
   const auto instruction_set = driftless::parse_instruction_set(arguments.kernel);
   if (!instruction_set) {

@@ -7,7 +7,7 @@ namespace driftless {
 std::vector<InstructionSet> get_supported_instruction_sets() {
   std::vector<InstructionSet> supported = {InstructionSet::kPortable};
 #ifdef __x86_64__
-  if (__builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma")) {
+  if (__builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma") && __builtin_cpu_supports("bmi2")) {
     supported.push_back(InstructionSet::kAvx2);
   }
   if (__builtin_cpu_supports("avx512vnni") && __builtin_cpu_supports("avx512bw") &&

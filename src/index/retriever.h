@@ -32,6 +32,9 @@ class Retriever {
   // True if everything that a search reads about the row's vector agrees with this one.
   virtual bool holds_vector(RowStore::StoredRow row, std::string_view vector) const = 0;
 
+  // See ShardIndex.
+  virtual size_t count_rows_awaiting_layout() const = 0;
+
   // Removes layouts that have lost their use, and returns them for the caller to free.
   virtual std::vector<LayoutPointer> drop_obsolete_layouts() = 0;
   // Compaction appends rows without a layout, so it may have to wait for the jobs.

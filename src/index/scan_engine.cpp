@@ -116,7 +116,7 @@ class ScanEngine::State {
       if (has_task) {
         activity_.task_time += now - task_start_time;
         scheduler_.finish_task(task);
-        take_statistics(workspace->dense);
+        take_statistics(*workspace);
         --running_task_count_;
       }
       // A callback can take a millisecond, for which no sector may wait. Another thread takes the next task.
@@ -154,7 +154,7 @@ class ScanEngine::State {
     }
   }
 
-  void take_statistics(DenseWorkspace& workspace) EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+  void take_statistics(ScanWorkspace& workspace) EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     const auto get_pair_counter = [](const std::string& kind) -> prometheus::Counter& {
       return get_counter("index_pairs_total", "Pairs of a row and a query, by how the index handled them",
                          {{"kind", kind}});
@@ -162,15 +162,17 @@ class ScanEngine::State {
     static prometheus::Counter& scanned_counter = get_pair_counter("scanned");
     static prometheus::Counter& covered_counter = get_pair_counter("covered");
     static prometheus::Counter& candidate_counter = get_pair_counter("candidate");
-    scanned_counter.Increment(static_cast<double>(workspace.scanned_pair_count));
-    covered_counter.Increment(static_cast<double>(workspace.covered_pair_count));
-    candidate_counter.Increment(static_cast<double>(workspace.candidate_count));
-    statistics_.scanned_pair_count += std::exchange(workspace.scanned_pair_count, 0);
-    statistics_.covered_pair_count += std::exchange(workspace.covered_pair_count, 0);
-    statistics_.candidate_count += std::exchange(workspace.candidate_count, 0);
+    const ScanStatistics counts = std::exchange(workspace.statistics, {});
+    scanned_counter.Increment(static_cast<double>(counts.scanned_pair_count));
+    covered_counter.Increment(static_cast<double>(counts.covered_pair_count));
+    candidate_counter.Increment(static_cast<double>(counts.candidate_count));
+    statistics_.scanned_pair_count += counts.scanned_pair_count;
+    statistics_.covered_pair_count += counts.covered_pair_count;
+    statistics_.candidate_count += counts.candidate_count;
     for (size_t stage = 0; stage < kStageCount; ++stage) {
       statistics_.stage_pair_counts[stage] +=
-          kLaneCount * std::exchange(workspace.filter.block_pair_counts[stage], 0);
+          counts.stage_pair_counts[stage] +
+          kLaneCount * std::exchange(workspace.dense.filter.block_pair_counts[stage], 0);
     }
   }
 
@@ -178,7 +180,7 @@ class ScanEngine::State {
   mutable Mutex mutex_;
   std::condition_variable work_available_;
   Scheduler scheduler_ GUARDED_BY(mutex_);
-  ScanStatistics statistics_ GUARDED_BY(mutex_){.stage_pair_counts = std::vector<uint64_t>(kStageCount)};
+  ScanStatistics statistics_ GUARDED_BY(mutex_);
   ScanActivity activity_ GUARDED_BY(mutex_);
   size_t running_task_count_ GUARDED_BY(mutex_) = 0;
   size_t thread_limit_ GUARDED_BY(mutex_) = SIZE_MAX;

@@ -22,10 +22,10 @@ struct ScanEngineOptions {
 
 // Counts of pairs of a row and a query.
 struct ScanStatistics {
-  uint64_t scanned_pair_count = 0;          // Compared without bounds.
-  uint64_t covered_pair_count = 0;          // Searched through a layout. The counts below are part of these.
-  std::vector<uint64_t> stage_pair_counts;  // Whose sketches each stage compared.
-  uint64_t candidate_count = 0;             // Which no bound ruled out.
+  uint64_t scanned_pair_count = 0;  // Compared without bounds.
+  uint64_t covered_pair_count = 0;  // Searched through a layout. The counts below are part of these.
+  std::array<uint64_t, 4> stage_pair_counts{};  // That entered each stage of the retriever.
+  uint64_t candidate_count = 0;                 // Which no bound ruled out.
 };
 
 struct ScanActivity {

@@ -1,6 +1,7 @@
 #include "index/shard_index.h"
 
 #include "common/concurrency/mutex.h"
+#include "index/cells/cell_retriever.h"
 #include "index/dense/dense_retriever.h"
 
 namespace driftless {
@@ -159,6 +160,11 @@ SpaceId ShardIndex::get_space() const {
 void ShardIndex::set_scorer(SpaceScorerPointer scorer) {
   const MutexLock lock(state_->mutex);
   DRIFTLESS_CHECK(state_->rows.list_segments().empty());
+  if (scorer->find_cell_axes() != nullptr) {
+    const size_t missing_row_count = state_->get_layouts().get_missing_row_count();
+    state_->retriever = create_cell_retriever(state_->rows, state_->options, scorer);
+    state_->get_layouts().set_missing_row_count(missing_row_count);
+  }
   state_->scorer = std::move(scorer);
   state_->publish();
 }
@@ -259,12 +265,8 @@ std::vector<std::pair<std::string, Version>> ShardIndex::find_damaged_rows() {
 }
 
 size_t ShardIndex::count_rows_awaiting_layout() const {
-  const IndexSnapshotPointer snapshot = peek_snapshot();
-  const size_t row_count = snapshot->count_rows_without_layout();
-  return snapshot->get_row_count() >= state_->options.min_pruned_row_count &&
-                 row_count >= state_->options.min_layout_row_count
-             ? row_count
-             : 0;
+  const MutexLock lock(state_->mutex);
+  return state_->retriever->count_rows_awaiting_layout();
 }
 
 size_t ShardIndex::get_row_count() const {

@@ -68,7 +68,7 @@ class ShardIndex {
   // layout. Returns the ID and the version of each published row in any that has failed. Until those rows are
   // erased, filters reject the rows of a table, and searches fail on a partition.
   std::vector<std::pair<std::string, Version>> find_damaged_rows();
-  // Returns the rows without a layout if they are enough to get one, and otherwise zero.
+  // Counts the rows whose layouts are due or being built. Searches reach their full speed when it is zero.
   size_t count_rows_awaiting_layout() const;
 
   // Returns the state at the last publish(). Never waits for a writer, and never returns null.

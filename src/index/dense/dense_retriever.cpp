@@ -30,6 +30,14 @@ class DenseRetriever final : public Retriever {
     return view_code_bytes(code) == vector && *stored.squared_norms == compute_squared_norm(code);
   }
 
+  size_t count_rows_awaiting_layout() const override {
+    const auto row_count =
+        static_cast<size_t>(estimate_live_rows(rows_.get_views(), {layouts_.get_covered_end(), UINT64_MAX}));
+    const bool is_due =
+        rows_.get_row_count() >= options_.min_pruned_row_count && row_count >= options_.min_layout_row_count;
+    return is_due ? row_count : 0;
+  }
+
   // A layout is dropped together with the later ones, so that their rows are scanned until they have a new
   // one.
   std::vector<LayoutPointer> drop_obsolete_layouts() override {

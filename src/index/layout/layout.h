@@ -48,6 +48,8 @@ struct Layout {
   // Sets all fields but row_count. Returns those of the segments that have rows in range.
   std::vector<SegmentView> cover_positions(std::span<const SegmentView> segments, PositionRange range);
 
+  virtual size_t get_size_bytes() const = 0;
+
   // For a layout that holds the only copy of its vectors. Verifies a part of it, which check_number selects,
   // and visits the rows of every part that has failed.
   virtual void visit_damaged_rows(size_t /*check_number*/,

@@ -1,11 +1,23 @@
 #include "index/scan/search.h"
 
+#include "index/cells/scan/cell_search.h"
 #include "index/dense/scan/dense_search.h"
 #include "index/range_check.h"
 
 namespace driftless {
 
+Status check_query_code(const Code& code) {
+  if (std::ranges::min(code) < -127) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "a query code has the component -128; the minimum is -127");
+  }
+  return {};
+}
+
 std::unique_ptr<Search> Search::create(IndexQuery query, std::span<const IndexSnapshotPointer> snapshots) {
+  if (!snapshots.empty() && snapshots.front()->get_scorer()->find_cell_axes() != nullptr) {
+    return std::make_unique<CellSearch>(std::move(query), snapshots);
+  }
   const Result<Code> code = parse_code(query.vector);
   auto search = std::make_unique<DenseSearch>(std::move(query), code.value_or(Code{}), snapshots);
   if (!code && !snapshots.empty()) {

@@ -35,9 +35,12 @@ struct DuplicateRows {
   std::span<const LayoutEntry> entries;
 };
 
+// Fails for the component -128, which the kernels cannot negate.
+[[nodiscard]] Status check_query_code(const Code& code);
+
 struct Search : RowScorer {
   // Returns the search of the snapshots' retriever. They must have one space, and outlive it. If the query is
-  // malformed, the search has an error and needs no step.
+  // malformed, the search ends with an error.
   static std::unique_ptr<Search> create(IndexQuery query, std::span<const IndexSnapshotPointer> snapshots);
 
   Search(IndexQuery index_query, std::span<const IndexSnapshotPointer> snapshots);

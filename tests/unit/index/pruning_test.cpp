@@ -80,26 +80,6 @@ ShardIndexOptions make_options(InstructionSet instruction_set) {
           .instruction_set = instruction_set};
 }
 
-IndexQuery generate_query(const EncodedVector& vector, const ReferenceIndex& reference,
-                          std::mt19937_64& random) {
-  const std::vector<std::shared_ptr<const Filter>> filters = {
-      nullptr, nullptr, make_filter(R"({"part":{"none_of":0}})"), make_filter(R"({"part":["1", "2"]})"),
-      make_filter(R"({"rare":["1"]})")};
-  const std::array<uint32_t, 4> hit_counts = {1, 10, 10, 300};
-  IndexQuery query{vector, hit_counts[random() % hit_counts.size()], filters[random() % filters.size()]};
-  query.collapse = random() % 4 == 0;
-  query.group_field = random() % 6 == 0 ? encode_field("rare") : "";
-  if (const IndexHits hits = search_reference(reference, query); !hits.empty()) {
-    const IndexHit& hit = hits[random() % hits.size()];
-    if (random() % 4 == 0) {
-      query.after = ResultPosition{hit.distance, hit.id};
-    } else if (random() % 4 == 0) {
-      query.max_distance = hit.distance;
-    }
-  }
-  return query;
-}
-
 class PruningTest : public testing::TestWithParam<std::tuple<InstructionSet, int>> {};
 
 TEST_P(PruningTest, never_drops_a_true_result) {
@@ -129,8 +109,9 @@ TEST_P(PruningTest, never_drops_a_true_result) {
     ASSERT_FALSE(snapshot->get_layouts().empty());
     for (const size_t batch_size : {1, 1, 1, 3, 3, 3, 18}) {
       std::vector<IndexQuery> queries(batch_size);
-      std::ranges::generate(
-          queries, [&] { return generate_query(generator.generate_vector(), mirrored.reference, random); });
+      std::ranges::generate(queries, [&] {
+        return generate_mixed_query(generator.generate_vector(), mirrored.reference, random);
+      });
       const ScanResult result = engine.search({snapshot}, queries);
       ASSERT_EQ(parallel_engine.search({snapshot}, queries).value(), result.value());
       for (size_t index = 0; index < queries.size(); ++index) {

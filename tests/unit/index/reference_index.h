@@ -26,6 +26,7 @@ struct ReferenceRow {
   RowValues values;
   EncodedVector vector;
   std::vector<FieldTerms> terms;
+  std::string metadata;
 };
 using ReferenceIndex = std::map<std::string, ReferenceRow>;
 
@@ -105,7 +106,7 @@ struct MirroredIndex {
            uint64_t text_variant = 0) {
     const RowValues values{++last_version, hash_bytes(vector, text_variant)};
     index.put({id, values, vector, metadata});
-    reference[id] = {values, vector, extract_terms(metadata)};
+    reference[id] = {values, vector, extract_terms(metadata), metadata};
   }
 
   void erase(const std::string& id) {
@@ -139,6 +140,28 @@ inline const EncodedVector kZeroVector = encode_code({});
 
 inline std::shared_ptr<const Filter> make_filter(std::string_view text) {
   return std::make_shared<const Filter>(parse_filter_text(text).value());
+}
+
+// Adds random options to vector. The filters are for the fields "part" and "rare".
+inline IndexQuery generate_mixed_query(const EncodedVector& vector, const ReferenceIndex& reference,
+                                       std::mt19937_64& random,
+                                       const SpaceScorerPointer& space = std::make_shared<SpaceScorer>()) {
+  const std::vector<std::shared_ptr<const Filter>> filters = {
+      nullptr, nullptr, make_filter(R"({"part":{"none_of":0}})"), make_filter(R"({"part":["1", "2"]})"),
+      make_filter(R"({"rare":["1"]})")};
+  const std::array<uint32_t, 4> hit_counts = {1, 10, 10, 300};
+  IndexQuery query{vector, hit_counts[random() % hit_counts.size()], filters[random() % filters.size()]};
+  query.collapse = random() % 4 == 0;
+  query.group_field = random() % 6 == 0 ? encode_field("rare") : "";
+  if (const IndexHits hits = search_reference(reference, query, space); !hits.empty()) {
+    const IndexHit& hit = hits[random() % hits.size()];
+    if (random() % 4 == 0) {
+      query.after = ResultPosition{hit.distance, hit.id};
+    } else if (random() % 4 == 0) {
+      query.max_distance = hit.distance;
+    }
+  }
+  return query;
 }
 
 }  // namespace driftless

@@ -1,21 +1,13 @@
 // Kernels for AVX-512 with VNNI, where one instruction does 64 multiply-adds.
 #ifdef __x86_64__
 
-// GCC 12 warns about the deliberately undefined vectors inside its own intrinsics.
-#pragma GCC diagnostic push
-#pragma GCC diagnostic ignored "-Wuninitialized"
-#ifndef __clang__
-#pragma GCC diagnostic ignored "-Wmaybe-uninitialized"
-#endif
-#include <immintrin.h>
-#pragma GCC diagnostic pop
-
 #include <bit>
 #include <cmath>
 #include <cstring>
 #include <numeric>
 
 #include "index/dense/kernels/kernels.h"
+#include "index/intrinsics.h"
 
 #define DRIFTLESS_KERNEL gnu::target("avx512f,avx512bw,avx512dq,avx512vl,avx512vnni,bmi,popcnt")
 

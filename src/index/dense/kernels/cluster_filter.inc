@@ -17,7 +17,7 @@ constexpr size_t kMaxPairCount = FilterWorkspace::kMaxPairCount;
   for (size_t tile = 0; tile < chunk.get_tile_count(); ++tile) {
     const auto minimums = Bytes(broadcast(&chunk.get_boxes()[tile].minimums));
     const auto maximums = Bytes(broadcast(&chunk.get_boxes()[tile].maximums));
-    Ints tile_pairs = get_lane_numbers() + static_cast<int32_t>(tile * kTileBlockCount << kBlockShift);
+    Ints tile_pairs = get_lane_numbers() + static_cast<int32_t>(tile * kSketchTileBlockCount << kBlockShift);
     for (size_t part = 0; part < part_count; ++part) {
       const auto bytes = Bytes(load(queries.box_group, part));
       const auto gaps = Ints(UnsignedBytes(select_maximum(bytes, minimums)) - UnsignedBytes(select_minimum(bytes, maximums)));
@@ -98,7 +98,7 @@ template <size_t kStage>
     do {
       const size_t query = pairs[index] & kQueryBits;
       if constexpr (kStage == 0) {
-        static_assert(2 * kMaskBlockCount == kTileBlockCount);
+        static_assert(2 * kMaskBlockCount == kSketchTileBlockCount);
         const std::array<uint16_t, 2> halves = registers.test_halves(queries, query);
         row_masks[index] = halves[0];
         row_masks[kMaskBlockCount * kMaxPairCount + index] = halves[1];
@@ -220,7 +220,7 @@ inline void start_stream(const NextChunk& next, FilterWorkspace& workspace) {
     workspace.pairs.fill(std::vector<uint32_t>(kMaxPairCount));
     workspace.run_ends.resize(kMaxPairCount);
     workspace.sum_indexes.fill(std::vector<uint32_t>(kMaxPairCount));
-    workspace.row_masks.resize(kTileBlockCount * kMaxPairCount);
+    workspace.row_masks.resize(kSketchTileBlockCount * kMaxPairCount);
   }
   workspace.candidate_count = 0;
   start_stream(next, workspace);

@@ -82,7 +82,7 @@ struct SketchBatch {
 };
 
 // The blocks that each stage compares with a query at once. More share its loads, but are ruled out less.
-inline constexpr std::array<size_t, kStageCount> kPairBlockCounts = {kTileBlockCount, 2, 2, 1};
+inline constexpr std::array<size_t, kStageCount> kPairBlockCounts = {kSketchTileBlockCount, 2, 2, 1};
 static_assert(kPairBlockCounts.back() == 1);
 
 // The reusable memory of Kernels::filter_chunk, and its output.
@@ -91,7 +91,7 @@ struct FilterWorkspace {
   static constexpr int kBlockShift = 16;
   // The length of the lists, with room for a vector past their end.
   static constexpr size_t kMaxPairCount =
-      kMaxBatchSize * kMaxChunkTileCount * kTileBlockCount + 6 * kLaneCount;
+      kMaxBatchSize * kMaxChunkTileCount * kSketchTileBlockCount + 6 * kLaneCount;
 
   SketchBatch queries;
   // Moving averages, which guide the stream: the share of each stage's blocks that some query needed.

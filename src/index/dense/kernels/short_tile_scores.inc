@@ -6,7 +6,7 @@
 class TileRegisters {
  public:
   [[DRIFTLESS_KERNEL, gnu::always_inline]] TileRegisters(const SketchChunk& chunk, size_t first_block) {
-    for (size_t block = 0; block < kTileBlockCount; ++block) {
+    for (size_t block = 0; block < kSketchTileBlockCount; ++block) {
       const BlockNorms& norms = chunk.get_norms()[first_block + block];
       initial_scores_[block] = -(merge_low_halves(load_unsigned_shorts(norms.data()), load_unsigned_shorts(&norms[kWidth])) * (kNormStep / 4));
 #pragma GCC unroll 4
@@ -20,14 +20,14 @@ class TileRegisters {
 
   // Returns a value for each half of the tile, which is zero if all its rows are ruled out.
   [[DRIFTLESS_KERNEL, gnu::always_inline]] std::array<uint16_t, 2> test_halves(const SketchBatch& queries, size_t query) const {
-    static_assert(kQueryDivisor == 2 && kTileBlockCount == 4);
-    UnsignedShorts half_scores[kTileBlockCount];
+    static_assert(kQueryDivisor == 2 && kSketchTileBlockCount == 4);
+    UnsignedShorts half_scores[kSketchTileBlockCount];
 #pragma GCC unroll 8
     for (size_t pair = 0; pair < 2 * kHeadGroupCount; ++pair) {
       int16_t bytes = 0;
       std::memcpy(&bytes, reinterpret_cast<const char*>(&queries.divided_groups[pair / 2][query]) + pair % 2 * sizeof(bytes), sizeof(bytes));
 #pragma GCC unroll 4
-      for (size_t block = 0; block < kTileBlockCount; ++block) {
+      for (size_t block = 0; block < kSketchTileBlockCount; ++block) {
         half_scores[block] = (pair == 0 ? initial_scores_[block] : half_scores[block]) +
                              UnsignedShorts(_mm256_maddubs_epi16(__m256i(byte_pairs_[pair][block]), _mm256_set1_epi16(bytes)));
         keep_order(half_scores[block]);
@@ -51,6 +51,6 @@ class TileRegisters {
     return UnsignedShorts((left & 0xFFFF) | right << 16);
   }
 
-  UnsignedShorts initial_scores_[kTileBlockCount];
-  UnsignedShorts byte_pairs_[2 * kHeadGroupCount][kTileBlockCount];
+  UnsignedShorts initial_scores_[kSketchTileBlockCount];
+  UnsignedShorts byte_pairs_[2 * kHeadGroupCount][kSketchTileBlockCount];
 };

@@ -73,14 +73,14 @@ constexpr size_t get_first_stored_group(size_t stage) {
   return group;
 }
 
-// A block is kLaneCount rows, one per vector lane. A tile is kTileBlockCount blocks.
-inline constexpr size_t kTileBlockCount = 4;
-inline constexpr size_t kTileRowCount = kTileBlockCount * kLaneCount;
+// A block is kLaneCount rows, one per vector lane. A tile is kSketchTileBlockCount blocks.
+inline constexpr size_t kSketchTileBlockCount = 4;
+inline constexpr size_t kSketchTileRowCount = kSketchTileBlockCount * kLaneCount;
 // A chunk is the tiles that go through the stages together. Two chunks fit the second-level cache.
 inline constexpr size_t kMaxChunkTileCount = 64;
 
 constexpr size_t get_tile_count(size_t row_count) {
-  return (row_count + kTileRowCount - 1) / kTileRowCount;
+  return (row_count + kSketchTileRowCount - 1) / kSketchTileRowCount;
 }
 
 // A cluster's directions are the axes of stage 0, its center, and the other axes.
@@ -133,8 +133,8 @@ class SketchChunk {
 
   // Returns at least the lines that any division of tile_count tiles into chunks takes.
   static constexpr size_t get_max_line_count(size_t tile_count) {
-    return tile_count *
-           (1 + kTileBlockCount / 2 + kTileBlockCount * (get_first_stored_group(kStageCount) + 1));
+    return tile_count * (1 + kSketchTileBlockCount / 2 +
+                         kSketchTileBlockCount * (get_first_stored_group(kStageCount) + 1));
   }
 
   SketchChunk(Line* lines, size_t row_count)
@@ -142,7 +142,7 @@ class SketchChunk {
 
   size_t get_row_count() const { return row_count_; }
   size_t get_tile_count() const { return tile_count_; }
-  size_t get_block_count() const { return tile_count_ * kTileBlockCount; }
+  size_t get_block_count() const { return tile_count_ * kSketchTileBlockCount; }
 
   TileBox* get_boxes() const { return reinterpret_cast<TileBox*>(lines_); }
   BlockNorms* get_norms() const {

@@ -28,12 +28,12 @@ class TileRegisters {
       }
     }
     const Ints min_score = broadcast(&queries.min_scores[query]);
-    return {compute_row_mask<kTileBlockCount / 2>(min_score, scores),
-            compute_row_mask<kTileBlockCount / 2>(min_score, scores + kVectorCount / 2)};
+    return {compute_row_mask<kSketchTileBlockCount / 2>(min_score, scores),
+            compute_row_mask<kSketchTileBlockCount / 2>(min_score, scores + kVectorCount / 2)};
   }
 
  private:
-  static constexpr size_t kVectorCount = kTileBlockCount * kPartCount;
+  static constexpr size_t kVectorCount = kSketchTileBlockCount * kPartCount;
 
   Ints initial_scores_[kVectorCount];
   Ints groups_[kHeadGroupCount][kVectorCount];

@@ -97,7 +97,7 @@ void order_rows(std::span<RowKey> rows) {
   variances.front() *= 25;
   variances.back() *= 18;
   const size_t widest = std::ranges::max_element(variances) - variances.begin();
-  const size_t unit = rows.size() > kTileRowCount ? kTileRowCount : kLaneCount;
+  const size_t unit = rows.size() > kSketchTileRowCount ? kSketchTileRowCount : kLaneCount;
   const size_t middle = (rows.size() + unit) / (2 * unit) * unit;
   std::ranges::nth_element(rows, rows.begin() + static_cast<ptrdiff_t>(middle), {},
                            [&](const RowKey& row) { return row.fine_bytes[widest]; });
@@ -124,9 +124,9 @@ TileBox compute_box(std::span<const RowKey> rows) {
 // keys has one element per row of chunk.
 void store_rows(std::span<const RowKey> keys, std::span<const RowSketch> sketches,
                 std::span<const LayoutEntry> entries, const SketchChunk& chunk) {
-  for (size_t first = 0; first < keys.size(); first += kTileRowCount) {
-    chunk.get_boxes()[first / kTileRowCount] =
-        compute_box(keys.subspan(first, std::min(kTileRowCount, keys.size() - first)));
+  for (size_t first = 0; first < keys.size(); first += kSketchTileRowCount) {
+    chunk.get_boxes()[first / kSketchTileRowCount] =
+        compute_box(keys.subspan(first, std::min(kSketchTileRowCount, keys.size() - first)));
   }
   for (size_t position = 0; position < chunk.get_block_count() * kLaneCount; ++position) {
     const size_t index = keys[std::min(position, keys.size() - 1)].index;
@@ -182,8 +182,8 @@ Cluster build_cluster(std::span<const LayoutEntry> members, std::span<const Segm
 
   const size_t chunk_count = (tile_count - 1) / kMaxChunkTileCount + 1;
   for (size_t index = 0; index < chunk_count; ++index) {
-    const size_t begin = tile_count * index / chunk_count * kTileRowCount;
-    const size_t end = std::min(keys.size(), tile_count * (index + 1) / chunk_count * kTileRowCount);
+    const size_t begin = tile_count * index / chunk_count * kSketchTileRowCount;
+    const size_t end = std::min(keys.size(), tile_count * (index + 1) / chunk_count * kSketchTileRowCount);
     const SketchChunk& chunk = cluster.chunks.emplace_back(lines, end - begin);
     store_rows(std::span(keys).subspan(begin, end - begin), sketches, entries, chunk);
     lines += chunk.get_lines().size();

@@ -38,6 +38,8 @@ struct SketchStorage {
 
 // It only selects rows: distances always come from the segments' codes.
 struct DenseLayout : Layout {
+  size_t get_size_bytes() const override { return storage->used_line_count * sizeof(SketchChunk::Line); }
+
   // One per cluster, and then padding. No cluster is empty.
   std::vector<BiasedCode> centroids;
   std::vector<int32_t> centroid_norms;

@@ -30,8 +30,8 @@ DenseSearch::DenseSearch(IndexQuery index_query, const Code& query_code,
       signed_code(query_code),
       code(add_bias(query_code)),
       squared_norm(compute_squared_norm(query_code)) {
-  if (std::ranges::min(query_code) < -127) {
-    error = {ErrorCode::kInvalidArgument, "a query code has the component -128; the minimum is -127"};
+  if (const Status status = check_query_code(query_code); !status) {
+    error = status.error();
   }
 }
 

@@ -55,7 +55,7 @@ void scan_segment_rows(std::span<ScanParticipant> participants, size_t begin, si
       chunk_row_count = std::min(kMaxChunkRowCount, chunk_row_count * kChunkGrowthFactor);
     }
   }
-  workspace.scanned_pair_count += (end - begin) * participants.size();
+  workspace.statistics.scanned_pair_count += (end - begin) * participants.size();
 }
 
 }  // namespace driftless

@@ -67,7 +67,7 @@ Phase list_next_segment(DenseSearch& search, SearchShare& share, DenseWorkspace&
   if (search.next_listed_segment < search.segments.size()) {
     return Phase::kListing;
   }
-  workspace.scanned_pair_count += search.filter->get_accepted_row_count();
+  workspace.statistics.scanned_pair_count += search.filter->get_accepted_row_count();
   return Phase::kListed;
 }
 

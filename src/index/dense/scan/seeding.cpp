@@ -53,7 +53,7 @@ std::vector<NearCluster> find_nearest_clusters(const DenseSearch& search, size_t
 // gives nearly the same rows as sorting, in a fraction of the time.
 void offer_promising_rows(SearchShare& share, const NearCluster& near, const SketchChunk& chunk,
                           size_t row_count, DenseWorkspace& workspace) {
-  std::array<Lanes<int32_t>, kMaxChunkTileCount * kTileBlockCount> scores;
+  std::array<Lanes<int32_t>, kMaxChunkTileCount * kSketchTileBlockCount> scores;
   workspace.kernels.estimate_row_scores(chunk, workspace.filter.queries, scores.data());
   const auto block_count = static_cast<int32_t>(get_panel_count(chunk.get_row_count()));
   const auto stripe_count = std::min(block_count, static_cast<int32_t>(get_panel_count(row_count)));

@@ -32,8 +32,8 @@ void scan_clusters(std::span<ScanParticipant> participants, std::span<const Clus
         workspace.verifier.add_entry(participant.share, get_layout(participant), cluster,
                                      std::bit_cast<LayoutEntry>(filter.candidate_tags[index]));
       }
-      workspace.candidate_count += filter.candidate_count;
-      workspace.covered_pair_count += chunk.get_row_count() * participants.size();
+      workspace.statistics.candidate_count += filter.candidate_count;
+      workspace.statistics.covered_pair_count += chunk.get_row_count() * participants.size();
     }
   }
 }

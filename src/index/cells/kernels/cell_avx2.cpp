@@ -1,0 +1,64 @@
+// Cell kernels for AVX2.
+#ifdef __x86_64__
+
+#include <cmath>
+#include <numeric>
+
+#include "index/cells/kernels/cell_kernels.h"
+#include "index/intrinsics.h"
+
+#define DRIFTLESS_KERNEL gnu::target("avx2,bmi,bmi2,popcnt")
+
+namespace driftless {
+namespace {
+
+constexpr size_t kWidth = 8;
+#include "index/cells/kernels/vectors.inc"
+
+constexpr int32_t kProductBias = 0;
+
+// Moving the signs to the query keeps each pair of products within 16 bits.
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline Ints add_products(Ints sums, Ints stored, Ints query) {
+  const __m256i pairs = _mm256_maddubs_epi16(_mm256_abs_epi8(__m256i(stored)),
+                                             _mm256_sign_epi8(__m256i(query), __m256i(stored)));
+  return sums + Ints(_mm256_madd_epi16(pairs, _mm256_set1_epi16(1)));
+}
+
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline Ints add_pairs(Ints left, Ints right) {
+  return Ints(_mm256_permute4x64_epi64(_mm256_hadd_epi32(__m256i(left), __m256i(right)), 0b11'01'10'00));
+}
+
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline Bytes add_where(Bytes bytes, uint64_t mask, Bytes addends) {
+  constexpr int64_t kEachByte = 0x0101010101010101;
+  const auto bits = Bytes(_mm256_set1_epi64x(static_cast<int64_t>(0x8040201008040201)));
+  const auto mask_bytes =
+      Bytes(_mm256_shuffle_epi8(_mm256_set1_epi32(static_cast<int32_t>(mask)),
+                                _mm256_setr_epi64x(0, kEachByte, 2 * kEachByte, 3 * kEachByte)));
+  return bytes + (Bytes((mask_bytes & bits) == bits) & addends);
+}
+
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline uint32_t compare_at_least(Ints left, Ints right) {
+  return _mm256_movemask_ps(__m256(left >= right));
+}
+
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline uint64_t compare_at_least(Bytes left, Bytes right) {
+  return static_cast<uint32_t>(_mm256_movemask_epi8(__m256i(left >= right)));
+}
+
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline Ints load_widened(const uint8_t* bytes) {
+  return Ints(_mm256_cvtepu8_epi32(_mm_loadu_si64(bytes)));
+}
+
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline Floats compute_square_roots(Floats values) {
+  return _mm256_sqrt_ps(values);
+}
+
+#include "index/cells/kernels/stages.inc"
+
+}  // namespace
+
+const CellKernels kAvx2CellKernels = kKernels;
+
+}  // namespace driftless
+
+#endif

@@ -1,0 +1,141 @@
+#include "index/cells/layout/cell_builder.h"
+
+namespace driftless {
+namespace {
+
+// Bounds the time and memory of one step where passages are long.
+constexpr size_t kMaxPartitionVectorBytes = size_t{16} << 20;
+// Of the time to build a layout.
+constexpr double kArrangementShare = 0.25;
+
+size_t count_tiles(size_t slot_count) {
+  return (slot_count + kTileRowCount - 1) / kTileRowCount;
+}
+
+}  // namespace
+
+CellBuilder::CellBuilder(const std::vector<SegmentView>& segments, PositionRange positions,
+                         std::vector<LayoutPointer> old_layouts, SpaceScorerPointer scorer,
+                         const CellLayoutOptions& options)
+    : scorer_(std::move(scorer)),
+      axes_(*scorer_->find_cell_axes()),
+      max_tile_count_(std::min(kMaxPartitionTileCount, options.partition_tile_count)),
+      sources_(layout_->cover_positions(segments, positions), positions, std::move(old_layouts), axes_),
+      cell_rows_(axes_.cell_count),
+      cells_(axes_.cell_count) {}
+
+size_t CellBuilder::start_next_phase() {
+  if (phase_ == Phase::kNone) {
+    phase_ = Phase::kCollect;
+    return sources_.get_source_count();
+  }
+  if (phase_ == Phase::kCollect && !has_failed_ && layout_->row_count > 0) {
+    phase_ = Phase::kArrange;
+    return count_arrangement_steps();
+  }
+  if (phase_ == Phase::kArrange) {
+    phase_ = Phase::kBuild;
+    plan_partitions();
+    allocate_slots();
+    return partition_pieces_.size();
+  }
+  return 0;
+}
+
+size_t CellBuilder::count_arrangement_steps() const {
+  constexpr size_t kMinStepRowCount = 4096;
+  return std::clamp<size_t>(layout_->row_count / kMinStepRowCount, 1, axes_.cell_count);
+}
+
+double CellBuilder::run_phase_step(size_t step) {
+  if (phase_ == Phase::kCollect) {
+    collect_rows(step);
+    return 0;
+  }
+  if (phase_ == Phase::kBuild) {
+    return (1 - kArrangementShare) * static_cast<double>(build_partition_at(step));
+  }
+  size_t slot_count = 0;
+  for (size_t cell = step; cell < axes_.cell_count; cell += count_arrangement_steps()) {
+    cells_[cell] = sources_.arrange_cell(std::exchange(cell_rows_[cell], {}));
+    slot_count += cells_[cell].slots.size();
+  }
+  return kArrangementShare * static_cast<double>(slot_count);
+}
+
+void CellBuilder::collect_rows(size_t source) {
+  std::vector<std::vector<SourceRow>> rows(axes_.cell_count);
+  if (!sources_.collect_rows(source, rows)) {
+    has_failed_ = true;
+  }
+  const MutexLock lock(mutex_);
+  for (size_t cell = 0; cell < rows.size(); ++cell) {
+    cell_rows_[cell].insert(cell_rows_[cell].end(), rows[cell].begin(), rows[cell].end());
+    layout_->row_count += rows[cell].size();
+  }
+}
+
+// Partitions take the tiles of all cells in order, so only the last one is not full.
+void CellBuilder::plan_partitions() {
+  size_t tile_count = max_tile_count_;
+  size_t vector_bytes = 0;
+  for (uint32_t cell = 0; cell < cells_.size(); ++cell) {
+    const std::span<const SourceSlot> slots = cells_[cell].slots;
+    for (size_t first = 0; first < slots.size(); first += kTileRowCount, ++tile_count) {
+      if (tile_count == max_tile_count_ || vector_bytes > kMaxPartitionVectorBytes) {
+        partition_pieces_.emplace_back();
+        tile_count = vector_bytes = 0;
+      }
+      if (tile_count == 0 || first == 0) {
+        partition_pieces_.back().push_back({cell, &cells_[cell], slots.subspan(first, 0)});
+      }
+      const std::span<const SourceSlot> tile =
+          slots.subspan(first, std::min(kTileRowCount, slots.size() - first));
+      std::span<const SourceSlot>& piece_slots = partition_pieces_.back().back().slots;
+      piece_slots = {piece_slots.begin(), tile.end()};
+      for (const SourceSlot& slot : tile) {
+        vector_bytes += slot.fingerprint.get_size_bytes();
+      }
+    }
+  }
+  for (const std::vector<CellPiece>& pieces : partition_pieces_) {
+    Partition& partition = layout_->partitions.emplace_back();
+    partition.axis_count = axes_.axis_count;
+    partition.first_tile = layout_->first_tiles.emplace_back(layout_->tile_count);
+    for (const CellPiece& piece : pieces) {
+      partition.tile_count += count_tiles(piece.slots.size());
+    }
+    layout_->tile_count += (partition.tile_count + kWordTileCount - 1) / kWordTileCount * kWordTileCount;
+  }
+}
+
+void CellBuilder::allocate_slots() {
+  size_t row_count = 0;
+  for (const SegmentView& view : sources_.get_segments()) {
+    const CellLayout::SegmentSlots& segment = layout_->segment_slots.emplace_back(CellLayout::SegmentSlots{
+        find_row(view, layout_->positions.begin), find_row(view, layout_->positions.end), row_count});
+    row_count += segment.end_row - segment.first_row;
+  }
+  layout_->slots.emplace(row_count, choose_page_size(*layout_));
+}
+
+size_t CellBuilder::build_partition_at(size_t index) {
+  MutexLock lock(mutex_);
+  std::unique_ptr<PostingTableBuilder> postings;
+  if (!idle_posting_builders_.empty()) {
+    postings = std::move(idle_posting_builders_.back());
+    idle_posting_builders_.pop_back();
+  }
+  lock.unlock();
+  postings = postings ? std::move(postings) : std::make_unique<PostingTableBuilder>();
+  build_partition(partition_pieces_[index], sources_, *postings, *layout_, layout_->partitions[index]);
+  lock.lock();
+  idle_posting_builders_.push_back(std::move(postings));
+  size_t slot_count = 0;
+  for (const CellPiece& piece : partition_pieces_[index]) {
+    slot_count += piece.slots.size();
+  }
+  return slot_count;
+}
+
+}  // namespace driftless

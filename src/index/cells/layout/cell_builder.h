@@ -1,0 +1,51 @@
+// Builds a CellLayout in steps: one for each source, then for each cell, and then for each partition.
+#pragma once
+
+#include "index/cells/layout/partition_builder.h"
+#include "index/layout/build_job.h"
+#include "index/shard_index_options.h"
+#include "scoring/space_scorer.h"
+
+namespace driftless {
+
+class CellBuilder : public BuildJob {
+ public:
+  // Takes the rows of `positions` that are visible in segments. Either old_layouts cover them all, or there
+  // are none.
+  CellBuilder(const std::vector<SegmentView>& segments, PositionRange positions,
+              std::vector<LayoutPointer> old_layouts, SpaceScorerPointer scorer,
+              const CellLayoutOptions& options);
+
+  // Requires that the last step has run. Returns null if an old layout is damaged.
+  LayoutPointer get_layout() const { return has_failed_ ? nullptr : layout_; }
+
+ private:
+  enum class Phase { kNone, kCollect, kArrange, kBuild };
+
+  size_t start_next_phase() override;
+  double run_phase_step(size_t step) override;
+
+  void collect_rows(size_t source);
+  size_t count_arrangement_steps() const;
+  void plan_partitions();
+  void allocate_slots();
+  // Returns the partition's slot count.
+  size_t build_partition_at(size_t index);
+
+  const SpaceScorerPointer scorer_;
+  const CellAxes& axes_;
+  const size_t max_tile_count_;
+  const std::shared_ptr<CellLayout> layout_ = std::make_shared<CellLayout>();
+  const SourceRows sources_;
+
+  Phase phase_ = Phase::kNone;
+  std::atomic<bool> has_failed_ = false;
+  Mutex mutex_;
+  std::vector<std::vector<SourceRow>>
+      cell_rows_;  // Guarded by mutex_ during kCollect, like the layout's row_count.
+  std::vector<SourceCell> cells_;
+  std::vector<std::vector<CellPiece>> partition_pieces_;
+  std::vector<std::unique_ptr<PostingTableBuilder>> idle_posting_builders_ GUARDED_BY(mutex_);
+};
+
+}  // namespace driftless

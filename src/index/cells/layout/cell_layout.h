@@ -1,0 +1,83 @@
+// The layout of model format 3. It holds the only copy in memory of its rows' vectors.
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "common/concurrency/mutex.h"
+#include "index/cells/layout/partition.h"
+
+namespace driftless {
+
+// Allocates the bytes of a layout's partitions, which are freed together. Thread-safe.
+class PartitionStorage {
+ public:
+  // The result is zeroed, and begins a cache line.
+  std::span<std::byte> allocate(size_t size_bytes, PageSize page_size);
+
+ private:
+  Mutex mutex_;
+  std::deque<MappedArray<std::byte>> mappings_ GUARDED_BY(mutex_);
+  std::span<std::byte> free_bytes_ GUARDED_BY(mutex_);
+};
+
+struct CellLayout : Layout {
+  // The rows of one segment that lie in the layout's positions.
+  struct SegmentSlots {
+    uint32_t first_row;
+    uint32_t end_row;
+    size_t first_index;  // In `slots`.
+  };
+  struct Location {
+    const Partition* partition;
+    Slot slot;
+  };
+
+  // Returns the slot, counted over all partitions, of each row from first_row on. That of a row that was
+  // deleted before the layout was built is zero.
+  std::span<const uint32_t> get_slots(size_t segment_index) const {
+    const SegmentSlots& segment = segment_slots[segment_index];
+    return {slots->data() + segment.first_index, segment.end_row - segment.first_row};
+  }
+  uint32_t get_slot(LayoutEntry row) const {
+    return get_slots(
+        row.get_segment_index())[row.get_row() - segment_slots[row.get_segment_index()].first_row];
+  }
+  Location locate_row(LayoutEntry row) const;
+  // Returns nothing if the row is outside the layout's positions.
+  std::optional<LayoutEntry> find_entry(const Segment& segment, uint32_t row) const;
+  // True if the row's slot has its entry, and exactly the passage's cell and coordinates, and all its terms.
+  bool holds_passage(LayoutEntry row, const CellPassage& passage, VectorFingerprint fingerprint) const;
+
+  // Calls visit with the rows of the partition, and with some deleted ones, until it returns false. Reads
+  // nothing from the partition's arrays.
+  void visit_rows(const Partition& partition, absl::FunctionRef<bool(LayoutEntry)> visit) const;
+  void visit_damaged_rows(size_t check_number, absl::FunctionRef<void(LayoutEntry)> visit) const override;
+  size_t get_size_bytes() const override;
+
+  std::deque<Partition> partitions;
+  std::vector<uint32_t> first_tiles;  // Of each partition.
+  size_t tile_count = 0;              // Including the gaps between partitions. A multiple of kWordTileCount.
+  std::vector<SegmentSlots> segment_slots;
+  std::optional<MappedArray<uint32_t>> slots;
+  PartitionStorage storage;
+};
+
+inline const CellLayout& get_cell_layout(const LayoutPointer& layout) {
+  return static_cast<const CellLayout&>(*layout);
+}
+
+// Returns the view of each of the layout's segments, or null if compaction has dropped it.
+std::vector<const SegmentView*> match_segments(const Layout& layout, std::span<const SegmentView> segments);
+
+// segments is a result of match_segments().
+inline bool is_entry_visible(std::span<const SegmentView* const> segments, LayoutEntry row) {
+  const SegmentView* view = segments[row.get_segment_index()];
+  return view != nullptr && is_row_visible(*view, row.get_row());
+}
+
+// The same for any row of a partition, which may be damaged.
+bool has_visible_rows(const CellLayout& layout, const Partition& partition,
+                      std::span<const SegmentView* const> segments);
+
+}  // namespace driftless

@@ -1,0 +1,105 @@
+// Up to 65,536 rows of a few cells, with everything that a search reads about them.
+//
+// Each cell's rows are ordered so that the 64 of a tile point in similar directions. Coordinates are stored
+// in blocks of 16 vectors, as the dot product instructions read them: one cache line for every four axes.
+#pragma once
+
+#include <atomic>
+#include <span>
+#include <vector>
+
+#include "index/cells/postings/posting_table.h"
+#include "index/layout/layout.h"
+
+namespace driftless {
+
+inline constexpr size_t kBlockRowCount = 16;
+inline constexpr size_t kTileBlockCount = kTileRowCount / kBlockRowCount;
+inline constexpr size_t kLineAxisCount = 4;
+
+struct alignas(64) CacheLine : std::array<int8_t, 64> {};
+
+CellCoordinates read_block_vector(const CacheLine* block, size_t lane, size_t axis_count);
+void write_block_vector(CacheLine* block, size_t lane, size_t axis_count, const CellCoordinates& coordinates);
+
+// A cone around a tile's center that contains its rows. A group of 16 tiles is a block of their centers, and
+// then a line of these.
+struct TileCone {
+  static constexpr float kCosineScale = 32767;
+  static constexpr float kInverseNormScale = 1 << 22;  // Centers have a norm of about 127.
+
+  uint16_t inverse_center_norm;
+  int16_t min_cosine;  // Of a row's angle to the center, rounded down.
+};
+
+// Identifies an encoded vector. Rows of one cell with equal coordinates and fingerprints share a slot.
+struct VectorFingerprint {
+  static VectorFingerprint compute(std::string_view vector);
+  // An upper bound, for any vector below a megabyte.
+  size_t get_size_bytes() const { return ((bits & kSizeMask) + 1) * kSizeUnitBytes; }
+  auto operator<=>(const VectorFingerprint&) const = default;
+
+  static constexpr uint64_t kSizeMask = 0xFFFF;
+  static constexpr size_t kSizeUnitBytes = 16;
+  uint64_t bits;  // The size, below 48 bits of the digest.
+};
+
+// The slots of one cell in a partition. They begin with a tile, and have no gap.
+struct CellRange {
+  uint32_t get_first_slot() const { return first_tile * kTileRowCount; }
+  uint32_t get_end_tile() const { return first_tile + (slot_count + kTileRowCount - 1) / kTileRowCount; }
+  // Returns the index of slot in the arrays of the partition, which pad a cell only to a whole block.
+  uint32_t get_element(uint32_t slot) const { return first_block * kBlockRowCount + slot - get_first_slot(); }
+
+  uint32_t cell;
+  uint32_t first_tile;
+  uint32_t first_block;
+  uint32_t slot_count;
+};
+
+// Immutable once built, except for its flags. The arrays lie within `bytes`, which the layout owns.
+struct Partition {
+  // Returns null for a slot that does not exist.
+  const CellRange* find_range(uint32_t slot) const;
+  size_t get_block_line_count() const { return axis_count / kLineAxisCount; }
+  const CacheLine* get_block(uint32_t element) const {
+    return blocks + element / kBlockRowCount * get_block_line_count();
+  }
+  const CacheLine* get_group(uint32_t group) const { return groups + group * (get_block_line_count() + 1); }
+  CellCoordinates get_coordinates(uint32_t element) const {
+    return read_block_vector(get_block(element), element % kBlockRowCount, axis_count);
+  }
+  // Returns the rows of a slot, ordered by ID.
+  std::span<const LayoutEntry> get_rows(uint32_t element) const {
+    const LayoutEntry& entry = entries[element];
+    if (!entry.is_duplicate_list()) {
+      return {&entry, 1};
+    }
+    return {duplicates + duplicate_offsets[entry.get_list_index()],
+            duplicates + duplicate_offsets[entry.get_list_index() + 1]};
+  }
+
+  uint64_t compute_checksum() const;
+  // After a mismatch, is_damaged is true, and the arrays must not be read.
+  bool verify_checksum() const;
+
+  PostingTable postings;
+  std::span<const CellRange> ranges;
+  const CacheLine* groups = nullptr;
+  const CacheLine* blocks = nullptr;
+  const LayoutEntry* entries = nullptr;  // By element.
+  uint32_t axis_count = 0;
+  uint32_t tile_count = 0;
+  uint32_t first_tile = 0;  // In the layout. A multiple of kWordTileCount.
+  float max_norm = 0;       // Of any row's coordinates.
+  mutable std::atomic<bool> is_damaged = false;
+  mutable std::atomic<bool> is_vacated = false;  // It is damaged, and a search has seen all its rows deleted.
+
+  const VectorFingerprint* fingerprints = nullptr;  // By element.
+  const uint32_t* duplicate_offsets = nullptr;
+  const LayoutEntry* duplicates = nullptr;
+  std::span<const std::byte> bytes;
+  uint64_t checksum = 0;
+};
+
+}  // namespace driftless

@@ -1,0 +1,126 @@
+#include "index/cells/layout/partition_builder.h"
+
+#include "index/cells/layout/tile_geometry.h"
+
+namespace driftless {
+namespace {
+
+// The arrays of a partition, before they are copied to one allocation.
+struct PartitionArrays {
+  std::vector<CellRange> ranges;
+  std::vector<CacheLine> groups;
+  std::vector<CacheLine> blocks;
+  std::vector<LayoutEntry> entries;
+  std::vector<VectorFingerprint> fingerprints;
+  std::vector<uint32_t> duplicate_offsets = {0};
+  std::vector<LayoutEntry> duplicates;
+};
+
+// Returns the slot of each row of the pieces.
+std::vector<SourceRows::SlotAssignment> assign_slots(std::span<const CellPiece> pieces,
+                                                     PartitionArrays& arrays) {
+  std::vector<SourceRows::SlotAssignment> assignments;
+  for (uint32_t tile_count = 0; const CellPiece& piece : pieces) {
+    const CellRange& range = arrays.ranges.emplace_back(
+        CellRange{piece.cell, tile_count, static_cast<uint32_t>(arrays.entries.size() / kBlockRowCount),
+                  static_cast<uint32_t>(piece.slots.size())});
+    tile_count = range.get_end_tile();
+    for (uint32_t slot = range.get_first_slot(); const SourceSlot& source : piece.slots) {
+      assignments.push_back({source.row, static_cast<Slot>(slot++)});
+      arrays.fingerprints.push_back(source.fingerprint);
+      arrays.entries.push_back(source.row.entry);
+      if (source.duplicate_list != UINT32_MAX) {
+        arrays.entries.back() = LayoutEntry::refer_to_duplicates(arrays.duplicate_offsets.size() - 1);
+        std::ranges::copy(piece.source->duplicate_lists[source.duplicate_list],
+                          std::back_inserter(arrays.duplicates));
+        arrays.duplicate_offsets.push_back(arrays.duplicates.size());
+      }
+    }
+    arrays.entries.resize((arrays.entries.size() + kBlockRowCount - 1) / kBlockRowCount * kBlockRowCount);
+    arrays.fingerprints.resize(arrays.entries.size());
+  }
+  return assignments;
+}
+
+// coordinates are those of all slots, in order.
+void write_tiles(std::span<const CellCoordinates> coordinates, PartitionArrays& arrays,
+                 Partition& partition) {
+  const size_t line_count = partition.get_block_line_count();
+  arrays.blocks.resize(arrays.entries.size() / kBlockRowCount * line_count);
+  arrays.groups.resize((partition.tile_count + kBlockRowCount - 1) / kBlockRowCount * (line_count + 1));
+  for (const CellRange& range : arrays.ranges) {
+    for (uint32_t index = 0; index < range.slot_count; ++index) {
+      write_block_vector(&arrays.blocks[(range.first_block + index / kBlockRowCount) * line_count],
+                         index % kBlockRowCount, partition.axis_count, coordinates[index]);
+    }
+    for (uint32_t tile = range.first_tile, index = 0; index < range.slot_count;
+         ++tile, index += kTileRowCount) {
+      const TileBound bound = compute_tile_bound(
+          coordinates.subspan(index, std::min<size_t>(kTileRowCount, range.slot_count - index)));
+      CacheLine* group = &arrays.groups[tile / kBlockRowCount * (line_count + 1)];
+      write_block_vector(group, tile % kBlockRowCount, partition.axis_count, bound.center);
+      std::memcpy(&group[line_count][tile % kBlockRowCount * sizeof(TileCone)], &bound.cone,
+                  sizeof(TileCone));
+      partition.max_norm = std::max(partition.max_norm, bound.max_norm);
+    }
+    coordinates = coordinates.subspan(range.slot_count);
+  }
+}
+
+void store_arrays(const PartitionArrays& arrays, const PostingTableBuilder::EncodedTable& table,
+                  CellLayout& layout, Partition& partition) {
+  const auto get_padded_size = [](const auto& array) {
+    return (std::span(array).size_bytes() + sizeof(CacheLine) - 1) / sizeof(CacheLine) * sizeof(CacheLine);
+  };
+  const std::span<std::byte> bytes = layout.storage.allocate(
+      get_padded_size(arrays.ranges) + get_padded_size(table.bytes) + get_padded_size(arrays.groups) +
+          get_padded_size(arrays.blocks) + get_padded_size(arrays.entries) +
+          get_padded_size(arrays.fingerprints) + get_padded_size(arrays.duplicate_offsets) +
+          get_padded_size(arrays.duplicates),
+      choose_page_size(layout));
+  std::byte* next = bytes.data();
+  const auto store = [&]<typename Array>(const Array& array) {
+    std::ranges::copy(std::as_bytes(std::span(array)), next);
+    return reinterpret_cast<const typename Array::value_type*>(
+        std::exchange(next, next + get_padded_size(array)));
+  };
+  partition.ranges = {store(arrays.ranges), arrays.ranges.size()};
+  partition.postings = PostingTable(store(table.bytes), table.bucket_count);
+  partition.groups = store(arrays.groups);
+  partition.blocks = store(arrays.blocks);
+  partition.entries = store(arrays.entries);
+  partition.fingerprints = store(arrays.fingerprints);
+  partition.duplicate_offsets = store(arrays.duplicate_offsets);
+  partition.duplicates = store(arrays.duplicates);
+  partition.bytes = bytes;
+  partition.checksum = partition.compute_checksum();
+}
+
+void record_slots(const Partition& partition, CellLayout& layout) {
+  for (const CellRange& range : partition.ranges) {
+    for (uint32_t slot = range.get_first_slot(); slot < range.get_first_slot() + range.slot_count; ++slot) {
+      for (const LayoutEntry row : partition.get_rows(range.get_element(slot))) {
+        const CellLayout::SegmentSlots& segment = layout.segment_slots[row.get_segment_index()];
+        (*layout.slots)[segment.first_index + row.get_row() - segment.first_row] =
+            partition.first_tile * kTileRowCount + slot;
+      }
+    }
+  }
+}
+
+}  // namespace
+
+PageSize choose_page_size(const CellLayout& layout) {
+  constexpr size_t kMinHugePageRowCount = 100'000;
+  return layout.row_count >= kMinHugePageRowCount ? PageSize::kHuge : PageSize::kSmall;
+}
+
+void build_partition(std::span<const CellPiece> pieces, const SourceRows& sources,
+                     PostingTableBuilder& postings, CellLayout& layout, Partition& partition) {
+  PartitionArrays arrays;
+  write_tiles(sources.read_vectors(assign_slots(pieces, arrays), postings), arrays, partition);
+  store_arrays(arrays, postings.encode_table(), layout, partition);
+  record_slots(partition, layout);
+}
+
+}  // namespace driftless

@@ -1,0 +1,154 @@
+#include "index/cells/layout/source_rows.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+
+#include "index/cells/cell_column.h"
+#include "index/cells/layout/tile_geometry.h"
+
+namespace driftless {
+
+SourceRows::SourceRows(std::vector<SegmentView> segments, PositionRange positions,
+                       std::vector<LayoutPointer> old_layouts, const CellAxes& axes)
+    : segments_(std::move(segments)),
+      positions_(positions),
+      old_layouts_(std::move(old_layouts)),
+      axes_(axes) {
+  for (const LayoutPointer& layout : old_layouts_) {
+    for (const Partition& partition : get_cell_layout(layout).partitions) {
+      partitions_.push_back({&partition, old_segments_.size()});
+    }
+    old_segments_.push_back(match_segments(*layout, segments_));
+  }
+  DRIFTLESS_CHECK(partitions_.size() < SourceRow::kNoPartition);
+}
+
+bool SourceRows::collect_rows(size_t source, std::span<std::vector<SourceRow>> cell_rows) const {
+  if (old_layouts_.empty()) {
+    const SegmentView& view = segments_[source];
+    for (uint32_t row = find_row(view, positions_.begin), end = find_row(view, positions_.end); row < end;
+         ++row) {
+      if (is_row_visible(view, row)) {
+        const auto cell = static_cast<uint8_t>(get_encoded_vector(view, row).front());
+        DRIFTLESS_CHECK(cell < cell_rows.size());
+        cell_rows[cell].push_back({{source, row}});
+      }
+    }
+    return true;
+  }
+  const auto [partition, layout_index] = partitions_[source];
+  const std::vector<const SegmentView*>& segments = old_segments_[layout_index];
+  if (!partition->verify_checksum()) {
+    return !has_visible_rows(get_cell_layout(old_layouts_[layout_index]), *partition, segments);
+  }
+  for (const CellRange& range : partition->ranges) {
+    for (uint32_t slot = range.get_first_slot(); slot < range.get_first_slot() + range.slot_count; ++slot) {
+      for (const LayoutEntry row : partition->get_rows(range.get_element(slot))) {
+        if (is_entry_visible(segments, row)) {
+          const size_t segment_index = segments[row.get_segment_index()] - segments_.data();
+          cell_rows[range.cell].push_back(
+              {{segment_index, row.get_row()}, static_cast<uint16_t>(source), static_cast<Slot>(slot)});
+        }
+      }
+    }
+  }
+  return true;
+}
+
+const std::string_view& SourceRows::get_vector(SourceRow row) const {
+  return get_encoded_vector(segments_[row.entry.get_segment_index()], row.entry.get_row());
+}
+
+template <typename GetRow>
+void SourceRows::prefetch_vectors(size_t index, size_t count, const GetRow& get_row) const {
+  constexpr size_t kPrefetchDistance = 8;
+  if (old_layouts_.empty() && index + 2 * kPrefetchDistance < count) {
+    __builtin_prefetch(&get_vector(get_row(index + 2 * kPrefetchDistance)));
+    const std::string_view vector = get_vector(get_row(index + kPrefetchDistance));
+    prefetch_bytes(vector.data(), vector.size());
+  }
+}
+
+std::pair<CellCoordinates, VectorFingerprint> SourceRows::read_summary(SourceRow row) const {
+  if (old_layouts_.empty()) {
+    const std::string_view vector = get_vector(row);
+    return {get_cell_coordinates(vector, axes_), VectorFingerprint::compute(vector)};
+  }
+  const Partition& partition = *partitions_[row.partition].partition;
+  const uint32_t element = partition.find_range(row.slot)->get_element(row.slot);
+  return {partition.get_coordinates(element), partition.fingerprints[element]};
+}
+
+SourceCell SourceRows::arrange_cell(std::span<const SourceRow> rows) const {
+  SourceCell cell;
+  std::vector<SourceSlot> slots;
+  std::vector<CellCoordinates> coordinates;
+  absl::flat_hash_map<uint64_t, uint32_t> slot_indexes(rows.size());
+  for (size_t index = 0; index < rows.size(); ++index) {
+    prefetch_vectors(index, rows.size(), [&](size_t later_index) { return rows[later_index]; });
+    const auto [row_coordinates, fingerprint] = read_summary(rows[index]);
+    // Vectors whose fingerprints collide take the following keys.
+    uint64_t key = fingerprint.bits;
+    uint32_t slot_index = 0;
+    do {
+      slot_index = slot_indexes.try_emplace(key++, slots.size()).first->second;
+    } while (slot_index < slots.size() &&
+             (coordinates[slot_index] != row_coordinates || slots[slot_index].fingerprint != fingerprint));
+    if (slot_index == slots.size()) {
+      slots.push_back({.row = rows[index], .fingerprint = fingerprint});
+      coordinates.push_back(row_coordinates);
+      continue;
+    }
+    SourceSlot& slot = slots[slot_index];
+    if (slot.duplicate_list == UINT32_MAX) {
+      slot.duplicate_list = cell.duplicate_lists.size();
+      cell.duplicate_lists.push_back({slot.row.entry});
+    }
+    cell.duplicate_lists[slot.duplicate_list].push_back(rows[index].entry);
+  }
+  for (std::vector<LayoutEntry>& list : cell.duplicate_lists) {
+    std::ranges::sort(list, {}, [&](LayoutEntry row) {
+      return segments_[row.get_segment_index()].segment->get_id(row.get_row());
+    });
+  }
+  cell.slots.resize(slots.size());
+  std::ranges::transform(order_into_tiles(coordinates), cell.slots.begin(),
+                         [&](uint32_t index) { return slots[index]; });
+  return cell;
+}
+
+std::vector<CellCoordinates> SourceRows::read_vectors(std::span<const SlotAssignment> rows,
+                                                      PostingTableBuilder& postings) const {
+  std::vector<CellCoordinates> coordinates(rows.size());
+  if (old_layouts_.empty()) {
+    CellPassage passage;
+    for (size_t index = 0; index < rows.size(); ++index) {
+      prefetch_vectors(index, rows.size(), [&](size_t later_index) { return rows[later_index].row; });
+      DRIFTLESS_CHECK(decode_cell_passage(get_vector(rows[index].row), axes_, passage));
+      coordinates[index] = passage.coordinates;
+      postings.add_row(rows[index].slot, passage.terms);
+    }
+    return coordinates;
+  }
+  std::map<uint16_t, std::vector<SlotAssignment>> rows_by_partition;
+  for (size_t index = 0; index < rows.size(); ++index) {
+    coordinates[index] = read_summary(rows[index].row).first;
+    rows_by_partition[rows[index].row.partition].push_back(rows[index]);
+  }
+  std::vector<Slot> target_slots(kMaxPartitionTileCount * kTileRowCount);
+  for (const auto& [partition, assignments] : rows_by_partition) {
+    SlotSet selection;
+    for (const auto [row, slot] : assignments) {
+      selection.insert(row.slot);
+      target_slots[row.slot] = slot;
+    }
+    partitions_[partition].partition->postings.visit_postings(
+        selection, [&](TermKey key, std::span<const Slot> slots) {
+          postings.add_term(key, slots, target_slots.data());
+        });
+  }
+  return coordinates;
+}
+
+}  // namespace driftless

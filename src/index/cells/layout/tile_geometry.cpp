@@ -1,0 +1,202 @@
+#include "index/cells/layout/tile_geometry.h"
+
+#include <cmath>
+#include <numeric>
+
+#include "index/multiversioned.h"
+
+namespace driftless {
+namespace {
+
+// A split is trained on a sample of at most this many vectors.
+constexpr size_t kMaxSampleCount = 256;
+constexpr size_t kSplitIterationCount = 5;
+constexpr size_t kCenterIterationCount = 24;
+constexpr float kCenterNorm = 127;
+constexpr float kDirectionNorm = 8192;
+
+// Dot products of 16-bit integers vectorize on every processor.
+struct alignas(64) WideVector : std::array<int16_t, kMaxAxisCount> {};
+using Sums = std::array<int32_t, kMaxAxisCount>;
+using Direction = std::array<float, kMaxAxisCount>;
+
+[[gnu::always_inline]] inline int32_t multiply(const WideVector& left, const WideVector& right) {
+  int32_t sum = 0;
+#pragma GCC unroll 1  // Unrolled, it would not be vectorized.
+  for (size_t axis = 0; axis < kMaxAxisCount; ++axis) {
+    sum += left[axis] * right[axis];
+  }
+  return sum;
+}
+
+template <typename Sum, typename Value>
+[[gnu::always_inline]] inline void add_scaled(std::array<Sum, kMaxAxisCount>& sums, const Value& values,
+                                              Sum factor) {
+  for (size_t axis = 0; axis < kMaxAxisCount; ++axis) {
+    sums[axis] += factor * static_cast<Sum>(values[axis]);
+  }
+}
+
+// Returns direction with about that norm. A zero vector gives the first axis.
+[[gnu::always_inline]] inline WideVector scale_to_norm(const Direction& direction, float norm) {
+  std::array<float, 8> squares{};
+  for (size_t axis = 0; axis < kMaxAxisCount; ++axis) {
+    squares[axis % squares.size()] += direction[axis] * direction[axis];
+  }
+  const float length = std::sqrt(std::reduce(squares.begin(), squares.end()));
+  WideVector scaled{};
+  if (length < 1e-9F) {
+    scaled[0] = static_cast<int16_t>(norm);
+    return scaled;
+  }
+  const float factor = norm / length;
+  for (size_t axis = 0; axis < kMaxAxisCount; ++axis) {
+    scaled[axis] = static_cast<int16_t>(direction[axis] * factor + std::copysign(0.5F, direction[axis]));
+  }
+  return scaled;
+}
+
+WideVector widen(const CellCoordinates& coordinates) {
+  WideVector wide;
+  std::ranges::copy(coordinates, wide.begin());
+  return wide;
+}
+
+struct Member {
+  int32_t position;  // Along the direction of the current split.
+  uint32_t index;
+};
+
+// Runs two-means on a sample, sets the members' positions, and returns how many are on the low side.
+[[DRIFTLESS_MULTIVERSIONED]] size_t project_members(const WideVector* vectors, std::span<Member> members) {
+  const size_t stride = (members.size() + kMaxSampleCount - 1) / kMaxSampleCount;
+  std::array<const WideVector*, kMaxSampleCount> sample;
+  size_t sample_count = 0;
+  Sums total{};
+  for (size_t index = 0; index < members.size(); index += stride) {
+    add_scaled(total, *(sample[sample_count++] = &vectors[members[index].index]), 1);
+  }
+  // The first direction joins two distant vectors.
+  const auto find_farthest = [&](const WideVector& origin) {
+    return *std::min_element(sample.begin(), sample.begin() + sample_count,
+                             [&](const WideVector* left, const WideVector* right) {
+                               return multiply(*left, origin) < multiply(*right, origin);
+                             });
+  };
+  Direction high{};
+  Direction low{};
+  add_scaled(high, *sample[sample_count / 2], 1.0F);
+  add_scaled(low, *find_farthest(*sample[sample_count / 2]), 1.0F);
+  WideVector normal;
+  int32_t boundary = 0;
+  for (size_t iteration = 0;; ++iteration) {
+    Direction difference = high;
+    add_scaled(difference, low, -1.0F);
+    normal = scale_to_norm(difference, kDirectionNorm);
+    WideVector double_middle;
+    for (size_t axis = 0; axis < kMaxAxisCount; ++axis) {
+      double_middle[axis] = static_cast<int16_t>(high[axis] + low[axis]);
+    }
+    boundary = multiply(normal, double_middle) / 2;
+    if (iteration == kSplitIterationCount) {
+      break;
+    }
+    Sums high_sums{};
+    int32_t high_count = 0;
+    for (size_t index = 0; index < sample_count; ++index) {
+      const int32_t is_high = multiply(normal, *sample[index]) >= boundary ? 1 : 0;
+      for (size_t axis = 0; axis < kMaxAxisCount; ++axis) {
+        high_sums[axis] += (*sample[index])[axis] & -is_high;
+      }
+      high_count += is_high;
+    }
+    const float high_factor = 1 / static_cast<float>(std::max(1, high_count));
+    const float low_factor = 1 / static_cast<float>(std::max<size_t>(1, sample_count - high_count));
+    for (size_t axis = 0; axis < kMaxAxisCount; ++axis) {
+      high[axis] = high_factor * static_cast<float>(high_sums[axis]);
+      low[axis] = low_factor * static_cast<float>(total[axis] - high_sums[axis]);
+    }
+  }
+  size_t low_count = 0;
+  for (Member& member : members) {
+    member.position = multiply(normal, vectors[member.index]);
+    low_count += member.position < boundary ? 1 : 0;
+  }
+  return low_count;
+}
+
+// Each split is rounded to whole tiles, and leaves a sixteenth on either side, which bounds the depth.
+void order_members(const WideVector* vectors, std::span<Member> members) {
+  if (members.size() <= kTileRowCount) {
+    return;
+  }
+  const size_t tile_count = (members.size() + kTileRowCount - 1) / kTileRowCount;
+  const size_t min_tile_count = 1 + tile_count / 16;
+  const size_t low_count =
+      kTileRowCount * std::clamp((project_members(vectors, members) + kTileRowCount / 2) / kTileRowCount,
+                                 min_tile_count, tile_count - min_tile_count);
+  std::ranges::nth_element(members, members.begin() + static_cast<ptrdiff_t>(low_count), {},
+                           &Member::position);
+  order_members(vectors, members.first(low_count));
+  order_members(vectors, members.subspan(low_count));
+}
+
+// Moves the mean towards the center of the smallest enclosing ball (Badoiu and Clarkson, 2003).
+[[DRIFTLESS_MULTIVERSIONED]] WideVector find_center(std::span<const WideVector> vectors) {
+  constexpr float kFirstStepShare = 0.125;
+  Direction center{};
+  for (const WideVector& vector : vectors) {
+    add_scaled(center, vector, 1 / (kFirstStepShare * static_cast<float>(vectors.size())));
+  }
+  for (size_t iteration = 0; iteration < kCenterIterationCount; ++iteration) {
+    const WideVector direction = scale_to_norm(center, kCenterNorm);
+    int32_t farthest = INT32_MAX;  // The product, and in the low bits the index.
+    for (size_t index = 0; index < vectors.size(); ++index) {
+      farthest = std::min(farthest, multiply(direction, vectors[index]) * int32_t{kTileRowCount} +
+                                        static_cast<int32_t>(index));
+    }
+    add_scaled(center, vectors[farthest & (kTileRowCount - 1)], 1.0F);
+  }
+  return scale_to_norm(center, kCenterNorm);
+}
+
+}  // namespace
+
+std::vector<uint32_t> order_into_tiles(std::span<const CellCoordinates> vectors) {
+  std::vector<WideVector> wide_vectors(vectors.size());
+  std::ranges::transform(vectors, wide_vectors.begin(), widen);
+  std::vector<Member> members(vectors.size());
+  for (uint32_t index = 0; index < members.size(); ++index) {
+    members[index].index = index;
+  }
+  order_members(wide_vectors.data(), members);
+  std::vector<uint32_t> order(members.size());
+  std::ranges::transform(members, order.begin(), &Member::index);
+  return order;
+}
+
+TileBound compute_tile_bound(std::span<const CellCoordinates> vectors) {
+  std::array<WideVector, kTileRowCount> buffer;
+  const std::span<const WideVector> wide_vectors(buffer.begin(),
+                                                 std::ranges::transform(vectors, buffer.begin(), widen).out);
+  const WideVector center = find_center(wide_vectors);
+  const double center_norm = std::sqrt(multiply(center, center));
+  double min_cosine = 1;
+  double max_norm = 0;
+  for (const WideVector& vector : wide_vectors) {
+    if (const double norm = std::sqrt(multiply(vector, vector)); norm > 0) {
+      min_cosine = std::min(min_cosine, multiply(center, vector) / (center_norm * norm));
+      max_norm = std::max(max_norm, norm);
+    }
+  }
+  TileBound bound{
+      .cone = {static_cast<uint16_t>(std::lround(TileCone::kInverseNormScale / center_norm)),
+               static_cast<int16_t>(std::max<double>(-TileCone::kCosineScale,
+                                                     std::floor(min_cosine * TileCone::kCosineScale) - 1))},
+      .max_norm = static_cast<float>(max_norm)};
+  std::ranges::transform(center, bound.center.begin(),
+                         [](int16_t value) { return static_cast<int8_t>(value); });
+  return bound;
+}
+
+}  // namespace driftless

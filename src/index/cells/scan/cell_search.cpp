@@ -1,0 +1,338 @@
+#include "index/cells/scan/cell_search.h"
+
+#include <numeric>
+
+#include "index/cells/cell_column.h"
+#include "index/cells/scan/partition_ranking.h"
+#include "index/scan/scan_workspace.h"
+
+namespace driftless {
+namespace {
+
+constexpr WorkCost kAxisCost{2};
+constexpr WorkCost kRankingCost{100};  // Of one partition, like the next.
+constexpr WorkCost kTileWeightCost{300};
+constexpr WorkCost kGroupCost{30};
+constexpr WorkCost kTileCost{25};
+constexpr WorkCost kBlockCost{25};
+constexpr WorkCost kRowCost{10};
+constexpr WorkCost kDecodingCost{250};
+constexpr WorkCost kTermLookupCost{20};
+constexpr WorkCost kSlotFilterRowCost{2};
+
+// Without bitmaps, a search spends about this much on testing rows per hit, divided by the accepted share.
+constexpr double kRowTestNsPerHit = 1500;
+// A search that is testing single rows builds bitmaps once the tests have cost this share of those.
+constexpr double kMaxRowTestShare = 0.25;
+// A filter that accepts more rows is applied to the matches only.
+constexpr double kMaxSlotFilterShare = 0.02;
+// Matches are offered, and the limit tightens, whenever there are this many.
+constexpr size_t kMatchBatchSize = 64;
+constexpr size_t kMaxScoredBlockCount = 4096;
+// A search of fewer rows is not seeded.
+constexpr size_t kMinSeededRowCount = 4096;
+
+int32_t multiply_coordinates(const CellCoordinates& coordinates, const ProjectedQuery& query, size_t cell) {
+  return std::inner_product(coordinates.begin(), coordinates.begin() + query.axis_count,
+                            query.get_coordinates(cell), 0);
+}
+
+}  // namespace
+
+struct CellSearch::Step {
+  bool is_exhausted() const { return cost >= max_cost; }
+
+  WorkCost& cost;
+  WorkCost max_cost;
+  CellWorkspace& workspace;
+  ScanStatistics& statistics;
+};
+
+CellSearch::CellSearch(IndexQuery index_query, std::span<const IndexSnapshotPointer> snapshots)
+    : Search(std::move(index_query), snapshots), axes_(*snapshots.front()->get_scorer()->find_cell_axes()) {}
+
+void CellSearch::run_step(WorkCost& cost, WorkCost max_cost, ScanWorkspace& workspace) {
+  Step step{cost, max_cost, workspace.cells, workspace.statistics};
+  while (!step.is_exhausted() && needs_step()) {
+    if (phase_ != Phase::kFiltering && needs_late_bitmaps()) {
+      phase_after_filtering_ = std::exchange(phase_, Phase::kFiltering);
+    }
+    if (phase_ == Phase::kPlanning) {
+      phase_ = plan_search(step);
+    } else if (phase_ == Phase::kFiltering) {
+      phase_ = build_filter(step);
+    } else if (phase_ == Phase::kRanking) {
+      phase_ = rank_partitions(step);
+    } else if (phase_ == Phase::kDecoding) {
+      phase_ = score_unflushed_rows(step);
+    } else if (!drain_candidates(step)) {
+      phase_ = phase_ == Phase::kSeeding ? finish_seeding() : scan_next_batch(step);
+    }
+  }
+}
+
+CellSearch::Phase CellSearch::plan_search(Step& step) {
+  Result<CellQuery> decoded = decode_cell_query(query.vector);
+  if (const Status status = decoded ? check_query_code(decoded->code) : tl::unexpected(decoded.error());
+      !status) {
+    error = status.error();
+    return Phase::kFinished;
+  }
+  prepare_filter(step.cost);
+  if (error) {
+    return Phase::kFinished;
+  }
+  projected_ = std::make_unique_for_overwrite<ProjectedQuery>();
+  projected_->query = std::move(*decoded);
+  for (const QueryTerm& term : projected_->query.terms) {
+    max_term_score_ += kTermWeightUnit * term.weight;
+  }
+  if (!filter || filter->has_all_bitmaps()) {
+    return filter ? Phase::kFiltering : Phase::kRanking;
+  }
+  // Few rows reach a given limit, so testing those is usually the cheapest.
+  if (has_max_distance()) {
+    return Phase::kRanking;
+  }
+  const auto are_row_tests_cheaper = [&] {
+    return kRowTestNsPerHit * query.k <
+           static_cast<double>(filter->estimate_bitmap_cost(accepted_share_).count()) * accepted_share_;
+  };
+  if (are_row_tests_cheaper()) {
+    accepted_share_ = filter->estimate_accepted_share(step.cost);
+  }
+  return are_row_tests_cheaper() ? Phase::kRanking : Phase::kFiltering;
+}
+
+bool CellSearch::needs_late_bitmaps() const {
+  return filter && !filter->has_all_bitmaps() &&
+         filter->get_row_test_cost() >
+             kMaxRowTestShare * filter->estimate_bitmap_cost(accepted_share_ < 1 ? accepted_share_ : 0);
+}
+
+CellSearch::Phase CellSearch::build_filter(Step& step) {
+  filter->build_bitmaps(step.cost, step.max_cost);
+  if (!filter->has_all_bitmaps()) {
+    return Phase::kFiltering;
+  }
+  if (filter->get_accepted_row_count() == 0) {
+    return Phase::kFinished;
+  }
+  accepted_share_ = static_cast<double>(filter->get_accepted_row_count()) / static_cast<double>(row_count);
+  if (accepted_share_ > kMaxSlotFilterShare) {
+    return phase_after_filtering_;
+  }
+  if (slot_filters_.size() < layouts.size()) {
+    const SearchLayout& layout = layouts[slot_filters_.size()];
+    slot_filters_.emplace_back(*filter, layout);
+    step.cost += kSlotFilterRowCost *
+                 static_cast<int64_t>(accepted_share_ * static_cast<double>(layout.view->layout->row_count));
+    return Phase::kFiltering;
+  }
+  for (PartitionScan& scan : std::span(scans_).subspan(next_scan_)) {
+    if (!slot_filters_[scan.layout_index].restrict_scan(scan)) {
+      scan.max_score = INT32_MIN;
+    }
+  }
+  return phase_after_filtering_;
+}
+
+Status CellSearch::list_partitions() {
+  for (uint32_t index = 0; index < layouts.size(); ++index) {
+    const CellLayout& layout = get_cell_layout(layouts[index].view->layout);
+    for (const Partition& partition : layout.partitions) {
+      if (!partition.is_damaged.load(std::memory_order_relaxed)) [[likely]] {
+        PartitionScan scan{.partition = &partition, .layout_index = index};
+        if (slot_filters_.empty() || slot_filters_[index].restrict_scan(scan)) {
+          scans_.push_back(scan);
+        }
+      } else if (!partition.is_vacated) {
+        std::vector<const SegmentView*> views(layout.segment_numbers.size());
+        for (size_t segment = 0; segment < views.size(); ++segment) {
+          const std::optional<SearchRow> row = layouts[index].find_row({segment, 0});
+          views[segment] = row ? segments[row->segment] : nullptr;
+        }
+        if (has_visible_rows(layout, partition, views)) {
+          return make_error(ErrorCode::kUnavailable,
+                            "a partition of the index is damaged, and awaits its repair");
+        }
+        partition.is_vacated = true;
+      }
+    }
+  }
+  return {};
+}
+
+CellSearch::Phase CellSearch::rank_partitions(Step& step) {
+  if (const Status status = list_partitions(); !status) {
+    error = status.error();
+    return Phase::kFinished;
+  }
+  step.workspace.kernels.project_query(axes_, *projected_);
+  step.cost += kAxisCost * axes_.axes.size() + kRankingCost * scans_.size();
+  rank_scans(scans_, *projected_, get_min_score());
+  for (const SearchLayout& layout : layouts) {
+    step.statistics.covered_pair_count += layout.view->layout->row_count;
+  }
+  const double searched_share = slot_filters_.empty() ? 1 : accepted_share_;
+  if (static_cast<double>(row_count) * searched_share < kMinSeededRowCount ||
+      (has_max_distance() && !query.is_probe)) {
+    return Phase::kScanning;
+  }
+  const auto hit_count = static_cast<size_t>(query.k * searched_share / accepted_share_);
+  blocks_ = select_seed_blocks(scans_, *projected_, get_min_score(), hit_count, step.workspace);
+  step.cost += kGroupCost * step.workspace.group_count + kTileCost * step.workspace.tile_count;
+  return Phase::kSeeding;
+}
+
+CellSearch::Phase CellSearch::finish_seeding() {
+  if (query.is_probe) {
+    return Phase::kFinished;
+  }
+  collector.clear_rows();
+  return Phase::kScanning;
+}
+
+// Batches grow, because the limit tightens most in the first partitions.
+CellSearch::Phase CellSearch::scan_next_batch(Step& step) {
+  const int32_t min_score = get_min_score();
+  // No candidate refers to a scan now, so those that have become useless can be removed.
+  const auto is_useless = [&](const PartitionScan& scan) { return scan.max_score < min_score; };
+  scans_.erase(std::remove_if(scans_.begin() + static_cast<ptrdiff_t>(next_scan_), scans_.end(), is_useless),
+               scans_.end());
+  const auto take_scans = [&](size_t first, size_t count) {
+    return std::span(scans_).subspan(first, std::min(count, scans_.size() - first));
+  };
+  const std::span<const PartitionScan> batch = take_scans(next_scan_, batch_size_);
+  if (batch.empty()) {
+    return Phase::kDecoding;
+  }
+  if (next_scan_ == 0) {
+    prefetch_scans(batch, *projected_);
+  }
+  next_scan_ += batch.size();
+  batch_size_ = std::min(2 * batch_size_, CellWorkspace::kMaxBatchSize);
+  CellWorkspace& workspace = step.workspace;
+  workspace.kernels.select_tiles(batch, *projected_, min_score, workspace);
+  prefetch_scans(take_scans(next_scan_, batch_size_), *projected_);
+  blocks_.clear();
+  next_block_ = 0;
+  workspace.kernels.select_blocks({workspace.tiles.data(), workspace.tile_count}, min_score, workspace,
+                                  blocks_);
+
+  step.cost +=
+      kTileWeightCost * batch.size() + kGroupCost * workspace.group_count + kTileCost * workspace.tile_count;
+  auto& stage_counts = step.statistics.stage_pair_counts;
+  for (const PartitionScan& scan : batch) {
+    stage_counts[0] += scan.partition->tile_count * kTileRowCount;
+  }
+  stage_counts[1] += workspace.group_count * kBlockRowCount * kTileRowCount;
+  stage_counts[2] += workspace.tile_count * kTileRowCount;
+  stage_counts[3] += blocks_.size() * kBlockRowCount;
+  return Phase::kScanning;
+}
+
+bool CellSearch::drain_candidates(Step& step) {
+  if (matches_.empty()) {
+    if (next_block_ == blocks_.size()) {
+      return false;
+    }
+    const auto blocks =
+        std::span(blocks_).subspan(next_block_, std::min(kMaxScoredBlockCount, blocks_.size() - next_block_));
+    const size_t block_count =
+        step.workspace.kernels.score_blocks(blocks, *projected_, get_min_score(), kMatchBatchSize, matches_);
+    next_block_ += block_count;
+    step.cost += kBlockCost * block_count;
+    step.statistics.candidate_count += matches_.size();
+    std::ranges::sort(matches_, {}, &SlotMatch::score);
+  }
+  for (; !matches_.empty() && matches_.back().score >= get_min_score(); matches_.pop_back()) {
+    const auto [scan, element, score] = matches_.back();
+    for (const LayoutEntry entry : scan->partition->get_rows(element).subspan(next_duplicate_)) {
+      if (step.is_exhausted() || needs_late_bitmaps()) {
+        return true;
+      }
+      step.cost += kRowCost;
+      ++next_duplicate_;
+      const std::optional<SearchRow> row = layouts[scan->layout_index].find_row(entry);
+      if (row && !offer_row(kZeroScoreDistance - score, *row, step.cost)) {
+        break;
+      }
+    }
+    next_duplicate_ = 0;
+  }
+  matches_.clear();
+  next_duplicate_ = 0;
+  return true;
+}
+
+std::optional<int32_t> CellSearch::score_encoded_vector(std::string_view vector, int32_t min_score,
+                                                        WorkCost& cost) {
+  cost += kRowCost;
+  int32_t score = multiply_coordinates(get_cell_coordinates(vector, axes_), *projected_,
+                                       static_cast<uint8_t>(vector.front()));
+  if (score + max_term_score_ < min_score) {
+    return std::nullopt;
+  }
+  cost += kDecodingCost;
+  DRIFTLESS_CHECK(decode_cell_passage(vector, axes_, passage_));
+  for (const QueryTerm& term : projected_->query.terms) {
+    score += std::ranges::binary_search(passage_.terms, term.key) ? kTermWeightUnit * term.weight : 0;
+  }
+  return score < min_score ? std::nullopt : std::optional(score);
+}
+
+CellSearch::Phase CellSearch::score_unflushed_rows(Step& step) {
+  for (; !first_uncovered_rows.empty(); first_uncovered_rows.pop_back()) {
+    SearchRow& row = first_uncovered_rows.back();
+    const SegmentView& view = *segments[row.segment];
+    for (; row.row < view.row_count; ++row.row) {
+      if (step.is_exhausted() || needs_late_bitmaps()) {
+        return Phase::kDecoding;
+      }
+      if (!is_row_visible(view, row.row) || (filter && filter->is_rejected_by_bitmap(row))) {
+        continue;
+      }
+      ++step.statistics.scanned_pair_count;
+      if (const std::optional<int32_t> score =
+              score_encoded_vector(get_encoded_vector(view, row.row), get_min_score(), step.cost)) {
+        offer_row(kZeroScoreDistance - *score, row, step.cost);
+      }
+    }
+  }
+  return Phase::kFinished;
+}
+
+std::vector<int32_t> CellSearch::compute_distances(uint32_t segment, std::span<const uint32_t> rows,
+                                                   WorkCost& cost) {
+  const SegmentView& view = *segments[segment];
+  std::vector<const CellLayout*> segment_layouts;
+  for (const SearchLayout& layout : layouts) {
+    if (layout.first_segment <= segment &&
+        std::ranges::count(layout.view->segment_indexes, segment - layout.first_segment) > 0) {
+      segment_layouts.push_back(&get_cell_layout(layout.view->layout));
+    }
+  }
+  const auto score_row = [&](uint32_t row) {
+    for (const CellLayout* layout : segment_layouts) {
+      if (const std::optional<LayoutEntry> entry = layout->find_entry(*view.segment, row)) {
+        const auto [partition, slot] = layout->locate_row(*entry);
+        const CellRange& range = *partition->find_range(slot);
+        int32_t score = multiply_coordinates(partition->get_coordinates(range.get_element(slot)), *projected_,
+                                             range.cell);
+        for (const QueryTerm& term : projected_->query.terms) {
+          score += partition->postings.find_list(term.key).contains(slot) ? kTermWeightUnit * term.weight : 0;
+        }
+        cost += kDecodingCost + kTermLookupCost * projected_->query.terms.size();
+        return score;
+      }
+    }
+    return *score_encoded_vector(get_encoded_vector(view, row), INT32_MIN, cost);
+  };
+  std::vector<int32_t> distances(rows.size());
+  std::ranges::transform(rows, distances.begin(),
+                         [&](uint32_t row) { return kZeroScoreDistance - score_row(row); });
+  return distances;
+}
+
+}  // namespace driftless

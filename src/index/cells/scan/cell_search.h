@@ -1,0 +1,63 @@
+// One query in progress, in model format 3. It shares no pass with other searches.
+#pragma once
+
+#include "index/cells/scan/slot_filter.h"
+
+namespace driftless {
+
+// Without a max_distance, it first scores a few promising blocks, which is all that a probe does. Their k-th
+// score is the first limit for the exact scan, which visits the partitions of all snapshots, the most
+// promising first.
+class CellSearch final : public Search {
+ public:
+  // There is a snapshot, and its scorer has cell axes.
+  CellSearch(IndexQuery index_query, std::span<const IndexSnapshotPointer> snapshots);
+
+  bool needs_step() const override { return phase_ != Phase::kFinished; }
+  void run_step(WorkCost& cost, WorkCost max_cost, ScanWorkspace& workspace) override;
+  std::vector<int32_t> compute_distances(uint32_t segment, std::span<const uint32_t> rows,
+                                         WorkCost& cost) override;
+
+ private:
+  enum class Phase { kPlanning, kFiltering, kRanking, kSeeding, kScanning, kDecoding, kFinished };
+  struct Step;
+
+  int32_t get_min_score() const { return kZeroScoreDistance - collector.get_max_distance(); }
+  bool has_max_distance() const { return query.max_distance != std::numeric_limits<uint32_t>::max(); }
+
+  // Each of these does some work of its phase, and returns the next one.
+  Phase plan_search(Step& step);
+  Phase build_filter(Step& step);
+  Phase rank_partitions(Step& step);
+  Phase finish_seeding();
+  Phase scan_next_batch(Step& step);
+  Phase score_unflushed_rows(Step& step);
+
+  // Fails unless every damaged partition has lost all its rows.
+  Status list_partitions();
+  bool needs_late_bitmaps() const;
+  // Scores the selected blocks and offers their rows. Returns false if none was left.
+  bool drain_candidates(Step& step);
+  // Returns nothing for a row that cannot reach min_score.
+  std::optional<int32_t> score_encoded_vector(std::string_view vector, int32_t min_score, WorkCost& cost);
+
+  const CellAxes& axes_;
+  Phase phase_ = Phase::kPlanning;
+  Phase phase_after_filtering_ = Phase::kRanking;
+  std::unique_ptr<ProjectedQuery> projected_;
+  int32_t max_term_score_ = 0;
+  double accepted_share_ = 1;             // An estimate, until the filter has its bitmaps.
+  std::vector<SlotFilter> slot_filters_;  // By layout, if the filter accepts few rows.
+
+  std::vector<PartitionScan> scans_;
+  size_t next_scan_ = 0;
+  size_t batch_size_ = 1;
+  // The candidates of the current batch. Matches and their rows leave from the end and the start.
+  std::vector<BlockCandidate> blocks_;
+  size_t next_block_ = 0;
+  std::vector<SlotMatch> matches_;
+  size_t next_duplicate_ = 0;  // Of the last match.
+  CellPassage passage_;
+};
+
+}  // namespace driftless

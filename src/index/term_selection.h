@@ -1,0 +1,16 @@
+// Narrows a set of rows down by the terms of model format 3.
+#pragma once
+
+#include <span>
+
+#include "index/snapshot.h"
+#include "index/terms/row_bitmap.h"
+
+namespace driftless {
+
+// rows has one bitmap per segment. Erases visible rows that lack one of the keys, and never one that has them
+// all. It does nothing in formats 1 and 2, and keeps the rows of a damaged partition.
+void retain_rows_with_terms(const IndexSnapshot& snapshot, std::span<const TermKey> keys,
+                            std::span<RowBitmap> rows);
+
+}  // namespace driftless

@@ -1,0 +1,299 @@
+// Property: an index of model format 3 returns exactly what the reference returns.
+#include <gtest/gtest.h>
+
+#include <thread>
+
+#include "index/cells/layout/cell_layout.h"
+#include "index/scan_engine.h"
+#include "index/selection.h"
+#include "index/term_selection.h"
+#include "unit/index/cell_corpus.h"
+
+namespace driftless {
+namespace {
+
+constexpr CellLayoutOptions kSmallLayouts{.flush_row_count = 20,
+                                          .restore_flush_row_count = 900,
+                                          .min_warmed_row_count = 100,
+                                          .partition_tile_count = 20};
+
+struct CellIndex : MirroredIndex {
+  explicit CellIndex(CellDistribution distribution = CellDistribution::kClustered, uint32_t axis_count = 24,
+                     const ShardIndexOptions& options = {.segment_capacity = 512,
+                                                         .max_layout_row_count = 5000,
+                                                         .defers_layouts_during_load = false,
+                                                         .cells = kSmallLayouts})
+      : MirroredIndex(options), corpus(distribution, axis_count, 1) {
+    index.set_scorer(corpus.get_scorer());
+  }
+
+  void put_random_row(const std::string& id) {
+    put(id, corpus.generate_passage(), fmt::format(R"({{"part":{},"rare":{}}})", random() % 4, random() % 70),
+        random() % 3);
+  }
+
+  void load_rows(size_t row_count) {
+    for (size_t row = 0; row < row_count; ++row) {
+      put_random_row(std::to_string(row));
+    }
+    finish_maintenance();
+  }
+
+  IndexHits search_expected(const IndexQuery& query) const {
+    return search_reference(reference, query, corpus.get_scorer());
+  }
+
+  void check_queries(ScanEngine& engine, size_t query_count) {
+    for (size_t count = 0; count < query_count; ++count) {
+      const IndexQuery query =
+          generate_mixed_query(corpus.generate_query(), reference, random, corpus.get_scorer());
+      ASSERT_EQ(engine.search({index.get_snapshot()}, {query}).value()[0], search_expected(query));
+    }
+  }
+
+  size_t count_intact_rows() const {
+    return std::ranges::count_if(reference, [&](const auto& entry) {
+      return index.holds_row({entry.first, entry.second.values, entry.second.vector, entry.second.metadata});
+    });
+  }
+
+  const CellLayout& get_first_layout() const {
+    return get_cell_layout(index.get_snapshot()->get_layouts().at(0).layout);
+  }
+
+  CellCorpus corpus;
+  std::mt19937_64 random{1};
+};
+
+class CellPruningTest : public testing::TestWithParam<std::tuple<InstructionSet, int>> {
+ protected:
+  static CellDistribution get_distribution() {
+    return static_cast<CellDistribution>(std::get<int>(GetParam()));
+  }
+  static uint32_t get_axis_count() { return 16 + 8 * (std::get<int>(GetParam()) % 3); }
+
+  ScanEngine engine_{{.instruction_set = std::get<InstructionSet>(GetParam())}};
+};
+
+// Layouts are flushed, split, merged, built across writes and rebuilt, and their segments are compacted.
+TEST_P(CellPruningTest, never_drops_a_true_result) {
+  CellIndex cells(get_distribution(), get_axis_count());
+  for (const auto& [put_count, erase_count, step_count] :
+       {std::tuple(100, 0, 0), std::tuple(7000, 0, 10000), std::tuple(100, 100, 3),
+        std::tuple(900, 300, 10000), std::tuple(20, 9000, 40), std::tuple(300, 0, 40),
+        std::tuple(0, 0, 10000)}) {
+    const auto generate_id = [&] { return std::to_string(cells.random() % 20000); };
+    for (int put = 0; put < put_count; ++put) {
+      cells.put_random_row(generate_id());
+    }
+    for (int erase = 0; erase < erase_count; ++erase) {
+      cells.erase(generate_id());
+    }
+    cells.index.publish();
+    for (int step = 0; step < step_count && cells.index.run_maintenance_step(); ++step) {
+    }
+    cells.check_queries(engine_, 12);
+  }
+  EXPECT_FALSE(cells.index.run_maintenance_step());
+  EXPECT_EQ(cells.count_intact_rows(), cells.reference.size());
+  size_t stored_row_count = 0;
+  for (const IndexSnapshotPointer snapshot = cells.index.get_snapshot();
+       const SegmentView& view : snapshot->get_segments()) {
+    stored_row_count += view.row_count;
+  }
+  EXPECT_LE(stored_row_count, cells.reference.size() * 5 / 4);
+}
+
+// The sharpest test of the bounds: every row has to survive a limit of exactly its own distance.
+TEST_P(CellPruningTest, keeps_a_row_at_exactly_the_maximum_distance) {
+  CellIndex cells(get_distribution(), get_axis_count());
+  // Tiles of one or two rows have the tightest cones.
+  cells.load_rows(24);
+  for (int count = 0; count < 40; ++count) {
+    IndexQuery query{cells.corpus.generate_query(), 24};
+    const IndexHits hits = cells.search_expected(query);
+    for (const IndexHit& hit : hits) {
+      query.max_distance = hit.distance;
+      ASSERT_EQ(engine_.search({cells.index.get_snapshot()}, {query}).value()[0],
+                cells.search_expected(query));
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(AllDistributions, CellPruningTest,
+                         testing::Combine(testing::ValuesIn(get_supported_instruction_sets()),
+                                          testing::Range(0, to_underlying(CellDistribution::kCount))));
+
+TEST(CellIndexTest, full_partitions_prune_most_rows_and_probes_find_real_hits) {
+  CellIndex cells(CellDistribution::kClustered, 24, {.defers_layouts_during_load = false});
+  cells.load_rows(70'000);
+  ASSERT_EQ(cells.get_first_layout().partitions.front().tile_count, kMaxPartitionTileCount);
+  EXPECT_EQ(cells.index.get_snapshot()->get_segments().front().vectors, nullptr);
+  ScanEngine checked_engine({});
+  cells.check_queries(checked_engine, 10);
+
+  ScanEngine engine({});
+  for (int count = 0; count < 10; ++count) {
+    IndexQuery query{cells.corpus.generate_query(), 5, make_filter(R"({"part":{"none_of":0}})")};
+    EXPECT_EQ(engine.search({cells.index.get_snapshot()}, {query}).value()[0], cells.search_expected(query));
+    query.is_probe = true;
+    const IndexHits hits = engine.search({cells.index.get_snapshot()}, {query}).value()[0];
+    EXPECT_EQ(hits.size(), query.k);
+    for (const IndexHit& hit : hits) {
+      EXPECT_EQ(search_reference({*cells.reference.find(hit.id)}, query, cells.corpus.get_scorer()),
+                IndexHits{hit});
+    }
+  }
+  engine.stop();
+  EXPECT_LT(engine.get_statistics().stage_pair_counts.back(), 10 * 70'000 / 5);
+}
+
+TEST(CellIndexTest, shards_share_one_search) {
+  std::array<CellIndex, 3> shards;
+  ReferenceIndex merged;
+  std::vector<IndexSnapshotPointer> snapshots;
+  for (CellIndex& shard : shards) {
+    for (int row = 0; row < 2000; ++row) {
+      shard.put_random_row(fmt::format("{}-{}", row, snapshots.size()));
+      if (row == 1900) {
+        shard.finish_maintenance();
+      }
+    }
+    shard.index.publish();
+    snapshots.push_back(shard.index.get_snapshot());
+    merged.insert(shard.reference.begin(), shard.reference.end());
+  }
+  CellCorpus& corpus = shards[0].corpus;
+  ScanEngine engine({.thread_count = 2});
+  for (int count = 0; count < 40; ++count) {
+    const IndexQuery query =
+        generate_mixed_query(corpus.generate_query(), merged, shards[0].random, corpus.get_scorer());
+    ASSERT_EQ(engine.search(snapshots, {query}).value()[0],
+              search_reference(merged, query, corpus.get_scorer()));
+  }
+  EXPECT_EQ(engine.search(snapshots, {{"short"}}).error().code, ErrorCode::kInvalidArgument);
+  EXPECT_EQ(engine.search(snapshots, {{encode_code({-128})}}).error().code, ErrorCode::kInvalidArgument);
+}
+
+TEST(CellIndexTest, groups_by_a_field_with_fewer_values_than_k) {
+  CellIndex cells;
+  cells.load_rows(12'000);
+  cells.put("new", cells.corpus.generate_passage(), R"({"part":"other"})");
+  cells.put("none", cells.corpus.generate_passage());
+  for (int row = 0; row < 30; ++row) {
+    cells.put_random_row(std::to_string(row));
+  }
+  cells.finish_maintenance();
+  cells.put("newest", cells.corpus.generate_passage());
+  cells.index.publish();
+  const IndexQuery query{.vector = cells.corpus.generate_query(), .group_field = encode_field("part")};
+  EXPECT_EQ(ScanEngine({}).search({cells.index.get_snapshot()}, {query}).value()[0],
+            cells.search_expected(query));
+}
+
+TEST(CellIndexTest, retains_exactly_the_rows_with_all_terms) {
+  CellIndex cells;
+  cells.load_rows(6000);
+  for (int row = 0; row < 100; ++row) {
+    cells.put_random_row(std::to_string(row));
+  }
+  cells.index.publish();
+  const IndexSnapshotPointer snapshot = cells.index.get_snapshot();
+  for (const std::vector<TermKey>& keys : {std::vector<TermKey>{0}, {0, 1, 2}, {3, 500}, {1, 1'000'000}}) {
+    SegmentRows rows = select_rows(*snapshot, {}, TimePoint::max()).value();
+    retain_rows_with_terms(*snapshot, keys, rows);
+    std::vector<std::string> expected_ids;
+    for (CellPassage passage; const auto& [id, row] : cells.reference) {
+      ASSERT_TRUE(decode_cell_passage(row.vector, *cells.corpus.get_scorer()->find_cell_axes(), passage));
+      if (std::ranges::includes(passage.terms, keys)) {
+        expected_ids.push_back(id);
+      }
+    }
+    EXPECT_TRUE(
+        std::ranges::equal(list_visible_rows(*snapshot, rows, "", 6000), expected_ids, {}, &SelectedRow::id));
+  }
+}
+
+TEST(CellIndexTest, notices_a_missing_posting_and_is_exact_after_its_repair) {
+  CellIndex cells;
+  cells.load_rows(4000);
+  const Partition& partition = cells.get_first_layout().partitions.at(1);
+  const PostingList list = partition.postings.find_list(0);
+  ASSERT_TRUE(list.is_tile_map);
+  const PostingWord word = list.get_word(0, std::popcount(list.get_words()));
+  auto& lanes = const_cast<uint8_t&>(word.body[std::popcount(word.tiles)]);
+  ASSERT_NE(lanes, 0);
+  lanes &= lanes - 1;
+  EXPECT_EQ(cells.count_intact_rows(), cells.reference.size() - 1);
+
+  EXPECT_TRUE(cells.index.find_damaged_rows().empty());
+  const auto damaged_rows = cells.index.find_damaged_rows();
+  EXPECT_GT(damaged_rows.size(), 1000);
+  EXPECT_LE(damaged_rows.size(), kSmallLayouts.partition_tile_count * kTileRowCount);
+  ScanEngine engine({});
+  cells.finish_maintenance();
+  EXPECT_EQ(engine.search({cells.index.get_snapshot()}, {{}}).error().code, ErrorCode::kUnavailable);
+  for (const auto& [id, version] : damaged_rows) {
+    const ReferenceRow& row = cells.reference.at(id);
+    cells.index.put({id, row.values, row.vector, row.metadata});
+  }
+  cells.index.publish();
+  cells.check_queries(engine, 10);
+  cells.finish_maintenance();
+  cells.check_queries(engine, 10);
+  EXPECT_EQ(cells.count_intact_rows(), cells.reference.size());
+  EXPECT_TRUE(std::ranges::none_of(cells.get_first_layout().partitions,
+                                   [](const Partition& other) { return other.is_damaged.load(); }));
+}
+
+TEST(CellIndexTest, a_restore_replaces_the_old_layouts_without_a_search) {
+  constexpr size_t kRowCount = 4000;
+  CellIndex cells(CellDistribution::kClustered, 24, {.segment_capacity = 512, .cells = kSmallLayouts});
+  for (int restore = 0; restore < 2; ++restore) {
+    for (size_t row = 0; row < kRowCount; ++row) {
+      cells.erase(std::to_string(row));
+    }
+    for (size_t row = 0; row < kRowCount; ++row) {
+      cells.index.set_missing_row_count(kRowCount - row);
+      cells.index.run_maintenance_step();
+      cells.put_random_row(std::to_string(row));
+    }
+    cells.index.set_missing_row_count(0);
+    cells.index.publish();
+    while (cells.index.get_warm_up_progress() < 1) {
+      ASSERT_TRUE(cells.index.run_maintenance_step());
+    }
+    EXPECT_LE(cells.index.get_snapshot()->count_rows_without_layout(), kRowCount / 100);
+    ScanEngine engine({});
+    cells.check_queries(engine, 10);
+  }
+}
+
+TEST(CellIndexTest, concurrent_edits_and_maintenance_never_hide_or_duplicate_a_row) {
+  constexpr size_t kRowCount = 1500;
+  CellIndex cells;
+  cells.load_rows(kRowCount);
+  const IndexQuery query{cells.corpus.generate_query(), 2 * kRowCount};
+  ScanEngine engine({});
+  {
+    const auto maintain = [&](const std::stop_token& stop) {
+      while (!stop.stop_requested()) {
+        cells.index.run_maintenance_step();
+        std::this_thread::yield();
+      }
+    };
+    const std::array<std::jthread, 2> maintainers = {std::jthread(maintain), std::jthread(maintain)};
+    for (int search = 0; search < 100; ++search) {
+      for (int edit = 0; edit < 30; ++edit) {
+        cells.put_random_row(std::to_string(cells.random() % kRowCount));
+      }
+      cells.index.publish();
+      ASSERT_EQ(engine.search({cells.index.get_snapshot()}, {query}).value()[0],
+                cells.search_expected(query));
+    }
+  }
+  EXPECT_EQ(cells.count_intact_rows(), kRowCount);
+}
+
+}  // namespace
+}  // namespace driftless
