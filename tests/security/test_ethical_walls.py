@@ -276,6 +276,19 @@ def test_audit_log_names_every_passage_of_a_large_delete(secured, walled):
     assert sorted(records[0]["deleted_ids"] + records[1]["deleted_ids"]) == ids
 
 
+def test_audit_log_spreads_a_large_bulk_write_over_bounded_lines(secured):
+    ids = [f"{index:0500}" for index in range(5000)]
+    client = secured.connect(secured.create_key("loader", "write"))
+    client.send_bulk([{"id": passage_id, "delete": True} for passage_id in ids]).expect_json()
+    paths = sorted(secured.cluster.get_data_directory("gateway-0").glob("audit/*.jsonl"))
+    lines = [line for path in paths for line in path.read_bytes().splitlines() if b'"key":"loader"' in line]
+    records = [json.loads(line) for line in lines]
+    assert max(map(len, lines)) < 2 << 20
+    assert [record["status"] for record in records] == [102] * 4 + [200]
+    for field, expected_ids in [("ids", ids), ("deleted_ids", ids), ("unacknowledged_ids", [])]:
+        assert [passage_id for record in records for passage_id in record.get(field, [])] == expected_ids
+
+
 def test_versions_do_not_reveal_the_number_of_writes(walled):
     assert walled.put_passage("visible-0", TEXT, {"office": "paris"}) is None
     assert walled.delete_passage("unknown") is None

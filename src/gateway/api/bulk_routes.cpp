@@ -1,30 +1,29 @@
 #include <algorithm>
 
-#include "common/json.h"
 #include "gateway/api/entity_tags.h"
 #include "gateway/api/routes.h"
+#include "gateway/selection/change_audit.h"
 #include "gateway/write/bulk_plan.h"
 #include "gateway/write/bulk_write.h"
 
 namespace driftless {
 namespace {
 
-void add_audit_fields(std::span<const AuditedLine> lines, const BulkResult& result, AuditRecord& audit) {
-  const auto add_ids = [&](std::string_view name, const auto& includes_line) {
-    std::string ids = "[";
-    for (const AuditedLine& line : lines) {
-      if (includes_line(line)) {
-        ids += ids.size() > 1 ? "," : "";
-        append_json_string(ids, line.id);
-      }
-    }
-    audit.add_json(name, ids += ']');
-  };
-  add_ids("ids", [](const AuditedLine&) { return true; });
-  add_ids("deleted_ids", [](const AuditedLine& line) { return line.is_delete; });
-  add_ids("unacknowledged_ids", [&](const AuditedLine& line) {
-    return std::ranges::binary_search(result.errors, line.line_number, {}, &LineError::line_number);
-  });
+Status audit_lines(const ApiRequest& request, std::span<const AuditedLine> lines, const BulkResult& result) {
+  ChangeAudit ids(request, "ids");
+  ChangeAudit deleted_ids(request, "deleted_ids");
+  ChangeAudit unacknowledged_ids(request, "unacknowledged_ids");
+  for (const AuditedLine& line : lines) {
+    const bool has_failed =
+        std::ranges::binary_search(result.errors, line.line_number, {}, &LineError::line_number);
+    DRIFTLESS_RETURN_IF_ERROR(ids.record_id(line.id));
+    DRIFTLESS_RETURN_IF_ERROR(line.is_delete ? deleted_ids.record_id(line.id) : Status());
+    DRIFTLESS_RETURN_IF_ERROR(has_failed ? unacknowledged_ids.record_id(line.id) : Status());
+  }
+  for (const ChangeAudit* audit : {&ids, &deleted_ids, &unacknowledged_ids}) {
+    audit->finish_audit();
+  }
+  return {};
 }
 
 Result<BulkPlan> plan_request(const GatewayContext& context, const ApiRequest& request) {
@@ -42,15 +41,13 @@ Task<HttpResponse> handle_bulk(const GatewayContext& context, ApiRequest request
     co_return make_error_response(plan.error());
   }
   std::string().swap(request.http.body);
-  std::vector<AuditedLine> lines = std::move(plan->audited_lines);
+  const std::vector<AuditedLine> lines = std::move(plan->audited_lines);
   co_return co_await await_callback<HttpResponse>([&](HttpResponder respond) {
     // Runs on a worker.
-    auto send_result = [audit = request.caller.audit, lines = std::move(lines),
-                        respond = std::move(respond)](const BulkResult& result) mutable {
-      if (audit) {
-        add_audit_fields(lines, result, *audit);
-      }
-      respond({.body = fmt::format("{{{}}}", format_bulk_fields(result))});
+    auto send_result = [&request, &lines, respond = std::move(respond)](const BulkResult& result) mutable {
+      respond(make_json_response(audit_lines(request, lines, result).map([&] {
+        return fmt::format("{{{}}}", format_bulk_fields(result));
+      })));
     };
     write_bulk(context, std::move(*plan), request.http.connection, std::move(send_result));
   });
