@@ -321,7 +321,7 @@ std::vector<CallTable::LateCall> CallTable::collect_late_calls(TimePoint now) {
     }
     const RouteTable& routes = round.get_routes();
     const bool is_fetch = round.kind == RoundKind::kFetch;
-    for (auto& [node, shards] : chooser_.assign_shards(now, routes, std::move(requests), 1)) {
+    for (auto& [node, shards] : chooser_.assign_shards(now, routes, std::move(requests), 1, {.prefers_primary = round.prefers_primary})) {
       const NodeRoute& peer = routes.nodes[node];
       if (is_large_fetch(round)) {
         if (size_t& open_count = large_fetch_counts_[peer.name]; open_count < kMaxLargeFetchesPerPeer) {
