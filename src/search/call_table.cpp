@@ -253,9 +253,7 @@ void CallTable::check_timers(TimePoint now) {
     }
     chooser_.schedule_ping(now, call.peer, *call.load);
     for (Query& query : call.queries) {
-      const OpenRequest request{call.peer_index, *call.load, call.request.send_time, call.get_shards(query),
-                                call.queries.size()};
-      if (query.round != nullptr && !query.is_hedged && policy_.should_hedge(now, *query.round, request)) {
+      if (query.round != nullptr) {
         hedge_query(now, call, query);
       }
     }
@@ -263,9 +261,16 @@ void CallTable::check_timers(TimePoint now) {
 }
 
 void CallTable::hedge_query(TimePoint now, const Call& call, Query& query) {
-  query.is_hedged = true;
   Round* round = query.round;
-  if (!call.peer_index) {
+  const std::vector<ShardId> shards =
+      policy_.select_hedged_shards(now, *round,
+                                   {call.peer_index, *call.load, call.request.send_time,
+                                    call.get_shards(query), call.queries.size(), query.is_hedged});
+  if (shards.empty()) {
+    return;
+  }
+  const bool is_first_hedge = !std::exchange(query.is_hedged, true);
+  if (!call.peer_index && is_first_hedge) {
     // In another aggregator's batch, the search costs the nodes no further messages.
     const RouteTable& routes = round->get_routes();
     const TimeSlot time_slot = slot_clock_.get_time_slot(now, routes);
@@ -282,8 +287,7 @@ void CallTable::hedge_query(TimePoint now, const Call& call, Query& query) {
       return;
     }
   }
-  std::ranges::for_each(call.get_shards(query),
-                        std::bind_front(&ShardCoverage::watch_shard, &round->coverage));
+  std::ranges::for_each(shards, std::bind_front(&ShardCoverage::watch_shard, &round->coverage));
   changed_rounds_.insert(round->search);
 }
 
@@ -321,7 +325,8 @@ std::vector<CallTable::LateCall> CallTable::collect_late_calls(TimePoint now) {
     }
     const RouteTable& routes = round.get_routes();
     const bool is_fetch = round.kind == RoundKind::kFetch;
-    for (auto& [node, shards] : chooser_.assign_shards(now, routes, std::move(requests), 1, {.prefers_primary = round.prefers_primary})) {
+    for (auto& [node, shards] : chooser_.assign_shards(now, routes, std::move(requests), 1,
+                                                       {.prefers_primary = round.prefers_primary})) {
       const NodeRoute& peer = routes.nodes[node];
       if (is_large_fetch(round)) {
         if (size_t& open_count = large_fetch_counts_[peer.name]; open_count < kMaxLargeFetchesPerPeer) {

@@ -177,7 +177,8 @@ void SearchCoordinator::start_scans(TimePoint now, Batch& batch, const BatchTarg
                                         .plan = {search.job, search.limits, deadline},
                                         .coverage = ShardCoverage(batch.job->routes, batch.job->get_shards()),
                                         .start_time = now,
-                                        .is_confirmed = search.result.is_confirmed, .prefers_primary = select_preference(batch).prefers_primary}));
+                                        .is_confirmed = search.result.is_confirmed,
+                                        .prefers_primary = select_preference(batch).prefers_primary}));
   }
   send_first_requests(now, calls_, targets, rounds);
   queue_.remove_batch(batch);

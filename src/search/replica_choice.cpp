@@ -90,9 +90,8 @@ double find_usual_unit_count(const LoadList& loads) {
 std::vector<NodeAssignment> ReplicaChooser::assign_shards(TimePoint now, const RouteTable& routes,
                                                           std::vector<ShardCandidates> shards,
                                                           size_t query_count, ReplicaPreference preference) {
-  for (auto& [shard, replicas] : shards) {
-    const ReplicaMask accepting_replicas = replicas & ~get_refusing_replicas(now, routes, shard);
-    replicas = accepting_replicas != 0 ? accepting_replicas : replicas;
+  for (ShardCandidates& candidates : shards) {
+    candidates = prefer_accepting_replicas(now, routes, candidates);
   }
   std::map<uint32_t, std::vector<ShardId>> assigned_shards;
   const auto select_by_latency = [&](const ShardGroup& group, const LoadList& loads) {
@@ -149,7 +148,7 @@ const NodeRoute* ReplicaChooser::select_aggregator(TimePoint now, const SliceRou
 Duration ReplicaChooser::estimate_latency(TimePoint now, const RouteTable& routes, ShardCandidates candidates,
                                           size_t unit_count) {
   LoadList loads;
-  for (const uint32_t node : list_nodes(routes, candidates)) {
+  for (const uint32_t node : list_nodes(routes, prefer_accepting_replicas(now, routes, candidates))) {
     loads.push_back(&get_load(routes.nodes[node]));
   }
   Duration latency = Duration::max();
@@ -157,6 +156,13 @@ Duration ReplicaChooser::estimate_latency(TimePoint now, const RouteTable& route
     latency = std::min(latency, load->estimate_latency(now, unit_count, find_usual_unit_count(loads)));
   }
   return latency;
+}
+
+ShardCandidates ReplicaChooser::prefer_accepting_replicas(TimePoint now, const RouteTable& routes,
+                                                          ShardCandidates candidates) {
+  const ReplicaMask accepting_replicas =
+      candidates.replicas & ~get_refusing_replicas(now, routes, candidates.shard);
+  return {candidates.shard, accepting_replicas != 0 ? accepting_replicas : candidates.replicas};
 }
 
 PeerLoad& ReplicaChooser::get_load(const NodeRoute& peer) {

@@ -58,6 +58,8 @@ class ReplicaChooser {
   ReplicaMask get_refusing_replicas(TimePoint now, const RouteTable& routes, ShardId shard);
 
  private:
+  ShardCandidates prefer_accepting_replicas(TimePoint now, const RouteTable& routes,
+                                            ShardCandidates candidates);
   PeerLoad& check_peer(TimePoint now, const NodeRoute& peer);
 
   const LatencyObjective objective_;

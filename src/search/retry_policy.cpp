@@ -31,24 +31,33 @@ void RetryPolicy::earn_budget() {
   budget_.add_tokens(budget_ratio_);
 }
 
-bool RetryPolicy::should_hedge(TimePoint now, const Round& round, const OpenRequest& request) {
-  if (round.kind == RoundKind::kProbe) {
-    return false;
+std::vector<ShardId> RetryPolicy::select_hedged_shards(TimePoint now, Round& round,
+                                                       const OpenRequest& request) {
+  const Duration age = now - request.send_time;
+  // Once half of the time is gone, neither the budget nor the other replicas' load counts.
+  const bool is_urgent = age >= std::max(objective_.latency, round.plan.deadline - now);
+  // An aggregator hedges its own stragglers, so it is bypassed only if it is not merely waiting for them.
+  const bool is_silent = request.peer ? request.load.is_silent(now) : request.load.has_missed_ping(now);
+  if (round.kind == RoundKind::kProbe ||
+      !(is_urgent || is_silent || (request.peer && is_straggler(now, round, request)))) {
+    return {};
   }
-  // The budget does not apply once half of the time is gone.
-  if (now - request.send_time >= std::max(objective_.latency, round.plan.deadline - now)) {
-    return true;
+  std::vector<ShardId> shards;
+  for (const ShardId shard : request.shards) {
+    const ShardState& state = round.coverage.get_state(shard);
+    const bool has_lost_hedge = state.request_count == 1 && !state.needs_request &&
+                                round.get_routes().get_route(shard).get_candidates(state.tried_replicas) != 0;
+    if (state.is_open && (!request.is_hedged || has_lost_hedge)) {
+      shards.push_back(shard);
+    }
   }
-  const double cost = round.compute_work_share(request.shards.size());
-  if (!request.peer) {
-    // An aggregator hedges its own stragglers, so it is bypassed only if it is not merely waiting for them.
-    return request.load.has_missed_ping(now) && budget_.try_spend_tokens(cost);
-  }
-  const bool is_silent = request.load.is_silent(now);
-  return (is_silent || is_straggler(now, round, request)) &&
-         now - request.send_time >=
-             (is_silent ? 1 : kStragglerRatio) * estimate_alternative(now, round, request) &&
-         budget_.try_spend_tokens(cost, is_silent ? 0 : kBudgetTokenCount / 2);
+  const bool should_hedge =
+      is_urgent ||
+      (!shards.empty() &&
+       age >= (is_silent ? 1 : kStragglerRatio) * estimate_alternative(now, round, request, shards.front()) &&
+       budget_.try_spend_tokens(round.compute_work_share(shards.size()),
+                                is_silent ? 0 : kBudgetTokenCount / 2));
+  return should_hedge ? shards : std::vector<ShardId>();
 }
 
 bool RetryPolicy::is_straggler(TimePoint now, const Round& round, const OpenRequest& request) const {
@@ -60,11 +69,11 @@ bool RetryPolicy::is_straggler(TimePoint now, const Round& round, const OpenRequ
           (round.median_latency && age >= kStragglerRatio * *round.median_latency));
 }
 
-Duration RetryPolicy::estimate_alternative(TimePoint now, const Round& round, const OpenRequest& request) {
-  const ShardId shard = request.shards.front();
-  const ShardRoute& route = round.get_routes().get_route(shard);
-  const ReplicaMask candidates = route.get_candidates(route.get_replica_bit(*request.peer));
-  return round.kind == RoundKind::kFetch || candidates == 0
+Duration RetryPolicy::estimate_alternative(TimePoint now, Round& round, const OpenRequest& request,
+                                           ShardId shard) {
+  const ReplicaMask candidates =
+      round.get_routes().get_route(shard).get_candidates(round.coverage.get_state(shard).tried_replicas);
+  return round.kind == RoundKind::kFetch || !request.peer || candidates == 0
              ? Duration::zero()
              : chooser_.estimate_latency(now, round.get_routes(), {shard, candidates},
                                          request.shards.size() * request.query_count);

@@ -16,6 +16,7 @@ struct OpenRequest {
   TimePoint send_time;
   std::span<const ShardId> shards;
   size_t query_count = 0;  // Of the call.
+  bool is_hedged = false;
 };
 
 class RetryPolicy {
@@ -27,7 +28,8 @@ class RetryPolicy {
 
   // No younger request is hedged.
   Duration get_min_hedge_delay() const { return 2 * objective_.get_check_interval(); }
-  bool should_hedge(TimePoint now, const Round& round, const OpenRequest& request);
+  // Returns the request's shards that another peer should be asked for too.
+  std::vector<ShardId> select_hedged_shards(TimePoint now, Round& round, const OpenRequest& request);
   // Returns the watched shards to request now. It may close others, or fail the round.
   std::vector<ShardCandidates> select_requests(TimePoint now, Round& round);
   // Lists the shards that no reply has served in round.exclusions, or fails the round if one may be healthy.
@@ -35,8 +37,8 @@ class RetryPolicy {
 
  private:
   bool is_straggler(TimePoint now, const Round& round, const OpenRequest& request) const;
-  // Returns the latency that is expected of another replica.
-  Duration estimate_alternative(TimePoint now, const Round& round, const OpenRequest& request);
+  // Returns the latency that is expected of the shard's next replica, or zero if that does not matter.
+  Duration estimate_alternative(TimePoint now, Round& round, const OpenRequest& request, ShardId shard);
   bool is_hopeless(TimePoint now, Round& round, ShardId shard);
   bool lacks_healthy_majority(TimePoint now, Round& round, ShardId shard);
 

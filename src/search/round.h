@@ -29,7 +29,8 @@ struct Round {
   std::vector<ShardExclusion> exclusions;  // Set at the end.
   std::optional<HitPosition> threshold;    // The hit lists may lack hits after it.
   bool is_confirmed = false;
-  bool prefers_primary = false;  // Also for retries, since a node pays a circular pass for each shard that it scans.
+  bool prefers_primary =
+      false;  // Also for retries, since a node pays a circular pass for each shard that it scans.
 
   std::optional<Duration> median_latency;  // Until half of the shards had answered.
   TimePoint backoff_end_time;

@@ -111,8 +111,10 @@ bool ShardCoverage::try_accept_list(std::span<const ShardId> shards, HitList hit
 
 void ShardCoverage::end_request(std::span<const ShardId> shards) {
   for (const ShardId shard : shards) {
-    --get_state(shard).request_count;
-    watch_shard(shard);
+    // A refused hedge is not retried: whether the next replica would be faster is a new decision.
+    if (--get_state(shard).request_count == 0) {
+      watch_shard(shard);
+    }
   }
 }
 

@@ -37,7 +37,7 @@ class ShardCoverage {
   ShardState& get_state(ShardId shard) { return states_[to_underlying(shard)]; }
 
   void record_request(PeerIndex peer, std::span<const ShardId> shards);
-  // Each of these two ends a request, and watches its shards that are still open.
+  // Each of these two ends a request, and watches its open shards that are in no other.
   void record_reply(PeerIndex peer, std::span<const ShardId> shards, HitList hits,
                     std::span<const ShardExclusion> refusals);
   void record_failure(PeerIndex peer, std::span<const ShardId> shards, ErrorCode code);
