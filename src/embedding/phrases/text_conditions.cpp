@@ -7,17 +7,10 @@
 #include "embedding/text/normalized_text.h"
 
 namespace driftless {
-namespace {
 
-const CharacterTable& get_character_table() {
+const CharacterTable& get_phrase_characters() {
   static const CharacterTable characters = CharacterTable::build();
   return characters;
-}
-
-}  // namespace
-
-void prepare_text_conditions() {
-  get_character_table();
 }
 
 std::string_view normalize_words(std::string_view text) {
@@ -27,7 +20,7 @@ std::string_view normalize_words(std::string_view text) {
   thread_local NormalizedText normalized;
   thread_local std::vector<char> words;
 
-  normalized.assign(get_character_table(), /*folds_ascii_case=*/true, text, get_fastest_embedding_kernel());
+  normalized.assign(get_phrase_characters(), /*folds_ascii_case=*/true, text, get_fastest_embedding_kernel());
   const std::span<const uint32_t> boundaries = normalized.get_run_boundaries();
   char* const begin = grow_buffer(words, (boundaries.empty() ? 0 : boundaries.back()) + kCopyBytes);
   char* end = begin;

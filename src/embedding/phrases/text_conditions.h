@@ -7,15 +7,15 @@
 #include <string_view>
 #include <vector>
 
-#include "common/result.h"
+#include "embedding/text/character_table.h"
 
 namespace driftless {
 
 inline constexpr size_t kMaxPhraseCount = 64;  // In each of the two lists.
 inline constexpr size_t kMaxPhraseBytes = 4096;
 
-// Builds the character table, which would otherwise delay the first request by tens of milliseconds.
-void prepare_text_conditions();
+// The first call builds the table, which takes tens of milliseconds, so servers call it at their start.
+const CharacterTable& get_phrase_characters();
 
 // Returns the words of text without case and accents, with one space before, between and after them. Each
 // character of a script without spaces is a word. The result is valid until this thread's next call.

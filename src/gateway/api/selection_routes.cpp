@@ -59,7 +59,7 @@ Task<Result<std::string>> serve_delete(const GatewayContext& context, const ApiR
 }  // namespace
 
 void add_selection_routes(Router& router, const GatewayContext& context) {
-  prepare_text_conditions();
+  get_phrase_characters();  // Builds the table before a request waits for it.
   add_json_route(router, context, {"POST", "/v1/count", Role::kRead}, serve_count);
   add_json_route(router, context, {"POST", "/v1/list", Role::kRead}, serve_list);
   add_json_route(router, context, {"POST", "/v1/delete", Role::kWrite}, serve_delete);

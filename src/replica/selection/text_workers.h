@@ -18,7 +18,7 @@ class TextWorkers {
       : host_(host),
         core_count_(core_count),
         pool_("text-conditions", std::max(kMinThreadCount, 2 * core_count), lower_thread_priority) {
-    pool_.submit(prepare_text_conditions);
+    pool_.submit(get_phrase_characters);
   }
 
   // Fails with kOverloaded if too many requests are unfinished.

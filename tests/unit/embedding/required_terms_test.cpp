@@ -1,0 +1,74 @@
+#include "embedding/phrases/required_terms.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+#include <sstream>
+
+#include "embedding/embedder.h"
+#include "embedding/model/model_builder.h"
+
+namespace driftless {
+namespace {
+
+// The fitted model knows the frequent words, stems and compounds of these texts, and not the rare ones.
+std::vector<std::string> generate_texts(size_t text_count, uint32_t seed) {
+  constexpr std::array kWords{
+      "non",    "compete", "coca",      "cola",        "the",          "of",
+      "l",      "c",       "10",        "000",         "2b",           "fees12",
+      "fees",   "term",    "terminate", "termination", "terminations", "Soci\u00e9t\u00e9",
+      "\u5408", "\u540c",  "\u00b9",    "\ufb01nal",   "\u0434\u0430", "\u0663"};
+  constexpr std::array kSeparators{" ",  " ", " ", "-", "-", "-\n  ", ".", ",",
+                                   ". ", "",  "'", "/", "(", ")(",    "_", "\u00ad"};
+  std::mt19937 random(seed);
+  std::vector<std::string> texts(text_count);
+  for (std::string& text : texts) {
+    for (size_t word_count = 1 + random() % 40; word_count > 0; --word_count) {
+      text.append(kWords[random() % kWords.size()]).append(kSeparators[random() % kSeparators.size()]);
+    }
+  }
+  return texts;
+}
+
+std::vector<TermKey> find_required_terms(const Embedder& embedder, std::string_view phrase) {
+  const TextConditions conditions{{std::string(normalize_words(phrase))}};
+  const ModelBundle& model = *embedder.get_bundle();
+  return select_required_terms(model, embedder.embed_passages(list_required_words(model, conditions)))
+      .value();
+}
+
+void expect_that_passages_have_the_terms_of_their_words(const ModelBundlePointer& model) {
+  const Embedder embedder(model);
+  size_t term_count = 0;
+  for (const std::string& text : generate_texts(2000, 2)) {
+    CellPassage passage;
+    const std::array<std::string_view, 1> texts{text};
+    ASSERT_TRUE(decode_cell_passage(embedder.embed_passages(texts)[0], *model->get_scorer()->find_cell_axes(),
+                                    passage));
+    std::istringstream words{std::string(normalize_words(text))};
+    for (std::string word; words >> word;) {
+      for (const TermKey term : find_required_terms(embedder, word)) {
+        ASSERT_TRUE(std::ranges::binary_search(passage.terms, term)) << word << " in " << text;
+        ++term_count;
+      }
+    }
+  }
+  EXPECT_GT(term_count, 2000);
+}
+
+TEST(RequiredTermsTest, a_passage_has_the_terms_of_its_words_under_an_unfitted_model) {
+  expect_that_passages_have_the_terms_of_their_words(create_seeded_model(1, 3));
+}
+
+TEST(RequiredTermsTest, a_passage_has_the_terms_of_its_words_under_a_fitted_model) {
+  const std::vector<std::string> texts = generate_texts(2000, 1);
+  const std::vector<std::string_view> views(texts.begin(), texts.end());
+  expect_that_passages_have_the_terms_of_their_words(fit_model(views, {.format_version = 3}));
+}
+
+TEST(RequiredTermsTest, an_earlier_model_format_requires_no_term) {
+  EXPECT_TRUE(find_required_terms(Embedder(create_seeded_model(1, 2)), "coca cola").empty());
+}
+
+}  // namespace
+}  // namespace driftless
