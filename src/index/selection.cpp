@@ -27,19 +27,80 @@ Result<RowBitmap> evaluate_filter(const SegmentView& view, const Filter& filter,
   return evaluation.take_accepted_rows();
 }
 
-// Keeps the `limit` smallest rows in the max-heap. Returns false if row is not among them.
-bool offer_row(std::vector<SelectedRow>& heap, size_t limit, const SelectedRow& row) {
-  if (heap.size() == limit) {
-    if (heap.front() < row) {
+// Collects the `limit` rows with the smallest IDs after after_id.
+class PageCollector {
+ public:
+  PageCollector(std::string_view after_id, size_t limit) : after_id_(after_id), limit_(limit) {}
+
+  // Returns the segments that may have a later ID, each with a lower bound of those IDs, by that bound.
+  std::vector<std::pair<std::string_view, size_t>> order_segments(const IndexSnapshot& snapshot) const {
+    std::vector<std::pair<std::string_view, size_t>> segments;
+    for (size_t index = 0; index < snapshot.get_segments().size(); ++index) {
+      const SegmentView& view = snapshot.get_segments()[index];
+      const auto ordered_rows = view.segment->find_rows_by_id();
+      if (!ordered_rows || ordered_rows->size() < view.row_count) {
+        segments.emplace_back(after_id_, index);
+      } else if (const std::span rows = skip_earlier_rows(view, *ordered_rows); !rows.empty()) {
+        segments.emplace_back(view.segment->get_id(rows.front()), index);
+      }
+    }
+    std::ranges::sort(segments);
+    return segments;
+  }
+
+  bool has_room_for(std::string_view id) const { return heap_.size() < limit_ || id < heap_.front().id; }
+
+  void add_rows(const SegmentView& view, const RowBitmap& rows) {
+    size_t ordered_count = 0;
+    if (!after_id_.empty() && rows.count_rows() >= kMinOrderedRowCount) {
+      const auto ordered_rows = view.segment->get_rows_by_id(view.row_count);
+      ordered_count = ordered_rows->size();
+      for (const uint32_t row : skip_earlier_rows(view, *ordered_rows)) {
+        if (row < view.row_count && rows.contains(row) && !offer_row(view, row)) {
+          break;
+        }
+      }
+    }
+    if (ordered_count < view.row_count) {
+      rows.visit_rows([&](uint32_t row) {
+        return row >= ordered_count && view.segment->get_id(row) > after_id_ && offer_row(view, row);
+      });
+    }
+  }
+
+  std::vector<SelectedRow> take_rows() {
+    std::ranges::sort(heap_);
+    return std::move(heap_);
+  }
+
+ private:
+  std::span<const uint16_t> skip_earlier_rows(const SegmentView& view,
+                                              std::span<const uint16_t> ordered_rows) const {
+    const auto get_id = std::bind_front(&Segment::get_id, view.segment.get());
+    return {std::ranges::upper_bound(ordered_rows, after_id_, {}, get_id), ordered_rows.end()};
+  }
+
+  // Returns false if the page is full of smaller IDs.
+  bool offer_row(const SegmentView& view, uint32_t row) {
+    const std::string_view id = view.segment->get_id(row);
+    if (!has_room_for(id)) {
       return false;
     }
-    std::ranges::pop_heap(heap);
-    heap.pop_back();
+    if (is_row_visible(view, row)) {
+      if (heap_.size() == limit_) {
+        std::ranges::pop_heap(heap_);
+        heap_.pop_back();
+      }
+      heap_.push_back({id, {view.segment.get(), row}});
+      std::ranges::push_heap(heap_);
+    }
+    return true;
   }
-  heap.push_back(row);
-  std::ranges::push_heap(heap);
-  return true;
-}
+
+  std::string_view after_id_;
+  size_t limit_;
+  std::vector<SelectedRow> heap_;  // A max-heap.
+};
 
 }  // namespace
 
@@ -68,33 +129,28 @@ uint64_t count_visible_rows(const IndexSnapshot& snapshot, const SegmentRows& ro
 
 std::vector<SelectedRow> list_visible_rows(const IndexSnapshot& snapshot, const SegmentRows& rows,
                                            std::string_view after_id, size_t limit) {
-  std::vector<SelectedRow> heap;
-  for (size_t index = 0; const SegmentView& view : snapshot.get_segments()) {
-    const RowBitmap& segment_rows = rows[index++];
-    const Segment& segment = *view.segment;
-    const auto get_id = [&](uint32_t row) { return segment.get_id(row); };
-    const auto offer_if_visible = [&](uint32_t row) {
-      return !is_row_visible(view, row) || offer_row(heap, limit, {get_id(row), {&segment, row}});
-    };
-    size_t ordered_count = 0;
-    if (!after_id.empty() && segment_rows.count_rows() >= kMinOrderedRowCount) {
-      const auto ordered_rows = segment.get_rows_by_id(view.row_count);
-      ordered_count = ordered_rows->size();
-      for (auto row = std::ranges::upper_bound(*ordered_rows, after_id, {}, get_id);
-           row != ordered_rows->end(); ++row) {
-        if (*row < view.row_count && segment_rows.contains(*row) && !offer_if_visible(*row)) {
-          break;
-        }
-      }
-    }
-    if (ordered_count < view.row_count) {
-      segment_rows.visit_rows([&](uint32_t row) {
-        return row >= ordered_count && get_id(row) > after_id && offer_if_visible(row);
-      });
+  PageCollector page(after_id, limit);
+  for (const auto& [min_id, index] : page.order_segments(snapshot)) {
+    if (page.has_room_for(min_id)) {
+      page.add_rows(snapshot.get_segments()[index], rows[index]);
     }
   }
-  std::ranges::sort_heap(heap);
-  return heap;
+  return page.take_rows();
+}
+
+Result<std::vector<SelectedRow>> list_matching_rows(const IndexSnapshot& snapshot, const Filter& filter,
+                                                    std::string_view after_id, size_t limit,
+                                                    TimePoint deadline) {
+  PageCollector page(after_id, limit);
+  for (const auto& [min_id, index] : page.order_segments(snapshot)) {
+    if (page.has_room_for(min_id)) {
+      const SegmentView& view = snapshot.get_segments()[index];
+      const Result<RowBitmap> rows = evaluate_filter(view, filter, deadline);
+      DRIFTLESS_RETURN_IF_ERROR(rows);
+      page.add_rows(view, *rows);
+    }
+  }
+  return page.take_rows();
 }
 
 }  // namespace driftless

@@ -29,4 +29,11 @@ struct SelectedRow {
 std::vector<SelectedRow> list_visible_rows(const IndexSnapshot& snapshot, const SegmentRows& rows,
                                            std::string_view after_id, size_t limit);
 
+// The same for the rows that filter accepts. It evaluates the filter only in the segments that the page may
+// reach, so that the pages of a long listing do not each cost a pass over the shard.
+[[nodiscard]] Result<std::vector<SelectedRow>> list_matching_rows(const IndexSnapshot& snapshot,
+                                                                  const Filter& filter,
+                                                                  std::string_view after_id, size_t limit,
+                                                                  TimePoint deadline);
+
 }  // namespace driftless

@@ -68,4 +68,9 @@ std::shared_ptr<const std::vector<uint16_t>> Segment::get_rows_by_id(uint32_t ro
   return rows_by_id_;
 }
 
+std::shared_ptr<const std::vector<uint16_t>> Segment::find_rows_by_id() const {
+  const MutexLock lock(sort_mutex_);
+  return rows_by_id_;
+}
+
 }  // namespace driftless

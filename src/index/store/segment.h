@@ -63,6 +63,8 @@ class Segment {
   RowValues get_values(uint32_t row) const { return {get_version(row), get_text_hash(row)}; }
   // Returns the first n rows ordered by ID, where n is at least about row_count, which a view must cover.
   std::shared_ptr<const std::vector<uint16_t>> get_rows_by_id(uint32_t row_count) const;
+  // Returns the latest result of get_rows_by_id(), or null.
+  std::shared_ptr<const std::vector<uint16_t>> find_rows_by_id() const;
 
  private:
   static constexpr size_t kWordBits = 64;

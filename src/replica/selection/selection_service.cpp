@@ -36,18 +36,48 @@ Result<SegmentRows> select_text_matches(TextWorkers& workers, const SelectedShar
   return selection->read_all_candidates().map([&] { return selection->get_matches(); });
 }
 
-Result<SegmentRows> select_matches(TextWorkers& workers, const SelectedShard& shard,
-                                   const proto::SelectRequest& request, const TextBudget& budget) {
-  if (has_text_conditions(request.filter())) {
-    return select_text_matches(workers, shard, request, budget);
-  }
-  if (Clock::now() > budget.deadline) {
+Result<Filter> parse_metadata_filter(const proto::SelectRequest& request, TimePoint deadline) {
+  if (Clock::now() > deadline) {
     return make_error(ErrorCode::kTimeout, "the selection was queued for timeout_ms={}",
                       request.timeout_ms());
   }
-  return parse_filter_text(request.filter()).and_then([&](const Filter& filter) {
-    return select_rows(*shard.snapshot, filter, budget.deadline);
-  });
+  return parse_filter_text(request.filter());
+}
+
+Status count_matches(TextWorkers& workers, const SelectedShard& shard, const ShardStore& store,
+                     const proto::SelectRequest& request, const TextBudget& budget,
+                     proto::SelectResponse& response) {
+  const Result<SegmentRows> rows =
+      has_text_conditions(request.filter())
+          ? select_text_matches(workers, shard, request, budget)
+          : parse_metadata_filter(request, budget.deadline).and_then([&](const Filter& filter) {
+              return select_rows(*shard.snapshot, filter, budget.deadline);
+            });
+  DRIFTLESS_RETURN_IF_ERROR(rows);
+  response.set_match_count(count_visible_rows(*shard.snapshot, *rows));
+  return request.group_field().empty() && request.distinct_field().empty()
+             ? Status()
+             : count_values(*shard.snapshot, store, *rows, request, budget.deadline, response);
+}
+
+Status list_matches(TextWorkers& workers, const SelectedShard& shard, const proto::SelectRequest& request,
+                    const TextBudget& budget, proto::SelectResponse& response) {
+  const Result<std::vector<SelectedRow>> page =
+      has_text_conditions(request.filter())
+          ? select_text_matches(workers, shard, request, budget).map([&](const SegmentRows& rows) {
+              return list_visible_rows(*shard.snapshot, rows, request.after_id(), request.limit());
+            })
+          : parse_metadata_filter(request, budget.deadline).and_then([&](const Filter& filter) {
+              return list_matching_rows(*shard.snapshot, filter, request.after_id(), request.limit(),
+                                        budget.deadline);
+            });
+  DRIFTLESS_RETURN_IF_ERROR(page);
+  for (const auto& [id, location] : *page) {
+    proto::SelectedPassage& passage = *response.add_passages();
+    passage.set_id(id.data(), id.size());
+    passage.set_version(location.segment->get_version(location.row));
+  }
+  return {};
 }
 
 Result<proto::SelectResponse> select_passages(TextWorkers& workers, const ReplicaDataPointer& data,
@@ -60,23 +90,10 @@ Result<proto::SelectResponse> select_passages(TextWorkers& workers, const Replic
     return make_unverified_error();
   }
   const SelectedShard shard{ShardId{request.shard()}, snapshot->index};
-  const Result<SegmentRows> rows = select_matches(workers, shard, request, budget);
-  DRIFTLESS_RETURN_IF_ERROR(rows);
   proto::SelectResponse response;
-  if (request.limit() == 0) {
-    response.set_match_count(count_visible_rows(*shard.snapshot, *rows));
-    if (!request.group_field().empty() || !request.distinct_field().empty()) {
-      DRIFTLESS_RETURN_IF_ERROR(
-          count_values(*shard.snapshot, *data->store, *rows, request, budget.deadline, response));
-    }
-  } else {
-    for (const auto& [id, location] :
-         list_visible_rows(*shard.snapshot, *rows, request.after_id(), request.limit())) {
-      proto::SelectedPassage& passage = *response.add_passages();
-      passage.set_id(id.data(), id.size());
-      passage.set_version(location.segment->get_version(location.row));
-    }
-  }
+  DRIFTLESS_RETURN_IF_ERROR(request.limit() == 0
+                                ? count_matches(workers, shard, *data->store, request, budget, response)
+                                : list_matches(workers, shard, request, budget, response));
   if (!snapshot->is_still_verified() || data->is_discarded) {
     return make_unverified_error();
   }

@@ -56,6 +56,7 @@ class ValueCounter {
       }
     }
     std::vector<Version> versions;
+    versions.reserve(groups_by_version.size());
     for (const auto& [version, groups] : groups_by_version) {
       versions.push_back(version);
     }

@@ -50,6 +50,33 @@ TEST(SelectionTest, pages_through_full_and_open_segments_in_id_order) {
   EXPECT_EQ(select_rows(*snapshot, filter, TimePoint::min()).error().code, ErrorCode::kTimeout);
 }
 
+TEST(SelectionTest, pages_skip_segments_without_losing_rows_that_are_written_meanwhile) {
+  MirroredIndex mirrored({.segment_capacity = 1024});
+  std::mt19937_64 random(1);
+  const auto put_row = [&](uint64_t number) {
+    mirrored.put(fmt::format("{}#{}", number / 50, number % 50), generate_uniform_code(random),
+                 fmt::format(R"({{"a":{}}})", random() % 3));
+  };
+  for (uint64_t number = 0; number < 10000; ++number) {
+    put_row(number);
+  }
+  const Filter filter = parse_filter_text(R"({"a":[0,1]})").value();
+  for (std::string after_id; after_id < "99"; put_row(random() % 10000)) {
+    mirrored.finish_maintenance();
+    const IndexSnapshotPointer snapshot = mirrored.index.get_snapshot();
+    const auto page = list_matching_rows(*snapshot, filter, after_id, 20, TimePoint::max()).value();
+    ASSERT_EQ(page.size(), 20);
+    auto expected = mirrored.reference.upper_bound(after_id);
+    for (const SelectedRow& row : page) {
+      while (!filter.matches(expected->second.terms)) {
+        ++expected;
+      }
+      ASSERT_EQ(row.id, expected++->first);
+    }
+    after_id = page.back().id;
+  }
+}
+
 TEST(SelectionTest, search_of_selected_rows_equals_the_filtered_search) {
   MirroredIndex mirrored({.segment_capacity = 4096});
   std::mt19937_64 random(1);
