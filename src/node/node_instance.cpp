@@ -36,7 +36,7 @@ NodeInstance::NodeInstance(NodeOptions options, bool is_database_corrupt, Failur
              .request_heartbeat = [this] { control_.request_heartbeat(); }}),
       write_service_(host_, loop_, options_.scan.thread_count),
       passage_service_(host_, loop_, options_.scan.thread_count),
-      text_workers_(host_, options_.scan.thread_count),
+      text_workers_(host_, drift_, options_.scan.thread_count),
       selection_service_(host_, text_workers_, options_.scan.thread_count),
       export_service_(host_, vector_manager_.get_budget(), options_.scan.thread_count) {}
 

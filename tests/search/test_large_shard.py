@@ -2,27 +2,21 @@
 
 import json
 import random
-import re
 
 import pytest
 from support.binary import run_driftless
 from support.checker import check_history
-from support.client import Client
 from support.corpus import write_passages
 from support.drift import DRIFTS, wait_for_repair
 from support.history import Recorder
+from support.metrics import read_node_metric
 from support.waiting import wait_until
 from support.workload import Workload
 
 
 def count_pruned_pairs(cluster):
     """The number of (query, row) pairs that node-0 has searched through a layout."""
-    argv = cluster.get_process("node-0")["argv"]
-    client = Client("http://" + argv[argv.index("--metrics-listen") + 1])
-    metrics = client.send_request("GET", "/metrics").body.decode()
-    client.close()
-    match = re.search(r'^driftless_index_pairs_total\{kind="covered"\} (\S+)', metrics, re.MULTILINE)
-    return float(match[1]) if match else 0
+    return read_node_metric(cluster, "node-0", 'driftless_index_pairs_total{kind="covered"}')
 
 
 def wait_for_pruned_answers(cluster, workload):

@@ -5,8 +5,11 @@ import random
 from collections import Counter
 
 import pytest
-from support.corpus import generate_passages, make_queries
+from support.binary import run_driftless
+from support.corpus import generate_passages, make_queries, write_passages
+from support.embedder import Embedder
 from support.filters import matches_filter
+from support.metrics import read_node_metric
 from support.oracle import Oracle
 from support.phrases import matches_phrases
 
@@ -28,12 +31,13 @@ CONDITIONS = [
     {"contains": ["2 b of the NON compete", "kruger l l"]},
     {"excludes": ["as is", "notice"]},
     {"contains": ["generale societe"]},
+    {"contains": ["compete"]},
 ]
 FILTERS = [None, {"contract": {"gte": 40}}]
 
 
-@pytest.fixture(scope="module", params=[1, 7], ids=["1_shard", "7_shards"])
-def deployment(request, start_module_cluster, embedder):
+@pytest.fixture(scope="module", params=[(1, 3), (7, 3), (2, 2)], ids=["1_shard", "7_shards", "format_2"])
+def deployment(request, start_module_cluster, tmp_path_factory):
     """(cluster, oracle), with copies, edits and deletes, and too many passages to read for each search."""
     generator = random.Random(1)
     originals = [passage["text"] for passage in generate_passages(15_000, seed=3)]
@@ -49,9 +53,14 @@ def deployment(request, start_module_cluster, embedder):
     ]
     deletes = [{"id": passage["id"], "delete": True} for passage in passages[:1000]]
     edits = [passage | {"text": generator.choice(texts)} for passage in passages[1000:2000]]
-    cluster = start_module_cluster(shards=request.param)
+    # The model knows the compounds of the sentences, whose parts have to be found too.
+    shard_count, model_format = request.param
+    directory = tmp_path_factory.mktemp("phrases")
+    sample_path = write_passages(directory / "sample.jsonl", passages[:2000])
+    run_driftless("model", "fit", sample_path, "--format", model_format, "--output", directory / "model")
+    cluster = start_module_cluster(shards=shard_count, model=directory / "model")
     cluster.client.load_passages(passages + deletes + edits)
-    return cluster, Oracle(embedder, edits + passages[2000:])
+    return cluster, Oracle(Embedder(directory / "model"), edits + passages[2000:])
 
 
 def list_expected_hits(oracle, query, search_filter, conditions, collapse):
@@ -105,6 +114,23 @@ def test_search_pages_equal_the_exhaustive_ranking(deployment, conditions, colla
             expected_hits, cursor = expected_hits[k:], answer["next_cursor"]
             if cursor is None:
                 break
+
+
+def test_reads_few_texts_for_a_common_phrase_or_with_postings(deployment, request):
+    cluster, oracle = deployment
+
+    def count_reads():
+        series = "driftless_text_condition_reads_total"
+        return sum(read_node_metric(cluster, name, series) for name in cluster.list_names("node"))
+
+    for send_request in (
+        lambda: cluster.client.search("audit rights", excludes=["as is"]),
+        lambda: cluster.client.count_passages({"contract": 1}, contains=["as is"]),
+        lambda: cluster.client.count_passages(contains=["societe generale"]),
+    )[: 2 if "format_2" in request.node.name else 3]:
+        previous_count = count_reads()
+        send_request()
+        assert 0 < count_reads() - previous_count < len(oracle.passages) / 2
 
 
 def test_commands_take_repeated_phrases(deployment):

@@ -1,6 +1,9 @@
 #include "replica/selection/text_selection.h"
 
+#include "common/metrics.h"
+#include "embedding/phrases/required_terms.h"
 #include "index/store/segment.h"
+#include "index/term_selection.h"
 #include "replica/selection/stored_passages.h"
 
 namespace driftless {
@@ -19,6 +22,23 @@ constexpr Duration kMaxReadTime = std::chrono::microseconds(20);
 // The reading rate predicts the total time once it has been measured for this share of the budget.
 constexpr int kBudgetPerRateMeasurement = 4;
 
+// A drifted tokenizer would give other terms and so lose matches, which the witness path rules out.
+Result<std::vector<TermKey>> find_required_terms(DriftService& drift, SpaceId space,
+                                                 const TextConditions& conditions) {
+  const ModelBundlePointer model = drift.find_model(space);
+  const std::vector<std::string_view> words =
+      model ? list_required_words(*model, conditions) : std::vector<std::string_view>();
+  if (words.empty()) {
+    return {};
+  }
+  return drift.embed_verified(space, words, TextRole::kPassage, Detector::kQueryWitness)
+      .and_then(
+          [&](const std::vector<EncodedVector>& vectors) { return select_required_terms(*model, vectors); })
+      .map_error([](const Error& error) {
+        return Error{ErrorCode::kUnavailable, error.message};
+      });
+}
+
 }  // namespace
 
 Result<TextSelection> TextSelection::create(TextWorkers& workers, std::vector<SelectedShard> shards,
@@ -28,6 +48,9 @@ Result<TextSelection> TextSelection::create(TextWorkers& workers, std::vector<Se
   selection.conditions_ = detach_text_conditions(filter);
   const Result<Filter> metadata_filter = parse_filter_text(filter);
   DRIFTLESS_RETURN_IF_ERROR(metadata_filter);
+  const Result<std::vector<TermKey>> terms = find_required_terms(
+      workers.get_drift(), selection.shards_.front().snapshot->get_space(), selection.conditions_);
+  DRIFTLESS_RETURN_IF_ERROR(terms);
   for (const SelectedShard& shard : selection.shards_) {
     // A version names the same text on every replica, so this may be a successor of the snapshot's replica.
     const ReplicaDataPointer data = workers.get_host().find_data(shard.shard);
@@ -37,6 +60,7 @@ Result<TextSelection> TextSelection::create(TextWorkers& workers, std::vector<Se
     }
     Result<SegmentRows> rows = select_rows(*shard.snapshot, *metadata_filter, selection.budget_.deadline);
     DRIFTLESS_RETURN_IF_ERROR(rows);
+    retain_rows_with_terms(*shard.snapshot, *terms, *rows);
     for (size_t index = 0; const SegmentView& view : shard.snapshot->get_segments()) {
       selection.segment_indexes_[view.segment.get()] = selection.segments_.size();
       selection.segments_.push_back({&view, data});
@@ -107,8 +131,11 @@ Status TextSelection::read_rows(size_t row_count,
 }
 
 Status TextSelection::read_batches(std::vector<Batch> batches) {
+  static prometheus::Counter& read_counter =
+      get_counter("text_condition_reads_total", "Texts that were read to evaluate contains and excludes");
   for (const Batch& batch : batches) {
     read_count_ += batch.rows.size();
+    read_counter.Increment(static_cast<double>(batch.rows.size()));
   }
   workers_.run_tasks(batches.size(), [&](size_t index) { read_batch(batches[index]); });
   for (const Batch& batch : batches) {

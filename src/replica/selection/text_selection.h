@@ -1,8 +1,8 @@
 // Finds the rows that match a filter and text conditions, reading as few texts as the caller needs.
 //
-// The index supplies candidates: the rows that pass the filter. Reading a candidate's text either makes it a
-// match or drops it. A count reads all candidates, and a search or a list reads them in the order of its
-// results.
+// The index supplies candidates: the rows that pass the filter and, in model format 3, have the terms of the
+// required words. Reading a candidate's text either makes it a match or drops it. A count reads all
+// candidates, and a search or a list reads them in the order of its results.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -29,7 +29,7 @@ struct TextBudget {
 // kInvalidArgument if the request is too large, and with kOverloaded if the node is too busy.
 class TextSelection {
  public:
-  // filter is a result of attach_text_conditions().
+  // filter is a result of attach_text_conditions(). shards is not empty, and has one space.
   [[nodiscard]] static Result<TextSelection> create(TextWorkers& workers, std::vector<SelectedShard> shards,
                                                     std::string_view filter, TextBudget budget);
 

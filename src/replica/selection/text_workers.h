@@ -5,6 +5,7 @@
 #include <atomic>
 
 #include "common/concurrency/parallel.h"
+#include "drift/drift_service.h"
 #include "embedding/phrases/text_conditions.h"
 #include "replica/replica_host.h"
 
@@ -14,8 +15,9 @@ namespace driftless {
 // threads than cores. They have a low priority, so that ordinary searches keep their latency.
 class TextWorkers {
  public:
-  TextWorkers(const ReplicaHost& host, size_t core_count)
+  TextWorkers(const ReplicaHost& host, DriftService& drift, size_t core_count)
       : host_(host),
+        drift_(drift),
         core_count_(core_count),
         pool_("text-conditions", std::max(kMinThreadCount, 2 * core_count), lower_thread_priority) {
     pool_.submit(get_phrase_characters);
@@ -43,6 +45,7 @@ class TextWorkers {
   }
 
   const ReplicaHost& get_host() const { return host_; }
+  DriftService& get_drift() const { return drift_; }
   size_t get_core_count() const { return core_count_; }
   void stop() { pool_.stop(); }
 
@@ -51,6 +54,7 @@ class TextWorkers {
   static constexpr size_t kMaxRequestCount = 512;
 
   const ReplicaHost& host_;
+  DriftService& drift_;
   const size_t core_count_;
   std::atomic<size_t> request_count_ = 0;
   ThreadPool pool_;

@@ -54,7 +54,7 @@ TEST(SelectionTest, pages_skip_segments_without_losing_rows_that_are_written_mea
   MirroredIndex mirrored({.segment_capacity = 1024});
   std::mt19937_64 random(1);
   const auto put_row = [&](uint64_t number) {
-    mirrored.put(fmt::format("{}#{}", number / 50, number % 50), generate_uniform_code(random),
+    mirrored.put(fmt::format("{}#{}", number / 50, number % 50), generate_uniform_vector(random),
                  fmt::format(R"({{"a":{}}})", random() % 3));
   };
   for (uint64_t number = 0; number < 10000; ++number) {
