@@ -8,9 +8,9 @@
 
 namespace driftless {
 
-// A queue is standing if most searches are slow while more arrive than end. The limit then falls to what the
-// measured throughput completes in time, by Little's law, and follows the median from there. A few expensive
-// searches change nothing, and neither does the backlog of a stall, which drains. Not thread-safe.
+// A queue is standing if most searches are slow while more arrive than succeed. The limit then falls to what
+// the measured throughput completes in time, by Little's law, and follows the median from there. A few
+// expensive searches change nothing, and neither does the backlog of a stall, which drains. Not thread-safe.
 class AdmissionControl {
  public:
   static constexpr size_t kMaxLimit = 8192;
@@ -43,9 +43,8 @@ class AdmissionControl {
   size_t min_limit_ = 0;
   double limit_ = kMaxLimit;
   Interval interval_;
-  TimePoint overload_end_time_;          // Shortly after the last refusal.
-  size_t congested_interval_count_ = 0;  // Consecutive ones.
-  double previous_throughput_ = 0;       // Per second.
+  bool was_congested_ = false;
+  double previous_throughput_ = 0;  // Per second.
 };
 
 }  // namespace driftless

@@ -8,7 +8,6 @@
 namespace driftless {
 namespace {
 
-constexpr size_t kMinAggregatorsPerSlice = 2;
 // Delays only raise a sample, so the offset follows lower samples at once, and higher ones slowly.
 constexpr int kOffsetRiseDivisor = 64;
 // A greater rise means that the peer's machine has restarted.
@@ -46,12 +45,9 @@ std::vector<SliceRoute> build_slices(const RouteTable& routes, std::span<const N
   for (size_t index = 0; index < slices.size(); ++index) {
     std::ranges::sort(shard_lists[index]);
     slices[index].shards = std::make_shared<const std::vector<ShardId>>(std::move(shard_lists[index]));
-    const size_t first = index * aggregator_count / slices.size();
-    const size_t end = std::max((index + 1) * aggregator_count / slices.size(),
-                                first + std::min(aggregator_count, kMinAggregatorsPerSlice));
-    for (size_t member = first; member < end; ++member) {
-      slices[index].aggregators.push_back(gateways[member % aggregator_count]);
-    }
+    slices[index].aggregators.assign(
+        gateways.begin() + static_cast<ptrdiff_t>(index * aggregator_count / slices.size()),
+        gateways.begin() + static_cast<ptrdiff_t>((index + 1) * aggregator_count / slices.size()));
   }
   return slices;
 }

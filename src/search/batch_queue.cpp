@@ -12,12 +12,11 @@ constexpr std::chrono::microseconds kIntervalPerShard{15};
 // A slow scan hardly notices a longer wait, and fuller batches leave it more processor time.
 constexpr int kMaxBatchesPerLatency = 5;
 
-constexpr size_t kMaxBatchQueryCount = 256;
 constexpr size_t kMaxBatchRequestBytes = size_t{1} << 20;
 
 bool can_join(TimePoint now, const Batch& batch, const SearchJob& job) {
   const SearchJob& other = *batch.job;
-  if (batch.searches.size() >= kMaxBatchQueryCount || batch.request_bytes >= kMaxBatchRequestBytes ||
+  if (batch.searches.size() >= kMaxCallQueryCount || batch.request_bytes >= kMaxBatchRequestBytes ||
       job.space != other.space || !job.avoided_replicas.empty() || !other.avoided_replicas.empty() ||
       job.slice.has_value() != other.slice.has_value()) {
     return false;

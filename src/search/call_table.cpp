@@ -13,8 +13,6 @@ constexpr double kMaxOpenProbeShare = 0.25;
 // A gateway behind user-space tunnels handles about 15,000 messages a second, with its clients' and its
 // peers'.
 constexpr std::chrono::microseconds kMinRequestInterval{300};
-constexpr int kMaxRequestBurst = 200;
-constexpr size_t kMaxQueriesPerLateCall = 64;
 // A reply has a limited size, so this bounds the bytes that a scan's reply may queue behind.
 constexpr size_t kMaxLargeFetchesPerPeer = 8;
 
@@ -95,8 +93,7 @@ std::pair<CallId, Duration> CallTable::open_call(TimePoint now, Call call) {
     timeout = std::max(timeout, query.round->plan.job->deadline - now);
   }
   if (call.peer_index) {
-    earliest_send_time_ =
-        std::max(earliest_send_time_, now - kMaxRequestBurst * kMinRequestInterval) + kMinRequestInterval;
+    earliest_send_time_ = std::max(earliest_send_time_, now - objective_.latency) + kMinRequestInterval;
   }
   call.load = &chooser_.get_load(call.peer);
   call.request = call.load->record_request(now, call.get_query_unit_count() * call.queries.size());
@@ -340,7 +337,7 @@ std::vector<CallTable::LateCall> CallTable::collect_late_calls(TimePoint now) {
               .try_emplace({&routes, round.plan.job->space, node, is_fetch ? std::vector<ShardId>() : shards},
                            calls.size())
               .first->second;
-      if (index == calls.size() || calls[index].queries.size() >= kMaxQueriesPerLateCall) {
+      if (index == calls.size() || calls[index].queries.size() >= kMaxCallQueryCount) {
         index = calls.size();
         calls.push_back({peer, node});
       }

@@ -7,10 +7,11 @@
 namespace driftless {
 namespace {
 
+using namespace std::chrono_literals;
+
 constexpr size_t kInlineBytesPerText = 4096;
 // A node embeds such a text on its event loop. Longer ones are confirmed by a call of their own.
 constexpr size_t kMaxWitnessedTextBytes = 8192;
-constexpr std::chrono::microseconds kMicrosecond{1};
 
 uint32_t convert_to_milliseconds(Duration duration) {
   return std::max<int64_t>(1, std::chrono::ceil<std::chrono::milliseconds>(duration).count());
@@ -111,7 +112,7 @@ std::string encode_scan_call(const SendScan& call, uint64_t scan_id, LatencyObje
     message.add_shards(to_underlying(shard));
   }
   message.set_scan_id(scan_id);
-  message.set_objective_us(objective.latency / kMicrosecond);
+  message.set_objective_us(objective.latency / 1us);
   message.set_is_probe(call.purpose == CallPurpose::kProbe);
   if (call.time_slot) {
     message.set_time_slot(call.time_slot->number);
@@ -166,8 +167,8 @@ std::string encode_scan_response(SpaceId space, const ScanReplies& replies) {
   ArenaResponse storage;
   proto::ScanResponse& response = storage.get_message();
   response.set_space(to_underlying(space));
-  response.set_elapsed_us(replies.elapsed / kMicrosecond);
-  response.set_arrival_time_us(replies.arrival_time.time_since_epoch() / kMicrosecond);
+  response.set_elapsed_us(replies.elapsed / 1us);
+  response.set_arrival_time_us(replies.arrival_time.time_since_epoch() / 1us);
   response.set_shard_row_count(replies.shard_row_count);
   for (const QueryReply& reply : replies.replies) {
     proto::QueryReply& message = *response.add_replies();

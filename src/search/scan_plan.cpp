@@ -15,7 +15,6 @@ constexpr double kMaxFetchProbability = 0.02;
 // Without a threshold, replies have texts only if all together have at most 2 k and this many. A fetch costs
 // about as much.
 constexpr double kMaxSpareTextCount = 40;
-constexpr uint32_t kMaxReplyTextCount = 128;
 
 // Returns the least count, up to k + 1, such that `share` of the passages holds that many of the top k with
 // at most max_probability.
@@ -37,7 +36,7 @@ uint32_t compute_rare_count(uint32_t k, double share, double max_probability) {
 uint32_t compute_text_count(const ScanLimits& limits, double share) {
   const uint32_t count = compute_rare_count(limits.k, share, kMaxFetchProbability * share) - 1;
   const bool is_affordable = limits.threshold || count <= (2.0 * limits.k + kMaxSpareTextCount) * share;
-  return is_affordable ? std::min({count, limits.text_count, kMaxReplyTextCount}) : 0;
+  return is_affordable ? std::min({count, limits.text_count, kMaxOrdinaryK}) : 0;
 }
 
 }  // namespace
@@ -83,7 +82,7 @@ ScanLimits plan_aggregator_scan(ScanLimits limits, double share) {
 ScanLimits plan_node_scan(ScanLimits limits, double share) {
   // Few hits reach a threshold, and any that lacked its text would cost a fetch.
   limits.text_count =
-      limits.threshold ? std::min(limits.text_count, kMaxReplyTextCount) : compute_text_count(limits, share);
+      limits.threshold ? std::min(limits.text_count, kMaxOrdinaryK) : compute_text_count(limits, share);
   if (limits.may_guess) {
     limits.k = std::min(limits.k, compute_rare_count(limits.k, share, kMaxRepetitionProbability * share));
   }

@@ -14,6 +14,8 @@ namespace driftless {
 enum class SearchId : uint64_t {};
 enum class CallId : uint64_t {};
 
+inline constexpr size_t kMaxCallQueryCount = 256;
+
 // A position in the order of hits.
 struct HitPosition {
   uint32_t distance = 0;

@@ -30,11 +30,12 @@ std::map<std::string, Scenario> create_scenarios() {
   const Scenario fleet{.shard_count = 400, .node_count = 201, .scan_costs = kCellCosts, .gateway_count = 10};
   Scenario format2_slice = slice;
   format2_slice.shard_count = 12;
-  format2_slice.node_core_count = format2_slice.gateway_core_count = 8;
+  format2_slice.node_core_count = 8;
   format2_slice.scan_costs = kDenseCosts;
   Scenario width = fleet;
   width.node_core_count = 2;
   width.gateway_count = 12;
+  width.gateway_core_count = 4;
   // A tenth of the passages.
   width.scan_costs.pass /= 10;
   width.scan_costs.far_query = width.scan_costs.query /= 6;

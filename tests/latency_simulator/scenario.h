@@ -30,7 +30,7 @@ struct Scenario {
 
   size_t gateway_count = 2;
   size_t dedicated_aggregator_count = 0;  // The first gateways, which get no client requests.
-  size_t gateway_core_count = 4;
+  size_t gateway_core_count = 8;
   size_t gateway_thread_count = 4;
   SearchOptions search;
 

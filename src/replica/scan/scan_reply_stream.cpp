@@ -7,10 +7,10 @@
 namespace driftless {
 namespace {
 
-// Replies wait for the next one for the request's age divided by kQuietTimeDivisor, within these limits.
+// Replies wait for the next one for the request's age divided by kQuietTimeDivisor, but at least
+// kMinQuietTime.
 constexpr int kQuietTimeDivisor = 4;
 constexpr Duration kMinQuietTime = std::chrono::milliseconds(1);
-constexpr Duration kMaxQuietTime = std::chrono::milliseconds(4);
 
 }  // namespace
 
@@ -48,8 +48,7 @@ void ScanReplyStream::add_reply(QueryReply reply, size_t shard_row_count) {
   }
   shard_row_count_ = shard_row_count;
   const TimePoint now = Clock::now();
-  const Duration quiet_time =
-      std::clamp((now - start_time_) / kQuietTimeDivisor, kMinQuietTime, kMaxQuietTime);
+  const Duration quiet_time = std::max((now - start_time_) / kQuietTimeDivisor, kMinQuietTime);
   MutexLock lock(mutex_);
   waiting_replies_.push_back(std::move(reply));
   flush_time_ = now + quiet_time;

@@ -6,8 +6,6 @@
 namespace driftless {
 namespace {
 
-constexpr std::chrono::milliseconds kStreamCleanupInterval{200};
-
 // What the requests share. Except for the engine, use it on the loop's thread.
 struct ScanService {
   EventLoop& loop;
@@ -89,7 +87,7 @@ void register_scan_methods(RpcServer& server, EventLoop& loop, ReplicaHost& host
       }
     }
   });
-  loop.post_periodically(kStreamCleanupInterval, [service] {
+  loop.post_periodically(LatencyObjective().get_failure_timeout(), [service] {
     absl::erase_if(service->reply_streams, [](const auto& entry) { return entry.second.expired(); });
   });
 }

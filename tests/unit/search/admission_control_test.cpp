@@ -85,6 +85,17 @@ TEST_F(AdmissionControlTest, stops_refusing_after_an_overload_behind_a_slow_netw
   EXPECT_EQ(simulate(2000, 8, 10).refused_count, 0);
 }
 
+TEST_F(AdmissionControlTest, cuts_a_queue_that_the_nodes_hold_steady_by_refusing) {
+  simulate(200, 10, 0);
+  for (int step = 0; step < 500; ++step) {
+    const Totals totals = simulate(1, 20, 10);
+    for (size_t count = 10 + totals.refused_count; count < 20; ++count, queue.pop_back()) {
+      control.release(now, std::nullopt);
+    }
+  }
+  EXPECT_LE(simulate(100, 10, 10).max_latency, milliseconds(60));
+}
+
 TEST_F(AdmissionControlTest, bounds_the_queue_of_a_stopped_server) {
   simulate(2000, 10, 0);
   EXPECT_EQ(queue.size(), AdmissionControl::kMaxLimit);

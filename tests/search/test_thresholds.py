@@ -1,0 +1,63 @@
+"""On a wide cluster of model format 3, a probe gives each search a threshold, and answers stay exact."""
+
+import re
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+
+import pytest
+from support.binary import run_driftless
+from support.client import Client
+from support.corpus import make_queries, write_passages
+from support.embedder import Embedder
+from support.oracle import Oracle, list_hits
+
+NODE_COUNT = 24
+BOILERPLATE = "This agreement is governed by the laws of the State of New York."
+
+
+def count_stage(cluster, stage):
+    pattern = rf'stage_seconds_count{{stage="{stage}"}} (\d+)'.encode()
+    pages = [cluster.get_client(index).send_request("GET", "/metrics").body for index in (0, 1)]
+    return sum(int(count) for page in pages for count in re.findall(pattern, page))
+
+
+@pytest.mark.parametrize("stage_prefix", ["", "aggregate_"], ids=["direct", "aggregated"])
+def test_probed_searches_are_exact_and_rarely_fetch(start_cluster, sample_passages, tmp_path, stage_prefix):
+    model_path = tmp_path / "cells.model"
+    source_path = write_passages(tmp_path / "passages.jsonl", sample_passages)
+    run_driftless("model", "fit", source_path, "--output", model_path, "--format", 3)
+    copies = [{"id": f"copy-{index}", "text": BOILERPLATE} for index in range(300)]
+    passages = [
+        passage | {"metadata": {"group": index % 40}}
+        for index, passage in enumerate(sample_passages + copies)
+    ]
+    oracle = Oracle(Embedder(model_path), passages)
+    # The long objective keeps a slow machine from missing the probes' timeout.
+    arguments = ["--latency-objective-ms=1200", "--aggregation-tick-ms=5", "--tick-ms=5", "--probed-nodes=8"]
+    cluster = start_cluster(
+        model=model_path,
+        shards=NODE_COUNT,
+        replicas=1,
+        nodes=NODE_COUNT,
+        node_threads=1,
+        gateway_argument=arguments + (["--aggregation-nodes=1"] if stage_prefix else []),
+    )
+    cluster.client.load_passages(passages)
+    queries = [*make_queries(sample_passages, 59, seed=1), BOILERPLATE]
+
+    for query in queries:
+        oracle.check_search(cluster.client, query)
+    assert count_stage(cluster, stage_prefix + "probe") >= len(queries)
+    assert count_stage(cluster, stage_prefix + "fetch") <= len(queries) // 10
+    assert count_stage(cluster, "confirm") == 0
+
+    def check_query(index):
+        with closing(Client(cluster.urls[index % 2])) as client:
+            query, k = queries[-1 - index], (1, 10, 60, 1000)[index % 4]
+            search_filter = {"group": index % 40} if index % 3 == 1 else None
+            cursor = oracle.check_search(client, query, k, search_filter)["next_cursor"]
+            if cursor and not search_filter:
+                assert list_hits(client.search(query, k=7, cursor=cursor)) == oracle.search(query, k + 7)[k:]
+
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(check_query, range(len(queries))))
