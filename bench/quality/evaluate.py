@@ -11,16 +11,16 @@ import gzip
 import io
 import json
 import re
-import subprocess
-import tempfile
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import Any
 
 import numpy as np
+from model_distances import Model
 from numpy.typing import NDArray
 from reranking_cluster import RerankingCluster, start_cluster
 from verbatim_queries import match_query_sets
@@ -73,6 +73,9 @@ class QuerySet:
     # Takes the gains of the ranked passages, and those of all passages.
     compute_metric: Callable[[list[int], list[int]], float]
 
+
+# Yields the IDs of the top passages of each query.
+Ranker = Callable[[QuerySet], Iterator[list[str]]]
 
 TASKS = [
     Task("ACORD", "acord", ranks_only_rated=True),
@@ -130,26 +133,11 @@ def create_bm25_scorer(corpus: list[Record], queries: list[Query]) -> Scorer:
     return score_query
 
 
-def embed_file(embed_command: list[str], path: Path) -> NDArray[np.float64]:
-    with tempfile.TemporaryDirectory() as directory:
-        output_path = Path(directory) / "codes"
-        subprocess.run([*embed_command, str(path), "--output", str(output_path)], check=True)
-        return np.fromfile(output_path, dtype=np.int8).reshape(-1, 128).astype(np.float64)
-
-
-def embed_texts(embed_command: list[str], texts: list[str]) -> NDArray[np.float64]:
-    with tempfile.NamedTemporaryFile("w") as file:
-        file.writelines(json.dumps({"id": "text", "text": text}) + "\n" for text in texts)
-        file.flush()
-        return embed_file(embed_command, Path(file.name))
-
-
-def create_model_scorer(embed_command: list[str], query_set: QuerySet) -> Scorer:
-    corpus_codes = embed_texts(embed_command, [passage["text"] for passage in query_set.corpus])
-    query_codes = embed_texts(embed_command, [query.text for query in query_set.queries])
-    squared_norms = (corpus_codes**2).sum(axis=1)
-    # The negated squared distance, without the query's own norm, which does not affect the order.
-    return lambda query_index: np.asarray(2 * (corpus_codes @ query_codes[query_index]) - squared_norms)
+def create_model_scorer(model: Model, query_set: QuerySet) -> Scorer:
+    distances = model.compute_distances(
+        [query.text for query in query_set.queries], [passage["text"] for passage in query_set.corpus]
+    )
+    return lambda query_index: np.asarray(-distances[query_index], np.float64)
 
 
 def compute_dcg(gains: list[int]) -> float:
@@ -185,9 +173,7 @@ def load_labelled_set(data_directory: Path, task: Task) -> QuerySet:
     return QuerySet(task.name, task.directory, corpus, queries, compute_ndcg)
 
 
-def load_query_sets(data_directory: Path) -> Iterator[QuerySet]:
-    for task in TASKS:
-        yield load_labelled_set(data_directory, task)
+def load_verbatim_sets(data_directory: Path) -> Iterator[QuerySet]:
     corpus = [
         record
         for name in ("cuad", "maud")
@@ -197,6 +183,12 @@ def load_query_sets(data_directory: Path) -> Iterator[QuerySet]:
     for name, matches in match_query_sets(texts, [passage["metadata"]["contract"] for passage in corpus]):
         queries = [Query(text, {corpus[index]["_id"]: 1 for index in matches[text]}) for text in matches]
         yield QuerySet(name, "contracts", corpus, queries, compute_precision)
+
+
+def load_query_sets(data_directory: Path) -> Iterator[QuerySet]:
+    for task in TASKS:
+        yield load_labelled_set(data_directory, task)
+    yield from load_verbatim_sets(data_directory)
 
 
 def rank_by_score(query_set: QuerySet, scorer: Scorer) -> Iterator[list[str]]:
@@ -239,6 +231,33 @@ def compute_mean_metric(query_set: QuerySet, rankings: Iterator[list[str]]) -> f
     return float(np.mean(values))
 
 
+def rank_with_bm25(query_set: QuerySet) -> Iterator[list[str]]:
+    return rank_by_score(query_set, create_bm25_scorer(query_set.corpus, query_set.queries))
+
+
+def rank_with_model(model: Model, query_set: QuerySet) -> Iterator[list[str]]:
+    return rank_by_score(query_set, create_model_scorer(model, query_set))
+
+
+def print_table(data_directory: Path, rankers: dict[str, Ranker]) -> None:
+    """Prints a column for BM25, and one for each ranker."""
+    rankers = {"BM25": rank_with_bm25, **rankers}
+    print("| Set | Queries |", " | ".join(rankers), "|\n" + "|---" * (2 + len(rankers)) + "|")
+
+    def print_row(name: str, query_count: int | str, values: list[float]) -> None:
+        print(f"| {name} | {query_count} |", " | ".join(f"{value:.3f}" for value in values), "|", flush=True)
+
+    english_rows = []
+    for query_set in load_query_sets(data_directory):
+        values = [compute_mean_metric(query_set, rank(query_set)) for rank in rankers.values()]
+        print_row(query_set.name, len(query_set.queries), values)
+        if query_set.corpus_name in ("acord", "cuad", "maud"):
+            english_rows.append(values)
+    print_row(
+        f"Mean of the {len(english_rows)} English labelled sets", "", np.mean(english_rows, axis=0).tolist()
+    )
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("data_directory", type=Path, help="holds acord/, cuad/, maud/ and stard/")
@@ -248,27 +267,16 @@ def main() -> None:
     parser.add_argument("--base-port", type=int, default=7600, help="of the cluster that --rerank starts")
     arguments = parser.parse_args()
 
-    columns = ["Set", "Queries", "BM25", *(model.name for model in arguments.models)]
+    rankers: dict[str, Ranker] = {
+        str(path): partial(rank_with_model, Model(arguments.binary, path)) for path in arguments.models
+    }
     with ExitStack() as stack:
         if arguments.rerank:
             cluster = stack.enter_context(
                 start_cluster(arguments.binary, arguments.models[0], arguments.base_port)
             )
-            columns.append(f"{arguments.models[0].name}, re-ranked")
-        print("|", " | ".join(columns), "|\n" + "|---" * len(columns) + "|")
-        for query_set in load_query_sets(arguments.data_directory):
-            scorers = [create_bm25_scorer(query_set.corpus, query_set.queries)]
-            for model in arguments.models:
-                scorers.append(
-                    create_model_scorer(
-                        [arguments.binary, "model", "embed", "--model", str(model)], query_set
-                    )
-                )
-            rankings = [rank_by_score(query_set, scorer) for scorer in scorers]
-            if arguments.rerank:
-                rankings.append(rank_with_reranking(query_set, cluster))
-            values = " | ".join(f"{compute_mean_metric(query_set, ranking):.3f}" for ranking in rankings)
-            print(f"| {query_set.name} | {len(query_set.queries)} | {values} |", flush=True)
+            rankers[f"{arguments.models[0]}, re-ranked"] = partial(rank_with_reranking, cluster=cluster)
+        print_table(arguments.data_directory, rankers)
 
 
 if __name__ == "__main__":

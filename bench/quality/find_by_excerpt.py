@@ -1,7 +1,8 @@
 #!/usr/bin/python3
 """Prints how often an excerpt finds its passage, for text that an English model was not fitted on.
 
-Passages of invented words and STARD's Chinese passages are searched together with CUAD's passages.
+Passages of invented words and STARD's Chinese passages are searched together with CUAD's passages,
+and with those of --corpus.
 """
 
 import argparse
@@ -11,7 +12,8 @@ import string
 from pathlib import Path
 
 import numpy as np
-from evaluate import RANK_COUNT, embed_file, embed_texts, read_lines
+from evaluate import RANK_COUNT, read_lines, read_records
+from model_distances import Model, count_passages
 
 CASE_COUNT = 300
 
@@ -37,18 +39,21 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("data_directory", type=Path, help="holds cuad/ and stard/")
     parser.add_argument("model", type=Path)
+    parser.add_argument("--corpus", type=Path, help="an uncompressed file of further passages")
     parser.add_argument("--binary", default="build/driftless")
     arguments = parser.parse_args()
 
-    embed_command = [arguments.binary, "model", "embed", "--model", str(arguments.model)]
-    distractors = embed_file(embed_command, arguments.data_directory / "cuad/corpus.jsonl.gz")
+    model = Model(arguments.binary, arguments.model)
+    distractors = [
+        record["text"] for record in read_records(arguments.data_directory / "cuad/corpus.jsonl.gz")
+    ]
+    corpus_size = count_passages(arguments.corpus)
     print(f"| Excerpt | Ranked first | In the top {RANK_COUNT} |\n|---|---|---|")
     for name, cases in create_cases(arguments.data_directory).items():
-        corpus = np.vstack([embed_texts(embed_command, [passage for passage, _ in cases]), distractors])
-        queries = embed_texts(embed_command, [excerpt for _, excerpt in cases])
-        distances = (corpus**2).sum(axis=1) - 2 * queries @ corpus.T
-        ranks = (distances < distances.diagonal()[:, None]).sum(axis=1)
-        print(f"| {name} | {np.mean(ranks == 0):.1%} | {np.mean(ranks < RANK_COUNT):.1%} |")
+        passages, excerpts = [passage for passage, _ in cases], [excerpt for _, excerpt in cases]
+        rows = model.stream_distances(excerpts, passages + distractors, arguments.corpus, corpus_size)
+        ranks = np.array([np.count_nonzero(row < row[index]) for index, row in enumerate(rows)])
+        print(f"| {name} | {np.mean(ranks == 0):.1%} | {np.mean(ranks < RANK_COUNT):.1%} |", flush=True)
 
 
 if __name__ == "__main__":

@@ -19,6 +19,11 @@ FREQUENT_PHRASE_COUNT = 100
 # Names that are in more contracts are mostly words such as "Holdings", "Trust Company" or "Licensee".
 MAX_PARTY_CONTRACT_COUNT = 3
 
+NEGATED_VERBS = (
+    "affect amend apply assign constitute disclose engage enter exceed include limit make modify pay permit "
+    "provide require result sell solicit sublicense take terminate transfer use"
+)
+
 # Maps each query to the indexes of the texts that contain it.
 Matches = dict[str, list[int]]
 
@@ -65,6 +70,14 @@ def match_query_sets(texts: list[str], contracts: list[str]) -> Iterator[tuple[s
     yield "Legal phrases", phrase_index.find_matches(PHRASES_PATH.read_text().splitlines())
     for name, pattern in (("Defined terms", DEFINED_TERM), ("Word trigrams", WORD_TRIGRAM)):
         yield name, phrase_index.find_matches(list_by_frequency(pattern, texts, FREQUENT_PHRASE_COUNT))
+    yield (
+        "Verbs with and without not",
+        phrase_index.find_matches(
+            f"{modal} {verb}"
+            for modal in ("may", "may not", "shall", "shall not")
+            for verb in NEGATED_VERBS.split()
+        ),
+    )
     yield "Party names", match_rare_names(PARTY_NAME)
     yield "Party names, short", match_rare_names(SHORT_PARTY_NAME)
     for name, pattern in (("Party names, full", FULL_PARTY_NAME), ("Party names, unfiltered", PARTY_NAME)):

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cstring>
+#include <utility>
 
 namespace driftless {
 namespace {
@@ -34,9 +35,12 @@ uint64_t load_bits(const char* bytes, size_t bit_offset) {
   return word >> bit_offset % 8;
 }
 
-// Appends fields of up to 56 bits, the lowest bit first. It overwrites up to 8 bytes beyond its end.
+// Appends fields of up to kMaxBitCount bits, the lowest bit first. It overwrites up to 8 bytes beyond its
+// end.
 class BitWriter {
  public:
+  static constexpr int kMaxBitCount = 56;
+
   explicit BitWriter(char* output) : output_(output) {}
 
   void append_bits(uint64_t bits, int bit_count) {
@@ -73,8 +77,11 @@ EncodedVector encode_passage_terms(std::span<const TermKey> terms, uint32_t axis
     const int order = compute_code_order(min_key);
     const uint64_t value = key - min_key + (uint64_t{1} << order);
     const int width = std::bit_width(value) - 1;
-    writer.append_bits(uint64_t{1} << (width - order), width - order + 1);
-    writer.append_bits(value ^ uint64_t{1} << width, width);
+    int zero_count = width - order;
+    if (zero_count + 1 + width > BitWriter::kMaxBitCount) [[unlikely]] {
+      writer.append_bits(0, std::exchange(zero_count, 0));
+    }
+    writer.append_bits((2 * (value ^ uint64_t{1} << width) + 1) << zero_count, zero_count + 1 + width);
     min_key = uint64_t{key} + 1;
   }
   return {buffer.data(), writer.get_end()};

@@ -83,11 +83,11 @@ CellModel::CellModel(std::vector<Code> centers, CellAxes axes)
       packed_centers_(std::make_unique<PackedMatrix>(centers_)) {
   DRIFTLESS_CHECK(centers_.size() == axes_.cell_count && axes_.cell_count <= kMaxCellCount &&
                   axes_.axis_count <= kMaxAxisCount);
+  std::vector<Code> rows(axes_.cell_count * kMaxAxisCount);
   for (size_t cell = 0; cell < axes_.cell_count; ++cell) {
-    std::array<Code, kMaxAxisCount> rows{};
-    std::ranges::copy(view_cell_axes(axes_, cell), rows.begin());
-    packed_axes_.emplace_back(rows);
+    std::ranges::copy(view_cell_axes(axes_, cell), &rows[cell * kMaxAxisCount]);
   }
+  packed_axes_ = std::make_unique<PackedMatrix>(rows);
 }
 
 CellModel::~CellModel() = default;
@@ -108,7 +108,7 @@ bool CellModel::locate_codes(std::span<const Code> codes, std::span<CellPosition
     // Two passes, so that the centers stay in the L1 cache.
     for (size_t index = 0; index < codes.size(); ++index) {
       std::array<int32_t, kMaxCellCount> buffer;
-      packed_centers_->multiply<Bytes>(CodeFactors(codes[index]), buffer.data());
+      packed_centers_->multiply<Bytes>(codes[index], 0, packed_centers_->get_block_count(), buffer.data());
       const std::span<const int32_t> products(buffer.data(), axes_.cell_count);
       positions[index].cell = find_maximum(products);
       is_verified = is_verified &&
@@ -117,7 +117,10 @@ bool CellModel::locate_codes(std::span<const Code> codes, std::span<CellPosition
     for (size_t index = 0; index < codes.size(); ++index) {
       CellPosition& position = positions[index];
       std::array<int32_t, kMaxAxisCount> products;
-      packed_axes_[position.cell].multiply<Bytes>(CodeFactors(codes[index]), products.data());
+      if (index + 1 < codes.size()) {
+        packed_axes_->prefetch_block(positions[index + 1].cell);
+      }
+      packed_axes_->multiply<Bytes>(codes[index], position.cell, 1, products.data());
       position.coordinates = normalize_coordinates(products, scale);
       is_verified = is_verified && (checksums == nullptr ||
                                     verify_products(products, codes[index], checksums->axes[position.cell]));

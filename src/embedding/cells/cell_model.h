@@ -48,7 +48,7 @@ class CellModel {
   std::vector<Code> centers_;
   CellAxes axes_;
   std::unique_ptr<const PackedMatrix> packed_centers_;
-  std::vector<PackedMatrix> packed_axes_;  // By cell.
+  std::unique_ptr<const PackedMatrix> packed_axes_;  // One block for each cell.
 };
 
 // The cells of an unfitted model, whose codes have no preferred direction: orthogonal pseudorandom axes.

@@ -8,76 +8,42 @@
 #include <vector>
 
 #include "common/types.h"
+#include "embedding/kernels/prefetch.h"
 #include "embedding/kernels/register_operations.h"
 
 namespace driftless {
-
-// A code's components as the pairs of 16-bit factors that PackedMatrix multiplies by.
-struct CodeFactors {
-  explicit CodeFactors(const Code& code) {
-    std::array<int16_t, kDimensionCount / 2> pairs;
-    std::memcpy(pairs.data(), code.data(), sizeof(code));
-    for (size_t index = 0; index < pairs.size(); ++index) {
-      even[index] = static_cast<int16_t>(static_cast<int16_t>(pairs[index] << 8) >> 8);
-      odd[index] = static_cast<int16_t>(pairs[index] >> 8);
-    }
-  }
-
-  std::array<int16_t, kDimensionCount / 2> even;
-  std::array<int16_t, kDimensionCount / 2> odd;
-};
 
 // Rows of kDimensionCount bytes, transposed in blocks so that each lane of a register computes one row.
 class PackedMatrix {
  public:
   static constexpr size_t kBlockRowCount = 32;
 
-  // Pads the last block with copies of the last row.
+  // Pads the last block with rows of zeros.
   explicit PackedMatrix(std::span<const Code> rows)
       : blocks_((rows.size() + kBlockRowCount - 1) / kBlockRowCount) {
-    for (size_t row = 0; row < get_padded_row_count(); ++row) {
-      for (size_t group = 0; group < kGroupCount; ++group) {
-        std::copy_n(&rows[std::min(row, rows.size() - 1)][group * kGroupSize], kGroupSize,
-                    blocks_[row / kBlockRowCount].entries[group][row % kBlockRowCount]);
+    for (size_t row = 0; row < rows.size(); ++row) {
+      Block& block = blocks_[row / kBlockRowCount];
+      for (size_t dimension = 0; dimension < kDimensionCount; ++dimension) {
+        block.entries[dimension / kGroupSize][row % kBlockRowCount][dimension % kGroupSize] =
+            rows[row][dimension];
+        block.offsets[row % kBlockRowCount] -= 128 * rows[row][dimension];
       }
     }
   }
 
-  size_t get_padded_row_count() const { return blocks_.size() * kBlockRowCount; }
+  void prefetch_block(size_t block_index) const { prefetch_bytes(&blocks_[block_index], sizeof(Block)); }
 
-  // Writes get_padded_row_count() dot products.
+  // Writes kBlockRowCount dot products for each of block_count blocks.
   template <size_t Bytes>
-  void multiply(const CodeFactors& factors, int32_t* products) const {
-    constexpr size_t kRegisterCount = std::min<size_t>(kBlockRowCount * kGroupSize / Bytes, 4);
-    // Independent sums hide the latency of the multiplications.
-    constexpr size_t kChainCount = 8 / kRegisterCount;
-    for (size_t row = 0; row < get_padded_row_count(); row += kRegisterCount * Bytes / kGroupSize) {
-      Int32Register<Bytes> sums[kChainCount][kRegisterCount] = {};
-      const Block& block = blocks_[row / kBlockRowCount];
-      for (size_t first_group = 0; first_group < kGroupCount; first_group += kChainCount / 2) {
-#pragma GCC unroll 4
-        for (size_t index = 0; index < kChainCount / 2 * kRegisterCount; ++index) {
-          const size_t offset = index / kRegisterCount;
-          const size_t group = first_group + offset;
-          const Int16Register<Bytes> entries = reinterpret_cast<const Int16Register<Bytes>*>(
-              block.entries[group][row % kBlockRowCount])[index % kRegisterCount];
-          add_dot_products(entries << 8 >> 8, load_factor_pair(&factors.even[2 * group]),
-                           sums[2 * offset][index % kRegisterCount]);
-          add_dot_products(entries >> 8, load_factor_pair(&factors.odd[2 * group]),
-                           sums[2 * offset + 1][index % kRegisterCount]);
-        }
-      }
-#pragma GCC unroll 8
-      for (size_t index = kRegisterCount; index < kChainCount * kRegisterCount; ++index) {
-        sums[0][index % kRegisterCount] += sums[index / kRegisterCount][index % kRegisterCount];
-      }
-#pragma GCC unroll 4
-      for (size_t index = 0; index < kRegisterCount; ++index) {
-        const Int32Register<Bytes> sum = sums[0][index];
-        std::memcpy(products + row + index * Bytes / kGroupSize, &sum, Bytes);
-      }
+  void multiply(const Code& code, size_t first_block, size_t block_count, int32_t* products) const {
+    const Factors<Bytes> factors(code);
+    for (const Block& block : std::span(blocks_).subspan(first_block, block_count)) {
+      multiply_block<Bytes>(block, factors, products);
+      products += kBlockRowCount;
     }
   }
+
+  size_t get_block_count() const { return blocks_.size(); }
 
  private:
   // The successive entries of a row that share a 32-bit lane.
@@ -86,7 +52,56 @@ class PackedMatrix {
 
   struct alignas(64) Block {
     int8_t entries[kGroupCount][kBlockRowCount][kGroupSize];
+    int32_t offsets[kBlockRowCount];  // Cancel the 128 that makes each factor unsigned.
   };
+
+  // A code's components plus 128, by group.
+  template <size_t Bytes>
+  struct Factors {
+    explicit Factors(const Code& code) {
+      std::memcpy(groups.data(), code.data(), sizeof(code));
+      for (int32_t& group : groups) {
+        group ^= static_cast<int32_t>(0x80808080);
+      }
+    }
+
+    void add_products(const Int32Register<Bytes>& entries, size_t group, Int32Register<Bytes>& sums) const {
+      if constexpr (Bytes == 64) {
+        add_byte_products(entries, groups[group], sums);
+      } else {
+        const auto pairs = reinterpret_cast<Int16Register<Bytes>>(entries);
+        add_dot_products(pairs << 8 >> 8, groups[group] & 0x00FF00FF, sums);
+        add_dot_products(pairs >> 8, (groups[group] >> 8) & 0x00FF00FF, sums);
+      }
+    }
+
+    std::array<int32_t, kGroupCount> groups;
+  };
+
+  template <size_t Bytes>
+  static void multiply_block(const Block& block, const Factors<Bytes>& factors, int32_t* products) {
+    using Sums = Int32Register<Bytes>;
+    constexpr size_t kRegisterCount = kBlockRowCount * kGroupSize / Bytes;
+    // Eight independent sums hide the latency of the multiplications.
+    constexpr size_t kChainCount = 8 / kRegisterCount;
+    Sums sums[kChainCount * kRegisterCount] = {};
+    for (size_t first_group = 0; first_group < kGroupCount; first_group += kChainCount) {
+      const auto* entries = reinterpret_cast<const Sums*>(block.entries[first_group]);
+#pragma GCC unroll 8
+      for (size_t index = 0; index < kChainCount * kRegisterCount; ++index) {
+        factors.add_products(entries[index], first_group + index / kRegisterCount, sums[index]);
+      }
+    }
+#pragma GCC unroll 8
+    for (size_t index = 0; index < kRegisterCount; ++index) {
+      Sums total = reinterpret_cast<const Sums*>(block.offsets)[index];
+#pragma GCC unroll 4
+      for (size_t chain = 0; chain < kChainCount; ++chain) {
+        total += sums[chain * kRegisterCount + index];
+      }
+      std::memcpy(products + index * Bytes / kGroupSize, &total, Bytes);
+    }
+  }
 
   std::vector<Block> blocks_;
 };

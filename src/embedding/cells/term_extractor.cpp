@@ -25,7 +25,7 @@ bool has_shared_stem(const Token& token, uint32_t stem_length) {
 // are below 2^31, and may be read up to kMaxRankedLaneCount past their end.
 template <size_t Bytes>
 void place_by_rank(std::span<const TermKey> keys, TermKey* output) {
-  using Lanes = typename Register<uint32_t, Bytes>::Type;
+  using Lanes = Int32Register<Bytes>;
   constexpr size_t kRegisterCount = 4;
   constexpr size_t kLaneCount = kRegisterCount * Bytes / sizeof(TermKey);
   for (size_t first = 0; first < keys.size(); first += kLaneCount) {
@@ -35,7 +35,7 @@ void place_by_rank(std::span<const TermKey> keys, TermKey* output) {
     for (const TermKey key : keys) {
 #pragma GCC unroll 4
       for (size_t index = 0; index < kRegisterCount; ++index) {
-        rank_lanes[index] += (key - lanes[index]) >> 31;
+        count_greater(lanes[index], static_cast<int32_t>(key), rank_lanes[index]);
       }
     }
     uint32_t ranks[kLaneCount];
@@ -106,11 +106,12 @@ void TermExtractor::visit_terms(const ModelParameters& parameters, const TextFea
     visit_unknown_token(analysis.tokens[index]);
   }
   // The parts of a known compound read no row, but have the terms that they would have alone.
-  for (size_t index = 0; index < analysis.tokens.size(); ++index) {
-    if (analysis.rows[index] == Vocabulary::kNoRow) [[unlikely]] {
-      const uint32_t row = vocabulary.find_row(analysis.tokens[index].key);
-      row == Vocabulary::kNoRow ? visit_unknown_token(analysis.tokens[index]) : visit_row(row);
-    }
+  const std::span<const uint32_t> rows = analysis.rows.first(analysis.tokens.size());
+  for (auto part = rows.begin(); (part = std::find(part, rows.end(), Vocabulary::kNoRow)) != rows.end();
+       ++part) {
+    const Token& token = analysis.tokens[part - rows.begin()];
+    const uint32_t row = vocabulary.find_row(token.key);
+    row == Vocabulary::kNoRow ? visit_unknown_token(token) : visit_row(row);
   }
 
   tables.pairs->read_rows(pairs, slot_indexes_.data(), grow_buffer(pair_indexes_, pairs.size()));

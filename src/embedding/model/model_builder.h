@@ -14,7 +14,7 @@
 
 namespace driftless {
 
-inline constexpr uint32_t kDefaultModelFormat = 2;
+inline constexpr uint32_t kDefaultModelFormat = 3;
 // journal/cell-space.md compares 16, 24 and 32.
 inline constexpr uint32_t kDefaultAxisCount = 24;
 

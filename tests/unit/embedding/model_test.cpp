@@ -53,10 +53,10 @@ TEST(ModelBundle, rejects_damaged_files) {
   EXPECT_THAT(get_parse_error(bytes.substr(0, 5000)), HasSubstr("size mismatch"));
   const auto flip_bit = [&](size_t offset) {
     std::string damaged = bytes;
-    damaged[offset] ^= 2;
+    damaged[offset] ^= 4;
     return get_parse_error(damaged);
   };
-  EXPECT_THAT(flip_bit(8), HasSubstr("version: expected=1 to 3, actual=0"));
+  EXPECT_THAT(flip_bit(8), HasSubstr("version: expected=1 to 3, actual=7"));
   for (const size_t offset : {size_t{12}, size_t{16}, size_t{60}, size_t{100000}, bytes.size() - 1}) {
     EXPECT_THAT(flip_bit(offset), HasSubstr("checksum mismatch")) << "offset=" << offset;
   }

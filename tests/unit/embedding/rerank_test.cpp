@@ -39,7 +39,10 @@ TEST(Rerank, scores_each_text_independently_of_the_others) {
 
 TEST(Rerank, equals_the_score_of_the_distance_without_a_shared_word) {
   for (const char* query : {"escrow", "???"}) {
-    EXPECT_EQ(score_texts(get_fitted_model(), query, {"lease", "..."}, 127 * 127), std::vector(2, 0.5));
+    EXPECT_EQ(score_texts(get_fitted_model(), query, {"lease", "..."}, kZeroScoreDistance - 127 * 127),
+              std::vector(2, 1.0));
+    EXPECT_EQ(score_texts(create_seeded_model(0, 2), query, {"lease", "..."}, 127 * 127),
+              std::vector(2, 0.5));
   }
 }
 

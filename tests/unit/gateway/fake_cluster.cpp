@@ -22,6 +22,10 @@ std::string get_node_name(size_t node) {
   return fmt::format("node-{}", node);
 }
 
+QueryScorer create_scorer(const Embedder& embedder, std::string_view query_vector) {
+  return QueryScorer::create(embedder.get_bundle()->get_scorer(), query_vector).value();
+}
+
 }  // namespace
 
 FakeCluster::FakeCluster(uint32_t shard_count, size_t node_count, size_t gateway_count,
@@ -127,11 +131,12 @@ JsonResponse FakeCluster::search(const json::object& request, const HttpHeaders&
 
 std::vector<std::pair<uint32_t, std::string>> FakeCluster::scan_exhaustively(
     std::string_view query, size_t k, const std::function<bool(const std::string&)>& accept_id) {
-  const Code query_code = embedder_.embed_text(query);
+  QueryScorer scorer =
+      create_scorer(embedder_, embedder_.embed_verified({&query, 1}, TextRole::kQuery).value().front());
   std::vector<std::pair<uint32_t, std::string>> hits;
-  for (const auto& [id, code] : copy_state().codes) {
+  for (const auto& [id, vector] : copy_state().vectors) {
     if (!accept_id || accept_id(id)) {
-      hits.emplace_back(compute_distance(query_code, code), id);
+      hits.emplace_back(scorer.compute_distance(vector), id);
     }
   }
   std::ranges::sort(hits);
@@ -194,13 +199,13 @@ Result<proto::ScanResponse> FakeCluster::handle_scan(size_t node, const proto::S
     const Filter filter =
         parse_filter_text(query.filter_number() == 0 ? "" : request.filters(query.filter_number() - 1))
             .value();
-    const Code query_code = parse_code(query.vector()).value();
+    QueryScorer scorer = create_scorer(embedder_, query.vector());
     std::vector<std::pair<uint32_t, std::string>> hits;
     for (const auto& [id, passage] : state_.passages) {
       if (shards.contains(compute_shard(id, shard_count_)) &&
           filter.matches(extract_terms(passage.metadata()))) {
         hits.emplace_back(
-            compute_distance(query_code, state_.codes.at(id)) / (behavior.halves_distances ? 2 : 1) +
+            scorer.compute_distance(state_.vectors.at(id)) / (behavior.halves_distances ? 2 : 1) +
                 state_.distance_errors[id],
             id);
       }
@@ -252,18 +257,19 @@ Version FakeCluster::apply_mutation(const proto::Mutation& mutation, const Filte
   const Version version = ++state_.last_version;
   if (mutation.is_delete()) {
     state_.passages.erase(mutation.id());
-    state_.codes.erase(mutation.id());
+    state_.vectors.erase(mutation.id());
     return version;
   }
-  const Code code = embedder_.embed_text(mutation.text());
-  DRIFTLESS_CHECK(mutation.code_digests(0) == compute_vector_digest(view_code_bytes(code)));
+  const std::string_view text = mutation.text();
+  const EncodedVector vector = embedder_.embed_passages({&text, 1}).front();
+  DRIFTLESS_CHECK(mutation.code_digests(0) == compute_vector_digest(vector));
   proto::StoredPassage& passage = state_.history[version];
   passage.set_id(mutation.id());
   passage.set_version(version);
   passage.set_text(mutation.text());
   passage.set_metadata(mutation.metadata());
   state_.passages[mutation.id()] = passage;
-  state_.codes[mutation.id()] = code;
+  state_.vectors[mutation.id()] = vector;
   return version;
 }
 

@@ -55,7 +55,7 @@ TEST_P(SearchTest, returns_exact_hits_with_their_text) {
     EXPECT_EQ(hit.at("text"), passage.text().c_str());
     EXPECT_EQ(hit.at("metadata"), json::parse(passage.metadata()));
     EXPECT_EQ(hit.at("version"), passage.version());
-    EXPECT_NEAR(hit.at("score").to_number<double>(), 1 - hit.at("distance").to_number<double>() / 32258,
+    EXPECT_NEAR(hit.at("score").to_number<double>(), (1e6 - hit.at("distance").to_number<double>()) / 16129,
                 1e-9);
   }
 }

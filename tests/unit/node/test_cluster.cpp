@@ -215,7 +215,7 @@ proto::ScanRequest TestCluster::make_scan(std::string_view query, const std::vec
   proto::ScanQuery& scan_query = *request.add_queries();
   scan_query.set_k(10);
   scan_query.set_text_count(10);
-  scan_query.set_code(embed_text(query, TextRole::kQuery));
+  scan_query.set_vector(embed_text(query, TextRole::kQuery));
   return request;
 }
 
