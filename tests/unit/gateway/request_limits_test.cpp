@@ -81,5 +81,22 @@ TEST_F(RequestLimitsTest, skips_the_queued_work_of_a_disconnected_client) {
   EXPECT_EQ(run_count, 1);
 }
 
+Task<> await_forever(std::shared_ptr<int> /*resource*/, std::promise<Callback<void(int)>>& callback) {
+  co_await await_callback<int>([&](auto on_done) { callback.set_value(std::move(on_done)); });
+}
+
+TEST(RequestScopeTest, frees_a_coroutine_whose_callback_outlives_its_loop) {
+  const auto resource = std::make_shared<int>();
+  Callback<void(int)> callback;
+  {
+    std::promise<Callback<void(int)>> promise;
+    EventLoop loop("cluster");
+    spawn_task(make_scoped_executor(loop, {}), await_forever(resource, promise));
+    callback = promise.get_future().get();
+  }
+  callback = nullptr;
+  EXPECT_EQ(resource.use_count(), 1);
+}
+
 }  // namespace
 }  // namespace driftless
