@@ -86,6 +86,8 @@ std::vector<ShardCandidates> RetryPolicy::select_requests(TimePoint now, Round& 
     const ShardRoute& route = round.get_routes().get_route(shard);
     ShardState& state = round.coverage.get_state(shard);
     if (round.kind == RoundKind::kProbe || is_hopeless(now, round, shard)) {
+      // The evidence has to outlast a node's return.
+      state.unhealthy_replicas |= chooser_.find_replicas(now, round.get_routes(), shard, &PeerLoad::is_down);
       round.coverage.close_shard(shard);
       continue;
     }
