@@ -12,6 +12,7 @@ constexpr size_t kMaxPendingBytes = size_t{64} << 20;
 constexpr size_t kRequestOverheadBytes = 4096;
 
 constexpr size_t kListGrowthFactor = 4;
+constexpr size_t kReadsPerListedRow = 4;
 
 // Returns rows that include the request's result, and are all matches.
 Result<SegmentRows> select_text_matches(TextWorkers& workers, const SelectedShard& shard,
@@ -20,7 +21,8 @@ Result<SegmentRows> select_text_matches(TextWorkers& workers, const SelectedShar
   DRIFTLESS_RETURN_IF_ERROR(selection);
   // A list reads the candidates in the order of their IDs, until its page is full.
   std::string_view after_id = request.after_id();
-  for (size_t read_count = request.limit(); read_count != 0 && !selection->should_read_all(read_count);
+  for (size_t read_count = request.limit();
+       read_count != 0 && !selection->should_read_all(request.limit(), read_count, kReadsPerListedRow);
        read_count *= kListGrowthFactor) {
     const std::vector<SelectedRow> rows =
         list_visible_rows(*shard.snapshot, selection->get_candidates(), after_id, read_count);

@@ -10,6 +10,8 @@ namespace {
 constexpr uint32_t kMinProbeSize = 128;
 constexpr uint32_t kProbeGrowthFactor = 4;
 constexpr uint32_t kMaxProbeSize = 4096;
+// A probe uses the engine's threads, and only one of them.
+constexpr size_t kReadsPerProbedRow = 24;
 
 bool has_text_conditions(const IndexQuery& query) {
   return query.filter_text && driftless::has_text_conditions(*query.filter_text);
@@ -59,8 +61,8 @@ Result<IndexHits> search_matches(ScanEngine& engine, TextWorkers& workers,
     return hits.get();
   };
 
-  for (IndexQuery probe = make_probe(query); !selection->should_read_all(probe.k);
-       probe = make_probe(probe)) {
+  for (IndexQuery probe = make_probe(query);
+       !selection->should_read_all(query.k, probe.k, kReadsPerProbedRow); probe = make_probe(probe)) {
     const Result<IndexHits> nearest = search_rows(probe, selection->get_candidates());
     DRIFTLESS_RETURN_IF_ERROR(nearest);
     std::vector<RowLocation> rows(nearest->size());

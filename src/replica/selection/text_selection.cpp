@@ -13,9 +13,8 @@ constexpr size_t kMaxBatchRowCount = 512;
 // A round of batches takes some 10 ms. Between rounds, other requests get the threads.
 constexpr size_t kRoundRowsPerCore = 8 * kMaxBatchRowCount;
 
-// Picking rows takes a scan of the index, and reading them one system call each.
+// A pick passes over the index, which costs about as much as reading this many texts.
 constexpr size_t kReadsPerPick = 2048;
-constexpr size_t kReadsPerPickedRow = 8;
 
 // A node that takes longer than this for each text is busy with other work.
 constexpr Duration kMaxReadTime = std::chrono::microseconds(20);
@@ -72,8 +71,10 @@ Result<TextSelection> TextSelection::create(TextWorkers& workers, std::vector<Se
   return selection;
 }
 
-bool TextSelection::should_read_all(size_t row_count) const {
-  return candidate_count_ <= kReadsPerPick + kReadsPerPickedRow * (read_count_ + row_count);
+bool TextSelection::should_read_all(size_t match_count, size_t pick_size, size_t reads_per_row) const {
+  const size_t expected_pick_count = read_count_ * match_count / (match_count_ + 1);
+  return candidate_count_ <=
+         kReadsPerPick + reads_per_row * std::max(read_count_ + pick_size, expected_pick_count);
 }
 
 Status TextSelection::read_candidates(std::span<const RowLocation> rows) {
@@ -140,6 +141,7 @@ Status TextSelection::read_batches(std::vector<Batch> batches) {
   workers_.run_tasks(batches.size(), [&](size_t index) { read_batch(batches[index]); });
   for (const Batch& batch : batches) {
     DRIFTLESS_RETURN_IF_ERROR(batch.status);
+    match_count_ += batch.rows.size();
     for (const uint32_t row : batch.rows) {
       matches_[batch.segment_index].insert(row);
     }

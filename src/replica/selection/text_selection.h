@@ -37,8 +37,10 @@ class TextSelection {
   const SegmentRows& get_candidates() const { return candidates_; }
   const SegmentRows& get_matches() const { return matches_; }
 
-  // True if reading all candidates costs no more than the picks so far and one of row_count more rows.
-  bool should_read_all(size_t row_count) const;
+  // Picking candidates in the order of a result may reach match_count matches early, but a picked row costs
+  // as much as reads_per_row texts that are read in storage order. Returns true if the share of matches so
+  // far promises no gain from picking pick_size rows or more.
+  bool should_read_all(size_t match_count, size_t pick_size, size_t reads_per_row) const;
 
   // rows must be distinct candidates that are not deleted.
   [[nodiscard]] Status read_candidates(std::span<const RowLocation> rows);
@@ -75,6 +77,7 @@ class TextSelection {
   SegmentRows matches_;
   size_t candidate_count_ = 0;  // Including deleted rows.
   size_t read_count_ = 0;
+  size_t match_count_ = 0;
 };
 
 }  // namespace driftless
