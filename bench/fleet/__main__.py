@@ -79,6 +79,7 @@ def parse_machine() -> Machine:
     add("--write-burst-rate", type=int, default=3500, help="writes/s of the writes phase")
     add("--step-seconds", type=float, default=10)
     add("--storm-shards", type=int, default=30)
+    add("--storm-stride", type=float, help="between the drifted shards; by default they span all shards")
     add("--upgrade-model", type=Path, help="the target of the upgrade step")
     add("--timeout-seconds", type=float, default=300, help="for each wait without progress")
     machine = Machine(**vars(parser.parse_args()))

@@ -70,6 +70,7 @@ class Machine:
     write_burst_rate: int
     step_seconds: float
     storm_shards: int
+    storm_stride: float | None
     upgrade_model: Path | None
     timeout_seconds: float
 

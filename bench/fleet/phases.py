@@ -61,7 +61,8 @@ def measure_writes(machine: Machine, phase: str, rate: int) -> dict[str, Any]:
 
 def measure_storm(machine: Machine, phase: str, rate: int) -> dict[str, Any]:
     """The repair is held until every vector has drifted, and the traffic runs until every replica is verified."""
-    shards = [index * machine.shards // machine.storm_shards for index in range(machine.storm_shards)]
+    stride = machine.storm_stride or machine.shards / machine.storm_shards
+    shards = [int(index * stride) for index in range(machine.storm_shards)]
     routes = machine.wait_until_verified()["shards"]
     nodes = collections.Counter(replica["node"] for shard in shards for replica in routes[shard]["replicas"])
     unix_times: dict[str, float] = {}
