@@ -270,9 +270,11 @@ Result<std::vector<EncodedVector>> DriftService::embed_verified(SpaceId space, T
   return state_->embed_verified(space, texts, role, detector);
 }
 
-Result<std::vector<EncodedVector>> DriftService::embed_fast(SpaceId space, TextSpan texts) {
+Result<std::vector<EncodedVector>> DriftService::embed_fast(SpaceId space, TextSpan texts,
+                                                            const CellQuery* scored_query) {
   if (const auto live = find_embedder(space)) {
-    if (std::vector<EncodedVector> vectors = live->embed(texts); !live->is_drifted()) {
+    if (std::vector<EncodedVector> vectors = live->embed(texts, Precision::kFast, scored_query);
+        !live->is_drifted()) {
       return vectors;
     }
   }

@@ -71,7 +71,9 @@ class DriftService {
       SpaceId space, TextSpan texts, TextRole role = TextRole::kPassage,
       Detector detector = Detector::kWriteWitness);
   // The fast path with the sentinel, for the winners of a search. Confirm a mismatch by embed_verified.
-  [[nodiscard]] Result<std::vector<EncodedVector>> embed_fast(SpaceId space, TextSpan texts);
+  // See Embedder::embed_passages for scored_query.
+  [[nodiscard]] Result<std::vector<EncodedVector>> embed_fast(SpaceId space, TextSpan texts,
+                                                              const CellQuery* scored_query = nullptr);
 
   // Has one other process, chosen afresh, confirm the vectors, and hedges to another if it is slow. A
   // disagreement is arbitrated. on_result runs once, on any thread, and must not block. It gets kDrifted if

@@ -20,8 +20,9 @@ std::shared_ptr<MonitoredEmbedder> MonitoredEmbedder::derive(Embedder embedder, 
   return derived;
 }
 
-std::vector<EncodedVector> MonitoredEmbedder::embed(TextSpan texts, Precision precision) {
-  std::vector<EncodedVector> vectors = embedder_.embed_passages(texts, precision);
+std::vector<EncodedVector> MonitoredEmbedder::embed(TextSpan texts, Precision precision,
+                                                    const CellQuery* scored_query) {
+  std::vector<EncodedVector> vectors = embedder_.embed_passages(texts, precision, scored_query);
   if (const Status sentinel = embedder_.check_sentinel(); !sentinel) {
     mark_drifted({Detector::kSentinel, sentinel.error().message});
   }

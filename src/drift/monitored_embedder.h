@@ -37,7 +37,8 @@ class MonitoredEmbedder {
   std::shared_ptr<MonitoredEmbedder> derive(Embedder embedder, DriftHandler on_drift) const;
 
   // Embeds passages, and checks the sentinel. The vectors are returned even after a drift: see is_drifted().
-  std::vector<EncodedVector> embed(TextSpan texts, Precision precision = Precision::kFast);
+  std::vector<EncodedVector> embed(TextSpan texts, Precision precision = Precision::kFast,
+                                   const CellQuery* scored_query = nullptr);
   // The witness path. Fails with kDrifted, also if the drift was found earlier.
   [[nodiscard]] Result<std::vector<EncodedVector>> embed_verified(TextSpan texts, TextRole role,
                                                                   Detector detector);

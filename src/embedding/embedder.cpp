@@ -34,11 +34,13 @@ Embedder::Embedder(ModelBundlePointer bundle, ModelParameters parameters, Embedd
       tolerance_(calibrate_tolerance(Pipeline(*parameters_, kernel_), bundle_->get_anchor_texts())) {}
 
 std::vector<EncodedVector> Embedder::embed_passages(std::span<const std::string_view> texts,
-                                                    Precision precision) const {
+                                                    Precision precision,
+                                                    const CellQuery* scored_query) const {
   return *encode_texts(
       *parameters_, texts,
       {.kernel = kernel_,
-       .float32_tolerance = precision == Precision::kFast ? std::optional(tolerance_) : std::nullopt});
+       .float32_tolerance = precision == Precision::kFast ? std::optional(tolerance_) : std::nullopt,
+       .scored_query = scored_query});
 }
 
 Result<std::vector<EncodedVector>> Embedder::embed_verified(std::span<const std::string_view> texts,

@@ -1,5 +1,7 @@
 #include "scoring/cell_vector.h"
 
+#include <emmintrin.h>
+
 #include <algorithm>
 #include <bit>
 #include <cstring>
@@ -15,13 +17,26 @@ constexpr int kGapShift = 5;
 constexpr size_t kQueryTermBytes = sizeof(TermKey) + 1;
 static_assert(std::endian::native == std::endian::little);
 
+// Multiplies the even and the odd bytes apart, as 16-bit integers. Every x86-64 processor has these
+// instructions.
 template <size_t Size>
 int32_t compute_dot_product(const std::array<int8_t, Size>& left, const std::array<int8_t, Size>& right) {
-  int32_t sum = 0;
-  for (size_t index = 0; index < Size; ++index) {
-    sum += left[index] * right[index];
+  using Pairs = int16_t __attribute__((vector_size(16)));
+  __m128i sums = _mm_setzero_si128();
+#pragma GCC unroll 8
+  for (size_t offset = 0; offset < Size; offset += sizeof(Pairs)) {
+    Pairs first;
+    Pairs second;
+    std::memcpy(&first, &left[offset], sizeof(Pairs));
+    std::memcpy(&second, &right[offset], sizeof(Pairs));
+    const auto multiply = [](Pairs values, Pairs factors) {
+      return _mm_madd_epi16(reinterpret_cast<__m128i>(values), reinterpret_cast<__m128i>(factors));
+    };
+    sums = _mm_add_epi32(
+        sums, _mm_add_epi32(multiply(first << 8 >> 8, second << 8 >> 8), multiply(first >> 8, second >> 8)));
   }
-  return sum;
+  const auto lanes = std::bit_cast<std::array<int32_t, 4>>(sums);
+  return lanes[0] + lanes[1] + lanes[2] + lanes[3];
 }
 
 int compute_code_order(uint64_t min_key) {
@@ -164,6 +179,10 @@ Result<CellQuery> decode_cell_query(std::string_view bytes) {
 
 CellCoordinates project_query(const CellAxes& axes, const Code& code, uint32_t cell) {
   CellCoordinates projection{};
+  for (const Code& axis : std::span(axes.axes).subspan(size_t{cell} * axes.axis_count, axes.axis_count)) {
+    __builtin_prefetch(axis.data());
+    __builtin_prefetch(&axis[kDimensionCount / 2]);
+  }
   for (uint32_t axis = 0; axis < axes.axis_count; ++axis) {
     const int32_t product = compute_dot_product(axes.axes[cell * axes.axis_count + axis], code);
     projection[axis] = static_cast<int8_t>(std::clamp((product + 64) >> 7, -127, 127));

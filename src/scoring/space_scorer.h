@@ -37,6 +37,8 @@ class QueryScorer {
  public:
   [[nodiscard]] static Result<QueryScorer> create(SpaceScorerPointer space, std::string_view query_vector);
 
+  const CellQuery& get_query() const { return query_; }
+
   // passage_vector must come from an embedder of the space.
   uint32_t compute_distance(std::string_view passage_vector);
 

@@ -52,9 +52,20 @@ void place_by_rank(std::span<const TermKey> keys, TermKey* output) {
 
 }  // namespace
 
+TermFilter::TermFilter(const TermModel& model, const CellQuery& query) {
+  const std::vector<uint64_t>& pair_keys = model.get_tables().pairs->get_keys();
+  for (const QueryTerm& term : query.terms) {
+    has_key_[term.key % kBucketCount] = true;
+    if (const uint32_t index = term.key / 2 - 1;
+        index < pair_keys.size() && get_pair_term_key(index) == term.key) {
+      has_pair_[(pair_keys[index] >> 32) % kBucketCount] = has_pairs_ = true;
+    }
+  }
+}
+
 // The loop has no branch, because one on stop words would be mispredicted every few tokens.
-std::span<const OrderedPair> TermExtractor::list_ordered_pairs(const TextAnalysis& analysis,
-                                                               uint32_t skipped_word_count) {
+std::span<OrderedPair> TermExtractor::list_ordered_pairs(const TextAnalysis& analysis,
+                                                         uint32_t skipped_word_count) {
   OrderedPair* pairs = grow_buffer(pairs_, analysis.tokens.size());
   size_t count = 0;
   uint64_t previous_key = 0;
@@ -76,14 +87,18 @@ std::span<const OrderedPair> TermExtractor::list_ordered_pairs(const TextAnalysi
 // which is_term is false spare the loops a branch, and their other arguments must not be used.
 template <typename Visitor>
 void TermExtractor::visit_terms(const ModelParameters& parameters, const TextFeatures& text,
-                                Visitor visit_term) {
+                                const TermFilter* filter, Visitor visit_term) {
   const TermSettings& settings = parameters.terms->get_settings();
   const TermTables& tables = parameters.terms->get_tables();
   const Vocabulary& vocabulary = *parameters.tokenizer.vocabulary;
   const TextAnalysis& analysis = text.analysis;
-  const std::span<const OrderedPair> pairs = tables.pair_weights.empty()
-                                                 ? std::span<const OrderedPair>()
-                                                 : list_ordered_pairs(analysis, settings.skipped_word_count);
+  std::span<const OrderedPair> pairs;
+  if (filter == nullptr ? !tables.pair_weights.empty() : filter->has_pairs()) {
+    const std::span<OrderedPair> listed = list_ordered_pairs(analysis, settings.skipped_word_count);
+    const auto is_omitted = [&](const OrderedPair& pair) { return !filter->passes_pair(pair); };
+    pairs = {listed.begin(),
+             filter == nullptr ? listed.end() : std::remove_if(listed.begin(), listed.end(), is_omitted)};
+  }
   tables.pairs->prefetch_slots(pairs, grow_buffer(slot_indexes_, pairs.size()));
 
   const uint32_t stop_word_count = vocabulary.get_stop_word_count();
@@ -122,19 +137,23 @@ void TermExtractor::visit_terms(const ModelParameters& parameters, const TextFea
 }
 
 std::span<const TermKey> TermExtractor::list_passage_terms(const ModelParameters& parameters,
-                                                           const TextFeatures& text, EmbeddingKernel kernel) {
+                                                           const TextFeatures& text, EmbeddingKernel kernel,
+                                                           const TermFilter* filter) {
   const size_t max_count = 3 * text.analysis.tokens.size() + 1;
   TermKey* keys = grow_buffer(keys_, max_count + kMaxRankedLaneCount);
   TermKey* sorted = grow_buffer(sorted_keys_, max_count);
   size_t count = 0;
   run_with_kernel(kernel, [&](auto /*register_size*/) {
     size_t visited_count = 0;
-    visit_terms(parameters, text, [&](bool is_term, TermKey key, auto /*get_weight*/) {
+    visit_terms(parameters, text, filter, [&](bool is_term, TermKey key, auto /*get_weight*/) {
       keys[visited_count] = key;
       visited_count += is_term;
     });
     count = visited_count;
   });
+  if (filter != nullptr) {
+    count = std::remove_if(keys, keys + count, [&](TermKey key) { return !filter->passes_key(key); }) - keys;
+  }
   if (count > kMaxRankSortedCount) {
     std::sort(keys, keys + count);
     return {keys, std::unique(keys, keys + count)};
@@ -155,7 +174,7 @@ std::span<const QueryTerm> TermExtractor::list_query_terms(const ModelParameters
                                                            const TextFeatures& text) {
   std::vector<WeightedTerm>& terms = weighted_terms_;
   terms.clear();
-  visit_terms(parameters, text, [&](bool is_term, TermKey key, auto get_weight) {
+  visit_terms(parameters, text, nullptr, [&](bool is_term, TermKey key, auto get_weight) {
     if (is_term && get_weight() != 0) {
       terms.push_back({key, get_weight()});
     }

@@ -42,7 +42,7 @@ Result<std::vector<const SearchHit*>> find_mismatches(DriftService& drift, const
     }
     return mismatches;
   };
-  auto mismatches = drift.embed_fast(job.space, texts).map(compare_distances);
+  auto mismatches = drift.embed_fast(job.space, texts, &scorer->get_query()).map(compare_distances);
   if (mismatches && mismatches->empty()) {
     return mismatches;
   }

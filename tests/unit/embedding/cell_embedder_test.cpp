@@ -74,6 +74,24 @@ TEST(CellEmbedder, every_kernel_and_path_gives_the_same_vectors) {
   }
 }
 
+TEST(CellEmbedder, vectors_for_one_query_are_shorter_and_have_the_same_distances) {
+  for (const ModelBundlePointer& model : get_models()) {
+    const Embedder embedder(model);
+    std::vector texts(get_training_texts().begin(), get_training_texts().begin() + 100);
+    texts.insert(texts.end(), {"may not assign", "The tenant may not assign.", "The landlord may assign."});
+    const std::vector<EncodedVector> whole = embedder.embed_passages(texts);
+    const auto queries = embedder.embed_verified(texts, TextRole::kQuery).value();
+    for (const EncodedVector& query : queries) {
+      QueryScorer scorer = QueryScorer::create(model->get_scorer(), query).value();
+      const auto filtered = embedder.embed_passages(texts, Precision::kFast, &scorer.get_query());
+      for (size_t index = 0; index < texts.size(); ++index) {
+        ASSERT_EQ(scorer.compute_distance(filtered[index]), scorer.compute_distance(whole[index]));
+      }
+      EXPECT_LT(filtered[59].size(), whole[59].size());
+    }
+  }
+}
+
 TEST(CellModel, locates_extreme_codes_as_the_scalar_definition_does) {
   SplitMix generator(2);
   const auto draw_codes = [&](size_t count) {
