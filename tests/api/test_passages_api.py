@@ -7,13 +7,17 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from support.client import Client, encode_json_lines, make_passage_path
-from support.oracle import compute_shard
+from support.oracle import Oracle, compute_shard
 
 pytestmark = pytest.mark.xdist_group("passages_api")
 
 MAXIMUM_ID_BYTES = 512
 MAXIMUM_TEXT_BYTES = 64 * 1024
 MAXIMUM_BODY_BYTES = 64 * 1024 * 1024
+
+
+def compute_own_distance(embedder, text):
+    return Oracle(embedder, [{"id": "a", "text": text}]).search(text)[0][1]
 
 
 @pytest.fixture(scope="module")
@@ -32,7 +36,9 @@ def passage_id():
 
 
 @pytest.mark.smoke
-def test_put_edit_and_delete_are_visible_on_other_gateway(cluster, client, passage_id, embedders_by_space):
+def test_put_edit_and_delete_are_visible_on_other_gateway(
+    embedder, cluster, client, passage_id, embedders_by_space
+):
     other_client = cluster.get_client(1)
     assert other_client.get_passage(passage_id) is None
     first_version = client.put_passage(passage_id, "first wording", {"owner": passage_id})
@@ -49,7 +55,8 @@ def test_put_edit_and_delete_are_visible_on_other_gateway(cluster, client, passa
     )
     second_version = other_client.put_passage(passage_id, "second wording", {"owner": passage_id})
     [hit] = client.search("second wording", filter={"owner": passage_id})["hits"]
-    assert (hit["text"], hit["distance"], hit["version"]) == ("second wording", 0, second_version)
+    assert (hit["text"], hit["version"]) == ("second wording", second_version)
+    assert hit["distance"] == compute_own_distance(embedder, "second wording")
     delete_version = client.delete_passage(passage_id)
     other_client.send_request("GET", make_passage_path(passage_id)).expect_error(404)
     assert other_client.search("second wording", filter={"owner": passage_id})["hits"] == []
@@ -92,11 +99,15 @@ def test_plus_sign_in_path_is_not_a_space(client):
     + [pytest.param("x" * MAXIMUM_TEXT_BYTES, id="longest_token")],
     ids=ascii,
 )
-def test_text_is_stored_unchanged_and_found(client, passage_id, text):
+def test_text_is_stored_unchanged_and_found(client, embedder, passage_id, text):
     metadata = {"owner": passage_id, 'né"<\\>': "välue\n", "empty": ""}
     client.put_passage(passage_id, text, metadata)
     [hit] = client.search(text, filter={"owner": passage_id})["hits"]
-    assert (hit["text"], hit["metadata"], hit["distance"]) == (text, metadata, 0)
+    assert (hit["text"], hit["metadata"], hit["distance"]) == (
+        text,
+        metadata,
+        compute_own_distance(embedder, text),
+    )
     assert client.get_passage(passage_id)["text"] == text
 
 

@@ -21,6 +21,9 @@ DRIFTS = [
     {"kind": "scale", "magnitude": 0.02},
     {"kind": "projection"},
     {"kind": "partial_upgrade"},
+    {"kind": "cells"},
+    {"kind": "terms"},
+    {"kind": "terms", "variant": "query_weights"},
 ]
 
 

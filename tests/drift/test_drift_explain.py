@@ -12,6 +12,8 @@ EXPECTED_CAUSES = {
     "scale_tiny": "scale",
     "projection": "rotation",
     "partial_upgrade": "model",
+    "cells": "cells",
+    "terms": "terms",
 }
 
 

@@ -16,6 +16,8 @@ DRIFTS = {
     "scale_tiny": {"kind": "scale", "magnitude": 0.0001},
     "projection": {"kind": "projection"},
     "partial_upgrade": {"kind": "partial_upgrade"},
+    "cells": {"kind": "cells"},
+    "terms": {"kind": "terms"},
 }
 
 # Texts whose codes the narrow drifts change. Workloads write them and search for them.

@@ -90,8 +90,8 @@ class Embedder:
 
     def embed_queries(self, texts):
         return [
-            Query(code, self.cells.weigh_query_terms(terms) if self.cells else {})
-            for code, terms in zip(*self._embed_with_terms(texts), strict=True)
+            Query(code, self.cells.weigh_query_terms(terms, self._count_tokens(text)) if self.cells else {})
+            for text, code, terms in zip(texts, *self._embed_with_terms(texts), strict=True)
         ]
 
     def create_matrix(self, vectors):
@@ -138,11 +138,17 @@ class Embedder:
 
     def analyze_text(self, text):
         """Return the row of each occurrence of a token or a word pair in text, and the set of its terms."""
-        tokens = list(split_tokens(self._character_map.normalize_text(text), joins_runs=self.version >= 2))
+        tokens = self._split_text(text)
         rows = self._list_rows(tokens) or [
             self._compute_hashed_row(mix_bits(xxhash.xxh3_64_intdigest(text.encode())) >> 48)
         ]
         return rows, self._collect_terms(tokens) if self.cells else set()
+
+    def _split_text(self, text):
+        return list(split_tokens(self._character_map.normalize_text(text), joins_runs=self.version >= 2))
+
+    def _count_tokens(self, text):
+        return sum(1 + len(token.parts) for token in self._split_text(text))
 
     def _list_rows(self, tokens):
         rows, previous_stem_key, distance = [], 0, MAX_PAIR_DISTANCE
