@@ -29,7 +29,7 @@ For the query "counterclaim", a passage that repeats "counterpart" outranked one
 still loses to a short one without. So the saturated count has a threshold, below which the first cannot fall and above which the second
 cannot rise. Formats 1 and 2 keep their scores.
 
-One fitted model with 24 axes, its top 50 by `model distances`, nDCG@10 or precision times 1,000. "English" is the mean of nine rows.
+One fitted model with 24 axes, whose terms were still stems, its top 50 by `model distances`, nDCG@10 or precision times 1,000. "English" is the mean of nine rows.
 
 | Variant | English | STARD | Phrases | Names |
 |---|---|---|---|---|
@@ -44,3 +44,7 @@ One fitted model with 24 axes, its top 50 by `model distances`, nDCG@10 or preci
 
 The guarantee costs nothing. Re-ranking itself now adds little in English, since the distance already counts terms; it still helps
 Chinese, phrases and names.
+
+Without re-ranking, a fitted model's codes could still outweigh the word's term. For 300 one-word queries on a quarter of CUAD, a passage with
+only the prefix beat one with the word in 5 cases, and in 7 with a model fitted on MAUD. A query of one token now gives its terms the
+largest weight sum, which left no such case.

@@ -38,18 +38,20 @@ def sample_passages():
 
 @pytest.fixture(scope="session")
 def fit_model(tmp_path_factory):
-    """fit_model(name, passages, seed) returns a bundle's path. Each name is fitted once for all workers."""
+    """fit_model(name, passages, ...) returns a bundle's path. Each name is fitted once for all workers."""
     directory = tmp_path_factory.getbasetemp()
     if "PYTEST_XDIST_WORKER" in os.environ:
         directory = directory.parent
 
-    def fit(name, passages, seed=1):
+    def fit(name, passages, seed=1, format_version=3):
         path = directory / f"{name}.model"
         with open(directory / f"{name}.lock", "w") as lock:
             fcntl.flock(lock, fcntl.LOCK_EX)
             if not path.exists():
                 passage_path = write_passages(directory / f"{name}.jsonl", passages)
-                run_driftless("model", "fit", passage_path, "--output", path, "--seed", seed)
+                run_driftless(
+                    "model", "fit", passage_path, "--output", path, "--seed", seed, "--format", format_version
+                )
         return path
 
     return fit

@@ -168,10 +168,8 @@ def test_gzip_body_is_decompressed(secured, sample_passages, headers):
         sample_passages
     )
     body = gzip.compress(json.dumps({"query": sample_passages[-1]["text"], "timeout_ms": 30_000}).encode())
-    assert (
-        secured.admin.send_request("POST", "/v1/search", body, headers).expect_json()["hits"][0]["distance"]
-        == 0
-    )
+    hits = secured.admin.send_request("POST", "/v1/search", body, headers).expect_json()["hits"]
+    assert hits and hits == secured.admin.search(sample_passages[-1]["text"])["hits"]
 
 
 def test_bad_compressed_body_writes_nothing(secured):

@@ -25,7 +25,7 @@ def passages():
 
 @pytest.fixture(scope="module")
 def readable_model_path(fit_model, passages):
-    return fit_model("readable", passages)
+    return fit_model("readable", passages, format_version=2)
 
 
 @pytest.fixture
@@ -66,6 +66,14 @@ def test_walled_key_gets_no_explanation(drifted_cluster):
     assert {(incident["detail"], incident["explanation"]) for incident in list_incidents(walled)} == {
         (None, None)
     }
+
+
+def test_erasure_leaves_no_word_with_a_format_3_model(start_cluster, fit_model, passages):
+    cluster = start_cluster(shards=1, model=fit_model("unreadable", passages))
+    cluster.client.load_passages(passages)
+    cluster.client.send_request("POST", "/v1/delete", {"filter": {"client": "secret"}}).expect_json()
+    assert MODEL_NOTE not in cluster.run_command("erase", "--wait").stdout
+    assert find_files(cluster, SECRET_WORD) == []
 
 
 def test_retired_model_leaves_every_process(drifted_cluster, readable_model_path, tmp_path):

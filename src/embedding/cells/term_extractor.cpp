@@ -191,13 +191,17 @@ std::span<const QueryTerm> TermExtractor::list_query_terms(const ModelParameters
       terms[count++] = terms[index];
     }
   }
+  // A query of one token asks for that word. No closeness of codes, such as a shared prefix gives, may
+  // outweigh it.
+  const uint32_t query_weight_sum =
+      text.analysis.tokens.size() == 1 ? kMaxTermWeightSum : settings.query_weight_sum;
   // Rounding the running sum makes the weights add up to query_weight_sum exactly.
   query_terms_.clear();
   uint32_t running_sum = 0;
   uint32_t assigned_sum = 0;
   for (const WeightedTerm& term : std::span(terms).first(count)) {
     running_sum += term.weight;
-    const uint32_t rounded_sum = (running_sum * settings.query_weight_sum + weight_sum / 2) / weight_sum;
+    const uint32_t rounded_sum = (running_sum * query_weight_sum + weight_sum / 2) / weight_sum;
     if (rounded_sum > assigned_sum) {
       query_terms_.push_back({term.key, static_cast<uint8_t>(rounded_sum - assigned_sum)});
       assigned_sum = rounded_sum;

@@ -204,7 +204,8 @@ TEST(Terms, a_query_keeps_its_heaviest_terms_with_a_fixed_sum_of_weights) {
   for (const std::string_view text : {std::string_view("lease"), std::string_view(long_text)}) {
     const CellQuery query = embed_query(model, text);
     EXPECT_EQ(query.terms.size(), text == "lease" ? 1 : settings.max_query_term_count);
-    EXPECT_EQ(compute_term_score(model, text, text), settings.query_weight_sum * kTermWeightUnit);
+    EXPECT_EQ(compute_term_score(model, text, text),
+              (text == "lease" ? kMaxTermWeightSum : settings.query_weight_sum) * kTermWeightUnit);
   }
   EXPECT_GT(compute_term_score(model, long_text, "qx7"), 0);
   EXPECT_THAT(embed_query(model, "the").terms, testing::IsEmpty());
