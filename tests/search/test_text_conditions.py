@@ -32,6 +32,7 @@ CONDITIONS = [
     {"excludes": ["as is", "notice"]},
     {"contains": ["generale societe"]},
     {"contains": ["compete"]},
+    {"excludes": ["vendor has issued", "generale societe", "goods are sold"]},
 ]
 FILTERS = [None, {"contract": {"gte": 40}}]
 
@@ -127,7 +128,8 @@ def test_reads_few_texts_for_a_common_phrase_or_with_postings(deployment, reques
         lambda: cluster.client.search("audit rights", excludes=["as is"]),
         lambda: cluster.client.count_passages({"contract": 1}, contains=["as is"]),
         lambda: cluster.client.count_passages(contains=["societe generale"]),
-    )[: 2 if "format_2" in request.node.name else 3]:
+        lambda: cluster.client.count_passages(excludes=["societe generale", "kruger"]),
+    )[: 2 if "format_2" in request.node.name else None]:
         previous_count = count_reads()
         send_request()
         assert 0 < count_reads() - previous_count < len(oracle.passages) / 2

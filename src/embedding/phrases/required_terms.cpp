@@ -21,7 +21,7 @@ bool is_read_alike_in_every_context(std::string_view word) {
 }  // namespace
 
 std::vector<std::string_view> list_required_words(const ModelBundle& model,
-                                                  const TextConditions& conditions) {
+                                                  std::span<const std::string> phrases) {
   std::vector<std::string_view> words;
   // A model that was fitted with other Unicode data may divide a text differently.
   if (model.get_scorer()->find_cell_axes() == nullptr ||
@@ -29,7 +29,7 @@ std::vector<std::string_view> list_required_words(const ModelBundle& model,
           get_phrase_characters().get_checksum()) {
     return words;
   }
-  for (const std::string_view phrase : conditions.required_phrases) {
+  for (const std::string_view phrase : phrases) {
     for (size_t begin = 1; begin < phrase.size() && words.size() < kMaxRequiredWordCount;) {
       const std::string_view word = phrase.substr(begin, phrase.find(' ', begin) - begin);
       begin += word.size() + 1;

@@ -29,8 +29,9 @@ Result<SegmentRows> select_text_matches(TextWorkers& workers, const SelectedShar
     std::vector<RowLocation> locations(rows.size());
     std::ranges::transform(rows, locations.begin(), &SelectedRow::location);
     DRIFTLESS_RETURN_IF_ERROR(selection->read_candidates(locations));
-    if (rows.size() < read_count ||
-        count_visible_rows(*shard.snapshot, selection->get_matches()) >= request.limit()) {
+    const std::vector<SelectedRow> page =
+        list_visible_rows(*shard.snapshot, selection->get_matches(), request.after_id(), request.limit());
+    if (rows.size() < read_count || (page.size() == request.limit() && page.back().id <= rows.back().id)) {
       return selection->get_matches();
     }
     after_id = rows.back().id;
@@ -82,8 +83,9 @@ Status list_matches(TextWorkers& workers, const SelectedShard& shard, const prot
   return {};
 }
 
-Result<proto::SelectResponse> select_passages(TextWorkers& workers, const ReplicaDataPointer& data,
-                                              const proto::SelectRequest& request, const TextBudget& budget) {
+// Returns a serialized proto::SelectResponse.
+Result<std::string> select_passages(TextWorkers& workers, const ReplicaDataPointer& data,
+                                    const proto::SelectRequest& request, const TextBudget& budget) {
   const auto make_unverified_error = [&] {
     return make_error(ErrorCode::kUnavailable, "the index of shard {} is not verified", request.shard());
   };
@@ -99,7 +101,7 @@ Result<proto::SelectResponse> select_passages(TextWorkers& workers, const Replic
   if (!snapshot->is_still_verified() || data->is_discarded) {
     return make_unverified_error();
   }
-  return response;
+  return response.SerializeAsString();
 }
 
 }  // namespace
@@ -111,12 +113,18 @@ SelectionService::SelectionService(ReplicaHost& host, TextWorkers& text_workers,
       pool_("selection", std::max<size_t>(1, scan_thread_count / kScanThreadsPerThread)) {}
 
 void SelectionService::register_methods(RpcServer& server) {
-  server.register_method<proto::SelectRequest, proto::SelectResponse>(
-      std::bind_front(&SelectionService::handle_request, this));
+  // A worker serializes the response, because one with many groups would delay the loop's searches.
+  server.register_serialized(get_method_id<proto::SelectRequest>(), [this](std::string_view payload,
+                                                                           Responder<std::string> respond) {
+    if (Result<proto::SelectRequest> request = parse_message<proto::SelectRequest>(payload)) {
+      handle_request(std::move(*request), std::move(respond));
+    } else {
+      respond(tl::unexpected(request.error()));
+    }
+  });
 }
 
-void SelectionService::handle_request(proto::SelectRequest request,
-                                      Responder<proto::SelectResponse> respond) {
+void SelectionService::handle_request(proto::SelectRequest request, Responder<std::string> respond) {
   const TimePoint now = Clock::now();
   const TextBudget budget{now, now + std::chrono::milliseconds(request.timeout_ms())};
   ReplicaDriver* driver = host_.find_replica(ShardId{request.shard()});

@@ -17,7 +17,7 @@ class SelectionService {
   void stop() { pool_.stop(); }
 
  private:
-  void handle_request(proto::SelectRequest request, Responder<proto::SelectResponse> respond);
+  void handle_request(proto::SelectRequest request, Responder<std::string> respond);
 
   ReplicaHost& host_;
   TextWorkers& text_workers_;

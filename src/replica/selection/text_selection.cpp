@@ -22,11 +22,11 @@ constexpr Duration kMaxReadTime = std::chrono::microseconds(20);
 constexpr int kBudgetPerRateMeasurement = 4;
 
 // A drifted tokenizer would give other terms and so lose matches, which the witness path rules out.
-Result<std::vector<TermKey>> find_required_terms(DriftService& drift, SpaceId space,
-                                                 const TextConditions& conditions) {
+Result<TermKeys> find_required_terms(DriftService& drift, SpaceId space,
+                                     std::span<const std::string> phrases) {
   const ModelBundlePointer model = drift.find_model(space);
   const std::vector<std::string_view> words =
-      model ? list_required_words(*model, conditions) : std::vector<std::string_view>();
+      model ? list_required_words(*model, phrases) : std::vector<std::string_view>();
   if (words.empty()) {
     return {};
   }
@@ -38,6 +38,27 @@ Result<std::vector<TermKey>> find_required_terms(DriftService& drift, SpaceId sp
       });
 }
 
+// A row needs its text read only if it has all terms of one of the returned sets. Any other row lacks a
+// required phrase or, if there is none, has no excluded phrase.
+Result<std::vector<TermKeys>> list_candidate_terms(DriftService& drift, SpaceId space,
+                                                   const TextConditions& conditions) {
+  std::vector<std::span<const std::string>> phrase_sets;
+  if (conditions.required_phrases.empty()) {
+    for (const std::string& phrase : conditions.excluded_phrases) {
+      phrase_sets.emplace_back(&phrase, 1);
+    }
+  } else {
+    phrase_sets.emplace_back(conditions.required_phrases);
+  }
+  std::vector<TermKeys> alternatives;
+  for (const std::span<const std::string> phrases : phrase_sets) {
+    Result<TermKeys> terms = find_required_terms(drift, space, phrases);
+    DRIFTLESS_RETURN_IF_ERROR(terms);
+    alternatives.push_back(std::move(*terms));
+  }
+  return alternatives;
+}
+
 }  // namespace
 
 Result<TextSelection> TextSelection::create(TextWorkers& workers, std::vector<SelectedShard> shards,
@@ -47,28 +68,44 @@ Result<TextSelection> TextSelection::create(TextWorkers& workers, std::vector<Se
   selection.conditions_ = detach_text_conditions(filter);
   const Result<Filter> metadata_filter = parse_filter_text(filter);
   DRIFTLESS_RETURN_IF_ERROR(metadata_filter);
-  const Result<std::vector<TermKey>> terms = find_required_terms(
+  const Result<std::vector<TermKeys>> alternatives = list_candidate_terms(
       workers.get_drift(), selection.shards_.front().snapshot->get_space(), selection.conditions_);
-  DRIFTLESS_RETURN_IF_ERROR(terms);
+  DRIFTLESS_RETURN_IF_ERROR(alternatives);
   for (const SelectedShard& shard : selection.shards_) {
-    // A version names the same text on every replica, so this may be a successor of the snapshot's replica.
-    const ReplicaDataPointer data = workers.get_host().find_data(shard.shard);
-    if (!data) {
-      return make_error(ErrorCode::kUnavailable, "this node has no replica of shard {}",
-                        to_underlying(shard.shard));
-    }
-    Result<SegmentRows> rows = select_rows(*shard.snapshot, *metadata_filter, selection.budget_.deadline);
-    DRIFTLESS_RETURN_IF_ERROR(rows);
-    retain_rows_with_terms(*shard.snapshot, *terms, *rows);
-    for (size_t index = 0; const SegmentView& view : shard.snapshot->get_segments()) {
-      selection.segment_indexes_[view.segment.get()] = selection.segments_.size();
-      selection.segments_.push_back({&view, data});
-      selection.candidate_count_ +=
-          selection.candidates_.emplace_back(std::move((*rows)[index++])).count_rows();
-      selection.matches_.emplace_back(view.row_count);
-    }
+    DRIFTLESS_RETURN_IF_ERROR(selection.add_shard(shard, *metadata_filter, *alternatives));
   }
   return selection;
+}
+
+Status TextSelection::add_shard(const SelectedShard& shard, const Filter& filter,
+                                std::span<const TermKeys> alternatives) {
+  // A version names the same text on every replica, so this may be a successor of the snapshot's replica.
+  const ReplicaDataPointer data = workers_.get_host().find_data(shard.shard);
+  if (!data) {
+    return make_error(ErrorCode::kUnavailable, "this node has no replica of shard {}",
+                      to_underlying(shard.shard));
+  }
+  Result<SegmentRows> rows = select_rows(*shard.snapshot, filter, budget_.deadline);
+  DRIFTLESS_RETURN_IF_ERROR(rows);
+  SegmentRows rows_without_phrases = *rows;
+  for (const TermKeys& terms : alternatives) {
+    SegmentRows rows_with_terms = rows_without_phrases;
+    retain_rows_with_terms(*shard.snapshot, terms, rows_with_terms);
+    for (size_t index = 0; index < rows->size(); ++index) {
+      rows_without_phrases[index].intersect(rows_with_terms[index], /*is_negated=*/true);
+    }
+  }
+  for (size_t index = 0; index < rows->size(); ++index) {
+    const SegmentView& view = shard.snapshot->get_segments()[index];
+    segment_indexes_[view.segment.get()] = segments_.size();
+    segments_.push_back({&view, data});
+    (*rows)[index].intersect(rows_without_phrases[index], /*is_negated=*/true);
+    candidate_count_ += candidates_.emplace_back(std::move((*rows)[index])).count_rows();
+    matches_.push_back(conditions_.required_phrases.empty() ? std::move(rows_without_phrases[index])
+                                                            : RowBitmap(view.row_count));
+    match_count_ += matches_.back().count_rows();
+  }
+  return {};
 }
 
 bool TextSelection::should_read_all(size_t match_count, size_t pick_size, size_t reads_per_row) const {

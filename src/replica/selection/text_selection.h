@@ -1,8 +1,8 @@
 // Finds the rows that match a filter and text conditions, reading as few texts as the caller needs.
 //
-// The index supplies candidates: the rows that pass the filter and, in model format 3, have the terms of the
-// required words. Reading a candidate's text either makes it a match or drops it. A count reads all
-// candidates, and a search or a list reads them in the order of its results.
+// Of the rows that pass the filter, the postings of model format 3 decide those that certainly lack the
+// phrases. The others are candidates, and reading a candidate's text either makes it a match or drops it. A
+// count reads all candidates, and a search or a list reads them in the order of its results.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -12,6 +12,8 @@
 #include "replica/selection/text_workers.h"
 
 namespace driftless {
+
+using TermKeys = std::vector<TermKey>;
 
 struct SelectedShard {
   ShardId shard{};
@@ -61,6 +63,7 @@ class TextSelection {
   TextSelection(TextWorkers& workers, std::vector<SelectedShard> shards, TextBudget budget)
       : workers_(workers), shards_(std::move(shards)), budget_(std::move(budget)) {}
 
+  Status add_shard(const SelectedShard& shard, const Filter& filter, std::span<const TermKeys> alternatives);
   // Calls list_rows(segment_index) for each segment, and reads those rows. row_count is about their total.
   Status read_rows(size_t row_count, absl::FunctionRef<std::vector<uint32_t>(size_t)> list_rows);
   Status read_batches(std::vector<Batch> batches);

@@ -31,10 +31,9 @@ std::vector<std::string> generate_texts(size_t text_count, uint32_t seed) {
 }
 
 std::vector<TermKey> find_required_terms(const Embedder& embedder, std::string_view phrase) {
-  const TextConditions conditions{{std::string(normalize_words(phrase))}};
+  const std::array phrases{std::string(normalize_words(phrase))};
   const ModelBundle& model = *embedder.get_bundle();
-  return select_required_terms(model, embedder.embed_passages(list_required_words(model, conditions)))
-      .value();
+  return select_required_terms(model, embedder.embed_passages(list_required_words(model, phrases))).value();
 }
 
 void expect_that_passages_have_the_terms_of_their_words(const ModelBundlePointer& model) {
