@@ -48,3 +48,12 @@ Chinese, phrases and names.
 Without re-ranking, a fitted model's codes could still outweigh the word's term. For 300 one-word queries on a quarter of CUAD, a passage with
 only the prefix beat one with the word in 5 cases, and in 7 with a model fitted on MAUD. A query of one token now gives its terms the
 largest weight sum, which left no such case.
+
+With the final terms, whole words and ordered pairs, the weight of BM25 was measured again. It stays 0.6, as in format 2.
+
+| BM25 weight | 0 | 0.2 | 0.3 | 0.45 | 0.6 | 0.9 |
+|---|---|---|---|---|---|---|
+| English | 535 | 539 | 539 | 537 | 537 | 533 |
+| STARD | 491 | 508 | 514 | 518 | 524 | 526 |
+| MAUD, one of the nine | 568 | 556 | 550 | 539 | 528 | 507 |
+| Names | 963 | 969 | 971 | 971 | 972 | 975 |

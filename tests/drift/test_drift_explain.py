@@ -3,6 +3,7 @@
 import json
 
 from support.drift import DRIFTS, make_sensitive_passages, wait_for_repair
+from support.oracle import list_hits
 from support.waiting import wait_until
 
 EXPECTED_CAUSES = {
@@ -68,3 +69,18 @@ def test_groups_equal_drifts_and_keeps_them_across_a_restart(loaded_cluster):
     output = cluster.run_command("drift", "explain", "--shard", 1).stdout
     assert output.count("scale. Every vector is the reference's times 1.02.") == 3
     assert 'shards [1, 3] and on processes ["gateway-1"]' in output
+
+
+def test_names_term_weights_that_only_queries_use(loaded_cluster, sample_oracle):
+    cluster = loaded_cluster
+    cluster.client.inject_fault(kind="terms", variant="query_weights", shard=0, replica=0, stored_fraction=1)
+    (incident,) = wait_for_incidents(cluster, 0, 1)
+    assert incident["explanation"]["cause"] == "terms" and incident["damaged_vector_count"] == 0
+    cluster.client.inject_fault(kind="terms", variant="query_weights", gateway="gateway-0")
+    body = {"query": "termination for convenience", "timeout_ms": 30_000}
+
+    def search_fully():
+        response = cluster.client.send_request("POST", "/v1/search", body)
+        return response.status == 200 and not response.parse_json()["partial"] and response.parse_json()
+
+    assert list_hits(wait_until(search_fully, "the gateway answers")) == sample_oracle.search(body["query"])
