@@ -70,7 +70,7 @@ def measure_storm(machine: Machine, phase: str, rate: int) -> dict[str, Any]:
     def send_faults(**fields: object) -> None:
         url = machine.cluster_url + "/v1/faults"
         map_concurrently(
-            lambda shard: fetch_json(url, {"shard": shard, **fields}, machine.timeout_seconds), shards
+            lambda shard: fetch_json(url, {"shard": shard, **fields}, MAX_HOLD_SECONDS), shards
         )
 
     def have_drifted() -> bool:
