@@ -146,7 +146,7 @@ class Machine:
             time.sleep(interval_s)
         raise TimeoutError(f"timed out waiting until {description}; last error: {last_error}")
 
-    def wait_until_verified(self, passage_count: int = 0) -> Any:
+    def wait_until_verified(self, passage_count: int = 0, timeout_s: float | None = None) -> Any:
         """Returns the cluster state, once it has at least passage_count passages on verified replicas."""
 
         def poll_state() -> Any:
@@ -155,7 +155,9 @@ class Machine:
             is_verified = state["active_controller"] and states == ["verified"] * self.shards * self.replicas
             return state if is_verified and state["passage_count"] >= passage_count else None
 
-        return self.wait_until(poll_state, f"every replica is verified, with {passage_count} passages", 0.5)
+        return self.wait_until(
+            poll_state, f"every replica is verified, with {passage_count} passages", 0.5, timeout_s
+        )
 
     def write_result(self, name: str, result: dict[str, Any], is_printed: bool = True) -> None:
         (self.result_directory / f"{name}.json").write_text(json.dumps(result))

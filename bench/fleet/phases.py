@@ -69,9 +69,7 @@ def measure_storm(machine: Machine, phase: str, rate: int) -> dict[str, Any]:
 
     def send_faults(**fields: object) -> None:
         url = machine.cluster_url + "/v1/faults"
-        map_concurrently(
-            lambda shard: fetch_json(url, {"shard": shard, **fields}, MAX_HOLD_SECONDS), shards
-        )
+        map_concurrently(lambda shard: fetch_json(url, {"shard": shard, **fields}, MAX_HOLD_SECONDS), shards)
 
     def have_drifted() -> bool:
         states = fetch_json(machine.cluster_url + "/v1/cluster")["shards"]
@@ -87,7 +85,7 @@ def measure_storm(machine: Machine, phase: str, rate: int) -> dict[str, Any]:
         finally:
             unix_times["injection_end_s"] = time.time()
             send_faults(hold_repair_seconds=0)
-        machine.wait_until_verified()
+        machine.wait_until_verified(timeout_s=2 * machine.timeout_seconds)
         unix_times["verified_s"] = time.time()
         time.sleep(machine.step_seconds / 4)  # Shows the return of the last replicas.
 

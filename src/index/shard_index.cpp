@@ -19,7 +19,10 @@ class LoadDetector {
     if (const std::chrono::duration<double> elapsed = now - window_start_; elapsed >= kWindow) {
       const bool was_searched = was_searched_.exchange(false, std::memory_order_relaxed);
       activity_.rows_per_second = write_count_ / elapsed.count();
-      activity_.is_loading = !was_searched && activity_.rows_per_second > kMinLoadRowsPerS;
+      if (was_searched || activity_.rows_per_second > kMinLoadRowsPerS) {
+        load_end_time_ = was_searched ? now : now + kMaxLoadPause;
+      }
+      activity_.is_loading = now < load_end_time_;
       write_count_ = 0;
       window_start_ = now;
     }
@@ -29,8 +32,12 @@ class LoadDetector {
  private:
   static constexpr auto kWindow = std::chrono::milliseconds(700);
   static constexpr double kMinLoadRowsPerS = 100;
+  // A saturated node applies a shard's batches seconds apart. Each pause taken for the end would start a
+  // merge.
+  static constexpr auto kMaxLoadPause = std::chrono::seconds(6);
 
   TimePoint window_start_ = Clock::now();
+  TimePoint load_end_time_;
   double write_count_ = 0;
   std::atomic<bool> was_searched_ = false;
   WriteActivity activity_{.is_loading = true};

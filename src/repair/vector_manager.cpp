@@ -16,6 +16,9 @@ namespace {
 constexpr Duration kPollInterval = std::chrono::milliseconds(50);
 // One step per interval limits the scrub to about 10,000 vectors and 1,300 texts a second on a node.
 constexpr Duration kScrubStepInterval = std::chrono::milliseconds(50);
+// The interval is also at least this many times a step's processor time. Checking a format 3 vector looks up
+// each of its postings, and would otherwise take a third of a core.
+constexpr int kScrubIntervalFactor = 10;
 constexpr Duration kMetricsInterval = std::chrono::milliseconds(500);
 constexpr size_t kMaxQueuedRequestCount = 1024;
 
@@ -217,9 +220,12 @@ class VectorManager::State {
     if (Clock::now() < next_scrub_time_) {
       return;
     }
-    next_scrub_time_ = Clock::now() + kScrubStepInterval;
+    const TimePoint start_time = Clock::now();
+    const Duration start_cpu_time = get_thread_cpu_time();
     run_next_step(replicas, next_scrub_index_, &ManagedReplica::run_scrub_step);
     run_next_step(replicas, next_text_scrub_index_, &ManagedReplica::run_text_scrub_step);
+    next_scrub_time_ = start_time + std::max(kScrubStepInterval,
+                                             kScrubIntervalFactor * (get_thread_cpu_time() - start_cpu_time));
   }
 
   // Runs step on the next replica, in rotation, that has work for it.
