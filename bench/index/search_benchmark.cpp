@@ -138,7 +138,7 @@ void build_layouts(std::deque<ShardIndex>& shards) {
         while (shard.run_maintenance_step()) {
         }
         --busy_count;
-        std::this_thread::sleep_for(std::chrono::microseconds(100));
+        std::this_thread::sleep_for(std::chrono::milliseconds(5));
       } while (busy_count > 0);
     });
   }

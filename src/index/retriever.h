@@ -22,8 +22,7 @@ struct WriteActivity {
 class Retriever {
  public:
   // rows must outlive it.
-  Retriever(RowStore& rows, size_t min_warmed_row_count)
-      : rows_(rows), layouts_(rows, min_warmed_row_count) {}
+  Retriever(RowStore& rows, WarmUpLimits limits) : rows_(rows), layouts_(rows, limits) {}
   virtual ~Retriever() = default;
 
   LayoutSet& get_layout_set() { return layouts_; }

@@ -60,11 +60,12 @@ class ShardIndex {
 
   // These three include unpublished changes.
   std::optional<RowValues> find(std::string_view id) const;
-  // True if the index holds exactly this row, with the terms of its metadata.
+  // True if the index holds exactly this row, with the terms of its metadata. Of the postings of format 3,
+  // each call checks another sample; find_damaged_rows() covers them all.
   bool holds_row(const IndexRow& row) const;
   size_t get_row_count() const;
 
-  // Verifies the checksums of the next segment's term tables, and of the next partition of each format 3
+  // Verifies the checksums of the next segment's term tables, and of the next partition of a format 3
   // layout. Returns the ID and the version of each published row in any that has failed. Until those rows are
   // erased, filters reject the rows of a table, and searches fail on a partition.
   std::vector<std::pair<std::string, Version>> find_damaged_rows();

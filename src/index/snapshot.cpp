@@ -65,12 +65,14 @@ std::vector<std::pair<std::string, Version>> IndexSnapshot::find_damaged_rows(si
     }
   }
   for (const LayoutView& view : layouts_) {
-    view.layout->visit_damaged_rows(check_number, [&](LayoutEntry entry) {
-      if (const uint32_t index = view.segment_indexes[entry.get_segment_index()];
-          index != LayoutView::kDroppedSegment) {
-        add_row(segments_[index], entry.get_row());
-      }
-    });
+    const bool is_due = &view == &layouts_[check_number % layouts_.size()];
+    view.layout->visit_damaged_rows(
+        is_due ? std::optional(check_number / layouts_.size()) : std::nullopt, [&](LayoutEntry entry) {
+          if (const uint32_t index = view.segment_indexes[entry.get_segment_index()];
+              index != LayoutView::kDroppedSegment) {
+            add_row(segments_[index], entry.get_row());
+          }
+        });
   }
   return rows;
 }

@@ -39,7 +39,7 @@ class IndexSnapshot {
   size_t count_rows_without_layout() const;
   // Visits the rows that are not deleted, in no particular order.
   void visit_rows(absl::FunctionRef<void(std::string_view id, const RowValues& values)> visitor) const;
-  // See ShardIndex. check_number selects the segment and the part of each layout that are verified.
+  // See ShardIndex. check_number selects the segment and the part of a layout that are verified.
   std::vector<std::pair<std::string, Version>> find_damaged_rows(size_t check_number) const;
 
   const std::vector<SegmentView>& get_segments() const { return segments_; }

@@ -13,6 +13,8 @@ constexpr double kBulkMergeRatio = 1.0 / 3;
 constexpr double kMinBulkRowsPerSecond = 2000;
 // While merges are deferred, a layout is still rebuilt when less than this share of its rows is left.
 constexpr double kMinDeferredLiveShare = 0.1;
+// A warm-up is complete when no larger share of the restored rows lacks a layout.
+constexpr double kMaxWarmUnflushedShare = 0.0001;
 // Compaction pauses while this many rows wait for a flush.
 constexpr size_t kMaxCompactedRowCount = 2048;
 // One extraction reads all layouts, and needs 10 MB for each segment.
@@ -21,7 +23,9 @@ constexpr size_t kMaxExtractedSegmentCount = 8;
 class CellRetriever final : public Retriever {
  public:
   CellRetriever(RowStore& rows, const ShardIndexOptions& options, SpaceScorerPointer scorer)
-      : Retriever(rows, options.cells.min_warmed_row_count), options_(options), scorer_(std::move(scorer)) {}
+      : Retriever(rows, {options.cells.min_warmed_row_count, kMaxWarmUnflushedShare}),
+        options_(options),
+        scorer_(std::move(scorer)) {}
 
   std::shared_ptr<VectorColumn> create_column(PageSize /*page_size*/) const override {
     return std::make_shared<CellColumn>(options_.segment_capacity);
@@ -37,7 +41,7 @@ class CellRetriever final : public Retriever {
       if (const std::optional<LayoutEntry> entry = layout.find_entry(*row.segment, row.row)) {
         CellPassage passage;
         return decode_cell_passage(vector, *scorer_->find_cell_axes(), passage) &&
-               layout.holds_passage(*entry, passage, VectorFingerprint::compute(vector));
+               layout.holds_passage(*entry, passage, VectorFingerprint::compute(vector), check_count_++);
       }
     }
     return row.segment->get_vectors() != nullptr;
@@ -95,17 +99,19 @@ class CellRetriever final : public Retriever {
 
  private:
   bool is_restoring() const { return layouts_.get_missing_row_count() >= options_.segment_capacity; }
+  // A warm-up leaves all threads to its flushes.
   bool are_merges_deferred() const {
-    return is_restoring() || (activity_.is_loading && !layouts_.is_warming_up()) ||
-           (layouts_.is_warming_up() && flush_);
+    return is_restoring() || (layouts_.is_warming_up() ? flush_ != nullptr : activity_.is_loading);
   }
 
   size_t get_flush_row_count() const {
     if (is_restoring()) {
       return options_.cells.restore_flush_row_count;
     }
-    return activity_.is_loading && !layouts_.is_warming_up() ? options_.cells.load_flush_row_count
-                                                             : options_.cells.flush_row_count;
+    if (layouts_.is_warming_up()) {
+      return layouts_.get_missing_row_count() == 0 ? 1 : options_.cells.flush_row_count;
+    }
+    return activity_.is_loading ? options_.cells.load_flush_row_count : options_.cells.flush_row_count;
   }
 
   // Includes deleted rows, which searches also have to skip.
@@ -242,6 +248,7 @@ class CellRetriever final : public Retriever {
   const ShardIndexOptions& options_;
   const SpaceScorerPointer scorer_;
   WriteActivity activity_;
+  mutable size_t check_count_ = 0;
   RowPosition flushed_end_ = 0;  // Every visible row before it is in a layout.
   std::shared_ptr<CellBuilder> flush_;
   // At most one of these two runs.

@@ -10,6 +10,7 @@ namespace driftless {
 namespace {
 
 constexpr auto kClusterCheckInterval = std::chrono::milliseconds(50);
+constexpr double kMaxWarmScannedShare = 0.01;
 
 CodeColumn& get_column(RowStore::StoredRow row) {
   return static_cast<CodeColumn&>(*row.segment->get_vectors());
@@ -18,7 +19,7 @@ CodeColumn& get_column(RowStore::StoredRow row) {
 class DenseRetriever final : public Retriever {
  public:
   DenseRetriever(RowStore& rows, const ShardIndexOptions& options)
-      : Retriever(rows, options.min_pruned_row_count), options_(options) {}
+      : Retriever(rows, {options.min_pruned_row_count, kMaxWarmScannedShare}), options_(options) {}
 
   std::shared_ptr<VectorColumn> create_column(PageSize page_size) const override {
     return std::make_shared<CodeColumn>(options_.segment_capacity, page_size);

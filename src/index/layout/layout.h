@@ -50,9 +50,9 @@ struct Layout {
 
   virtual size_t get_size_bytes() const = 0;
 
-  // For a layout that holds the only copy of its vectors. Verifies a part of it, which check_number selects,
+  // For a layout that holds the only copy of its vectors. Verifies the part that a check_number selects,
   // and visits the rows of every part that has failed.
-  virtual void visit_damaged_rows(size_t /*check_number*/,
+  virtual void visit_damaged_rows(std::optional<size_t> /*check_number*/,
                                   absl::FunctionRef<void(LayoutEntry)> /*visit*/) const {}
 
   PositionRange positions;

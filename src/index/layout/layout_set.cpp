@@ -3,7 +3,6 @@
 namespace driftless {
 namespace {
 
-constexpr double kMaxWarmScannedShare = 0.01;
 constexpr double kMaxUnfinishedProgress = 0.999;
 
 }  // namespace
@@ -46,8 +45,8 @@ void LayoutSet::end_warm_up_if_covered() {
   const double row_count = estimate_live_rows(segments, {0, *warm_up_end_});
   const double scanned_count =
       estimate_live_rows(segments, {std::min(*warm_up_end_, get_covered_end()), *warm_up_end_});
-  if (row_count < static_cast<double>(min_warmed_row_count_) ||
-      scanned_count <= kMaxWarmScannedShare * row_count) {
+  if (row_count < static_cast<double>(limits_.min_row_count) ||
+      scanned_count <= limits_.max_uncovered_share * row_count) {
     warm_up_end_.reset();
   }
 }

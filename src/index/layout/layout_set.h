@@ -8,12 +8,16 @@
 
 namespace driftless {
 
+struct WarmUpLimits {
+  size_t min_row_count;        // A smaller index needs no warm-up.
+  double max_uncovered_share;  // Of the restored rows, when it ends.
+};
+
 // Not thread-safe.
 class LayoutSet {
  public:
-  // rows must outlive it. An index of fewer than min_warmed_row_count rows needs no warm-up.
-  LayoutSet(const RowStore& rows, size_t min_warmed_row_count)
-      : rows_(rows), min_warmed_row_count_(min_warmed_row_count) {}
+  // rows must outlive it.
+  LayoutSet(const RowStore& rows, WarmUpLimits limits) : rows_(rows), limits_(limits) {}
 
   // Ordered by position.
   const std::vector<LayoutPointer>& get_layouts() const { return layouts_; }
@@ -39,7 +43,7 @@ class LayoutSet {
   void end_warm_up_if_covered();
 
   const RowStore& rows_;
-  const size_t min_warmed_row_count_;
+  const WarmUpLimits limits_;
   std::vector<LayoutPointer> layouts_;
   size_t missing_row_count_ = 0;
   std::optional<RowPosition> warm_up_end_;  // Where the restored rows end, until they have layouts.

@@ -31,6 +31,8 @@ class RowBitmap {
   void intersect(const RowBitmap& other, bool is_negated);
 
   size_t count_rows() const;
+  // Bit i of word j is row 64 j + i.
+  std::span<const uint64_t> get_words() const { return words_; }
 
   // Calls visit with each row, in order.
   template <typename Visitor>

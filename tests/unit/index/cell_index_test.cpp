@@ -214,18 +214,31 @@ TEST(CellIndexTest, retains_exactly_the_rows_with_all_terms) {
   }
 }
 
-TEST(CellIndexTest, notices_a_missing_posting_and_is_exact_after_its_repair) {
-  CellIndex cells;
-  cells.load_rows(4000);
-  const Partition& partition = cells.get_first_layout().partitions.at(1);
+void remove_posting(const Partition& partition) {
   const PostingList list = partition.postings.find_list(0);
   ASSERT_TRUE(list.is_tile_map);
   const PostingWord word = list.get_word(0, std::popcount(list.get_words()));
-  auto& lanes = const_cast<uint8_t&>(word.body[std::popcount(word.tiles)]);
+  auto& lanes = const_cast<uint8_t&>(word.codes[std::popcount(word.tiles)]);
   ASSERT_NE(lanes, 0);
   lanes &= lanes - 1;
-  EXPECT_EQ(cells.count_intact_rows(), cells.reference.size() - 1);
+}
 
+TEST(CellIndexTest, row_checks_notice_a_posting_that_was_never_written) {
+  CellIndex cells;
+  cells.load_rows(2000);
+  auto& partition = const_cast<Partition&>(cells.get_first_layout().partitions.at(0));
+  remove_posting(partition);
+  partition.checksum = partition.compute_checksum();
+  EXPECT_TRUE(cells.index.find_damaged_rows().empty());
+  for (int pass = 0; pass < 100 && cells.count_intact_rows() == cells.reference.size(); ++pass) {
+  }
+  EXPECT_FALSE(cells.index.find_damaged_rows().empty());
+}
+
+TEST(CellIndexTest, notices_a_lost_posting_and_is_exact_after_its_repair) {
+  CellIndex cells;
+  cells.load_rows(4000);
+  remove_posting(cells.get_first_layout().partitions.at(1));
   EXPECT_TRUE(cells.index.find_damaged_rows().empty());
   const auto damaged_rows = cells.index.find_damaged_rows();
   EXPECT_GT(damaged_rows.size(), 1000);
@@ -263,7 +276,7 @@ TEST(CellIndexTest, a_restore_replaces_the_old_layouts_without_a_search) {
     while (cells.index.get_warm_up_progress() < 1) {
       ASSERT_TRUE(cells.index.run_maintenance_step());
     }
-    EXPECT_LE(cells.index.get_snapshot()->count_rows_without_layout(), kRowCount / 100);
+    EXPECT_EQ(cells.index.get_snapshot()->count_rows_without_layout(), 0);
     ScanEngine engine({});
     cells.check_queries(engine, 10);
   }

@@ -14,14 +14,12 @@ namespace {
 
 constexpr size_t kWidth = 8;
 #include "index/cells/kernels/vectors.inc"
+#include "index/cells/kernels/x86_quads.inc"
 
 constexpr int32_t kProductBias = 0;
 
-// Moving the signs to the query keeps each pair of products within 16 bits.
 [[DRIFTLESS_KERNEL, gnu::always_inline]] inline Ints add_products(Ints sums, Ints stored, Ints query) {
-  const __m256i pairs = _mm256_maddubs_epi16(_mm256_abs_epi8(__m256i(stored)),
-                                             _mm256_sign_epi8(__m256i(query), __m256i(stored)));
-  return sums + Ints(_mm256_madd_epi16(pairs, _mm256_set1_epi16(1)));
+  return sums + Ints(multiply_bytes(__m256i(stored), __m256i(query)));
 }
 
 [[DRIFTLESS_KERNEL, gnu::always_inline]] inline Ints add_pairs(Ints left, Ints right) {
@@ -51,6 +49,22 @@ constexpr int32_t kProductBias = 0;
 
 [[DRIFTLESS_KERNEL, gnu::always_inline]] inline Floats compute_square_roots(Floats values) {
   return _mm256_sqrt_ps(values);
+}
+
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline uint16_t select_by_bit(const TermWords& words, size_t index) {
+  const __m128i shift = _mm_cvtsi64_si128(static_cast<int64_t>(63 - index));
+  uint32_t bits = 0;
+#pragma GCC unroll 4
+  for (size_t part = 0; part < 4; ++part) {
+    bits |= _mm256_movemask_pd(__m256d(_mm256_sll_epi64(load<__m256i>(&words, part), shift))) << 4 * part;
+  }
+  return bits;
+}
+
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline uint8_t sum_selected(const TermBytes& bytes, uint16_t mask) {
+  const Bytes selected = add_where(Bytes{}, mask, Bytes(_mm256_broadcastsi128_si256(load<__m128i>(&bytes))));
+  const __m256i sums = _mm256_sad_epu8(__m256i(selected), _mm256_setzero_si256());
+  return sums[0] + sums[1];
 }
 
 #include "index/cells/kernels/stages.inc"

@@ -14,6 +14,7 @@ namespace {
 
 constexpr size_t kWidth = 16;
 #include "index/cells/kernels/vectors.inc"
+#include "index/cells/kernels/x86_quads.inc"
 
 // One operand of the dot product instruction has to be unsigned.
 constexpr int32_t kProductBias = 128;
@@ -47,6 +48,17 @@ constexpr int32_t kProductBias = 128;
 
 [[DRIFTLESS_KERNEL, gnu::always_inline]] inline Floats compute_square_roots(Floats values) {
   return _mm512_sqrt_ps(values);
+}
+
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline uint16_t select_by_bit(const TermWords& words, size_t index) {
+  const __m512i bit = _mm512_set1_epi64(static_cast<int64_t>(uint64_t{1} << index));
+  return _mm512_kunpackb(_mm512_test_epi64_mask(load<__m512i>(&words, 1), bit),
+                         _mm512_test_epi64_mask(load<__m512i>(&words), bit));
+}
+
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline uint8_t sum_selected(const TermBytes& bytes, uint16_t mask) {
+  const __m128i sums = _mm_sad_epu8(_mm_maskz_mov_epi8(mask, load<__m128i>(&bytes)), _mm_setzero_si128());
+  return sums[0] + sums[1];
 }
 
 #include "index/cells/kernels/stages.inc"

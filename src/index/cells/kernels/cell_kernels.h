@@ -3,7 +3,7 @@
 // They narrow a batch of partitions down in four stages, each of which bounds a row's score from above:
 //   1. the query's norm in the cell, plus the weights of the terms that occur in the tile;
 //   2. the best score in the tile's cone, plus the same weights;
-//   3. the best score in the tile's cone, plus the weights of the terms that the row has;
+//   3. the best score in the narrower cone of the row's quad, plus the weights of the terms that the row has;
 //   4. the exact score.
 // A stage lists its survivors for the whole batch and prefetches what the next one reads, so that cache
 // misses overlap.
@@ -18,11 +18,9 @@ namespace driftless {
 
 // A query with its coordinates in every cell.
 struct ProjectedQuery {
-  const int8_t* get_coordinates(size_t cell) const { return &coordinates[cell * axis_count]; }
-
-  CellQuery query;
+  CellQuery query;  // With its terms ordered by falling weight.
   uint32_t axis_count = 0;
-  std::array<int8_t, kMaxCellCount * kMaxAxisCount> coordinates;
+  std::array<CellCoordinates, kMaxCellCount> coordinates;
   std::array<int32_t, kMaxCellCount> coordinate_sums;
   std::array<float, kMaxCellCount> norms;
 };
@@ -37,6 +35,7 @@ struct PartitionScan {
   const Partition* partition;
   uint32_t layout_index;  // In Search::layouts.
   int32_t max_score;
+  int32_t term_score;  // Of all terms that occur in the partition.
   float priority;
   std::array<uint32_t, kMaxQueryTermCount> references;  // To the posting list of each of the query's terms.
   // Both are null, or else only these tiles and slots are searched.
@@ -48,19 +47,21 @@ struct TileCandidate {
   const CellRange* range;
   uint16_t batch_index;
   uint16_t tile;
-  int32_t max_dense_score;  // This score and the next leave out the terms.
+  float query_cosine;  // Of the query's angle to the center, rounded up.
   int32_t center_score;
   int32_t term_score;  // Of all terms that occur in the tile.
 };
 
-struct BlockCandidate {
-  std::array<uint8_t, kBlockRowCount> weights;  // Of each row's terms.
-  const CacheLine* block;
+// Some rows of one tile.
+struct RowCandidates {
+  std::array<uint8_t, kTileRowCount> weights;  // Of each row's terms.
+  LaneMask lanes;
+  const int8_t* coordinates;
   const PartitionScan* scan;
   uint32_t first_element;
-  int32_t center_score;
   uint16_t cell;
-  uint16_t lanes;
+  uint16_t tile;
+  int32_t center_score;
 };
 
 struct SlotMatch {
@@ -78,12 +79,13 @@ struct CellKernels {
   // Runs stages 1 and 2 on up to kMaxBatchSize partitions, and sets the workspace's tiles.
   void (*select_tiles)(std::span<const PartitionScan> scans, const ProjectedQuery& query, int32_t min_score,
                        CellWorkspace& workspace);
-  // Runs stage 3 on some of those tiles, which are ordered by their batch_index, and appends to blocks.
-  void (*select_blocks)(std::span<const TileCandidate> tiles, int32_t min_score, CellWorkspace& workspace,
-                        std::vector<BlockCandidate>& blocks);
-  // Runs stage 4 until there are min_match_count matches, and returns how many blocks it has scored.
-  size_t (*score_blocks)(std::span<const BlockCandidate> blocks, const ProjectedQuery& query,
-                         int32_t min_score, size_t min_match_count, std::vector<SlotMatch>& matches);
+  // Runs stage 3 on some of those tiles, which are ordered by their batch_index, and appends to rows.
+  void (*select_rows)(std::span<const TileCandidate> tiles, const ProjectedQuery& query, int32_t min_score,
+                      CellWorkspace& workspace, std::vector<RowCandidates>& rows);
+  // Runs stage 4 on tiles until they have max_quad_count quads, which is at most kMaxQuadCount. Returns how
+  // many tiles it has scored.
+  size_t (*score_rows)(std::span<const RowCandidates> rows, const ProjectedQuery& query, int32_t min_score,
+                       size_t max_quad_count, CellWorkspace& workspace, std::vector<SlotMatch>& matches);
 };
 
 const CellKernels& get_cell_kernels(InstructionSet instruction_set);
@@ -93,23 +95,18 @@ extern const CellKernels kAvx2CellKernels;
 extern const CellKernels kAvx512CellKernels;
 
 struct CellWorkspace {
-  static constexpr size_t kMaxBatchSize = 8;
+  static constexpr size_t kMaxBatchSize = 12;
   // Stage 3 takes this many tiles at a time, so that its lists stay in the cache.
-  static constexpr size_t kChunkTileCount = 128;
+  static constexpr size_t kChunkTileCount = 255;
+  static constexpr size_t kMaxQuadCount = 1024;
 
-  struct WeightedList {
-    PostingList list;
-    uint8_t weight;
-  };
   // The query's postings in one partition.
   struct BatchPartition {
     alignas(64) std::array<uint8_t, kMaxPartitionTileCount> tile_weights;
-    // For each word, the tile maps that have it.
-    std::array<std::array<PostingWord, kMaxQueryTermCount>, kMaxPartitionWordCount> words;
-    std::array<std::array<uint8_t, kMaxQueryTermCount>, kMaxPartitionWordCount> word_weights;
-    std::array<uint8_t, kMaxPartitionWordCount> word_counts;
-    std::array<WeightedList, kMaxQueryTermCount> slot_lists;
-    size_t slot_list_count;
+    // By word and term: the tiles that have the term, if its list is a tile map.
+    std::array<std::array<uint64_t, kMaxQueryTermCount>, kMaxPartitionWordCount> tiles;
+    std::array<PostingList, kMaxQueryTermCount> lists;
+    uint32_t listed_terms;  // A bit for each term with a slot list.
     const PartitionScan* scan;
   };
   struct GroupCandidate {
@@ -119,12 +116,29 @@ struct CellWorkspace {
     uint16_t first_tile;
     uint16_t lanes;
   };
+  // A tile of a chunk.
+  struct TileState {
+    alignas(64) std::array<uint8_t, kTileRowCount> weights;  // Of each row's terms that have been read.
+    std::array<uint8_t, kTileRowCount> min_weights;          // What each row needs from all terms.
+  };
+  struct LiveTile {
+    LaneMask lanes;
+    uint16_t chunk_index;
+    uint16_t unread_terms;  // A bit for each.
+    uint8_t unread_weight;
+  };
   // One term in one tile of a chunk.
   struct TilePosting {
-    const uint8_t* address;  // Of its byte in the body, and later of its lane mask.
-    uint8_t mask_distance;   // From that byte to the body's first mask.
+    const uint8_t* address;  // Of its word's codes, and later of its lanes.
+    uint8_t code_count;
+    uint8_t code;  // At first its index.
     uint8_t weight;
     uint16_t chunk_index;
+  };
+  struct QuadCandidate {
+    const int8_t* coordinates;
+    uint32_t tile_index;
+    uint32_t first_lane;
   };
 
   explicit CellWorkspace(InstructionSet instruction_set) : kernels(get_cell_kernels(instruction_set)) {
@@ -134,16 +148,18 @@ struct CellWorkspace {
   const CellKernels& kernels;
   std::array<BatchPartition, kMaxBatchSize> partitions;
   // Each cell may begin within a group. A list also has room for an element that is written and not kept.
-  std::array<GroupCandidate, kMaxBatchSize*(kMaxPartitionTileCount / kBlockRowCount + kMaxCellCount) + 1>
+  std::array<GroupCandidate, kMaxBatchSize*(kMaxPartitionTileCount / kGroupTileCount + kMaxCellCount) + 1>
       groups;
   size_t group_count = 0;
   std::array<TileCandidate, kMaxBatchSize * kMaxPartitionTileCount> tiles;
   size_t tile_count = 0;
   std::array<TilePosting, kChunkTileCount * kMaxQueryTermCount + 1> postings;
-  // Of each row's terms. The last element takes the postings of tiles outside the chunk.
-  alignas(64) std::array<std::array<uint8_t, kTileRowCount>, kChunkTileCount + 1> row_weights;
+  // The last element takes the postings of tiles outside the chunk.
+  std::array<TileState, kChunkTileCount + 1> tile_states;
+  std::array<LiveTile, kChunkTileCount + 1> live_tiles;
   std::array<uint8_t, kMaxPartitionTileCount> chunk_indexes;  // By tile. kChunkTileCount between uses.
-  std::array<BlockCandidate, kChunkTileCount * kTileBlockCount + 1> chunk_blocks;
+  std::array<QuadCandidate, kMaxQuadCount + kTileQuadCount> quads;
+  size_t quad_count = 0;
 };
 
 }  // namespace driftless

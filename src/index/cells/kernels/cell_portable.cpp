@@ -51,6 +51,32 @@ template <typename Vector>
   return Floats{std::sqrt(values[0]), std::sqrt(values[1]), std::sqrt(values[2]), std::sqrt(values[3])};
 }
 
+QuadInts load_widened_quad(const uint8_t* bytes) {
+  return load_widened(bytes);
+}
+
+QuadInts multiply_quad(const int8_t* stored, const CellCoordinates& query, size_t axis_count) {
+  QuadInts sums{};
+  for (size_t row = 0; row < kQuadRowCount; ++row) {
+    sums[row] = std::inner_product(query.begin(), query.begin() + axis_count, stored + row * axis_count, 0);
+  }
+  return sums;
+}
+
+uint16_t select_by_bit(const TermWords& words, size_t index) {
+  uint32_t bits = 0;
+  for (size_t term = 0; term < words.size(); ++term) {
+    bits |= (words[term] >> index & 1) << term;
+  }
+  return bits;
+}
+
+uint8_t sum_selected(const TermBytes& bytes, uint16_t mask) {
+  uint8_t sum = 0;
+  visit_bits(mask, [&](size_t term) { sum += bytes[term]; });
+  return sum;
+}
+
 #include "index/cells/kernels/stages.inc"
 
 }  // namespace

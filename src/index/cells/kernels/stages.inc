@@ -3,15 +3,8 @@
 
 using BatchPartition = CellWorkspace::BatchPartition;
 using GroupCandidate = CellWorkspace::GroupCandidate;
+using LiveTile = CellWorkspace::LiveTile;
 using TilePosting = CellWorkspace::TilePosting;
-
-constexpr auto kSingleLaneMasks = [] {
-  std::array<LaneMask, kTileRowCount> masks{};
-  for (size_t lane = 0; lane < masks.size(); ++lane) {
-    masks[lane] = LaneMask{1} << lane;
-  }
-  return masks;
-}();
 
 // Returns the bits from begin up to end, where begin is below 64 and end is positive.
 constexpr uint64_t make_bit_range(size_t begin, size_t end) {
@@ -22,6 +15,12 @@ constexpr uint64_t make_bit_range(size_t begin, size_t end) {
   for (size_t line = 0; line < count; ++line) {
     __builtin_prefetch(lines + line);
   }
+}
+
+// Returns the first lane of each quad that has one of the lanes.
+constexpr LaneMask get_first_quad_lanes(LaneMask lanes) {
+  lanes |= lanes >> 1;
+  return (lanes | lanes >> 2) & 0x1111'1111'1111'1111;
 }
 
 // These two take 64 weights.
@@ -43,17 +42,17 @@ constexpr uint64_t make_bit_range(size_t begin, size_t end) {
   return mask & -uint64_t{min_weight <= kMaxTermWeightSum};
 }
 
-// Returns the dot products of the query's coordinates in the cell with the vectors of a block.
-[[DRIFTLESS_KERNEL, gnu::always_inline]] inline std::array<Ints, kPartCount> multiply_block(const CacheLine* block,
+// Returns the dot products of the query's coordinates in the cell with the centers of a group.
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline std::array<Ints, kPartCount> multiply_group(const CacheLine* group,
                                                                                     const ProjectedQuery& query, size_t cell) {
-  const auto* coordinates = reinterpret_cast<const uint8_t*>(query.get_coordinates(cell));
+  const auto* coordinates = reinterpret_cast<const uint8_t*>(query.coordinates[cell].data());
   std::array<Ints, kPartCount> sums;
   sums.fill(Ints{} - kProductBias * query.coordinate_sums[cell]);
   for (size_t line = 0; line < query.axis_count / kLineAxisCount; ++line) {
     const Ints query_bytes = Ints{} + load_unaligned<int32_t>(coordinates, line);
 #pragma GCC unroll 4
     for (size_t part = 0; part < kPartCount; ++part) {
-      sums[part] = add_products(sums[part], load<Ints>(block + line, part), query_bytes);
+      sums[part] = add_products(sums[part], load<Ints>(group + line, part), query_bytes);
     }
   }
   return sums;
@@ -79,63 +78,87 @@ template <size_t kCount>
   const Code code = projected.query.code;
   const int32_t offset = 64 - kProductBias * std::accumulate(code.begin(), code.end(), 0);
   const size_t total_count = axes.axes.size();
+  std::array<int8_t, (kMaxCellCount + 1) * kMaxAxisCount> values;
   for (size_t next = 0; next < total_count; next += kWidth) {
     const size_t first = std::min(next, total_count - kWidth);
-    const Ints values = (multiply_axes<kWidth>(&axes.axes[first], code) + offset) >> 7;
-    const Ints clamped = -select_maximum(-select_maximum(values, Ints{} - 127), Ints{} - 127);
-    store(__builtin_convertvector(clamped, NarrowBytes), &projected.coordinates[first]);
+    const Ints rounded = (multiply_axes<kWidth>(&axes.axes[first], code) + offset) >> 7;
+    const Ints clamped = -select_maximum(-select_maximum(rounded, Ints{} - 127), Ints{} - 127);
+    store(__builtin_convertvector(clamped, NarrowBytes), &values[first]);
   }
+  CellCoordinates axis_mask{};
+  std::fill_n(axis_mask.begin(), axes.axis_count, -1);
+  std::fill_n(&values[total_count], kMaxAxisCount, 0);
   projected.axis_count = axes.axis_count;
   for (size_t cell = 0; cell < axes.cell_count; ++cell) {
+    CellCoordinates coordinates;
     int32_t sum = 0;
     int32_t square_sum = 0;
-    for (const int8_t value : std::span(projected.get_coordinates(cell), axes.axis_count)) {
+#pragma GCC unroll 1  // Unrolled, it would not be vectorized.
+    for (size_t axis = 0; axis < kMaxAxisCount; ++axis) {
+      const int16_t value = coordinates[axis] = values[cell * axes.axis_count + axis] & axis_mask[axis];
       sum += value;
       square_sum += value * value;
     }
+    projected.coordinates[cell] = coordinates;
     projected.coordinate_sums[cell] = sum;
     projected.norms[cell] = std::sqrt(static_cast<float>(square_sum));
   }
 }
 
-// Reads the query's posting lists, except for the bodies of tile maps.
-[[DRIFTLESS_KERNEL]] void sum_tile_weights(const PartitionScan& scan, const CellQuery& query, BatchPartition& batch) {
+// Returns the words in which some cell can reach min_score.
+[[DRIFTLESS_KERNEL]] uint32_t select_words(const PartitionScan& scan, const ProjectedQuery& query, int32_t min_score) {
+  uint32_t words = 0;
+  for (const CellRange& range : scan.partition->ranges) {
+    const bool is_reachable = bound_cell_score(query, *scan.partition, range.cell) + scan.term_score >= min_score;
+    words |= make_bit_range(range.first_tile / kWordTileCount, (range.get_end_tile() - 1) / kWordTileCount + 1) & -uint64_t{is_reachable};
+  }
+  return words;
+}
+
+// Reads the query's posting lists, except for the bodies of tile maps. The results hold only for needed_words.
+[[DRIFTLESS_KERNEL, gnu::noinline]] void sum_tile_weights(const PartitionScan& scan, const CellQuery& query, uint32_t needed_words, BatchPartition& batch) {
   batch.scan = &scan;
-  batch.tile_weights = {};
-  batch.word_counts = {};
-  batch.slot_list_count = 0;
+  batch.listed_terms = 0;
+  for (uint32_t words = needed_words; words != 0; words &= words - 1) {
+    const size_t word = std::countr_zero(words);
+    batch.tiles[word] = {};
+    std::memset(&batch.tile_weights[word * kWordTileCount], 0, kWordTileCount);
+  }
   for (size_t term = 0; term < query.terms.size(); ++term) {
-    const PostingList list = scan.partition->postings.get_list(scan.references[term]);
+    const PostingList list = batch.lists[term] = scan.partition->postings.get_list(scan.references[term]);
     const uint8_t weight = query.terms[term].weight;
     if (list.is_tile_map) {
-      const size_t word_count = std::popcount(list.get_words());
-      size_t rank = 0;
-      for (uint32_t words = list.get_words(); words != 0; words &= words - 1) {
-        const size_t word_index = std::countr_zero(words);
-        const PostingWord word = list.get_word(rank++, word_count);
-        const size_t map_index = batch.word_counts[word_index]++;
-        batch.words[word_index][map_index] = word;
-        batch.word_weights[word_index][map_index] = weight;
-        add_weight(&batch.tile_weights[word_index * kWordTileCount], word.tiles, weight);
+      const uint32_t list_words = list.get_words();
+      for (uint32_t words = list_words & needed_words; words != 0; words &= words - 1) {
+        const size_t word = std::countr_zero(words);
+        const uint64_t tiles = batch.tiles[word][term] = list.get_tiles(count_bits_below(list_words, word));
+        add_weight(&batch.tile_weights[word * kWordTileCount], tiles, weight);
       }
-    } else if (list.bytes != nullptr) {
-      batch.slot_lists[batch.slot_list_count++] = {list, weight};
-      for (size_t index = 0, count = list.get_slot_count(), previous_tile = SIZE_MAX; index < count; ++index) {
-        const size_t tile = list.get_slot(index) / kTileRowCount;
-        batch.tile_weights[tile] += weight * (tile != std::exchange(previous_tile, tile));
-      }
+    } else {
+      batch.listed_terms |= uint32_t{list.bytes != nullptr} << term;
+    }
+  }
+  for (uint32_t terms = batch.listed_terms; terms != 0; terms &= terms - 1) {
+    const PostingList list = batch.lists[std::countr_zero(terms)];
+    const uint8_t weight = query.terms[std::countr_zero(terms)].weight;
+    for (size_t index = 0, count = list.get_slot_count(), previous_tile = SIZE_MAX; index < count; ++index) {
+      const size_t tile = list.get_slot(index) / kTileRowCount;
+      batch.tile_weights[tile] += weight * (tile != std::exchange(previous_tile, tile));
     }
   }
 }
 
 // Stage 1.
-[[DRIFTLESS_KERNEL]] void select_groups(size_t batch_index, const ProjectedQuery& query, int32_t min_score,
+[[DRIFTLESS_KERNEL, gnu::noinline]] void select_groups(size_t batch_index, const ProjectedQuery& query, int32_t min_score,
                                         CellWorkspace& workspace) {
   const BatchPartition& batch = workspace.partitions[batch_index];
   const Partition& partition = *batch.scan->partition;
   size_t count = workspace.group_count;
   for (const CellRange& range : partition.ranges) {
     const int32_t min_term_score = min_score - bound_cell_score(query, partition, range.cell);
+    if (min_term_score > batch.scan->term_score) {
+      continue;
+    }
     const size_t end_tile = range.get_end_tile();
     for (size_t word = range.first_tile / kWordTileCount; word * kWordTileCount < end_tile; ++word) {
       const size_t word_tile = word * kWordTileCount;
@@ -143,9 +166,9 @@ template <size_t kCount>
                        make_bit_range(std::max<size_t>(range.first_tile, word_tile) - word_tile, end_tile - word_tile);
       tiles &= batch.scan->accepted_tiles != nullptr ? batch.scan->accepted_tiles[word] : ~uint64_t{0};
 #pragma GCC unroll 4
-      for (size_t tile = word_tile; tile < word_tile + kWordTileCount; tile += kBlockRowCount, tiles >>= kBlockRowCount) {
+      for (size_t tile = word_tile; tile < word_tile + kWordTileCount; tile += kGroupTileCount, tiles >>= kGroupTileCount) {
         const auto lanes = static_cast<uint16_t>(tiles);
-        workspace.groups[count] = {partition.get_group(tile / kBlockRowCount), &range, static_cast<uint16_t>(batch_index),
+        workspace.groups[count] = {partition.get_group(tile / kGroupTileCount), &range, static_cast<uint16_t>(batch_index),
                                    static_cast<uint16_t>(tile), lanes};
         count += lanes != 0 ? 1 : 0;
       }
@@ -154,9 +177,18 @@ template <size_t kCount>
   workspace.group_count = count;
 }
 
-// Stage 2. A row is within the angle a of its tile's center. If the query is at the angle b from the center, the
-// row scores at most cos(max(0, b - a)) times the product of their norms. That grows with cos(b), so
-// kCosineSlack covers the rounding of the center's norm and of the arithmetic.
+// Rows are within the angle a of a center, and the query is at the angle b from it. Then they score at most
+// cos(max(0, b - a)) times max_score, the product of the norms.
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline Ints bound_cone_scores(Floats query_cosines, Floats row_cosines, float max_score) {
+  const Floats sine_products = compute_square_roots(
+      select_maximum(Floats{}, (1 - query_cosines * query_cosines) * (1 - row_cosines * row_cosines)));
+  const Floats cosines = query_cosines >= row_cosines ? Floats{} + 1
+                                                      : select_maximum(Floats{}, query_cosines * row_cosines + sine_products);
+  return __builtin_convertvector(cosines * max_score, Ints) + 2;
+}
+
+// Stage 2. The bound grows with the query's cosine, so kCosineSlack covers the rounding of the center's norm and of
+// the arithmetic.
 [[DRIFTLESS_KERNEL]] void bound_tiles(const GroupCandidate& group, const ProjectedQuery& query, int32_t min_score,
                                       CellWorkspace& workspace) {
   constexpr float kCosineSlack = 1e-4F;
@@ -164,9 +196,9 @@ template <size_t kCount>
   const size_t cell = group.range->cell;
   const float inverse_norm = 1 / (std::max(1.0F, query.norms[cell]) * TileCone::kInverseNormScale);
   const auto max_score = static_cast<float>(bound_cell_score(query, *batch.scan->partition, cell));
-  const std::array<Ints, kPartCount> products = multiply_block(group.group, query, cell);
-  std::array<int32_t, kBlockRowCount> center_scores;
-  std::array<int32_t, kBlockRowCount> dense_bounds;
+  const std::array<Ints, kPartCount> products = multiply_group(group.group, query, cell);
+  std::array<int32_t, kGroupTileCount> center_scores;
+  std::array<float, kGroupTileCount> center_cosines;
   uint32_t lanes = 0;
 #pragma GCC unroll 4
   for (size_t part = 0; part < kPartCount; ++part) {
@@ -174,20 +206,16 @@ template <size_t kCount>
     const Floats row_cosines = __builtin_convertvector(cones >> 16, Floats) * (1 / TileCone::kCosineScale);
     const Floats query_cosines = __builtin_convertvector(products[part], Floats) *
                                      (__builtin_convertvector(cones & 0xFFFF, Floats) * inverse_norm) + kCosineSlack;
-    const Floats sine_products = compute_square_roots(
-        select_maximum(Floats{}, (1 - query_cosines * query_cosines) * (1 - row_cosines * row_cosines)));
-    const Floats cosines = query_cosines >= row_cosines ? Floats{} + 1
-                                                        : select_maximum(Floats{}, query_cosines * row_cosines + sine_products);
-    const Ints bounds = __builtin_convertvector(cosines * max_score, Ints) + 2;
     const Ints term_scores = load_widened(&batch.tile_weights[group.first_tile + part * kWidth]) * kTermWeightUnit;
-    lanes |= compare_at_least(bounds + term_scores, Ints{} + min_score) << part * kWidth;
+    lanes |= compare_at_least(bound_cone_scores(query_cosines, row_cosines, max_score) + term_scores, Ints{} + min_score) << part * kWidth;
     store(products[part], center_scores.data(), part);
-    store(bounds, dense_bounds.data(), part);
+    store(query_cosines, center_cosines.data(), part);
   }
   size_t count = workspace.tile_count;
   for (lanes &= group.lanes; lanes != 0; lanes &= lanes - 1) {
     const size_t lane = std::countr_zero(lanes);
-    workspace.tiles[count++] = {group.range, group.batch_index, static_cast<uint16_t>(group.first_tile + lane), dense_bounds[lane],
+    __builtin_prefetch(&batch.scan->partition->quad_cosines[group.first_tile + lane]);
+    workspace.tiles[count++] = {group.range, group.batch_index, static_cast<uint16_t>(group.first_tile + lane), center_cosines[lane],
                                 center_scores[lane], batch.tile_weights[group.first_tile + lane] * kTermWeightUnit};
   }
   workspace.tile_count = count;
@@ -198,7 +226,7 @@ template <size_t kCount>
   constexpr size_t kPrefetchDistance = 12;
   workspace.group_count = workspace.tile_count = 0;
   for (size_t index = 0; index < scans.size(); ++index) {
-    sum_tile_weights(scans[index], query.query, workspace.partitions[index]);
+    sum_tile_weights(scans[index], query.query, select_words(scans[index], query, min_score), workspace.partitions[index]);
     select_groups(index, query, min_score, workspace);
   }
   for (size_t index = 0; index < workspace.group_count + kPrefetchDistance; ++index) {
@@ -211,45 +239,22 @@ template <size_t kCount>
   }
 }
 
-// Lists the terms of tile maps that occur in the chunk's tiles, with the addresses of their lane masks.
-[[DRIFTLESS_KERNEL]] std::span<const TilePosting> locate_lane_masks(std::span<const TileCandidate> chunk, CellWorkspace& workspace) {
-  size_t count = 0;
-  for (uint16_t index = 0; index < chunk.size(); ++index) {
-    const BatchPartition& batch = workspace.partitions[chunk[index].batch_index];
-    const size_t word_index = chunk[index].tile / kWordTileCount;
-    const size_t tile = chunk[index].tile % kWordTileCount;
-    for (size_t map = 0, map_count = batch.word_counts[word_index]; map < map_count; ++map) {
-      const PostingWord word = batch.words[word_index][map];
-      const uint8_t* code = word.body + count_bits_below(word.tiles, tile);
-      __builtin_prefetch(code);
-      workspace.postings[count] = {code, static_cast<uint8_t>(std::popcount(word.tiles >> tile)), batch.word_weights[word_index][map], index};
-      count += word.tiles >> tile & 1;
-    }
-  }
-  const std::span postings(workspace.postings.data(), count);
-  for (TilePosting& posting : postings) {
-    const size_t code = *posting.address;
-    const std::array<const uint8_t*, 2> masks = {reinterpret_cast<const uint8_t*>(kSingleLaneMasks.data()),
-                                                 posting.address + posting.mask_distance};
-    posting.address = masks[code / kTileRowCount] + code % kTileRowCount * sizeof(LaneMask);
-    __builtin_prefetch(posting.address);
-  }
-  return postings;
-}
-
 // Adds the weights of the terms with slot lists, for a part of the chunk that lies in one partition.
-[[DRIFTLESS_KERNEL]] void add_listed_weights(std::span<const TileCandidate> chunk, size_t begin, size_t end, CellWorkspace& workspace) {
+[[DRIFTLESS_KERNEL, gnu::noinline]] void add_listed_weights(std::span<const TileCandidate> chunk, size_t begin, size_t end, const CellQuery& query,
+                                             CellWorkspace& workspace) {
   const BatchPartition& batch = workspace.partitions[chunk[begin].batch_index];
-  if (batch.slot_list_count == 0) {
+  if (batch.listed_terms == 0) {
     return;
   }
   for (size_t index = begin; index < end; ++index) {
     workspace.chunk_indexes[chunk[index].tile] = index;
   }
-  for (const auto [list, weight] : std::span(batch.slot_lists.data(), batch.slot_list_count)) {
+  for (uint32_t terms = batch.listed_terms; terms != 0; terms &= terms - 1) {
+    const PostingList list = batch.lists[std::countr_zero(terms)];
+    const uint8_t weight = query.terms[std::countr_zero(terms)].weight;
     for (size_t index = 0, count = list.get_slot_count(); index < count; ++index) {
       const Slot slot = list.get_slot(index);
-      workspace.row_weights[workspace.chunk_indexes[slot / kTileRowCount]][slot % kTileRowCount] += weight;
+      workspace.tile_states[workspace.chunk_indexes[slot / kTileRowCount]].weights[slot % kTileRowCount] += weight;
     }
   }
   for (size_t index = begin; index < end; ++index) {
@@ -257,91 +262,152 @@ template <size_t kCount>
   }
 }
 
-[[DRIFTLESS_KERNEL]] void sum_row_weights(std::span<const TileCandidate> chunk, CellWorkspace& workspace) {
-  const std::span<const TilePosting> postings = locate_lane_masks(chunk, workspace);
-  std::memset(workspace.row_weights.data(), 0, chunk.size() * kTileRowCount);
-  for (size_t begin = 0, end = 1; begin < chunk.size(); ++end) {
-    if (end == chunk.size() || chunk[end].batch_index != chunk[begin].batch_index) {
-      add_listed_weights(chunk, std::exchange(begin, end), end, workspace);
-    }
-  }
-  for (const TilePosting& posting : postings) {
-    add_weight(workspace.row_weights[posting.chunk_index].data(), load_unaligned<LaneMask>(posting.address), posting.weight);
+// Sets what each row needs from its terms to make up for the bound of its quad. Limiting that to a byte may keep a row
+// too many, which stage 4 then rejects.
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline void compute_min_weights(const TileCandidate& tile, const Partition& partition,
+                                                                         const ProjectedQuery& query, int32_t min_score, uint8_t* min_weights) {
+  constexpr uint32_t kEachByte = 0x01010101;
+  const auto max_score = static_cast<float>(bound_cell_score(query, partition, tile.range->cell));
+#pragma GCC unroll 4
+  for (size_t part = 0; part < kPartCount; ++part) {
+    const Ints levels = load_widened(&partition.quad_cosines[tile.tile][part * kWidth]);
+    const Floats row_cosines = levels == 0 ? Floats{} - 1 : __builtin_convertvector(levels, Floats) * (1 / kQuadCosineScale);
+    const Ints shortfalls = select_maximum(Ints{}, min_score - bound_cone_scores(Floats{} + tile.query_cosine, row_cosines, max_score));
+    const UnsignedInts weights = (UnsignedInts(shortfalls) + (kTermWeightUnit - 1)) / kTermWeightUnit;
+    store((weights < UINT8_MAX ? weights : UnsignedInts{} + UINT8_MAX) * kEachByte, min_weights, part);
   }
 }
 
-// Stage 3.
-[[DRIFTLESS_KERNEL]] void select_blocks(std::span<const TileCandidate> tiles, int32_t min_score, CellWorkspace& workspace,
-                                        std::vector<BlockCandidate>& blocks) {
+// Keeps the tiles with a row that would have enough if it had all unread terms. Returns their count.
+[[DRIFTLESS_KERNEL, gnu::noinline]] size_t retain_live_tiles(size_t live_count, CellWorkspace& workspace) {
+  size_t count = 0;
+  for (size_t index = 0; index < live_count; ++index) {
+    LiveTile tile = workspace.live_tiles[index];
+    const CellWorkspace::TileState& state = workspace.tile_states[tile.chunk_index];
+    LaneMask lanes = 0;
+#pragma GCC unroll 4
+    for (size_t part = 0; part < kPartCount; ++part) {
+      lanes |= compare_at_least(load<Bytes>(&state.weights, part) + tile.unread_weight, load<Bytes>(&state.min_weights, part)) << part * sizeof(Bytes);
+    }
+    tile.lanes &= lanes;
+    workspace.live_tiles[count] = tile;
+    count += tile.lanes != 0 ? 1 : 0;
+  }
+  return count;
+}
+
+// Makes every tile of the chunk live, with the terms of tile maps unread.
+[[DRIFTLESS_KERNEL, gnu::noinline]] void start_chunk(std::span<const TileCandidate> chunk, const ProjectedQuery& query, int32_t min_score,
+                                      CellWorkspace& workspace) {
+  std::array<uint8_t, kMaxQueryTermCount> term_weights{};
+  for (size_t term = 0; term < std::min(kMaxQueryTermCount, query.query.terms.size()); ++term) {
+    term_weights[term] = query.query.terms[term].weight;
+  }
+  for (uint16_t index = 0; index < chunk.size(); ++index) {
+    const TileCandidate& tile = chunk[index];
+    const BatchPartition& batch = workspace.partitions[tile.batch_index];
+    CellWorkspace::TileState& state = workspace.tile_states[index];
+    state.weights = {};
+    compute_min_weights(tile, *batch.scan->partition, query, min_score, state.min_weights.data());
+    const uint16_t terms = select_by_bit(batch.tiles[tile.tile / kWordTileCount], tile.tile % kWordTileCount);
+    const LaneMask lanes = make_bit_range(0, tile.range->get_first_slot() + tile.range->slot_count - tile.tile * kTileRowCount) &
+                           (batch.scan->accepted_lanes != nullptr ? batch.scan->accepted_lanes[tile.tile] : ~LaneMask{0});
+    workspace.live_tiles[index] = {lanes, index, terms, sum_selected(term_weights, terms)};
+  }
+  for (size_t begin = 0, end = 1; begin < chunk.size(); ++end) {
+    if (end == chunk.size() || chunk[end].batch_index != chunk[begin].batch_index) {
+      add_listed_weights(chunk, std::exchange(begin, end), end, query.query, workspace);
+    }
+  }
+}
+
+// Adds the weights of up to max_term_count unread terms of each live tile, the heaviest first.
+[[DRIFTLESS_KERNEL, gnu::noinline]] void read_terms(std::span<const TileCandidate> chunk, size_t live_count, size_t max_term_count, const CellQuery& query,
+                                     CellWorkspace& workspace) {
+  const QueryTerm* const terms = query.terms.data();
+  size_t count = 0;
+  for (LiveTile& live : std::span(workspace.live_tiles.data(), live_count)) {
+    const TileCandidate& tile = chunk[live.chunk_index];
+    const BatchPartition& batch = workspace.partitions[tile.batch_index];
+    for (size_t read_count = 0; read_count < max_term_count && live.unread_terms != 0; ++read_count) {
+      const size_t term = std::countr_zero(live.unread_terms);
+      const PostingList list = batch.lists[term];
+      const PostingWord word = list.get_word(count_bits_below(list.get_words(), tile.tile / kWordTileCount), std::popcount(list.get_words()));
+      const size_t code_index = count_bits_below(word.tiles, tile.tile % kWordTileCount);
+      __builtin_prefetch(word.codes + code_index);
+      workspace.postings[count++] = {word.codes, static_cast<uint8_t>(std::popcount(word.tiles)), static_cast<uint8_t>(code_index),
+                                     terms[term].weight, live.chunk_index};
+      live.unread_terms &= live.unread_terms - 1;
+      live.unread_weight -= terms[term].weight;
+    }
+  }
+  const std::span postings(workspace.postings.data(), count);
+  for (TilePosting& posting : postings) {
+    posting.code = posting.address[posting.code];
+    posting.address = locate_lanes(posting.code, posting.address, posting.code_count);
+    __builtin_prefetch(posting.address);
+  }
+  for (const TilePosting& posting : postings) {
+    add_weight(workspace.tile_states[posting.chunk_index].weights.data(), decode_lanes(posting.code, posting.address), posting.weight);
+  }
+}
+
+// Stage 3. Most tiles barely passed stage 2, and fail as soon as their rarest terms are found in the wrong rows.
+[[DRIFTLESS_KERNEL]] void select_rows(std::span<const TileCandidate> tiles, const ProjectedQuery& query, int32_t min_score,
+                                      CellWorkspace& workspace, std::vector<RowCandidates>& rows) {
+  constexpr std::array<size_t, 3> kRoundTermCounts = {1, 2, kMaxQueryTermCount};
   while (!tiles.empty()) {
     const std::span<const TileCandidate> chunk = tiles.first(std::min(tiles.size(), CellWorkspace::kChunkTileCount));
     tiles = tiles.subspan(chunk.size());
-    sum_row_weights(chunk, workspace);
-    std::array<std::pair<LaneMask, size_t>, CellWorkspace::kChunkTileCount + 1> survivors;
-    size_t survivor_count = 0;
-    for (size_t index = 0; index < chunk.size(); ++index) {
-      const LaneMask lanes = select_weights(workspace.row_weights[index].data(), min_score - chunk[index].max_dense_score);
-      survivors[survivor_count] = {lanes, index};
-      survivor_count += lanes != 0 ? 1 : 0;
+    start_chunk(chunk, query, min_score, workspace);
+    size_t live_count = retain_live_tiles(chunk.size(), workspace);
+    for (const size_t term_count : kRoundTermCounts) {
+      read_terms(chunk, live_count, term_count, query.query, workspace);
+      live_count = retain_live_tiles(live_count, workspace);
     }
-    size_t count = 0;
-    for (auto [lanes, index] : std::span(survivors.data(), survivor_count)) {
-      const TileCandidate& tile = chunk[index];
+    for (const LiveTile& live : std::span(workspace.live_tiles.data(), live_count)) {
+      const TileCandidate& tile = chunk[live.chunk_index];
       const PartitionScan& scan = *workspace.partitions[tile.batch_index].scan;
-      const uint32_t first_slot = tile.tile * kTileRowCount;
-      lanes &= make_bit_range(0, tile.range->get_first_slot() + tile.range->slot_count - first_slot);
-      lanes &= scan.accepted_lanes != nullptr ? scan.accepted_lanes[tile.tile] : ~LaneMask{0};
-#pragma GCC unroll 4
-      for (size_t lane = 0; lane < kTileRowCount; lane += kBlockRowCount, lanes >>= kBlockRowCount) {
-        BlockCandidate& block = workspace.chunk_blocks[count];
-        std::memcpy(block.weights.data(), &workspace.row_weights[index][lane], kBlockRowCount);
-        block.first_element = tile.range->get_element(first_slot + lane);
-        block.block = scan.partition->get_block(block.first_element);
-        block.scan = &scan;
-        block.center_score = tile.center_score;
-        block.cell = tile.range->cell;
-        block.lanes = static_cast<uint16_t>(lanes);
-        count += static_cast<uint16_t>(lanes) != 0 ? 1 : 0;
-      }
+      const uint32_t element = tile.range->get_element(tile.tile * kTileRowCount);
+      rows.push_back({workspace.tile_states[live.chunk_index].weights, live.lanes,
+                      scan.partition->coordinates + size_t{element} * query.axis_count, &scan, element, static_cast<uint16_t>(tile.range->cell), tile.tile, tile.center_score});
     }
-    blocks.insert(blocks.end(), workspace.chunk_blocks.data(), workspace.chunk_blocks.data() + count);
   }
 }
 
-// Stage 4.
-[[DRIFTLESS_KERNEL]] size_t score_blocks(std::span<const BlockCandidate> blocks, const ProjectedQuery& query, int32_t min_score,
-                                         size_t min_match_count, std::vector<SlotMatch>& matches) {
-  constexpr size_t kPrefetchDistance = 12;
-  const size_t line_count = query.axis_count / kLineAxisCount;
-  for (const BlockCandidate& block : blocks.first(std::min(kPrefetchDistance, blocks.size()))) {
-    prefetch_lines(block.block, line_count);
+// Stage 4. It lists the quads of some tiles, and then scores them with later ones being prefetched.
+[[DRIFTLESS_KERNEL]] size_t score_rows(std::span<const RowCandidates> rows, const ProjectedQuery& query, int32_t min_score,
+                                       size_t max_quad_count, CellWorkspace& workspace, std::vector<SlotMatch>& matches) {
+  constexpr size_t kPrefetchDistance = 32;
+  const size_t axis_count = query.axis_count;
+  size_t tile_count = 0;
+  size_t count = 0;
+  for (; tile_count < rows.size() && count < max_quad_count; ++tile_count) {
+    for (LaneMask quads = get_first_quad_lanes(rows[tile_count].lanes); quads != 0; quads &= quads - 1) {
+      const size_t lane = std::countr_zero(quads);
+      workspace.quads[count++] = {rows[tile_count].coordinates + lane * axis_count, static_cast<uint32_t>(tile_count), static_cast<uint32_t>(lane)};
+    }
   }
-  for (size_t index = 0; index < blocks.size(); ++index) {
-    if (index + kPrefetchDistance < blocks.size()) {
-      prefetch_lines(blocks[index + kPrefetchDistance].block, line_count);
+  workspace.quad_count = count;
+  for (size_t index = 0; index < count + kPrefetchDistance; ++index) {
+    if (index < count) {
+      __builtin_prefetch(workspace.quads[index].coordinates);
+      __builtin_prefetch(workspace.quads[index].coordinates + kQuadRowCount * axis_count - 1);
     }
-    const BlockCandidate& block = blocks[index];
-    std::array<Ints, kPartCount> scores = multiply_block(block.block, query, block.cell);
-    uint32_t lanes = 0;
-#pragma GCC unroll 4
-    for (size_t part = 0; part < kPartCount; ++part) {
-      scores[part] += load_widened(&block.weights[part * kWidth]) * kTermWeightUnit;
-      lanes |= compare_at_least(scores[part], Ints{} + min_score) << part * kWidth;
-    }
-    if ((lanes &= block.lanes) == 0) [[likely]] {
+    if (index < kPrefetchDistance) {
       continue;
     }
-    const auto lane_scores = std::bit_cast<std::array<int32_t, kBlockRowCount>>(scores);
-    __builtin_prefetch(&block.scan->partition->entries[block.first_element]);
-    for (; lanes != 0; lanes &= lanes - 1) {
-      const uint32_t lane = std::countr_zero(lanes);
-      matches.push_back({block.scan, block.first_element + lane, lane_scores[lane]});
-    }
-    if (matches.size() >= min_match_count) {
-      return index + 1;
+    const auto [coordinates, tile_index, lane] = workspace.quads[index - kPrefetchDistance];
+    const RowCandidates& tile = rows[tile_index];
+    const QuadInts scores = multiply_quad(coordinates, query.coordinates[tile.cell], axis_count) +
+                            load_widened_quad(&tile.weights[lane]) * kTermWeightUnit;
+    for (uint32_t found = compare_at_least(scores, QuadInts{} + min_score) & tile.lanes >> lane; found != 0; found &= found - 1) {
+      const uint32_t element = tile.first_element + lane + std::countr_zero(found);
+      __builtin_prefetch(&tile.scan->partition->entries[element]);
+      matches.push_back({tile.scan, element, scores[std::countr_zero(found)]});
     }
   }
-  return blocks.size();
+  return tile_count;
 }
 
-constexpr CellKernels kKernels = {project_code, select_tiles, select_blocks, score_blocks};
+constexpr CellKernels kKernels = {project_code, select_tiles, select_rows, score_rows};

@@ -1,5 +1,7 @@
 #include "index/cells/layout/cell_builder.h"
 
+#include <numeric>
+
 namespace driftless {
 namespace {
 
@@ -79,7 +81,10 @@ void CellBuilder::collect_rows(size_t source) {
 void CellBuilder::plan_partitions() {
   size_t tile_count = max_tile_count_;
   size_t vector_bytes = 0;
-  for (uint32_t cell = 0; cell < cells_.size(); ++cell) {
+  std::vector<uint32_t> cells(axes_.cell_count);
+  std::iota(cells.begin(), cells.end(), 0);
+  for (const uint32_t cell :
+       layout_->row_count > max_tile_count_ * kTileRowCount ? order_cells(axes_) : cells) {
     const std::span<const SourceSlot> slots = cells_[cell].slots;
     for (size_t first = 0; first < slots.size(); first += kTileRowCount, ++tile_count) {
       if (tile_count == max_tile_count_ || vector_bytes > kMaxPartitionVectorBytes) {

@@ -1,5 +1,7 @@
 #include "index/cells/layout/cell_layout.h"
 
+#include "common/hash.h"
+
 namespace driftless {
 
 std::span<std::byte> PartitionStorage::allocate(size_t size_bytes, PageSize page_size) {
@@ -28,29 +30,33 @@ std::optional<LayoutEntry> CellLayout::find_entry(const Segment& segment, uint32
       std::ranges::lower_bound(segment_numbers, segment.get_number()) - segment_numbers.begin(), row);
 }
 
-bool CellLayout::holds_passage(LayoutEntry row, const CellPassage& passage,
-                               VectorFingerprint fingerprint) const {
+bool CellLayout::holds_passage(LayoutEntry row, const CellPassage& passage, VectorFingerprint fingerprint,
+                               size_t check_number) const {
+  // Checksums cover all postings against damage. This sample also covers their construction, at 0.3 us a
+  // term.
+  constexpr size_t kCheckedTermCount = 4;
   const Location location = locate_row(row);
   const Partition& partition = *location.partition;
   const CellRange* range = partition.is_damaged ? nullptr : partition.find_range(location.slot);
   if (range == nullptr || range->cell != passage.cell) {
     return false;
   }
-  // Three passes let the cache misses of all terms overlap.
-  for (const TermKey key : passage.terms) {
-    partition.postings.prefetch_entry(key);
-  }
-  std::vector<PostingList> lists(passage.terms.size());
-  for (size_t index = 0; index < lists.size(); ++index) {
-    lists[index] = partition.postings.find_list(passage.terms[index]);
-    __builtin_prefetch(lists[index].bytes);
-  }
   const uint32_t element = range->get_element(location.slot);
   const std::span<const LayoutEntry> rows = partition.get_rows(element);
-  return partition.fingerprints[element] == fingerprint &&
-         partition.get_coordinates(element) == passage.coordinates &&
-         std::ranges::find(rows, row) != rows.end() &&
-         std::ranges::all_of(lists, [&](PostingList list) { return list.contains(location.slot); });
+  if (partition.fingerprints[element] != fingerprint ||
+      partition.get_coordinates(element) != passage.coordinates ||
+      std::ranges::find(rows, row) == rows.end()) {
+    return false;
+  }
+  bool has_postings = true;
+  for (size_t index = 0; index < std::min(kCheckedTermCount, passage.terms.size()); ++index) {
+    const TermKey key = passage.terms[(hash_bytes("", check_number) + index) % passage.terms.size()];
+    has_postings &= partition.postings.find_list(key).contains(location.slot);
+  }
+  if (!has_postings) {
+    partition.is_damaged = true;
+  }
+  return has_postings;
 }
 
 void CellLayout::visit_rows(const Partition& partition, absl::FunctionRef<bool(LayoutEntry)> visit) const {
@@ -64,8 +70,11 @@ void CellLayout::visit_rows(const Partition& partition, absl::FunctionRef<bool(L
   }
 }
 
-void CellLayout::visit_damaged_rows(size_t check_number, absl::FunctionRef<void(LayoutEntry)> visit) const {
-  partitions[check_number % partitions.size()].verify_checksum();
+void CellLayout::visit_damaged_rows(std::optional<size_t> check_number,
+                                    absl::FunctionRef<void(LayoutEntry)> visit) const {
+  if (check_number) {
+    partitions[*check_number % partitions.size()].verify_checksum();
+  }
   for (const Partition& partition : partitions) {
     if (partition.is_damaged) {
       visit_rows(partition, [&](LayoutEntry row) {

@@ -46,13 +46,17 @@ struct CellLayout : Layout {
   Location locate_row(LayoutEntry row) const;
   // Returns nothing if the row is outside the layout's positions.
   std::optional<LayoutEntry> find_entry(const Segment& segment, uint32_t row) const;
-  // True if the row's slot has its entry, and exactly the passage's cell and coordinates, and all its terms.
-  bool holds_passage(LayoutEntry row, const CellPassage& passage, VectorFingerprint fingerprint) const;
+  // True if the row's slot has its entry, and exactly the passage's fingerprint, cell and coordinates. It
+  // also looks up the postings of a few terms, which check_number selects. A missing one marks the partition
+  // as damaged.
+  bool holds_passage(LayoutEntry row, const CellPassage& passage, VectorFingerprint fingerprint,
+                     size_t check_number) const;
 
   // Calls visit with the rows of the partition, and with some deleted ones, until it returns false. Reads
   // nothing from the partition's arrays.
   void visit_rows(const Partition& partition, absl::FunctionRef<bool(LayoutEntry)> visit) const;
-  void visit_damaged_rows(size_t check_number, absl::FunctionRef<void(LayoutEntry)> visit) const override;
+  void visit_damaged_rows(std::optional<size_t> check_number,
+                          absl::FunctionRef<void(LayoutEntry)> visit) const override;
   size_t get_size_bytes() const override;
 
   std::deque<Partition> partitions;

@@ -4,21 +4,6 @@
 
 namespace driftless {
 
-CellCoordinates read_block_vector(const CacheLine* block, size_t lane, size_t axis_count) {
-  CellCoordinates coordinates{};
-  for (size_t axis = 0; axis < axis_count; axis += kLineAxisCount) {
-    std::memcpy(&coordinates[axis], &block[axis / kLineAxisCount][lane * kLineAxisCount], kLineAxisCount);
-  }
-  return coordinates;
-}
-
-void write_block_vector(CacheLine* block, size_t lane, size_t axis_count,
-                        const CellCoordinates& coordinates) {
-  for (size_t axis = 0; axis < axis_count; axis += kLineAxisCount) {
-    std::memcpy(&block[axis / kLineAxisCount][lane * kLineAxisCount], &coordinates[axis], kLineAxisCount);
-  }
-}
-
 VectorFingerprint VectorFingerprint::compute(std::string_view vector) {
   return {(compute_vector_digest(vector) & ~kSizeMask) |
           std::min<uint64_t>(kSizeMask, vector.size() / kSizeUnitBytes)};

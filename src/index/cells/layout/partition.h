@@ -1,7 +1,7 @@
 // Up to 65,536 rows of a few cells, with everything that a search reads about them.
 //
-// Each cell's rows are ordered so that the 64 of a tile point in similar directions. Coordinates are stored
-// in blocks of 16 vectors, as the dot product instructions read them: one cache line for every four axes.
+// Each cell's rows are ordered so that the 64 of a tile point in similar directions, and a tile's rows by
+// their angle to its center. A search that barely reaches a tile then needs only its last rows.
 #pragma once
 
 #include <atomic>
@@ -13,17 +13,17 @@
 
 namespace driftless {
 
-inline constexpr size_t kBlockRowCount = 16;
-inline constexpr size_t kTileBlockCount = kTileRowCount / kBlockRowCount;
+// Four consecutive rows are a quad. With 16 axes, its coordinates fill a cache line.
+inline constexpr size_t kQuadRowCount = 4;
+inline constexpr size_t kTileQuadCount = kTileRowCount / kQuadRowCount;
+// The centers of a group of tiles are stored as the dot product instructions read them, with one cache line
+// for every four axes. A line of their cones follows.
+inline constexpr size_t kGroupTileCount = 16;
 inline constexpr size_t kLineAxisCount = 4;
 
 struct alignas(64) CacheLine : std::array<int8_t, 64> {};
 
-CellCoordinates read_block_vector(const CacheLine* block, size_t lane, size_t axis_count);
-void write_block_vector(CacheLine* block, size_t lane, size_t axis_count, const CellCoordinates& coordinates);
-
-// A cone around a tile's center that contains its rows. A group of 16 tiles is a block of their centers, and
-// then a line of these.
+// A cone around a tile's center that contains its rows.
 struct TileCone {
   static constexpr float kCosineScale = 32767;
   static constexpr float kInverseNormScale = 1 << 22;  // Centers have a norm of about 127.
@@ -31,6 +31,10 @@ struct TileCone {
   uint16_t inverse_center_norm;
   int16_t min_cosine;  // Of a row's angle to the center, rounded down.
 };
+
+// The same cosine for each quad of a tile, times kQuadCosineScale. Zero stands for any angle.
+using QuadCosines = std::array<uint8_t, kTileQuadCount>;
+inline constexpr float kQuadCosineScale = 255;
 
 // Identifies an encoded vector. Rows of one cell with equal coordinates and fingerprints share a slot.
 struct VectorFingerprint {
@@ -48,12 +52,12 @@ struct VectorFingerprint {
 struct CellRange {
   uint32_t get_first_slot() const { return first_tile * kTileRowCount; }
   uint32_t get_end_tile() const { return first_tile + (slot_count + kTileRowCount - 1) / kTileRowCount; }
-  // Returns the index of slot in the arrays of the partition, which pad a cell only to a whole block.
-  uint32_t get_element(uint32_t slot) const { return first_block * kBlockRowCount + slot - get_first_slot(); }
+  // Returns the index of slot in the arrays of the partition, which pad a cell only to a whole quad.
+  uint32_t get_element(uint32_t slot) const { return first_element + slot - get_first_slot(); }
 
   uint32_t cell;
   uint32_t first_tile;
-  uint32_t first_block;
+  uint32_t first_element;
   uint32_t slot_count;
 };
 
@@ -61,13 +65,13 @@ struct CellRange {
 struct Partition {
   // Returns null for a slot that does not exist.
   const CellRange* find_range(uint32_t slot) const;
-  size_t get_block_line_count() const { return axis_count / kLineAxisCount; }
-  const CacheLine* get_block(uint32_t element) const {
-    return blocks + element / kBlockRowCount * get_block_line_count();
+  const CacheLine* get_group(size_t group) const {
+    return groups + group * (axis_count / kLineAxisCount + 1);
   }
-  const CacheLine* get_group(uint32_t group) const { return groups + group * (get_block_line_count() + 1); }
   CellCoordinates get_coordinates(uint32_t element) const {
-    return read_block_vector(get_block(element), element % kBlockRowCount, axis_count);
+    CellCoordinates values{};
+    std::copy_n(coordinates + size_t{element} * axis_count, axis_count, values.begin());
+    return values;
   }
   // Returns the rows of a slot, ordered by ID.
   std::span<const LayoutEntry> get_rows(uint32_t element) const {
@@ -86,8 +90,9 @@ struct Partition {
   PostingTable postings;
   std::span<const CellRange> ranges;
   const CacheLine* groups = nullptr;
-  const CacheLine* blocks = nullptr;
-  const LayoutEntry* entries = nullptr;  // By element.
+  const QuadCosines* quad_cosines = nullptr;  // By tile.
+  const int8_t* coordinates = nullptr;        // By element, like entries.
+  const LayoutEntry* entries = nullptr;
   uint32_t axis_count = 0;
   uint32_t tile_count = 0;
   uint32_t first_tile = 0;  // In the layout. A multiple of kWordTileCount.

@@ -1,7 +1,5 @@
 #include "index/cells/layout/partition_builder.h"
 
-#include "index/cells/layout/tile_geometry.h"
-
 namespace driftless {
 namespace {
 
@@ -9,7 +7,8 @@ namespace {
 struct PartitionArrays {
   std::vector<CellRange> ranges;
   std::vector<CacheLine> groups;
-  std::vector<CacheLine> blocks;
+  std::vector<QuadCosines> quad_cosines;
+  std::vector<int8_t> coordinates;
   std::vector<LayoutEntry> entries;
   std::vector<VectorFingerprint> fingerprints;
   std::vector<uint32_t> duplicate_offsets = {0};
@@ -22,7 +21,7 @@ std::vector<SourceRows::SlotAssignment> assign_slots(std::span<const CellPiece> 
   std::vector<SourceRows::SlotAssignment> assignments;
   for (uint32_t tile_count = 0; const CellPiece& piece : pieces) {
     const CellRange& range = arrays.ranges.emplace_back(
-        CellRange{piece.cell, tile_count, static_cast<uint32_t>(arrays.entries.size() / kBlockRowCount),
+        CellRange{piece.cell, tile_count, static_cast<uint32_t>(arrays.entries.size()),
                   static_cast<uint32_t>(piece.slots.size())});
     tile_count = range.get_end_tile();
     for (uint32_t slot = range.get_first_slot(); const SourceSlot& source : piece.slots) {
@@ -36,34 +35,41 @@ std::vector<SourceRows::SlotAssignment> assign_slots(std::span<const CellPiece> 
         arrays.duplicate_offsets.push_back(arrays.duplicates.size());
       }
     }
-    arrays.entries.resize((arrays.entries.size() + kBlockRowCount - 1) / kBlockRowCount * kBlockRowCount);
+    arrays.entries.resize((arrays.entries.size() + kQuadRowCount - 1) / kQuadRowCount * kQuadRowCount);
     arrays.fingerprints.resize(arrays.entries.size());
   }
   return assignments;
 }
 
 // coordinates are those of all slots, in order.
-void write_tiles(std::span<const CellCoordinates> coordinates, PartitionArrays& arrays,
-                 Partition& partition) {
-  const size_t line_count = partition.get_block_line_count();
-  arrays.blocks.resize(arrays.entries.size() / kBlockRowCount * line_count);
-  arrays.groups.resize((partition.tile_count + kBlockRowCount - 1) / kBlockRowCount * (line_count + 1));
-  for (const CellRange& range : arrays.ranges) {
-    for (uint32_t index = 0; index < range.slot_count; ++index) {
-      write_block_vector(&arrays.blocks[(range.first_block + index / kBlockRowCount) * line_count],
-                         index % kBlockRowCount, partition.axis_count, coordinates[index]);
+void write_coordinates(std::span<const CellCoordinates> coordinates, size_t axis_count,
+                       PartitionArrays& arrays) {
+  arrays.coordinates.resize(arrays.entries.size() * axis_count);
+  for (auto source = coordinates.begin(); const CellRange& range : arrays.ranges) {
+    for (size_t element = range.first_element; element < range.first_element + range.slot_count; ++element) {
+      std::copy_n(source++->begin(), axis_count, &arrays.coordinates[element * axis_count]);
     }
-    for (uint32_t tile = range.first_tile, index = 0; index < range.slot_count;
-         ++tile, index += kTileRowCount) {
-      const TileBound bound = compute_tile_bound(
-          coordinates.subspan(index, std::min<size_t>(kTileRowCount, range.slot_count - index)));
-      CacheLine* group = &arrays.groups[tile / kBlockRowCount * (line_count + 1)];
-      write_block_vector(group, tile % kBlockRowCount, partition.axis_count, bound.center);
-      std::memcpy(&group[line_count][tile % kBlockRowCount * sizeof(TileCone)], &bound.cone,
-                  sizeof(TileCone));
+  }
+}
+
+void write_tile_bounds(std::span<const CellPiece> pieces, PartitionArrays& arrays, Partition& partition) {
+  const size_t line_count = partition.axis_count / kLineAxisCount;
+  arrays.groups.resize((partition.tile_count + kGroupTileCount - 1) / kGroupTileCount * (line_count + 1));
+  for (size_t tile = 0; const CellPiece& piece : pieces) {
+    const size_t first_index = piece.slots.data() - piece.source->slots.data();
+    for (size_t index = first_index; index < first_index + piece.slots.size();
+         index += kTileRowCount, ++tile) {
+      const TileBound& bound = piece.source->tile_bounds[index / kTileRowCount];
+      CacheLine* group = &arrays.groups[tile / kGroupTileCount * (line_count + 1)];
+      const size_t offset = tile % kGroupTileCount * kLineAxisCount;
+      for (size_t line = 0; line < line_count; ++line) {
+        std::memcpy(&group[line][offset], &bound.center[line * kLineAxisCount], kLineAxisCount);
+      }
+      static_assert(sizeof(TileCone) == kLineAxisCount);
+      std::memcpy(&group[line_count][offset], &bound.cone, sizeof(TileCone));
+      arrays.quad_cosines.push_back(bound.quad_cosines);
       partition.max_norm = std::max(partition.max_norm, bound.max_norm);
     }
-    coordinates = coordinates.subspan(range.slot_count);
   }
 }
 
@@ -72,11 +78,12 @@ void store_arrays(const PartitionArrays& arrays, const PostingTableBuilder::Enco
   const auto get_padded_size = [](const auto& array) {
     return (std::span(array).size_bytes() + sizeof(CacheLine) - 1) / sizeof(CacheLine) * sizeof(CacheLine);
   };
+  // A search loads a few bytes past the end of the postings and of the coordinates, so neither comes last.
   const std::span<std::byte> bytes = layout.storage.allocate(
       get_padded_size(arrays.ranges) + get_padded_size(table.bytes) + get_padded_size(arrays.groups) +
-          get_padded_size(arrays.blocks) + get_padded_size(arrays.entries) +
-          get_padded_size(arrays.fingerprints) + get_padded_size(arrays.duplicate_offsets) +
-          get_padded_size(arrays.duplicates),
+          get_padded_size(arrays.quad_cosines) + get_padded_size(arrays.coordinates) +
+          get_padded_size(arrays.entries) + get_padded_size(arrays.fingerprints) +
+          get_padded_size(arrays.duplicate_offsets) + get_padded_size(arrays.duplicates),
       choose_page_size(layout));
   std::byte* next = bytes.data();
   const auto store = [&]<typename Array>(const Array& array) {
@@ -87,7 +94,8 @@ void store_arrays(const PartitionArrays& arrays, const PostingTableBuilder::Enco
   partition.ranges = {store(arrays.ranges), arrays.ranges.size()};
   partition.postings = PostingTable(store(table.bytes), table.bucket_count);
   partition.groups = store(arrays.groups);
-  partition.blocks = store(arrays.blocks);
+  partition.quad_cosines = store(arrays.quad_cosines);
+  partition.coordinates = store(arrays.coordinates);
   partition.entries = store(arrays.entries);
   partition.fingerprints = store(arrays.fingerprints);
   partition.duplicate_offsets = store(arrays.duplicate_offsets);
@@ -118,7 +126,9 @@ PageSize choose_page_size(const CellLayout& layout) {
 void build_partition(std::span<const CellPiece> pieces, const SourceRows& sources,
                      PostingTableBuilder& postings, CellLayout& layout, Partition& partition) {
   PartitionArrays arrays;
-  write_tiles(sources.read_vectors(assign_slots(pieces, arrays), postings), arrays, partition);
+  write_coordinates(sources.read_vectors(assign_slots(pieces, arrays), postings), partition.axis_count,
+                    arrays);
+  write_tile_bounds(pieces, arrays, partition);
   store_arrays(arrays, postings.encode_table(), layout, partition);
   record_slots(partition, layout);
 }

@@ -5,7 +5,6 @@
 #include <map>
 
 #include "index/cells/cell_column.h"
-#include "index/cells/layout/tile_geometry.h"
 
 namespace driftless {
 
@@ -112,9 +111,10 @@ SourceCell SourceRows::arrange_cell(std::span<const SourceRow> rows) const {
       return segments_[row.get_segment_index()].segment->get_id(row.get_row());
     });
   }
+  TileArrangement arrangement = arrange_tiles(coordinates);
+  cell.tile_bounds = std::move(arrangement.bounds);
   cell.slots.resize(slots.size());
-  std::ranges::transform(order_into_tiles(coordinates), cell.slots.begin(),
-                         [&](uint32_t index) { return slots[index]; });
+  std::ranges::transform(arrangement.order, cell.slots.begin(), [&](uint32_t index) { return slots[index]; });
   return cell;
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "index/cells/layout/cell_layout.h"
+#include "index/cells/layout/tile_geometry.h"
 #include "index/cells/postings/posting_table_builder.h"
 
 namespace driftless {
@@ -25,6 +26,7 @@ struct SourceSlot {
 // The rows of one cell, in the order of their slots.
 struct SourceCell {
   std::vector<SourceSlot> slots;
+  std::vector<TileBound> tile_bounds;
   std::vector<std::vector<LayoutEntry>> duplicate_lists;
 };
 

@@ -63,7 +63,7 @@ WideVector widen(const CellCoordinates& coordinates) {
 }
 
 struct Member {
-  int32_t position;  // Along the direction of the current split.
+  int32_t position;  // Along the direction of the current split, or of the tile's center.
   uint32_t index;
 };
 
@@ -160,9 +160,58 @@ void order_members(const WideVector* vectors, std::span<Member> members) {
   return scale_to_norm(center, kCenterNorm);
 }
 
+// Also orders the members by their angle to the center.
+TileBound bound_tile(const WideVector* vectors, std::span<Member> members) {
+  std::array<WideVector, kTileRowCount> tile_vectors;
+  std::ranges::transform(members, tile_vectors.begin(), [&](Member member) { return vectors[member.index]; });
+  const WideVector center = find_center({tile_vectors.data(), members.size()});
+  const double center_norm = std::sqrt(multiply(center, center));
+  TileBound bound{};
+  for (size_t index = 0; index < members.size(); ++index) {
+    const WideVector& vector = tile_vectors[index];
+    const double norm = std::sqrt(multiply(vector, vector));
+    // A zero vector scores zero, which no bound is below.
+    const double cosine = norm > 0 ? multiply(center, vector) / (center_norm * norm) : 1;
+    members[index].position = static_cast<int32_t>(
+        std::max<double>(-TileCone::kCosineScale, std::floor(cosine * TileCone::kCosineScale) - 1));
+    bound.max_norm = std::max(bound.max_norm, static_cast<float>(norm));
+  }
+  std::ranges::sort(members, std::greater(), &Member::position);
+  for (size_t index = 0; index < members.size(); ++index) {
+    bound.quad_cosines[index / kQuadRowCount] =
+        static_cast<uint8_t>(static_cast<float>(std::max(0, members[index].position)) *
+                             (kQuadCosineScale / TileCone::kCosineScale));
+  }
+  bound.cone = {static_cast<uint16_t>(std::lround(TileCone::kInverseNormScale / center_norm)),
+                static_cast<int16_t>(members.back().position)};
+  std::ranges::transform(center, bound.center.begin(),
+                         [](int16_t value) { return static_cast<int8_t>(value); });
+  return bound;
+}
+
 }  // namespace
 
-std::vector<uint32_t> order_into_tiles(std::span<const CellCoordinates> vectors) {
+// A cell's first axis is near its center, up to the sign. Each cell is followed by the one nearest to the
+// last few.
+std::vector<uint32_t> order_cells(const CellAxes& axes) {
+  constexpr double kAffinityDecay = 0.6;
+  std::vector<uint32_t> order(axes.cell_count);
+  std::iota(order.begin(), order.end(), 0);
+  std::vector<double> affinities(axes.cell_count);
+  for (auto next = order.begin() + 1; next != order.end(); ++next) {
+    const Code& previous = axes.axes[size_t{*(next - 1)} * axes.axis_count];
+    for (const uint32_t cell : std::span(next, order.end())) {
+      const Code& axis = axes.axes[size_t{cell} * axes.axis_count];
+      affinities[cell] = kAffinityDecay * affinities[cell] +
+                         std::abs(std::inner_product(axis.begin(), axis.end(), previous.begin(), 0));
+    }
+    std::iter_swap(next, std::ranges::max_element(next, order.end(), {},
+                                                  [&](uint32_t cell) { return affinities[cell]; }));
+  }
+  return order;
+}
+
+TileArrangement arrange_tiles(std::span<const CellCoordinates> vectors) {
   std::vector<WideVector> wide_vectors(vectors.size());
   std::ranges::transform(vectors, wide_vectors.begin(), widen);
   std::vector<Member> members(vectors.size());
@@ -170,33 +219,14 @@ std::vector<uint32_t> order_into_tiles(std::span<const CellCoordinates> vectors)
     members[index].index = index;
   }
   order_members(wide_vectors.data(), members);
-  std::vector<uint32_t> order(members.size());
-  std::ranges::transform(members, order.begin(), &Member::index);
-  return order;
-}
-
-TileBound compute_tile_bound(std::span<const CellCoordinates> vectors) {
-  std::array<WideVector, kTileRowCount> buffer;
-  const std::span<const WideVector> wide_vectors(buffer.begin(),
-                                                 std::ranges::transform(vectors, buffer.begin(), widen).out);
-  const WideVector center = find_center(wide_vectors);
-  const double center_norm = std::sqrt(multiply(center, center));
-  double min_cosine = 1;
-  double max_norm = 0;
-  for (const WideVector& vector : wide_vectors) {
-    if (const double norm = std::sqrt(multiply(vector, vector)); norm > 0) {
-      min_cosine = std::min(min_cosine, multiply(center, vector) / (center_norm * norm));
-      max_norm = std::max(max_norm, norm);
-    }
+  TileArrangement arrangement{.order = std::vector<uint32_t>(members.size())};
+  for (size_t first = 0; first < members.size(); first += kTileRowCount) {
+    arrangement.bounds.push_back(
+        bound_tile(wide_vectors.data(),
+                   std::span(members).subspan(first, std::min(kTileRowCount, members.size() - first))));
   }
-  TileBound bound{
-      .cone = {static_cast<uint16_t>(std::lround(TileCone::kInverseNormScale / center_norm)),
-               static_cast<int16_t>(std::max<double>(-TileCone::kCosineScale,
-                                                     std::floor(min_cosine * TileCone::kCosineScale) - 1))},
-      .max_norm = static_cast<float>(max_norm)};
-  std::ranges::transform(center, bound.center.begin(),
-                         [](int16_t value) { return static_cast<int8_t>(value); });
-  return bound;
+  std::ranges::transform(members, arrangement.order.begin(), &Member::index);
+  return arrangement;
 }
 
 }  // namespace driftless

@@ -8,16 +8,21 @@
 
 namespace driftless {
 
-// Returns the indexes of the vectors, ordered so that each 64 consecutive ones are similar.
-std::vector<uint32_t> order_into_tiles(std::span<const CellCoordinates> vectors);
+// Returns all cells in an order in which neighbors are similar. A search then skips more partitions whole.
+std::vector<uint32_t> order_cells(const CellAxes& axes);
 
 struct TileBound {
   CellCoordinates center;
   TileCone cone;
+  QuadCosines quad_cosines;
   float max_norm;
 };
 
-// Takes 1 to 64 vectors.
-TileBound compute_tile_bound(std::span<const CellCoordinates> vectors);
+struct TileArrangement {
+  std::vector<uint32_t> order;  // The indexes of the vectors, in the order of their slots.
+  std::vector<TileBound> bounds;
+};
+
+TileArrangement arrange_tiles(std::span<const CellCoordinates> vectors);
 
 }  // namespace driftless

@@ -7,10 +7,8 @@ namespace {
 
 // word must have the tile.
 [[gnu::always_inline]] inline LaneMask get_lanes(PostingWord word, size_t tile) {
-  const uint8_t code = word.body[count_bits_below(word.tiles, tile)];
-  return code < kTileRowCount
-             ? LaneMask{1} << code
-             : load_unaligned<LaneMask>(word.body + std::popcount(word.tiles), code - kTileRowCount);
+  const uint8_t code = word.codes[count_bits_below(word.tiles, tile)];
+  return decode_lanes(code, locate_lanes(code, word.codes, std::popcount(word.tiles)));
 }
 
 }  // namespace

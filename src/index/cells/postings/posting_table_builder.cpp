@@ -10,18 +10,73 @@ namespace {
 using Bucket = PostingTable::Bucket;
 
 // A search reads a slot list whole, so a longer one is not used even if it is smaller.
-constexpr size_t kMaxListedSlotCount = 48;
-// At this mean occupancy, one bucket in seven is full.
-constexpr size_t kEntriesPerBucket = 5;
+constexpr size_t kMaxListedSlotCount = 96;
+// At this mean occupancy, about a third of the buckets are full.
+constexpr size_t kEntriesPerBucket = 6;
 constexpr size_t kWordHeaderBytes = sizeof(uint64_t) + sizeof(uint16_t);
-// Includes room for one mask that is written and then not kept.
 constexpr size_t kMaxTileMapBytes = sizeof(uint16_t) + kMaxPartitionWordCount * kWordHeaderBytes +
-                                    (kMaxPartitionTileCount + 1) * (1 + sizeof(LaneMask));
+                                    kMaxPartitionTileCount * (1 + sizeof(LaneMask));
 static_assert(kMaxTileMapBytes <= UINT16_MAX);
 
 template <typename Value>
 void store_unaligned(Value value, uint8_t* bytes, size_t index = 0) {
   std::memcpy(bytes + index * sizeof(Value), &value, sizeof(Value));
+}
+
+// Takes two to five lanes.
+[[gnu::always_inline]] inline uint32_t pack_lanes(LaneMask lanes, bool is_long) {
+  const LaneMask last_lane = std::bit_floor(lanes);
+  uint32_t packed = is_long ? 1 : 0;
+  for (size_t index = 0; index < kMaxPackedLaneCount; ++index, lanes &= lanes - 1) {
+    packed |= std::countr_zero(lanes | last_lane) << (1 + kLaneBits * index);
+  }
+  return packed;
+}
+
+struct PackedTile {
+  LaneMask lanes;
+  size_t unit_count;  // Of u16, from its lanes to the first code.
+};
+
+struct BodySize {
+  size_t packed_bytes;
+  size_t total_bytes;
+};
+
+// Encodes the body of one word, whose lanes it clears.
+[[gnu::always_inline]] inline BodySize encode_body(uint64_t tiles, LaneMask* word_lanes, uint8_t* output) {
+  // The tiles are first sorted by the form of their lanes, so that no branch depends on that.
+  std::array<uint8_t, kWordTileCount> codes;
+  std::array<LaneMask, kWordTileCount> masks;
+  std::array<PackedTile, kWordTileCount> packed_tiles;
+  size_t code_count = 0;
+  size_t mask_count = 0;
+  size_t packed_count = 0;
+  size_t packed_unit_count = 0;
+  visit_bits(tiles, [&](size_t tile) {
+    const LaneMask lanes = std::exchange(word_lanes[tile], 0);
+    const size_t lane_count = std::popcount(lanes);
+    const size_t is_mask = lane_count > kMaxPackedLaneCount;
+    const size_t is_packed = size_t{lane_count > 1} - is_mask;
+    packed_unit_count += is_packed + (is_packed & size_t{lane_count > 2});
+    codes[code_count++] = std::countr_zero(lanes) * size_t{lane_count == 1} +
+                          (kFirstMaskCode + mask_count) * is_mask +
+                          (kFirstPackedCode + packed_unit_count - 1) * is_packed;
+    masks[mask_count] = lanes;
+    mask_count += is_mask;
+    packed_tiles[packed_count] = {lanes, packed_unit_count};
+    packed_count += is_packed;
+  });
+  uint8_t* const first_code = output + packed_unit_count * sizeof(uint16_t);
+  // In the order of their addresses, so that the next one overwrites the unused half of a short one.
+  for (size_t index = packed_count; index-- > 0;) {
+    const auto [lanes, unit_count] = packed_tiles[index];
+    store_unaligned(pack_lanes(lanes, std::popcount(lanes) > 2), first_code - unit_count * sizeof(uint16_t));
+  }
+  std::memcpy(first_code, codes.data(), codes.size());
+  std::memcpy(first_code + code_count, masks.data(), mask_count * sizeof(LaneMask));
+  const size_t packed_bytes = first_code - output;
+  return {packed_bytes, packed_bytes + code_count + mask_count * sizeof(LaneMask)};
 }
 
 // Empties slots, and returns the size of the tile map.
@@ -38,18 +93,10 @@ void store_unaligned(Value value, uint8_t* bytes, size_t index = 0) {
   visit_bits(words, [&](size_t word) {
     const uint64_t tiles = std::exchange(slots.tiles[word], 0);
     store_unaligned(tiles, tile_words, rank);
-    store_unaligned(static_cast<uint16_t>(body - output), tile_words + word_count * sizeof(tiles), rank++);
-    uint8_t* const masks = body + std::popcount(tiles);
-    size_t mask_count = 0;
-    visit_bits(tiles, [&](size_t tile) {
-      const LaneMask lanes = std::exchange(slots.lanes[word * kWordTileCount + tile], 0);
-      const size_t needs_mask = (lanes & (lanes - 1)) != 0 ? 1 : 0;
-      const size_t lane = std::countr_zero(lanes);
-      *body++ = lane + (kTileRowCount + mask_count - lane) * needs_mask;
-      store_unaligned(lanes, masks, mask_count);
-      mask_count += needs_mask;
-    });
-    body += mask_count * sizeof(LaneMask);
+    const BodySize size = encode_body(tiles, &slots.lanes[word * kWordTileCount], body);
+    store_unaligned(static_cast<uint16_t>(body + size.packed_bytes - output),
+                    tile_words + word_count * sizeof(tiles), rank++);
+    body += size.total_bytes;
   });
   return body - output;
 }

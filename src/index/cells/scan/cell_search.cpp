@@ -14,7 +14,7 @@ constexpr WorkCost kRankingCost{100};  // Of one partition, like the next.
 constexpr WorkCost kTileWeightCost{300};
 constexpr WorkCost kGroupCost{30};
 constexpr WorkCost kTileCost{25};
-constexpr WorkCost kBlockCost{25};
+constexpr WorkCost kQuadCost{12};
 constexpr WorkCost kRowCost{10};
 constexpr WorkCost kDecodingCost{250};
 constexpr WorkCost kTermLookupCost{20};
@@ -23,18 +23,16 @@ constexpr WorkCost kSlotFilterRowCost{2};
 // Without bitmaps, a search spends about this much on testing rows per hit, divided by the accepted share.
 constexpr double kRowTestNsPerHit = 1500;
 // A search that is testing single rows builds bitmaps once the tests have cost this share of those.
-constexpr double kMaxRowTestShare = 0.25;
+constexpr double kMaxRowTestShare = 0.08;
 // A filter that accepts more rows is applied to the matches only.
 constexpr double kMaxSlotFilterShare = 0.02;
-// Matches are offered, and the limit tightens, whenever there are this many.
+// Rows are scored in portions that give about this many matches, after which the limit tightens.
 constexpr size_t kMatchBatchSize = 64;
-constexpr size_t kMaxScoredBlockCount = 4096;
 // A search of fewer rows is not seeded.
 constexpr size_t kMinSeededRowCount = 4096;
 
 int32_t multiply_coordinates(const CellCoordinates& coordinates, const ProjectedQuery& query, size_t cell) {
-  return std::inner_product(coordinates.begin(), coordinates.begin() + query.axis_count,
-                            query.get_coordinates(cell), 0);
+  return std::inner_product(coordinates.begin(), coordinates.end(), query.coordinates[cell].begin(), 0);
 }
 
 }  // namespace
@@ -84,6 +82,7 @@ CellSearch::Phase CellSearch::plan_search(Step& step) {
   }
   projected_ = std::make_unique_for_overwrite<ProjectedQuery>();
   projected_->query = std::move(*decoded);
+  std::ranges::sort(projected_->query.terms, std::greater(), &QueryTerm::weight);
   for (const QueryTerm& term : projected_->query.terms) {
     max_term_score_ += kTermWeightUnit * term.weight;
   }
@@ -129,10 +128,13 @@ CellSearch::Phase CellSearch::build_filter(Step& step) {
                  static_cast<int64_t>(accepted_share_ * static_cast<double>(layout.view->layout->row_count));
     return Phase::kFiltering;
   }
-  for (PartitionScan& scan : std::span(scans_).subspan(next_scan_)) {
+  for (PartitionScan& scan : scans_) {
     if (!slot_filters_[scan.layout_index].restrict_scan(scan)) {
       scan.max_score = INT32_MIN;
     }
+  }
+  for (RowCandidates& rows : std::span(candidates_).subspan(next_candidate_)) {
+    rows.lanes &= rows.scan->accepted_lanes[rows.tile];
   }
   return phase_after_filtering_;
 }
@@ -180,7 +182,7 @@ CellSearch::Phase CellSearch::rank_partitions(Step& step) {
     return Phase::kScanning;
   }
   const auto hit_count = static_cast<size_t>(query.k * searched_share / accepted_share_);
-  blocks_ = select_seed_blocks(scans_, *projected_, get_min_score(), hit_count, step.workspace);
+  candidates_ = select_seed_rows(scans_, *projected_, get_min_score(), hit_count, step.workspace);
   step.cost += kGroupCost * step.workspace.group_count + kTileCost * step.workspace.tile_count;
   return Phase::kSeeding;
 }
@@ -215,10 +217,10 @@ CellSearch::Phase CellSearch::scan_next_batch(Step& step) {
   CellWorkspace& workspace = step.workspace;
   workspace.kernels.select_tiles(batch, *projected_, min_score, workspace);
   prefetch_scans(take_scans(next_scan_, batch_size_), *projected_);
-  blocks_.clear();
-  next_block_ = 0;
-  workspace.kernels.select_blocks({workspace.tiles.data(), workspace.tile_count}, min_score, workspace,
-                                  blocks_);
+  candidates_.clear();
+  next_candidate_ = 0;
+  workspace.kernels.select_rows({workspace.tiles.data(), workspace.tile_count}, *projected_, min_score,
+                                workspace, candidates_);
 
   step.cost +=
       kTileWeightCost * batch.size() + kGroupCost * workspace.group_count + kTileCost * workspace.tile_count;
@@ -226,23 +228,24 @@ CellSearch::Phase CellSearch::scan_next_batch(Step& step) {
   for (const PartitionScan& scan : batch) {
     stage_counts[0] += scan.partition->tile_count * kTileRowCount;
   }
-  stage_counts[1] += workspace.group_count * kBlockRowCount * kTileRowCount;
+  stage_counts[1] += workspace.group_count * kGroupTileCount * kTileRowCount;
   stage_counts[2] += workspace.tile_count * kTileRowCount;
-  stage_counts[3] += blocks_.size() * kBlockRowCount;
   return Phase::kScanning;
 }
 
 bool CellSearch::drain_candidates(Step& step) {
   if (matches_.empty()) {
-    if (next_block_ == blocks_.size()) {
+    if (next_candidate_ == candidates_.size()) {
       return false;
     }
-    const auto blocks =
-        std::span(blocks_).subspan(next_block_, std::min(kMaxScoredBlockCount, blocks_.size() - next_block_));
-    const size_t block_count =
-        step.workspace.kernels.score_blocks(blocks, *projected_, get_min_score(), kMatchBatchSize, matches_);
-    next_block_ += block_count;
-    step.cost += kBlockCost * block_count;
+    next_candidate_ +=
+        step.workspace.kernels.score_rows(std::span(candidates_).subspan(next_candidate_), *projected_,
+                                          get_min_score(), scored_quad_limit_, step.workspace, matches_);
+    scored_quad_limit_ =
+        std::clamp(scored_quad_limit_ * kMatchBatchSize / (matches_.size() + kMatchBatchSize / 4),
+                   kMinScoredQuadCount, CellWorkspace::kMaxQuadCount);
+    step.cost += kQuadCost * step.workspace.quad_count;
+    step.statistics.stage_pair_counts[3] += kQuadRowCount * step.workspace.quad_count;
     step.statistics.candidate_count += matches_.size();
     std::ranges::sort(matches_, {}, &SlotMatch::score);
   }

@@ -5,7 +5,7 @@
 
 namespace driftless {
 
-// Without a max_distance, it first scores a few promising blocks, which is all that a probe does. Their k-th
+// Without a max_distance, it first scores a few promising rows, which is all that a probe does. Their k-th
 // score is the first limit for the exact scan, which visits the partitions of all snapshots, the most
 // promising first.
 class CellSearch final : public Search {
@@ -21,6 +21,7 @@ class CellSearch final : public Search {
  private:
   enum class Phase { kPlanning, kFiltering, kRanking, kSeeding, kScanning, kDecoding, kFinished };
   struct Step;
+  static constexpr size_t kMinScoredQuadCount = 16;
 
   int32_t get_min_score() const { return kZeroScoreDistance - collector.get_max_distance(); }
   bool has_max_distance() const { return query.max_distance != std::numeric_limits<uint32_t>::max(); }
@@ -36,7 +37,7 @@ class CellSearch final : public Search {
   // Fails unless every damaged partition has lost all its rows.
   Status list_partitions();
   bool needs_late_bitmaps() const;
-  // Scores the selected blocks and offers their rows. Returns false if none was left.
+  // Scores the selected rows and offers the matches. Returns false if none was left.
   bool drain_candidates(Step& step);
   // Returns nothing for a row that cannot reach min_score.
   std::optional<int32_t> score_encoded_vector(std::string_view vector, int32_t min_score, WorkCost& cost);
@@ -53,8 +54,9 @@ class CellSearch final : public Search {
   size_t next_scan_ = 0;
   size_t batch_size_ = 1;
   // The candidates of the current batch. Matches and their rows leave from the end and the start.
-  std::vector<BlockCandidate> blocks_;
-  size_t next_block_ = 0;
+  std::vector<RowCandidates> candidates_;
+  size_t next_candidate_ = 0;
+  size_t scored_quad_limit_ = kMinScoredQuadCount;
   std::vector<SlotMatch> matches_;
   size_t next_duplicate_ = 0;  // Of the last match.
   CellPassage passage_;

@@ -8,8 +8,10 @@ namespace {
 constexpr double kSeedPartitionCount = 4;
 constexpr double kSeedTileCount = 96;
 constexpr double kSeedTilesPerHit = 2;
-constexpr double kSeedBlockCount = 32;
-constexpr double kSeedBlocksPerHit = 2;
+constexpr double kScoredTileCount = 32;
+constexpr double kScoredTilesPerHit = 1;
+// A seed row's terms score at most this much less than those of the best row in its tile.
+constexpr double kMaxSeedShortfall = 1000;
 constexpr double kTermPriority = 1;
 
 [[DRIFTLESS_MULTIVERSIONED]] void find_posting_lists(std::span<PartitionScan> scans, const CellQuery& query) {
@@ -33,9 +35,22 @@ constexpr double kTermPriority = 1;
       }
       scan.priority = static_cast<float>(scan.max_score) +
                       kTermPriority * static_cast<float>(term_score + frequent_term_score) / 2;
+      scan.term_score = term_score;
       scan.max_score += term_score;
     }
   }
+}
+
+uint8_t find_max_weight(const RowCandidates& rows) {
+  uint8_t max_weight = 0;
+  if (rows.lanes == ~LaneMask{0}) {
+    for (const uint8_t weight : rows.weights) {
+      max_weight = std::max(max_weight, weight);
+    }
+  } else {
+    visit_bits(rows.lanes, [&](size_t lane) { max_weight = std::max(max_weight, rows.weights[lane]); });
+  }
+  return max_weight;
 }
 
 // Moves the count elements with the highest keys to the front, and returns them.
@@ -85,9 +100,8 @@ void prefetch_scans(std::span<const PartitionScan> scans, const ProjectedQuery& 
   }
 }
 
-std::vector<BlockCandidate> select_seed_blocks(std::span<const PartitionScan> scans,
-                                               const ProjectedQuery& query, int32_t min_score,
-                                               size_t hit_count, CellWorkspace& workspace) {
+std::vector<RowCandidates> select_seed_rows(std::span<const PartitionScan> scans, const ProjectedQuery& query,
+                                            int32_t min_score, size_t hit_count, CellWorkspace& workspace) {
   scans = scans.first(std::min<size_t>(scans.size(), kSeedPartitionCount));
   prefetch_scans(scans, query);
   workspace.kernels.select_tiles(scans, query, min_score, workspace);
@@ -95,16 +109,34 @@ std::vector<BlockCandidate> select_seed_blocks(std::span<const PartitionScan> sc
       std::span(workspace.tiles.data(), workspace.tile_count), kSeedTileCount + kSeedTilesPerHit * hit_count,
       [](const TileCandidate& tile) { return tile.center_score + tile.term_score; });
   std::ranges::sort(tiles, {}, &TileCandidate::batch_index);
-  std::vector<BlockCandidate> blocks;
-  workspace.kernels.select_blocks(tiles, min_score, workspace, blocks);
-  for (BlockCandidate& block : blocks) {
-    block.center_score += kTermWeightUnit * std::ranges::max(block.weights);
+  std::vector<RowCandidates> rows;
+  rows.reserve(tiles.size());
+  workspace.kernels.select_rows(tiles, query, min_score, workspace, rows);
+  struct Estimate {
+    int32_t score;
+    uint16_t index;
+    uint8_t max_weight;
+  };
+  std::vector<Estimate> estimates(rows.size());
+  for (size_t index = 0; index < rows.size(); ++index) {
+    const uint8_t max_weight = find_max_weight(rows[index]);
+    estimates[index] = {rows[index].center_score + kTermWeightUnit * max_weight, static_cast<uint16_t>(index),
+                        max_weight};
   }
-  blocks.resize(select_best(std::span(blocks), kSeedBlockCount + kSeedBlocksPerHit * hit_count,
-                            &BlockCandidate::center_score)
-                    .size());
-  std::ranges::sort(blocks, std::greater(), &BlockCandidate::center_score);
-  return blocks;
+  const std::span<Estimate> best =
+      select_best(std::span(estimates), kScoredTileCount + kScoredTilesPerHit * hit_count, &Estimate::score);
+  std::ranges::sort(best, std::greater(), &Estimate::score);
+  std::vector<RowCandidates> seeds;
+  seeds.reserve(best.size());
+  for (const Estimate estimate : best) {
+    RowCandidates& seed = seeds.emplace_back(rows[estimate.index]);
+    const int32_t min_weight =
+        estimate.max_weight - static_cast<int32_t>(kMaxSeedShortfall) / kTermWeightUnit;
+    for (size_t lane = 0; lane < kTileRowCount; ++lane) {
+      seed.lanes &= ~(LaneMask{seed.weights[lane] < min_weight} << lane);
+    }
+  }
+  return seeds;
 }
 
 }  // namespace driftless

@@ -12,9 +12,8 @@ void rank_scans(std::vector<PartitionScan>& scans, const ProjectedQuery& query, 
 // Starts to load what CellKernels::select_tiles() reads first.
 void prefetch_scans(std::span<const PartitionScan> scans, const ProjectedQuery& query);
 
-// Returns the blocks that probably have the best hit_count rows of the first few scans, the best block first.
-std::vector<BlockCandidate> select_seed_blocks(std::span<const PartitionScan> scans,
-                                               const ProjectedQuery& query, int32_t min_score,
-                                               size_t hit_count, CellWorkspace& workspace);
+// Returns rows among which the best hit_count of the first few scans probably are, the best tile first.
+std::vector<RowCandidates> select_seed_rows(std::span<const PartitionScan> scans, const ProjectedQuery& query,
+                                            int32_t min_score, size_t hit_count, CellWorkspace& workspace);
 
 }  // namespace driftless

@@ -5,18 +5,46 @@
 namespace driftless {
 namespace {
 
-// A damaged slot number must not write out of bounds.
-[[DRIFTLESS_MULTIVERSIONED]] void insert_slots(const RowBitmap& rows, uint32_t first_row,
-                                               std::span<const uint32_t> slots, std::span<LaneMask> lanes,
-                                               std::span<uint64_t> tiles) {
-  rows.visit_rows([=](uint32_t row) {
-    if (row - first_row < slots.size()) {
-      const uint32_t slot = slots[row - first_row];
-      const size_t tile = std::min<size_t>(slot / kTileRowCount, lanes.size() - 1);
-      lanes[tile] |= LaneMask{1} << slot % kTileRowCount;
-      tiles[tile / kWordTileCount] |= uint64_t{1} << tile % kWordTileCount;
+// Some of the 64 rows from one on.
+struct SlotRun {
+  const uint32_t* slots;
+  uint64_t rows;
+};
+
+// slots are those of the rows from first_row on.
+void append_runs(const RowBitmap& rows, size_t first_row, std::span<const uint32_t> slots,
+                 std::vector<SlotRun>& runs) {
+  const size_t end_row = first_row + slots.size();
+  const std::span<const uint64_t> words = rows.get_words();
+  for (size_t word = first_row / 64; word * 64 < end_row; ++word) {
+    if (words[word] != 0) {
+      const size_t row = std::max(first_row, word * 64);
+      const uint64_t bits =
+          (words[word] & ~uint64_t{0} >> (64 - std::min<size_t>(64, end_row - word * 64))) >> row % 64;
+      if (bits != 0) {
+        runs.push_back({&slots[row - first_row], bits});
+      }
     }
-  });
+  }
+}
+
+[[DRIFTLESS_MULTIVERSIONED]] void insert_slots(std::span<const SlotRun> runs, std::span<LaneMask> lanes,
+                                               std::span<uint64_t> tiles) {
+  constexpr size_t kPrefetchDistance = 12;
+  for (size_t index = 0; index < runs.size(); ++index) {
+    const SlotRun upcoming = runs[std::min(index + kPrefetchDistance, runs.size() - 1)];
+    const size_t first = std::countr_zero(upcoming.rows);
+    const size_t last = std::bit_width(upcoming.rows) - 1;
+    for (const size_t row : {first, (2 * first + last) / 3, (first + 2 * last) / 3, last}) {
+      __builtin_prefetch(upcoming.slots + row);
+    }
+    visit_bits(runs[index].rows, [=, slots = runs[index].slots](size_t row) {
+      // A damaged slot number must not write out of bounds.
+      const size_t tile = std::min<size_t>(slots[row] / kTileRowCount, lanes.size() - 1);
+      lanes[tile] |= LaneMask{1} << slots[row] % kTileRowCount;
+      tiles[tile / kWordTileCount] |= uint64_t{1} << tile % kWordTileCount;
+    });
+  }
 }
 
 }  // namespace
@@ -25,13 +53,15 @@ SlotFilter::SlotFilter(const RowFilter& filter, const SearchLayout& search_layou
   const CellLayout& layout = get_cell_layout(search_layout.view->layout);
   lanes_.resize(layout.tile_count);
   tiles_.resize(layout.tile_count / kWordTileCount);
+  std::vector<SlotRun> runs;
   for (size_t index = 0; index < layout.segment_slots.size(); ++index) {
     if (const std::optional<SearchRow> row = search_layout.find_row({index, 0});
         row && filter.get_bitmap(row->segment)) {
-      insert_slots(*filter.get_bitmap(row->segment), layout.segment_slots[index].first_row,
-                   layout.get_slots(index), lanes_, tiles_);
+      append_runs(*filter.get_bitmap(row->segment), layout.segment_slots[index].first_row,
+                  layout.get_slots(index), runs);
     }
   }
+  insert_slots(runs, lanes_, tiles_);
 }
 
 bool SlotFilter::restrict_scan(PartitionScan& scan) const {
