@@ -92,6 +92,11 @@ Result<std::vector<std::string>> sample_files(const ModelOptions& options,
 }
 
 Status fit_files(const ModelOptions& options) {
+  if (options.fit.format_version < 3 &&
+      (options.fit.axis_count != kDefaultAxisCount || !options.cell_paths.empty())) {
+    return make_error(ErrorCode::kInvalidArgument, "--axes and --cell-passages need --format 3, but it is {}",
+                      options.fit.format_version);
+  }
   const auto texts = sample_files(options, options.input_paths);
   DRIFTLESS_RETURN_IF_ERROR(texts);
   const auto cell_texts =

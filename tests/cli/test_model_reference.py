@@ -83,6 +83,22 @@ def test_model_distances_equals_documented_algorithm(bundle_path, texts, tmp_pat
     assert [text[:100] for text, row, query in cases if any(row != matrix.compute_distances(query))] == []
 
 
+def test_fit_options_change_only_the_cells(sample_passages, tmp_path):
+    def fit_model(*options, check=True):
+        arguments = [write_passages(tmp_path / "input.jsonl", sample_passages[:300]), *options]
+        return run_driftless("model", "fit", *arguments, "--output", tmp_path / "model", check=check)
+
+    fit_model()
+    default = Embedder(tmp_path / "model")
+    fit_model(
+        "--axes=16", "--cell-passages", write_passages(tmp_path / "cells.jsonl", sample_passages[300:364])
+    )
+    changed = Embedder(tmp_path / "model")
+    assert (default.cells.axes.shape, changed.cells.axes.shape) == ((18, 24, 128), (4, 16, 128))
+    assert np.array_equal(default.rows, changed.rows)
+    assert "need --format 3" in fit_model("--axes=16", "--format=2", check=False).stderr
+
+
 def test_anchors_and_space_id_follow_documented_algorithm(bundle_path):
     embedder = Embedder(bundle_path)
     anchor_texts = embedder.list_anchor_texts()

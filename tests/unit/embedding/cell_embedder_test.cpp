@@ -23,10 +23,10 @@ ModelBundlePointer fit_clause_model() {
       "The tenant waives the counterclaim.", "The deed has counterparts.",
       "The non-compete binds the seller."};
   SplitMix generator(1);
-  std::vector<std::string> texts;
-  for (size_t index = 0; index < 500; ++index) {
-    texts.push_back(fmt::format("{} {}", kClauses[index % kClauses.size()],
-                                generate_topic_text(index % 7, 6, generator)));
+  std::vector<std::string> texts(500);
+  for (size_t index = 0; index < texts.size(); ++index) {
+    texts[index].assign(fmt::format("{} {}", kClauses[index % kClauses.size()],
+                                    generate_topic_text(index % 7, 6, generator)));
   }
   return fit_model(std::vector<std::string_view>(texts.begin(), texts.end()),
                    {.format_version = 3, .axis_count = 16});
