@@ -91,12 +91,12 @@ def test_fit_options_change_only_the_cells(sample_passages, tmp_path):
     fit_model()
     default = Embedder(tmp_path / "model")
     fit_model(
-        "--axes=16", "--cell-passages", write_passages(tmp_path / "cells.jsonl", sample_passages[300:364])
+        "--axes=24", "--cell-passages", write_passages(tmp_path / "cells.jsonl", sample_passages[300:364])
     )
     changed = Embedder(tmp_path / "model")
-    assert (default.cells.axes.shape, changed.cells.axes.shape) == ((18, 24, 128), (4, 16, 128))
+    assert (default.cells.axes.shape, changed.cells.axes.shape) == ((18, 16, 128), (4, 24, 128))
     assert np.array_equal(default.rows, changed.rows)
-    assert "need --format 3" in fit_model("--axes=16", "--format=2", check=False).stderr
+    assert "need --format 3" in fit_model("--axes=24", "--format=2", check=False).stderr
 
 
 def test_anchors_and_space_id_follow_documented_algorithm(bundle_path):

@@ -16,7 +16,7 @@ namespace driftless {
 
 inline constexpr uint32_t kDefaultModelFormat = 3;
 // journal/cell-space.md compares 16, 24 and 32.
-inline constexpr uint32_t kDefaultAxisCount = 24;
+inline constexpr uint32_t kDefaultAxisCount = 16;
 
 struct FitOptions {
   uint64_t seed = 0;

@@ -29,7 +29,7 @@ ModelBundlePointer fit_clause_model() {
                                     generate_topic_text(index % 7, 6, generator)));
   }
   return fit_model(std::vector<std::string_view>(texts.begin(), texts.end()),
-                   {.format_version = 3, .axis_count = 16});
+                   {.format_version = 3, .axis_count = 24});
 }
 
 const std::array<ModelBundlePointer, 2>& get_models() {
