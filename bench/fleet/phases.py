@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
+from .loading import wait_for_layouts
 from .machine import Machine, fetch_json, map_concurrently
 from .traffic import make_run_command, read_intervals, run_traffic, summarize_step
 
@@ -187,6 +188,7 @@ def wait_until_healthy(machine: Machine) -> None:
 
     machine.wait_until_verified()
     map_concurrently(wait_for_full_answer, machine.gateway_hosts)
+    wait_for_layouts(machine)
 
 
 def send_phases(machine: Machine) -> None:

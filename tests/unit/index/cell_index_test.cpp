@@ -12,7 +12,7 @@
 namespace driftless {
 namespace {
 
-constexpr CellLayoutOptions kSmallLayouts{.flush_row_count = 20,
+const CellLayoutOptions kSmallLayouts{.flush_row_count = 20,
                                           .restore_flush_row_count = 900,
                                           .min_warmed_row_count = 100,
                                           .partition_tile_count = 20};

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <map>
+#include <ranges>
 
 #include "index/cells/cell_column.h"
 
@@ -107,9 +108,13 @@ SourceCell SourceRows::arrange_cell(std::span<const SourceRow> rows) const {
     cell.duplicate_lists[slot.duplicate_list].push_back(rows[index].entry);
   }
   for (std::vector<LayoutEntry>& list : cell.duplicate_lists) {
-    std::ranges::sort(list, {}, [&](LayoutEntry row) {
-      return segments_[row.get_segment_index()].segment->get_id(row.get_row());
-    });
+    std::vector<std::pair<std::string_view, LayoutEntry>> ids;
+    ids.reserve(list.size());
+    for (const LayoutEntry row : list) {
+      ids.emplace_back(segments_[row.get_segment_index()].segment->get_id(row.get_row()), row);
+    }
+    std::ranges::sort(ids, {}, [](const auto& id) { return id.first; });
+    std::ranges::copy(std::views::values(ids), list.begin());
   }
   TileArrangement arrangement = arrange_tiles(coordinates);
   cell.tile_bounds = std::move(arrangement.bounds);
