@@ -25,6 +25,12 @@ constexpr WorkCost kShardAllowance = microseconds(200);
 constexpr WorkCost kHitCost = microseconds(8);
 constexpr WorkCost kFilterByteCost{50};
 
+// A search's steps are ordered as if it had arrived later by its cost so far, divided by this.
+constexpr int kCostPerStepDelay = 4;
+// Beyond its allowance divided by this, each of its steps waits for all that are queued.
+constexpr int kAllowancePerPrecedence = 4;
+constexpr Duration kProbeLead = std::chrono::seconds(1);
+
 constexpr Duration kAbandonmentCheckInterval = milliseconds(1);
 
 std::optional<Error> check_abandonment(const ScheduledSearch& search, TimePoint now) {
@@ -149,6 +155,7 @@ bool Scheduler::take_task(TimePoint now, ScanTask& task) {
     steps_.erase(step);
     return true;
   };
+  round_ += ring_.is_empty() ? 1 : 0;
   if (take_step()) {
     return true;
   }
@@ -215,15 +222,25 @@ void Scheduler::join_ring(ScheduledSearch& search, DenseSearch& member) {
   search.unfinished_sector_count = ring_.add_search(&search, member);
 }
 
+void Scheduler::queue_step(ScheduledSearch& search) {
+  search.has_step = true;
+  search.step_order = search.submission->arrival_time + search.account.cost / kCostPerStepDelay;
+  if (search.account.cost > search.account.allowance / kAllowancePerPrecedence && !steps_.empty()) {
+    search.step_order = std::max(search.step_order, steps_.back()->step_order);
+  } else if (search.search->query.is_probe) {
+    search.step_order -= kProbeLead;
+  }
+  steps_.insert(std::ranges::upper_bound(steps_, search.step_order, {}, &ScheduledSearch::step_order),
+                &search);
+}
+
 void Scheduler::advance_search(ScheduledSearch& search) {
   if (search.has_step) {
     return;
   }
   const bool has_failed = search.error || search.search->error;
   if (!has_failed && search.search->needs_step()) {
-    search.has_step = true;
-    const auto is_probe = [](const ScheduledSearch* other) { return other->search->query.is_probe; };
-    steps_.insert(is_probe(&search) ? std::ranges::find_if_not(steps_, is_probe) : steps_.end(), &search);
+    queue_step(search);
     return;
   }
   if (DenseSearch* member = search.search->find_shared_pass_member();

@@ -37,6 +37,7 @@ struct ScheduledSearch {
   SearchAccount account;
   size_t unfinished_sector_count = 0;
   uint64_t last_step_round = 0;
+  TimePoint step_order;   // The key of Scheduler::steps_.
   bool has_step = false;  // Queued or running.
   bool has_joined_ring = false;
   std::optional<Error> error;
@@ -54,7 +55,8 @@ struct ScanTask {
   std::vector<ScanParticipant> participants;  // One per member of the sector.
 };
 
-// A round starts one step of each search that needs one, and then one sector.
+// A round starts one step of each search that needs one, and then one sector. Without sectors there are no
+// rounds, and the oldest submission's steps come first, because its reply waits for all its searches.
 class Scheduler {
  public:
   explicit Scheduler(const ScanEngineOptions& options)
@@ -86,6 +88,7 @@ class Scheduler {
   void charge_search(ScheduledSearch& search, WorkCost cost);
   void record_work(ScheduledSearch& search, WorkCost cost);
   void join_ring(ScheduledSearch& search, DenseSearch& member);
+  void queue_step(ScheduledSearch& search);
   // Queues whatever the search needs next, or finishes it.
   void advance_search(ScheduledSearch& search);
   size_t count_active_ordinary_searches() const { return active_.size() - expensive_.get_account_count(); }

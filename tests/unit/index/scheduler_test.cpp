@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "unit/index/reference_index.h"
+#include "unit/index/cell_corpus.h"
 
 namespace driftless {
 namespace {
@@ -176,6 +176,26 @@ TEST_F(SchedulerTest, a_probe_overtakes_waiting_searches_and_finds_real_hits) {
   query.is_probe = true;
   EXPECT_EQ(run_until_finished(submit_query(query)).hits->value().size(), 1);
   EXPECT_FALSE(exact.hits);
+}
+
+TEST_F(SchedulerTest, an_older_search_takes_all_its_steps_first) {
+  CellCorpus corpus(CellDistribution::kClustered, 16, 1);
+  MirroredIndex mirrored;
+  mirrored.index.set_scorer(corpus.get_scorer());
+  const EncodedVector vector = corpus.generate_passage();
+  for (int row = 0; row < 1500; ++row) {  // Without a layout, these take two steps.
+    mirrored.put(std::to_string(row), vector);
+  }
+  mirrored.index.publish();
+  snapshots_ = {mirrored.index.get_snapshot()};
+  const IndexQuery query{corpus.generate_query(), 20};
+  const Duration alone = run_until_finished(submit_query(query)).latency;
+  ASSERT_GT(alone, microseconds(800));
+  const Outcome& older = submit_query(query);
+  now_ += milliseconds(1);
+  const Outcome& newer = submit_query(query);
+  run_until_finished(newer);
+  EXPECT_EQ(older.latency, alone + milliseconds(1));
 }
 
 TEST_F(SchedulerTest, stops_a_cancelled_search) {

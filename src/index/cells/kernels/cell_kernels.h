@@ -23,6 +23,7 @@ struct ProjectedQuery {
   std::array<CellCoordinates, kMaxCellCount> coordinates;
   std::array<int32_t, kMaxCellCount> coordinate_sums;
   std::array<float, kMaxCellCount> norms;
+  std::array<uint8_t, kMaxCellCount> line_counts;  // The coordinates for a group's later lines are zero.
 };
 
 // No row's coordinates score more in that cell.

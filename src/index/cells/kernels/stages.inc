@@ -43,16 +43,16 @@ constexpr LaneMask get_first_quad_lanes(LaneMask lanes) {
 }
 
 // Returns the dot products of the query's coordinates in the cell with the centers of a group.
-[[DRIFTLESS_KERNEL, gnu::always_inline]] inline std::array<Ints, kPartCount> multiply_group(const CacheLine* group,
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline std::array<Ints, kPartCount> multiply_group(const CacheLine* centers,
                                                                                     const ProjectedQuery& query, size_t cell) {
   const auto* coordinates = reinterpret_cast<const uint8_t*>(query.coordinates[cell].data());
   std::array<Ints, kPartCount> sums;
   sums.fill(Ints{} - kProductBias * query.coordinate_sums[cell]);
-  for (size_t line = 0; line < query.axis_count / kLineAxisCount; ++line) {
+  for (size_t line = 0; line < query.line_counts[cell]; ++line) {
     const Ints query_bytes = Ints{} + load_unaligned<int32_t>(coordinates, line);
 #pragma GCC unroll 4
     for (size_t part = 0; part < kPartCount; ++part) {
-      sums[part] = add_products(sums[part], load<Ints>(group + line, part), query_bytes);
+      sums[part] = add_products(sums[part], load<Ints>(centers + line, part), query_bytes);
     }
   }
   return sums;
@@ -99,6 +99,11 @@ template <size_t kCount>
       sum += value;
       square_sum += value * value;
     }
+    uint8_t line_count = 0;
+    for (uint8_t line = 0; line < axes.axis_count / kLineAxisCount; ++line) {
+      line_count = load<int32_t>(&coordinates, line) != 0 ? line + 1 : line_count;
+    }
+    projected.line_counts[cell] = line_count;
     projected.coordinates[cell] = coordinates;
     projected.coordinate_sums[cell] = sum;
     projected.norms[cell] = std::sqrt(static_cast<float>(square_sum));
@@ -196,13 +201,13 @@ template <size_t kCount>
   const size_t cell = group.range->cell;
   const float inverse_norm = 1 / (std::max(1.0F, query.norms[cell]) * TileCone::kInverseNormScale);
   const auto max_score = static_cast<float>(bound_cell_score(query, *batch.scan->partition, cell));
-  const std::array<Ints, kPartCount> products = multiply_group(group.group, query, cell);
+  const std::array<Ints, kPartCount> products = multiply_group(group.group + 1, query, cell);
   std::array<int32_t, kGroupTileCount> center_scores;
   std::array<float, kGroupTileCount> center_cosines;
   uint32_t lanes = 0;
 #pragma GCC unroll 4
   for (size_t part = 0; part < kPartCount; ++part) {
-    const Ints cones = load<Ints>(group.group + query.axis_count / kLineAxisCount, part);
+    const Ints cones = load<Ints>(group.group, part);
     const Floats row_cosines = __builtin_convertvector(cones >> 16, Floats) * (1 / TileCone::kCosineScale);
     const Floats query_cosines = __builtin_convertvector(products[part], Floats) *
                                      (__builtin_convertvector(cones & 0xFFFF, Floats) * inverse_norm) + kCosineSlack;
@@ -231,7 +236,7 @@ template <size_t kCount>
   }
   for (size_t index = 0; index < workspace.group_count + kPrefetchDistance; ++index) {
     if (index < workspace.group_count) {
-      prefetch_lines(workspace.groups[index].group, query.axis_count / kLineAxisCount + 1);
+      prefetch_lines(workspace.groups[index].group, 1 + query.line_counts[workspace.groups[index].range->cell]);
     }
     if (index >= kPrefetchDistance) {
       bound_tiles(workspace.groups[index - kPrefetchDistance], query, min_score, workspace);

@@ -16,8 +16,8 @@ namespace driftless {
 // Four consecutive rows are a quad. With 16 axes, its coordinates fill a cache line.
 inline constexpr size_t kQuadRowCount = 4;
 inline constexpr size_t kTileQuadCount = kTileRowCount / kQuadRowCount;
-// The centers of a group of tiles are stored as the dot product instructions read them, with one cache line
-// for every four axes. A line of their cones follows.
+// A group of tiles is a cache line of their cones, and then their centers as the dot product instructions
+// read them, with one line for every four axes.
 inline constexpr size_t kGroupTileCount = 16;
 inline constexpr size_t kLineAxisCount = 4;
 

@@ -63,10 +63,10 @@ void write_tile_bounds(std::span<const CellPiece> pieces, PartitionArrays& array
       CacheLine* group = &arrays.groups[tile / kGroupTileCount * (line_count + 1)];
       const size_t offset = tile % kGroupTileCount * kLineAxisCount;
       for (size_t line = 0; line < line_count; ++line) {
-        std::memcpy(&group[line][offset], &bound.center[line * kLineAxisCount], kLineAxisCount);
+        std::memcpy(&group[1 + line][offset], &bound.center[line * kLineAxisCount], kLineAxisCount);
       }
       static_assert(sizeof(TileCone) == kLineAxisCount);
-      std::memcpy(&group[line_count][offset], &bound.cone, sizeof(TileCone));
+      std::memcpy(&group[0][offset], &bound.cone, sizeof(TileCone));
       arrays.quad_cosines.push_back(bound.quad_cosines);
       partition.max_norm = std::max(partition.max_norm, bound.max_norm);
     }

@@ -12,6 +12,11 @@ namespace {
 constexpr size_t kMaxSampleCount = 256;
 constexpr size_t kSplitIterationCount = 5;
 constexpr size_t kCenterIterationCount = 24;
+// In each pass, a tile trades rows with this many others, which lie within that distance in the order of
+// tiles.
+constexpr size_t kRefinementPassCount = 3;
+constexpr size_t kPartnerCount = 8;
+constexpr size_t kMaxPartnerDistance = 256;
 constexpr float kCenterNorm = 127;
 constexpr float kDirectionNorm = 8192;
 
@@ -141,6 +146,77 @@ void order_members(const WideVector* vectors, std::span<Member> members) {
   order_members(vectors, members.subspan(low_count));
 }
 
+// Trades rows between two full tiles while that brings both nearer to their tile's mean direction.
+[[DRIFTLESS_MULTIVERSIONED]] void trade_members(const WideVector* vectors, Member* left, Member* right,
+                                                const WideVector& left_center,
+                                                const WideVector& right_center) {
+  WideVector normal;
+  for (size_t axis = 0; axis < kMaxAxisCount; ++axis) {
+    normal[axis] = static_cast<int16_t>(right_center[axis] - left_center[axis]);
+  }
+  // Each is a product with the normal, and in the low bits the lane.
+  std::array<int32_t, kTileRowCount> left_gains;
+  std::array<int32_t, kTileRowCount> right_gains;
+  for (int32_t lane = 0; lane < int32_t{kTileRowCount}; ++lane) {
+    left_gains[lane] = multiply(normal, vectors[left[lane].index]) * int32_t{kTileRowCount} + lane;
+    right_gains[lane] = -multiply(normal, vectors[right[lane].index]) * int32_t{kTileRowCount} + lane;
+  }
+  for (;;) {
+    int32_t left_gain = INT32_MIN;
+    int32_t right_gain = INT32_MIN;
+#pragma GCC unroll 1  // Unrolled, it would not be vectorized.
+    for (size_t lane = 0; lane < kTileRowCount; ++lane) {
+      left_gain = std::max(left_gain, left_gains[lane]);
+      right_gain = std::max(right_gain, right_gains[lane]);
+    }
+    if (int64_t{left_gain} + right_gain < int64_t{2 * kTileRowCount}) {
+      return;
+    }
+    std::swap(left[left_gain & (kTileRowCount - 1)], right[right_gain & (kTileRowCount - 1)]);
+    left_gains[left_gain & (kTileRowCount - 1)] = right_gains[right_gain & (kTileRowCount - 1)] = INT32_MIN;
+  }
+}
+
+[[DRIFTLESS_MULTIVERSIONED]] WideVector compute_mean_direction(const WideVector* vectors,
+                                                               const Member* tile) {
+  Sums sums{};
+  for (const Member member : std::span(tile, kTileRowCount)) {
+    add_scaled(sums, vectors[member.index], 1);
+  }
+  Direction direction{};
+  add_scaled(direction, sums, 1.0F);
+  return scale_to_norm(direction, 2 * kCenterNorm);
+}
+
+// A split leaves similar rows on both of its sides, so each tile then trades rows with the most similar
+// tiles.
+[[DRIFTLESS_MULTIVERSIONED]] void refine_tiles(const WideVector* vectors, std::span<Member> members) {
+  const size_t tile_count = members.size() / kTileRowCount;
+  std::vector<WideVector> centers(tile_count);
+  std::vector<int32_t> similarities;
+  for (size_t pass = 0; pass < kRefinementPassCount; ++pass) {
+    for (size_t tile = 0; tile < tile_count; ++tile) {
+      centers[tile] = compute_mean_direction(vectors, &members[tile * kTileRowCount]);
+    }
+    for (size_t tile = 0; tile < tile_count; ++tile) {
+      const size_t first = tile - std::min<size_t>(tile, kMaxPartnerDistance);
+      const size_t end = std::min<size_t>(tile_count, tile + kMaxPartnerDistance);
+      similarities.resize(end - first);
+      for (size_t other = first; other < end; ++other) {
+        similarities[other - first] = multiply(centers[tile], centers[other]);
+      }
+      similarities[tile - first] = INT32_MIN;
+      for (size_t count = 0; count < kPartnerCount && count + 1 < similarities.size(); ++count) {
+        const auto nearest = std::ranges::max_element(similarities);
+        *nearest = INT32_MIN;
+        const size_t other = first + (nearest - similarities.begin());
+        trade_members(vectors, &members[tile * kTileRowCount], &members[other * kTileRowCount], centers[tile],
+                      centers[other]);
+      }
+    }
+  }
+}
+
 // Moves the mean towards the center of the smallest enclosing ball (Badoiu and Clarkson, 2003).
 [[DRIFTLESS_MULTIVERSIONED]] WideVector find_center(std::span<const WideVector> vectors) {
   constexpr float kFirstStepShare = 0.125;
@@ -219,6 +295,7 @@ TileArrangement arrange_tiles(std::span<const CellCoordinates> vectors) {
     members[index].index = index;
   }
   order_members(wide_vectors.data(), members);
+  refine_tiles(wide_vectors.data(), members);
   TileArrangement arrangement{.order = std::vector<uint32_t>(members.size())};
   for (size_t first = 0; first < members.size(); first += kTileRowCount) {
     arrangement.bounds.push_back(

@@ -28,6 +28,8 @@ constexpr double kMaxRowTestShare = 0.08;
 constexpr double kMaxSlotFilterShare = 0.02;
 // Rows are scored in portions that give about this many matches, after which the limit tightens.
 constexpr size_t kMatchBatchSize = 64;
+constexpr double kMinProbedPartitionCount = 2;
+constexpr double kProbedShare = 0.03;
 // A search of fewer rows is not seeded.
 constexpr size_t kMinSeededRowCount = 4096;
 
@@ -172,13 +174,15 @@ CellSearch::Phase CellSearch::rank_partitions(Step& step) {
   }
   step.workspace.kernels.project_query(axes_, *projected_);
   step.cost += kAxisCost * axes_.axes.size() + kRankingCost * scans_.size();
+  const auto probed_count =
+      static_cast<size_t>(kMinProbedPartitionCount + kProbedShare * static_cast<double>(scans_.size()));
   rank_scans(scans_, *projected_, get_min_score());
+  scans_.resize(query.is_probe ? std::min(probed_count, scans_.size()) : scans_.size());
   for (const SearchLayout& layout : layouts) {
     step.statistics.covered_pair_count += layout.view->layout->row_count;
   }
   const double searched_share = slot_filters_.empty() ? 1 : accepted_share_;
-  if (static_cast<double>(row_count) * searched_share < kMinSeededRowCount ||
-      (has_max_distance() && !query.is_probe)) {
+  if (static_cast<double>(row_count) * searched_share < kMinSeededRowCount || has_max_distance()) {
     return Phase::kScanning;
   }
   const auto hit_count = static_cast<size_t>(query.k * searched_share / accepted_share_);
@@ -188,9 +192,6 @@ CellSearch::Phase CellSearch::rank_partitions(Step& step) {
 }
 
 CellSearch::Phase CellSearch::finish_seeding() {
-  if (query.is_probe) {
-    return Phase::kFinished;
-  }
   collector.clear_rows();
   return Phase::kScanning;
 }

@@ -6,9 +6,9 @@ namespace driftless {
 namespace {
 
 constexpr double kSeedPartitionCount = 4;
-constexpr double kSeedTileCount = 96;
+constexpr double kSeedTileCount = 48;
 constexpr double kSeedTilesPerHit = 2;
-constexpr double kScoredTileCount = 32;
+constexpr double kScoredTileCount = 12;
 constexpr double kScoredTilesPerHit = 1;
 // A seed row's terms score at most this much less than those of the best row in its tile.
 constexpr double kMaxSeedShortfall = 1000;

@@ -28,6 +28,7 @@ struct Sector {
 // A search joins at the cursor, and so has seen all its rows after one rotation. Not thread-safe.
 class ScanRing {
  public:
+  bool is_empty() const { return sources_.empty(); }
   // Returns the number of sectors that search has to visit.
   size_t add_search(ScheduledSearch* owner, const DenseSearch& search);
   // Returns the number of sectors that it has not visited.
