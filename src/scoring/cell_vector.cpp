@@ -43,7 +43,9 @@ int compute_code_order(uint64_t min_key) {
   return std::bit_width(min_key >> kGapShift);
 }
 
-// Returns at least 57 bits from bit_offset on. bytes must extend 8 bytes beyond it.
+constexpr int kMinLoadedBitCount = 57;
+
+// Returns at least kMinLoadedBitCount bits from bit_offset on. bytes must extend 8 bytes beyond it.
 uint64_t load_bits(const char* bytes, size_t bit_offset) {
   uint64_t word = 0;
   std::memcpy(&word, bytes + bit_offset / 8, sizeof(word));
@@ -126,7 +128,11 @@ Status decode_cell_passage(std::string_view bytes, const CellAxes& axes, CellPas
     const int zero_count = std::countr_zero(word);
     const int order = compute_code_order(min_key);
     const int width = std::min(zero_count + order, 33);  // A wider value gives no valid key either.
-    const uint64_t low_bits = load_bits(bits, bit_offset + zero_count + 1) & ((uint64_t{1} << width) - 1);
+    // A second load would double the latency of each key.
+    const uint64_t rest = zero_count + width < kMinLoadedBitCount
+                              ? word >> (zero_count + 1)
+                              : load_bits(bits, bit_offset + zero_count + 1);
+    const uint64_t low_bits = rest & ((uint64_t{1} << width) - 1);
     const uint64_t key = min_key + low_bits + (uint64_t{1} << width) - (uint64_t{1} << order);
     bit_offset += zero_count + 1 + width;
     if (key > UINT32_MAX || bit_offset > 8 * bytes.size()) {

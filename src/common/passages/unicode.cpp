@@ -66,10 +66,29 @@ int32_t unify_typography(int32_t code_point) {
                                                                                            : '\'';
 }
 
-bool is_separator(int32_t code_point) {
+enum class CharacterClass : uint8_t { kSeparator, kDigit, kOther };
+
+CharacterClass classify_code_point(int32_t code_point) {
   const utf8proc_category_t category = utf8proc_category(code_point);
-  return code_point == ' ' || category == UTF8PROC_CATEGORY_CC ||
-         (category >= UTF8PROC_CATEGORY_PC && category <= UTF8PROC_CATEGORY_PO);
+  if (code_point == ' ' || category == UTF8PROC_CATEGORY_CC ||
+      (category >= UTF8PROC_CATEGORY_PC && category <= UTF8PROC_CATEGORY_PO)) {
+    return CharacterClass::kSeparator;
+  }
+  return category == UTF8PROC_CATEGORY_ND ? CharacterClass::kDigit : CharacterClass::kOther;
+}
+
+// Every field name and value of every indexed row passes through here, so ASCII has a table.
+CharacterClass consume_character(std::string_view& text) {
+  static const auto kAsciiClasses = [] {
+    std::array<CharacterClass, 128> classes{};
+    std::ranges::generate(classes, [code_point = 0]() mutable { return classify_code_point(code_point++); });
+    return classes;
+  }();
+  if (const auto byte = static_cast<uint8_t>(text.front()); byte < kAsciiClasses.size()) {
+    text.remove_prefix(1);
+    return kAsciiClasses[byte];
+  }
+  return classify_code_point(consume_code_point(text));
 }
 
 // The typography comes first, because NFKC turns an acute accent into a space and a combining mark.
@@ -114,16 +133,18 @@ std::string remove_punctuation(std::string_view folded) {
   bool follows_separator = false;
   while (!folded.empty()) {
     const std::string_view rest = folded;
-    const int32_t code_point = consume_code_point(folded);
-    if (is_separator(code_point)) {
+    const CharacterClass character_class = consume_character(folded);
+    if (character_class == CharacterClass::kSeparator) {
       follows_separator = true;
       continue;
     }
-    const bool is_digit = utf8proc_category(code_point) == UTF8PROC_CATEGORY_ND;
+    const bool is_digit = character_class == CharacterClass::kDigit;
     if (is_digit && follows_digit && follows_separator) {
       result += ' ';
     }
-    result.append(rest, 0, rest.size() - folded.size());
+    for (const char byte : rest.substr(0, rest.size() - folded.size())) {
+      result += byte;
+    }
     follows_digit = is_digit;
     follows_separator = false;
   }
