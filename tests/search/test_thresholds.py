@@ -11,7 +11,7 @@ from support.corpus import make_queries, write_passages
 from support.embedder import Embedder
 from support.oracle import Oracle, list_hits
 
-NODE_COUNT = 24
+SHARD_COUNT = 24
 BOILERPLATE = "This agreement is governed by the laws of the State of New York."
 
 
@@ -36,9 +36,9 @@ def test_probed_searches_are_exact_and_rarely_fetch(start_cluster, sample_passag
     arguments = ["--latency-objective-ms=1200", "--aggregation-tick-ms=5", "--tick-ms=5", "--probed-nodes=8"]
     cluster = start_cluster(
         model=model_path,
-        shards=NODE_COUNT,
+        shards=SHARD_COUNT,
         replicas=1,
-        nodes=NODE_COUNT,
+        nodes=SHARD_COUNT,
         node_threads=1,
         gateway_argument=arguments + (["--aggregation-nodes=1"] if stage_prefix else []),
     )
