@@ -8,8 +8,6 @@
 namespace driftless {
 namespace {
 
-// A probe does not wait for the slowest of its nodes.
-constexpr double kMaxOpenProbeShare = 0.25;
 // A gateway behind user-space tunnels handles about 15,000 messages a second, with its clients' and its
 // peers'.
 constexpr std::chrono::microseconds kMinRequestInterval{300};
@@ -50,10 +48,16 @@ CallTable::CallTable(const SearchOptions& options, ReplicaChooser& chooser,
 
 Round& CallTable::add_round(Round round) {
   if (round.kind == RoundKind::kScan) {
-    policy_.earn_budget();
+    policy_.record_search();
   }
   changed_rounds_.insert(round.search);
   return rounds_.emplace(round.search, std::move(round)).first->second;
+}
+
+void CallTable::end_round(TimePoint now, SearchId search) {
+  if (const auto entry = rounds_.find(search); entry != rounds_.end()) {
+    finish_round(now, entry->second);
+  }
 }
 
 void CallTable::cancel_round(SearchId search) {
@@ -235,7 +239,7 @@ void CallTable::finish_round(TimePoint now, Round& round) {
 }
 
 void CallTable::check_timers(TimePoint now) {
-  policy_.earn_budget();
+  policy_.record_check();
   for (auto entry = rounds_.begin(); entry != rounds_.end();) {
     Round& round = (entry++)->second;
     if (now >= round.plan.deadline) {
@@ -365,8 +369,9 @@ void CallTable::start_retry(TimePoint now, LateCall call) {
                                   : find_position(round.coverage.get_hit_lists(), limits.k)) {
       lower_threshold(limits.threshold, position->distance, position->id);
     }
-    limits = plan_node_scan(std::move(limits), round.get_routes().compute_share(message.shards->size()));
   }
+  plan_call(plans, rounds.front()->get_routes().compute_share(message.shards->size()),
+            /*is_aggregator=*/false);
   message.plans = std::make_shared<const std::vector<ScanPlan>>(std::move(plans));
   start_scan(now, {std::move(call.peer), call.node, std::move(message)}, rounds);
 }

@@ -26,6 +26,8 @@ class CallTable {
 
   // A search has one round at a time. The reference is valid until the round ends.
   Round& add_round(Round round);
+  // Finishes the search's round, if it has one, as its deadline would.
+  void end_round(TimePoint now, SearchId search);
   // Forgets the search's round, if it has one, and cancels its queries.
   void cancel_round(SearchId search);
   bool is_idle() const { return rounds_.empty(); }

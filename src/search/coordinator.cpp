@@ -7,10 +7,11 @@
 namespace driftless {
 namespace {
 
-// Spreading saves a node two of three circular passes, but triples the messages. So it is faster only for
-// large shards, and few nodes for each gateway that shares the messages.
-constexpr size_t kMinSpreadRowCount = 2'000'000;
+// Spreading and probing save the nodes time for further messages, so they pay only on shards of this size.
+constexpr size_t kMinLargeShardRowCount = 2'000'000;
+// For each gateway that shares the messages.
 constexpr size_t kMaxSpreadNodeCount = 16;
+constexpr size_t kProbedNodeCount = 12;
 // A scan leaves the remaining time divided by this to the fetch.
 constexpr int kFetchReserveDivisor = 6;
 
@@ -46,9 +47,7 @@ std::vector<SearchAction> SearchCoordinator::poll(TimePoint now) {
     check_timers(now);
   }
   do {
-    for (Round& round : calls_.take_finished_rounds()) {
-      finish_round(now, std::move(round));
-    }
+    finish_rounds(now);
     while (Batch* batch = queue_.find_due_batch(now, calls_.is_idle(), calls_.get_earliest_send_time())) {
       advance_batch(now, *batch);
     }
@@ -64,9 +63,7 @@ TimePoint SearchCoordinator::get_wakeup_time() const {
 
 void SearchCoordinator::check_timers(TimePoint now) {
   calls_.check_timers(now);
-  for (Round& round : calls_.take_finished_rounds()) {
-    finish_round(now, std::move(round));
-  }
+  finish_rounds(now);
   next_check_time_ = now + options_.objective.get_check_interval();
   for (auto entry = searches_.begin(); entry != searches_.end();) {
     const auto& [id, search] = *entry++;
@@ -83,6 +80,12 @@ void SearchCoordinator::check_timers(TimePoint now) {
 }
 
 void SearchCoordinator::advance_batch(TimePoint now, Batch& batch) {
+  if (batch.open_probe_count != 0) {
+    for (const SearchId id : batch.searches) {
+      calls_.end_round(now, id);
+    }
+    finish_rounds(now);
+  }
   std::erase_if(batch.searches, [this](SearchId id) { return !searches_.contains(id); });
   if (batch.searches.empty()) {
     queue_.remove_batch(batch);
@@ -129,7 +132,8 @@ ReplicaPreference SearchCoordinator::select_preference(const Batch& batch) const
   const RouteTable& routes = *batch.job->routes;
   const size_t gateway_count =
       routes.slices.empty() ? 1 : routes.slices.size() * routes.slices.front().aggregators.size();
-  const bool should_spread = !batch.job->has_cells && calls_.get_shard_row_count() >= kMinSpreadRowCount &&
+  const bool should_spread = !batch.job->has_cells &&
+                             calls_.get_shard_row_count() >= kMinLargeShardRowCount &&
                              routes.nodes.size() <= kMaxSpreadNodeCount * gateway_count;
   return {options_.replica_choice ? options_.replica_choice == ReplicaChoice::kSpread : should_spread,
           batch.time_slot};
@@ -138,14 +142,17 @@ ReplicaPreference SearchCoordinator::select_preference(const Batch& batch) const
 void SearchCoordinator::start_probes(TimePoint now, Batch& batch, BatchTargets targets) {
   const RouteTablePointer& routes = batch.job->routes;
   std::vector<BatchTargets::Target>& nodes = targets.targets;
-  if (nodes.empty() || options_.probed_node_count == 0 ||
-      !needs_probe(*batch.job, routes->compute_share(nodes.front().shards->size()))) {
+  const bool should_probe = batch.job->has_cells && calls_.get_shard_row_count() >= kMinLargeShardRowCount;
+  const size_t node_count = std::min(
+      nodes.size(),
+      options_.probed_node_count.value_or(should_probe ? std::min(kProbedNodeCount, nodes.size() / 2) : 0));
+  if (node_count == 0) {
     return;
   }
   targets.deferred_shards.clear();
-  std::ranges::rotate(nodes, nodes.begin() + static_cast<ptrdiff_t>(
-                                                 probe_count_++ * options_.probed_node_count % nodes.size()));
-  nodes.resize(std::min(nodes.size(), options_.probed_node_count));
+  std::ranges::rotate(nodes,
+                      nodes.begin() + static_cast<ptrdiff_t>(probe_count_++ * node_count % nodes.size()));
+  nodes.resize(node_count);
   auto shards = std::make_shared<std::vector<ShardId>>();
   for (const BatchTargets::Target& node : nodes) {
     shards->insert(shards->end(), node.shards->begin(), node.shards->end());
@@ -184,18 +191,20 @@ void SearchCoordinator::start_scans(TimePoint now, Batch& batch, const BatchTarg
   queue_.remove_batch(batch);
 }
 
-void SearchCoordinator::finish_round(TimePoint now, Round round) {
-  Search& search = searches_.at(round.search);
-  switch (round.kind) {
-    case RoundKind::kProbe:
-      finish_probe(now, search, round);
-      break;
-    case RoundKind::kScan:
-      finish_scan(now, search, round);
-      break;
-    case RoundKind::kFetch:
-      finish_fetch(now, search, round);
-      break;
+void SearchCoordinator::finish_rounds(TimePoint now) {
+  for (Round& round : calls_.take_finished_rounds()) {
+    Search& search = searches_.at(round.search);
+    switch (round.kind) {
+      case RoundKind::kProbe:
+        finish_probe(now, search, round);
+        break;
+      case RoundKind::kScan:
+        finish_scan(now, search, round);
+        break;
+      case RoundKind::kFetch:
+        finish_fetch(now, search, round);
+        break;
+    }
   }
 }
 
@@ -210,7 +219,9 @@ void SearchCoordinator::finish_probe(TimePoint now, Search& search, Round& round
 }
 
 void SearchCoordinator::end_probe(TimePoint now, Search& search) {
-  if (std::exchange(search.is_probing, false) && --search.batch->open_probe_count == 0) {
+  if (std::exchange(search.is_probing, false) &&
+      static_cast<double>(--search.batch->open_probe_count) <=
+          kMaxOpenProbeShare * static_cast<double>(search.batch->searches.size())) {
     search.batch->due_time = now;
   }
 }

@@ -52,7 +52,7 @@ class SearchCoordinator {
   void start_scans(TimePoint now, Batch& batch, const BatchTargets& targets);
   ReplicaPreference select_preference(const Batch& batch) const;
 
-  void finish_round(TimePoint now, Round round);
+  void finish_rounds(TimePoint now);
   void finish_probe(TimePoint now, Search& search, Round& round);
   void finish_scan(TimePoint now, Search& search, Round& round);
   void finish_fetch(TimePoint now, Search& search, Round& round);

@@ -27,16 +27,11 @@ ReplicaMask find_skipped_replicas(TimePoint now, ReplicaChooser& chooser, const 
          (route.is_reported_unverified() ? chooser.get_refusing_replicas(now, routes, shard) : 0);
 }
 
-std::shared_ptr<const std::vector<ScanPlan>> plan_call(const BatchTargets::Target& target,
-                                                       std::span<Round* const> rounds) {
-  const double share = rounds.front()->get_routes().compute_share(target.shards->size());
-  auto plans = std::make_shared<std::vector<ScanPlan>>();
-  plans->reserve(rounds.size());
-  for (const Round* round : rounds) {
-    ScanLimits& limits = plans->emplace_back(round->plan).limits;
-    limits = target.peer_index ? plan_node_scan(std::move(limits), share)
-                               : plan_aggregator_scan(std::move(limits), share);
-  }
+std::shared_ptr<const std::vector<ScanPlan>> create_plans(const BatchTargets::Target& target,
+                                                          std::span<Round* const> rounds) {
+  auto plans = std::make_shared<std::vector<ScanPlan>>(rounds.size());
+  std::ranges::transform(rounds, plans->begin(), &Round::plan);
+  plan_call(*plans, rounds.front()->get_routes().compute_share(target.shards->size()), !target.peer_index);
   return plans;
 }
 
@@ -105,7 +100,7 @@ void send_first_requests(TimePoint now, CallTable& calls, const BatchTargets& ba
   for (size_t index = 0; index < targets.size(); ++index) {
     const BatchTargets::Target& target = targets[index];
     if (index == 0 || target.shards->size() != targets[index - 1].shards->size()) {
-      plans = plan_call(target, rounds);
+      plans = create_plans(target, rounds);
     }
     calls.start_scan(now,
                      {target.peer,

@@ -27,8 +27,10 @@ RetryPolicy::RetryPolicy(const SearchOptions& options, ReplicaChooser& chooser)
       chooser_(chooser),
       budget_(kBudgetTokenCount) {}
 
-void RetryPolicy::earn_budget() {
-  budget_.add_tokens(budget_ratio_);
+void RetryPolicy::record_check() {
+  if (budget_.get_token_count() < kBudgetTokenCount / 2) {
+    record_search();
+  }
 }
 
 std::vector<ShardId> RetryPolicy::select_hedged_shards(TimePoint now, Round& round,
@@ -36,8 +38,8 @@ std::vector<ShardId> RetryPolicy::select_hedged_shards(TimePoint now, Round& rou
   const Duration age = now - request.send_time;
   // Once half of the time is gone, neither the budget nor the other replicas' load counts.
   const bool is_urgent = age >= std::max(objective_.latency, round.plan.deadline - now);
-  // An aggregator hedges its own stragglers, so it is bypassed only if it is not merely waiting for them.
-  const bool is_silent = request.peer ? request.load.is_silent(now) : request.load.has_missed_ping(now);
+  // A peer that answers a ping is only busy, and an aggregator hedges its own stragglers.
+  const bool is_silent = request.load.has_missed_ping(now);
   if (round.kind == RoundKind::kProbe ||
       !(is_urgent || is_silent || (request.peer && is_straggler(now, round, request)))) {
     return {};

@@ -23,8 +23,9 @@ class RetryPolicy {
  public:
   RetryPolicy(const SearchOptions& options, ReplicaChooser& chooser);
 
-  // Call it for each search, and once in each check interval so that a few searches can always fail over.
-  void earn_budget();
+  void record_search() { budget_.add_tokens(budget_ratio_); }
+  // Time refills the budget's lower half, so that a few searches can always fail over.
+  void record_check();
 
   // No younger request is hedged.
   Duration get_min_hedge_delay() const { return 2 * objective_.get_check_interval(); }

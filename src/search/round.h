@@ -11,6 +11,9 @@ enum class RoundKind : uint8_t {
   kFetch,  // Reads the texts that the scan's replies lacked.
 };
 
+// A probe waits neither for the slowest of its nodes, nor for the slowest of its batch's searches.
+inline constexpr double kMaxOpenProbeShare = 0.25;
+
 struct FetchedText {
   TextReference reference;
   size_t hit_index = 0;

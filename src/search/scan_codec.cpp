@@ -11,7 +11,7 @@ using namespace std::chrono_literals;
 
 constexpr size_t kInlineBytesPerText = 4096;
 // A node embeds such a text on its event loop. Longer ones are confirmed by a call of their own.
-constexpr size_t kMaxWitnessedTextBytes = 8192;
+constexpr size_t kMaxWitnessedTextBytes = size_t{32} << 10;
 
 uint32_t convert_to_milliseconds(Duration duration) {
   return std::max<int64_t>(1, std::chrono::ceil<std::chrono::milliseconds>(duration).count());

@@ -12,9 +12,9 @@ namespace {
 constexpr double kMaxRepetitionProbability = 1e-3;
 // Of a search that needs a fetch although its replies had texts.
 constexpr double kMaxFetchProbability = 0.02;
-// Without a threshold, replies have texts only if all together have at most 2 k and this many. A fetch costs
-// about as much.
-constexpr double kMaxSpareTextCount = 40;
+// The texts of one reply that are expected to lose the merge. More cost the gateway as much as a fetch, with
+// its round trip.
+constexpr double kMaxSpareTextCount = 96;
 
 // Returns the least count, up to k + 1, such that `share` of the passages holds that many of the top k with
 // at most max_probability.
@@ -30,13 +30,6 @@ uint32_t compute_rare_count(uint32_t k, double share, double max_probability) {
     probability *= share / (1 - share) * (k - count) / (count + 1);
   }
   return count;
-}
-
-// A union bound covers the 1 / share peers.
-uint32_t compute_text_count(const ScanLimits& limits, double share) {
-  const uint32_t count = compute_rare_count(limits.k, share, kMaxFetchProbability * share) - 1;
-  const bool is_affordable = limits.threshold || count <= (2.0 * limits.k + kMaxSpareTextCount) * share;
-  return is_affordable ? std::min({count, limits.text_count, kMaxOrdinaryK}) : 0;
 }
 
 }  // namespace
@@ -73,25 +66,28 @@ Result<ScanLimits> plan_repeated_scan(const SearchJob& job, const ScanLimits& pr
   return limits;
 }
 
-// An aggregator needs the search's own k to plan for its nodes.
-ScanLimits plan_aggregator_scan(ScanLimits limits, double share) {
-  limits.text_count = compute_text_count(limits, share);
-  return limits;
-}
-
-ScanLimits plan_node_scan(ScanLimits limits, double share) {
-  // Few hits reach a threshold, and any that lacked its text would cost a fetch.
-  limits.text_count =
-      limits.threshold ? std::min(limits.text_count, kMaxOrdinaryK) : compute_text_count(limits, share);
-  if (limits.may_guess) {
-    limits.k = std::min(limits.k, compute_rare_count(limits.k, share, kMaxRepetitionProbability * share));
+void plan_call(std::span<ScanPlan> plans, double share, bool is_aggregator) {
+  double spare_text_count = 0;
+  for (ScanPlan& plan : plans) {
+    ScanLimits& limits = plan.limits;
+    limits.text_count = std::min(limits.text_count, kMaxOrdinaryK);
+    if (limits.text_count != 0) {
+      // A union bound covers the 1 / share peers.
+      limits.text_count =
+          std::min(limits.text_count, compute_rare_count(limits.k, share, kMaxFetchProbability * share) - 1);
+    }
+    // Few hits reach a threshold.
+    spare_text_count += limits.threshold ? 0 : std::max(0.0, limits.text_count - share * limits.k);
+    // An aggregator needs the search's own k to plan for its nodes.
+    if (limits.may_guess && !is_aggregator) {
+      limits.k = std::min(limits.k, compute_rare_count(limits.k, share, kMaxRepetitionProbability * share));
+    }
   }
-  return limits;
-}
-
-bool needs_probe(const SearchJob& job, double node_share) {
-  const ScanLimits usual_limits{.k = SearchRequest().k, .text_count = 1};
-  return job.has_cells && compute_text_count(usual_limits, node_share) == 0;
+  for (ScanPlan& plan : plans) {
+    if (spare_text_count > kMaxSpareTextCount && !is_aggregator && !plan.limits.threshold) {
+      plan.limits.text_count = 0;
+    }
+  }
 }
 
 std::optional<HitPosition> guess_threshold(std::span<HitList> sample, double sample_share, uint32_t k) {

@@ -16,13 +16,8 @@ ScanLimits plan_scan(const SearchJob& job);
 [[nodiscard]] Result<ScanLimits> plan_repeated_scan(const SearchJob& job, const ScanLimits& previous,
                                                     std::span<const SearchHit> hits);
 
-// These two return the limits for a peer that holds `share` of the searched passages.
-ScanLimits plan_aggregator_scan(ScanLimits limits, double share);
-ScanLimits plan_node_scan(ScanLimits limits, double share);
-
-// Whether nodes with that share need a threshold to reply with the texts of a usual search, and a probe is
-// cheap.
-bool needs_probe(const SearchJob& job, double node_share);
+// Reduces the limits of one call's plans to what a peer with `share` of the searched passages has to return.
+void plan_call(std::span<ScanPlan> plans, double share, bool is_aggregator);
 
 // Returns a threshold that k hits of the whole cluster very probably reach, from any hits among sample_share
 // of its passages. Missing hits only make it looser.

@@ -37,6 +37,7 @@ std::map<std::string, Scenario> create_scenarios() {
   width.gateway_count = 12;
   width.gateway_core_count = 4;
   // A tenth of the passages.
+  width.scan_costs.row_count /= 10;
   width.scan_costs.pass /= 10;
   width.scan_costs.far_query = width.scan_costs.query /= 6;
   Scenario tenfold_fleet = fleet;

@@ -46,6 +46,8 @@ class CoordinatorTest : public testing::Test {
   void widen_cluster() {
     routes = std::make_shared<RouteTable>(make_grouped_routes(30));
     has_cells = true;
+    run_searches(1);  // Its replies tell that the shards are large.
+    text_count = confirmed_count = fetch_count = 0;
   }
 
   void add_aggregators() {
@@ -139,8 +141,9 @@ class CoordinatorTest : public testing::Test {
           ++text_count;
         }
       }
-      events.emplace(now + behavior.latency,
-                     [=, this] { coordinator.receive_scan_replies(now, scan.call, {{reply}}); });
+      events.emplace(now + behavior.latency, [=, this] {
+        coordinator.receive_scan_replies(now, scan.call, {.replies = {reply}, .shard_row_count = 5'000'000});
+      });
       end_time = std::max(end_time, now + behavior.latency);
     }
     events.emplace(end_time, [=, this] { coordinator.end_scan(now, scan.call, {}); });
@@ -234,7 +237,7 @@ TEST_P(RandomFaultTest, answers_are_exact_over_the_searched_shards_under_random_
   EXPECT_THAT(count_full_answers(), testing::AllOf(testing::Gt(100), testing::Lt(1000)));
 }
 
-TEST_F(CoordinatorTest, a_probe_lets_a_wide_scan_return_few_texts_and_saves_the_fetch) {
+TEST_F(CoordinatorTest, a_probe_lets_a_wide_scan_return_few_texts) {
   widen_cluster();
   get_behavior = [](const SendScan& scan, const ScanPlan&) {
     return QueryBehavior{scan.purpose == CallPurpose::kProbe ? 2ms : 10ms};
@@ -245,15 +248,14 @@ TEST_F(CoordinatorTest, a_probe_lets_a_wide_scan_return_few_texts_and_saves_the_
   const auto repeated_count =
       std::ranges::count_if(outcomes, [](const auto& entry) { return entry.second.has_repeated_scan; });
   EXPECT_LE(repeated_count, 2);
-  EXPECT_LE(fetch_count, 10 * repeated_count);
+  EXPECT_LE(fetch_count, 10);
   EXPECT_LT(text_count, 200 * 40);
 
   has_cells = false;
   text_count = 0;
   run_searches(200);
   EXPECT_EQ(count_full_answers(), 200);
-  EXPECT_GT(fetch_count, 0);
-  EXPECT_EQ(text_count, 0);
+  EXPECT_GT(text_count, 200 * 60);
 }
 
 TEST_F(CoordinatorTest, a_threshold_that_is_too_tight_causes_a_repeated_scan) {

@@ -11,15 +11,19 @@ SearchJob make_job(SearchRequest request = {}) {
   return {.request = std::make_shared<SearchRequest>(std::move(request)), .has_cells = true};
 }
 
-TEST(ScanPlan, asks_many_nodes_for_texts_only_within_a_threshold) {
+ScanLimits plan_node_scan(const ScanLimits& limits, double share, size_t query_count = 1) {
+  std::vector plans(query_count, ScanPlan{.limits = limits});
+  plan_call(plans, share, /*is_aggregator=*/false);
+  return plans.front().limits;
+}
+
+TEST(ScanPlan, asks_for_texts_that_may_lose_the_merge_only_while_a_fetch_would_cost_more) {
   ScanLimits limits = plan_scan(make_job());
-  EXPECT_EQ(plan_node_scan(limits, 1).text_count, 10);
-  EXPECT_GT(plan_node_scan(limits, 1.0 / 12).text_count, 0);
-  EXPECT_FALSE(needs_probe(make_job(), 1.0 / 12));
-  EXPECT_EQ(plan_node_scan(limits, 1.0 / 67).text_count, 0);
-  EXPECT_TRUE(needs_probe(make_job(), 1.0 / 67));
+  EXPECT_EQ(plan_node_scan(limits, 1, 256).text_count, 10);
+  EXPECT_EQ(plan_node_scan(limits, 1.0 / 67, 10).text_count, 3);
+  EXPECT_EQ(plan_node_scan(limits, 1.0 / 67, 100).text_count, 0);
   limits.threshold = HitPosition();
-  EXPECT_GE(plan_node_scan(limits, 1.0 / 67).text_count, plan_node_scan(limits, 1.0 / 67).k);
+  EXPECT_EQ(plan_node_scan(limits, 1.0 / 67, 100).text_count, 3);
 }
 
 TEST(ScanPlan, asks_a_node_with_fewer_shards_for_fewer_hits_unless_collapsed_or_repeated) {
