@@ -226,7 +226,9 @@ void CallTable::advance_round(TimePoint now, Round& round) {
 void CallTable::finish_round(TimePoint now, Round& round) {
   visit_open_queries(round, [now](CallId /*call_id*/, Call& call, uint32_t /*query_index*/) {
     // The age of an unanswered query is a lower bound, so a short deadline says nothing about the peer.
-    if (call.is_scan && now - call.request.send_time > call.load->get_mean_latency()) {
+    // Neither does a pause, once that is over.
+    if (call.is_scan && now - call.request.send_time > call.load->get_mean_latency() &&
+        !call.load->has_missed_ping(now)) {
       call.load->record_latency(now, call.request, call.shards->size());
     }
   });

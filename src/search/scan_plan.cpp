@@ -11,10 +11,10 @@ namespace {
 // Of each guess. A repeated scan doubles a search's latency, so it has to stay out of the 99th percentile.
 constexpr double kMaxRepetitionProbability = 1e-3;
 // Of a search that needs a fetch although its replies had texts.
-constexpr double kMaxFetchProbability = 0.02;
+constexpr double kMaxFetchProbability = 0.03;
 // The texts of one reply that are expected to lose the merge. More cost the gateway as much as a fetch, with
 // its round trip.
-constexpr double kMaxSpareTextCount = 96;
+constexpr double kMaxSpareTextCount = 64;
 
 // Returns the least count, up to k + 1, such that `share` of the passages holds that many of the top k with
 // at most max_probability.

@@ -20,10 +20,10 @@ ScanLimits plan_node_scan(const ScanLimits& limits, double share, size_t query_c
 TEST(ScanPlan, asks_for_texts_that_may_lose_the_merge_only_while_a_fetch_would_cost_more) {
   ScanLimits limits = plan_scan(make_job());
   EXPECT_EQ(plan_node_scan(limits, 1, 256).text_count, 10);
-  EXPECT_EQ(plan_node_scan(limits, 1.0 / 67, 10).text_count, 3);
+  EXPECT_EQ(plan_node_scan(limits, 1.0 / 67, 10).text_count, 2);
   EXPECT_EQ(plan_node_scan(limits, 1.0 / 67, 100).text_count, 0);
   limits.threshold = HitPosition();
-  EXPECT_EQ(plan_node_scan(limits, 1.0 / 67, 100).text_count, 3);
+  EXPECT_EQ(plan_node_scan(limits, 1.0 / 67, 100).text_count, 2);
 }
 
 TEST(ScanPlan, asks_a_node_with_fewer_shards_for_fewer_hits_unless_collapsed_or_repeated) {
