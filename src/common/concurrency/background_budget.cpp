@@ -21,7 +21,7 @@ constexpr double kMaxUnusedShare = 0.125;
 // The share of a busy node that its scans use. The part of the shards that it does not scan is always free.
 constexpr double kScanShare = 0.75;
 // Up to this share, background work and scans do not compete, so a high latency has another cause.
-constexpr double kLightLoadShare = 0.5;
+constexpr double kLightLoadShare = 2.0 / 3;
 // The time constant of the moving average of the use.
 constexpr Seconds kUsageTime{0.1};
 // A stalled observer must not turn one sample into a large step.

@@ -45,7 +45,7 @@ TEST_F(BackgroundBudgetTest, a_few_slow_searches_do_not_leave_the_node_idle) {
   BackgroundBudget budget({.core_count = 8});
   busy_scan_thread_count = 1;
   run_background_work(budget, [](double) { return LoadObservation{5}; });
-  EXPECT_NEAR(budget.get_cores(), 3, 0.01);
+  EXPECT_NEAR(budget.get_cores(), 4.33, 0.01);
 }
 
 TEST_F(BackgroundBudgetTest, new_work_beside_searches_starts_at_a_low_rate) {
