@@ -5,6 +5,7 @@ import http.client
 import json
 import math
 import os
+import select
 import signal
 import subprocess
 import time
@@ -124,9 +125,12 @@ class Machine:
         if pid := self.find_pid(name):
             os.kill(pid, signal_number)
 
-    def stop_process(self, name: str) -> None:
-        self.signal_process(name, signal.SIGKILL)
-        self.wait_until(lambda: self.find_pid(name) is None, f"{name} has exited")
+    def stop_process(self, name: str, signal_number: int = signal.SIGKILL) -> None:
+        """Returns once every thread has exited. Until then, the process may hold its ports."""
+        if pid := self.find_pid(name):
+            with contextlib.suppress(ProcessLookupError), open(os.pidfd_open(pid), "rb") as process:
+                os.kill(pid, signal_number)
+                self.wait_until(lambda: select.select([process], [], [], 0)[0], f"{name} has exited", 0.05)
 
     def wait_until(
         self,

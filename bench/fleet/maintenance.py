@@ -53,8 +53,7 @@ def restart_node(machine: Machine) -> None:
     """Restarts the node when it is signalled, and reports when every replica is verified again."""
     machine.fetch_result(machine.control_host, f"restart-{machine.get_node_name()}.signal")
     start_time = time.time()
-    machine.signal_process("node", signal.SIGTERM)
-    machine.wait_until(lambda: machine.find_pid("node") is None, "the node has exited")
+    machine.stop_process("node", signal.SIGTERM)
     start_roles(machine)
     time.sleep(2)  # Exceeds the controller's failure timeout, so the state is not that of the old process.
     machine.wait_until_verified()
