@@ -194,7 +194,7 @@ void add_model_commands(CLI::App& app) {
   CLI::App* fit = model->add_subcommand("fit", "Fit a model on passages");
   fit->add_option("--axes", options->fit.axis_count,
                   "Coordinates of a passage in format 3; more rank better, fewer scan faster")
-      ->check(CLI::IsMember({16, 24, 32}))
+      ->check(CLI::IsMember({8, 12, 16, 24, 32}))
       ->capture_default_str();
   fit->add_option("--cell-passages", options->cell_paths,
                   "Fit the cells on this file instead, to evaluate them on other documents")

@@ -8,6 +8,7 @@ from .scoring import encode_terms
 
 FIRST_HASHED_KEY = 2**18
 KEY_LIMIT = 2**31
+MAX_TERM_COUNT = 16
 MAX_WEIGHT_SUM = 255
 UINT32_MASK = 2**32 - 1
 
@@ -53,11 +54,11 @@ class CellSection:
         coordinates = np.rint(products * (127 / np.sqrt(max(products @ products, 1)))).astype(np.int8)
         return bytes([cell]) + coordinates.tobytes() + encode_terms(sorted({key for key, _ in terms}))
 
-    def weigh_query_terms(self, terms, token_count):
+    def weigh_query_terms(self, terms, token_count, has_unspaced_token):
         """Return the weights of the heaviest terms, by key."""
         weights = {}
         for key, weight in sorted(terms, key=lambda term: (-term[1], term[0])):
-            if weight and len(weights) < self._max_term_count:
+            if weight and len(weights) < (MAX_TERM_COUNT if has_unspaced_token else self._max_term_count):
                 weights.setdefault(key, weight)
         total = sum(weights.values())
         weight_sum = MAX_WEIGHT_SUM if token_count == 1 else self._weight_sum

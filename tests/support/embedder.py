@@ -90,7 +90,7 @@ class Embedder:
 
     def embed_queries(self, texts):
         return [
-            Query(code, self.cells.weigh_query_terms(terms, self._count_tokens(text)) if self.cells else {})
+            Query(code, self._weigh_query_terms(text, terms) if self.cells else {})
             for text, code, terms in zip(texts, *self._embed_with_terms(texts), strict=True)
         ]
 
@@ -147,8 +147,10 @@ class Embedder:
     def _split_text(self, text):
         return list(split_tokens(self._character_map.normalize_text(text), joins_runs=self.version >= 2))
 
-    def _count_tokens(self, text):
-        return sum(1 + len(token.parts) for token in self._split_text(text))
+    def _weigh_query_terms(self, text, terms):
+        tokens = list(self._split_text(text))
+        token_count = sum(1 + len(token.parts) for token in tokens)
+        return self.cells.weigh_query_terms(terms, token_count, any(token.is_unspaced for token in tokens))
 
     def _list_rows(self, tokens):
         rows, previous_stem_key, distance = [], 0, MAX_PAIR_DISTANCE

@@ -17,8 +17,7 @@ TermKey compute_hashed_key(uint64_t token_key, uint32_t seed) {
 
 // Whether other words can have the token's stem.
 bool has_shared_stem(const Token& token, uint32_t stem_length) {
-  return token.key != token.stem_key ||
-         (token.spelling_size >= stem_length && (token.flags & (Token::kUnspaced | Token::kBigram)) == 0);
+  return token.key != token.stem_key || (token.spelling_size >= stem_length && !token.is_unspaced());
 }
 
 // Writes each key to the index that equals the number of smaller keys, so duplicates leave gaps. The keys
@@ -183,9 +182,13 @@ std::span<const QueryTerm> TermExtractor::list_query_terms(const ModelParameters
                     [](const WeightedTerm& term) { return ~uint64_t{term.weight} << 32 | term.key; });
 
   const TermSettings& settings = parameters.terms->get_settings();
+  // A word of a script without spaces takes several terms: its characters, and their pairs.
+  const size_t max_count = std::ranges::any_of(text.analysis.tokens, &Token::is_unspaced)
+                               ? kMaxQueryTermCount
+                               : settings.max_query_term_count;
   size_t count = 0;
   uint32_t weight_sum = 0;
-  for (size_t index = 0; index < terms.size() && count < settings.max_query_term_count; ++index) {
+  for (size_t index = 0; index < terms.size() && count < max_count; ++index) {
     if (std::ranges::count(std::span(terms).first(count), terms[index].key, &WeightedTerm::key) == 0) {
       weight_sum += terms[index].weight;
       terms[count++] = terms[index];

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "common/concurrency/parallel.h"
+#include "embedding/pipeline.h"
 #include "embedding/split_mix.h"
 
 namespace driftless {
@@ -18,6 +19,9 @@ constexpr size_t kIterationCount = 12;
 constexpr size_t kNeighborCellCount = 8;
 constexpr double kNeighborCodeCount = 64;
 constexpr double kGlobalCodeCount = 1;
+// A cell belongs to a script without spaces if such characters are this share of its texts' tokens on
+// average.
+constexpr double kMinUnspacedShare = 0.1;
 constexpr size_t kCodesPerTask = 4096;
 
 using CodeVector = Eigen::Vector<int8_t, kDimensionCount>;
@@ -33,6 +37,34 @@ Code quantize_direction(const Eigen::VectorXd& vector) {
   CodeVector::Map(code.data()) =
       (vector.normalized() * 128).array().round().min(127).max(-127).cast<int8_t>();
   return code;
+}
+
+struct EmbeddedTexts {
+  std::vector<Code> codes;
+  std::vector<double> unspaced_shares;  // Of each text's tokens.
+};
+
+EmbeddedTexts embed_texts(const ModelParameters& parameters, std::span<const std::string_view> texts) {
+  EmbeddedTexts embedded = {std::vector<Code>(texts.size()), std::vector<double>(texts.size())};
+  run_in_parallel(texts.size(), kCodesPerTask, [&](size_t first, size_t count) {
+    double* share = &embedded.unspaced_shares[first];
+    Pipeline(parameters, get_fastest_embedding_kernel())
+        .embed_exact(texts.subspan(first, count), std::span(embedded.codes).subspan(first, count), nullptr,
+                     [&](const TextFeatures& text) {
+                       const std::span<const Token> tokens = text.analysis.tokens;
+                       *share++ = static_cast<double>(std::ranges::count_if(tokens, &Token::is_unspaced)) /
+                                  static_cast<double>(std::max<size_t>(tokens.size(), 1));
+                     });
+  });
+  return embedded;
+}
+
+bool is_unspaced_cell(const EmbeddedTexts& embedded, std::span<const uint32_t> members) {
+  double sum = 0;
+  for (const uint32_t index : members) {
+    sum += embedded.unspaced_shares[index];
+  }
+  return sum > kMinUnspacedShare * static_cast<double>(members.size());
 }
 
 CellMembers assign_codes(std::span<const Code> codes, const std::vector<Code>& centers) {
@@ -91,8 +123,12 @@ std::vector<size_t> list_nearest_cells(const std::vector<Code>& centers, size_t 
 
 }  // namespace
 
-std::shared_ptr<const CellModel> fit_cells(std::span<const Code> codes, uint32_t axis_count, uint64_t seed) {
-  DRIFTLESS_CHECK(!codes.empty());
+std::shared_ptr<const CellModel> fit_cells(const ModelParameters& parameters,
+                                           std::span<const std::string_view> texts, uint32_t axis_count,
+                                           uint64_t seed) {
+  DRIFTLESS_CHECK(!texts.empty());
+  const EmbeddedTexts embedded = embed_texts(parameters, texts);
+  const std::span<const Code> codes = embedded.codes;
   std::vector<Code> centers = fit_centers(codes, seed);
   const CellMembers members = assign_codes(codes, centers);
   std::vector<Eigen::MatrixXd> moments(centers.size());
@@ -104,8 +140,9 @@ std::shared_ptr<const CellModel> fit_cells(std::span<const Code> codes, uint32_t
   const Eigen::MatrixXd global_prior = std::accumulate(moments.begin(), moments.end(), zero) *
                                        (kGlobalCodeCount / static_cast<double>(codes.size()));
 
-  CellAxes axes = {static_cast<uint32_t>(centers.size()), axis_count,
-                   std::vector<Code>(centers.size() * axis_count)};
+  const uint32_t stored_axis_count = std::max(axis_count, kMinStoredAxisCount);
+  CellAxes axes = {static_cast<uint32_t>(centers.size()), stored_axis_count,
+                   std::vector<Code>(centers.size() * stored_axis_count)};
   run_in_parallel(centers.size(), 1, [&](size_t cell, size_t /*count*/) {
     Eigen::MatrixXd neighbor_moments = zero;
     size_t neighbor_code_count = 1;
@@ -118,8 +155,10 @@ std::shared_ptr<const CellModel> fit_cells(std::span<const Code> codes, uint32_t
     const Eigen::SelfAdjointEigenSolver<Eigen::MatrixXd> solver(
         moments[cell] + global_prior +
         neighbor_moments * (kNeighborCodeCount / static_cast<double>(neighbor_code_count)));
-    for (uint32_t axis = 0; axis < axis_count; ++axis) {
-      axes.axes[cell * axis_count + axis] =
+    const uint32_t used_axis_count =
+        is_unspaced_cell(embedded, members[cell]) ? stored_axis_count : axis_count;
+    for (uint32_t axis = 0; axis < used_axis_count; ++axis) {
+      axes.axes[cell * stored_axis_count + axis] =
           quantize_direction(solver.eigenvectors().col(kDimensionCount - 1 - axis));
     }
   });

@@ -10,6 +10,8 @@ namespace driftless {
 namespace {
 
 // journal/cell-space.md compares other values of these constants.
+// Enough for a phrase of three words with its pairs. With 16, a search takes 1.5 times as long.
+constexpr uint32_t kFittedQueryTermCount = 5;
 constexpr uint32_t kFittedWeightSum = 90;
 // The cells of an unfitted model keep little of a code, so its terms decide.
 constexpr uint32_t kUnfittedWeightSum = kMaxTermWeightSum;
@@ -67,7 +69,7 @@ std::vector<CountedPair> count_pairs(const TokenizerSettings& tokenizer, uint32_
 
 std::shared_ptr<const TermModel> fit_terms(const TokenizerSettings& tokenizer, std::span<const Term> words,
                                            std::span<const std::string_view> texts) {
-  TermSettings settings = {.max_query_term_count = kMaxQueryTermCount,
+  TermSettings settings = {.max_query_term_count = kFittedQueryTermCount,
                            .query_weight_sum = kFittedWeightSum,
                            .unknown_word_weight = compute_weight(0, texts.size(), kWordScale),
                            .unknown_stem_weight = compute_weight(0, texts.size(), kStemScale)};

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "common/concurrency/parallel.h"
 #include "embedding/fitting/cell_fitting.h"
 #include "embedding/fitting/model_fitting.h"
 #include "embedding/fitting/projection_fitting.h"
@@ -49,16 +48,6 @@ void limit_sample_bytes(std::vector<SampledText>& sample, SplitMix& generator) {
   }
 }
 
-std::vector<Code> compute_codes(const ModelParameters& parameters, std::span<const std::string_view> texts) {
-  constexpr size_t kTextsPerTask = 1024;
-  std::vector<Code> codes(texts.size());
-  run_in_parallel(texts.size(), kTextsPerTask, [&](size_t first, size_t count) {
-    Pipeline(parameters, get_fastest_embedding_kernel())
-        .embed_exact(texts.subspan(first, count), std::span(codes).subspan(first, count));
-  });
-  return codes;
-}
-
 // Adds the anchors and their reference outputs.
 ModelBundlePointer build_bundle(ModelContents contents, std::span<const std::string> spellings) {
   contents.anchor_texts = build_anchor_texts(contents.parameters, spellings);
@@ -89,7 +78,7 @@ ModelBundlePointer create_seeded_model(uint64_t seed, uint32_t format_version) {
   parameters.projection = create_identity_projection();
   contents.statistics.inverse_frequencies.assign(keys.size(), TermStatistics::kInverseFrequencyScale / 2);
   if (format_version >= 3) {
-    parameters.cells = create_seeded_cells(seed, kDefaultAxisCount);
+    parameters.cells = create_seeded_cells(seed, kMinStoredAxisCount);
     parameters.terms = create_unfitted_terms(*parameters.tokenizer.vocabulary);
   }
   return build_bundle(std::move(contents), spellings);
@@ -121,7 +110,7 @@ ModelBundlePointer fit_model(std::span<const std::string_view> texts, const FitO
   if (options.format_version >= 3) {
     report_progress("fitting the cells");
     contents.parameters.cells =
-        fit_cells(compute_codes(contents.parameters, options.cell_texts.empty() ? texts : options.cell_texts),
+        fit_cells(contents.parameters, options.cell_texts.empty() ? texts : options.cell_texts,
                   options.axis_count, options.seed);
     contents.parameters.terms = fit_terms(contents.parameters.tokenizer, fitted.terms, texts);
   }

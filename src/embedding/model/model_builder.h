@@ -15,13 +15,13 @@
 namespace driftless {
 
 inline constexpr uint32_t kDefaultModelFormat = 3;
-// journal/cell-space.md compares 16, 24 and 32.
-inline constexpr uint32_t kDefaultAxisCount = 16;
+// Each further four make a search about 1.6 times as slow, and rank slightly better: journal/cell-space.md.
+inline constexpr uint32_t kDefaultAxisCount = 8;
 
 struct FitOptions {
   uint64_t seed = 0;
   uint32_t format_version = kDefaultModelFormat;  // 2 or 3.
-  uint32_t axis_count = kDefaultAxisCount;        // Of format 3: 16, 24 or 32.
+  uint32_t axis_count = kDefaultAxisCount;        // Of format 3: see fit_cells.
   // If not empty, the cells of format 3 are fitted on these texts instead.
   std::span<const std::string_view> cell_texts;
 };

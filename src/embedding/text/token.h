@@ -24,6 +24,8 @@ struct Token {
   uint16_t spelling_size;
   uint16_t flags;
 
+  // True for a character of a script without spaces, and for a pair of them.
+  bool is_unspaced() const { return (flags & (kUnspaced | kBigram)) != 0; }
   // False for a token that only combines others.
   bool has_own_position() const { return (flags & (kCompound | kBigram)) == 0; }
 };

@@ -208,12 +208,13 @@ TEST(Terms, a_query_keeps_its_heaviest_terms_with_a_fixed_sum_of_weights) {
               (text == "lease" ? kMaxTermWeightSum : settings.query_weight_sum) * kTermWeightUnit);
   }
   EXPECT_GT(compute_term_score(model, long_text, "qx7"), 0);
+  EXPECT_EQ(embed_query(model, "任何一方均可提前通知解除本合同").terms.size(), kMaxQueryTermCount);
   EXPECT_THAT(embed_query(model, "the").terms, testing::IsEmpty());
   EXPECT_THAT(embed_query(model, "").terms, testing::IsEmpty());
 }
 
 TEST(CellFitting, keeps_most_of_each_code_and_accepts_a_single_text) {
-  const ModelBundlePointer model = fit_model(get_training_texts(), {.format_version = 3});
+  const ModelBundlePointer model = fit_model(get_training_texts(), {.axis_count = 16});
   const CellAxes& axes = *model->get_scorer()->find_cell_axes();
   for (const std::string_view text : std::span(get_training_texts()).first(50)) {
     const CellPassage passage = embed_passage(model, text);
@@ -223,6 +224,24 @@ TEST(CellFitting, keeps_most_of_each_code_and_accepts_a_single_text) {
   }
   const ModelBundlePointer tiny = fit_model(std::span(get_training_texts()).first(1), {.format_version = 3});
   EXPECT_EQ(tiny->get_scorer()->find_cell_axes()->cell_count, 1);
+}
+
+TEST(CellFitting, only_cells_of_scripts_without_spaces_use_all_stored_axes) {
+  std::vector<std::string> texts(get_training_texts().begin(), get_training_texts().end());
+  std::erase_if(texts, [](const std::string& text) { return text.ends_with(kTrainingSentences.back()); });
+  SplitMix generator(4);
+  for (size_t character_count = 0; character_count < 4000; ++character_count) {
+    append_utf8(0x4E00 + generator.draw_index(200),
+                character_count % 20 == 0 ? texts.emplace_back() : texts.back());
+  }
+  const ModelBundlePointer model =
+      fit_model(std::vector<std::string_view>(texts.begin(), texts.end()), {.axis_count = 8});
+  const auto uses_later_axes = [&](std::string_view text) {
+    const CellCoordinates coordinates = embed_passage(model, text).coordinates;
+    return std::any_of(coordinates.begin() + 8, coordinates.end(), std::identity());
+  };
+  EXPECT_FALSE(uses_later_axes(texts.front()));
+  EXPECT_TRUE(uses_later_axes(texts.back()));
 }
 
 TEST(CellSection, rejects_a_wrong_size_and_each_field_out_of_range) {
