@@ -1,9 +1,9 @@
 // The state machine that runs embedded searches. It has no I/O, clock or thread. Gateways and aggregators
 // drive it with sockets, and the latency simulator with a model of them.
 //
-// A search waits for a batch, and then passes through rounds. In a wide cluster, a probe of a few nodes first
-// gives it a threshold. The scan returns the hits within that threshold with their texts, and is repeated if
-// the threshold was too tight. A fetch follows only if a winner lacks its text.
+// A search waits for a batch, and then passes through rounds. If the shards are large, a probe of a few nodes
+// first gives it a threshold. The scan returns the best hits with their texts, and is repeated if a guessed
+// limit was too tight. A fetch follows only if a winner lacks its text.
 #pragma once
 
 #include <map>

@@ -1,4 +1,4 @@
-"""On a wide cluster of model format 3, a probe gives each search a threshold, and answers stay exact."""
+"""A probe gives each search a threshold, and answers stay exact."""
 
 import re
 from concurrent.futures import ThreadPoolExecutor
