@@ -15,13 +15,15 @@ std::vector<std::unique_ptr<EventLoop>> create_loops(size_t loop_count) {
   return loops;
 }
 
-// With fewer loops, the search loop serves HTTP too. Most of a search's time is spent on its HTTP loop, so a
-// single one would saturate beside an idle core.
-constexpr size_t kMinLoopCountWithSearchLoop = 3;
-
+// Returns the loops to which connections are assigned in rotation.
 std::vector<EventLoop*> select_http_loops(const std::vector<std::unique_ptr<EventLoop>>& loops) {
+  // Four fifths of a search's time are spent on its HTTP loop, so two loops are equally busy when the search
+  // loop has a third of the connections. See journal/gateway-time.md.
+  if (loops.size() == 2) {
+    return {loops[1].get(), loops[0].get(), loops[1].get()};
+  }
   std::vector<EventLoop*> http_loops;
-  for (size_t index = loops.size() < kMinLoopCountWithSearchLoop ? 0 : 1; index < loops.size(); ++index) {
+  for (size_t index = loops.size() == 1 ? 0 : 1; index < loops.size(); ++index) {
     http_loops.push_back(loops[index].get());
   }
   return http_loops;

@@ -25,6 +25,7 @@ struct GatewayOptions {
   RpcCredentials credentials;
   TlsContextPointer http_tls;  // For clients, which need no certificate. Set if RPC uses TLS.
   // Event loops. With more than one, the first runs the searches' calls to nodes and the others serve HTTP.
+  // Of two, both do.
   size_t loop_count = 1;
   size_t worker_count = 1;
   SearchOptions search;

@@ -21,9 +21,10 @@ using HttpHandler = std::function<Task<HttpResponse>(HttpRequest)>;
 // Runs like the handler, but before a body is read. Returns the body's limit in bytes, or the refusal.
 using HttpHeadCheck = std::function<tl::expected<size_t, HttpResponse>(const HttpRequest& head)>;
 
-// Spreads connections over the loops. It answers 413 itself for a body above its limit, which is at most
-// kMaxRequestBodyBytes, and 429 when requests or responses exceed their memory budget. It closes the
-// connections of slow clients when a budget runs low, and idle ones when descriptors do.
+// Spreads connections over the loops, in proportion to how often each is listed. It answers 413 itself for a
+// body above its limit, which is at most kMaxRequestBodyBytes, and 429 when requests or responses exceed
+// their memory budget. It closes the connections of slow clients when a budget runs low, and idle ones when
+// descriptors do.
 class HttpServer {
  public:
   // body_workers decompress bodies and join large ones. If it is null, the connection's loop does.

@@ -1,0 +1,67 @@
+# Halving a gateway's time per search
+
+**The target of 100 µs was missed.** A mixed search in model format 3 takes 230 to 250 µs on a saturated gateway, against 190 to 230 for
+`5c69bda` in format 2. Half of that is the check of the winners, which embeds about 18 hits again.
+
+All timings are through HTTP on an eight-core AMD EPYC virtual machine (Linux 7.3), with the mixed profile, one shard of 50,000 passages, the node
+on four cores and the gateway on two. A run lasts 3 or 4 s, without a warm-up, so its p99 includes the opening of connections. The time is that
+of all the gateway's threads, divided by the searches sent. The answers were not compared with an exhaustive search in these runs.
+
+## Where the time goes
+
+| Part, by `perf` at 5,000 searches/s in format 3 | Share | At 240 µs |
+|---|---|---|
+| Embedding and scoring the hits and the query | 51% | 122 |
+| The kernel, mostly sending the response and waking threads | 21% | 50 |
+| Event loop and coroutines | 5% | 11 |
+| Search protocol | 4% | 10 |
+| Allocator | 4% | 9 |
+| JSON | 4% | 9 |
+| HTTP | 3% | 8 |
+| Protobuf, filters, metrics, RPC frames and the rest | 8% | 21 |
+
+So even a free check of the winners would leave about 120 µs, and free HTTP, JSON and event loop would save 12%. Outside the embedder and the
+kernel, no function exceeds about 1%. Checking only some of the hits would save most, but it would weaken a layer of drift detection, so we keep
+the whole check.
+
+## Threads
+
+The time per search depends more on wake-ups than on any code. In format 2 it is 390 µs at 2,000/s and 240 at 5,000/s. With `--threads 1`,
+which saves the two hops between the HTTP loop and the search loop, it falls from 391 to 326 µs at 2,000/s, and from 268 to 226 at 4,000/s (means
+of two runs), but one core is then the limit.
+
+On two cores, the single HTTP loop had four fifths of the work, and saturated beside a mostly idle search loop. Each pair of rows is from three
+alternating runs at 7,000/s:
+
+| Share of the connections on the search loop | Format | Full answers | p50, ms |
+|---|---|---|---|
+| None | 2 | 92%, 89%, 93% | 76, 52, 62 |
+| A half | 2 | All | 21, 12, 8 |
+| A half | 3 | 92%, all, all | 73, 60, 68 |
+| **A third** | 3 | All, 96%, all | 36, 30, 8 |
+
+The time per search did not change. Two cores in format 3 hold a p99 of 20 to 29 ms at 5,000/s, and 7,000/s is beyond them: the best of the three
+runs had 48 ms. With more loops the search loop serves no connection, as before.
+
+A search coordinator for each loop would save the hops too. It was not built, because each loop would send its own smaller batches, and one loop
+at 2,000/s already costs more per search (326 µs) than two that share a coordinator at 4,000/s (268).
+
+## Changes without a gain
+
+Two clusters ran at once at 900 searches/s each, with their gateways on the same core, in format 2. The patches are in
+[experiments/gateway](../experiments/gateway).
+
+| Change | Time per search in three runs |
+|---|---|
+| JSON strings are escaped into a stack buffer | +0.7%, +0.8%, +0.9% |
+| That, and a response's head and body fill the first TLS record, with TLS | +0.9%, -0.4%, -1.1% |
+
+In a profile with TLS and a key, on a busy machine, TLS had 13% including the handshakes. The audit log had 0.6% in its own code and 7% in
+`fdatasync`, which runs every 20 ms whatever the rate. A longer interval would lose more lines to a power loss, so it stays.
+
+## The RPC transport on a wide fleet
+
+An aggregating gateway of a wide fleet used 0.4 cores in one profile of 3 s, and its busiest thread, the aggregator's, 0.2.
+The RPC code itself had 2% and the event loop 8%. The kernel had 39%: 17 in waiting and waking, 10 in sending and 6 in receiving. Frames for one
+peer already share a write, and each peer needs a packet of its own, so only fewer messages would help. No thread was near saturation, so the
+connections were not spread over more threads. That fleet had at most 68 machines, and one of 200 was not profiled.
