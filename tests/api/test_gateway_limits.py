@@ -106,3 +106,12 @@ def test_an_abandoned_search_does_not_count_as_failed(cluster, connect):
     wait_until(lambda: "driftless_searches_abandoned_total 1" in read_metrics(), "the search ends")
     cluster.resume_processes("node-0")
     assert list_outcomes() == initial_outcomes
+
+
+@pytest.mark.parametrize("thread_count", [1, 2, 3])
+def test_every_connection_is_served_with_any_thread_count(start_cluster, thread_count):
+    cluster = start_cluster(shards=1, nodes=1, gateways=1, gateway_argument=f"--threads={thread_count}")
+    for index in range(6):  # Consecutive connections go to different loops.
+        client = Client(cluster.urls[0])
+        client.put_passage(str(index), "audit rights")
+        assert len(client.search("audit")["hits"]) == index + 1
