@@ -263,6 +263,20 @@ def test_update_neither_changes_hidden_passages_nor_hides_visible_ones(secured, 
         assert secured.admin.count_passages({"note": 1}) == noted_count
 
 
+@pytest.mark.usefixtures("walled")
+def test_range_names_no_undecided_value_that_the_walls_range_hides(secured):
+    secured.admin.put_passage("undecided", TEXT, {"expires": "01/03/2019"}, {"Date-Order": "keep"})
+    secured.admin.put_passage("decided", TEXT, {"expires": "2022-01-01"})
+    client = secured.connect(secured.create_key("recent", "write", allow={"expires": {"gte": "2020-01-01"}}))
+    for bound in ("2019-01-01", "2020-01-01", "2021-01-01", 2021):
+        request_filter = {"expires": {"gte": bound}}
+        assert client.count_passages(request_filter) == 1
+        assert list_ids(client.search(TEXT, filter=request_filter)) == ["decided"]
+        secured.admin.send_request("POST", "/v1/count", {"filter": request_filter}).expect_error(400)
+    secured.admin.delete_passage("undecided")
+    secured.admin.delete_passage("decided")
+
+
 def test_audit_log_names_every_passage_of_a_large_delete(secured, walled):
     ids = [f"{index:0500}" for index in range(2500)]
     walled.load_passages(

@@ -41,6 +41,14 @@ bool is_subset(const Intervals& inner, const Intervals& outer) {
   });
 }
 
+// Whether `wider` has no effect beside `narrower`. Without it, an undecided term of `narrower` would name a
+// passage that `wider` rejects, which may be a wall.
+bool is_redundant(const Condition& wider, const Condition& narrower) {
+  return is_subset(narrower.intervals, wider.intervals) &&
+         (narrower.undecided_intervals.empty() ||
+          is_subset(narrower.undecided_intervals, wider.undecided_intervals));
+}
+
 bool is_bound_operator(std::string_view name) {
   return name == "gt" || name == "gte" || name == "lt" || name == "lte";
 }
@@ -152,11 +160,10 @@ class FilterBuilder {
                     .intervals = merge_intervals(std::move(accepted)),
                     .undecided_intervals = merge_intervals(std::move(undecided))};
     std::vector<Condition>& requirements = requirements_[added.fields];
-    if (std::ranges::none_of(requirements, [&](const Condition& other) {
-          return is_subset(other.intervals, added.intervals);
-        })) {
-      requirement_count_ -= std::erase_if(
-          requirements, [&](const Condition& other) { return is_subset(added.intervals, other.intervals); });
+    if (std::ranges::none_of(requirements,
+                             [&](const Condition& other) { return is_redundant(added, other); })) {
+      requirement_count_ -=
+          std::erase_if(requirements, [&](const Condition& other) { return is_redundant(other, added); });
       requirements.push_back(std::move(added));
       ++requirement_count_;
     }
