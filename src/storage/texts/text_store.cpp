@@ -422,7 +422,13 @@ Status TextStore::create_pack(uint64_t pack_index, bool has_backlog) {
       batch);
 }
 
-Status TextStore::rewrite_pack(uint64_t pack_index, const TextReplacements& replacements) {
+Status TextStore::rewrite_pack(uint64_t pack_index, TextReplacements replacements) {
+  // An erasure may have removed a text since its copy was fetched, and nothing would remove it again.
+  for (auto& [version, row] : replacements) {
+    const Result<bool> is_version_live = is_live(version);
+    DRIFTLESS_RETURN_IF_ERROR(is_version_live);
+    row.resize(*is_version_live ? row.size() : 0);
+  }
   Result<proto::SupersededVersions> purged = read_purged_versions(pack_index);
   DRIFTLESS_RETURN_IF_ERROR(purged);
   std::ranges::sort(*purged->mutable_versions());

@@ -63,7 +63,7 @@ class TextStore {
   // Creates or rewrites one pack, if there is one to write.
   [[nodiscard]] Status write_next_pack(Version last_version);
   // Writes the pack again, without its purged texts.
-  [[nodiscard]] Status rewrite_pack(uint64_t pack_index, const TextReplacements& replacements = {});
+  [[nodiscard]] Status rewrite_pack(uint64_t pack_index, TextReplacements replacements = {});
 
  private:
   [[nodiscard]] Status create_pack(uint64_t pack_index, bool has_backlog);

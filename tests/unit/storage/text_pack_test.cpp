@@ -233,6 +233,16 @@ TEST_F(TextPackTest, fails_only_the_reads_of_a_damaged_text_until_it_is_replaced
   EXPECT_EQ(failure_count, 0);
 }
 
+TEST_F(TextPackTest, repair_does_not_write_back_a_text_that_was_erased_meanwhile) {
+  write_packs();
+  const std::string row = store->fetch_passage(1).value().value().SerializeAsString();
+  delete_and_purge(1, 4000, 1);
+  EXPECT_EQ(write_packs(), 1);
+  ASSERT_TRUE(store->replace_texts({{1, row}}));
+  EXPECT_FALSE(store->fetch_passage(1).value().has_value());
+  EXPECT_EQ(read_all_texts(*store), expected);
+}
+
 TEST_F(TextPackTest, snapshot_transfers_a_damaged_text_as_damaged) {
   write_packs();
   flip_bit(get_first_pack_path(), 8);
