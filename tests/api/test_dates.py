@@ -76,6 +76,9 @@ def test_a_range_fails_while_it_depends_on_an_unreadable_date(cluster):
         assert all(part in message for part in ('"legacy"', "01/03/2024", "--date-order")), path
     assert client.count_passages(condition | {"client": {"none_of": "acme"}}) == 1000
     assert client.count_passages({"ended": {"gte": 2020, "skip_unreadable": True}}) == 1000
+    preview = {"filter": {"client": "acme", "ended": {"gte": 2020, "skip_unreadable": True}}, "dry_run": True}
+    reply = client.send_request("POST", "/v1/delete", preview).expect_json()
+    assert (reply["deleted_count"], reply["refusal"]) == (0, None)
     client.delete_passage("legacy")
     assert client.count_passages(condition) == 1000
 

@@ -91,10 +91,12 @@ def test_delete_by_document_filter_applies_its_other_conditions_to_an_edited_pas
     assert [index for index in range(3) if cluster.client.get_passage(f"partial#{index}")] == [2]
 
 
-def test_delete_by_filter_spares_a_document_whose_id_is_a_time_of_the_same_day(cluster):
-    ids = ["2024-03-01", "2024-03-01T10:00"]
+@pytest.mark.parametrize(
+    "ids", [("2024-03-01", "2024-03-01T10:00"), ("\u00e9t\u00e9", "e\u0301te\u0301"), (70, "70.0")], ids=ascii
+)
+def test_delete_by_filter_spares_a_document_whose_id_spells_the_same_value(cluster, ids):
     write_documents(cluster, *(make_document(document_id, make_clauses(2)) for document_id in ids))
-    cluster.run_command("delete", "--filter", f"document={ids[0]}")
+    cluster.client.send_request("POST", "/v1/delete", {"filter": {"document": ids[0]}}).expect_json()
     check_document(cluster, ids[0], [])
     check_document(cluster, ids[1], make_clauses(2))
 

@@ -30,10 +30,12 @@ enum NumberSource : char { kNumber = 1, kCanonicalString, kJsonString, kJsonStri
 
 // A JSON scalar and what its text spells.
 struct Scalar {
-  // An identifier has an order if it spells a time, but equals only the same text.
+  // An identifier has an order if it spells a time, but equals only the same bytes.
   explicit Scalar(const json::value& value, bool is_identifier = false)
       : is_number(is_json_number(value)),
-        text(value.is_string() ? normalize_text(value.get_string()) : format_json(value)),
+        text(!value.is_string() ? format_json(value)
+             : is_identifier    ? std::string(value.get_string())
+                                : normalize_text(value.get_string())),
         folded(fold_text(text)),
         number(parse_decimal(folded)) {
     // Of the numbers, only those like 20240301 are dates too.
@@ -236,7 +238,9 @@ TermInterval find_equal_fields(std::string_view name, TextMatch match) {
 
 std::vector<TermInterval> find_equal_terms(std::string_view field, const json::value& scalar,
                                            TextMatch match) {
-  const Scalar operand(scalar, match == TextMatch::kCanonical && is_identifier_field(field));
+  const bool is_identifier = match == TextMatch::kCanonical && is_identifier_field(field);
+  Scalar operand(scalar, is_identifier);
+  operand.is_number &= !is_identifier;  // The number 7 names the ID "7", and not also "7.0".
   if (operand.number) {
     return find_equal_numbers(operand, match);
   }

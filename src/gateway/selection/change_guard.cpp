@@ -39,28 +39,29 @@ json::object make_condition(std::string_view field, std::string_view name, const
 FilterOutline outline_filter(const std::string& text) {
   FilterOutline outline;
   json::array any_spelling_filter;
-  const auto add_condition = [&](const std::string& field, std::string_view name,
-                                 const json::value& operand) {
+  const auto add_conditions = [&](const std::string& field, json::object operators) {
     FieldOperands& operands = outline.fields[field];
     // A document's ID is no name: two spellings are two documents.
-    const bool has_spellings = (name == "any_of" || name == "none_of") && field != kDocumentField;
-    if (has_spellings) {
-      std::ranges::copy(view_elements(operand),
-                        std::back_inserter(name == "any_of" ? operands.required : operands.excluded));
+    if (field != kDocumentField) {
+      if (const json::value* values = operators.if_contains("none_of")) {
+        std::ranges::copy(view_elements(*values), std::back_inserter(operands.excluded));
+      }
+      if (const json::value* values = operators.if_contains("any_of")) {
+        std::ranges::copy(view_elements(*values), std::back_inserter(operands.required));
+        any_spelling_filter.push_back(make_condition(field, kAnySpellingOperator, *values));
+        operators.erase("any_of");
+      }
     }
-    any_spelling_filter.push_back(
-        make_condition(field, has_spellings && name == "any_of" ? kAnySpellingOperator : name, operand));
+    // The other operators stay together, since the bounds and options of a range depend on each other.
+    if (operators.size() > operators.count(kSkipOperator)) {
+      any_spelling_filter.push_back(json::object{{field, std::move(operators)}});
+    }
   };
   const json::value filter = parse_json(text).value();
   for (const json::value& conditions : view_elements(filter)) {
     for (const auto& [field, operand] : conditions.as_object()) {
-      if (!is_json_object(operand)) {
-        add_condition(field, "any_of", operand);
-        continue;
-      }
-      for (const auto& [name, value] : operand.get_object()) {
-        add_condition(field, name, value);
-      }
+      add_conditions(field,
+                     is_json_object(operand) ? operand.get_object() : json::object{{"any_of", operand}});
     }
   }
   outline.any_spelling_filter = format_json(any_spelling_filter);
