@@ -76,6 +76,31 @@ def test_document_write_survives_the_failover_of_the_lock_shard(start_cluster):
     assert cluster.client.count_passages({"document": "lease"}) == len(LONG_CLAUSES)
 
 
+def test_delete_by_document_filter_waits_for_an_amendment(start_cluster):
+    cluster = start_cluster()
+    with start_long_write(cluster) as write:
+        cluster.client.send_request("POST", "/v1/delete", {"filter": {"document": "lease"}}).expect_json()
+        assert write.result().expect_json()["errors"] == []
+    assert cluster.client.count_passages() == 0
+
+
+@pytest.mark.parametrize("is_stored", [False, True], ids=["new_passage", "stored_passage"])
+@pytest.mark.parametrize("metadata", [{}, {"client": "acme"}], ids=["text_edit", "wall"])
+def test_amendment_drops_no_field_that_a_concurrent_put_adds(start_cluster, is_stored, metadata):
+    cluster = start_cluster()
+    last_id = f"lease#{len(LONG_CLAUSES) - 1}"
+    if is_stored:
+        cluster.client.put_passage(last_id, "Stored.")
+    with start_long_write(cluster) as write:
+        cluster.client.put_passage(last_id, "Edited.", metadata)
+        status = write.result().status
+    assert status in ((200, 503) if metadata else (200,))
+    assert cluster.client.get_passage(last_id)["metadata"].items() >= metadata.items()
+    if status == 503:
+        write_documents(cluster, LONG_DOCUMENT)
+        assert cluster.client.count_passages(metadata) == len(LONG_CLAUSES)
+
+
 def test_many_concurrent_amendments_all_succeed_and_leave_one_version(start_cluster):
     cluster = start_cluster()
     versions = [make_clauses(20 + 7 * index, f"Party{index}") for index in range(8)]

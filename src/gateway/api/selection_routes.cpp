@@ -8,7 +8,7 @@
 #include "gateway/api/passage_page_json.h"
 #include "gateway/api/routes.h"
 #include "gateway/api/selection_request.h"
-#include "gateway/selection/filtered_delete.h"
+#include "gateway/documents/filtered_delete.h"
 #include "gateway/selection/passage_listing.h"
 
 namespace driftless {

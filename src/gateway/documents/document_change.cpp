@@ -124,4 +124,14 @@ Status apply_document_line(const DocumentLine& line, std::span<const std::string
   return {};
 }
 
+bool keeps_unnamed_fields(const DocumentChange& change, std::string_view edited_metadata) {
+  const json::object named_fields = parse_metadata(change.line->metadata);
+  const json::object new_fields = parse_metadata(*change.metadata.begin());
+  return std::ranges::all_of(parse_metadata(edited_metadata), [&](const json::key_value_pair& member) {
+    const json::value* new_value = new_fields.if_contains(member.key());
+    return member.value().is_null() || member.key() == kDocumentField ||
+           named_fields.contains(member.key()) || (new_value != nullptr && *new_value == member.value());
+  });
+}
+
 }  // namespace driftless

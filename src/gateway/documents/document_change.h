@@ -1,6 +1,7 @@
 // Decides what the lines of a request do to the stored documents. Has no I/O.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <span>
@@ -11,7 +12,7 @@ namespace driftless {
 
 // One document, from its stored state to the one that the lines leave.
 struct DocumentChange {
-  std::vector<uint64_t> stored_indexes;  // The N of each stored passage ID#N.
+  absl::flat_hash_map<uint64_t, Version> stored_versions;  // By the N of each stored passage ID#N.
   // The distinct metadata of the passages. After a line that is not a delete, it has one element.
   absl::flat_hash_set<std::string> metadata;
   // The last line that is accepted for this document, if any. It decides the texts.
@@ -38,5 +39,9 @@ struct DocumentRules {
 // field, and with kForbidden if one of them, or the new metadata, does not match the mandatory filter.
 [[nodiscard]] Status apply_document_line(const DocumentLine& line, std::span<const std::string> ids,
                                          std::span<DocumentChange> changes, DocumentRules& rules);
+
+// For a passage that a put has edited since it was read. Returns whether the new passages keep each of its
+// fields that change.line does not name.
+bool keeps_unnamed_fields(const DocumentChange& change, std::string_view edited_metadata);
 
 }  // namespace driftless

@@ -13,6 +13,8 @@ namespace {
 
 // Each passage repeats its document's metadata, so a group is expanded only this much at a time.
 constexpr size_t kMaxStepBytes = size_t{8} << 20;
+// How often a passage is sent again because another request has just written it.
+constexpr size_t kMaxRetryCount = 32;
 
 // What the groups of one request share.
 struct RequestState {
@@ -55,31 +57,40 @@ class GroupWrite {
   struct PassageReference {
     size_t document_index = 0;
     uint64_t passage_index = 0;
+    size_t retry_count = 0;
   };
   enum class Phase { kPut, kDelete };
+  using StoredPassageVisitor =
+      std::function<Status(const proto::DocumentPassage&, const std::string& metadata)>;
 
   Task<Status> replace_documents() {
-    Status status = co_await read_stored_passages();
+    const StoredPassageVisitor add_passage = [this](const proto::DocumentPassage& passage,
+                                                    const std::string& metadata) {
+      DocumentChange& change = changes_[passage.document_index()];
+      change.stored_versions[passage.passage_index()] = passage.version();
+      change.metadata.insert(metadata);
+      return Status();
+    };
+    Status status = co_await visit_stored_passages(add_passage);
     if (status) {
       status = co_await run_work(&context_.workers, [this] { return apply_lines(); });
     }
     for (const Phase phase : {Phase::kPut, Phase::kDelete}) {
-      const std::vector<PassageReference> passages = list_passages(phase);
-      for (std::span rest = passages; status && !rest.empty();) {
-        status = co_await write_step(phase, rest);
+      for (std::vector<PassageReference> passages = list_passages(phase); status && !passages.empty();) {
+        status = co_await write_step(phase, passages);
       }
     }
     co_return status;
   }
 
-  Task<Status> read_stored_passages() {
-    const DocumentPageVisitor add_page = [this](const proto::DocumentResponse& page) {
+  Task<Status> visit_stored_passages(const StoredPassageVisitor& visit_passage) {
+    const DocumentPageVisitor add_page = [&](const proto::DocumentResponse& page) {
+      Status status;
       for (const proto::DocumentPassage& passage : page.passages()) {
-        DocumentChange& change = changes_[passage.document_index()];
-        change.stored_indexes.push_back(passage.passage_index());
-        change.metadata.insert(page.metadata(static_cast<int>(passage.metadata_index())));
+        status = status ? visit_passage(passage, page.metadata(static_cast<int>(passage.metadata_index())))
+                        : status;
       }
-      return make_ready_task(Status());
+      return make_ready_task(std::move(status));
     };
     const ShardVisitor read_shard = [&](ShardId shard) {
       return visit_document_passages(context_, shard, ids_, add_page);
@@ -110,7 +121,7 @@ class GroupWrite {
       for (size_t index = 0; phase == Phase::kPut && index < passage_count; ++index) {
         passages.push_back({document_index, index});
       }
-      for (const uint64_t index : change.stored_indexes) {
+      for (const auto& [index, version] : change.stored_versions) {
         if (phase == Phase::kDelete && index >= passage_count) {
           passages.push_back({document_index, index});
         }
@@ -121,6 +132,22 @@ class GroupWrite {
 
   std::string get_passage_id(PassageReference passage) const {
     return format_passage_id({ids_[passage.document_index], passage.passage_index});
+  }
+
+  // Returns zero if the passage was absent.
+  Version get_stored_version(PassageReference passage) const {
+    const auto& versions = changes_[passage.document_index].stored_versions;
+    const auto found = versions.find(passage.passage_index);
+    return found == versions.end() ? 0 : found->second;
+  }
+
+  // Puts of single passages take no lock, and one may have added a wall's field since the read.
+  void require_stored_version(PassageReference passage, proto::WriteCondition& condition) const {
+    if (const Version version = get_stored_version(passage); version != 0) {
+      condition.mutable_if_match()->add_versions(version);
+    } else {
+      condition.mutable_if_none_match()->set_matches_any(true);
+    }
   }
 
   // Plans a prefix of passages. A line number is an index in passages.
@@ -138,14 +165,18 @@ class GroupWrite {
       }
       size_bytes += line.passage.id.size() + line.passage.text.size() + line.passage.metadata.size();
       // apply_document_line has checked the metadata against the mandatory filter.
-      DRIFTLESS_RETURN_IF_ERROR(add_bulk_line(plan, planned_count, std::move(line), Filter()));
+      const Result<proto::Mutation*> mutation = add_bulk_line(plan, planned_count, std::move(line), Filter());
+      DRIFTLESS_RETURN_IF_ERROR(mutation);
+      if (phase == Phase::kPut) {
+        require_stored_version(passage, *(*mutation)->mutable_condition());
+      }
     }
     identify_batches(plan, {.caller = {.mandatory_filter = state_.request.caller.mandatory_filter}}, 0);
     return plan;
   }
 
-  // Writes a prefix of passages, and removes it.
-  Task<Status> write_step(Phase phase, std::span<const PassageReference>& passages) {
+  // Writes a prefix of passages, and replaces it by those that have to be sent again.
+  Task<Status> write_step(Phase phase, std::vector<PassageReference>& passages) {
     size_t planned_count = 0;
     Result<BulkPlan> plan =
         co_await run_work(&context_.workers, [&] { return plan_step(phase, passages, planned_count); });
@@ -161,18 +192,70 @@ class GroupWrite {
     const BulkResult result = co_await await_callback<BulkResult>([&](auto on_done) {
       write_bulk(context_, std::move(*plan), state_.request.http.connection, std::move(on_done));
     });
-    co_return record_result(phase, std::exchange(passages, passages.subspan(planned_count)), result);
+    const Result<std::vector<PassageReference>> conflicts = record_result(phase, passages, result);
+    if (!conflicts) {
+      co_return tl::unexpected(conflicts.error());
+    }
+    passages.erase(passages.begin(), passages.begin() + static_cast<ptrdiff_t>(planned_count));
+    passages.insert(passages.begin(), conflicts->begin(), conflicts->end());
+    if (conflicts->empty()) {
+      co_return Status();
+    }
+    co_return co_await read_edited_passages(*conflicts, result.errors.front().error);
   }
 
-  Status record_result(Phase phase, std::span<const PassageReference> passages, const BulkResult& result) {
+  // Updates the stored versions of the conflicts. Fails if writing one of them would drop a field. Fails with
+  // `rejection` if none has changed, which means that the lock is revoked or a passage is hidden.
+  Task<Status> read_edited_passages(std::span<const PassageReference> conflicts, const Error& rejection) {
+    absl::flat_hash_map<std::pair<size_t, uint64_t>, Version> versions;
+    for (const PassageReference& passage : conflicts) {
+      versions[{passage.document_index, passage.passage_index}] = 0;
+    }
+    const StoredPassageVisitor check_passage = [&](const proto::DocumentPassage& passage,
+                                                   const std::string& metadata) -> Status {
+      const auto found = versions.find({passage.document_index(), passage.passage_index()});
+      if (found == versions.end()) {
+        return {};
+      }
+      found->second = passage.version();
+      if (!keeps_unnamed_fields(changes_[passage.document_index()], metadata)) {
+        return make_error(ErrorCode::kConflict,
+                          "another request has changed the metadata of the document \"{}\"",
+                          ids_[passage.document_index()]);
+      }
+      return {};
+    };
+    if (const Status status = co_await visit_stored_passages(check_passage); !status) {
+      co_return status;
+    }
+    bool has_changed = false;
+    for (const PassageReference& passage : conflicts) {
+      const Version version = versions.at({passage.document_index, passage.passage_index});
+      has_changed |= version != get_stored_version(passage);
+      changes_[passage.document_index].stored_versions[passage.passage_index] = version;
+    }
+    co_return has_changed ? Status() : tl::unexpected(rejection);
+  }
+
+  // Returns the puts whose condition has failed.
+  Result<std::vector<PassageReference>> record_result(Phase phase, std::span<const PassageReference> passages,
+                                                      const BulkResult& result) {
     for (const auto& [index, version] : result.versions) {
       if (phase == Phase::kDelete) {
         DRIFTLESS_RETURN_IF_ERROR(state_.deletions.record_id(get_passage_id(passages[index])));
       }
     }
-    // This includes a passage that a put has moved behind the caller's wall since the read. The other
-    // passages are written, so that is no 403 either.
-    return result.errors.empty() ? Status() : tl::unexpected(result.errors.front().error);
+    std::vector<PassageReference> conflicts;
+    for (const auto& [index, error] : result.errors) {
+      PassageReference& passage = conflicts.emplace_back(passages[index]);
+      // This includes a passage that a put has moved behind the caller's wall since the read. The other
+      // passages are written, so that is no 403 either.
+      if (phase != Phase::kPut || error.code != ErrorCode::kPreconditionFailed ||
+          ++passage.retry_count > kMaxRetryCount) {
+        return tl::unexpected(error);
+      }
+    }
+    return conflicts;
   }
 
   RequestState& state_;

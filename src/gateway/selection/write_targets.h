@@ -26,6 +26,8 @@ class WriteTargets {
 
   // Visits the targets in one shard, a batch at a time. Each is visited once, unless it is edited meanwhile.
   Task<Status> visit_shard_targets(ShardId shard, const Visitor& visit_targets) const;
+  // The IDs that the filter requires `document` to equal, if any.
+  std::span<const std::string> get_document_ids() const { return document_ids_; }
   // How many shards to change at a time.
   size_t get_write_concurrency() const;
   // Whether a stored value can make the filter invalid. count_targets() finds out before any change.

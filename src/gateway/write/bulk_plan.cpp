@@ -13,8 +13,8 @@ constexpr size_t kMaxBatchMutationCount = 1024;
 
 }  // namespace
 
-Result<const proto::Mutation*> add_bulk_line(BulkPlan& plan, uint64_t line_number, PassageLine line,
-                                             const Filter& mandatory_filter) {
+Result<proto::Mutation*> add_bulk_line(BulkPlan& plan, uint64_t line_number, PassageLine line,
+                                       const Filter& mandatory_filter) {
   const Passage& passage = line.passage;
   const size_t payload_bytes = passage.id.size() + passage.text.size() + passage.metadata.size();
   std::vector<BulkBatch>& batches =
@@ -27,7 +27,7 @@ Result<const proto::Mutation*> add_bulk_line(BulkPlan& plan, uint64_t line_numbe
   DRIFTLESS_RETURN_IF_ERROR(add_mutation(batch.batch, std::move(line), mandatory_filter));
   batch.line_numbers.push_back(line_number);
   batch.payload_bytes += payload_bytes;
-  return &*batch.batch.mutations().rbegin();
+  return &*batch.batch.mutable_mutations()->rbegin();
 }
 
 void identify_batches(BulkPlan& plan, const WriteOrigin& origin, uint64_t request_hash) {

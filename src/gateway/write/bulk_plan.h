@@ -34,8 +34,8 @@ struct BulkPlan {
 };
 
 // Appends line to the batches of its shard, as add_mutation does, and returns its mutation.
-[[nodiscard]] Result<const proto::Mutation*> add_bulk_line(BulkPlan& plan, uint64_t line_number,
-                                                           PassageLine line, const Filter& mandatory_filter);
+[[nodiscard]] Result<proto::Mutation*> add_bulk_line(BulkPlan& plan, uint64_t line_number, PassageLine line,
+                                                     const Filter& mandatory_filter);
 // Calls identify_batch for each batch, once all lines are added.
 void identify_batches(BulkPlan& plan, const WriteOrigin& origin, uint64_t request_hash);
 
