@@ -83,3 +83,32 @@ A build without barriers and locks showed whether the audit can see these faults
 |---|---|---|
 | All clients amend one document at whole seconds; an abandoned put is one step of a longer action | No violation in 83,557 operations. The clients spent each fault blocked in an earlier step. | None in 125,238 |
 | One client sends two amendments at once; a loop of only an abandoned put and a document delete | 9 mixed documents, and 13 reads or files that had a deleted passage, in 74,895 | None in 82,854 |
+
+## Timings
+
+Medians in ms of `bench/clients/measure_contracts.py`, with 8 shards of one replica on 8 virtual AMD EPYC (Zen 5) cores that servers and
+clients share, beside 100 mixed searches a second. The first table alternates both builds three times over HTTP, at 500,000 passages. The
+new build also has model format 3, and its delete has the checks for a mistaken filter, so the difference is not that of the lock alone.
+
+| Operation | `5c69bda` | Now |
+|---|---|---|
+| Amend a contract of 100 passages | 15.8, 17.1, 14.6 | 16.6, 16.7, 13.4 |
+| Write 200 such contracts | 617, 662, 683 | 647, 688, 712 |
+| Write one of 17,500 passages | 531, 616, 655 | 809, 641, 769 |
+| Delete 50 passages by filter | 12.7, 13.6, 10.8 | 22.3, 20.9, 17.5 |
+
+One run each, at 5 million passages:
+
+| Operation | HTTP | Command line | Python |
+|---|---|---|---|
+| Amend a contract | 18 | 53 | 19 |
+| Read a contract | 4 | 31 | 4 |
+| Read 3 passages of a document of 17,000; all of it | 26; 630 | 55; 684 | 25; 753 |
+| Update 50 passages; 50,000 | 37; 4,207 | 72; 3,764 | 39; 4,352 |
+| Delete 50 passages; about 48,000 | 36; 1,706 | 61; 1,856 | 35; 1,598 |
+
+At 200,000 passages, reads take the same time, and an update of 50 passages takes 28 to 54 ms. Each page of a read lists the whole document,
+which explains the 26 ms. Reads, updates and deletes left every concurrent search full, apart from the run that directly followed the loads.
+Writing large documents in a closed loop did not: 75% to 100% of the searches were answered in full.
+That happened in 7 of the 12 such runs at 200,000 and 5 million passages, and in none at 500,000. The cause was not found. A separate run of
+25 s at 2 million passages answered all 2,437 searches, with a p99 of 40 ms beside document writes and 55 ms beside bulk writes.
