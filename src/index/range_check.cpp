@@ -16,30 +16,48 @@ std::optional<RowBitmap> find_rows(const Filter& filter, const SegmentView& view
                                                   : std::optional(evaluation.take_accepted_rows());
 }
 
+Status check_segment(const Filter& filter, const Condition& range, const SegmentView& view, WorkCost& cost) {
+  const Condition is_undecided{range.fields, range.undecided_intervals};
+  if (!find_rows({{is_undecided}}, view, cost)) {
+    return {};
+  }
+  Filter candidates = accept_undecided_terms(filter);
+  candidates.conditions.push_back(is_undecided);
+  Status status;
+  if (const std::optional<RowBitmap> rows = find_rows(candidates, view, cost)) {
+    rows->visit_rows([&](uint32_t row) {
+      if (status && is_row_visible(view, row)) {
+        status = check_range_is_decided(range, view.segment->get_id(row), view.terms->get_terms(row));
+      }
+    });
+  }
+  return status;
+}
+
 }  // namespace
 
-Status check_ranges_are_decided(const Filter& filter, const SegmentView& view, WorkCost& cost) {
-  Status status;
+Status check_ranges_are_decided(const Filter& filter, std::span<const SegmentView* const> segments,
+                                WorkCost& cost) {
   for (const Condition& range : filter.conditions) {
     if (range.undecided_intervals.empty()) {
       continue;
     }
-    const Condition is_undecided{range.fields, range.undecided_intervals};
-    if (!find_rows({{is_undecided}}, view, cost)) {
-      continue;
+    // A range has one field.
+    const uint64_t field_hash = hash_bytes(range.fields.begin);
+    TermTypeSummary::TypeMask undecided_types = 0;
+    for (const TermInterval& interval : range.undecided_intervals) {
+      for (char type = interval.begin.front(); type <= interval.end.front(); ++type) {
+        undecided_types |= TermTypeSummary::get_type_bit(type);
+      }
     }
-    Filter candidates = accept_undecided_terms(filter);
-    candidates.conditions.push_back(is_undecided);
-    if (const std::optional<RowBitmap> rows = find_rows(candidates, view, cost)) {
-      rows->visit_rows([&](uint32_t row) {
-        if (status && is_row_visible(view, row)) {
-          status = check_range_is_decided(range, view.segment->get_id(row), view.terms->get_terms(row));
-        }
-      });
-      DRIFTLESS_RETURN_IF_ERROR(status);
+    for (const SegmentView* view : segments) {
+      if ((view->terms->get_type_summary().get_types(field_hash) & undecided_types) != 0 ||
+          view->terms->get_first_buffered_row() < view->row_count) {
+        DRIFTLESS_RETURN_IF_ERROR(check_segment(filter, range, *view, cost));
+      }
     }
   }
-  return status;
+  return {};
 }
 
 }  // namespace driftless

@@ -8,7 +8,8 @@
 namespace driftless {
 
 // Fails with kInvalidArgument if a visible row has a value that a range of filter cannot decide, and no other
-// condition rules the row out. Without such values, it takes one lookup per range and term table.
-[[nodiscard]] Status check_ranges_are_decided(const Filter& filter, const SegmentView& view, WorkCost& cost);
+// condition rules the row out. A segment without such values costs about one cache miss.
+[[nodiscard]] Status check_ranges_are_decided(const Filter& filter,
+                                              std::span<const SegmentView* const> segments, WorkCost& cost);
 
 }  // namespace driftless

@@ -65,11 +65,9 @@ void Search::prepare_filter(WorkCost& cost) {
   if (!query.filter || query.filter->conditions.empty()) {
     return;
   }
-  for (const SegmentView* view : segments) {
-    if (const Status status = check_ranges_are_decided(*query.filter, *view, cost); !status) {
-      error = status.error();
-      return;
-    }
+  if (const Status status = check_ranges_are_decided(*query.filter, segments, cost); !status) {
+    error = status.error();
+    return;
   }
   filter.emplace(*query.filter, segments);
 }

@@ -22,7 +22,8 @@ FilterEvaluation::FilterEvaluation(const Filter& filter, const TermIndex& index,
   if (filter.conditions.empty()) {
     accepted_rows_.emplace(row_count, /*is_full=*/true);
     accepted_row_count_ = next_row_ = row_count;
-  } else {
+  } else if (index.get_parts().size() > 1 || index.get_first_buffered_row() < row_count) {
+    // Otherwise there is nothing to merge, and the store would only move a cache line between the cores.
     index.record_evaluation();
   }
 }

@@ -147,6 +147,7 @@ std::shared_ptr<TermIndex> TermIndex::copy_index() const {
   copy->parts_ = parts_;
   copy->evaluation_count_ = get_evaluation_count();
   copy->first_buffered_row_ = first_buffered_row_;
+  copy->type_summary_ = type_summary_;
   return copy;
 }
 
@@ -170,6 +171,18 @@ void TermIndexWriter::flush_buffer() {
       {index_->first_buffered_row_,
        TermTable::build_from_rows(std::span(*index_->buffer_).first(buffered_row_count_)),
        replacement->get_evaluation_count()});
+  for (size_t index = 0; index < buffered_row_count_; ++index) {
+    const RowTermsPointer& row = (*index_->buffer_)[index];
+    if (index > 0 && row == (*index_->buffer_)[index - 1]) {
+      continue;
+    }
+    for (const auto& [field, terms] : *row) {
+      const uint64_t field_hash = hash_bytes(field);
+      for (const std::string& term : terms) {
+        replacement->type_summary_.add_types(field_hash, TermTypeSummary::get_type_bit(term.front()));
+      }
+    }
+  }
   replacement->first_buffered_row_ += buffered_row_count_;
   index_ = std::move(replacement);
   buffered_row_count_ = 0;

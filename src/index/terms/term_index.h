@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "index/terms/term_table.h"
+#include "index/terms/term_type_summary.h"
 
 namespace driftless {
 
@@ -25,6 +26,8 @@ class TermIndex {
 
   std::span<const Part> get_parts() const { return parts_; }
   uint32_t get_first_buffered_row() const { return first_buffered_row_; }
+  // Of the rows in the tables.
+  const TermTypeSummary& get_type_summary() const { return type_summary_; }
 
   // True if the row is in a table that failed its checksum. Such a row has no terms, and passes no filter.
   bool is_row_damaged(uint32_t row) const;
@@ -65,6 +68,7 @@ class TermIndex {
   mutable std::atomic<uint64_t> evaluation_count_ = 0;
   uint32_t first_buffered_row_ = 0;
   std::shared_ptr<Buffer> buffer_ = std::make_shared<Buffer>();
+  TermTypeSummary type_summary_;
 };
 
 // Not thread-safe. Every call takes time in proportion to its input, plus about a millisecond at most.

@@ -1,0 +1,33 @@
+// Which types of terms the fields of some rows may have, as a Bloom filter of two cache lines.
+#pragma once
+
+#include <array>
+
+#include "common/hash.h"
+
+namespace driftless {
+
+class TermTypeSummary {
+ public:
+  using TypeMask = uint16_t;
+
+  // The divisor gives each TermType a bit of its own.
+  static TypeMask get_type_bit(char type) { return 1 << static_cast<uint8_t>(type) % 15; }
+
+  // field_hash is the hash_bytes() of a result of encode_field().
+  void add_types(uint64_t field_hash, TypeMask types) {
+    masks_[field_hash % kMaskCount] |= types;
+    masks_[field_hash / kMaskCount % kMaskCount] |= types;
+  }
+
+  // Includes every type that the field has.
+  TypeMask get_types(uint64_t field_hash) const {
+    return masks_[field_hash % kMaskCount] & masks_[field_hash / kMaskCount % kMaskCount];
+  }
+
+ private:
+  static constexpr size_t kMaskCount = 64;
+  std::array<TypeMask, kMaskCount> masks_{};
+};
+
+}  // namespace driftless
