@@ -31,6 +31,7 @@ struct Arguments {
   std::filesystem::path vector_cache;
   CorpusOptions corpus{.passage_count = 5'000'000, .profile = Profile::kMixed};
   size_t shard_count = 1;
+  size_t label_stride = 1;
   std::vector<std::string> workloads = {"mixed"};
   std::vector<size_t> concurrencies = {96};
   std::vector<double> rates;
@@ -102,14 +103,15 @@ double get_processor_seconds() {
   return static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
 }
 
-void load_shards(const Corpus& corpus, const CorpusVectors& vectors, std::deque<ShardIndex>& shards) {
+void load_shards(const Corpus& corpus, const CorpusVectors& vectors, size_t label_stride,
+                 std::deque<ShardIndex>& shards) {
   const size_t row_count = vectors.offsets.size() - 1;
   run_in_parallel(shards.size(), 1, [&](size_t shard, size_t) {
     shards[shard].reserve(row_count / shards.size());
     std::string metadata;
     RowTermsPointer terms;
     for (size_t row = shard; row < row_count; row += shards.size()) {
-      if (std::string next_metadata = corpus.generate_labels(row).format_metadata();
+      if (std::string next_metadata = corpus.generate_labels(row * label_stride).format_metadata();
           next_metadata != metadata) {
         metadata = std::move(next_metadata);
         terms = std::make_shared<const RowTerms>(extract_terms(metadata));
@@ -299,7 +301,7 @@ bool run_benchmark(const Arguments& arguments) {
   for (size_t shard = 0; shard < arguments.shard_count; ++shard) {
     shards.emplace_back(SpaceId{1}, arguments.index).set_scorer(embedder.get_bundle()->get_scorer());
   }
-  load_shards(corpus, embed_corpus(arguments, corpus, embedder), shards);
+  load_shards(corpus, embed_corpus(arguments, corpus, embedder), arguments.label_stride, shards);
   std::vector<Workload> workloads;
   for (const std::string& name : arguments.workloads) {
     Workload& workload = workloads.emplace_back(
@@ -356,6 +358,8 @@ int main(int argc, char** argv) {
                  "File that keeps the vectors of this corpus and model between runs");
   app.add_option("--count", arguments.corpus.passage_count, "Passages in the corpus");
   app.add_option("--shards", arguments.shard_count, "Split the passages over this many indexes");
+  app.add_option("--label-stride", arguments.label_stride,
+                 "Give the rows the metadata that they would have among this many times the shards");
   app.add_option(
          "--workloads", arguments.workloads,
          "Each is `mixed`, or parts joined by +: query kinds, a filter kind, a selectivity, and k as in k100")
