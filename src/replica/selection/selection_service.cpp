@@ -35,6 +35,7 @@ Result<SegmentRows> select_text_matches(TextWorkers& workers, const SelectedShar
       return selection->get_matches();
     }
     after_id = rows.back().id;
+    selection->narrow_candidates();
   }
   return selection->read_all_candidates().map([&] { return selection->get_matches(); });
 }

@@ -72,6 +72,7 @@ Result<IndexHits> search_matches(ScanEngine& engine, TextWorkers& workers,
     if (!hits || nearest->size() < probe.k || are_hits_final(query, *hits, nearest->back().distance)) {
       return hits;
     }
+    selection->narrow_candidates();
   }
   DRIFTLESS_RETURN_IF_ERROR(selection->read_all_candidates());
   return search_rows(query, selection->get_matches());

@@ -68,17 +68,20 @@ Result<TextSelection> TextSelection::create(TextWorkers& workers, std::vector<Se
   selection.conditions_ = detach_text_conditions(filter);
   const Result<Filter> metadata_filter = parse_filter_text(filter);
   DRIFTLESS_RETURN_IF_ERROR(metadata_filter);
-  const Result<std::vector<TermKeys>> alternatives = list_candidate_terms(
+  Result<std::vector<TermKeys>> alternatives = list_candidate_terms(
       workers.get_drift(), selection.shards_.front().snapshot->get_space(), selection.conditions_);
   DRIFTLESS_RETURN_IF_ERROR(alternatives);
+  selection.pending_terms_ = std::move(*alternatives);
   for (const SelectedShard& shard : selection.shards_) {
-    DRIFTLESS_RETURN_IF_ERROR(selection.add_shard(shard, *metadata_filter, *alternatives));
+    DRIFTLESS_RETURN_IF_ERROR(selection.add_shard(shard, *metadata_filter));
+  }
+  if (!selection.conditions_.required_phrases.empty()) {
+    selection.narrow_candidates();
   }
   return selection;
 }
 
-Status TextSelection::add_shard(const SelectedShard& shard, const Filter& filter,
-                                std::span<const TermKeys> alternatives) {
+Status TextSelection::add_shard(const SelectedShard& shard, const Filter& filter) {
   // A version names the same text on every replica, so this may be a successor of the snapshot's replica.
   const ReplicaDataPointer data = workers_.get_host().find_data(shard.shard);
   if (!data) {
@@ -87,25 +90,41 @@ Status TextSelection::add_shard(const SelectedShard& shard, const Filter& filter
   }
   Result<SegmentRows> rows = select_rows(*shard.snapshot, filter, budget_.deadline);
   DRIFTLESS_RETURN_IF_ERROR(rows);
-  SegmentRows rows_without_phrases = *rows;
-  for (const TermKeys& terms : alternatives) {
+  for (size_t index = 0; const SegmentView& view : shard.snapshot->get_segments()) {
+    segment_indexes_[view.segment.get()] = segments_.size();
+    segments_.push_back({&view, data});
+    candidate_count_ += candidates_.emplace_back(std::move((*rows)[index++])).count_rows();
+    matches_.emplace_back(view.row_count);
+  }
+  return {};
+}
+
+void TextSelection::narrow_candidates() {
+  if (pending_terms_.empty()) {
+    return;
+  }
+  SegmentRows rows_without_phrases = candidates_;
+  for (const TermKeys& terms : std::exchange(pending_terms_, {})) {
     SegmentRows rows_with_terms = rows_without_phrases;
-    retain_rows_with_terms(*shard.snapshot, terms, rows_with_terms);
-    for (size_t index = 0; index < rows->size(); ++index) {
+    for (std::span<RowBitmap> rest = rows_with_terms; const SelectedShard& shard : shards_) {
+      const size_t segment_count = shard.snapshot->get_segments().size();
+      retain_rows_with_terms(*shard.snapshot, terms, rest.first(segment_count));
+      rest = rest.subspan(segment_count);
+    }
+    for (size_t index = 0; index < segments_.size(); ++index) {
       rows_without_phrases[index].intersect(rows_with_terms[index], /*is_negated=*/true);
     }
   }
-  for (size_t index = 0; index < rows->size(); ++index) {
-    const SegmentView& view = shard.snapshot->get_segments()[index];
-    segment_indexes_[view.segment.get()] = segments_.size();
-    segments_.push_back({&view, data});
-    (*rows)[index].intersect(rows_without_phrases[index], /*is_negated=*/true);
-    candidate_count_ += candidates_.emplace_back(std::move((*rows)[index])).count_rows();
-    matches_.push_back(conditions_.required_phrases.empty() ? std::move(rows_without_phrases[index])
-                                                            : RowBitmap(view.row_count));
-    match_count_ += matches_.back().count_rows();
+  for (size_t index = 0; const RowBitmap& rows : rows_without_phrases) {
+    const size_t row_count = rows.count_rows();
+    candidates_[index].intersect(rows, /*is_negated=*/true);
+    candidate_count_ -= row_count;
+    if (conditions_.required_phrases.empty()) {
+      matches_[index].insert_shifted(rows, 0);
+      match_count_ += row_count;
+    }
+    ++index;
   }
-  return {};
 }
 
 bool TextSelection::should_read_all(size_t match_count, size_t pick_size, size_t reads_per_row) const {
@@ -126,6 +145,7 @@ Status TextSelection::read_candidates(std::span<const RowLocation> rows) {
 }
 
 Status TextSelection::read_all_candidates() {
+  narrow_candidates();
   return read_rows(std::exchange(candidate_count_, 0), [&](size_t index) {
     const SegmentView& view = *segments_[index].view;
     std::vector<uint32_t> rows;

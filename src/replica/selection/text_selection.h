@@ -44,6 +44,10 @@ class TextSelection {
   // far promises no gain from picking pick_size rows or more.
   bool should_read_all(size_t match_count, size_t pick_size, size_t reads_per_row) const;
 
+  // Applies the postings, unless that is done. Without required phrases, create() leaves it to the caller,
+  // because the first pick usually has enough matches.
+  void narrow_candidates();
+
   // rows must be distinct candidates that are not deleted.
   [[nodiscard]] Status read_candidates(std::span<const RowLocation> rows);
   [[nodiscard]] Status read_all_candidates();
@@ -63,7 +67,7 @@ class TextSelection {
   TextSelection(TextWorkers& workers, std::vector<SelectedShard> shards, TextBudget budget)
       : workers_(workers), shards_(std::move(shards)), budget_(std::move(budget)) {}
 
-  Status add_shard(const SelectedShard& shard, const Filter& filter, std::span<const TermKeys> alternatives);
+  Status add_shard(const SelectedShard& shard, const Filter& filter);
   // Calls list_rows(segment_index) for each segment, and reads those rows. row_count is about their total.
   Status read_rows(size_t row_count, absl::FunctionRef<std::vector<uint32_t>(size_t)> list_rows);
   Status read_batches(std::vector<Batch> batches);
@@ -74,6 +78,7 @@ class TextSelection {
   std::vector<SelectedShard> shards_;
   TextBudget budget_;
   TextConditions conditions_;
+  std::vector<TermKeys> pending_terms_;  // For narrow_candidates().
   std::vector<SegmentSource> segments_;
   absl::flat_hash_map<const Segment*, size_t> segment_indexes_;
   SegmentRows candidates_;
