@@ -12,6 +12,9 @@ constexpr size_t kMaxSampleCount = 32;
 constexpr size_t kMaxAcceptedSampleCount = 6;
 constexpr WorkCost kMaxSamplingCost = std::chrono::microseconds(100);
 
+constexpr size_t kSegmentsPerSample = 100;
+constexpr size_t kMaxSampledSegmentCount = 3;
+
 constexpr double kBitmapRowNs = 0.04;
 constexpr double kAcceptedRowNs = 0.5;
 // The terms of wider filters mostly have bitmaps.
@@ -50,22 +53,51 @@ WorkCost RowFilter::estimate_bitmap_cost(double accepted_share) const {
   return lookup_cost_ + WorkCost(std::llround(row_cost_ns * static_cast<double>(row_count_)));
 }
 
+std::pair<const SegmentView*, uint32_t> RowFilter::find_sample_row(size_t sample_number) const {
+  // Any prefix of the multiples of the golden ratio is evenly distributed modulo 1.
+  auto row = static_cast<size_t>(static_cast<double>(sample_number) * std::numbers::phi *
+                                 static_cast<double>(row_count_)) %
+             row_count_;
+  auto view = segments_.begin();
+  for (; row >= (*view)->row_count; ++view) {
+    row -= (*view)->row_count;
+  }
+  return {*view, row};
+}
+
+RowFilter::Estimate RowFilter::sample_segments(WorkCost& cost) const {
+  if (row_count_ == 0) {
+    return {};
+  }
+  WorkCost sample_cost{};
+  double sampled_count = 0;
+  double accepted_count = 0.5;  // A sample without an accepted row shows only that the share is small.
+  const size_t segment_count =
+      std::clamp<size_t>(segments_.size() / kSegmentsPerSample, 1, kMaxSampledSegmentCount);
+  for (size_t number = 1; number <= segment_count; ++number) {
+    const SegmentView& view = *find_sample_row(number).first;
+    FilterEvaluation evaluation(filter_, *view.terms, view.row_count);
+    while (!evaluation.is_finished()) {
+      evaluation.run_step(sample_cost);
+    }
+    sampled_count += view.row_count;
+    accepted_count += static_cast<double>(evaluation.get_accepted_row_count());
+  }
+  cost += sample_cost;
+  return {std::min(1.0, accepted_count / sampled_count),
+          std::chrono::round<WorkCost>(sample_cost * (static_cast<double>(row_count_) / sampled_count))};
+}
+
 double RowFilter::estimate_accepted_share(WorkCost& cost) const {
   const WorkCost max_cost = cost + kMaxSamplingCost;
-  double sample_count = 0;
-  double accepted_count = 0;
+  size_t sample_count = 0;
+  size_t accepted_count = 0;
   while (row_count_ > 0 && sample_count < kMaxSampleCount && accepted_count < kMaxAcceptedSampleCount &&
          cost < max_cost) {
-    // Any prefix of the multiples of the golden ratio is evenly distributed modulo 1.
-    auto row = static_cast<size_t>(++sample_count * std::numbers::phi * static_cast<double>(row_count_)) %
-               row_count_;
-    auto view = segments_.begin();
-    for (; row >= (*view)->row_count; ++view) {
-      row -= (*view)->row_count;
-    }
-    accepted_count += (*view)->terms->matches_filter(filter_, row, cost) ? 1 : 0;
+    const auto [view, row] = find_sample_row(++sample_count);
+    accepted_count += view->terms->matches_filter(filter_, row, cost) ? 1 : 0;
   }
-  return accepted_count / std::max(1.0, sample_count);
+  return static_cast<double>(accepted_count) / static_cast<double>(std::max<size_t>(1, sample_count));
 }
 
 void RowFilter::prefetch_segments(size_t first_segment) const {

@@ -25,6 +25,14 @@ class RowFilter {
   // Starts with all its bitmaps.
   RowFilter(const SegmentRows& accepted_rows, std::span<const SegmentView* const> segments);
 
+  struct Estimate {
+    double accepted_share = 1;  // Positive.
+    WorkCost bitmap_cost{};     // Of build_bitmaps().
+  };
+  // Evaluates a few whole segments. Unlike single rows, they resolve small shares, and show what wide
+  // conditions of a narrow conjunction cost.
+  Estimate sample_segments(WorkCost& cost) const;
+
   // Tests a sample of the rows.
   double estimate_accepted_share(WorkCost& cost) const;
   // Returns the cost of build_bitmaps() if the filter accepts that share of the rows.
@@ -53,6 +61,8 @@ class RowFilter {
 
  private:
   size_t get_bitmap_count() const { return bitmap_count_.load(std::memory_order_acquire); }
+  // Returns the element of a sequence of rows that is evenly distributed over the segments.
+  std::pair<const SegmentView*, uint32_t> find_sample_row(size_t sample_number) const;
   // Starts to load the tables of a few segments from first_segment on.
   void prefetch_segments(size_t first_segment) const;
 

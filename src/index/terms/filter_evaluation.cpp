@@ -54,6 +54,7 @@ void FilterEvaluation::look_up_terms(const TermTable& table, PendingCondition& p
   pending.posting_count = 0;
   for (const TermRange& terms : get_terms(pending)) {
     pending.posting_count += terms.postings.get_size();
+    table.prefetch_postings(terms);
   }
   cost += estimate_lookup_cost(*pending.condition);
 }
@@ -127,6 +128,7 @@ bool FilterEvaluation::try_test_ordinals(const TermTable& table, const PendingCo
                                 [&](const TermRange& range) { return range.ordinals.end <= ordinal; })
         ->ordinals.contains(ordinal);
   };
+  reader.prefetch_runs(remaining_runs_);
   remaining_runs_.retain_rows([&, is_negated = pending.condition->negated](uint32_t run) {
     bool has_match = false;
     reader.visit_ordinals(run, [&](uint32_t ordinal) { has_match |= is_matching(ordinal); });

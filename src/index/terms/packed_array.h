@@ -35,6 +35,8 @@ class PackedArray {
     return word >> (bit % 8) & ((uint64_t{1} << bit_count_) - 1);
   }
 
+  void prefetch_element(size_t index) const { __builtin_prefetch(&bytes_[index * bit_count_ / 8]); }
+
   size_t get_size_bytes() const { return bytes_.size(); }
   uint64_t compute_checksum(uint64_t seed) const { return hash_bytes(bytes_, seed + bit_count_); }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "index/terms/packed_array.h"
+#include "index/terms/row_bitmap.h"
 #include "index/terms/term_dictionary.h"
 
 namespace driftless {
@@ -48,6 +49,13 @@ class RunOrdinals {
         visit(ordinal);
         return false;
       });
+    }
+
+    // Unlike the reads, prefetches do not wait behind a mispredicted branch.
+    void prefetch_runs(const RowBitmap& runs) const {
+      for (const Column& column : columns_) {
+        runs.visit_rows([&](uint32_t run) { column.values.prefetch_element(run); });
+      }
     }
 
     // Returns how many array elements those two methods read at most.

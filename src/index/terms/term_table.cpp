@@ -99,7 +99,7 @@ void TermTable::find_terms(const Condition& condition, std::vector<TermRange>& t
 
 void TermTable::prefetch_lookups(std::span<const TermTable* const> tables, const Filter& filter) {
   // Further lookups in a table find most of their cache lines loaded.
-  constexpr size_t kMaxSearchesPerTable = 8;
+  constexpr size_t kMaxSearchesPerTable = 12;
   for (const TermTable* table : tables) {
     prefetch_bytes(table, sizeof(TermTable));
   }
@@ -109,15 +109,21 @@ void TermTable::prefetch_lookups(std::span<const TermTable* const> tables, const
   std::vector<std::pair<const TermTable*, TermDictionary::BlockSearch>> searches;
   searches.reserve(tables.size() * kMaxSearchesPerTable);
   for (const TermTable* table : tables) {
-    const size_t max_count = searches.size() + (table->is_damaged() ? 0 : kMaxSearchesPerTable);
+    const size_t max_count = searches.size() + kMaxSearchesPerTable;
     for (const Condition& condition : filter.conditions) {
-      const OrdinalRange fields = condition.negated || searches.size() == max_count
-                                      ? OrdinalRange()
-                                      : table->dictionary_.find_fields(condition.fields);
-      const size_t search_count = fields.get_size() == 0 ? 0 : max_count - searches.size();
-      for (const TermInterval& interval : condition.intervals | std::views::take(search_count)) {
+      const OrdinalRange fields =
+          table->is_damaged() ? OrdinalRange() : table->dictionary_.find_fields(condition.fields);
+      for (const TermInterval& interval : condition.intervals) {
+        if (fields.get_size() == 0 || searches.size() >= max_count) {
+          break;
+        }
         searches.emplace_back(table,
                               TermDictionary::BlockSearch(table->dictionary_, fields.begin, interval.begin));
+        // The interval of one value ends in the block where it begins.
+        if (!interval.end.starts_with(interval.begin)) {
+          searches.emplace_back(table,
+                                TermDictionary::BlockSearch(table->dictionary_, fields.begin, interval.end));
+        }
       }
     }
   }

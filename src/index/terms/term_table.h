@@ -47,6 +47,11 @@ class TermTable {
   // Appends the terms in the fields and intervals of condition, in order.
   void find_terms(const Condition& condition, std::vector<TermRange>& terms) const;
   RunOrdinals::Reader create_reader(const Condition& condition) const;
+  void prefetch_postings(const TermRange& terms) const {
+    constexpr size_t kMaxPrefetchedBytes = 512;  // The processor detects a longer stream by itself.
+    prefetch_bytes(postings_.data() + terms.postings.begin,
+                   std::min(kMaxPrefetchedBytes, sizeof(uint16_t) * terms.postings.get_size()));
+  }
   // Inserts the runs that have one of the terms.
   void insert_runs(const TermRange& terms, RowBitmap& runs) const;
 

@@ -18,12 +18,15 @@ constexpr WorkCost kQuadCost{12};
 constexpr WorkCost kRowCost{10};
 constexpr WorkCost kDecodingCost{250};
 constexpr WorkCost kTermLookupCost{20};
-constexpr WorkCost kSlotFilterRowCost{2};
+constexpr WorkCost kSlotFilterRowCost{4};
 
 // Without bitmaps, a search spends about this much on testing rows per hit, divided by the accepted share.
 constexpr double kRowTestNsPerHit = 1500;
 // A search that is testing single rows builds bitmaps once the tests have cost this share of those.
 constexpr double kMaxRowTestShare = 0.08;
+// The same if a sample predicts that the tests are cheaper. The sample may differ from the rows near the
+// query.
+constexpr double kMaxCheaperRowTestShare = 0.6;
 // A filter that accepts more rows is applied to the matches only.
 constexpr double kMaxSlotFilterShare = 0.02;
 // Rows are scored in portions that give about this many matches, after which the limit tightens.
@@ -92,26 +95,31 @@ CellSearch::Phase CellSearch::plan_search(Step& step) {
     return filter ? Phase::kFiltering : Phase::kRanking;
   }
   // Few rows reach a given limit, so testing those is usually the cheapest.
-  if (has_max_distance()) {
-    return Phase::kRanking;
-  }
-  const auto are_row_tests_cheaper = [&] {
-    return kRowTestNsPerHit * query.k <
-           static_cast<double>(filter->estimate_bitmap_cost(accepted_share_).count()) * accepted_share_;
-  };
-  if (are_row_tests_cheaper()) {
-    accepted_share_ = filter->estimate_accepted_share(step.cost);
-  }
-  return are_row_tests_cheaper() ? Phase::kRanking : Phase::kFiltering;
+  row_test_limit_ = std::chrono::round<WorkCost>(kMaxRowTestShare * filter->estimate_bitmap_cost(0));
+  return has_max_distance() ? Phase::kRanking : Phase::kFiltering;
 }
 
 bool CellSearch::needs_late_bitmaps() const {
-  return filter && !filter->has_all_bitmaps() &&
-         filter->get_row_test_cost() >
-             kMaxRowTestShare * filter->estimate_bitmap_cost(accepted_share_ < 1 ? accepted_share_ : 0);
+  return filter && filter->get_row_test_cost() > row_test_limit_ && !filter->has_all_bitmaps();
+}
+
+bool CellSearch::choose_row_tests(Step& step) {
+  const auto [accepted_share, bitmap_cost] = filter->sample_segments(step.cost);
+  accepted_share_ = accepted_share;
+  const double slot_count =
+      accepted_share > kMaxSlotFilterShare ? 0 : accepted_share * static_cast<double>(row_count);
+  const WorkCost total_cost = bitmap_cost + kSlotFilterRowCost * static_cast<int64_t>(slot_count);
+  const bool are_tests_cheaper =
+      kRowTestNsPerHit * query.k < static_cast<double>(total_cost.count()) * accepted_share;
+  row_test_limit_ = std::chrono::round<WorkCost>(
+      (are_tests_cheaper ? kMaxCheaperRowTestShare : kMaxRowTestShare) * total_cost);
+  return (are_tests_cheaper || has_max_distance()) && !needs_late_bitmaps();
 }
 
 CellSearch::Phase CellSearch::build_filter(Step& step) {
+  if (!filter->has_all_bitmaps() && !std::exchange(has_sampled_filter_, true) && choose_row_tests(step)) {
+    return phase_after_filtering_;
+  }
   filter->build_bitmaps(step.cost, step.max_cost);
   if (!filter->has_all_bitmaps()) {
     return Phase::kFiltering;

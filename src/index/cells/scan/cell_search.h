@@ -37,6 +37,8 @@ class CellSearch final : public Search {
   // Fails unless every damaged partition has lost all its rows.
   Status list_partitions();
   bool needs_late_bitmaps() const;
+  // Samples the filter, and sets row_test_limit_. Returns true if the search should go on without bitmaps.
+  bool choose_row_tests(Step& step);
   // Scores the selected rows and offers the matches. Returns false if none was left.
   bool drain_candidates(Step& step);
   // Returns nothing for a row that cannot reach min_score.
@@ -47,7 +49,9 @@ class CellSearch final : public Search {
   Phase phase_after_filtering_ = Phase::kRanking;
   std::unique_ptr<ProjectedQuery> projected_;
   int32_t max_term_score_ = 0;
-  double accepted_share_ = 1;             // An estimate, until the filter has its bitmaps.
+  double accepted_share_ = 1;  // An estimate, until the filter has its bitmaps.
+  WorkCost row_test_limit_{};  // Beyond it, the search samples the filter or, after that, builds its bitmaps.
+  bool has_sampled_filter_ = false;
   std::vector<SlotFilter> slot_filters_;  // By layout, if the filter accepts few rows.
 
   std::vector<PartitionScan> scans_;
