@@ -60,7 +60,11 @@ struct Entry {
 
 uint64_t compute_sort_key(std::string_view bytes) {
   uint64_t key = 0;
-  for (size_t index = 0; index < std::min(bytes.size(), sizeof(key)); ++index) {
+  if (bytes.size() >= sizeof(key)) {
+    std::memcpy(&key, bytes.data(), sizeof(key));
+    return __builtin_bswap64(key);
+  }
+  for (size_t index = 0; index < bytes.size(); ++index) {
     key |= uint64_t{static_cast<uint8_t>(bytes[index])} << (56 - 8 * index);
   }
   return key;
@@ -203,6 +207,25 @@ TermDictionary::Position TermDictionary::find_lower_bound(uint32_t field, std::s
     position.posting_offset += entry.posting_count;
   }
   return position;
+}
+
+bool TermDictionary::may_be_in_intervals(uint32_t field, uint32_t ordinal,
+                                         std::span<const TermInterval> intervals) const {
+  const uint32_t block =
+      fields_[field].first_block + (ordinal - fields_[field].first_ordinal) / kBlockTermCount;
+  const uint64_t min_key = blocks_[block].sort_key;
+  const uint64_t max_key =
+      block + 1 < fields_[field + 1].first_block ? blocks_[block + 1].sort_key : UINT64_MAX;
+  // It does not decrease with the bound, and equals the sort key for the field's terms.
+  const auto compute_key = [prefix = get_prefix(field)](std::string_view bound) -> uint64_t {
+    if (bound.starts_with(prefix)) {
+      return compute_sort_key(bound.substr(prefix.size()));
+    }
+    return bound < prefix ? 0 : UINT64_MAX;
+  };
+  const auto interval = std::ranges::partition_point(
+      intervals, [&](const TermInterval& earlier) { return compute_key(earlier.end) < min_key; });
+  return interval != intervals.end() && compute_key(interval->begin) <= max_key;
 }
 
 // The shorter of the two lists bounds the iteration count.

@@ -55,6 +55,9 @@ class TermDictionary {
   // Visits terms of one field in order. The string is valid only during the call.
   void visit_terms(uint32_t field, OrdinalRange ordinals,
                    absl::FunctionRef<void(std::string_view term, const TermRange& range)> visit) const;
+  // Returns false if the first keys of two blocks show that the term is in none of the sorted intervals,
+  // which spares decoding it.
+  bool may_be_in_intervals(uint32_t field, uint32_t ordinal, std::span<const TermInterval> intervals) const;
   // Appends the ranges of the field's terms that lie in the sorted intervals.
   void find_terms(uint32_t field, std::span<const TermInterval> intervals,
                   std::vector<TermRange>& ranges) const;

@@ -75,13 +75,19 @@ void TermTable::compute_group_keys(std::string_view field, std::span<uint64_t> k
 }
 
 bool TermTable::satisfies_condition(const Condition& condition, uint32_t run, WorkCost& cost) const {
-  const RunOrdinals::Reader reader = create_reader(condition);
+  const OrdinalRange fields = dictionary_.find_fields(condition.fields);
+  const RunOrdinals::Reader reader = create_reader(fields);
   cost += WorkCost(reader.count_reads(run));
   return condition.negated != reader.find_ordinal(run, [&](uint32_t ordinal) {
-    bool is_match = false;
-    visit_term(ordinal,
-               [&](uint32_t /*field*/, std::string_view term) { is_match = condition.matches_term(term); });
     cost += kTermDecodingCost;
+    const uint32_t field = fields.get_size() == 1 ? fields.begin : dictionary_.find_field_of_term(ordinal);
+    bool is_match = false;
+    if (dictionary_.may_be_in_intervals(field, ordinal, condition.intervals)) {
+      dictionary_.visit_terms(field, {ordinal, ordinal + 1},
+                              [&](std::string_view term, const TermRange& /*range*/) {
+                                is_match = condition.matches_term(term);
+                              });
+    }
     return is_match;
   });
 }

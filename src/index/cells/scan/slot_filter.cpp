@@ -16,14 +16,19 @@ void append_runs(const RowBitmap& rows, size_t first_row, std::span<const uint32
                  std::vector<SlotRun>& runs) {
   const size_t end_row = first_row + slots.size();
   const std::span<const uint64_t> words = rows.get_words();
+  // Whether a word is empty is unpredictable, so a first pass without branches finds the others.
+  std::array<uint16_t, Segment::kMaxCapacity / 64 + 1> word_indexes;
+  size_t word_count = 0;
   for (size_t word = first_row / 64; word * 64 < end_row; ++word) {
-    if (words[word] != 0) {
-      const size_t row = std::max(first_row, word * 64);
-      const uint64_t bits =
-          (words[word] & ~uint64_t{0} >> (64 - std::min<size_t>(64, end_row - word * 64))) >> row % 64;
-      if (bits != 0) {
-        runs.push_back({&slots[row - first_row], bits});
-      }
+    word_indexes[word_count] = word;
+    word_count += words[word] != 0 ? 1 : 0;
+  }
+  for (const size_t word : std::span(word_indexes).first(word_count)) {
+    const size_t row = std::max(first_row, word * 64);
+    const uint64_t bits =
+        (words[word] & ~uint64_t{0} >> (64 - std::min<size_t>(64, end_row - word * 64))) >> row % 64;
+    if (bits != 0) {
+      runs.push_back({&slots[row - first_row], bits});
     }
   }
 }
