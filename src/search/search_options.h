@@ -53,7 +53,7 @@ struct SearchOptions {
   // Under overload, searches are refused so that the others take less than this. Unset, twice the objective.
   std::optional<Duration> target_latency;
 
-  Duration get_time_slot() const { return time_slot.value_or(objective.latency / 10); }
+  Duration get_time_slot() const { return time_slot.value_or(objective.latency / 16); }
 };
 
 }  // namespace driftless

@@ -40,15 +40,18 @@ std::map<std::string, Scenario> create_scenarios() {
   width.scan_costs.row_count /= 10;
   width.scan_costs.pass /= 10;
   width.scan_costs.far_query = width.scan_costs.query /= 6;
+  Scenario measured = width;
+  measured.shard_count = 96;
+  measured.node_count = 48;
+  measured.gateway_count = 4;
+  measured.gateway_core_count = 8;
+  measured.scan_costs.far_query = measured.scan_costs.query = 150us;
   Scenario tenfold_fleet = fleet;
   tenfold_fleet.shard_count *= 10;
   tenfold_fleet.node_count *= 10;
   tenfold_fleet.gateway_count *= 10;
-  return {{"slice", slice},
-          {"format2-slice", format2_slice},
-          {"width", width},
-          {"fleet", fleet},
-          {"tenfold-fleet", tenfold_fleet}};
+  return {{"slice", slice}, {"format2-slice", format2_slice}, {"width", width}, {"measured", measured},
+          {"fleet", fleet}, {"tenfold-fleet", tenfold_fleet}};
 }
 
 }  // namespace

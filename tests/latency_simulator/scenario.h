@@ -21,7 +21,7 @@ enum class Fault : uint8_t {
 
 struct Scenario {
   uint64_t seed = 1;
-  Environment environment = kTunnelledMachines;
+  Environment environment = kBusyTunnelledMachines;
 
   uint32_t shard_count = 0;  // Each has three replicas.
   uint32_t node_count = 0;

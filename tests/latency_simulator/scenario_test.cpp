@@ -12,6 +12,7 @@ constexpr double kObjectiveMs = 50;
 Scenario create_scenario(const std::string& name, double searches_per_s, Seconds duration,
                          std::vector<Fault> faults = {}) {
   Scenario scenario = get_scenarios().at(name);
+  scenario.environment = kTunnelledMachines;
   scenario.traffic.searches_per_s = searches_per_s;
   scenario.warm_up = std::min<Seconds>(duration / 4, 500ms);
   scenario.duration = duration;
@@ -40,6 +41,28 @@ TEST(LatencySimulator, rejects_an_answer_with_a_missing_hit_or_text) {
   EXPECT_TRUE(Corpus::is_exact(*query, answer));
   answer.excluded.clear();
   EXPECT_FALSE(Corpus::is_exact(*query, answer));
+}
+
+// journal/latency-simulator.md describes these runs on real machines.
+TEST(LatencySimulator, reproduces_measured_latency_within_30_percent) {
+  struct MeasuredRun {
+    double searches_per_s;
+    Duration time_slot;
+    double p50_ms;
+    double p99_ms;
+  };
+  for (const MeasuredRun& run : {MeasuredRun{200, 5ms, 21.4, 33.4},
+                                 {2000, 5ms, 31.0, 57.8},
+                                 {2000, 3ms, 26.5, 47.6},
+                                 {3000, 5ms, 38.2, 73.5}}) {
+    Scenario scenario = get_scenarios().at("measured");
+    scenario.traffic.searches_per_s = run.searches_per_s;
+    scenario.search.time_slot = run.time_slot;
+    scenario.duration = 3s;
+    const Recorder result = run_scenario(scenario);
+    EXPECT_NEAR(result.get_p50_ms() / run.p50_ms, 1, 0.3) << result.format_summary();
+    EXPECT_NEAR(result.get_p99_ms() / run.p99_ms, 1, 0.3) << result.format_summary();
+  }
 }
 
 using SliceFault = testing::TestWithParam<Fault>;

@@ -47,7 +47,7 @@ void add_search_options(CLI::App& command, SearchOptions& options) {
   add_milliseconds_option(command, "--tick-ms", options.batch_interval,
                           "Least time between batches of searches (default: grows with the fan-out)");
   add_milliseconds_option(command, "--aggregation-tick-ms", options.time_slot,
-                          "Duration of an aggregator's time slot (default: a tenth of the objective)")
+                          "Duration of an aggregator's time slot (default: a 16th of the objective)")
       ->check(CLI::Range(0.1, 60000.0));
   command
       .add_option("--aggregation-nodes", options.aggregation.min_node_count,

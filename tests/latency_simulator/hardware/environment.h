@@ -42,9 +42,14 @@ inline constexpr Environment kTunnelledMachines{.one_way_delay = 700us,
                                                 .host_message_cost = 100us,
                                                 .speed_sigma = 0.15};
 
-// Processes on one such machine. Each is modelled as a machine with its share of the cores.
-inline constexpr Environment kLoopback{
-    .one_way_delay = 10us, .mean_jitter = 20us, .message_cost = 8us, .byte_cost = 0.3ns, .speed_sigma = 0.03};
+// The same while hundreds of them run.
+inline constexpr Environment kBusyTunnelledMachines = [] {
+  Environment environment = kTunnelledMachines;
+  environment.one_way_delay = 1150us;
+  environment.mean_jitter = 700us;
+  environment.byte_cost = 14ns;
+  return environment;
+}();
 
 // The same machines on an ordinary network. These values are assumed, not measured.
 inline constexpr Environment kDataCenter{.one_way_delay = 100us,
