@@ -8,6 +8,9 @@
 namespace driftless {
 namespace {
 
+// Short slots make short waits and small bursts of texts. This keeps their requests to about two thirds of
+// the rate at which a gateway paces them.
+constexpr std::chrono::microseconds kSlotTimePerNode{200};
 // Delays only raise a sample, so the offset follows lower samples at once, and higher ones slowly.
 constexpr int kOffsetRiseDivisor = 64;
 // A greater rise means that the peer's machine has restarted.
@@ -88,11 +91,13 @@ void SlotClock::record_arrival(const NodeRoute& peer, TimePoint send_time, TimeP
 TimeSlot SlotClock::get_time_slot(TimePoint now, const RouteTable& routes) const {
   const auto entry = offsets_.find(routes.slices.front().aggregators.front().address);
   const Duration time = now.time_since_epoch() + (entry == offsets_.end() ? Duration::zero() : entry->second);
+  const Duration duration = options_.time_slot.value_or(
+      std::max<Duration>(options_.objective.get_min_time_slot(),
+                         kSlotTimePerNode * routes.nodes.size() / routes.count_aggregators()));
   // The grace period is for the searches that the network delays. They would miss the probe, or need a batch
   // of their own.
-  const Duration grace_period = slot_duration_ * 2 / 5;
-  return {static_cast<uint64_t>(time / slot_duration_),
-          slot_duration_ - time % slot_duration_ + grace_period};
+  const Duration grace_period = duration * 2 / 5;
+  return {static_cast<uint64_t>(time / duration), duration - time % duration + grace_period};
 }
 
 }  // namespace driftless

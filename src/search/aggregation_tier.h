@@ -24,7 +24,7 @@ QueryReply make_slice_reply(uint32_t query_index, std::span<const ShardId> shard
 // smaller batches, and nothing else.
 class SlotClock {
  public:
-  explicit SlotClock(Duration slot_duration) : slot_duration_(slot_duration) {}
+  explicit SlotClock(const SearchOptions& options) : options_(options) {}
 
   // A request that left at send_time arrived at arrival_time, by the peer's clock.
   void record_arrival(const NodeRoute& peer, TimePoint send_time, TimePoint arrival_time);
@@ -32,7 +32,7 @@ class SlotClock {
   TimeSlot get_time_slot(TimePoint now, const RouteTable& routes) const;
 
  private:
-  const Duration slot_duration_;
+  const SearchOptions options_;
   absl::flat_hash_map<std::string, Duration> offsets_;  // By address. Each includes the network's delay.
 };
 

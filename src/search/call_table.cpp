@@ -44,7 +44,7 @@ CallTable::CallTable(const SearchOptions& options, ReplicaChooser& chooser,
       chooser_(chooser),
       actions_(actions),
       policy_(options, chooser),
-      slot_clock_(options.get_time_slot()) {}
+      slot_clock_(options) {}
 
 Round& CallTable::add_round(Round round) {
   if (round.kind == RoundKind::kScan) {

@@ -130,8 +130,7 @@ void SearchCoordinator::forward_batch(TimePoint now, Batch& batch) {
 
 ReplicaPreference SearchCoordinator::select_preference(const Batch& batch) const {
   const RouteTable& routes = *batch.job->routes;
-  const size_t gateway_count =
-      routes.slices.empty() ? 1 : routes.slices.size() * routes.slices.front().aggregators.size();
+  const size_t gateway_count = std::max<size_t>(routes.count_aggregators(), 1);
   const bool should_spread = !batch.job->has_cells &&
                              calls_.get_shard_row_count() >= kMinLargeShardRowCount &&
                              routes.nodes.size() <= kMaxSpreadNodeCount * gateway_count;

@@ -24,6 +24,14 @@ double RouteTable::compute_share(size_t shard_count) const {
   return std::min(1.0, static_cast<double>(shard_count) / static_cast<double>(searchable_shard_count));
 }
 
+size_t RouteTable::count_aggregators() const {
+  size_t count = 0;
+  for (const SliceRoute& slice : slices) {
+    count += slice.aggregators.size();
+  }
+  return count;
+}
+
 void RouteTable::summarize_shards() {
   std::vector<ShardId> ids(shards.size());
   std::ranges::generate(ids, [number = 0U]() mutable { return ShardId{number++}; });

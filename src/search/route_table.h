@@ -61,6 +61,7 @@ struct RouteTable {
   ShardId find_shard(std::string_view passage_id) const;
   // Returns the share of a search's passages that shard_count shards are expected to hold.
   double compute_share(size_t shard_count) const;
+  size_t count_aggregators() const;
   // Call it once the shards are complete.
   void summarize_shards();
 };

@@ -13,6 +13,7 @@ struct LatencyObjective {
 
   // How often open requests are checked for hedging, cancellation and deadlines.
   Duration get_check_interval() const { return latency / 25; }
+  Duration get_min_time_slot() const { return latency / 16; }
   // The longest wait for a batch, a probe or a ping, and for the first peer of a fence or a witness.
   Duration get_step_timeout() const { return latency / 6; }
   // A peer that owes a reply and has sent nothing for this long is pinged, and its requests fail over.
@@ -42,7 +43,8 @@ struct SearchOptions {
   LatencyObjective objective;
   // The least time between two batches of this gateway's own searches. Unset, it grows with their cost.
   std::optional<Duration> batch_interval;
-  std::optional<Duration> time_slot;  // Of an aggregator.
+  // Of an aggregator. Unset, it grows with the nodes for each aggregator.
+  std::optional<Duration> time_slot;
   AggregationOptions aggregation;
   // Unset, it follows from the model format and the size of the shards. See journal/replica-choice.md.
   std::optional<ReplicaChoice> replica_choice;
@@ -52,8 +54,6 @@ struct SearchOptions {
   double hedge_budget_ratio = 0.05;
   // Under overload, searches are refused so that the others take less than this. Unset, twice the objective.
   std::optional<Duration> target_latency;
-
-  Duration get_time_slot() const { return time_slot.value_or(objective.latency / 16); }
 };
 
 }  // namespace driftless

@@ -46,8 +46,9 @@ CLI::Option* add_milliseconds_option(CLI::App& command, const std::string& name,
 void add_search_options(CLI::App& command, SearchOptions& options) {
   add_milliseconds_option(command, "--tick-ms", options.batch_interval,
                           "Least time between batches of searches (default: grows with the fan-out)");
-  add_milliseconds_option(command, "--aggregation-tick-ms", options.time_slot,
-                          "Duration of an aggregator's time slot (default: a 16th of the objective)")
+  add_milliseconds_option(
+      command, "--aggregation-tick-ms", options.time_slot,
+      "Duration of an aggregator's time slot (default: grows with the nodes for each gateway)")
       ->check(CLI::Range(0.1, 60000.0));
   command
       .add_option("--aggregation-nodes", options.aggregation.min_node_count,

@@ -89,8 +89,8 @@ TEST_F(ReplicaChoiceTest, gateways_with_different_clocks_agree_on_the_time_slot)
   routes.slices = {{.aggregators = routes.nodes}};
   const milliseconds skew(123'456);
   const milliseconds reference_offset(777'005);
-  SlotClock first_clock(milliseconds(10));
-  SlotClock second_clock(milliseconds(10));
+  SlotClock first_clock({.time_slot = milliseconds(10)});
+  SlotClock second_clock({.time_slot = milliseconds(10)});
   first_clock.record_arrival(routes.nodes[0], now, now + reference_offset);
   for (const int delay_ms : {40, 0, 90}) {
     second_clock.record_arrival(routes.nodes[0], now + skew, now + reference_offset + milliseconds(delay_ms));
