@@ -70,3 +70,5 @@ copies pass through a dozen threads, each with an arena. One run each:
 | `retain:false` | 482 at the end, with the peak unknown. It makes a system call for every extent, so it was not chosen. |
 
 Only the gateway has two arenas, because a node's load runs on all its cores.
+It costs a load nothing that I could measure: 600,000 passages took 7.4, 5.3 and 8.6 s on eight cores, and alternately 7.2, 6.8 and 8.8 s with the
+default of 32 arenas.
