@@ -6,7 +6,7 @@
 #   single_shard.sh node-ticks DIRECTORY         prints the node's processor time, in hundredths of a second
 #   single_shard.sh down DIRECTORY               stops the cluster and keeps its data; `up` resumes it
 #
-# The node runs on NODE_CORES. The gateway, the controllers and etcd share GATEWAY_CORES. By default, SHARD_COUNT
+# The node runs on NODE_CORES. The gateway, the controllers and etcd share GATEWAY_CORE. By default, SHARD_COUNT
 # is 1 and PROFILE is mixed. MODEL replaces the fitted model, and SERVER_DRIFTLESS the binary that fits it and runs
 # the servers. SCAN_KERNEL, such as avx2, restricts the node's instruction set.
 set -euo pipefail
@@ -14,7 +14,7 @@ set -euo pipefail
 driftless=${DRIFTLESS:-$(dirname "$0")/../build/driftless}
 server_driftless=${SERVER_DRIFTLESS:-$driftless}
 node_cores=${NODE_CORES:-0-3}
-gateway_cores=${GATEWAY_CORES:-4-5}
+gateway_cores=${GATEWAY_CORE:-4-5}
 client_cores=${CLIENT_CORES:-6-$(($(nproc --all) - 1))}
 profile=${PROFILE:-mixed}
 port=${BASE_PORT:-7700}
