@@ -71,7 +71,7 @@ a round trip and a pass.
 
 ## The targets are missed
 
-[The manual](../docs/latency-simulator.md#predictions) has the figures. At 6,000 searches/s a node of the 400 needs about six of its eight cores for
+At 6,000 searches/s a node of the 400 needs about six of its eight cores for
 the queries alone, and a pass over three shards then takes 63 ms divided by the cores that are left. Every search waits for the slowest of 133
 groups. With 16-core nodes, `spread` and an assumed 0.3 ms network, p99 is 35, 35 and 69 ms.
 
@@ -96,3 +96,24 @@ These were not measured apart.
 
 The first radius was not built. A sample round adds a round trip and a pass, 15 ms or more, to every search, so it could help only a saturated fleet, and
 would not reach 40 ms. Early replies cannot supply it, because all arrive at about the same time. Exchanging the seeds' distances during the pass is untried.
+
+## Calibration of the shorter path
+
+The model of release `41f7d39` and its 22 runs were removed with the path that they described; `5c69bda` has them. The new runs are those of
+[threshold-first.md](threshold-first.md), with 150,000 passages a shard and a time slot of 5 ms. Each cell has p50 and p99 in ms.
+
+| Searches/s | Real | With the earlier network | Fitted |
+|---|---|---|---|
+| 200 | 21, 33 | 12, 22 | 23, 34 |
+| 2,000 | 31, 56 to 60 | 20, 32 | 31, 49 |
+| 2,000, with a slot of 3 ms | 26, 48 | 16, 27 | 27, 41 |
+| 3,000 | 38, 74 | 24, 37 | 38, 59 |
+| 6,000 | 46, 86, with 38% refused | 37, 65, with none refused | 49, 93, with 39% refused |
+
+Four values were fitted to these same runs: a one-way delay of 1.15 ms instead of 0.7, a jitter of 0.7 ms instead of 0.25, 14 ns a byte instead of 8,
+and 150 µs for a query on one shard, where the middle column has a guess of 110. The fault tests keep the earlier network, so that their limits mean
+what they did.
+
+The fitted model then chose the time slot. On 201 nodes at 3,000 searches/s, slots of 3 and 5 ms gave a p99 of 49 and 52 ms with 12 gateways, but 88 and
+50 ms with eight, whose requests reached the pacer's limit. So the slot grows with the nodes for each gateway. Two, three and four slices gave 49, 47 and
+46 ms there, and 61, 63 and 79 ms at 6,000 searches/s.

@@ -38,7 +38,7 @@ more than 64 are expected to lose. In the simulator, on 201 nodes at 6,000 searc
 The probe hardly reduced the texts: the index then looked at four partitions of a request, however many shards that had. On such small shards it also
 cost half as much as the scan. What a threshold can save is the nodes' time on large shards. In the index benchmark, a search of 5 million passages took
 550 to 700 µs without a limit and 260 to 400 µs with the best distance given, and a probe took 150 µs. So only shards of 2 million passages or more are
-probed. PROBE_RESULT
+probed.
 
 | Not built | Why |
 |---|---|
@@ -51,7 +51,9 @@ probed. PROBE_RESULT
 A search that arrived after its batch's probe had begun got no threshold, and then needed a fetch that it shared with no other. In the simulator that
 was 19% of the searches. With a grace period of 1 and 2 ms it was 7 to 9% and 2 to 7%, at the same median. It is two fifths of the slot.
 
-Real slots of 3, 5 and 8 ms gave a median of 37, 36 and 44 ms. Without aggregators, the four gateways had 37 ms too, with 29% more requests.
+With a fetch, real slots of 3, 5 and 8 ms gave a median of 37, 36 and 44 ms. Without aggregators, the four gateways had 37 ms too, with 29% more
+requests. With texts in the replies and 2,000 searches/s on smaller shards, a slot of 3 ms gave a p99 of 48 ms against 56 and 60 ms, probably because its bursts
+of texts are smaller. [latency-simulator.md](latency-simulator.md#calibration-of-the-shorter-path) has the rule that followed.
 
 ## A collapse, and pacing
 
