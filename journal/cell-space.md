@@ -9,7 +9,7 @@ coordinates and a set of exact terms. This entry chooses them. The new space was
 The options were compared in a NumPy model of the score, in floating point, on the codes and tokens of one format 2 model that was fitted on all
 documents. Cells were fitted on the other half of the documents. "English" is the mean nDCG@10 of the nine English rows of `evaluate.py`, with all
 their queries. The other columns after STARD give the share of the top 10 that contain the query. "Negation" is 73 queries such as "may assign"
-and "may not assign". Each row is one run, and differences below about 0.005 in the English mean are noise. About 60 settings were tried on these
+and "may not assign". Each row is one run, and differences below about 0.005 in the English mean are noise. About 110 settings were tried on these
 sets, so the chosen one is somewhat fitted to them.
 
 ## Cells
@@ -21,7 +21,7 @@ With stems, words and format 2's unordered pairs as terms, 12 query terms, a wei
 | Format 2, without terms | 1 | .488 | .436 | .825 | .807 |
 | All 128 dimensions | 1 | .531 | .491 | .942 | .963 |
 | 16 axes | .909 | .532 | .424 | .937 | .953 |
-| **24 axes** | .933 | .529 | .448 | .937 | .956 |
+| 24 axes | .933 | .529 | .448 | .937 | .956 |
 | 32 axes | .949 | .531 | .460 | .935 | .961 |
 | 16 axes, the best fitting of the 3 nearest cells | .916 | .533 | .438 | .940 | .960 |
 | 24 axes, the best of 3 | .939 | .530 | .457 | .943 | .960 |
@@ -47,7 +47,7 @@ the exponent was changed by rescaling the codes, with the final terms and 16 of 
 | 0 | .846 | .542 | .451 | .955 | .857 |
 
 With the first table's terms, 0.64, 0.54, 0.44 and **0.34** gave .518, .529, .544 and .556. This was the largest gain after the terms themselves.
-The product reaches .540 at 0.34, less than the rescaled codes promised. We did not find out why.
+With 24 axes, the product reaches .540 at 0.34, less than the rescaled codes promised. We did not find out why.
 
 ## Terms
 
@@ -92,7 +92,7 @@ and let `contains` use the postings.
 | With the first table's 24 axes | English | STARD | Phrases | Names |
 |---|---|---|---|---|
 | A weight sum of 0.4, 0.6, 0.9, 1.3 | .528, .529, .532, .525 | .434, .448, .459, .464 | .923, .937, .942, .945 | .938, .956, .966, .971 |
-| 8, 12, **16**, 24 query terms | .529, .529, .529, .531 | .413, .448, .462, .475 | .937 | .956 |
+| 8, 12, 16, 24 query terms | .529, .529, .529, .531 | .413, .448, .462, .475 | .937 | .956 |
 | The inverse frequency to the power 0.5, **1**, 1.5 | .532, .529, .524 | .449, .448, .447 | .933, .937, .940 | .953, .956, .958 |
 | No terms of over 10%, 20% of the passages | .526, .529 | .448 | .932, .937 | .956 |
 
@@ -100,10 +100,71 @@ With the final terms, sums of 0.45, 0.6 and 0.8 gave .552, .554 and .554 in Engl
 The unfitted model's cells are random and keep about half of a code, so its terms get the largest sum that the format allows, 2.0. That value and
 the weights of unknown words were not tuned.
 
+## Spending ranking on speed
+
+The first default, 24 axes and 16 query terms, missed the capacity target several times over. The target's rule was then the fastest setting that
+keeps the floors: .491 in English, format 2's STARD, .87 on phrases and .90 on names.
+
+Times are microseconds per search in `search_benchmark`: 5 million passages, mixed queries with k = 10 and no filter, one thread of an AMD Zen 5
+virtual machine, one run. The first row gave 247 and 622 when it was repeated at the end. All rows have 16 axes.
+
+| Query terms | Given the best distance | Without a limit | English | Phrases |
+|---|---|---|---|---|
+| 16 | 243 | 601 | .550 | .963 |
+| 8 | 184 | 483 | | |
+| 4 | 143 | 346 | | |
+| 16, only those of under 10% of the passages | 223 | 514 | | |
+| 16, only those of under 3% | 191 | 472 | .545 | .927 |
+| 16, only those of under 1% | 155 | 388 | .526 | .903 |
+| The same, with the others' weights given to them | 128 | 377 | | |
+| 16, with a weight sum of 0.4 or 1.4 | 216, 277 | 561, 703 | | |
+| None, except in queries of one word | 126 | 354 | | |
+
+| Axes and query terms | English | STARD | Phrases | Names | Negation |
+|---|---|---|---|---|---|
+| 16 axes, 16 terms | .550 | .450 | .963 | .963 | .674 |
+| 12 axes, 8 terms | .543 | .358 | .963 | .960 | .675 |
+| 8 axes, 8 terms | .537 | .299 | .965 | .958 | .675 |
+| 6 axes, 8 terms | .533 | .279 | .970 | .956 | .681 |
+| 4 axes, 8 terms | .522 | .237 | .965 | .954 | .664 |
+| 8 axes, 4 terms | .523 | .211 | .962 | .958 | .675 |
+| 8 axes, 8 terms of under 1% | .511 | .299 | .890 | .943 | .533 |
+| 8 axes, 8 terms, none lighter than half the heaviest | .529 | .299 | .890 | .927 | .314 |
+
+Few terms are as fast as rare terms, and rank better, above all on phrases of common words. They also leave every word in the postings, which
+one-word queries and `contains` need. Only Chinese suffers from fewer axes or terms, so it keeps 16 of each. **The default is 8 axes and 5 terms**,
+which a phrase of three words needs with its pairs. Four axes or four terms would also pass these floors, but leave little slack for other queries.
+
 ## The result, in the product
 
-@RESULT@
+By `evaluate_held_out.py`, with seed 0 unless stated:
+
+| Model | English | STARD | Phrases | Names | Negation |
+|---|---|---|---|---|---|
+| Format 2 | .488 | .436 | .822 | .805 | .149 |
+| 24 axes, 16 terms | .540 | .483 | .962 | .966 | .696 |
+| 16 axes, 16 terms | .537 | .467 | .963 | .964 | .689 |
+| The same with seed 1, where format 2 has .494 and .419 | .550 | .457 | .962 | .965 | .638 |
+| **8 axes, 5 terms** | .523 | .467 | .965 | .958 | .685 |
+
+| Among 5 million passages | Format 2 | 24 axes, 16 terms | **8 axes, 5 terms** |
+|---|---|---|---|
+| Hits with the party name, the legal phrase | .721, .792 | .827, .958 | .816, .948 |
+| First for 3, 6 of 12 invented words | 93%, 100% | 100%, 100% | 100%, 100% |
+| First for a quarter, half of a Chinese passage | 86%, 100% | 98%, 100% | 98%, 100% |
+| One of 100 ACORD clauses is first for 8 of its words, a quarter, all of it | 9%, 53%, 100% | | 20%, 52%, 94% |
+| The same, in the top 10 | 21%, 78%, 100% | | 43%, 84%, 100% |
+
+With models fitted on CUAD alone, English and STARD are .421 and .312 for format 2, .492 and .337 with 24 axes and 16 terms, and .460 and .317 for
+the default. Unfitted, they are .185 and .313 for format 2, and .384 and .379 for format 3.
 
 ## Embedding speed
 
-@JSPEED@
+Format 3 takes 1.3 to 1.5 times as long as format 2 with AVX-512 or AVX2 ([the manual](../docs/embedding.md#execution-paths) has the times). The
+machine was too noisy to time single changes, so these are shares of profiles, taken on two machines.
+
+- The first product with the centers and axes widened their bytes to 16 bits, and took 14%. Byte products with VNNI take 7%.
+- A passage's 97 keys are sorted by counting the smaller ones in vector registers, which has no branch to mispredict. That takes 4% to 6%.
+- Listing the pairs and looking them up takes 10%, and the Exp-Golomb codes 4% to 5%.
+- A gateway needs only each hit's distance. Keeping only the query's terms, also before the pair dictionary, took a hit from 7.6 to 6.9 µs, against
+  format 2's 4.9 (medians of seven). The compiler had vectorized the query's projection badly: it took 19% of that path, and takes 9%.
