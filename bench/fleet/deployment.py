@@ -86,6 +86,13 @@ def start_roles(machine: Machine) -> None:
     start_usage_sampler(machine)
     if "control" in machine.roles:
         start_control_plane(machine)
+        machine.write_result("started.signal", {"is_started": True}, is_printed=False)
+    # A server that starts earlier could join the controller of a cluster that is being removed.
+    machine.fetch_result(machine.control_host, "started.signal", 0.5)
+    start_servers(machine)
+
+
+def start_servers(machine: Machine) -> None:
     if "node" in machine.roles:
         start_server(
             machine,

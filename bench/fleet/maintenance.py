@@ -6,7 +6,7 @@ import subprocess
 import time
 from typing import Any
 
-from .deployment import start_roles
+from .deployment import start_servers
 from .machine import Machine, fetch_json
 from .phases import measure_storm
 from .traffic import make_run_command, run_traffic, summarize_step
@@ -54,7 +54,7 @@ def restart_node(machine: Machine) -> None:
     machine.fetch_result(machine.control_host, f"restart-{machine.get_node_name()}.signal")
     start_time = time.time()
     machine.stop_process("node", signal.SIGTERM)
-    start_roles(machine)
+    start_servers(machine)
     time.sleep(2)  # Exceeds the controller's failure timeout, so the state is not that of the old process.
     machine.wait_until_verified()
     machine.write_result(
