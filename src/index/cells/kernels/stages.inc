@@ -228,7 +228,7 @@ template <size_t kCount>
 
 [[DRIFTLESS_KERNEL]] void select_tiles(std::span<const PartitionScan> scans, const ProjectedQuery& query, int32_t min_score,
                                        CellWorkspace& workspace) {
-  constexpr size_t kPrefetchDistance = 12;
+  constexpr size_t kPrefetchDistance = 20;
   workspace.group_count = workspace.tile_count = 0;
   for (size_t index = 0; index < scans.size(); ++index) {
     sum_tile_weights(scans[index], query.query, select_words(scans[index], query, min_score), workspace.partitions[index]);

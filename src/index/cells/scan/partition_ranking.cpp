@@ -12,6 +12,7 @@ constexpr double kScoredTileCount = 12;
 constexpr double kScoredTilesPerHit = 1;
 // A seed row's terms score at most this much less than those of the best row in its tile.
 constexpr double kMaxSeedShortfall = 1000;
+constexpr double kMinSeedScoreShare = 0;
 constexpr double kTermPriority = 1;
 
 [[DRIFTLESS_MULTIVERSIONED]] void find_posting_lists(std::span<PartitionScan> scans, const CellQuery& query) {
@@ -53,15 +54,35 @@ uint8_t find_max_weight(const RowCandidates& rows) {
   return max_weight;
 }
 
-// Moves the count elements with the highest keys to the front, and returns them.
-template <typename Element, typename GetKey>
-std::span<Element> select_best(std::span<Element> elements, size_t count, const GetKey& get_key) {
+// Keeps about the count elements with the highest scores, in their order. A histogram needs no unpredictable
+// branch.
+template <typename Element, typename GetScore>
+std::span<Element> select_best(std::span<Element> elements, size_t count, const GetScore& get_score) {
+  constexpr int32_t kBucketCount = 512;
+  constexpr int32_t kBucketWidth = 128;
   if (count >= elements.size()) {
     return elements;
   }
-  std::ranges::nth_element(elements, elements.begin() + static_cast<ptrdiff_t>(count), std::greater(),
-                           get_key);
-  return elements.first(count);
+  const auto get_bucket = [&](const Element& element) {
+    return std::clamp(std::invoke(get_score, element) / kBucketWidth, 0, kBucketCount - 1);
+  };
+  std::array<uint16_t, kBucketCount> counts{};
+  for (const Element& element : elements) {
+    ++counts[get_bucket(element)];
+  }
+  int32_t last_bucket = kBucketCount - 1;
+  for (; counts[last_bucket] < count; --last_bucket) {
+    count -= counts[last_bucket];
+  }
+  size_t kept_count = 0;
+  for (const Element element : elements) {
+    const int32_t bucket = get_bucket(element);
+    const size_t is_last = size_t{bucket == last_bucket} & size_t{count > 0};
+    elements[kept_count] = element;
+    kept_count += is_last | size_t{bucket > last_bucket};
+    count -= is_last;
+  }
+  return elements.first(kept_count);
 }
 
 }  // namespace
@@ -104,11 +125,17 @@ std::vector<RowCandidates> select_seed_rows(std::span<const PartitionScan> scans
                                             int32_t min_score, size_t hit_count, CellWorkspace& workspace) {
   scans = scans.first(std::min<size_t>(scans.size(), kSeedPartitionCount));
   prefetch_scans(scans, query);
-  workspace.kernels.select_tiles(scans, query, min_score, workspace);
+  const bool is_guess_safe = !scans.empty() && scans.front().accepted_tiles == nullptr;
+  workspace.kernels.select_tiles(
+      scans, query,
+      is_guess_safe
+          ? std::max(min_score, static_cast<int32_t>(kMinSeedScoreShare *
+                                                     (scans.front().max_score - scans.front().term_score)))
+          : min_score,
+      workspace);
   const std::span<TileCandidate> tiles = select_best(
       std::span(workspace.tiles.data(), workspace.tile_count), kSeedTileCount + kSeedTilesPerHit * hit_count,
       [](const TileCandidate& tile) { return tile.center_score + tile.term_score; });
-  std::ranges::sort(tiles, {}, &TileCandidate::batch_index);
   std::vector<RowCandidates> rows;
   rows.reserve(tiles.size());
   workspace.kernels.select_rows(tiles, query, min_score, workspace, rows);
