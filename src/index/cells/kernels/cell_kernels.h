@@ -37,7 +37,7 @@ struct PartitionScan {
   uint32_t layout_index;  // In Search::layouts.
   int32_t max_score;
   int32_t term_score;  // Of all terms that occur in the partition.
-  float priority;
+  int32_t priority;
   std::array<uint32_t, kMaxQueryTermCount> references;  // To the posting list of each of the query's terms.
   // Both are null, or else only these tiles and slots are searched.
   const uint64_t* accepted_tiles;

@@ -5,15 +5,15 @@
 namespace driftless {
 namespace {
 
-constexpr double kSeedPartitionCount = 4;
-constexpr double kSeedTileCount = 48;
-constexpr double kSeedTilesPerHit = 2;
-constexpr double kScoredTileCount = 12;
-constexpr double kScoredTilesPerHit = 1;
+// Seeding bounds the tiles of some partitions, reads the terms of the best tiles, and scores rows of the best
+// of those. journal/cell-search.md compares other sizes.
+constexpr size_t kSeedPartitionCount = 4;
+constexpr size_t kHitsPerSeedPartition = 48;
+constexpr size_t kSeedTileCount = 48;
+constexpr size_t kSeedTilesPerHit = 2;
+constexpr size_t kScoredTileCount = 12;
 // A seed row's terms score at most this much less than those of the best row in its tile.
-constexpr double kMaxSeedShortfall = 1000;
-constexpr double kMinSeedScoreShare = 0;
-constexpr double kTermPriority = 1;
+constexpr int32_t kMaxSeedShortfall = 1000;
 
 [[DRIFTLESS_MULTIVERSIONED]] void find_posting_lists(std::span<PartitionScan> scans, const CellQuery& query) {
   constexpr size_t kPrefetchDistance = 6;
@@ -34,8 +34,8 @@ constexpr double kTermPriority = 1;
         frequent_term_score +=
             kTermWeightUnit * query.terms[term].weight * static_cast<int32_t>(reference % 2);
       }
-      scan.priority = static_cast<float>(scan.max_score) +
-                      kTermPriority * static_cast<float>(term_score + frequent_term_score) / 2;
+      // A term with a slot list is in few of the partition's rows, so it counts half.
+      scan.priority = scan.max_score + (term_score + frequent_term_score) / 2;
       scan.term_score = term_score;
       scan.max_score += term_score;
     }
@@ -54,7 +54,7 @@ uint8_t find_max_weight(const RowCandidates& rows) {
   return max_weight;
 }
 
-// Keeps about the count elements with the highest scores, in their order. A histogram needs no unpredictable
+// Keeps the count elements with the highest scores, in their order. A histogram needs no unpredictable
 // branch.
 template <typename Element, typename GetScore>
 std::span<Element> select_best(std::span<Element> elements, size_t count, const GetScore& get_score) {
@@ -123,16 +123,10 @@ void prefetch_scans(std::span<const PartitionScan> scans, const ProjectedQuery& 
 
 std::vector<RowCandidates> select_seed_rows(std::span<const PartitionScan> scans, const ProjectedQuery& query,
                                             int32_t min_score, size_t hit_count, CellWorkspace& workspace) {
-  scans = scans.first(std::min<size_t>(scans.size(), kSeedPartitionCount));
+  scans = scans.first(std::min(
+      {scans.size(), kSeedPartitionCount + hit_count / kHitsPerSeedPartition, CellWorkspace::kMaxBatchSize}));
   prefetch_scans(scans, query);
-  const bool is_guess_safe = !scans.empty() && scans.front().accepted_tiles == nullptr;
-  workspace.kernels.select_tiles(
-      scans, query,
-      is_guess_safe
-          ? std::max(min_score, static_cast<int32_t>(kMinSeedScoreShare *
-                                                     (scans.front().max_score - scans.front().term_score)))
-          : min_score,
-      workspace);
+  workspace.kernels.select_tiles(scans, query, min_score, workspace);
   const std::span<TileCandidate> tiles = select_best(
       std::span(workspace.tiles.data(), workspace.tile_count), kSeedTileCount + kSeedTilesPerHit * hit_count,
       [](const TileCandidate& tile) { return tile.center_score + tile.term_score; });
@@ -151,14 +145,13 @@ std::vector<RowCandidates> select_seed_rows(std::span<const PartitionScan> scans
                         max_weight};
   }
   const std::span<Estimate> best =
-      select_best(std::span(estimates), kScoredTileCount + kScoredTilesPerHit * hit_count, &Estimate::score);
+      select_best(std::span(estimates), kScoredTileCount + hit_count, &Estimate::score);
   std::ranges::sort(best, std::greater(), &Estimate::score);
   std::vector<RowCandidates> seeds;
   seeds.reserve(best.size());
   for (const Estimate estimate : best) {
     RowCandidates& seed = seeds.emplace_back(rows[estimate.index]);
-    const int32_t min_weight =
-        estimate.max_weight - static_cast<int32_t>(kMaxSeedShortfall) / kTermWeightUnit;
+    const int32_t min_weight = estimate.max_weight - kMaxSeedShortfall / kTermWeightUnit;
     for (size_t lane = 0; lane < kTileRowCount; ++lane) {
       seed.lanes &= ~(LaneMask{seed.weights[lane] < min_weight} << lane);
     }
