@@ -29,8 +29,10 @@ constexpr double kMaxRowTestShare = 0.08;
 constexpr double kMaxCheaperRowTestShare = 0.6;
 // A filter that accepts more rows is applied to the matches only.
 constexpr double kMaxSlotFilterShare = 0.02;
-// Rows are scored in portions that give about this many matches, after which the limit tightens.
-constexpr size_t kMatchBatchSize = 64;
+// Rows are scored in portions of about this many matches for each needed one. A portion is offered from its
+// best match on, so few are tested before the limit rules out the rest.
+constexpr double kMatchesPerNeededMatch = 4;
+constexpr size_t kMinScoredQuadCount = 16;
 constexpr double kMinProbedPartitionCount = 2;
 constexpr double kProbedShare = 0.03;
 // A search of fewer rows is not seeded.
@@ -193,8 +195,8 @@ CellSearch::Phase CellSearch::rank_partitions(Step& step) {
   if (static_cast<double>(row_count) * searched_share < kMinSeededRowCount || has_max_distance()) {
     return Phase::kScanning;
   }
-  const auto hit_count = static_cast<size_t>(query.k * searched_share / accepted_share_);
-  candidates_ = select_seed_rows(scans_, *projected_, get_min_score(), hit_count, step.workspace);
+  candidates_ =
+      select_seed_rows(scans_, *projected_, get_min_score(), estimate_needed_match_count(), step.workspace);
   step.cost += kGroupCost * step.workspace.group_count + kTileCost * step.workspace.tile_count;
   return Phase::kSeeding;
 }
@@ -242,24 +244,33 @@ CellSearch::Phase CellSearch::scan_next_batch(Step& step) {
   return Phase::kScanning;
 }
 
+size_t CellSearch::estimate_needed_match_count() const {
+  constexpr double kMinAcceptedShare = 1e-3;
+  return slot_filters_.empty() ? static_cast<size_t>(query.k / std::max(kMinAcceptedShare, accepted_share_))
+                               : query.k;
+}
+
 bool CellSearch::drain_candidates(Step& step) {
   if (matches_.empty()) {
     if (next_candidate_ == candidates_.size()) {
       return false;
     }
+    const auto portion =
+        static_cast<size_t>(kMatchesPerNeededMatch * static_cast<double>(estimate_needed_match_count()));
+    scored_quad_limit_ =
+        std::min(CellWorkspace::kMaxQuadCount,
+                 std::max({scored_quad_limit_, portion / kQuadRowCount, kMinScoredQuadCount}));
     next_candidate_ +=
         step.workspace.kernels.score_rows(std::span(candidates_).subspan(next_candidate_), *projected_,
                                           get_min_score(), scored_quad_limit_, step.workspace, matches_);
-    scored_quad_limit_ =
-        std::clamp(scored_quad_limit_ * kMatchBatchSize / (matches_.size() + kMatchBatchSize / 4),
-                   kMinScoredQuadCount, CellWorkspace::kMaxQuadCount);
+    scored_quad_limit_ = scored_quad_limit_ * portion / (matches_.size() + portion / 4 + 1);
     step.cost += kQuadCost * step.workspace.quad_count;
     step.statistics.stage_pair_counts[3] += kQuadRowCount * step.workspace.quad_count;
     step.statistics.candidate_count += matches_.size();
-    std::ranges::sort(matches_, {}, &SlotMatch::score);
+    std::ranges::make_heap(matches_, {}, &SlotMatch::score);
   }
-  for (; !matches_.empty() && matches_.back().score >= get_min_score(); matches_.pop_back()) {
-    const auto [scan, element, score] = matches_.back();
+  while (!matches_.empty() && matches_.front().score >= get_min_score()) {
+    const auto [scan, element, score] = matches_.front();
     for (const LayoutEntry entry : scan->partition->get_rows(element).subspan(next_duplicate_)) {
       if (step.is_exhausted() || needs_late_bitmaps()) {
         return true;
@@ -272,6 +283,8 @@ bool CellSearch::drain_candidates(Step& step) {
       }
     }
     next_duplicate_ = 0;
+    std::ranges::pop_heap(matches_, {}, &SlotMatch::score);
+    matches_.pop_back();
   }
   matches_.clear();
   next_duplicate_ = 0;

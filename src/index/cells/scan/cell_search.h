@@ -21,7 +21,6 @@ class CellSearch final : public Search {
  private:
   enum class Phase { kPlanning, kFiltering, kRanking, kSeeding, kScanning, kDecoding, kFinished };
   struct Step;
-  static constexpr size_t kMinScoredQuadCount = 16;
 
   int32_t get_min_score() const { return kZeroScoreDistance - collector.get_max_distance(); }
   bool has_max_distance() const { return query.max_distance != std::numeric_limits<uint32_t>::max(); }
@@ -39,6 +38,8 @@ class CellSearch final : public Search {
   bool needs_late_bitmaps() const;
   // Samples the filter, and sets row_test_limit_. Returns true if the search should go on without bitmaps.
   bool choose_row_tests(Step& step);
+  // Returns how many of the best matches it takes to find k rows that pass the filter.
+  size_t estimate_needed_match_count() const;
   // Scores the selected rows and offers the matches. Returns false if none was left.
   bool drain_candidates(Step& step);
   // Returns nothing for a row that cannot reach min_score.
@@ -57,12 +58,12 @@ class CellSearch final : public Search {
   std::vector<PartitionScan> scans_;
   size_t next_scan_ = 0;
   size_t batch_size_ = 1;
-  // The candidates of the current batch. Matches and their rows leave from the end and the start.
+  // The candidates of the current batch.
   std::vector<RowCandidates> candidates_;
   size_t next_candidate_ = 0;
-  size_t scored_quad_limit_ = kMinScoredQuadCount;
-  std::vector<SlotMatch> matches_;
-  size_t next_duplicate_ = 0;  // Of the last match.
+  size_t scored_quad_limit_ = 0;
+  std::vector<SlotMatch> matches_;  // A heap by score.
+  size_t next_duplicate_ = 0;       // Of the best match.
   CellPassage passage_;
 };
 
