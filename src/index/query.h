@@ -50,8 +50,7 @@ struct IndexQuery {
   bool is_probe = false;
   // Optional. The search ends soon after it becomes true.
   std::shared_ptr<const std::atomic<bool>> is_cancelled;
-  // An expensive search fails with kOverloaded at this time, or halfway there if it is still waiting for its
-  // turn.
+  // An expensive search fails with kOverloaded at this time, or halfway there if it has yet to run.
   TimePoint refusal_time = TimePoint::max();
 };
 

@@ -17,8 +17,8 @@ constexpr double kMaxBudgetSeconds = 0.004;
 constexpr size_t kContendedRunnableCount = 1;
 constexpr size_t kUncontendedRunnableCount = 48;
 constexpr Duration kContentionDuration = milliseconds(200);  // After the last ordinary search.
-// A search yields its turn only to one that has cost this many times less. Equal searches that alternated
-// would all miss their deadlines under overload.
+// A running search is preempted only by one that has cost this many times less. Equal searches that
+// alternated would all miss their deadlines under overload.
 constexpr int kPreemptionCostRatio = 4;
 
 }  // namespace
@@ -43,8 +43,7 @@ void ExpensiveLane::select_runnable_accounts(TimePoint now, size_t ordinary_coun
   ranking_.clear();
   for (SearchAccount* account : accounts_) {
     account->is_runnable = false;
-    ranking_.emplace_back(account->cost / (account->has_had_turn ? kPreemptionCostRatio : 1),
-                          ranking_.size());
+    ranking_.emplace_back(account->cost / (account->has_run ? kPreemptionCostRatio : 1), ranking_.size());
   }
   if (ordinary_count > 0 && budget_.get_token_count() <= 0) {
     return;
@@ -54,7 +53,7 @@ void ExpensiveLane::select_runnable_accounts(TimePoint now, size_t ordinary_coun
   std::ranges::nth_element(ranking_, ranking_.begin() + static_cast<ptrdiff_t>(count));
   for (size_t rank = 0; rank < count; ++rank) {
     SearchAccount& account = *accounts_[ranking_[rank].second];
-    account.is_runnable = account.has_had_turn = true;
+    account.is_runnable = account.has_run = true;
   }
 }
 

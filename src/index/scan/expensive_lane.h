@@ -16,7 +16,7 @@ struct SearchAccount {
   WorkCost allowance{};
   WorkCost cost{};          // So far.
   bool is_runnable = true;  // Only an expensive search can be suspended.
-  bool has_had_turn = false;
+  bool has_run = false;
 };
 
 // Beside ordinary searches, the expensive ones run one at a time, on a share of the threads that lengthens

@@ -37,7 +37,7 @@ std::optional<Error> check_abandonment(const ScheduledSearch& search, TimePoint 
   // Half of the time is left for the search's own work, or for another replica.
   if (const TimePoint arrival_time = search.submission->arrival_time;
       search.is_expensive() && now - arrival_time > (search.search->query.refusal_time - arrival_time) /
-                                                        (search.account.has_had_turn ? 1 : 2)) {
+                                                        (search.account.has_run ? 1 : 2)) {
     return Error{ErrorCode::kOverloaded, "an expensive search cannot end before its deadline"};
   }
   if (now > search.submission->deadline) {
