@@ -17,7 +17,7 @@ const CellRange* Partition::find_range(uint32_t slot) const {
 
 uint64_t Partition::compute_checksum() const {
   return hash_bytes({reinterpret_cast<const char*>(bytes.data()), bytes.size()},
-                    std::bit_cast<uint32_t>(max_norm));
+                    hash_elements(ranges, std::bit_cast<uint32_t>(max_norm)));
 }
 
 bool Partition::verify_checksum() const {

@@ -61,7 +61,7 @@ struct CellRange {
   uint32_t slot_count;
 };
 
-// Immutable once built, except for its flags. The arrays lie within `bytes`, which the layout owns.
+// Immutable once built, except for its flags. The other arrays lie within `bytes`, which the layout owns.
 struct Partition {
   // Returns null for a slot that does not exist.
   const CellRange* find_range(uint32_t slot) const;
@@ -88,7 +88,8 @@ struct Partition {
   bool verify_checksum() const;
 
   PostingTable postings;
-  std::span<const CellRange> ranges;
+  std::vector<CellRange>
+      ranges;  // Every search reads these, and the heap keeps those of all partitions close.
   const CacheLine* groups = nullptr;
   const QuadCosines* quad_cosines = nullptr;  // By tile.
   const int8_t* coordinates = nullptr;        // By element, like entries.

@@ -80,10 +80,10 @@ void store_arrays(const PartitionArrays& arrays, const PostingTableBuilder::Enco
   };
   // A search loads a few bytes past the end of the postings and of the coordinates, so neither comes last.
   const std::span<std::byte> bytes = layout.storage.allocate(
-      get_padded_size(arrays.ranges) + get_padded_size(table.bytes) + get_padded_size(arrays.groups) +
-          get_padded_size(arrays.quad_cosines) + get_padded_size(arrays.coordinates) +
-          get_padded_size(arrays.entries) + get_padded_size(arrays.fingerprints) +
-          get_padded_size(arrays.duplicate_offsets) + get_padded_size(arrays.duplicates),
+      get_padded_size(table.bytes) + get_padded_size(arrays.groups) + get_padded_size(arrays.quad_cosines) +
+          get_padded_size(arrays.coordinates) + get_padded_size(arrays.entries) +
+          get_padded_size(arrays.fingerprints) + get_padded_size(arrays.duplicate_offsets) +
+          get_padded_size(arrays.duplicates),
       choose_page_size(layout));
   std::byte* next = bytes.data();
   const auto store = [&]<typename Array>(const Array& array) {
@@ -91,7 +91,7 @@ void store_arrays(const PartitionArrays& arrays, const PostingTableBuilder::Enco
     return reinterpret_cast<const typename Array::value_type*>(
         std::exchange(next, next + get_padded_size(array)));
   };
-  partition.ranges = {store(arrays.ranges), arrays.ranges.size()};
+  partition.ranges = arrays.ranges;
   partition.postings = PostingTable(store(table.bytes), table.bucket_count);
   partition.groups = store(arrays.groups);
   partition.quad_cosines = store(arrays.quad_cosines);

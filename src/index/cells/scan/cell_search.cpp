@@ -3,14 +3,13 @@
 #include <numeric>
 
 #include "index/cells/cell_column.h"
-#include "index/cells/scan/partition_ranking.h"
 #include "index/scan/scan_workspace.h"
 
 namespace driftless {
 namespace {
 
 constexpr WorkCost kAxisCost{2};
-constexpr WorkCost kRankingCost{100};  // Of one partition, like the next.
+constexpr WorkCost kRankingCost{50};  // Of one partition, like the next.
 constexpr WorkCost kTileWeightCost{300};
 constexpr WorkCost kGroupCost{30};
 constexpr WorkCost kTileCost{25};
@@ -33,6 +32,8 @@ constexpr double kMaxSlotFilterShare = 0.02;
 // best match on, so few are tested before the limit rules out the rest.
 constexpr double kMatchesPerNeededMatch = 4;
 constexpr size_t kMinScoredQuadCount = 16;
+// The cache misses of this many partitions' lookups overlap.
+constexpr size_t kLookupBatchSize = 32;
 constexpr double kMinProbedPartitionCount = 2;
 constexpr double kProbedShare = 0.03;
 // A search of fewer rows is not seeded.
@@ -67,7 +68,7 @@ void CellSearch::run_step(WorkCost& cost, WorkCost max_cost, ScanWorkspace& work
     } else if (phase_ == Phase::kFiltering) {
       phase_ = build_filter(step);
     } else if (phase_ == Phase::kRanking) {
-      phase_ = rank_partitions(step);
+      phase_ = start_scan(step);
     } else if (phase_ == Phase::kDecoding) {
       phase_ = score_unflushed_rows(step);
     } else if (!drain_candidates(step)) {
@@ -156,10 +157,8 @@ Status CellSearch::list_partitions() {
     const CellLayout& layout = get_cell_layout(layouts[index].view->layout);
     for (const Partition& partition : layout.partitions) {
       if (!partition.is_damaged.load(std::memory_order_relaxed)) [[likely]] {
-        PartitionScan scan{.partition = &partition, .layout_index = index};
-        if (slot_filters_.empty() || slot_filters_[index].restrict_scan(scan)) {
-          scans_.push_back(scan);
-        }
+        __builtin_prefetch(partition.ranges.data());
+        unread_partitions_.push_back({&partition, index});
       } else if (!partition.is_vacated) {
         std::vector<const SegmentView*> views(layout.segment_numbers.size());
         for (size_t segment = 0; segment < views.size(); ++segment) {
@@ -177,17 +176,22 @@ Status CellSearch::list_partitions() {
   return {};
 }
 
-CellSearch::Phase CellSearch::rank_partitions(Step& step) {
+CellSearch::Phase CellSearch::start_scan(Step& step) {
   if (const Status status = list_partitions(); !status) {
     error = status.error();
     return Phase::kFinished;
   }
   step.workspace.kernels.project_query(axes_, *projected_);
-  step.cost += kAxisCost * axes_.axes.size() + kRankingCost * scans_.size();
-  const auto probed_count =
-      static_cast<size_t>(kMinProbedPartitionCount + kProbedShare * static_cast<double>(scans_.size()));
-  rank_scans(scans_, *projected_, get_min_score());
-  scans_.resize(query.is_probe ? std::min(probed_count, scans_.size()) : scans_.size());
+  step.cost += kAxisCost * axes_.axes.size() + kRankingCost * unread_partitions_.size();
+  rank_partitions(unread_partitions_, *projected_);
+  scans_.reserve(unread_partitions_.size());
+  if (query.is_probe) {
+    const auto scan_count = static_cast<size_t>(
+        kMinProbedPartitionCount + kProbedShare * static_cast<double>(unread_partitions_.size()));
+    prepare_scans(scan_count, step);
+    scans_.resize(std::min(scan_count, scans_.size()));
+    unread_partitions_.clear();
+  }
   for (const SearchLayout& layout : layouts) {
     step.statistics.covered_pair_count += layout.view->layout->row_count;
   }
@@ -195,10 +199,31 @@ CellSearch::Phase CellSearch::rank_partitions(Step& step) {
   if (static_cast<double>(row_count) * searched_share < kMinSeededRowCount || has_max_distance()) {
     return Phase::kScanning;
   }
+  prepare_scans(CellWorkspace::kMaxBatchSize, step);
   candidates_ =
       select_seed_rows(scans_, *projected_, get_min_score(), estimate_needed_match_count(), step.workspace);
   step.cost += kGroupCost * step.workspace.group_count + kTileCost * step.workspace.tile_count;
   return Phase::kSeeding;
+}
+
+void CellSearch::prepare_scans(size_t scan_count, Step& step) {
+  const int32_t min_score = get_min_score();
+  while (scans_.size() < next_scan_ + scan_count && !unread_partitions_.empty()) {
+    const size_t first_index = scans_.size();
+    for (; !unread_partitions_.empty() && scans_.size() < first_index + kLookupBatchSize;
+         unread_partitions_.pop_back()) {
+      const auto [partition, layout_index, max_dense_score] = unread_partitions_.back();
+      const int32_t max_score = max_dense_score + max_term_score_;
+      if (PartitionScan scan{partition, layout_index, max_score, max_term_score_, max_score};
+          max_score >= min_score &&
+          (slot_filters_.empty() || slot_filters_[layout_index].restrict_scan(scan))) {
+        scans_.push_back(scan);
+      }
+    }
+    step.cost += kTermLookupCost * (scans_.size() - first_index) * projected_->query.terms.size();
+    scans_.resize(first_index +
+                  find_posting_lists(std::span(scans_).subspan(first_index), projected_->query, min_score));
+  }
 }
 
 CellSearch::Phase CellSearch::finish_seeding() {
@@ -213,6 +238,7 @@ CellSearch::Phase CellSearch::scan_next_batch(Step& step) {
   const auto is_useless = [&](const PartitionScan& scan) { return scan.max_score < min_score; };
   scans_.erase(std::remove_if(scans_.begin() + static_cast<ptrdiff_t>(next_scan_), scans_.end(), is_useless),
                scans_.end());
+  prepare_scans(2 * batch_size_, step);
   const auto take_scans = [&](size_t first, size_t count) {
     return std::span(scans_).subspan(first, std::min(count, scans_.size() - first));
   };

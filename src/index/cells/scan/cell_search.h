@@ -1,6 +1,7 @@
 // One query in progress, in model format 3. It shares no pass with other searches.
 #pragma once
 
+#include "index/cells/scan/partition_ranking.h"
 #include "index/cells/scan/slot_filter.h"
 
 namespace driftless {
@@ -28,13 +29,15 @@ class CellSearch final : public Search {
   // Each of these does some work of its phase, and returns the next one.
   Phase plan_search(Step& step);
   Phase build_filter(Step& step);
-  Phase rank_partitions(Step& step);
+  Phase start_scan(Step& step);
   Phase finish_seeding();
   Phase scan_next_batch(Step& step);
   Phase score_unflushed_rows(Step& step);
 
   // Fails unless every damaged partition has lost all its rows.
   Status list_partitions();
+  // Looks up the terms of further partitions, until scan_count are ready to be scanned or none is left.
+  void prepare_scans(size_t scan_count, Step& step);
   bool needs_late_bitmaps() const;
   // Samples the filter, and sets row_test_limit_. Returns true if the search should go on without bitmaps.
   bool choose_row_tests(Step& step);
@@ -55,7 +58,8 @@ class CellSearch final : public Search {
   bool has_sampled_filter_ = false;
   std::vector<SlotFilter> slot_filters_;  // By layout, if the filter accepts few rows.
 
-  std::vector<PartitionScan> scans_;
+  std::vector<UnreadPartition> unread_partitions_;
+  std::vector<PartitionScan> scans_;  // Candidates point to these, so it never reallocates.
   size_t next_scan_ = 0;
   size_t batch_size_ = 1;
   // The candidates of the current batch.

@@ -15,30 +15,20 @@ constexpr size_t kScoredTileCount = 12;
 // A seed row's terms score at most this much less than those of the best row in its tile.
 constexpr int32_t kMaxSeedShortfall = 1000;
 
-[[DRIFTLESS_MULTIVERSIONED]] void find_posting_lists(std::span<PartitionScan> scans, const CellQuery& query) {
-  constexpr size_t kPrefetchDistance = 6;
-  for (size_t index = 0; index < scans.size() + kPrefetchDistance; ++index) {
-    if (index < scans.size()) {
-      for (const QueryTerm& term : query.terms) {
-        scans[index].partition->postings.prefetch_entry(term.key);
-      }
-    }
-    if (index >= kPrefetchDistance) {
-      PartitionScan& scan = scans[index - kPrefetchDistance];
-      int32_t term_score = 0;
-      int32_t frequent_term_score = 0;
-      for (size_t term = 0; term < query.terms.size(); ++term) {
-        const uint32_t reference = scan.references[term] =
-            scan.partition->postings.find_reference(query.terms[term].key);
-        term_score += kTermWeightUnit * query.terms[term].weight * (reference != 0);
-        frequent_term_score +=
-            kTermWeightUnit * query.terms[term].weight * static_cast<int32_t>(reference % 2);
-      }
-      // A term with a slot list is in few of the partition's rows, so it counts half.
-      scan.priority = scan.max_score + (term_score + frequent_term_score) / 2;
-      scan.term_score = term_score;
-      scan.max_score += term_score;
-    }
+[[DRIFTLESS_MULTIVERSIONED]] void look_up_term(std::span<PartitionScan> scans, size_t term_index,
+                                               QueryTerm term) {
+  for (const PartitionScan& scan : scans) {
+    scan.partition->postings.prefetch_entry(term.key);
+  }
+  const int32_t score = kTermWeightUnit * term.weight;
+  for (PartitionScan& scan : scans) {
+    const uint32_t reference = scan.references[term_index] =
+        scan.partition->postings.find_reference(term.key);
+    const int32_t lost_score = reference == 0 ? score : 0;
+    scan.max_score -= lost_score;
+    scan.term_score -= lost_score;
+    // A term with a slot list is in few of the partition's rows, so it counts half.
+    scan.priority -= (lost_score + (reference % 2 == 0 ? score : 0)) / 2;
   }
 }
 
@@ -87,25 +77,26 @@ std::span<Element> select_best(std::span<Element> elements, size_t count, const 
 
 }  // namespace
 
-void rank_scans(std::vector<PartitionScan>& scans, const ProjectedQuery& query, int32_t min_score) {
-  int32_t max_term_score = 0;
-  for (const QueryTerm& term : query.query.terms) {
-    max_term_score += kTermWeightUnit * term.weight;
-  }
-  for (const PartitionScan& scan : scans) {
-    __builtin_prefetch(scan.partition->ranges.data());
-  }
-  for (PartitionScan& scan : scans) {
-    scan.max_score = 0;
-    for (const CellRange& range : scan.partition->ranges) {
-      scan.max_score = std::max(scan.max_score, bound_cell_score(query, *scan.partition, range.cell));
+void rank_partitions(std::span<UnreadPartition> partitions, const ProjectedQuery& query) {
+  for (UnreadPartition& unread : partitions) {
+    unread.max_dense_score = 0;
+    for (const CellRange& range : unread.partition->ranges) {
+      unread.max_dense_score =
+          std::max(unread.max_dense_score, bound_cell_score(query, *unread.partition, range.cell));
     }
   }
-  std::erase_if(scans,
-                [&](const PartitionScan& scan) { return scan.max_score + max_term_score < min_score; });
-  find_posting_lists(scans, query.query);
-  std::erase_if(scans, [&](const PartitionScan& scan) { return scan.max_score < min_score; });
+  std::ranges::sort(partitions, {}, &UnreadPartition::max_dense_score);
+}
+
+size_t find_posting_lists(std::span<PartitionScan> scans, const CellQuery& query, int32_t min_score) {
+  for (size_t index = 0; index < query.terms.size(); ++index) {
+    look_up_term(scans, index, query.terms[index]);
+    scans = {scans.begin(), std::remove_if(scans.begin(), scans.end(), [&](const PartitionScan& scan) {
+               return scan.max_score < min_score;
+             })};
+  }
   std::ranges::sort(scans, std::greater(), &PartitionScan::priority);
+  return scans.size();
 }
 
 void prefetch_scans(std::span<const PartitionScan> scans, const ProjectedQuery& query) {

@@ -1,13 +1,23 @@
-// Chooses where a search looks first. These are heuristics: they change its cost, and never its result.
+// Chooses where a search looks first. The order changes its cost, and never its result.
 #pragma once
 
 #include "index/cells/kernels/cell_kernels.h"
 
 namespace driftless {
 
-// Sets the references, max_score and priority of the scans. Then removes those that cannot reach min_score,
-// and orders the others by falling priority.
-void rank_scans(std::vector<PartitionScan>& scans, const ProjectedQuery& query, int32_t min_score);
+// A partition whose posting lists have not been looked up.
+struct UnreadPartition {
+  const Partition* partition;
+  uint32_t layout_index;
+  int32_t max_dense_score;
+};
+
+// Sets the scores of the partitions, and orders them by those, the highest last.
+void rank_partitions(std::span<UnreadPartition> partitions, const ProjectedQuery& query);
+
+// Each scan's max_score and term_score assume that it has all terms. Looks those up for as long as it can
+// reach min_score, and returns how many scans can. They are moved to the front, by falling priority.
+size_t find_posting_lists(std::span<PartitionScan> scans, const CellQuery& query, int32_t min_score);
 
 // Starts to load what CellKernels::select_tiles() reads first.
 void prefetch_scans(std::span<const PartitionScan> scans, const ProjectedQuery& query);
