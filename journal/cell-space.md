@@ -135,6 +135,17 @@ Few terms are as fast as rare terms, and rank better, above all on phrases of co
 one-word queries and `contains` need. Only Chinese suffers from fewer axes or terms, so it keeps 16 of each. **The default is 8 axes and 5 terms**,
 which a phrase of three words needs with its pairs. Four axes or four terms would also pass these floors, but leave little slack for other queries.
 
+| With 5 query terms, and a later index | Given the best distance | Without a limit |
+|---|---|---|
+| **8 axes**, two runs | 62, 63 | 226, 203 |
+| 12 axes | 103 | 301 |
+| 16 axes | 144 | 437 |
+| 24 axes | 308 | 781 |
+| 8 axes, and a variance exponent of 0.15 | 56 | 206 |
+
+We had expected a lower exponent to prune worse, as it does in format 2, but it prunes better. It stays at 0.34: the gain is at most a tenth, and a
+model fitted on CUAD alone then scores .311 on STARD, just below format 2.
+
 ## The result, in the product
 
 By `evaluate_held_out.py`, with seed 0 unless stated:

@@ -15,7 +15,7 @@
 namespace driftless {
 
 inline constexpr uint32_t kDefaultModelFormat = 3;
-// Each further four make a search about 1.6 times as slow, and rank slightly better: journal/cell-space.md.
+// Each further four make a search about 1.5 times as slow, and rank slightly better: journal/cell-space.md.
 inline constexpr uint32_t kDefaultAxisCount = 8;
 
 struct FitOptions {
