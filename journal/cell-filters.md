@@ -1,0 +1,39 @@
+# Metadata filters in the cell index
+
+## Problem
+
+On the slice, filters took about a quarter of the scan time and made the tail. A search of format 3 is so cheap that the work in each of a
+node's 460 segments shows. In a shard among 400, neighboring rows share no metadata, so runs save nothing. In a profile of filtered
+searches, about 40% of the time was in dictionary lookups, postings, row tests and the translation of bitmaps into slots.
+
+## Changes
+
+1. The check for unreadable dates made a cold lookup in every segment for every range. Each segment now has a Bloom filter of the types of
+   its fields' values, and is skipped unless it may hold such a value.
+2. The choice between testing rows and building bitmaps rested on 32 sampled rows, which cannot tell 1% from 0.001%, and ignored the wide
+   conditions of a narrow conjunction. It now evaluates up to three whole segments, and extrapolates their share and cost. The ends of
+   intervals, negated conditions, postings and ordinals are prefetched.
+3. A row test rejects most values by the first keys of two dictionary blocks, without decoding.
+
+## Results
+
+`search_benchmark --count 12000000 --shards 6 --label-stride 67 --threads 4 --concurrency 4` on an 8-core Zen 5 virtual machine, in
+microseconds per search. The threshold is the shard's best distance or its k-th. Change 1 is in both versions, and was not timed alone.
+
+| Filter | Best, before | With 2 | With 2 and 3 | k-th, before | With 2 | With 2 and 3 |
+|---|---|---|---|---|---|---|
+| None | 1,035, 925 | 1,093 | 1,778, 1,040 | 1,900, 1,777 | 1,666 | 1,538, 1,586 |
+| Equality | 2,715, 2,358 | 2,561 | 2,795, 2,778 | 4,425, 3,887 | 4,210 | 3,579, 3,836 |
+| Conjunction | 4,634, 3,922 | 3,915 | 3,692, 4,067 | 7,558, 6,381 | 5,032 | 5,596, 6,307 |
+| Range | 2,882, 2,640 | 2,325 | 2,346, 2,724 | 4,417, 3,949 | 3,238 | 3,121, 3,744 |
+| Wall | 2,631, 2,452 | 2,156 | 2,322, 2,297 | 4,080, 4,052 | 3,547 | 2,951, 3,530 |
+
+The filtered means are 11% to 20% lower at the k-th distance. But the unfiltered search, whose code did not change, differs by 15% too, so
+these runs do not establish a gain. At the best distance, equality may be 10% slower. Change 3 shows no gain of its own. The guess that
+wide filters' bitmaps dominated was wrong: in the profile, the time moved from postings to row tests.
+
+## What remains
+
+A filtered search still costs two to four times an unfiltered one. Part of that is inherent, because its threshold is looser. The rest is
+spread over cache misses in each segment. Two designs were not built: one dictionary for a whole layout with postings in slot order, which
+would remove both the lookups per segment and the translation, and lists instead of bitmaps for narrow filters.
