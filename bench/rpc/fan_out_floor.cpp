@@ -45,7 +45,7 @@ void call_all(RpcClient& client, std::span<const Call> calls, Callback<void()> o
   for (const Call& call : calls) {
     proto::ScanRequest request;
     request.mutable_filters()->Add(call.forwarded_addresses.begin(), call.forwarded_addresses.end());
-    request.add_queries()->set_code(std::string(kPaddingBytes, ' '));
+    request.add_queries()->set_vector(std::string(kPaddingBytes, ' '));
     client.call<proto::ScanResponse>(call.address, request, kCallTimeout,
                                      [completion](const Result<proto::ScanResponse>& response) {
                                        if (!response) {

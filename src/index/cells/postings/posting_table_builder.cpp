@@ -105,7 +105,8 @@ struct BodySize {
 
 inline void PostingTableBuilder::count_work(size_t posting_count) {
   constexpr size_t kPacingPostingCount = 200'000;
-  if ((unpaced_posting_count_ += posting_count) >= kPacingPostingCount) [[unlikely]] {
+  unpaced_posting_count_ += posting_count;
+  if (unpaced_posting_count_ >= kPacingPostingCount) [[unlikely]] {
     unpaced_posting_count_ = 0;
     pace_();
   }
