@@ -82,6 +82,33 @@ def test_long_filters_are_bounded_and_keep_out_no_other_kind_of_request(cluster,
     assert read_memory_bytes(cluster, "gateway-0", "VmHWM") - initial_bytes < 1024 * MEBIBYTE
 
 
+def test_distinct_values_of_groups_count_against_the_memory_budget(cluster):
+    parties = list(range(300))
+    cluster.client.load_passages(
+        [
+            {
+                "id": str(index),
+                "text": "Notice.",
+                "party": parties,
+                "lot": [f"{index}-{lot}" for lot in range(12)],
+            }
+            for index in range(1000)
+        ]
+    )
+    body = {"group_by": "party", "distinct": "lot"}
+    initial_bytes = read_memory_bytes(cluster, "gateway-0", "VmHWM")
+
+    def send_count(_):
+        return Client(cluster.urls[0]).send_request("POST", "/v1/count", body).status
+
+    with concurrent.futures.ThreadPoolExecutor(24) as executor:
+        assert set(executor.map(send_count, range(24))) <= {200, 429, 503}
+    # Each count holds 3.6 million pairs of a group and a value, in about 100 MiB.
+    assert read_memory_bytes(cluster, "gateway-0", "VmHWM") - initial_bytes < 1024 * MEBIBYTE
+    groups = cluster.client.send_request("POST", "/v1/count", body).expect_json()["groups"]
+    assert [group["count"] for group in groups] == [12_000] * len(parties)
+
+
 def test_abandoned_count_stops_before_its_deadline(cluster):
     cluster.kill_processes("node-1")
     with send_post(cluster, "/v1/count", b"{}") as connection, connection.makefile("rb") as response:
