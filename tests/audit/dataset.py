@@ -103,7 +103,7 @@ def embed_texts(binary, model_path, texts, text_path):
 
 
 def fit_models(binary, texts, directory, has_format1_model):
-    """Create two models. Return their bundle paths and their TextDistances, both by space ID."""
+    """Create a model of format 1 or 2, and one of format 3. Return their paths and TextDistances, by space ID."""
     text_path, common_text_path = directory / "texts.jsonl", directory / "common-texts.jsonl"
     lines = [json.dumps({"id": index, "text": text}) + "\n" for index, text in enumerate(texts)]
     text_path.write_text("".join(lines))
@@ -115,7 +115,18 @@ def fit_models(binary, texts, directory, has_format1_model):
             write_format1_model(model_path)
         else:
             subprocess.check_output(
-                [binary, "model", "fit", common_text_path, "--output", model_path, "--seed", str(seed)]
+                [
+                    binary,
+                    "model",
+                    "fit",
+                    common_text_path,
+                    "--output",
+                    model_path,
+                    "--seed",
+                    str(seed),
+                    "--format",
+                    str(seed + 1),
+                ]
             )
         space = json.loads(subprocess.check_output([binary, "model", "inspect", model_path]))["space"]
         model_paths[space] = model_path

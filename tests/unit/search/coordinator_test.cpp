@@ -207,8 +207,10 @@ TEST_P(RandomFaultTest, answers_are_exact_over_the_searched_shards_under_random_
     widen_cluster();
   }
   std::mt19937 generator(1);
-  get_behavior = [&](const SendScan& scan, const ScanPlan&) {
+  std::map<std::string, Duration> total_delays;  // By query.
+  get_behavior = [&](const SendScan& scan, const ScanPlan& plan) {
     QueryBehavior behavior{1ms * (1 + generator() % (generator() % 10 == 0 ? 300 : 10))};
+    total_delays[plan.job->request->query] += behavior.latency > 10ms ? behavior.latency : 0ms;
     for (const ShardId shard : *scan.shards) {
       if (generator() % 8 == 0) {
         behavior.refusals.push_back(
@@ -227,13 +229,18 @@ TEST_P(RandomFaultTest, answers_are_exact_over_the_searched_shards_under_random_
     run_for(1ms);
   }
   run_for(1s);
+  size_t refusal_count = 0;
   for (const auto& [id, request] : requests) {
-    if (!outcomes.at(id).answer) {
-      ASSERT_EQ(outcomes.at(id).answer.error().code, ErrorCode::kOverloaded);
+    if (outcomes.at(id).answer) {
+      expect_exact_answer(id, request);
       continue;
     }
-    expect_exact_answer(id, request);
+    // Only a late shard justifies a refusal.
+    ASSERT_EQ(outcomes.at(id).answer.error().code, ErrorCode::kOverloaded);
+    EXPECT_GE(total_delays[request.query], request.timeout / 2) << request.query;
+    ++refusal_count;
   }
+  EXPECT_LE(refusal_count, GetParam() ? 750 : 50);  // A wide search has more calls that can be late.
   EXPECT_THAT(count_full_answers(), testing::AllOf(testing::Gt(100), testing::Lt(1000)));
 }
 
