@@ -138,6 +138,25 @@ void RowFilter::build_bitmaps(WorkCost& cost, WorkCost max_cost) {
   }
 }
 
+void RowFilter::prefetch_rows(std::span<const SearchRow> rows) const {
+  if (has_all_bitmaps()) {
+    std::ranges::for_each(rows, std::bind_front(&RowFilter::prefetch_bitmap, this));
+    return;
+  }
+  rows = rows.first(std::min(rows.size(), kMaxPrefetchedRowCount));
+  for (const SearchRow row : rows) {
+    __builtin_prefetch(segments_[row.segment]->terms->get_parts().data());
+  }
+  absl::InlinedVector<TermTable::TableRow, kMaxPrefetchedRowCount> table_rows;
+  for (const SearchRow row : rows) {
+    if (const TermIndex::Part* part = segments_[row.segment]->terms->find_part(row.row)) {
+      prefetch_bytes(part->table.get(), sizeof(TermTable));
+      table_rows.push_back({part->table.get(), row.row - part->first_row});
+    }
+  }
+  TermTable::prefetch_tests(table_rows, filter_);
+}
+
 bool RowFilter::accepts_row(SearchRow row, WorkCost& cost) const {
   if (row.segment < get_bitmap_count()) {
     return !is_rejected_by_bitmap(row);

@@ -55,6 +55,10 @@ class RowFilter {
       bitmaps_[row.segment]->prefetch_row(row.row);
     }
   }
+  // Loads what accepts_row() will read for the first kMaxPrefetchedRowCount rows, with their cache misses
+  // overlapping.
+  static constexpr size_t kMaxPrefetchedRowCount = 16;
+  void prefetch_rows(std::span<const SearchRow> rows) const;
   bool accepts_row(SearchRow row, WorkCost& cost) const;
   // Returns the cost of all calls of accepts_row that found no bitmap.
   WorkCost get_row_test_cost() const { return WorkCost(row_test_cost_ns_.load(std::memory_order_relaxed)); }

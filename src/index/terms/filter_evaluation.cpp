@@ -22,9 +22,8 @@ FilterEvaluation::FilterEvaluation(const Filter& filter, const TermIndex& index,
   if (filter.conditions.empty()) {
     accepted_rows_.emplace(row_count, /*is_full=*/true);
     accepted_row_count_ = next_row_ = row_count;
-  } else if (index.get_parts().size() > 1 || index.get_first_buffered_row() < row_count) {
-    // Otherwise there is nothing to merge, and the store would only move a cache line between the cores.
-    index.record_evaluation();
+  } else {
+    index.record_evaluation(row_count);
   }
 }
 
@@ -122,16 +121,11 @@ bool FilterEvaluation::try_test_ordinals(const TermTable& table, const PendingCo
   if (cost_per_read * reader.count_mean_reads() >= posting_cost) {
     return false;
   }
-  const auto is_matching = [terms = get_terms(pending)](uint32_t ordinal) {
-    // The last range needs no comparison, and usually is the only one.
-    return std::partition_point(terms.begin(), terms.end() - 1,
-                                [&](const TermRange& range) { return range.ordinals.end <= ordinal; })
-        ->ordinals.contains(ordinal);
-  };
+  const std::span<const TermRange> terms = get_terms(pending);
   reader.prefetch_runs(remaining_runs_);
   remaining_runs_.retain_rows([&, is_negated = pending.condition->negated](uint32_t run) {
     bool has_match = false;
-    reader.visit_ordinals(run, [&](uint32_t ordinal) { has_match |= is_matching(ordinal); });
+    reader.visit_ordinals(run, [&](uint32_t ordinal) { has_match |= contains_ordinal(terms, ordinal); });
     return has_match != is_negated;
   });
   cost += cost_per_read * reader.count_mean_reads();

@@ -53,10 +53,15 @@ class RunOrdinals {
 
     // Unlike the reads, prefetches do not wait behind a mispredicted branch.
     void prefetch_runs(const RowBitmap& runs) const {
+      runs.visit_rows([&](uint32_t run) { prefetch_run(run); });
+    }
+
+    void prefetch_run(uint32_t run) const {
       for (const Column& column : columns_) {
-        runs.visit_rows([&](uint32_t run) { column.values.prefetch_element(run); });
+        column.values.prefetch_element(run);
       }
     }
+    bool may_have_several_terms() const { return reads_lists_ || columns_.size() > 1; }
 
     // Returns how many array elements those two methods read at most.
     size_t count_reads(uint32_t run) const { return columns_.size() + get_list(run).get_size(); }
@@ -81,6 +86,10 @@ class RunOrdinals {
   RunOrdinals(std::span<const TermDictionary::FieldInput> fields, std::span<const uint32_t> offsets,
               std::span<const uint32_t> ordinals);
 
+  void prefetch_columns() const {
+    constexpr size_t kMaxPrefetchedBytes = 512;
+    prefetch_bytes(columns_.data(), std::min(kMaxPrefetchedBytes, std::span(columns_).size_bytes()));
+  }
   size_t get_size_bytes() const;
   uint64_t compute_checksum(uint64_t seed) const;
 

@@ -151,8 +151,7 @@ void TermDictionary::visit_terms(
   const std::string_view prefix = get_prefix(field);
   fmt::memory_buffer term;
   term.append(prefix);
-  auto [block, ordinal, posting_offset] = get_block_start(
-      field, fields_[field].first_block + (ordinals.begin - fields_[field].first_ordinal) / kBlockTermCount);
+  auto [block, ordinal, posting_offset] = get_block_start(field, find_block(field, ordinals.begin));
   for (const char* bytes = &entries_[blocks_[block].entry_offset]; ordinal < ordinals.end; ++ordinal) {
     const Entry entry = Entry::read_from(bytes);
     term.resize(prefix.size() + entry.shared_length + entry.suffix.size());
@@ -181,8 +180,7 @@ TermDictionary::Position TermDictionary::find_lower_bound(uint32_t field, std::s
   };
   // The end of an interval is usually in the block of its beginning.
   const std::span later_blocks(&blocks_[first_block + 1], &blocks_[next_field.first_block]);
-  if (!later_blocks.empty() &&
-      (first_block == fields_[field].first_block || starts_before_term(later_blocks.front()))) {
+  if (!later_blocks.empty() && starts_before_term(later_blocks.front())) {
     first_block += std::ranges::partition_point(later_blocks, starts_before_term) - later_blocks.begin();
   }
 
@@ -211,8 +209,7 @@ TermDictionary::Position TermDictionary::find_lower_bound(uint32_t field, std::s
 
 bool TermDictionary::may_be_in_intervals(uint32_t field, uint32_t ordinal,
                                          std::span<const TermInterval> intervals) const {
-  const uint32_t block =
-      fields_[field].first_block + (ordinal - fields_[field].first_ordinal) / kBlockTermCount;
+  const uint32_t block = find_block(field, ordinal);
   const uint64_t min_key = blocks_[block].sort_key;
   const uint64_t max_key =
       block + 1 < fields_[field + 1].first_block ? blocks_[block + 1].sort_key : UINT64_MAX;
@@ -248,6 +245,18 @@ void TermDictionary::find_terms(uint32_t field, std::span<const TermInterval> in
     if (begin.ordinal < end.ordinal) {
       ranges.push_back({{begin.ordinal, end.ordinal}, {begin.posting_offset, end.posting_offset}});
     }
+  }
+}
+
+void TermDictionary::find_searched_terms(uint32_t field, const TermInterval& interval,
+                                         const BlockSearch& begin_search, const BlockSearch& end_search,
+                                         std::vector<TermRange>& ranges) const {
+  const Position begin = find_lower_bound(field, interval.begin, begin_search.block_ - blocks_.data());
+  // A search for a term without the field's prefix ends in an arbitrary block.
+  const uint32_t end_block = &end_search == &begin_search ? begin.block : end_search.block_ - blocks_.data();
+  const Position end = find_lower_bound(field, interval.end, end_block);
+  if (begin.ordinal < end.ordinal) {
+    ranges.push_back({{begin.ordinal, end.ordinal}, {begin.posting_offset, end.posting_offset}});
   }
 }
 

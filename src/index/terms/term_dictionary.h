@@ -3,6 +3,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <algorithm>
 #include <span>
 #include <string>
 #include <vector>
@@ -25,6 +26,14 @@ struct TermRange {
   OrdinalRange ordinals;
   OrdinalRange postings;
 };
+
+// ranges ascend. The last needs no search, and usually is the only one.
+inline bool contains_ordinal(std::span<const TermRange> ranges, uint32_t ordinal) {
+  return !ranges.empty() &&
+         std::partition_point(ranges.begin(), ranges.end() - 1, [&](const TermRange& range) {
+           return range.ordinals.end <= ordinal;
+         })->ordinals.contains(ordinal);
+}
 
 // Immutable. The terms are front-coded in blocks, without the prefix that all terms of their field share.
 class TermDictionary {
@@ -62,7 +71,17 @@ class TermDictionary {
   void find_terms(uint32_t field, std::span<const TermInterval> intervals,
                   std::vector<TermRange>& ranges) const;
 
+  // Appends the range of the field's terms in interval, unless it is empty. Both searches have ended.
+  // begin_search is for the interval's beginning, and end_search for its beginning or its end.
+  void find_searched_terms(uint32_t field, const TermInterval& interval, const BlockSearch& begin_search,
+                           const BlockSearch& end_search, std::vector<TermRange>& ranges) const;
+
   void prefetch_fields() const;
+  void prefetch_block(uint32_t field, uint32_t ordinal) const {
+    const Block* block = &blocks_[find_block(field, ordinal)];
+    __builtin_prefetch(block);
+    __builtin_prefetch(block + 1);
+  }
 
   size_t get_size_bytes() const;
   uint64_t compute_checksum(uint64_t seed) const;
@@ -87,6 +106,9 @@ class TermDictionary {
     uint32_t posting_offset = 0;
   };
 
+  uint32_t find_block(uint32_t field, uint32_t ordinal) const {
+    return fields_[field].first_block + (ordinal - fields_[field].first_ordinal) / kBlockTermCount;
+  }
   std::string_view get_prefix(uint32_t field) const;
   uint32_t find_first_field(std::string_view min_name) const;
   Position get_block_start(uint32_t field, uint32_t block) const;
@@ -116,6 +138,8 @@ class TermDictionary::BlockSearch {
   uint32_t get_posting_offset() const { return block_->posting_offset; }
 
  private:
+  friend class TermDictionary;
+
   const char* entries_;
   const Block* block_;
   uint32_t block_count_;

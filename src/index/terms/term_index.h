@@ -26,6 +26,8 @@ class TermIndex {
 
   std::span<const Part> get_parts() const { return parts_; }
   uint32_t get_first_buffered_row() const { return first_buffered_row_; }
+  // Returns null for a buffered row.
+  const Part* find_part(uint32_t row) const;
   // Of the rows in the tables.
   const TermTypeSummary& get_type_summary() const { return type_summary_; }
 
@@ -42,8 +44,11 @@ class TermIndex {
 
   // Counts the filters that visit all tables, to tell when a flush or a merge pays. A concurrent call may be
   // lost.
-  void record_evaluation() const {
-    evaluation_count_.store(get_evaluation_count() + 1, std::memory_order_relaxed);
+  void record_evaluation(uint32_t row_count) const {
+    // With nothing to merge, the store would only move a cache line between the cores.
+    if (parts_.size() > 1 || first_buffered_row_ < row_count) {
+      evaluation_count_.store(get_evaluation_count() + 1, std::memory_order_relaxed);
+    }
   }
   uint64_t get_evaluation_count() const { return evaluation_count_.load(std::memory_order_relaxed); }
 
@@ -57,9 +62,6 @@ class TermIndex {
   friend class TermIndexWriter;
   friend class TermTestPeer;
   using Buffer = std::array<RowTermsPointer, 128>;
-
-  // Returns null for a buffered row.
-  const Part* find_part(uint32_t row) const;
 
   // Returns an index with the same tables and an empty buffer.
   std::shared_ptr<TermIndex> copy_index() const;

@@ -144,6 +144,37 @@ void TermTable::prefetch_lookups(std::span<const TermTable* const> tables, const
   }
 }
 
+void TermTable::prefetch_tests(std::span<const TableRow> rows, const Filter& filter) {
+  // Few rows pass these, and so reach a later one.
+  constexpr size_t kMaxConditionCount = 2;
+  struct Test {
+    const TermDictionary* dictionary;
+    uint32_t field;
+    uint32_t run;
+    RunOrdinals::Reader reader;
+  };
+  for (const auto [table, row] : rows) {
+    table->dictionary_.prefetch_fields();
+    table->run_ordinals_.prefetch_columns();
+  }
+  absl::InlinedVector<Test, 32> tests;
+  for (const auto [table, row] : rows) {
+    for (const Condition& condition :
+         filter.conditions | std::views::take(table->is_damaged() ? 0 : kMaxConditionCount)) {
+      if (const OrdinalRange fields = table->dictionary_.find_fields(condition.fields);
+          fields.get_size() == 1) {
+        tests.push_back(
+            {&table->dictionary_, fields.begin, table->runs_.find_run(row), table->create_reader(fields)});
+        tests.back().reader.prefetch_run(tests.back().run);
+      }
+    }
+  }
+  for (const Test& test : tests) {
+    test.reader.visit_ordinals(
+        test.run, [&](uint32_t ordinal) { test.dictionary->prefetch_block(test.field, ordinal); });
+  }
+}
+
 void TermTable::insert_runs(const TermRange& terms, RowBitmap& runs) const {
   const std::span postings(postings_);
   auto [begin, end] = terms.postings;

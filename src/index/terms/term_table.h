@@ -31,6 +31,13 @@ class TermTable {
   // overlapping.
   static void prefetch_lookups(std::span<const TermTable* const> tables, const Filter& filter);
 
+  struct TableRow {
+    const TermTable* table;
+    uint32_t row;
+  };
+  // The same for what satisfies_condition() will read for the filter's first conditions.
+  static void prefetch_tests(std::span<const TableRow> rows, const Filter& filter);
+
   uint32_t get_row_count() const { return runs_.get_row_count(); }
   const RowRuns& get_runs() const { return runs_; }
   size_t get_size_bytes() const;
@@ -62,6 +69,7 @@ class TermTable {
 
  private:
   friend class FieldReader;
+  friend class TableBatch;
   friend class TermTableBuilder;
   friend class TermTestPeer;
 
@@ -72,6 +80,13 @@ class TermTable {
   }
   // A posting list of this length is a bitmap. A shorter one holds run numbers.
   uint32_t get_bitmap_length() const { return runs_.get_run_count() / 16 + 2; }
+  bool has_bitmap(const TermRange& terms) const {
+    if (terms.postings.get_size() < get_bitmap_length()) {
+      return false;
+    }
+    const auto bitmap = std::ranges::lower_bound(bitmap_offsets_, terms.postings.begin);
+    return bitmap != bitmap_offsets_.end() && *bitmap < terms.postings.end;
+  }
   uint64_t compute_checksum() const;
 
   mutable std::atomic<bool> is_damaged_ = false;
