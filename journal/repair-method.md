@@ -64,3 +64,31 @@ in three later runs.
 
 The injection itself takes 21 to 44 s under load. Each replica decompresses and embeds every text with the drifted model, about
 17 µs a passage, within the background budget.
+
+## Format 3
+
+On the dense slice (`57ce1b5`, 700 searches/s, one drifted replica on each six-core node), full answers returned 139 s after the injection. The
+target is 20 s. A row cost about 28 µs, and the budget gave about one core. Even three whole cores would have needed 47 s.
+
+Profiles of 1 to 1.5 million rows on a busy machine gave these shares. The first four rows are from a repair of a corpus in one shard.
+
+| Work | Share |
+|---|---|
+| Building layouts, most of it postings | 46% |
+| Decompressing and embedding a third of the texts | 18% |
+| Writing the vector file, two thirds of it clearing the old vectors | 10% |
+| Reading records; inserting rows | 7%; 6% |
+| Metadata terms and their tables, in a restart of one shard in 100, where neighbors share no metadata | 36% of that restart |
+
+| Change | Result | Kept |
+|---|---|---|
+| Pacing inside a partition's build | A step took half a second, and the budget counts at most 50 ms of one, so all workers built at once. p99 was 260 to 400 ms as the replicas returned. | Yes |
+| The budget fills two thirds of a node beside slow scans, not half | Format 3's p95 is above the 20 ms target even on a node that is two thirds idle, so the budget sat at its floor. Not alternated. | Yes |
+| A row without a layout costs `PlainScanLimiter` 1,000 times as much | Its burst would have admitted 37 scans of a million undecoded rows. Found by reading. | Yes |
+| A table for ASCII in `remove_punctuation`; one load per decoded key; a merge's postings copied in runs | 24 and 23 µs a restored row before and after, which is within the noise | Yes |
+| A per-thread cache of the terms of field names and string values | 0.71 of the layouts' time, against 0.72: its cache misses cost what it saved | No |
+| Overwriting vectors in place | At most 6%. After a crash, a vector's bytes could lie in its neighbor's slot, where an erasure would miss them. | Not built |
+| Keeping IDs and metadata terms, as formats 1 and 2 do | About 30%, but only an injected fault rewrites rows that are already indexed, so no real repair would gain | Not built |
+
+What remains is to let one replica finish first, with most of its node's cores, while its peers take its searches and embed for it. Copying finished
+layouts from that replica would then spare the other two most of their work, but needs a way to check a layout against the logged digests.
