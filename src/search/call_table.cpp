@@ -361,6 +361,8 @@ void CallTable::start_retry(TimePoint now, LateCall call) {
   std::vector<Round*> rounds;
   for (const Query& query : call.queries) {
     Round& round = *rounds.emplace_back(query.round);
+    message.search_age =
+        plans.empty() ? now - round.start_time : std::min(message.search_age, now - round.start_time);
     if (!round.is_confirmed) {
       message.witnessed_indexes.push_back(plans.size());
     }

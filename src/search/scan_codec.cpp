@@ -113,6 +113,7 @@ std::string encode_scan_call(const SendScan& call, uint64_t scan_id, LatencyObje
   }
   message.set_scan_id(scan_id);
   message.set_objective_us(objective.latency / 1us);
+  message.set_search_age_us(call.search_age / 1us);
   message.set_is_probe(call.purpose == CallPurpose::kProbe);
   if (call.time_slot) {
     message.set_time_slot(call.time_slot->number);

@@ -120,6 +120,7 @@ struct SendScan {
   std::vector<uint32_t> witnessed_indexes;             // The plans whose query texts are sent too.
   std::optional<TimeSlot> time_slot;                   // Set for an aggregator.
   Duration timeout{};
+  Duration search_age{};  // Of a retry: the time that its youngest search has waited for its scan.
 };
 
 // Has no reply. The scan still has to end.

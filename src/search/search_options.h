@@ -17,7 +17,7 @@ struct LatencyObjective {
   // The longest wait for a batch, a probe or a ping, and for the first peer of a fence or a witness.
   Duration get_step_timeout() const { return latency / 6; }
   // A peer that owes a reply and has sent nothing for this long is pinged, and its requests fail over.
-  // So do those of a replica whose fences get no confirmation.
+  // So do the first requests to a replica whose fences get no confirmation.
   Duration get_silence_timeout() const { return latency * 2 / 5; }
   // After this long, such a peer has stalled, and work goes elsewhere whatever that costs.
   Duration get_stall_timeout() const { return latency * 2; }

@@ -13,6 +13,9 @@ class FencedScan : public std::enable_shared_from_this<FencedScan> {
     if (request.objective_us() != 0) {
       objective_.latency = std::chrono::microseconds(request.objective_us());
     }
+    // It grows with each retry, or a saturated cluster would pass a shard around until the deadline.
+    fence_timeout_ = std::clamp<Duration>(2 * std::chrono::microseconds(request.search_age_us()),
+                                          objective_.get_silence_timeout(), objective_.get_failure_timeout());
     shards_.reserve(request.shards_size());
     for (const uint32_t shard_number : request.shards()) {
       shards_.push_back({{.shard = ShardId{shard_number}}});
@@ -41,8 +44,7 @@ class FencedScan : public std::enable_shared_from_this<FencedScan> {
       shard.snapshot = tl::unexpected(proto::EXCLUSION_UNVERIFIED);
       return;
     }
-    if (const Duration stall = driver->get_fence_stall_duration(start_time_);
-        stall > objective_.get_silence_timeout()) {
+    if (const Duration stall = driver->get_fence_stall_duration(start_time_); stall > fence_timeout_) {
       shard.snapshot = tl::unexpected(stall > objective_.get_failure_timeout() ? proto::EXCLUSION_UNREACHABLE
                                                                                : proto::EXCLUSION_DELAYED);
       // The refusal sends the caller to another replica at once, and this fence detects the end of the stall.
@@ -111,7 +113,7 @@ class FencedScan : public std::enable_shared_from_this<FencedScan> {
         driver->broadcast_fences();
       }
     }
-    schedule_timer(objective_.get_silence_timeout(), &FencedScan::abandon_stragglers);
+    schedule_timer(fence_timeout_, &FencedScan::abandon_stragglers);
   }
 
   void abandon_stragglers() {
@@ -146,6 +148,7 @@ class FencedScan : public std::enable_shared_from_this<FencedScan> {
   const TimePoint start_time_ = Clock::now();
   const std::shared_ptr<const ScanContext> context_;
   LatencyObjective objective_;
+  Duration fence_timeout_{};
   std::vector<FencedShard> shards_;
   std::shared_ptr<ScanAttempt> attempt_;  // Null until all fences have started.
   size_t pending_count_ = 0;
