@@ -8,9 +8,9 @@
 namespace driftless {
 namespace {
 
-// Short slots make short waits and small bursts of texts. This keeps their requests to about two thirds of
+// Short slots make short waits and small bursts of texts. This keeps their requests to about half of
 // the rate at which a gateway paces them.
-constexpr std::chrono::microseconds kSlotTimePerNode{200};
+constexpr std::chrono::microseconds kSlotTimePerNode{300};
 // Delays only raise a sample, so the offset follows lower samples at once, and higher ones slowly.
 constexpr int kOffsetRiseDivisor = 64;
 // A greater rise means that the peer's machine has restarted.

@@ -272,7 +272,9 @@ void SearchCoordinator::complete_texts(TimePoint now, SearchId id, Search& searc
           {{shards.emplace_back(routes->find_shard(hits[index].id)), hits[index].version}, index});
     }
   }
-  if (texts.empty()) {
+  // An aggregator's fetch pays if the searches of a batch share it. A single missing text will probably not
+  // win.
+  if (texts.empty() || (job.slice && !hits.front().text.empty())) {
     finish_search(now, id, {});
     return;
   }
