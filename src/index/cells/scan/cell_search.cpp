@@ -26,8 +26,8 @@ constexpr double kMaxRowTestShare = 0.08;
 // The same if a sample predicts that the tests are cheaper. The sample may differ from the rows near the
 // query.
 constexpr double kMaxCheaperRowTestShare = 0.6;
-// A filter that accepts more rows is applied to the matches only.
-constexpr double kMaxSlotFilterShare = 0.02;
+// Without a slot filter, the weaker limit costs about this much for each match that it has to admit.
+constexpr WorkCost kNeededMatchCost{700};
 // Rows are scored in portions of about this many matches for each needed one. A portion is offered from its
 // best match on, so few are tested before the limit rules out the rest.
 constexpr double kMatchesPerNeededMatch = 4;
@@ -106,11 +106,16 @@ bool CellSearch::needs_late_bitmaps() const {
   return filter && filter->get_row_test_cost() > row_test_limit_ && !filter->has_all_bitmaps();
 }
 
+// The first cost grows with the shards of a request, and the second does not.
+bool CellSearch::is_slot_filter_cheaper() const {
+  const double accepted_count = accepted_share_ * static_cast<double>(row_count);
+  return kSlotFilterRowCost * accepted_count * accepted_share_ < kNeededMatchCost * query.k;
+}
+
 bool CellSearch::choose_row_tests(Step& step) {
   const auto [accepted_share, bitmap_cost] = filter->sample_segments(step.cost);
   accepted_share_ = accepted_share;
-  const double slot_count =
-      accepted_share > kMaxSlotFilterShare ? 0 : accepted_share * static_cast<double>(row_count);
+  const double slot_count = is_slot_filter_cheaper() ? accepted_share * static_cast<double>(row_count) : 0;
   const WorkCost total_cost = bitmap_cost + kSlotFilterRowCost * static_cast<int64_t>(slot_count);
   const bool are_tests_cheaper =
       kRowTestNsPerHit * query.k < static_cast<double>(total_cost.count()) * accepted_share;
@@ -131,7 +136,7 @@ CellSearch::Phase CellSearch::build_filter(Step& step) {
     return Phase::kFinished;
   }
   accepted_share_ = static_cast<double>(filter->get_accepted_row_count()) / static_cast<double>(row_count);
-  if (accepted_share_ > kMaxSlotFilterShare) {
+  if (!is_slot_filter_cheaper()) {
     return phase_after_filtering_;
   }
   if (slot_filters_.size() < layouts.size()) {

@@ -39,6 +39,7 @@ class CellSearch final : public Search {
   // Looks up the terms of further partitions, until scan_count are ready to be scanned or none is left.
   void prepare_scans(size_t scan_count, Step& step);
   bool needs_late_bitmaps() const;
+  bool is_slot_filter_cheaper() const;
   // Samples the filter, and sets row_test_limit_. Returns true if the search should go on without bitmaps.
   bool choose_row_tests(Step& step);
   // Returns how many of the best matches it takes to find k rows that pass the filter.

@@ -35,7 +35,7 @@ void append_runs(const RowBitmap& rows, size_t first_row, std::span<const uint32
 
 [[DRIFTLESS_MULTIVERSIONED]] void insert_slots(std::span<const SlotRun> runs, std::span<LaneMask> lanes,
                                                std::span<uint64_t> tiles) {
-  constexpr size_t kPrefetchDistance = 12;
+  constexpr size_t kPrefetchDistance = 32;
   for (size_t index = 0; index < runs.size(); ++index) {
     const SlotRun upcoming = runs[std::min(index + kPrefetchDistance, runs.size() - 1)];
     const size_t first = std::countr_zero(upcoming.rows);
