@@ -53,6 +53,8 @@ struct Search : RowScorer {
   // Returns null unless the search is ready for the pass that dense searches share.
   virtual DenseSearch* find_shared_pass_member() { return nullptr; }
 
+  bool has_max_distance() const { return query.max_distance != std::numeric_limits<uint32_t>::max(); }
+
   // Sets `filter` if the query restricts the rows, or `error` if its filter is invalid.
   void prepare_filter(WorkCost& cost);
   // Gives the collector a row that is visible and passes the filter, and ignores others. Returns false if

@@ -39,9 +39,7 @@ struct PartitionScan {
   int32_t term_score;  // Of all terms that occur in the partition.
   int32_t priority;
   std::array<uint32_t, kMaxQueryTermCount> references;  // To the posting list of each of the query's terms.
-  // Both are null, or else only these tiles and slots are searched.
-  const uint64_t* accepted_tiles;
-  const LaneMask* accepted_lanes;
+  std::span<const Slot> accepted_slots;                 // Unless it is empty, no other slot is searched.
 };
 
 struct TileCandidate {
@@ -69,6 +67,7 @@ struct SlotMatch {
   const PartitionScan* scan;
   uint32_t element;
   int32_t score;
+  Slot slot;
 };
 
 // The part of a ScanWorkspace that cell searches use. Most of it is never touched.
@@ -106,6 +105,7 @@ struct CellWorkspace {
     alignas(64) std::array<uint8_t, kMaxPartitionTileCount> tile_weights;
     // By word and term: the tiles that have the term, if its list is a tile map.
     std::array<std::array<uint64_t, kMaxQueryTermCount>, kMaxPartitionWordCount> tiles;
+    SlotSet accepted;  // Only for a scan with accepted_slots, and its lanes only for its tiles.
     std::array<PostingList, kMaxQueryTermCount> lists;
     uint32_t listed_terms;  // A bit for each term with a slot list.
     const PartitionScan* scan;

@@ -17,6 +17,10 @@ constexpr uint64_t make_bit_range(size_t begin, size_t end) {
   }
 }
 
+uint64_t get_words(const CellRange& range) {
+  return make_bit_range(range.first_tile / kWordTileCount, (range.get_end_tile() - 1) / kWordTileCount + 1);
+}
+
 // Returns the first lane of each quad that has one of the lanes.
 constexpr LaneMask get_first_quad_lanes(LaneMask lanes) {
   lanes |= lanes >> 1;
@@ -110,12 +114,26 @@ template <size_t kCount>
   }
 }
 
+// Returns the words that have one of the slots.
+[[DRIFTLESS_KERNEL]] uint32_t collect_slots(std::span<const Slot> slots, SlotSet& set) {
+  set.tiles = {};
+  for (const Slot slot : slots) {
+    set.lanes[slot / kTileRowCount] = 0;
+  }
+  uint32_t words = 0;
+  for (const Slot slot : slots) {
+    set.insert(slot);
+    words |= 1U << slot / kTileRowCount / kWordTileCount;
+  }
+  return words;
+}
+
 // Returns the words in which some cell can reach min_score.
 [[DRIFTLESS_KERNEL]] uint32_t select_words(const PartitionScan& scan, const ProjectedQuery& query, int32_t min_score) {
   uint32_t words = 0;
   for (const CellRange& range : scan.partition->ranges) {
     const bool is_reachable = bound_cell_score(query, *scan.partition, range.cell) + scan.term_score >= min_score;
-    words |= make_bit_range(range.first_tile / kWordTileCount, (range.get_end_tile() - 1) / kWordTileCount + 1) & -uint64_t{is_reachable};
+    words |= get_words(range) & -uint64_t{is_reachable};
   }
   return words;
 }
@@ -154,7 +172,7 @@ template <size_t kCount>
 }
 
 // Stage 1.
-[[DRIFTLESS_KERNEL, gnu::noinline]] void select_groups(size_t batch_index, const ProjectedQuery& query, int32_t min_score,
+[[DRIFTLESS_KERNEL, gnu::noinline]] void select_groups(size_t batch_index, uint32_t words, const ProjectedQuery& query, int32_t min_score,
                                         CellWorkspace& workspace) {
   const BatchPartition& batch = workspace.partitions[batch_index];
   const Partition& partition = *batch.scan->partition;
@@ -165,11 +183,12 @@ template <size_t kCount>
       continue;
     }
     const size_t end_tile = range.get_end_tile();
-    for (size_t word = range.first_tile / kWordTileCount; word * kWordTileCount < end_tile; ++word) {
+    for (uint64_t range_words = words & get_words(range); range_words != 0; range_words &= range_words - 1) {
+      const size_t word = std::countr_zero(range_words);
       const size_t word_tile = word * kWordTileCount;
       uint64_t tiles = select_weights(&batch.tile_weights[word_tile], min_term_score) &
                        make_bit_range(std::max<size_t>(range.first_tile, word_tile) - word_tile, end_tile - word_tile);
-      tiles &= batch.scan->accepted_tiles != nullptr ? batch.scan->accepted_tiles[word] : ~uint64_t{0};
+      tiles &= batch.scan->accepted_slots.empty() ? ~uint64_t{0} : batch.accepted.tiles[word];
 #pragma GCC unroll 4
       for (size_t tile = word_tile; tile < word_tile + kWordTileCount; tile += kGroupTileCount, tiles >>= kGroupTileCount) {
         const auto lanes = static_cast<uint16_t>(tiles);
@@ -231,8 +250,12 @@ template <size_t kCount>
   constexpr size_t kPrefetchDistance = 20;
   workspace.group_count = workspace.tile_count = 0;
   for (size_t index = 0; index < scans.size(); ++index) {
-    sum_tile_weights(scans[index], query.query, select_words(scans[index], query, min_score), workspace.partitions[index]);
-    select_groups(index, query, min_score, workspace);
+    const PartitionScan& scan = scans[index];
+    BatchPartition& batch = workspace.partitions[index];
+    const uint32_t words = select_words(scan, query, min_score) &
+                           (scan.accepted_slots.empty() ? ~0U : collect_slots(scan.accepted_slots, batch.accepted));
+    sum_tile_weights(scan, query.query, words, batch);
+    select_groups(index, words, query, min_score, workspace);
   }
   for (size_t index = 0; index < workspace.group_count + kPrefetchDistance; ++index) {
     if (index < workspace.group_count) {
@@ -316,7 +339,7 @@ template <size_t kCount>
     compute_min_weights(tile, *batch.scan->partition, query, min_score, state.min_weights.data());
     const uint16_t terms = select_by_bit(batch.tiles[tile.tile / kWordTileCount], tile.tile % kWordTileCount);
     const LaneMask lanes = make_bit_range(0, tile.range->get_first_slot() + tile.range->slot_count - tile.tile * kTileRowCount) &
-                           (batch.scan->accepted_lanes != nullptr ? batch.scan->accepted_lanes[tile.tile] : ~LaneMask{0});
+                           (batch.scan->accepted_slots.empty() ? ~LaneMask{0} : batch.accepted.lanes[tile.tile]);
     workspace.live_tiles[index] = {lanes, index, terms, sum_selected(term_weights, terms)};
   }
   for (size_t begin = 0, end = 1; begin < chunk.size(); ++end) {
@@ -409,7 +432,7 @@ template <size_t kCount>
     for (uint32_t found = compare_at_least(scores, QuadInts{} + min_score) & tile.lanes >> lane; found != 0; found &= found - 1) {
       const uint32_t element = tile.first_element + lane + std::countr_zero(found);
       __builtin_prefetch(&tile.scan->partition->entries[element]);
-      matches.push_back({tile.scan, element, scores[std::countr_zero(found)]});
+      matches.push_back({tile.scan, element, scores[std::countr_zero(found)], static_cast<Slot>(tile.tile * kTileRowCount + element - tile.first_element)});
     }
   }
   return tile_count;

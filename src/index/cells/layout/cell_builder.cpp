@@ -107,11 +107,14 @@ void CellBuilder::plan_partitions() {
   for (const std::vector<CellPiece>& pieces : partition_pieces_) {
     Partition& partition = layout_->partitions.emplace_back();
     partition.axis_count = axes_.axis_count;
-    partition.first_tile = layout_->first_tiles.emplace_back(layout_->tile_count);
+    partition.first_tile =
+        layout_->first_tiles.emplace_back(layout_->word_partitions.size() * kWordTileCount);
     for (const CellPiece& piece : pieces) {
       partition.tile_count += count_tiles(piece.slots.size());
     }
-    layout_->tile_count += (partition.tile_count + kWordTileCount - 1) / kWordTileCount * kWordTileCount;
+    layout_->word_partitions.insert(layout_->word_partitions.end(),
+                                    (partition.tile_count + kWordTileCount - 1) / kWordTileCount,
+                                    layout_->partitions.size() - 1);
   }
 }
 

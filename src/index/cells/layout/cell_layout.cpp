@@ -17,8 +17,8 @@ std::span<std::byte> PartitionStorage::allocate(size_t size_bytes, PageSize page
 
 CellLayout::Location CellLayout::locate_row(LayoutEntry row) const {
   const uint32_t slot = get_slot(row);
-  const Partition& partition =
-      partitions[std::ranges::upper_bound(first_tiles, slot / kTileRowCount) - first_tiles.begin() - 1];
+  const Partition& partition = partitions[word_partitions[std::min(slot / kTileRowCount / kWordTileCount,
+                                                                   word_partitions.size() - 1)]];
   return {&partition, static_cast<Slot>(slot - partition.first_tile * kTileRowCount)};
 }
 

@@ -60,8 +60,8 @@ struct CellLayout : Layout {
   size_t get_size_bytes() const override;
 
   std::deque<Partition> partitions;
-  std::vector<uint32_t> first_tiles;  // Of each partition.
-  size_t tile_count = 0;              // Including the gaps between partitions. A multiple of kWordTileCount.
+  std::vector<uint32_t> first_tiles;      // Of each partition.
+  std::vector<uint32_t> word_partitions;  // The partition of each kWordTileCount tiles.
   std::vector<SegmentSlots> segment_slots;
   std::optional<MappedArray<uint32_t>> slots;
   PartitionStorage storage;

@@ -17,17 +17,7 @@ constexpr WorkCost kQuadCost{12};
 constexpr WorkCost kRowCost{10};
 constexpr WorkCost kDecodingCost{250};
 constexpr WorkCost kTermLookupCost{20};
-constexpr WorkCost kSlotFilterRowCost{4};
 
-// Without bitmaps, a search spends about this much on testing rows per hit, divided by the accepted share.
-constexpr double kRowTestNsPerHit = 1500;
-// A search that is testing single rows builds bitmaps once the tests have cost this share of those.
-constexpr double kMaxRowTestShare = 0.08;
-// The same if a sample predicts that the tests are cheaper. The sample may differ from the rows near the
-// query.
-constexpr double kMaxCheaperRowTestShare = 0.6;
-// Without a slot filter, the weaker limit costs about this much for each match that it has to admit.
-constexpr WorkCost kNeededMatchCost{700};
 // Rows are scored in portions of about this many matches for each needed one. A portion is offered from its
 // best match on, so few are tested before the limit rules out the rest.
 constexpr double kMatchesPerNeededMatch = 4;
@@ -60,13 +50,10 @@ CellSearch::CellSearch(IndexQuery index_query, std::span<const IndexSnapshotPoin
 void CellSearch::run_step(WorkCost& cost, WorkCost max_cost, ScanWorkspace& workspace) {
   Step step{cost, max_cost, workspace.cells, workspace.statistics};
   while (!step.is_exhausted() && needs_step()) {
-    if (phase_ != Phase::kFiltering && needs_late_bitmaps()) {
-      phase_after_filtering_ = std::exchange(phase_, Phase::kFiltering);
-    }
     if (phase_ == Phase::kPlanning) {
       phase_ = plan_search(step);
-    } else if (phase_ == Phase::kFiltering) {
-      phase_ = build_filter(step);
+    } else if (needs_filter_step()) {
+      phase_ = advance_filter_plan(step);
     } else if (phase_ == Phase::kRanking) {
       phase_ = start_scan(step);
     } else if (phase_ == Phase::kDecoding) {
@@ -94,76 +81,45 @@ CellSearch::Phase CellSearch::plan_search(Step& step) {
   for (const QueryTerm& term : projected_->query.terms) {
     max_term_score_ += kTermWeightUnit * term.weight;
   }
-  if (!filter || filter->has_all_bitmaps()) {
-    return filter ? Phase::kFiltering : Phase::kRanking;
+  step.workspace.kernels.project_query(axes_, *projected_);
+  step.cost += kAxisCost * axes_.axes.size();
+  if (filter) {
+    filter_plan_.emplace(*this);
   }
-  // Few rows reach a given limit, so testing those is usually the cheapest.
-  row_test_limit_ = std::chrono::round<WorkCost>(kMaxRowTestShare * filter->estimate_bitmap_cost(0));
-  return has_max_distance() ? Phase::kRanking : Phase::kFiltering;
+  return Phase::kRanking;
 }
 
-bool CellSearch::needs_late_bitmaps() const {
-  return filter && filter->get_row_test_cost() > row_test_limit_ && !filter->has_all_bitmaps();
-}
-
-// The first cost grows with the shards of a request, and the second does not.
-bool CellSearch::is_slot_filter_cheaper() const {
-  const double accepted_count = accepted_share_ * static_cast<double>(row_count);
-  return kSlotFilterRowCost * accepted_count * accepted_share_ < kNeededMatchCost * query.k;
-}
-
-bool CellSearch::choose_row_tests(Step& step) {
-  const auto [accepted_share, bitmap_cost] = filter->sample_segments(step.cost);
-  accepted_share_ = accepted_share;
-  const double slot_count = is_slot_filter_cheaper() ? accepted_share * static_cast<double>(row_count) : 0;
-  const WorkCost total_cost = bitmap_cost + kSlotFilterRowCost * static_cast<int64_t>(slot_count);
-  const bool are_tests_cheaper =
-      kRowTestNsPerHit * query.k < static_cast<double>(total_cost.count()) * accepted_share;
-  row_test_limit_ = std::chrono::round<WorkCost>(
-      (are_tests_cheaper ? kMaxCheaperRowTestShare : kMaxRowTestShare) * total_cost);
-  return (are_tests_cheaper || has_max_distance()) && !needs_late_bitmaps();
-}
-
-CellSearch::Phase CellSearch::build_filter(Step& step) {
-  if (!filter->has_all_bitmaps() && !std::exchange(has_sampled_filter_, true) && choose_row_tests(step)) {
-    return phase_after_filtering_;
-  }
-  filter->build_bitmaps(step.cost, step.max_cost);
-  if (!filter->has_all_bitmaps()) {
-    return Phase::kFiltering;
-  }
-  if (filter->get_accepted_row_count() == 0) {
+CellSearch::Phase CellSearch::advance_filter_plan(Step& step) {
+  filter_plan_->run_step(step.cost, step.max_cost);
+  if (filter_plan_->get_accepted_share() == 0) {
     return Phase::kFinished;
   }
-  accepted_share_ = static_cast<double>(filter->get_accepted_row_count()) / static_cast<double>(row_count);
-  if (!is_slot_filter_cheaper()) {
-    return phase_after_filtering_;
+  if (phase_ == Phase::kDecoding || find_slot_filter() == nullptr) {
+    return phase_;
   }
-  if (slot_filters_.size() < layouts.size()) {
-    const SearchLayout& layout = layouts[slot_filters_.size()];
-    slot_filters_.emplace_back(*filter, layout);
-    step.cost += kSlotFilterRowCost *
-                 static_cast<int64_t>(accepted_share_ * static_cast<double>(layout.view->layout->row_count));
-    return Phase::kFiltering;
-  }
-  for (PartitionScan& scan : scans_) {
-    if (!slot_filters_[scan.layout_index].restrict_scan(scan)) {
-      scan.max_score = INT32_MIN;
-    }
-  }
-  for (RowCandidates& rows : std::span(candidates_).subspan(next_candidate_)) {
-    rows.lanes &= rows.scan->accepted_lanes[rows.tile];
-  }
-  return phase_after_filtering_;
+  // The limit that the scan has reached so far stays.
+  collector.clear_rows();
+  unread_partitions_.clear();
+  scans_.clear();
+  candidates_.clear();
+  matches_.clear();
+  next_scan_ = next_candidate_ = next_duplicate_ = 0;
+  batch_size_ = 1;
+  return Phase::kRanking;
 }
 
 Status CellSearch::list_partitions() {
   for (uint32_t index = 0; index < layouts.size(); ++index) {
     const CellLayout& layout = get_cell_layout(layouts[index].view->layout);
-    for (const Partition& partition : layout.partitions) {
+    const SlotFilter* slot_filter = find_slot_filter();
+    for (uint32_t partition_index = 0; partition_index < layout.partitions.size(); ++partition_index) {
+      if (slot_filter != nullptr && slot_filter->get_slots(index, partition_index).empty()) {
+        continue;
+      }
+      const Partition& partition = layout.partitions[partition_index];
       if (!partition.is_damaged.load(std::memory_order_relaxed)) [[likely]] {
         __builtin_prefetch(partition.ranges.data());
-        unread_partitions_.push_back({&partition, index});
+        unread_partitions_.push_back({&partition, index, partition_index});
       } else if (!partition.is_vacated) {
         std::vector<const SegmentView*> views(layout.segment_numbers.size());
         for (size_t segment = 0; segment < views.size(); ++segment) {
@@ -186,8 +142,7 @@ CellSearch::Phase CellSearch::start_scan(Step& step) {
     error = status.error();
     return Phase::kFinished;
   }
-  step.workspace.kernels.project_query(axes_, *projected_);
-  step.cost += kAxisCost * axes_.axes.size() + kRankingCost * unread_partitions_.size();
+  step.cost += kRankingCost * unread_partitions_.size();
   rank_partitions(unread_partitions_, *projected_);
   scans_.reserve(unread_partitions_.size());
   if (query.is_probe) {
@@ -200,7 +155,7 @@ CellSearch::Phase CellSearch::start_scan(Step& step) {
   for (const SearchLayout& layout : layouts) {
     step.statistics.covered_pair_count += layout.view->layout->row_count;
   }
-  const double searched_share = slot_filters_.empty() ? 1 : accepted_share_;
+  const double searched_share = find_slot_filter() != nullptr ? filter_plan_->get_accepted_share() : 1;
   if (static_cast<double>(row_count) * searched_share < kMinSeededRowCount || has_max_distance()) {
     return Phase::kScanning;
   }
@@ -217,12 +172,17 @@ void CellSearch::prepare_scans(size_t scan_count, Step& step) {
     const size_t first_index = scans_.size();
     for (; !unread_partitions_.empty() && scans_.size() < first_index + kLookupBatchSize;
          unread_partitions_.pop_back()) {
-      const auto [partition, layout_index, max_dense_score] = unread_partitions_.back();
+      const auto [partition, layout_index, partition_index, max_dense_score] = unread_partitions_.back();
       const int32_t max_score = max_dense_score + max_term_score_;
-      if (PartitionScan scan{partition, layout_index, max_score, max_term_score_, max_score};
-          max_score >= min_score &&
-          (slot_filters_.empty() || slot_filters_[layout_index].restrict_scan(scan))) {
-        scans_.push_back(scan);
+      if (const SlotFilter* slot_filter = find_slot_filter(); max_score >= min_score) {
+        scans_.push_back({partition,
+                          layout_index,
+                          max_score,
+                          max_term_score_,
+                          max_score,
+                          {},
+                          slot_filter != nullptr ? slot_filter->get_slots(layout_index, partition_index)
+                                                 : std::span<const Slot>()});
       }
     }
     step.cost += kTermLookupCost * (scans_.size() - first_index) * projected_->query.terms.size();
@@ -277,8 +237,41 @@ CellSearch::Phase CellSearch::scan_next_batch(Step& step) {
 
 size_t CellSearch::estimate_needed_match_count() const {
   constexpr double kMinAcceptedShare = 1e-3;
-  return slot_filters_.empty() ? static_cast<size_t>(query.k / std::max(kMinAcceptedShare, accepted_share_))
-                               : query.k;
+  const double share = filter_plan_ && find_slot_filter() == nullptr ? filter_plan_->get_accepted_share() : 1;
+  return static_cast<size_t>(query.k / std::max(kMinAcceptedShare, share));
+}
+
+bool CellSearch::offer_match(const SlotMatch& match, Step& step) {
+  const int32_t distance = kZeroScoreDistance - match.score;
+  if (const SlotFilter* slot_filter = find_slot_filter()) {
+    const std::span<const Slot> slots = match.scan->accepted_slots;
+    step.cost += WorkCost(slots.size() / 2);
+    for (auto slot =
+             std::find(slots.begin() + static_cast<ptrdiff_t>(next_duplicate_), slots.end(), match.slot);
+         slot != slots.end(); slot = std::find(slot + 1, slots.end(), match.slot)) {
+      const SearchRow row = slot_filter->get_row(&*slot);
+      if (const SegmentView& view = *segments[row.segment]; is_row_visible(view, row.row)) {
+        collector.offer_row(distance, view, row.row, step.cost);
+      }
+      if (step.is_exhausted()) {
+        next_duplicate_ = slot - slots.begin() + 1;
+        return false;
+      }
+    }
+    return true;
+  }
+  for (const LayoutEntry entry : match.scan->partition->get_rows(match.element).subspan(next_duplicate_)) {
+    if (step.is_exhausted() || needs_filter_step()) {
+      return false;
+    }
+    step.cost += kRowCost;
+    ++next_duplicate_;
+    const std::optional<SearchRow> row = layouts[match.scan->layout_index].find_row(entry);
+    if (row && !offer_row(distance, *row, step.cost)) {
+      break;
+    }
+  }
+  return true;
 }
 
 bool CellSearch::drain_candidates(Step& step) {
@@ -301,17 +294,8 @@ bool CellSearch::drain_candidates(Step& step) {
     std::ranges::make_heap(matches_, {}, &SlotMatch::score);
   }
   while (!matches_.empty() && matches_.front().score >= get_min_score()) {
-    const auto [scan, element, score] = matches_.front();
-    for (const LayoutEntry entry : scan->partition->get_rows(element).subspan(next_duplicate_)) {
-      if (step.is_exhausted() || needs_late_bitmaps()) {
-        return true;
-      }
-      step.cost += kRowCost;
-      ++next_duplicate_;
-      const std::optional<SearchRow> row = layouts[scan->layout_index].find_row(entry);
-      if (row && !offer_row(kZeroScoreDistance - score, *row, step.cost)) {
-        break;
-      }
+    if (!offer_match(matches_.front(), step)) {
+      return true;
     }
     next_duplicate_ = 0;
     std::ranges::pop_heap(matches_, {}, &SlotMatch::score);
@@ -343,7 +327,7 @@ CellSearch::Phase CellSearch::score_unflushed_rows(Step& step) {
     SearchRow& row = first_uncovered_rows.back();
     const SegmentView& view = *segments[row.segment];
     for (; row.row < view.row_count; ++row.row) {
-      if (step.is_exhausted() || needs_late_bitmaps()) {
+      if (step.is_exhausted() || needs_filter_step()) {
         return Phase::kDecoding;
       }
       if (!is_row_visible(view, row.row) || (filter && filter->is_rejected_by_bitmap(row))) {

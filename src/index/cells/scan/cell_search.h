@@ -1,8 +1,8 @@
 // One query in progress, in model format 3. It shares no pass with other searches.
 #pragma once
 
+#include "index/cells/scan/filter_plan.h"
 #include "index/cells/scan/partition_ranking.h"
-#include "index/cells/scan/slot_filter.h"
 
 namespace driftless {
 
@@ -20,15 +20,14 @@ class CellSearch final : public Search {
                                          WorkCost& cost) override;
 
  private:
-  enum class Phase { kPlanning, kFiltering, kRanking, kSeeding, kScanning, kDecoding, kFinished };
+  enum class Phase { kPlanning, kRanking, kSeeding, kScanning, kDecoding, kFinished };
   struct Step;
 
   int32_t get_min_score() const { return kZeroScoreDistance - collector.get_max_distance(); }
-  bool has_max_distance() const { return query.max_distance != std::numeric_limits<uint32_t>::max(); }
 
   // Each of these does some work of its phase, and returns the next one.
   Phase plan_search(Step& step);
-  Phase build_filter(Step& step);
+  Phase advance_filter_plan(Step& step);
   Phase start_scan(Step& step);
   Phase finish_seeding();
   Phase scan_next_batch(Step& step);
@@ -38,26 +37,24 @@ class CellSearch final : public Search {
   Status list_partitions();
   // Looks up the terms of further partitions, until scan_count are ready to be scanned or none is left.
   void prepare_scans(size_t scan_count, Step& step);
-  bool needs_late_bitmaps() const;
-  bool is_slot_filter_cheaper() const;
-  // Samples the filter, and sets row_test_limit_. Returns true if the search should go on without bitmaps.
-  bool choose_row_tests(Step& step);
+  bool needs_filter_step() const { return filter_plan_ && filter_plan_->needs_step(); }
+  const SlotFilter* find_slot_filter() const {
+    return filter_plan_ ? filter_plan_->find_slot_filter() : nullptr;
+  }
   // Returns how many of the best matches it takes to find k rows that pass the filter.
   size_t estimate_needed_match_count() const;
   // Scores the selected rows and offers the matches. Returns false if none was left.
   bool drain_candidates(Step& step);
+  // Offers the rows of the best match. Returns false if it has to be called again, in a later step.
+  bool offer_match(const SlotMatch& match, Step& step);
   // Returns nothing for a row that cannot reach min_score.
   std::optional<int32_t> score_encoded_vector(std::string_view vector, int32_t min_score, WorkCost& cost);
 
   const CellAxes& axes_;
   Phase phase_ = Phase::kPlanning;
-  Phase phase_after_filtering_ = Phase::kRanking;
   std::unique_ptr<ProjectedQuery> projected_;
   int32_t max_term_score_ = 0;
-  double accepted_share_ = 1;  // An estimate, until the filter has its bitmaps.
-  WorkCost row_test_limit_{};  // Beyond it, the search samples the filter or, after that, builds its bitmaps.
-  bool has_sampled_filter_ = false;
-  std::vector<SlotFilter> slot_filters_;  // By layout, if the filter accepts few rows.
+  std::optional<FilterPlan> filter_plan_;
 
   std::vector<UnreadPartition> unread_partitions_;
   std::vector<PartitionScan> scans_;  // Candidates point to these, so it never reallocates.

@@ -9,6 +9,7 @@ namespace driftless {
 struct UnreadPartition {
   const Partition* partition;
   uint32_t layout_index;
+  uint32_t partition_index;
   int32_t max_dense_score;
 };
 

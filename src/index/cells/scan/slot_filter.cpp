@@ -1,81 +1,99 @@
 #include "index/cells/scan/slot_filter.h"
 
-#include "index/multiversioned.h"
+#include <numeric>
 
 namespace driftless {
 namespace {
 
-// Some of the 64 rows from one on.
-struct SlotRun {
-  const uint32_t* slots;
-  uint64_t rows;
+// The rows of one segment that one layout holds.
+struct CoveredRows {
+  uint32_t segment;
+  uint32_t first_row;
+  std::span<const uint32_t> slots;
+  const CellLayout* layout;
+  uint32_t first_partition;
 };
 
-// slots are those of the rows from first_row on.
-void append_runs(const RowBitmap& rows, size_t first_row, std::span<const uint32_t> slots,
-                 std::vector<SlotRun>& runs) {
-  const size_t end_row = first_row + slots.size();
-  const std::span<const uint64_t> words = rows.get_words();
-  // Whether a word is empty is unpredictable, so a first pass without branches finds the others.
-  std::array<uint16_t, Segment::kMaxCapacity / 64 + 1> word_indexes;
-  size_t word_count = 0;
-  for (size_t word = first_row / 64; word * 64 < end_row; ++word) {
-    word_indexes[word_count] = word;
-    word_count += words[word] != 0 ? 1 : 0;
-  }
-  for (const size_t word : std::span(word_indexes).first(word_count)) {
-    const size_t row = std::max(first_row, word * 64);
-    const uint64_t bits =
-        (words[word] & ~uint64_t{0} >> (64 - std::min<size_t>(64, end_row - word * 64))) >> row % 64;
-    if (bits != 0) {
-      runs.push_back({&slots[row - first_row], bits});
+// Finds the layout of any row of a search.
+class CoverageTable {
+ public:
+  CoverageTable(const Search& search, std::span<const uint32_t> first_partitions)
+      : offsets_(search.segments.size() + 1) {
+    for (size_t layout_index = 0; layout_index < search.layouts.size(); ++layout_index) {
+      const CellLayout& layout = get_cell_layout(search.layouts[layout_index].view->layout);
+      for (size_t index = 0; index < layout.segment_slots.size(); ++index) {
+        if (const auto row =
+                search.layouts[layout_index].find_row({index, layout.segment_slots[index].first_row})) {
+          ranges_.push_back(
+              {row->segment, row->row, layout.get_slots(index), &layout, first_partitions[layout_index]});
+          ++offsets_[row->segment + 1];
+        }
+      }
     }
+    std::partial_sum(offsets_.begin(), offsets_.end(), offsets_.begin());
   }
-}
 
-[[DRIFTLESS_MULTIVERSIONED]] void insert_slots(std::span<const SlotRun> runs, std::span<LaneMask> lanes,
-                                               std::span<uint64_t> tiles) {
-  constexpr size_t kPrefetchDistance = 32;
-  for (size_t index = 0; index < runs.size(); ++index) {
-    const SlotRun upcoming = runs[std::min(index + kPrefetchDistance, runs.size() - 1)];
-    const size_t first = std::countr_zero(upcoming.rows);
-    const size_t last = std::bit_width(upcoming.rows) - 1;
-    for (const size_t row : {first, (2 * first + last) / 3, (first + 2 * last) / 3, last}) {
-      __builtin_prefetch(upcoming.slots + row);
+  // Returns null for a row without a layout.
+  const CoveredRows* find_range(SearchRow row) const {
+    for (size_t index = offsets_[row.segment]; index < offsets_[row.segment + 1]; ++index) {
+      if (row.row - ranges_[index].first_row < ranges_[index].slots.size()) {
+        return &ranges_[index];
+      }
     }
-    visit_bits(runs[index].rows, [=, slots = runs[index].slots](size_t row) {
-      // A damaged slot number must not write out of bounds.
-      const size_t tile = std::min<size_t>(slots[row] / kTileRowCount, lanes.size() - 1);
-      lanes[tile] |= LaneMask{1} << slots[row] % kTileRowCount;
-      tiles[tile / kWordTileCount] |= uint64_t{1} << tile % kWordTileCount;
-    });
+    return nullptr;
   }
-}
+
+ private:
+  std::vector<CoveredRows> ranges_;  // By segment, since layouts are ordered by position.
+  std::vector<uint32_t> offsets_;    // By segment, and one more.
+};
+
+struct LocatedRow {
+  SearchRow row;
+  uint32_t partition_index;
+  Slot slot;
+};
 
 }  // namespace
 
-SlotFilter::SlotFilter(const RowFilter& filter, const SearchLayout& search_layout) {
-  const CellLayout& layout = get_cell_layout(search_layout.view->layout);
-  lanes_.resize(layout.tile_count);
-  tiles_.resize(layout.tile_count / kWordTileCount);
-  std::vector<SlotRun> runs;
-  for (size_t index = 0; index < layout.segment_slots.size(); ++index) {
-    if (const std::optional<SearchRow> row = search_layout.find_row({index, 0});
-        row && filter.get_bitmap(row->segment)) {
-      append_runs(*filter.get_bitmap(row->segment), layout.segment_slots[index].first_row,
-                  layout.get_slots(index), runs);
+SlotFilter::SlotFilter(std::span<const SearchRow> accepted_rows, const Search& search) {
+  constexpr size_t kPrefetchDistance = 48;
+  constexpr size_t kWordSlotCount = kWordTileCount * kTileRowCount;
+  size_t partition_count = 0;
+  for (const SearchLayout& layout : search.layouts) {
+    first_partitions_.push_back(partition_count);
+    partition_count += get_cell_layout(layout.view->layout).partitions.size();
+  }
+  const CoverageTable coverage(search, first_partitions_);
+  std::vector<LocatedRow> rows;
+  rows.reserve(accepted_rows.size());
+  // Each count is first kept two elements after its offset.
+  offsets_.resize(partition_count + 2);
+  for (size_t index = 0; index < accepted_rows.size(); ++index) {
+    const SearchRow upcoming = accepted_rows[std::min(index + kPrefetchDistance, accepted_rows.size() - 1)];
+    if (const CoveredRows* range = coverage.find_range(upcoming)) {
+      __builtin_prefetch(&range->slots[upcoming.row - range->first_row]);
+    }
+    const SearchRow row = accepted_rows[index];
+    if (const CoveredRows* range = coverage.find_range(row)) {
+      const CellLayout& layout = *range->layout;
+      // A damaged slot number must not lead out of bounds.
+      const size_t slot = std::min<size_t>(range->slots[row.row - range->first_row],
+                                           layout.word_partitions.size() * kWordSlotCount - 1);
+      const uint32_t partition = layout.word_partitions[slot / kWordSlotCount];
+      rows.push_back({row, range->first_partition + partition,
+                      static_cast<Slot>(slot - layout.first_tiles[partition] * kTileRowCount)});
+      ++offsets_[range->first_partition + partition + 2];
     }
   }
-  insert_slots(runs, lanes_, tiles_);
-}
-
-bool SlotFilter::restrict_scan(PartitionScan& scan) const {
-  const Partition& partition = *scan.partition;
-  scan.accepted_lanes = &lanes_[partition.first_tile];
-  scan.accepted_tiles = &tiles_[partition.first_tile / kWordTileCount];
-  return std::ranges::any_of(
-      std::span(scan.accepted_tiles, (partition.tile_count + kWordTileCount - 1) / kWordTileCount),
-      [](uint64_t tiles) { return tiles != 0; });
+  std::partial_sum(offsets_.begin(), offsets_.end(), offsets_.begin());
+  slots_ = std::make_unique_for_overwrite<Slot[]>(rows.size() + 1);
+  rows_ = std::make_unique_for_overwrite<SearchRow[]>(rows.size());
+  for (const LocatedRow& row : rows) {
+    const uint32_t index = offsets_[row.partition_index + 1]++;
+    slots_[index] = row.slot;
+    rows_[index] = row.row;
+  }
 }
 
 }  // namespace driftless
