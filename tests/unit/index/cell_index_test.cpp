@@ -13,9 +13,9 @@ namespace driftless {
 namespace {
 
 const CellLayoutOptions kSmallLayouts{.flush_row_count = 20,
-                                          .restore_flush_row_count = 900,
-                                          .min_warmed_row_count = 100,
-                                          .partition_tile_count = 20};
+                                      .restore_flush_row_count = 900,
+                                      .min_warmed_row_count = 100,
+                                      .partition_tile_count = 20};
 
 struct CellIndex : MirroredIndex {
   explicit CellIndex(CellDistribution distribution = CellDistribution::kClustered, uint32_t axis_count = 24,
@@ -146,6 +146,40 @@ TEST(CellIndexTest, full_partitions_prune_most_rows_and_probes_find_real_hits) {
   }
   engine.stop();
   EXPECT_LT(engine.get_statistics().stage_pair_counts.back(), 10 * 70'000 / 5);
+}
+
+// A limit makes the search begin with row tests, so narrow filters change their plan in the middle of the
+// scan.
+TEST(CellIndexTest, every_filter_plan_gives_the_same_hits) {
+  for (const CellDistribution distribution : {CellDistribution::kClustered, CellDistribution::kFewDistinct}) {
+    CellIndex cells(distribution, 16,
+                    {.segment_capacity = 4096, .defers_layouts_during_load = false, .cells = kSmallLayouts});
+    for (int row = 0; row < 24'000; ++row) {
+      cells.put(std::to_string(cells.random() % 100'000), cells.corpus.generate_passage(),
+                fmt::format(R"({{"a":{},"b":{}}})", cells.random() % 1000, cells.random() % 30));
+      if (row == 22'000 || row == 23'900) {
+        cells.finish_maintenance();
+      }
+    }
+    cells.index.publish();
+    const IndexSnapshotPointer snapshot = cells.index.get_snapshot();
+    ScanEngine engine({});
+    for (const char* filter : {R"({"a":-1})", R"({"a":7})", R"({"a":{"lt":30}})", R"({"a":{"lt":400},"b":3})",
+                               R"({"a":{"lt":400}})", R"({"b":{"none_of":3}})"}) {
+      for (const bool has_limit : {false, true}) {
+        IndexQuery query{.vector = cells.corpus.generate_query(),
+                         .k = 20,
+                         .filter = make_filter(filter),
+                         .collapse = cells.random() % 2 == 0};
+        query.max_distance = has_limit ? kZeroScoreDistance : query.max_distance;
+        const IndexHits expected = cells.search_expected(query);
+        EXPECT_EQ(engine.search({snapshot}, {query}).value()[0], expected) << filter;
+        query.accepted_rows = std::make_shared<SegmentRows>(
+            select_rows(*snapshot, *std::exchange(query.filter, nullptr), TimePoint::max()).value());
+        EXPECT_EQ(engine.search({snapshot}, {query}).value()[0], expected) << filter;
+      }
+    }
+  }
 }
 
 TEST(CellIndexTest, shards_share_one_search) {
