@@ -103,7 +103,7 @@ CellSearch::Phase CellSearch::advance_filter_plan(Step& step) {
   scans_.clear();
   candidates_.clear();
   matches_.clear();
-  next_scan_ = next_candidate_ = next_duplicate_ = 0;
+  next_scan_ = next_candidate_ = sorted_match_count_ = next_duplicate_ = 0;
   batch_size_ = 1;
   return Phase::kRanking;
 }
@@ -241,6 +241,26 @@ size_t CellSearch::estimate_needed_match_count() const {
   return static_cast<size_t>(query.k / std::max(kMinAcceptedShare, share));
 }
 
+void CellSearch::sort_next_matches() {
+  const bool tests_rows = filter && find_slot_filter() == nullptr;
+  absl::InlinedVector<SearchRow, RowFilter::kMaxPrefetchedRowCount> rows;
+  auto heap_end = matches_.end();
+  do {
+    std::ranges::pop_heap(matches_.begin(), heap_end--, {}, &SlotMatch::score);
+    ++sorted_match_count_;
+    const PartitionScan& scan = *heap_end->scan;
+    if (const auto row = tests_rows ? layouts[scan.layout_index].find_row(
+                                          scan.partition->get_rows(heap_end->element).front())
+                                    : std::nullopt) {
+      rows.push_back(*row);
+    }
+  } while (tests_rows && sorted_match_count_ < RowFilter::kMaxPrefetchedRowCount &&
+           heap_end != matches_.begin() && matches_.front().score >= get_min_score());
+  if (!rows.empty()) {
+    filter->prefetch_rows(rows);
+  }
+}
+
 bool CellSearch::offer_match(const SlotMatch& match, Step& step) {
   const int32_t distance = kZeroScoreDistance - match.score;
   if (const SlotFilter* slot_filter = find_slot_filter()) {
@@ -293,16 +313,20 @@ bool CellSearch::drain_candidates(Step& step) {
     step.statistics.candidate_count += matches_.size();
     std::ranges::make_heap(matches_, {}, &SlotMatch::score);
   }
-  while (!matches_.empty() && matches_.front().score >= get_min_score()) {
-    if (!offer_match(matches_.front(), step)) {
+  for (; !matches_.empty(); matches_.pop_back(), --sorted_match_count_) {
+    if (sorted_match_count_ == 0) {
+      sort_next_matches();
+    }
+    if (matches_.back().score < get_min_score()) {
+      break;
+    }
+    if (!offer_match(matches_.back(), step)) {
       return true;
     }
     next_duplicate_ = 0;
-    std::ranges::pop_heap(matches_, {}, &SlotMatch::score);
-    matches_.pop_back();
   }
   matches_.clear();
-  next_duplicate_ = 0;
+  sorted_match_count_ = next_duplicate_ = 0;
   return true;
 }
 

@@ -45,6 +45,8 @@ class CellSearch final : public Search {
   size_t estimate_needed_match_count() const;
   // Scores the selected rows and offers the matches. Returns false if none was left.
   bool drain_candidates(Step& step);
+  // Takes the next few matches from the heap, and prefetches what the filter reads about them.
+  void sort_next_matches();
   // Offers the rows of the best match. Returns false if it has to be called again, in a later step.
   bool offer_match(const SlotMatch& match, Step& step);
   // Returns nothing for a row that cannot reach min_score.
@@ -64,8 +66,9 @@ class CellSearch final : public Search {
   std::vector<RowCandidates> candidates_;
   size_t next_candidate_ = 0;
   size_t scored_quad_limit_ = 0;
-  std::vector<SlotMatch> matches_;  // A heap by score.
-  size_t next_duplicate_ = 0;       // Of the best match.
+  std::vector<SlotMatch> matches_;  // A heap by score, and then the best sorted_match_count_, the best last.
+  size_t sorted_match_count_ = 0;
+  size_t next_duplicate_ = 0;  // Of the best match.
   CellPassage passage_;
 };
 

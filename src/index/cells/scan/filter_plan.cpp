@@ -22,7 +22,9 @@ constexpr double kBlindTestShare = 0.08;
 // After a sample has predicted that tests are cheaper, it is this share of the alternative.
 constexpr double kPredictedTestShare = 0.6;
 // Listing cannot be split into steps. This keeps it within a few milliseconds.
-constexpr double kMaxListedRowCount = 200'000;
+constexpr double kMaxCandidateCount = 600'000;
+// With more candidates, bitmaps are faster.
+constexpr double kMaxCandidateShare = 0.02;
 
 WorkCost round_cost(double nanoseconds) {
   return WorkCost(std::llround(nanoseconds));
@@ -57,11 +59,8 @@ double FilterPlan::compute_break_even_row_count(double match_ns, double row_ns) 
 }
 
 FilterPlan::State FilterPlan::choose_method(WorkCost& cost) {
-  const double max_row_count =
-      std::min(kMaxListedRowCount, compute_break_even_row_count(kTestedMatchNs, kListedRowNs));
-  if (const auto rows = list_accepted_rows(*search_.query.filter, search_.segments,
-                                           static_cast<size_t>(max_row_count), cost)) {
-    return locate_rows(*rows, cost);
+  if (try_list_rows(compute_break_even_row_count(kTestedMatchNs, kListedRowNs), cost)) {
+    return State::kFinal;
   }
   has_sampled_ = true;
   const auto [accepted_share, bitmap_cost] = search_.filter->sample_segments(cost);
@@ -72,8 +71,24 @@ FilterPlan::State FilterPlan::choose_method(WorkCost& cost) {
       round_cost(std::min(kLocatedRowNs * accepted_share * static_cast<double>(search_.row_count),
                           kMatchNs * match_count));
   row_test_limit_ = std::chrono::round<WorkCost>(kPredictedTestShare * alternative_cost);
-  return round_cost(kTestedMatchNs * match_count) < alternative_cost ? State::kTesting
-                                                                     : State::kBuildingBitmaps;
+  if (round_cost(kTestedMatchNs * match_count) < alternative_cost) {
+    return State::kTesting;
+  }
+  // A conjunction of wide conditions has many candidates, and still few rows.
+  const auto row_count = static_cast<double>(search_.row_count);
+  const bool is_narrow = accepted_share * row_count <= compute_break_even_row_count(kMatchNs, kLocatedRowNs);
+  return is_narrow && try_list_rows(kMaxCandidateShare * row_count, cost) ? State::kFinal
+                                                                          : State::kBuildingBitmaps;
+}
+
+bool FilterPlan::try_list_rows(double max_candidate_count, WorkCost& cost) {
+  const auto rows =
+      list_accepted_rows(*search_.query.filter, search_.segments,
+                         static_cast<size_t>(std::min(kMaxCandidateCount, max_candidate_count)), cost);
+  if (rows) {
+    locate_rows(*rows, cost);
+  }
+  return rows.has_value();
 }
 
 FilterPlan::State FilterPlan::build_bitmaps(WorkCost& cost, WorkCost max_cost) {
@@ -94,15 +109,15 @@ FilterPlan::State FilterPlan::build_bitmaps(WorkCost& cost, WorkCost max_cost) {
       rows->visit_rows([&](uint32_t row) { accepted_rows.push_back({segment, row}); });
     }
   }
-  return locate_rows(accepted_rows, cost);
+  locate_rows(accepted_rows, cost);
+  return State::kFinal;
 }
 
-FilterPlan::State FilterPlan::locate_rows(std::span<const SearchRow> accepted_rows, WorkCost& cost) {
+void FilterPlan::locate_rows(std::span<const SearchRow> accepted_rows, WorkCost& cost) {
   const auto accepted_count = static_cast<double>(accepted_rows.size());
   accepted_share_ = accepted_count / static_cast<double>(std::max<size_t>(1, search_.row_count));
   slot_filter_.emplace(accepted_rows, search_);
   cost += round_cost(kLocatedRowNs * accepted_count);
-  return State::kFinal;
 }
 
 }  // namespace driftless

@@ -38,7 +38,10 @@ class FilterPlan {
   // Each returns the next state.
   State choose_method(WorkCost& cost);
   State build_bitmaps(WorkCost& cost, WorkCost max_cost);
-  State locate_rows(std::span<const SearchRow> accepted_rows, WorkCost& cost);
+
+  // Returns false if the filter's rarest condition has more rows than that.
+  bool try_list_rows(double max_candidate_count, WorkCost& cost);
+  void locate_rows(std::span<const SearchRow> accepted_rows, WorkCost& cost);
 
   Search& search_;
   State state_ = State::kChoosing;
