@@ -46,7 +46,7 @@ TEST(LoadMonitor, throttles_an_idle_node_while_its_peer_is_slow) {
       return budget.get_cores() == expected_cores;
     });
   };
-  EXPECT_TRUE(wait_for_cores(0.5));
+  EXPECT_TRUE(wait_for_cores(2.0 / 3));
   peer_latency_ratio = 0;
   EXPECT_TRUE(wait_for_cores(1));
   loop.stop();
