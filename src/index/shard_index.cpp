@@ -16,11 +16,16 @@ class LoadDetector {
 
   WriteActivity get_activity() {
     const TimePoint now = Clock::now();
+    // A search ends the load at once, because it and its successors pay for every row without a layout.
+    if (was_searched_.exchange(false, std::memory_order_relaxed)) {
+      has_window_search_ = true;
+      activity_.is_loading = false;
+      load_end_time_ = now;
+    }
     if (const std::chrono::duration<double> elapsed = now - window_start_; elapsed >= kWindow) {
-      const bool was_searched = was_searched_.exchange(false, std::memory_order_relaxed);
       activity_.rows_per_second = write_count_ / elapsed.count();
-      if (was_searched || activity_.rows_per_second > kMinLoadRowsPerS) {
-        load_end_time_ = was_searched ? now : now + kMaxLoadPause;
+      if (!std::exchange(has_window_search_, false) && activity_.rows_per_second > kMinLoadRowsPerS) {
+        load_end_time_ = now + kMaxLoadPause;
       }
       activity_.is_loading = now < load_end_time_;
       write_count_ = 0;
@@ -39,7 +44,8 @@ class LoadDetector {
   TimePoint window_start_ = Clock::now();
   TimePoint load_end_time_;
   double write_count_ = 0;
-  std::atomic<bool> was_searched_ = false;
+  std::atomic<bool> was_searched_ = false;  // Since the last call of get_activity.
+  bool has_window_search_ = false;
   WriteActivity activity_{.is_loading = true};
 };
 
@@ -274,6 +280,11 @@ std::vector<std::pair<std::string, Version>> ShardIndex::find_damaged_rows() {
 size_t ShardIndex::count_rows_awaiting_layout() const {
   const MutexLock lock(state_->mutex);
   return state_->retriever->count_rows_awaiting_layout();
+}
+
+bool ShardIndex::is_flush_overdue() const {
+  const MutexLock lock(state_->mutex);
+  return state_->retriever->is_flush_overdue();
 }
 
 size_t ShardIndex::get_row_count() const {

@@ -159,7 +159,7 @@ class VectorManager::State {
     for (const auto& replica : list_replicas()) {
       const auto passage_count = static_cast<double>(replica->get_passage_count());
       total_count += passage_count;
-      unscanned_count += replica->is_reported_verified(active_space) ? 0 : passage_count;
+      unscanned_count += replica->has_urgent_work(active_space) ? passage_count : 0;
       std::ranges::move(replica->get_peer_addresses(),
                         std::inserter(hosted.peer_addresses, hosted.peer_addresses.end()));
     }

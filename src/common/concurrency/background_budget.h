@@ -24,7 +24,7 @@ struct BackgroundBudgetOptions {
 struct LoadObservation {
   // The highest ratio of scan latency to its target among this node and its peers. Unset without searches.
   std::optional<double> latency_ratio;
-  // The share of this node's passages that it does not scan now.
+  // The share of this node's passages that it does not scan now, or only slowly until they have layouts.
   double unscanned_share = 0;
   // For how long the scan threads together have worked since the previous observation.
   Duration scan_time{};

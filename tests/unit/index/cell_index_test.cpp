@@ -80,8 +80,7 @@ TEST_P(CellPruningTest, never_drops_a_true_result) {
   CellIndex cells(get_distribution(), get_axis_count());
   for (const auto& [put_count, erase_count, step_count] :
        {std::tuple(100, 0, 0), std::tuple(7000, 0, 10000), std::tuple(100, 100, 3),
-        std::tuple(900, 300, 10000), std::tuple(20, 9000, 40), std::tuple(300, 0, 40),
-        std::tuple(0, 0, 10000)}) {
+        std::tuple(900, 300, 10000), std::tuple(20, 9000, 40), std::tuple(300, 0, 40)}) {
     const auto generate_id = [&] { return std::to_string(cells.random() % 20000); };
     for (int put = 0; put < put_count; ++put) {
       cells.put_random_row(generate_id());
@@ -94,7 +93,11 @@ TEST_P(CellPruningTest, never_drops_a_true_result) {
     }
     cells.check_queries(engine_, 12);
   }
-  EXPECT_FALSE(cells.index.run_maintenance_step());
+  // A merge can become due later, once the measured write rate has fallen.
+  for (int step = 0; cells.index.run_maintenance_step(); ++step) {
+    ASSERT_LT(step, 10000);
+  }
+  cells.check_queries(engine_, 12);
   EXPECT_EQ(cells.count_intact_rows(), cells.reference.size());
   size_t stored_row_count = 0;
   for (const IndexSnapshotPointer snapshot = cells.index.get_snapshot();
@@ -340,6 +343,22 @@ TEST(CellIndexTest, concurrent_edits_and_maintenance_never_hide_or_duplicate_a_r
     }
   }
   EXPECT_EQ(cells.count_intact_rows(), kRowCount);
+}
+
+TEST(CellIndexTest, flushes_a_load_at_the_first_search) {
+  CellIndex cells(CellDistribution::kClustered, 24, {});
+  for (int row = 0; row < 5000; ++row) {
+    cells.put_random_row(std::to_string(row));
+  }
+  cells.index.publish();
+  EXPECT_EQ(cells.index.get_snapshot()->count_rows_without_layout(), 5000);
+  while (!cells.index.is_flush_overdue()) {
+    ASSERT_TRUE(cells.index.run_maintenance_step());
+  }
+  while (cells.index.run_maintenance_step()) {
+  }
+  EXPECT_FALSE(cells.index.is_flush_overdue());
+  EXPECT_EQ(cells.index.get_snapshot()->count_rows_without_layout(), 0);
 }
 
 }  // namespace
