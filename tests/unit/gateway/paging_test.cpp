@@ -28,6 +28,7 @@ class PagingTest : public testing::TestWithParam<size_t> {
     json::array hits;
     for (size_t page = 0; page < page_limit && (page == 0 || !request["cursor"].is_null()); ++page) {
       const JsonResponse response = cluster.search(request);
+      EXPECT_EQ(response.body.at("partial"), false) << response.body;
       const json::array& page_hits = response.body.at("hits").as_array();
       hits.insert(hits.end(), page_hits.begin(), page_hits.end());
       request["cursor"] = response.body.at("next_cursor");
