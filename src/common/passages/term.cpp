@@ -1,6 +1,6 @@
 // The layouts, in which everything that a comparison may treat as equal is adjacent:
 //
-//   text key  folded text without punctuation, 0xFF, the NFC text unless it equals the former
+//   text key  folded text without punctuation, 0xFF, the NFC text or its edits, unless it equals the former
 //   field     text key
 //   text      TermType, text key
 //   number    TermType, sort key of the decimal, NumberSource, a text key unless the source implies the
@@ -23,7 +23,9 @@ namespace {
 
 namespace json = boost::json;
 
-constexpr char kSeparator = '\xFF';  // Never occurs in UTF-8.
+constexpr char kSeparator = '\xFF';  // Never occurs in UTF-8, like the next.
+constexpr char kEditMarker = '\xFE';
+constexpr int kReplacementBit = 0x80;
 
 // A number equals each string that spells it in JSON, but two strings compare as text: "1.10" is not "1.1".
 enum NumberSource : char { kNumber = 1, kCanonicalString, kJsonString, kJsonStringIfFolded, kOtherString };
@@ -72,9 +74,36 @@ bool is_text_term(std::string_view term) {
   return term.front() >= to_underlying(TermType::kText);
 }
 
+// Returns the edits that turn key into text, or nothing unless they are shorter than text. Each is an offset
+// in text and an ASCII character, which is inserted there or, with kReplacementBit, replaces one of the key.
+std::optional<std::string> encode_edits(std::string_view key, std::string_view text) {
+  std::string edits{kEditMarker};
+  for (size_t offset = 0; offset < text.size(); ++offset) {
+    const char character = text[offset];
+    if (key.starts_with(character)) {
+      key.remove_prefix(1);
+      continue;
+    }
+    if (offset > UINT8_MAX || !absl::ascii_isascii(character)) {
+      return std::nullopt;
+    }
+    const bool is_replacement = key.starts_with(' ') || key.starts_with(absl::ascii_tolower(character));
+    key.remove_prefix(is_replacement ? 1 : 0);
+    edits += {static_cast<char>(offset),
+              static_cast<char>(is_replacement ? character | kReplacementBit : character)};
+  }
+  return key.empty() && edits.size() < text.size() ? std::optional(edits) : std::nullopt;
+}
+
 std::string append_text_key(std::string prefix, std::string_view folded, std::string_view text) {
   const std::string key = remove_punctuation(folded);
-  prefix.append(key).append(1, kSeparator).append(text == key ? "" : text);
+  prefix.append(key).append(1, kSeparator);
+  if (text != key) {
+    // A field's name stays readable in place.
+    const std::optional<std::string> edits =
+        prefix.size() > key.size() + 1 ? encode_edits(key, text) : std::nullopt;
+    prefix.append(edits ? *edits : text);
+  }
   return prefix;
 }
 
@@ -216,12 +245,12 @@ std::optional<std::string> make_value_key(std::string_view term) {
   return key;
 }
 
-std::optional<std::string_view> find_key_string(std::string_view value_key) {
+std::optional<std::string> find_key_string(std::string_view value_key) {
   if (!is_text_term(value_key)) {
     return std::nullopt;
   }
-  const std::string_view text = get_term_text(value_key);
-  return text == "true" || text == "false" ? std::nullopt : std::optional(text);
+  std::string text = get_term_text(value_key);
+  return text == "true" || text == "false" ? std::nullopt : std::optional(std::move(text));
 }
 
 uint64_t hash_term(std::string_view term) {
@@ -281,8 +310,18 @@ std::string_view get_field_name(std::string_view field) {
   return separator + 1 == field.size() ? field.substr(0, separator) : field.substr(separator + 1);
 }
 
-std::string_view get_term_text(std::string_view term) {
-  return get_field_name(term.substr(1));
+std::string get_term_text(std::string_view term) {
+  const std::string_view spelling = get_field_name(term.substr(1));
+  if (!spelling.starts_with(kEditMarker)) {
+    return std::string(spelling);
+  }
+  std::string text(term.substr(1, term.find(kSeparator) - 1));
+  for (size_t index = 1; index + 1 < spelling.size(); index += 2) {
+    const char edit = spelling[index + 1];
+    text.replace(static_cast<uint8_t>(spelling[index]), (edit & kReplacementBit) != 0 ? 1 : 0, 1,
+                 static_cast<char>(edit & (kReplacementBit - 1)));
+  }
+  return text;
 }
 
 Bound parse_bound(const json::value& scalar) {

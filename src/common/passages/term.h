@@ -44,7 +44,7 @@ std::optional<std::string> make_value_key(std::string_view term);
 
 // Returns the string that a key stands for. Returns nothing if it may stand for a number, a time or a
 // boolean, whose spelling only the stored metadata has.
-std::optional<std::string_view> find_key_string(std::string_view value_key);
+std::optional<std::string> find_key_string(std::string_view value_key);
 
 // Passages collapse by a field if the wrapping sums of this hash over the field's terms are equal.
 uint64_t hash_term(std::string_view term);
@@ -85,7 +85,7 @@ std::string make_time_term(const Timestamp& time);
 // Returns the NFC text of an encoded field.
 std::string_view get_field_name(std::string_view field);
 // Returns the NFC text of a term that has one of the text types.
-std::string_view get_term_text(std::string_view term);
+std::string get_term_text(std::string_view term);
 
 struct Bound {
   // For kNumber and kTime, if the scalar is one: the terms that are neither below nor above it.

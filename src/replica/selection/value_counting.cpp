@@ -93,7 +93,7 @@ class ValueCounter {
   Result<uint32_t> add_group(std::string_view key) {
     Result<uint32_t> group = tally_.add_group(key);
     if (group == spelling_rows_.size()) {
-      const std::optional<std::string_view> text = find_key_string(key);
+      const std::optional<std::string> text = find_key_string(key);
       spelling_rows_.push_back(text ? std::nullopt : std::optional(RowLocation()));
       if (text) {
         append_json_string(tally_.get_group(*group).value, *text);

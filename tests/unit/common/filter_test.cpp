@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <random>
+
 #include "common/json.h"
 
 namespace driftless {
@@ -192,6 +194,24 @@ TEST(FilterTest, deny_hides_variants_that_equality_keeps_apart) {
   EXPECT_TRUE(matches(wall, R"({"client":["acme ltd","acm"],"clients":"acme"})"));
   EXPECT_FALSE(matches(R"({"client_id":{"none_of_folded":"acme"}})", R"({"Client ID":"acme"})"));
   EXPECT_TRUE(matches_value(kDenyOperator, R"("m-12-3")", R"(["m-1-23","m-123"])"));
+}
+
+TEST(FilterTest, a_term_keeps_the_spelling_of_its_text_in_few_bytes) {
+  const auto make_term = [](const std::string& text) {
+    return extract_terms(format_json(boost::json::object{{"a", text}})).at(0).terms.at(0);
+  };
+  EXPECT_LE(make_term("client-11910").size(), std::string_view("client-11910").size() + 4);
+  constexpr std::array kParts{"x", "yyyy", "Z",    "7",      "-",      " ",
+                              ".", "`",    "\x7f", "\u00e9", "\u00c9", "\u2019"};
+  std::mt19937 random(1);
+  for (int round = 0; round < 20000; ++round) {
+    std::string text = round % 100 == 0 ? std::string(250, 'x') : "";
+    for (size_t part_count = random() % 12; part_count > 0; --part_count) {
+      text += kParts[random() % kParts.size()];
+    }
+    text.insert(random() % 2 == 0 ? 0 : text.size(), "q");
+    ASSERT_EQ(get_term_text(make_term(text)), text);
+  }
 }
 
 TEST(FilterTest, exists_tests_for_a_value_of_any_type) {
