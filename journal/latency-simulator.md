@@ -115,5 +115,5 @@ and 150 µs for a query on one shard, where the middle column has a guess of 110
 what they did.
 
 The fitted model then chose the time slot. On 201 nodes at 3,000 searches/s, slots of 3 and 5 ms gave a p99 of 49 and 52 ms with 12 gateways, but 88 and
-50 ms with eight, whose requests reached the pacer's limit. So the slot grows with the nodes for each gateway. Two, three and four slices gave 49, 47 and
+50 ms with eight, whose requests reached the pacer's limit. So the slot grows with the nodes for each gateway, at a rate that [real runs](threshold-first.md#on-201-nodes) then corrected. Two, three and four slices gave 49, 47 and
 46 ms there, and 61, 63 and 79 ms at 6,000 searches/s.

@@ -46,6 +46,30 @@ probed.
 | The fence in the first round | Only probed nodes get a first round, and on the shards that are probed the scan outlasts the fence. On small shards the fence, at 4 ms, is most of a node's time when idle. Replying before it ends, with a later confirmation, would hide it only behind a fetch. |
 | Fetching likely winners before the slowest node has replied | Texts in the replies leave nothing to hide. |
 
+## On 201 nodes
+
+400 shards of 500,000 passages on 201 two-core nodes, with 12 gateways. One run of 7 s each at 2,000 searches/s, in this order:
+
+| Variant | p50, ms | p99, ms | Requests/s |
+|---|---|---|---|
+| A time slot of 3.35 ms | 39 | 84 | 33,900 |
+| **5 ms** | 40 | 82 | 22,300 |
+| 3.35 ms, and four slices instead of two | 40 | 86 | 38,500 |
+| 3.35 ms, and a probe of 12 nodes in each slice | 46 | 112 | 35,300 |
+
+The simulator had preferred the short slot. In reality its grace period was too short as well, and late searches added about half as many batches again.
+So the slot is 300 µs times the nodes per gateway, and not the 200 µs that the simulator chose. An aggregator fetched texts for 7% of its searches, most of which then lost the merge, so it now
+leaves single texts to the requesting gateway. That change was not measured.
+
+The cluster saturated at 2,900 searches/s, with the median node 55% busy and the busiest 85%. A search waits for the slowest of 67 groups. In a
+simulator with a wider spread of speeds, neither a faster moving average nor other ratios than 1.5 for passing over a replica gave a consistent gain.
+
+## Fences on a saturated machine
+
+A node refuses a shard whose fence has had no confirmation for 20 ms, so that a node that is cut off from its peers costs little. During a load of 400
+shards on a saturated machine, every replica did that, and shards were passed around until the deadline. The timeout is now twice the age of a retried
+search. In one pair of simultaneous runs, 123 of 397 searches were answered, against 19 of 327.
+
 ## Searches that miss their time slot
 
 A search that arrived after its batch's probe had begun got no threshold, and then needed a fetch that it shared with no other. In the simulator that
