@@ -48,14 +48,12 @@ class GroupMerger {
     DRIFTLESS_RETURN_IF_ERROR(status_);
     const size_t initial_bytes = memory_.get_byte_count();
     status_ = memory_.try_grow(estimate_max_growth(*reply));
-    if (status_) {
-      status_ =
-          merge_reply(*reply).map([&](size_t added_bytes) { memory_.resize(initial_bytes + added_bytes); });
-    }
-    if (!status_) {
+    const Result<size_t> added_bytes = status_ ? merge_reply(*reply) : tl::unexpected(status_.error());
+    if (!added_bytes) {
+      status_ = tl::unexpected(added_bytes.error());
       tally_.reset();  // The request may wait for other shards for seconds.
-      memory_.resize(0);
     }
+    memory_.resize(added_bytes ? initial_bytes + *added_bytes : 0);
     return status_;
   }
 
