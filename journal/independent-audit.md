@@ -18,7 +18,7 @@ embeds by its own implementation of [embedding.md](../docs/embedding.md). The au
 | `restores` | Corrupt text packs, and restores of etcd |
 | `aggregated` | To `restores`: gateways that scan for each other |
 | `large` | To `restores`: 1.1 million IDs on 2 shards, pruning and mass edits |
-| `features` | To `aggregated`: documents, requests by filter, collapse by field, re-ranking, conditional and abandoned writes, key changes, metadata in many spellings, both model formats, erasures, and leftover processes of another cluster |
+| `features` | To `aggregated`: documents, requests by filter, collapse by field, re-ranking, conditional and abandoned writes, key changes, metadata in many spellings, model formats 1 and 3, erasures, and leftover processes of another cluster |
 | `large_features` | To `large`: the requests and erasures of `features` |
 | `damage` | Other faults for `features`: one damaged file on a running or stopped node, then a backup, a drain and a restart |
 
@@ -192,3 +192,87 @@ verdict, to include a later commit.
 | ThreadSanitizer | All unit tests pass. So do the assertions of 17 smoke tests and of 82 tests from other selections, with the reports above. |
 | A cluster and a backup of `41f7d39` with 80,157 passages | Both open whole: their new backups hold the same lines, and that release's Python client gets the same hits. Its documented commands that were tried work. |
 | That release's tests of the client, commands and backups | 59 of 61 pass. One expects a fitted model to equal the old binary's, and one a refusal of backup format 2, which is now current. |
+
+## The audit of documents, selections, erasure and compatibility after `5c69bda`
+
+### Method
+
+The promises of `docs/guarantees.md` and of the pages on documents, selections, phrases, security and storage were listed first. The new code
+for each was then read for a narrow window or an unusual input, and a script aimed at each suspicion. The random scenarios passed on the code
+that had all seven defects below: their clients never raced a put or a delete by filter against an amendment, and their wall has no range.
+
+### Findings
+
+Each fix has a regression test. All but the last were run against the code before the fix, and fail there. For the last, the test's workload
+grew that gateway by 1,351 MiB and the fixed one by 647 MiB, and its limit is 1,024 MiB.
+
+| Promise | Defect | Cause and fix |
+|---|---|---|
+| P8 | A key with `allow signed>=2020` sent `signed>=2021`, and got a 400 with the ID and the value of a hidden passage. | The filter dropped the wider of two ranges, which was the wall. The narrower one then reported the values that it could not compare. A condition is now dropped only if it would report them too (`ba9fc30`). |
+| P12 | A delete by `document=ID` beside an amendment left a part of the document in 62 of 100 rounds, although both got a 200. | That delete, the only one that the command line has, took no lock. Now 0 of 100 (`afc1fee`). |
+| P12 | An amendment removed the wall that a concurrent, acknowledged put had added, in 10 of 100 rounds. Either serial order keeps it. | The amendment wrote what it had read, without a condition. Now 0 of 100 (`afc1fee`). |
+| P12 | Deleting the document `café` also deleted its NFD spelling, and the number 10 the document `1e1`. | The field `document` was exempt only from the comparison of dates (`e35ca95`). |
+| P10 | A text repair wrote a text back into its pack that was erased after the copy had been fetched. Found by reading, and reproduced in a unit test. | The rewrite now checks that the version is live (`c429ec8`). |
+| P14 | An unconfirmed delete with a value and a range with `skip_unreadable` got a 400 about an unknown operator. | The guard split a field's operators into separate conditions (`e35ca95`). |
+| P16 | 64 concurrent counts with `group_by` and `distinct` took a gateway to 2.7 GB. | The pairs of a group and a value were not charged to the budget, and a refused request kept its memory until all shards had answered. Now 1.1 GB (`791b296`). |
+
+For the amendment that meets a concurrent put, three options were considered, and only the last was built.
+
+| Option | Verdict |
+|---|---|
+| Skip the passage, as if the put came later | A concurrent delete by a field of the old version would then remove passages of the new one. |
+| Read and write the whole document again | That brings back a passage whose delete was acknowledged, as the first design did. |
+| **Send only that passage again, unless it has a field that the amendment would drop, and then answer 503** | A text edit or a delete costs one more read. The client's repetition merges the field. |
+
+A delete by another field, such as `client=acme`, can still remove only a part of a concurrent amendment. Locking all documents, as an update
+does, would refuse every document write during a long delete. Each passage still has one order, and `docs/guarantees.md` says so.
+
+### Checks that found nothing
+
+One run each, on a shared 32-core machine with a load average of 20 to 100.
+
+| Check | Result |
+|---|---|
+| Phrases with format 3's postings against format 1, which reads every text | 1,890 phrases had equal counts, in 12,000 passages. Half were contracts, and half mixed nine scripts with hyphens, apostrophes and invisible characters. |
+| `test_selection_under_faults.py`, new, because no fault test used phrases or grouped counts | 2,501 reads equalled their client's model during 80 faults. |
+| An erasure during an upgrade with a paused node (4 rounds), a drift repair with a kill (4), and a damaged table (12). In 6 of the last, all nodes were killed 30 to 250 ms after the quarantine began. | No file held a tag, or one of 60 sampled vectors, of the 300 passages that each round deleted. The same search found those of live passages. |
+| 224 spellings of names, numbers and dates, as stored values and as operands of `deny`, before and after an upgrade from `5c69bda` | Everything that was hidden stays hidden. |
+| Floods of 4 to 24 requests: long phrases, 10,000 document IDs, 150,000 removed fields, 63 MiB of blank or invalid lines, gzip bombs, 900,000 clauses, and abandoned documents | Every search beside them got a full answer. |
+
+### Compatibility
+
+Each release's own binary loaded 80,457 passages into 4 shards on 3 nodes, deleted and edited some, and took a backup. Then all its processes
+were killed, and `afc1fee` opened the directory. That release's Python client compared the answers.
+
+| Check | `5c69bda` | `41f7d39` |
+|---|---|---|
+| Searches with equal IDs, distances, scores and texts, in the reopened cluster and in the restored backup | 505 of 505 | 303 of 303 |
+| Gets, and for `5c69bda` the list of all passages | Equal | Equal |
+| Upgrade to format 3 beside searches and writes, with a node killed meanwhile | 975 searches, all full and exact | 1,090 searches, all full and exact |
+| Files with an erased name after that upgrade and `erase --wait` | None, although the old model had spelled it | None |
+| A cluster that was killed during a model upgrade | The upgrade finishes. | Not run |
+
+Of 300 tests of `5c69bda` for its client, commands, API, backups and walls, 294 pass against the new binary, with their model fitted as format 2.
+Two enumerate the routes, two name a thread that is gone, one expects format 2 as the default, and one stores an ambiguous date. The last two
+are changes that the changelog lists.
+
+### Review of the changed fault tests
+
+| Change since `5c69bda` | Verdict |
+|---|---|
+| The coordinator's test under random delays accepted a 429 for any search, where every search had to be answered. | Weaker. A late shard now gives a 429 by design, but 900 refusals in 1,000 would have passed. A refusal now needs slow replies, and their number is bounded: there were 18, and 614 in the new wide variant. |
+| The audit's fitted models became format 3 with the default, so no scenario used format 2, and `large` no longer reached its layouts. | Weaker. The scenarios without features now upgrade between formats 2 and 3. `run_fault_test.py` uses only format 3. |
+| The new drift kinds lengthen the lists from which both fault injectors draw. | A seed gives other faults than before, so old and new runs are not comparable. No kind was removed, and the rate is the same. |
+| The audit confirms a repeated delete by filter, and its `deleted_count` may include one abandoned put. | As strict: the guard refuses the repetition otherwise, and the abandoned put is a new fault. |
+| The simulated storm's repair costs 260 instead of 700 ms, its fleet has 201 instead of 400 nodes, and the largest fleet is half as wide. | An easier workload, for the new design's fleet. With 700 ms, no answer is wrong or refused, but 91% instead of 50% are partial, which fails the test. |
+| Damaged packs no longer expect a rebuilt node, and a damaged text is `kUnavailable`. | As strict: `test_damaged_texts.py` damages every node, and the test of a blocked shard now deletes a state row. |
+| A long filter is parsed by the gateway's shared workers, instead of a thread of its own. | Weaker for other requests, but not for searches. `test_request_limits.py` checks that a document write still succeeds beside such filters. |
+| The latency simulator's calibration against `41f7d39`, and the tests of the former replica choice, were deleted. | Their mechanisms are gone. |
+
+### Results of the scenarios
+
+| Commit | Scenario | Seed, seconds | Requests | Searches checked | Erasures checked | Faults | Violations |
+|---|---|---|---|---|---|---|---|
+| `1f4d4a2` | `features` | 31, 180 | 176,364 | 51,734 | 2 | 122 | 0 |
+| The first six fixes, before their commits | `damage` | 32, 240 | 288,922 | 107,575 | 4 | 85 | 0 |
+| `fa558ae` | `direct` | 33, 120 | 65,452 | 13,857 | 0 | 82 | 0 |
