@@ -10,7 +10,7 @@ namespace {
 // A filter weakens the limit, so the search finds more matches. Each costs this much, without and with its
 // test.
 constexpr double kMatchNs = 700;
-constexpr double kTestedMatchNs = 1500;
+constexpr double kTestedMatchNs = 3000;
 // For each row: finding its slot, and before that listing it without bitmaps.
 constexpr double kLocatedRowNs = 8;
 constexpr double kListedRowNs = 25;
@@ -18,9 +18,9 @@ constexpr double kListedRowNs = 25;
 constexpr double kLimitedHitCount = 1;
 // A search with such a limit starts with row tests, until they have cost this share of the least that bitmaps
 // do.
-constexpr double kBlindTestShare = 0.08;
+constexpr double kBlindTestShare = 0.04;
 // After a sample has predicted that tests are cheaper, it is this share of the alternative.
-constexpr double kPredictedTestShare = 0.6;
+constexpr double kPredictedTestShare = 1;
 // Listing cannot be split into steps. This keeps it within a few milliseconds.
 constexpr double kMaxCandidateCount = 600'000;
 // With more candidates, bitmaps are faster.
