@@ -282,8 +282,9 @@ TermDictionary::BlockSearch::BlockSearch(const TermDictionary& dictionary, uint3
       sort_key_(compute_sort_key(term.substr(std::min(term.size(), dictionary.get_prefix(field).size())))) {}
 
 void TermDictionary::BlockSearch::prefetch_entries() const {
-  constexpr size_t kTypicalBlockBytes = 128;
-  prefetch_bytes(entries_ + block_->entry_offset, kTypicalBlockBytes);
+  constexpr size_t kMaxPrefetchedBytes = 384;
+  prefetch_bytes(entries_ + block_->entry_offset,
+                 std::min<size_t>(kMaxPrefetchedBytes, block_[1].entry_offset - block_->entry_offset));
 }
 
 }  // namespace driftless
