@@ -32,8 +32,28 @@ The filtered means are 11% to 20% lower at the k-th distance. But the unfiltered
 these runs do not establish a gain. At the best distance, equality may be 10% slower. Change 3 shows no gain of its own. The guess that
 wide filters' bitmaps dominated was wrong: in the profile, the time moved from postings to row tests.
 
+## Lists instead of bitmaps
+
+A narrow filter spent its time on 8 KB bitmaps that were nearly empty, and on lookups that waited for each other. `list_accepted_rows` reads
+the postings of the rarest positive condition, tests the other conditions on those runs, and runs each step for 24 tables before the next.
+`filter_benchmark --node-shards 1 --rows 5000000 --selectivity 0.0001` gave these microseconds per filter, in one run on a busy machine,
+so they show a direction only:
+
+| Filter | Bitmaps | Lists |
+|---|---|---|
+| Equality | 520 | 364 |
+| Conjunction | 1,358 | 1,238 |
+| Range | 270 | 236 |
+| Wall | 816 | 615 |
+
+At a share of 1%, lists were up to three times slower, so the plan uses them only for narrow filters. Their larger purpose is that the
+search gets its rows without scanning bitmaps.
+
+The same benchmark showed a regression in memory. Since `deny` ignores punctuation, a value such as `client-7` was stored twice, as its key
+and as its spelling, and the tables took 59.7 bytes a row instead of 39. A spelling is now stored as edits of the key, which gave 43.4, on
+2 million rows.
+
 ## What remains
 
-A filtered search still costs two to four times an unfiltered one. Part of that is inherent, because its threshold is looser. The rest is
-spread over cache misses in each segment. Two designs were not built: one dictionary for a whole layout with postings in slot order, which
-would remove both the lookups per segment and the translation, and lists instead of bitmaps for narrow filters.
+A narrow filter still costs a few microseconds in each segment, mostly cache misses in its dictionary, and a conjunction pays a miss for
+each row of its rarest condition. One dictionary for a whole layout, with postings in slot order, would remove the former. It was not built.

@@ -14,8 +14,8 @@ client=Vandelay` left `vandelay`, which a key's `deny` treats as the same client
 | Also drop accents | Rejected. They are different letters in many languages, and released keys document `acmé` as another client than `acme`. |
 | Also drop legal forms, or equate `&` with `and` | Rejected. No list is complete, and `Acme Ltd` and `Acme GmbH` can be different clients. |
 
-The loose form is the sort key of a value in the index, so all spellings are one interval and a wall costs what it did. A lowercase value
-with punctuation is now stored twice in a dictionary, as a value with capitals already was.
+The loose form is the sort key of a value in the index, so all spellings are one interval and a wall costs what it did. The spelling follows
+the key as a few edits. Storing it whole made the tables half as large again; see [cell-filters.md](cell-filters.md).
 
 ## What a delete does about other spellings
 
