@@ -59,6 +59,7 @@ class SplitSearchTest : public testing::Test {
 
 TEST_F(SplitSearchTest, returns_the_hits_of_an_undivided_search) {
   std::vector<IndexQuery> queries;
+  queries.reserve(40);
   for (uint32_t index = 0; index < 40; ++index) {
     queries.push_back({.vector = corpus.generate_query(),
                        .k = 1 + index * index,

@@ -312,6 +312,36 @@ TEST_F(CoordinatorTest, only_an_aggregator_that_misses_its_ping_loses_its_querie
   EXPECT_EQ(count_full_answers(), 20);
 }
 
+TEST_F(CoordinatorTest, the_searches_of_a_lost_aggregator_go_to_another_and_not_to_the_nodes) {
+  add_aggregators();
+  silent_node = "a";
+  run_searches(100);
+  EXPECT_EQ(count_full_answers(), 100);
+  EXPECT_THAT(query_counts, testing::ElementsAre(testing::Key("a"), testing::Pair("b", 100)));
+}
+
+TEST_F(CoordinatorTest, requests_are_paced_and_then_carry_more_searches) {
+  routes = std::make_shared<RouteTable>(make_grouped_routes(100));
+  size_t request_count = 0;
+  get_behavior = [&](const SendScan& scan, const ScanPlan& plan) {
+    request_count += &plan == scan.plans->data() ? 1 : 0;
+    return QueryBehavior();
+  };
+  run_searches(300);
+  EXPECT_EQ(count_full_answers(), 300);
+  // Without pacing, a batch would leave every 8 ms.
+  EXPECT_LT(request_count + fetch_count, 100 * 300 / 8 / 2);
+}
+
+TEST_F(CoordinatorTest, a_retry_tells_its_node_how_long_the_search_has_waited) {
+  get_behavior = [](const SendScan& scan, const ScanPlan&) {
+    return scan.search_age < 50ms ? QueryBehavior{20ms, {{scan.shards->front(), proto::EXCLUSION_DELAYED}}}
+                                  : QueryBehavior();
+  };
+  EXPECT_LE(run_searches(1), 100ms);
+  EXPECT_EQ(count_full_answers(), 1);
+}
+
 TEST_F(CoordinatorTest, the_nodes_are_asked_for_the_shards_that_an_aggregator_cannot_reach) {
   add_aggregators();
   for (const proto::ExclusionReason reason :
