@@ -57,3 +57,6 @@ and as its spelling, and the tables took 59.7 bytes a row instead of 39. A spell
 
 A narrow filter still costs a few microseconds in each segment, mostly cache misses in its dictionary, and a conjunction pays a miss for
 each row of its rarest condition. One dictionary for a whole layout, with postings in slot order, would remove the former. It was not built.
+
+Huge pages for the whole heap (`MALLOC_CONF=thp:always`) showed no gain in `filter_benchmark` with 2.5 million rows on a busy machine, and took
+12% more memory.
