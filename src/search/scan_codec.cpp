@@ -12,6 +12,8 @@ using namespace std::chrono_literals;
 constexpr size_t kInlineBytesPerText = 4096;
 // A node embeds such a text on its event loop. Longer ones are confirmed by a call of their own.
 constexpr size_t kMaxWitnessedTextBytes = size_t{32} << 10;
+// A century. Sums of a few such times still fit a Duration.
+constexpr uint64_t kMaxTimeUs = std::chrono::years(100) / 1us;
 
 uint32_t convert_to_milliseconds(Duration duration) {
   return std::max<int64_t>(1, std::chrono::ceil<std::chrono::milliseconds>(duration).count());
@@ -209,6 +211,11 @@ Result<ScanReplies> decode_scan_response(std::string_view payload, std::span<con
   proto::ScanResponse& response = storage.get_message();
   if (!response.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) {
     return make_error(ErrorCode::kCorruption, "cannot parse a ScanResponse from {} bytes", payload.size());
+  }
+  if (std::max<uint64_t>(response.arrival_time_us(), response.elapsed_us()) > kMaxTimeUs) {
+    return make_error(ErrorCode::kCorruption,
+                      "a scan reply has arrival_time_us={} and elapsed_us={}: expected 0 to {}",
+                      response.arrival_time_us(), response.elapsed_us(), kMaxTimeUs);
   }
   std::vector<QueryReply> replies;
   replies.reserve(response.replies_size());

@@ -1,4 +1,5 @@
-// Stored formats: rows of the node's database, text packs, log records, and the controller's records in etcd.
+// Stored formats: rows of the node's database, text packs, vector files, log records, and the controller's
+// records in etcd.
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include <fstream>
@@ -6,6 +7,7 @@
 #include "common/files/file.h"
 #include "controller/etcd/record_format.h"
 #include "storage/texts/text_pack_writer.h"
+#include "storage/vectors/vector_file.h"
 #include "unit/storage/storage_fixture.h"
 
 namespace driftless {
@@ -72,6 +74,39 @@ void check_text_pack(FuzzedDataProvider& provider) {
   }
 }
 
+// Damaged files may lose vectors, but never return a wrong one, and take new ones.
+void check_vector_file(FuzzedDataProvider& provider) {
+  static const TemporaryDirectory directory;
+  const std::array paths = {directory.get_path() / "slots", directory.get_path() / "data"};
+  const auto write_vectors = [](VectorFile& file, std::initializer_list<Version> versions) {
+    std::vector<StoredVector> vectors;
+    for (const Version version : versions) {
+      vectors.push_back({version, SpaceId{version % 2}, fmt::format("vector {}", version)});
+    }
+    DRIFTLESS_CHECK(file.write_vectors(vectors).ok());
+  };
+  static const std::array valid_contents = [&] {
+    VectorFile file(SpaceId{}, paths[0], paths[1]);
+    DRIFTLESS_CHECK(file.open_files().ok());
+    write_vectors(file, {1, 2, 3, 7});
+    return std::array{read_file(paths[0]).value(), read_file(paths[1]).value()};
+  }();
+  for (size_t index = 0; index < paths.size(); ++index) {
+    std::string bytes = valid_contents[index];
+    replace_some_bytes(provider, bytes);
+    std::ofstream(paths[index]) << bytes;
+  }
+  VectorFile file(SpaceId{}, paths[0], paths[1]);
+  DRIFTLESS_CHECK(file.open_files().ok() && file.erase_vector(2).ok());
+  write_vectors(file, {3});
+  bool has_rewritten_vector = false;
+  const auto check_vector = [&](const StoredVector& stored) {
+    DRIFTLESS_CHECK(stored.version != 2 && stored.vector == fmt::format("vector {}", stored.version));
+    has_rewritten_vector |= stored.version == 3;
+  };
+  DRIFTLESS_CHECK(file.visit_vectors({0, 16}, check_vector).ok() && has_rewritten_vector);
+}
+
 void check_stored_formats(FuzzedDataProvider& provider) {
   static const std::vector<proto::SnapshotChunk> valid_rows = create_valid_rows();
   // Range deletions pile up and slow the database down, so it is replaced regularly.
@@ -104,10 +139,7 @@ void check_stored_formats(FuzzedDataProvider& provider) {
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   FuzzedDataProvider provider(data, size);
-  if (provider.ConsumeBool()) {
-    driftless::check_text_pack(provider);
-  } else {
-    driftless::check_stored_formats(provider);
-  }
+  provider.PickValueInArray(
+      {driftless::check_text_pack, driftless::check_vector_file, driftless::check_stored_formats})(provider);
   return 0;
 }

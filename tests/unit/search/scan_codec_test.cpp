@@ -62,5 +62,11 @@ TEST(ScanCodecTest, rejects_sizes_that_differ_from_the_contents) {
   }
 }
 
+TEST(ScanCodecTest, rejects_a_time_that_would_overflow) {
+  proto::ScanResponse response;
+  response.set_arrival_time_us(INT64_MAX);
+  EXPECT_EQ(decode_scan_response(response.SerializeAsString(), {}).error().code, ErrorCode::kCorruption);
+}
+
 }  // namespace
 }  // namespace driftless
