@@ -21,4 +21,5 @@ find_code \( -name '*.h' -o -name '*.cpp' \) | xargs -0 clang-format --dry-run -
 cmake -S . -B build-lint -G Ninja --log-level=WARNING -DDRIFTLESS_BUILD_TESTS=ON
 cmake --build build-lint --target driftless_proto
 # Version 22 skips the declarations in system headers, which took two thirds of the time of version 16.
-find_code -name '*.cpp' | xargs -0 -n 1 -P "$(nproc)" clang-tidy-22 -p build-lint --quiet 2> >(grep -v 'warnings generated' >&2)
+# The experiments are outside the build, so they have no compile commands.
+find_code -name '*.cpp' -not -path "./experiments/*" | xargs -0 -n 1 -P "$(nproc)" clang-tidy-22 -p build-lint --quiet 2> >(grep -v 'warnings generated' >&2)
