@@ -1,0 +1,173 @@
+// Stages 1 and 2, which select tiles. stages.inc includes it.
+
+// Returns the words that have one of the slots.
+[[DRIFTLESS_KERNEL]] uint32_t collect_slots(std::span<const Slot> slots, SlotSet& set) {
+  set.tiles = {};
+  for (const Slot slot : slots) {
+    set.lanes[slot / kTileRowCount] = 0;
+  }
+  uint32_t words = 0;
+  for (const Slot slot : slots) {
+    set.insert(slot);
+    words |= 1U << slot / kTileRowCount / kWordTileCount;
+  }
+  return words;
+}
+
+// Returns the words in which some cell can reach min_score.
+[[DRIFTLESS_KERNEL]] uint32_t select_words(const PartitionScan& scan, const ProjectedQuery& query,
+                                           int32_t min_score) {
+  uint32_t words = 0;
+  for (const CellRange& range : scan.partition->ranges) {
+    const bool is_reachable =
+        bound_cell_score(query, *scan.partition, range.cell) + scan.term_score >= min_score;
+    words |= get_words(range) & -uint64_t{is_reachable};
+  }
+  return words;
+}
+
+// Reads the query's posting lists, except for the bodies of tile maps. The results hold only for
+// needed_words.
+[[DRIFTLESS_KERNEL, gnu::noinline]] void sum_tile_weights(const PartitionScan& scan, const CellQuery& query,
+                                                          uint32_t needed_words, BatchPartition& batch) {
+  batch.scan = &scan;
+  batch.listed_terms = 0;
+  for (uint32_t words = needed_words; words != 0; words &= words - 1) {
+    const size_t word = std::countr_zero(words);
+    batch.tiles[word] = {};
+    std::memset(&batch.tile_weights[word * kWordTileCount], 0, kWordTileCount);
+  }
+  for (size_t term = 0; term < query.terms.size(); ++term) {
+    const PostingList list = batch.lists[term] = scan.partition->postings.get_list(scan.references[term]);
+    const uint8_t weight = query.terms[term].weight;
+    if (list.is_tile_map) {
+      const uint32_t list_words = list.get_words();
+      for (uint32_t words = list_words & needed_words; words != 0; words &= words - 1) {
+        const size_t word = std::countr_zero(words);
+        const uint64_t tiles = batch.tiles[word][term] = list.get_tiles(count_bits_below(list_words, word));
+        add_weight(&batch.tile_weights[word * kWordTileCount], tiles, weight);
+      }
+    } else {
+      batch.listed_terms |= uint32_t{list.bytes != nullptr} << term;
+    }
+  }
+  for (uint32_t terms = batch.listed_terms; terms != 0; terms &= terms - 1) {
+    const PostingList list = batch.lists[std::countr_zero(terms)];
+    const uint8_t weight = query.terms[std::countr_zero(terms)].weight;
+    for (size_t index = 0, count = list.get_slot_count(), previous_tile = SIZE_MAX; index < count; ++index) {
+      const size_t tile = list.get_slot(index) / kTileRowCount;
+      batch.tile_weights[tile] += weight * (tile != std::exchange(previous_tile, tile));
+    }
+  }
+}
+
+// Stage 1.
+[[DRIFTLESS_KERNEL, gnu::noinline]] void select_groups(size_t batch_index, uint32_t words,
+                                                       const ProjectedQuery& query, int32_t min_score,
+                                                       CellWorkspace& workspace) {
+  const BatchPartition& batch = workspace.partitions[batch_index];
+  const Partition& partition = *batch.scan->partition;
+  size_t count = workspace.group_count;
+  for (const CellRange& range : partition.ranges) {
+    const int32_t min_term_score = min_score - bound_cell_score(query, partition, range.cell);
+    if (min_term_score > batch.scan->term_score) {
+      continue;
+    }
+    const size_t end_tile = range.get_end_tile();
+    for (uint64_t range_words = words & get_words(range); range_words != 0; range_words &= range_words - 1) {
+      const size_t word = std::countr_zero(range_words);
+      const size_t word_tile = word * kWordTileCount;
+      uint64_t tiles =
+          select_weights(&batch.tile_weights[word_tile], min_term_score) &
+          make_bit_range(std::max<size_t>(range.first_tile, word_tile) - word_tile, end_tile - word_tile);
+      tiles &= batch.scan->accepted_slots.empty() ? ~uint64_t{0} : batch.accepted.tiles[word];
+#pragma GCC unroll 4
+      for (size_t tile = word_tile; tile < word_tile + kWordTileCount;
+           tile += kGroupTileCount, tiles >>= kGroupTileCount) {
+        const auto lanes = static_cast<uint16_t>(tiles);
+        workspace.groups[count] = {partition.get_group(tile / kGroupTileCount), &range,
+                                   static_cast<uint16_t>(batch_index), static_cast<uint16_t>(tile), lanes};
+        count += lanes != 0 ? 1 : 0;
+      }
+    }
+  }
+  workspace.group_count = count;
+}
+
+// Rows are within the angle a of a center, and the query is at the angle b from it. Then they score at most
+// cos(max(0, b - a)) times max_score, the product of the norms.
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline Ints bound_cone_scores(Floats query_cosines,
+                                                                       Floats row_cosines, float max_score) {
+  const Floats sine_products = compute_square_roots(
+      select_maximum(Floats{}, (1 - query_cosines * query_cosines) * (1 - row_cosines * row_cosines)));
+  const Floats cosines = query_cosines >= row_cosines
+                             ? Floats{} + 1
+                             : select_maximum(Floats{}, query_cosines * row_cosines + sine_products);
+  return __builtin_convertvector(cosines * max_score, Ints) + 2;
+}
+
+// Stage 2. The bound grows with the query's cosine, so kCosineSlack covers the rounding of the center's norm
+// and of the arithmetic.
+[[DRIFTLESS_KERNEL]] void bound_tiles(const GroupCandidate& group, const ProjectedQuery& query,
+                                      int32_t min_score, CellWorkspace& workspace) {
+  constexpr float kCosineSlack = 1e-4F;
+  const BatchPartition& batch = workspace.partitions[group.batch_index];
+  const size_t cell = group.range->cell;
+  const float inverse_norm = 1 / (std::max(1.0F, query.norms[cell]) * TileCone::kInverseNormScale);
+  const auto max_score = static_cast<float>(bound_cell_score(query, *batch.scan->partition, cell));
+  const std::array<Ints, kPartCount> products = multiply_group(group.group + 1, query, cell);
+  std::array<int32_t, kGroupTileCount> center_scores;
+  std::array<float, kGroupTileCount> center_cosines;
+  uint32_t lanes = 0;
+#pragma GCC unroll 4
+  for (size_t part = 0; part < kPartCount; ++part) {
+    const Ints cones = load<Ints>(group.group, part);
+    const Floats row_cosines = __builtin_convertvector(cones >> 16, Floats) * (1 / TileCone::kCosineScale);
+    const Floats query_cosines = __builtin_convertvector(products[part], Floats) *
+                                     (__builtin_convertvector(cones & 0xFFFF, Floats) * inverse_norm) +
+                                 kCosineSlack;
+    const Ints term_scores =
+        load_widened(&batch.tile_weights[group.first_tile + part * kWidth]) * kTermWeightUnit;
+    lanes |= compare_at_least(bound_cone_scores(query_cosines, row_cosines, max_score) + term_scores,
+                              Ints{} + min_score)
+             << part * kWidth;
+    store(products[part], center_scores.data(), part);
+    store(query_cosines, center_cosines.data(), part);
+  }
+  size_t count = workspace.tile_count;
+  for (lanes &= group.lanes; lanes != 0; lanes &= lanes - 1) {
+    const size_t lane = std::countr_zero(lanes);
+    __builtin_prefetch(&batch.scan->partition->quad_cosines[group.first_tile + lane]);
+    workspace.tiles[count++] = {group.range,
+                                group.batch_index,
+                                static_cast<uint16_t>(group.first_tile + lane),
+                                center_cosines[lane],
+                                center_scores[lane],
+                                batch.tile_weights[group.first_tile + lane] * kTermWeightUnit};
+  }
+  workspace.tile_count = count;
+}
+
+[[DRIFTLESS_KERNEL]] void select_tiles(std::span<const PartitionScan> scans, const ProjectedQuery& query,
+                                       int32_t min_score, CellWorkspace& workspace) {
+  constexpr size_t kPrefetchDistance = 20;
+  workspace.group_count = workspace.tile_count = 0;
+  for (size_t index = 0; index < scans.size(); ++index) {
+    const PartitionScan& scan = scans[index];
+    BatchPartition& batch = workspace.partitions[index];
+    const uint32_t words =
+        select_words(scan, query, min_score) &
+        (scan.accepted_slots.empty() ? ~0U : collect_slots(scan.accepted_slots, batch.accepted));
+    sum_tile_weights(scan, query.query, words, batch);
+    select_groups(index, words, query, min_score, workspace);
+  }
+  for (size_t index = 0; index < workspace.group_count + kPrefetchDistance; ++index) {
+    if (index < workspace.group_count) {
+      prefetch_lines(workspace.groups[index].group,
+                     1 + query.line_counts[workspace.groups[index].range->cell]);
+    }
+    if (index >= kPrefetchDistance) {
+      bound_tiles(workspace.groups[index - kPrefetchDistance], query, min_score, workspace);
+    }
+  }
+}
