@@ -241,6 +241,17 @@ size_t CellSearch::estimate_needed_match_count() const {
   return static_cast<size_t>(query.k / std::max(kMinAcceptedShare, share));
 }
 
+void CellSearch::erase_rejected_matches() {
+  std::erase_if(matches_, [&](const SlotMatch& match) {
+    const LayoutEntry entry = match.scan->partition->entries[match.element];
+    if (entry.is_duplicate_list()) {
+      return false;
+    }
+    const std::optional<SearchRow> row = layouts[match.scan->layout_index].find_row(entry);
+    return !row || filter->is_rejected_by_bitmap(*row);
+  });
+}
+
 void CellSearch::sort_next_matches() {
   const bool tests_rows = filter && find_slot_filter() == nullptr;
   absl::InlinedVector<SearchRow, RowFilter::kMaxPrefetchedRowCount> rows;
@@ -311,6 +322,10 @@ bool CellSearch::drain_candidates(Step& step) {
     step.cost += kQuadCost * step.workspace.quad_count;
     step.statistics.stage_pair_counts[3] += kQuadRowCount * step.workspace.quad_count;
     step.statistics.candidate_count += matches_.size();
+    if (filter && filter->has_all_bitmaps() && find_slot_filter() == nullptr) {
+      step.cost += kRowCost * matches_.size();
+      erase_rejected_matches();
+    }
     std::ranges::make_heap(matches_, {}, &SlotMatch::score);
   }
   for (; !matches_.empty(); matches_.pop_back(), --sorted_match_count_) {

@@ -45,6 +45,8 @@ class CellSearch final : public Search {
   size_t estimate_needed_match_count() const;
   // Scores the selected rows and offers the matches. Returns false if none was left.
   bool drain_candidates(Step& step);
+  // Cheaper than ordering them first. Requires that the filter has all its bitmaps.
+  void erase_rejected_matches();
   // Takes the next few matches from the heap, and prefetches what the filter reads about them.
   void sort_next_matches();
   // Offers the rows of the best match. Returns false if it has to be called again, in a later step.
