@@ -172,14 +172,15 @@ void CellSearch::prepare_scans(size_t scan_count, Step& step) {
     const size_t first_index = scans_.size();
     for (; !unread_partitions_.empty() && scans_.size() < first_index + kLookupBatchSize;
          unread_partitions_.pop_back()) {
-      const auto [partition, layout_index, partition_index, max_dense_score] = unread_partitions_.back();
+      const auto [partition, layout_index, partition_index, max_dense_score, priority] =
+          unread_partitions_.back();
       const int32_t max_score = max_dense_score + max_term_score_;
       if (const SlotFilter* slot_filter = find_slot_filter(); max_score >= min_score) {
         scans_.push_back({partition,
                           layout_index,
                           max_score,
                           max_term_score_,
-                          max_score,
+                          priority + max_term_score_,
                           {},
                           slot_filter != nullptr ? slot_filter->get_slots(layout_index, partition_index)
                                                  : std::span<const Slot>()});

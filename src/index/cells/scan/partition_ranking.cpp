@@ -78,14 +78,20 @@ std::span<Element> select_best(std::span<Element> elements, size_t count, const 
 }  // namespace
 
 void rank_partitions(std::span<UnreadPartition> partitions, const ProjectedQuery& query) {
+  // A small layout has a few rows of every cell. By their cells alone, such layouts would always come first.
+  constexpr int32_t kScorePerDoubling = 500;
+  constexpr uint32_t kFullSlotCount = 4096;
   for (UnreadPartition& unread : partitions) {
-    unread.max_dense_score = 0;
+    unread.max_dense_score = unread.priority = 0;
     for (const CellRange& range : unread.partition->ranges) {
-      unread.max_dense_score =
-          std::max(unread.max_dense_score, bound_cell_score(query, *unread.partition, range.cell));
+      const int32_t score = bound_cell_score(query, *unread.partition, range.cell);
+      unread.max_dense_score = std::max(unread.max_dense_score, score);
+      const auto doubling_count =
+          static_cast<int32_t>(std::bit_width(std::min(kFullSlotCount, range.slot_count)));
+      unread.priority = std::max(unread.priority, score + kScorePerDoubling * doubling_count);
     }
   }
-  std::ranges::sort(partitions, {}, &UnreadPartition::max_dense_score);
+  std::ranges::sort(partitions, {}, &UnreadPartition::priority);
 }
 
 size_t find_posting_lists(std::span<PartitionScan> scans, const CellQuery& query, int32_t min_score) {

@@ -11,9 +11,10 @@ struct UnreadPartition {
   uint32_t layout_index;
   uint32_t partition_index;
   int32_t max_dense_score;
+  int32_t priority;  // Grows with that score, and with the rows of the best cells.
 };
 
-// Sets the scores of the partitions, and orders them by those, the highest last.
+// Sets the scores and priorities of the partitions, and orders them by priority, the highest last.
 void rank_partitions(std::span<UnreadPartition> partitions, const ProjectedQuery& query);
 
 // Each scan's max_score and term_score assume that it has all terms. Looks those up for as long as it can
