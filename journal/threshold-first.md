@@ -37,14 +37,28 @@ more than 64 are expected to lose. In the simulator, on 201 nodes at 6,000 searc
 
 The probe hardly reduced the texts: the index then looked at four partitions of a request, however many shards that had. On such small shards it also
 cost half as much as the scan. What a threshold can save is the nodes' time on large shards. In the index benchmark, a search of 5 million passages took
-550 to 700 µs without a limit and 260 to 400 µs with the best distance given, and a probe took 150 µs. So only shards of 2 million passages or more are
-probed.
+550 to 700 µs without a limit and 260 to 400 µs with the best distance given, and a probe took 150 µs. That suggested probing shards of 2 million passages or
+more, which the next section refutes.
 
 | Not built | Why |
 |---|---|
 | An exact scan of some nodes first, whose hits count | The heaviest queries take 30 to 100 ms. The batch would wait for them, or they would get no threshold. |
-| The fence in the first round | Only probed nodes get a first round, and on the shards that are probed the scan outlasts the fence. On small shards the fence, at 4 ms, is most of a node's time when idle. Replying before it ends, with a later confirmation, would hide it only behind a fetch. |
+| The fence in the first round | Only probed nodes get a first round, and on large shards the scan outlasts the fence. On small shards the fence, at 4 ms, is most of a node's time when idle. Replying before it ends, with a later confirmation, would hide it only behind a fetch. |
 | Fetching likely winners before the slowest node has replied | Texts in the replies leave nothing to hide. |
+
+## The probe is off
+
+24 shards × 3 of 5 million passages on 12 six-core nodes, mixed traffic, one run each of the same binary (`09dce5b`). p50 and p99 in ms:
+
+| Searches/s | A probe of half the batch's nodes | **No probe** |
+|---|---|---|
+| 1,000 | 23, 48 | 17, 34 |
+| 2,000 | 31, 68 | 20, 43 |
+| 3,000 | 53, 125, and 4% refused | 33, 96 |
+| Saturation | 3,055/s | 3,716/s |
+
+So the default is no probe. `--probed-nodes` remains for the one case that was not measured, hundreds of large shards, where the probed nodes are a small
+sample. If it loses there too, the probe should be removed.
 
 ## On 201 nodes
 

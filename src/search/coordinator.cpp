@@ -7,11 +7,10 @@
 namespace driftless {
 namespace {
 
-// Spreading and probing save the nodes time for further messages, so they pay only on shards of this size.
+// Spreading saves the nodes time for further messages, so it pays only on shards of this size.
 constexpr size_t kMinLargeShardRowCount = 2'000'000;
 // For each gateway that shares the messages.
 constexpr size_t kMaxSpreadNodeCount = 16;
-constexpr size_t kProbedNodeCount = 12;
 // A scan leaves the remaining time divided by this to the fetch.
 constexpr int kFetchReserveDivisor = 6;
 
@@ -141,10 +140,7 @@ ReplicaPreference SearchCoordinator::select_preference(const Batch& batch) const
 void SearchCoordinator::start_probes(TimePoint now, Batch& batch, BatchTargets targets) {
   const RouteTablePointer& routes = batch.job->routes;
   std::vector<BatchTargets::Target>& nodes = targets.targets;
-  const bool should_probe = batch.job->has_cells && calls_.get_shard_row_count() >= kMinLargeShardRowCount;
-  const size_t node_count = std::min(
-      nodes.size(),
-      options_.probed_node_count.value_or(should_probe ? std::min(kProbedNodeCount, nodes.size() / 2) : 0));
+  const size_t node_count = std::min(nodes.size(), options_.probed_node_count);
   if (node_count == 0) {
     return;
   }

@@ -48,8 +48,8 @@ struct SearchOptions {
   AggregationOptions aggregation;
   // Unset, it follows from the model format and the size of the shards. See journal/replica-choice.md.
   std::optional<ReplicaChoice> replica_choice;
-  // The nodes that a batch probes for its thresholds. Unset, only large shards of model format 3 are probed.
-  std::optional<size_t> probed_node_count;
+  // The nodes that a batch probes for its thresholds. See journal/threshold-first.md for the default.
+  size_t probed_node_count = 0;
   // The long-run limit of hedged and retried work, as a fraction of all work.
   double hedge_budget_ratio = 0.05;
   // Under overload, searches are refused so that the others take less than this. Unset, twice the objective.

@@ -35,19 +35,18 @@ class CoordinatorTest : public testing::Test {
   SearchId submit(SearchRequest request) {
     const TimePoint deadline = now + request.timeout;
     const SearchId id =
-        coordinator.submit(now, {.request = std::make_shared<SearchRequest>(std::move(request)),
-                                 .deadline = deadline,
-                                 .routes = routes,
-                                 .has_cells = has_cells});
+        coordinator->submit(now, {.request = std::make_shared<SearchRequest>(std::move(request)),
+                                  .deadline = deadline,
+                                  .routes = routes,
+                                  .has_cells = has_cells});
     submission_times[id] = now;
     return id;
   }
 
-  void widen_cluster() {
+  void widen_cluster(size_t probed_node_count = 12) {
     routes = std::make_shared<RouteTable>(make_grouped_routes(30));
+    coordinator = std::make_unique<SearchCoordinator>(SearchOptions{.probed_node_count = probed_node_count});
     has_cells = true;
-    run_searches(1);  // Its replies tell that the shards are large.
-    text_count = confirmed_count = fetch_count = 0;
   }
 
   void add_aggregators() {
@@ -71,10 +70,10 @@ class CoordinatorTest : public testing::Test {
       while (!events.empty() && events.begin()->first <= now) {
         events.extract(events.begin()).mapped()();
       }
-      for (const SearchAction& action : coordinator.poll(now)) {
+      for (const SearchAction& action : coordinator->poll(now)) {
         std::visit([this](const auto& alternative) { execute_action(alternative); }, action);
       }
-      now = std::max(now, std::min({end_time, coordinator.get_wakeup_time(),
+      now = std::max(now, std::min({end_time, coordinator->get_wakeup_time(),
                                     events.empty() ? end_time : events.begin()->first}));
     }
   }
@@ -117,7 +116,7 @@ class CoordinatorTest : public testing::Test {
     query_counts[scan.address] += scan.plans->size();
     if (scan.address == silent_node) {
       events.emplace(now + scan.timeout, [=, this] {
-        coordinator.end_scan(now, scan.call, make_error(ErrorCode::kTimeout, "no reply"));
+        coordinator->end_scan(now, scan.call, make_error(ErrorCode::kTimeout, "no reply"));
       });
       return;
     }
@@ -142,11 +141,11 @@ class CoordinatorTest : public testing::Test {
         }
       }
       events.emplace(now + behavior.latency, [=, this] {
-        coordinator.receive_scan_replies(now, scan.call, {.replies = {reply}, .shard_row_count = 5'000'000});
+        coordinator->receive_scan_replies(now, scan.call, {.replies = {reply}, .shard_row_count = 5'000'000});
       });
       end_time = std::max(end_time, now + behavior.latency);
     }
-    events.emplace(end_time, [=, this] { coordinator.end_scan(now, scan.call, {}); });
+    events.emplace(end_time, [=, this] { coordinator->end_scan(now, scan.call, {}); });
   }
 
   void execute_action(const SendFetch& fetch) {
@@ -160,7 +159,7 @@ class CoordinatorTest : public testing::Test {
       texts = make_error(ErrorCode::kTimeout, "no reply");
     }
     events.emplace(now + (texts ? 2ms : fetch.timeout),
-                   [=, this] { coordinator.receive_texts(now, fetch.call, texts); });
+                   [=, this] { coordinator->receive_texts(now, fetch.call, texts); });
   }
 
   void execute_action(const CancelScan& cancellation) {
@@ -175,7 +174,7 @@ class CoordinatorTest : public testing::Test {
   }
 
   std::shared_ptr<RouteTable> routes = std::make_shared<RouteTable>(make_grouped_routes(8));
-  SearchCoordinator coordinator{{}};
+  std::unique_ptr<SearchCoordinator> coordinator = std::make_unique<SearchCoordinator>(SearchOptions{});
   TimePoint now{1h};
   std::multimap<TimePoint, std::function<void()>> events;
 
@@ -257,9 +256,10 @@ TEST_F(CoordinatorTest, a_probe_lets_a_wide_scan_return_few_texts) {
   EXPECT_LE(repeated_count, 2);
   EXPECT_LE(fetch_count, 10);
   EXPECT_LT(text_count, 200 * 40);
+}
 
-  has_cells = false;
-  text_count = 0;
+TEST_F(CoordinatorTest, a_wide_scan_without_a_probe_returns_many_texts) {
+  widen_cluster(/*probed_node_count=*/0);
   run_searches(200);
   EXPECT_EQ(count_full_answers(), 200);
   EXPECT_GT(text_count, 200 * 60);
