@@ -53,7 +53,44 @@ The same benchmark showed a regression in memory. Since `deny` ignores punctuati
 and as its spelling, and the tables took 59.7 bytes a row instead of 39. A spelling is now stored as edits of the key, which gave 43.4, on
 2 million rows.
 
+## The plan
+
+With six shards of 5 million rows and the metadata of 400 shards, filtered searches took about 80% of the scan time. Three things were wrong. The slot
+filter cleared 3.75 MB of bitmaps for a few hundred rows. It was chosen below a fixed share of 2%, although its cost grows with the shards of a request
+and that of testing matches does not. And a search with a limit planned as if it needed k hits.
+
+`FilterPlan` now compares those costs. The slot filter is a list of slots for each partition, which becomes a bitmap only when the partition is scanned.
+A search that changes its plan starts again with the limit that it has reached. Row tests are prefetched 16 at a time.
+
+Milliseconds per request of six shards, with k = 6 and six threads, before and after this and the lists above, which were not timed apart:
+`search_benchmark --count 30000000 --shards 6 --label-stride 67`, 400 queries, one run each unless several are given. The unfiltered row, whose
+code did not change, shows the noise.
+
+| Filter | Unlimited, before | After | Limited to the best distance, before | After |
+|---|---|---|---|---|
+| None | 0.78 | 0.83 | 0.36 | 0.41 |
+| The mixed profile's | 3.3, 3.0, 2.8 | 2.3, 2.2, 2.1 | 2.1 | 1.0, 1.1, 1.0 |
+| Equality, 0.002% | 7.1 | 3.0 | 6.6 | 3.8 |
+| Equality, 0.02% | 7.7 | 3.3 | 9.7 | 2.8 |
+| Equality, 0.2% | 12.0 | 5.4 | 7.4 | 3.9 |
+| Equality, 1% | 9.1 | 9.3 | 1.3 | 0.8 |
+| Equality, 5% | 3.0 | 1.8 | 0.7 | 0.5 |
+| Conjunction, 0.002% | 12.4 | 4.4 | 11.5 | 4.6 |
+| Conjunction, 0.02% | 14.7 | 11.4 | 14.4 | 13.0 |
+| Conjunction, 0.2% | 23.8 | 22.9 | 2.0 | 3.0 |
+| Conjunction, 1% | 5.7 | 9.3 | 1.0 | 1.3 |
+| Conjunction, 5% | 2.5 | 3.4 | 0.6 | 0.8 |
+
+Wide conjunctions did not gain, and may have lost. On one shard with whole contracts, conjunctions took 1.4 to 1.8 ms after and 1.0 to 1.3 ms before,
+in runs that were not alternated. Dropping the matches that bitmaps reject before ordering them came later: it removed a function with 11% of that
+profile, and was not timed on a quiet machine.
+
+Scoring a few listed rows directly was not built, because the kernels already skip every partition and word without one.
+
 ## What remains
+
+Between 0.2% and 1%, an unlimited search tests nearly four times the k / share matches that it needs, because its limit tightens slowly. Scanning with a
+guessed limit and testing afterwards would save most of those tests, and widen the scan.
 
 A narrow filter still costs a few microseconds in each segment, mostly cache misses in its dictionary, and a conjunction pays a miss for
 each row of its rarest condition. One dictionary for a whole layout, with postings in slot order, would remove the former. It was not built.

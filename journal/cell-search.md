@@ -19,7 +19,7 @@ stage counts. The AVX2 kernels are no slower than those for AVX-512 beyond the n
 
 | Step | Groups read | Tiles whose terms are read | Rows scored | Limited, µs | Unlimited, µs |
 |---|---|---|---|---|---|
-| 24 axes; cones; rows selected by their own terms; coordinates in blocks of 16 rows | 27% | 2.95% | 0.81% | 610 | 980 to 1,900 |
+| 24 axes; cones; rows selected by their own terms; coordinates in blocks of 16 rows | 27% | 2.95% | 0.81% | 610 | 980 |
 | Rows ordered by angle, a cone for each four, and their coordinates in one line | 27% | 2.95% | 0.31% | 770 to 840 | 1,040 to 1,100 |
 | 16 axes | 16% | 1.42% | 0.06% | 410 | 690 to 730 |
 | Terms read heaviest first, in rounds of 1, 2 and the rest; similar cells adjacent | 16% | 1.45% | 0.06% | 260 to 400 | 550 to 700 |
@@ -59,15 +59,32 @@ The index uses three passes with 8 neighbors.
 
 An unlimited search read 2.59% of the tiles where one that knew its k-th distance read 2.24%, so better seeds have little left to gain. Seeding
 from 1, 2, 4 and 8 partitions gave 2.93, 2.75, 2.63 and 2.49%. With six shards, 12 partitions instead of 4 took 1.2 ms instead of 0.9 ms. Skipping
-the tiles below a guessed score while seeding gained nothing beyond the noise. `std::nth_element` over the seed tiles was 12% of an unlimited
-search, and a histogram halved that.
+the tiles below a guessed score while seeding gained nothing beyond the noise. Choosing the seed tiles with `std::nth_element` was 12% of an
+unlimited search. A histogram replaced it, and still takes 4 to 8% in profiles of other mixes.
 
 The first probe returned only the seeds. Its recall of the best three hits was 0.69 on one shard, but 0.25 in a cluster with six shards a request,
 because the number of seeds did not grow. A probe now scans the best 3% of the partitions exactly, plus two. Its recall is 0.84 on one shard, at
-116 to 165 µs, and 0.72 on six. Scanning 8% gave 0.91 on six, for a fifth more time.
+116 to 165 µs, and 0.72 on six. On six, scanning 8% instead of 4% raised it from 0.78 to 0.91, for a fifth more time.
 
 With six shards, looking up every term in all 440 partitions was 15% of the profile. Partitions are now ordered by their cells alone, and terms are
 looked up 32 partitions at a time, only while the partition can still reach the limit.
+
+The small layouts that writes leave have rows of every cell, so they ranked first and were chosen for the seeds. Counting a cell's rows in the
+priority raised a probe's recall from 0.72 to 0.77, and saved 5% of the tiles, with two shards of four layouts each.
+
+## The result
+
+The index alone on one shard and one thread, in microseconds, with three runs each:
+
+| Workload | Unlimited | Limited |
+|---|---|---|
+| Mixed, with its k and filters | 671, 616, 652 | 235, 197, 257 |
+| The same with AVX2 | 735, 755, 762 | |
+| k = 100, no filter | 551, 510, 506 | |
+| A range that accepts 3% | 1,859, 2,005, 1,979 | |
+
+Earlier runs of the first row on the same machine took 344 to 638 µs, before the filter plan of [cell-filters.md](cell-filters.md). Four cores need
+400 µs for 10,000 searches/s and 1,000 µs for 4,000, with the node's other work included, so both of those targets are missed.
 
 ## Not built
 
@@ -79,5 +96,6 @@ looked up 32 partitions at a time, only while the partition can still reach the 
 ## Left open
 
 - An unfitted model has random cells, so 17 to 26% of the tiles reach stage 3, and a search of 5 million rows takes 3.5 to 5.7 ms.
+- Through HTTP, a node took about 0.9 ms for a mixed search. The part beyond the index's own time was not profiled.
 - The projection still reads the zero axes.
 - One search runs on one thread, whatever its number of shards.
