@@ -15,12 +15,13 @@ std::vector<std::unique_ptr<EventLoop>> create_loops(size_t loop_count) {
   return loops;
 }
 
-// Returns the loops to which connections are assigned in rotation.
+// Returns the loops to which connections are assigned in rotation. They are in the order of their
+// destruction, because the first one's pending accept refers to any of the others.
 std::vector<EventLoop*> select_http_loops(const std::vector<std::unique_ptr<EventLoop>>& loops) {
   // Four fifths of a search's time are spent on its HTTP loop, so two loops are equally busy when the search
   // loop has a third of the connections. See journal/gateway-time.md.
   if (loops.size() == 2) {
-    return {loops[1].get(), loops[0].get(), loops[1].get()};
+    return {loops[0].get(), loops[1].get(), loops[1].get()};
   }
   std::vector<EventLoop*> http_loops;
   for (size_t index = loops.size() == 1 ? 0 : 1; index < loops.size(); ++index) {
