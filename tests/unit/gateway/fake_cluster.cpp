@@ -203,7 +203,7 @@ Result<proto::ScanResponse> FakeCluster::handle_scan(size_t node, const proto::S
     std::vector<std::pair<uint32_t, std::string>> hits;
     for (const auto& [id, passage] : state_.passages) {
       if (shards.contains(compute_shard(id, shard_count_)) &&
-          filter.matches(extract_terms(passage.metadata()))) {
+          (query.filter_number() == 0 || filter.matches(extract_terms(passage.metadata())))) {
         hits.emplace_back(
             scorer.compute_distance(state_.vectors.at(id)) / (behavior.halves_distances ? 2 : 1) +
                 state_.distance_errors[id],
