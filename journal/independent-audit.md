@@ -276,3 +276,15 @@ are changes that the changelog lists.
 | `1f4d4a2` | `features` | 31, 180 | 176,364 | 51,734 | 2 | 122 | 0 |
 | The first six fixes, before their commits | `damage` | 32, 240 | 288,922 | 107,575 | 4 | 85 | 0 |
 | `fa558ae` | `direct` | 33, 120 | 65,452 | 13,857 | 0 | 82 | 0 |
+| `1364ce9` | `damage` | 35, 150 | 73,333 | 20,119 | 1 | 30 | 0 |
+| `1364ce9` | `features` | 34, 200 | 66,335 | 10,618 | 2 | 93 | No wrong answer, but 3 clients timed out |
+| `1364ce9` | `features`, repeated | 34, 200 | 226,522 | 81,118 | 2 | 161 | 0 |
+
+The run that failed had a load average of about 120 on 32 cores. Two clients got no update through within 120 s, and one no delete by document.
+The median plain write took 0.2 to 2 s, the clients abandon a request after 0.5 to 4 s, and a write under the document lock needs at least
+three writes in sequence. An abandoned request also loses its position in the lock's queue, and a waiting update blocks all later document writes. In
+the repetition, with the same seed and limits, the load fell to 20. Document writes succeeded 4 to 6 times in 10 s while the median plain write
+took 0.16 to 0.34 s, and mostly over 100 times once it took 0.03 s. So a saturated cluster starves document writes whose clients have short timeouts.
+That is not fixed. Letting an update by `document=ID` lock only that document is the first thing to try.
+
+The check of `5c69bda` above, with its upgrade to format 3, and the comparison of phrases were repeated on `1364ce9`, and found nothing.
