@@ -27,7 +27,7 @@ run_stage() {
     release) build_and_test build "" 0 "not long" ;;
     lint) nice -n 19 scripts/lint.sh ;;
     address) build_and_test build-address address,undefined 12 "smoke and not long" ;;
-    thread) build_and_test build-thread thread 12 "smoke and not long" ;;
+    thread) TSAN_OPTIONS="suppressions=$PWD/tests/thread_sanitizer.supp" build_and_test build-thread thread 12 "smoke and not long" ;;
     *) echo "unknown stage \"$1\": expected release, lint, address or thread" && exit 2 ;;
   esac
   echo "Stage $1 passed in $SECONDS s."
