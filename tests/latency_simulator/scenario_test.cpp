@@ -98,8 +98,8 @@ TEST(Width, loses_only_the_open_searches_of_a_lost_gateway) {
 }
 
 TEST(Fleet, storm_of_30_shards_excludes_only_those_and_refuses_nothing) {
-  Scenario scenario = create_scenario("fleet", 3000, 600ms, {Fault::kStorm});
-  scenario.repair_cost = 260ms;
+  Scenario scenario = create_scenario("fleet", 3000, 1600ms, {Fault::kStorm});
+  scenario.repair_cost = 700ms;
   const Recorder result = run_scenario(scenario);
   SCOPED_TRACE(result.format_summary());
   EXPECT_NEAR(result.get_share(Outcome::kPartial), 0.5, 0.1);
