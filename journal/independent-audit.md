@@ -264,7 +264,7 @@ are changes that the changelog lists.
 | The audit's fitted models became format 3 with the default, so no scenario used format 2, and `large` no longer reached its layouts. | Weaker. The scenarios without features now upgrade between formats 2 and 3. `run_fault_test.py` uses only format 3. |
 | The new drift kinds lengthen the lists from which both fault injectors draw. | A seed gives other faults than before, so old and new runs are not comparable. No kind was removed, and the rate is the same. |
 | The audit confirms a repeated delete by filter, and its `deleted_count` may include one abandoned put. | As strict: the guard refuses the repetition otherwise, and the abandoned put is a new fault. |
-| The simulated storm's repair costs 260 instead of 700 ms, its fleet has 201 instead of 400 nodes, and the largest fleet is half as wide. | An easier workload, for the new design's fleet. With 700 ms, no answer is wrong or refused, but 91% instead of 50% are partial, which fails the test. |
+| The simulated storm's repair costs 260 instead of 700 ms, its fleet has 201 instead of 400 nodes, and the largest fleet is half as wide. | An easier workload, for the new design's fleet. With 700 ms, no answer is wrong or refused, but 91% instead of 50% are partial, which fails the test. The cost has since been restored to 700 ms, with a run of 1.6 instead of 0.6 s, because six-core nodes take longer for it. The assertions are unchanged and pass. That last change had no independent review. |
 | Damaged packs no longer expect a rebuilt node, and a damaged text is `kUnavailable`. | As strict: `test_damaged_texts.py` damages every node, and the test of a blocked shard now deletes a state row. |
 | A long filter is parsed by the gateway's shared workers, instead of a thread of its own. | Weaker for other requests, but not for searches. `test_request_limits.py` checks that a document write still succeeds beside such filters. |
 | The latency simulator's calibration against `41f7d39`, and the tests of the former replica choice, were deleted. | Their mechanisms are gone. |
@@ -288,3 +288,9 @@ took 0.16 to 0.34 s, and mostly over 100 times once it took 0.03 s. So a saturat
 That is not fixed. Letting an update by `document=ID` lock only that document is the first thing to try.
 
 The check of `5c69bda` above, with its upgrade to format 3, and the comparison of phrases were repeated on `1364ce9`, and found nothing.
+
+### Power loss on separate machines
+
+`dcfe83b` ran on six two-core machines for 160 s with seed 41, through 8 power losses, three of them of all machines, one partition, 78 drifts
+and 10 upgrades. The audit found no violation in 227,890 requests, among them 80,948 checked searches. This mode checks no erasure, because its
+client cannot read the nodes' files.
