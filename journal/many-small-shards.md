@@ -54,3 +54,23 @@ At 12,000/s it answered 5,632, with 113 ms. None of 1,000 checked answers was wr
 and the default choice: p99 was 93 (3% refused), 80, 62 and 67 ms. So the automatic spreading neither explains the misses nor showed a gain.
 Both runs improved with time since the load. They are worse than the 33 to 43 ms of `dade083`, and the two commits were not alternated, so the host's
 speed cannot be told apart from a regression.
+
+## The shorter search path
+
+`5c69bda` against `1c4f311`, each with its default model format. The cluster had 22 of a machine's 32 cores, and the load generator the others. Three
+runs of each alternated, with steps of 6 s in this order. The host was contended: in a run of 140 s, the virtual processors waited 210 to 530 s in sum.
+`5c69bda` answered far fewer searches than in the runs above, so compare only the two columns. They give the median of the answered searches a second
+(and the range), and the median p99 in ms.
+
+| Step | Offered/s | `5c69bda` | `1c4f311` |
+|---|---|---|---|
+| From 5 s after the load | 3,000 | 1,102 (981 to 1,314), 236 | **36 (23 to 39), 885** |
+| Mixed traffic | 1,500 | 1,189 (1,113 to 1,240), 183 | 1,426 (1,285 to 1,462), 158 |
+| Mixed traffic | 6,000 | 1,141 (1,124 to 1,226), 214 | 1,806 (1,505 to 1,897), 203 |
+| Mixed traffic | 12,000 | 1,146 (1,144 to 1,159), 226 | 1,819 (1,553 to 2,082), 167 |
+| Drift injected into six replicas | 3,000 | 1,303 (729 to 1,387), 216 | 2,207 (2,111 to 2,443), 143 |
+| k = 10, no filter | 3,000 | 1,387 (720 to 1,430), 159 | 2,943 (2,860 to 2,995), 135 |
+| The same, beside 16 expensive searches | 3,000 | 976 (608 to 1,082), 212 | 2,273 (2,045 to 2,392), 158 |
+
+The other searches were refused. No answer was partial, and none of the 300 checked for each commit was wrong. The first row is a regression, whose cause
+was not found. It occurs although a load's rows are now flushed at the first search (`ff442d3`).
