@@ -68,3 +68,9 @@ even before these changes.
 Refusals remain until the backlog is flushed. A replica that no gateway has chosen also defers its flush during a load, so a failover to it should
 have the same effect; that was not measured. Two options were not built. A smaller deferred flush would leave more layouts to merge after a load.
 Not charging unflushed rows to a search's allowance would let such searches occupy every scan thread.
+
+## Sanitizers
+
+Under AddressSanitizer and UndefinedBehaviorSanitizer, every unit test and the smoke tests passed after the fix above. Under ThreadSanitizer, the
+unit tests of the index, the search and the node passed. The gateway's were stopped for lack of time after 68 of 74, without a report. They need
+one suppression, because Asio releases a shared executor with a fence.
