@@ -1,5 +1,7 @@
 """The words that a model was fitted on reach no walled key, and leave the cluster with the model."""
 
+import socket
+
 import pytest
 from support.binary import run_driftless
 from support.client import Client
@@ -98,3 +100,20 @@ def test_retired_model_leaves_every_process(drifted_cluster, readable_model_path
     run_driftless("cluster", "up", "--directory", cluster.directory, "--model", readable_model_path)
     assert not cluster.client.search("termination")["partial"]
     assert find_files(cluster, SECRET_WORD) == []
+
+
+def test_gateway_with_unreachable_rpc_address_does_not_delay_an_erasure(start_cluster):
+    cluster = start_cluster(shards=1, gateways=2)
+    with socket.socket() as unused:
+        unused.bind(("127.0.0.1", 0))  # It refuses connections, since it does not listen.
+        address = f"127.0.0.1:{unused.getsockname()[1]}"
+        cluster.kill_processes("gateway-1")
+        cluster.update_process(
+            "gateway-1", argv=[*cluster.get_process("gateway-1")["argv"], "--advertise", address]
+        )
+        cluster.start_processes("gateway-1")
+        expected = {"name": "gateway-1", "address": address, "alive": True}
+        wait_until(
+            lambda: expected in cluster.client.get_cluster_state()["gateways"], "the gateway is listed"
+        )
+        assert "Erased" in cluster.run_command("erase", "--wait").stdout

@@ -60,7 +60,8 @@ json::array format_waits(const ClusterView& view, const NodeReplies& replies) {
   return waits;
 }
 
-// A stopped gateway or controller does not delay an erasure. It deletes its retired models when it starts.
+// A stopped or unreachable gateway or controller does not delay an erasure. It holds no passage, and deletes
+// its retired models by itself when it learns the cluster's spaces.
 Task<json::array> list_retired_model_waits(RpcClient& client, const ClusterView& view) {
   using Replies = RepliesByName<proto::RetiredModelResponse>;
   proto::RetiredModelRequest request;
@@ -77,7 +78,7 @@ Task<json::array> list_retired_model_waits(RpcClient& client, const ClusterView&
   });
   json::array waits;
   for (const auto& [name, reply] : replies) {
-    if (!reply || reply->file_count() > 0) {
+    if (reply ? reply->file_count() > 0 : view.members.at(name).role() == proto::ROLE_NODE) {
       waits.push_back(
           {{"node", name},
            {"shards", json::array()},
