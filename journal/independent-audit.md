@@ -264,7 +264,7 @@ are changes that the changelog lists.
 | The audit's fitted models became format 3 with the default, so no scenario used format 2, and `large` no longer reached its layouts. | Weaker. The scenarios without features now upgrade between formats 2 and 3. `run_fault_test.py` uses only format 3. |
 | The new drift kinds lengthen the lists from which both fault injectors draw. | A seed gives other faults than before, so old and new runs are not comparable. No kind was removed, and the rate is the same. |
 | The audit confirms a repeated delete by filter, and its `deleted_count` may include one abandoned put. | As strict: the guard refuses the repetition otherwise, and the abandoned put is a new fault. |
-| The simulated storm's repair costs 260 instead of 700 ms, its fleet has 201 instead of 400 nodes, and the largest fleet is half as wide. | An easier workload, for the new design's fleet. With 700 ms, no answer is wrong or refused, but 91% instead of 50% are partial, which fails the test. The cost has since been restored to 700 ms, with a run of 1.6 instead of 0.6 s, because six-core nodes take longer for it. The assertions are unchanged and pass. That last change had no independent review. |
+| The simulated storm's repair costs 260 instead of 700 ms, its fleet has 201 instead of 400 nodes, and the largest fleet is half as wide. | An easier workload, for the new design's fleet. With 700 ms, no answer is wrong or refused, but 91% instead of 50% are partial, which fails the test. Since undone: both tests have their earlier nodes, cores, gateways, duration and repair cost again, and pass. They simulate format 3's scan costs. |
 | Damaged packs no longer expect a rebuilt node, and a damaged text is `kUnavailable`. | As strict: `test_damaged_texts.py` damages every node, and the test of a blocked shard now deletes a state row. |
 | A long filter is parsed by the gateway's shared workers, instead of a thread of its own. | Weaker for other requests, but not for searches. `test_request_limits.py` checks that a document write still succeeds beside such filters. |
 | The latency simulator's calibration against `41f7d39`, and the tests of the former replica choice, were deleted. | Their mechanisms are gone. |

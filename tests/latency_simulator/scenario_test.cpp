@@ -98,7 +98,10 @@ TEST(Width, loses_only_the_open_searches_of_a_lost_gateway) {
 }
 
 TEST(Fleet, storm_of_30_shards_excludes_only_those_and_refuses_nothing) {
-  Scenario scenario = create_scenario("fleet", 3000, 1600ms, {Fault::kStorm});
+  Scenario scenario = create_scenario("fleet", 3000, 600ms, {Fault::kStorm});
+  scenario.node_count = 400;
+  scenario.node_core_count = 8;
+  scenario.gateway_count = 32;
   scenario.repair_cost = 700ms;
   const Recorder result = run_scenario(scenario);
   SCOPED_TRACE(result.format_summary());
@@ -107,8 +110,11 @@ TEST(Fleet, storm_of_30_shards_excludes_only_those_and_refuses_nothing) {
   EXPECT_LE(result.get_p50_ms(), kObjectiveMs);
 }
 
-TEST(Fleet, of_2000_nodes_answers_in_full_with_one_lost) {
+TEST(Fleet, of_4000_nodes_answers_in_full_with_one_lost) {
   Scenario scenario = create_scenario("tenfold-fleet", 3000, 40ms, {Fault::kLostNode});
+  scenario.node_count = 4000;
+  scenario.node_core_count = 8;
+  scenario.gateway_count = 192;
   const Recorder result = run_scenario(scenario);
   EXPECT_EQ(result.get_share(Outcome::kFull), 1) << result.format_summary();
   EXPECT_LE(result.get_p50_ms(), 2 * kObjectiveMs);
