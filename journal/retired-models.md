@@ -27,3 +27,9 @@ the controllers overwrite it with the active model. They do that only for a file
 Hiding the explanation from walled keys closes the leak, but leaves the words in etcd. So an incident stores only the numbers of its example
 anchors, and the controller adds their texts from the loaded model for each reader. Records of release 5c69bda are rewritten when a controller
 loads them. Their old versions stay in etcd's files until etcd compacts and reuses that space.
+
+## Unreachable gateways
+
+An erasure first waited for every live process to confirm its deletion. A gateway that sent heartbeats, but whose RPC address refused connections,
+then blocked `erase --wait` without end. It is now skipped like a stopped one, since it holds no passage and deletes the model by itself. Reporting
+the file count in the heartbeat would keep the confirmation for it, and was not built.

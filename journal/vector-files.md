@@ -1,0 +1,28 @@
+# Storing vectors of any size
+
+**Problem.** A vector file had one slot of 140 bytes for each version. A format 3 vector holds its passage's terms, so its size varies. The old
+file also had a leak: a slow backfill could write a vector after the purge had cleared its slot, and no erasure looked there again.
+
+## Layout
+
+Only the last option was built, so the numbers of the others are estimates, not measurements.
+
+| Option | Verdict |
+|---|---|
+| Store no vector, and embed the texts at each start | Saves over 100 bytes a passage. But a restart would take some 35 more core-seconds a shard, and repair by copy and the scrub would each need a second mode. |
+| Fixed slots, without the vectors that do not fit | A missing vector would no longer mean damage, and long passages could never be copied. |
+| A sparse region for each group of versions | The apparent size would be many times the real one, which breaks tools that copy or read the file. |
+| A file for each 1,024 versions | Every purged vector would rewrite and sync about 150 kB. |
+| **An appended data file, and a slot file of 12 bytes a version** | Chosen. Formats 1 and 2 still take 140 bytes. |
+
+A replaced vector is cleared and appended again. Overwriting it in place would let a damaged slot and its neighbor overwrite each other at every
+scrub. The price shows in a repair, where writing the file takes a tenth of the time ([repair-method.md](repair-method.md#format-3)).
+
+A crash can leave data without a slot, which no erasure could find. Each start therefore reads all slots and clears the gaps between their
+records. That cost was not timed by itself.
+
+## Late writes
+
+The file keeps one bit for each version that it has erased, and skips writes to those. No view is older than the file object, so the bits need
+no storage. Looking up each vector's record before the write would have cost a read for every row of a load. The migration from version 1 copies
+only live vectors, which removes what earlier releases had left.
