@@ -12,7 +12,7 @@ A contract's passages lie on all shards, so a node cannot know whether a contrac
 
 ## Fields with few values
 
-The scan prunes by the distance of the k-th group. With fewer than k groups there is none, and every row is looked up in the term
+The scan prunes by the distance of the k-th group. With fewer than k groups there is none, and every row is looked up in the attribute
 index, at about 600 ns each. That exceeded the default timeout of 1 s. Counting the groups and lowering k would not help when one of them is rare
 and far away. `RareGroupSweep` handles both cases.
 

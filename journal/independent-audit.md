@@ -140,7 +140,7 @@ That load took over 200 s, against about 50 s on `6e2808d`, while the machine's 
 Two of those three tests timed out before they reached a snapshot or bulk mode. In the third, a gateway that had been paused for 10 s applied a put
 whose client was still connected. P7 allows that. The likely cause is a pause between the check of the request's age and the start of its deadline.
 
-## The audit after the new fence, term tables and text path
+## The audit after the new fence, attribute tables and text path
 
 A review of all changes from `1311d6d` to `0a5171d` found no wrong answer, loss or leak. It found four mechanisms that the audit did not reach, so the
 scenarios with features now have a field with 216 values (a dictionary block holds 16), a filter above 32 KiB, dates with month names, and a check of

@@ -19,7 +19,7 @@ Format 2, 6,000 searches/s, runs of 2 to 5 s on a restarted cluster. They were n
 | Change | Answered/s | p50, ms | p99, ms |
 |---|---|---|---|
 | Before | 4,053 | 64 | 180 |
-| [New term tables](term-tables.md#without-runs), flushed and merged for filters | All | 41 | 77 |
+| [New attribute tables](attribute-tables.md#without-runs), flushed and merged for filters | All | 41 | 77 |
 | The same with earlier admission control, later runs | 4,306 to 5,953 | 46 to 50 | 77 to 121 |
 | A fetch of 18 texts instead of about 35 in the replies | All | 26 to 33 | 46 to 65 |
 | Texts from temporary packs instead of RocksDB, and overlapping lookups | All | 20 to 25 | 33 to 43 |

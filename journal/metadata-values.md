@@ -7,11 +7,11 @@ beyond 2^53 were rounded, NFC differed from NFD, and times without seconds match
 
 ## Design
 
-Each value becomes a byte string, and each comparison an interval of such strings (`src/common/passages/term.cpp`). The index only compares
-bytes. Terms are derived from the stored JSON, so old data and old walls get the new meaning without a migration.
+Each value becomes a byte string, and each comparison an interval of such strings (`src/common/passages/attribute.cpp`). The index only compares
+bytes. Attributes are derived from the stored JSON, so old data and old walls get the new meaning without a migration.
 
-A text's term starts with its folded form and ends with its exact form. Equality is then one point, and a `deny` a prefix. The
-alternatives, neither built, were a second, folded term for each value, which doubles the postings, and folding at query time, which
+A text's attribute starts with its folded form and ends with its exact form. Equality is then one point, and a `deny` a prefix. The
+alternatives, neither built, were a second, folded attribute for each value, which doubles the postings, and folding at query time, which
 visits every distinct value of the field.
 
 ## Strings that resemble numbers

@@ -87,7 +87,7 @@ took 5 core-seconds a node at once, and 13,000 searches were refused, so they no
 ## Memory
 
 A node with 10 million passages, by `smaps` and a heap profile, in bytes a passage: codes 128, layouts 89, other row arrays 41 (15 of them
-the ID), the ID table 8, pack offsets 4 to 6, and terms 3. About 170 MiB is fixed. So the excess at 25 million, where the limit is 277, was structural.
+the ID), the ID table 8, pack offsets 4 to 6, and attributes 3. About 170 MiB is fixed. So the excess at 25 million, where the limit is 277, was structural.
 
 Versions in 32 bits, ID offsets in 16 and pack offsets in 16 save 4, 2 and 2 bytes. After a start, that node went from 2,748 to 2,759 MiB
 to 2,656 to 2,688. A storm under searches adds about 125 MiB, and a second one 10 to 20. If that part is fixed, 25 million passages

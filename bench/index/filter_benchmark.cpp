@@ -1,5 +1,5 @@
-// Measures the term tables of one node alone: their memory, and the time to find the rows that a filter of
-// the mixed profile accepts. Prints one JSON line for the tables, and one per kind of filter.
+// Measures the attribute tables of one node alone: their memory, and the time to find the rows that a filter
+// of the mixed profile accepts. Prints one JSON line for the tables, and one per kind of filter.
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
@@ -29,17 +29,18 @@ void load_shard(const Arguments& arguments, const Corpus& corpus, size_t shard, 
   static constexpr Code kCode{};
   constexpr size_t kChunkRowCount = 1 << 18;
   for (size_t first_row = 0; first_row < arguments.shard_row_count; first_row += kChunkRowCount) {
-    std::vector<RowTermsPointer> terms(std::min(kChunkRowCount, arguments.shard_row_count - first_row));
-    run_in_parallel(terms.size(), 256, [&](size_t first, size_t count) {
+    std::vector<RowAttributesPointer> attributes(
+        std::min(kChunkRowCount, arguments.shard_row_count - first_row));
+    run_in_parallel(attributes.size(), 256, [&](size_t first, size_t count) {
       for (size_t row = first; row < first + count; ++row) {
         const size_t passage = (first_row + row) * arguments.cluster_shard_count + shard;
-        terms[row] =
-            std::make_shared<RowTerms>(extract_terms(corpus.generate_labels(passage).format_metadata()));
+        attributes[row] = std::make_shared<RowAttributes>(
+            extract_attributes(corpus.generate_labels(passage).format_metadata()));
       }
     });
-    for (size_t row = first_row; RowTermsPointer & row_terms : terms) {
-      index.put_rows(
-          std::array{PreparedRow{std::to_string(row++), {}, view_code_bytes(kCode), std::move(row_terms)}});
+    for (size_t row = first_row; RowAttributesPointer & row_attributes : attributes) {
+      index.put_rows(std::array{
+          PreparedRow{std::to_string(row++), {}, view_code_bytes(kCode), std::move(row_attributes)}});
     }
   }
   index.publish();
@@ -96,7 +97,7 @@ void run_benchmark(const Arguments& arguments) {
   for (const ShardIndex& shard : shards) {
     for (const IndexSnapshotPointer snapshot = shard.get_snapshot();
          const SegmentView& view : snapshot->get_segments()) {
-      for (const TermIndex::Part& part : view.terms->get_parts()) {
+      for (const AttributeIndex::Part& part : view.attributes->get_parts()) {
         size_bytes += static_cast<double>(part.table->get_size_bytes());
       }
     }
@@ -128,7 +129,7 @@ void run_benchmark(const Arguments& arguments) {
 
 int main(int argc, char** argv) {
   driftless::Arguments arguments;
-  CLI::App app("Measures the term tables of one node alone");
+  CLI::App app("Measures the attribute tables of one node alone");
   app.add_option("FILE", arguments.files, "Passage files to splice")->required()->check(CLI::ExistingFile);
   app.add_option("--cluster-shards", arguments.cluster_shard_count,
                  "Shards that share each contract's passages");

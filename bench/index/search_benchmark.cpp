@@ -109,15 +109,15 @@ void load_shards(const Corpus& corpus, const CorpusVectors& vectors, size_t labe
   run_in_parallel(shards.size(), 1, [&](size_t shard, size_t) {
     shards[shard].reserve(row_count / shards.size());
     std::string metadata;
-    RowTermsPointer terms;
+    RowAttributesPointer attributes;
     for (size_t row = shard; row < row_count; row += shards.size()) {
       if (std::string next_metadata = corpus.generate_labels(row * label_stride).format_metadata();
           next_metadata != metadata) {
         metadata = std::move(next_metadata);
-        terms = std::make_shared<const RowTerms>(extract_terms(metadata));
+        attributes = std::make_shared<const RowAttributes>(extract_attributes(metadata));
       }
       shards[shard].put_rows(
-          std::array{PreparedRow{Corpus::format_id(row), {row, row}, vectors.get_vector(row), terms}});
+          std::array{PreparedRow{Corpus::format_id(row), {row, row}, vectors.get_vector(row), attributes}});
     }
   });
 }

@@ -1,7 +1,7 @@
 // The kernels that make sketches. See vectors.inc and sketch.h.
 
 // Adding this leaves the nearest integer in the low bits of a float's mantissa.
-constexpr float kRoundingTerm = 0x1.8p23F;
+constexpr float kRoundingOffset = 0x1.8p23F;
 // Norms are never negative, so they are shifted to use all 8 bits.
 constexpr float kResidualShift = 127;
 constexpr float kLimitMargin = 1.0001F;
@@ -12,8 +12,8 @@ constexpr float kLimitMargin = 1.0001F;
 
 // Returns the nearest signed bytes, in the lowest bits. Adds the square of each error, clamping included.
 [[DRIFTLESS_KERNEL]] inline Ints round_to_bytes(Floats values, Floats& squared_errors) {
-  const Floats shifted = clamp_to_bytes(values) + kRoundingTerm;
-  const Floats errors = values - (shifted - kRoundingTerm);
+  const Floats shifted = clamp_to_bytes(values) + kRoundingOffset;
+  const Floats errors = values - (shifted - kRoundingOffset);
   squared_errors += errors * errors;
   return Ints(shifted) & 0xFF;
 }
@@ -153,7 +153,7 @@ struct SketchSummary {
 [[DRIFTLESS_KERNEL, gnu::always_inline]] inline SketchSummary summarize_sketch(const SketchBatch& batch, size_t index) {
   constexpr float kNormMargin = 0.99999F;
   const float residual = std::min(std::sqrt(std::max(batch.squared_residuals[index], 0.F)) - kResidualShift, 127.F);
-  const float rounded = residual + kRoundingTerm - kRoundingTerm;
+  const float rounded = residual + kRoundingOffset - kRoundingOffset;
   const auto byte = static_cast<int32_t>(rounded);
   return {byte, batch.fine_squared_norms[index] + byte * byte + static_cast<int32_t>(batch.packed_squared_norms[index] * kNormMargin),
           std::sqrt(batch.fine_squared_errors[index] + (residual - rounded) * (residual - rounded)) + batch.arithmetic_errors[index]};

@@ -21,9 +21,10 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kTickInterval = 20ms;
-// Of a longer gap between ticks only this much counts, since the loop has not handled heartbeats either.
-constexpr Duration kMaxObservedTickInterval = 100ms;
+constexpr Duration kTimerInterval = 20ms;
+// Of a longer gap between timer callbacks only this much counts, since the loop has not handled heartbeats
+// either.
+constexpr Duration kMaxObservedTimerInterval = 100ms;
 constexpr Duration kCampaignInterval = 100ms;
 // Lets a controller that can read the records take over, and keeps a misconfigured one from filling etcd.
 constexpr Duration kFailedLoadDelay = 2s;
@@ -80,10 +81,10 @@ class Controller::State {
     address_ = options_.advertised_address.empty() ? *bound_address : options_.advertised_address;
     DRIFTLESS_RETURN_IF_ERROR(control_.start(address_));
 
-    loop_.post_periodically(kTickInterval, [this, last_tick = Clock::now()]() mutable {
-      const TimePoint previous_tick = std::exchange(last_tick, Clock::now());
+    loop_.post_periodically(kTimerInterval, [this, last_time = Clock::now()]() mutable {
+      const TimePoint previous_time = std::exchange(last_time, Clock::now());
       if (const auto tenure = find_tenure()) {
-        (*tenure)->advance_time(std::min(last_tick - previous_tick, kMaxObservedTickInterval));
+        (*tenure)->advance_time(std::min(last_time - previous_time, kMaxObservedTimerInterval));
       }
     });
     election_thread_ = std::jthread([this](const std::stop_token& stop) { run_elections(stop); });
@@ -186,7 +187,7 @@ class Controller::State {
     set_tenure(tenure);
     Status renewal;
     TimePoint renewal_time = Clock::now();
-    while (sleep_unless_stopped(stop, renewal ? kRenewalInterval : kTickInterval) && !tenure->has_failed()) {
+    while (sleep_unless_stopped(stop, renewal ? kRenewalInterval : kTimerInterval) && !tenure->has_failed()) {
       renewal = election.renew_tenure();
       if (renewal) {
         renewal_time = Clock::now();

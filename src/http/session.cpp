@@ -56,8 +56,8 @@ Task<void> HttpSession::serve_requests() {
       }
       Task<HttpResponse> handler = run_handler(*std::exchange(service, nullptr), std::move(request));
       response = co_await std::move(handler);
-      // The responses of one turn of the loop are then sent in succession, which saves wake-ups and cache
-      // misses.
+      // The responses of one iteration of the loop are then sent in succession, which saves wake-ups and
+      // cache misses.
       co_await yield_to_loop();
     }
     request_memory_.resize(0);

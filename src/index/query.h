@@ -13,8 +13,8 @@
 #include "common/passages/filter.h"
 #include "common/result.h"
 #include "common/types.h"
+#include "index/attributes/row_bitmap.h"
 #include "index/store/segment_view.h"
-#include "index/terms/row_bitmap.h"
 
 namespace driftless {
 
@@ -42,7 +42,7 @@ struct IndexQuery {
   // smaller ID of the same text, so IDs cannot decide a tie here. The result therefore has all hits at the
   // distance of `after`, which do not count toward k, and all hits that tie with the k-th.
   bool collapse = false;
-  // From encode_field(), or empty. Rows with the same terms in this field give one hit: the first in the
+  // From encode_field(), or empty. Rows with the same attributes in this field give one hit: the first in the
   // order of results. Rows without the field count singly. `after` and `collapse` are then ignored.
   std::string group_field;
   // A probe searches only the most promising rows, ahead of the other searches. Its hits are real, but may be
@@ -60,8 +60,9 @@ struct IndexHit {
   Version version = 0;
   uint64_t text_hash = 0;
   uint32_t copy_count = 1;  // With collapse: the rows with this text that pass the filter.
-  uint64_t group_key = 0;   // With group_field: the wrapping sum of hash_term() over the terms of that field.
-  RowLocation location;     // It differs between replicas, so comparisons ignore it.
+  uint64_t group_key =
+      0;  // With group_field: the wrapping sum of hash_attribute() over the attributes of that field.
+  RowLocation location;  // It differs between replicas, so comparisons ignore it.
 
   bool operator==(const IndexHit& other) const {
     return distance == other.distance && id == other.id && version == other.version &&

@@ -1,14 +1,14 @@
 #include "index/range_check.h"
 
+#include "index/attributes/filter_evaluation.h"
 #include "index/store/segment.h"
-#include "index/terms/filter_evaluation.h"
 
 namespace driftless {
 namespace {
 
 // The result includes deleted rows. Returns nothing instead of an empty bitmap.
 std::optional<RowBitmap> find_rows(const Filter& filter, const SegmentView& view, WorkCost& cost) {
-  FilterEvaluation evaluation(filter, *view.terms, view.row_count);
+  FilterEvaluation evaluation(filter, *view.attributes, view.row_count);
   while (!evaluation.is_finished()) {
     evaluation.run_step(cost);
   }
@@ -21,13 +21,14 @@ Status check_segment(const Filter& filter, const Condition& range, const Segment
   if (!find_rows({{is_undecided}}, view, cost)) {
     return {};
   }
-  Filter candidates = accept_undecided_terms(filter);
+  Filter candidates = accept_undecided_attributes(filter);
   candidates.conditions.push_back(is_undecided);
   Status status;
   if (const std::optional<RowBitmap> rows = find_rows(candidates, view, cost)) {
     rows->visit_rows([&](uint32_t row) {
       if (status && is_row_visible(view, row)) {
-        status = check_range_is_decided(range, view.segment->get_id(row), view.terms->get_terms(row));
+        status =
+            check_range_is_decided(range, view.segment->get_id(row), view.attributes->get_attributes(row));
       }
     });
   }
@@ -44,15 +45,15 @@ Status check_ranges_are_decided(const Filter& filter, std::span<const SegmentVie
     }
     // A range has one field.
     const uint64_t field_hash = hash_bytes(range.fields.begin);
-    TermTypeSummary::TypeMask undecided_types = 0;
-    for (const TermInterval& interval : range.undecided_intervals) {
+    AttributeTypeSummary::TypeMask undecided_types = 0;
+    for (const AttributeInterval& interval : range.undecided_intervals) {
       for (char type = interval.begin.front(); type <= interval.end.front(); ++type) {
-        undecided_types |= TermTypeSummary::get_type_bit(type);
+        undecided_types |= AttributeTypeSummary::get_type_bit(type);
       }
     }
     for (const SegmentView* view : segments) {
-      if ((view->terms->get_type_summary().get_types(field_hash) & undecided_types) != 0 ||
-          view->terms->get_first_buffered_row() < view->row_count) {
+      if ((view->attributes->get_type_summary().get_types(field_hash) & undecided_types) != 0 ||
+          view->attributes->get_first_buffered_row() < view->row_count) {
         DRIFTLESS_RETURN_IF_ERROR(check_segment(filter, range, *view, cost));
       }
     }

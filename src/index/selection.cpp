@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
+#include "index/attributes/filter_evaluation.h"
 #include "index/range_check.h"
 #include "index/store/segment.h"
-#include "index/terms/filter_evaluation.h"
 
 namespace driftless {
 namespace {
@@ -17,7 +17,7 @@ constexpr size_t kMinOrderedRowCount = 256;
 Result<RowBitmap> evaluate_filter(const SegmentView& view, const Filter& filter, TimePoint deadline) {
   WorkCost cost{};
   DRIFTLESS_RETURN_IF_ERROR(check_ranges_are_decided(filter, std::array{&view}, cost));
-  FilterEvaluation evaluation(filter, *view.terms, view.row_count);
+  FilterEvaluation evaluation(filter, *view.attributes, view.row_count);
   while (!evaluation.is_finished()) {
     if (Clock::now() > deadline) {
       return make_error(ErrorCode::kTimeout, "the deadline passed while a filter was evaluated");

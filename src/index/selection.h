@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "common/passages/filter.h"
+#include "index/attributes/row_bitmap.h"
 #include "index/snapshot.h"
-#include "index/terms/row_bitmap.h"
 
 namespace driftless {
 

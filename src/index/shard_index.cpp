@@ -89,23 +89,24 @@ struct ShardIndex::State {
   }
 
   // Runs one merge with the lock released. Returns false if none is due.
-  bool merge_term_tables(std::unique_lock<std::mutex>& lock) EXCLUSIVE_LOCKS_REQUIRED(mutex) {
+  bool merge_attribute_tables(std::unique_lock<std::mutex>& lock) EXCLUSIVE_LOCKS_REQUIRED(mutex) {
     const bool expects_many_rows =
         get_layouts().get_missing_row_count() >= options.segment_capacity || get_activity().is_loading;
-    const std::optional<TermMerge> merge =
-        is_merging_terms ? std::nullopt : rows.plan_term_merge(expects_many_rows);
+    const std::optional<AttributeMerge> merge =
+        is_merging_attributes ? std::nullopt : rows.plan_attribute_merge(expects_many_rows);
     if (!merge) {
       return false;
     }
-    is_merging_terms = true;
+    is_merging_attributes = true;
     lock.unlock();
-    const TermTable::Pointer merged = std::ranges::all_of(merge->tables, &TermTable::verify_checksum)
-                                          ? TermTable::concatenate_tables(merge->tables)
-                                          : nullptr;
+    const AttributeTable::Pointer merged =
+        std::ranges::all_of(merge->tables, &AttributeTable::verify_checksum)
+            ? AttributeTable::concatenate_tables(merge->tables)
+            : nullptr;
     lock.lock();
-    is_merging_terms = false;
+    is_merging_attributes = false;
     if (merged) {
-      merge->segment->get_term_writer().replace_tables(merge->tables, merged);
+      merge->segment->get_attribute_writer().replace_tables(merge->tables, merged);
       publish_maintenance();
     }
     return true;
@@ -149,7 +150,7 @@ struct ShardIndex::State {
       [this](PageSize page_size) NO_THREAD_SAFETY_ANALYSIS { return retriever->create_column(page_size); }};
   std::unique_ptr<Retriever> retriever GUARDED_BY(mutex) = create_dense_retriever(rows, options);
   bool has_unpublished_changes GUARDED_BY(mutex) = false;
-  bool is_merging_terms GUARDED_BY(mutex) = false;
+  bool is_merging_attributes GUARDED_BY(mutex) = false;
   // The snapshots that exist, which may outlive the index, and the job steps that are running.
   const std::shared_ptr<std::atomic<size_t>> reader_count = std::make_shared<std::atomic<size_t>>();
   LoadDetector load_detector;  // Requires mutex, except for record_search.
@@ -231,7 +232,7 @@ bool ShardIndex::has_cleared_codes() const {
 
 void ShardIndex::put(const IndexRow& row) {
   PreparedRow prepared{row.id, row.values, row.vector,
-                       std::make_shared<const RowTerms>(extract_terms(row.metadata))};
+                       std::make_shared<const RowAttributes>(extract_attributes(row.metadata))};
   put_rows({&prepared, 1});
 }
 
@@ -241,10 +242,10 @@ void ShardIndex::put_rows(std::span<const PreparedRow> rows) {
   for (size_t index = 0; index < rows.size(); ++index) {
     state_->rows.prefetch_entry(rows[std::min(index + kPrefetchDistance, rows.size() - 1)].id);
     state_->record_change();
-    state_->rows.put(rows[index].id, rows[index].values, rows[index].vector, rows[index].terms);
-    // Small tables repeat their terms, so a load that outruns the maintenance has to help it.
-    if (state_->get_layouts().get_missing_row_count() == 0 && state_->rows.has_term_merge_backlog()) {
-      state_->merge_term_tables(lock);
+    state_->rows.put(rows[index].id, rows[index].values, rows[index].vector, rows[index].attributes);
+    // Small tables repeat their attributes, so a load that outruns the maintenance has to help it.
+    if (state_->get_layouts().get_missing_row_count() == 0 && state_->rows.has_attribute_merge_backlog()) {
+      state_->merge_attribute_tables(lock);
     }
   }
 }
@@ -267,9 +268,10 @@ std::optional<RowValues> ShardIndex::find(std::string_view id) const {
 }
 
 bool ShardIndex::holds_row(const IndexRow& row) const {
-  const RowTerms terms = extract_terms(row.metadata);
+  const RowAttributes attributes = extract_attributes(row.metadata);
   const MutexLock lock(state_->mutex);
-  const std::optional<RowStore::StoredRow> stored = state_->rows.find_intact_row(row.id, row.values, terms);
+  const std::optional<RowStore::StoredRow> stored =
+      state_->rows.find_intact_row(row.id, row.values, attributes);
   return stored && state_->retriever->holds_vector(*stored, row.vector);
 }
 
@@ -304,10 +306,10 @@ IndexSnapshotPointer ShardIndex::peek_snapshot() const {
 bool ShardIndex::run_maintenance_step() {
   std::vector<LayoutPointer> dropped_layouts;  // Destroyed after the lock is released.
   MutexLock lock(state_->mutex);
-  if (state_->rows.flush_term_buffer_if_due()) {
+  if (state_->rows.flush_attribute_buffer_if_due()) {
     state_->publish_maintenance();
   }
-  if (state_->merge_term_tables(lock)) {
+  if (state_->merge_attribute_tables(lock)) {
     return true;
   }
   dropped_layouts = state_->retriever->drop_obsolete_layouts();

@@ -5,19 +5,19 @@
 #include <optional>
 #include <string_view>
 
+#include "index/attributes/attribute_table.h"
 #include "index/row.h"
 #include "index/shard_index_options.h"
 #include "index/snapshot.h"
-#include "index/terms/term_table.h"
 
 namespace driftless {
 
-// An IndexRow whose terms have been extracted.
+// An IndexRow whose attributes have been extracted.
 struct PreparedRow {
   std::string_view id;
   RowValues values;
   std::string_view vector;
-  RowTermsPointer terms;
+  RowAttributesPointer attributes;
 };
 
 // Holds at most one row per ID. All methods are thread-safe, but changes must come from one writer at a
@@ -46,7 +46,7 @@ class ShardIndex {
   void put_rows(std::span<const PreparedRow> rows);
   // Returns false if id is unknown.
   bool erase(std::string_view id);
-  // Zeroes the codes of these rows and drops all layouts. Unlike erase(), it keeps their IDs, terms and
+  // Zeroes the codes of these rows and drops all layouts. Unlike erase(), it keeps their IDs, attributes and
   // memory for restore_cleared_code(). Returns false, and clears nothing, while an earlier snapshot or build
   // step exists, and always in format 3. No snapshot may be searched from this call until has_cleared_codes()
   // is false.
@@ -60,12 +60,12 @@ class ShardIndex {
 
   // These three include unpublished changes.
   std::optional<RowValues> find(std::string_view id) const;
-  // True if the index holds exactly this row, with the terms of its metadata. Of the postings of format 3,
-  // each call checks another sample; find_damaged_rows() covers them all.
+  // True if the index holds exactly this row, with the attributes of its metadata. Of the postings of format
+  // 3, each call checks another sample; find_damaged_rows() covers them all.
   bool holds_row(const IndexRow& row) const;
   size_t get_row_count() const;
 
-  // Verifies the checksums of the next segment's term tables, and of the next partition of a format 3
+  // Verifies the checksums of the next segment's attribute tables, and of the next partition of a format 3
   // layout. Returns the ID and the version of each published row in any that has failed. Until those rows are
   // erased, filters reject the rows of a table, and searches fail on a partition.
   std::vector<std::pair<std::string, Version>> find_damaged_rows();
@@ -80,9 +80,9 @@ class ShardIndex {
   // The same, without counting as a search, which would end the deferral of layouts during a load.
   IndexSnapshotPointer peek_snapshot() const;
 
-  // Does one step of compaction, term table merging or layout building, which never changes a search result.
-  // Returns false if there is nothing to do for now; call it again some 100 ms later. Memory use and search
-  // speed depend on these calls. Several threads may call it at once, beside the writer.
+  // Does one step of compaction, attribute table merging or layout building, which never changes a search
+  // result. Returns false if there is nothing to do for now; call it again some 100 ms later. Memory use and
+  // search speed depend on these calls. Several threads may call it at once, beside the writer.
   bool run_maintenance_step();
 
  private:

@@ -55,7 +55,7 @@ std::vector<std::pair<std::string, Version>> IndexSnapshot::find_damaged_rows(si
   };
   for (const SegmentView& view : segments_) {
     const bool is_due = &view == &segments_[check_number % segments_.size()];
-    for (const TermIndex::Part& part : view.terms->get_parts()) {
+    for (const AttributeIndex::Part& part : view.attributes->get_parts()) {
       if (is_due ? part.table->verify_checksum() : !part.table->is_damaged()) {
         continue;
       }

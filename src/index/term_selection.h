@@ -3,8 +3,8 @@
 
 #include <span>
 
+#include "index/attributes/row_bitmap.h"
 #include "index/snapshot.h"
-#include "index/terms/row_bitmap.h"
 
 namespace driftless {
 

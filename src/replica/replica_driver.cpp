@@ -52,9 +52,9 @@ void ReplicaDriver::receive_message(const std::string& sender_node, proto::Repli
   }
 }
 
-void ReplicaDriver::tick() {
+void ReplicaDriver::on_timer() {
   if (is_running()) {
-    replica_->tick();
+    replica_->on_timer();
     write_next_pack();
     update_vector_role();
     schedule_actions();

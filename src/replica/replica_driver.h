@@ -55,7 +55,7 @@ class ReplicaDriver : public std::enable_shared_from_this<ReplicaDriver> {
   // Takes this shard's assignment from the environment's view.
   void refresh_assignment();
   void receive_message(const std::string& sender_node, proto::ReplicationMessage message);
-  void tick();
+  void on_timer();
   void purge_superseded_versions();
   // Returns the position up to which the log is going to be trimmed. Requires is_running() and get_data().
   LogPosition trim_applied_entries();

@@ -75,7 +75,7 @@ void ReplicaHost::quarantine_when_redundant(TimePoint deadline) {
   if (is_node_redundant(*environment_.view, environment_.options.name)) {
     open_storage(true);
   } else if (Clock::now() < deadline) {
-    environment_.loop.post_after(kReplicaTickInterval,
+    environment_.loop.post_after(kReplicaTimerInterval,
                                  [this, deadline] { quarantine_when_redundant(deadline); });
   } else {
     spdlog::error(
@@ -123,7 +123,7 @@ void ReplicaHost::open_storage(bool should_quarantine) {
           for (const auto& [shard, assignment] : environment_.view->assignments) {
             apply_assignment(shard);
           }
-          environment_.loop.post_periodically(kReplicaTickInterval, [this] { tick_replicas(); });
+          environment_.loop.post_periodically(kReplicaTimerInterval, [this] { run_replica_timers(); });
           environment_.loop.post_periodically(kPurgeInterval, [this] { purge_replicas(); });
         });
       });
@@ -209,7 +209,7 @@ void ReplicaHost::schedule_actions(std::shared_ptr<ReplicaDriver> driver) {
   });
 }
 
-void ReplicaHost::tick_replicas() {
+void ReplicaHost::run_replica_timers() {
   static constexpr const char* kHelp = "Replicas on this node, by their role in replication";
   static prometheus::Gauge& primary_gauge = get_gauge("node_replicas", kHelp, {{"role", "primary"}});
   static prometheus::Gauge& secondary_gauge = get_gauge("node_replicas", kHelp, {{"role", "backup"}});
@@ -220,7 +220,7 @@ void ReplicaHost::tick_replicas() {
   double secondary_count = 0;
   double unapplied_count = 0;
   for (const auto& [shard, driver] : drivers_) {
-    driver->tick();
+    driver->on_timer();
     publish_report(*driver);
     if (driver->is_running()) {
       const ReplicaStatus status = driver->get_replica()->get_status();

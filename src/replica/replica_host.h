@@ -68,7 +68,7 @@ class ReplicaHost {
   void discard_damaged_replica(ShardId shard);
   void apply_assignment(ShardId shard);
   void schedule_actions(std::shared_ptr<ReplicaDriver> driver);
-  void tick_replicas();
+  void run_replica_timers();
   void purge_replicas();
   void publish_report(const ReplicaDriver& driver);
   void erase_replica(const ReplicaDriver& driver);

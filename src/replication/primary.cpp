@@ -29,14 +29,14 @@ Primary::Primary(const proto::ShardConfiguration& configuration, ReplicaLog& log
 }
 
 void Primary::record_progress(Member& member, LogPosition durable_position, LogPosition applied_position) {
-  member.silent_ticks = 0;
+  member.silent_intervals = 0;
   if (durable_position > member.durable_position) {
     member.durable_position = durable_position;
-    member.log_wait_ticks = 0;
+    member.log_wait_intervals = 0;
   }
   if (applied_position > member.applied_position) {
     member.applied_position = applied_position;
-    member.apply_wait_ticks = 0;
+    member.apply_wait_intervals = 0;
   }
 }
 
@@ -61,8 +61,8 @@ void Primary::receive_response(const std::string& sender_node, const proto::Repl
   member->matched_position = std::max(member->matched_position, LogPosition{response.matched_position()});
   member->visible_position = std::max(member->visible_position, LogPosition{response.visible_position()});
   if (response.is_installing_snapshot() || member->is_installing_snapshot) {
-    member->log_wait_ticks = 0;
-    member->apply_wait_ticks = 0;
+    member->log_wait_intervals = 0;
+    member->apply_wait_intervals = 0;
   }
   if (member->is_installing_snapshot && !response.is_installing_snapshot()) {
     restart_stream(*member, log_.get_last_position());
@@ -95,18 +95,18 @@ void Primary::update_own_progress(LogPosition applied_position) {
   }
 }
 
-void Primary::tick() {
+void Primary::on_timer() {
   for (auto& member : members_) {
     const bool is_log_due = member.durable_position < log_.get_last_position();
     const bool is_apply_due = member.applied_position < quorum_.get_published_position();
     const bool is_response_due =
         is_log_due || member.applied_position < quorum_.get_committed_position() ||
         member.visible_position < std::min(member.applied_position, quorum_.get_visibility_target());
-    member.log_wait_ticks = is_log_due ? member.log_wait_ticks + 1 : 0;
-    member.apply_wait_ticks = is_apply_due ? member.apply_wait_ticks + 1 : 0;
-    member.silent_ticks = is_response_due && !member.is_self ? member.silent_ticks + 1 : 0;
+    member.log_wait_intervals = is_log_due ? member.log_wait_intervals + 1 : 0;
+    member.apply_wait_intervals = is_apply_due ? member.apply_wait_intervals + 1 : 0;
+    member.silent_intervals = is_response_due && !member.is_self ? member.silent_intervals + 1 : 0;
     // A probe resends no entries: a member that lacks some rejects it, and a slow one does not.
-    if (member.silent_ticks > 0 && member.silent_ticks % options_.retransmission_ticks == 0) {
+    if (member.silent_intervals > 0 && member.silent_intervals % options_.retransmission_intervals == 0) {
       member.is_probe_due = true;
     }
   }
@@ -234,8 +234,8 @@ LogPosition Primary::compute_trimmable_position() const {
 }
 
 bool Primary::is_stalled(const Member& member) const {
-  return std::max(member.silent_ticks, member.log_wait_ticks) >= options_.log_stall_ticks ||
-         member.apply_wait_ticks >= options_.apply_stall_ticks;
+  return std::max(member.silent_intervals, member.log_wait_intervals) >= options_.log_stall_intervals ||
+         member.apply_wait_intervals >= options_.apply_stall_intervals;
 }
 
 bool Primary::is_caught_up(const Member& member) const {

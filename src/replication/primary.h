@@ -20,7 +20,7 @@ class Primary {
   // message must hold an AppendResponse of this epoch.
   void receive_response(const std::string& sender_node, const proto::ReplicationMessage& message);
   void update_own_progress(LogPosition applied_position);
-  void tick();
+  void on_timer();
   // Adds append requests, with only their receiver and body set.
   void collect_requests(ReplicaActions& actions);
 
@@ -65,10 +65,11 @@ class Primary {
     // No entries are sent until the member confirms that it holds sent_position.
     bool is_probing = false;
 
-    // Ticks without a response, without durable progress and without applied progress, while one was due.
-    uint32_t silent_ticks = 0;
-    uint32_t log_wait_ticks = 0;
-    uint32_t apply_wait_ticks = 0;
+    // Timer intervals without a response, without durable progress and without applied progress, while one
+    // was due.
+    uint32_t silent_intervals = 0;
+    uint32_t log_wait_intervals = 0;
+    uint32_t apply_wait_intervals = 0;
   };
 
   static void record_progress(Member& member, LogPosition durable_position, LogPosition applied_position);

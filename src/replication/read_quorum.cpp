@@ -10,7 +10,7 @@
 namespace driftless {
 
 ReadQuorum::ReadQuorum(LogPosition applied_position, const ReplicaOptions& options)
-    : fence_timeout_ticks_(options.fence_timeout_ticks),
+    : fence_timeout_intervals_(options.fence_timeout_intervals),
       committed_position_(applied_position),
       published_position_(applied_position),
       visibility_target_(applied_position) {}
@@ -130,7 +130,7 @@ void ReadQuorum::confirm_fences() {
   }
   confirmed_fence_ = fence;
   unreported_confirmed_fence_ = fence;
-  waiting_ticks_ = 0;
+  waiting_intervals_ = 0;
   if (!confirmed_fences_.empty() && confirmed_fences_.back().position == committed_position_) {
     confirmed_fences_.back().id = fence;
   } else {
@@ -144,7 +144,7 @@ void ReadQuorum::fail_fences() {
   sent_fence_ = started_fence_;
   confirmed_fence_ = started_fence_;
   confirmed_fences_.clear();
-  waiting_ticks_ = 0;
+  waiting_intervals_ = 0;
 }
 
 bool ReadQuorum::is_waiting_for_peers() const {
@@ -152,12 +152,12 @@ bool ReadQuorum::is_waiting_for_peers() const {
          (!confirmed_fences_.empty() && confirmed_fences_.back().position > published_position_);
 }
 
-void ReadQuorum::tick() {
+void ReadQuorum::on_timer() {
   if (!is_waiting_for_peers()) {
-    waiting_ticks_ = 0;
-  } else if (++waiting_ticks_ > fence_timeout_ticks_) {
+    waiting_intervals_ = 0;
+  } else if (++waiting_intervals_ > fence_timeout_intervals_) {
     fail_fences();
-  } else if (waiting_ticks_ > 1) {
+  } else if (waiting_intervals_ > 1) {
     is_retransmission_due_ = true;
   }
 }

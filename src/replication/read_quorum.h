@@ -51,7 +51,7 @@ class ReadQuorum {
   // Requires is_member().
   FenceId start_fence(FenceWidth width);
   void broadcast_fences();
-  void tick();
+  void on_timer();
   // Adds fence requests, with only their receiver and body set, and finished fences.
   void collect_actions(LogPosition indexed_position, ReplicaActions& actions);
 
@@ -79,7 +79,7 @@ class ReadQuorum {
   void confirm_fences();
   void fail_fences();
 
-  uint32_t fence_timeout_ticks_;
+  uint32_t fence_timeout_intervals_;
   Epoch activated_epoch_{};
   bool is_member_ = false;
   size_t majority_ = 1;
@@ -105,7 +105,7 @@ class ReadQuorum {
   LogPosition sent_committed_position_{};
   bool is_retransmission_due_ = false;
   bool needs_all_peers_ = false;  // Of the fence that is started and not sent yet.
-  uint32_t waiting_ticks_ = 0;
+  uint32_t waiting_intervals_ = 0;
 };
 
 }  // namespace driftless

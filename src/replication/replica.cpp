@@ -80,13 +80,13 @@ class Replica::State {
     }
   }
 
-  void tick() {
-    quorum_.tick();
-    if (++tick_count_ % options_.visibility_timeout_ticks == 0) {
+  void on_timer() {
+    quorum_.on_timer();
+    if (++timer_interval_count_ % options_.visibility_timeout_intervals == 0) {
       quorum_.raise_visibility_target(std::exchange(sampled_indexed_position_, indexed_position_));
     }
     if (primary_) {
-      primary_->tick();
+      primary_->on_timer();
     }
   }
 
@@ -388,9 +388,9 @@ class Replica::State {
   std::optional<LogPosition> applying_position_;
   // At most applied_position_.
   LogPosition indexed_position_;
-  // Its value when tick_count_ was last a multiple of visibility_timeout_ticks.
+  // Its value when timer_interval_count_ was last a multiple of visibility_timeout_intervals.
   LogPosition sampled_indexed_position_{};
-  uint64_t tick_count_ = 0;
+  uint64_t timer_interval_count_ = 0;
   // The no-op of an epoch since which this replica has been in sync, and none was admitted. No later write is
   // acknowledged before it is visible here.
   LogPosition admission_position_{};
@@ -417,8 +417,8 @@ void Replica::receive_message(const std::string& sender_node, proto::Replication
   state_->receive_message(sender_node, message);
 }
 
-void Replica::tick() {
-  state_->tick();
+void Replica::on_timer() {
+  state_->on_timer();
 }
 
 Result<LogPoint> Replica::propose(std::string payload) {

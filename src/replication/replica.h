@@ -13,8 +13,8 @@
 
 namespace driftless {
 
-// The interval at which the driver calls Replica::tick().
-inline constexpr std::chrono::milliseconds kReplicaTickInterval{50};
+// The interval at which the driver calls Replica::on_timer().
+inline constexpr std::chrono::milliseconds kReplicaTimerInterval{50};
 
 struct ReplicaStatus {
   // propose() accepts writes.
@@ -51,7 +51,7 @@ class Replica {
   // Takes a configuration that etcd has committed. Old and repeated ones are ignored.
   void set_configuration(const proto::ShardConfiguration& configuration);
   void receive_message(const std::string& sender_node, proto::ReplicationMessage message);
-  void tick();
+  void on_timer();
 
   // Appends a nonempty payload. Fails with kNotPrimary or kOverloaded, and then logs nothing. The caller
   // drops a write whose deadline has passed instead of proposing it.
@@ -64,7 +64,7 @@ class Replica {
   // reads see every entry that any replica had applied before this call. All calls between two
   // take_actions() share one fence. Fails with kUnavailable unless is_serving.
   [[nodiscard]] Result<FenceId> start_fence(FenceWidth width = FenceWidth::kAllPeers);
-  // Asks all peers if a fence lacks a majority. Without this call, that happens after two ticks.
+  // Asks all peers if a fence lacks a majority. Without this call, that happens after two timer intervals.
   void broadcast_fences();
   // Makes an applied position stable without waiting for a lagging member, which then has to repeat its
   // scans. If no majority responds, all fences fail.

@@ -23,14 +23,15 @@ struct ReplicaOptions {
   // A stalled member that lags by more than this gets a snapshot when it returns.
   size_t max_retained_bytes = size_t{256} << 20;
 
-  uint32_t retransmission_ticks = 4;
-  uint32_t fence_timeout_ticks = 20;
+  // The fields that end in _intervals are multiples of kReplicaTimerInterval.
+  uint32_t retransmission_intervals = 4;
+  uint32_t fence_timeout_intervals = 20;
   // Scans see an indexed entry after one to two times this long, even if another member has not indexed it.
   // That must stay below the time for which superseded texts are kept.
-  uint32_t visibility_timeout_ticks = 20;
+  uint32_t visibility_timeout_intervals = 20;
   // A member is stalled after this long without storing, or without applying, outstanding entries.
-  uint32_t log_stall_ticks = 30;
-  uint32_t apply_stall_ticks = 100;
+  uint32_t log_stall_intervals = 30;
+  uint32_t apply_stall_intervals = 100;
 };
 
 }  // namespace driftless

@@ -16,7 +16,7 @@ bool matches_passage(const proto::PassageMatcher& matcher, const CurrentPassage&
 std::optional<Version> find_skip_reason(const proto::WriteCondition& condition, const Filter& access_filter,
                                         const std::optional<CurrentPassage>& current) {
   const bool is_visible = current && (access_filter.conditions.empty() ||
-                                      access_filter.matches(extract_terms(current->metadata)));
+                                      access_filter.matches(extract_attributes(current->metadata)));
   const auto matches = [&](const proto::PassageMatcher& matcher) {
     return is_visible && matches_passage(matcher, *current);
   };

@@ -30,7 +30,7 @@ PeerLoad::Request PeerLoad::record_request(TimePoint now, size_t unit_count) {
 void PeerLoad::record_latency(TimePoint now, const Request& request, size_t unit_count) {
   const double request_share = static_cast<double>(unit_count) / static_cast<double>(request.unit_count);
   const double weight = request_share * std::max(kRequestWeight, 1 - compute_decay(now));
-  latency_ticks_.add_sample(static_cast<double>((now - request.send_time).count()), weight);
+  latency_ns_.add_sample(static_cast<double>((now - request.send_time).count()), weight);
   concurrent_unit_count_.add_sample(static_cast<double>(request.concurrent_unit_count), weight);
   last_sample_time_ = now;
 }
@@ -66,8 +66,8 @@ Duration PeerLoad::get_unresponsive_latency(TimePoint now) const {
 
 Duration PeerLoad::get_latency(TimePoint now) const {
   // The estimate of an avoided peer decays, so it is tried again, but with only one request at a time.
-  const double ticks = latency_ticks_.get_value() * (open_unit_count_ == 0 ? compute_decay(now) : 1);
-  return std::max(Duration(std::llround(ticks)), get_unresponsive_latency(now));
+  const double latency_ns = latency_ns_.get_value() * (open_unit_count_ == 0 ? compute_decay(now) : 1);
+  return std::max(Duration(std::llround(latency_ns)), get_unresponsive_latency(now));
 }
 
 Duration PeerLoad::estimate_latency(TimePoint now, size_t unit_count, double usual_unit_count) const {

@@ -45,7 +45,7 @@ class PeerLoad {
   void suspend(TimePoint now) { suspension_end_time_ = now + objective_.get_failure_timeout(); }
   bool is_suspended(TimePoint now) const { return now < suspension_end_time_; }
 
-  Duration get_mean_latency() const { return Duration(std::llround(latency_ticks_.get_value())); }
+  Duration get_mean_latency() const { return Duration(std::llround(latency_ns_.get_value())); }
   // Returns the recent mean, or more if the peer is silent or has failed.
   Duration get_latency(TimePoint now) const;
   double get_usual_unit_count() const { return concurrent_unit_count_.get_value(); }
@@ -70,7 +70,7 @@ class PeerLoad {
   Duration get_unresponsive_latency(TimePoint now) const;
 
   const LatencyObjective objective_;
-  MovingAverage latency_ticks_;
+  MovingAverage latency_ns_;
   MovingAverage concurrent_unit_count_;
   size_t open_unit_count_ = 0;
   size_t open_request_count_ = 0;

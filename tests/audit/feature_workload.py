@@ -239,7 +239,7 @@ class FeatureWorker(Worker):
             repeat_until(lambda: self._recorder.send_write([line], False, line["tag"])[0], (200, 412))
 
     def _abandon_write(self):
-        """Close the connection of a put after a short timeout, and delete its ID. The next turn reads the ID."""
+        """Close the connection of a put after a short timeout, and delete its ID. The next call reads the ID."""
         generator, passage_id = self._generator, next(self._abandoned_ids)
         self._recorder.send_get(passage_id)
         timeout_s = generator.choice([0.001, 0.01, 0.1, 0.5])

@@ -32,7 +32,7 @@ SPELLED_METADATA = [
     {
         **PLAIN_METADATA[index % 72],
         **{name: values[index % len(values)] for name, values in SPELLINGS.items()},
-        # These fill many blocks of a term dictionary, and some are prefixes of others.
+        # These fill many blocks of an attribute dictionary, and some are prefixes of others.
         "docket": f"EU/{index}",
         "pages": [index, 1000 - 3 * index][: index % 3],
     }

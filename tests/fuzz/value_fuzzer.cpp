@@ -19,7 +19,7 @@ namespace {
 std::optional<bool> evaluate_condition(std::string_view value, std::string_view name,
                                        std::string_view operand) {
   const auto filter = parse_filter_text(fmt::format(R"({{"f":{{"{}":{}}}}})", name, operand));
-  return filter ? std::optional(filter->matches(extract_terms(fmt::format(R"({{"f":{}}})", value))))
+  return filter ? std::optional(filter->matches(extract_attributes(fmt::format(R"({{"f":{}}})", value))))
                 : std::nullopt;
 }
 
@@ -91,7 +91,7 @@ void check_date_orders(const std::string& text) {
 // A range fails on a text that resembles a date without being one.
 void check_no_date_is_skipped(const std::string& text) {
   const Filter filter = parse_filter_text(R"({"f":{"lte":"9999-12-31"}})").value();
-  const auto fields = extract_terms(fmt::format(R"({{"f":{}}})", list_json_scalars(text)[0]));
+  const auto fields = extract_attributes(fmt::format(R"({{"f":{}}})", list_json_scalars(text)[0]));
   const std::string folded = fold_text(text);
   if (resembles_date(folded) && !parse_decimal(folded) && !parse_timestamp(folded)) {
     DRIFTLESS_CHECK(!check_range_is_decided(filter.conditions[0], "id", fields));

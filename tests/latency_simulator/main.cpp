@@ -79,8 +79,8 @@ void add_scenario_command(CLI::App& app, const std::string& name, const Scenario
   command.add_option("--probe-recall", scenario->scan_costs.probe_recall,
                      "The share of a node's best hits that a probe finds");
   command.add_option("--hedge-budget", scenario->search.hedge_budget_ratio, "As on a gateway");
-  add_milliseconds_option(command, "--tick-ms", scenario->search.batch_interval);
-  add_milliseconds_option(command, "--aggregation-tick-ms", scenario->search.time_slot);
+  add_milliseconds_option(command, "--batch-interval-ms", scenario->search.batch_interval);
+  add_milliseconds_option(command, "--time-slot-ms", scenario->search.time_slot);
   command.add_flag_callback(
       "--spread", [scenario] { scenario->search.replica_choice = ReplicaChoice::kSpread; },
       "As --replica-choice spread on a gateway");

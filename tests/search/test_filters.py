@@ -51,7 +51,7 @@ def make_conditions(generator):
 def test_filtered_answers_equal_exhaustive_scan(start_cluster, sample_passages, embedder, shard_count):
     generator = random.Random(shard_count)
     client = start_cluster(shards=shard_count).client
-    # The second load replaces every passage's metadata, so stale terms would show.
+    # The second load replaces every passage's metadata, so stale attributes would show.
     for _ in range(2):
         passages = [passage | {"metadata": make_metadata(generator)} for passage in sample_passages]
         client.load_passages(passages)

@@ -33,7 +33,12 @@ def test_probed_searches_are_exact_and_rarely_fetch(start_cluster, sample_passag
     ]
     oracle = Oracle(Embedder(model_path), passages)
     # The long objective keeps a slow machine from missing the probes' timeout.
-    arguments = ["--latency-objective-ms=1200", "--aggregation-tick-ms=5", "--tick-ms=5", "--probed-nodes=8"]
+    arguments = [
+        "--latency-objective-ms=1200",
+        "--time-slot-ms=5",
+        "--batch-interval-ms=5",
+        "--probed-nodes=8",
+    ]
     cluster = start_cluster(
         model=model_path,
         shards=SHARD_COUNT,

@@ -31,7 +31,7 @@ struct ClusterOptions {
   ReplicaOptions replica;
   SimulatedTime failure_timeout = std::chrono::seconds(1);
   SimulatedTime max_snapshot_duration = std::chrono::milliseconds(100);
-  // Unset, the fence of a scan asks all peers only after two ticks.
+  // Unset, the fence of a scan asks all peers only after two timer intervals.
   std::optional<SimulatedTime> fence_broadcast_delay;
   bool is_tracing = false;
   bool is_tracing_messages = false;

@@ -42,7 +42,8 @@ class ControlPlane {
 // from reports in any order and from stale configurations.
 std::unique_ptr<ControlPlane> create_planner_control_plane(Cluster& cluster);
 
-// The production Coordinator and heartbeat encoding, with terms, failure detection and automatic rebuilding.
+// The production Coordinator and heartbeat encoding, with tenures, failure detection and automatic
+// rebuilding.
 std::unique_ptr<ControlPlane> create_coordinator_control_plane(Cluster& cluster);
 
 }  // namespace driftless::simulator

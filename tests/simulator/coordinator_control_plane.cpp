@@ -13,7 +13,7 @@
 namespace driftless::simulator {
 namespace {
 
-constexpr std::chrono::milliseconds kControllerTickInterval{50};
+constexpr std::chrono::milliseconds kControllerTimerInterval{50};
 constexpr std::chrono::seconds kLeaseDuration{1};
 constexpr std::chrono::seconds kRequestTimeout{1};
 constexpr std::chrono::milliseconds kViewWriteDelay{20};
@@ -52,7 +52,7 @@ class CoordinatorControlPlane : public ControlPlane {
     record.mutable_cluster()->set_shard_count(1);
     record.mutable_cluster()->set_replica_count(cluster.get_options().replica_count);
     store_record(record);
-    schedule_tick();
+    schedule_timer();
   }
 
   void send_heartbeat(const std::string& node, const std::optional<proto::ReplicaReport>& report) override {
@@ -197,17 +197,17 @@ class CoordinatorControlPlane : public ControlPlane {
     }
   }
 
-  void schedule_tick() {
-    cluster_.get_scheduler().schedule_task(kControllerTickInterval, [this] {
+  void schedule_timer() {
+    cluster_.get_scheduler().schedule_task(kControllerTimerInterval, [this] {
       for (size_t index = 0; index < tenures_.size(); ++index) {
         update_leadership(index);
         if (tenures_[index]) {
           tenures_[index]->coordinator.advance_time(
-              kControllerTickInterval, cluster_.get_scheduler().get_time() / std::chrono::milliseconds(1));
+              kControllerTimerInterval, cluster_.get_scheduler().get_time() / std::chrono::milliseconds(1));
           run_coordinator(index);
         }
       }
-      schedule_tick();
+      schedule_timer();
     });
   }
 

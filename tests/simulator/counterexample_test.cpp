@@ -108,11 +108,11 @@ TEST_F(Counterexample, paused_secondary_with_pending_write_blocks_no_read) {
   expect_recovery_with({"x"});
 }
 
-TEST_F(Counterexample, fence_turns_to_the_other_peer_when_its_first_is_paused) {
+TEST_F(Counterexample, fence_fails_over_to_the_other_peer_when_its_first_is_paused) {
   start_cluster();
   EXPECT_TRUE(read_from("a", milliseconds(5), ReadKind::kScan));
   get_node("b").pause_process();
-  EXPECT_TRUE(read_from("a", 3 * kReplicaTickInterval, ReadKind::kScan));
+  EXPECT_TRUE(read_from("a", 3 * kReplicaTimerInterval, ReadKind::kScan));
   EXPECT_TRUE(read_from("a", milliseconds(5), ReadKind::kScan));
 }
 

@@ -6,7 +6,7 @@
 namespace driftless::simulator {
 namespace {
 
-constexpr uint64_t kTicksPerHeartbeat = 4;
+constexpr uint64_t kTimerIntervalsPerHeartbeat = 4;
 constexpr std::chrono::milliseconds kWriteBackDelay{5};
 constexpr std::chrono::milliseconds kScanWriteBackDelay{10};
 
@@ -33,7 +33,7 @@ void Node::start_process() {
   if (disk_.get_current_image().get_last_position() > LogPosition{}) {
     create_replica();
   }
-  schedule_tick(++start_count_, 0);
+  schedule_timer(++start_count_, 0);
 }
 
 void Node::kill_process() {
@@ -89,21 +89,21 @@ void Node::schedule_replica_task(SimulatedTime delay, std::function<void()> task
       });
 }
 
-void Node::schedule_tick(uint64_t start_count, uint64_t tick_count) {
+void Node::schedule_timer(uint64_t start_count, uint64_t timer_interval_count) {
   const SimulatedTime jitter = cluster_.get_random().draw_duration(std::chrono::milliseconds(1));
-  cluster_.get_scheduler().schedule_task(kReplicaTickInterval + jitter, [=, this] {
+  cluster_.get_scheduler().schedule_task(kReplicaTimerInterval + jitter, [=, this] {
     if (start_count != start_count_) {
       return;
     }
     run_task([=, this] {
       if (process_->replica) {
-        process_->replica->tick();
+        process_->replica->on_timer();
         run_repair_step();
       }
-      if (tick_count % kTicksPerHeartbeat == 0) {
+      if (timer_interval_count % kTimerIntervalsPerHeartbeat == 0) {
         send_report();
       }
-      schedule_tick(start_count, tick_count + 1);
+      schedule_timer(start_count, timer_interval_count + 1);
     });
   });
 }

@@ -71,7 +71,7 @@ class Node {
 
   // Runs task after delay, unless the replica has been destroyed.
   void schedule_replica_task(SimulatedTime delay, std::function<void()> task);
-  void schedule_tick(uint64_t start_count, uint64_t tick_count);
+  void schedule_timer(uint64_t start_count, uint64_t timer_interval_count);
   void schedule_flush();
   SimulatedTime draw_disk_delay();
 

@@ -36,7 +36,7 @@ ClusterOptions draw_options(uint64_t seed, int trace_level, FaultSet fault_set) 
   replica.max_admission_lag_bytes = random.draw_element<size_t>({200, 100000});
   replica.min_retained_bytes = random.draw_element<size_t>({0, 300, 100000});
   replica.max_retained_bytes = random.draw_element<size_t>({500, 100000});
-  replica.log_stall_ticks = random.draw_element<uint32_t>({6, 30});
+  replica.log_stall_intervals = random.draw_element<uint32_t>({6, 30});
   return options;
 }
 

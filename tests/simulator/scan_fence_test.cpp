@@ -84,7 +84,7 @@ TEST_F(ScanFence, write_is_not_acknowledged_while_a_serving_member_has_not_appli
 
 TEST_F(ScanFence, sees_an_unacknowledged_write_that_an_earlier_read_returned) {
   // Only its timeout makes a write visible on b while c has not indexed it.
-  start_cluster({.replica = {.visibility_timeout_ticks = 1}, .fence_broadcast_delay = milliseconds(10)});
+  start_cluster({.replica = {.visibility_timeout_intervals = 1}, .fence_broadcast_delay = milliseconds(10)});
   get_node("c").set_max_disk_delay(milliseconds(800));
   for (const ReadKind kind : {ReadKind::kLinearizable, ReadKind::kScan}) {
     const LogPosition position = get_image("a").get_last_position() + 1;

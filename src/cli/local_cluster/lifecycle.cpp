@@ -40,7 +40,7 @@ struct ClusterDirectory {
 };
 
 Result<ClusterDirectory> open_directory(const fs::path& directory) {
-  // Commands that overlap briefly, such as several `cluster start`, take turns.
+  // Commands that overlap briefly, such as several `cluster start`, run sequentially.
   auto lock = DirectoryLock::acquire(directory, 30s);
   DRIFTLESS_RETURN_IF_ERROR(lock);
   const fs::path path = fs::canonical(directory);

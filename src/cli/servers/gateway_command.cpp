@@ -44,10 +44,10 @@ CLI::Option* add_milliseconds_option(CLI::App& command, const std::string& name,
 }
 
 void add_search_options(CLI::App& command, SearchOptions& options) {
-  add_milliseconds_option(command, "--tick-ms", options.batch_interval,
+  add_milliseconds_option(command, "--batch-interval-ms,--tick-ms", options.batch_interval,
                           "Least time between batches of searches (default: grows with the fan-out)");
   add_milliseconds_option(
-      command, "--aggregation-tick-ms", options.time_slot,
+      command, "--time-slot-ms,--aggregation-tick-ms", options.time_slot,
       "Duration of an aggregator's time slot (default: grows with the nodes for each gateway)")
       ->check(CLI::Range(0.1, 60000.0));
   command

@@ -51,8 +51,8 @@ Task<Value> await_callback(Start start) {
       boost::asio::use_awaitable, std::move(start));
 }
 
-// Like await_callback, but resumes inside on_done, which saves a turn of the loop. on_done must be called on
-// the coroutine's loop, after start has returned.
+// Like await_callback, but resumes inside on_done, which saves an iteration of the loop. on_done must be
+// called on the coroutine's loop, after start has returned.
 template <typename Value, typename Start>
 Task<Value> await_loop_callback(Start start) {
   return boost::asio::async_initiate<const boost::asio::use_awaitable_t<>&, void(Value)>(

@@ -13,13 +13,13 @@ namespace {
 
 namespace json = boost::json;
 
-using Intervals = std::vector<TermInterval>;
+using Intervals = std::vector<AttributeInterval>;
 
 // Returns the union as sorted, disjoint and non-empty intervals.
 Intervals merge_intervals(Intervals intervals) {
   std::ranges::sort(intervals);
   Intervals merged;
-  for (TermInterval& interval : intervals) {
+  for (AttributeInterval& interval : intervals) {
     if (!merged.empty() && interval.begin <= merged.back().end) {
       merged.back().end = std::max(merged.back().end, interval.end);
     } else if (interval.begin < interval.end) {
@@ -29,20 +29,20 @@ Intervals merge_intervals(Intervals intervals) {
   return merged;
 }
 
-const TermInterval* find_interval(const Intervals& intervals, std::string_view term) {
-  const auto found = std::ranges::upper_bound(intervals, term, {}, &TermInterval::end);
-  return found != intervals.end() && found->contains(term) ? &*found : nullptr;
+const AttributeInterval* find_interval(const Intervals& intervals, std::string_view attribute) {
+  const auto found = std::ranges::upper_bound(intervals, attribute, {}, &AttributeInterval::end);
+  return found != intervals.end() && found->contains(attribute) ? &*found : nullptr;
 }
 
 bool is_subset(const Intervals& inner, const Intervals& outer) {
-  return std::ranges::all_of(inner, [&](const TermInterval& interval) {
-    const TermInterval* enclosing = find_interval(outer, interval.begin);
+  return std::ranges::all_of(inner, [&](const AttributeInterval& interval) {
+    const AttributeInterval* enclosing = find_interval(outer, interval.begin);
     return enclosing != nullptr && interval.end <= enclosing->end;
   });
 }
 
-// Whether `wider` has no effect beside `narrower`. Without it, an undecided term of `narrower` would name a
-// passage that `wider` rejects, which may be a wall.
+// Whether `wider` has no effect beside `narrower`. Without it, an undecided attribute of `narrower` would
+// name a passage that `wider` rejects, which may be a wall.
 bool is_redundant(const Condition& wider, const Condition& narrower) {
   return is_subset(narrower.intervals, wider.intervals) &&
          (narrower.undecided_intervals.empty() ||
@@ -114,8 +114,8 @@ class FilterBuilder {
     if (!range) {
       return {};
     }
-    add_requirement(field, range->list_accepted_terms(), TextMatch::kCanonical,
-                    skips_undecided ? Intervals() : range->list_undecided_terms());
+    add_requirement(field, range->list_accepted_attributes(), TextMatch::kCanonical,
+                    skips_undecided ? Intervals() : range->list_undecided_attributes());
     return count_values(1);
   }
 
@@ -131,7 +131,7 @@ class FilterBuilder {
                           "filter.{} must be a string, number, boolean or a list of these, got {}",
                           abbreviate_text(field, 80), abbreviate_json(element));
       }
-      std::ranges::move(find_equal_terms(field, element, match), std::back_inserter(intervals));
+      std::ranges::move(find_equal_attributes(field, element, match), std::back_inserter(intervals));
     }
     if (is_requirement) {
       add_requirement(field, std::move(required), match);
@@ -144,11 +144,11 @@ class FilterBuilder {
       return make_error(ErrorCode::kInvalidArgument, "filter.{}.exists must be true or false, got {}",
                         abbreviate_text(field, 80), abbreviate_json(operand));
     }
-    const TermInterval all_terms{"", "\xFF"};
+    const AttributeInterval all_attributes{"", "\xFF"};
     if (operand.get_bool()) {
-      add_requirement(field, {all_terms});
+      add_requirement(field, {all_attributes});
     } else {
-      exclusions_[find_equal_fields(field, TextMatch::kCanonical)].push_back(all_terms);
+      exclusions_[find_equal_fields(field, TextMatch::kCanonical)].push_back(all_attributes);
     }
     return count_values(1);
   }
@@ -183,17 +183,17 @@ class FilterBuilder {
   size_t value_count_ = 0;
   size_t requirement_count_ = 0;
   // Both by Condition::fields.
-  std::map<TermInterval, std::vector<Condition>> requirements_;
-  std::map<TermInterval, Intervals> exclusions_;
+  std::map<AttributeInterval, std::vector<Condition>> requirements_;
+  std::map<AttributeInterval, Intervals> exclusions_;
 };
 
 }  // namespace
 
-bool Condition::matches_term(std::string_view term) const {
-  return find_interval(intervals, term) != nullptr;
+bool Condition::matches_attribute(std::string_view attribute) const {
+  return find_interval(intervals, attribute) != nullptr;
 }
 
-Filter accept_undecided_terms(Filter filter) {
+Filter accept_undecided_attributes(Filter filter) {
   for (Condition& condition : filter.conditions) {
     if (!condition.undecided_intervals.empty()) {
       std::ranges::move(std::exchange(condition.undecided_intervals, {}),
@@ -205,13 +205,13 @@ Filter accept_undecided_terms(Filter filter) {
 }
 
 Status check_range_is_decided(const Condition& range, std::string_view id,
-                              std::span<const FieldTerms> fields) {
-  for (const auto& [field, terms] : fields) {
-    for (const std::string& term : terms) {
-      if (range.fields.contains(field) && find_interval(range.undecided_intervals, term) != nullptr) {
-        return make_error(ErrorCode::kInvalidArgument,
-                          "the range on {0} would skip passage \"{1}\", whose {0} is {2}",
-                          abbreviate_text(get_field_name(field), 80), id, explain_undecided_term(term));
+                              std::span<const FieldAttributes> fields) {
+  for (const auto& [field, attributes] : fields) {
+    for (const std::string& attribute : attributes) {
+      if (range.fields.contains(field) && find_interval(range.undecided_intervals, attribute) != nullptr) {
+        return make_error(
+            ErrorCode::kInvalidArgument, "the range on {0} would skip passage \"{1}\", whose {0} is {2}",
+            abbreviate_text(get_field_name(field), 80), id, explain_undecided_attribute(attribute));
       }
     }
   }
@@ -232,11 +232,12 @@ json::value skip_undecided_values(json::value filter) {
   return filter;
 }
 
-bool Filter::matches(std::span<const FieldTerms> fields) const {
+bool Filter::matches(std::span<const FieldAttributes> fields) const {
   return std::ranges::all_of(conditions, [&](const Condition& condition) {
-    return condition.negated != std::ranges::any_of(fields, [&](const FieldTerms& field) {
+    return condition.negated != std::ranges::any_of(fields, [&](const FieldAttributes& field) {
              return condition.fields.contains(field.field) &&
-                    std::ranges::any_of(field.terms, std::bind_front(&Condition::matches_term, &condition));
+                    std::ranges::any_of(field.attributes,
+                                        std::bind_front(&Condition::matches_attribute, &condition));
            });
   });
 }

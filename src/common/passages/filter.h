@@ -1,4 +1,4 @@
-// Filters over metadata terms.
+// Filters over metadata attributes.
 #pragma once
 
 #include <boost/json/fwd.hpp>
@@ -6,7 +6,7 @@
 #include <string_view>
 #include <vector>
 
-#include "common/passages/term.h"
+#include "common/passages/attribute.h"
 #include "common/result.h"
 
 namespace driftless {
@@ -22,17 +22,17 @@ inline constexpr std::string_view kAnySpellingOperator = "any_of_folded";
 // If true beside a range, the range has no undecided values: they do not match.
 inline constexpr std::string_view kSkipOperator = "skip_unreadable";
 
-// A passage satisfies a condition when "some field in `fields` has a term in `intervals`" differs from
+// A passage satisfies a condition when "some field in `fields` has an attribute in `intervals`" differs from
 // `negated`.
 struct Condition {
-  TermInterval fields;                  // One field, or all its spellings for a folded operator.
-  std::vector<TermInterval> intervals;  // Sorted and disjoint.
+  AttributeInterval fields;                  // One field, or all its spellings for a folded operator.
+  std::vector<AttributeInterval> intervals;  // Sorted and disjoint.
   bool negated = false;
   // Of a range: the values that may be dates, but cannot be compared with its bounds. A search or a selection
   // that depends on one fails. Sorted and disjoint.
-  std::vector<TermInterval> undecided_intervals;
+  std::vector<AttributeInterval> undecided_intervals;
 
-  bool matches_term(std::string_view term) const;
+  bool matches_attribute(std::string_view attribute) const;
   bool operator==(const Condition&) const = default;
 };
 
@@ -40,16 +40,16 @@ struct Condition {
 struct Filter {
   std::vector<Condition> conditions;
 
-  bool matches(std::span<const FieldTerms> fields) const;
+  bool matches(std::span<const FieldAttributes> fields) const;
   bool operator==(const Filter&) const = default;
 };
 
-// Returns the filter that also accepts the undecided terms of its ranges.
-Filter accept_undecided_terms(Filter filter);
+// Returns the filter that also accepts the undecided attributes of its ranges.
+Filter accept_undecided_attributes(Filter filter);
 
-// Fails if fields, the metadata of the passage id, has one of the undecided terms of range.
+// Fails if fields, the metadata of the passage id, has one of the undecided attributes of range.
 [[nodiscard]] Status check_range_is_decided(const Condition& range, std::string_view id,
-                                            std::span<const FieldTerms> fields);
+                                            std::span<const FieldAttributes> fields);
 
 // Sets kSkipOperator in each range of a valid filter. A wall hides what it cannot decide, and an error would
 // name a hidden passage.

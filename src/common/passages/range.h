@@ -1,10 +1,10 @@
-// The terms that the bounds of one range condition accept, and those for which they have no answer.
+// The attributes that the bounds of one range condition accept, and those for which they have no answer.
 #pragma once
 
 #include <map>
 #include <vector>
 
-#include "common/passages/term.h"
+#include "common/passages/attribute.h"
 #include "common/result.h"
 
 namespace driftless {
@@ -18,19 +18,21 @@ class Range {
                                    const boost::json::value& operand);
 
   // Both are unsorted, and may hold empty intervals.
-  std::vector<TermInterval> list_accepted_terms() const;
+  std::vector<AttributeInterval> list_accepted_attributes() const;
   // The values that may be dates, but that cannot be compared with the bounds.
-  std::vector<TermInterval> list_undecided_terms() const;
+  std::vector<AttributeInterval> list_undecided_attributes() const;
 
  private:
-  std::map<TermType, TermInterval> intervals_{{TermType::kNumber, find_all_terms(TermType::kNumber)},
-                                              {TermType::kTime, find_all_terms(TermType::kTime)}};
+  std::map<AttributeType, AttributeInterval> intervals_{
+      {AttributeType::kNumber, find_all_attributes(AttributeType::kNumber)},
+      {AttributeType::kTime, find_all_attributes(AttributeType::kTime)}};
   bool has_upper_bound_ = false;
   bool has_year_bound_ = false;
   bool has_recent_year_bound_ = false;
 };
 
-// Explains why a range cannot decide term, which is one of its undecided terms, and what the user can do.
-std::string explain_undecided_term(std::string_view term);
+// Explains why a range cannot decide attribute, which is one of its undecided attributes, and what the user
+// can do.
+std::string explain_undecided_attribute(std::string_view attribute);
 
 }  // namespace driftless

@@ -86,7 +86,7 @@ Result<HttpResponse> make_passage_response(const proto::GetResponse& response, c
   const Result<Filter> mandatory_filter = parse_filter_text(request.caller.mandatory_filter);
   DRIFTLESS_RETURN_IF_ERROR(mandatory_filter);
   const proto::StoredPassage& passage = response.passage();
-  if (!response.has_passage() || !mandatory_filter->matches(extract_terms(passage.metadata()))) {
+  if (!response.has_passage() || !mandatory_filter->matches(extract_attributes(passage.metadata()))) {
     return make_error_response(
         {ErrorCode::kNotFound, fmt::format("no passage has the id \"{}\"", request.path_parameter)},
         /*resource=*/"passage");

@@ -180,7 +180,7 @@ class MetadataUpdate {
         context_, condition_filter.size(), [&] { return parse_filter_text(condition_filter); });
     co_return filter.map([&](const Filter& condition) {
       std::erase_if(passages, [&](const proto::StoredPassage& passage) {
-        return !condition.matches(extract_terms(passage.metadata()));
+        return !condition.matches(extract_attributes(passage.metadata()));
       });
       return std::move(passages);
     });

@@ -82,7 +82,7 @@ std::vector<std::string> list_spellings(const PassagePage& page, const std::stri
       for (const json::value& value : view_elements(values)) {
         std::string spelling = fmt::format("{}={}", abbreviate_text(name, 80), abbreviate_json(value));
         if (spellings.size() < kSampledPassageCount && std::ranges::count(spellings, spelling) == 0 &&
-            is_spelling.matches(extract_terms(format_json(json::object{{name, value}})))) {
+            is_spelling.matches(extract_attributes(format_json(json::object{{name, value}})))) {
           spellings.push_back(std::move(spelling));
         }
       }

@@ -128,8 +128,8 @@ std::vector<proto::SelectedPassage> WriteTargets::select_document_targets(
     const proto::DocumentResponse& page) const {
   std::vector<bool> is_target;  // By metadata index.
   for (const std::string& metadata : page.metadata()) {
-    const auto terms = extract_terms(metadata);
-    is_target.push_back(remaining_filter_.matches(terms) && !filter_.matches(terms));
+    const auto attributes = extract_attributes(metadata);
+    is_target.push_back(remaining_filter_.matches(attributes) && !filter_.matches(attributes));
   }
   std::vector<proto::SelectedPassage> targets;
   for (const proto::DocumentPassage& passage : page.passages()) {

@@ -28,7 +28,7 @@ Result<WriteOrigin> parse_write_origin(const ApiRequest& request) {
 }
 
 Status check_metadata_visible(std::string_view metadata, const Filter& mandatory_filter) {
-  if (!mandatory_filter.conditions.empty() && !mandatory_filter.matches(extract_terms(metadata))) {
+  if (!mandatory_filter.conditions.empty() && !mandatory_filter.matches(extract_attributes(metadata))) {
     return make_error(ErrorCode::kForbidden, "metadata does not match the API key's filter");
   }
   return {};

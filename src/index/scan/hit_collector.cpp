@@ -27,7 +27,7 @@ bool HitCollector::offer_row(int32_t distance, const SegmentView& view, uint32_t
   cost += kOfferCost;
   HitEntry entry{distance, row, view.segment.get()};
   if (!query_.group_field.empty()) {
-    entry.group_key = view.terms->compute_group_key(query_.group_field, row, cost);
+    entry.group_key = view.attributes->compute_group_key(query_.group_field, row, cost);
   } else if (const std::optional<ResultPosition>& after = query_.after) {
     if (std::cmp_less(distance, after->distance)) {
       return false;

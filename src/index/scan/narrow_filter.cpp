@@ -2,7 +2,7 @@
 
 #include <cmath>
 
-#include "index/terms/table_batch.h"
+#include "index/attributes/table_batch.h"
 
 namespace driftless {
 namespace {
@@ -16,19 +16,19 @@ constexpr size_t kCandidateLimitTolerance = 2;
 
 // The intact tables of all segments.
 struct TableList {
-  std::vector<const TermTable*> tables;
+  std::vector<const AttributeTable*> tables;
   std::vector<SearchRow> first_rows;
 };
 
 TableList list_tables(std::span<const SegmentView* const> segments) {
   for (const SegmentView* view : segments) {
-    __builtin_prefetch(view->terms->get_parts().data());
+    __builtin_prefetch(view->attributes->get_parts().data());
   }
   TableList list;
   list.tables.reserve(2 * segments.size());
   list.first_rows.reserve(2 * segments.size());
   for (uint32_t segment = 0; segment < segments.size(); ++segment) {
-    for (const TermIndex::Part& part : segments[segment]->terms->get_parts()) {
+    for (const AttributeIndex::Part& part : segments[segment]->attributes->get_parts()) {
       if (!part.table->is_damaged()) {
         list.tables.push_back(part.table.get());
         list.first_rows.push_back({segment, part.first_row});
@@ -42,7 +42,7 @@ TableList list_tables(std::span<const SegmentView* const> segments) {
 std::vector<std::pair<double, const Condition*>> order_conditions(const Filter& filter, const TableList& list,
                                                                   size_t row_count, TableBatch& batch,
                                                                   WorkCost& cost) {
-  std::vector<const TermTable*> sample;
+  std::vector<const AttributeTable*> sample;
   double run_count = 1;
   const size_t sample_size = std::min(kMaxSampledTableCount, list.tables.size());
   for (size_t index = 0; index < sample_size; ++index) {
@@ -66,9 +66,9 @@ void append_buffered_rows(const Filter& filter, std::span<const SegmentView* con
                           std::vector<SearchRow>& rows, WorkCost& cost) {
   for (uint32_t segment = 0; segment < segments.size(); ++segment) {
     const SegmentView& view = *segments[segment];
-    view.terms->record_evaluation(view.row_count);
-    for (uint32_t row = view.terms->get_first_buffered_row(); row < view.row_count; ++row) {
-      if (view.terms->matches_filter(filter, row, cost)) {
+    view.attributes->record_evaluation(view.row_count);
+    for (uint32_t row = view.attributes->get_first_buffered_row(); row < view.row_count; ++row) {
+      if (view.attributes->matches_filter(filter, row, cost)) {
         rows.push_back({segment, row});
       }
     }
@@ -102,8 +102,8 @@ std::optional<std::vector<SearchRow>> list_accepted_rows(const Filter& filter,
   for (size_t first = 0; first < list.tables.size(); first += kBatchTableCount) {
     const auto tables =
         std::span(list.tables).subspan(first, std::min(kBatchTableCount, list.tables.size() - first));
-    for (const TermTable* table : tables) {
-      prefetch_bytes(table, sizeof(TermTable));
+    for (const AttributeTable* table : tables) {
+      prefetch_bytes(table, sizeof(AttributeTable));
     }
     candidate_count += batch.look_up_condition(tables, *conditions.front().second, cost);
     if (std::max(candidate_count, rows.size()) / kCandidateLimitTolerance > max_candidate_count) {

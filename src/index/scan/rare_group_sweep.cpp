@@ -68,7 +68,7 @@ WorkCost RareGroupSweep::run_step() {
     add_rare_rows((*query_.accepted_rows)[segment_index_], cost);
     ++segment_index_;
   } else if (!evaluation_) {
-    evaluation_.emplace(query_.filter ? *query_.filter : no_filter_, *view.terms, view.row_count);
+    evaluation_.emplace(query_.filter ? *query_.filter : no_filter_, *view.attributes, view.row_count);
   } else if (!evaluation_->is_finished()) {
     evaluation_->run_step(cost);
   } else {
@@ -83,7 +83,8 @@ WorkCost RareGroupSweep::run_step() {
 
 void RareGroupSweep::add_rare_rows(const RowBitmap& rows, WorkCost& cost) {
   const SegmentView& view = *segments_[segment_index_];
-  const std::vector<uint64_t> keys = view.terms->compute_group_keys(query_.group_field, view.row_count, cost);
+  const std::vector<uint64_t> keys =
+      view.attributes->compute_group_keys(query_.group_field, view.row_count, cost);
   std::vector<uint32_t> rare_rows;
   // A direct-mapped cache of frequent keys. A miss only costs a comparison. The 1 keeps key 0 from a false
   // hit.

@@ -9,9 +9,9 @@
 
 #include <atomic>
 
+#include "index/attributes/filter_evaluation.h"
 #include "index/scan/hit_sets.h"
 #include "index/scan/row_scorer.h"
-#include "index/terms/filter_evaluation.h"
 
 namespace driftless {
 

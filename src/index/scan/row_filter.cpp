@@ -17,7 +17,7 @@ constexpr size_t kMaxSampledSegmentCount = 3;
 
 constexpr double kBitmapRowNs = 0.04;
 constexpr double kAcceptedRowNs = 0.5;
-// The terms of wider filters mostly have bitmaps.
+// The attributes of wider filters mostly have bitmaps.
 constexpr double kMaxListedShare = 0.25;
 
 constexpr size_t kPrefetchedSegmentCount = 16;
@@ -76,7 +76,7 @@ RowFilter::Estimate RowFilter::sample_segments(WorkCost& cost) const {
       std::clamp<size_t>(segments_.size() / kSegmentsPerSample, 1, kMaxSampledSegmentCount);
   for (size_t number = 1; number <= segment_count; ++number) {
     const SegmentView& view = *find_sample_row(number).first;
-    FilterEvaluation evaluation(filter_, *view.terms, view.row_count);
+    FilterEvaluation evaluation(filter_, *view.attributes, view.row_count);
     while (!evaluation.is_finished()) {
       evaluation.run_step(sample_cost);
     }
@@ -95,7 +95,7 @@ double RowFilter::estimate_accepted_share(WorkCost& cost) const {
   while (row_count_ > 0 && sample_count < kMaxSampleCount && accepted_count < kMaxAcceptedSampleCount &&
          cost < max_cost) {
     const auto [view, row] = find_sample_row(++sample_count);
-    accepted_count += view->terms->matches_filter(filter_, row, cost) ? 1 : 0;
+    accepted_count += view->attributes->matches_filter(filter_, row, cost) ? 1 : 0;
   }
   return static_cast<double>(accepted_count) / static_cast<double>(std::max<size_t>(1, sample_count));
 }
@@ -103,16 +103,16 @@ double RowFilter::estimate_accepted_share(WorkCost& cost) const {
 void RowFilter::prefetch_segments(size_t first_segment) const {
   const auto views = segments_.subspan(first_segment) | std::views::take(kPrefetchedSegmentCount);
   for (const SegmentView* view : views) {
-    __builtin_prefetch(view->terms->get_parts().data());
+    __builtin_prefetch(view->attributes->get_parts().data());
   }
-  absl::InlinedVector<const TermTable*, 2 * kPrefetchedSegmentCount> tables;
+  absl::InlinedVector<const AttributeTable*, 2 * kPrefetchedSegmentCount> tables;
   for (const SegmentView* view : views) {
     // A segment has more tables only for a short time.
-    for (const TermIndex::Part& part : view->terms->get_parts() | std::views::take(2)) {
+    for (const AttributeIndex::Part& part : view->attributes->get_parts() | std::views::take(2)) {
       tables.push_back(part.table.get());
     }
   }
-  TermTable::prefetch_lookups(tables, filter_);
+  AttributeTable::prefetch_lookups(tables, filter_);
 }
 
 void RowFilter::build_bitmaps(WorkCost& cost, WorkCost max_cost) {
@@ -121,7 +121,7 @@ void RowFilter::build_bitmaps(WorkCost& cost, WorkCost max_cost) {
       if (segment % kPrefetchedSegmentCount == 0) {
         prefetch_segments(segment);
       }
-      evaluation_.emplace(filter_, *segments_[segment]->terms, segments_[segment]->row_count);
+      evaluation_.emplace(filter_, *segments_[segment]->attributes, segments_[segment]->row_count);
     }
     while (!evaluation_->is_finished()) {
       if (cost >= max_cost) {
@@ -145,16 +145,16 @@ void RowFilter::prefetch_rows(std::span<const SearchRow> rows) const {
   }
   rows = rows.first(std::min(rows.size(), kMaxPrefetchedRowCount));
   for (const SearchRow row : rows) {
-    __builtin_prefetch(segments_[row.segment]->terms->get_parts().data());
+    __builtin_prefetch(segments_[row.segment]->attributes->get_parts().data());
   }
-  absl::InlinedVector<TermTable::TableRow, kMaxPrefetchedRowCount> table_rows;
+  absl::InlinedVector<AttributeTable::TableRow, kMaxPrefetchedRowCount> table_rows;
   for (const SearchRow row : rows) {
-    if (const TermIndex::Part* part = segments_[row.segment]->terms->find_part(row.row)) {
-      prefetch_bytes(part->table.get(), sizeof(TermTable));
+    if (const AttributeIndex::Part* part = segments_[row.segment]->attributes->find_part(row.row)) {
+      prefetch_bytes(part->table.get(), sizeof(AttributeTable));
       table_rows.push_back({part->table.get(), row.row - part->first_row});
     }
   }
-  TermTable::prefetch_tests(table_rows, filter_);
+  AttributeTable::prefetch_tests(table_rows, filter_);
 }
 
 bool RowFilter::accepts_row(SearchRow row, WorkCost& cost) const {
@@ -162,7 +162,7 @@ bool RowFilter::accepts_row(SearchRow row, WorkCost& cost) const {
     return !is_rejected_by_bitmap(row);
   }
   WorkCost test_cost{};
-  const bool is_accepted = segments_[row.segment]->terms->matches_filter(filter_, row.row, test_cost);
+  const bool is_accepted = segments_[row.segment]->attributes->matches_filter(filter_, row.row, test_cost);
   row_test_cost_ns_.fetch_add(test_cost.count(), std::memory_order_relaxed);
   cost += test_cost;
   return is_accepted;

@@ -6,8 +6,8 @@
 #include <span>
 #include <vector>
 
+#include "index/attributes/filter_evaluation.h"
 #include "index/store/segment.h"
-#include "index/terms/filter_evaluation.h"
 
 namespace driftless {
 
@@ -17,8 +17,8 @@ struct SearchRow {
   uint32_t row;
 };
 
-// Tests single rows by their terms, until bitmaps of the accepted rows have been built. The const methods are
-// thread-safe, also beside one thread that builds the bitmaps. The arguments must outlive it.
+// Tests single rows by their attributes, until bitmaps of the accepted rows have been built. The const
+// methods are thread-safe, also beside one thread that builds the bitmaps. The arguments must outlive it.
 class RowFilter {
  public:
   RowFilter(const Filter& filter, std::span<const SegmentView* const> segments);

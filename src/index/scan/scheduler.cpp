@@ -19,7 +19,7 @@ constexpr WorkCost kMaxSectorCostPerSearch = microseconds(100);
 constexpr WorkCost kBaseAllowance = milliseconds(3);
 // Covers a filter that reads a posting for every row, and then compares as many rows as a search ever lists.
 constexpr std::chrono::duration<double, std::nano> kRowAllowance{1.5};
-// Covers a filter's lookups in the term tables of one shard, however few rows it has.
+// Covers a filter's lookups in the attribute tables of one shard, however few rows it has.
 constexpr WorkCost kShardAllowance = microseconds(200);
 // Covers encoding the hit and reading its text.
 constexpr WorkCost kHitCost = microseconds(8);

@@ -10,7 +10,7 @@ namespace {
 constexpr int kIdTableBits = 8;
 constexpr size_t kCompactionStepBytes = size_t{128} << 10;
 constexpr size_t kMaxUnmergedTableCount = 256;
-// For TermIndex::plan_merge() in a segment that is not full.
+// For AttributeIndex::plan_merge() in a segment that is not full.
 constexpr double kMinMergeGrowth = 1.5;
 // A segment is compacted when one row in this many is deleted, and one in kCapacityPerDeletion of its
 // capacity. The second condition keeps a small index from being rewritten after every few edits.
@@ -39,7 +39,7 @@ size_t RowStore::get_table_index(std::string_view id) {
 }
 
 RowStore::RowAddress RowStore::append_row(std::string_view id, const RowValues& values,
-                                          std::string_view vector, RowTermsPointer terms) {
+                                          std::string_view vector, RowAttributesPointer attributes) {
   if (!append_slot_) {
     const size_t slot = std::ranges::find(slots_, nullptr) - slots_.begin();
     DRIFTLESS_CHECK(slot <= std::numeric_limits<uint16_t>::max());
@@ -52,7 +52,7 @@ RowStore::RowAddress RowStore::append_row(std::string_view id, const RowValues& 
     append_slot_ = slot;
   }
   const RowAddress address{*append_slot_, static_cast<uint16_t>(slots_[*append_slot_]->append_row(
-                                              id, values, vector, std::move(terms)))};
+                                              id, values, vector, std::move(attributes)))};
   if (address.row == segment_capacity_ - 1) {
     append_slot_.reset();
   }
@@ -60,9 +60,9 @@ RowStore::RowAddress RowStore::append_row(std::string_view id, const RowValues& 
 }
 
 void RowStore::put(std::string_view id, const RowValues& values, std::string_view vector,
-                   RowTermsPointer terms) {
+                   RowAttributesPointer attributes) {
   IdTable& table = id_tables_[get_table_index(id)];
-  const RowAddress address = append_row(id, values, vector, std::move(terms));
+  const RowAddress address = append_row(id, values, vector, std::move(attributes));
   const auto [entry, inserted] = table.insert(address);
   if (inserted) {
     ++row_count_;
@@ -108,7 +108,7 @@ std::optional<RowStore::RowAddress> RowStore::find_address(std::string_view id) 
 }
 
 std::optional<RowStore::StoredRow> RowStore::find_intact_row(std::string_view id, const RowValues& values,
-                                                             const RowTerms& terms) const {
+                                                             const RowAttributes& attributes) const {
   const RowAddress* entry = find_entry(id);
   if (entry == nullptr) {
     return std::nullopt;
@@ -117,7 +117,7 @@ std::optional<RowStore::StoredRow> RowStore::find_intact_row(std::string_view id
   const uint32_t row = entry->row;
   const bool is_intact = segment.get_values(row) == values &&
                          !segment.is_deleted(row, segment.get_deletion_count()) &&
-                         segment.get_term_index()->get_terms(row) == terms;
+                         segment.get_attribute_index()->get_attributes(row) == attributes;
   return is_intact ? std::optional(StoredRow{&segment, row}) : std::nullopt;
 }
 
@@ -148,7 +148,7 @@ std::vector<SegmentView> RowStore::get_views() const {
   views.reserve(slots_by_age_.size());
   for (const uint16_t slot : slots_by_age_) {
     views.push_back({slots_[slot], slots_[slot]->get_row_count(), slots_[slot]->get_deletion_count(),
-                     slots_[slot]->get_term_index(), slots_[slot]->get_vectors()});
+                     slots_[slot]->get_attribute_index(), slots_[slot]->get_vectors()});
   }
   return views;
 }
@@ -159,33 +159,33 @@ std::vector<std::shared_ptr<Segment>> RowStore::list_segments() const {
   return segments;
 }
 
-bool RowStore::flush_term_buffer_if_due() {
-  if (!append_slot_ || !slots_[*append_slot_]->get_term_writer().is_flush_due()) {
+bool RowStore::flush_attribute_buffer_if_due() {
+  if (!append_slot_ || !slots_[*append_slot_]->get_attribute_writer().is_flush_due()) {
     return false;
   }
-  slots_[*append_slot_]->get_term_writer().flush_buffer();
+  slots_[*append_slot_]->get_attribute_writer().flush_buffer();
   return true;
 }
 
-std::optional<TermMerge> RowStore::plan_term_merge(bool expects_many_rows) {
+std::optional<AttributeMerge> RowStore::plan_attribute_merge(bool expects_many_rows) {
   const double min_open_growth =
       expects_many_rows ? std::numeric_limits<double>::infinity() : kMinMergeGrowth;
   for (const uint16_t slot : std::views::reverse(slots_by_age_)) {
     const std::shared_ptr<Segment>& segment = slots_[slot];
     const double min_growth = segment->is_full() ? 1 : min_open_growth;
-    if (!segment->get_term_index()->plan_merge(min_growth).empty()) {
-      segment->get_term_writer().flush_buffer();
-      if (auto tables = segment->get_term_index()->plan_merge(min_growth); !tables.empty()) {
-        return TermMerge{segment, std::move(tables)};
+    if (!segment->get_attribute_index()->plan_merge(min_growth).empty()) {
+      segment->get_attribute_writer().flush_buffer();
+      if (auto tables = segment->get_attribute_index()->plan_merge(min_growth); !tables.empty()) {
+        return AttributeMerge{segment, std::move(tables)};
       }
     }
   }
   return std::nullopt;
 }
 
-bool RowStore::has_term_merge_backlog() const {
+bool RowStore::has_attribute_merge_backlog() const {
   return !append_slot_ && !slots_by_age_.empty() &&
-         slots_[slots_by_age_.back()]->get_term_index()->get_parts().size() > kMaxUnmergedTableCount;
+         slots_[slots_by_age_.back()]->get_attribute_index()->get_parts().size() > kMaxUnmergedTableCount;
 }
 
 bool RowStore::is_compaction_due(const Segment& segment) const {
@@ -229,14 +229,14 @@ bool RowStore::run_compaction_step() {
     }
     if (!segment.is_deleted(compaction_row_, segment.get_deletion_count())) {
       const std::optional<EncodedVector> vector = segment.get_vectors()->find_vector(compaction_row_);
-      if (!vector || segment.get_term_index()->is_row_damaged(compaction_row_)) {
+      if (!vector || segment.get_attribute_index()->is_row_damaged(compaction_row_)) {
         return false;  // The row is about to be repaired.
       }
       const std::string_view id = segment.get_id(compaction_row_);
-      RowTerms terms = segment.get_term_index()->get_terms(compaction_row_);
-      moved_bytes += sizeof(RowValues) + vector->size() + estimate_size_bytes(terms);
+      RowAttributes attributes = segment.get_attribute_index()->get_attributes(compaction_row_);
+      moved_bytes += sizeof(RowValues) + vector->size() + estimate_size_bytes(attributes);
       put(id, segment.get_values(compaction_row_), *vector,
-          std::make_shared<const RowTerms>(std::move(terms)));
+          std::make_shared<const RowAttributes>(std::move(attributes)));
     }
   }
   return true;

@@ -12,10 +12,10 @@
 
 namespace driftless {
 
-// Term tables of one segment that are to be concatenated.
-struct TermMerge {
+// Attribute tables of one segment that are to be concatenated.
+struct AttributeMerge {
   std::shared_ptr<Segment> segment;
-  std::vector<TermTable::Pointer> tables;
+  std::vector<AttributeTable::Pointer> tables;
 };
 
 // An edit deletes the old row and appends a new one. Not thread-safe.
@@ -32,13 +32,14 @@ class RowStore {
   RowStore& operator=(const RowStore&) = delete;
 
   void reserve(size_t row_count);
-  void put(std::string_view id, const RowValues& values, std::string_view vector, RowTermsPointer terms);
+  void put(std::string_view id, const RowValues& values, std::string_view vector,
+           RowAttributesPointer attributes);
   void prefetch_entry(std::string_view id) const { id_tables_[get_table_index(id)].prefetch(id); }
   bool erase(std::string_view id);
   std::optional<StoredRow> find_row(std::string_view id) const;
-  // Returns the row of id if its entry in the ID table, its values and its terms are all intact.
+  // Returns the row of id if its entry in the ID table, its values and its attributes are all intact.
   std::optional<StoredRow> find_intact_row(std::string_view id, const RowValues& values,
-                                           const RowTerms& terms) const;
+                                           const RowAttributes& attributes) const;
   size_t get_row_count() const { return row_count_; }
 
   size_t count_cleared_rows() const;
@@ -54,13 +55,13 @@ class RowStore {
   // is no such segment with its vectors.
   bool run_compaction_step();
 
-  // Returns whether it has moved buffered rows to a term table.
-  bool flush_term_buffer_if_due();
+  // Returns whether it has moved buffered rows to an attribute table.
+  bool flush_attribute_buffer_if_due();
   // Returns the merge of the newest segment that needs one, and flushes its buffer to be part of it. With
   // expects_many_rows, only filters can cause a merge in the segment that is being filled.
-  std::optional<TermMerge> plan_term_merge(bool expects_many_rows);
-  // True if the last append filled a segment of which hardly any term tables have been merged.
-  bool has_term_merge_backlog() const;
+  std::optional<AttributeMerge> plan_attribute_merge(bool expects_many_rows);
+  // True if the last append filled a segment of which hardly any attribute tables have been merged.
+  bool has_attribute_merge_backlog() const;
 
  private:
   struct RowAddress {
@@ -88,7 +89,7 @@ class RowStore {
 
   static size_t get_table_index(std::string_view id);
   RowAddress append_row(std::string_view id, const RowValues& values, std::string_view vector,
-                        RowTermsPointer terms);
+                        RowAttributesPointer attributes);
   const RowAddress* find_entry(std::string_view id) const;
   // First tries the row after the last one found, because repair visits rows in the order of their appends.
   std::optional<RowAddress> find_address(std::string_view id) const;

@@ -12,7 +12,7 @@ Segment::Segment(uint64_t number, size_t capacity, std::shared_ptr<VectorColumn>
     : number_(number),
       capacity_(capacity),
       vectors_(std::move(vectors)),
-      attributes_(capacity),
+      packed_values_(capacity),
       high_versions_(capacity),
       deletion_numbers_(capacity),
       deleted_bits_(capacity / kWordBits + 1),
@@ -23,7 +23,7 @@ Segment::Segment(uint64_t number, size_t capacity, std::shared_ptr<VectorColumn>
 }
 
 uint32_t Segment::append_row(std::string_view id, const RowValues& values, std::string_view vector,
-                             RowTermsPointer terms) {
+                             RowAttributesPointer attributes) {
   DRIFTLESS_CHECK(id.size() <= kMaxIdBytes);
   const uint32_t row = row_count_++;
   vectors_->set_vector(row, vector);
@@ -36,14 +36,14 @@ uint32_t Segment::append_row(std::string_view id, const RowValues& values, std::
     first_version_ = values.version;
   }
   const Version version_bits = values.version ^ first_version_;
-  attributes_[row] = {values.text_hash, static_cast<uint32_t>(version_bits)};
+  packed_values_[row] = {values.text_hash, static_cast<uint32_t>(version_bits)};
   if (version_bits >> 32 != 0) {
     high_versions_[row] = version_bits >> 32;
     has_high_versions_.store(true, std::memory_order_relaxed);
   }
-  terms_.append_row(std::move(terms));
+  attributes_.append_row(std::move(attributes));
   if (is_full()) {
-    terms_.flush_buffer();
+    attributes_.flush_buffer();
   }
   return row;
 }

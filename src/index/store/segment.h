@@ -7,11 +7,11 @@
 #include <string_view>
 
 #include "common/concurrency/mutex.h"
+#include "index/attributes/attribute_index.h"
 #include "index/row.h"
 #include "index/store/mapped_array.h"
 #include "index/store/segment_view.h"
 #include "index/store/vector_column.h"
-#include "index/terms/term_index.h"
 
 namespace driftless {
 
@@ -32,15 +32,15 @@ class Segment {
 
   // Returns the new row's number. Requires that the segment is not full.
   uint32_t append_row(std::string_view id, const RowValues& values, std::string_view vector,
-                      RowTermsPointer terms);
+                      RowAttributesPointer attributes);
   // Requires that row is not deleted yet.
   void delete_row(uint32_t row);
 
   // For the writer. Readers take these from their view.
   uint32_t get_row_count() const { return row_count_; }
   uint32_t get_deletion_count() const { return deletion_count_; }
-  const TermIndex::Pointer& get_term_index() const { return terms_.get_index(); }
-  TermIndexWriter& get_term_writer() { return terms_; }
+  const AttributeIndex::Pointer& get_attribute_index() const { return attributes_.get_index(); }
+  AttributeIndexWriter& get_attribute_writer() { return attributes_; }
   const std::shared_ptr<VectorColumn>& get_vectors() const { return vectors_; }
   // Requires a full segment. Without vectors, its rows cannot be compacted.
   void replace_vectors(std::shared_ptr<VectorColumn> vectors) { vectors_ = std::move(vectors); }
@@ -57,9 +57,9 @@ class Segment {
   }
   Version get_version(uint32_t row) const {
     const Version high_bits = has_high_versions_.load(std::memory_order_relaxed) ? high_versions_[row] : 0;
-    return (high_bits << 32 | attributes_[row].low_version) ^ first_version_;
+    return (high_bits << 32 | packed_values_[row].low_version) ^ first_version_;
   }
-  uint64_t get_text_hash(uint32_t row) const { return attributes_[row].text_hash; }
+  uint64_t get_text_hash(uint32_t row) const { return packed_values_[row].text_hash; }
   RowValues get_values(uint32_t row) const { return {get_version(row), get_text_hash(row)}; }
   // Returns the first n rows ordered by ID, where n is at least about row_count, which a view must cover.
   std::shared_ptr<const std::vector<uint16_t>> get_rows_by_id(uint32_t row_count) const;
@@ -70,7 +70,7 @@ class Segment {
   static constexpr size_t kWordBits = 64;
   static constexpr size_t kIdGroupRowCount = 64;
 
-  struct [[gnu::packed]] Attributes {
+  struct [[gnu::packed]] PackedValues {
     uint64_t text_hash;
     uint32_t low_version;
   };
@@ -82,7 +82,7 @@ class Segment {
   uint64_t number_;
   size_t capacity_;
   std::shared_ptr<VectorColumn> vectors_;
-  MappedArray<Attributes> attributes_;
+  MappedArray<PackedValues> packed_values_;
   // Versions are stored as their XOR with the first, so the high halves are zero and take no memory as a
   // rule.
   MappedArray<uint32_t> high_versions_;
@@ -94,7 +94,7 @@ class Segment {
   std::vector<uint32_t> id_group_offsets_;  // Where the IDs of each group of rows begin in id_bytes_.
   MappedArray<uint16_t> id_ends_;           // Relative to the row's group.
   MappedArray<char> id_bytes_;
-  TermIndexWriter terms_;
+  AttributeIndexWriter attributes_;
   uint32_t row_count_ = 0;
   uint32_t deletion_count_ = 0;
   mutable Mutex sort_mutex_;

@@ -7,7 +7,7 @@
 namespace driftless {
 
 class Segment;
-class TermIndex;
+class AttributeIndex;
 class VectorColumn;
 
 // The state of one segment at the time of a snapshot. Later appends and deletions are invisible.
@@ -15,7 +15,7 @@ struct SegmentView {
   std::shared_ptr<const Segment> segment;
   uint32_t row_count = 0;  // Including deleted rows.
   uint32_t deletion_count = 0;
-  std::shared_ptr<const TermIndex> terms;
+  std::shared_ptr<const AttributeIndex> attributes;
   std::shared_ptr<const VectorColumn> vectors;  // Null once the layouts hold them all.
 };
 

@@ -10,8 +10,8 @@ namespace driftless {
 class Scrubber {
  public:
   static constexpr size_t kStepPassageCount = 512;
-  // Independent of the passes, the term tables of one segment are verified this often.
-  static constexpr Duration kTermCheckInterval = std::chrono::milliseconds(200);
+  // Independent of the passes, the attribute tables of one segment are verified this often.
+  static constexpr Duration kAttributeCheckInterval = std::chrono::milliseconds(200);
 
   // The start-up load checks every vector, so the first pass is due one period later.
   explicit Scrubber(Duration period) : period_(period), next_pass_time_(Clock::now() + period) {}
@@ -23,7 +23,7 @@ class Scrubber {
   const Duration period_;
   Mutex mutex_;
   TimePoint next_pass_time_ GUARDED_BY(mutex_);
-  TimePoint next_term_check_time_ GUARDED_BY(mutex_);
+  TimePoint next_attribute_check_time_ GUARDED_BY(mutex_);
   Version next_version_ GUARDED_BY(mutex_) = 0;  // Zero between passes.
 };
 

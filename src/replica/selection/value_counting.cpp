@@ -4,8 +4,8 @@
 
 #include "common/json.h"
 #include "common/passages/value_tally.h"
+#include "index/attributes/field_reader.h"
 #include "index/store/segment.h"
-#include "index/terms/field_reader.h"
 #include "replica/selection/stored_passages.h"
 
 namespace driftless {
@@ -27,9 +27,9 @@ class ValueCounter {
                          std::bind_front(&ValueTally::add_distinct_value, &tally_)) {}
 
   Status add_row(const SegmentView& view, uint32_t row) {
-    const Result<bool> has_other_groups = group_reader_.read_row(*view.terms, row);
+    const Result<bool> has_other_groups = group_reader_.read_row(*view.attributes, row);
     DRIFTLESS_RETURN_IF_ERROR(has_other_groups);
-    const Result<bool> has_other_values = distinct_reader_.read_row(*view.terms, row);
+    const Result<bool> has_other_values = distinct_reader_.read_row(*view.attributes, row);
     DRIFTLESS_RETURN_IF_ERROR(has_other_values);
     const RowLocation location{view.segment.get(), row};
     for (const uint32_t group : group_reader_.get_values()) {
@@ -111,9 +111,10 @@ class ValueCounter {
         continue;
       }
       for (const boost::json::value& value : view_elements(values)) {
-        for (const FieldTerms& field : extract_terms(format_json(boost::json::object{{name, value}}))) {
-          for (const std::string& term : field.terms) {
-            spellings.try_emplace(make_value_key(term).value_or(""), format_json(value));
+        for (const FieldAttributes& field :
+             extract_attributes(format_json(boost::json::object{{name, value}}))) {
+          for (const std::string& attribute : field.attributes) {
+            spellings.try_emplace(make_value_key(attribute).value_or(""), format_json(value));
           }
         }
       }

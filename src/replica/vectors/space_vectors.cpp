@@ -26,8 +26,8 @@ void count_stored_vectors(VectorSource source, size_t row_count) {
   counters.at(to_underlying(source))->Increment(static_cast<double>(row_count));
 }
 
-PreparedRow prepare_row(const VectorRow& row, RowTermsPointer terms) {
-  return {row.record->id, {row.record->version, row.record->text_hash}, row.vector, std::move(terms)};
+PreparedRow prepare_row(const VectorRow& row, RowAttributesPointer attributes) {
+  return {row.record->id, {row.record->version, row.record->text_hash}, row.vector, std::move(attributes)};
 }
 
 }  // namespace
@@ -192,7 +192,7 @@ void SpaceVectors::apply(std::span<const PassageChange> changes, LogPosition pos
       records.empty() ? std::vector<VectorRow>()
                       : compute_rows(*embedder, replica_->node.vector_cache, records, texts);
   CheckedRows checked = write_rows(rows, VectorSource::kWrite);
-  extract_row_terms(checked);
+  extract_row_attributes(checked);
 
   const Transaction transaction(*this);
   published_->retain_snapshot(position);
@@ -223,7 +223,7 @@ void SpaceVectors::store_rows(std::span<const VectorRow> rows, VectorSource sour
       return;
     }
   }
-  extract_row_terms(checked);
+  extract_row_attributes(checked);
   const MutexLock background_lock(background_mutex_);
   const Transaction transaction(*this);
   index_rows(checked, source);
@@ -279,14 +279,14 @@ SpaceVectors::CheckedRows SpaceVectors::write_rows(std::span<const VectorRow> ro
   return checked;
 }
 
-void SpaceVectors::extract_row_terms(CheckedRows& rows) {
+void SpaceVectors::extract_row_attributes(CheckedRows& rows) {
   const CheckedRow* previous = nullptr;
   for (CheckedRow& checked : rows) {
     if (checked.matches_digest) {
       const std::string& metadata = checked.row->record->metadata;
-      checked.terms = previous != nullptr && previous->row->record->metadata == metadata
-                          ? previous->terms
-                          : std::make_shared<const RowTerms>(extract_terms(metadata));
+      checked.attributes = previous != nullptr && previous->row->record->metadata == metadata
+                               ? previous->attributes
+                               : std::make_shared<const RowAttributes>(extract_attributes(metadata));
       previous = &checked;
     }
   }
@@ -305,7 +305,7 @@ void SpaceVectors::index_rows(const CheckedRows& rows, VectorSource source) {
   std::vector<PreparedRow> prepared;
   prepared.reserve(rows.size());
   std::vector<const PassageRecord*> damaged;
-  for (const auto& [row, matches_digest, terms] : rows) {
+  for (const auto& [row, matches_digest, attributes] : rows) {
     const PassageRecord& record = *row->record;
     if (source == VectorSource::kRewrite) {
       const std::optional<RowValues> indexed = index_.find(record.id);
@@ -317,7 +317,7 @@ void SpaceVectors::index_rows(const CheckedRows& rows, VectorSource source) {
       continue;
     }
     if (matches_digest) {
-      prepared.push_back(prepare_row(*row, terms));
+      prepared.push_back(prepare_row(*row, attributes));
     } else {
       damaged.push_back(&record);
     }
@@ -416,7 +416,7 @@ Result<size_t> SpaceVectors::check_versions(std::span<const Version> versions, D
   return damaged_count;
 }
 
-void SpaceVectors::check_next_term_tables() {
+void SpaceVectors::check_next_attribute_tables() {
   const auto rows = index_.find_damaged_rows();
   if (rows.empty()) {
     return;

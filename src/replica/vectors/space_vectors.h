@@ -67,8 +67,8 @@ class SpaceVectors : public std::enable_shared_from_this<SpaceVectors> {
   // number.
   [[nodiscard]] Result<size_t> check_versions(std::span<const Version> versions, Detector detector);
 
-  // Verifies some of the index's term tables, and queues the rows of damaged ones for repair.
-  void check_next_term_tables();
+  // Verifies some of the index's attribute tables, and queues the rows of damaged ones for repair.
+  void check_next_attribute_tables();
 
   void record_drift(const DriftEvidence& evidence);
   // A pending version has a wrong vector on disk. That is a new incident unless one is open.
@@ -92,13 +92,13 @@ class SpaceVectors : public std::enable_shared_from_this<SpaceVectors> {
   struct CheckedRow {
     const VectorRow* row = nullptr;
     bool matches_digest = false;
-    RowTermsPointer terms;
+    RowAttributesPointer attributes;
   };
   using CheckedRows = std::vector<CheckedRow>;
 
   // These require no lock.
   CheckedRows write_rows(std::span<const VectorRow> rows, VectorSource source);
-  static void extract_row_terms(CheckedRows& rows);
+  static void extract_row_attributes(CheckedRows& rows);
   // Removes the rows that it has restored.
   void restore_cleared_codes(CheckedRows& rows, VectorSource source);
   // vector must match the record's digest.

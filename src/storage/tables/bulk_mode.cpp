@@ -8,7 +8,7 @@
 namespace driftless {
 namespace {
 
-constexpr auto kTickInterval = std::chrono::milliseconds(50);
+constexpr auto kTimerInterval = std::chrono::milliseconds(50);
 constexpr auto kSampleInterval = std::chrono::seconds(1);
 // A burst lasts while each interval writes this much.
 constexpr uint64_t kMinBurstIntervalBytes = uint64_t{2} << 20;
@@ -25,9 +25,9 @@ BulkModeSwitch::~BulkModeSwitch() {
 void BulkModeSwitch::follow_writes() {
   set_thread_name("bulk-mode");
   const std::future<void> stopped = stop_signal_.get_future();
-  for (uint64_t tick = 1; stopped.wait_for(kTickInterval) == std::future_status::timeout; ++tick) {
+  for (uint64_t iteration = 1; stopped.wait_for(kTimerInterval) == std::future_status::timeout; ++iteration) {
     limit_transient_space();
-    if (tick % (kSampleInterval / kTickInterval) == 0) {
+    if (iteration % (kSampleInterval / kTimerInterval) == 0) {
       sample_write_rate();
     }
   }

@@ -10,7 +10,7 @@ namespace {
 // Returns "match", "no match" or "error" for a range on a field with this JSON value.
 std::string_view evaluate_range(std::string_view bounds, std::string_view value) {
   const Filter filter = parse_filter_text(fmt::format(R"({{"a":{{{}}}}})", bounds)).value();
-  const std::vector<FieldTerms> fields = extract_terms(fmt::format(R"({{"a":{}}})", value));
+  const std::vector<FieldAttributes> fields = extract_attributes(fmt::format(R"({{"a":{}}})", value));
   if (!check_range_is_decided(filter.conditions.at(0), "id", fields)) {
     return "error";
   }
@@ -94,8 +94,9 @@ TEST(DateTest, fails_instead_of_skipping_what_may_be_a_date) {
 
 TEST(DateTest, compares_a_document_id_as_text) {
   const Filter filter = parse_filter_text(R"({"document":"2024-03-01"})").value();
-  EXPECT_TRUE(filter.matches(extract_terms(R"({"document":"2024-03-01"})")));
-  EXPECT_FALSE(filter.matches(extract_terms(R"({"document":["2024-03-01T10:00","1 March 2024",20240301]})")));
+  EXPECT_TRUE(filter.matches(extract_attributes(R"({"document":"2024-03-01"})")));
+  EXPECT_FALSE(
+      filter.matches(extract_attributes(R"({"document":["2024-03-01T10:00","1 March 2024",20240301]})")));
   EXPECT_FALSE(apply_date_order("document", "01/03/2024", DateOrder::kDayMonthYear).value());
 }
 

@@ -12,7 +12,7 @@ namespace {
 using testing::HasSubstr;
 
 bool matches(std::string_view filter, std::string_view metadata) {
-  return parse_filter_text(filter).value().matches(extract_terms(metadata));
+  return parse_filter_text(filter).value().matches(extract_attributes(metadata));
 }
 
 bool matches_value(std::string_view name, std::string_view operand, std::string_view value) {
@@ -196,11 +196,11 @@ TEST(FilterTest, deny_hides_variants_that_equality_keeps_apart) {
   EXPECT_TRUE(matches_value(kDenyOperator, R"("m-12-3")", R"(["m-1-23","m-123"])"));
 }
 
-TEST(FilterTest, a_term_keeps_the_spelling_of_its_text_in_few_bytes) {
-  const auto make_term = [](const std::string& text) {
-    return extract_terms(format_json(boost::json::object{{"a", text}})).at(0).terms.at(0);
+TEST(FilterTest, an_attribute_keeps_the_spelling_of_its_text_in_few_bytes) {
+  const auto make_attribute = [](const std::string& text) {
+    return extract_attributes(format_json(boost::json::object{{"a", text}})).at(0).attributes.at(0);
   };
-  EXPECT_LE(make_term("client-11910").size(), std::string_view("client-11910").size() + 4);
+  EXPECT_LE(make_attribute("client-11910").size(), std::string_view("client-11910").size() + 4);
   constexpr std::array kParts{"x", "yyyy", "Z",    "7",      "-",      " ",
                               ".", "`",    "\x7f", "\u00e9", "\u00c9", "\u2019"};
   std::mt19937 random(1);
@@ -210,7 +210,7 @@ TEST(FilterTest, a_term_keeps_the_spelling_of_its_text_in_few_bytes) {
       text += kParts[random() % kParts.size()];
     }
     text.insert(random() % 2 == 0 ? 0 : text.size(), "q");
-    ASSERT_EQ(get_term_text(make_term(text)), text);
+    ASSERT_EQ(get_attribute_text(make_attribute(text)), text);
   }
 }
 

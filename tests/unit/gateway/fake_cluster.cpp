@@ -203,7 +203,7 @@ Result<proto::ScanResponse> FakeCluster::handle_scan(size_t node, const proto::S
     std::vector<std::pair<uint32_t, std::string>> hits;
     for (const auto& [id, passage] : state_.passages) {
       if (shards.contains(compute_shard(id, shard_count_)) &&
-          (query.filter_number() == 0 || filter.matches(extract_terms(passage.metadata())))) {
+          (query.filter_number() == 0 || filter.matches(extract_attributes(passage.metadata())))) {
         hits.emplace_back(
             scorer.compute_distance(state_.vectors.at(id)) / (behavior.halves_distances ? 2 : 1) +
                 state_.distance_errors[id],
@@ -251,7 +251,7 @@ Result<proto::FetchResponse> FakeCluster::handle_fetch(size_t node, const proto:
 Version FakeCluster::apply_mutation(const proto::Mutation& mutation, const Filter& access_filter) {
   const auto existing = state_.passages.find(mutation.id());
   if (existing != state_.passages.end() &&
-      !access_filter.matches(extract_terms(existing->second.metadata()))) {
+      !access_filter.matches(extract_attributes(existing->second.metadata()))) {
     return 0;
   }
   const Version version = ++state_.last_version;

@@ -7,7 +7,7 @@
 namespace driftless {
 namespace {
 
-// Tables with and without runs, list values, frequent and rare terms, and buffered rows.
+// Tables with and without runs, list values, frequent and rare attributes, and buffered rows.
 IndexSnapshotPointer build_snapshot(MirroredIndex& mirrored) {
   std::mt19937_64 random(1);
   std::string metadata;
@@ -45,7 +45,7 @@ TEST(NarrowFilterTest, lists_each_accepted_row_once_or_declines_a_wide_filter) {
       const Filter filter = parse_filter_text(text).value();
       std::vector<std::string> expected_ids;
       for (const auto& [id, row] : mirrored.reference) {
-        if (filter.matches(row.terms)) {
+        if (filter.matches(row.attributes)) {
           expected_ids.push_back(id);
         }
       }

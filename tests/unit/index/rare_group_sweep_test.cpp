@@ -26,7 +26,7 @@ size_t offer_near_rows(Search& search) {
     for (uint32_t row = 0; row < view.row_count; ++row) {
       const int32_t distance = search.compute_distances(segment, {&row, 1}, cost).front();
       if (distance <= search.collector.get_max_distance() && is_row_visible(view, row) &&
-          view.terms->matches_filter(*search.query.filter, row, cost)) {
+          view.attributes->matches_filter(*search.query.filter, row, cost)) {
         search.collector.offer_row(distance, view, row, cost);
         ++offer_count;
       }

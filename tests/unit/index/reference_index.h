@@ -25,7 +25,7 @@ inline EncodedVector encode_code(const Code& code) {
 struct ReferenceRow {
   RowValues values;
   EncodedVector vector;
-  std::vector<FieldTerms> terms;
+  std::vector<FieldAttributes> attributes;
   std::string metadata;
 };
 using ReferenceIndex = std::map<std::string, ReferenceRow>;
@@ -55,16 +55,16 @@ inline IndexHits collapse_hits(const IndexHits& hits, const IndexQuery& query) {
 // hits are in the order of results.
 inline IndexHits group_hits(const IndexHits& hits, const ReferenceIndex& rows, const IndexQuery& query) {
   IndexHits groups;
-  std::set<FieldTerms> seen_values;
+  std::set<FieldAttributes> seen_values;
   for (IndexHit hit : hits) {
-    const std::vector<FieldTerms>& fields = rows.at(hit.id).terms;
-    if (const auto field = std::ranges::find(fields, query.group_field, &FieldTerms::field);
+    const std::vector<FieldAttributes>& fields = rows.at(hit.id).attributes;
+    if (const auto field = std::ranges::find(fields, query.group_field, &FieldAttributes::field);
         field != fields.end()) {
       if (!seen_values.insert(*field).second) {
         continue;
       }
-      for (const std::string& term : field->terms) {
-        hit.group_key += hash_term(term);
+      for (const std::string& attribute : field->attributes) {
+        hit.group_key += hash_attribute(attribute);
       }
     }
     groups.push_back(hit);
@@ -79,7 +79,7 @@ inline IndexHits search_reference(const ReferenceIndex& rows, const IndexQuery& 
   IndexHits hits;
   for (const auto& [id, row] : rows) {
     const uint32_t distance = scorer.compute_distance(row.vector);
-    if (distance <= query.max_distance && (!query.filter || query.filter->matches(row.terms))) {
+    if (distance <= query.max_distance && (!query.filter || query.filter->matches(row.attributes))) {
       hits.push_back({distance, id, row.values.version, row.values.text_hash});
     }
   }
@@ -106,7 +106,7 @@ struct MirroredIndex {
            uint64_t text_variant = 0) {
     const RowValues values{++last_version, hash_bytes(vector, text_variant)};
     index.put({id, values, vector, metadata});
-    reference[id] = {values, vector, extract_terms(metadata), metadata};
+    reference[id] = {values, vector, extract_attributes(metadata), metadata};
   }
 
   void erase(const std::string& id) {

@@ -68,7 +68,7 @@ TEST(SelectionTest, pages_skip_segments_without_losing_rows_that_are_written_mea
     ASSERT_EQ(page.size(), 20);
     auto expected = mirrored.reference.upper_bound(after_id);
     for (const SelectedRow& row : page) {
-      while (!filter.matches(expected->second.terms)) {
+      while (!filter.matches(expected->second.attributes)) {
         ++expected;
       }
       ASSERT_EQ(row.id, expected++->first);

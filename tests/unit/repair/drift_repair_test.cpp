@@ -3,7 +3,7 @@
 #include <random>
 
 #include "index/selection.h"
-#include "unit/index/term_test_peer.h"
+#include "unit/index/attribute_test_peer.h"
 #include "unit/repair/test_shard.h"
 
 namespace driftless {
@@ -185,11 +185,11 @@ TEST(VectorReplica, background_scrub_repairs_metadata_that_changes_in_memory) {
       EXPECT_TRUE(shard.wait_until_exact());
       return shard.get_node().replica->acquire_snapshot(get_reference_space()).value().index;
     };
-    const TermIndex::Pointer terms = get_snapshot()->get_segments().at(0).terms;
+    const AttributeIndex::Pointer attributes = get_snapshot()->get_segments().at(0).attributes;
     if (is_buffered) {
-      TermTestPeer::flip_buffered_term_bit(*terms);
+      AttributeTestPeer::flip_buffered_attribute_bit(*attributes);
     } else {
-      TermTestPeer::flip_posting_bit(*terms->get_parts()[0].table);
+      AttributeTestPeer::flip_posting_bit(*attributes->get_parts()[0].table);
     }
 
     const proto::DriftIncident incident = shard.wait_for_repair();

@@ -29,7 +29,7 @@ from driftless.models import (
 from driftless.transport import Gateway, Request, Transport, encode_json
 
 # How much longer than timeout_ms a search waits for a gateway before it tries the next.
-SEARCH_TIMEOUT_MARGIN_S = 2.0
+SEARCH_GRACE_PERIOD_S = 2.0
 SELECTION_TIMEOUT_S = 120.0
 DOCUMENT_TIMEOUT_S = 120.0
 CHANGE_TIMEOUT_S = 600.0
@@ -115,7 +115,7 @@ class Client:
         options = {"filter": filter, "collapse": collapse or None, "rerank": rerank or None, "cursor": cursor}
         body = {"query": query, "k": k, "timeout_ms": timeout_ms} | encode_phrases(contains, excludes)
         body |= {name: value for name, value in options.items() if value is not None}
-        timeout_s = max(timeout_ms, 0) / 1000 + SEARCH_TIMEOUT_MARGIN_S
+        timeout_s = max(timeout_ms, 0) / 1000 + SEARCH_GRACE_PERIOD_S
         reply = self._transport.send_request(
             Request("POST", "/v1/search", encode_json(body), timeout_s=timeout_s)
         )

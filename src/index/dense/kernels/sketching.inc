@@ -22,9 +22,9 @@ template <int kStep = 1>
 template <int kStep = 1>
 [[DRIFTLESS_KERNEL]] inline Ints round_to_bytes(Floats values, Floats clamped_values, Floats& squared_errors) {
   // Adding this leaves the nearest multiple, divided by kStep, in the low bits of the mantissa.
-  constexpr float kRoundingTerm = 0x1.8p23F * kStep;
-  const Floats shifted = (kStep == 1 ? clamped_values : clamp_to_bytes<kStep>(clamped_values)) + kRoundingTerm;
-  const Floats errors = values - (shifted - kRoundingTerm);
+  constexpr float kRoundingOffset = 0x1.8p23F * kStep;
+  const Floats shifted = (kStep == 1 ? clamped_values : clamp_to_bytes<kStep>(clamped_values)) + kRoundingOffset;
+  const Floats errors = values - (shifted - kRoundingOffset);
   squared_errors += errors * errors;
   return Ints(UnsignedInts(shifted) * kStep) & 0xFF;
 }
@@ -76,20 +76,20 @@ struct SketchSummary {
 
 template <int kStep = 1>
 [[DRIFTLESS_KERNEL, gnu::always_inline]] inline SketchSummary summarize_sketches(const SketchInputs& inputs, size_t part) {
-  constexpr float kNormMargin = 0.99999F;
+  constexpr float kNormSafetyFactor = 0.99999F;
   const Floats residuals = clamp_to_bytes(compute_square_roots(select_maximum(load(inputs.squared_residuals, part), Floats{})) - kResidualShift);
   Floats squared_errors = load(inputs.fine_squared_errors, part);
   const Ints bytes = round_to_bytes<kStep>(residuals, residuals, squared_errors) << 24 >> 24;
-  return {bytes, load(inputs.fine_squared_norms, part) + bytes * bytes + truncate_floats(load(inputs.packed_squared_norms, part) * kNormMargin),
+  return {bytes, load(inputs.fine_squared_norms, part) + bytes * bytes + truncate_floats(load(inputs.packed_squared_norms, part) * kNormSafetyFactor),
           compute_square_roots(squared_errors) + load(inputs.arithmetic_errors, part)};
 }
 
 // Returns the greatest squared sketch distances of rows within the queries' radii.
 [[DRIFTLESS_KERNEL, gnu::always_inline]] inline Ints compute_limits(const SketchInputs& inputs, size_t part, Floats errors) {
-  constexpr float kLimitMargin = 1.0001F;
+  constexpr float kLimitSafetyFactor = 1.0001F;
   const Floats widened = load(inputs.radii, part) + errors;
   // Sketch distances are integers, so rounding down loses nothing.
-  return truncate_floats((widened * widened + 2 * load(inputs.product_errors, part)) * kLimitMargin);
+  return truncate_floats((widened * widened + 2 * load(inputs.product_errors, part)) * kLimitSafetyFactor);
 }
 
 [[DRIFTLESS_KERNEL, gnu::always_inline]] inline Ints compute_min_scores(const SketchInputs& inputs, size_t part, const SketchSummary& sketches, Ints limits) {

@@ -1,4 +1,4 @@
-# Term tables
+# Attribute tables
 
 This replaces the design of [range-filters.md](range-filters.md).
 
@@ -6,10 +6,10 @@ This replaces the design of [range-filters.md](range-filters.md).
 
 | Fault | Effect |
 |---|---|
-| Every term held a copy of its field's name | A write of 4.6 MiB exceeded a cap of 3 GiB on every replica, also after restarts |
-| The writer sorted a full segment's terms | With 100 values a passage, the shard was excluded for 4 s |
+| Every attribute held a copy of its field's name | A write of 4.6 MiB exceeded a cap of 3 GiB on every replica, also after restarts |
+| The writer sorted a full segment's attributes | With 100 values a passage, the shard was excluded for 4 s |
 | A filter ran to its end under a lock that writes need | 10,000 ranges blocked all searches for 20 s |
-| Nothing verified the terms | A flipped bit could show a passage through a wall |
+| Nothing verified the attributes | A flipped bit could show a passage through a wall |
 
 Also, 30% of the mixed searches have a filter that never recurs, so the cache of bitmaps was of no use to them.
 
@@ -26,12 +26,12 @@ condition of one table at a time.
 | Filters as masks in layout order | Not built. It needs 4 more bytes a row, for an estimated 4% of the mixed cost. |
 | Tables with one entry per row | Setting and counting bits took 112 µs per mixed search. Rows of one contract share a word, so each store waited for the one before. |
 | That, with eight interleaved parts of each posting list | 108 µs against 132, on a busier host. Replaced by the next. |
-| **One entry per run of rows with equal terms** | 23 µs on such a host. With three smaller savings in rows and layouts, the node went from 1,597 to 1,463 MiB. |
+| **One entry per run of rows with equal attributes** | 23 µs on such a host. With three smaller savings in rows and layouts, the node went from 1,597 to 1,463 MiB. |
 | Comparing the accepted rows, against a pruned scan with their bitmap | At 2%, 1,120 against 970 searches/s. At 4%, 680 against 1,050. So the limit is one row in 40. |
 
 All figures are for 5 million passages of the mixed profile on four Zen 5 cores.
 
-A wide filter gets no bitmap, because testing the terms of the few near rows is cheaper. Metadata correlates with the text, so a sample
+A wide filter gets no bitmap, because testing the attributes of the few near rows is cheaper. Metadata correlates with the text, so a sample
 can mislead. A search therefore builds its bitmaps after all, once its tests have cost as much.
 
 ## What was left

@@ -1,24 +1,24 @@
-// The forward index of a term table: the ordinals of each run's terms.
+// The forward index of an attribute table: the ordinals of each run's attributes.
 #pragma once
 
-#include "index/terms/packed_array.h"
-#include "index/terms/row_bitmap.h"
-#include "index/terms/term_dictionary.h"
+#include "index/attributes/attribute_dictionary.h"
+#include "index/attributes/packed_array.h"
+#include "index/attributes/row_bitmap.h"
 
 namespace driftless {
 
-// Immutable. A field that many runs have gets a column, which holds each run's first term in that field. All
-// other terms are in one list per run.
+// Immutable. A field that many runs have gets a column, which holds each run's first attribute in that field.
+// All other attributes are in one list per run.
 class RunOrdinals {
  private:
   struct Column {
     OrdinalRange ordinals;
-    bool is_complete = true;  // No list has a term of the field.
-    PackedArray values;       // 0 without a term, or else the ordinal's offset in the field plus 1.
+    bool is_complete = true;  // No list has an attribute of the field.
+    PackedArray values;       // 0 without an attribute, or else the ordinal's offset in the field plus 1.
   };
 
  public:
-  // Reads the terms of consecutive fields.
+  // Reads the attributes of consecutive fields.
   class Reader {
    public:
     // ordinals are all those of the fields.
@@ -61,7 +61,7 @@ class RunOrdinals {
         column.values.prefetch_element(run);
       }
     }
-    bool may_have_several_terms() const { return reads_lists_ || columns_.size() > 1; }
+    bool may_have_several_attributes() const { return reads_lists_ || columns_.size() > 1; }
 
     // Returns how many array elements those two methods read at most.
     size_t count_reads(uint32_t run) const { return columns_.size() + get_list(run).get_size(); }
@@ -83,7 +83,7 @@ class RunOrdinals {
 
   RunOrdinals() = default;
   // Run i has the ascending elements of ordinals from offsets[i] up to offsets[i + 1].
-  RunOrdinals(std::span<const TermDictionary::FieldInput> fields, std::span<const uint32_t> offsets,
+  RunOrdinals(std::span<const AttributeDictionary::FieldInput> fields, std::span<const uint32_t> offsets,
               std::span<const uint32_t> ordinals);
 
   void prefetch_columns() const {

@@ -1,20 +1,21 @@
-#include "index/terms/field_reader.h"
+#include "index/attributes/field_reader.h"
 
 #include <algorithm>
 
 namespace driftless {
 
-Result<bool> FieldReader::read_row(const TermIndex& index, uint32_t row) {
+Result<bool> FieldReader::read_row(const AttributeIndex& index, uint32_t row) {
   if (field_.empty()) {
     return false;
   }
-  if (const TermIndex::Part* part = index.find_part(row); part == nullptr) {
+  if (const AttributeIndex::Part* part = index.find_part(row); part == nullptr) {
     run_.reset();
     values_.clear();
-    const RowTerms& fields = *(*index.buffer_)[row - index.first_buffered_row_];
-    if (const auto field = std::ranges::find(fields, field_, &FieldTerms::field); field != fields.end()) {
-      for (const std::string& term : field->terms) {
-        values_.push_back(number_term(term));
+    const RowAttributes& fields = *(*index.buffer_)[row - index.first_buffered_row_];
+    if (const auto field = std::ranges::find(fields, field_, &FieldAttributes::field);
+        field != fields.end()) {
+      for (const std::string& attribute : field->attributes) {
+        values_.push_back(number_attribute(attribute));
       }
     }
   } else if (part->table->is_damaged()) {
@@ -35,7 +36,7 @@ Result<bool> FieldReader::read_row(const TermIndex& index, uint32_t row) {
   return status_.map([] { return true; });
 }
 
-void FieldReader::open_table(const TermTable& table) {
+void FieldReader::open_table(const AttributeTable& table) {
   const OrdinalRange fields = table.dictionary_.find_field(field_);
   const OrdinalRange ordinals = table.dictionary_.get_ordinals(fields);
   table_ = &table;
@@ -50,15 +51,16 @@ void FieldReader::read_run(uint32_t run) {
   reader_->visit_ordinals(run, [&](uint32_t ordinal) {
     uint32_t& value = values_by_ordinal_[ordinal - first_ordinal_];
     if (value == kNotDecoded) {
-      table_->visit_term(ordinal,
-                         [&](uint32_t /*field*/, std::string_view term) { value = number_term(term); });
+      table_->visit_attribute(ordinal, [&](uint32_t /*field*/, std::string_view attribute) {
+        value = number_attribute(attribute);
+      });
     }
     values_.push_back(value);
   });
 }
 
-uint32_t FieldReader::number_term(std::string_view term) {
-  const std::optional<std::string> key = make_value_key(term);
+uint32_t FieldReader::number_attribute(std::string_view attribute) {
+  const std::optional<std::string> key = make_value_key(attribute);
   const Result<uint32_t> value = key ? number_key_(*key) : kNoValue;
   if (!value) {
     status_ = tl::unexpected(value.error());

@@ -1,14 +1,14 @@
-#include "index/terms/term_index.h"
+#include "index/attributes/attribute_index.h"
 
 #include <gtest/gtest.h>
 
 #include <random>
 #include <set>
 
+#include "index/attributes/filter_evaluation.h"
 #include "index/selection.h"
-#include "index/terms/filter_evaluation.h"
+#include "unit/index/attribute_test_peer.h"
 #include "unit/index/reference_index.h"
-#include "unit/index/term_test_peer.h"
 
 namespace driftless {
 namespace {
@@ -17,8 +17,8 @@ uint64_t count_matches(const IndexSnapshot& snapshot, const Filter& filter) {
   return count_visible_rows(snapshot, select_rows(snapshot, filter, TimePoint::max()).value());
 }
 
-// Sparse and dense values, lists with repeated elements, mixed kinds, and rows without terms.
-RowTerms generate_terms(std::mt19937& random) {
+// Sparse and dense values, lists with repeated elements, mixed kinds, and rows without attributes.
+RowAttributes generate_attributes(std::mt19937& random) {
   if (random() % 20 == 0) {
     return {};
   }
@@ -26,23 +26,23 @@ RowTerms generate_terms(std::mt19937& random) {
   for (size_t count = random() % 4; count > 0; --count) {
     tags += fmt::format(",\"{}\"", std::array{"7", "7.0", "12", "x", "2020-01-01"}[random() % 5]);
   }
-  return extract_terms(
+  return extract_attributes(
       fmt::format(R"({{"office":"{}","amount":{},"signed":"20{:02}-0{}-15","tags":[{}],"rare{}":1}})",
                   random() % 3 == 0 ? "" : "paris", static_cast<int>(random() % 6000) - 3000, random() % 30,
                   1 + random() % 9, tags, random() % 8));
 }
 
-void merge_tables(TermIndexWriter& writer, double min_growth) {
+void merge_tables(AttributeIndexWriter& writer, double min_growth) {
   for (auto tables = writer.get_index()->plan_merge(min_growth); !tables.empty();
        tables = writer.get_index()->plan_merge(min_growth)) {
-    writer.replace_tables(tables, TermTable::concatenate_tables(tables));
+    writer.replace_tables(tables, AttributeTable::concatenate_tables(tables));
   }
 }
 
-void expect_index_equals_rows(const TermIndex& index, std::span<const RowTerms> rows) {
+void expect_index_equals_rows(const AttributeIndex& index, std::span<const RowAttributes> rows) {
   WorkCost cost{};
   for (uint32_t row = 0; row < rows.size(); ++row) {
-    ASSERT_EQ(index.get_terms(row), rows[row]);
+    ASSERT_EQ(index.get_attributes(row), rows[row]);
   }
   for (const char* text :
        {"", R"({"office": ""})", R"({"office": {"none_of": ["paris", "rome"]}})", R"({"absent": 1})",
@@ -71,18 +71,18 @@ void expect_index_equals_rows(const TermIndex& index, std::span<const RowTerms> 
   }
 }
 
-// The parameter is the mean number of consecutive rows with equal terms.
-class TermRunTest : public testing::TestWithParam<uint32_t> {};
-INSTANTIATE_TEST_SUITE_P(RunLengths, TermRunTest, testing::Values(1, 3, 50));
+// The parameter is the mean number of consecutive rows with equal attributes.
+class AttributeRunTest : public testing::TestWithParam<uint32_t> {};
+INSTANTIATE_TEST_SUITE_P(RunLengths, AttributeRunTest, testing::Values(1, 3, 50));
 
-TEST_P(TermRunTest, every_version_equals_filter_on_each_row) {
+TEST_P(AttributeRunTest, every_version_equals_filter_on_each_row) {
   std::mt19937 random(1);
-  std::vector<RowTerms> rows;
-  std::vector<std::pair<TermIndex::Pointer, size_t>> versions;
-  TermIndexWriter writer;
+  std::vector<RowAttributes> rows;
+  std::vector<std::pair<AttributeIndex::Pointer, size_t>> versions;
+  AttributeIndexWriter writer;
   while (rows.size() < 65536) {
-    writer.append_row(std::make_shared<const RowTerms>(rows.emplace_back(
-        rows.empty() || random() % GetParam() == 0 ? generate_terms(random) : rows.back())));
+    writer.append_row(std::make_shared<const RowAttributes>(rows.emplace_back(
+        rows.empty() || random() % GetParam() == 0 ? generate_attributes(random) : rows.back())));
     if (random() % 300 == 0) {
       writer.flush_buffer();
     }
@@ -102,33 +102,35 @@ TEST_P(TermRunTest, every_version_equals_filter_on_each_row) {
   }
 }
 
-// Few distinct bytes make long common prefixes, equal sort keys, and terms that are prefixes of others.
-TEST(TermIndexTest, dictionary_finds_the_same_terms_as_a_sorted_array) {
+// Few distinct bytes make long common prefixes, equal sort keys, and attributes that are prefixes of others.
+TEST(AttributeIndexTest, dictionary_finds_the_same_attributes_as_a_sorted_array) {
   std::mt19937 random(1);
   for (int round = 0; round < 200; ++round) {
-    const auto generate_term = [&] {
-      std::string term = std::string(round % 3, 'a') + std::string(random() % 2 * (round % 5) * 50, '\xFF');
+    const auto generate_attribute = [&] {
+      std::string attribute =
+          std::string(round % 3, 'a') + std::string(random() % 2 * (round % 5) * 50, '\xFF');
       for (size_t length = random() % 12; length > 0; --length) {
-        term += std::array{'\0', 'a', '\xFF'}[random() % 3];
+        attribute += std::array{'\0', 'a', '\xFF'}[random() % 3];
       }
-      return term;
+      return attribute;
     };
-    std::set<std::string> distinct_terms;
-    std::generate_n(std::inserter(distinct_terms, distinct_terms.end()), 1 + round * 2, generate_term);
-    const std::vector<std::string_view> terms(distinct_terms.begin(), distinct_terms.end());
+    std::set<std::string> distinct_attributes;
+    std::generate_n(std::inserter(distinct_attributes, distinct_attributes.end()), 1 + round * 2,
+                    generate_attribute);
+    const std::vector<std::string_view> attributes(distinct_attributes.begin(), distinct_attributes.end());
     std::vector<uint32_t> posting_offsets = {0};
-    while (posting_offsets.size() <= terms.size()) {
+    while (posting_offsets.size() <= attributes.size()) {
       posting_offsets.push_back(posting_offsets.back() + 1 + random() % 2 * 300);
     }
-    const TermDictionary dictionary({{{"field", {0, static_cast<uint32_t>(terms.size())}}}}, terms,
-                                    posting_offsets);
+    const AttributeDictionary dictionary({{{"field", {0, static_cast<uint32_t>(attributes.size())}}}},
+                                         attributes, posting_offsets);
     for (int lookup = 0; lookup < 100; ++lookup) {
       const auto [begin, end] =
-          std::ranges::minmax({generate_term().substr(0, random() % 300), generate_term()});
-      const uint32_t first = std::ranges::lower_bound(terms, begin) - terms.begin();
-      const uint32_t last = std::ranges::lower_bound(terms, end) - terms.begin();
-      std::vector<TermRange> ranges;
-      dictionary.find_terms(0, {{{begin, end}}}, ranges);
+          std::ranges::minmax({generate_attribute().substr(0, random() % 300), generate_attribute()});
+      const uint32_t first = std::ranges::lower_bound(attributes, begin) - attributes.begin();
+      const uint32_t last = std::ranges::lower_bound(attributes, end) - attributes.begin();
+      std::vector<AttributeRange> ranges;
+      dictionary.find_attributes(0, {{{begin, end}}}, ranges);
       ASSERT_EQ(ranges.size(), first < last ? 1 : 0);
       for (const auto [ordinals, postings] : ranges) {
         ASSERT_EQ(std::tie(ordinals.begin, ordinals.end, postings.begin, postings.end),
@@ -138,7 +140,7 @@ TEST(TermIndexTest, dictionary_finds_the_same_terms_as_a_sorted_array) {
   }
 }
 
-TEST(TermIndexTest, only_filters_make_a_few_new_rows_join_the_large_table) {
+TEST(AttributeIndexTest, only_filters_make_a_few_new_rows_join_the_large_table) {
   ShardIndex index(SpaceId{1}, {.defers_layouts_during_load = false});
   const auto put_rows = [&](size_t row_count) {
     while (index.get_row_count() < row_count) {
@@ -152,7 +154,7 @@ TEST(TermIndexTest, only_filters_make_a_few_new_rows_join_the_large_table) {
   const auto run_maintenance = [&] {
     while (index.run_maintenance_step()) {
     }
-    return index.get_snapshot()->get_segments().at(0).terms;
+    return index.get_snapshot()->get_segments().at(0).attributes;
   };
   const auto run_filters = [&](int filter_count) {
     for (const auto filter = make_filter(R"({"matter":1})"); filter_count > 0; --filter_count) {
@@ -170,27 +172,27 @@ TEST(TermIndexTest, only_filters_make_a_few_new_rows_join_the_large_table) {
   EXPECT_EQ(run_maintenance()->get_parts().size(), 1);
 }
 
-TEST(TermIndexTest, memory_is_proportional_to_metadata_with_long_names_and_lists) {
+TEST(AttributeIndexTest, memory_is_proportional_to_metadata_with_long_names_and_lists) {
   std::string values = "0";
   for (int value = 1; value < 1800; ++value) {
     values += fmt::format(",{}", value);
   }
-  TermIndexWriter writer;
+  AttributeIndexWriter writer;
   size_t input_bytes = 0;
   for (int row = 0; row < 40; ++row) {
     const std::string metadata = fmt::format(R"({{"{:08000}":[{}]}})", row, values);
     input_bytes += metadata.size();
-    writer.append_row(std::make_shared<const RowTerms>(extract_terms(metadata)));
+    writer.append_row(std::make_shared<const RowAttributes>(extract_attributes(metadata)));
   }
   size_t table_bytes = 0;
-  for (const TermIndex::Part& part : writer.get_index()->get_parts()) {
+  for (const AttributeIndex::Part& part : writer.get_index()->get_parts()) {
     table_bytes += part.table->get_size_bytes();
   }
   EXPECT_GT(writer.get_index()->get_first_buffered_row(), 35);
   EXPECT_LT(table_bytes, 5 * input_bytes);
 }
 
-TEST(TermIndexTest, damaged_table_passes_no_wall_and_names_its_rows) {
+TEST(AttributeIndexTest, damaged_table_passes_no_wall_and_names_its_rows) {
   MirroredIndex mirrored({.segment_capacity = 100});
   for (int row = 0; row < 150; ++row) {
     mirrored.put(std::to_string(row), kZeroVector, fmt::format(R"({{"matter":{}}})", row % 50));
@@ -204,8 +206,8 @@ TEST(TermIndexTest, damaged_table_passes_no_wall_and_names_its_rows) {
   for (int segment = 0; segment < 2; ++segment) {
     EXPECT_TRUE(mirrored.index.find_damaged_rows().empty());
   }
-  TermTestPeer::flip_posting_bit(
-      *mirrored.index.get_snapshot()->get_segments()[0].terms->get_parts()[0].table);
+  AttributeTestPeer::flip_posting_bit(
+      *mirrored.index.get_snapshot()->get_segments()[0].attributes->get_parts()[0].table);
   EXPECT_EQ(mirrored.index.find_damaged_rows().size(), 99);
   EXPECT_EQ(count_visible_rows(), 49);
 }

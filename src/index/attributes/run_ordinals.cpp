@@ -1,30 +1,30 @@
-#include "index/terms/run_ordinals.h"
+#include "index/attributes/run_ordinals.h"
 
 namespace driftless {
 namespace {
 
-// A field gets a column if it has a term for at least one run in this many.
-constexpr size_t kMaxRunsPerColumnTerm = 3;
+// A field gets a column if it has an attribute for at least one run in this many.
+constexpr size_t kMaxRunsPerColumnAttribute = 3;
 constexpr uint32_t kNoColumn = UINT32_MAX;
 
 }  // namespace
 
-RunOrdinals::RunOrdinals(std::span<const TermDictionary::FieldInput> fields,
+RunOrdinals::RunOrdinals(std::span<const AttributeDictionary::FieldInput> fields,
                          std::span<const uint32_t> offsets, std::span<const uint32_t> ordinals) {
   const size_t run_count = offsets.size() - 1;
-  std::vector<uint32_t> term_fields;
+  std::vector<uint32_t> attribute_fields;
   for (uint32_t field = 0; field < fields.size(); ++field) {
-    term_fields.resize(fields[field].terms.end, field);
+    attribute_fields.resize(fields[field].attributes.end, field);
   }
   std::vector<uint32_t> occurrence_counts(fields.size());
   for (const uint32_t ordinal : ordinals) {
-    ++occurrence_counts[term_fields[ordinal]];
+    ++occurrence_counts[attribute_fields[ordinal]];
   }
   std::vector<uint32_t> field_columns(fields.size(), kNoColumn);
   for (uint32_t field = 0; field < fields.size(); ++field) {
-    if (occurrence_counts[field] * kMaxRunsPerColumnTerm >= run_count) {
+    if (occurrence_counts[field] * kMaxRunsPerColumnAttribute >= run_count) {
       field_columns[field] = columns_.size();
-      columns_.push_back({fields[field].terms});
+      columns_.push_back({fields[field].attributes});
     }
   }
   columns_.shrink_to_fit();
@@ -34,7 +34,7 @@ RunOrdinals::RunOrdinals(std::span<const TermDictionary::FieldInput> fields,
   std::vector<uint32_t> list_ordinals;
   for (size_t run = 0; run < run_count; ++run) {
     for (const uint32_t ordinal : ordinals.subspan(offsets[run], offsets[run + 1] - offsets[run])) {
-      if (const uint32_t column = field_columns[term_fields[ordinal]]; column != kNoColumn) {
+      if (const uint32_t column = field_columns[attribute_fields[ordinal]]; column != kNoColumn) {
         if (uint32_t& value = column_values[column * run_count + run]; value == 0) {
           value = ordinal - columns_[column].ordinals.begin + 1;
           continue;
@@ -74,12 +74,12 @@ RunOrdinals::Reader::Reader(const RunOrdinals& source, OrdinalRange ordinals)
   const auto begin = std::ranges::partition_point(
       source.columns_, [&](const Column& column) { return column.ordinals.begin < ordinals.begin; });
   auto end = begin;
-  uint32_t complete_term_count = 0;
+  uint32_t complete_attribute_count = 0;
   for (; end != source.columns_.end() && end->ordinals.begin < ordinals.end; ++end) {
-    complete_term_count += end->is_complete ? end->ordinals.get_size() : 0;
+    complete_attribute_count += end->is_complete ? end->ordinals.get_size() : 0;
   }
   columns_ = {begin, end};
-  reads_lists_ = complete_term_count < ordinals.get_size();
+  reads_lists_ = complete_attribute_count < ordinals.get_size();
 }
 
 }  // namespace driftless

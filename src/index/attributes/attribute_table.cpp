@@ -1,4 +1,4 @@
-#include "index/terms/term_table.h"
+#include "index/attributes/attribute_table.h"
 
 #include <absl/container/inlined_vector.h>
 
@@ -7,53 +7,56 @@
 namespace driftless {
 namespace {
 
-constexpr WorkCost kTermDecodingCost{100};
-constexpr WorkCost kTermHashCost{20};
+constexpr WorkCost kAttributeDecodingCost{100};
+constexpr WorkCost kAttributeHashCost{20};
 
 }  // namespace
 
-size_t TermTable::get_size_bytes() const {
+size_t AttributeTable::get_size_bytes() const {
   return runs_.get_size_bytes() + dictionary_.get_size_bytes() + run_ordinals_.get_size_bytes() +
          std::span(postings_).size_bytes();
 }
 
-void TermTable::visit_term(uint32_t ordinal,
-                           absl::FunctionRef<void(uint32_t field, std::string_view term)> visit) const {
-  const uint32_t field = dictionary_.find_field_of_term(ordinal);
-  dictionary_.visit_terms(field, {ordinal, ordinal + 1},
-                          [&](std::string_view term, const TermRange& /*range*/) { visit(field, term); });
+void AttributeTable::visit_attribute(
+    uint32_t ordinal, absl::FunctionRef<void(uint32_t field, std::string_view attribute)> visit) const {
+  const uint32_t field = dictionary_.find_field_of_attribute(ordinal);
+  dictionary_.visit_attributes(
+      field, {ordinal, ordinal + 1},
+      [&](std::string_view attribute, const AttributeRange& /*range*/) { visit(field, attribute); });
 }
 
-RowTerms TermTable::get_terms(uint32_t run) const {
+RowAttributes AttributeTable::get_attributes(uint32_t run) const {
   absl::InlinedVector<uint32_t, 16> ordinals;
   create_reader({0, dictionary_.get_field_count()}).visit_ordinals(run, [&](uint32_t ordinal) {
     ordinals.push_back(ordinal);
   });
   std::ranges::sort(ordinals);
-  RowTerms fields;
+  RowAttributes fields;
   for (std::optional<uint32_t> previous_field; const uint32_t ordinal : ordinals) {
-    visit_term(ordinal, [&](uint32_t field, std::string_view term) {
+    visit_attribute(ordinal, [&](uint32_t field, std::string_view attribute) {
       if (std::exchange(previous_field, field) != field) {
         fields.push_back({std::string(dictionary_.get_field_name(field))});
       }
-      fields.back().terms.emplace_back(term);
+      fields.back().attributes.emplace_back(attribute);
     });
   }
   return fields;
 }
 
-uint64_t TermTable::compute_group_key(std::string_view field, uint32_t run, WorkCost& cost) const {
+uint64_t AttributeTable::compute_group_key(std::string_view field, uint32_t run, WorkCost& cost) const {
   const RunOrdinals::Reader reader = create_reader(dictionary_.find_field(field));
   uint64_t key = 0;
   reader.visit_ordinals(run, [&](uint32_t ordinal) {
-    visit_term(ordinal, [&](uint32_t /*field*/, std::string_view term) { key += hash_term(term); });
-    cost += kTermDecodingCost;
+    visit_attribute(
+        ordinal, [&](uint32_t /*field*/, std::string_view attribute) { key += hash_attribute(attribute); });
+    cost += kAttributeDecodingCost;
   });
   cost += WorkCost(reader.count_reads(run));
   return key;
 }
 
-void TermTable::compute_group_keys(std::string_view field, std::span<uint64_t> keys, WorkCost& cost) const {
+void AttributeTable::compute_group_keys(std::string_view field, std::span<uint64_t> keys,
+                                        WorkCost& cost) const {
   const OrdinalRange fields = dictionary_.find_field(field);
   if (fields.get_size() == 0) {
     return;
@@ -61,74 +64,77 @@ void TermTable::compute_group_keys(std::string_view field, std::span<uint64_t> k
   const OrdinalRange ordinals = dictionary_.get_ordinals(fields);
   std::vector<uint64_t> hashes;
   hashes.reserve(ordinals.get_size());
-  dictionary_.visit_terms(fields.begin, ordinals, [&](std::string_view term, const TermRange& /*range*/) {
-    hashes.push_back(hash_term(term));
-  });
+  dictionary_.visit_attributes(fields.begin, ordinals,
+                               [&](std::string_view attribute, const AttributeRange& /*range*/) {
+                                 hashes.push_back(hash_attribute(attribute));
+                               });
   const RunOrdinals::Reader reader = create_reader(fields);
   for (uint32_t run = 0; run < runs_.get_run_count(); ++run) {
     uint64_t key = 0;
     reader.visit_ordinals(run, [&](uint32_t ordinal) { key += hashes[ordinal - ordinals.begin]; });
     std::fill(keys.begin() + runs_.get_first_row(run), keys.begin() + runs_.get_first_row(run + 1), key);
   }
-  cost += kTermHashCost * hashes.size() +
+  cost += kAttributeHashCost * hashes.size() +
           WorkCost(get_row_count() + runs_.get_run_count() * reader.count_mean_reads());
 }
 
-bool TermTable::satisfies_condition(const Condition& condition, uint32_t run, WorkCost& cost) const {
+bool AttributeTable::satisfies_condition(const Condition& condition, uint32_t run, WorkCost& cost) const {
   const OrdinalRange fields = dictionary_.find_fields(condition.fields);
   const RunOrdinals::Reader reader = create_reader(fields);
   cost += WorkCost(reader.count_reads(run));
   return condition.negated != reader.find_ordinal(run, [&](uint32_t ordinal) {
-    cost += kTermDecodingCost;
-    const uint32_t field = fields.get_size() == 1 ? fields.begin : dictionary_.find_field_of_term(ordinal);
+    cost += kAttributeDecodingCost;
+    const uint32_t field =
+        fields.get_size() == 1 ? fields.begin : dictionary_.find_field_of_attribute(ordinal);
     bool is_match = false;
     if (dictionary_.may_be_in_intervals(field, ordinal, condition.intervals)) {
-      dictionary_.visit_terms(field, {ordinal, ordinal + 1},
-                              [&](std::string_view term, const TermRange& /*range*/) {
-                                is_match = condition.matches_term(term);
-                              });
+      dictionary_.visit_attributes(field, {ordinal, ordinal + 1},
+                                   [&](std::string_view attribute, const AttributeRange& /*range*/) {
+                                     is_match = condition.matches_attribute(attribute);
+                                   });
     }
     return is_match;
   });
 }
 
-RunOrdinals::Reader TermTable::create_reader(const Condition& condition) const {
+RunOrdinals::Reader AttributeTable::create_reader(const Condition& condition) const {
   return create_reader(dictionary_.find_fields(condition.fields));
 }
 
-void TermTable::find_terms(const Condition& condition, std::vector<TermRange>& terms) const {
+void AttributeTable::find_attributes(const Condition& condition,
+                                     std::vector<AttributeRange>& attributes) const {
   const OrdinalRange fields = dictionary_.find_fields(condition.fields);
   for (uint32_t field = fields.begin; field < fields.end; ++field) {
-    dictionary_.find_terms(field, condition.intervals, terms);
+    dictionary_.find_attributes(field, condition.intervals, attributes);
   }
 }
 
-void TermTable::prefetch_lookups(std::span<const TermTable* const> tables, const Filter& filter) {
+void AttributeTable::prefetch_lookups(std::span<const AttributeTable* const> tables, const Filter& filter) {
   // Further lookups in a table find most of their cache lines loaded.
   constexpr size_t kMaxSearchesPerTable = 12;
-  for (const TermTable* table : tables) {
-    prefetch_bytes(table, sizeof(TermTable));
+  for (const AttributeTable* table : tables) {
+    prefetch_bytes(table, sizeof(AttributeTable));
   }
-  for (const TermTable* table : tables) {
+  for (const AttributeTable* table : tables) {
     table->dictionary_.prefetch_fields();
   }
-  std::vector<std::pair<const TermTable*, TermDictionary::BlockSearch>> searches;
+  std::vector<std::pair<const AttributeTable*, AttributeDictionary::BlockSearch>> searches;
   searches.reserve(tables.size() * kMaxSearchesPerTable);
-  for (const TermTable* table : tables) {
+  for (const AttributeTable* table : tables) {
     const size_t max_count = searches.size() + kMaxSearchesPerTable;
     for (const Condition& condition : filter.conditions) {
       const OrdinalRange fields =
           table->is_damaged() ? OrdinalRange() : table->dictionary_.find_fields(condition.fields);
-      for (const TermInterval& interval : condition.intervals) {
+      for (const AttributeInterval& interval : condition.intervals) {
         if (fields.get_size() == 0 || searches.size() >= max_count) {
           break;
         }
-        searches.emplace_back(table,
-                              TermDictionary::BlockSearch(table->dictionary_, fields.begin, interval.begin));
+        searches.emplace_back(
+            table, AttributeDictionary::BlockSearch(table->dictionary_, fields.begin, interval.begin));
         // The interval of one value ends in the block where it begins.
         if (!interval.end.starts_with(interval.begin)) {
-          searches.emplace_back(table,
-                                TermDictionary::BlockSearch(table->dictionary_, fields.begin, interval.end));
+          searches.emplace_back(
+              table, AttributeDictionary::BlockSearch(table->dictionary_, fields.begin, interval.end));
         }
       }
     }
@@ -144,11 +150,11 @@ void TermTable::prefetch_lookups(std::span<const TermTable* const> tables, const
   }
 }
 
-void TermTable::prefetch_tests(std::span<const TableRow> rows, const Filter& filter) {
+void AttributeTable::prefetch_tests(std::span<const TableRow> rows, const Filter& filter) {
   // Few rows pass these, and so reach a later one.
   constexpr size_t kMaxConditionCount = 2;
   struct Test {
-    const TermDictionary* dictionary;
+    const AttributeDictionary* dictionary;
     uint32_t field;
     uint32_t run;
     RunOrdinals::Reader reader;
@@ -175,9 +181,9 @@ void TermTable::prefetch_tests(std::span<const TableRow> rows, const Filter& fil
   }
 }
 
-void TermTable::insert_runs(const TermRange& terms, RowBitmap& runs) const {
+void AttributeTable::insert_runs(const AttributeRange& attributes, RowBitmap& runs) const {
   const std::span postings(postings_);
-  auto [begin, end] = terms.postings;
+  auto [begin, end] = attributes.postings;
   if (end - begin >= get_bitmap_length()) {
     for (auto bitmap = std::ranges::lower_bound(bitmap_offsets_, begin);
          bitmap != bitmap_offsets_.end() && *bitmap < end; ++bitmap) {
@@ -189,13 +195,13 @@ void TermTable::insert_runs(const TermRange& terms, RowBitmap& runs) const {
   runs.insert_rows(postings.subspan(begin, end - begin));
 }
 
-uint64_t TermTable::compute_checksum() const {
+uint64_t AttributeTable::compute_checksum() const {
   const uint64_t checksum =
       run_ordinals_.compute_checksum(dictionary_.compute_checksum(runs_.compute_checksum()));
   return hash_elements(postings_, hash_elements(bitmap_offsets_, checksum));
 }
 
-bool TermTable::verify_checksum() const {
+bool AttributeTable::verify_checksum() const {
   if (compute_checksum() != checksum_) {
     is_damaged_.store(true, std::memory_order_relaxed);
   }

@@ -1,4 +1,4 @@
-// The metadata of consecutive rows, in immutable arrays: from term to runs, and from run to terms.
+// The metadata of consecutive rows, in immutable arrays: from attribute to runs, and from run to attributes.
 #pragma once
 
 #include <atomic>
@@ -7,32 +7,32 @@
 #include <vector>
 
 #include "common/passages/filter.h"
-#include "index/terms/row_runs.h"
-#include "index/terms/run_ordinals.h"
+#include "index/attributes/row_runs.h"
+#include "index/attributes/run_ordinals.h"
 #include "index/work_cost.h"
 
 namespace driftless {
 
-using RowTerms = std::vector<FieldTerms>;
-// Consecutive passages of a document have equal metadata, whose terms are extracted and looked up once.
-using RowTermsPointer = std::shared_ptr<const RowTerms>;
+using RowAttributes = std::vector<FieldAttributes>;
+// Consecutive passages of a document have equal metadata, whose attributes are extracted and looked up once.
+using RowAttributesPointer = std::shared_ptr<const RowAttributes>;
 
-// Thread-safe. A field name is stored once. A distinct term takes 3 bytes plus those in which it differs from
-// its predecessor, and each run that has it 2 to 4.
-class TermTable {
+// Thread-safe. A field name is stored once. A distinct attribute takes 3 bytes plus those in which it differs
+// from its predecessor, and each run that has it 2 to 4.
+class AttributeTable {
  public:
-  using Pointer = std::shared_ptr<const TermTable>;
+  using Pointer = std::shared_ptr<const AttributeTable>;
 
   // Both take 1 to 65,536 rows.
-  static Pointer build_from_rows(std::span<const RowTermsPointer> rows);
+  static Pointer build_from_rows(std::span<const RowAttributesPointer> rows);
   static Pointer concatenate_tables(std::span<const Pointer> tables);
 
-  // Loads what find_terms() will read for the filter into the cache, with the misses of all tables
+  // Loads what find_attributes() will read for the filter into the cache, with the misses of all tables
   // overlapping.
-  static void prefetch_lookups(std::span<const TermTable* const> tables, const Filter& filter);
+  static void prefetch_lookups(std::span<const AttributeTable* const> tables, const Filter& filter);
 
   struct TableRow {
-    const TermTable* table;
+    const AttributeTable* table;
     uint32_t row;
   };
   // The same for what satisfies_condition() will read for the filter's first conditions.
@@ -44,23 +44,23 @@ class TermTable {
   // The time and the memory of a concatenation are proportional to this.
   size_t get_decoded_size_bytes() const { return decoded_size_bytes_; }
 
-  RowTerms get_terms(uint32_t run) const;
-  // Returns the wrapping sum of hash_term() over the run's terms in field.
+  RowAttributes get_attributes(uint32_t run) const;
+  // Returns the wrapping sum of hash_attribute() over the run's attributes in field.
   uint64_t compute_group_key(std::string_view field, uint32_t run, WorkCost& cost) const;
   // Sets the element of each row to that sum.
   void compute_group_keys(std::string_view field, std::span<uint64_t> keys, WorkCost& cost) const;
   bool satisfies_condition(const Condition& condition, uint32_t run, WorkCost& cost) const;
 
-  // Appends the terms in the fields and intervals of condition, in order.
-  void find_terms(const Condition& condition, std::vector<TermRange>& terms) const;
+  // Appends the attributes in the fields and intervals of condition, in order.
+  void find_attributes(const Condition& condition, std::vector<AttributeRange>& attributes) const;
   RunOrdinals::Reader create_reader(const Condition& condition) const;
-  void prefetch_postings(const TermRange& terms) const {
+  void prefetch_postings(const AttributeRange& attributes) const {
     constexpr size_t kMaxPrefetchedBytes = 512;  // The processor detects a longer stream by itself.
-    prefetch_bytes(postings_.data() + terms.postings.begin,
-                   std::min(kMaxPrefetchedBytes, sizeof(uint16_t) * terms.postings.get_size()));
+    prefetch_bytes(postings_.data() + attributes.postings.begin,
+                   std::min(kMaxPrefetchedBytes, sizeof(uint16_t) * attributes.postings.get_size()));
   }
-  // Inserts the runs that have one of the terms.
-  void insert_runs(const TermRange& terms, RowBitmap& runs) const;
+  // Inserts the runs that have one of the attributes.
+  void insert_runs(const AttributeRange& attributes, RowBitmap& runs) const;
 
   // Compares the arrays with the checksum from their construction. After a mismatch, is_damaged() is true,
   // and the arrays must not be read.
@@ -70,27 +70,27 @@ class TermTable {
  private:
   friend class FieldReader;
   friend class TableBatch;
-  friend class TermTableBuilder;
-  friend class TermTestPeer;
+  friend class AttributeTableBuilder;
+  friend class AttributeTestPeer;
 
-  void visit_term(uint32_t ordinal,
-                  absl::FunctionRef<void(uint32_t field, std::string_view term)> visit) const;
+  void visit_attribute(uint32_t ordinal,
+                       absl::FunctionRef<void(uint32_t field, std::string_view attribute)> visit) const;
   RunOrdinals::Reader create_reader(OrdinalRange fields) const {
     return {run_ordinals_, dictionary_.get_ordinals(fields)};
   }
   // A posting list of this length is a bitmap. A shorter one holds run numbers.
   uint32_t get_bitmap_length() const { return runs_.get_run_count() / 16 + 2; }
-  bool has_bitmap(const TermRange& terms) const {
-    if (terms.postings.get_size() < get_bitmap_length()) {
+  bool has_bitmap(const AttributeRange& attributes) const {
+    if (attributes.postings.get_size() < get_bitmap_length()) {
       return false;
     }
-    const auto bitmap = std::ranges::lower_bound(bitmap_offsets_, terms.postings.begin);
-    return bitmap != bitmap_offsets_.end() && *bitmap < terms.postings.end;
+    const auto bitmap = std::ranges::lower_bound(bitmap_offsets_, attributes.postings.begin);
+    return bitmap != bitmap_offsets_.end() && *bitmap < attributes.postings.end;
   }
   uint64_t compute_checksum() const;
 
   mutable std::atomic<bool> is_damaged_ = false;
-  TermDictionary dictionary_;
+  AttributeDictionary dictionary_;
   std::vector<uint16_t> postings_;
   std::vector<uint32_t> bitmap_offsets_;  // Ascending: where the bitmaps begin in postings_.
   RowRuns runs_;

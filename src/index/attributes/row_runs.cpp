@@ -1,4 +1,4 @@
-#include "index/terms/row_runs.h"
+#include "index/attributes/row_runs.h"
 
 namespace driftless {
 

@@ -1,10 +1,10 @@
-// Evaluates a narrow filter on several term tables, with lists of runs instead of bitmaps.
+// Evaluates a narrow filter on several attribute tables, with lists of runs instead of bitmaps.
 //
 // One table costs a chain of dependent cache misses and little else. So each step runs for all tables before
 // the next, and prefetches what that one reads.
 #pragma once
 
-#include "index/terms/term_table.h"
+#include "index/attributes/attribute_table.h"
 
 namespace driftless {
 
@@ -13,7 +13,7 @@ class TableBatch {
  public:
   // The tables are not damaged, and outlive the next call. Returns how many runs select_runs() will list at
   // most. condition is not negated.
-  size_t look_up_condition(std::span<const TermTable* const> tables, const Condition& condition,
+  size_t look_up_condition(std::span<const AttributeTable* const> tables, const Condition& condition,
                            WorkCost& cost);
   // Selects the runs that satisfy that condition.
   void select_runs(WorkCost& cost);
@@ -26,7 +26,7 @@ class TableBatch {
  private:
   // A table that may still have accepted runs.
   struct Member {
-    const TermTable* table = nullptr;
+    const AttributeTable* table = nullptr;
     size_t table_index = 0;
     OrdinalRange fields;         // Of the current condition, like the next two.
     size_t first_search = 0;     // In searches_.
@@ -35,7 +35,7 @@ class TableBatch {
   };
 
   void find_ranges(const Condition& condition, WorkCost& cost);
-  std::span<const TermRange> get_ranges(const Member& member) const {
+  std::span<const AttributeRange> get_ranges(const Member& member) const {
     return std::span(ranges_).subspan(member.range_indexes.begin, member.range_indexes.get_size());
   }
   std::span<uint16_t> get_runs(const Member& member) {
@@ -43,8 +43,8 @@ class TableBatch {
   }
 
   std::vector<Member> members_;
-  std::vector<TermDictionary::BlockSearch> searches_;
-  std::vector<TermRange> ranges_;
+  std::vector<AttributeDictionary::BlockSearch> searches_;
+  std::vector<AttributeRange> ranges_;
   std::vector<uint16_t> runs_;
   std::vector<uint16_t> sort_buffer_;
 };

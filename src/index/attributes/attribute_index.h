@@ -1,26 +1,26 @@
-// The metadata of one segment: a sequence of term tables, and a short buffer of the newest rows.
+// The metadata of one segment: a sequence of attribute tables, and a short buffer of the newest rows.
 #pragma once
 
 #include <array>
 #include <memory>
 #include <vector>
 
-#include "index/terms/term_table.h"
-#include "index/terms/term_type_summary.h"
+#include "index/attributes/attribute_table.h"
+#include "index/attributes/attribute_type_summary.h"
 
 namespace driftless {
 
-// Readers take no lock. A change of the tables creates a new TermIndex, and an append writes only to an
+// Readers take no lock. A change of the tables creates a new AttributeIndex, and an append writes only to an
 // element of the buffer that no reader's row count covers yet.
-class TermIndex {
+class AttributeIndex {
  public:
-  using Pointer = std::shared_ptr<const TermIndex>;
+  using Pointer = std::shared_ptr<const AttributeIndex>;
 
   struct Part {
     uint32_t find_run(uint32_t row) const { return table->get_runs().find_run(row - first_row); }
 
     uint32_t first_row = 0;
-    TermTable::Pointer table;
+    AttributeTable::Pointer table;
     uint64_t creation_evaluation_count = 0;  // The value of get_evaluation_count() at the table's flush.
   };
 
@@ -29,17 +29,19 @@ class TermIndex {
   // Returns null for a buffered row.
   const Part* find_part(uint32_t row) const;
   // Of the rows in the tables.
-  const TermTypeSummary& get_type_summary() const { return type_summary_; }
+  const AttributeTypeSummary& get_type_summary() const { return type_summary_; }
 
-  // True if the row is in a table that failed its checksum. Such a row has no terms, and passes no filter.
+  // True if the row is in a table that failed its checksum. Such a row has no attributes, and passes no
+  // filter.
   bool is_row_damaged(uint32_t row) const;
-  RowTerms get_terms(uint32_t row) const;
-  // Returns the wrapping sum of hash_term() over the row's terms in field, which is from encode_field().
+  RowAttributes get_attributes(uint32_t row) const;
+  // Returns the wrapping sum of hash_attribute() over the row's attributes in field, which is from
+  // encode_field().
   uint64_t compute_group_key(std::string_view field, uint32_t row, WorkCost& cost) const;
   // The same for all rows, which is much faster. row_count is that of the SegmentView that holds this index.
   std::vector<uint64_t> compute_group_keys(std::string_view field, uint32_t row_count, WorkCost& cost) const;
   bool matches_filter(const Filter& filter, uint32_t row, WorkCost& cost) const;
-  // Returns the first row after a buffered row that does not share its terms, or row_count.
+  // Returns the first row after a buffered row that does not share its attributes, or row_count.
   uint32_t find_buffered_run_end(uint32_t row, uint32_t row_count) const;
 
   // Counts the filters that visit all tables, to tell when a flush or a merge pays. A concurrent call may be
@@ -55,44 +57,44 @@ class TermIndex {
   // Returns consecutive tables that should be concatenated, or none. Either they have at least min_growth
   // times the rows of the first, or filters have spent as much time on the others as the merge will take.
   // Both bound how often a row is rewritten.
-  std::vector<TermTable::Pointer> plan_merge(double min_growth) const;
+  std::vector<AttributeTable::Pointer> plan_merge(double min_growth) const;
 
  private:
   friend class FieldReader;
-  friend class TermIndexWriter;
-  friend class TermTestPeer;
-  using Buffer = std::array<RowTermsPointer, 128>;
+  friend class AttributeIndexWriter;
+  friend class AttributeTestPeer;
+  using Buffer = std::array<RowAttributesPointer, 128>;
 
   // Returns an index with the same tables and an empty buffer.
-  std::shared_ptr<TermIndex> copy_index() const;
+  std::shared_ptr<AttributeIndex> copy_index() const;
 
   std::vector<Part> parts_;
   mutable std::atomic<uint64_t> evaluation_count_ = 0;
   uint32_t first_buffered_row_ = 0;
   std::shared_ptr<Buffer> buffer_ = std::make_shared<Buffer>();
-  TermTypeSummary type_summary_;
+  AttributeTypeSummary type_summary_;
 };
 
 // Not thread-safe. Every call takes time in proportion to its input, plus about a millisecond at most.
-class TermIndexWriter {
+class AttributeIndexWriter {
  public:
-  const TermIndex::Pointer& get_index() const { return index_; }
+  const AttributeIndex::Pointer& get_index() const { return index_; }
 
-  void append_row(RowTermsPointer terms);
+  void append_row(RowAttributesPointer attributes);
   // Moves the buffered rows to a table.
   void flush_buffer();
   // True if testing the buffered rows may have cost filters as much as a flush will.
   bool is_flush_due() const;
   // Replaces sources, a result of plan_merge(), with their concatenation. Merges must not overlap in time.
-  void replace_tables(std::span<const TermTable::Pointer> sources, TermTable::Pointer merged);
+  void replace_tables(std::span<const AttributeTable::Pointer> sources, AttributeTable::Pointer merged);
 
  private:
-  TermIndex::Pointer index_ = std::make_shared<TermIndex>();
+  AttributeIndex::Pointer index_ = std::make_shared<AttributeIndex>();
   size_t buffered_row_count_ = 0;
   size_t buffered_bytes_ = 0;
   uint64_t flush_evaluation_count_ = 0;
 };
 
-size_t estimate_size_bytes(const RowTerms& terms);
+size_t estimate_size_bytes(const RowAttributes& attributes);
 
 }  // namespace driftless

@@ -1,4 +1,4 @@
-#include "index/terms/term_index.h"
+#include "index/attributes/attribute_index.h"
 
 #include <algorithm>
 #include <cmath>
@@ -17,64 +17,64 @@ constexpr WorkCost kMergeTableCost{20'000};
 constexpr uint64_t kEvaluationsPerFlush = 16;
 
 constexpr WorkCost kRowAccessCost{200};
-constexpr WorkCost kTermAccessCost{25};
+constexpr WorkCost kAttributeAccessCost{25};
 
-size_t count_terms(const RowTerms& fields) {
-  size_t term_count = 0;
-  for (const FieldTerms& field : fields) {
-    term_count += field.terms.size();
+size_t count_attributes(const RowAttributes& fields) {
+  size_t attribute_count = 0;
+  for (const FieldAttributes& field : fields) {
+    attribute_count += field.attributes.size();
   }
-  return term_count;
+  return attribute_count;
 }
 
 }  // namespace
 
-size_t estimate_size_bytes(const RowTerms& terms) {
+size_t estimate_size_bytes(const RowAttributes& attributes) {
   size_t size_bytes = 0;
-  for (const FieldTerms& field : terms) {
+  for (const FieldAttributes& field : attributes) {
     size_bytes += sizeof(field) + field.field.size();
-    for (const std::string& term : field.terms) {
-      size_bytes += sizeof(std::string) + term.size();
+    for (const std::string& attribute : field.attributes) {
+      size_bytes += sizeof(std::string) + attribute.size();
     }
   }
   return size_bytes;
 }
 
-const TermIndex::Part* TermIndex::find_part(uint32_t row) const {
+const AttributeIndex::Part* AttributeIndex::find_part(uint32_t row) const {
   return row >= first_buffered_row_
              ? nullptr
              : &*std::prev(std::ranges::upper_bound(parts_, row, {}, &Part::first_row));
 }
 
-bool TermIndex::is_row_damaged(uint32_t row) const {
+bool AttributeIndex::is_row_damaged(uint32_t row) const {
   const Part* part = find_part(row);
   return part != nullptr && part->table->is_damaged();
 }
 
-RowTerms TermIndex::get_terms(uint32_t row) const {
+RowAttributes AttributeIndex::get_attributes(uint32_t row) const {
   if (const Part* part = find_part(row)) {
-    return part->table->is_damaged() ? RowTerms() : part->table->get_terms(part->find_run(row));
+    return part->table->is_damaged() ? RowAttributes() : part->table->get_attributes(part->find_run(row));
   }
   return *(*buffer_)[row - first_buffered_row_];
 }
 
-uint64_t TermIndex::compute_group_key(std::string_view field, uint32_t row, WorkCost& cost) const {
+uint64_t AttributeIndex::compute_group_key(std::string_view field, uint32_t row, WorkCost& cost) const {
   if (const Part* part = find_part(row)) {
     return part->table->is_damaged() ? 0 : part->table->compute_group_key(field, part->find_run(row), cost);
   }
-  const RowTerms& fields = *(*buffer_)[row - first_buffered_row_];
-  cost += kTermAccessCost * count_terms(fields);
+  const RowAttributes& fields = *(*buffer_)[row - first_buffered_row_];
+  cost += kAttributeAccessCost * count_attributes(fields);
   uint64_t key = 0;
-  if (const auto entry = std::ranges::find(fields, field, &FieldTerms::field); entry != fields.end()) {
-    for (const std::string& term : entry->terms) {
-      key += hash_term(term);
+  if (const auto entry = std::ranges::find(fields, field, &FieldAttributes::field); entry != fields.end()) {
+    for (const std::string& attribute : entry->attributes) {
+      key += hash_attribute(attribute);
     }
   }
   return key;
 }
 
-std::vector<uint64_t> TermIndex::compute_group_keys(std::string_view field, uint32_t row_count,
-                                                    WorkCost& cost) const {
+std::vector<uint64_t> AttributeIndex::compute_group_keys(std::string_view field, uint32_t row_count,
+                                                         WorkCost& cost) const {
   std::vector<uint64_t> keys(std::max(row_count, first_buffered_row_));
   for (const Part& part : parts_) {
     if (!part.table->is_damaged()) {
@@ -87,29 +87,29 @@ std::vector<uint64_t> TermIndex::compute_group_keys(std::string_view field, uint
   return keys;
 }
 
-bool TermIndex::matches_filter(const Filter& filter, uint32_t row, WorkCost& cost) const {
+bool AttributeIndex::matches_filter(const Filter& filter, uint32_t row, WorkCost& cost) const {
   const Part* part = find_part(row);
   if (part == nullptr) {
-    const RowTerms& fields = *(*buffer_)[row - first_buffered_row_];
-    cost += kRowAccessCost + kTermAccessCost * count_terms(fields) * filter.conditions.size();
+    const RowAttributes& fields = *(*buffer_)[row - first_buffered_row_];
+    cost += kRowAccessCost + kAttributeAccessCost * count_attributes(fields) * filter.conditions.size();
     return filter.matches(fields);
   }
-  const TermTable& table = *part->table;
+  const AttributeTable& table = *part->table;
   cost += kRowAccessCost;
   return !table.is_damaged() && std::ranges::all_of(filter.conditions, [&](const Condition& condition) {
     return table.satisfies_condition(condition, part->find_run(row), cost);
   });
 }
 
-uint32_t TermIndex::find_buffered_run_end(uint32_t row, uint32_t row_count) const {
-  const RowTermsPointer& terms = (*buffer_)[row - first_buffered_row_];
-  while (row < row_count && (*buffer_)[row - first_buffered_row_] == terms) {
+uint32_t AttributeIndex::find_buffered_run_end(uint32_t row, uint32_t row_count) const {
+  const RowAttributesPointer& attributes = (*buffer_)[row - first_buffered_row_];
+  while (row < row_count && (*buffer_)[row - first_buffered_row_] == attributes) {
     ++row;
   }
   return row;
 }
 
-std::vector<TermTable::Pointer> TermIndex::plan_merge(double min_growth) const {
+std::vector<AttributeTable::Pointer> AttributeIndex::plan_merge(double min_growth) const {
   const uint64_t evaluation_count = get_evaluation_count();
   if (parts_.size() < 2 || (evaluation_count == 0 && std::isinf(min_growth))) {
     return {};
@@ -132,7 +132,7 @@ std::vector<TermTable::Pointer> TermIndex::plan_merge(double min_growth) const {
     if (end - first > 1 && (row_count >= min_growth * first->table->get_row_count() ||
                             kTableEvaluationCost * table_evaluation_count >=
                                 kMergeTableCost * (end - first) + kMergeByteCost * size_bytes)) {
-      std::vector<TermTable::Pointer> tables(end - first);
+      std::vector<AttributeTable::Pointer> tables(end - first);
       std::ranges::transform(first, end, tables.begin(), &Part::table);
       return tables;
     }
@@ -141,8 +141,8 @@ std::vector<TermTable::Pointer> TermIndex::plan_merge(double min_growth) const {
   return {};
 }
 
-std::shared_ptr<TermIndex> TermIndex::copy_index() const {
-  auto copy = std::make_shared<TermIndex>();
+std::shared_ptr<AttributeIndex> AttributeIndex::copy_index() const {
+  auto copy = std::make_shared<AttributeIndex>();
   copy->parts_.reserve(parts_.size() + 1);
   copy->parts_ = parts_;
   copy->evaluation_count_ = get_evaluation_count();
@@ -151,35 +151,36 @@ std::shared_ptr<TermIndex> TermIndex::copy_index() const {
   return copy;
 }
 
-void TermIndexWriter::append_row(RowTermsPointer terms) {
+void AttributeIndexWriter::append_row(RowAttributesPointer attributes) {
   if (buffered_row_count_ == 0) {
     flush_evaluation_count_ = index_->get_evaluation_count() + kEvaluationsPerFlush;
   }
-  buffered_bytes_ += estimate_size_bytes(*terms);
-  (*index_->buffer_)[buffered_row_count_++] = std::move(terms);
+  buffered_bytes_ += estimate_size_bytes(*attributes);
+  (*index_->buffer_)[buffered_row_count_++] = std::move(attributes);
   if (buffered_row_count_ == index_->buffer_->size() || buffered_bytes_ >= kMaxBufferedBytes) {
     flush_buffer();
   }
 }
 
-void TermIndexWriter::flush_buffer() {
+void AttributeIndexWriter::flush_buffer() {
   if (buffered_row_count_ == 0) {
     return;
   }
-  std::shared_ptr<TermIndex> replacement = index_->copy_index();
+  std::shared_ptr<AttributeIndex> replacement = index_->copy_index();
   replacement->parts_.push_back(
       {index_->first_buffered_row_,
-       TermTable::build_from_rows(std::span(*index_->buffer_).first(buffered_row_count_)),
+       AttributeTable::build_from_rows(std::span(*index_->buffer_).first(buffered_row_count_)),
        replacement->get_evaluation_count()});
   for (size_t index = 0; index < buffered_row_count_; ++index) {
-    const RowTermsPointer& row = (*index_->buffer_)[index];
+    const RowAttributesPointer& row = (*index_->buffer_)[index];
     if (index > 0 && row == (*index_->buffer_)[index - 1]) {
       continue;
     }
-    for (const auto& [field, terms] : *row) {
+    for (const auto& [field, attributes] : *row) {
       const uint64_t field_hash = hash_bytes(field);
-      for (const std::string& term : terms) {
-        replacement->type_summary_.add_types(field_hash, TermTypeSummary::get_type_bit(term.front()));
+      for (const std::string& attribute : attributes) {
+        replacement->type_summary_.add_types(field_hash,
+                                             AttributeTypeSummary::get_type_bit(attribute.front()));
       }
     }
   }
@@ -189,15 +190,16 @@ void TermIndexWriter::flush_buffer() {
   buffered_bytes_ = 0;
 }
 
-bool TermIndexWriter::is_flush_due() const {
+bool AttributeIndexWriter::is_flush_due() const {
   return buffered_row_count_ > 0 && index_->get_evaluation_count() >= flush_evaluation_count_;
 }
 
-void TermIndexWriter::replace_tables(std::span<const TermTable::Pointer> sources, TermTable::Pointer merged) {
-  std::shared_ptr<TermIndex> replacement = index_->copy_index();
+void AttributeIndexWriter::replace_tables(std::span<const AttributeTable::Pointer> sources,
+                                          AttributeTable::Pointer merged) {
+  std::shared_ptr<AttributeIndex> replacement = index_->copy_index();
   replacement->buffer_ = index_->buffer_;
-  std::vector<TermIndex::Part>& parts = replacement->parts_;
-  const auto first = std::ranges::find(parts, sources.front(), &TermIndex::Part::table);
+  std::vector<AttributeIndex::Part>& parts = replacement->parts_;
+  const auto first = std::ranges::find(parts, sources.front(), &AttributeIndex::Part::table);
   DRIFTLESS_CHECK(parts.end() - first >= std::ssize(sources));
   first->table = std::move(merged);
   parts.erase(first + 1, first + std::ssize(sources));

@@ -1,4 +1,4 @@
-#include "index/terms/row_bitmap.h"
+#include "index/attributes/row_bitmap.h"
 
 #include <utility>
 

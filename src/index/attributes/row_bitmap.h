@@ -1,4 +1,4 @@
-// A set of the rows of one segment or term table.
+// A set of the rows of one segment or attribute table.
 #pragma once
 
 #include <algorithm>

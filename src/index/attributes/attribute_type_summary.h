@@ -1,4 +1,4 @@
-// Which types of terms the fields of some rows may have, as a Bloom filter of two cache lines.
+// Which types of attributes the fields of some rows may have, as a Bloom filter of two cache lines.
 #pragma once
 
 #include <array>
@@ -7,11 +7,11 @@
 
 namespace driftless {
 
-class TermTypeSummary {
+class AttributeTypeSummary {
  public:
   using TypeMask = uint16_t;
 
-  // The divisor gives each TermType a bit of its own.
+  // The divisor gives each AttributeType a bit of its own.
   static TypeMask get_type_bit(char type) { return 1 << static_cast<uint8_t>(type) % 15; }
 
   // field_hash is the hash_bytes() of a result of encode_field().

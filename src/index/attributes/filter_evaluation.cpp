@@ -1,4 +1,4 @@
-#include "index/terms/filter_evaluation.h"
+#include "index/attributes/filter_evaluation.h"
 
 namespace driftless {
 namespace {
@@ -6,9 +6,9 @@ namespace {
 constexpr WorkCost kLookupCost{500};
 constexpr WorkCost kIntervalCost{150};
 constexpr WorkCost kPostingCost{1};
-// Testing one run: per ordinal after a lookup, or by decoding its term.
+// Testing one run: per ordinal after a lookup, or by decoding its attribute.
 constexpr WorkCost kOrdinalTestCost{10};
-constexpr WorkCost kTermTestCost{250};
+constexpr WorkCost kAttributeTestCost{250};
 constexpr size_t kBitmapRowsPerNanosecond = 64;
 
 }  // namespace
@@ -17,7 +17,7 @@ WorkCost estimate_lookup_cost(const Condition& condition) {
   return kLookupCost + kIntervalCost * std::ssize(condition.intervals);
 }
 
-FilterEvaluation::FilterEvaluation(const Filter& filter, const TermIndex& index, uint32_t row_count)
+FilterEvaluation::FilterEvaluation(const Filter& filter, const AttributeIndex& index, uint32_t row_count)
     : filter_(filter), index_(index), row_count_(row_count) {
   if (filter.conditions.empty()) {
     accepted_rows_.emplace(row_count, /*is_full=*/true);
@@ -37,7 +37,7 @@ void FilterEvaluation::run_step(WorkCost& cost) {
     next_row_ = end_row;
     return;
   }
-  const TermIndex::Part& part = index_.get_parts()[part_index_];
+  const AttributeIndex::Part& part = index_.get_parts()[part_index_];
   const bool has_rows = !part.table->is_damaged() && (conditions_.size() < filter_.conditions.size()
                                                           ? prepare_next_condition(*part.table, cost)
                                                           : apply_next_condition(*part.table, cost));
@@ -46,24 +46,25 @@ void FilterEvaluation::run_step(WorkCost& cost) {
   }
 }
 
-void FilterEvaluation::look_up_terms(const TermTable& table, PendingCondition& pending, WorkCost& cost) {
-  const auto first_index = static_cast<uint32_t>(terms_.size());
-  table.find_terms(*pending.condition, terms_);
-  pending.term_indexes = {first_index, static_cast<uint32_t>(terms_.size())};
+void FilterEvaluation::look_up_attributes(const AttributeTable& table, PendingCondition& pending,
+                                          WorkCost& cost) {
+  const auto first_index = static_cast<uint32_t>(attributes_.size());
+  table.find_attributes(*pending.condition, attributes_);
+  pending.attribute_indexes = {first_index, static_cast<uint32_t>(attributes_.size())};
   pending.posting_count = 0;
-  for (const TermRange& terms : get_terms(pending)) {
-    pending.posting_count += terms.postings.get_size();
-    table.prefetch_postings(terms);
+  for (const AttributeRange& attributes : get_attributes(pending)) {
+    pending.posting_count += attributes.postings.get_size();
+    table.prefetch_postings(attributes);
   }
   cost += estimate_lookup_cost(*pending.condition);
 }
 
 // The rarest positive condition is applied first. Negated ones come last, when they may need no lookup.
-bool FilterEvaluation::prepare_next_condition(const TermTable& table, WorkCost& cost) {
+bool FilterEvaluation::prepare_next_condition(const AttributeTable& table, WorkCost& cost) {
   PendingCondition& pending =
       conditions_.emplace_back(PendingCondition{&filter_.conditions[conditions_.size()]});
   if (!pending.condition->negated) {
-    look_up_terms(table, pending, cost);
+    look_up_attributes(table, pending, cost);
     if (pending.posting_count == 0) {
       return false;
     }
@@ -76,7 +77,7 @@ bool FilterEvaluation::prepare_next_condition(const TermTable& table, WorkCost& 
   return true;
 }
 
-bool FilterEvaluation::apply_next_condition(const TermTable& table, WorkCost& cost) {
+bool FilterEvaluation::apply_next_condition(const AttributeTable& table, WorkCost& cost) {
   PendingCondition& pending = conditions_[applied_count_++];
   const Condition& condition = *pending.condition;
   const uint32_t run_count = table.get_runs().get_run_count();
@@ -84,10 +85,11 @@ bool FilterEvaluation::apply_next_condition(const TermTable& table, WorkCost& co
     remaining_run_count_ = run_count;
     remaining_runs_ = RowBitmap(run_count, /*is_full=*/condition.negated);
   }
-  if (!pending.term_indexes && kTermTestCost * remaining_run_count_ > estimate_lookup_cost(condition)) {
-    look_up_terms(table, pending, cost);
+  if (!pending.attribute_indexes &&
+      kAttributeTestCost * remaining_run_count_ > estimate_lookup_cost(condition)) {
+    look_up_attributes(table, pending, cost);
   }
-  if (!pending.term_indexes) {
+  if (!pending.attribute_indexes) {
     remaining_runs_.retain_rows(
         [&](uint32_t run) { return table.satisfies_condition(condition, run, cost); });
   } else if (applied_count_ == 1 && !condition.negated) {
@@ -102,15 +104,15 @@ bool FilterEvaluation::apply_next_condition(const TermTable& table, WorkCost& co
   return remaining_run_count_ > 0;
 }
 
-void FilterEvaluation::insert_postings(const TermTable& table, const PendingCondition& pending,
+void FilterEvaluation::insert_postings(const AttributeTable& table, const PendingCondition& pending,
                                        RowBitmap& runs, WorkCost& cost) const {
-  for (const TermRange& terms : get_terms(pending)) {
-    table.insert_runs(terms, runs);
+  for (const AttributeRange& attributes : get_attributes(pending)) {
+    table.insert_runs(attributes, runs);
   }
   cost += kPostingCost * pending.posting_count;
 }
 
-bool FilterEvaluation::try_test_ordinals(const TermTable& table, const PendingCondition& pending,
+bool FilterEvaluation::try_test_ordinals(const AttributeTable& table, const PendingCondition& pending,
                                          WorkCost& cost) {
   const auto cost_per_read = kOrdinalTestCost * remaining_run_count_;
   const auto posting_cost = kPostingCost * pending.posting_count;
@@ -121,18 +123,18 @@ bool FilterEvaluation::try_test_ordinals(const TermTable& table, const PendingCo
   if (cost_per_read * reader.count_mean_reads() >= posting_cost) {
     return false;
   }
-  const std::span<const TermRange> terms = get_terms(pending);
+  const std::span<const AttributeRange> attributes = get_attributes(pending);
   reader.prefetch_runs(remaining_runs_);
   remaining_runs_.retain_rows([&, is_negated = pending.condition->negated](uint32_t run) {
     bool has_match = false;
-    reader.visit_ordinals(run, [&](uint32_t ordinal) { has_match |= contains_ordinal(terms, ordinal); });
+    reader.visit_ordinals(run, [&](uint32_t ordinal) { has_match |= contains_ordinal(attributes, ordinal); });
     return has_match != is_negated;
   });
   cost += cost_per_read * reader.count_mean_reads();
   return true;
 }
 
-void FilterEvaluation::finish_table(const TermIndex::Part& part, bool has_rows) {
+void FilterEvaluation::finish_table(const AttributeIndex::Part& part, bool has_rows) {
   const RowRuns& runs = part.table->get_runs();
   if (has_rows && !runs.is_identity()) {
     accepted_row_count_ += runs.expand_runs(remaining_runs_, part.first_row, get_accepted_rows());
@@ -147,7 +149,7 @@ void FilterEvaluation::finish_table(const TermIndex::Part& part, bool has_rows) 
   next_row_ += part.table->get_row_count();
   ++part_index_;
   conditions_.clear();
-  terms_.clear();
+  attributes_.clear();
   applied_count_ = 0;
 }
 

@@ -1,4 +1,4 @@
-#include "index/terms/table_batch.h"
+#include "index/attributes/table_batch.h"
 
 #include <numeric>
 
@@ -11,7 +11,7 @@ constexpr WorkCost kPostingCost{1};
 constexpr WorkCost kOrdinalTestCost{5};
 
 // The interval of one value ends in the block where it begins, or in the next.
-bool needs_end_search(const TermInterval& interval) {
+bool needs_end_search(const AttributeInterval& interval) {
   return !interval.end.starts_with(interval.begin);
 }
 
@@ -47,11 +47,11 @@ void TableBatch::find_ranges(const Condition& condition, WorkCost& cost) {
   searches_.clear();
   ranges_.clear();
   for (Member& member : members_) {
-    const TermDictionary& dictionary = member.table->dictionary_;
+    const AttributeDictionary& dictionary = member.table->dictionary_;
     member.fields = dictionary.find_fields(condition.fields);
     member.first_search = searches_.size();
     for (uint32_t field = member.fields.begin; field < member.fields.end; ++field) {
-      for (const TermInterval& interval : condition.intervals) {
+      for (const AttributeInterval& interval : condition.intervals) {
         searches_.emplace_back(dictionary, field, interval.begin);
         if (needs_end_search(interval)) {
           searches_.emplace_back(dictionary, field, interval.end);
@@ -60,18 +60,18 @@ void TableBatch::find_ranges(const Condition& condition, WorkCost& cost) {
     }
   }
   for (bool is_searching = true; std::exchange(is_searching, false);) {
-    for (TermDictionary::BlockSearch& search : searches_) {
+    for (AttributeDictionary::BlockSearch& search : searches_) {
       is_searching |= search.advance_search();
     }
   }
-  std::ranges::for_each(searches_, &TermDictionary::BlockSearch::prefetch_entries);
+  std::ranges::for_each(searches_, &AttributeDictionary::BlockSearch::prefetch_entries);
   for (Member& member : members_) {
     member.range_indexes.begin = ranges_.size();
-    const TermDictionary::BlockSearch* search = searches_.data() + member.first_search;
+    const AttributeDictionary::BlockSearch* search = searches_.data() + member.first_search;
     for (uint32_t field = member.fields.begin; field < member.fields.end; ++field) {
-      for (const TermInterval& interval : condition.intervals) {
+      for (const AttributeInterval& interval : condition.intervals) {
         const auto* end_search = search + (needs_end_search(interval) ? 1 : 0);
-        member.table->dictionary_.find_searched_terms(field, interval, *search, *end_search, ranges_);
+        member.table->dictionary_.find_searched_attributes(field, interval, *search, *end_search, ranges_);
         search = end_search + 1;
       }
     }
@@ -80,10 +80,10 @@ void TableBatch::find_ranges(const Condition& condition, WorkCost& cost) {
   cost += kTableCost * members_.size() + kIntervalCost * searches_.size();
 }
 
-size_t TableBatch::look_up_condition(std::span<const TermTable* const> tables, const Condition& condition,
-                                     WorkCost& cost) {
+size_t TableBatch::look_up_condition(std::span<const AttributeTable* const> tables,
+                                     const Condition& condition, WorkCost& cost) {
   members_.clear();
-  for (const TermTable* table : tables) {
+  for (const AttributeTable* table : tables) {
     table->dictionary_.prefetch_fields();
     members_.push_back({table, members_.size()});
   }
@@ -91,7 +91,7 @@ size_t TableBatch::look_up_condition(std::span<const TermTable* const> tables, c
   std::erase_if(members_, [](const Member& member) { return member.range_indexes.get_size() == 0; });
   size_t run_count = 0;
   for (const Member& member : members_) {
-    for (const TermRange& range : get_ranges(member)) {
+    for (const AttributeRange& range : get_ranges(member)) {
       member.table->prefetch_postings(range);
       run_count += member.table->has_bitmap(range) ? member.table->get_runs().get_run_count()
                                                    : range.postings.get_size();
@@ -103,20 +103,20 @@ size_t TableBatch::look_up_condition(std::span<const TermTable* const> tables, c
 void TableBatch::select_runs(WorkCost& cost) {
   runs_.clear();
   for (Member& member : members_) {
-    const TermTable& table = *member.table;
-    const std::span<const TermRange> ranges = get_ranges(member);
+    const AttributeTable& table = *member.table;
+    const std::span<const AttributeRange> ranges = get_ranges(member);
     member.run_indexes.begin = runs_.size();
-    // A bitmap also removes the duplicates of a run that has several of the terms.
-    if (std::ranges::any_of(ranges, std::bind_front(&TermTable::has_bitmap, &table)) ||
+    // A bitmap also removes the duplicates of a run that has several of the attributes.
+    if (std::ranges::any_of(ranges, std::bind_front(&AttributeTable::has_bitmap, &table)) ||
         ((ranges.size() > 1 || ranges.front().ordinals.get_size() > 1) &&
-         table.create_reader(member.fields).may_have_several_terms())) {
+         table.create_reader(member.fields).may_have_several_attributes())) {
       RowBitmap bitmap(table.get_runs().get_run_count());
-      for (const TermRange& range : ranges) {
+      for (const AttributeRange& range : ranges) {
         table.insert_runs(range, bitmap);
       }
       bitmap.visit_rows([&](uint32_t run) { runs_.push_back(run); });
     } else {
-      for (const TermRange& range : ranges) {
+      for (const AttributeRange& range : ranges) {
         runs_.insert(runs_.end(), table.postings_.begin() + range.postings.begin,
                      table.postings_.begin() + range.postings.end);
       }
@@ -147,7 +147,7 @@ void TableBatch::retain_runs(const Condition& condition, WorkCost& cost) {
       prefetch_ordinals(*next_prefetched);
     }
     const RunOrdinals::Reader reader = member.table->create_reader(member.fields);
-    const std::span<const TermRange> ranges = get_ranges(member);
+    const std::span<const AttributeRange> ranges = get_ranges(member);
     const std::span<uint16_t> runs = get_runs(member);
     uint32_t retained_count = 0;
     for (const uint16_t run : runs) {

@@ -1,10 +1,11 @@
-// Divides the rows of a term table into runs: consecutive rows with equal terms, as in one document.
+// Divides the rows of an attribute table into runs: consecutive rows with equal attributes, as in one
+// document.
 #pragma once
 
 #include <span>
 
-#include "index/terms/packed_array.h"
-#include "index/terms/row_bitmap.h"
+#include "index/attributes/packed_array.h"
+#include "index/attributes/row_bitmap.h"
 
 namespace driftless {
 

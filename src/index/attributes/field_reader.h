@@ -3,11 +3,11 @@
 
 #include <functional>
 
-#include "index/terms/term_index.h"
+#include "index/attributes/attribute_index.h"
 
 namespace driftless {
 
-// Not thread-safe. It is fastest for ascending rows, where it decodes each term once per table.
+// Not thread-safe. It is fastest for ascending rows, where it decodes each attribute once per table.
 class FieldReader {
  public:
   // Takes a result of make_value_key(), and returns the same number for equal keys.
@@ -19,7 +19,7 @@ class FieldReader {
 
   // Makes get_values() those of the row. Returns false if they are certainly those of the previous row. Fails
   // with kUnavailable for a damaged row. index must outlive the reader.
-  [[nodiscard]] Result<bool> read_row(const TermIndex& index, uint32_t row);
+  [[nodiscard]] Result<bool> read_row(const AttributeIndex& index, uint32_t row);
   // Distinct and ascending.
   const std::vector<uint32_t>& get_values() const { return values_; }
 
@@ -27,9 +27,9 @@ class FieldReader {
   static constexpr uint32_t kNotDecoded = UINT32_MAX;
   static constexpr uint32_t kNoValue = UINT32_MAX - 1;
 
-  void open_table(const TermTable& table);
+  void open_table(const AttributeTable& table);
   void read_run(uint32_t run);
-  uint32_t number_term(std::string_view term);
+  uint32_t number_attribute(std::string_view attribute);
 
   std::string field_;
   KeyNumbering number_key_;
@@ -37,7 +37,7 @@ class FieldReader {
   Status status_;
 
   // The state of the current table.
-  const TermTable* table_ = nullptr;
+  const AttributeTable* table_ = nullptr;
   std::optional<RunOrdinals::Reader> reader_;
   uint32_t first_ordinal_ = 0;
   std::vector<uint32_t> values_by_ordinal_;

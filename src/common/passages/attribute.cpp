@@ -2,11 +2,11 @@
 //
 //   text key  folded text without punctuation, 0xFF, the NFC text or its edits, unless it equals the former
 //   field     text key
-//   text      TermType, text key
-//   number    TermType, sort key of the decimal, NumberSource, a text key unless the source implies the
-//   spelling time      TermType, 5 bytes of seconds, fraction digits, 0, a text key if the spelling is
+//   text      AttributeType, text key
+//   number    AttributeType, sort key of the decimal, NumberSource, a text key unless the source implies the
+//   spelling time      AttributeType, 5 bytes of seconds, fraction digits, 0, a text key if the spelling is
 //   ambiguous
-#include "common/passages/term.h"
+#include "common/passages/attribute.h"
 
 #include <absl/strings/ascii.h>
 
@@ -49,18 +49,19 @@ struct Scalar {
     }
   }
 
-  TermType get_time_type() const {
+  AttributeType get_time_type() const {
     if (!number) {
-      return TermType::kTime;
+      return AttributeType::kTime;
     }
-    return is_number ? TermType::kTimeInNumber : TermType::kTimeInNumericString;
+    return is_number ? AttributeType::kTimeInNumber : AttributeType::kTimeInNumericString;
   }
 
-  TermType get_text_type() const {
+  AttributeType get_text_type() const {
     if (resembles_date(folded)) {
-      return TermType::kTextLikeDate;
+      return AttributeType::kTextLikeDate;
     }
-    return std::ranges::any_of(folded, absl::ascii_isdigit) ? TermType::kTextWithDigit : TermType::kText;
+    return std::ranges::any_of(folded, absl::ascii_isdigit) ? AttributeType::kTextWithDigit
+                                                            : AttributeType::kText;
   }
 
   bool is_number;
@@ -70,8 +71,8 @@ struct Scalar {
   std::optional<Timestamp> time;
 };
 
-bool is_text_term(std::string_view term) {
-  return term.front() >= to_underlying(TermType::kText);
+bool is_text_attribute(std::string_view attribute) {
+  return attribute.front() >= to_underlying(AttributeType::kText);
 }
 
 // Returns the edits that turn key into text, or nothing unless they are shorter than text. Each is an offset
@@ -107,25 +108,25 @@ std::string append_text_key(std::string prefix, std::string_view folded, std::st
   return prefix;
 }
 
-// Requires that no term continues prefix with 0xFF.
-TermInterval make_prefix_interval(const std::string& prefix) {
+// Requires that no attribute continues prefix with 0xFF.
+AttributeInterval make_prefix_interval(const std::string& prefix) {
   return {prefix, prefix + kSeparator};
 }
 
-TermInterval make_text_interval(std::string prefix, std::string_view folded, std::string_view text,
-                                TextMatch match) {
+AttributeInterval make_text_interval(std::string prefix, std::string_view folded, std::string_view text,
+                                     TextMatch match) {
   if (match == TextMatch::kFolded) {
     return make_prefix_interval(append_text_key(std::move(prefix), folded, ""));
   }
-  const std::string term = append_text_key(std::move(prefix), folded, text);
-  return {term, term + '\0'};
+  const std::string attribute = append_text_key(std::move(prefix), folded, text);
+  return {attribute, attribute + '\0'};
 }
 
 std::string make_number_prefix(const Decimal& number) {
-  return to_underlying(TermType::kNumber) + number.sort_key;
+  return to_underlying(AttributeType::kNumber) + number.sort_key;
 }
 
-std::string make_time_prefix(TermType type, int64_t unix_seconds, std::string_view fraction) {
+std::string make_time_prefix(AttributeType type, int64_t unix_seconds, std::string_view fraction) {
   constexpr int64_t kBiasSeconds = int64_t{1} << 37;  // Exceeds the time from the year 0 to 1970.
   std::string prefix{to_underlying(type)};
   for (int shift = 32; shift >= 0; shift -= 8) {
@@ -134,11 +135,11 @@ std::string make_time_prefix(TermType type, int64_t unix_seconds, std::string_vi
   return prefix.append(fraction) + '\0';
 }
 
-TermInterval make_time_interval(TermType type, const Timestamp& time) {
+AttributeInterval make_time_interval(AttributeType type, const Timestamp& time) {
   const std::string prefix = make_time_prefix(type, time.unix_seconds, time.fraction);
   return time.period_seconds == 0
              ? make_prefix_interval(prefix)
-             : TermInterval{prefix, make_time_prefix(type, time.unix_seconds + time.period_seconds, "")};
+             : AttributeInterval{prefix, make_time_prefix(type, time.unix_seconds + time.period_seconds, "")};
 }
 
 NumberSource get_number_source(const Scalar& scalar) {
@@ -154,25 +155,26 @@ NumberSource get_number_source(const Scalar& scalar) {
   return scalar.number->syntax == Decimal::Syntax::kCanonical ? kCanonicalString : kJsonString;
 }
 
-void append_terms(std::vector<std::string>& terms, const Scalar& scalar) {
-  const auto append_term = [&](std::string prefix, bool has_text_key) {
-    terms.push_back(has_text_key ? append_text_key(std::move(prefix), scalar.folded, scalar.text)
-                                 : std::move(prefix));
+void append_attributes(std::vector<std::string>& attributes, const Scalar& scalar) {
+  const auto append_attribute = [&](std::string prefix, bool has_text_key) {
+    attributes.push_back(has_text_key ? append_text_key(std::move(prefix), scalar.folded, scalar.text)
+                                      : std::move(prefix));
   };
   if (scalar.number) {
     const char source = get_number_source(scalar);
-    append_term(make_number_prefix(*scalar.number) + source, source > kCanonicalString);
+    append_attribute(make_number_prefix(*scalar.number) + source, source > kCanonicalString);
   }
   if (scalar.time) {
-    append_term(make_time_prefix(scalar.get_time_type(), scalar.time->unix_seconds, scalar.time->fraction),
-                scalar.time->is_ambiguous);
+    append_attribute(
+        make_time_prefix(scalar.get_time_type(), scalar.time->unix_seconds, scalar.time->fraction),
+        scalar.time->is_ambiguous);
   }
   if (!scalar.number && !scalar.time) {
-    append_term({to_underlying(scalar.get_text_type())}, true);
+    append_attribute({to_underlying(scalar.get_text_type())}, true);
   }
 }
 
-std::vector<TermInterval> find_equal_numbers(const Scalar& scalar, TextMatch match) {
+std::vector<AttributeInterval> find_equal_numbers(const Scalar& scalar, TextMatch match) {
   const auto make_prefix = [&](char source) { return make_number_prefix(*scalar.number) + source; };
   const auto find_same_text = [&](NumberSource source) {
     return make_text_interval(make_prefix(source), scalar.folded, scalar.text, match);
@@ -193,7 +195,7 @@ std::vector<TermInterval> find_equal_numbers(const Scalar& scalar, TextMatch mat
 
 }  // namespace
 
-std::vector<FieldTerms> extract_terms(std::string_view metadata) {
+std::vector<FieldAttributes> extract_attributes(std::string_view metadata) {
   if (metadata.empty()) {
     return {};
   }
@@ -208,7 +210,7 @@ std::vector<FieldTerms> extract_terms(std::string_view metadata) {
   }
   std::ranges::sort(members);
 
-  std::vector<FieldTerms> fields;
+  std::vector<FieldAttributes> fields;
   fields.reserve(members.size());
   for (auto& [field, value] : members) {
     if (fields.empty() || fields.back().field != field) {
@@ -217,14 +219,14 @@ std::vector<FieldTerms> extract_terms(std::string_view metadata) {
     const bool is_identifier = is_identifier_field(get_field_name(fields.back().field));
     for (const json::value& element : view_elements(*value)) {
       if (!element.is_null()) {
-        append_terms(fields.back().terms, Scalar(element, is_identifier));
+        append_attributes(fields.back().attributes, Scalar(element, is_identifier));
       }
     }
   }
-  std::erase_if(fields, [](const FieldTerms& field) { return field.terms.empty(); });
-  for (auto& [field, terms] : fields) {
-    std::ranges::sort(terms);
-    terms.erase(std::unique(terms.begin(), terms.end()), terms.end());
+  std::erase_if(fields, [](const FieldAttributes& field) { return field.attributes.empty(); });
+  for (auto& [field, attributes] : fields) {
+    std::ranges::sort(attributes);
+    attributes.erase(std::unique(attributes.begin(), attributes.end()), attributes.end());
   }
   return fields;
 }
@@ -233,40 +235,40 @@ std::string encode_field(std::string_view name) {
   return append_text_key("", fold_text(name), normalize_text(name));
 }
 
-std::optional<std::string> make_value_key(std::string_view term) {
-  const auto type = static_cast<TermType>(term.front());
-  if (type == TermType::kTimeInNumber || type == TermType::kTimeInNumericString) {
-    return std::nullopt;  // The value's kNumber term stands for it.
+std::optional<std::string> make_value_key(std::string_view attribute) {
+  const auto type = static_cast<AttributeType>(attribute.front());
+  if (type == AttributeType::kTimeInNumber || type == AttributeType::kTimeInNumericString) {
+    return std::nullopt;  // The value's kNumber attribute stands for it.
   }
-  std::string key(term);
-  if (type == TermType::kNumber && key.back() == kCanonicalString) {
+  std::string key(attribute);
+  if (type == AttributeType::kNumber && key.back() == kCanonicalString) {
     key.back() = kNumber;
   }
   return key;
 }
 
 std::optional<std::string> find_key_string(std::string_view value_key) {
-  if (!is_text_term(value_key)) {
+  if (!is_text_attribute(value_key)) {
     return std::nullopt;
   }
-  std::string text = get_term_text(value_key);
+  std::string text = get_attribute_text(value_key);
   return text == "true" || text == "false" ? std::nullopt : std::optional(std::move(text));
 }
 
-uint64_t hash_term(std::string_view term) {
-  if (is_text_term(term)) {
-    return hash_bytes(term);  // It is its own key.
+uint64_t hash_attribute(std::string_view attribute) {
+  if (is_text_attribute(attribute)) {
+    return hash_bytes(attribute);  // It is its own key.
   }
-  const std::optional<std::string> key = make_value_key(term);
+  const std::optional<std::string> key = make_value_key(attribute);
   return key ? hash_bytes(*key) : 0;
 }
 
-TermInterval find_equal_fields(std::string_view name, TextMatch match) {
+AttributeInterval find_equal_fields(std::string_view name, TextMatch match) {
   return make_text_interval("", fold_text(name), normalize_text(name), match);
 }
 
-std::vector<TermInterval> find_equal_terms(std::string_view field, const json::value& scalar,
-                                           TextMatch match) {
+std::vector<AttributeInterval> find_equal_attributes(std::string_view field, const json::value& scalar,
+                                                     TextMatch match) {
   const bool is_identifier = match == TextMatch::kCanonical && is_identifier_field(field);
   Scalar operand(scalar, is_identifier);
   operand.is_number &= !is_identifier;  // The number 7 names the ID "7", and not also "7.0".
@@ -274,35 +276,35 @@ std::vector<TermInterval> find_equal_terms(std::string_view field, const json::v
     return find_equal_numbers(operand, match);
   }
   if (operand.time && !operand.time->is_ambiguous) {
-    return {make_time_interval(TermType::kTimeInNumber, *operand.time),
-            make_time_interval(TermType::kTimeInNumericString, *operand.time),
-            make_time_interval(TermType::kTime, *operand.time)};
+    return {make_time_interval(AttributeType::kTimeInNumber, *operand.time),
+            make_time_interval(AttributeType::kTimeInNumericString, *operand.time),
+            make_time_interval(AttributeType::kTime, *operand.time)};
   }
   const auto find_same_text = [&](std::string prefix) {
     return make_text_interval(std::move(prefix), operand.folded, operand.text, match);
   };
   if (operand.time) {
-    return {find_same_text(make_time_term(*operand.time))};
+    return {find_same_text(make_time_attribute(*operand.time))};
   }
-  const TermType type = operand.get_text_type();
-  if (match == TextMatch::kCanonical || type == TermType::kText) {
+  const AttributeType type = operand.get_text_type();
+  if (match == TextMatch::kCanonical || type == AttributeType::kText) {
     return {find_same_text({to_underlying(type)})};
   }
   // Punctuation, which a folded comparison ignores, can decide between these types.
-  return {find_same_text({to_underlying(TermType::kTextWithDigit)}),
-          find_same_text({to_underlying(TermType::kTextLikeDate)})};
+  return {find_same_text({to_underlying(AttributeType::kTextWithDigit)}),
+          find_same_text({to_underlying(AttributeType::kTextLikeDate)})};
 }
 
-TermInterval find_all_terms(TermType type) {
+AttributeInterval find_all_attributes(AttributeType type) {
   return make_prefix_interval({to_underlying(type)});
 }
 
-std::string make_number_term(int64_t number) {
+std::string make_number_attribute(int64_t number) {
   return make_number_prefix(parse_decimal(std::to_string(number)).value_or(Decimal()));
 }
 
-std::string make_time_term(const Timestamp& time) {
-  return make_time_prefix(TermType::kTime, time.unix_seconds, time.fraction);
+std::string make_time_attribute(const Timestamp& time) {
+  return make_time_prefix(AttributeType::kTime, time.unix_seconds, time.fraction);
 }
 
 std::string_view get_field_name(std::string_view field) {
@@ -310,12 +312,12 @@ std::string_view get_field_name(std::string_view field) {
   return separator + 1 == field.size() ? field.substr(0, separator) : field.substr(separator + 1);
 }
 
-std::string get_term_text(std::string_view term) {
-  const std::string_view spelling = get_field_name(term.substr(1));
+std::string get_attribute_text(std::string_view attribute) {
+  const std::string_view spelling = get_field_name(attribute.substr(1));
   if (!spelling.starts_with(kEditMarker)) {
     return std::string(spelling);
   }
-  std::string text(term.substr(1, term.find(kSeparator) - 1));
+  std::string text(attribute.substr(1, attribute.find(kSeparator) - 1));
   for (size_t index = 1; index + 1 < spelling.size(); index += 2) {
     const char edit = spelling[index + 1];
     text.replace(static_cast<uint8_t>(spelling[index]), (edit & kReplacementBit) != 0 ? 1 : 0, 1,
@@ -328,13 +330,13 @@ Bound parse_bound(const json::value& scalar) {
   Scalar operand(scalar);
   Bound bound;
   if (operand.number) {
-    bound.terms[TermType::kNumber] = make_prefix_interval(make_number_prefix(*operand.number));
+    bound.attributes[AttributeType::kNumber] = make_prefix_interval(make_number_prefix(*operand.number));
   }
   if (operand.folded.size() == 4 && std::ranges::all_of(operand.folded, absl::ascii_isdigit)) {
     operand.time = make_year_timestamp(bound.year.emplace(std::stoi(operand.folded)));
   }
   if (operand.time) {
-    bound.terms[TermType::kTime] = make_time_interval(TermType::kTime, *operand.time);
+    bound.attributes[AttributeType::kTime] = make_time_interval(AttributeType::kTime, *operand.time);
   }
   return bound;
 }

@@ -1,0 +1,98 @@
+// The one meaning of a metadata value, for the index, filters and walls: a byte string, called an attribute.
+// Every comparison is a test of whether an attribute lies in an interval, by unsigned bytes. Attributes are
+// never stored.
+#pragma once
+
+#include <boost/json/fwd.hpp>
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/passages/timestamp.h"
+
+namespace driftless {
+
+// The byte strings from begin up to, and without, end.
+struct AttributeInterval {
+  std::string begin;
+  std::string end;
+
+  bool contains(std::string_view attribute) const { return begin <= attribute && attribute < end; }
+  auto operator<=>(const AttributeInterval&) const = default;
+};
+
+// The values of one metadata field. A list gives the attributes of its elements, and null gives none.
+struct FieldAttributes {
+  std::string field;                    // From encode_field().
+  std::vector<std::string> attributes;  // Sorted, distinct and not empty.
+
+  auto operator<=>(const FieldAttributes&) const = default;
+};
+
+// metadata is Passage::metadata: a validated JSON object, or empty. The fields are sorted and distinct.
+std::vector<FieldAttributes> extract_attributes(std::string_view metadata);
+
+// Canonically equivalent names, such as NFC and NFD, have the same encoding.
+std::string encode_field(std::string_view name);
+
+// Returns the bytes that identify the attribute's value in a group or a distinct count, under which 7 equals
+// "7". Returns nothing for the second attribute of a value that has two.
+std::optional<std::string> make_value_key(std::string_view attribute);
+
+// Returns the string that a key stands for. Returns nothing if it may stand for a number, a time or a
+// boolean, whose spelling only the stored metadata has.
+std::optional<std::string> find_key_string(std::string_view value_key);
+
+// Passages collapse by a field if the wrapping sums of this hash over the field's attributes are equal.
+uint64_t hash_attribute(std::string_view attribute);
+
+enum class TextMatch {
+  kCanonical,  // Ignores only the difference between NFC and NFD.
+  kFolded,     // Also ignores case, compatibility forms, invisible characters, spaces and punctuation.
+};
+
+// Returns the encodings of the field names that equal name.
+AttributeInterval find_equal_fields(std::string_view name, TextMatch match);
+
+// Returns the attributes of the values of field that equal scalar, which is a string, number or boolean.
+std::vector<AttributeInterval> find_equal_attributes(std::string_view field, const boost::json::value& scalar,
+                                                     TextMatch match);
+
+// The first byte of an attribute. A type differs from its relatives only in how ranges treat it.
+enum class AttributeType : char {
+  kTimeInNumber = 'b',         // 20240301, which has a kNumber attribute too.
+  kTimeInNumericString = 'c',  // "20240301", likewise.
+  kTime = 'd',
+  kNumber = 'n',
+  kText = 't',
+  kTextWithDigit = 'u',
+  kTextLikeDate = 'v',  // See resembles_date().
+};
+
+// Only the eight-digit numbers from the first to below the limit can be dates.
+inline constexpr int kFirstCompactDate = 19'000'000;
+inline constexpr int kCompactDateLimit = 21'000'000;
+
+AttributeInterval find_all_attributes(AttributeType type);
+
+// Both return the lower limit of the attributes that equal the argument.
+std::string make_number_attribute(int64_t number);
+std::string make_time_attribute(const Timestamp& time);
+
+// Returns the NFC text of an encoded field.
+std::string_view get_field_name(std::string_view field);
+// Returns the NFC text of an attribute that has one of the text types.
+std::string get_attribute_text(std::string_view attribute);
+
+struct Bound {
+  // For kNumber and kTime, if the scalar is one: the attributes that are neither below nor above it.
+  std::map<AttributeType, AttributeInterval> attributes;
+  std::optional<int> year;  // Set for four digits, which are both.
+};
+
+Bound parse_bound(const boost::json::value& scalar);
+
+}  // namespace driftless

@@ -1,0 +1,158 @@
+// The sorted field names and attributes of one attribute table.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <algorithm>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "common/passages/attribute.h"
+
+namespace driftless {
+
+// Fields are numbered in the order of their names, and attributes by their field and then by their bytes.
+struct OrdinalRange {
+  uint32_t get_size() const { return end - begin; }
+  bool contains(uint32_t ordinal) const { return ordinal - begin < get_size(); }
+
+  uint32_t begin = 0;
+  uint32_t end = 0;
+};
+
+// Consecutive attributes, and the array elements of their posting lists.
+struct AttributeRange {
+  OrdinalRange ordinals;
+  OrdinalRange postings;
+};
+
+// ranges ascend. The last needs no search, and usually is the only one.
+inline bool contains_ordinal(std::span<const AttributeRange> ranges, uint32_t ordinal) {
+  return !ranges.empty() &&
+         std::partition_point(ranges.begin(), ranges.end() - 1, [&](const AttributeRange& range) {
+           return range.ordinals.end <= ordinal;
+         })->ordinals.contains(ordinal);
+}
+
+// Immutable. The attributes are front-coded in blocks, without the prefix that all attributes of their field
+// share.
+class AttributeDictionary {
+ public:
+  struct FieldInput {
+    std::string_view name;
+    OrdinalRange attributes;  // Not empty.
+  };
+
+  // A binary search for the block of one attribute. The cache misses of several overlap if they advance in
+  // turn.
+  class BlockSearch;
+
+  AttributeDictionary() = default;
+  // Attribute i owns the postings from posting_offsets[i] up to posting_offsets[i + 1].
+  AttributeDictionary(std::span<const FieldInput> fields, std::span<const std::string_view> attributes,
+                      std::span<const uint32_t> posting_offsets);
+
+  uint32_t get_field_count() const { return fields_.size() - 1; }
+  std::string_view get_field_name(uint32_t field) const;
+  OrdinalRange find_fields(const AttributeInterval& names) const;
+  // Returns an empty range if there is no such field.
+  OrdinalRange find_field(std::string_view name) const;
+  uint32_t find_field_of_attribute(uint32_t ordinal) const;
+  OrdinalRange get_ordinals(OrdinalRange fields) const {
+    return {fields_[fields.begin].first_ordinal, fields_[fields.end].first_ordinal};
+  }
+
+  // Visits attributes of one field in order. The string is valid only during the call.
+  void visit_attributes(
+      uint32_t field, OrdinalRange ordinals,
+      absl::FunctionRef<void(std::string_view attribute, const AttributeRange& range)> visit) const;
+  // Returns false if the first keys of two blocks show that the attribute is in none of the sorted intervals,
+  // which spares decoding it.
+  bool may_be_in_intervals(uint32_t field, uint32_t ordinal,
+                           std::span<const AttributeInterval> intervals) const;
+  // Appends the ranges of the field's attributes that lie in the sorted intervals.
+  void find_attributes(uint32_t field, std::span<const AttributeInterval> intervals,
+                       std::vector<AttributeRange>& ranges) const;
+
+  // Appends the range of the field's attributes in interval, unless it is empty. Both searches have ended.
+  // begin_search is for the interval's beginning, and end_search for its beginning or its end.
+  void find_searched_attributes(uint32_t field, const AttributeInterval& interval,
+                                const BlockSearch& begin_search, const BlockSearch& end_search,
+                                std::vector<AttributeRange>& ranges) const;
+
+  void prefetch_fields() const;
+  void prefetch_block(uint32_t field, uint32_t ordinal) const {
+    const Block* block = &blocks_[find_block(field, ordinal)];
+    __builtin_prefetch(block);
+    __builtin_prefetch(block + 1);
+  }
+
+  size_t get_size_bytes() const;
+  uint64_t compute_checksum(uint64_t seed) const;
+
+ private:
+  static constexpr uint32_t kBlockAttributeCount = 16;
+
+  struct Field {
+    uint32_t name_offset = 0;    // In names_.
+    uint32_t prefix_offset = 0;  // In names_: the end of the name, and the start of the attributes' prefix.
+    uint32_t first_ordinal = 0;
+    uint32_t first_block = 0;
+  };
+  struct Block {
+    uint64_t sort_key = 0;  // Of the first attribute, after the prefix.
+    uint32_t entry_offset = 0;
+    uint32_t posting_offset = 0;
+  };
+  struct Position {
+    uint32_t block = 0;  // A search for a greater attribute may start here.
+    uint32_t ordinal = 0;
+    uint32_t posting_offset = 0;
+  };
+
+  uint32_t find_block(uint32_t field, uint32_t ordinal) const {
+    return fields_[field].first_block + (ordinal - fields_[field].first_ordinal) / kBlockAttributeCount;
+  }
+  std::string_view get_prefix(uint32_t field) const;
+  uint32_t find_first_field(std::string_view min_name) const;
+  Position get_block_start(uint32_t field, uint32_t block) const;
+  // Returns the position of the field's first attribute that is not less than attribute.
+  Position find_lower_bound(uint32_t field, std::string_view attribute, uint32_t first_block) const;
+
+  // Both vectors end with a sentinel.
+  std::vector<Field> fields_;
+  std::string names_;
+  std::vector<Block> blocks_;
+  std::string entries_;
+};
+
+class AttributeDictionary::BlockSearch {
+ public:
+  BlockSearch(const AttributeDictionary& dictionary, uint32_t field, std::string_view attribute);
+
+  // Halves the range without a branch. Returns false once one block is left.
+  bool advance_search() {
+    const uint32_t half = block_count_ / 2;
+    block_ += half & -static_cast<uint32_t>(block_[half].sort_key < sort_key_);
+    block_count_ -= half;
+    __builtin_prefetch(&block_[block_count_ / 2]);
+    return block_count_ > 1;
+  }
+  void prefetch_entries() const;
+  uint32_t get_posting_offset() const { return block_->posting_offset; }
+
+ private:
+  friend class AttributeDictionary;
+
+  const char* entries_;
+  const Block* block_;
+  uint32_t block_count_;
+  uint64_t sort_key_;
+};
+
+// Returns the first eight bytes as a number, so that a smaller number implies a smaller string.
+uint64_t compute_sort_key(std::string_view bytes);
+size_t count_common_bytes(std::string_view left, std::string_view right);
+
+}  // namespace driftless
