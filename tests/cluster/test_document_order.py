@@ -76,10 +76,12 @@ def test_document_write_survives_the_failover_of_the_lock_shard(start_cluster):
     assert cluster.client.count_passages({"document": "lease"}) == len(LONG_CLAUSES)
 
 
-def test_delete_by_document_filter_waits_for_an_amendment(start_cluster):
+@pytest.mark.parametrize("field", ["document", "note"])
+def test_delete_by_filter_waits_for_an_amendment(start_cluster, field):
     cluster = start_cluster()
     with start_long_write(cluster) as write:
-        cluster.client.send_request("POST", "/v1/delete", {"filter": {"document": "lease"}}).expect_json()
+        value = cluster.client.get_passage("lease#0")["metadata"][field]
+        cluster.client.send_request("POST", "/v1/delete", {"filter": {field: value}}).expect_json()
         assert write.result().expect_json()["errors"] == []
     assert cluster.client.count_passages() == 0
 

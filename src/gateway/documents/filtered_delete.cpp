@@ -10,12 +10,10 @@ namespace {
 // The log applies each delete only if the passage still exists and still matches condition_filter.
 Task<Status> delete_passages(const GatewayContext& context, const ApiRequest& request, ShardId shard,
                              std::span<const proto::SelectedPassage> passages,
-                             const std::string& condition_filter, const DocumentLock* lock,
+                             const std::string& condition_filter, const DocumentLock& lock,
                              ChangeAudit& deletions) {
   proto::WriteBatch batch;
-  if (lock != nullptr) {
-    *batch.mutable_fencing_token() = lock->get_fencing_token();
-  }
+  *batch.mutable_fencing_token() = lock.get_fencing_token();
   for (const proto::SelectedPassage& passage : passages) {
     proto::Mutation& mutation = *batch.add_mutations();
     mutation.set_id(passage.id());
@@ -35,35 +33,20 @@ Task<Status> delete_passages(const GatewayContext& context, const ApiRequest& re
   });
 }
 
-// lock is null, or held. Its acquisition has then committed the barriers.
-Task<Status> delete_in_all_shards(const GatewayContext& context, const ApiRequest& request,
-                                  const WriteTargets& targets, const DocumentLock* lock,
-                                  ChangeAudit& deletions) {
+}  // namespace
+
+Task<Status> delete_targets(const GatewayContext& context, const ApiRequest& request,
+                            const WriteTargets& targets, ChangeAudit& deletions) {
+  DocumentLock lock(context, targets.get_document_ids());
   const ShardVisitor delete_in_shard = [&](ShardId shard) -> Task<Status> {
-    if (lock == nullptr) {
-      if (const Status status = co_await commit_barrier(context, shard, request); !status) {
-        co_return status;
-      }
-    }
     const WriteTargets::Visitor delete_batch = [&](std::span<const proto::SelectedPassage> passages,
                                                    const std::string& condition_filter) {
       return delete_passages(context, request, shard, passages, condition_filter, lock, deletions);
     };
     co_return co_await targets.visit_shard_targets(shard, delete_batch);
   };
-  co_return co_await visit_shards(context, targets.get_write_concurrency(), delete_in_shard);
-}
-
-}  // namespace
-
-Task<Status> delete_targets(const GatewayContext& context, const ApiRequest& request,
-                            const WriteTargets& targets, ChangeAudit& deletions) {
-  if (targets.get_document_ids().empty()) {
-    co_return co_await delete_in_all_shards(context, request, targets, nullptr, deletions);
-  }
-  DocumentLock lock(context, targets.get_document_ids());
   const std::function<Task<Status>()> delete_all = [&] {
-    return delete_in_all_shards(context, request, targets, &lock, deletions);
+    return visit_shards(context, targets.get_write_concurrency(), delete_in_shard);
   };
   co_return co_await lock.run_locked(request, delete_all);
 }
