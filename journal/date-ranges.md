@@ -26,3 +26,14 @@ that amount as a day before the year 5000. Such values have attribute types of t
 string fails the range where its two readings disagree.
 
 `10.11.12` and `20-11-24` are also versions and bank codes, so a write without an order stores them, and only a range fails on them.
+
+## An order for one field
+
+`--date-order dmy` first rewrote those too, so the matter number `10.11.12` became `2012-11-10` and no longer matched its wall.
+
+| Option | Result |
+|---|---|
+| Never rewrite such values | No way to load the German `31.03.24` as a date. |
+| Guess from the field's name | Depends on the language, and a wrong guess is silent. |
+| Require a field with every order | Safe, but makes the common `01/03/2024` in several fields tedious. |
+| Rewrite them only under `FIELD=ORDER` | Chosen. `FIELD=keep` protects an identifier such as `10/11/12`, which is spelled only like a date. |

@@ -61,6 +61,21 @@ def test_load_takes_the_date_order(cluster, tmp_path):
     assert list_values(cluster, "due", {"gte": "2024-03"}) == ["2024-03-01", "2024-03-31 10:00"]
 
 
+def test_the_date_order_leaves_matter_numbers_unchanged(cluster, tmp_path):
+    metadata = {"matter": "10.11.12", "docket": "10/11/12", "opened": "01/03/2024", "closed": "31.03.24"}
+    path = write_passages(tmp_path / "matter.jsonl", [{"id": "m", "text": "Fees.", "metadata": metadata}])
+    for flags, expected_changes in (
+        (["--date-order", "dmy,docket=keep"], {"opened": "2024-03-01"}),
+        (
+            ["--date-order", "opened=mdy", "--date-order", "closed=dmy", "--date-order", "docket=keep"],
+            {"opened": "2024-01-03", "closed": "2024-03-31"},
+        ),
+    ):
+        cluster.run_command("load", *flags, path)
+        (passage,) = cluster.client.list_passages({"matter": "10.11.12"})
+        assert passage["metadata"] == metadata | expected_changes
+
+
 def test_a_range_fails_while_it_depends_on_an_unreadable_date(cluster):
     client = cluster.client
     client.load_passages(make_passages("ended", ["2024-05-01"] * 1000 + ["n/a"]))

@@ -253,6 +253,58 @@ def test_every_spelling_of_a_path_amends_the_same_document(cluster, tmp_path, fi
         assert passage["text"] == f"Version {version} of {name}"
 
 
+@pytest.mark.parametrize(
+    "first_load, second_load",
+    [
+        ((".", "contracts"), ("contracts", "{name}")),
+        (("contracts", "."), (".", "contracts/{name}")),
+        (("other", "../contracts"), ("contracts", "./{name}")),
+        (("contracts", "{name}"), ("other", "{root}/contracts")),
+        ((".", "contracts"), (".", "link/{name}")),
+        (("other/a/b/c", "../../../../contracts"), (".", "contracts")),
+    ],
+)
+def test_a_load_from_another_directory_adds_no_copy_without_the_wall(
+    cluster, tmp_path, first_load, second_load
+):
+    name = f"{tmp_path.name}.txt"
+    (tmp_path / "contracts").mkdir()
+    (tmp_path / "other/a/b/c").mkdir(parents=True)
+    (tmp_path / "link").symlink_to("contracts")
+    (tmp_path / "contracts" / name).write_text("The rent is 400 dollars.")
+
+    def load_file(directory, path, *flags):
+        path = path.format(name=name, root=tmp_path)
+        return cluster.run_command("load", "--documents", path, *flags, cwd=tmp_path / directory, check=False)
+
+    assert load_file(*first_load, "--metadata", f"client={name}").returncode == 0
+    (passage,) = cluster.client.list_passages({"client": name})
+    stored_id = passage["metadata"]["document"]
+    expected_count = cluster.client.count_passages({})
+    for flags in ([], ["--metadata", "state=signed"]):
+        result = load_file(*second_load, *flags)
+        if stored_id.startswith("/"):
+            assert result.returncode == 0
+        else:
+            assert result.returncode != 0 and f'the document "{stored_id}"' in result.stderr
+        assert cluster.client.count_passages({}) == expected_count
+        assert cluster.client.count_passages({"client": name}) == 1
+
+
+def test_different_files_with_one_name_stay_separate_documents(cluster, tmp_path):
+    (tmp_path / "globex").mkdir()
+    clients = {"nda.txt": "initech", "globex/nda.txt": "globex"}
+    for version in range(2):
+        for path, client in clients.items():
+            (tmp_path / path).write_text(f"Version {version} for {client}")
+            flags = ["--metadata", f"client={client}"] if version == 0 else []
+            cluster.run_command("load", "--documents", path, *flags, cwd=tmp_path)
+    result = cluster.run_command("load", "--documents", "nda.txt", cwd=tmp_path / "globex", check=False)
+    assert result.returncode != 0 and 'the document "globex/nda.txt"' in result.stderr
+    for path, client in clients.items():
+        check_document(cluster, path, [f"Version 1 for {client}"], client=client)
+
+
 def read_document(cluster, query):
     return cluster.client.send_request("GET", f"/v1/document?{query}")
 

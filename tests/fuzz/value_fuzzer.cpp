@@ -77,10 +77,10 @@ void check_timestamp(const std::string& text) {
 void check_date_orders(const std::string& text) {
   const boost::json::value value(text);
   const std::optional<Timestamp> original = parse_timestamp(fold_text(text));
-  DRIFTLESS_CHECK(!original || apply_date_order("f", value, DateOrder::kUnspecified).has_value());
+  DRIFTLESS_CHECK(!original || apply_date_order("f", value, {}).has_value());
   for (const DateOrder order : {DateOrder::kUnspecified, DateOrder::kDayMonthYear, DateOrder::kMonthDayYear,
                                 DateOrder::kYearMonthDay}) {
-    if (const auto rewritten = apply_date_order("f", value, order).value_or(std::nullopt)) {
+    if (const auto rewritten = apply_date_order("f", value, {order}).value_or(std::nullopt)) {
       const std::optional<Timestamp> date = parse_timestamp(fold_text(rewritten->as_string()));
       DRIFTLESS_CHECK(date && order != DateOrder::kUnspecified);
       DRIFTLESS_CHECK(!original || original->unix_seconds == date->unix_seconds);

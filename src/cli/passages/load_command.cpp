@@ -107,9 +107,9 @@ class FileLoader {
       report_rejection({}, text.error().message);
       return {};
     }
-    const std::vector<std::string> ids = list_document_ids(file);
-    return sender_.add_line(ids.back(), format_document_line(ids, *text, options_.text_document_metadata),
-                            {file, 1});
+    const DocumentIds ids = list_document_ids(file);
+    return sender_.add_line(ids.same_file_ids.back(),
+                            format_document_line(ids, *text, options_.text_document_metadata), {file, 1});
   }
 
   void count_submission(uint64_t file_offset) {

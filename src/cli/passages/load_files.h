@@ -12,7 +12,7 @@ struct LoadOptions {
   std::vector<std::string> files;
   size_t concurrency = 24;
   std::vector<std::string> ignored_fields;
-  std::string date_order;  // A name for parse_date_order().
+  std::string date_order;  // The input of parse_date_order().
   bool has_documents = false;
   std::string text_document_metadata;  // As in Passage::metadata, for .txt and .md files.
 };

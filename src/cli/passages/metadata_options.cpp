@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 
 #include "cli/client/filter_expression.h"
+#include "common/passages/date_order.h"
 
 namespace driftless {
 
@@ -19,9 +20,14 @@ Result<boost::json::object> parse_metadata_expressions(std::string_view flag,
 void add_date_order_option(CLI::App& command, std::string& date_order) {
   command
       .add_option("--date-order", date_order,
-                  "How to read metadata such as 01/03/2024, which is then stored as YYYY-MM-DD; keep stores "
-                  "it as written")
-      ->check(CLI::IsMember({"dmy", "mdy", "ymd", "keep"}));
+                  "How to read metadata such as 01/03/2024, which is then stored as YYYY-MM-DD: dmy, mdy, "
+                  "ymd, or keep to store it as written; "
+                  "FIELD=ORDER applies to one field; repeatable")
+      ->join(',')
+      ->check([](const std::string& text) {
+        const Result<DateOrderRules> rules = parse_date_order(text);
+        return rules ? std::string() : rules.error().message;
+      });
 }
 
 }  // namespace driftless

@@ -16,7 +16,7 @@ namespace driftless {
 [[nodiscard]] Result<boost::json::object> parse_metadata_expressions(
     std::string_view flag, const std::vector<std::string>& expressions);
 
-// Adds --date-order. date_order becomes a name for parse_date_order().
+// Adds --date-order. date_order becomes the input of parse_date_order().
 void add_date_order_option(CLI::App& command, std::string& date_order);
 
 }  // namespace driftless

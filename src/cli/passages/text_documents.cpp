@@ -75,26 +75,16 @@ Status visit_document_passages(std::span<const fs::path> paths, Callback<Status(
   return {};
 }
 
-std::vector<std::string> list_document_ids(const std::string& path) {
-  std::error_code error;
-  const fs::path directory = fs::current_path(error);
-  const std::string absolute = (directory / path).lexically_normal();
-  const std::string relative = fs::path(absolute).lexically_proximate(directory);
-  std::vector<std::string> ids{path, relative, "./" + relative, absolute};
-  const bool is_common_spelling = std::ranges::count(ids, path) > 1;
-  const std::string new_id = is_common_spelling ? path : (fs::path(path).is_absolute() ? absolute : relative);
-  std::erase_if(ids, [&](const std::string& id) { return id != path && !validate_id(id); });
-  ids.push_back(new_id);
-  return ids;
-}
-
-std::string format_document_line(std::span<const std::string> ids, std::string_view text,
-                                 std::string_view metadata) {
-  std::string line = R"({"id":)";
-  for (const std::string& id : ids) {
-    line += &id == ids.data() ? '[' : ',';
-    append_json_string(line, id);
-  }
+std::string format_document_line(const DocumentIds& ids, std::string_view text, std::string_view metadata) {
+  std::string line;
+  const auto append_list = [&](std::string_view prefix, std::span<const std::string> elements) {
+    for (const std::string& element : elements) {
+      line += &element == elements.data() ? prefix : ",";
+      append_json_string(line, element);
+    }
+  };
+  append_list(R"({"id":[)", ids.same_file_ids);
+  append_list(R"(],"possible_duplicates":[)", ids.possible_duplicates);
   line += R"(],"text":)";
   append_json_string(line, text);
   return line += metadata.empty() ? "}" : fmt::format(R"(,"metadata":{}}})", metadata);

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "cli/passages/document_ids.h"
 #include "common/passages/line_reader.h"
 
 namespace driftless {
@@ -19,13 +20,7 @@ bool is_text_document(const std::string& path);
 [[nodiscard]] Status visit_document_passages(std::span<const std::filesystem::path> paths,
                                              Callback<Status(Passage)> visitor);
 
-// Returns the `id` list of a file's line: the spellings of path under which it may be stored, and last the ID
-// that it gets if it is new. That ID is one of the spellings for any other path to the file, so no load from
-// this directory adds a copy that lacks the stored metadata.
-std::vector<std::string> list_document_ids(const std::string& path);
-
 // Returns a line of POST /v1/documents. metadata has the form of Passage::metadata.
-std::string format_document_line(std::span<const std::string> ids, std::string_view text,
-                                 std::string_view metadata);
+std::string format_document_line(const DocumentIds& ids, std::string_view text, std::string_view metadata);
 
 }  // namespace driftless

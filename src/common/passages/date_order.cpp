@@ -1,11 +1,13 @@
 #include "common/passages/date_order.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
 
 #include <algorithm>
 #include <charconv>
 
 #include "common/json.h"
+#include "common/passages/attribute.h"
 #include "common/passages/document_id.h"
 #include "common/passages/month_names.h"
 #include "common/passages/timestamp.h"
@@ -17,6 +19,8 @@ namespace {
 
 namespace chrono = std::chrono;
 namespace json = boost::json;
+
+using FieldOrder = std::pair<std::string, DateOrder>;
 
 // Indexed by DateOrder.
 constexpr std::array<std::string_view, 5> kOrderNames{"", "keep", "dmy", "mdy", "ymd"};
@@ -36,9 +40,9 @@ std::string format_day(chrono::year_month_day day) {
                      static_cast<unsigned>(day.day()));
 }
 
-// Returns nothing if text stays as it is.
+// Returns nothing if text stays as it is. is_date_field means that the request names field with order.
 Result<std::optional<std::string>> rewrite_date(std::string_view field, std::string_view text,
-                                                DateOrder order) {
+                                                DateOrder order, bool is_date_field) {
   text = trim_white_space(text);
   if (text.empty() || text.size() > kMaxDateBytes || !absl::ascii_isdigit(text.front())) {
     return std::nullopt;
@@ -46,7 +50,8 @@ Result<std::optional<std::string>> rewrite_date(std::string_view field, std::str
   const std::string lowercase = absl::AsciiStrToLower(std::string(text));
   std::string_view rest = lowercase;
   const std::optional<DateParts> parts = DateParts::consume_parts(rest);
-  if (!parts || !parse_timestamp(fmt::format("2000-01-01{}", rest)) ||
+  if (!parts || (parts->resembles_identifier() && !is_date_field) ||
+      !parse_timestamp(fmt::format("2000-01-01{}", rest)) ||
       std::ranges::none_of(kPartOrders,
                            [&](DateOrder other) { return parts->read_day(other).has_value(); })) {
     return std::nullopt;
@@ -54,7 +59,7 @@ Result<std::optional<std::string>> rewrite_date(std::string_view field, std::str
   if (const auto day = parts->read_day(order)) {
     return format_day(*day).append(text.substr(text.size() - rest.size()));
   }
-  if (parts->resembles_identifier() || (order == DateOrder::kUnspecified && parts->read_certain_day())) {
+  if (order == DateOrder::kUnspecified && parts->read_certain_day()) {
     return std::nullopt;
   }
   if (order != DateOrder::kUnspecified) {
@@ -63,20 +68,42 @@ Result<std::optional<std::string>> rewrite_date(std::string_view field, std::str
   }
   return make_error(
       ErrorCode::kInvalidArgument,
-      "metadata.{} is the ambiguous date \"{}\": write it as YYYY-MM-DD, or give the order of its parts with "
-      "`load --date-order` or the header {}: dmy, mdy, ymd, or keep if it is no date",
+      "metadata.{0} is the ambiguous date \"{1}\": write it as YYYY-MM-DD, or give the order of its parts "
+      "with "
+      "`load --date-order` or the header {2}: {0}=dmy, mdy or ymd, or {0}=keep if it is no date",
       abbreviate_text(field, 80), text, kDateOrderHeader);
 }
 
 }  // namespace
 
-Result<DateOrder> parse_date_order(std::string_view name) {
-  const auto* found = std::ranges::find(kOrderNames, name);
-  if (found == kOrderNames.end()) {
-    return make_error(ErrorCode::kInvalidArgument, "{} must be dmy, mdy, ymd or keep, got \"{}\"",
-                      kDateOrderHeader, make_printable(abbreviate_text(name, 80)));
+Result<DateOrderRules> parse_date_order(std::string_view text) {
+  DateOrderRules rules;
+  const std::vector<std::string> elements = absl::StrSplit(std::string(text), ',', absl::SkipWhitespace());
+  for (const std::string_view element : elements) {
+    const size_t separator_index = element.rfind('=');
+    const bool has_field = separator_index != std::string_view::npos;
+    const std::string_view field = has_field ? trim_white_space(element.substr(0, separator_index)) : "";
+    const std::string_view name = trim_white_space(has_field ? element.substr(separator_index + 1) : element);
+    const auto* found = std::ranges::find(kOrderNames, name);
+    if (name.empty() || found == kOrderNames.end() || (has_field && field.empty()) ||
+        !is_valid_utf8(element) || std::ranges::any_of(element, absl::ascii_iscntrl)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "{} must be ORDER or FIELD=ORDER, where ORDER is dmy, mdy, ymd or keep, got \"{}\"",
+                        kDateOrderHeader, make_printable(abbreviate_text(element, 80)));
+    }
+    if (has_field ? std::ranges::count(rules.field_orders, encode_field(field), &FieldOrder::first) != 0
+                  : rules.default_order != DateOrder::kUnspecified) {
+      return make_error(ErrorCode::kInvalidArgument, "{} has a second order for the same field: \"{}\"",
+                        kDateOrderHeader, make_printable(abbreviate_text(element, 80)));
+    }
+    const auto order = static_cast<DateOrder>(found - kOrderNames.begin());
+    if (has_field) {
+      rules.field_orders.emplace_back(encode_field(field), order);
+    } else {
+      rules.default_order = order;
+    }
   }
-  return static_cast<DateOrder>(found - kOrderNames.begin());
+  return rules;
 }
 
 std::optional<DateParts> DateParts::consume_parts(std::string_view& text) {
@@ -139,7 +166,13 @@ bool is_identifier_field(std::string_view field) {
 }
 
 Result<std::optional<json::value>> apply_date_order(std::string_view field, const json::value& value,
-                                                    DateOrder order) {
+                                                    const DateOrderRules& rules) {
+  const auto field_order =
+      rules.field_orders.empty()
+          ? rules.field_orders.end()
+          : std::ranges::find(rules.field_orders, encode_field(field), &FieldOrder::first);
+  const bool is_date_field = field_order != rules.field_orders.end();
+  const DateOrder order = is_date_field ? field_order->second : rules.default_order;
   if (order == DateOrder::kKeep || is_identifier_field(field)) {
     return std::nullopt;
   }
@@ -147,7 +180,7 @@ Result<std::optional<json::value>> apply_date_order(std::string_view field, cons
   const auto elements = view_elements(value);
   for (size_t index = 0; index < elements.size(); ++index) {
     if (const json::string* text = elements[index].if_string()) {
-      const auto date = rewrite_date(field, *text, order);
+      const auto date = rewrite_date(field, *text, order, is_date_field);
       DRIFTLESS_RETURN_IF_ERROR(date);
       if (const std::optional<std::string>& date_text = *date) {
         json::value& copy = rewritten ? *rewritten : rewritten.emplace(value);

@@ -7,12 +7,13 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "common/result.h"
 
 namespace driftless {
 
-// The request header that carries a name for parse_date_order().
+// The request header that carries the input of parse_date_order().
 inline constexpr std::string_view kDateOrderHeader = "Date-Order";
 
 // What a write does with such a date.
@@ -25,8 +26,16 @@ enum class DateOrder {
   kYearMonthDay,
 };
 
-// Parses dmy, mdy, ymd or keep. An empty name is kUnspecified.
-[[nodiscard]] Result<DateOrder> parse_date_order(std::string_view name);
+struct DateOrderRules {
+  // For the fields without an element in field_orders. It never rewrites a value that resembles an
+  // identifier.
+  DateOrder default_order = DateOrder::kUnspecified;
+  std::vector<std::pair<std::string, DateOrder>> field_orders;  // Each field is from encode_field().
+};
+
+// Parses a comma-separated list of ORDER and FIELD=ORDER, where ORDER is dmy, mdy, ymd or keep. It may be
+// empty.
+[[nodiscard]] Result<DateOrderRules> parse_date_order(std::string_view text);
 
 // Three parts with equal separators, of which the first has one or two digits.
 class DateParts {
@@ -51,9 +60,9 @@ class DateParts {
 // True for the field that holds a document's ID, which may look like a date.
 bool is_identifier_field(std::string_view field);
 
-// Applies order to the metadata value of field. Returns the value to store, or nothing if that is value.
+// Applies rules to the metadata value of field. Returns the value to store, or nothing if that is value.
 [[nodiscard]] Result<std::optional<boost::json::value>> apply_date_order(std::string_view field,
                                                                          const boost::json::value& value,
-                                                                         DateOrder order);
+                                                                         const DateOrderRules& rules);
 
 }  // namespace driftless

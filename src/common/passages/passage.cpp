@@ -16,6 +16,8 @@ using ParseBuffer = std::array<unsigned char, 8192>;
 // Several times what the largest metadata holds.
 constexpr size_t kMaxPassageValueCount = 65536;
 constexpr size_t kMaxListedIdCount = 8;
+constexpr size_t kMaxPossibleDuplicateCount = 1000;
+constexpr std::string_view kPossibleDuplicatesField = "possible_duplicates";
 
 Result<json::value> parse_object(std::string_view text, json::memory_resource& memory) {
   auto value = parse_json(text, &memory, kMaxPassageValueCount);
@@ -40,25 +42,43 @@ Result<std::string> parse_id(const json::value& id) {
   return text;
 }
 
+bool has_id_list(const json::object& object, const PassageSyntax& syntax) {
+  return syntax.allows_id_list && object.at(get_id_field(object)).is_array();
+}
+
+Result<std::vector<std::string>> parse_id_list(std::string_view field, const json::value& list,
+                                               size_t max_count) {
+  const auto elements = view_elements(list);
+  if (elements.empty() || elements.size() > max_count) {
+    return make_error(ErrorCode::kInvalidArgument, "{} is a list of {} elements, expected 1 to {}", field,
+                      elements.size(), max_count);
+  }
+  std::vector<std::string> ids;
+  for (const json::value& element : elements) {
+    Result<std::string> id = parse_id(element);
+    DRIFTLESS_RETURN_IF_ERROR(id);
+    ids.push_back(std::move(*id));
+  }
+  return ids;
+}
+
 // Returns a line with only its IDs set.
 Result<PassageLine> extract_ids(const json::object& object, const PassageSyntax& syntax) {
   const json::value* id = object.if_contains(get_id_field(object));
   if (id == nullptr) {
     return make_error(ErrorCode::kInvalidArgument, "id is required");
   }
-  if (!syntax.allows_id_list || !id->is_array()) {
+  if (!has_id_list(object, syntax)) {
     return parse_id(*id).map(
         [](std::string text) { return PassageLine{.passage = {.id = std::move(text)}}; });
   }
-  if (id->get_array().empty() || id->get_array().size() > kMaxListedIdCount) {
-    return make_error(ErrorCode::kInvalidArgument, "id is a list of {} elements, expected 1 to {}",
-                      id->get_array().size(), kMaxListedIdCount);
-  }
-  PassageLine line;
-  for (const json::value& element : id->get_array()) {
-    const Result<std::string> text = parse_id(element);
-    DRIFTLESS_RETURN_IF_ERROR(text);
-    line.passage.id = line.listed_ids.emplace_back(*text);
+  Result<std::vector<std::string>> ids = parse_id_list("id", *id, kMaxListedIdCount);
+  DRIFTLESS_RETURN_IF_ERROR(ids);
+  PassageLine line{.passage = {.id = ids->back()}, .listed_ids = std::move(*ids)};
+  if (const json::value* list = object.if_contains(kPossibleDuplicatesField)) {
+    auto duplicates = parse_id_list(kPossibleDuplicatesField, *list, kMaxPossibleDuplicateCount);
+    DRIFTLESS_RETURN_IF_ERROR(duplicates);
+    line.possible_duplicates = std::move(*duplicates);
   }
   return line;
 }
@@ -101,7 +121,7 @@ bool is_metadata_value(const json::value& value) {
 }
 
 Status append_member(std::string& output, std::string_view field, const json::value& value,
-                     DateOrder date_order) {
+                     const DateOrderRules& date_order) {
   const auto rewritten = apply_date_order(field, value, date_order);
   DRIFTLESS_RETURN_IF_ERROR(rewritten);
   output += output.empty() ? '{' : ',';
@@ -114,7 +134,7 @@ Status append_member(std::string& output, std::string_view field, const json::va
 
 // A wall on a field would miss the passage if the field were dropped.
 Status append_extra_field(std::string& output, std::string_view field, const json::value& value,
-                          const json::object& metadata, DateOrder date_order) {
+                          const json::object& metadata, const DateOrderRules& date_order) {
   if (field == "vector" || !is_metadata_value(value)) {
     return make_error(
         ErrorCode::kInvalidArgument,
@@ -157,7 +177,8 @@ Result<std::string> extract_metadata(const json::object& object, const PassageSy
     for (const json::key_value_pair& member : object) {
       const std::string_view field = member.key();
       if (std::ranges::count(known_fields, field) == 0 &&
-          std::ranges::count(syntax.ignored_fields, field) == 0) {
+          std::ranges::count(syntax.ignored_fields, field) == 0 &&
+          !(field == kPossibleDuplicatesField && has_id_list(object, syntax))) {
         DRIFTLESS_RETURN_IF_ERROR(
             append_extra_field(output, field, member.value(), metadata, syntax.date_order));
       }
@@ -239,7 +260,7 @@ Result<Passage> parse_passage_body(std::string_view id, std::string_view body, c
   return extract_passage(std::string(id), object, syntax);
 }
 
-Result<std::string> serialize_metadata(const json::value& metadata, DateOrder date_order) {
+Result<std::string> serialize_metadata(const json::value& metadata, const DateOrderRules& date_order) {
   json::object line;
   line["metadata"] = metadata;
   return extract_metadata(line, {.date_order = date_order});

@@ -25,6 +25,8 @@ struct PassageLine {
   bool is_delete = false;
   // If the line's id is a list, its elements. passage.id is the last one.
   std::vector<std::string> listed_ids;
+  // The documents of which this one may be a copy, the most likely first.
+  std::vector<std::string> possible_duplicates;
 };
 
 // Fields other than id, text, metadata and delete are extra. Unless ignored, they join the metadata or are
@@ -33,8 +35,8 @@ struct PassageSyntax {
   std::span<const std::string> ignored_fields;
   bool ignores_all_extra_fields = false;
   size_t max_text_bytes = kMaxTextBytes;
-  DateOrder date_order = DateOrder::kKeep;
-  bool allows_id_list = false;
+  DateOrderRules date_order{DateOrder::kKeep};
+  bool allows_id_list = false;  // And the field possible_duplicates beside such a list.
 };
 
 // Checks that id is valid UTF-8 of 1 to kMaxIdBytes bytes.
@@ -49,7 +51,7 @@ struct PassageSyntax {
 
 // Validates a metadata object, and returns it in the form of Passage::metadata.
 [[nodiscard]] Result<std::string> serialize_metadata(const boost::json::value& metadata,
-                                                     DateOrder date_order);
+                                                     const DateOrderRules& date_order);
 // The inverse. metadata must have the form of Passage::metadata.
 boost::json::object parse_metadata(std::string_view metadata);
 

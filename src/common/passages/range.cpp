@@ -104,9 +104,8 @@ std::string explain_undecided_attribute(std::string_view attribute) {
              "store dates as YYYY-MM-DD";
     default:
       return fmt::format(
-          "\"{}\", which is no date with one meaning: store it as YYYY-MM-DD, as `load --date-order` does "
-          "for "
-          "01/03/2024, or leave it out with != or none_of",
+          "\"{}\", which is no date with one meaning: store it as YYYY-MM-DD, as "
+          "`load --date-order FIELD=dmy` does for 01/03/2024, or leave it out with != or none_of",
           abbreviate_text(get_attribute_text(attribute), 80));
   }
 }

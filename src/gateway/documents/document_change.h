@@ -31,12 +31,14 @@ struct DocumentRules {
   size_t remaining_excess_bytes = kMaxExcessBytes;
 };
 
-// Applies line to its document, or fails and changes nothing. ids is sorted, includes line.ids, and is
-// parallel to changes.
+// Applies line to its document, or fails and changes nothing. ids is sorted, includes line.ids and
+// line.possible_duplicates, and is parallel to changes.
 //
 // The new passages keep each stored metadata field that the line does not name, because any field may place
 // the document behind a wall. It fails with kConflict if the stored passages have different values in such a
 // field, and with kForbidden if one of them, or the new metadata, does not match the mandatory filter.
+// It fails likewise if a possible duplicate is hidden, or has an unnamed field that the new passages would
+// not have.
 [[nodiscard]] Status apply_document_line(const DocumentLine& line, std::span<const std::string> ids,
                                          std::span<DocumentChange> changes, DocumentRules& rules);
 

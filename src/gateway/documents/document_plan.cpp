@@ -10,7 +10,7 @@ namespace {
 constexpr size_t kMaxGroupLineCount = 500;
 constexpr size_t kFullGroupBytes = size_t{8} << 20;
 
-Result<PassageLine> parse_document_line(std::string_view text, DateOrder date_order) {
+Result<PassageLine> parse_document_line(std::string_view text, const DateOrderRules& date_order) {
   Result<PassageLine> line = parse_passage_line(
       text, {.max_text_bytes = kMaxDocumentBytes, .date_order = date_order, .allows_id_list = true});
   if (line && !line->is_delete && is_blank(remove_byte_order_mark(line->passage.text))) {
@@ -21,7 +21,7 @@ Result<PassageLine> parse_document_line(std::string_view text, DateOrder date_or
 
 }  // namespace
 
-Result<DocumentPlan> plan_documents(std::string_view body, DateOrder date_order) {
+Result<DocumentPlan> plan_documents(std::string_view body, const DateOrderRules& date_order) {
   std::vector<DocumentGroup> groups;
   size_t group_line_count = 0;
   auto errors = collect_line_errors(body, [&](const InputLine& input) {
@@ -39,7 +39,7 @@ Result<DocumentPlan> plan_documents(std::string_view body, DateOrder date_order)
   return DocumentPlan{std::move(groups), std::move(*errors)};
 }
 
-std::vector<DocumentLine> parse_document_group(const DocumentGroup& group, DateOrder date_order) {
+std::vector<DocumentLine> parse_document_group(const DocumentGroup& group, const DateOrderRules& date_order) {
   std::vector<DocumentLine> lines;
   std::ignore = visit_buffer_lines(group.text, [&](const InputLine& input) {
     if (Result<PassageLine> line = parse_document_line(input.text, date_order)) {
@@ -47,7 +47,8 @@ std::vector<DocumentLine> parse_document_group(const DocumentGroup& group, DateO
         line->listed_ids.push_back(std::move(line->passage.id));
       }
       lines.push_back({group.first_line_number + input.number - 1, std::move(line->listed_ids),
-                       std::move(line->passage.metadata), split_document(line->passage.text)});
+                       std::move(line->possible_duplicates), std::move(line->passage.metadata),
+                       split_document(line->passage.text)});
     }
     return Status();
   });

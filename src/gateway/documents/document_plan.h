@@ -12,8 +12,9 @@ struct DocumentLine {
   uint64_t line_number = 0;
   // The line changes the first of these documents that exists, or else the last.
   std::vector<std::string> ids;
-  std::string metadata;            // As the line gives it.
-  std::vector<std::string> texts;  // Of the passages. Empty for a delete.
+  std::vector<std::string> possible_duplicates;  // As in PassageLine.
+  std::string metadata;                          // As the line gives it.
+  std::vector<std::string> texts;                // Of the passages. Empty for a delete.
 };
 
 // Consecutive lines of the body, which are written under one lock.
@@ -29,9 +30,9 @@ struct DocumentPlan {
 
 // Validates the lines, and keeps none of them, so that a request holds only one group in its parsed form.
 // Fails if more than kMaxInvalidLineCount lines are invalid.
-[[nodiscard]] Result<DocumentPlan> plan_documents(std::string_view body, DateOrder date_order);
+[[nodiscard]] Result<DocumentPlan> plan_documents(std::string_view body, const DateOrderRules& date_order);
 
 // Returns the group's valid lines.
-std::vector<DocumentLine> parse_document_group(const DocumentGroup& group, DateOrder date_order);
+std::vector<DocumentLine> parse_document_group(const DocumentGroup& group, const DateOrderRules& date_order);
 
 }  // namespace driftless

@@ -28,10 +28,14 @@ struct RequestState {
   bool has_sent_mutations = false;
 };
 
-std::vector<std::string> list_sorted_ids(std::span<const DocumentLine> lines) {
+std::vector<std::string> list_sorted_ids(std::span<const DocumentLine> lines,
+                                         bool includes_possible_duplicates) {
   std::vector<std::string> ids;
   for (const DocumentLine& line : lines) {
     ids.insert(ids.end(), line.ids.begin(), line.ids.end());
+    if (includes_possible_duplicates) {
+      ids.insert(ids.end(), line.possible_duplicates.begin(), line.possible_duplicates.end());
+    }
   }
   std::ranges::sort(ids);
   ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
@@ -44,7 +48,7 @@ class GroupWrite {
   GroupWrite(RequestState& state, std::span<const DocumentLine> lines) : state_(state), lines_(lines) {}
 
   Task<Status> write_group() {
-    for (const std::string& id : ids_) {
+    for (const std::string& id : locked_ids_) {
       if (const Status status = state_.documents.record_id(id); !status) {
         co_return status;
       }
@@ -261,12 +265,15 @@ class GroupWrite {
   RequestState& state_;
   const GatewayContext& context_ = state_.context;
   const std::span<const DocumentLine> lines_;
-  const std::vector<std::string> ids_ = list_sorted_ids(lines_);
+  const std::vector<std::string> locked_ids_ =
+      list_sorted_ids(lines_, /*includes_possible_duplicates=*/false);
+  const std::vector<std::string> ids_ = list_sorted_ids(lines_, /*includes_possible_duplicates=*/true);
   std::vector<DocumentChange> changes_{ids_.size()};  // Parallel to ids_.
-  DocumentLock lock_{context_, ids_};
+  DocumentLock lock_{context_, locked_ids_};
 };
 
-Task<Status> write_groups(RequestState& state, std::span<const DocumentGroup> groups, DateOrder date_order) {
+Task<Status> write_groups(RequestState& state, std::span<const DocumentGroup> groups,
+                          const DateOrderRules& date_order) {
   for (const DocumentGroup& group : groups) {
     const std::vector<DocumentLine> lines =
         co_await run_work(&state.context.workers, [&] { return parse_document_group(group, date_order); });
@@ -287,7 +294,7 @@ std::string format_reply(RequestState& state) {
 
 Task<Result<std::string>> write_documents(const GatewayContext& context, const ApiRequest& request) {
   const std::string& body = request.http.body;
-  const Result<DateOrder> date_order =
+  const Result<DateOrderRules> date_order =
       parse_write_origin(request).map([](const WriteOrigin& origin) { return origin.date_order; });
   Result<DocumentPlan> plan = co_await run_sized_work(context, body.size(), [&] {
     return date_order.and_then(std::bind_front(plan_documents, std::string_view(body)));

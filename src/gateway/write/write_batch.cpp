@@ -22,9 +22,10 @@ Result<WriteOrigin> parse_write_origin(const ApiRequest& request) {
     return make_error(ErrorCode::kOverloaded, "the write waited for more than {} s in the gateway",
                       kWriteTimeout.count());
   }
-  return parse_date_order(find_header(request.http.headers, kDateOrderHeader)).map([&](DateOrder date_order) {
-    return WriteOrigin{request.caller, std::string(key), date_order};
-  });
+  return parse_date_order(find_header(request.http.headers, kDateOrderHeader))
+      .map([&](const DateOrderRules& date_order) {
+        return WriteOrigin{request.caller, std::string(key), date_order};
+      });
 }
 
 Status check_metadata_visible(std::string_view metadata, const Filter& mandatory_filter) {

@@ -19,7 +19,7 @@ inline constexpr std::chrono::seconds kWriteTimeout{10};
 struct WriteOrigin {
   Caller caller;
   std::string idempotency_key;  // Empty if the client sent none.
-  DateOrder date_order = DateOrder::kUnspecified;
+  DateOrderRules date_order;
 };
 
 // Fails with kOverloaded if the request arrived more than kWriteTimeout ago, as after a pause: its client may

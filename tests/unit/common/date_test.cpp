@@ -97,7 +97,7 @@ TEST(DateTest, compares_a_document_id_as_text) {
   EXPECT_TRUE(filter.matches(extract_attributes(R"({"document":"2024-03-01"})")));
   EXPECT_FALSE(
       filter.matches(extract_attributes(R"({"document":["2024-03-01T10:00","1 March 2024",20240301]})")));
-  EXPECT_FALSE(apply_date_order("document", "01/03/2024", DateOrder::kDayMonthYear).value());
+  EXPECT_FALSE(apply_date_order("document", "01/03/2024", {DateOrder::kDayMonthYear}).value());
 }
 
 TEST(DateTest, rewrites_a_date_in_the_given_order) {
@@ -105,7 +105,7 @@ TEST(DateTest, rewrites_a_date_in_the_given_order) {
   EXPECT_EQ(rewrite_text(" 1.3.2024 3:00 PM", "mdy"), "2024-01-03 3:00 PM");
   EXPECT_EQ(rewrite_text("24/03/01", "ymd"), "2024-03-01");
   EXPECT_EQ(rewrite_text("1-Mar-99", "mdy"), "1999-03-01");
-  EXPECT_EQ(rewrite_text("31.03.24", "dmy"), "2024-03-31");
+  EXPECT_EQ(rewrite_text("31.03.24", "a=dmy"), "2024-03-31");
   EXPECT_THAT(rewrite_text("03/31/2024", "dmy"), testing::HasSubstr("no date in the order dmy"));
   for (const char* date : {"01/03/2024", "1.3.2024 10:00", "3/1/24", "1-Mar-24"}) {
     EXPECT_THAT(rewrite_text(date, ""), testing::HasSubstr("--date-order")) << date;
@@ -114,6 +114,20 @@ TEST(DateTest, rewrites_a_date_in_the_given_order) {
   EXPECT_EQ(rewrite_text("10.11.12", ""), "10.11.12");
   for (const char* text : {"1.2.24", "10.0.0.1", "40-47-84", "99/99/2024", "01/03/2024-A", "2024-03-01"}) {
     EXPECT_EQ(rewrite_text(text, "dmy"), text);
+  }
+}
+
+TEST(DateTest, rewrites_a_possible_identifier_only_in_a_named_field) {
+  for (const char* order : {"dmy", "mdy", "ymd", "b=dmy", "dmy,a=keep"}) {
+    EXPECT_EQ(rewrite_text("10.11.12", order), "10.11.12") << order;
+    EXPECT_EQ(rewrite_text("20-11-24", order), "20-11-24") << order;
+  }
+  EXPECT_EQ(rewrite_text("10.11.12", "mdy, a = dmy"), "2012-11-10");
+  EXPECT_EQ(rewrite_text("10/11/12", "dmy,a=keep"), "10/11/12");
+  EXPECT_THAT(rewrite_text("10/11/12", "b=dmy"), testing::HasSubstr("a=keep"));
+  EXPECT_THAT(rewrite_text("31.03.24", "a=mdy"), testing::HasSubstr("no date in the order mdy"));
+  for (const char* order : {"a=", "=dmy", "a=uk", "dmy,mdy", "a=dmy,a=keep", "a\nb=dmy"}) {
+    EXPECT_FALSE(parse_date_order(order)) << order;
   }
 }
 

@@ -63,7 +63,8 @@ class Client:
 
     A request that a gateway fails or refuses goes to the next one, and is repeated for retry_timeout_s.
     Repeated writes are applied once. ssl_context verifies https gateways; the default trusts the system's
-    certificate authorities. date_order is "dmy", "mdy", "ymd" or "keep", for metadata such as 01/03/2024.
+    certificate authorities. date_order is "dmy", "mdy", "ymd" or "keep", for metadata such as 01/03/2024,
+    or a list such as "signed=dmy,matter=keep".
     """
 
     def __init__(

@@ -1,0 +1,81 @@
+#include "cli/passages/document_ids.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <filesystem>
+#include <memory>
+
+#include "common/passages/passage.h"
+
+namespace driftless {
+namespace {
+
+namespace fs = std::filesystem;
+
+// A new document's relative ID is one of these, followed by a suffix of the file's absolute path.
+constexpr std::array kRelativePrefixes{"", "./", "../", "../../", "../../../"};
+
+// Returns the valid IDs that lead to one of absolute_paths from some directory, longer suffixes first.
+std::vector<std::string> list_path_spellings(const std::vector<fs::path>& absolute_paths) {
+  std::vector<std::string> suffixes;
+  for (const fs::path& path : absolute_paths) {
+    const std::string& text = path.native();
+    suffixes.push_back(text);
+    for (size_t index = text.find('/'); index != std::string::npos; index = text.find('/', index + 1)) {
+      suffixes.push_back(text.substr(index + 1));
+    }
+  }
+  std::ranges::sort(suffixes, std::greater(), [](const std::string& suffix) {
+    return std::pair(std::ranges::count(suffix, '/'), std::string_view(suffix));
+  });
+  suffixes.erase(std::unique(suffixes.begin(), suffixes.end()), suffixes.end());
+  std::vector<std::string> spellings;
+  for (const std::string& suffix : suffixes) {
+    for (const char* prefix :
+         std::span(kRelativePrefixes).first(suffix.starts_with('/') ? 1 : kRelativePrefixes.size())) {
+      if (std::string spelling = prefix + suffix; validate_id(spelling)) {
+        spellings.push_back(std::move(spelling));
+      }
+    }
+  }
+  return spellings;
+}
+
+}  // namespace
+
+DocumentIds list_document_ids(const std::string& path) {
+  std::error_code error;
+  const fs::path directory = fs::current_path(error);
+  const std::string absolute = (directory / path).lexically_normal();
+  const std::string relative = fs::path(absolute).lexically_proximate(directory);
+  const std::string canonical = fs::canonical(path, error);
+  // Unlike current_path(), this keeps the symbolic links in $PWD.
+  const std::unique_ptr<char, decltype(&std::free)> logical_directory(get_current_dir_name(), std::free);
+  const fs::path logical =
+      (fs::path(logical_directory ? logical_directory.get() : "") / path).lexically_normal();
+
+  DocumentIds ids{.same_file_ids = {path, relative, "./" + relative, absolute, canonical}};
+  std::vector<fs::path> absolute_paths{absolute, canonical, logical};
+  std::erase_if(absolute_paths, [](const fs::path& candidate) { return !candidate.is_absolute(); });
+  ids.possible_duplicates = list_path_spellings(absolute_paths);
+
+  // A later load must find the new ID, both from this directory and from any other.
+  const auto is_findable = [&](const std::string& id) {
+    return std::ranges::count(ids.possible_duplicates, id) != 0;
+  };
+  std::string new_id = absolute;
+  if (fs::path(path).is_relative()) {
+    if (path == "./" + relative && is_findable(path)) {
+      new_id = path;
+    } else if (is_findable(relative)) {
+      new_id = relative;
+    }
+  }
+  std::erase_if(ids.same_file_ids, [&](const std::string& id) { return id != path && !validate_id(id); });
+  ids.same_file_ids.push_back(std::move(new_id));
+  return ids;
+}
+
+}  // namespace driftless
