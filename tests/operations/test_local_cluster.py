@@ -140,6 +140,21 @@ def test_failed_start_shows_log_and_leaves_no_process(tmp_path):
 
 
 @pytest.mark.parametrize(
+    "clearing_arguments", [["--gateway-argument="], ["--node-argument=", "--gateway-argument="]]
+)
+def test_empty_value_after_equals_sign_clears_role_arguments(tmp_path, clearing_arguments):
+    ports = PortRange()
+    arguments = ["--base-port", ports.base_port, "--etcd-members", 1, "--nodes", 1, "--shards", 1]
+    run_failing_up(tmp_path, *arguments, "--gateway-argument=--no-such-flag")
+    try:
+        run_driftless("cluster", "up", "--directory", tmp_path, *clearing_arguments)
+    finally:
+        run_driftless("cluster", "down", "--directory", tmp_path)
+    ports.release()
+    assert "--no-such-flag" not in (tmp_path / "cluster.json").read_text()
+
+
+@pytest.mark.parametrize(
     ("arguments", "expected_text"),
     [
         (["--nodes", 2, "--replicas", 3], "--replicas is 3"),
