@@ -15,6 +15,7 @@ namespace driftless {
 // these values.
 inline constexpr Version kHiddenPassageVersion = 0;
 inline constexpr Version kConditionFailedVersion = std::numeric_limits<Version>::max();
+inline constexpr Version kWallFieldOmittedVersion = kConditionFailedVersion - 1;
 
 // Identifies a passage's content to a caller that may not see versions. text_hash is hash_bytes(text).
 inline uint64_t compute_content_hash(uint64_t text_hash, std::string_view metadata) {
@@ -28,9 +29,17 @@ struct CurrentPassage {
   std::string_view metadata;
 };
 
-// Returns one of the two values above if the mutation has to be skipped. To condition, a passage that fails
-// access_filter is absent, so the result does not depend on its version or content.
-std::optional<Version> find_skip_reason(const proto::WriteCondition& condition, const Filter& access_filter,
+// The parsed filters of a WriteBatch.
+struct BatchFilters {
+  Filter access_filter;
+  Filter wall_filter;
+};
+
+[[nodiscard]] Result<BatchFilters> parse_batch_filters(const proto::WriteBatch& batch);
+
+// Returns one of the three values above if the mutation has to be skipped. To its condition, a passage that
+// fails access_filter is absent, so the result does not depend on its version or content.
+std::optional<Version> find_skip_reason(const proto::Mutation& mutation, const BatchFilters& filters,
                                         const std::optional<CurrentPassage>& current);
 
 }  // namespace driftless

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "common/hash.h"
-#include "security/api_key.h"
 
 namespace driftless {
 namespace {
@@ -90,11 +89,15 @@ proto::KeyTableUpdate KeyTable::collect_update(uint64_t base_revision) const {
 }
 
 void KeyTable::merge_update(const proto::KeyTableUpdate& update) {
+  const uint64_t previous_digest = digest_;
   for (const proto::ApiKey& key : update.keys()) {
     // A name has two secrets only if etcd lost the first key, and the name was used again. The second stays.
     if (lacks_change(key) || keys_.at(key.name()).secret_sha256() != key.secret_sha256()) {
       store_key(key);
     }
+  }
+  if (digest_ != previous_digest) {
+    collect_wall_exclusions();
   }
   if (digest_ == update.digest()) {
     revision_ = update.revision();
@@ -112,9 +115,20 @@ void KeyTable::store_key(const proto::ApiKey& key) {
   entry->second = key;
   digest_ ^= compute_key_digest(key);
   if (!key.is_revoked()) {
+    const std::string filter = build_mandatory_filter(key);
     grants_by_secret_hash_[key.secret_sha256()] =
-        std::make_shared<KeyGrant>(KeyGrant{key.name(), key.role(), build_mandatory_filter(key)});
+        std::make_shared<KeyGrant>(KeyGrant{key.name(), key.role(), filter, list_wall_exclusions(filter)});
   }
+}
+
+void KeyTable::collect_wall_exclusions() {
+  auto exclusions = std::make_shared<WallExclusions>();
+  for (const auto& [secret_hash, grant] : grants_by_secret_hash_) {
+    for (const auto& [field, conditions] : grant->wall_exclusions) {
+      (*exclusions)[field].insert(conditions.begin(), conditions.end());
+    }
+  }
+  wall_exclusions_ = std::move(exclusions);
 }
 
 }  // namespace driftless

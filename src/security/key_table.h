@@ -11,6 +11,7 @@
 #include "common/result.h"
 #include "common/types.h"
 #include "proto/access.pb.h"
+#include "security/api_key.h"
 
 namespace driftless {
 
@@ -29,6 +30,7 @@ struct KeyGrant {
   std::string name;
   proto::KeyRole role = proto::KEY_ROLE_NONE;
   std::string mandatory_filter;
+  WallExclusions wall_exclusions;
 };
 
 // Not thread-safe.
@@ -42,6 +44,8 @@ class KeyTable {
 
   // Returns null for an unknown or revoked secret.
   std::shared_ptr<const KeyGrant> find_grant(std::string_view secret) const;
+  // Those of all keys that are not revoked. Null until the table has a key.
+  std::shared_ptr<const WallExclusions> get_wall_exclusions() const { return wall_exclusions_; }
 
   // Returns the records that the request's change has to store, without their revisions.
   [[nodiscard]] Result<std::vector<proto::ApiKey>> plan_change(const proto::KeyTableRequest& request) const;
@@ -57,11 +61,13 @@ class KeyTable {
  private:
   Result<std::vector<proto::ApiKey>> list_changed_keys(const proto::KeyTableRequest& request) const;
   void store_key(const proto::ApiKey& key);
+  void collect_wall_exclusions();
 
   uint64_t revision_ = 0;
   uint64_t digest_ = 0;
   std::map<std::string, proto::ApiKey> keys_;
   absl::flat_hash_map<std::string, std::shared_ptr<const KeyGrant>> grants_by_secret_hash_;
+  std::shared_ptr<const WallExclusions> wall_exclusions_;
 };
 
 }  // namespace driftless

@@ -55,6 +55,7 @@ class Recorder:
         Outside a bulk request, it may have a `condition`.
         """
         headers = {"Idempotency-Key": idempotency_key} if idempotency_key else {}
+        headers["Wall-Removal"] = "allow"  # The puts draw their metadata at random, with or without `matter`.
         bodies = [self._build_body(line) for line in lines]
         if (condition := lines[0].get("condition")) is not None:
             headers |= (

@@ -87,6 +87,8 @@ Status restore_backup(const RestoreOptions& options) {
   DRIFTLESS_RETURN_IF_ERROR(restore_model(installer->get_client(), options, *manifest));
   DRIFTLESS_RETURN_IF_ERROR(restore_keys(*installer, options, *manifest));
   LoadOptions load_options{.date_order = "keep"};
+  // A later line of the backup may stem from an update that removed a field.
+  load_options.may_remove_walls = true;
   for (const BackupFile& file : manifest->passage_files) {
     load_options.files.push_back(options.directory / file.name);
   }

@@ -9,6 +9,7 @@
 #include "cli/passages/text_documents.h"
 #include "common/files/input_file.h"
 #include "common/passages/line_reader.h"
+#include "security/api_key.h"
 
 namespace driftless {
 namespace {
@@ -45,8 +46,9 @@ class FileLoader {
         unit_(options.has_documents ? "documents" : "lines"),
         progress_(unit_),
         sender_(client, options.has_documents ? "/v1/documents" : "/v1/bulk",
-                {{std::string(kDateOrderHeader), options.date_order}}, options.concurrency,
-                std::bind_front(&FileLoader::report_rejection, this)) {
+                {{std::string(kDateOrderHeader), options.date_order},
+                 {std::string(kWallRemovalHeader), options.may_remove_walls ? "allow" : "refuse"}},
+                options.concurrency, std::bind_front(&FileLoader::report_rejection, this)) {
     for (const std::string& file : options.files) {
       total_bytes_ += get_file_size(file);
     }

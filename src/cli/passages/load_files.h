@@ -13,6 +13,7 @@ struct LoadOptions {
   size_t concurrency = 24;
   std::vector<std::string> ignored_fields;
   std::string date_order;  // The input of parse_date_order().
+  bool may_remove_walls = false;
   bool has_documents = false;
   std::string text_document_metadata;  // As in Passage::metadata, for .txt and .md files.
 };

@@ -232,14 +232,16 @@ json::value skip_undecided_values(json::value filter) {
   return filter;
 }
 
+bool Condition::matches(std::span<const FieldAttributes> passage_fields) const {
+  return negated != std::ranges::any_of(passage_fields, [&](const FieldAttributes& field) {
+           return fields.contains(field.field) &&
+                  std::ranges::any_of(field.attributes, std::bind_front(&Condition::matches_attribute, this));
+         });
+}
+
 bool Filter::matches(std::span<const FieldAttributes> fields) const {
-  return std::ranges::all_of(conditions, [&](const Condition& condition) {
-    return condition.negated != std::ranges::any_of(fields, [&](const FieldAttributes& field) {
-             return condition.fields.contains(field.field) &&
-                    std::ranges::any_of(field.attributes,
-                                        std::bind_front(&Condition::matches_attribute, &condition));
-           });
-  });
+  return std::ranges::all_of(conditions,
+                             [&](const Condition& condition) { return condition.matches(fields); });
 }
 
 Result<Filter> parse_filter(const json::value& value) {

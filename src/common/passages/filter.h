@@ -32,6 +32,7 @@ struct Condition {
   // that depends on one fails. Sorted and disjoint.
   std::vector<AttributeInterval> undecided_intervals;
 
+  bool matches(std::span<const FieldAttributes> passage_fields) const;
   bool matches_attribute(std::string_view attribute) const;
   bool operator==(const Condition&) const = default;
 };

@@ -86,7 +86,11 @@ Result<Caller> AccessControl::authorize_request(const HttpRequest& request, Role
     audit->finish(get_http_status(error.value().code), AuditDurability::kWritten, [](const Status&) {});
     return error;
   }
-  return Caller{grant->name, grant->mandatory_filter, std::move(audit)};
+  Caller caller{grant->name, grant->mandatory_filter, std::move(audit)};
+  if (required_role != Role::kRead) {
+    caller.wall_exclusions = keys_.get_wall_exclusions();
+  }
+  return caller;
 }
 
 }  // namespace driftless

@@ -33,6 +33,11 @@ class KeyCache {
     return check_lease().map([&] { return keys_.read_table(read); });
   }
 
+  // Needs no lease, because a member certificate may write without one.
+  std::shared_ptr<const WallExclusions> get_wall_exclusions() const {
+    return keys_.read_table([](const KeyTable& table) { return table.get_wall_exclusions(); });
+  }
+
   // Whether etcd and the reachable nodes, which may be too few for a lease, have no key.
   bool is_unverified_table_empty() const;
 

@@ -47,6 +47,7 @@ Result<proto::WriteBatch> build_batch(const ApiRequest& request) {
   if (condition->ByteSizeLong() != 0) {
     *batch.mutable_mutations(0)->mutable_condition() = std::move(*condition);
   }
+  protect_walls(batch, *origin);
   identify_batch(batch, *origin, hash_mutation(batch.mutations(0)), 0);
   return batch;
 }

@@ -10,6 +10,7 @@
 #include "common/limits.h"
 #include "common/result.h"
 #include "http/server.h"
+#include "security/api_key.h"
 #include "security/audit_log.h"
 
 namespace driftless {
@@ -26,6 +27,8 @@ struct Caller {
   std::string mandatory_filter;
   // The request's line in the audit log, to which a handler may add fields. Null without access control.
   std::shared_ptr<AuditRecord> audit;
+  // Those of all keys. Null without access control, and for a route that needs only the role read.
+  std::shared_ptr<const WallExclusions> wall_exclusions;
 
   // Versions count all writes to a shard, those of hidden passages too.
   bool may_see_versions() const { return mandatory_filter.empty(); }

@@ -74,6 +74,11 @@ Result<BulkPlan> plan_bulk(std::string_view body, uint32_t shard_count, const Wr
   });
   DRIFTLESS_RETURN_IF_ERROR(errors);
   plan.errors = std::move(*errors);
+  for (std::vector<BulkBatch>& batches : plan.batches) {
+    for (BulkBatch& batch : batches) {
+      protect_walls(batch.batch, origin);
+    }
+  }
   identify_batches(plan, origin, request_hash);
   return plan;
 }

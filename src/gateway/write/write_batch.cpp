@@ -1,5 +1,8 @@
 #include "gateway/write/write_batch.h"
 
+#include <fmt/ranges.h>
+
+#include "common/json.h"
 #include "replication/write_condition.h"
 #include "rpc/stream.h"
 
@@ -22,9 +25,17 @@ Result<WriteOrigin> parse_write_origin(const ApiRequest& request) {
     return make_error(ErrorCode::kOverloaded, "the write waited for more than {} s in the gateway",
                       kWriteTimeout.count());
   }
+  Caller caller = request.caller;
+  if (const std::string_view value = find_header(request.http.headers, kWallRemovalHeader);
+      value == "allow") {
+    caller.wall_exclusions.reset();
+  } else if (!value.empty() && value != "refuse") {
+    return make_error(ErrorCode::kInvalidArgument, "{} must be allow or refuse, got \"{}\"",
+                      kWallRemovalHeader, make_printable(abbreviate_text(value, 80)));
+  }
   return parse_date_order(find_header(request.http.headers, kDateOrderHeader))
       .map([&](const DateOrderRules& date_order) {
-        return WriteOrigin{request.caller, std::string(key), date_order};
+        return WriteOrigin{std::move(caller), std::string(key), date_order};
       });
 }
 
@@ -68,6 +79,36 @@ void identify_batch(proto::WriteBatch& batch, const WriteOrigin& origin, uint64_
   batch.set_request_id(compute_sha256(identity).substr(0, kRequestIdBytes));
 }
 
+void protect_walls(proto::WriteBatch& batch, const WriteOrigin& origin) {
+  const std::shared_ptr<const WallExclusions>& exclusions = origin.caller.wall_exclusions;
+  if (!exclusions || exclusions->empty()) {
+    return;
+  }
+  // The filter is logged with the batch, so it leaves out the fields that every put names.
+  std::set<std::string_view> omitted_fields;
+  for (const proto::Mutation& mutation : batch.mutations()) {
+    if (mutation.is_delete()) {
+      continue;
+    }
+    const Result<boost::json::value> metadata =
+        parse_json(mutation.metadata().empty() ? std::string_view("{}") : mutation.metadata());
+    for (const auto& [field, conditions] : *exclusions) {
+      if (!metadata.value().as_object().contains(field)) {
+        omitted_fields.insert(field);
+      }
+    }
+  }
+  std::vector<std::string_view> sent_conditions;
+  for (const auto& [field, conditions] : *exclusions) {
+    if (omitted_fields.contains(field)) {
+      sent_conditions.insert(sent_conditions.end(), conditions.begin(), conditions.end());
+    }
+  }
+  if (!sent_conditions.empty()) {
+    batch.set_wall_filter(fmt::format("[{}]", fmt::join(sent_conditions, ",")));
+  }
+}
+
 Status witness_batch(const GatewayContext& context, proto::WriteBatch& batch) {
   const Result<TopologyPointer> topology = context.topology_source.get_topology();
   DRIFTLESS_RETURN_IF_ERROR(topology);
@@ -99,6 +140,11 @@ Status witness_batch(const GatewayContext& context, proto::WriteBatch& batch) {
 Status check_mutation_applied(Version version) {
   if (version == kHiddenPassageVersion) {
     return make_error(ErrorCode::kForbidden, "the API key may not change the passage with this id");
+  }
+  if (version == kWallFieldOmittedVersion) {
+    return make_error(ErrorCode::kConflict,
+                      "metadata omits a field by which a wall hides the stored passage: repeat the stored "
+                      "value to keep the passage hidden, or set the field to null");
   }
   if (version == kConditionFailedVersion) {
     return make_error(ErrorCode::kPreconditionFailed,

@@ -39,6 +39,9 @@ uint64_t hash_mutation(const proto::Mutation& mutation, uint64_t seed = 0);
 void identify_batch(proto::WriteBatch& batch, const WriteOrigin& origin, uint64_t request_hash,
                     size_t batch_index);
 
+// Sets the wall filter, so that no put of batch exposes a hidden passage by omitting a field.
+void protect_walls(proto::WriteBatch& batch, const WriteOrigin& origin);
+
 // Sets the spaces and the digests of batch. Embeds on the calling thread.
 [[nodiscard]] Status witness_batch(const GatewayContext& context, proto::WriteBatch& batch);
 

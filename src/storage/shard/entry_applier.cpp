@@ -5,7 +5,6 @@
 #include "common/hash.h"
 #include "replication/batch_compression.h"
 #include "replication/document_locks.h"
-#include "replication/write_condition.h"
 
 namespace driftless {
 namespace {
@@ -110,15 +109,15 @@ Status EntryApplier::apply_write(DecodedEntry& decoded, std::string_view payload
   std::optional<Error> rejection;
   const Result<std::string> result =
       apply_once(*this, write.request_id(), applied_.position, [&]() -> Result<std::string> {
-        const Result<Filter> access_filter =
+        const Result<BatchFilters> filters =
             token_status->and_then([&] { return validate_write(write, state_); }).and_then([&] {
-              return parse_filter_text(write.access_filter());
+              return parse_batch_filters(write);
             });
-        if (!access_filter) {
-          rejection = access_filter.error();
+        if (!filters) {
+          rejection = filters.error();
           return tl::unexpected(*rejection);
         }
-        DRIFTLESS_RETURN_IF_ERROR(apply_mutations(decoded, *access_filter));
+        DRIFTLESS_RETURN_IF_ERROR(apply_mutations(decoded, *filters));
         write_changes();
         write_texts(payload);
         proto::RequestOutcome outcome;
@@ -172,7 +171,7 @@ Result<Status> EntryApplier::check_fencing_token(const proto::WriteBatch& write)
   return Result<Status>(tl::in_place, std::move(status));
 }
 
-Status EntryApplier::apply_mutations(DecodedEntry& decoded, const Filter& access_filter) {
+Status EntryApplier::apply_mutations(DecodedEntry& decoded, const BatchFilters& filters) {
   proto::WriteBatch& write = *decoded.record.mutable_write();
   block_row_.mutable_versions()->Resize(write.mutations_size(), 0);
   applied_.changes.reserve(write.mutations_size());
@@ -186,7 +185,7 @@ Status EntryApplier::apply_mutations(DecodedEntry& decoded, const Filter& access
     if (const std::optional<PassageRecord>& record = *previous) {
       current = {record->version, record->text_hash, record->metadata};
     }
-    if (const auto skip_reason = find_skip_reason(mutation.condition(), access_filter, current)) {
+    if (const auto skip_reason = find_skip_reason(mutation, filters, current)) {
       applied_.versions->push_back(*skip_reason);
       continue;
     }

@@ -3,8 +3,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "common/passages/filter.h"
 #include "replication/deduplication.h"
+#include "replication/write_condition.h"
 #include "storage/shard/store_rows.h"
 #include "storage/texts/text_block.h"
 
@@ -41,7 +41,7 @@ class EntryApplier final : private RequestStore {
   [[nodiscard]] Status change_document_lock(const proto::DocumentLockChange& change, Epoch epoch);
   // The outer error is a storage failure, and the inner one rejects the write.
   [[nodiscard]] Result<Status> check_fencing_token(const proto::WriteBatch& write);
-  [[nodiscard]] Status apply_mutations(DecodedEntry& decoded, const Filter& access_filter);
+  [[nodiscard]] Status apply_mutations(DecodedEntry& decoded, const BatchFilters& filters);
   [[nodiscard]] Result<std::optional<PassageRecord>> find_current_record(const std::string& id,
                                                                          Version stored_version) const;
   void remove_record(const PassageRecord& record);
