@@ -43,7 +43,7 @@ bool run_passes(const ModelBundlePointer& model, size_t pass_count) {
         .seed = pass};
     MonitoredEmbedder embedder(apply_fault(Embedder(model, kernels[pass % kernels.size()]), jitter),
                                [&](const DriftEvidence& /*evidence*/) { ++alarm_count; });
-    embedder.pass_all_anchors([] {});
+    embedder.pass_all_anchors();
     if (!std::ranges::equal(compute_vector_digests(embedder.embed(model->get_anchor_texts())),
                             model->get_anchor_digests())) {
       ++wrong_pass_count;

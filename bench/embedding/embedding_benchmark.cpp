@@ -73,7 +73,7 @@ void run_benchmarks(const ModelBundlePointer& model, std::span<const std::string
   });
   register_timed_call("create_default_model", [] { create_seeded_model(0); });
   register_timed_call("explain_drift",
-                      [drifted = apply_fault(Embedder(model), {})] { explain_drift(drifted, [] {}); });
+                      [drifted = apply_fault(Embedder(model), {})] { explain_drift(drifted); });
   benchmark::RunSpecifiedBenchmarks();
 }
 

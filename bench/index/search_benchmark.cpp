@@ -284,7 +284,7 @@ bool measure_workload(const Workload& workload, std::string_view mode, LoadLevel
       R"("p99_ms":{:.2f},"scanned_percent":{:.2f},"stage_percents":[{:.2f}],"candidate_percent":{:.3f},{}}})"
       "\n",
       workload.name, mode, load.concurrency, queries_per_s,
-      std::chrono::duration<double, std::micro>(engine.take_activity().task_time).count() / query_count,
+      std::chrono::duration<double, std::micro>(statistics.task_time).count() / query_count,
       latencies_ms[hits.size() / 2], latencies_ms[hits.size() * 99 / 100],
       get_percent(statistics.scanned_pair_count), fmt::join(stage_percents, ","),
       get_percent(statistics.candidate_count),

@@ -13,7 +13,7 @@ Result<std::vector<EncodedVector>> Arbiter::compute_vectors(const proto::ModelRe
     const auto bundle = store_.load(model.bundle_digest());
     DRIFTLESS_RETURN_IF_ERROR(bundle);
     embedder_ = std::make_unique<MonitoredEmbedder>(Embedder(*bundle), nullptr);
-    embedder_->pass_all_anchors([] {});
+    embedder_->pass_all_anchors();
     expiry_ = Clock::now() + kMaxBundleAge;
   }
   auto vectors = embedder_->embed_verified(texts, role, Detector::kAnchorProbe);

@@ -1,8 +1,6 @@
 #include "drift/drift_service.h"
 
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
-#include <unistd.h>
 
 #include <map>
 
@@ -20,7 +18,6 @@ namespace {
 // Embedding this much text takes about as long as a transfer to another thread and back.
 constexpr size_t kMaxInlineWitnessBytes = 8192;
 constexpr size_t kMaxQueuedRequestCount = 256;
-constexpr int kBackfillNiceness = 10;
 constexpr Duration kModelFileCheckInterval = std::chrono::seconds(1);
 
 tl::unexpected<Error> make_not_loaded_error(ErrorCode code, SpaceId space) {
@@ -49,9 +46,6 @@ struct DriftService::State {
         registry(
             incidents, [this](const proto::ModelReference& model) { return load_model(model); },
             [this] { notify_change(); }) {
-    // An upgrade's backfill must not take a gateway's core from its searches. Failure only costs that
-    // priority.
-    backfill_pool.submit([] { setpriority(PRIO_PROCESS, gettid(), kBackfillNiceness); });
     registry.schedule(kModelFileCheckInterval, [this] {
       arbiter.release_expired_bundle();
       check_model_files();
@@ -175,7 +169,7 @@ struct DriftService::State {
   PeerClient peers;
   std::map<SpaceId, std::filesystem::file_time_type> checked_write_times;  // Used by check_model_files only.
   ThreadPool witness_pool;
-  ThreadPool backfill_pool{"drift-backfill", 1};
+  ThreadPool backfill_pool{"drift-backfill", 1, set_background_priority};
   // Tasks of this pool never wait for a peer, so processes cannot wait for each other in a cycle.
   ThreadPool arbiter_pool{"drift-arbiter", 2};
   ThreadPool dispute_pool{"drift-dispute", 1};
@@ -198,14 +192,9 @@ void DriftService::register_methods(RpcServer& server) {
           return;
         }
         ThreadPool& pool = request.is_background() ? state.backfill_pool : state.witness_pool;
-        respond_from_pool<proto::WitnessResponse>(pool, std::move(respond),
-                                                  [&state, request = std::move(request)] {
-                                                    auto response = state.witness(request);
-                                                    if (request.is_background()) {
-                                                      state.options.on_background_work();
-                                                    }
-                                                    return response;
-                                                  });
+        respond_from_pool<proto::WitnessResponse>(
+            pool, std::move(respond),
+            [&state, request = std::move(request)] { return state.witness(request); });
       });
   server.register_method<proto::ArbitrationRequest, proto::ArbitrationResponse>(
       [&state](proto::ArbitrationRequest request, Responder<proto::ArbitrationResponse> respond) {

@@ -33,8 +33,6 @@ struct DriftServiceOptions {
   size_t witness_thread_count = 1;
   // Runs when a model becomes usable, or a report or an incident changes. Any thread; must not block.
   Callback<void() const> on_change;
-  // Runs on the thread that has just witnessed a part of another node's backfill.
-  Callback<void() const> on_background_work = [] {};
 };
 
 // Thread-safe. The embedding methods compute on the calling thread and never wait. They fail with

@@ -144,10 +144,10 @@ Status EmbedderRegistry::install_model(const Entry& entry) {
   DRIFTLESS_RETURN_IF_ERROR(bundle);
   const Embedder embedder(*bundle);
   const auto live = std::make_shared<MonitoredEmbedder>(embedder, make_drift_handler(space));
-  if ((*bundle)->get_space() != space || !live->pass_all_anchors([] {})) {
-    record_failed_install(entry, live->measure_space([] {}));
+  if ((*bundle)->get_space() != space || !live->pass_all_anchors()) {
+    record_failed_install(entry, live->measure_space());
     return make_error(ErrorCode::kDrifted, "this machine computes the anchors of space {} instead",
-                      format_space_id(live->measure_space([] {})));
+                      format_space_id(live->measure_space()));
   }
   {
     const MutexLock lock(mutex_);
@@ -161,7 +161,7 @@ Status EmbedderRegistry::install_model(const Entry& entry) {
   on_change_();
   if (std::optional<proto::DriftIncident> incident = entry.incident) {
     if (entry.loaded) {
-      entry.loaded->live->diagnose(*incident, [] {});
+      entry.loaded->live->diagnose(*incident);
     }
     incidents_.close(*incident);
   }

@@ -47,11 +47,10 @@ void MonitoredEmbedder::probe() {
   probed_anchors.Increment(kProbeAnchorCount);
 }
 
-bool MonitoredEmbedder::pass_all_anchors(PaceFunction pace) {
+bool MonitoredEmbedder::pass_all_anchors() {
   for (size_t first_anchor = 0; first_anchor < kAnchorCount && !is_drifted_;
        first_anchor += kProbeAnchorCount) {
     check_anchors(first_anchor);
-    pace();
   }
   return !is_drifted_;
 }
@@ -82,23 +81,22 @@ void MonitoredEmbedder::mark_drifted(const DriftEvidence& evidence) {
   }
 }
 
-SpaceId MonitoredEmbedder::measure_space(PaceFunction pace) {
+SpaceId MonitoredEmbedder::measure_space() {
   std::call_once(measurement_, [&] {
     const ModelBundle& bundle = *embedder_.get_bundle();
     std::vector<EncodedVector> vectors(kAnchorCount);
     for (size_t first_anchor = 0; first_anchor < kAnchorCount; first_anchor += kProbeAnchorCount) {
       const TextSpan texts = bundle.get_anchor_texts().subspan(first_anchor, kProbeAnchorCount);
       std::ranges::move(embedder_.embed_passages(texts, Precision::kExact), &vectors[first_anchor]);
-      pace();
     }
     measured_space_ = compute_space_id(bundle.get_digest(), AnchorTree(vectors).get_root());
   });
   return measured_space_;
 }
 
-void MonitoredEmbedder::diagnose(proto::DriftIncident& incident, PaceFunction pace) {
-  incident.set_measured_space(to_underlying(measure_space(pace)));
-  incident.set_explanation(explain_drift(embedder_, pace));
+void MonitoredEmbedder::diagnose(proto::DriftIncident& incident) {
+  incident.set_measured_space(to_underlying(measure_space()));
+  incident.set_explanation(explain_drift(embedder_));
 }
 
 }  // namespace driftless

@@ -18,9 +18,6 @@ namespace driftless {
 
 using TextSpan = std::span<const std::string_view>;
 
-// Runs between work units of about a millisecond, and may pause the thread.
-using PaceFunction = absl::FunctionRef<void()>;
-
 // Thread-safe. Drift is final: repair replaces the whole object.
 class MonitoredEmbedder {
  public:
@@ -46,19 +43,19 @@ class MonitoredEmbedder {
   // Checks the next kProbeAnchorCount anchors.
   void probe();
   // Checks every anchor. Returns false if the instance has drifted.
-  bool pass_all_anchors(PaceFunction pace);
+  bool pass_all_anchors();
 
   void mark_drifted(const DriftEvidence& evidence);
   bool is_drifted() const { return is_drifted_; }
 
   // Returns the space ID that follows from the Merkle root of this instance's anchor vectors. Only the first
   // call computes.
-  SpaceId measure_space(PaceFunction pace);
+  SpaceId measure_space();
   // Returns the result of measure_space, or zero before that has one.
   SpaceId get_measured_space() const { return measured_space_; }
 
   // Sets the incident's measured space and explanation. Takes about 100 ms of processor time.
-  void diagnose(proto::DriftIncident& incident, PaceFunction pace);
+  void diagnose(proto::DriftIncident& incident);
 
   const Embedder& get_embedder() const { return embedder_; }
 

@@ -33,7 +33,6 @@ class Retriever {
 
   // See ShardIndex.
   virtual size_t count_rows_awaiting_layout() const = 0;
-  virtual bool is_flush_overdue() const { return false; }
 
   // Removes layouts that have lost their use, and returns them for the caller to free.
   virtual std::vector<LayoutPointer> drop_obsolete_layouts() = 0;

@@ -13,8 +13,6 @@
 namespace driftless {
 namespace {
 
-constexpr size_t kMaxLatencyCount = 4096;
-
 Status validate_submission(std::span<const IndexSnapshotPointer> snapshots,
                            std::span<const IndexQuery> queries) {
   for (const IndexSnapshotPointer& snapshot : snapshots) {
@@ -76,14 +74,9 @@ class ScanEngine::State {
     return {};
   }
 
-  ScanActivity take_activity() {
+  Duration get_queueing_delay() const {
     const MutexLock lock(mutex_);
-    return std::exchange(activity_, {});
-  }
-
-  void set_thread_limit(size_t thread_limit) {
-    const MutexLock lock(mutex_);
-    thread_limit_ = thread_limit;
+    return scheduler_.get_queueing_delay(Clock::now());
   }
 
   ScanStatistics get_statistics() const {
@@ -114,18 +107,15 @@ class ScanEngine::State {
       MutexLock lock(mutex_);
       const TimePoint task_start_time = std::exchange(now, Clock::now());
       if (has_task) {
-        activity_.task_time += now - task_start_time;
+        statistics_.task_time += now - task_start_time;
         scheduler_.finish_task(task);
         take_statistics(*workspace);
-        --running_task_count_;
       }
       // A callback can take a millisecond, for which no sector may wait. Another thread takes the next task.
       const bool has_results = scheduler_.has_finished_searches();
-      has_task = !has_results && running_task_count_ < thread_limit_ && scheduler_.take_task(now, task);
-      const bool may_start_another_task =
-          has_task ? ++running_task_count_ < thread_limit_ : has_results && scheduler_.has_searches();
+      has_task = !has_results && scheduler_.take_task(now, task);
+      const bool may_start_another_task = (has_task || has_results) && scheduler_.has_queued_work();
       ScheduledSearches finished = scheduler_.take_finished_searches();
-      record_latencies(finished, now);
       if (!has_task && finished.empty()) {
         if (is_stopping_) {
           return;
@@ -142,14 +132,6 @@ class ScanEngine::State {
       }
       if (has_task) {
         task.run_work(*workspace);
-      }
-    }
-  }
-
-  void record_latencies(const ScheduledSearches& finished, TimePoint now) EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
-    for (const std::unique_ptr<ScheduledSearch>& search : finished) {
-      if (!search->is_expensive() && activity_.latencies.size() < kMaxLatencyCount) {
-        activity_.latencies.push_back(now - search->submission->arrival_time);
       }
     }
   }
@@ -181,9 +163,6 @@ class ScanEngine::State {
   std::condition_variable work_available_;
   Scheduler scheduler_ GUARDED_BY(mutex_);
   ScanStatistics statistics_ GUARDED_BY(mutex_);
-  ScanActivity activity_ GUARDED_BY(mutex_);
-  size_t running_task_count_ GUARDED_BY(mutex_) = 0;
-  size_t thread_limit_ GUARDED_BY(mutex_) = SIZE_MAX;
   bool is_stopping_ GUARDED_BY(mutex_) = false;
   std::vector<std::jthread> threads_;
   FilterParser filter_parser_;
@@ -236,12 +215,8 @@ ScanResult ScanEngine::search(std::vector<IndexSnapshotPointer> snapshots, std::
   return hits;
 }
 
-ScanActivity ScanEngine::take_activity() {
-  return state_->take_activity();
-}
-
-void ScanEngine::set_thread_limit(size_t thread_limit) {
-  state_->set_thread_limit(thread_limit);
+Duration ScanEngine::get_queueing_delay() const {
+  return state_->get_queueing_delay();
 }
 
 ScanStatistics ScanEngine::get_statistics() const {

@@ -20,17 +20,13 @@ struct ScanEngineOptions {
   bool falls_back_to_exhaustive_scan = true;
 };
 
-// Counts of pairs of a row and a query.
 struct ScanStatistics {
+  Duration task_time{};  // Of all threads.
+  // The rest are counts of pairs of a row and a query.
   uint64_t scanned_pair_count = 0;  // Compared without bounds.
   uint64_t covered_pair_count = 0;  // Searched through a layout. The counts below are part of these.
   std::array<uint64_t, 4> stage_pair_counts{};  // That entered each stage of the retriever.
   uint64_t candidate_count = 0;                 // Which no bound ruled out.
-};
-
-struct ScanActivity {
-  std::vector<Duration> latencies;  // Of the first few thousand ordinary searches that have ended.
-  Duration task_time{};
 };
 
 // Thread-safe. Concurrent submissions share their passes over memory.
@@ -51,10 +47,8 @@ class ScanEngine {
   [[nodiscard]] ScanResult search(std::vector<IndexSnapshotPointer> snapshots,
                                   std::vector<IndexQuery> queries);
 
-  // Returns the activity since the previous call.
-  ScanActivity take_activity();
-  // Leaves cores to other work: no task starts while thread_limit, which is positive, are running.
-  void set_thread_limit(size_t thread_limit);
+  // Returns how long the oldest ordinary search that has not started has waited, or zero.
+  Duration get_queueing_delay() const;
 
   // Returns the totals since construction. Work that has just finished may be missing.
   ScanStatistics get_statistics() const;

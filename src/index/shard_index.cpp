@@ -284,11 +284,6 @@ size_t ShardIndex::count_rows_awaiting_layout() const {
   return state_->retriever->count_rows_awaiting_layout();
 }
 
-bool ShardIndex::is_flush_overdue() const {
-  const MutexLock lock(state_->mutex);
-  return state_->retriever->is_flush_overdue();
-}
-
 size_t ShardIndex::get_row_count() const {
   const MutexLock lock(state_->mutex);
   return state_->rows.get_row_count();

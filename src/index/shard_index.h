@@ -71,9 +71,6 @@ class ShardIndex {
   std::vector<std::pair<std::string, Version>> find_damaged_rows();
   // Counts the rows whose layouts are due or being built. Searches reach their full speed when it is zero.
   size_t count_rows_awaiting_layout() const;
-  // True if searches are slow because of the rows without a layout, so that throttling the maintenance would
-  // keep them slow.
-  bool is_flush_overdue() const;
 
   // Returns the state at the last publish(). Never waits for a writer, and never returns null.
   IndexSnapshotPointer get_snapshot() const;

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstddef>
-#include <functional>
 
 #include "index/instruction_set.h"
 
@@ -18,9 +17,6 @@ struct CellLayoutOptions {
   // A smaller index is searched at once after a restore.
   size_t min_warmed_row_count = 20'000;
   size_t partition_tile_count = 1024;  // This is also the maximum.
-  // Runs every few milliseconds within a step that builds a partition, which takes about half a second. No
-  // lock is held, so it may sleep.
-  std::function<void()> pace = [] {};
 };
 
 // min_pruned_row_count, min_layout_row_count, restored_layout_row_count and cluster_row_count are for formats

@@ -8,29 +8,21 @@ namespace driftless {
 namespace {
 
 constexpr size_t kPageSizeBytes = size_t{2} << 20;
-// About a millisecond of work.
-constexpr size_t kPacingIntervalBytes = size_t{256} << 10;
-// A throttled page ends early, so that it arrives before the gateway's timeout.
+// On a busy node a page ends early, so that it arrives before the gateway's timeout.
 constexpr auto kMaxPageDuration = std::chrono::milliseconds(500);
 constexpr size_t kMaxQueuedPageCount = 32;
 
-Result<proto::ExportResponse> read_page(const ReplicaData& data, Version after_version, TimePoint end_time,
-                                        BackgroundBudget& budget) {
+Result<proto::ExportResponse> read_page(const ReplicaData& data, Version after_version, TimePoint end_time) {
   static prometheus::Counter& byte_counter =
       get_counter("node_exported_bytes_total", "Bytes of passages that this node exported for backups");
   proto::ExportResponse page;
   std::string& lines = *page.mutable_lines();
-  size_t paced_bytes = 0;
   const std::shared_ptr<const ShardView> view = data.store->create_view();
   DRIFTLESS_RETURN_IF_ERROR(
       view->visit_texts({.begin = after_version + 1}, [&](PassageRecord& record, std::string_view text) {
         lines += format_passage_line({std::move(record.id), std::string(text), std::move(record.metadata)});
         lines += '\n';
-        if (lines.size() - paced_bytes < kPacingIntervalBytes) {
-          return true;
-        }
-        paced_bytes = lines.size();
-        if (budget.pace() && lines.size() < kPageSizeBytes && Clock::now() < end_time) {
+        if (lines.size() < kPageSizeBytes && Clock::now() < end_time) {
           return true;
         }
         page.set_next_after_version(record.version);
@@ -48,8 +40,8 @@ Result<proto::ExportResponse> read_page(const ReplicaData& data, Version after_v
 
 }  // namespace
 
-ExportService::ExportService(ReplicaHost& host, BackgroundBudget& budget, size_t thread_count)
-    : host_(host), budget_(budget), export_pool_("export", thread_count) {}
+ExportService::ExportService(ReplicaHost& host, size_t thread_count)
+    : host_(host), export_pool_("export", thread_count, set_background_priority) {}
 
 void ExportService::register_methods(RpcServer& server) {
   server.register_method<proto::ExportRequest, proto::ExportResponse>(
@@ -78,10 +70,9 @@ void ExportService::submit_export(ReplicaDataPointer data, Version after_version
     respond(make_error(ErrorCode::kOverloaded, "{} export requests are waiting", kMaxQueuedPageCount));
     return;
   }
-  export_pool_.submit([this, data = std::move(data), after_version,
-                       end_time = Clock::now() + kMaxPageDuration, respond = std::move(respond)]() mutable {
-    respond(read_page(*data, after_version, end_time, budget_));
-  });
+  export_pool_.submit(
+      [this, data = std::move(data), after_version, end_time = Clock::now() + kMaxPageDuration,
+       respond = std::move(respond)]() mutable { respond(read_page(*data, after_version, end_time)); });
 }
 
 }  // namespace driftless

@@ -1,7 +1,6 @@
 // Serves ExportRequest, from which backups are made.
 #pragma once
 
-#include "common/concurrency/background_budget.h"
 #include "proto/backup.pb.h"
 #include "replica/replica_host.h"
 
@@ -10,8 +9,7 @@ namespace driftless {
 // Used on the loop's thread, except for stop().
 class ExportService {
  public:
-  // The reads are charged to budget.
-  ExportService(ReplicaHost& host, BackgroundBudget& budget, size_t thread_count);
+  ExportService(ReplicaHost& host, size_t thread_count);
 
   void register_methods(RpcServer& server);
   void stop() { export_pool_.stop(); }
@@ -21,7 +19,6 @@ class ExportService {
                      Responder<proto::ExportResponse> respond);
 
   ReplicaHost& host_;
-  BackgroundBudget& budget_;
   ThreadPool export_pool_;
 };
 

@@ -16,8 +16,7 @@ NodeInstance::NodeInstance(NodeOptions options, bool is_database_corrupt, Failur
               .model_directory = options_.data_directory / "models",
               .credentials = options_.credentials,
               .witness_thread_count = options_.scan.thread_count,
-              .on_change = [this] { control_.request_heartbeat(); },
-              .on_background_work = [this] { vector_manager_.get_budget().charge_thread_time(); }}),
+              .on_change = [this] { control_.request_heartbeat(); }}),
       vector_manager_(drift_, scan_engine_,
                       {.thread_count = options_.scan.thread_count,
                        .is_throttled = options_.is_repair_throttled,
@@ -29,7 +28,6 @@ NodeInstance::NodeInstance(NodeOptions options, bool is_database_corrupt, Failur
              .credentials = options_.credentials,
              .thread_count = options_.scan.thread_count,
              .replication = options_.replication,
-             .budget = vector_manager_.get_budget(),
              .open_vectors = std::bind_front(&VectorManager::open_replica, &vector_manager_)},
             loop_, control_.get_view_store(), is_database_corrupt,
             {.on_failure = std::move(on_failure),
@@ -38,7 +36,7 @@ NodeInstance::NodeInstance(NodeOptions options, bool is_database_corrupt, Failur
       passage_service_(host_, loop_, options_.scan.thread_count),
       text_workers_(host_, drift_, options_.scan.thread_count),
       selection_service_(host_, text_workers_, options_.scan.thread_count),
-      export_service_(host_, vector_manager_.get_budget(), options_.scan.thread_count) {}
+      export_service_(host_, options_.scan.thread_count) {}
 
 // The loop stops last, because the other threads may be waiting for its replies.
 NodeInstance::~NodeInstance() {

@@ -25,7 +25,7 @@ struct NodeOptions {
   ReplicaOptions replication;
   // The longest time between two passes of the ErasureService.
   std::chrono::seconds erasure_interval = std::chrono::hours(12);
-  // See BackgroundBudgetOptions::is_throttled.
+  // See VectorManagerOptions::is_throttled.
   bool is_repair_throttled = true;
   // See VectorManagerOptions::may_copy_vectors.
   bool may_copy_vectors = true;

@@ -92,7 +92,6 @@ bool VectorRewrite::run_step(SpaceVectors& vectors) {
 }
 
 Status VectorRewrite::rewrite_range(SpaceVectors& vectors, VersionRange range) {
-  BackgroundBudget& budget = vectors.get_replica().node.budget;
   std::vector<Version> versions;
   for (Version version = range.begin; version < range.end; ++version) {
     if (is_selected(version, fault_)) {
@@ -101,7 +100,7 @@ Status VectorRewrite::rewrite_range(SpaceVectors& vectors, VersionRange range) {
   }
   const auto view = vectors.create_view();
   for (const std::span<const Version> unit : split_into_work_units<Version>(versions)) {
-    if (!view || !budget.pace()) {
+    if (!view) {
       return make_error(ErrorCode::kUnavailable, "space {} was closed", format_space_id(vectors.get_space()));
     }
     const auto passages = read_passages(*view, unit);
@@ -114,7 +113,7 @@ Status VectorRewrite::rewrite_range(SpaceVectors& vectors, VersionRange range) {
       if (const auto digest = record.find_digest(vectors.get_space())) {
         const bool matches = compute_vector_digest(rewritten[index]) == *digest;
         rows.push_back({&record, std::move(rewritten[index]),
-                        matches ? vectors.get_space() : embedder_->measure_space([&] { budget.pace(); })});
+                        matches ? vectors.get_space() : embedder_->measure_space()});
       }
     }
     vectors.store_rows(rows, VectorSource::kRewrite);

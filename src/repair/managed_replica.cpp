@@ -140,16 +140,6 @@ size_t ManagedReplica::count_rows_awaiting_layout(SpaceId space) const {
   return vectors ? vectors->count_rows_awaiting_layout() : 0;
 }
 
-bool ManagedReplica::has_urgent_work(SpaceId space) const {
-  const auto vectors = find_vectors(space);
-  return !vectors || !vectors->is_reported_verified() || vectors->is_flush_overdue();
-}
-
-uint64_t ManagedReplica::get_passage_count() {
-  const Activity activity(*this);
-  return activity ? get_context().store->get_state().passage_count() : 0;
-}
-
 ManagedReplica::TaskList ManagedReplica::refresh_tasks() {
   TaskList previous_tasks;  // Destroyed after the lock is released.
   const MutexLock lock(tasks_mutex_);

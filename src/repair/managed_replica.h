@@ -38,11 +38,7 @@ class ManagedReplica final : public VectorReplica {
 
   const SourceComparison& get_source_comparison() const { return source_comparison_; }
   bool is_reported_verified(SpaceId space) const;
-  uint64_t get_passage_count();
   size_t count_rows_awaiting_layout(SpaceId space) const;
-  // True if searches cannot use the replica, or only slowly, until some background work is done.
-  bool has_urgent_work(SpaceId space) const;
-  std::vector<std::string> get_peer_addresses() const { return get_context().get_role().peer_addresses; }
 
  private:
   // The state of one open space's background work.

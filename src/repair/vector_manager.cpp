@@ -7,7 +7,6 @@
 #include "common/concurrency/mutex.h"
 #include "common/concurrency/thread_pool.h"
 #include "common/metrics.h"
-#include "repair/load_monitor.h"
 #include "repair/managed_replica.h"
 
 namespace driftless {
@@ -28,10 +27,8 @@ class VectorManager::State {
  public:
   State(DriftService& drift, ScanEngine& engine, VectorManagerOptions options)
       : options_(std::move(options)),
-        budget_({options_.thread_count, options_.is_throttled}),
         rpc_(loop_, options_.credentials),
         node_{drift,
-              budget_,
               rpc_,
               options_.thread_count,
               options_.scrub_period,
@@ -43,10 +40,9 @@ class VectorManager::State {
                 }
               },
               [this] { wake_workers(); },
-              [this] { return load_monitor_.get_latency_ratio(); }},
-        load_monitor_(loop_, rpc_, engine, budget_, [this] { return describe_replicas(); }) {
+              [&engine] { return engine.get_queueing_delay(); }} {
     loop_.post_periodically(kMetricsInterval, [this] { update_layout_gauge(); });
-    // One more than the budget's cores, because a worker can wait for another process.
+    // One more than the cores, because a worker can wait for another process.
     for (size_t index = 0; index <= options_.thread_count; ++index) {
       workers_.emplace_back([this, index] { run_worker(/*is_poller=*/index == 0); });
     }
@@ -87,21 +83,12 @@ class VectorManager::State {
     return replica;
   }
 
-  BackgroundBudget& get_budget() { return budget_; }
-  LoadMonitor& get_load_monitor() { return load_monitor_; }
-
-  // Charges work that was done for another node. Delaying its reply paces that node, and blocks no thread.
-  void run_after_charge(Duration work, Callback<void()> task) {
-    loop_.post_after(budget_.charge(work), std::move(task));
-  }
-
   void stop() {
     {
       const MutexLock lock(mutex_);
       is_stopping_ = true;
     }
     work_condition_.notify_all();
-    budget_.stop();
     workers_.clear();
     request_pool_.stop();
     loop_.stop();
@@ -151,25 +138,12 @@ class VectorManager::State {
         .Set(static_cast<double>(row_count));
   }
 
-  HostedReplicas describe_replicas() {
-    const SpaceId active_space = get_active_space();
-    HostedReplicas hosted;
-    double total_count = 0;
-    double unscanned_count = 0;
-    for (const auto& replica : list_replicas()) {
-      const auto passage_count = static_cast<double>(replica->get_passage_count());
-      total_count += passage_count;
-      unscanned_count += replica->has_urgent_work(active_space) ? passage_count : 0;
-      std::ranges::move(replica->get_peer_addresses(),
-                        std::inserter(hosted.peer_addresses, hosted.peer_addresses.end()));
-    }
-    hosted.unscanned_share = unscanned_count / std::max(total_count, 1.0);
-    return hosted;
-  }
-
   // Only the poller looks for work that has become due with time. It wakes the others when it finds some.
   void run_worker(bool is_poller) {
     set_thread_name("repair");
+    if (options_.is_throttled) {
+      set_background_priority();
+    }
     MutexLock lock(mutex_);
     while (!is_stopping_) {
       const uint64_t seen_wake_count = wake_count_;
@@ -194,7 +168,6 @@ class VectorManager::State {
     const auto finish_step = [&](bool has_worked) {
       if (has_worked) {
         wake_workers();
-        budget_.pace();
       }
       return has_worked;
     };
@@ -233,14 +206,12 @@ class VectorManager::State {
                      bool (ManagedReplica::*step)()) {
     for (size_t attempt = 0; attempt < replicas.size(); ++attempt) {
       if (std::invoke(step, *replicas[next_index++ % replicas.size()])) {
-        budget_.pace();
         return;
       }
     }
   }
 
   const VectorManagerOptions options_;
-  BackgroundBudget budget_;
   EventLoop loop_{"repair-io"};
   RpcClient rpc_;
   NodeContext node_;
@@ -258,7 +229,6 @@ class VectorManager::State {
   size_t next_scrub_index_ = 0;
   size_t next_text_scrub_index_ = 0;
 
-  LoadMonitor load_monitor_;
   ThreadPool request_pool_{"repair-serve", 2};
   std::vector<std::jthread> workers_;
 };
@@ -271,7 +241,6 @@ VectorManager::~VectorManager() {
 }
 
 void VectorManager::register_methods(RpcServer& server) {
-  state_->get_load_monitor().register_methods(server);
   state_->register_method<proto::FaultRequest, proto::FaultResponse>(
       server, [](ManagedReplica& replica, const proto::FaultRequest& request,
                  Responder<proto::FaultResponse> respond) {
@@ -284,28 +253,14 @@ void VectorManager::register_methods(RpcServer& server) {
   state_->register_method<proto::VectorCheckRequest, proto::VectorCheckResponse>(
       server, [](ManagedReplica& replica, const proto::VectorCheckRequest& request,
                  Responder<proto::VectorCheckResponse> respond) { respond(replica.check_vectors(request)); });
-  state_->register_method<proto::ReplicaReadinessRequest, proto::ReplicaReadinessResponse>(
-      server, [](ManagedReplica& replica, const proto::ReplicaReadinessRequest& request,
-                 Responder<proto::ReplicaReadinessResponse> respond) {
-        proto::ReplicaReadinessResponse response;
-        response.set_is_verified(replica.is_reported_verified(SpaceId{request.space()}));
-        respond(response);
-      });
   state_->register_method<proto::SourceTreeRequest, proto::SourceTreeResponse>(
       server, [](ManagedReplica& replica, const proto::SourceTreeRequest& request,
                  Responder<proto::SourceTreeResponse> respond) {
         respond(replica.get_source_comparison().get_hashes(request));
       });
   state_->register_method<proto::VectorCopyRequest, proto::VectorCopyResponse>(
-      server, [this](ManagedReplica& replica, const proto::VectorCopyRequest& request,
-                     Responder<proto::VectorCopyResponse> respond) {
-        const Duration start_cpu_time = get_thread_cpu_time();
-        auto response = replica.read_vectors(request);
-        state_->run_after_charge(get_thread_cpu_time() - start_cpu_time,
-                                 [respond = std::move(respond), response = std::move(response)]() mutable {
-                                   respond(std::move(response));
-                                 });
-      });
+      server, [](ManagedReplica& replica, const proto::VectorCopyRequest& request,
+                 Responder<proto::VectorCopyResponse> respond) { respond(replica.read_vectors(request)); });
 }
 
 void VectorManager::set_spaces(const proto::SpaceSettings& settings) {
@@ -315,10 +270,6 @@ void VectorManager::set_spaces(const proto::SpaceSettings& settings) {
 std::shared_ptr<VectorReplica> VectorManager::open_replica(std::shared_ptr<ShardStore> store,
                                                            VectorReplicaHooks hooks) {
   return state_->open_replica(std::move(store), std::move(hooks));
-}
-
-BackgroundBudget& VectorManager::get_budget() {
-  return state_->get_budget();
 }
 
 void VectorManager::stop() {

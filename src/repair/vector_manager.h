@@ -3,7 +3,6 @@
 
 #include <memory>
 
-#include "common/concurrency/background_budget.h"
 #include "drift/drift_service.h"
 #include "index/scan_engine.h"
 #include "replica/vectors/repair_tracker.h"
@@ -16,7 +15,8 @@ namespace driftless {
 struct VectorManagerOptions {
   // Threads for loading, scrub, repair and index maintenance: --node-threads.
   size_t thread_count = 1;
-  // See BackgroundBudgetOptions::is_throttled.
+  // Off, these threads have the priority of scans. That shortens a repair on a busy node, but raises search
+  // latency. See journal/repair-throttle.md.
   bool is_throttled = true;
   // The background scrub rereads every stored vector once in this period, unless the rate limit applies.
   Duration scrub_period = std::chrono::seconds(60);
@@ -45,9 +45,6 @@ class VectorManager {
   // Returns at once, and loads and scrubs the stored vectors in the background. No ShardStore::apply may be
   // in progress. The shard's previous replica, if any, must have been closed.
   std::shared_ptr<VectorReplica> open_replica(std::shared_ptr<ShardStore> store, VectorReplicaHooks hooks);
-
-  // For the node's other background work, such as sending snapshots.
-  BackgroundBudget& get_budget();
 
   // Joins the threads and closes the replicas. Call it before DriftService::stop(). Destroy this object only
   // after that, and after every use of its replicas.

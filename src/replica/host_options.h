@@ -4,7 +4,6 @@
 #include <filesystem>
 #include <functional>
 
-#include "common/concurrency/background_budget.h"
 #include "replica/vectors/vector_replica.h"
 #include "replication/replica_options.h"
 #include "rpc/credentials.h"
@@ -18,7 +17,6 @@ struct ReplicaHostOptions {
   RpcCredentials credentials;
   size_t thread_count = 1;
   ReplicaOptions replication;
-  BackgroundBudget& budget;
   // Creates a replica's vector side, and starts its background work. Thread-safe.
   std::function<std::shared_ptr<VectorReplica>(std::shared_ptr<ShardStore>, VectorReplicaHooks)> open_vectors;
 };

@@ -36,8 +36,8 @@ struct ReplicaEnvironment {
   ThreadPool apply_pool{"apply", options.thread_count, shorten_time_slice};
   // Opens and closes replicas, and reads logs.
   ThreadPool maintenance_pool{"maintenance", 2};
-  // Purges and writes packs, within the background budget.
-  ThreadPool text_pool{"text-packs", (options.thread_count + 1) / 2};
+  // Purges and writes packs.
+  ThreadPool text_pool{"text-packs", (options.thread_count + 1) / 2, set_background_priority};
 };
 
 // Used on the loop's thread only, where all its callbacks run too.

@@ -159,11 +159,7 @@ void ReplicaDriver::purge_superseded_versions() {
   }
   run_storage_action(environment_.text_pool, [this, data = data_]() -> Result<Callback<void()>> {
     DRIFTLESS_RETURN_IF_ERROR(data->store->purge_superseded_versions());
-    const Result<bool> has_written = data->store->update_tail_pack();
-    DRIFTLESS_RETURN_IF_ERROR(has_written);
-    if (*has_written) {
-      environment_.options.budget.pace();
-    }
+    DRIFTLESS_RETURN_IF_ERROR(data->store->update_tail_pack());
     return [this] { is_purging_ = false; };
   });
 }
@@ -182,7 +178,6 @@ void ReplicaDriver::write_next_pack() {
   is_writing_pack_ = true;
   run_storage_action(environment_.text_pool, [this, data = data_]() -> Result<Callback<void()>> {
     DRIFTLESS_RETURN_IF_ERROR(data->store->write_next_pack());
-    environment_.options.budget.pace();
     return [this] {
       is_writing_pack_ = false;
       write_next_pack();

@@ -12,8 +12,6 @@ using FailureHandler = std::function<void(const Error&)>;
 
 struct DatabaseHooks {
   FailureHandler on_failure = [](const Error& /*error*/) {};
-  // Runs on a compaction's thread after each MiB, and may sleep. Not used while compactions hold up writes.
-  std::function<void()> pace_compaction;
 };
 
 }  // namespace driftless

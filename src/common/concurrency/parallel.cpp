@@ -53,8 +53,14 @@ void run_in_parallel(size_t item_count, size_t items_per_task,
     ParallelLoop(item_count, items_per_task, function).run_tasks();
     return;
   }
-  static ThreadPool helpers("parallel", helper_count);
-  run_in_parallel(helpers, helper_count, item_count, items_per_task, function);
+  // A pool's threads inherit the priority of the caller that creates it.
+  if (has_background_priority()) {
+    static ThreadPool helpers("parallel-bg", helper_count);
+    run_in_parallel(helpers, helper_count, item_count, items_per_task, function);
+  } else {
+    static ThreadPool helpers("parallel", helper_count);
+    run_in_parallel(helpers, helper_count, item_count, items_per_task, function);
+  }
 }
 
 void run_in_parallel(ThreadPool& helpers, size_t helper_count, size_t item_count, size_t items_per_task,

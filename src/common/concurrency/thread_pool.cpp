@@ -6,7 +6,19 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <utility>
+
 namespace driftless {
+namespace {
+
+thread_local bool is_background_thread = false;
+
+// On Linux, the nice value belongs to a thread.
+void increase_nice_value(int increment) {
+  setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + increment);
+}
+
+}  // namespace
 
 ThreadPool::ThreadPool(const std::string& thread_name, size_t thread_count, void (*initialize_thread)()) {
   for (size_t index = 0; index < thread_count; ++index) {
@@ -97,8 +109,18 @@ void shorten_time_slice() {
 
 void lower_thread_priority() {
   constexpr int kNiceIncrement = 5;
-  // On Linux, the nice value belongs to a thread.
-  setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + kNiceIncrement);
+  increase_nice_value(kNiceIncrement);
+}
+
+void set_background_priority() {
+  constexpr int kNiceIncrement = 10;
+  if (!std::exchange(is_background_thread, true)) {
+    increase_nice_value(kNiceIncrement);
+  }
+}
+
+bool has_background_priority() {
+  return is_background_thread;
 }
 
 void set_thread_name(const std::string& name) {

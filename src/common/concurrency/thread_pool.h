@@ -47,6 +47,12 @@ void shorten_time_slice();
 // Leaves three quarters of a shared core to a thread of the former priority, when that needs it.
 void lower_thread_priority();
 
+// Gives the calling thread the cores that other threads leave idle, and about a tenth of a busy one. That
+// tenth completes background work under any load, and bounds the wait for a lock that the thread holds. It
+// cannot be undone, and new threads inherit it. journal/repair-throttle.md compares other priorities.
+void set_background_priority();
+bool has_background_priority();
+
 // Names the calling thread for profilers. Linux keeps 15 characters.
 void set_thread_name(const std::string& name);
 

@@ -10,7 +10,6 @@
 namespace driftless {
 namespace {
 
-constexpr size_t kAnchorsPerWorkUnit = 200;
 // Every eighth anchor gives ten equations for each unknown of the rotation.
 constexpr size_t kFitAnchorStride = 8;
 constexpr size_t kExampleCount = 3;
@@ -91,8 +90,7 @@ bool compare_cells_and_terms(const Embedder& reference, const Embedder& drifted,
   return true;
 }
 
-AnchorComparison compare_anchors(const Embedder& reference, const Embedder& drifted,
-                                 absl::FunctionRef<void()> pace) {
+AnchorComparison compare_anchors(const Embedder& reference, const Embedder& drifted) {
   using RowView = Eigen::Map<const Eigen::RowVector<double, kDimensionCount>>;
   const ModelBundle& bundle = *reference.get_bundle();
   AnchorComparison comparison;
@@ -110,9 +108,6 @@ AnchorComparison compare_anchors(const Embedder& reference, const Embedder& drif
     if (anchor % kFitAnchorStride == 0) {
       comparison.reference_sample.row(anchor / kFitAnchorStride) = RowView(expected.data());
       comparison.drifted_sample.row(anchor / kFitAnchorStride) = RowView(actual.data());
-    }
-    if (anchor % kAnchorsPerWorkUnit == 0) {
-      pace();
     }
   }
   return comparison;
@@ -174,14 +169,13 @@ boost::json::array format_examples(std::vector<AnchorDifference> differences) {
 
 }  // namespace
 
-std::string explain_drift(const Embedder& drifted, absl::FunctionRef<void()> pace) {
+std::string explain_drift(const Embedder& drifted) {
   const Embedder reference(drifted.get_bundle(), drifted.get_kernel());
-  const AnchorComparison comparison = compare_anchors(reference, drifted, pace);
+  const AnchorComparison comparison = compare_anchors(reference, drifted);
   if (comparison.differences.empty()) {
     return {};
   }
   const Alignment alignment = fit_alignment(comparison.reference_sample, comparison.drifted_sample);
-  pace();
   const Cause cause = classify_drift(comparison, alignment);
   return boost::json::serialize(boost::json::object{{"cause", cause.name},
                                                     {"summary", cause.summary},

@@ -17,11 +17,6 @@ constexpr double kMinDeferredLiveShare = 0.1;
 constexpr double kMaxWarmUnflushedShare = 0.0001;
 // Compaction pauses while this many rows wait for a flush.
 constexpr size_t kMaxCompactedRowCount = 2048;
-// Decoding this many unflushed rows costs a search several times as much as the layouts of a large shard.
-// One search covers many small shards, so for those a share of the rows counts, down to the minimum.
-constexpr size_t kOverdueRowCount = 4096;
-constexpr size_t kMinOverdueRowCount = 256;
-constexpr size_t kRowsPerOverdueRow = 8;
 // One extraction reads all layouts, and needs 10 MB for each segment.
 constexpr size_t kMaxExtractedSegmentCount = 8;
 
@@ -55,12 +50,6 @@ class CellRetriever final : public Retriever {
   size_t count_rows_awaiting_layout() const override {
     const size_t row_count = count_unflushed_rows(rows_.get_views());
     return (row_count >= options_.cells.flush_row_count ? row_count : 0) + merged_row_count_;
-  }
-
-  bool is_flush_overdue() const override {
-    return !activity_.is_loading &&
-           count_unflushed_rows(rows_.get_views()) >=
-               std::clamp(rows_.get_row_count() / kRowsPerOverdueRow, kMinOverdueRowCount, kOverdueRowCount);
   }
 
   std::vector<LayoutPointer> drop_obsolete_layouts() override { return {}; }

@@ -74,7 +74,7 @@ class Scheduler {
   bool has_finished_searches() const { return !finished_.empty(); }
 
   void fail_all_searches(const Error& error);
-  bool has_searches() const { return !waiting_.empty() || !active_.empty(); }
+  bool has_queued_work() const { return !waiting_.empty() || !steps_.empty() || !ring_.is_empty(); }
   // Returns how long the oldest search that has not started has waited, or zero.
   Duration get_queueing_delay(TimePoint now) const;
 

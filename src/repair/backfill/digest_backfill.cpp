@@ -18,7 +18,7 @@ Result<proto::DigestUpdate> compute_digest_update(SpaceVectors& vectors, std::sp
   update.set_space(to_underlying(vectors.get_space()));
   const auto view = vectors.create_view();
   for (const std::span<const Version> unit : split_into_work_units(versions)) {
-    if (!view || !replica.node.budget.pace()) {
+    if (!view) {
       break;
     }
     const auto passages = read_passages(*view, unit);

@@ -24,9 +24,6 @@ class RangeRestorer {
     }
     copier.copy_vectors(vectors_, *unrestored);
     for (const std::span<const PassageRecord> unit : split_into_work_units<PassageRecord>(*unrestored)) {
-      if (!vectors_.get_replica().node.budget.pace()) {
-        return false;
-      }
       if (auto is_restored = reembed(unit); !is_restored || !*is_restored) {
         return is_restored;
       }

@@ -37,11 +37,11 @@ void copy_intact_shards(const ReplicaHostOptions& options, const std::string& cl
 [[nodiscard]] Status remove_quarantined_database(const std::filesystem::path& data_directory);
 
 struct NodeStorage {
-  NodeStorage(std::unique_ptr<Database> opened_database, const std::string& cluster_id,
-              BackgroundBudget& budget, EventLoop& loop, const RpcCredentials& credentials)
+  NodeStorage(std::unique_ptr<Database> opened_database, const std::string& cluster_id, EventLoop& loop,
+              const RpcCredentials& credentials)
       : database(std::move(opened_database)),
         log_writer(*database),
-        snapshots(*database, cluster_id, budget, loop, credentials) {}
+        snapshots(*database, cluster_id, loop, credentials) {}
 
   std::unique_ptr<Database> database;
   LogWriter log_writer;

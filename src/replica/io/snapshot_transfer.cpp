@@ -15,12 +15,9 @@ constexpr auto kTransferIdleTimeout = std::chrono::seconds(30);
 
 }  // namespace
 
-SnapshotTransfers::SnapshotTransfers(Database& database, std::string cluster_id, BackgroundBudget& budget,
-                                     EventLoop& loop, RpcCredentials credentials)
-    : database_(database),
-      cluster_id_(std::move(cluster_id)),
-      budget_(budget),
-      client_(loop, std::move(credentials)) {}
+SnapshotTransfers::SnapshotTransfers(Database& database, std::string cluster_id, EventLoop& loop,
+                                     RpcCredentials credentials)
+    : database_(database), cluster_id_(std::move(cluster_id)), client_(loop, std::move(credentials)) {}
 
 void SnapshotTransfers::serve_chunk(ReplicaDataPointer data, proto::SnapshotRequest request,
                                     Responder<proto::SnapshotChunk> respond) {
@@ -28,11 +25,8 @@ void SnapshotTransfers::serve_chunk(ReplicaDataPointer data, proto::SnapshotRequ
     respond(make_error(ErrorCode::kOverloaded, "{} snapshot requests are waiting", kMaxTransferCount));
     return;
   }
-  sender_.submit(
-      [this, data = std::move(data), request = std::move(request), respond = std::move(respond)]() mutable {
-        respond(read_chunk(*data, request));
-        budget_.pace();
-      });
+  sender_.submit([this, data = std::move(data), request = std::move(request),
+                  respond = std::move(respond)]() mutable { respond(read_chunk(*data, request)); });
 }
 
 Result<proto::SnapshotChunk> SnapshotTransfers::read_chunk(const ReplicaData& data,

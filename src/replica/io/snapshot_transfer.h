@@ -6,7 +6,6 @@
 #include <memory>
 #include <string>
 
-#include "common/concurrency/background_budget.h"
 #include "common/concurrency/thread_pool.h"
 #include "replica/replica_data.h"
 #include "rpc/client.h"
@@ -18,8 +17,7 @@ namespace driftless {
 // Thread-safe.
 class SnapshotTransfers {
  public:
-  SnapshotTransfers(Database& database, std::string cluster_id, BackgroundBudget& budget, EventLoop& loop,
-                    RpcCredentials credentials);
+  SnapshotTransfers(Database& database, std::string cluster_id, EventLoop& loop, RpcCredentials credentials);
 
   void serve_chunk(ReplicaDataPointer data, proto::SnapshotRequest request,
                    Responder<proto::SnapshotChunk> respond);
@@ -43,11 +41,10 @@ class SnapshotTransfers {
 
   Database& database_;
   const std::string cluster_id_;
-  BackgroundBudget& budget_;
   RpcClient client_;
   std::atomic<bool> is_stopping_ = false;
   std::map<uint64_t, Transfer> transfers_;  // By transfer ID. Used by the sender's thread only.
-  ThreadPool sender_{"snapshot-send", 1};
+  ThreadPool sender_{"snapshot-send", 1, set_background_priority};
   ThreadPool receivers_{"snapshot-receive", 2};
 };
 

@@ -5,8 +5,6 @@
 namespace driftless {
 namespace {
 
-constexpr Duration kReadinessTimeout = std::chrono::milliseconds(500);
-
 // Removes and returns those before end_position.
 std::vector<VerifiedSnapshot> take_snapshots(std::deque<VerifiedSnapshot>& snapshots,
                                              LogPosition end_position) {
@@ -47,26 +45,6 @@ bool PublishedVectors::permits_scans() const {
   return status_.state == proto::REPLICA_VERIFIED;
 }
 
-void PublishedVectors::poll_peer_readiness() {
-  proto::ReplicaReadinessRequest request;
-  request.set_shard(to_underlying(replica_.shard));
-  request.set_space(to_underlying(index_.get_space()));
-  const std::vector<std::string> addresses = replica_.get_role().peer_addresses;
-  const auto missing_count = std::make_shared<size_t>(addresses.size());  // Used on the client's loop.
-  for (const std::string& address : addresses) {
-    replica_.node.rpc.call<proto::ReplicaReadinessResponse>(
-        address, request, kReadinessTimeout,
-        [weak_self = weak_from_this(),
-         missing_count](const Result<proto::ReplicaReadinessResponse>& response) {
-          if (const auto self = weak_self.lock();
-              self && response && response->is_verified() && --*missing_count == 0) {
-            const MutexLock lock(self->mutex_);
-            self->return_limiter_.record_verified_peers();
-          }
-        });
-  }
-}
-
 bool PublishedVectors::is_reported_verified() const {
   const MutexLock lock(mutex_);
   return status_.report.state() == proto::REPLICA_VERIFIED;
@@ -96,12 +74,8 @@ tl::expected<VerifiedSnapshot, proto::ExclusionReason> PublishedVectors::acquire
         retained != retained_snapshots_.end()) {
       snapshot = *retained;
     }
-    if (return_limiter_.try_start_peer_poll(Clock::now())) {
-      poll_peer_readiness();
-    }
-    if (query_count > 0 &&
-        !return_limiter_.admit_scan(snapshot.index->get_row_count(), replica_.node.get_scan_latency_ratio(),
-                                    Clock::now())) {
+    if (query_count > 0 && !return_limiter_.admit_scan(snapshot.index->get_row_count(),
+                                                       replica_.node.get_scan_queueing_delay, Clock::now())) {
       return tl::unexpected(proto::EXCLUSION_REPAIRING);
     }
     if (status_.report.state() == proto::REPLICA_VERIFIED || query_count == 0 ||

@@ -33,7 +33,7 @@ struct VectorStatus {
 };
 
 // Thread-safe. Its lock is held only to copy values. replica and index must outlive its use.
-class PublishedVectors : public std::enable_shared_from_this<PublishedVectors> {
+class PublishedVectors {
  public:
   PublishedVectors(ReplicaContext& replica, const ShardIndex& index, LogPosition position)
       : replica_(replica), index_(index), position_(position) {}
@@ -54,8 +54,6 @@ class PublishedVectors : public std::enable_shared_from_this<PublishedVectors> {
   void add_to_report(proto::VectorReport& report) const;
 
  private:
-  void poll_peer_readiness();
-
   ReplicaContext& replica_;
   const ShardIndex& index_;
   mutable Mutex mutex_;

@@ -5,7 +5,6 @@
 #include <functional>
 #include <memory>
 
-#include "common/concurrency/background_budget.h"
 #include "common/concurrency/mutex.h"
 #include "drift/drift_service.h"
 #include "replica/vectors/chunk_ranking.h"
@@ -40,7 +39,6 @@ struct ReplicaRole {
 
 struct NodeContext {
   DriftService& drift;
-  BackgroundBudget& budget;
   RpcClient& rpc;
   size_t core_count;
   Duration scrub_period;
@@ -48,7 +46,7 @@ struct NodeContext {
   bool may_copy_vectors;
   std::function<void()> notify_change;
   std::function<void()> wake_workers;
-  std::function<double()> get_scan_latency_ratio;
+  std::function<Duration()> get_scan_queueing_delay;
   VectorCache vector_cache;
 };
 

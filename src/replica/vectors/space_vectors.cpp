@@ -58,8 +58,7 @@ SpaceVectors::SpaceVectors(std::shared_ptr<ReplicaContext> replica, proto::Space
                            LogPosition applied_position, Version last_version)
     : replica_(std::move(replica)),
       space_state_(std::move(space_state)),
-      index_(SpaceId{space_state_.space()},
-             {.cells = {.pace = [&budget = replica_->node.budget] { budget.pace(); }}}),
+      index_(SpaceId{space_state_.space()}),
       tracker_(applied_position, last_version, replica_->node.repair_delay),
       published_(std::make_shared<PublishedVectors>(*replica_, index_, applied_position)) {
   index_.reserve(replica_->store->get_state().passage_count());
@@ -109,7 +108,6 @@ std::shared_ptr<MonitoredEmbedder> SpaceVectors::transform_embedder(
 
 bool SpaceVectors::run_diagnosis_step() {
   NodeContext& node = replica_->node;
-  const auto pace = [&] { node.budget.pace(); };
   MutexLock lock(mutex_);
   if (tracker_.is_embedder_trusted() || is_diagnosing_ || !needs_diagnosis()) {
     return false;
@@ -119,7 +117,7 @@ bool SpaceVectors::run_diagnosis_step() {
   is_diagnosing_ = true;
   lock.unlock();
   proto::DriftIncident diagnosis;
-  suspect->diagnose(diagnosis, pace);
+  suspect->diagnose(diagnosis);
   const Transaction transaction(*this);
   is_diagnosing_ = false;
   // A reinstall that began earlier may have ended the incident.
@@ -132,7 +130,6 @@ bool SpaceVectors::run_diagnosis_step() {
 
 bool SpaceVectors::run_reinstall_step() {
   NodeContext& node = replica_->node;
-  const auto pace = [&] { node.budget.pace(); };
   MutexLock lock(mutex_);
   if (is_diagnosing_ || needs_diagnosis() || !tracker_.begin_reinstall(Clock::now())) {
     return false;
@@ -140,7 +137,7 @@ bool SpaceVectors::run_reinstall_step() {
   own_embedder_.reset();
   lock.unlock();
   const auto pristine = node.drift.find_embedder(get_space());
-  const bool has_passed = pristine && pristine->pass_all_anchors(pace);
+  const bool has_passed = pristine && pristine->pass_all_anchors();
 
   const Transaction transaction(*this);
   if (!has_passed) {

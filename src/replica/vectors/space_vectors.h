@@ -84,7 +84,6 @@ class SpaceVectors : public std::enable_shared_from_this<SpaceVectors> {
   bool run_index_maintenance();
   // Returns the rows without a layout if they are enough to get one, and otherwise zero.
   size_t count_rows_awaiting_layout() const;
-  bool is_flush_overdue() const { return published_->permits_scans() && index_.is_flush_overdue(); }
 
  private:
   class Transaction;

@@ -9,7 +9,7 @@
 namespace driftless {
 namespace {
 
-// A work unit of repair stays on its own thread, which the background budget charges.
+// A work unit of repair stays on its own thread, because the other workers fill the cores.
 constexpr size_t kTextsPerThread = kWorkUnitPassageCount;
 
 }  // namespace

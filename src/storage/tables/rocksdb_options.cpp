@@ -5,12 +5,12 @@
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/listener.h>
 #include <rocksdb/merge_operator.h>
-#include <rocksdb/rate_limiter.h>
 #include <rocksdb/table.h>
 #include <spdlog/spdlog.h>
 
 #include <array>
 
+#include "common/concurrency/thread_pool.h"
 #include "common/result.h"
 #include "storage/tables/table_id.h"
 
@@ -29,6 +29,11 @@ class DatabaseListener : public rocksdb::EventListener {
   // that a file has lost whole records at its end, and would replay the next file after that gap. So the old
   // file is made durable before the new one gets a record.
   void OnMemTableSealed(const rocksdb::MemTableInfo& /*info*/) override { callbacks_.sync_log(); }
+
+  // Runs on the compaction's thread, which runs no flushes.
+  void OnCompactionBegin(rocksdb::DB* /*database*/, const rocksdb::CompactionJobInfo& /*info*/) override {
+    set_background_priority();
+  }
 
   // Flushes and compactions find full disks and damaged files too.
   void OnBackgroundError(rocksdb::BackgroundErrorReason /*reason*/, rocksdb::Status* status) override {
@@ -59,29 +64,6 @@ class WarningLogger : public rocksdb::Logger {
     const std::string_view lines = message.data();
     spdlog::warn("RocksDB: {}", lines.substr(0, lines.find('\n')));
   }
-};
-
-// RocksDB asks with IO_LOW for compactions, and with a higher priority when writes are stalled.
-class CompactionPacer : public rocksdb::RateLimiter {
- public:
-  explicit CompactionPacer(std::function<void()> pace) : pace_(std::move(pace)) {}
-
-  using RateLimiter::Request;
-  void Request(int64_t /*bytes*/, rocksdb::Env::IOPriority priority,
-               rocksdb::Statistics* /*statistics*/) override {
-    if (priority == rocksdb::Env::IO_LOW) {
-      pace_();
-    }
-  }
-  int64_t GetSingleBurstBytes() const override { return kMebibyte; }
-  // The rate is not one of bytes, and RocksDB uses these only for its statistics.
-  void SetBytesPerSecond(int64_t /*bytes_per_second*/) override {}
-  int64_t GetBytesPerSecond() const override { return 0; }
-  int64_t GetTotalBytesThrough(rocksdb::Env::IOPriority /*priority*/) const override { return 0; }
-  int64_t GetTotalRequests(rocksdb::Env::IOPriority /*priority*/) const override { return 0; }
-
- private:
-  std::function<void()> pace_;
 };
 
 rocksdb::ColumnFamilyOptions make_family_options(Table table, std::shared_ptr<rocksdb::Cache> block_cache) {
@@ -158,9 +140,6 @@ rocksdb::DBOptions make_database_options(const DatabaseCallbacks& callbacks) {
   // compactions in parallel only while they lag, as from 8 level-0 files in a family.
   options.max_background_jobs = 7;
   options.listeners.push_back(std::make_shared<DatabaseListener>(callbacks));
-  if (callbacks.pace_compaction) {
-    options.rate_limiter = std::make_shared<CompactionPacer>(callbacks.pace_compaction);
-  }
   return options;
 }
 

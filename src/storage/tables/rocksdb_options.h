@@ -12,7 +12,6 @@ namespace driftless {
 struct DatabaseCallbacks {
   std::function<void()> sync_log;
   std::function<void(const rocksdb::Status&)> report_error;
-  std::function<void()> pace_compaction;  // May be null. See DatabaseHooks.
 };
 
 rocksdb::DBOptions make_read_only_options();

@@ -61,9 +61,8 @@ Result<std::shared_ptr<Tables>> Tables::open(const std::filesystem::path& direct
   std::shared_ptr<Tables> tables(new Tables(std::move(hooks.on_failure)));
   rocksdb::DBOptions options = make_database_options(
       {.sync_log = [self = tables.get()] { std::ignore = self->sync_log(); },
-       .report_error =
-           [self = tables.get()](const rocksdb::Status& status) { std::ignore = self->check_status(status); },
-       .pace_compaction = std::move(hooks.pace_compaction)});
+       .report_error = [self = tables.get()](
+                           const rocksdb::Status& status) { std::ignore = self->check_status(status); }});
   options.env = tables->environment_.get();
   const Status status = tables->check_status(open_database_directory(directory, options, tables->opened_));
   if (!status) {

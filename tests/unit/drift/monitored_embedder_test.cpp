@@ -16,8 +16,8 @@ Embedder make_faulty_embedder(const std::string& fields) {
 
 TEST(MonitoredEmbedder, pristine_instance_is_measured_in_the_reference_space) {
   MonitoredEmbedder embedder(Embedder(get_default_model()), nullptr);
-  EXPECT_TRUE(embedder.pass_all_anchors([] {}));
-  EXPECT_EQ(embedder.measure_space([] {}), get_default_model()->get_space());
+  EXPECT_TRUE(embedder.pass_all_anchors());
+  EXPECT_EQ(embedder.measure_space(), get_default_model()->get_space());
 }
 
 TEST(MonitoredEmbedder, one_rotation_of_probes_finds_every_kind_of_drift_once) {
@@ -28,7 +28,7 @@ TEST(MonitoredEmbedder, one_rotation_of_probes_finds_every_kind_of_drift_once) {
       embedder.probe();
     }
     EXPECT_EQ(alarm_count, 1) << fields;
-    EXPECT_NE(embedder.measure_space([] {}), get_default_model()->get_space()) << fields;
+    EXPECT_NE(embedder.measure_space(), get_default_model()->get_space()) << fields;
   }
 }
 
@@ -36,8 +36,8 @@ TEST(MonitoredEmbedder, equal_faults_have_equal_fingerprints) {
   MonitoredEmbedder first(make_faulty_embedder(R"("kind": "weights", "seed": 1)"), nullptr);
   MonitoredEmbedder second(make_faulty_embedder(R"("kind": "weights", "seed": 1)"), nullptr);
   MonitoredEmbedder other(make_faulty_embedder(R"("kind": "weights", "seed": 2)"), nullptr);
-  EXPECT_EQ(first.measure_space([] {}), second.measure_space([] {}));
-  EXPECT_NE(first.measure_space([] {}), other.measure_space([] {}));
+  EXPECT_EQ(first.measure_space(), second.measure_space());
+  EXPECT_NE(first.measure_space(), other.measure_space());
 }
 
 TEST(MonitoredEmbedder, sentinel_finds_broad_drift_in_the_first_batch) {
@@ -53,7 +53,7 @@ TEST(MonitoredEmbedder, jitter_raises_no_alarm_and_changes_no_code) {
   EXPECT_TRUE(
       std::ranges::equal(compute_vector_digests(embedder.embed(get_default_model()->get_anchor_texts())),
                          get_default_model()->get_anchor_digests()));
-  EXPECT_TRUE(embedder.pass_all_anchors([] {}));
+  EXPECT_TRUE(embedder.pass_all_anchors());
 }
 
 }  // namespace

@@ -98,7 +98,7 @@ TEST(CellDrift, each_fault_is_detected_and_explained) {
                     model->get_contents().anchor_digests,
                 fault.kind == FaultKind::kQueryWeights);
       EXPECT_FALSE(faulty.embed_verified(model->get_anchor_texts(), TextRole::kPassage));
-      EXPECT_EQ(parse_json(explain_drift(faulty, [] {})).value().at("cause").as_string(), cause);
+      EXPECT_EQ(parse_json(explain_drift(faulty)).value().at("cause").as_string(), cause);
     }
   }
 }

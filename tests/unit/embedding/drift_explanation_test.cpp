@@ -12,7 +12,7 @@ namespace {
 
 boost::json::value explain_fault(const ModelBundlePointer& model, const EmbedderFault& fault) {
   const Embedder drifted = apply_fault(Embedder(model), fault, std::span(get_training_texts()).first(300));
-  const std::string explanation = explain_drift(drifted, [] {});
+  const std::string explanation = explain_drift(drifted);
   EXPECT_LT(explanation.size(), 2048);
   return parse_json(explanation).value();
 }
@@ -63,8 +63,7 @@ TEST(DriftExplanation, gives_an_example_that_reads_the_changed_row) {
 }
 
 TEST(DriftExplanation, is_empty_for_jitter) {
-  EXPECT_EQ(explain_drift(apply_fault(Embedder(get_fitted_model()), {.kind = FaultKind::kJitter}), [] {}),
-            "");
+  EXPECT_EQ(explain_drift(apply_fault(Embedder(get_fitted_model()), {.kind = FaultKind::kJitter})), "");
 }
 
 }  // namespace

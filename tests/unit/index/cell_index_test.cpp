@@ -352,12 +352,8 @@ TEST(CellIndexTest, flushes_a_load_at_the_first_search) {
   }
   cells.index.publish();
   EXPECT_EQ(cells.index.get_snapshot()->count_rows_without_layout(), 5000);
-  while (!cells.index.is_flush_overdue()) {
-    ASSERT_TRUE(cells.index.run_maintenance_step());
-  }
   while (cells.index.run_maintenance_step()) {
   }
-  EXPECT_FALSE(cells.index.is_flush_overdue());
   EXPECT_EQ(cells.index.get_snapshot()->count_rows_without_layout(), 0);
 }
 

@@ -184,18 +184,14 @@ TEST(VersionSet, replicas_claim_disjoint_chunks_and_split_those_of_a_lost_one) {
 
 TEST(ReturnLimiter, refuses_only_on_an_overloaded_node_just_after_a_large_replica_returns) {
   ReturnLimiter limiter;
-  EXPECT_TRUE(limiter.admit_scan(5'000'000, 3, kStart));
+  const auto get_short_delay = []() -> Duration { return std::chrono::milliseconds(1); };
+  const auto get_long_delay = []() -> Duration { return std::chrono::milliseconds(30); };
+  EXPECT_TRUE(limiter.admit_scan(5'000'000, get_long_delay, kStart));
   limiter.record_return(kStart);
-  EXPECT_TRUE(limiter.admit_scan(5'000'000, 0.3, kStart));
-  EXPECT_FALSE(limiter.admit_scan(5'000'000, 0.8, kStart));
-  EXPECT_TRUE(limiter.try_start_peer_poll(kStart));
-  EXPECT_FALSE(limiter.try_start_peer_poll(kStart));
-  limiter.record_verified_peers();
-  EXPECT_FALSE(limiter.try_start_peer_poll(kStart + std::chrono::seconds(1)));
-  EXPECT_FALSE(limiter.admit_scan(5'000'000, 3, kStart));
-  EXPECT_TRUE(limiter.admit_scan(5'000'000, 1.5, kStart));
-  EXPECT_TRUE(limiter.admit_scan(10'000, 3, kStart));
-  EXPECT_TRUE(limiter.admit_scan(5'000'000, 3, kStart + std::chrono::seconds(2)));
+  EXPECT_TRUE(limiter.admit_scan(5'000'000, get_short_delay, kStart));
+  EXPECT_FALSE(limiter.admit_scan(5'000'000, get_long_delay, kStart));
+  EXPECT_TRUE(limiter.admit_scan(10'000, get_long_delay, kStart));
+  EXPECT_TRUE(limiter.admit_scan(5'000'000, get_long_delay, kStart + std::chrono::seconds(2)));
 }
 
 TEST(PlainScanLimiter, admits_a_light_load_and_almost_none_of_a_heavy_one) {

@@ -22,7 +22,6 @@ CellBuilder::CellBuilder(const std::vector<SegmentView>& segments, PositionRange
     : scorer_(std::move(scorer)),
       axes_(*scorer_->find_cell_axes()),
       max_tile_count_(std::min(kMaxPartitionTileCount, options.partition_tile_count)),
-      pace_(options.pace),
       sources_(layout_->cover_positions(segments, positions), positions, std::move(old_layouts), axes_),
       cell_rows_(axes_.cell_count),
       cells_(axes_.cell_count) {}
@@ -136,7 +135,7 @@ size_t CellBuilder::build_partition_at(size_t index) {
     idle_posting_builders_.pop_back();
   }
   lock.unlock();
-  postings = postings ? std::move(postings) : std::make_unique<PostingTableBuilder>(pace_);
+  postings = postings ? std::move(postings) : std::make_unique<PostingTableBuilder>();
   build_partition(partition_pieces_[index], sources_, *postings, *layout_, layout_->partitions[index]);
   lock.lock();
   idle_posting_builders_.push_back(std::move(postings));

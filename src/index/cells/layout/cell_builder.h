@@ -35,7 +35,6 @@ class CellBuilder : public BuildJob {
   const SpaceScorerPointer scorer_;
   const CellAxes& axes_;
   const size_t max_tile_count_;
-  const std::function<void()> pace_;
   const std::shared_ptr<CellLayout> layout_ = std::make_shared<CellLayout>();
   const SourceRows sources_;
 

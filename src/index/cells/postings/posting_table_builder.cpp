@@ -103,15 +103,6 @@ struct BodySize {
 
 }  // namespace
 
-inline void PostingTableBuilder::count_work(size_t posting_count) {
-  constexpr size_t kPacingPostingCount = 200'000;
-  unpaced_posting_count_ += posting_count;
-  if (unpaced_posting_count_ >= kPacingPostingCount) [[unlikely]] {
-    unpaced_posting_count_ = 0;
-    pace_();
-  }
-}
-
 inline uint32_t PostingTableBuilder::find_or_add_term(TermKey key) {
   uint32_t& term = key < kSmallKeyCount ? small_key_terms_[key] : large_key_terms_[key];
   if (term == 0) [[unlikely]] {
@@ -124,7 +115,6 @@ inline uint32_t PostingTableBuilder::find_or_add_term(TermKey key) {
 
 void PostingTableBuilder::add_row(Slot slot, std::span<const TermKey> keys) {
   const size_t first_index = posting_terms_.size();
-  count_work(keys.size());
   row_runs_.push_back({slot, static_cast<uint32_t>(keys.size())});
   posting_terms_.resize(first_index + keys.size());
   for (uint32_t* term = posting_terms_.data() + first_index; const TermKey key : keys) {
@@ -136,7 +126,6 @@ void PostingTableBuilder::add_row(Slot slot, std::span<const TermKey> keys) {
 void PostingTableBuilder::add_term(TermKey key, std::span<const Slot> slots, const Slot* target_slots) {
   const uint32_t term = find_or_add_term(key);
   counts_[term] += slots.size();
-  count_work(slots.size());
   term_runs_.push_back({term, static_cast<uint32_t>(slots.size())});
   const size_t first_index = posting_slots_.size();
   posting_slots_.resize(first_index + slots.size());
@@ -150,7 +139,6 @@ void PostingTableBuilder::sort_postings() {
     for (const uint32_t term : std::span(std::exchange(terms, terms + posting_count), posting_count)) {
       sorted_slots_[counts_[term]++] = slot;
     }
-    count_work(posting_count);
   }
   for (const Slot* slots = posting_slots_.data(); const auto [term, posting_count] : term_runs_) {
     std::copy_n(std::exchange(slots, slots + posting_count), posting_count,
@@ -205,7 +193,6 @@ PostingTableBuilder::EncodedTable PostingTableBuilder::encode_table() {
   for (size_t index = 0; index < keys_.size(); ++index) {
     const auto slots = std::span(sorted_slots_).subspan(counts_[index], counts_[index + 1] - counts_[index]);
     insert_entry(keys_[index], encode_list(slots), bucket_count);
-    count_work(slots.size());
     if (keys_[index] < kSmallKeyCount) {
       small_key_terms_[keys_[index]] = 0;
     }

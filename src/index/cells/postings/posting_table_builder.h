@@ -13,9 +13,6 @@ namespace driftless {
 // It keeps its memory from table to table. Not thread-safe.
 class PostingTableBuilder {
  public:
-  // Calls pace after every few milliseconds of work.
-  explicit PostingTableBuilder(std::function<void()> pace) : pace_(std::move(pace)) {}
-
   // No pair of a term and a slot may be added twice.
   void add_row(Slot slot, std::span<const TermKey> keys);
   // Adds target_slots[slot] for each of the slots.
@@ -38,7 +35,6 @@ class PostingTableBuilder {
     uint32_t posting_count;
   };
 
-  void count_work(size_t posting_count);
   uint32_t find_or_add_term(TermKey key);
   // Sets sorted_slots_, and changes each term's count to the end of its slots there.
   void sort_postings();
@@ -46,8 +42,6 @@ class PostingTableBuilder {
   uint32_t encode_list(std::span<const Slot> slots);
   void insert_entry(TermKey key, uint32_t reference, size_t bucket_count);
 
-  const std::function<void()> pace_;
-  size_t unpaced_posting_count_ = 0;
   // Both map a key to its term, which is 1 plus its index in keys_.
   std::vector<uint32_t> small_key_terms_ = std::vector<uint32_t>(kSmallKeyCount);
   absl::flat_hash_map<TermKey, uint32_t> large_key_terms_;
