@@ -20,6 +20,11 @@ The gateway logs the walls' negated conditions with the batch, and each replica 
 is covered. Conditions on fields that every put of the batch names are left out. `restore` sends `Wall-Removal: allow`, because a backup can
 hold a passage from before and after an update that removed the field. So does the audit's client, whose puts draw their metadata at random.
 
+The audit measured that design with 9,000 keys that deny 10 clients each. A put without `client` then logged every key's list, and took 399 ms and
+990 ms of the three nodes' processor time, against 4 and 4 with the field (one run of 20 puts, on a busy machine). A field whose conditions exceed
+8 KiB is now sent by name, and all its values count as hidden. Doing that for every field would refuse more puts of released programs. Asking the
+shard for the stored values first would add a round trip to every put, and a condition against concurrent updates.
+
 ## What remains
 
 | Caveat | Why it stays |

@@ -42,6 +42,12 @@ Result<BatchFilters> parse_batch_filters(const proto::WriteBatch& batch) {
   DRIFTLESS_RETURN_IF_ERROR(access_filter);
   Result<Filter> wall_filter = parse_filter_text(batch.wall_filter());
   DRIFTLESS_RETURN_IF_ERROR(wall_filter);
+  for (const std::string& field : batch.wall_fields()) {
+    // A deny folds the names of fields, and an allow does not.
+    for (const TextMatch match : {TextMatch::kFolded, TextMatch::kCanonical}) {
+      wall_filter->conditions.push_back({find_equal_fields(field, match), {{"", "\xFF"}}, /*negated=*/true});
+    }
+  }
   return BatchFilters{std::move(*access_filter), std::move(*wall_filter)};
 }
 

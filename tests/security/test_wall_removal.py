@@ -1,7 +1,12 @@
 """A put does not expose a hidden passage by omitting the field that hides it."""
 
+import secrets
+import time
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 from support.client import encode_json_lines
+from support.waiting import wait_until
 
 pytestmark = pytest.mark.xdist_group("wall_removal")
 
@@ -76,3 +81,60 @@ def test_wall_of_a_revoked_key_refuses_nothing(secured):
     send_put(secured, "revoked", {}).expect_error(409)
     secured.admin.send_request("DELETE", "/v1/keys/temporary-wall").expect_json()
     send_put(secured, "revoked", {}).expect_json()
+
+
+def test_gateway_that_missed_a_new_wall_does_not_remove_it(private_secured):
+    secured, cluster = private_secured, private_secured.cluster
+    lagging_client = secured.connect(secured.admin_secret, gateway_index=1)
+    wait_until(lambda: lagging_client.send_request("GET", "/v1/keys").status == 200, "the key is known")
+    secured.admin.put_passage("hidden", TEXT, {"client": "acme"})
+    cluster.pause_processes("gateway-1")
+    secured.create_key("new-wall", deny={"client": "acme"})
+    with ThreadPoolExecutor() as executor:
+        put = executor.submit(lagging_client.send_request, "PUT", "/v1/passages/hidden", {"text": "changed"})
+        time.sleep(0.1)  # The request waits in the gateway's socket.
+        cluster.resume_processes("gateway-1")
+    put.result().expect_error(409, 503)
+    assert secured.admin.get_passage("hidden")["metadata"] == {"client": "acme"}
+
+
+def test_put_logs_no_long_list_of_walled_values(private_secured):
+    secured = private_secured
+    for index in range(10):
+        secured.create_key(f"wall-{index}", deny={"client": [secrets.token_hex(20) for _ in range(2000)]})
+    secured.create_key("short-wall", deny={"client": "acme", "matter": 7})
+
+    def get_log_bytes():
+        paths = (secured.cluster.get_data_directory("node-0") / "database").glob("*.log")
+        return sum(path.stat().st_size for path in paths)
+
+    initial_bytes = get_log_bytes()
+    for index in range(10):
+        secured.admin.put_passage(f"new-{index}", TEXT)
+    assert 0 < get_log_bytes() - initial_bytes < 100_000  # The walls have over 800,000 bytes.
+
+    for metadata in ({"Client": "ACME"}, {"client": "globex"}):
+        secured.admin.put_passage("stored", TEXT, metadata | {"matter": 8}, {"Wall-Removal": "allow"})
+        send_put(secured, "stored", {"matter": 8}).expect_error(409)
+        send_put(secured, "stored", metadata).expect_json()
+
+
+def test_possible_duplicate_behind_the_wall_is_refused(secured, tmp_path):
+    (tmp_path / "contracts").mkdir()
+    (tmp_path / "contracts/lease.txt").write_text(TEXT)
+    writer_secret = secured.create_key("duplicate-writer", "write", deny={"client": "acme"})
+
+    def load_file(secret, directory, *arguments):
+        credentials = ["--api-key", secret, "--ca-file", secured.tls_directory / "ca.crt"]
+        return secured.cluster.run_command(
+            "load", "--documents", *arguments, *credentials, cwd=tmp_path / directory, check=False
+        )
+
+    metadata_flags = ["--metadata", "client=acme", "--metadata", "hidden_field=1"]
+    assert load_file(secured.admin_secret, ".", "contracts", *metadata_flags).returncode == 0
+    for flags in ([], ["--metadata", "client=globex", "--metadata", "hidden_field=2"]):
+        result = load_file(writer_secret, "contracts", "lease.txt", *flags)
+        assert result.returncode != 0 and "which the API key may not change" in result.stderr
+        assert "acme" not in result.stderr and "hidden_field" not in result.stderr
+    assert secured.admin.get_passage("lease.txt#0") is None
+    assert secured.admin.get_passage("contracts/lease.txt#0")["metadata"]["client"] == "acme"

@@ -118,22 +118,23 @@ void KeyCache::commit_change(proto::KeyTableRequest change, ChangeCallback on_do
       on_done(make_error(ErrorCode::kUnavailable, "{} has not reached a controller yet", own_name_));
       return;
     }
-    if (!change.has_created_key() || has_keys()) {
+    if (!change.has_created_key() ||
+        (has_keys() && list_wall_exclusions(build_mandatory_filter(change.created_key())).empty())) {
       send_change(change, /*is_restriction=*/!change.has_created_key(), std::move(on_done));
       return;
     }
-    // The first key restricts access too. Its quorum is checked beforehand, because an error after the commit
-    // would lose the secret.
-    poller_.poll_nodes(*view, nullptr,
-                       [this, view, change, on_done = std::move(on_done)](const KeyPoll& poll) mutable {
-                         if (const NodeQuorum quorum(*view, poll); quorum.allows_write()) {
-                           send_change(change, /*is_restriction=*/true, std::move(on_done));
-                         } else {
-                           on_done(make_error(ErrorCode::kUnavailable,
-                                              "the first API key needs a majority of the nodes, but {}",
-                                              quorum.describe_failure()));
-                         }
-                       });
+    // The first key restricts access too, and a wall restricts the puts of all keys. The quorum is checked
+    // beforehand, because an error after the commit would lose the secret.
+    poller_.poll_nodes(
+        *view, nullptr, [this, view, change, on_done = std::move(on_done)](const KeyPoll& poll) mutable {
+          if (const NodeQuorum quorum(*view, poll); quorum.allows_write()) {
+            send_change(change, /*is_restriction=*/true, std::move(on_done));
+          } else {
+            on_done(make_error(ErrorCode::kUnavailable,
+                               "the first API key, or one with a wall, needs a majority of the nodes, but {}",
+                               quorum.describe_failure()));
+          }
+        });
   });
 }
 

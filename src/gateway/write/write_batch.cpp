@@ -11,6 +11,17 @@ namespace {
 
 constexpr size_t kRequestIdBytes = 16;
 constexpr size_t kMaxIdempotencyKeyBytes = 512;
+// Each replica logs and parses the conditions with every batch. Beyond this size, all values of the field
+// count as hidden.
+constexpr size_t kMaxWallBytesPerField = size_t{8} << 10;
+
+bool fits_in_batch(const std::set<std::string>& conditions) {
+  size_t size_bytes = 0;
+  return std::ranges::all_of(conditions, [&](const std::string& condition) {
+    size_bytes += condition.size();
+    return size_bytes <= kMaxWallBytesPerField;
+  });
+}
 
 }  // namespace
 
@@ -100,8 +111,13 @@ void protect_walls(proto::WriteBatch& batch, const WriteOrigin& origin) {
   }
   std::vector<std::string_view> sent_conditions;
   for (const auto& [field, conditions] : *exclusions) {
-    if (omitted_fields.contains(field)) {
+    if (!omitted_fields.contains(field)) {
+      continue;
+    }
+    if (fits_in_batch(conditions)) {
       sent_conditions.insert(sent_conditions.end(), conditions.begin(), conditions.end());
+    } else {
+      batch.add_wall_fields(field);
     }
   }
   if (!sent_conditions.empty()) {
@@ -143,7 +159,7 @@ Status check_mutation_applied(Version version) {
   }
   if (version == kWallFieldOmittedVersion) {
     return make_error(ErrorCode::kConflict,
-                      "metadata omits a field by which a wall hides the stored passage: repeat the stored "
+                      "metadata omits a field by which a wall may hide the stored passage: repeat the stored "
                       "value to keep the passage hidden, or set the field to null");
   }
   if (version == kConditionFailedVersion) {
