@@ -4,6 +4,7 @@ The machines read each other's result files over HTTP, and the cluster runs with
 """
 
 import argparse
+import math
 import shlex
 from pathlib import Path
 
@@ -59,7 +60,7 @@ def parse_machine() -> Machine:
     add("--count", type=int, required=True, help="passages in all shards together")
     add("--shards", type=int, required=True)
     add("--replicas", type=int, default=3)
-    add("--base-port", type=int, default=7700, help="the first of ten ports")
+    add("--base-port", type=int, default=7700, help="the first of 11 ports")
     add("--data-directory", type=Path, required=True)
     add("--output-directory", type=Path, required=True, help="for logs and results")
     for command in ("node", "gateway", "controller", "run"):
@@ -82,6 +83,12 @@ def parse_machine() -> Machine:
     add("--storm-stride", type=float, help="between the drifted shards; by default they span all shards")
     add("--upgrade-model", type=Path, help="the target of the upgrade step")
     add("--timeout-seconds", type=float, default=300, help="for each wait without progress")
+    add(
+        "--time-limit-seconds",
+        type=float,
+        default=math.inf,
+        help="from this command's start; the measure step ends then, and the check follows",
+    )
     machine = Machine(**vars(parser.parse_args()))
     if "gateway-loss" in machine.phases and len(machine.gateway_hosts) < 2:
         parser.error("the phase gateway-loss needs at least two --gateway-hosts")
@@ -92,12 +99,10 @@ def main() -> None:
     machine = parse_machine()
     for directory in (machine.data_directory, machine.result_directory):
         directory.mkdir(parents=True, exist_ok=True)
-    try:
+    (machine.result_directory / "failure.signal.json").unlink(missing_ok=True)
+    with machine.signal_failure():
         for step in machine.steps:
             STEPS[step](machine)
-    except BaseException as error:
-        machine.write_result("failure.signal", {"error": repr(error)})  # Ends the other machines' waits.
-        raise
 
 
 if __name__ == "__main__":

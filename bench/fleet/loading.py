@@ -1,56 +1,66 @@
-"""The step that loads the corpus. The machine of each shard's primary generates and writes its passages."""
+"""The step that loads the corpus.
 
+Generating passages and witnessing them takes a fifth of a load's processor time. The machines with the most idle
+cores do that, through a temporary gateway each, so that the slowest nodes only store.
+"""
+
+import collections
+import contextlib
+import functools
 import math
 import re
+import statistics
 import subprocess
+import threading
 import time
+from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
 from .deployment import start_gateway
-from .machine import Machine, fetch_json, fetch_text, map_concurrently
+from .machine import PROBE_TIMEOUT_S, REQUEST_ERRORS, Machine, fetch_json, fetch_text, map_concurrently
+from .tasks import Task, distribute_tasks, execute_tasks
 from .traffic import record_interval
 
-# A failed `load` is repeated for its batch only.
-BATCH_PASSAGE_COUNT = 2_500_000
-ATTEMPT_COUNT = 4
+TASK_PASSAGE_COUNT = 500_000
+# While one task starts or ends, the others keep the group's nodes busy.
+TASKS_PER_GROUP = 3
+MAX_TASKS_PER_MACHINE = 8
 PROGRESS_INTERVAL_S = 15
 
 
-def load_batch(machine: Machine, *selection: str) -> None:
-    command = [
-        machine.server_driftless or machine.driftless,
-        "load",
-        "-",
-        f"--url={machine.get_url('loader')}",
-    ]
-    for _ in range(ATTEMPT_COUNT):
-        with subprocess.Popen(
-            machine.make_bench_command("corpus", *selection), stdout=subprocess.PIPE
-        ) as corpus:
-            exit_code = subprocess.run(command, stdin=corpus.stdout, check=False).returncode
-        if exit_code == 0 and corpus.returncode == 0:
-            return
-    raise RuntimeError(f"the load of {selection} has failed {ATTEMPT_COUNT} times")
+def plan_tasks(machine: Machine, shards: list[Any]) -> list[Task]:
+    """A group is the shards that have the same nodes, and a task is a range of its passages."""
+    groups = collections.defaultdict(list)
+    for shard in shards:
+        groups[frozenset(replica["node"] for replica in shard["replicas"])].append(shard["shard"])
+    tasks = []
+    for group, members in enumerate(groups.values()):
+        task_count = math.ceil(machine.count * len(members) / machine.shards / TASK_PASSAGE_COUNT)
+        for index in range(task_count):
+            begin, end = (machine.count * bound // task_count for bound in (index, index + 1))
+            selection = [f"--shard-count={machine.shards}", f"--shards={','.join(map(str, members))}"]
+            tasks.append(Task([*selection, f"--begin={begin}", f"--end={end}"], group))
+    return tasks
 
 
-def load_shards(machine: Machine, shards: list[int]) -> None:
-    """Loads through a temporary gateway on this machine."""
-    machine.wait_until(lambda: fetch_json(machine.get_url("loader") + "/readyz"), "the loader is ready")
-    batch_count = math.ceil(machine.count * len(shards) / machine.shards / BATCH_PASSAGE_COUNT)
-    for batch in range(batch_count):
-        load_batch(
-            machine,
-            f"--shard-count={machine.shards}",
-            f"--shards={','.join(map(str, shards))}",
-            f"--begin={machine.count * batch // batch_count}",
-            f"--end={machine.count * (batch + 1) // batch_count}",
-        )
+def load_selection(machine: Machine, selection: list[str]) -> bool:
+    url = machine.get_url("loader")
+    # The requests of `load` grow with the shard count, but a task fills them with the passages of few shards.
+    concurrency = max(2, min(8, 512 // machine.shards))
+    command = [machine.server_driftless or machine.driftless, "load", "-", f"--url={url}"]
+    with subprocess.Popen(machine.make_bench_command("corpus", *selection), stdout=subprocess.PIPE) as corpus:
+        subprocess.run([*command, f"--concurrency={concurrency}"], stdin=corpus.stdout, check=True)
+    if corpus.returncode:
+        raise subprocess.CalledProcessError(corpus.returncode, corpus.args)
+    return True
 
 
 def measure_node_size(machine: Machine) -> dict[str, int]:
-    (memory_kib,) = re.findall(
-        r"RssAnon:\s*(\d+)", Path(f"/proc/{machine.find_pid('node')}/status").read_text()
-    )
+    """Returns no fields if the node has exited."""
+    if (pid := machine.find_pid("node")) is None:
+        return {}
+    (memory_kib,) = re.findall(r"RssAnon:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())
     usage = subprocess.run(["du", "-sB1", machine.data_directory / "node"], capture_output=True, check=False)
     return {"memory_bytes": int(memory_kib) << 10, "disk_bytes": int(usage.stdout.split()[0])}
 
@@ -59,74 +69,99 @@ def summarize_sizes(machine: Machine, sizes: list[dict[str, int]]) -> dict[str, 
     """Returns the bytes per passage and replica. sizes may lack the nodes that were lost."""
     passages_per_node = machine.count * machine.replicas / len(machine.node_hosts)
     return {
-        f"{field}_per_passage": round(sum(size[field] for size in sizes) / len(sizes) / passages_per_node)
+        f"{field}_per_passage": round(statistics.mean(values) / passages_per_node)
         for field in ("memory_bytes", "disk_bytes")
+        if (values := [size[field] for size in sizes if size])
     }
 
 
-def wait_for_passages(machine: Machine) -> list[tuple[int, int]]:
-    """Returns pairs of elapsed seconds and loaded passages. Times out only if the load makes no progress."""
+@contextlib.contextmanager
+def record_progress(machine: Machine) -> Iterator[list[tuple[int, int]]]:
+    """Yields a list that gains pairs of elapsed seconds and loaded passages."""
     start_time = time.monotonic()
     progress = [(0, 0)]
-    passage_count = 0
+    is_finished = threading.Event()
 
-    def poll_passage_count() -> int | None:
-        new_count = int(fetch_json(machine.cluster_url + "/v1/cluster")["passage_count"])
-        return new_count if new_count > passage_count else None
+    def poll_passage_count() -> None:
+        while not is_finished.wait(PROGRESS_INTERVAL_S):
+            with contextlib.suppress(*REQUEST_ERRORS):
+                passage_count = machine.fetch_cluster_state()["passage_count"]
+                progress.append((round(time.monotonic() - start_time), passage_count))
+                print(f"{passage_count} passages after {progress[-1][0]} s", flush=True)
 
-    while passage_count < machine.count:
-        time.sleep(0.5)
-        passage_count = machine.wait_until(
-            poll_passage_count, f"the load exceeds {passage_count} passages", 0.5
-        )
-        if (elapsed_s := round(time.monotonic() - start_time)) >= progress[-1][0] + PROGRESS_INTERVAL_S:
-            progress.append((elapsed_s, passage_count))
-            print(f"{passage_count} passages after {elapsed_s} s", flush=True)
-    return progress
+    threading.Thread(target=poll_passage_count, daemon=True).start()
+    try:
+        yield progress
+    finally:
+        is_finished.set()
 
 
-def wait_for_layouts(machine: Machine) -> None:
+def wait_for_layouts(machine: Machine, timeout_s: float | None = None) -> None:
+    """Does not wait for lost nodes."""
+
+    def has_built_layouts(host: str) -> bool:
+        name = machine.get_node_name(host)
+        try:
+            metrics = fetch_text(machine.get_url("node-metrics", host) + "/metrics", PROBE_TIMEOUT_S)
+        except REQUEST_ERRORS:
+            machine.outages.record_probe(name, False)
+            return machine.outages.is_lost(name)
+        machine.outages.record_probe(name, True)
+        return not re.search(r"\ndriftless_rows_awaiting_layout [1-9]", metrics)
+
     def wait_for_host(host: str) -> None:
-        url = machine.get_url("node-metrics", host) + "/metrics"
-        machine.wait_until(
-            lambda: not re.search(r"\ndriftless_rows_awaiting_layout [1-9]", fetch_text(url)),
-            f"{host} has built its layouts",
-            0.5,
-        )
+        machine.wait_until(lambda: has_built_layouts(host), f"{host} has built its layouts", 0.5, timeout_s)
 
     map_concurrently(wait_for_host, machine.node_hosts)
 
 
-def load_corpus(machine: Machine) -> None:
-    if "node" in machine.roles:
-        start_gateway(machine, "loader", machine.node_hosts.index(machine.host), f"--model={machine.model}")
-    if "control" in machine.roles:
-        shards = machine.wait_until_verified()["shards"]
-        primaries = [
-            max(shard["replicas"], key=lambda replica: bool(replica["primary"]))["node"] for shard in shards
-        ]
-        machine.write_result("assignment.signal", {"primaries": primaries}, is_printed=False)
-    start_unix_s = time.time()
-    if "node" in machine.roles:
-        primaries = machine.fetch_result(machine.control_host, "assignment.signal")["primaries"]
-        if own_shards := [shard for shard, node in enumerate(primaries) if node == machine.get_node_name()]:
-            load_shards(machine, own_shards)
-        machine.stop_process("loader")
-    if "control" in machine.roles:
-        progress = wait_for_passages(machine)
+def summarize_tasks(machine: Machine, tasks: list[Task], start_time: float) -> dict[str, Any]:
+    group_seconds: dict[int, float] = collections.defaultdict(float)
+    for task in tasks:
+        group_seconds[task.group] = max(group_seconds[task.group], (task.finish_time or 0) - start_time)
+    seconds = sorted(round(seconds, 1) for seconds in group_seconds.values())
+    return {
+        "group_seconds": {"min": seconds[0], "median": statistics.median(seconds), "max": seconds[-1]},
+        "task_count": len(tasks),
+        "tasks_on_gateways": sum(task.host not in machine.node_hosts for task in tasks),
+        "failed_attempts": sum(task.failure_count for task in tasks),
+    }
+
+
+def direct_load(machine: Machine) -> None:
+    tasks = plan_tasks(machine, machine.wait_until_verified()["shards"])
+    start_unix_s, start_time = time.time(), time.monotonic()
+    with record_progress(machine) as progress:
+        distribute_tasks(machine, "load", tasks, TASKS_PER_GROUP)
+    load_s = time.monotonic() - start_time
+    record_interval(machine, "load", start_unix_s, load_s)
+    result = {"passage_count": machine.count, "seconds": round(load_s, 1), "progress": progress}
+    result |= summarize_tasks(machine, tasks, start_time)
+    machine.write_result("load", result, is_printed=False)
+    try:
         machine.wait_until_verified(machine.count)
-        load_s = time.time() - start_unix_s
-        record_interval(machine, "load", start_unix_s, load_s)
         wait_for_layouts(machine)
-        result = {
-            "passage_count": machine.count,
-            "seconds": round(load_s, 1),
-            "seconds_with_layouts": round(time.time() - start_unix_s, 1),
-        }
-        machine.write_result("loaded.signal", result, is_printed=False)
+        result["seconds_with_layouts"] = round(time.monotonic() - start_time, 1)
+    except TimeoutError as error:
+        result["failure"] = repr(error)  # Every passage is acknowledged, so the measurements can follow.
+    machine.write_result("loaded.signal", result, is_printed=False)
+    sizes = machine.fetch_available_results(machine.node_hosts, "size.signal")
+    machine.write_result(
+        "load", result | summarize_sizes(machine, [report["size"] for report in sizes.values()])
+    )
+
+
+def execute_load(machine: Machine) -> None:
+    start_gateway(machine, "loader", machine.list_hosts().index(machine.host), f"--model={machine.model}")
+    try:
+        machine.wait_until(lambda: fetch_json(machine.get_url("loader") + "/readyz"), "the loader is ready")
+        execute_tasks(machine, "load", functools.partial(load_selection, machine), MAX_TASKS_PER_MACHINE)
+    finally:
+        machine.stop_process("loader")
     if "node" in machine.roles:
-        machine.fetch_result(machine.control_host, "loaded.signal")
-        machine.write_result("size.signal", measure_node_size(machine))
-    if "control" in machine.roles:
-        sizes = map_concurrently(lambda host: machine.fetch_result(host, "size.signal"), machine.node_hosts)
-        machine.write_result("load", result | summarize_sizes(machine, sizes) | {"progress": progress})
+        machine.fetch_result(machine.control_host, "loaded.signal", 1)
+        machine.write_result("size.signal", {"size": measure_node_size(machine)})
+
+
+def load_corpus(machine: Machine) -> None:
+    machine.run_roles(direct_load, execute_load)

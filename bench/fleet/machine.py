@@ -1,6 +1,7 @@
 """One machine's view of the fleet: its settings, its processes and its result files."""
 
 import contextlib
+import functools
 import http.client
 import json
 import math
@@ -9,16 +10,20 @@ import select
 import signal
 import subprocess
 import time
+import urllib.error
 import urllib.request
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
 # Each takes the next port from --base-port.
-SERVICES = ("gateway", "gateway-rpc", "loader", "loader-rpc", "node", "node-metrics", "controller", "etcd", "etcd-peer", "results")  # fmt: skip
+SERVICES = ("gateway", "gateway-rpc", "loader", "loader-rpc", "node", "node-metrics", "controller", "etcd", "etcd-peer", "results", "tasks")  # fmt: skip
 REQUEST_ERRORS = (OSError, ValueError, http.client.HTTPException)
+# A machine or server that has been unreachable for this long is lost, and no step waits for it.
+MAX_OUTAGE_S = 20
+PROBE_TIMEOUT_S = 3
 
 
 def fetch_json(url: str, body: object = None, timeout_s: float = 10) -> Any:
@@ -37,9 +42,25 @@ def map_concurrently(function: Callable[[Any], Any], items: Iterable[Any]) -> li
         return list(executor.map(function, items))
 
 
+class Outages:
+    """Since when each unreachable machine or server has been so."""
+
+    def __init__(self) -> None:
+        self._start_times: dict[str, float] = {}
+
+    def record_probe(self, name: str, is_reachable: bool) -> None:
+        if is_reachable:
+            self._start_times.pop(name, None)
+        else:
+            self._start_times.setdefault(name, time.monotonic())
+
+    def is_lost(self, name: str) -> bool:
+        return time.monotonic() - self._start_times.get(name, math.inf) > MAX_OUTAGE_S
+
+
 @dataclass(frozen=True)
 class Machine:
-    """The fields are the command line options."""
+    """The fields without a default are the command line options."""
 
     roles: list[str]
     steps: list[str]
@@ -74,6 +95,9 @@ class Machine:
     storm_stride: float | None
     upgrade_model: Path | None
     timeout_seconds: float
+    time_limit_seconds: float
+    start_time: float = field(default_factory=time.monotonic)
+    outages: Outages = field(default_factory=Outages)
 
     @property
     def result_directory(self) -> Path:
@@ -81,8 +105,33 @@ class Machine:
 
     @property
     def cluster_url(self) -> str:
-        """The first gateway, which no phase stops."""
-        return self.get_url("gateway", self.gateway_hosts[0])
+        """The first gateway that is not lost. No phase stops it."""
+        return self.get_url("gateway", self.list_live_gateways()[0])
+
+    def get_remaining_seconds(self) -> float:
+        return self.start_time + self.time_limit_seconds - time.monotonic()
+
+    def list_live_gateways(self) -> list[str]:
+        """Returns the hosts whose gateway is not lost, or all of them if none is left."""
+        hosts = [
+            host for host in self.gateway_hosts if not self.outages.is_lost(self.get_url("gateway", host))
+        ]
+        return hosts or self.gateway_hosts
+
+    def probe_gateway(self, host: str) -> None:
+        url = self.get_url("gateway", host)
+        try:
+            fetch_json(url + "/healthz", timeout_s=PROBE_TIMEOUT_S)
+            self.outages.record_probe(url, True)
+        except REQUEST_ERRORS:
+            self.outages.record_probe(url, False)
+
+    def fetch_cluster_state(self) -> Any:
+        self.probe_gateway(self.list_live_gateways()[0])
+        state = fetch_json(self.cluster_url + "/v1/cluster")
+        for node in state["nodes"]:
+            self.outages.record_probe(node["name"], node["alive"])
+        return state
 
     def list_hosts(self) -> list[str]:
         return list(dict.fromkeys([self.control_host, *self.gateway_hosts, *self.node_hosts]))
@@ -93,8 +142,8 @@ class Machine:
     def get_url(self, service: str, host: str | None = None) -> str:
         return f"http://{self.get_address(service, host)}"
 
-    def get_node_name(self) -> str:
-        return f"node-{self.node_hosts.index(self.host)}"
+    def get_node_name(self, host: str | None = None) -> str:
+        return f"node-{self.node_hosts.index(host or self.host)}"
 
     def make_bench_command(self, subcommand: str, *options: object) -> list[str]:
         arguments = [subcommand, *self.files, f"--profile={self.profile}", f"--count={self.count}", *options]
@@ -151,12 +200,19 @@ class Machine:
         raise TimeoutError(f"timed out waiting until {description}; last error: {last_error}")
 
     def wait_until_verified(self, passage_count: int = 0, timeout_s: float | None = None) -> Any:
-        """Returns the cluster state, once it has at least passage_count passages on verified replicas."""
+        """Returns the cluster state, once it has passage_count passages, and only lost nodes are not verified."""
+
+        def is_shard_verified(shard: Any) -> bool:
+            return len(shard["replicas"]) == self.replicas and all(
+                replica["state"] == "verified" or self.outages.is_lost(replica["node"])
+                for replica in shard["replicas"]
+            )
 
         def poll_state() -> Any:
-            state = fetch_json(self.cluster_url + "/v1/cluster")
-            states = [replica["state"] for shard in state["shards"] for replica in shard["replicas"]]
-            is_verified = state["active_controller"] and states == ["verified"] * self.shards * self.replicas
+            state = self.fetch_cluster_state()
+            is_verified = (
+                state["active_controller"] and sum(map(is_shard_verified, state["shards"])) == self.shards
+            )
             return state if is_verified and state["passage_count"] >= passage_count else None
 
         return self.wait_until(
@@ -164,27 +220,72 @@ class Machine:
         )
 
     def write_result(self, name: str, result: dict[str, Any], is_printed: bool = True) -> None:
-        (self.result_directory / f"{name}.json").write_text(json.dumps(result))
+        temporary_path = self.result_directory / f"{name}.tmp"
+        temporary_path.write_text(json.dumps(result))
+        temporary_path.replace(self.result_directory / f"{name}.json")
         if is_printed:
             print(time.strftime("%H:%M:%S"), name, json.dumps(result), flush=True)
 
     def get_result_url(self, host: str, name: str) -> str:
         return f"{self.get_url('results', host)}/{Path(self.run_name, name)}.json"
 
+    def poll_result(self, host: str, name: str) -> Any:
+        """Returns None while that machine lacks the result. Raises RuntimeError if it has failed or is lost."""
+        try:
+            with contextlib.suppress(urllib.error.HTTPError):
+                return fetch_json(self.get_result_url(host, name), timeout_s=2 * PROBE_TIMEOUT_S)
+            self.outages.record_probe(host, True)
+            failure = fetch_json(self.get_result_url(host, "failure.signal"), timeout_s=PROBE_TIMEOUT_S)
+        except urllib.error.HTTPError:
+            return None
+        except REQUEST_ERRORS as error:
+            self.outages.record_probe(host, False)
+            if host != self.control_host and self.outages.is_lost(host):
+                raise RuntimeError(
+                    f"{host} has been unreachable for over {MAX_OUTAGE_S} s: {error}"
+                ) from error
+            return None
+        raise RuntimeError(f"{host} has failed: {failure['error']}")
+
     def fetch_result(self, host: str, name: str, interval_s: float | None = None) -> Any:
-        """Waits for a result of that machine, and raises RuntimeError if its driver has failed instead.
-
-        The control machine's driver has timeouts of its own, so a wait for it needs none.
-        """
-
-        def poll_result() -> Any:
-            with contextlib.suppress(*REQUEST_ERRORS):
-                return fetch_json(self.get_result_url(host, name))
-            raise RuntimeError(
-                f"{host} has failed: {fetch_json(self.get_result_url(host, 'failure.signal'))['error']}"
-            )
-
+        """Waits for poll_result. The control machine has timeouts of its own, so a wait for it needs none."""
+        poll = functools.partial(self.poll_result, host, name)
         if host != self.control_host:
-            return self.wait_until(poll_result, f"{host} has the result {name}", 0.5)
+            return self.wait_until(poll, f"{host} has the result {name}", 0.5)
         # All machines together poll the control machine at most a hundred times a second.
-        return self.wait_until(poll_result, name, interval_s or 0.2 + len(self.node_hosts) / 50, math.inf)
+        return self.wait_until(poll, name, interval_s or 0.2 + len(self.node_hosts) / 50, math.inf)
+
+    def fetch_available_results(self, hosts: list[str], name: str) -> dict[str, Any]:
+        """Returns the result of each machine that supplies it, so that a lost machine does not end the run."""
+        results = {}
+
+        def fetch_from_host(host: str) -> None:
+            try:
+                results[host] = self.fetch_result(host, name)
+            except (TimeoutError, RuntimeError) as error:
+                print(error, flush=True)
+
+        map_concurrently(fetch_from_host, hosts)
+        return {host: results[host] for host in hosts if host in results}
+
+    def run_roles(
+        self, run_control: Callable[["Machine"], None], run_server: Callable[["Machine"], None]
+    ) -> None:
+        """Runs this machine's parts of a step concurrently. run_server is for nodes and gateways."""
+
+        def run_part(part: Callable[["Machine"], None]) -> None:
+            with self.signal_failure():
+                part(self)
+
+        parts = {run_control if role == "control" else run_server for role in self.roles}
+        map_concurrently(run_part, parts)
+
+    @contextlib.contextmanager
+    def signal_failure(self) -> Iterator[None]:
+        """An exception ends the other machines' waits for this one."""
+        try:
+            yield
+        except BaseException as error:
+            if not (self.result_directory / "failure.signal.json").exists():
+                self.write_result("failure.signal", {"error": repr(error)})
+            raise

@@ -11,31 +11,57 @@ from pathlib import Path
 from typing import Any
 
 from .loading import wait_for_layouts
-from .machine import Machine, fetch_json, map_concurrently
-from .traffic import make_run_command, read_intervals, run_traffic, summarize_step
+from .machine import PROBE_TIMEOUT_S, Machine, fetch_json, map_concurrently
+from .traffic import make_run_command, run_traffic, summarize_step
 
 STEADY_RUN_COUNT = 3
 # Half a step without the fault, and two with it.
 FAULT_STEP_COUNT = 2.5
 # The capacity phase ends with the first rate at which fewer answers are full.
 SATURATED_FULL_SHARE = 0.9
+BISECTION_COUNT = 2
+MIN_BISECTED_RATIO = 1.15
 MAX_HOLD_SECONDS = 1800
 
 
 def measure_capacity(machine: Machine, phase: str, _rate: int) -> dict[str, Any]:
-    steps = []
-    for rate in map(int, machine.rates.split(",")):
-        step = run_traffic(machine, f"{phase}-{rate}", rate, 1)
+    """Raises the rate until the cluster saturates, and bisects the step to the first rate that misses."""
+    steps: list[dict[str, Any]] = []
+    failure: dict[str, str] = {}
+
+    def summarize_steps() -> dict[str, Any]:
+        return {
+            "capacity_per_s": max((step["rate"] for step in steps if step["meets_objective"]), default=0),
+            "max_full_per_s": max((step["full_per_s"] for step in steps), default=0),
+            "is_saturated": any(step["full_share"] < SATURATED_FULL_SHARE for step in steps),
+            "steps": steps,
+        }
+
+    def measure_rate(rate: int) -> None:
+        try:
+            step = run_traffic(machine, f"{phase}-{rate}", rate, 1)
+        except subprocess.CalledProcessError as error:
+            failure["failure"] = repr(error)
+            return
         steps.append(summarize_step(step) | {"meets_objective": step["meets_objective"]})
         print(steps[-1], flush=True)
-        if step["searches"]["full_share"] < SATURATED_FULL_SHARE:
+        steps.sort(key=lambda step: int(step["rate"]))
+        machine.write_result(phase, summarize_steps() | {"failure": "incomplete"}, is_printed=False)
+
+    rates = sorted(map(int, machine.rates.split(",")))
+    # Cold caches and connections must not pass for saturation.
+    run_traffic(machine, f"{phase}-warmup", rates[0], 0.5)
+    for rate in rates:
+        measure_rate(rate)
+        if summarize_steps()["is_saturated"] or machine.get_remaining_seconds() <= 0:
             break
-    return {
-        "capacity_per_s": max((step["rate"] for step in steps if step["meets_objective"]), default=0),
-        "max_full_per_s": max(step["full_per_s"] for step in steps),
-        "is_saturated": steps[-1]["full_share"] < SATURATED_FULL_SHARE,
-        "steps": steps,
-    }
+    for _ in range(BISECTION_COUNT):
+        passed_rate = summarize_steps()["capacity_per_s"]
+        missed_rate = min((step["rate"] for step in steps if step["rate"] > passed_rate), default=0)
+        is_due = 0 < passed_rate < machine.target_rate and missed_rate > passed_rate * MIN_BISECTED_RATIO
+        if is_due and machine.get_remaining_seconds() > 0:
+            measure_rate((passed_rate + missed_rate) // 2)
+    return summarize_steps() | failure
 
 
 def choose_rate(machine: Machine, capacity: dict[str, Any]) -> int:
@@ -47,9 +73,9 @@ def choose_rate(machine: Machine, capacity: dict[str, Any]) -> int:
     return int(best["rate"])
 
 
-def measure_steady(machine: Machine, phase: str, _rate: int) -> dict[str, Any]:
+def measure_steady(machine: Machine, phase: str, rate: int) -> dict[str, Any]:
     names = [f"{phase}-{index + 1}" for index in range(STEADY_RUN_COUNT)]
-    return {"steps": [summarize_step(run_traffic(machine, name, machine.target_rate, 1.5)) for name in names]}
+    return {"steps": [summarize_step(run_traffic(machine, name, rate, 1.5)) for name in names]}
 
 
 def measure_writes(machine: Machine, phase: str, rate: int) -> dict[str, Any]:
@@ -62,18 +88,32 @@ def measure_writes(machine: Machine, phase: str, rate: int) -> dict[str, Any]:
 
 def measure_storm(machine: Machine, phase: str, rate: int) -> dict[str, Any]:
     """The repair is held until every vector has drifted, and the traffic runs until every replica is verified."""
-    stride = machine.storm_stride or machine.shards / machine.storm_shards
-    shards = [int(index * stride) for index in range(machine.storm_shards)]
-    routes = machine.wait_until_verified()["shards"]
+    routes = machine.fetch_cluster_state()["shards"]
+    # An injection needs every replica of its shard.
+    candidates = [
+        route["shard"]
+        for route in routes
+        if all(replica["state"] == "verified" for replica in route["replicas"])
+    ]
+    stride = machine.storm_stride or len(candidates) / machine.storm_shards
+    if len(candidates) <= max(int((machine.storm_shards - 1) * stride), machine.storm_shards - 1):
+        raise RuntimeError(
+            f"{len(candidates)} verified shards are too few for --storm-shards and --storm-stride"
+        )
+    shards = [candidates[int(index * stride)] for index in range(machine.storm_shards)]
     nodes = collections.Counter(replica["node"] for shard in shards for replica in routes[shard]["replicas"])
     unix_times: dict[str, float] = {}
+    failure: dict[str, str] = {}
+
+    def get_timeout_s() -> float:
+        return max(machine.step_seconds, min(MAX_HOLD_SECONDS, machine.get_remaining_seconds()))
 
     def send_faults(**fields: object) -> None:
         url = machine.cluster_url + "/v1/faults"
-        map_concurrently(lambda shard: fetch_json(url, {"shard": shard, **fields}, MAX_HOLD_SECONDS), shards)
+        map_concurrently(lambda shard: fetch_json(url, {"shard": shard, **fields}, get_timeout_s()), shards)
 
     def have_drifted() -> bool:
-        states = fetch_json(machine.cluster_url + "/v1/cluster")["shards"]
+        states = machine.fetch_cluster_state()["shards"]
         return all(
             replica["state"] != "verified" for shard in shards for replica in states[shard]["replicas"]
         )
@@ -86,11 +126,18 @@ def measure_storm(machine: Machine, phase: str, rate: int) -> dict[str, Any]:
         finally:
             unix_times["injection_end_s"] = time.time()
             send_faults(hold_repair_seconds=0)
-        machine.wait_until_verified(timeout_s=2 * machine.timeout_seconds)
+        machine.wait_until_verified(timeout_s=get_timeout_s())
         unix_times["verified_s"] = time.time()
         time.sleep(machine.step_seconds / 4)  # Shows the return of the last replicas.
 
-    step = run_traffic(machine, phase, rate, 1, drift_shards)
+    def try_drifting_shards() -> None:
+        """After a failure or a timeout, the traffic until then is still reported and checked."""
+        try:
+            drift_shards()
+        except OSError as error:
+            failure["failure"] = repr(error)
+
+    step = run_traffic(machine, phase, rate, 1, try_drifting_shards)
     offsets = {name: round(unix_s - step["start_unix_s"], 1) for name, unix_s in unix_times.items()}
     ends_s = [
         point["start_s"] + point["duration_s"] for point in step["timeline"] if point["searches"]["partial"]
@@ -98,6 +145,7 @@ def measure_storm(machine: Machine, phase: str, rate: int) -> dict[str, Any]:
     return (
         summarize_step(step)
         | offsets
+        | failure
         | {
             "drifted_shards": shards,
             "max_drifted_replicas_per_node": max(nodes.values()),
@@ -122,13 +170,14 @@ def run_with_fault(machine: Machine, phase: str, rate: float, gateway_hosts: lis
 
 
 def measure_node_fault(machine: Machine, phase: str, rate: int) -> dict[str, Any]:
-    return run_with_fault(machine, phase, rate, machine.gateway_hosts)
+    return run_with_fault(machine, phase, rate, machine.list_live_gateways())
 
 
 def measure_gateway_loss(machine: Machine, phase: str, rate: int) -> dict[str, Any]:
     """The lost gateway's share of the searches comes from a second client, which is not reported."""
-    *surviving_hosts, lost_host = machine.gateway_hosts
-    share = rate / len(machine.gateway_hosts)
+    lost_host = get_faulty_host(machine, phase)
+    surviving_hosts = [host for host in machine.list_live_gateways() if host != lost_host]
+    share = rate / (len(surviving_hosts) + 1)
     options = [f"--rate={share}", f"--duration={machine.step_seconds}", "--write-rate=0", "--check-count=0"]
     with subprocess.Popen(make_run_command(machine, [lost_host], *options), stdout=subprocess.DEVNULL):
         return run_with_fault(machine, phase, rate - share, surviving_hosts)
@@ -181,36 +230,46 @@ def get_faulty_host(machine: Machine, phase: str) -> str:
     return (machine.node_hosts if LOCAL_FAULTS[phase][0] == "node" else machine.gateway_hosts)[-1]
 
 
-def wait_until_healthy(machine: Machine) -> None:
-    def wait_for_full_answer(host: str) -> None:
+def wait_until_healthy(machine: Machine, timeout_s: float) -> None:
+    def is_full_or_lost(host: str) -> bool:
+        machine.probe_gateway(host)
         url, body = machine.get_url("gateway", host) + "/v1/search", {"query": "agreement"}
-        machine.wait_until(lambda: not fetch_json(url, body)["partial"], f"{host} gives a full answer")
+        return (
+            host not in machine.list_live_gateways() or not fetch_json(url, body, PROBE_TIMEOUT_S)["partial"]
+        )
 
-    machine.wait_until_verified()
+    def wait_for_full_answer(host: str) -> None:
+        machine.wait_until(lambda: is_full_or_lost(host), f"{host} gives a full answer", timeout_s=timeout_s)
+
+    machine.wait_until_verified(timeout_s=timeout_s)
     map_concurrently(wait_for_full_answer, machine.gateway_hosts)
-    wait_for_layouts(machine)
+    wait_for_layouts(machine, timeout_s)
 
 
 def send_phases(machine: Machine) -> None:
     """A phase that fails is reported, and does not cost the later ones their measurement."""
     rate = machine.fault_rate or machine.target_rate
-    failed_phases = []
+    health_timeout_s = machine.timeout_seconds
     # The other machines may still be restarting their servers.
-    map_concurrently(lambda host: machine.fetch_result(host, "ready.signal"), machine.list_hosts())
+    machine.fetch_available_results(machine.list_hosts(), "ready.signal")
     for phase in machine.phases:
+        result: dict[str, Any] = {}
         try:
-            wait_until_healthy(machine)
-            result = PHASES[phase](machine, phase, rate)
-            if phase == "capacity" and not machine.fault_rate:
+            wait_until_healthy(machine, max(1, min(health_timeout_s, machine.get_remaining_seconds())))
+        except TimeoutError as error:
+            result["unhealthy_at_start"] = repr(error)
+            health_timeout_s = machine.step_seconds  # The cause probably persists.
+        try:
+            if machine.get_remaining_seconds() <= 0:
+                raise TimeoutError(f"--time-limit-seconds={machine.time_limit_seconds} has passed")
+            result |= PHASES[phase](machine, phase, rate)
+            if phase == "capacity" and result["steps"] and not machine.fault_rate:
                 rate = choose_rate(machine, result)
         except (OSError, RuntimeError, subprocess.CalledProcessError) as error:
-            result = {"error": repr(error)}
-            failed_phases.append(phase)
+            result["failure"] = repr(error)
         for moment in ("start", "end"):
             machine.write_result(f"{phase}-{moment}.signal", {"is_due": False}, is_printed=False)
         machine.write_result(phase, result)
-    measured = {"intervals": read_intervals(machine), "failed_phases": failed_phases}
-    machine.write_result("measured.signal", measured, is_printed=False)
 
 
 def cause_faults(machine: Machine) -> None:
@@ -226,5 +285,4 @@ def cause_faults(machine: Machine) -> None:
 
 def measure_phases(machine: Machine) -> None:
     machine.write_result("ready.signal", {"host": machine.host}, is_printed=False)
-    tasks = [send_phases, cause_faults] if "control" in machine.roles else [cause_faults]
-    map_concurrently(lambda task: task(machine), tasks)
+    machine.run_roles(send_phases, cause_faults)

@@ -65,7 +65,7 @@ def run_traffic(
     warmup_s = machine.step_seconds / 5
     command = make_run_command(
         machine,
-        gateway_hosts or machine.gateway_hosts,
+        gateway_hosts or machine.list_live_gateways(),
         f"--rate={rate}",
         f"--duration={step_count * machine.step_seconds}",
         f"--warmup={warmup_s}",

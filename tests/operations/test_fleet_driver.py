@@ -4,6 +4,7 @@ import json
 import subprocess
 import sys
 
+import pytest
 from support.binary import BINARY, REPOSITORY
 from support.corpus import write_passages
 from support.ports import PortRange
@@ -13,46 +14,59 @@ ROLES = {"127.0.0.1": ["control", "gateway"], "127.0.0.5": ["gateway"]} | dict.f
 PHASES = ["capacity", "writes", "storm", "slow-node", "gateway-loss", "loss"]
 
 
-def test_loads_measures_and_checks_a_fleet(tmp_path, model_path, sample_passages):
+@pytest.fixture
+def run_steps(tmp_path, model_path, sample_passages):
+    """Runs the driver on hosts, and returns the exit codes."""
     ports = PortRange()
     options = [
-        *(
-            "--control-host=127.0.0.1",
-            "--gateway-hosts",
-            "127.0.0.1",
-            "127.0.0.5",
-            "--node-hosts",
-            *NODE_HOSTS,
-        ),
+        *("--control-host=127.0.0.1", "--gateway-hosts", "127.0.0.1", "127.0.0.5"),
+        *("--node-hosts", *NODE_HOSTS),
         *(f"--driftless={BINARY}", f"--model={model_path}", f"--base-port={ports.base_port}"),
         f"--files={write_passages(tmp_path / 'sources.jsonl', sample_passages)}",
         *("--count=3000", "--shards=4", "--storm-shards=1", "--rates=100", "--step-seconds=0.5"),
         *("--write-burst-rate=100", "--timeout-seconds=120", "--phases", *PHASES),
     ]
 
-    def run_steps(*steps):
+    def run_drivers(*arguments, hosts=ROLES):
         processes = [
             subprocess.Popen(
-                [sys.executable, "-m", "bench.fleet", *roles, f"--host={host}", *options, "--steps", *steps]
-                + [f"--{name}-directory={tmp_path / host / name}" for name in ("data", "output")],
+                [sys.executable, "-m", "bench.fleet", *ROLES[host], f"--host={host}", *options]
+                + [f"--{name}-directory={tmp_path / host / name}" for name in ("data", "output")]
+                + ["--steps", *arguments],
                 cwd=REPOSITORY,
             )
-            for host, roles in ROLES.items()
+            for host in hosts
         ]
-        assert [process.wait() for process in processes] == [0] * len(ROLES)
+        return [process.wait() for process in processes]
 
-    try:
-        run_steps("start", "load", "measure", "check")
-    finally:
-        run_steps("remove")
-        ports.release()
+    yield run_drivers
+    assert run_drivers("remove") == [0] * len(ROLES)
+    ports.release()
 
-    def read_result(name):
-        return json.loads((tmp_path / f"127.0.0.1/output/{name}.json").read_text())
+
+@pytest.fixture
+def read_result(tmp_path):
+    return lambda name: json.loads((tmp_path / f"127.0.0.1/output/{name}.json").read_text())
+
+
+def test_loads_and_checks_without_lost_machines(run_steps, read_result):
+    lost_hosts = ["127.0.0.5", "127.0.0.2"]
+    assert run_steps("start", "load") == [0] * len(ROLES)
+    assert run_steps("stop", hosts=lost_hosts) == [0, 0]
+    hosts = [host for host in ROLES if host not in lost_hosts]
+    arguments = ["load", "measure", "check", "--phases=steady", "--target-rate=100", "--run-name=second"]
+    assert run_steps(*arguments, hosts=hosts) == [0, 0, 0]
+    check = read_result("second/check")
+    assert check["checked"] > 100 and check["errors"] == [] and check["lost_hosts"] == lost_hosts
+    assert [step["error"] for step in read_result("second/steady")["steps"]] == [0, 0, 0]
+
+
+def test_loads_measures_and_checks_a_fleet(run_steps, read_result):
+    assert run_steps("start", "load", "measure", "check") == [0] * len(ROLES)
 
     check = read_result("check")
     assert check["checked"] > 300 and check["errors"] == []
-    assert list(check["checked_by_run"]) == ["capacity-100", *PHASES[1:]] and all(
+    assert list(check["checked_by_run"]) == ["capacity-warmup", "capacity-100", *PHASES[1:]] and all(
         check["checked_by_run"].values()
     )
     storm = read_result("storm")
