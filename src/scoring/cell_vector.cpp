@@ -7,13 +7,13 @@
 #include <cstring>
 #include <utility>
 
+#include "scoring/term_key_reader.h"
+
 namespace driftless {
 namespace {
 
 // The code of a key has at most 32 zeros, a one, and 32 more bits.
 constexpr size_t kMaxKeyBytes = 9;
-// Keys are ranks by frequency, so the gap after a key is typically about a 32nd of that key.
-constexpr int kGapShift = 5;
 constexpr size_t kQueryTermBytes = sizeof(TermKey) + 1;
 static_assert(std::endian::native == std::endian::little);
 
@@ -37,19 +37,6 @@ int32_t compute_dot_product(const std::array<int8_t, Size>& left, const std::arr
   }
   const auto lanes = std::bit_cast<std::array<int32_t, 4>>(sums);
   return lanes[0] + lanes[1] + lanes[2] + lanes[3];
-}
-
-int compute_code_order(uint64_t min_key) {
-  return std::bit_width(min_key >> kGapShift);
-}
-
-constexpr int kMinLoadedBitCount = 57;
-
-// Returns at least kMinLoadedBitCount bits from bit_offset on. bytes must extend 8 bytes beyond it.
-uint64_t load_bits(const char* bytes, size_t bit_offset) {
-  uint64_t word = 0;
-  std::memcpy(&word, bytes + bit_offset / 8, sizeof(word));
-  return word >> bit_offset % 8;
 }
 
 // Appends fields of up to kMaxBitCount bits, the lowest bit first. It overwrites up to 8 bytes beyond its
@@ -91,7 +78,7 @@ EncodedVector encode_passage_terms(std::span<const TermKey> terms, uint32_t axis
   uint64_t min_key = 0;
   for (const TermKey key : terms) {
     DRIFTLESS_CHECK(key >= min_key);
-    const int order = compute_code_order(min_key);
+    const auto order = static_cast<int>(compute_code_order(min_key));
     const uint64_t value = key - min_key + (uint64_t{1} << order);
     const int width = std::bit_width(value) - 1;
     int zero_count = width - order;
@@ -121,28 +108,14 @@ Status decode_cell_passage(std::string_view bytes, const CellAxes& axes, CellPas
   bytes.remove_prefix(1 + axes.axis_count);
   passage.terms.clear();
   thread_local std::string padded;
-  padded.assign(bytes).append(2 * sizeof(uint64_t), '\0');
+  padded.assign(bytes).append(TermKeyReader::kPaddingBytes, '\0');
   const char* const bits = padded.data();
-  size_t bit_offset = 0;
-  for (uint64_t min_key = 0, word = load_bits(bits, 0); word != 0; word = load_bits(bits, bit_offset)) {
-    const int zero_count = std::countr_zero(word);
-    const int order = compute_code_order(min_key);
-    const int width = std::min(zero_count + order, 33);  // A wider value gives no valid key either.
-    // A second load would double the latency of each key.
-    const uint64_t rest = zero_count + width < kMinLoadedBitCount
-                              ? word >> (zero_count + 1)
-                              : load_bits(bits, bit_offset + zero_count + 1);
-    const uint64_t low_bits = rest & ((uint64_t{1} << width) - 1);
-    const uint64_t key = min_key + low_bits + (uint64_t{1} << width) - (uint64_t{1} << order);
-    bit_offset += zero_count + 1 + width;
-    if (key > UINT32_MAX || bit_offset > 8 * bytes.size()) {
-      bit_offset = 8 * bytes.size() + 1;
-      break;
-    }
+  TermKeyReader reader(bits, 0);
+  uint64_t key = 0;
+  while (reader.has_key() && (key = reader.read_key(bits)) <= UINT32_MAX) {
     passage.terms.push_back(key);
-    min_key = key + 1;
   }
-  if ((bit_offset + 7) / 8 != bytes.size()) {
+  if (key > UINT32_MAX || (reader.get_bit_offset() + 7) / 8 != bytes.size()) {
     return make_error(ErrorCode::kInvalidArgument, "term {} of a passage vector is malformed",
                       passage.terms.size());
   }

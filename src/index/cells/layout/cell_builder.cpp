@@ -10,10 +10,6 @@ constexpr size_t kMaxPartitionVectorBytes = size_t{16} << 20;
 // Of the time to build a layout.
 constexpr double kArrangementShare = 0.25;
 
-size_t count_tiles(size_t slot_count) {
-  return (slot_count + kTileRowCount - 1) / kTileRowCount;
-}
-
 }  // namespace
 
 CellBuilder::CellBuilder(const std::vector<SegmentView>& segments, PositionRange positions,
@@ -129,16 +125,16 @@ void CellBuilder::allocate_slots() {
 
 size_t CellBuilder::build_partition_at(size_t index) {
   MutexLock lock(mutex_);
-  std::unique_ptr<PostingTableBuilder> postings;
-  if (!idle_posting_builders_.empty()) {
-    postings = std::move(idle_posting_builders_.back());
-    idle_posting_builders_.pop_back();
+  std::unique_ptr<PostingWorkspace> workspace;
+  if (!idle_workspaces_.empty()) {
+    workspace = std::move(idle_workspaces_.back());
+    idle_workspaces_.pop_back();
   }
   lock.unlock();
-  postings = postings ? std::move(postings) : std::make_unique<PostingTableBuilder>();
-  build_partition(partition_pieces_[index], sources_, *postings, *layout_, layout_->partitions[index]);
+  workspace = workspace ? std::move(workspace) : std::make_unique<PostingWorkspace>();
+  build_partition(partition_pieces_[index], sources_, *workspace, *layout_, layout_->partitions[index]);
   lock.lock();
-  idle_posting_builders_.push_back(std::move(postings));
+  idle_workspaces_.push_back(std::move(workspace));
   size_t slot_count = 0;
   for (const CellPiece& piece : partition_pieces_[index]) {
     slot_count += piece.slots.size();

@@ -45,7 +45,7 @@ class CellBuilder : public BuildJob {
       cell_rows_;  // Guarded by mutex_ during kCollect, like the layout's row_count.
   std::vector<SourceCell> cells_;
   std::vector<std::vector<CellPiece>> partition_pieces_;
-  std::vector<std::unique_ptr<PostingTableBuilder>> idle_posting_builders_ GUARDED_BY(mutex_);
+  std::vector<std::unique_ptr<PostingWorkspace>> idle_workspaces_ GUARDED_BY(mutex_);
 };
 
 }  // namespace driftless

@@ -73,17 +73,17 @@ void write_tile_bounds(std::span<const CellPiece> pieces, PartitionArrays& array
   }
 }
 
-void store_arrays(const PartitionArrays& arrays, const PostingTableBuilder::EncodedTable& table,
-                  CellLayout& layout, Partition& partition) {
+void store_arrays(const PartitionArrays& arrays, const EncodedTable& table, CellLayout& layout,
+                  Partition& partition) {
   const auto get_padded_size = [](const auto& array) {
     return (std::span(array).size_bytes() + sizeof(CacheLine) - 1) / sizeof(CacheLine) * sizeof(CacheLine);
   };
   // A search loads a few bytes past the end of the postings and of the coordinates, so neither comes last.
   const std::span<std::byte> bytes = layout.storage.allocate(
-      get_padded_size(table.bytes) + get_padded_size(arrays.groups) + get_padded_size(arrays.quad_cosines) +
-          get_padded_size(arrays.coordinates) + get_padded_size(arrays.entries) +
-          get_padded_size(arrays.fingerprints) + get_padded_size(arrays.duplicate_offsets) +
-          get_padded_size(arrays.duplicates),
+      get_padded_size(table.buckets) + get_padded_size(table.lists) + get_padded_size(arrays.groups) +
+          get_padded_size(arrays.quad_cosines) + get_padded_size(arrays.coordinates) +
+          get_padded_size(arrays.entries) + get_padded_size(arrays.fingerprints) +
+          get_padded_size(arrays.duplicate_offsets) + get_padded_size(arrays.duplicates),
       choose_page_size(layout));
   std::byte* next = bytes.data();
   const auto store = [&]<typename Array>(const Array& array) {
@@ -92,7 +92,8 @@ void store_arrays(const PartitionArrays& arrays, const PostingTableBuilder::Enco
         std::exchange(next, next + get_padded_size(array)));
   };
   partition.ranges = arrays.ranges;
-  partition.postings = PostingTable(store(table.bytes), table.bucket_count);
+  partition.postings = PostingTable(store(table.buckets), table.buckets.size(), table.home_bucket_count);
+  store(table.lists);
   partition.groups = store(arrays.groups);
   partition.quad_cosines = store(arrays.quad_cosines);
   partition.coordinates = store(arrays.coordinates);
@@ -124,12 +125,12 @@ PageSize choose_page_size(const CellLayout& layout) {
 }
 
 void build_partition(std::span<const CellPiece> pieces, const SourceRows& sources,
-                     PostingTableBuilder& postings, CellLayout& layout, Partition& partition) {
+                     PostingWorkspace& workspace, CellLayout& layout, Partition& partition) {
   PartitionArrays arrays;
-  write_coordinates(sources.read_vectors(assign_slots(pieces, arrays), postings), partition.axis_count,
+  write_coordinates(sources.read_vectors(assign_slots(pieces, arrays), workspace), partition.axis_count,
                     arrays);
   write_tile_bounds(pieces, arrays, partition);
-  store_arrays(arrays, postings.encode_table(), layout, partition);
+  store_arrays(arrays, workspace.writer.finish_table(), layout, partition);
   record_slots(partition, layout);
 }
 

@@ -15,7 +15,7 @@ struct CellPiece {
 // Fills partition, whose first_tile, tile_count and axis_count are set, and sets its rows' slots in the
 // layout. Different partitions may be built at once.
 void build_partition(std::span<const CellPiece> pieces, const SourceRows& sources,
-                     PostingTableBuilder& postings, CellLayout& layout, Partition& partition);
+                     PostingWorkspace& workspace, CellLayout& layout, Partition& partition);
 
 // A search reads a few lines in many places, so large layouts need huge pages.
 PageSize choose_page_size(const CellLayout& layout);

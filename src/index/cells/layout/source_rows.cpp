@@ -2,10 +2,10 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <map>
 #include <ranges>
 
 #include "index/cells/cell_column.h"
+#include "index/cells/postings/posting_merger.h"
 
 namespace driftless {
 
@@ -62,7 +62,7 @@ const std::string_view& SourceRows::get_vector(SourceRow row) const {
 
 template <typename GetRow>
 void SourceRows::prefetch_vectors(size_t index, size_t count, const GetRow& get_row) const {
-  constexpr size_t kPrefetchDistance = 8;
+  constexpr size_t kPrefetchDistance = 16;
   if (old_layouts_.empty() && index + 2 * kPrefetchDistance < count) {
     __builtin_prefetch(&get_vector(get_row(index + 2 * kPrefetchDistance)));
     const std::string_view vector = get_vector(get_row(index + kPrefetchDistance));
@@ -124,35 +124,36 @@ SourceCell SourceRows::arrange_cell(std::span<const SourceRow> rows) const {
 }
 
 std::vector<CellCoordinates> SourceRows::read_vectors(std::span<const SlotAssignment> rows,
-                                                      PostingTableBuilder& postings) const {
+                                                      PostingWorkspace& workspace) const {
   std::vector<CellCoordinates> coordinates(rows.size());
   if (old_layouts_.empty()) {
-    CellPassage passage;
+    workspace.inverter.reserve_rows(rows.size());
+    std::array<std::string_view, kTileRowCount> tile_rows;
     for (size_t index = 0; index < rows.size(); ++index) {
       prefetch_vectors(index, rows.size(), [&](size_t later_index) { return rows[later_index].row; });
-      DRIFTLESS_CHECK(decode_cell_passage(get_vector(rows[index].row), axes_, passage));
-      coordinates[index] = passage.coordinates;
-      postings.add_row(rows[index].slot, passage.terms);
+      const std::string_view vector = get_vector(rows[index].row);
+      coordinates[index] = get_cell_coordinates(vector, axes_);
+      const size_t lane = rows[index].slot % kTileRowCount;
+      tile_rows[lane] = vector.substr(1 + axes_.axis_count);
+      if (index + 1 == rows.size() || rows[index + 1].slot % kTileRowCount == 0) {
+        workspace.inverter.add_tile(std::span(tile_rows).first(lane + 1));
+      }
     }
+    workspace.inverter.write_lists(workspace.writer);
     return coordinates;
   }
-  std::map<uint16_t, std::vector<SlotAssignment>> rows_by_partition;
+  std::vector<MergeSource> sources;
+  absl::flat_hash_map<uint16_t, size_t> source_indexes;  // By partition.
   for (size_t index = 0; index < rows.size(); ++index) {
-    coordinates[index] = read_summary(rows[index].row).first;
-    rows_by_partition[rows[index].row.partition].push_back(rows[index]);
-  }
-  std::vector<Slot> target_slots(kMaxPartitionTileCount * kTileRowCount);
-  for (const auto& [partition, assignments] : rows_by_partition) {
-    SlotSet selection;
-    for (const auto [row, slot] : assignments) {
-      selection.insert(row.slot);
-      target_slots[row.slot] = slot;
+    const auto [row, slot] = rows[index];
+    coordinates[index] = read_summary(row).first;
+    const auto [entry, is_new] = source_indexes.try_emplace(row.partition, sources.size());
+    if (is_new) {
+      sources.emplace_back(partitions_[row.partition].partition->postings);
     }
-    partitions_[partition].partition->postings.visit_postings(
-        selection, [&](TermKey key, std::span<const Slot> slots) {
-          postings.add_term(key, slots, target_slots.data());
-        });
+    sources[entry->second].map_slot(row.slot, slot);
   }
+  merge_postings(sources, workspace.writer);
   return coordinates;
 }
 

@@ -4,7 +4,7 @@
 
 #include "index/cells/layout/cell_layout.h"
 #include "index/cells/layout/tile_geometry.h"
-#include "index/cells/postings/posting_table_builder.h"
+#include "index/cells/postings/term_inverter.h"
 
 namespace driftless {
 
@@ -30,6 +30,12 @@ struct SourceCell {
   std::vector<std::vector<LayoutEntry>> duplicate_lists;
 };
 
+// The memory that one thread reuses from partition to partition.
+struct PostingWorkspace {
+  TermInverter inverter;
+  PostingTableWriter writer;
+};
+
 // The const methods are thread-safe.
 class SourceRows {
  public:
@@ -53,9 +59,10 @@ class SourceRows {
     SourceRow row;
     Slot slot;  // In the new partition.
   };
-  // Adds the rows' terms to postings, and returns their coordinates.
+  // Adds the rows' terms to the workspace's writer, and returns their coordinates. The slots must ascend,
+  // and fill each tile from its start.
   std::vector<CellCoordinates> read_vectors(std::span<const SlotAssignment> rows,
-                                            PostingTableBuilder& postings) const;
+                                            PostingWorkspace& workspace) const;
 
  private:
   struct SourcePartition {

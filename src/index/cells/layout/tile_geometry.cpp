@@ -19,13 +19,92 @@ constexpr size_t kPartnerCount = 8;
 constexpr size_t kMaxPartnerDistance = 256;
 constexpr float kCenterNorm = 127;
 constexpr float kDirectionNorm = 8192;
+constexpr auto kLaneCount = static_cast<int32_t>(kTileRowCount);
 
-// Dot products of 16-bit integers vectorize on every processor.
-struct alignas(64) WideVector : std::array<int16_t, kMaxAxisCount> {};
-using Sums = std::array<int32_t, kMaxAxisCount>;
+// One value for each row of a tile.
+struct alignas(64) Lanes : std::array<int32_t, kTileRowCount> {};
+using Vector = std::array<int32_t, kMaxAxisCount>;
 using Direction = std::array<float, kMaxAxisCount>;
 
-[[gnu::always_inline]] inline int32_t multiply(const WideVector& left, const WideVector& right) {
+// Vectors with an index each. A tile holds them axis by axis, so that all loops run over its lanes, and
+// vectorize on every processor. The lanes beyond the last row are zero.
+class TileMatrix {
+ public:
+  TileMatrix(size_t row_count, size_t axis_count)
+      : axis_count_(axis_count), lanes_(count_tiles(row_count) * (axis_count + 1)) {}
+
+  size_t get_axis_count() const { return axis_count_; }
+  // Returns the tile's axes, which its indexes follow.
+  Lanes* get_tile(size_t tile) { return &lanes_[tile * (axis_count_ + 1)]; }
+  int32_t& get_value(size_t row, size_t axis) {
+    return get_tile(row / kTileRowCount)[axis][row % kTileRowCount];
+  }
+  int32_t& get_index(size_t row) { return get_value(row, axis_count_); }
+
+  [[gnu::always_inline]] Vector get_vector(size_t row) {
+    Vector vector{};
+    for (size_t axis = 0; axis < axis_count_; ++axis) {
+      vector[axis] = get_value(row, axis);
+    }
+    return vector;
+  }
+  template <typename Values>
+  [[gnu::always_inline]] void set_vector(size_t row, const Values& values) {
+    for (size_t axis = 0; axis < axis_count_; ++axis) {
+      get_value(row, axis) = int32_t{values[axis]};
+    }
+  }
+  [[gnu::always_inline]] void swap_rows(size_t left, size_t right) {
+    int32_t* left_value = &get_value(left, 0);
+    int32_t* right_value = &get_value(right, 0);
+    for (size_t axis = 0, end = axis_count_ + 1; axis < end; ++axis) {
+      std::swap(left_value[axis * kTileRowCount], right_value[axis * kTileRowCount]);
+    }
+  }
+
+  // Writes the dot product of each of the tile's rows with factors.
+  [[gnu::always_inline]] void multiply_tile(size_t tile, const Vector& factors, int32_t* products) {
+    // Its width is that of the registers that all but the oldest processors have.
+    using Group = int32_t __attribute__((vector_size(32), may_alias));
+    constexpr size_t kGroupCount = sizeof(Lanes) / sizeof(Group);
+    const auto* groups = reinterpret_cast<const Group*>(get_tile(tile));
+    Group sums[kGroupCount] = {};  // NOLINT(modernize-avoid-c-arrays): a template would drop the attributes.
+    for (size_t axis = 0; axis < axis_count_; ++axis, groups += kGroupCount) {
+#pragma GCC unroll 8
+      for (size_t group = 0; group < kGroupCount; ++group) {
+        sums[group] += groups[group] * factors[axis];
+      }
+    }
+#pragma GCC unroll 8
+    for (size_t group = 0; group < kGroupCount; ++group) {
+      std::memcpy(products + group * (kTileRowCount / kGroupCount), &sums[group], sizeof(Group));
+    }
+  }
+  // Adds the rows of the tile whose masks are -1 to sums. The other masks are zero.
+  [[gnu::always_inline]] void add_rows(size_t tile, const int32_t* masks, Vector& sums) {
+    const Lanes* axes = get_tile(tile);
+    for (size_t axis = 0; axis < axis_count_; ++axis) {
+      int32_t sum = 0;
+#pragma GCC unroll 1  // Unrolled, it would not be vectorized.
+      for (size_t lane = 0; lane < kTileRowCount; ++lane) {
+        sum += axes[axis][lane] & masks[lane];
+      }
+      sums[axis] += sum;
+    }
+  }
+
+ private:
+  const size_t axis_count_;
+  std::vector<Lanes> lanes_;
+};
+
+constexpr Lanes kAllLanes = [] {
+  Lanes masks{};
+  masks.fill(-1);
+  return masks;
+}();
+
+[[gnu::always_inline]] inline int32_t multiply(const Vector& left, const Vector& right) {
   int32_t sum = 0;
 #pragma GCC unroll 1  // Unrolled, it would not be vectorized.
   for (size_t axis = 0; axis < kMaxAxisCount; ++axis) {
@@ -34,235 +113,344 @@ using Direction = std::array<float, kMaxAxisCount>;
   return sum;
 }
 
-template <typename Sum, typename Value>
-[[gnu::always_inline]] inline void add_scaled(std::array<Sum, kMaxAxisCount>& sums, const Value& values,
-                                              Sum factor) {
+template <typename Values>
+[[gnu::always_inline]] inline void add_scaled(Direction& sums, const Values& values, float factor) {
   for (size_t axis = 0; axis < kMaxAxisCount; ++axis) {
-    sums[axis] += factor * static_cast<Sum>(values[axis]);
+    sums[axis] += factor * static_cast<float>(values[axis]);
   }
 }
 
 // Returns direction with about that norm. A zero vector gives the first axis.
-[[gnu::always_inline]] inline WideVector scale_to_norm(const Direction& direction, float norm) {
+[[gnu::always_inline]] inline Vector scale_to_norm(const Direction& direction, float norm) {
   std::array<float, 8> squares{};
   for (size_t axis = 0; axis < kMaxAxisCount; ++axis) {
     squares[axis % squares.size()] += direction[axis] * direction[axis];
   }
   const float length = std::sqrt(std::reduce(squares.begin(), squares.end()));
-  WideVector scaled{};
+  Vector scaled{};
   if (length < 1e-9F) {
-    scaled[0] = static_cast<int16_t>(norm);
+    scaled[0] = static_cast<int32_t>(norm);
     return scaled;
   }
   const float factor = norm / length;
   for (size_t axis = 0; axis < kMaxAxisCount; ++axis) {
-    scaled[axis] = static_cast<int16_t>(direction[axis] * factor + std::copysign(0.5F, direction[axis]));
+    scaled[axis] = static_cast<int32_t>(direction[axis] * factor + std::copysign(0.5F, direction[axis]));
   }
   return scaled;
 }
 
-WideVector widen(const CellCoordinates& coordinates) {
-  WideVector wide;
-  std::ranges::copy(coordinates, wide.begin());
-  return wide;
-}
-
-struct Member {
-  int32_t position;  // Along the direction of the current split, or of the tile's center.
-  uint32_t index;
-};
-
-// Runs two-means on a sample, sets the members' positions, and returns how many are on the low side.
-[[DRIFTLESS_MULTIVERSIONED]] size_t project_members(const WideVector* vectors, std::span<Member> members) {
-  const size_t stride = (members.size() + kMaxSampleCount - 1) / kMaxSampleCount;
-  std::array<const WideVector*, kMaxSampleCount> sample;
-  size_t sample_count = 0;
-  Sums total{};
-  for (size_t index = 0; index < members.size(); index += stride) {
-    add_scaled(total, *(sample[sample_count++] = &vectors[members[index].index]), 1);
-  }
-  // The first direction joins two distant vectors.
-  const auto find_farthest = [&](const WideVector& origin) {
-    return *std::min_element(sample.begin(), sample.begin() + sample_count,
-                             [&](const WideVector* left, const WideVector* right) {
-                               return multiply(*left, origin) < multiply(*right, origin);
-                             });
-  };
-  Direction high{};
-  Direction low{};
-  add_scaled(high, *sample[sample_count / 2], 1.0F);
-  add_scaled(low, *find_farthest(*sample[sample_count / 2]), 1.0F);
-  WideVector normal;
-  int32_t boundary = 0;
-  for (size_t iteration = 0;; ++iteration) {
-    Direction difference = high;
-    add_scaled(difference, low, -1.0F);
-    normal = scale_to_norm(difference, kDirectionNorm);
-    WideVector double_middle;
-    for (size_t axis = 0; axis < kMaxAxisCount; ++axis) {
-      double_middle[axis] = static_cast<int16_t>(high[axis] + low[axis]);
-    }
-    boundary = multiply(normal, double_middle) / 2;
-    if (iteration == kSplitIterationCount) {
-      break;
-    }
-    Sums high_sums{};
-    int32_t high_count = 0;
-    for (size_t index = 0; index < sample_count; ++index) {
-      const int32_t is_high = multiply(normal, *sample[index]) >= boundary ? 1 : 0;
-      for (size_t axis = 0; axis < kMaxAxisCount; ++axis) {
-        high_sums[axis] += (*sample[index])[axis] & -is_high;
-      }
-      high_count += is_high;
-    }
-    const float high_factor = 1 / static_cast<float>(std::max(1, high_count));
-    const float low_factor = 1 / static_cast<float>(std::max<size_t>(1, sample_count - high_count));
-    for (size_t axis = 0; axis < kMaxAxisCount; ++axis) {
-      high[axis] = high_factor * static_cast<float>(high_sums[axis]);
-      low[axis] = low_factor * static_cast<float>(total[axis] - high_sums[axis]);
-    }
-  }
-  size_t low_count = 0;
-  for (Member& member : members) {
-    member.position = multiply(normal, vectors[member.index]);
-    low_count += member.position < boundary ? 1 : 0;
-  }
-  return low_count;
-}
-
-// Each split is rounded to whole tiles, and leaves a sixteenth on either side, which bounds the depth.
-void order_members(const WideVector* vectors, std::span<Member> members) {
-  if (members.size() <= kTileRowCount) {
-    return;
-  }
-  const size_t tile_count = (members.size() + kTileRowCount - 1) / kTileRowCount;
-  const size_t min_tile_count = 1 + tile_count / 16;
-  const size_t low_count =
-      kTileRowCount * std::clamp((project_members(vectors, members) + kTileRowCount / 2) / kTileRowCount,
-                                 min_tile_count, tile_count - min_tile_count);
-  std::ranges::nth_element(members, members.begin() + static_cast<ptrdiff_t>(low_count), {},
-                           &Member::position);
-  order_members(vectors, members.first(low_count));
-  order_members(vectors, members.subspan(low_count));
-}
-
-// Trades rows between two full tiles while that brings both nearer to their tile's mean direction.
-[[DRIFTLESS_MULTIVERSIONED]] void trade_members(const WideVector* vectors, Member* left, Member* right,
-                                                const WideVector& left_center,
-                                                const WideVector& right_center) {
-  WideVector normal;
-  for (size_t axis = 0; axis < kMaxAxisCount; ++axis) {
-    normal[axis] = static_cast<int16_t>(right_center[axis] - left_center[axis]);
-  }
-  // Each is a product with the normal, and in the low bits the lane.
-  std::array<int32_t, kTileRowCount> left_gains;
-  std::array<int32_t, kTileRowCount> right_gains;
-  for (int32_t lane = 0; lane < int32_t{kTileRowCount}; ++lane) {
-    left_gains[lane] = multiply(normal, vectors[left[lane].index]) * int32_t{kTileRowCount} + lane;
-    right_gains[lane] = -multiply(normal, vectors[right[lane].index]) * int32_t{kTileRowCount} + lane;
-  }
-  for (;;) {
-    int32_t left_gain = INT32_MIN;
-    int32_t right_gain = INT32_MIN;
+// Replaces each value with a key that has the same order times sign, and its index in the low bits.
+// index_limit is a power of two.
+[[gnu::always_inline]] inline void attach_indexes(std::span<int32_t> values, int32_t sign,
+                                                  int32_t index_limit) {
 #pragma GCC unroll 1  // Unrolled, it would not be vectorized.
-    for (size_t lane = 0; lane < kTileRowCount; ++lane) {
-      left_gain = std::max(left_gain, left_gains[lane]);
-      right_gain = std::max(right_gain, right_gains[lane]);
+  for (int32_t index = 0; index < static_cast<int32_t>(values.size()); ++index) {
+    values[index] = values[index] * sign * index_limit + index;
+  }
+}
+
+[[gnu::always_inline]] inline int32_t find_max(std::span<const int32_t> values) {
+  int32_t max_value = INT32_MIN;
+#pragma GCC unroll 1  // Unrolled, it would not be vectorized.
+  for (const int32_t value : values) {
+    max_value = std::max(max_value, value);
+  }
+  return max_value;
+}
+
+[[gnu::always_inline]] inline size_t count_below(std::span<const int32_t> values, int32_t limit) {
+  uint32_t count = 0;
+#pragma GCC unroll 1  // Unrolled, it would not be vectorized.
+  for (const int32_t value : values) {
+    count += value < limit ? 1 : 0;
+  }
+  return count;
+}
+
+// Returns a limit that at most rank values are below, and at least rank do not exceed.
+[[gnu::always_inline]] inline int32_t find_rank_limit(std::span<const int32_t> values, size_t rank) {
+  int32_t low = INT32_MAX;
+  for (const int32_t value : values) {
+    low = std::min(low, value);
+  }
+  for (int32_t high = find_max(values); low < high;) {
+    const int32_t middle = low + (high - low + 1) / 2;
+    const size_t count = count_below(values, middle);
+    if (count == rank) {
+      return middle;
     }
-    if (int64_t{left_gain} + right_gain < int64_t{2 * kTileRowCount}) {
+    low = count < rank ? middle : low;
+    high = count < rank ? high : middle - 1;
+  }
+  return low;
+}
+
+// Orders the rows of a matrix by recursive two-means.
+class RowSplitter {
+ public:
+  RowSplitter(TileMatrix& rows, size_t row_count)
+      : rows_(rows),
+        sample_(std::min(row_count, kMaxSampleCount), rows.get_axis_count()),
+        positions_(count_tiles(row_count) * kTileRowCount),
+        moved_rows_(row_count + 2) {}
+
+  // Each split is rounded to whole tiles, and leaves a sixteenth on either side, which bounds the depth.
+  void split_rows(size_t first_row, size_t row_count) {
+    if (row_count <= kTileRowCount) {
       return;
     }
-    std::swap(left[left_gain & (kTileRowCount - 1)], right[right_gain & (kTileRowCount - 1)]);
-    left_gains[left_gain & (kTileRowCount - 1)] = right_gains[right_gain & (kTileRowCount - 1)] = INT32_MIN;
+    const size_t tile_count = count_tiles(row_count);
+    const size_t min_tile_count = 1 + tile_count / 16;
+    const size_t low_count =
+        kTileRowCount * std::clamp((project_rows(first_row, row_count) + kTileRowCount / 2) / kTileRowCount,
+                                   min_tile_count, tile_count - min_tile_count);
+    partition_rows(first_row, row_count, low_count);
+    split_rows(first_row, low_count);
+    split_rows(first_row + low_count, row_count - low_count);
+  }
+
+ private:
+  // Returns the sample's row count.
+  [[gnu::always_inline]] size_t draw_sample(size_t first_row, size_t row_count) {
+    const size_t stride = (row_count + kMaxSampleCount - 1) / kMaxSampleCount;
+    const size_t sample_count = (row_count + stride - 1) / stride;
+    const size_t axis_count = rows_.get_axis_count();
+    if (stride == 1) {
+      std::copy_n(rows_.get_tile(first_row / kTileRowCount), count_tiles(row_count) * (axis_count + 1),
+                  sample_.get_tile(0));
+      return sample_count;
+    }
+    std::fill_n(sample_.get_tile(count_tiles(sample_count) - 1), axis_count, Lanes{});
+    for (size_t index = 0; index < sample_count; ++index) {
+      const int32_t* source = &rows_.get_value(first_row + index * stride, 0);
+      int32_t* target = &sample_.get_value(index, 0);
+      for (size_t axis = 0; axis < axis_count; ++axis) {
+        target[axis * kTileRowCount] = source[axis * kTileRowCount];
+      }
+    }
+    return sample_count;
+  }
+
+  // Sets positions_ from its start.
+  [[gnu::always_inline]] std::span<int32_t> multiply_rows(TileMatrix& matrix, size_t first_row,
+                                                          size_t row_count, const Vector& factors) {
+    for (size_t row = 0; row < row_count; row += kTileRowCount) {
+      matrix.multiply_tile((first_row + row) / kTileRowCount, factors, &positions_[row]);
+    }
+    return std::span(positions_).first(row_count);
+  }
+
+  // Runs two-means on a sample, sets the rows' positions, and returns how many are on the low side.
+  [[DRIFTLESS_MULTIVERSIONED]] size_t project_rows(size_t first_row, size_t row_count) {
+    const size_t sample_count = draw_sample(first_row, row_count);
+    Vector total{};
+    for (size_t tile = 0; tile < count_tiles(sample_count); ++tile) {
+      sample_.add_rows(tile, kAllLanes.data(), total);
+    }
+    // The first direction joins two distant vectors.
+    const Vector origin = sample_.get_vector(sample_count / 2);
+    const std::span<int32_t> distances = multiply_rows(sample_, 0, sample_count, origin);
+    attach_indexes(distances, -1, kMaxSampleCount);
+    Direction high{};
+    Direction low{};
+    add_scaled(high, origin, 1);
+    add_scaled(low, sample_.get_vector(find_max(distances) & (kMaxSampleCount - 1)), 1);
+    for (size_t iteration = 0;; ++iteration) {
+      Direction difference = high;
+      add_scaled(difference, low, -1);
+      const Vector normal = scale_to_norm(difference, kDirectionNorm);
+      Vector double_middle;
+      for (size_t axis = 0; axis < kMaxAxisCount; ++axis) {
+        double_middle[axis] = static_cast<int32_t>(high[axis] + low[axis]);
+      }
+      const int32_t boundary = multiply(normal, double_middle) / 2;
+      if (iteration == kSplitIterationCount) {
+        return count_below(multiply_rows(rows_, first_row, row_count, normal), boundary);
+      }
+      const std::span<int32_t> masks = multiply_rows(sample_, 0, sample_count, normal);
+      const size_t low_count = count_below(masks, boundary);
+      for (int32_t& mask : masks) {
+        mask = mask < boundary ? 0 : -1;
+      }
+      Vector high_sums{};
+      for (size_t tile = 0; tile < count_tiles(sample_count); ++tile) {
+        sample_.add_rows(tile, &positions_[tile * kTileRowCount], high_sums);
+      }
+      const float high_factor = 1 / static_cast<float>(std::max<size_t>(1, sample_count - low_count));
+      const float low_factor = 1 / static_cast<float>(std::max<size_t>(1, low_count));
+      for (size_t axis = 0; axis < kMaxAxisCount; ++axis) {
+        high[axis] = high_factor * static_cast<float>(high_sums[axis]);
+        low[axis] = low_factor * static_cast<float>(total[axis] - high_sums[axis]);
+      }
+    }
+  }
+
+  // Writes the indexes in [begin, end) of the positions that satisfy predicate. Returns the output's end.
+  template <typename Predicate>
+  [[gnu::always_inline]] uint32_t* select_rows(uint32_t begin, uint32_t end, const Predicate& predicate,
+                                               uint32_t* output) const {
+    const int32_t* positions = positions_.data();
+    for (uint32_t row = begin; row < end; ++row) {
+      *output = row;
+      output += predicate(positions[row]) ? 1 : 0;
+    }
+    return output;
+  }
+
+  // Moves the low_count rows with the lowest positions to the front.
+  [[DRIFTLESS_MULTIVERSIONED]] void partition_rows(size_t first_row, size_t row_count, size_t low_count) {
+    const int32_t limit = find_rank_limit(std::span(positions_).first(row_count), low_count);
+    uint32_t* const rising = moved_rows_.data();
+    uint32_t* const falling = rising + low_count + 1;
+    const ptrdiff_t rising_count =
+        select_rows(
+            0, low_count, [=](int32_t position) { return position > limit; }, rising) -
+        rising;
+    const ptrdiff_t falling_count =
+        select_rows(
+            low_count, row_count, [=](int32_t position) { return position < limit; }, falling) -
+        falling;
+    const auto is_tied = [=](int32_t position) { return position == limit; };
+    if (rising_count < falling_count) {
+      select_rows(0, low_count, is_tied, rising + rising_count);
+    } else if (falling_count < rising_count) {
+      select_rows(low_count, row_count, is_tied, falling + falling_count);
+    }
+    for (ptrdiff_t index = 0; index < std::max(rising_count, falling_count); ++index) {
+      rows_.swap_rows(first_row + rising[index], first_row + falling[index]);
+    }
+  }
+
+  TileMatrix& rows_;
+  TileMatrix sample_;
+  std::vector<int32_t> positions_;  // Along the direction of the current split.
+  std::vector<uint32_t> moved_rows_;
+};
+
+// Trades rows between two full tiles while that brings both nearer to their tile's mean direction.
+[[gnu::always_inline]] inline void trade_rows(TileMatrix& rows, size_t left, size_t right,
+                                              const Vector& left_center, const Vector& right_center) {
+  Vector normal;
+  for (size_t axis = 0; axis < kMaxAxisCount; ++axis) {
+    normal[axis] = right_center[axis] - left_center[axis];
+  }
+  Lanes left_gains;
+  Lanes right_gains;
+  rows.multiply_tile(left, normal, left_gains.data());
+  rows.multiply_tile(right, normal, right_gains.data());
+  attach_indexes(left_gains, 1, kLaneCount);
+  attach_indexes(right_gains, -1, kLaneCount);
+  for (;;) {
+    const int32_t left_gain = find_max(left_gains);
+    const int32_t right_gain = find_max(right_gains);
+    if (int64_t{left_gain} + right_gain < int64_t{2} * kLaneCount) {
+      return;
+    }
+    const size_t left_lane = left_gain & (kLaneCount - 1);
+    const size_t right_lane = right_gain & (kLaneCount - 1);
+    rows.swap_rows(left * kTileRowCount + left_lane, right * kTileRowCount + right_lane);
+    left_gains[left_lane] = right_gains[right_lane] = INT32_MIN;
   }
 }
 
-[[DRIFTLESS_MULTIVERSIONED]] WideVector compute_mean_direction(const WideVector* vectors,
-                                                               const Member* tile) {
-  Sums sums{};
-  for (const Member member : std::span(tile, kTileRowCount)) {
-    add_scaled(sums, vectors[member.index], 1);
-  }
+[[gnu::always_inline]] inline Direction sum_rows(TileMatrix& rows, size_t tile, float factor) {
+  Vector sums{};
+  rows.add_rows(tile, kAllLanes.data(), sums);
   Direction direction{};
-  add_scaled(direction, sums, 1.0F);
-  return scale_to_norm(direction, 2 * kCenterNorm);
+  add_scaled(direction, sums, factor);
+  return direction;
 }
 
-// A split leaves similar rows on both of its sides, so each tile then trades rows with the most similar
+// A split leaves similar rows on both of its sides, so each full tile then trades rows with the most similar
 // tiles.
-[[DRIFTLESS_MULTIVERSIONED]] void refine_tiles(const WideVector* vectors, std::span<Member> members) {
-  const size_t tile_count = members.size() / kTileRowCount;
-  std::vector<WideVector> centers(tile_count);
-  std::vector<int32_t> similarities;
+[[DRIFTLESS_MULTIVERSIONED]] void refine_tiles(TileMatrix& rows, size_t tile_count) {
+  constexpr int32_t kPartnerIndexLimit = std::bit_ceil(2 * kMaxPartnerDistance + kTileRowCount);
+  std::vector<Vector> centers(tile_count);
+  TileMatrix center_matrix(tile_count, rows.get_axis_count());
+  std::array<int32_t, kPartnerIndexLimit> products;
   for (size_t pass = 0; pass < kRefinementPassCount; ++pass) {
     for (size_t tile = 0; tile < tile_count; ++tile) {
-      centers[tile] = compute_mean_direction(vectors, &members[tile * kTileRowCount]);
+      centers[tile] = scale_to_norm(sum_rows(rows, tile, 1), 2 * kCenterNorm);
+      center_matrix.set_vector(tile, centers[tile]);
     }
     for (size_t tile = 0; tile < tile_count; ++tile) {
-      const size_t first = tile - std::min<size_t>(tile, kMaxPartnerDistance);
-      const size_t end = std::min<size_t>(tile_count, tile + kMaxPartnerDistance);
-      similarities.resize(end - first);
-      for (size_t other = first; other < end; ++other) {
-        similarities[other - first] = multiply(centers[tile], centers[other]);
+      const size_t first = (tile - std::min(tile, kMaxPartnerDistance)) / kTileRowCount * kTileRowCount;
+      const size_t end = std::min(tile_count, tile + kMaxPartnerDistance);
+      for (size_t other = first; other < end; other += kTileRowCount) {
+        center_matrix.multiply_tile(other / kTileRowCount, centers[tile], &products[other - first]);
       }
+      const std::span<int32_t> similarities = std::span(products).first(end - first);
+      attach_indexes(similarities, 1, kPartnerIndexLimit);
       similarities[tile - first] = INT32_MIN;
       for (size_t count = 0; count < kPartnerCount && count + 1 < similarities.size(); ++count) {
-        const auto nearest = std::ranges::max_element(similarities);
-        *nearest = INT32_MIN;
-        const size_t other = first + (nearest - similarities.begin());
-        trade_members(vectors, &members[tile * kTileRowCount], &members[other * kTileRowCount], centers[tile],
-                      centers[other]);
+        const size_t nearest = find_max(similarities) & (kPartnerIndexLimit - 1);
+        similarities[nearest] = INT32_MIN;
+        trade_rows(rows, tile, first + nearest, centers[tile], centers[first + nearest]);
       }
     }
   }
 }
 
 // Moves the mean towards the center of the smallest enclosing ball (Badoiu and Clarkson, 2003).
-[[DRIFTLESS_MULTIVERSIONED]] WideVector find_center(std::span<const WideVector> vectors) {
+[[gnu::always_inline]] inline Vector find_center(TileMatrix& rows, size_t tile, size_t row_count) {
   constexpr float kFirstStepShare = 0.125;
-  Direction center{};
-  for (const WideVector& vector : vectors) {
-    add_scaled(center, vector, 1 / (kFirstStepShare * static_cast<float>(vectors.size())));
-  }
+  Direction center = sum_rows(rows, tile, 1 / (kFirstStepShare * static_cast<float>(row_count)));
+  Lanes products;
+  const std::span<int32_t> distances = std::span(products).first(row_count);
   for (size_t iteration = 0; iteration < kCenterIterationCount; ++iteration) {
-    const WideVector direction = scale_to_norm(center, kCenterNorm);
-    int32_t farthest = INT32_MAX;  // The product, and in the low bits the index.
-    for (size_t index = 0; index < vectors.size(); ++index) {
-      farthest = std::min(farthest, multiply(direction, vectors[index]) * int32_t{kTileRowCount} +
-                                        static_cast<int32_t>(index));
-    }
-    add_scaled(center, vectors[farthest & (kTileRowCount - 1)], 1.0F);
+    rows.multiply_tile(tile, scale_to_norm(center, kCenterNorm), products.data());
+    attach_indexes(products, -1, kLaneCount);
+    add_scaled(center, rows.get_vector(tile * kTileRowCount + (find_max(distances) & (kLaneCount - 1))), 1);
   }
   return scale_to_norm(center, kCenterNorm);
 }
 
-// Also orders the members by their angle to the center.
-TileBound bound_tile(const WideVector* vectors, std::span<Member> members) {
-  std::array<WideVector, kTileRowCount> tile_vectors;
-  std::ranges::transform(members, tile_vectors.begin(), [&](Member member) { return vectors[member.index]; });
-  const WideVector center = find_center({tile_vectors.data(), members.size()});
+// Writes the indexes of the tile's rows to order, by ascending angle to the center.
+[[DRIFTLESS_MULTIVERSIONED]] TileBound bound_tile(TileMatrix& rows, size_t tile, std::span<uint32_t> order) {
+  const Vector center = find_center(rows, tile, order.size());
   const double center_norm = std::sqrt(multiply(center, center));
-  TileBound bound{};
-  for (size_t index = 0; index < members.size(); ++index) {
-    const WideVector& vector = tile_vectors[index];
-    const double norm = std::sqrt(multiply(vector, vector));
+  Lanes squares{};
+  for (const Lanes& values : std::span(rows.get_tile(tile), rows.get_axis_count())) {
+    for (size_t lane = 0; lane < kTileRowCount; ++lane) {
+      squares[lane] += values[lane] * values[lane];
+    }
+  }
+  Lanes cosines;
+  rows.multiply_tile(tile, center, cosines.data());
+  for (size_t lane = 0; lane < kTileRowCount; ++lane) {
     // A zero vector scores zero, which no bound is below.
-    const double cosine = norm > 0 ? multiply(center, vector) / (center_norm * norm) : 1;
-    members[index].position = static_cast<int32_t>(
+    const double cosine = squares[lane] > 0 ? cosines[lane] / (center_norm * std::sqrt(squares[lane])) : 1;
+    cosines[lane] = static_cast<int32_t>(
         std::max<double>(-TileCone::kCosineScale, std::floor(cosine * TileCone::kCosineScale) - 1));
-    bound.max_norm = std::max(bound.max_norm, static_cast<float>(norm));
   }
-  std::ranges::sort(members, std::greater(), &Member::position);
-  for (size_t index = 0; index < members.size(); ++index) {
-    bound.quad_cosines[index / kQuadRowCount] =
-        static_cast<uint8_t>(static_cast<float>(std::max(0, members[index].position)) *
-                             (kQuadCosineScale / TileCone::kCosineScale));
+  Lanes keys = cosines;
+  attach_indexes(keys, -1, kLaneCount);
+  std::fill(keys.begin() + std::ssize(order), keys.end(), INT32_MAX);
+  Lanes sorted_cosines;
+  for (size_t lane = 0; lane < order.size(); ++lane) {
+    const size_t rank = count_below(keys, keys[lane]);
+    order[rank] = rows.get_index(tile * kTileRowCount + lane);
+    sorted_cosines[rank] = cosines[lane];
   }
-  bound.cone = {static_cast<uint16_t>(std::lround(TileCone::kInverseNormScale / center_norm)),
-                static_cast<int16_t>(members.back().position)};
+  TileBound bound{.cone = {static_cast<uint16_t>(std::lround(TileCone::kInverseNormScale / center_norm)),
+                           static_cast<int16_t>(sorted_cosines[order.size() - 1])},
+                  .max_norm = static_cast<float>(std::sqrt(find_max(squares)))};
+  for (size_t rank = 0; rank < order.size(); ++rank) {
+    bound.quad_cosines[rank / kQuadRowCount] = static_cast<uint8_t>(
+        static_cast<float>(std::max(0, sorted_cosines[rank])) * (kQuadCosineScale / TileCone::kCosineScale));
+  }
   std::ranges::transform(center, bound.center.begin(),
-                         [](int16_t value) { return static_cast<int8_t>(value); });
+                         [](int32_t value) { return static_cast<int8_t>(value); });
   return bound;
+}
+
+// A model may leave its last axes zero.
+size_t count_used_axes(std::span<const CellCoordinates> vectors) {
+  CellCoordinates used_bits{1};
+  for (const CellCoordinates& vector : vectors) {
+    std::ranges::transform(used_bits, vector, used_bits.begin(), std::bit_or<int8_t>());
+  }
+  return used_bits.rend() - std::find_if(used_bits.rbegin(), used_bits.rend(), std::identity());
 }
 
 }  // namespace
@@ -288,21 +476,22 @@ std::vector<uint32_t> order_cells(const CellAxes& axes) {
 }
 
 TileArrangement arrange_tiles(std::span<const CellCoordinates> vectors) {
-  std::vector<WideVector> wide_vectors(vectors.size());
-  std::ranges::transform(vectors, wide_vectors.begin(), widen);
-  std::vector<Member> members(vectors.size());
-  for (uint32_t index = 0; index < members.size(); ++index) {
-    members[index].index = index;
+  TileMatrix rows(vectors.size(), count_used_axes(vectors));
+  for (int32_t index = 0; const CellCoordinates& vector : vectors) {
+    rows.set_vector(index, vector);
+    rows.get_index(index) = index;
+    ++index;
   }
-  order_members(wide_vectors.data(), members);
-  refine_tiles(wide_vectors.data(), members);
-  TileArrangement arrangement{.order = std::vector<uint32_t>(members.size())};
-  for (size_t first = 0; first < members.size(); first += kTileRowCount) {
-    arrangement.bounds.push_back(
-        bound_tile(wide_vectors.data(),
-                   std::span(members).subspan(first, std::min(kTileRowCount, members.size() - first))));
+  if (vectors.size() > kTileRowCount) {
+    RowSplitter(rows, vectors.size()).split_rows(0, vectors.size());
+    refine_tiles(rows, vectors.size() / kTileRowCount);
   }
-  std::ranges::transform(members, arrangement.order.begin(), &Member::index);
+  TileArrangement arrangement{.order = std::vector<uint32_t>(vectors.size())};
+  for (size_t first = 0; first < vectors.size(); first += kTileRowCount) {
+    arrangement.bounds.push_back(bound_tile(
+        rows, first / kTileRowCount,
+        std::span(arrangement.order).subspan(first, std::min(kTileRowCount, vectors.size() - first))));
+  }
   return arrangement;
 }
 

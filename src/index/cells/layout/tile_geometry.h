@@ -8,6 +8,10 @@
 
 namespace driftless {
 
+inline size_t count_tiles(size_t row_count) {
+  return (row_count + kTileRowCount - 1) / kTileRowCount;
+}
+
 // Returns all cells in an order in which neighbors are similar. A search then skips more partitions whole.
 std::vector<uint32_t> order_cells(const CellAxes& axes);
 

@@ -29,6 +29,7 @@ inline constexpr size_t kTileRowCount = 64;
 inline constexpr size_t kWordTileCount = 64;
 inline constexpr size_t kMaxPartitionWordCount = 16;
 inline constexpr size_t kMaxPartitionTileCount = kMaxPartitionWordCount * kWordTileCount;
+inline constexpr size_t kMaxPartitionSlotCount = kMaxPartitionTileCount * kTileRowCount;
 
 using Slot = uint16_t;
 using LaneMask = uint64_t;

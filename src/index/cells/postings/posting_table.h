@@ -8,10 +8,12 @@
 
 namespace driftless {
 
-// A view of bytes that a PostingTableBuilder wrote: the buckets, and then the lists.
+// A view of bytes that a PostingTableWriter wrote: the buckets, and then the lists. Both are ordered by the
+// hash of the key, so that a merge reads its sources sequentially.
 class PostingTable {
  public:
-  // One cache line. Entries fill it from the start, and a full one overflows into the next.
+  // One cache line. Entries fill it from the start, and a full one overflows into the next. The last one is
+  // never full.
   struct Bucket {
     static constexpr size_t kEntryCount = 8;
 
@@ -20,22 +22,56 @@ class PostingTable {
     std::array<uint32_t, kEntryCount> references;
   };
 
-  static size_t get_home_bucket(TermKey key, size_t bucket_count) {
+  // Visits the terms by ascending hash.
+  class Cursor {
+   public:
+    explicit Cursor(const PostingTable& table) : table_(&table) { skip_free_entries(); }
+
+    bool has_term() const { return bucket_index_ < table_->bucket_count_; }
+    TermKey get_key() const { return table_->get_bucket(bucket_index_).keys[entry_]; }
+    PostingList get_list() const { return table_->get_list(get_reference()); }
+    void advance() {
+      bucket_index_ += ++entry_ / Bucket::kEntryCount;
+      entry_ %= Bucket::kEntryCount;
+      skip_free_entries();
+    }
+
+   private:
+    uint32_t get_reference() const { return table_->get_bucket(bucket_index_).references[entry_]; }
+    void skip_free_entries() {
+      for (; has_term() && get_reference() == 0; entry_ = 0) {
+        ++bucket_index_;
+      }
+    }
+
+    const PostingTable* table_;
+    size_t bucket_index_ = 0;
+    size_t entry_ = 0;
+  };
+
+  // Different keys have different hashes.
+  static uint32_t hash_key(TermKey key) {
     constexpr uint32_t kGoldenRatioMultiplier = 0x9E3779B9;
-    return uint64_t{key * kGoldenRatioMultiplier} * bucket_count >> 32;
+    return key * kGoldenRatioMultiplier;
+  }
+  static size_t get_home_bucket(TermKey key, size_t home_bucket_count) {
+    return uint64_t{hash_key(key)} * home_bucket_count >> 32;
   }
 
   PostingTable() = default;
-  PostingTable(const uint8_t* bytes, size_t bucket_count) : bytes_(bytes), bucket_count_(bucket_count) {}
+  // The buckets from home_bucket_count on hold only overflowing entries.
+  PostingTable(const Bucket* buckets, size_t bucket_count, size_t home_bucket_count)
+      : bytes_(reinterpret_cast<const uint8_t*>(buckets)),
+        bucket_count_(bucket_count),
+        home_bucket_count_(home_bucket_count) {}
 
   void prefetch_entry(TermKey key) const {
-    __builtin_prefetch(&get_bucket(get_home_bucket(key, bucket_count_)));
+    __builtin_prefetch(&get_bucket(get_home_bucket(key, home_bucket_count_)));
   }
 
   // Returns zero if no row has the term.
   uint32_t find_reference(TermKey key) const {
-    for (size_t index = get_home_bucket(key, bucket_count_);;
-         index = index + 1 == bucket_count_ ? 0 : index + 1) {
+    for (size_t index = get_home_bucket(key, home_bucket_count_);; ++index) {
       const Bucket& bucket = get_bucket(index);
       uint32_t reference = 0;
 #pragma GCC unroll 1  // Unrolled, it would not be vectorized.
@@ -64,7 +100,8 @@ class PostingTable {
   }
 
   const uint8_t* bytes_ = nullptr;
-  size_t bucket_count_ = 0;
+  uint32_t bucket_count_ = 0;
+  uint32_t home_bucket_count_ = 0;
 };
 
 }  // namespace driftless

@@ -1,0 +1,44 @@
+// Encodes the posting lists of one partition, and the hash table that finds them.
+#pragma once
+
+#include <vector>
+
+#include "index/cells/postings/posting_table.h"
+#include "index/store/scratch_vector.h"
+
+namespace driftless {
+
+// The rows of one tile that have a term.
+struct [[gnu::packed]] TileLanes {
+  LaneMask lanes;
+  uint16_t tile;
+};
+
+// A PostingTable reads the concatenation of the buckets and the lists.
+struct EncodedTable {
+  std::span<const PostingTable::Bucket> buckets;
+  std::span<const uint8_t> lists;
+  size_t home_bucket_count;
+};
+
+// It keeps its memory from table to table. Not thread-safe.
+class PostingTableWriter {
+ public:
+  // Terms must ascend by PostingTable::hash_key(). tiles is ascending and not empty.
+  void add_list(TermKey key, std::span<const TileLanes> tiles);
+  // Begins the next table. The result is valid until the next call of any method.
+  EncodedTable finish_table();
+
+ private:
+  struct Entry {
+    TermKey key;
+    uint32_t reference;  // Relative to lists_.
+  };
+
+  std::vector<Entry> entries_;
+  ScratchVector<uint8_t> lists_;
+  size_t list_bytes_ = 0;  // The used part of lists_.
+  std::vector<PostingTable::Bucket> buckets_;
+};
+
+}  // namespace driftless

@@ -1,0 +1,120 @@
+#include <gtest/gtest.h>
+
+#include <random>
+#include <set>
+
+#include "index/cells/postings/posting_merger.h"
+#include "index/cells/postings/term_inverter.h"
+
+namespace driftless {
+namespace {
+
+using Rows = std::vector<std::set<TermKey>>;  // By slot.
+
+// Owns the bytes of a table.
+class StoredTable {
+ public:
+  explicit StoredTable(const EncodedTable& encoded)
+      : buckets_(encoded.buckets.size() + encoded.lists.size() / sizeof(PostingTable::Bucket) + 2),
+        table_(buckets_.data(), encoded.buckets.size(), encoded.home_bucket_count) {
+    std::ranges::copy(encoded.buckets, buckets_.begin());
+    std::ranges::copy(encoded.lists, reinterpret_cast<uint8_t*>(&buckets_[encoded.buckets.size()]));
+  }
+
+  const PostingTable& get_table() const { return table_; }
+
+ private:
+  std::vector<PostingTable::Bucket> buckets_;
+  PostingTable table_;
+};
+
+StoredTable invert_rows(const Rows& rows) {
+  TermInverter inverter;
+  for (size_t first_slot = 0; first_slot < rows.size(); first_slot += kTileRowCount) {
+    std::vector<std::string> tile;
+    for (size_t slot = first_slot; slot < std::min(rows.size(), first_slot + kTileRowCount); ++slot) {
+      tile.push_back(encode_passage_terms(std::vector(rows[slot].begin(), rows[slot].end()), 0).substr(1));
+    }
+    inverter.add_tile(std::vector<std::string_view>(tile.begin(), tile.end()));
+  }
+  PostingTableWriter writer;
+  inverter.write_lists(writer);
+  return StoredTable(writer.finish_table());
+}
+
+void expect_rows(const PostingTable& table, const Rows& expected_rows) {
+  SlotSet all_slots;
+  for (size_t slot = 0; slot < kMaxPartitionSlotCount; ++slot) {
+    all_slots.insert(slot);
+  }
+  Rows rows(expected_rows.size());
+  table.visit_postings(all_slots, [&](TermKey key, std::span<const Slot> slots) {
+    EXPECT_TRUE(table.find_list(key).contains(slots.back()));
+    for (const Slot slot : slots) {
+      rows.at(slot).insert(key);
+    }
+  });
+  EXPECT_EQ(rows, expected_rows);
+}
+
+// The keys are log-uniform up to 2^32, so they give every form of list. Some rows are empty.
+Rows generate_rows(size_t row_count, std::mt19937& random) {
+  Rows rows(row_count);
+  for (std::set<TermKey>& keys : rows) {
+    for (size_t key_count = random() % 40; key_count > 0; --key_count) {
+      keys.insert(random() >> random() % 32);
+    }
+  }
+  return rows;
+}
+
+TEST(Postings, inverted_table_has_exactly_the_terms_of_its_rows) {
+  std::mt19937 random(1);
+  for (const size_t row_count : {1, 2, 65, 9000}) {
+    const Rows rows = generate_rows(row_count, random);
+    expect_rows(invert_rows(rows).get_table(), rows);
+  }
+}
+
+TEST(Postings, merged_table_has_exactly_the_terms_of_the_mapped_slots) {
+  std::mt19937 random(2);
+  const std::array old_rows = {generate_rows(9000, random), generate_rows(70, random), Rows(1)};
+  const std::array tables = {invert_rows(old_rows[0]), invert_rows(old_rows[1]), invert_rows(old_rows[2])};
+  std::vector<MergeSource> sources;
+  std::vector<std::pair<size_t, Slot>> origins;
+  for (size_t source = 0; source < tables.size(); ++source) {
+    sources.emplace_back(tables[source].get_table());
+    for (size_t slot = 0; slot < old_rows[source].size(); slot += 1 + random() % 2) {
+      origins.emplace_back(source, slot);
+    }
+  }
+  std::ranges::shuffle(origins, random);
+  Rows rows;
+  for (const auto& [source, slot] : origins) {
+    sources[source].map_slot(slot, rows.size());
+    rows.push_back(old_rows[source][slot]);
+  }
+  PostingTableWriter writer;
+  merge_postings(sources, writer);
+  expect_rows(StoredTable(writer.finish_table()).get_table(), rows);
+}
+
+TEST(Postings, finds_keys_that_overflow_the_last_home_bucket) {
+  constexpr uint32_t kMinHash = UINT32_MAX - (1 << 20);
+  Rows rows(1);
+  TermKey key = 0;
+  for (; rows[0].size() < 4 * PostingTable::Bucket::kEntryCount; ++key) {
+    if (PostingTable::hash_key(key) >= kMinHash) {
+      rows[0].insert(key);
+    }
+  }
+  const StoredTable stored = invert_rows(rows);
+  expect_rows(stored.get_table(), rows);
+  while (PostingTable::hash_key(key) < kMinHash) {
+    ++key;
+  }
+  EXPECT_EQ(stored.get_table().find_reference(key), 0);
+}
+
+}  // namespace
+}  // namespace driftless
