@@ -9,7 +9,7 @@
 #include "benchmark/query_generator.h"
 #include "common/concurrency/parallel.h"
 #include "common/elapsed_time.h"
-#include "index/scan/narrow_filter.h"
+#include "index/scan/row_filter.h"
 #include "index/shard_index.h"
 
 namespace driftless {
@@ -22,7 +22,6 @@ struct Arguments {
   size_t shard_row_count = 5000;
   size_t filter_count = 400;
   double selectivity = 0;
-  size_t max_listed_count = 300'000;
 };
 
 void load_shard(const Arguments& arguments, const Corpus& corpus, size_t shard, ShardIndex& index) {
@@ -47,8 +46,7 @@ void load_shard(const Arguments& arguments, const Corpus& corpus, size_t shard, 
 }
 
 // Returns the mean time of a filter. The caches are evicted after every few, as by a pass of the scan.
-double measure_filter_seconds(std::span<const Filter> filters, const std::deque<ShardIndex>& shards,
-                              size_t max_listed_count) {
+double measure_filter_seconds(std::span<const Filter> filters, const std::deque<ShardIndex>& shards) {
   constexpr size_t kFiltersPerPass = 4;
   static std::vector<uint64_t> evicting_words(size_t{8} << 20);
   std::vector<IndexSnapshotPointer> snapshots;
@@ -65,9 +63,7 @@ double measure_filter_seconds(std::span<const Filter> filters, const std::deque<
     }
     const TimePoint start = Clock::now();
     WorkCost cost{};
-    if (max_listed_count == 0 || !list_accepted_rows(filters[index], segments, max_listed_count, cost)) {
-      RowFilter(filters[index], segments).build_bitmaps(cost, WorkCost::max());
-    }
+    RowFilter(filters[index], segments).build_bitmaps(cost, WorkCost::max());
     seconds += get_elapsed_seconds(start);
   }
   return seconds / static_cast<double>(filters.size());
@@ -115,12 +111,10 @@ void run_benchmark(const Arguments& arguments) {
       filters.push_back(
           parse_filter_text(generate_query(corpus, options, filters.size()).filter.format_json()).value());
     }
-    const double first_seconds = measure_filter_seconds(filters, shards, 0);
+    const double first_seconds = measure_filter_seconds(filters, shards);
     run_maintenance(shards);
-    fmt::print(
-        "{{\"filter\":\"{}\",\"us\":{:.0f},\"us_after_maintenance\":{:.0f},\"us_with_lists\":{:.0f}}}\n",
-        kFilterKindNames[kind], 1e6 * first_seconds, 1e6 * measure_filter_seconds(filters, shards, 0),
-        1e6 * measure_filter_seconds(filters, shards, arguments.max_listed_count));
+    fmt::print("{{\"filter\":\"{}\",\"us\":{:.0f},\"us_after_maintenance\":{:.0f}}}\n",
+               kFilterKindNames[kind], 1e6 * first_seconds, 1e6 * measure_filter_seconds(filters, shards));
   }
 }
 
@@ -138,8 +132,6 @@ int main(int argc, char** argv) {
   app.add_option("--filter-count", arguments.filter_count, "Filters per measurement");
   app.add_option("--selectivity", arguments.selectivity,
                  "The share that each filter accepts (default: mixed)");
-  app.add_option("--max-listed-count", arguments.max_listed_count,
-                 "Candidates up to which us_with_lists builds no bitmaps");
   CLI11_PARSE(app, argc, argv);
   driftless::run_benchmark(arguments);
   return 0;

@@ -177,6 +177,7 @@ AttributeDictionary::Position AttributeDictionary::find_lower_bound(uint32_t fie
                                          blocks_[next_field.first_block].posting_offset};
   }
   attribute.remove_prefix(prefix.size());
+  first_block = std::max(first_block, fields_[field].first_block);
   const auto starts_before_attribute = [&, sort_key = compute_sort_key(attribute)](const Block& block) {
     const char* bytes = &entries_[block.entry_offset];
     return block.sort_key != sort_key ? block.sort_key < sort_key
@@ -243,26 +244,13 @@ void AttributeDictionary::find_attributes(uint32_t field, std::span<const Attrib
     });
     return;
   }
-  Position end{.block = fields_[field].first_block};
+  Position end;
   for (const AttributeInterval& interval : intervals) {
     const Position begin = find_lower_bound(field, interval.begin, end.block);
     end = find_lower_bound(field, interval.end, begin.block);
     if (begin.ordinal < end.ordinal) {
       ranges.push_back({{begin.ordinal, end.ordinal}, {begin.posting_offset, end.posting_offset}});
     }
-  }
-}
-
-void AttributeDictionary::find_searched_attributes(uint32_t field, const AttributeInterval& interval,
-                                                   const BlockSearch& begin_search,
-                                                   const BlockSearch& end_search,
-                                                   std::vector<AttributeRange>& ranges) const {
-  const Position begin = find_lower_bound(field, interval.begin, begin_search.block_ - blocks_.data());
-  // A search for an attribute without the field's prefix ends in an arbitrary block.
-  const uint32_t end_block = &end_search == &begin_search ? begin.block : end_search.block_ - blocks_.data();
-  const Position end = find_lower_bound(field, interval.end, end_block);
-  if (begin.ordinal < end.ordinal) {
-    ranges.push_back({{begin.ordinal, end.ordinal}, {begin.posting_offset, end.posting_offset}});
   }
 }
 

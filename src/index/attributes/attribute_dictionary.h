@@ -44,6 +44,12 @@ class AttributeDictionary {
     OrdinalRange attributes;  // Not empty.
   };
 
+  struct Position {
+    uint32_t block = 0;  // A search for a greater attribute may start here.
+    uint32_t ordinal = 0;
+    uint32_t posting_offset = 0;
+  };
+
   // A binary search for the block of one attribute. The cache misses of several overlap if they advance in
   // turn.
   class BlockSearch;
@@ -75,11 +81,9 @@ class AttributeDictionary {
   void find_attributes(uint32_t field, std::span<const AttributeInterval> intervals,
                        std::vector<AttributeRange>& ranges) const;
 
-  // Appends the range of the field's attributes in interval, unless it is empty. Both searches have ended.
-  // begin_search is for the interval's beginning, and end_search for its beginning or its end.
-  void find_searched_attributes(uint32_t field, const AttributeInterval& interval,
-                                const BlockSearch& begin_search, const BlockSearch& end_search,
-                                std::vector<AttributeRange>& ranges) const;
+  // Returns the position of the field's first attribute that is not less than attribute. first_block is zero,
+  // or from the position of a lesser attribute.
+  Position find_lower_bound(uint32_t field, std::string_view attribute, uint32_t first_block) const;
 
   void prefetch_fields() const;
   void prefetch_block(uint32_t field, uint32_t ordinal) const {
@@ -105,11 +109,6 @@ class AttributeDictionary {
     uint32_t entry_offset = 0;
     uint32_t posting_offset = 0;
   };
-  struct Position {
-    uint32_t block = 0;  // A search for a greater attribute may start here.
-    uint32_t ordinal = 0;
-    uint32_t posting_offset = 0;
-  };
 
   uint32_t find_block(uint32_t field, uint32_t ordinal) const {
     return fields_[field].first_block + (ordinal - fields_[field].first_ordinal) / kBlockAttributeCount;
@@ -117,8 +116,6 @@ class AttributeDictionary {
   std::string_view get_prefix(uint32_t field) const;
   uint32_t find_first_field(std::string_view min_name) const;
   Position get_block_start(uint32_t field, uint32_t block) const;
-  // Returns the position of the field's first attribute that is not less than attribute.
-  Position find_lower_bound(uint32_t field, std::string_view attribute, uint32_t first_block) const;
 
   // Both vectors end with a sentinel.
   std::vector<Field> fields_;
@@ -143,8 +140,6 @@ class AttributeDictionary::BlockSearch {
   uint32_t get_posting_offset() const { return block_->posting_offset; }
 
  private:
-  friend class AttributeDictionary;
-
   const char* entries_;
   const Block* block_;
   uint32_t block_count_;

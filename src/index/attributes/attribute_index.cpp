@@ -46,6 +46,15 @@ const AttributeIndex::Part* AttributeIndex::find_part(uint32_t row) const {
              : &*std::prev(std::ranges::upper_bound(parts_, row, {}, &Part::first_row));
 }
 
+std::vector<AttributeIndex::Part> AttributeIndex::list_parts_with_buffer(uint32_t row_count) const {
+  std::vector<Part> parts = parts_;
+  if (row_count > first_buffered_row_) {
+    parts.push_back({first_buffered_row_, AttributeTable::build_from_rows(
+                                              std::span(*buffer_).first(row_count - first_buffered_row_))});
+  }
+  return parts;
+}
+
 bool AttributeIndex::is_row_damaged(uint32_t row) const {
   const Part* part = find_part(row);
   return part != nullptr && part->table->is_damaged();

@@ -25,6 +25,8 @@ class AttributeIndex {
   };
 
   std::span<const Part> get_parts() const { return parts_; }
+  // Returns the parts, and a new table of the buffered rows below row_count if there are any.
+  std::vector<Part> list_parts_with_buffer(uint32_t row_count) const;
   uint32_t get_first_buffered_row() const { return first_buffered_row_; }
   // Returns null for a buffered row.
   const Part* find_part(uint32_t row) const;

@@ -40,6 +40,7 @@ class AttributeTable {
 
   uint32_t get_row_count() const { return runs_.get_row_count(); }
   const RowRuns& get_runs() const { return runs_; }
+  const AttributeDictionary& get_dictionary() const { return dictionary_; }
   size_t get_size_bytes() const;
   // The time and the memory of a concatenation are proportional to this.
   size_t get_decoded_size_bytes() const { return decoded_size_bytes_; }
@@ -54,6 +55,9 @@ class AttributeTable {
   // Appends the attributes in the fields and intervals of condition, in order.
   void find_attributes(const Condition& condition, std::vector<AttributeRange>& attributes) const;
   RunOrdinals::Reader create_reader(const Condition& condition) const;
+  RunOrdinals::Reader create_reader(OrdinalRange fields) const {
+    return {run_ordinals_, dictionary_.get_ordinals(fields)};
+  }
   void prefetch_postings(const AttributeRange& attributes) const {
     constexpr size_t kMaxPrefetchedBytes = 512;  // The processor detects a longer stream by itself.
     prefetch_bytes(postings_.data() + attributes.postings.begin,
@@ -69,24 +73,13 @@ class AttributeTable {
 
  private:
   friend class FieldReader;
-  friend class TableBatch;
   friend class AttributeTableBuilder;
   friend class AttributeTestPeer;
 
   void visit_attribute(uint32_t ordinal,
                        absl::FunctionRef<void(uint32_t field, std::string_view attribute)> visit) const;
-  RunOrdinals::Reader create_reader(OrdinalRange fields) const {
-    return {run_ordinals_, dictionary_.get_ordinals(fields)};
-  }
   // A posting list of this length is a bitmap. A shorter one holds run numbers.
   uint32_t get_bitmap_length() const { return runs_.get_run_count() / 16 + 2; }
-  bool has_bitmap(const AttributeRange& attributes) const {
-    if (attributes.postings.get_size() < get_bitmap_length()) {
-      return false;
-    }
-    const auto bitmap = std::ranges::lower_bound(bitmap_offsets_, attributes.postings.begin);
-    return bitmap != bitmap_offsets_.end() && *bitmap < attributes.postings.end;
-  }
   uint64_t compute_checksum() const;
 
   mutable std::atomic<bool> is_damaged_ = false;

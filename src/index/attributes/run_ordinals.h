@@ -61,7 +61,6 @@ class RunOrdinals {
         column.values.prefetch_element(run);
       }
     }
-    bool may_have_several_attributes() const { return reads_lists_ || columns_.size() > 1; }
 
     // Returns how many array elements those two methods read at most.
     size_t count_reads(uint32_t run) const { return columns_.size() + get_list(run).get_size(); }

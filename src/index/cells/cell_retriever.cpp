@@ -172,7 +172,7 @@ class CellRetriever final : public Retriever {
       return estimate_live_rows(segments, layout->positions) <
              kMinDeferredLiveShare * layout->initial_live_estimate;
     }
-    return is_layout_depleted(segments, *layout) ||
+    return is_layout_depleted(segments, *layout) || get_cell_layout(layout).filter_index.is_damaged() ||
            std::ranges::any_of(get_cell_layout(layout).partitions,
                                [](const Partition& partition) { return partition.is_damaged.load(); });
   }

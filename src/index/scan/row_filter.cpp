@@ -12,9 +12,6 @@ constexpr size_t kMaxSampleCount = 32;
 constexpr size_t kMaxAcceptedSampleCount = 6;
 constexpr WorkCost kMaxSamplingCost = std::chrono::microseconds(100);
 
-constexpr size_t kSegmentsPerSample = 100;
-constexpr size_t kMaxSampledSegmentCount = 3;
-
 constexpr double kBitmapRowNs = 0.04;
 constexpr double kAcceptedRowNs = 0.5;
 // The attributes of wider filters mostly have bitmaps.
@@ -63,29 +60,6 @@ std::pair<const SegmentView*, uint32_t> RowFilter::find_sample_row(size_t sample
     row -= (*view)->row_count;
   }
   return {*view, row};
-}
-
-RowFilter::Estimate RowFilter::sample_segments(WorkCost& cost) const {
-  if (row_count_ == 0) {
-    return {};
-  }
-  WorkCost sample_cost{};
-  double sampled_count = 0;
-  double accepted_count = 0.5;  // A sample without an accepted row shows only that the share is small.
-  const size_t segment_count =
-      std::clamp<size_t>(segments_.size() / kSegmentsPerSample, 1, kMaxSampledSegmentCount);
-  for (size_t number = 1; number <= segment_count; ++number) {
-    const SegmentView& view = *find_sample_row(number).first;
-    FilterEvaluation evaluation(filter_, *view.attributes, view.row_count);
-    while (!evaluation.is_finished()) {
-      evaluation.run_step(sample_cost);
-    }
-    sampled_count += view.row_count;
-    accepted_count += static_cast<double>(evaluation.get_accepted_row_count());
-  }
-  cost += sample_cost;
-  return {std::min(1.0, accepted_count / sampled_count),
-          std::chrono::round<WorkCost>(sample_cost * (static_cast<double>(row_count_) / sampled_count))};
 }
 
 double RowFilter::estimate_accepted_share(WorkCost& cost) const {

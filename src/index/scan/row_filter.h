@@ -25,14 +25,6 @@ class RowFilter {
   // Starts with all its bitmaps.
   RowFilter(const SegmentRows& accepted_rows, std::span<const SegmentView* const> segments);
 
-  struct Estimate {
-    double accepted_share = 1;  // Positive.
-    WorkCost bitmap_cost{};     // Of build_bitmaps().
-  };
-  // Evaluates a few whole segments. Unlike single rows, they resolve small shares, and show what wide
-  // conditions of a narrow conjunction cost.
-  Estimate sample_segments(WorkCost& cost) const;
-
   // Tests a sample of the rows.
   double estimate_accepted_share(WorkCost& cost) const;
   // Returns the cost of build_bitmaps() if the filter accepts that share of the rows.

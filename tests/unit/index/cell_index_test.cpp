@@ -151,8 +151,7 @@ TEST(CellIndexTest, full_partitions_prune_most_rows_and_probes_find_real_hits) {
   EXPECT_LT(engine.get_statistics().stage_pair_counts.back(), 10 * 70'000 / 5);
 }
 
-// A limit makes the search begin with row tests, so narrow filters change their plan in the middle of the
-// scan.
+// Conditions are applied before and after the stages, by their width, and given rows by their slots.
 TEST(CellIndexTest, every_filter_plan_gives_the_same_hits) {
   for (const CellDistribution distribution : {CellDistribution::kClustered, CellDistribution::kFewDistinct}) {
     CellIndex cells(distribution, 16,

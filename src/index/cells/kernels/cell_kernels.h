@@ -11,6 +11,7 @@
 
 #include <vector>
 
+#include "index/cells/filter/filter_index.h"
 #include "index/cells/layout/partition.h"
 #include "index/instruction_set.h"
 
@@ -39,7 +40,8 @@ struct PartitionScan {
   int32_t term_score;  // Of all terms that occur in the partition.
   int32_t priority;
   std::array<uint32_t, kMaxQueryTermCount> references;  // To the posting list of each of the query's terms.
-  std::span<const Slot> accepted_slots;                 // Unless it is empty, no other slot is searched.
+  uint16_t partition_index;
+  bool is_masked;  // Only the slots of its BatchPartition::mask are searched.
 };
 
 struct TileCandidate {
@@ -105,7 +107,7 @@ struct CellWorkspace {
     alignas(64) std::array<uint8_t, kMaxPartitionTileCount> tile_weights;
     // By word and term: the tiles that have the term, if its list is a tile map.
     std::array<std::array<uint64_t, kMaxQueryTermCount>, kMaxPartitionWordCount> tiles;
-    SlotSet accepted;  // Only for a scan with accepted_slots, and its lanes only for its tiles.
+    BlockMask mask;
     std::array<PostingList, kMaxQueryTermCount> lists;
     uint32_t listed_terms;  // A bit for each term with a slot list.
     const PartitionScan* scan;

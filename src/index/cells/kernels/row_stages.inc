@@ -83,7 +83,7 @@
     const uint16_t terms = select_by_bit(batch.tiles[tile.tile / kWordTileCount], tile.tile % kWordTileCount);
     const LaneMask lanes =
         make_bit_range(0, tile.range->get_first_slot() + tile.range->slot_count - tile.tile * kTileRowCount) &
-        (batch.scan->accepted_slots.empty() ? ~LaneMask{0} : batch.accepted.lanes[tile.tile]);
+        (batch.scan->is_masked && batch.mask.has_lanes ? batch.mask.lanes[tile.tile] : ~LaneMask{0});
     workspace.live_tiles[index] = {lanes, index, terms, sum_selected(term_weights, terms)};
   }
   for (size_t begin = 0, end = 1; begin < chunk.size(); ++end) {

@@ -1,15 +1,9 @@
 // Stages 1 and 2, which select tiles. stages.inc includes it.
 
-// Returns the words that have one of the slots.
-[[DRIFTLESS_KERNEL]] uint32_t collect_slots(std::span<const Slot> slots, SlotSet& set) {
-  set.tiles = {};
-  for (const Slot slot : slots) {
-    set.lanes[slot / kTileRowCount] = 0;
-  }
+[[DRIFTLESS_KERNEL]] uint32_t select_masked_words(const BlockMask& mask) {
   uint32_t words = 0;
-  for (const Slot slot : slots) {
-    set.insert(slot);
-    words |= 1U << slot / kTileRowCount / kWordTileCount;
+  for (size_t word = 0; word < mask.tiles.size(); ++word) {
+    words |= uint32_t{mask.tiles[word] != 0} << word;
   }
   return words;
 }
@@ -80,7 +74,7 @@
       uint64_t tiles =
           select_weights(&batch.tile_weights[word_tile], min_term_score) &
           make_bit_range(std::max<size_t>(range.first_tile, word_tile) - word_tile, end_tile - word_tile);
-      tiles &= batch.scan->accepted_slots.empty() ? ~uint64_t{0} : batch.accepted.tiles[word];
+      tiles &= batch.scan->is_masked ? batch.mask.tiles[word] : ~uint64_t{0};
 #pragma GCC unroll 4
       for (size_t tile = word_tile; tile < word_tile + kWordTileCount;
            tile += kGroupTileCount, tiles >>= kGroupTileCount) {
@@ -157,7 +151,7 @@
     BatchPartition& batch = workspace.partitions[index];
     const uint32_t words =
         select_words(scan, query, min_score) &
-        (scan.accepted_slots.empty() ? ~0U : collect_slots(scan.accepted_slots, batch.accepted));
+        (scan.is_masked ? select_masked_words(batch.mask) : ~0U);
     sum_tile_weights(scan, query.query, words, batch);
     select_groups(index, words, query, min_score, workspace);
   }

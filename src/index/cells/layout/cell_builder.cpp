@@ -37,7 +37,13 @@ size_t CellBuilder::start_next_phase() {
     allocate_slots();
     return partition_pieces_.size();
   }
-  return 0;
+  if (phase_ == Phase::kBuild) {
+    phase_ = Phase::kIndexAttributes;
+    partition_pieces_.clear();
+    cells_.clear();
+    filter_index_builder_.emplace(*layout_, sources_.get_segments());
+  }
+  return filter_index_builder_ ? filter_index_builder_->start_next_phase() : 0;
 }
 
 size_t CellBuilder::count_arrangement_steps() const {
@@ -52,6 +58,10 @@ double CellBuilder::run_phase_step(size_t step) {
   }
   if (phase_ == Phase::kBuild) {
     return (1 - kArrangementShare) * static_cast<double>(build_partition_at(step));
+  }
+  if (phase_ == Phase::kIndexAttributes) {
+    filter_index_builder_->run_phase_step(step);
+    return 0;
   }
   size_t slot_count = 0;
   for (size_t cell = step; cell < axes_.cell_count; cell += count_arrangement_steps()) {

@@ -1,6 +1,8 @@
-// Builds a CellLayout in steps: one for each source, then for each cell, and then for each partition.
+// Builds a CellLayout in steps: one for each source, then for each cell, then for each partition, and
+// then those of its filter index.
 #pragma once
 
+#include "index/cells/filter/filter_index_builder.h"
 #include "index/cells/layout/partition_builder.h"
 #include "index/layout/build_job.h"
 #include "index/shard_index_options.h"
@@ -20,7 +22,7 @@ class CellBuilder : public BuildJob {
   LayoutPointer get_layout() const { return has_failed_ ? nullptr : layout_; }
 
  private:
-  enum class Phase { kNone, kCollect, kArrange, kBuild };
+  enum class Phase { kNone, kCollect, kArrange, kBuild, kIndexAttributes };
 
   size_t start_next_phase() override;
   double run_phase_step(size_t step) override;
@@ -44,6 +46,7 @@ class CellBuilder : public BuildJob {
   std::vector<std::vector<SourceRow>>
       cell_rows_;  // Guarded by mutex_ during kCollect, like the layout's row_count.
   std::vector<SourceCell> cells_;
+  std::optional<FilterIndexBuilder> filter_index_builder_;
   std::vector<std::vector<CellPiece>> partition_pieces_;
   std::vector<std::unique_ptr<PostingWorkspace>> idle_workspaces_ GUARDED_BY(mutex_);
 };

@@ -74,6 +74,7 @@ void CellLayout::visit_damaged_rows(std::optional<size_t> check_number,
                                     absl::FunctionRef<void(LayoutEntry)> visit) const {
   if (check_number) {
     partitions[*check_number % partitions.size()].verify_checksum();
+    filter_index.verify_part(*check_number);
   }
   for (const Partition& partition : partitions) {
     if (partition.is_damaged) {
@@ -87,6 +88,7 @@ void CellLayout::visit_damaged_rows(std::optional<size_t> check_number,
 
 size_t CellLayout::get_size_bytes() const {
   size_t size_bytes =
+      filter_index.get_size_bytes() +
       sizeof(uint32_t) * (segment_slots.back().first_index + get_slots(segment_slots.size() - 1).size());
   for (const Partition& partition : partitions) {
     size_bytes += partition.bytes.size();

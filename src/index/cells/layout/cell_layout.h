@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "common/concurrency/mutex.h"
+#include "index/cells/filter/filter_index.h"
 #include "index/cells/layout/partition.h"
 
 namespace driftless {
@@ -64,6 +65,7 @@ struct CellLayout : Layout {
   std::vector<uint32_t> word_partitions;  // The partition of each kWordTileCount tiles.
   std::vector<SegmentSlots> segment_slots;
   std::optional<MappedArray<uint32_t>> slots;
+  FilterIndex filter_index;
   PartitionStorage storage;
 };
 

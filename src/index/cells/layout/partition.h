@@ -104,6 +104,7 @@ struct Partition {
   const VectorFingerprint* fingerprints = nullptr;  // By element.
   const uint32_t* duplicate_offsets = nullptr;
   const LayoutEntry* duplicates = nullptr;
+  size_t duplicate_count = 0;
   std::span<const std::byte> bytes;
   uint64_t checksum = 0;
 };

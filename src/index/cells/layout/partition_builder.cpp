@@ -101,6 +101,7 @@ void store_arrays(const PartitionArrays& arrays, const EncodedTable& table, Cell
   partition.fingerprints = store(arrays.fingerprints);
   partition.duplicate_offsets = store(arrays.duplicate_offsets);
   partition.duplicates = store(arrays.duplicates);
+  partition.duplicate_count = arrays.duplicates.size();
   partition.bytes = bytes;
   partition.checksum = partition.compute_checksum();
 }

@@ -53,7 +53,7 @@ void CellSearch::run_step(WorkCost& cost, WorkCost max_cost, ScanWorkspace& work
     if (phase_ == Phase::kPlanning) {
       phase_ = plan_search(step);
     } else if (needs_filter_step()) {
-      phase_ = advance_filter_plan(step);
+      filter_plan_->run_step(step.cost, step.max_cost);
     } else if (phase_ == Phase::kRanking) {
       phase_ = start_scan(step);
     } else if (phase_ == Phase::kDecoding) {
@@ -89,31 +89,11 @@ CellSearch::Phase CellSearch::plan_search(Step& step) {
   return Phase::kRanking;
 }
 
-CellSearch::Phase CellSearch::advance_filter_plan(Step& step) {
-  filter_plan_->run_step(step.cost, step.max_cost);
-  if (filter_plan_->get_accepted_share() == 0) {
-    return Phase::kFinished;
-  }
-  if (phase_ == Phase::kDecoding || find_slot_filter() == nullptr) {
-    return phase_;
-  }
-  // The limit that the scan has reached so far stays.
-  collector.clear_rows();
-  unread_partitions_.clear();
-  scans_.clear();
-  candidates_.clear();
-  matches_.clear();
-  next_scan_ = next_candidate_ = sorted_match_count_ = next_duplicate_ = 0;
-  batch_size_ = 1;
-  return Phase::kRanking;
-}
-
 Status CellSearch::list_partitions() {
   for (uint32_t index = 0; index < layouts.size(); ++index) {
     const CellLayout& layout = get_cell_layout(layouts[index].view->layout);
-    const SlotFilter* slot_filter = find_slot_filter();
     for (uint32_t partition_index = 0; partition_index < layout.partitions.size(); ++partition_index) {
-      if (slot_filter != nullptr && slot_filter->get_slots(index, partition_index).empty()) {
+      if (filter_plan_ && !filter_plan_->may_have_rows(index, partition_index)) {
         continue;
       }
       const Partition& partition = layout.partitions[partition_index];
@@ -155,13 +135,16 @@ CellSearch::Phase CellSearch::start_scan(Step& step) {
   for (const SearchLayout& layout : layouts) {
     step.statistics.covered_pair_count += layout.view->layout->row_count;
   }
-  const double searched_share = find_slot_filter() != nullptr ? filter_plan_->get_accepted_share() : 1;
+  const double searched_share = filter_plan_ ? filter_plan_->get_accepted_share() : 1;
   if (static_cast<double>(row_count) * searched_share < kMinSeededRowCount || has_max_distance()) {
     return Phase::kScanning;
   }
   prepare_scans(CellWorkspace::kMaxBatchSize, step);
-  candidates_ =
-      select_seed_rows(scans_, *projected_, get_min_score(), estimate_needed_match_count(), step.workspace);
+  const std::span<const PartitionScan> seed_scans = select_seed_scans(scans_, query.k);
+  if (filter_plan_) {
+    filter_plan_->restrict_partitions(seed_scans, /*is_seeding=*/true, step.workspace, step.cost);
+  }
+  candidates_ = select_seed_rows(seed_scans, *projected_, get_min_score(), query.k, step.workspace);
   step.cost += kGroupCost * step.workspace.group_count + kTileCost * step.workspace.tile_count;
   return Phase::kSeeding;
 }
@@ -175,15 +158,15 @@ void CellSearch::prepare_scans(size_t scan_count, Step& step) {
       const auto [partition, layout_index, partition_index, max_dense_score, priority] =
           unread_partitions_.back();
       const int32_t max_score = max_dense_score + max_term_score_;
-      if (const SlotFilter* slot_filter = find_slot_filter(); max_score >= min_score) {
+      if (max_score >= min_score) {
         scans_.push_back({partition,
                           layout_index,
                           max_score,
                           max_term_score_,
                           priority + max_term_score_,
                           {},
-                          slot_filter != nullptr ? slot_filter->get_slots(layout_index, partition_index)
-                                                 : std::span<const Slot>()});
+                          static_cast<uint16_t>(partition_index),
+                          filter_plan_.has_value()});
       }
     }
     step.cost += kTermLookupCost * (scans_.size() - first_index) * projected_->query.terms.size();
@@ -213,17 +196,26 @@ CellSearch::Phase CellSearch::scan_next_batch(Step& step) {
     return Phase::kDecoding;
   }
   if (next_scan_ == 0) {
-    prefetch_scans(batch, *projected_);
+    prefetch_batch(batch);
   }
   next_scan_ += batch.size();
   batch_size_ = std::min(2 * batch_size_, CellWorkspace::kMaxBatchSize);
   CellWorkspace& workspace = step.workspace;
+  if (filter_plan_) {
+    filter_plan_->restrict_partitions(batch, /*is_seeding=*/false, workspace, step.cost);
+  }
   workspace.kernels.select_tiles(batch, *projected_, min_score, workspace);
-  prefetch_scans(take_scans(next_scan_, batch_size_), *projected_);
+  prefetch_batch(take_scans(next_scan_, batch_size_));
+  if (filter_plan_) {
+    filter_plan_->restrict_tiles(batch, workspace, step.cost);
+  }
   candidates_.clear();
   next_candidate_ = 0;
   workspace.kernels.select_rows({workspace.tiles.data(), workspace.tile_count}, *projected_, min_score,
                                 workspace, candidates_);
+  if (filter_plan_) {
+    filter_plan_->restrict_rows(batch, workspace, candidates_, step.cost);
+  }
 
   step.cost +=
       kTileWeightCost * batch.size() + kGroupCost * workspace.group_count + kTileCost * workspace.tile_count;
@@ -236,10 +228,11 @@ CellSearch::Phase CellSearch::scan_next_batch(Step& step) {
   return Phase::kScanning;
 }
 
-size_t CellSearch::estimate_needed_match_count() const {
-  constexpr double kMinAcceptedShare = 1e-3;
-  const double share = filter_plan_ && find_slot_filter() == nullptr ? filter_plan_->get_accepted_share() : 1;
-  return static_cast<size_t>(query.k / std::max(kMinAcceptedShare, share));
+void CellSearch::prefetch_batch(std::span<const PartitionScan> batch) const {
+  prefetch_scans(batch, *projected_);
+  if (filter_plan_) {
+    filter_plan_->prefetch_partitions(batch);
+  }
 }
 
 void CellSearch::erase_rejected_matches() {
@@ -254,7 +247,7 @@ void CellSearch::erase_rejected_matches() {
 }
 
 void CellSearch::sort_next_matches() {
-  const bool tests_rows = filter && find_slot_filter() == nullptr;
+  const bool tests_rows = filter.has_value();
   absl::InlinedVector<SearchRow, RowFilter::kMaxPrefetchedRowCount> rows;
   auto heap_end = matches_.end();
   do {
@@ -273,33 +266,30 @@ void CellSearch::sort_next_matches() {
   }
 }
 
+bool CellSearch::offer_tested_row(int32_t distance, SearchRow row, WorkCost& cost) {
+  const SegmentView& view = *segments[row.segment];
+  return !is_row_visible(view, row.row) || (filter_plan_ && !filter_plan_->accepts_row(row, cost)) ||
+         collector.offer_row(distance, view, row.row, cost);
+}
+
 bool CellSearch::offer_match(const SlotMatch& match, Step& step) {
-  const int32_t distance = kZeroScoreDistance - match.score;
-  if (const SlotFilter* slot_filter = find_slot_filter()) {
-    const std::span<const Slot> slots = match.scan->accepted_slots;
-    step.cost += WorkCost(slots.size() / 2);
-    for (auto slot =
-             std::find(slots.begin() + static_cast<ptrdiff_t>(next_duplicate_), slots.end(), match.slot);
-         slot != slots.end(); slot = std::find(slot + 1, slots.end(), match.slot)) {
-      const SearchRow row = slot_filter->get_row(&*slot);
-      if (const SegmentView& view = *segments[row.segment]; is_row_visible(view, row.row)) {
-        collector.offer_row(distance, view, row.row, step.cost);
-      }
-      if (step.is_exhausted()) {
-        next_duplicate_ = slot - slots.begin() + 1;
-        return false;
-      }
-    }
-    return true;
-  }
-  for (const LayoutEntry entry : match.scan->partition->get_rows(match.element).subspan(next_duplicate_)) {
+  const std::span<const LayoutEntry> entries = match.scan->partition->get_rows(match.element);
+  while (next_duplicate_ < entries.size()) {
     if (step.is_exhausted() || needs_filter_step()) {
       return false;
     }
     step.cost += kRowCost;
-    ++next_duplicate_;
-    const std::optional<SearchRow> row = layouts[match.scan->layout_index].find_row(entry);
-    if (row && !offer_row(distance, *row, step.cost)) {
+    if (filter_plan_ && entries.size() > 1) {
+      const size_t rejected_count =
+          filter_plan_->count_rejected_duplicates(*match.scan, entries.subspan(next_duplicate_), step.cost);
+      next_duplicate_ += rejected_count;
+      if (rejected_count > 0) {
+        continue;
+      }
+    }
+    const std::optional<SearchRow> row =
+        layouts[match.scan->layout_index].find_row(entries[next_duplicate_++]);
+    if (row && !offer_tested_row(kZeroScoreDistance - match.score, *row, step.cost)) {
       break;
     }
   }
@@ -311,8 +301,7 @@ bool CellSearch::drain_candidates(Step& step) {
     if (next_candidate_ == candidates_.size()) {
       return false;
     }
-    const auto portion =
-        static_cast<size_t>(kMatchesPerNeededMatch * static_cast<double>(estimate_needed_match_count()));
+    const auto portion = static_cast<size_t>(kMatchesPerNeededMatch * query.k);
     scored_quad_limit_ =
         std::min(CellWorkspace::kMaxQuadCount,
                  std::max({scored_quad_limit_, portion / kQuadRowCount, kMinScoredQuadCount}));
@@ -323,7 +312,7 @@ bool CellSearch::drain_candidates(Step& step) {
     step.cost += kQuadCost * step.workspace.quad_count;
     step.statistics.stage_pair_counts[3] += kQuadRowCount * step.workspace.quad_count;
     step.statistics.candidate_count += matches_.size();
-    if (filter && filter->has_all_bitmaps() && find_slot_filter() == nullptr) {
+    if (filter && filter->has_all_bitmaps()) {
       step.cost += kRowCost * matches_.size();
       erase_rejected_matches();
     }
@@ -376,7 +365,7 @@ CellSearch::Phase CellSearch::score_unflushed_rows(Step& step) {
       ++step.statistics.scanned_pair_count;
       if (const std::optional<int32_t> score =
               score_encoded_vector(get_encoded_vector(view, row.row), get_min_score(), step.cost)) {
-        offer_row(kZeroScoreDistance - *score, row, step.cost);
+        offer_tested_row(kZeroScoreDistance - *score, row, step.cost);
       }
     }
   }

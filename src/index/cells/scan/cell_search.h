@@ -27,7 +27,6 @@ class CellSearch final : public Search {
 
   // Each of these does some work of its phase, and returns the next one.
   Phase plan_search(Step& step);
-  Phase advance_filter_plan(Step& step);
   Phase start_scan(Step& step);
   Phase finish_seeding();
   Phase scan_next_batch(Step& step);
@@ -38,11 +37,7 @@ class CellSearch final : public Search {
   // Looks up the terms of further partitions, until scan_count are ready to be scanned or none is left.
   void prepare_scans(size_t scan_count, Step& step);
   bool needs_filter_step() const { return filter_plan_ && filter_plan_->needs_step(); }
-  const SlotFilter* find_slot_filter() const {
-    return filter_plan_ ? filter_plan_->find_slot_filter() : nullptr;
-  }
-  // Returns how many of the best matches it takes to find k rows that pass the filter.
-  size_t estimate_needed_match_count() const;
+  void prefetch_batch(std::span<const PartitionScan> batch) const;
   // Scores the selected rows and offers the matches. Returns false if none was left.
   bool drain_candidates(Step& step);
   // Cheaper than ordering them first. Requires that the filter has all its bitmaps.
@@ -51,6 +46,8 @@ class CellSearch final : public Search {
   void sort_next_matches();
   // Offers the rows of the best match. Returns false if it has to be called again, in a later step.
   bool offer_match(const SlotMatch& match, Step& step);
+  // Like Search::offer_row(), with the filter plan's test.
+  bool offer_tested_row(int32_t distance, SearchRow row, WorkCost& cost);
   // Returns nothing for a row that cannot reach min_score.
   std::optional<int32_t> score_encoded_vector(std::string_view vector, int32_t min_score, WorkCost& cost);
 

@@ -2,122 +2,315 @@
 
 #include <cmath>
 
-#include "index/scan/narrow_filter.h"
-
 namespace driftless {
 namespace {
 
-// A filter weakens the limit, so the search finds more matches. Each costs this much, without and with its
-// test.
-constexpr double kMatchNs = 700;
-constexpr double kTestedMatchNs = 3000;
-// For each row: finding its slot, and before that listing it without bitmaps.
+// The costs of applying a condition to a block.
+constexpr double kConditionNs = 80;
+constexpr double kRangeNs = 40;
+constexpr double kListedPositionNs = 0.7;
+constexpr double kMaskTileNs = 0.8;
+constexpr double kBitmapLineNs = 6;
+constexpr double kTilesPerLine = 8;
+
+// What a tile, and its rows, cost a search from stage 1 and from stage 3 on, and a row from stage 4 on.
+constexpr double kUnboundedTileNs = 4;
+constexpr double kSeedTileRowsNs = 40;
+constexpr double kSelectedTileNs = 50;
+constexpr double kSelectedTileRowsNs = 30;
+constexpr double kSelectedRowNs = 60;
+constexpr double kTestedRowNs = 700;
+
+// Of one interval in one layout.
+constexpr WorkCost kIntervalLookupCost{400};
+// A condition that takes longer to look up waits until rejected rows have cost the difference.
+constexpr WorkCost kMaxInitialLookupCost = std::chrono::microseconds(500);
+// Further conditions are left to the row tests.
+constexpr size_t kMaxPlannedConditionCount = 8;
+// For finding the slot of a row in the bitmaps.
 constexpr double kLocatedRowNs = 8;
-constexpr double kListedRowNs = 25;
-// A given limit is the k-th distance of many nodes, so it leaves about this many hits to one.
-constexpr double kLimitedHitCount = 1;
-// A search with such a limit starts with row tests, until they have cost this share of the least that bitmaps
-// do.
-constexpr double kBlindTestShare = 0.04;
-// After a sample has predicted that tests are cheaper, it is this share of the alternative.
-constexpr double kPredictedTestShare = 1;
-// Listing cannot be split into steps. This keeps it within a few milliseconds.
-constexpr double kMaxCandidateCount = 600'000;
-// With more candidates, bitmaps are faster.
-constexpr double kMaxCandidateShare = 0.02;
 
 WorkCost round_cost(double nanoseconds) {
   return WorkCost(std::llround(nanoseconds));
 }
 
+double estimate_condition_ns(const IndexedCondition& condition, size_t block_tile_count, size_t tile_count) {
+  const auto block_tiles = static_cast<double>(block_tile_count);
+  const auto tiles = static_cast<double>(tile_count);
+  const size_t bitmap_count = condition.bitmaps.size() + (condition.bins.is_negated ? 1 : 0);
+  const double position_count = condition.listed_share * block_tiles * kTileRowCount;
+  return kConditionNs + kRangeNs * static_cast<double>(condition.bins.ranges.size()) +
+         kListedPositionNs * position_count +
+         kMaskTileNs * (bitmap_count == 0 ? std::min(tiles, position_count) : tiles) +
+         kBitmapLineNs * static_cast<double>(bitmap_count) * std::min(tiles, block_tiles / kTilesPerLine);
+}
+
+// Calls visit with each sequence of elements that have one key.
+template <typename Element, typename GetKey, typename Visitor>
+void visit_groups(std::span<Element> elements, const GetKey& get_key, const Visitor& visit) {
+  for (size_t begin = 0, end = 1; begin < elements.size(); ++end) {
+    if (end == elements.size() ||
+        std::invoke(get_key, elements[end]) != std::invoke(get_key, elements[begin])) {
+      visit(elements.subspan(begin, end - begin));
+      begin = end;
+    }
+  }
+}
+
 }  // namespace
 
 FilterPlan::FilterPlan(Search& search) : search_(search) {
-  if (search.filter->has_all_bitmaps()) {
-    state_ = State::kBuildingBitmaps;
-  } else if (search.has_max_distance()) {
-    state_ = State::kTesting;
-    row_test_limit_ = std::chrono::round<WorkCost>(kBlindTestShare * search.filter->estimate_bitmap_cost(0));
+  layouts_.reserve(search.layouts.size());
+  for (const SearchLayout& layout : search.layouts) {
+    layouts_.push_back({&get_cell_layout(layout.view->layout).filter_index});
   }
+  if (!search.filter->has_all_bitmaps()) {
+    for (const Condition& condition : search.query.filter->conditions) {
+      unread_conditions_.push_back(&condition);
+    }
+    std::ranges::sort(unread_conditions_, std::greater(),
+                      [](const Condition* condition) { return condition->intervals.size(); });
+    schedule_next_step();
+  }
+}
+
+void FilterPlan::schedule_next_step() {
+  if (layouts_.empty()) {
+    unread_conditions_.clear();
+  }
+  next_step_test_cost_ =
+      unread_conditions_.empty()
+          ? rejected_test_cost_ + search_.filter->estimate_bitmap_cost(0) / 2
+          : kIntervalLookupCost * std::ssize(unread_conditions_.back()->intervals) * std::ssize(layouts_) -
+                kMaxInitialLookupCost;
 }
 
 void FilterPlan::run_step(WorkCost& cost, WorkCost max_cost) {
-  if (state_ == State::kBuildingBitmaps || has_sampled_) {
-    state_ = build_bitmaps(cost, max_cost);
-  } else {
-    state_ = choose_method(cost);
+  if (!unread_conditions_.empty()) {
+    look_up_next_condition(cost);
+    return;
+  }
+  search_.filter->build_bitmaps(cost, max_cost);
+  if (search_.filter->has_all_bitmaps()) {
+    finish_bitmaps(cost);
   }
 }
 
-double FilterPlan::get_hit_count() const {
-  return search_.has_max_distance() ? kLimitedHitCount : search_.query.k;
+void FilterPlan::look_up_next_condition(WorkCost& cost) {
+  const Condition& condition = *unread_conditions_.back();
+  LayoutPlan& layout = layouts_[next_layout_];
+  cost += kIntervalLookupCost * std::ssize(condition.intervals);
+  std::optional<IndexedCondition> indexed = layout.is_empty || layout.index->is_damaged()
+                                                ? std::nullopt
+                                                : layout.index->look_up_condition(condition);
+  if (indexed && indexed->bins.ranges.empty() && indexed->bitmaps.empty()) {
+    layout.is_empty = !condition.negated;
+  } else if (indexed) {
+    layout.conditions.push_back({std::move(*indexed)});
+    // The one that removes the most rows for its cost comes first.
+    std::ranges::sort(layout.conditions, {}, [](const PlannedCondition& planned) {
+      return std::log(planned.condition.kept_share) /
+             estimate_condition_ns(planned.condition, kMaxPartitionTileCount, kMaxPartitionTileCount);
+    });
+    layout.conditions.resize(std::min(layout.conditions.size(), kMaxPlannedConditionCount));
+    for (double share = 1; PlannedCondition & planned : layout.conditions) {
+      planned.kept_row_share = share *= planned.condition.kept_share;
+      planned.kept_tile_share = 1 - std::pow(1 - share, kTileRowCount);
+    }
+    duplicate_masks_.clear();
+  }
+  if (++next_layout_ < layouts_.size()) {
+    return;
+  }
+  next_layout_ = 0;
+  unread_conditions_.pop_back();
+  double accepted_count = 0;
+  for (size_t index = 0; const LayoutPlan& plan : layouts_) {
+    const double share = plan.is_empty             ? 0
+                         : plan.conditions.empty() ? 1
+                                                   : plan.conditions.back().kept_row_share;
+    accepted_count += share * static_cast<double>(search_.layouts[index++].view->layout->row_count);
+  }
+  accepted_share_ = accepted_count / static_cast<double>(search_.row_count);
+  schedule_next_step();
 }
 
-// With n of all rows accepted, there are hit_count * row_count / n matches.
-double FilterPlan::compute_break_even_row_count(double match_ns, double row_ns) const {
-  return std::sqrt(get_hit_count() * static_cast<double>(search_.row_count) * match_ns / row_ns);
-}
-
-FilterPlan::State FilterPlan::choose_method(WorkCost& cost) {
-  if (try_list_rows(compute_break_even_row_count(kTestedMatchNs, kListedRowNs), cost)) {
-    return State::kFinal;
-  }
-  has_sampled_ = true;
-  const auto [accepted_share, bitmap_cost] = search_.filter->sample_segments(cost);
-  accepted_share_ = accepted_share;
-  const double match_count = get_hit_count() / accepted_share;
-  const WorkCost alternative_cost =
-      bitmap_cost +
-      round_cost(std::min(kLocatedRowNs * accepted_share * static_cast<double>(search_.row_count),
-                          kMatchNs * match_count));
-  row_test_limit_ = std::chrono::round<WorkCost>(kPredictedTestShare * alternative_cost);
-  if (round_cost(kTestedMatchNs * match_count) < alternative_cost) {
-    return State::kTesting;
-  }
-  // A conjunction of wide conditions has many candidates, and still few rows.
-  const auto row_count = static_cast<double>(search_.row_count);
-  const bool is_narrow = accepted_share * row_count <= compute_break_even_row_count(kMatchNs, kLocatedRowNs);
-  return is_narrow && try_list_rows(kMaxCandidateShare * row_count, cost) ? State::kFinal
-                                                                          : State::kBuildingBitmaps;
-}
-
-bool FilterPlan::try_list_rows(double max_candidate_count, WorkCost& cost) {
-  const auto rows =
-      list_accepted_rows(*search_.query.filter, search_.segments,
-                         static_cast<size_t>(std::min(kMaxCandidateCount, max_candidate_count)), cost);
-  if (rows) {
-    locate_rows(*rows, cost);
-  }
-  return rows.has_value();
-}
-
-FilterPlan::State FilterPlan::build_bitmaps(WorkCost& cost, WorkCost max_cost) {
-  RowFilter& filter = *search_.filter;
-  filter.build_bitmaps(cost, max_cost);
-  if (!filter.has_all_bitmaps()) {
-    return State::kBuildingBitmaps;
-  }
+void FilterPlan::finish_bitmaps(WorkCost& cost) {
+  next_step_test_cost_ = WorkCost::max();
+  const RowFilter& filter = *search_.filter;
   const auto accepted_count = static_cast<double>(filter.get_accepted_row_count());
-  if (accepted_count > compute_break_even_row_count(kMatchNs, kLocatedRowNs)) {
-    accepted_share_ = accepted_count / static_cast<double>(search_.row_count);
-    return State::kFinal;
+  accepted_share_ = accepted_count / static_cast<double>(std::max<size_t>(1, search_.row_count));
+  // Without their slots, the scan finds about k / accepted_share_ matches.
+  if (kLocatedRowNs * accepted_count * accepted_share_ > kTestedRowNs * search_.query.k) {
+    return;
   }
-  std::vector<SearchRow> accepted_rows;
-  accepted_rows.reserve(filter.get_accepted_row_count());
-  for (uint32_t segment = 0; segment < search_.segments.size(); ++segment) {
-    if (const std::optional<RowBitmap>& rows = filter.get_bitmap(segment)) {
-      rows->visit_rows([&](uint32_t row) { accepted_rows.push_back({segment, row}); });
+  slot_filter_.emplace(search_);
+  cost += round_cost(kLocatedRowNs * accepted_count);
+}
+
+bool FilterPlan::may_have_rows(size_t layout_index, size_t partition_index) const {
+  return !layouts_[layout_index].is_empty &&
+         (!slot_filter_ || !slot_filter_->get_slots(layout_index, partition_index).empty());
+}
+
+size_t FilterPlan::choose_condition_count(const LayoutPlan& layout, size_t block, size_t applied_count,
+                                          size_t tile_count, Savings savings) {
+  // An estimate of zero would make all further conditions look useless.
+  constexpr double kMinShare = 1e-12;
+  const auto get_share = [&](size_t count, double PlannedCondition::*share) {
+    return count == 0 ? 1 : layout.conditions[count - 1].*share + kMinShare;
+  };
+  size_t best_count = applied_count;
+  double best_gain_ns = 0;
+  double cost_ns = 0;
+  double tile_share = 1;
+  for (size_t count = applied_count + 1; count <= layout.conditions.size(); ++count) {
+    cost_ns +=
+        estimate_condition_ns(layout.conditions[count - 1].condition, layout.index->get_tile_count(block),
+                              static_cast<size_t>(tile_share * static_cast<double>(tile_count)));
+    tile_share = get_share(count, &PlannedCondition::kept_tile_share) /
+                 get_share(applied_count, &PlannedCondition::kept_tile_share);
+    const double row_share = get_share(count, &PlannedCondition::kept_row_share) /
+                             get_share(applied_count, &PlannedCondition::kept_row_share);
+    if (const double gain_ns =
+            savings.tile_ns * (1 - tile_share) + savings.row_ns * (1 - row_share) - cost_ns;
+        gain_ns > best_gain_ns) {
+      best_gain_ns = gain_ns;
+      best_count = count;
     }
   }
-  locate_rows(accepted_rows, cost);
-  return State::kFinal;
+  return best_count;
 }
 
-void FilterPlan::locate_rows(std::span<const SearchRow> accepted_rows, WorkCost& cost) {
-  const auto accepted_count = static_cast<double>(accepted_rows.size());
-  accepted_share_ = accepted_count / static_cast<double>(std::max<size_t>(1, search_.row_count));
-  slot_filter_.emplace(accepted_rows, search_);
-  cost += round_cost(kLocatedRowNs * accepted_count);
+bool FilterPlan::restrict_block(const LayoutPlan& layout, size_t block, Savings savings, BlockMask& mask,
+                                WorkCost& cost) {
+  const size_t first_index = mask.applied_count;
+  size_t tile_count = mask.count_tiles();
+  mask.applied_count = choose_condition_count(layout, block, first_index, tile_count, savings);
+  for (size_t index = first_index; index < mask.applied_count && tile_count > 0; ++index) {
+    const IndexedCondition& condition = layout.conditions[index].condition;
+    cost += round_cost(estimate_condition_ns(condition, layout.index->get_tile_count(block), tile_count));
+    layout.index->apply_condition(condition, block, mask);
+    tile_count = mask.count_tiles();
+  }
+  return mask.applied_count > first_index;
+}
+
+void FilterPlan::prefetch_partitions(std::span<const PartitionScan> scans) const {
+  for (const PartitionScan& scan : scans) {
+    const LayoutPlan& layout = layouts_[scan.layout_index];
+    const double tile_count = scan.partition->tile_count;
+    const size_t count = choose_condition_count(layout, scan.partition_index, 0, scan.partition->tile_count,
+                                                {kUnboundedTileNs * tile_count, 0});
+    for (const PlannedCondition& planned : std::span(layout.conditions).first(count)) {
+      layout.index->prefetch_condition(planned.condition, scan.partition_index);
+    }
+  }
+}
+
+void FilterPlan::restrict_partitions(std::span<const PartitionScan> scans, bool is_seeding,
+                                     CellWorkspace& workspace, WorkCost& cost) const {
+  for (size_t index = 0; const PartitionScan& scan : scans) {
+    const LayoutPlan& layout = layouts_[scan.layout_index];
+    BlockMask& mask = workspace.partitions[index++].mask;
+    if (slot_filter_) {
+      const std::span<const Slot> slots = slot_filter_->get_slots(scan.layout_index, scan.partition_index);
+      cost += round_cost(kConditionNs + kListedPositionNs * static_cast<double>(slots.size()));
+      mask.assign_positions(slots);
+      mask.applied_count = layout.conditions.size();
+      continue;
+    }
+    const double tile_count = scan.partition->tile_count;
+    mask.reset_tiles(scan.partition->tile_count);
+    restrict_block(layout, scan.partition_index,
+                   {kUnboundedTileNs * tile_count, (is_seeding ? kSeedTileRowsNs : 0) * tile_count}, mask,
+                   cost);
+  }
+}
+
+void FilterPlan::restrict_tiles(std::span<const PartitionScan> scans, CellWorkspace& workspace,
+                                WorkCost& cost) const {
+  size_t kept_count = 0;
+  visit_groups(std::span(workspace.tiles.data(), workspace.tile_count), &TileCandidate::batch_index,
+               [&](std::span<const TileCandidate> tiles) {
+                 const PartitionScan& scan = scans[tiles.front().batch_index];
+                 const LayoutPlan& layout = layouts_[scan.layout_index];
+                 BlockMask& mask = workspace.partitions[tiles.front().batch_index].mask;
+                 if (mask.applied_count < layout.conditions.size()) {
+                   mask.assign_tiles(tiles);
+                   const auto tile_count = static_cast<double>(tiles.size());
+                   restrict_block(layout, scan.partition_index,
+                                  {kSelectedTileNs * tile_count, kSelectedTileRowsNs * tile_count}, mask,
+                                  cost);
+                 }
+                 for (const TileCandidate tile : tiles) {
+                   workspace.tiles[kept_count] = tile;
+                   kept_count += mask.has_tile(tile.tile) ? 1 : 0;
+                 }
+               });
+  workspace.tile_count = kept_count;
+}
+
+void FilterPlan::restrict_rows(std::span<const PartitionScan> scans, CellWorkspace& workspace,
+                               std::vector<RowCandidates>& rows, WorkCost& cost) const {
+  visit_groups(std::span(rows), &RowCandidates::scan, [&](std::span<RowCandidates> tiles) {
+    const PartitionScan& scan = *tiles.front().scan;
+    const LayoutPlan& layout = layouts_[scan.layout_index];
+    BlockMask& mask = workspace.partitions[&scan - scans.data()].mask;
+    if (mask.applied_count == layout.conditions.size()) {
+      return;
+    }
+    double row_count = 0;
+    for (const RowCandidates& tile : tiles) {
+      row_count += std::popcount(tile.lanes);
+    }
+    mask.assign_tiles(tiles);
+    if (restrict_block(layout, scan.partition_index, {0, kSelectedRowNs * row_count}, mask, cost)) {
+      for (RowCandidates& tile : tiles) {
+        tile.lanes &= mask.get_lanes(tile.tile);
+      }
+    }
+  });
+}
+
+size_t FilterPlan::count_rejected_duplicates(const PartitionScan& scan, std::span<const LayoutEntry> rows,
+                                             WorkCost& cost) {
+  const LayoutPlan& layout = layouts_[scan.layout_index];
+  if (layout.conditions.empty()) {
+    return 0;
+  }
+  const size_t first_position =
+      layout.index->locate_duplicates(scan.partition_index) + (rows.data() - scan.partition->duplicates);
+  const size_t block = first_position / FilterIndex::kBlockPositionCount;
+  std::unique_ptr<BlockMask>& mask = duplicate_masks_[{scan.layout_index, block}];
+  if (!mask) {
+    mask = std::make_unique_for_overwrite<BlockMask>();
+    mask->reset_tiles(layout.index->get_tile_count(block));
+  }
+  if (mask->applied_count < layout.conditions.size()) {
+    // Tests end once a list has given k hits.
+    const double test_count =
+        std::min(static_cast<double>(rows.size()), search_.query.k / layout.conditions.back().kept_row_share);
+    restrict_block(layout, block, {0, kTestedRowNs * test_count}, *mask, cost);
+  }
+  const size_t begin = first_position % FilterIndex::kBlockPositionCount;
+  const size_t end = std::min(FilterIndex::kBlockPositionCount, begin + rows.size());
+  size_t position = begin;
+  for (; position < end; position += kTileRowCount - position % kTileRowCount) {
+    if (const LaneMask lanes = mask->get_lanes(position / kTileRowCount) >> position % kTileRowCount;
+        lanes != 0) {
+      position += std::countr_zero(lanes);
+      break;
+    }
+  }
+  return std::min(position, end) - begin;
+}
+
+bool FilterPlan::accepts_row(SearchRow row, WorkCost& cost) {
+  const WorkCost initial_cost = cost;
+  const bool is_accepted = search_.filter->accepts_row(row, cost);
+  rejected_test_cost_ += is_accepted ? WorkCost::zero() : cost - initial_cost;
+  return is_accepted;
 }
 
 }  // namespace driftless

@@ -1,10 +1,15 @@
-// Chooses how a cell search applies its filter, and prepares that.
+// Applies a search's filter within a cell scan.
 //
-// Testing only the rows near the query takes about k / share tests, whatever the size of the shards. Finding
-// all accepted rows takes time in proportion to the shards, and then leaves little to search. So wide filters
-// test rows, and narrow ones list them. A search that meets more rejected rows than expected changes its
-// plan.
+// Every row is tested on its segment's attribute tables before it becomes a hit. That takes about a
+// microsecond, so the layouts' filter indexes first remove most of the rejected rows from the scan. A
+// condition costs time for each row that it selects in a partition. So a narrow one is applied before stage
+// 1, and a wide one only to partitions in which enough has survived a later stage.
+//
+// If the tests still reject many rows, as on a field without postings, the search builds bitmaps of all
+// accepted rows.
 #pragma once
+
+#include <absl/container/flat_hash_map.h>
 
 #include "index/cells/scan/slot_filter.h"
 
@@ -15,40 +20,70 @@ class FilterPlan {
   // search has a filter, and outlives it.
   explicit FilterPlan(Search& search);
 
-  // The search has to call run_step() while this is true. If that has given the plan a slot filter, the
-  // search starts its scan again.
-  bool needs_step() const {
-    return state_ != State::kFinal &&
-           (state_ != State::kTesting || search_.filter->get_row_test_cost() > row_test_limit_);
-  }
+  // The search has to call run_step() while this is true, and not between the three restrict methods.
+  bool needs_step() const { return rejected_test_cost_ >= next_step_test_cost_; }
   void run_step(WorkCost& cost, WorkCost max_cost);
 
-  // An estimate, while the search tests rows.
+  // An estimate from the conditions that have been looked up.
   double get_accepted_share() const { return accepted_share_; }
-  // Returns null unless the search is restricted to the accepted slots. They then need no test.
-  const SlotFilter* find_slot_filter() const { return slot_filter_ ? &*slot_filter_ : nullptr; }
+  // Returns false if the partition certainly has no accepted row.
+  bool may_have_rows(size_t layout_index, size_t partition_index) const;
+
+  // Starts to load what restrict_partitions() reads.
+  void prefetch_partitions(std::span<const PartitionScan> scans) const;
+  // Sets the workspace's masks for CellKernels::select_tiles(). Seeds are chosen among accepted rows, so they
+  // get wider conditions too.
+  void restrict_partitions(std::span<const PartitionScan> scans, bool is_seeding, CellWorkspace& workspace,
+                           WorkCost& cost) const;
+  // These two remove candidates from the results of stages 2 and 3 on those scans.
+  void restrict_tiles(std::span<const PartitionScan> scans, CellWorkspace& workspace, WorkCost& cost) const;
+  void restrict_rows(std::span<const PartitionScan> scans, CellWorkspace& workspace,
+                     std::vector<RowCandidates>& rows, WorkCost& cost) const;
+
+  // rows are the end of a slot's duplicate list. Returns how many of them certainly are rejected, from the
+  // first on.
+  size_t count_rejected_duplicates(const PartitionScan& scan, std::span<const LayoutEntry> rows,
+                                   WorkCost& cost);
+  bool accepts_row(SearchRow row, WorkCost& cost);
 
  private:
-  enum class State { kChoosing, kTesting, kBuildingBitmaps, kFinal };
+  // A condition in one layout, and the effect of applying it together with those before it.
+  struct PlannedCondition {
+    IndexedCondition condition;
+    double kept_row_share = 1;
+    double kept_tile_share = 1;
+  };
+  struct LayoutPlan {
+    const FilterIndex* index;
+    std::vector<PlannedCondition> conditions;  // In the order of application.
+    bool is_empty = false;                     // It has no accepted row.
+  };
+  // The time that a search saves if all remaining positions of a block are removed.
+  struct Savings {
+    double tile_ns;  // Needs the removal of whole tiles.
+    double row_ns;
+  };
 
-  double get_hit_count() const;
-  // Returns how many accepted rows cost as much to locate as the search's matches do at that cost each.
-  double compute_break_even_row_count(double match_ns, double row_ns) const;
-
-  // Each returns the next state.
-  State choose_method(WorkCost& cost);
-  State build_bitmaps(WorkCost& cost, WorkCost max_cost);
-
-  // Returns false if the filter's rarest condition has more rows than that.
-  bool try_list_rows(double max_candidate_count, WorkCost& cost);
-  void locate_rows(std::span<const SearchRow> accepted_rows, WorkCost& cost);
+  void look_up_next_condition(WorkCost& cost);
+  void finish_bitmaps(WorkCost& cost);
+  void schedule_next_step();
+  // Returns how many of the layout's conditions are worth their cost, including the applied ones.
+  static size_t choose_condition_count(const LayoutPlan& layout, size_t block, size_t applied_count,
+                                       size_t tile_count, Savings savings);
+  // Returns false if no further condition was worth its cost.
+  static bool restrict_block(const LayoutPlan& layout, size_t block, Savings savings, BlockMask& mask,
+                             WorkCost& cost);
 
   Search& search_;
-  State state_ = State::kChoosing;
+  std::vector<LayoutPlan> layouts_;
+  std::vector<const Condition*> unread_conditions_;  // The one with the fewest intervals last.
+  size_t next_layout_ = 0;                           // For that one.
   double accepted_share_ = 1;
-  WorkCost row_test_limit_{};
-  bool has_sampled_ = false;
+  WorkCost rejected_test_cost_{};
+  WorkCost next_step_test_cost_{};
   std::optional<SlotFilter> slot_filter_;
+  // By layout and block.
+  absl::flat_hash_map<std::pair<size_t, size_t>, std::unique_ptr<BlockMask>> duplicate_masks_;
 };
 
 }  // namespace driftless

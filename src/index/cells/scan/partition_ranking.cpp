@@ -118,10 +118,13 @@ void prefetch_scans(std::span<const PartitionScan> scans, const ProjectedQuery& 
   }
 }
 
+std::span<const PartitionScan> select_seed_scans(std::span<const PartitionScan> scans, size_t hit_count) {
+  return scans.first(std::min(
+      {scans.size(), kSeedPartitionCount + hit_count / kHitsPerSeedPartition, CellWorkspace::kMaxBatchSize}));
+}
+
 std::vector<RowCandidates> select_seed_rows(std::span<const PartitionScan> scans, const ProjectedQuery& query,
                                             int32_t min_score, size_t hit_count, CellWorkspace& workspace) {
-  scans = scans.first(std::min(
-      {scans.size(), kSeedPartitionCount + hit_count / kHitsPerSeedPartition, CellWorkspace::kMaxBatchSize}));
   prefetch_scans(scans, query);
   workspace.kernels.select_tiles(scans, query, min_score, workspace);
   const std::span<TileCandidate> tiles = select_best(

@@ -24,7 +24,9 @@ size_t find_posting_lists(std::span<PartitionScan> scans, const CellQuery& query
 // Starts to load what CellKernels::select_tiles() reads first.
 void prefetch_scans(std::span<const PartitionScan> scans, const ProjectedQuery& query);
 
-// Returns rows among which the best hit_count of the first few scans probably are, the best tile first.
+// Returns the first few scans, which should have hit_count good rows.
+std::span<const PartitionScan> select_seed_scans(std::span<const PartitionScan> scans, size_t hit_count);
+// Returns rows among which the best hit_count of those scans probably are, the best tile first.
 std::vector<RowCandidates> select_seed_rows(std::span<const PartitionScan> scans, const ProjectedQuery& query,
                                             int32_t min_score, size_t hit_count, CellWorkspace& workspace);
 

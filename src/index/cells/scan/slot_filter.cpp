@@ -49,14 +49,24 @@ class CoverageTable {
 };
 
 struct LocatedRow {
-  SearchRow row;
   uint32_t partition_index;
   Slot slot;
 };
 
+std::vector<SearchRow> list_accepted_rows(const Search& search) {
+  std::vector<SearchRow> rows;
+  rows.reserve(search.filter->get_accepted_row_count());
+  for (uint32_t segment = 0; segment < search.segments.size(); ++segment) {
+    if (const std::optional<RowBitmap>& bitmap = search.filter->get_bitmap(segment)) {
+      bitmap->visit_rows([&](uint32_t row) { rows.push_back({segment, row}); });
+    }
+  }
+  return rows;
+}
+
 }  // namespace
 
-SlotFilter::SlotFilter(std::span<const SearchRow> accepted_rows, const Search& search) {
+SlotFilter::SlotFilter(const Search& search) {
   constexpr size_t kPrefetchDistance = 48;
   constexpr size_t kWordSlotCount = kWordTileCount * kTileRowCount;
   size_t partition_count = 0;
@@ -65,6 +75,7 @@ SlotFilter::SlotFilter(std::span<const SearchRow> accepted_rows, const Search& s
     partition_count += get_cell_layout(layout.view->layout).partitions.size();
   }
   const CoverageTable coverage(search, first_partitions_);
+  const std::vector<SearchRow> accepted_rows = list_accepted_rows(search);
   std::vector<LocatedRow> rows;
   rows.reserve(accepted_rows.size());
   // Each count is first kept two elements after its offset.
@@ -81,18 +92,15 @@ SlotFilter::SlotFilter(std::span<const SearchRow> accepted_rows, const Search& s
       const size_t slot = std::min<size_t>(range->slots[row.row - range->first_row],
                                            layout.word_partitions.size() * kWordSlotCount - 1);
       const uint32_t partition = layout.word_partitions[slot / kWordSlotCount];
-      rows.push_back({row, range->first_partition + partition,
+      rows.push_back({range->first_partition + partition,
                       static_cast<Slot>(slot - layout.first_tiles[partition] * kTileRowCount)});
       ++offsets_[range->first_partition + partition + 2];
     }
   }
   std::partial_sum(offsets_.begin(), offsets_.end(), offsets_.begin());
   slots_ = std::make_unique_for_overwrite<Slot[]>(rows.size() + 1);
-  rows_ = std::make_unique_for_overwrite<SearchRow[]>(rows.size());
   for (const LocatedRow& row : rows) {
-    const uint32_t index = offsets_[row.partition_index + 1]++;
-    slots_[index] = row.slot;
-    rows_[index] = row.row;
+    slots_[offsets_[row.partition_index + 1]++] = row.slot;
   }
 }
 

@@ -1,0 +1,94 @@
+#include "index/attributes/attribute_bins.h"
+
+#include <deque>
+
+#include "index/attributes/packed_array.h"
+
+namespace driftless {
+namespace {
+
+// Returns the least string that is greater than attribute.
+std::string make_successor(const std::string& attribute) {
+  return attribute + '\0';
+}
+
+}  // namespace
+
+AttributeBins::AttributeBins(std::span<const FieldInput> fields, uint32_t sample_interval)
+    : sample_interval_(sample_interval) {
+  std::vector<AttributeDictionary::FieldInput> bound_fields;
+  std::vector<std::string_view> bounds;
+  std::vector<uint32_t> occurrence_offsets = {0};
+  std::deque<std::string> successors;
+  const auto add_bin = [&](std::string_view bound, uint32_t occurrence_count) {
+    bounds.push_back(bound);
+    occurrence_offsets.push_back(occurrence_offsets.back() + occurrence_count);
+  };
+  for (const auto& [name, samples, is_binned] : fields) {
+    const auto first_bin = static_cast<uint32_t>(bounds.size());
+    for (auto sample = samples.begin(); sample != samples.end();) {
+      const std::string& attribute = sample->attribute;
+      uint32_t occurrence_count = 0;
+      for (; sample != samples.end() && sample->attribute == attribute; ++sample) {
+        occurrence_count += sample->occurrence_count;
+      }
+      add_bin(attribute, occurrence_count);
+      if (sample == samples.end() ||
+          (occurrence_count > sample_interval && sample->attribute != make_successor(attribute))) {
+        add_bin(successors.emplace_back(make_successor(attribute)), 0);
+      }
+    }
+    if (!is_binned) {
+      unbinned_fields_.push_back(bound_fields.size());
+    }
+    bound_fields.push_back({name, {first_bin, static_cast<uint32_t>(bounds.size())}});
+  }
+  bounds_ = AttributeDictionary(bound_fields, bounds, occurrence_offsets);
+}
+
+std::optional<BinSelection> AttributeBins::select_bins(const Condition& condition) const {
+  BinSelection selection{.is_negated = condition.negated};
+  const OrdinalRange fields = bounds_.find_fields(condition.fields);
+  for (uint32_t field = fields.begin; field < fields.end; ++field) {
+    if (!is_field_binned(field)) {
+      return std::nullopt;
+    }
+    select_field_bins(field, condition, selection);
+  }
+  return selection;
+}
+
+// A positive condition takes the bins that overlap its intervals, and a negated one those within them.
+void AttributeBins::select_field_bins(uint32_t field, const Condition& condition,
+                                      BinSelection& selection) const {
+  const OrdinalRange field_bins = bounds_.get_ordinals({field, field + 1});
+  AttributeDictionary::Position end;
+  for (const AttributeInterval& interval : condition.intervals) {
+    const AttributeDictionary::Position begin = bounds_.find_lower_bound(field, interval.begin, end.block);
+    end = bounds_.find_lower_bound(field, interval.end, begin.block);
+    const auto find_bin = [&](const std::string& attribute, uint32_t first_block) {
+      const uint32_t next_bin =
+          bounds_.find_lower_bound(field, make_successor(attribute), first_block).ordinal;
+      return std::max(next_bin, field_bins.begin + 1) - 1;
+    };
+    const OrdinalRange bins =
+        condition.negated
+            ? OrdinalRange{begin.ordinal, find_bin(interval.end, end.block)}
+            : OrdinalRange{find_bin(interval.begin, begin.block), std::min(end.ordinal, field_bins.end - 1)};
+    if (bins.begin >= bins.end) {
+      continue;
+    }
+    selection.occurrence_count += end.posting_offset - begin.posting_offset + sample_interval_;
+    if (!selection.ranges.empty() && selection.ranges.back().end >= bins.begin) {
+      selection.ranges.back().end = bins.end;
+    } else {
+      selection.ranges.push_back(bins);
+    }
+  }
+}
+
+uint64_t AttributeBins::compute_checksum(uint64_t seed) const {
+  return bounds_.compute_checksum(hash_elements(unbinned_fields_, seed));
+}
+
+}  // namespace driftless

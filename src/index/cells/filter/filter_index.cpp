@@ -1,0 +1,217 @@
+#include "index/cells/filter/filter_index.h"
+
+#include "index/attributes/packed_array.h"
+#include "index/multiversioned.h"
+
+namespace driftless {
+namespace {
+
+// Returns the index of the set bit with that many below it.
+[[gnu::always_inline]] inline size_t select_bit(uint64_t bits, size_t rank) {
+  size_t index = 0;
+  for (size_t width = 32; width > 0; width /= 2) {
+    const size_t count = count_bits_below(bits >> index, width);
+    const size_t is_above = -size_t{rank >= count};
+    rank -= count & is_above;
+    index += width & is_above;
+  }
+  return index;
+}
+
+// Returns the index of the bit after the first one_count set bits from first_bit on. one_count is positive.
+[[DRIFTLESS_MULTIVERSIONED]] size_t skip_set_bits(const uint64_t* words, size_t first_bit, size_t one_count) {
+  size_t index = first_bit / 64;
+  uint64_t word = words[index] & ~uint64_t{0} << first_bit % 64;
+  for (size_t count = std::popcount(word); count < one_count; count = std::popcount(word)) {
+    one_count -= count;
+    word = words[++index];
+  }
+  return index * 64 + select_bit(word, one_count - 1) + 1;
+}
+
+using TileSet = std::array<uint64_t, kMaxPartitionWordCount>;
+
+[[DRIFTLESS_MULTIVERSIONED]] void insert_positions(std::span<const Slot> positions, LaneMask* lanes) {
+#pragma GCC unroll 4
+  for (const size_t position : positions) {
+    lanes[position / kTileRowCount] |= LaneMask{1} << position % kTileRowCount;
+  }
+}
+
+void insert_tiles(std::span<const Slot> positions, TileSet& tiles) {
+  for (const size_t position : positions) {
+    tiles[position / kTileRowCount / kWordTileCount] |= uint64_t{1}
+                                                        << position / kTileRowCount % kWordTileCount;
+  }
+}
+
+// Calls visit with each of the tiles. Those of a full word are a loop that the compiler can vectorize.
+template <typename Visitor>
+[[gnu::always_inline]] inline void visit_tiles(const TileSet& tiles, const Visitor& visit) {
+  for (size_t word = 0; word < tiles.size(); ++word) {
+    if (tiles[word] == ~uint64_t{0}) {
+      for (size_t tile = word * kWordTileCount; tile < (word + 1) * kWordTileCount; ++tile) {
+        visit(tile);
+      }
+    } else {
+      visit_bits(tiles[word], [&](size_t bit) { visit(word * kWordTileCount + bit); });
+    }
+  }
+}
+
+[[DRIFTLESS_MULTIVERSIONED]] void insert_bitmap(const TileSet& tiles, const LaneMask* __restrict bitmap,
+                                                LaneMask* __restrict lanes) {
+  visit_tiles(tiles, [&](size_t tile) { lanes[tile] |= bitmap[tile]; });
+}
+
+[[DRIFTLESS_MULTIVERSIONED]] void intersect_mask(const LaneMask* __restrict lanes, BlockMask& mask) {
+  const LaneMask initial_lanes = mask.has_lanes ? 0 : ~LaneMask{0};
+  for (size_t word = 0; word < mask.tiles.size(); ++word) {
+    uint64_t tiles = 0;
+    visit_bits(mask.tiles[word], [&](size_t bit) {
+      const size_t tile = word * kWordTileCount + bit;
+      mask.lanes[tile] = (mask.lanes[tile] | initial_lanes) & lanes[tile];
+      tiles |= uint64_t{mask.lanes[tile] != 0} << bit;
+    });
+    mask.tiles[word] = tiles;
+  }
+  mask.has_lanes = true;
+}
+
+[[DRIFTLESS_MULTIVERSIONED]] size_t count_set_tiles(const TileSet& tiles) {
+  size_t count = 0;
+  for (const uint64_t word : tiles) {
+    count += std::popcount(word);
+  }
+  return count;
+}
+
+}  // namespace
+
+void BlockMask::reset_tiles(size_t tile_count) {
+  tiles = {};
+  std::fill_n(tiles.begin(), tile_count / kWordTileCount, ~uint64_t{0});
+  if (tile_count % kWordTileCount != 0) {
+    tiles[tile_count / kWordTileCount] = (uint64_t{1} << tile_count % kWordTileCount) - 1;
+  }
+  has_lanes = false;
+  applied_count = 0;
+}
+
+size_t BlockMask::count_tiles() const {
+  return count_set_tiles(tiles);
+}
+
+void BlockMask::assign_positions(std::span<const Slot> positions) {
+  tiles = {};
+  lanes = {};
+  has_lanes = true;
+  insert_tiles(positions, tiles);
+  insert_positions(positions, lanes.data());
+}
+
+std::optional<IndexedCondition> FilterIndex::look_up_condition(const Condition& condition) const {
+  std::optional<BinSelection> bins = bins_.select_bins(condition);
+  if (!bins) {
+    return std::nullopt;
+  }
+  IndexedCondition indexed{std::move(*bins)};
+  const auto occurrence_count = static_cast<double>(indexed.bins.occurrence_count);
+  double listed_count = occurrence_count;
+  for (OrdinalRange& range : indexed.bins.ranges) {
+    const size_t first_index = indexed.bitmaps.size();
+    for (auto bitmap = std::ranges::lower_bound(bitmap_bins_, range.begin, {}, &BitmapBin::bin);
+         bitmap != bitmap_bins_.end() && bitmap->bin < range.end; ++bitmap) {
+      indexed.bitmaps.push_back(bitmap - bitmap_bins_.begin());
+      listed_count -= bitmap->occurrence_count;
+    }
+    if (indexed.bitmaps.size() - first_index == range.get_size()) {
+      range = {};
+    }
+  }
+  auto& ranges = indexed.bins.ranges;
+  ranges.erase(std::ranges::remove(ranges, 0U, &OrdinalRange::get_size).begin(), ranges.end());
+  const double selected_share = std::min(1.0, occurrence_count / static_cast<double>(row_count_));
+  indexed.kept_share = condition.negated ? 1 - selected_share : selected_share;
+  indexed.listed_share = std::max(0.0, listed_count) / static_cast<double>(row_count_);
+  return indexed;
+}
+
+uint32_t FilterIndex::find_list_offset(uint32_t bin, size_t block) const {
+  const uint32_t group = bin / kGroupBinCount;
+  const uint32_t offset = group_offsets_[get_group_index(group, block)];
+  if (bin % kGroupBinCount == 0) {
+    return offset;
+  }
+  return skip_set_bits(blocks_[block].list_lengths, offset + group * kGroupBinCount, bin % kGroupBinCount) -
+         bin;
+}
+
+void FilterIndex::prefetch_condition(const IndexedCondition& condition, size_t block) const {
+  // The processor detects a longer stream by itself.
+  constexpr size_t kMaxPrefetchedPositionCount = 256;
+  const Block& arrays = blocks_[block];
+  for (const OrdinalRange range : condition.bins.ranges) {
+    const uint32_t first_group = range.begin / kGroupBinCount;
+    const uint32_t last_group = range.end / kGroupBinCount;
+    const uint32_t begin = group_offsets_[get_group_index(first_group, block)];
+    const uint32_t end = group_offsets_[get_group_index(last_group + 1, block)];
+    __builtin_prefetch(&arrays.list_lengths[(begin + first_group * kGroupBinCount) / 64]);
+    __builtin_prefetch(&arrays.list_lengths[(end + range.end) / 64]);
+    prefetch_bytes(arrays.positions + begin,
+                   sizeof(Slot) * std::min<size_t>(kMaxPrefetchedPositionCount, end - begin));
+  }
+}
+
+void FilterIndex::apply_condition(const IndexedCondition& condition, size_t block, BlockMask& mask) const {
+  // A longer list has a position in too many tiles.
+  constexpr size_t kMaxSparsePositionCount = 512;
+  const Block& arrays = blocks_[block];
+  std::array<LaneMask, kMaxPartitionTileCount> lanes;
+  std::fill_n(lanes.begin(), arrays.tile_count, 0);
+  TileSet listed_tiles{};
+  size_t position_count = 0;
+  for (const OrdinalRange range : condition.bins.ranges) {
+    const std::span positions(arrays.positions + find_list_offset(range.begin, block),
+                              arrays.positions + find_list_offset(range.end, block));
+    insert_positions(positions, lanes.data());
+    position_count += positions.size();
+    if (position_count <= kMaxSparsePositionCount) {
+      insert_tiles(positions, listed_tiles);
+    }
+  }
+  for (const uint32_t bitmap : condition.bitmaps) {
+    insert_bitmap(mask.tiles, arrays.bitmaps + bitmap * arrays.tile_count, lanes.data());
+  }
+  if (condition.bins.is_negated) {
+    // A duplicate list may have other rows.
+    visit_tiles(mask.tiles, [&](size_t tile) { lanes[tile] = ~lanes[tile]; });
+    insert_bitmap(mask.tiles, arrays.bitmaps + bitmap_bins_.size() * arrays.tile_count, lanes.data());
+  } else if (condition.bitmaps.empty() && position_count <= kMaxSparsePositionCount) {
+    std::ranges::transform(mask.tiles, listed_tiles, mask.tiles.begin(), std::bit_and());
+  }
+  intersect_mask(lanes.data(), mask);
+}
+
+size_t FilterIndex::get_size_bytes() const {
+  size_t size_bytes = bins_.get_size_bytes() + std::span(group_offsets_).size_bytes();
+  for (const Block& block : blocks_) {
+    size_bytes += block.bytes.size();
+  }
+  return size_bytes;
+}
+
+uint64_t FilterIndex::compute_checksum() const {
+  return bins_.compute_checksum(
+      hash_elements(bitmap_bins_, hash_elements(group_offsets_, hash_elements(duplicate_positions_, 0))));
+}
+
+void FilterIndex::verify_part(size_t check_number) const {
+  const size_t part = check_number % (blocks_.size() + 1);
+  if (part == blocks_.size() ? compute_checksum() != checksum_
+                             : hash_elements(blocks_[part].bytes, 0) != blocks_[part].checksum) {
+    is_damaged_.store(true, std::memory_order_relaxed);
+  }
+}
+
+}  // namespace driftless

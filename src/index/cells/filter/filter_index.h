@@ -1,0 +1,114 @@
+// The posting lists of a layout's attribute bins, in the order of its slots.
+//
+// They rule out nearly all rows that a filter rejects, at a cost per row of the selected bins. A row that
+// they keep still has to be tested on its segment's attribute tables.
+//
+// A block is up to 65,536 positions. Each partition is a block whose positions are its slots, and there a
+// duplicate list has the attributes of all its rows. Those rows also have positions of their own, in further
+// blocks. A block stores its positions ordered by bin, so that a range of bins is one array.
+#pragma once
+
+#include <atomic>
+
+#include "index/attributes/attribute_bins.h"
+#include "index/cells/postings/posting_list.h"
+
+namespace driftless {
+
+// One condition in one FilterIndex.
+struct IndexedCondition {
+  BinSelection bins;
+  absl::InlinedVector<uint32_t, 2> bitmaps;  // Of those bins that have one instead of a list.
+  // Estimates of the share of the rows that it keeps, and of the list elements that it reads for each row.
+  double kept_share = 1;
+  double listed_share = 0;
+};
+
+// The positions of one block that remain. A tile is 64 positions.
+struct BlockMask {
+  void reset_tiles(size_t tile_count);
+  size_t count_tiles() const;
+  bool has_tile(size_t tile) const {
+    return (tiles[tile / kWordTileCount] >> tile % kWordTileCount & 1) != 0;
+  }
+  LaneMask get_lanes(size_t tile) const {
+    return !has_tile(tile) ? 0 : has_lanes ? lanes[tile] : ~LaneMask{0};
+  }
+  // Keeps only the tiles of these candidates, which it has.
+  template <typename Candidate>
+  void assign_tiles(std::span<Candidate> candidates) {
+    tiles = {};
+    for (const Candidate& candidate : candidates) {
+      tiles[candidate.tile / kWordTileCount] |= uint64_t{1} << candidate.tile % kWordTileCount;
+    }
+  }
+  // Makes the mask these positions.
+  void assign_positions(std::span<const Slot> positions);
+
+  std::array<uint64_t, kMaxPartitionWordCount> tiles;
+  bool has_lanes;                                      // Otherwise, all positions of the tiles remain.
+  size_t applied_count;                                // Of the search's conditions.
+  std::array<LaneMask, kMaxPartitionTileCount> lanes;  // Valid only for the tiles.
+};
+
+// Immutable once built, except for is_damaged().
+class FilterIndex {
+ public:
+  static constexpr size_t kBlockPositionCount = kMaxPartitionTileCount * kTileRowCount;
+
+  // Returns nothing if the index has no postings for the condition's field.
+  std::optional<IndexedCondition> look_up_condition(const Condition& condition) const;
+  // Starts to load what apply_condition() reads first.
+  void prefetch_condition(const IndexedCondition& condition, size_t block) const;
+  // Removes positions that the condition rejects.
+  void apply_condition(const IndexedCondition& condition, size_t block, BlockMask& mask) const;
+
+  size_t get_tile_count(size_t block) const { return blocks_[block].tile_count; }
+  // Returns the position of the partition's first duplicate, plus kBlockPositionCount times its block.
+  size_t locate_duplicates(size_t partition) const { return duplicate_positions_[partition]; }
+
+  size_t get_size_bytes() const;
+  // Verifies the part that check_number selects. After a mismatch, is_damaged() is true, and no other method
+  // may be called.
+  void verify_part(size_t check_number) const;
+  bool is_damaged() const { return is_damaged_.load(std::memory_order_relaxed); }
+
+ private:
+  friend class FilterIndexBuilder;
+  friend class FilterIndexTestPeer;
+
+  static constexpr uint32_t kGroupBinCount = 64;
+
+  // The arrays lie within `bytes`, which the layout owns.
+  struct Block {
+    // Each has tile_count words. After those of bitmap_bins_ follows one of the duplicate lists' slots.
+    const LaneMask* bitmaps = nullptr;
+    // For each bin, a zero bit for each of its positions, and then a one.
+    const uint64_t* list_lengths = nullptr;
+    const Slot* positions = nullptr;
+    size_t tile_count = 0;
+    std::span<const std::byte> bytes;
+    uint64_t checksum = 0;
+  };
+  struct BitmapBin {
+    uint32_t bin;
+    uint32_t occurrence_count;
+  };
+
+  size_t get_group_index(size_t group, size_t block) const { return group * blocks_.size() + block; }
+  // Returns where the bin begins in the block's positions. It may be the bin after the last.
+  uint32_t find_list_offset(uint32_t bin, size_t block) const;
+  uint64_t compute_checksum() const;
+
+  AttributeBins bins_;
+  size_t row_count_ = 0;
+  std::vector<BitmapBin> bitmap_bins_;  // Ascending.
+  std::vector<Block> blocks_;
+  // The list offset of every kGroupBinCount-th bin. A search reads those of all blocks, so they are adjacent.
+  std::vector<uint32_t> group_offsets_;
+  std::vector<size_t> duplicate_positions_;
+  uint64_t checksum_ = 0;  // Of everything but the blocks.
+  mutable std::atomic<bool> is_damaged_ = false;
+};
+
+}  // namespace driftless

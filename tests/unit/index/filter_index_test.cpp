@@ -1,0 +1,228 @@
+// Property: a filter index keeps every row that a condition accepts, and few others.
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "index/cells/layout/cell_layout.h"
+#include "index/scan_engine.h"
+#include "unit/index/cell_corpus.h"
+
+namespace driftless {
+
+class FilterIndexTestPeer {
+ public:
+  static void flip_position_bit(const FilterIndex& index) {
+    const_cast<Slot&>(index.blocks_.front().positions[0]) ^= 1;
+  }
+  static void flip_offset_bit(const FilterIndex& index) {
+    const_cast<uint32_t&>(index.group_offsets_.front()) ^= 1;
+  }
+};
+
+namespace {
+
+struct FilteredIndex : MirroredIndex {
+  explicit FilteredIndex(CellDistribution distribution, uint64_t seed = 1)
+      : MirroredIndex({.segment_capacity = 2048,
+                       .defers_layouts_during_load = false,
+                       .cells = {.flush_row_count = 20, .partition_tile_count = 70}}),
+        corpus(distribution, 16, seed),
+        random(seed) {
+    index.set_scorer(corpus.get_scorer());
+  }
+
+  uint64_t draw_skewed_number() { return random() % (uint64_t{1} << random() % 12); }
+
+  std::string generate_value(std::string_view field) {
+    if (field == "date") {
+      return fmt::format(R"("20{:02}-03-1{}")", random() % 100, random() % 10);
+    }
+    if (field == "unique") {
+      return std::to_string(random() % 1'000'000);
+    }
+    if (field == "flag") {
+      return random() % 20 == 0 ? "false" : "true";
+    }
+    // Numbers and texts mix, and some texts differ only in their spelling or after a long prefix.
+    const std::array<std::string_view, 4> prefixes = {"client-", "Client ", "a long shared prefix of x", ""};
+    return fmt::format(R"("{}{}")", prefixes[draw_skewed_number() % prefixes.size()], draw_skewed_number());
+  }
+
+  std::string generate_values(std::string_view field, size_t count) {
+    std::vector<std::string> values(count);
+    std::ranges::generate(values, [&] { return generate_value(field); });
+    return fmt::format("[{}]", fmt::join(values, ","));
+  }
+
+  // Its fields are skewed, unique, multi-valued, sparse, spelled in two ways, and one of a thousand.
+  std::string generate_metadata() {
+    if (random() % 50 == 0) {
+      return "";
+    }
+    return fmt::format(R"({{"{}":{},"unique":{},"date":{},"flag":{},"tags":{},"sparse":{},"f{}":{}}})",
+                       random() % 9 == 0 ? "Client" : "client", generate_value("client"),
+                       generate_value("unique"), generate_value("date"), generate_value("flag"),
+                       generate_values("tags", random() % 4), generate_values("sparse", random() % 40 == 0),
+                       random() % 1000, generate_value("flag"));
+  }
+
+  std::string generate_condition() {
+    const std::array<std::string_view, 8> fields = {"client", "unique", "date", "flag",
+                                                    "tags",   "sparse", "f7",   "absent"};
+    const std::string_view field = fields[random() % fields.size()];
+    if ((field == "date" || field == "unique") && random() % 4 != 0) {
+      std::array bounds = {generate_value(field), generate_value(field)};
+      if (field == "unique") {
+        bounds[1] = std::to_string(std::stoi(bounds[0]) + (1 << random() % 20));
+      } else {
+        std::ranges::sort(bounds);
+      }
+      return fmt::format(R"({{"{}":{{"gte":{},"lte":{}}}}})", field, bounds[0], bounds[1]);
+    }
+    const std::array<std::string_view, 4> operators = {"any_of", "none_of", kAnySpellingOperator,
+                                                       kDenyOperator};
+    return fmt::format(R"({{"{}":{{"{}":{}}}}})", field, operators[random() % operators.size()],
+                       generate_values(field, 1 + draw_skewed_number()));
+  }
+
+  // Some rows repeat the metadata of their predecessor, as in a document.
+  void put_rows(size_t row_count, size_t max_run_length) {
+    std::string metadata;
+    for (size_t row = 0; row < row_count; ++row) {
+      if (row == 0 || random() % max_run_length == 0) {
+        metadata = generate_metadata();
+      }
+      put(std::to_string(random() % 40'000), corpus.generate_passage(), metadata);
+    }
+    index.publish();
+  }
+
+  void check_filter(ScanEngine& engine, const std::string& filter) {
+    const std::array<uint32_t, 3> hit_counts = {1, 10, 100'000};
+    const IndexQuery query{.vector = corpus.generate_query(),
+                           .k = hit_counts[random() % hit_counts.size()],
+                           .filter = make_filter(filter),
+                           .collapse = random() % 4 == 0};
+    ASSERT_EQ(engine.search({index.get_snapshot()}, {query}).value()[0],
+              search_reference(reference, query, corpus.get_scorer()))
+        << filter;
+  }
+
+  void check_random_filters(ScanEngine& engine, size_t filter_count) {
+    for (size_t count = 0; count < filter_count; ++count) {
+      std::vector<std::string> conditions(1 + random() % 3);
+      std::ranges::generate(conditions, [&] { return generate_condition(); });
+      check_filter(engine, fmt::format("[{}]", fmt::join(conditions, ",")));
+    }
+  }
+
+  const CellLayout& get_first_layout() const {
+    return get_cell_layout(index.get_snapshot()->get_layouts().at(0).layout);
+  }
+
+  CellCorpus corpus;
+  std::mt19937_64 random;
+};
+
+TEST(FilterIndexTest, random_filters_give_the_hits_of_the_reference) {
+  ScanEngine engine({});
+  for (const CellDistribution distribution : {CellDistribution::kClustered, CellDistribution::kFewDistinct}) {
+    for (const size_t max_run_length : {1, 20}) {
+      FilteredIndex rows(distribution, max_run_length);
+      for (const size_t row_count : {30, 9000, 700, 50}) {
+        rows.put_rows(row_count, max_run_length);
+        rows.finish_maintenance();
+        rows.put_rows(10, max_run_length);
+        rows.check_random_filters(engine, 40);
+      }
+    }
+  }
+}
+
+// The search tests a row only after the index, so this looks at the masks themselves.
+TEST(FilterIndexTest, a_mask_has_all_accepted_rows_and_few_others) {
+  FilteredIndex rows(CellDistribution::kClustered);
+  rows.put_rows(9000, 1);
+  rows.finish_maintenance();
+  const IndexSnapshotPointer snapshot = rows.index.get_snapshot();
+  const CellLayout& layout = rows.get_first_layout();
+  const std::vector<const SegmentView*> segments = match_segments(layout, snapshot->get_segments());
+  for (int count = 0; count < 200; ++count) {
+    const std::string text = rows.generate_condition();
+    const Filter filter = parse_filter_text(text).value();
+    const IndexedCondition condition = layout.filter_index.look_up_condition(filter.conditions.at(0)).value();
+    size_t false_positive_count = 0;
+    for (size_t block = 0; const Partition& partition : layout.partitions) {
+      BlockMask mask{};
+      mask.reset_tiles(partition.tile_count);
+      layout.filter_index.apply_condition(condition, block++, mask);
+      layout.visit_rows(partition, [&](LayoutEntry row) {
+        if (is_entry_visible(segments, row)) {
+          const Slot slot = layout.locate_row(row).slot;
+          const bool is_kept = (mask.get_lanes(slot / kTileRowCount) >> slot % kTileRowCount & 1) != 0;
+          WorkCost cost{};
+          const bool is_accepted =
+              segments[row.get_segment_index()]->attributes->matches_filter(filter, row.get_row(), cost);
+          EXPECT_TRUE(is_kept || !is_accepted) << text;
+          false_positive_count += is_kept && !is_accepted ? 1 : 0;
+        }
+        return true;
+      });
+    }
+    EXPECT_LE(false_positive_count, 60 * filter.conditions[0].intervals.size()) << text;
+  }
+}
+
+TEST(FilterIndexTest, duplicate_lists_span_several_blocks) {
+  FilteredIndex rows(CellDistribution::kFewDistinct);
+  for (int row = 0; row < 70'000; ++row) {
+    rows.put(std::to_string(row), rows.corpus.generate_passage(),
+             fmt::format(R"({{"a":{},"b":{}}})", rows.random() % 5000, rows.random() % 3));
+  }
+  rows.finish_maintenance();
+  ScanEngine engine({});
+  for (const char* filter : {R"({"a":7})", R"({"a":{"lt":90},"b":1})", R"({"b":{"none_of":[0,1]}})"}) {
+    for (int count = 0; count < 6; ++count) {
+      rows.check_filter(engine, filter);
+    }
+  }
+}
+
+TEST(FilterIndexTest, a_field_with_very_many_values_a_row_gets_no_postings) {
+  FilteredIndex rows(CellDistribution::kClustered);
+  for (int row = 0; row < 3000; ++row) {
+    rows.put(std::to_string(row), rows.corpus.generate_passage(),
+             fmt::format(R"({{"many":{},"one":{}}})", rows.generate_values("unique", 40), row % 100));
+  }
+  rows.finish_maintenance();
+  const FilterIndex& index = rows.get_first_layout().filter_index;
+  EXPECT_FALSE(index.look_up_condition(make_filter(R"({"many":1})")->conditions[0]));
+  EXPECT_TRUE(index.look_up_condition(make_filter(R"({"one":1})")->conditions[0]));
+  EXPECT_LT(index.get_size_bytes(), 5 * rows.reference.size());
+  ScanEngine engine({});
+  for (const char* filter : {R"({"many":{"lt":100}})", R"({"many":{"lt":9000},"one":{"lt":30}})"}) {
+    for (int count = 0; count < 6; ++count) {
+      rows.check_filter(engine, filter);
+    }
+  }
+}
+
+TEST(FilterIndexTest, a_damaged_index_is_ignored_and_rebuilt) {
+  for (const auto damage : {FilterIndexTestPeer::flip_position_bit, FilterIndexTestPeer::flip_offset_bit}) {
+    FilteredIndex rows(CellDistribution::kClustered);
+    rows.put_rows(3000, 1);
+    rows.finish_maintenance();
+    damage(rows.get_first_layout().filter_index);
+    for (int check = 0; check < 10; ++check) {
+      EXPECT_TRUE(rows.index.find_damaged_rows().empty());
+    }
+    ASSERT_TRUE(rows.get_first_layout().filter_index.is_damaged());
+    ScanEngine engine({});
+    rows.check_random_filters(engine, 20);
+    rows.finish_maintenance();
+    EXPECT_FALSE(rows.get_first_layout().filter_index.is_damaged());
+    rows.check_random_filters(engine, 20);
+  }
+}
+
+}  // namespace
+}  // namespace driftless
