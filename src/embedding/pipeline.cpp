@@ -30,44 +30,49 @@ void prefetch_rows(const WeightTable& table, const ModelChecksums* checksums,
                    std::span<const Feature> features) {
   const AlignedRow<int8_t>* entries = table.rows.data();
   const uint16_t* weights = table.weights.data();
-  const uint64_t* row_checksums = checksums == nullptr ? nullptr : checksums->rows.data();
+#pragma GCC unroll 2
   for (const Feature feature : features) {
     prefetch_into_level_2(&entries[feature.row][0]);
     prefetch_into_level_2(&entries[feature.row][kDimensionCount / 2]);
-    prefetch_into_level_2(&weights[feature.row]);
-    if (row_checksums != nullptr) {
-      prefetch_into_level_2(&row_checksums[feature.row]);
+    prefetch_cache_line(&weights[feature.row]);
+  }
+  if (checksums != nullptr) {
+    for (const Feature feature : features) {
+      prefetch_into_level_2(&checksums->rows[feature.row]);
     }
   }
 }
 
-// The terms of a text's sum, padded to an even number. Reuses its buffers between texts.
+// The terms of a text's sum, padded to a multiple of kRowGroupSize. Reuses its buffers between texts.
 class WeightedRows {
  public:
   // Also prefetches the rows into the L1 cache.
   void assign(const ModelParameters& parameters, std::span<const Feature> features) {
-    uint32_t* rows = grow_buffer(rows_, features.size() + 1);
-    int16_t* coefficients = grow_buffer(coefficients_, features.size() + 1);
+    uint32_t* rows = grow_buffer(rows_, features.size() + kRowGroupSize);
+    int16_t* coefficients = grow_buffer(coefficients_, features.size() + kRowGroupSize);
     const AlignedRow<int8_t>* entries = parameters.table->rows.data();
     const uint16_t* weights = parameters.table->weights.data();
+#pragma GCC unroll 4
     for (size_t index = 0; index < features.size(); ++index) {
       const auto [row, occurrence_count] = features[index];
-      prefetch_bytes(&entries[row], kDimensionCount);
+      prefetch_cache_line(&entries[row][0]);
+      prefetch_cache_line(&entries[row][kDimensionCount / 2]);
       rows[index] = row;
       coefficients[index] =
           static_cast<int16_t>(weights[row] * parameters.frequency_weights[size_t{occurrence_count} - 1]);
     }
-    rows[features.size()] = 0;
-    coefficients[features.size()] = 0;
-    row_count_ = features.size() + features.size() % 2;
+    std::fill_n(rows + features.size(), kRowGroupSize, 0);
+    std::fill_n(coefficients + features.size(), kRowGroupSize, 0);
+    row_count_ = (features.size() + kRowGroupSize - 1) / kRowGroupSize * kRowGroupSize;
   }
 
-  size_t get_row_count() const { return row_count_; }
+  size_t get_row_count() const {
+    return row_count_;
+  }
 
   // Sums at most kMaxSummedRowCount rows, from first_index on.
   template <size_t RegisterBytes>
   void sum_rows(const WeightTable& table, size_t first_index, SplitSum& sum) const {
-    static_assert(kMaxSummedRowCount % 2 == 0);
     sum_weighted_rows<RegisterBytes>(
         table, {&rows_[first_index], std::min(kMaxSummedRowCount, row_count_ - first_index)},
         &coefficients_[first_index], sum);
@@ -116,7 +121,7 @@ bool round_vector(const AlignedRow<Real>& vector, double tolerance, Code& code) 
   const auto max_remainder = static_cast<Real>(0.5 - kLimit * tolerance);
   int32_t uncertain_count = 0;
   for (size_t dimension = 0; dimension < kDimensionCount; ++dimension) {
-    const Real scaled = std::clamp(vector[dimension] * kLimit, -kLimit, kLimit);
+    const Real scaled = std::min(std::max(vector[dimension] * kLimit, -kLimit), kLimit);
     const Real rounded = (scaled + kRoundingConstant) - kRoundingConstant;
     uncertain_count += std::abs(scaled - rounded) >= max_remainder;
     code[dimension] = static_cast<int8_t>(static_cast<int32_t>(rounded));

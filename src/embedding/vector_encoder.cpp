@@ -51,7 +51,8 @@ bool encode_cell_queries(const ModelParameters& parameters, std::span<const std:
   std::vector<CellQuery> queries;
   queries.reserve(texts.size());
   const bool is_verified = compute_codes(parameters, texts, options, codes, [&](const TextFeatures& text) {
-    const std::span<const QueryTerm> terms = get_thread_term_extractor().list_query_terms(parameters, text);
+    const std::span<const QueryTerm> terms =
+        get_thread_term_extractor().list_query_terms(parameters, text, options.kernel);
     queries.emplace_back().terms.assign(terms.begin(), terms.end());
   });
   for (size_t index = 0; index < texts.size(); ++index) {

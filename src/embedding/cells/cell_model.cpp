@@ -11,8 +11,6 @@
 namespace driftless {
 namespace {
 
-static_assert(kMaxAxisCount == PackedMatrix::kBlockRowCount && kMaxCellCount % kMaxAxisCount == 0);
-
 // Odd, so that no change of a single product is lost modulo 2^32.
 constexpr std::array<uint32_t, kMaxCellCount> kRowMultipliers = [] {
   std::array<uint32_t, kMaxCellCount> multipliers{};
@@ -64,7 +62,7 @@ CellCoordinates normalize_coordinates(const std::array<int32_t, kMaxAxisCount>& 
   const double factor = kLimit * scale / std::sqrt(static_cast<double>(std::max<int64_t>(squared_norm, 1)));
   CellCoordinates coordinates;
   for (size_t axis = 0; axis < kMaxAxisCount; ++axis) {
-    const double scaled = std::clamp(products[axis] * factor, -kLimit, kLimit);
+    const double scaled = std::min(std::max(products[axis] * factor, -kLimit), kLimit);
     coordinates[axis] =
         static_cast<int8_t>(static_cast<int32_t>((scaled + kRoundingConstant) - kRoundingConstant));
   }
@@ -80,14 +78,16 @@ std::span<const Code> view_cell_axes(const CellAxes& axes, size_t cell) {
 CellModel::CellModel(std::vector<Code> centers, CellAxes axes)
     : centers_(std::move(centers)),
       axes_(std::move(axes)),
-      packed_centers_(std::make_unique<PackedMatrix>(centers_)) {
+      blocks_per_cell_((axes_.axis_count + kAxisBlockRowCount - 1) / kAxisBlockRowCount),
+      packed_centers_(std::make_unique<PackedMatrix<kCenterBlockRowCount>>(centers_)) {
+  static_assert(kMaxAxisCount % kAxisBlockRowCount == 0 && kMaxCellCount % kCenterBlockRowCount == 0);
   DRIFTLESS_CHECK(centers_.size() == axes_.cell_count && axes_.cell_count <= kMaxCellCount &&
                   axes_.axis_count <= kMaxAxisCount);
-  std::vector<Code> rows(axes_.cell_count * kMaxAxisCount);
+  std::vector<Code> rows(axes_.cell_count * blocks_per_cell_ * kAxisBlockRowCount);
   for (size_t cell = 0; cell < axes_.cell_count; ++cell) {
-    std::ranges::copy(view_cell_axes(axes_, cell), &rows[cell * kMaxAxisCount]);
+    std::ranges::copy(view_cell_axes(axes_, cell), &rows[cell * blocks_per_cell_ * kAxisBlockRowCount]);
   }
-  packed_axes_ = std::make_unique<PackedMatrix>(rows);
+  packed_axes_ = std::make_unique<PackedMatrix<kAxisBlockRowCount>>(rows);
 }
 
 CellModel::~CellModel() = default;
@@ -111,16 +111,15 @@ bool CellModel::locate_codes(std::span<const Code> codes, std::span<CellPosition
       packed_centers_->multiply<Bytes>(codes[index], 0, packed_centers_->get_block_count(), buffer.data());
       const std::span<const int32_t> products(buffer.data(), axes_.cell_count);
       positions[index].cell = find_maximum(products);
+      packed_axes_->prefetch_blocks(positions[index].cell * blocks_per_cell_, blocks_per_cell_);
       is_verified = is_verified &&
                     (checksums == nullptr || verify_products(products, codes[index], checksums->centers));
     }
     for (size_t index = 0; index < codes.size(); ++index) {
       CellPosition& position = positions[index];
-      std::array<int32_t, kMaxAxisCount> products;
-      if (index + 1 < codes.size()) {
-        packed_axes_->prefetch_block(positions[index + 1].cell);
-      }
-      packed_axes_->multiply<Bytes>(codes[index], position.cell, 1, products.data());
+      std::array<int32_t, kMaxAxisCount> products{};
+      packed_axes_->multiply<Bytes>(codes[index], position.cell * blocks_per_cell_, blocks_per_cell_,
+                                    products.data());
       position.coordinates = normalize_coordinates(products, scale);
       is_verified = is_verified && (checksums == nullptr ||
                                     verify_products(products, codes[index], checksums->axes[position.cell]));

@@ -12,6 +12,7 @@
 
 namespace driftless {
 
+template <size_t BlockRowCount>
 class PackedMatrix;
 
 struct CellPosition {
@@ -45,10 +46,15 @@ class CellModel {
                     double scale = 1, const CellChecksums* checksums = nullptr) const;
 
  private:
+  // A cell of few axes needs only one small block.
+  static constexpr size_t kCenterBlockRowCount = 32;
+  static constexpr size_t kAxisBlockRowCount = 16;
+
   std::vector<Code> centers_;
   CellAxes axes_;
-  std::unique_ptr<const PackedMatrix> packed_centers_;
-  std::unique_ptr<const PackedMatrix> packed_axes_;  // One block for each cell.
+  size_t blocks_per_cell_;
+  std::unique_ptr<const PackedMatrix<kCenterBlockRowCount>> packed_centers_;
+  std::unique_ptr<const PackedMatrix<kAxisBlockRowCount>> packed_axes_;
 };
 
 // The cells of an unfitted model, whose codes have no preferred direction: orthogonal pseudorandom axes.

@@ -14,9 +14,10 @@
 namespace driftless {
 
 // Rows of kDimensionCount bytes, transposed in blocks so that each lane of a register computes one row.
+template <size_t BlockRowCount>
 class PackedMatrix {
  public:
-  static constexpr size_t kBlockRowCount = 32;
+  static constexpr size_t kBlockRowCount = BlockRowCount;
 
   // Pads the last block with rows of zeros.
   explicit PackedMatrix(std::span<const Code> rows)
@@ -31,7 +32,9 @@ class PackedMatrix {
     }
   }
 
-  void prefetch_block(size_t block_index) const { prefetch_bytes(&blocks_[block_index], sizeof(Block)); }
+  void prefetch_blocks(size_t first_block, size_t block_count) const {
+    prefetch_bytes(&blocks_[first_block], block_count * sizeof(Block));
+  }
 
   // Writes kBlockRowCount dot products for each of block_count blocks.
   template <size_t Bytes>
@@ -85,6 +88,7 @@ class PackedMatrix {
     // Eight independent sums hide the latency of the multiplications.
     constexpr size_t kChainCount = 8 / kRegisterCount;
     Sums sums[kChainCount * kRegisterCount] = {};
+#pragma GCC unroll 8
     for (size_t first_group = 0; first_group < kGroupCount; first_group += kChainCount) {
       const auto* entries = reinterpret_cast<const Sums*>(block.entries[first_group]);
 #pragma GCC unroll 8

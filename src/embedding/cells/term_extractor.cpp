@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "embedding/kernels/register_operations.h"
+#include "embedding/kernels/lanes.h"
 
 namespace driftless {
 namespace {
@@ -49,6 +49,43 @@ void place_by_rank(std::span<const TermKey> keys, TermKey* output) {
   }
 }
 
+// Heavier terms have higher priorities, and among equally heavy ones, those with smaller keys.
+constexpr uint64_t encode_priority(TermKey key, TermWeight weight) {
+  return uint64_t{weight} << 32 | ~key;
+}
+constexpr TermKey decode_key(uint64_t priority) {
+  return ~static_cast<TermKey>(priority);
+}
+constexpr TermWeight decode_weight(uint64_t priority) {
+  return priority >> 32;
+}
+
+// Moves the highest priorities of at most max_count distinct keys to the front, in descending order, and
+// returns them. Terms without a weight are left out.
+std::span<const uint64_t> select_heaviest_terms(std::span<uint64_t> priorities, size_t max_count) {
+  uint64_t* const begin = priorities.data();
+  uint64_t* end = begin;
+  uint64_t threshold = max_count == 0 ? UINT64_MAX : encode_priority(0, 0);
+  for (const uint64_t priority : priorities) {
+    if (priority <= threshold) {
+      continue;
+    }
+    uint64_t* replaced = std::ranges::find(begin, end, decode_key(priority), decode_key);
+    if (replaced == end) {
+      end += end < begin + max_count;
+      replaced = end - 1;
+    } else if (*replaced >= priority) {
+      continue;
+    }
+    for (; replaced != begin && replaced[-1] < priority; --replaced) {
+      *replaced = replaced[-1];
+    }
+    *replaced = priority;
+    threshold = end == begin + max_count ? end[-1] : threshold;
+  }
+  return {begin, end};
+}
+
 }  // namespace
 
 TermFilter::TermFilter(const TermModel& model, const CellQuery& query) {
@@ -62,39 +99,61 @@ TermFilter::TermFilter(const TermModel& model, const CellQuery& query) {
   }
 }
 
-// The loop has no branch, because one on stop words would be mispredicted every few tokens.
-std::span<OrderedPair> TermExtractor::list_ordered_pairs(const TextAnalysis& analysis,
-                                                         uint32_t skipped_word_count) {
-  OrderedPair* pairs = grow_buffer(pairs_, analysis.tokens.size());
-  size_t count = 0;
-  uint64_t previous_key = 0;
-  uint32_t has_previous = 0;
-  for (size_t index = 0; index < analysis.tokens.size(); ++index) {
-    const Token& token = analysis.tokens[index];
-    const uint32_t is_word = static_cast<uint32_t>(analysis.rows[index] >= skipped_word_count) &
-                             static_cast<uint32_t>((token.flags & Token::kCompound) == 0);
-    has_previous &= static_cast<uint32_t>((token.flags & Token::kStartsPhrase) == 0);
-    pairs[count].key = compute_ordered_pair_key(previous_key, token.stem_key);
-    count += is_word & has_previous;
-    has_previous |= is_word;
-    previous_key ^= (previous_key ^ token.stem_key) & -uint64_t{is_word};
-  }
-  return {pairs, count};
+std::span<uint64_t> TermExtractor::list_ordered_pairs(const TextAnalysis& analysis,
+                                                      uint32_t skipped_word_count, EmbeddingKernel kernel) {
+  // A label has the highest bit for a word, and this one.
+  constexpr uint64_t kPhraseBit = get_descriptor_bit(Token::kStartsPhrase);
+  const TokenColumns tokens = analysis.tokens;
+  const uint32_t* rows = analysis.rows.data();
+  const size_t capacity = 1 + tokens.size() + kMaxLaneCount;
+  uint64_t* labels = grow_buffer(word_labels_, capacity) + 1;
+  uint64_t* stem_keys = grow_buffer(word_stem_keys_, capacity) + 1;
+  uint64_t* pair_keys = grow_buffer(pair_keys_, capacity);
+  return run_with_kernel(kernel, [=]<size_t Bytes>(RegisterSize<Bytes>) {
+    using Operations = LaneOperations<Bytes>;
+    using Lanes = typename Operations::Lanes;
+    size_t word_count = 0;
+    Lanes indexes = Operations::create_lane_indexes();
+    for (size_t first = 0; first < tokens.size(); first += Operations::kLaneCount) {
+      const Lanes descriptor = Operations::load_lanes(tokens.descriptors + first);
+      const Lanes is_word =
+          ~(Operations::is_below(Operations::load_extended(rows + first), skipped_word_count) |
+            Operations::has_bit(descriptor, get_descriptor_bit(Token::kCompound)));
+      const uint32_t mask = extract_lane_signs((is_word | Operations::has_bit(descriptor, kPhraseBit)) &
+                                               Operations::is_below(indexes, tokens.size()));
+      store_selected_lanes((is_word & ~kPhraseBit) | (descriptor & kPhraseBit), mask, labels + word_count);
+      word_count += store_selected_lanes(Operations::load_lanes(tokens.stem_keys + first), mask,
+                                         stem_keys + word_count);
+      indexes += Operations::kLaneCount;
+    }
+    std::fill_n(labels + word_count, kMaxLaneCount, 0);
+    size_t pair_count = 0;
+    for (size_t first = 0; first < word_count; first += Operations::kLaneCount) {
+      const Lanes label = Operations::load_lanes(labels + first);
+      const Lanes is_pair =
+          label & Operations::load_lanes(labels + first - 1) & ~Operations::has_bit(label, kPhraseBit);
+      pair_count +=
+          store_selected_lanes(compute_ordered_pair_key(Operations::load_lanes(stem_keys + first - 1),
+                                                        Operations::load_lanes(stem_keys + first)),
+                               extract_lane_signs(is_pair), pair_keys + pair_count);
+    }
+    return std::span(pair_keys, pair_count);
+  });
 }
 
-// Calls visit_term(is_term, key, get_weight) for each term of the text, for some repeatedly. The calls in
-// which is_term is false spare the loops a branch, and their other arguments must not be used.
+// Calls visit_term(is_term, key, weights, weight_index) for each term of the text, for some repeatedly. The
+// calls in which is_term is false spare the loops a branch, and their other arguments must not be used.
 template <typename Visitor>
 void TermExtractor::visit_terms(const ModelParameters& parameters, const TextFeatures& text,
-                                const TermFilter* filter, Visitor visit_term) {
+                                EmbeddingKernel kernel, const TermFilter* filter, Visitor visit_term) {
   const TermSettings& settings = parameters.terms->get_settings();
   const TermTables& tables = parameters.terms->get_tables();
   const Vocabulary& vocabulary = *parameters.tokenizer.vocabulary;
   const TextAnalysis& analysis = text.analysis;
-  std::span<const OrderedPair> pairs;
+  std::span<const uint64_t> pairs;
   if (filter == nullptr ? !tables.pair_weights.empty() : filter->has_pairs()) {
-    const std::span<OrderedPair> listed = list_ordered_pairs(analysis, settings.skipped_word_count);
-    const auto is_omitted = [&](const OrderedPair& pair) { return !filter->passes_pair(pair); };
+    const std::span<uint64_t> listed = list_ordered_pairs(analysis, settings.skipped_word_count, kernel);
+    const auto is_omitted = [&](uint64_t key) { return !filter->passes_pair(key); };
     pairs = {listed.begin(),
              filter == nullptr ? listed.end() : std::remove_if(listed.begin(), listed.end(), is_omitted)};
   }
@@ -102,36 +161,32 @@ void TermExtractor::visit_terms(const ModelParameters& parameters, const TextFea
 
   const uint32_t stop_word_count = vocabulary.get_stop_word_count();
   const uint32_t word_count = tables.word_weights.size() - stop_word_count;
+  const TermWeight* word_weights = tables.word_weights.data();
   const auto visit_row = [&](uint32_t row) {
-    visit_term(row - stop_word_count < word_count, get_word_term_key(row),
-               [&] { return tables.word_weights[row]; });
+    visit_term(row - stop_word_count < word_count, get_word_term_key(row), word_weights, row);
   };
   const auto visit_unknown_token = [&](const Token& token) {
-    visit_term(true, compute_hashed_key(token.key, settings.hash_seed),
-               [&] { return settings.unknown_word_weight; });
+    visit_term(true, compute_hashed_key(token.key, settings.hash_seed), &settings.unknown_word_weight, 0);
     visit_term(has_shared_stem(token, parameters.tokenizer.stem_length),
-               compute_hashed_key(~token.stem_key, settings.hash_seed),
-               [&] { return settings.unknown_stem_weight; });
+               compute_hashed_key(~token.stem_key, settings.hash_seed), &settings.unknown_stem_weight, 0);
   };
+#pragma GCC unroll 4
   for (const Feature& feature : text.features.first(text.token_feature_count)) {
     visit_row(feature.row);
   }
-  for (const uint32_t index : analysis.stemmed_tokens) {
+  for (const size_t index : analysis.stemmed_tokens) {
     visit_unknown_token(analysis.tokens[index]);
   }
   // The parts of a known compound read no row, but have the terms that they would have alone.
-  const std::span<const uint32_t> rows = analysis.rows.first(analysis.tokens.size());
-  for (auto part = rows.begin(); (part = std::find(part, rows.end(), Vocabulary::kNoRow)) != rows.end();
-       ++part) {
-    const Token& token = analysis.tokens[part - rows.begin()];
+  for (const uint32_t index : analysis.known_compound_parts) {
+    const Token token = analysis.tokens[index];
     const uint32_t row = vocabulary.find_row(token.key);
     row == Vocabulary::kNoRow ? visit_unknown_token(token) : visit_row(row);
   }
 
   tables.pairs->read_rows(pairs, slot_indexes_.data(), grow_buffer(pair_indexes_, pairs.size()));
   for (const uint32_t index : std::span(pair_indexes_).first(pairs.size())) {
-    visit_term(index != Vocabulary::kNoRow, get_pair_term_key(index),
-               [&] { return tables.pair_weights[index]; });
+    visit_term(index != Vocabulary::kNoRow, get_pair_term_key(index), tables.pair_weights.data(), index);
   }
 }
 
@@ -141,18 +196,21 @@ std::span<const TermKey> TermExtractor::list_passage_terms(const ModelParameters
   const size_t max_count = 3 * text.analysis.tokens.size() + 1;
   TermKey* keys = grow_buffer(keys_, max_count + kMaxRankedLaneCount);
   TermKey* sorted = grow_buffer(sorted_keys_, max_count);
-  size_t count = 0;
-  run_with_kernel(kernel, [&](auto /*register_size*/) {
-    size_t visited_count = 0;
-    visit_terms(parameters, text, filter, [&](bool is_term, TermKey key, auto /*get_weight*/) {
-      keys[visited_count] = key;
-      visited_count += is_term;
+  const auto list_keys = [&](auto passes_key) {
+    return run_with_kernel(kernel, [&](auto /*register_size*/) {
+      size_t key_count = 0;
+      visit_terms(
+          parameters, text, kernel, filter,
+          [&, keys](bool is_term, TermKey key, const TermWeight* /*weights*/, uint32_t /*weight_index*/) {
+            keys[key_count] = key;
+            key_count += is_term & passes_key(key);
+          });
+      return key_count;
     });
-    count = visited_count;
-  });
-  if (filter != nullptr) {
-    count = std::remove_if(keys, keys + count, [&](TermKey key) { return !filter->passes_key(key); }) - keys;
-  }
+  };
+  const size_t count = filter == nullptr
+                           ? list_keys([](TermKey /*key*/) { return true; })
+                           : list_keys([filter](TermKey key) { return filter->passes_key(key); });
   if (count > kMaxRankSortedCount) {
     std::sort(keys, keys + count);
     return {keys, std::unique(keys, keys + count)};
@@ -170,29 +228,24 @@ std::span<const TermKey> TermExtractor::list_passage_terms(const ModelParameters
 }
 
 std::span<const QueryTerm> TermExtractor::list_query_terms(const ModelParameters& parameters,
-                                                           const TextFeatures& text) {
-  std::vector<WeightedTerm>& terms = weighted_terms_;
-  terms.clear();
-  visit_terms(parameters, text, nullptr, [&](bool is_term, TermKey key, auto get_weight) {
-    if (is_term && get_weight() != 0) {
-      terms.push_back({key, get_weight()});
-    }
-  });
-  std::ranges::sort(terms, {},
-                    [](const WeightedTerm& term) { return ~uint64_t{term.weight} << 32 | term.key; });
-
+                                                           const TextFeatures& text, EmbeddingKernel kernel) {
+  uint64_t* priorities = grow_buffer(term_priorities_, 3 * text.analysis.tokens.size() + 1);
+  size_t priority_count = 0;
+  visit_terms(parameters, text, kernel, nullptr,
+              [&](bool is_term, TermKey key, const TermWeight* weights, uint32_t weight_index) {
+                static constexpr TermWeight kNoWeight = 0;
+                priorities[priority_count] =
+                    encode_priority(key, *(is_term ? weights + weight_index : &kNoWeight));
+                priority_count += is_term;
+              });
   const TermSettings& settings = parameters.terms->get_settings();
   // A word of a script without spaces takes several terms: its characters, and their pairs.
-  const size_t max_count = std::ranges::any_of(text.analysis.tokens, &Token::is_unspaced)
-                               ? kMaxQueryTermCount
-                               : settings.max_query_term_count;
-  size_t count = 0;
+  const std::span<const uint64_t> terms = select_heaviest_terms(
+      {priorities, priority_count},
+      text.analysis.tokens.unspaced_count != 0 ? kMaxQueryTermCount : settings.max_query_term_count);
   uint32_t weight_sum = 0;
-  for (size_t index = 0; index < terms.size() && count < max_count; ++index) {
-    if (std::ranges::count(std::span(terms).first(count), terms[index].key, &WeightedTerm::key) == 0) {
-      weight_sum += terms[index].weight;
-      terms[count++] = terms[index];
-    }
+  for (const uint64_t term : terms) {
+    weight_sum += decode_weight(term);
   }
   // A query of one token asks for that word. No closeness of codes, such as a shared prefix gives, may
   // outweigh it.
@@ -202,11 +255,11 @@ std::span<const QueryTerm> TermExtractor::list_query_terms(const ModelParameters
   query_terms_.clear();
   uint32_t running_sum = 0;
   uint32_t assigned_sum = 0;
-  for (const WeightedTerm& term : std::span(terms).first(count)) {
-    running_sum += term.weight;
+  for (const uint64_t term : terms) {
+    running_sum += decode_weight(term);
     const uint32_t rounded_sum = (running_sum * query_weight_sum + weight_sum / 2) / weight_sum;
     if (rounded_sum > assigned_sum) {
-      query_terms_.push_back({term.key, static_cast<uint8_t>(rounded_sum - assigned_sum)});
+      query_terms_.push_back({decode_key(term), static_cast<uint8_t>(rounded_sum - assigned_sum)});
       assigned_sum = rounded_sum;
     }
   }

@@ -11,11 +11,6 @@
 
 namespace driftless {
 
-// Two successive words of a phrase, in their order.
-struct OrderedPair {
-  uint64_t key;
-};
-
 // Passes the keys of a query's terms, and about one in a hundred others.
 class TermFilter {
  public:
@@ -23,7 +18,7 @@ class TermFilter {
 
   bool passes_key(TermKey key) const { return has_key_[key % kBucketCount]; }
   // Applies before the lookup in the pair dictionary, which would miss the cache.
-  bool passes_pair(const OrderedPair& pair) const { return has_pair_[(pair.key >> 32) % kBucketCount]; }
+  bool passes_pair(uint64_t pair_key) const { return has_pair_[(pair_key >> 32) % kBucketCount]; }
   bool has_pairs() const { return has_pairs_; }
 
  private:
@@ -42,27 +37,27 @@ class TermExtractor {
                                               EmbeddingKernel kernel, const TermFilter* filter);
 
   // Returns the heaviest terms by ascending key.
-  std::span<const QueryTerm> list_query_terms(const ModelParameters& parameters, const TextFeatures& text);
+  std::span<const QueryTerm> list_query_terms(const ModelParameters& parameters, const TextFeatures& text,
+                                              EmbeddingKernel kernel);
 
-  // Also returns the pairs that no model knows.
-  std::span<OrderedPair> list_ordered_pairs(const TextAnalysis& analysis, uint32_t skipped_word_count);
+  // Returns the keys of all two successive words of a phrase, also of those that no model knows.
+  std::span<uint64_t> list_ordered_pairs(const TextAnalysis& analysis, uint32_t skipped_word_count,
+                                         EmbeddingKernel kernel = get_fastest_embedding_kernel());
 
  private:
-  struct WeightedTerm {
-    TermKey key;
-    TermWeight weight;
-  };
-
   template <typename Visitor>
-  void visit_terms(const ModelParameters& parameters, const TextFeatures& text, const TermFilter* filter,
-                   Visitor visit_term);
+  void visit_terms(const ModelParameters& parameters, const TextFeatures& text, EmbeddingKernel kernel,
+                   const TermFilter* filter, Visitor visit_term);
 
-  std::vector<OrderedPair> pairs_;
+  // Per token that is a word or starts a phrase, after one that is neither.
+  std::vector<uint64_t> word_labels_;
+  std::vector<uint64_t> word_stem_keys_;
+  std::vector<uint64_t> pair_keys_;
   std::vector<uint32_t> slot_indexes_;
   std::vector<uint32_t> pair_indexes_;
   std::vector<TermKey> keys_;
   std::vector<TermKey> sorted_keys_;
-  std::vector<WeightedTerm> weighted_terms_;
+  std::vector<uint64_t> term_priorities_;
   std::vector<QueryTerm> query_terms_;
 };
 

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <type_traits>
 #include <vector>
 
 #include "embedding/text/vocabulary.h"
@@ -22,8 +23,11 @@ inline constexpr TermKey kFirstHashedTermKey = get_pair_term_key(kMaxRowCount);
 inline constexpr TermKey kTermKeyLimit = TermKey{1} << 31;
 inline constexpr uint32_t kMaxPairTermCount = kMaxRowCount - 1;
 
-constexpr uint64_t compute_ordered_pair_key(uint64_t first_stem_key, uint64_t second_stem_key) {
-  return 3 * first_stem_key + second_stem_key;
+// Key is uint64_t or a vector of it.
+template <typename Key>
+[[gnu::always_inline]] constexpr Key compute_ordered_pair_key(Key first_stem_key,
+                                                              std::type_identity_t<Key> second_stem_key) {
+  return first_stem_key + first_stem_key + first_stem_key + second_stem_key;
 }
 
 using TermWeight = uint16_t;

@@ -51,8 +51,8 @@ EmbeddedTexts embed_texts(const ModelParameters& parameters, std::span<const std
     Pipeline(parameters, get_fastest_embedding_kernel())
         .embed_exact(texts.subspan(first, count), std::span(embedded.codes).subspan(first, count), nullptr,
                      [&](const TextFeatures& text) {
-                       const std::span<const Token> tokens = text.analysis.tokens;
-                       *share++ = static_cast<double>(std::ranges::count_if(tokens, &Token::is_unspaced)) /
+                       const TokenColumns& tokens = text.analysis.tokens;
+                       *share++ = static_cast<double>(tokens.unspaced_count) /
                                   static_cast<double>(std::max<size_t>(tokens.size(), 1));
                      });
   });

@@ -43,10 +43,10 @@ std::vector<CountedPair> count_pairs(const TokenizerSettings& tokenizer, uint32_
     FeatureExtractor features;
     TermExtractor terms;
     for (uint32_t index = 0; index < texts.size(); ++index) {
-      for (const OrderedPair& pair :
+      for (const uint64_t key :
            terms.list_ordered_pairs(features.analyze_text(tokenizer, texts[index]), skipped_word_count)) {
         // The dictionary compares only these bits.
-        if (const uint64_t short_key = pair.key >> 32; owns_key(short_key)) {
+        if (const uint64_t short_key = key >> 32; owns_key(short_key)) {
           counter.add(short_key, index);
         }
       }

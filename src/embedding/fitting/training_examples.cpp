@@ -42,7 +42,7 @@ std::vector<RowOccurrence> list_occurrences(const TextAnalysis& analysis, std::s
   for (const WordPair& pair : analysis.pairs) {
     add_next_row(positions[pair.first_token], positions[pair.last_token]);
   }
-  for (const uint32_t index : analysis.stemmed_tokens) {
+  for (const size_t index : analysis.stemmed_tokens) {
     add_next_row(positions[index], positions[index]);
   }
   return occurrences;
@@ -55,7 +55,8 @@ TrainingPassage encode_passage(const TokenizerSettings& settings, std::string_vi
   std::vector<uint32_t> positions;
   uint32_t sentence_begin = 0;
   bool has_content_word = false;
-  for (const Token& token : analysis.tokens) {
+  for (size_t index = 0; index < analysis.tokens.size(); ++index) {
+    const Token token = analysis.tokens[index];
     if ((token.flags & Token::kStartsSentence) != 0) {
       if (has_content_word && passage.position_count - sentence_begin <= kMaxHeadingLength) {
         passage.headings.push_back({sentence_begin, passage.position_count});

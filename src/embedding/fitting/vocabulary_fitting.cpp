@@ -144,9 +144,10 @@ void offer_word_pairs(const TokenizerSettings& settings, std::span<const std::st
   count_in_parallel([&](auto owns_key) {
     FeatureExtractor extractor;
     for (uint32_t index = 0; index < texts.size(); ++index) {
-      for (const WordPair& pair : extractor.analyze_text(settings, texts[index]).pairs) {
-        if (owns_key(pair.key)) {
-          counter.add(pair.key, index);
+      const TextAnalysis analysis = extractor.analyze_text(settings, texts[index]);
+      for (const WordPair& pair : analysis.pairs) {
+        if (const uint64_t key = analysis.compute_key(pair); owns_key(key)) {
+          counter.add(key, index);
         }
       }
     }
@@ -164,9 +165,10 @@ std::shared_ptr<const Vocabulary> create_vocabulary(std::span<const Term> terms,
 }
 
 // Two spaces keep single letters and digits from being joined again.
-std::string join_parts(const FeatureExtractor& extractor, std::span<const Token> tokens) {
+std::string join_parts(const FeatureExtractor& extractor, const TokenColumns& tokens, size_t first_index) {
   std::string parts;
-  for (size_t index = 0; index < tokens.size() && (tokens[index].flags & Token::kPart) != 0; ++index) {
+  for (size_t index = first_index; index < tokens.size() && (tokens[index].flags & Token::kPart) != 0;
+       ++index) {
     parts.append(extractor.get_spelling(tokens[index])).append("  ");
   }
   return parts;
@@ -191,7 +193,7 @@ void spell_terms(const TokenizerSettings& settings, const TokenCounts& counts, s
   };
   const TextAnalysis analysis = extractor.analyze_text(settings, text);
   for (size_t index = 0; index < analysis.tokens.size(); ++index) {
-    const Token& token = analysis.tokens[index];
+    const Token token = analysis.tokens[index];
     const std::string_view spelling = extractor.get_spelling(token);
     set_spelling(token.key, token.stem_key, [&] { return spelling; });
     set_spelling(token.stem_key, token.stem_key,
@@ -199,11 +201,12 @@ void spell_terms(const TokenizerSettings& settings, const TokenCounts& counts, s
     const uint32_t row = vocabulary.find_row(token.key);
     if ((token.flags & Token::kCompound) != 0 && row != Vocabulary::kNoRow && terms[row].parts.empty() &&
         has_share(counts.compounds.get_count(token.key), terms[row].passage_count, kMinCompoundShare)) {
-      terms[row].parts = join_parts(extractor, analysis.tokens.subspan(index + 1));
+      terms[row].parts = join_parts(extractor, analysis.tokens, index + 1);
     }
   }
   for (const WordPair& pair : analysis.pairs) {
-    set_spelling(pair.key, pair.key, [&] {
+    const uint64_t key = analysis.compute_key(pair);
+    set_spelling(key, key, [&] {
       return fmt::format("{} {}", extractor.get_spelling(analysis.tokens[pair.first_token]),
                          extractor.get_spelling(analysis.tokens[pair.last_token]));
     });

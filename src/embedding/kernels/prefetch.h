@@ -16,6 +16,7 @@ inline void prefetch_into_level_2(const void* address) {
 
 inline void prefetch_bytes(const void* address, size_t byte_count) {
   constexpr size_t kCacheLineBytes = 64;
+#pragma GCC unroll 4
   for (size_t offset = 0; offset < byte_count; offset += kCacheLineBytes) {
     prefetch_cache_line(static_cast<const char*>(address) + offset);
   }

@@ -55,6 +55,22 @@ inline void add_dot_products(const Int16Register<16>& values, int32_t factors, I
   sums = result;
 }
 
+// Transposes four registers of bytes. Each lane of the result has the byte at one offset of all four, and
+// the 16 bytes at offset 16 * n of rows[i] afterwards have the offsets from 16 * n + 4 * i on.
+[[gnu::target("avx512bw")]] inline void interleave_rows(Int32Register<64> (&rows)[4]) {
+  const auto get_row = [&](size_t index) -> const __m512i& {
+    return reinterpret_cast<const __m512i&>(rows[index]);
+  };
+  const __m512i low[2] = {_mm512_unpacklo_epi8(get_row(0), get_row(1)),
+                          _mm512_unpacklo_epi8(get_row(2), get_row(3))};
+  const __m512i high[2] = {_mm512_unpackhi_epi8(get_row(0), get_row(1)),
+                           _mm512_unpackhi_epi8(get_row(2), get_row(3))};
+  rows[0] = reinterpret_cast<Int32Register<64>>(_mm512_unpacklo_epi16(low[0], low[1]));
+  rows[1] = reinterpret_cast<Int32Register<64>>(_mm512_unpackhi_epi16(low[0], low[1]));
+  rows[2] = reinterpret_cast<Int32Register<64>>(_mm512_unpacklo_epi16(high[0], high[1]));
+  rows[3] = reinterpret_cast<Int32Register<64>>(_mm512_unpackhi_epi16(high[0], high[1]));
+}
+
 // Each adds 1 to the lanes of counts in which values exceeds limit.
 inline void count_greater(const Int32Register<16>& values, int32_t limit, Int32Register<16>& counts) {
   counts -= values > limit;

@@ -11,6 +11,9 @@ namespace driftless {
 // A sum of this many rows fits in SplitSum.
 inline constexpr size_t kMaxSummedRowCount =
     (INT32_MAX - (1 << 15)) / (128 * kMaxRowWeight * kMaxFrequencyWeight);
+// The number of rows in a sum is a multiple of this.
+inline constexpr size_t kRowGroupSize = 4;
+static_assert(kMaxSummedRowCount % kRowGroupSize == 0);
 
 // Component i is 65,536 * halves[1][i] + halves[0][i]. The processor multiplies 16-bit integers fastest.
 struct SplitSum {
@@ -39,7 +42,7 @@ void store_split_sums(const Int32Register<Bytes>& even_sums, const Int32Register
   }
 }
 
-// Sets sum to the sum of coefficients[i] * table.rows[rows[i]]. rows.size() must be even, and at most
+// Sets sum to the sum of coefficients[i] * table.rows[rows[i]]. rows.size() must be at most
 // kMaxSummedRowCount. One multiplication covers a component of two rows.
 template <size_t Bytes>
 void sum_weighted_rows(const WeightTable& table, std::span<const uint32_t> rows, const int16_t* coefficients,
@@ -68,6 +71,47 @@ void sum_weighted_rows(const WeightTable& table, std::span<const uint32_t> rows,
       store_split_sums<Bytes>(even_sums[index], odd_sums[index], column + index / 2 * Bytes + index % 2 * 8,
                               sum);
     }
+  }
+}
+
+// With byte products, one multiplication covers a component of four rows and a byte of their coefficients.
+template <>
+[[gnu::target("avx512bw,avx512vnni,bmi2")]] inline void sum_weighted_rows<64>(const WeightTable& table,
+                                                                              std::span<const uint32_t> rows,
+                                                                              const int16_t* coefficients,
+                                                                              SplitSum& sum) {
+  using Entries = Int32Register<64>;
+  constexpr size_t kRegisterCount = kDimensionCount / 64 * kRowGroupSize;
+  Entries low_sums[kRegisterCount] = {};
+  Entries high_sums[kRegisterCount] = {};
+  for (size_t first = 0; first < rows.size(); first += kRowGroupSize) {
+    uint64_t factors = 0;
+    std::memcpy(&factors, &coefficients[first], sizeof(factors));
+    const auto low_factors = static_cast<int32_t>(_pext_u64(factors, 0x00FF00FF00FF00FF));
+    const auto high_factors = static_cast<int32_t>(_pext_u64(factors, 0xFF00FF00FF00FF00));
+#pragma GCC unroll 2
+    for (size_t half = 0; half < kDimensionCount / 64; ++half) {
+      Entries entries[kRowGroupSize];
+#pragma GCC unroll 4
+      for (size_t index = 0; index < kRowGroupSize; ++index) {
+        entries[index] = reinterpret_cast<const Entries*>(table.rows[rows[first + index]].data())[half];
+      }
+      interleave_rows(entries);
+#pragma GCC unroll 4
+      for (size_t index = 0; index < kRowGroupSize; ++index) {
+        add_byte_products(entries[index], low_factors, low_sums[half * kRowGroupSize + index]);
+        add_byte_products(entries[index], high_factors, high_sums[half * kRowGroupSize + index]);
+      }
+    }
+  }
+#pragma GCC unroll 4
+  for (size_t index = 0; index < kRegisterCount; index += 2) {
+    const Entries first = low_sums[index] + (high_sums[index] << 8);
+    const Entries second = low_sums[index + 1] + (high_sums[index + 1] << 8);
+    store_split_sums<64>(
+        __builtin_shufflevector(first, second, 0, 2, 16, 18, 4, 6, 20, 22, 8, 10, 24, 26, 12, 14, 28, 30),
+        __builtin_shufflevector(first, second, 1, 3, 17, 19, 5, 7, 21, 23, 9, 11, 25, 27, 13, 15, 29, 31),
+        index / kRowGroupSize * 64 + index % kRowGroupSize * 4, sum);
   }
 }
 

@@ -3,7 +3,7 @@
 #include <utility>
 
 #include "common/hash.h"
-#include "embedding/kernels/kernel_dispatch.h"
+#include "embedding/kernels/lanes.h"
 #include "embedding/kernels/prefetch.h"
 #include "embedding/split_mix.h"
 
@@ -21,36 +21,37 @@ void FeatureExtractor::look_up_tokens(const TokenizerSettings& settings, std::st
   settings_ = &settings;
   text_ = text;
   kernel_ = kernel;
-  tokens_ = tokenizer_.split_text(settings, text, kernel, on_tokenizer_stage);
+  tokens_ = tokenizer_.split_into_columns(settings, text, kernel, on_tokenizer_stage);
   uint32_t* slot_indexes = grow_buffer(slot_indexes_, tokens_.size());
-  run_with_kernel(
-      kernel, [&](auto /*register_size*/) { settings.vocabulary->prefetch_slots(tokens_, slot_indexes); });
+  run_with_kernel(kernel, [&](auto /*register_size*/) {
+    settings.vocabulary->prefetch_slots({tokens_.keys, tokens_.size()}, slot_indexes);
+  });
 }
 
 void FeatureExtractor::look_up_pairs() {
   const Vocabulary& vocabulary = *settings_->vocabulary;
-  grow_buffer(rows_, 3 * tokens_.size() + 1);
-  vocabulary.read_rows(tokens_, slot_indexes_.data(), rows_.data());
-  classifier_.classify_tokens(vocabulary, tokens_, rows_.data());
+  grow_buffer(rows_, 3 * tokens_.size() + 1 + kMaxLaneCount);
+  vocabulary.read_rows({tokens_.keys, tokens_.size()}, slot_indexes_.data(), rows_.data());
+  classifier_.classify_tokens(vocabulary, tokens_, rows_.data(), kernel_);
   run_with_kernel(kernel_, [&](auto /*register_size*/) {
-    vocabulary.prefetch_slots(classifier_.get_pairs(), slot_indexes_.data());
+    vocabulary.prefetch_slots(classifier_.get_pair_keys(), slot_indexes_.data());
   });
 }
 
 TextAnalysis FeatureExtractor::finish_analysis() {
   const Vocabulary& vocabulary = *settings_->vocabulary;
-  const std::span<const Token> tokens = tokens_;
+  const TokenColumns tokens = tokens_;
   const std::span<const WordPair> pairs = classifier_.get_pairs();
-  const std::span<const uint32_t> unknown_tokens = classifier_.get_unknown_tokens();
+  const std::span<const uint64_t> unknown_tokens = classifier_.get_unknown_tokens();
   uint32_t* rows = rows_.data();
-  vocabulary.read_rows(pairs, slot_indexes_.data(), rows + tokens.size());
-  for (const uint32_t index : unknown_tokens) {
+  vocabulary.read_rows(classifier_.get_pair_keys(), slot_indexes_.data(), rows + tokens.size());
+  for (const size_t index : unknown_tokens) {
     rows[index] = vocabulary.get_hashed_word_row(tokens[index].key);
   }
-  const std::span<const uint32_t> stemmed_tokens =
+  const std::span<const uint64_t> stemmed_tokens =
       unknown_tokens.first(settings_->stem_length == 0 ? 0 : unknown_tokens.size());
   uint32_t* next_row = rows + tokens.size() + pairs.size();
-  for (const uint32_t index : stemmed_tokens) {
+  for (const size_t index : stemmed_tokens) {
     const uint64_t key = tokens[index].stem_key;
     // Hashed rows lie between the vocabulary's rows and kNoRow.
     *next_row++ = std::min(vocabulary.find_row(key), vocabulary.get_hashed_stem_row(key));
@@ -58,19 +59,19 @@ TextAnalysis FeatureExtractor::finish_analysis() {
   if (!vocabulary.has_content_terms()) {
     // Counts each compound twice. Otherwise "non-exclusive" would be as near to "exclusive" as to
     // "nonexclusive".
-    for (const uint32_t index : stemmed_tokens) {
+    for (const size_t index : stemmed_tokens) {
       *next_row = rows[index];
       next_row += (tokens[index].flags & Token::kCompound) != 0;
     }
   }
-  if (tokens.empty()) {
+  if (tokens.size() == 0) {
     *next_row++ = vocabulary.get_hashed_word_row(mix_bits(hash_bytes(text_)));
   }
 #pragma GCC unroll 4
   for (const uint32_t row : std::span(rows, next_row)) {
     prefetch_cache_line(&occurrence_counts_[row]);
   }
-  return {tokens, pairs, stemmed_tokens, {rows, next_row}};
+  return {tokens, pairs, stemmed_tokens, {rows, next_row}, classifier_.get_parts_of_known_compounds()};
 }
 
 std::span<const Feature> FeatureExtractor::count_occurrences(std::span<const uint32_t> rows) {
@@ -84,24 +85,36 @@ TextFeatures FeatureExtractor::count_occurrences(const TextAnalysis& analysis) {
           token_feature_count};
 }
 
+// In one loop, the address of each store would depend on a count, and the next count would wait for it.
 size_t FeatureExtractor::add_occurrences(std::span<const uint32_t> rows, size_t feature_count) {
-  Feature* output = grow_buffer(features_, feature_count + rows.size());
+  Feature* features = grow_buffer(features_, feature_count + rows.size() + kMaxLaneCount);
+  uint64_t* occurrences = grow_buffer(occurrences_, rows.size() + kMaxLaneCount);
   uint8_t* counts = occurrence_counts_.data();
   counts[Vocabulary::kNoRow] = kMaxOccurrenceCount;
-#pragma GCC unroll 2
-  for (const uint32_t row : rows) {
+#pragma GCC unroll 4
+  for (size_t index = 0; index < rows.size(); ++index) {
+    const uint32_t row = rows[index];
     const uint32_t count = counts[row];
     counts[row] = count + (count < kMaxOccurrenceCount);
-    output[feature_count].row = row;
-    feature_count += count < 1;
+    occurrences[index] = uint64_t{count} << 32 | row;
   }
-  return feature_count;
+  std::fill_n(occurrences + rows.size(), kMaxLaneCount, uint64_t{kMaxOccurrenceCount} << 32);
+  return run_with_kernel(kernel_, [=]<size_t Bytes>(RegisterSize<Bytes>) {
+    using Operations = LaneOperations<Bytes>;
+    size_t count = feature_count;
+    for (size_t first = 0; first < rows.size(); first += Operations::kLaneCount) {
+      const auto lanes = Operations::load_lanes(occurrences + first);
+      count += store_selected_lanes(lanes, extract_lane_signs(Operations::is_below(lanes, uint64_t{1} << 32)),
+                                    features + count);
+    }
+    return count;
+  });
 }
 
 std::span<const Feature> FeatureExtractor::take_features(size_t feature_count) {
   uint8_t* counts = occurrence_counts_.data();
   const std::span<Feature> features(features_.data(), feature_count);
-#pragma GCC unroll 2
+#pragma GCC unroll 4
   for (Feature& feature : features) {
     feature.occurrence_count = std::exchange(counts[feature.row], 0);
   }

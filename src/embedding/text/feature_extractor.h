@@ -14,13 +14,19 @@ namespace driftless {
 inline constexpr uint32_t kMaxOccurrenceCount = 32;
 
 struct TextAnalysis {
-  std::span<const Token> tokens;
+  TokenColumns tokens;
   std::span<const WordPair> pairs;  // Also those outside the vocabulary.
-  std::span<const uint32_t>
-      stemmed_tokens;  // The indexes of the tokens that also read the row of their stem.
+  // The indexes of the tokens that also read the row of their stem.
+  std::span<const uint64_t> stemmed_tokens;
   // Starts with one row for each element of the three above, in that order. Vocabulary::kNoRow stands for an
   // unknown pair or a part of a known compound. A text without tokens has the hashed row of its bytes.
+  // kMaxLaneCount readable elements follow.
   std::span<const uint32_t> rows;
+  std::span<const uint32_t> known_compound_parts;  // Indexes into the tokens.
+
+  uint64_t compute_key(const WordPair& pair) const {
+    return compute_pair_key(tokens.stem_keys[pair.first_token], tokens.stem_keys[pair.last_token]);
+  }
 };
 
 struct Feature {
@@ -64,8 +70,8 @@ class FeatureExtractor {
 
   const TokenizerSettings* settings_ = nullptr;
   std::string_view text_;
-  EmbeddingKernel kernel_{};
-  std::span<const Token> tokens_;
+  EmbeddingKernel kernel_ = get_fastest_embedding_kernel();
+  TokenColumns tokens_;
 
   Tokenizer tokenizer_;
   TokenClassifier classifier_;
@@ -73,6 +79,7 @@ class FeatureExtractor {
   std::vector<uint32_t> rows_;
   std::vector<uint8_t> occurrence_counts_ =
       std::vector<uint8_t>(kMaxRowCount + 1);  // By row. Zero between calls.
+  std::vector<uint64_t> occurrences_;  // Each is a Feature with the number of its earlier occurrences.
   std::vector<Feature> features_;
 };
 

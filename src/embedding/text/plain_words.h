@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "embedding/kernels/embedding_kernel.h"
+#include "embedding/kernels/lanes.h"
 #include "embedding/text/normalized_text.h"
 #include "embedding/text/token.h"
 
@@ -18,11 +18,29 @@ class PlainWords {
               EmbeddingKernel kernel);
 
   // Copies the tokens of the runs from first_run on, and returns their number. Stops at the first run that is
-  // not a short ASCII word, or to which a rule of word_rules.h may apply.
-  size_t copy_tokens(size_t first_run, Token* output) const;
+  // not a short ASCII word, or to which a rule of word_rules.h may apply. The outputs are those of
+  // TokenColumns, and up to kMaxLaneCount further elements of each are overwritten.
+  template <size_t Bytes>
+  size_t copy_tokens(size_t first_run, uint64_t* keys, uint64_t* stem_keys, uint64_t* descriptors) const {
+    using Operations = LaneOperations<Bytes>;
+    const uint64_t* run_keys = &keys_[first_run];
+    const uint64_t* run_stem_keys = &stem_keys_[first_run];
+    const uint64_t* run_descriptors = &descriptors_[first_run];
+    for (size_t index = 0;; index += Operations::kLaneCount) {
+      const auto descriptor = Operations::load_lanes(run_descriptors + index);
+      std::memcpy(keys + index, run_keys + index, Bytes);
+      std::memcpy(stem_keys + index, run_stem_keys + index, Bytes);
+      std::memcpy(descriptors + index, &descriptor, Bytes);
+      if (const uint32_t stop_mask = extract_lane_signs(Operations::is_equal(descriptor, 0))) {
+        return index + std::countr_zero(stop_mask);
+      }
+    }
+  }
 
  private:
   void load_runs(const NormalizedText& text);
+  template <size_t Bytes>
+  void read_separators(std::span<const uint32_t> boundaries, uint64_t max_number_size);
   template <size_t Bytes>
   void compute_tokens(std::span<const uint32_t> boundaries, uint32_t max_word_length, uint32_t stem_length);
   void hash_long_runs(const NormalizedText& text);
@@ -36,7 +54,7 @@ class PlainWords {
   std::vector<uint64_t> contexts_;
   std::vector<uint64_t> keys_;
   std::vector<uint64_t> stem_keys_;
-  std::vector<uint64_t> descriptors_;  // The other fields of Token, or zero where copy_tokens stops.
+  std::vector<uint64_t> descriptors_;  // Zero where copy_tokens stops.
 };
 
 }  // namespace driftless

@@ -45,8 +45,8 @@ uint64_t compute_token_key(std::string_view spelling) {
   return mix_bits(bits);
 }
 
-std::span<const Token> Tokenizer::split_text(const TokenizerSettings& settings, std::string_view text,
-                                             EmbeddingKernel kernel, StageCallback on_stage) {
+TokenColumns Tokenizer::split_into_columns(const TokenizerSettings& settings, std::string_view text,
+                                           EmbeddingKernel kernel, StageCallback on_stage) {
   settings_ = &settings;
   on_stage();
   normalized_.assign(*settings.characters, settings.folds_ascii_case, text, kernel);
@@ -54,16 +54,41 @@ std::span<const Token> Tokenizer::split_text(const TokenizerSettings& settings, 
   plain_words_.assign(normalized_, settings.max_word_length, settings.stem_length, kernel);
   on_stage();
   const std::span<const uint32_t> boundaries = normalized_.get_run_boundaries();
-  grow_buffer(tokens_, boundaries.size() + 1);  // A run adds at most two tokens.
+  for (std::vector<uint64_t>* column : {&keys_, &stem_keys_, &descriptors_}) {
+    grow_buffer(*column, boundaries.size() + 1 + kMaxLaneCount);  // A run adds at most two tokens.
+  }
   token_count_ = 0;
+  unspaced_count_ = 0;
+  compound_indexes_.clear();
   rewritten_.clear();
   pending_flags_ = Token::kStartsPhrase | Token::kStartsSentence;
   const uint32_t* runs_end = boundaries.data() + boundaries.size();
-  for (const uint32_t* run = boundaries.data(); (run = append_plain_words(run)) != runs_end;) {
-    const bool is_unspaced = normalized_.get_bytes()[run[1]] == kUnspacedEnd;
-    run = is_unspaced ? append_unspaced_character(run) : append_joined_words(run);
+  run_with_kernel(kernel, [&]<size_t Bytes>(RegisterSize<Bytes>) {
+    for (const uint32_t* run = boundaries.data(); (run = append_plain_words<Bytes>(run)) != runs_end;) {
+      const bool is_unspaced = normalized_.get_bytes()[run[1]] == kUnspacedEnd;
+      run = is_unspaced ? append_unspaced_character(run) : append_joined_words(run);
+    }
+  });
+  return {keys_.data(), stem_keys_.data(), descriptors_.data(),
+          token_count_, compound_indexes_, unspaced_count_};
+}
+
+std::span<const Token> Tokenizer::split_text(const TokenizerSettings& settings, std::string_view text,
+                                             EmbeddingKernel kernel) {
+  const TokenColumns columns = split_into_columns(settings, text, kernel, ignore_stage);
+  Token* tokens = grow_buffer(tokens_, columns.size());
+  for (size_t index = 0; index < columns.size(); ++index) {
+    tokens[index] = columns[index];
   }
-  return {tokens_.data(), token_count_};
+  return {tokens, columns.size()};
+}
+
+void Tokenizer::append_token(const Token& token) {
+  keys_[token_count_] = token.key;
+  stem_keys_[token_count_] = token.stem_key;
+  descriptors_[token_count_++] = token.spelling_offset |
+                                 uint64_t{token.spelling_size} << kDescriptorSizeShift |
+                                 uint64_t{token.flags} << kDescriptorFlagsShift;
 }
 
 std::string_view Tokenizer::get_spelling(const Token& token) const {
@@ -72,11 +97,13 @@ std::string_view Tokenizer::get_spelling(const Token& token) const {
   return {bytes + (token.spelling_offset & ~kRewrittenBit), token.spelling_size};
 }
 
+template <size_t Bytes>
 const uint32_t* Tokenizer::append_plain_words(const uint32_t* run) {
-  const size_t count =
-      plain_words_.copy_tokens((run - normalized_.get_run_boundaries().data()) / 2, &tokens_[token_count_]);
+  const size_t count = plain_words_.copy_tokens<Bytes>((run - normalized_.get_run_boundaries().data()) / 2,
+                                                       &keys_[token_count_], &stem_keys_[token_count_],
+                                                       &descriptors_[token_count_]);
   if (count != 0) {
-    tokens_[token_count_].flags |= pending_flags_;
+    descriptors_[token_count_] |= uint64_t{pending_flags_} << kDescriptorFlagsShift;
     token_count_ += count;
     run += 2 * count;
     pending_flags_ = get_separator_flags(normalized_.get_bytes()[run[-1]]);
@@ -89,16 +116,18 @@ const uint32_t* Tokenizer::append_unspaced_character(const uint32_t* run) {
   const auto load_character = [&](const uint32_t* character_run) {
     return load_uint64(bytes + character_run[0]) & create_prefix_mask(character_run[1] - character_run[0]);
   };
-  const auto append_token = [&](uint64_t bits, uint32_t offset, uint16_t size, uint16_t flags) {
-    tokens_[token_count_++] = {mix_bits(bits), mix_bits(bits), offset, size, flags};
+  const auto append_characters = [&](uint64_t bits, uint32_t offset, uint16_t size, uint16_t flags) {
+    append_token({mix_bits(bits), mix_bits(bits), offset, size, flags});
+    ++unspaced_count_;
   };
   const uint32_t size = run[1] - run[0];
-  append_token(load_character(run), run[0], size, pending_flags_ | Token::kStartsPhrase | Token::kUnspaced);
+  append_characters(load_character(run), run[0], size,
+                    pending_flags_ | Token::kStartsPhrase | Token::kUnspaced);
   if (bytes[run[0] - 2] == kUnspacedEnd) {
     const uint32_t first_size = run[-1] - run[-2];
     const uint64_t bits = load_character(run - 2) | load_character(run) << (8 * first_size);
-    append_token(bits, rewritten_.size() | kRewrittenBit, first_size + size,
-                 Token::kStartsPhrase | Token::kBigram);
+    append_characters(bits, rewritten_.size() | kRewrittenBit, first_size + size,
+                      Token::kStartsPhrase | Token::kBigram);
     rewritten_.append(reinterpret_cast<const char*>(&bits), sizeof(bits));
   }
   pending_flags_ = Token::kStartsPhrase | get_separator_flags(bytes[run[1] + 1]);
@@ -108,7 +137,7 @@ const uint32_t* Tokenizer::append_unspaced_character(const uint32_t* run) {
 const uint32_t* Tokenizer::append_joined_words(const uint32_t* run) {
   const char* bytes = normalized_.get_bytes();
   const char* end = bytes + run[1];
-  const size_t first_index = token_count_;
+  parts_.clear();
   const uint16_t flags = pending_flags_ | get_separator_flags(bytes[run[0] - 1]);
   for (const char* begin = bytes + run[0]; begin != nullptr;) {
     const size_t offset = rewritten_.size();
@@ -119,9 +148,9 @@ const uint32_t* Tokenizer::append_joined_words(const uint32_t* run) {
       rewritten_.append(begin, end - begin);
       begin = nullptr;
     }
-    tokens_[token_count_++] = create_token(offset, 0);
+    parts_.push_back(create_token(offset, 0));
   }
-  const std::span<Token> parts(&tokens_[first_index], token_count_ - first_index);
+  const std::span<Token> parts = parts_;
   parts.front().flags = flags;
   if (parts.size() > 1) {
     const size_t offset = rewritten_.size();
@@ -135,8 +164,11 @@ const uint32_t* Tokenizer::append_joined_words(const uint32_t* run) {
       rewritten_.append(rewritten_, part_begin, part_end - part_begin);
       part.flags |= Token::kPart;
     }
-    std::copy_backward(parts.begin(), parts.end(), tokens_.data() + ++token_count_);
-    parts.front() = create_token(offset, flags | Token::kCompound);
+    compound_indexes_.push_back(token_count_);
+    append_token(create_token(offset, flags | Token::kCompound));
+  }
+  for (const Token& part : parts) {
+    append_token(part);
   }
   pending_flags_ = get_separator_flags(*end);
   while (bytes + run[1] != end) {

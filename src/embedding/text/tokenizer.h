@@ -42,24 +42,27 @@ uint64_t compute_token_key(std::string_view spelling);
 using StageCallback = absl::FunctionRef<void()>;
 inline void ignore_stage() {}
 
-// Reuses its buffers, so each result is valid until the next call of split_text.
+// Reuses its buffers, so each result is valid until the next text is split.
 class Tokenizer {
  public:
   static constexpr size_t kStageCount = 3;
 
+  TokenColumns split_into_columns(const TokenizerSettings& settings, std::string_view text,
+                                  EmbeddingKernel kernel, StageCallback on_stage);
   std::span<const Token> split_text(const TokenizerSettings& settings, std::string_view text,
-                                    EmbeddingKernel kernel = get_fastest_embedding_kernel(),
-                                    StageCallback on_stage = ignore_stage);
+                                    EmbeddingKernel kernel = get_fastest_embedding_kernel());
 
   // Incomplete for a token of 64 KiB or more.
   std::string_view get_spelling(const Token& token) const;
 
  private:
   // Each takes and returns a pointer into the run boundaries, and consumes the runs between the two.
+  template <size_t Bytes>
   const uint32_t* append_plain_words(const uint32_t* run);
   const uint32_t* append_unspaced_character(const uint32_t* run);
   const uint32_t* append_joined_words(const uint32_t* run);
 
+  void append_token(const Token& token);
   // Returns the token that is spelled by rewritten_ from offset to its end.
   Token create_token(size_t offset, uint16_t flags) const;
 
@@ -68,8 +71,15 @@ class Tokenizer {
   PlainWords plain_words_;
   // The spellings of all tokens but plain words.
   std::string rewritten_;
-  std::vector<Token> tokens_;
+  // The fields of TokenColumns.
+  std::vector<uint64_t> keys_;
+  std::vector<uint64_t> stem_keys_;
+  std::vector<uint64_t> descriptors_;
   size_t token_count_ = 0;
+  std::vector<uint32_t> compound_indexes_;
+  size_t unspaced_count_ = 0;
+  std::vector<Token> parts_;   // Of the current compound.
+  std::vector<Token> tokens_;  // The result of split_text.
   // The flags that the separator after the last token gives to the next.
   uint16_t pending_flags_ = 0;
 };

@@ -42,32 +42,49 @@ class Vocabulary {
   uint32_t find_row(uint64_t key) const { return match_slot(slots_[find_slot_index(key)], key); }
 
   // The two halves of find_row for many keys. The first starts to fetch the slots from memory.
-  template <typename Term>
-  void prefetch_slots(std::span<const Term> terms, uint32_t* __restrict slot_indexes) const {
-    for (size_t index = 0; index < terms.size(); ++index) {
-      slot_indexes[index] = find_slot_index(terms[index].key);
+  void prefetch_slots(std::span<const uint64_t> keys, uint32_t* __restrict slot_indexes) const {
+#pragma GCC unroll 4
+    for (size_t index = 0; index < keys.size(); ++index) {
+      slot_indexes[index] = find_slot_index(keys[index]);
       prefetch_cache_line(&slots_[slot_indexes[index]]);
     }
   }
-  template <typename Term>
-  void read_rows(std::span<const Term> terms, const uint32_t* slot_indexes, uint32_t* __restrict rows) const {
-    for (size_t index = 0; index < terms.size(); ++index) {
-      rows[index] = match_slot(slots_[slot_indexes[index]], terms[index].key);
+  void read_rows(std::span<const uint64_t> keys, const uint32_t* slot_indexes,
+                 uint32_t* __restrict rows) const {
+#pragma GCC unroll 4
+    for (size_t index = 0; index < keys.size(); ++index) {
+      rows[index] = match_slot(slots_[slot_indexes[index]], keys[index]);
     }
   }
 
   // The two differ also for equal keys, so that two words rarely share both of their hashed rows.
-  uint32_t get_hashed_word_row(uint64_t key) const { return get_hashed_row(key >> 48); }
-  uint32_t get_hashed_stem_row(uint64_t key) const { return get_hashed_row(key >> 32); }
+  uint32_t get_hashed_word_row(uint64_t key) const {
+    return get_hashed_row(key >> 48);
+  }
+  uint32_t get_hashed_stem_row(uint64_t key) const {
+    return get_hashed_row(key >> 32);
+  }
 
   // With kShortKeyMask, the other bits are zero.
-  const std::vector<uint64_t>& get_keys() const { return keys_; }
-  uint32_t get_stop_word_count() const { return stop_word_count_; }
-  uint32_t get_hashed_row_count() const { return hashed_row_count_; }
-  uint32_t get_row_count() const { return keys_.size() + hashed_row_count_; }
+  const std::vector<uint64_t>& get_keys() const {
+    return keys_;
+  }
+  uint32_t get_stop_word_count() const {
+    return stop_word_count_;
+  }
+  uint32_t get_hashed_row_count() const {
+    return hashed_row_count_;
+  }
+  uint32_t get_row_count() const {
+    return keys_.size() + hashed_row_count_;
+  }
   // False for format 1 and for an unfitted model.
-  bool has_content_terms() const { return keys_.size() > stop_word_count_; }
-  uint64_t get_checksum() const { return checksum_; }
+  bool has_content_terms() const {
+    return keys_.size() > stop_word_count_;
+  }
+  uint64_t get_checksum() const {
+    return checksum_;
+  }
 
  private:
   static constexpr std::array<uint64_t, 256> kMultipliers = [] {
@@ -81,7 +98,9 @@ class Vocabulary {
   Vocabulary(std::vector<uint64_t> keys, uint32_t stop_word_count, uint32_t hashed_row_count,
              uint64_t key_mask);
 
-  uint32_t get_hashed_row(uint16_t hash) const { return keys_.size() + (hash * hashed_row_count_ >> 16); }
+  uint32_t get_hashed_row(uint16_t hash) const {
+    return keys_.size() + (hash * hashed_row_count_ >> 16);
+  }
   size_t compute_slot_index(uint64_t key, uint8_t multiplier) const {
     return (key & key_mask_) * kMultipliers[multiplier] >> slot_shift_;
   }
