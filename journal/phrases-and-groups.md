@@ -32,6 +32,27 @@ The words are the tokenizer's runs under a built-in character table, because a p
 random phrases over 800,000 passages were compared with a regular expression in Python. The counts differed once, by 8 in 654,786 for
 `and`. The likely cause is the soft hyphen, which joins words here and separates them there.
 
+### Names of frequent words
+
+Counting such a name takes up to 0.4 s at 5 million passages. The cause is the number of candidates. Among 381 company names and 600,000
+passages, the median name had 35 candidates. The worst were `Sub II` with 45,447 (2,928 matches), `Merger Sub` with 39,608 (37,917) and
+`FOR Services` with 31,280 (730), at 38 to 45 ms on two threads of a loaded machine. In a profile, decompression took 35% of that time,
+normalizing and matching 19%, and no other function over 4%. Only positions in the postings would avoid the reads, so nothing was changed.
+
+### 400 or 429
+
+A request that ran out of time got a 400 if the node had read at least one text per 20 us, and otherwise a 429. A sweep of `timeout_ms` at
+600,000 passages showed 429 without any other request in two cases: the gateway's deadline passed before the refusal arrived (up to 30 ms),
+or the time ran out in the probes (up to 150 ms, with k = 300). By the same rule, a slow node answered 429 even if an idle one could not finish.
+
+| Option | Result |
+|---|---|
+| Also answer 400 if the texts exceed what an idle node reads, at 2 us per text and core | Chosen. It does not depend on load. |
+| Count a probed row as 24 reads | Not built. Probes wait for other expensive searches, so load alone would cause a 400, which clients do not repeat. |
+| Always answer 429 | Not built. Other replicas and the client would repeat a request that cannot succeed. |
+
+The first two cases remain a 429, like any search that exceeds its timeout, and the manual now says so.
+
 ## Groups
 
 Nodes send the values' keys themselves, not hashes or each shard's top groups, so the counts are exact. A key does not keep the spelling of

@@ -16,8 +16,6 @@ constexpr size_t kRoundRowsPerCore = 8 * kMaxBatchRowCount;
 // A pick passes over the index, which costs about as much as reading this many texts.
 constexpr size_t kReadsPerPick = 2048;
 
-// A node that takes longer than this for each text is busy with other work.
-constexpr Duration kMaxReadTime = std::chrono::microseconds(20);
 // The reading rate predicts the total time once it has been measured for this share of the budget.
 constexpr int kBudgetPerRateMeasurement = 4;
 
@@ -64,7 +62,7 @@ Result<std::vector<TermKeys>> list_candidate_terms(DriftService& drift, SpaceId 
 Result<TextSelection> TextSelection::create(TextWorkers& workers, std::vector<SelectedShard> shards,
                                             std::string_view filter, TextBudget budget) {
   TextSelection selection(workers, std::move(shards), std::move(budget));
-  DRIFTLESS_RETURN_IF_ERROR(selection.check_budget(Duration::zero()));
+  DRIFTLESS_RETURN_IF_ERROR(selection.check_budget());
   selection.conditions_ = detach_text_conditions(filter);
   const Result<Filter> metadata_filter = parse_filter_text(filter);
   DRIFTLESS_RETURN_IF_ERROR(metadata_filter);
@@ -178,14 +176,16 @@ Status TextSelection::read_rows(size_t row_count,
       DRIFTLESS_RETURN_IF_ERROR(read_batches(std::exchange(round, {})));
       const Duration elapsed = Clock::now() - start_time;
       const size_t done_count = read_count_ - first_read_count;
+      const size_t remaining_count = row_count - done_count;
       const bool is_rate_known =
           elapsed > (budget_.deadline - budget_.start_time) / kBudgetPerRateMeasurement;
-      DRIFTLESS_RETURN_IF_ERROR(check_budget(
-          is_rate_known ? Duration(elapsed / done_count * (row_count - done_count)) : Duration::zero()));
+      DRIFTLESS_RETURN_IF_ERROR(
+          check_budget(remaining_count,
+                       is_rate_known ? Duration(elapsed / done_count * remaining_count) : Duration::zero()));
     }
   }
   DRIFTLESS_RETURN_IF_ERROR(read_batches(std::move(round)));
-  return candidate_count_ == 0 ? Status() : check_budget(Duration::zero());
+  return candidate_count_ == 0 ? Status() : check_budget();
 }
 
 Status TextSelection::read_batches(std::vector<Batch> batches) {
@@ -221,7 +221,7 @@ void TextSelection::read_batch(Batch& batch) const {
       });
 }
 
-Status TextSelection::check_budget(Duration remaining_work) const {
+Status TextSelection::check_budget(size_t remaining_count, Duration remaining_work) const {
   if (budget_.is_cancelled && *budget_.is_cancelled) {
     return make_error(ErrorCode::kTimeout, "the request was cancelled");
   }
@@ -229,14 +229,8 @@ Status TextSelection::check_budget(Duration remaining_work) const {
   if (now + remaining_work <= budget_.deadline) {
     return {};
   }
-  if (now - budget_.start_time > kMaxReadTime * read_count_) {
-    return make_error(ErrorCode::kOverloaded, "a node is too busy to evaluate contains and excludes in time");
-  }
-  return make_error(
-      ErrorCode::kInvalidArgument,
-      "contains and excludes would read more texts than a node can within the limit of {} ms: add "
-      "a filter or a rarer word, or raise the timeout_ms of a search",
-      std::chrono::ceil<std::chrono::milliseconds>(budget_.deadline - budget_.start_time).count());
+  return tl::unexpected(
+      make_budget_error(budget_, {read_count_, remaining_count, workers_.get_core_count()}, now));
 }
 
 }  // namespace driftless

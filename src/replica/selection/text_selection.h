@@ -9,6 +9,7 @@
 
 #include "embedding/phrases/text_conditions.h"
 #include "index/selection.h"
+#include "replica/selection/text_budget.h"
 #include "replica/selection/text_workers.h"
 
 namespace driftless {
@@ -18,13 +19,6 @@ using TermKeys = std::vector<TermKey>;
 struct SelectedShard {
   ShardId shard{};
   IndexSnapshotPointer snapshot;
-};
-
-// The time that one request may take.
-struct TextBudget {
-  TimePoint start_time;
-  TimePoint deadline;
-  std::shared_ptr<const std::atomic<bool>> is_cancelled;  // Optional.
 };
 
 // Used on one of the workers' threads. A method that cannot end before the deadline fails with
@@ -72,7 +66,7 @@ class TextSelection {
   Status read_rows(size_t row_count, absl::FunctionRef<std::vector<uint32_t>(size_t)> list_rows);
   Status read_batches(std::vector<Batch> batches);
   void read_batch(Batch& batch) const;
-  Status check_budget(Duration remaining_work) const;
+  Status check_budget(size_t remaining_count = 0, Duration remaining_work = {}) const;
 
   TextWorkers& workers_;
   std::vector<SelectedShard> shards_;
