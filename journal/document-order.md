@@ -28,8 +28,8 @@ Only the last was built. The others have a counterexample or a cost that can be 
 
 The queue is one row of shard 0, and holds 8 bytes for each document of a request in progress. A token is the log position of a lock's last
 renewal. An expired lock therefore has a lower token than every live one, and a revocation is a single number that each shard keeps. A new
-holder sends it with the barrier that it needs anyway. A lock is granted in the order of the requests, since an update, which locks all
-documents, would otherwise starve behind a load.
+holder sends it with the barrier that it needs anyway. A lock is granted in the order of the requests, since a lock for many
+documents would otherwise starve behind a load.
 
 The primary stamps lock entries with its monotonic clock, and the timeouts restart with each epoch, so a failover revokes nothing and no
 two clocks are compared.
@@ -62,8 +62,8 @@ alternative, at one binary search for each document and segment.
 | Merge differing values into a list | Safe for `deny`, but widens an `allow`. |
 | **Keep every field that the line does not name, and refuse if the passages disagree on one** | Chosen. |
 
-An update must exclude amendments, or one that read the metadata before the update would write it back afterwards. It cannot know its
-documents in advance, so it locks all of them.
+An update must exclude amendments, or one that read the metadata before the update would write it back afterwards. It first locked all
+documents for that; [filtered-write-locks.md](filtered-write-locks.md) has the successor.
 
 ## Repeated metadata
 

@@ -285,7 +285,7 @@ The median plain write took 0.2 to 2 s, the clients abandon a request after 0.5 
 three writes in sequence. An abandoned request also loses its position in the lock's queue, and a waiting update blocks all later document writes. In
 the repetition, with the same seed and limits, the load fell to 20. Document writes succeeded 4 to 6 times in 10 s while the median plain write
 took 0.16 to 0.34 s, and mostly over 100 times once it took 0.03 s. So a saturated cluster starves document writes whose clients have short timeouts.
-That is not fixed. Letting an update by `document=ID` lock only that document is the first thing to try.
+[filtered-write-locks.md](filtered-write-locks.md) has the fix, and its limit.
 
 The check of `5c69bda` above, with its upgrade to format 3, and the comparison of phrases were repeated on `1364ce9`, and found nothing.
 

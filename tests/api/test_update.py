@@ -145,6 +145,28 @@ def test_concurrent_amendment_keeps_the_wall_that_an_update_sets(cluster):
             check_document(cluster, "moved", clauses, wall=index)
 
 
+def test_update_and_delete_count_each_match_once_across_pages(cluster):
+    """A gateway lists 4,096 matches at a time, and locks 500 documents at a time."""
+    ids = [f"paged#{index}" for index in range(3000)]
+    # These IDs sort between those of the document `paged`.
+    ids += [f"paged#1#{index}" for index in range(9000)] + [f"paged#2-{index}" for index in range(9000)]
+    ids += [f"paged-{index}#{index % 3}" for index in range(1200)]
+    cluster.client.load_passages(
+        [
+            {"id": passage_id, "text": "Clause.", "metadata": {"test": "paged", "is_target": index % 5 != 0}}
+            for index, passage_id in enumerate(ids)
+        ]
+    )
+    match_count, selection = len(ids) * 4 // 5, {"test": "paged", "is_target": True}
+    assert (
+        send_update(cluster, selection, set={"state": "paged"}).expect_json()["updated_count"] == match_count
+    )
+    assert cluster.client.count_passages(selection | {"state": "paged"}) == match_count
+    response = cluster.client.send_request("POST", "/v1/delete", {"filter": {"state": "paged"}})
+    assert response.expect_json()["deleted_count"] == match_count
+    assert set(list_contents(cluster, {"test": "paged"})) == set(ids[::5])
+
+
 def test_update_command(cluster):
     cluster.client.put_passage("command", "Text.", {"test": "command", "state": "draft"})
     arguments = ["update", "--filter", "test=command", "--remove", "state", "--date-order", "dmy"]

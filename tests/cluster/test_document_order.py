@@ -86,6 +86,49 @@ def test_delete_by_filter_waits_for_an_amendment(start_cluster, field):
     assert cluster.client.count_passages() == 0
 
 
+def test_delete_by_filter_spares_a_document_that_an_amendment_moves_out_of_it(start_cluster):
+    cluster = start_cluster()
+    write_documents(cluster, make_document("lease", LONG_CLAUSES[:-1], note="old"))
+    cluster.client.delete_passage("lease#0")  # Its return shows that the amendment has started.
+    with start_long_write(cluster) as write:
+        response = cluster.client.send_request("POST", "/v1/delete", {"filter": {"note": "old"}})
+        assert response.expect_json() == {"deleted_count": 0}
+        assert write.result().expect_json()["errors"] == []
+    assert cluster.client.count_passages() == len(LONG_CLAUSES)
+
+
+@contextlib.contextmanager
+def pause_during_update(cluster):
+    """Yield the future response of gateway 1, which is paused after it has set state=first on a passage."""
+    write_documents(cluster, make_document("a", LONG_CLAUSES, client="acme"), LONG_DOCUMENT)
+    body = {"filter": {"document": {"exists": True}}, "set": {"state": "first"}}
+    with ThreadPoolExecutor() as executor:
+        update = executor.submit(cluster.get_client(1).send_request, "POST", "/v1/update", body)
+        wait_until(lambda: cluster.client.count_passages({"state": "first"}), "an update", interval_s=0)
+        cluster.pause_processes("gateway-1")
+        try:
+            yield update
+        finally:
+            cluster.resume_processes("gateway-1")
+
+
+def test_update_does_not_lock_other_documents(start_cluster):
+    cluster = start_cluster()
+    with pause_during_update(cluster) as update:
+        # A write that waited for the paused gateway would revoke its lock, and so fail the update.
+        assert write_documents(cluster, make_document("0", make_clauses(3)))["errors"] == []
+    assert update.result().expect_json() == {"updated_count": 2 * len(LONG_CLAUSES)}
+
+
+def test_paused_update_writes_nothing_after_the_next_one(start_cluster):
+    cluster = start_cluster()
+    with pause_during_update(cluster) as update:
+        body = {"filter": {"document": {"exists": True}}, "set": {"state": "second"}}
+        cluster.client.send_request("POST", "/v1/update", body).expect_json()
+    assert update.result().status in (200, 503)
+    assert cluster.client.count_passages({"state": "second"}) == 2 * len(LONG_CLAUSES)
+
+
 @pytest.mark.parametrize("is_stored", [False, True], ids=["new_passage", "stored_passage"])
 @pytest.mark.parametrize("metadata", [{}, {"client": "acme"}], ids=["text_edit", "wall"])
 def test_amendment_drops_no_field_that_a_concurrent_put_adds(start_cluster, is_stored, metadata):

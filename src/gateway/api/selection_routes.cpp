@@ -49,9 +49,7 @@ Task<Result<std::string>> serve_delete(const GatewayContext& context, const ApiR
   const Status status = co_await delete_targets(context, request, *selection->targets, deletions);
   deletions.finish_audit();
   if (!status) {
-    co_return make_error(ErrorCode::kUnavailable,
-                         "the delete stopped after {} or more passages, so repeat it: {}",
-                         deletions.get_passage_count(), status.error().message);
+    co_return tl::unexpected(status.error());
   }
   co_return fmt::format(R"({{"deleted_count":{}}})", deletions.get_passage_count());
 }

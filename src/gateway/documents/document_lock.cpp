@@ -55,8 +55,9 @@ struct DocumentLock::State {
   bool is_released = false;
 };
 
-DocumentLock::DocumentLock(const GatewayContext& context, std::span<const std::string> document_ids)
-    : state_(std::make_shared<State>(context)) {
+DocumentLock::DocumentLock(const GatewayContext& context, std::span<const std::string> document_ids,
+                           const DocumentLock* outer_lock)
+    : outer_lock_(outer_lock), state_(std::make_shared<State>(context)) {
   for (const std::string& id : document_ids) {
     state_->id_hashes.push_back(hash_bytes(id));
   }
@@ -67,6 +68,9 @@ Task<Status> DocumentLock::run_locked(const ApiRequest& request, const std::func
   Status status = co_await acquire(request);
   if (status) {
     status = co_await work();
+  }
+  if (status && has_unconfirmed_read_) {
+    status = co_await confirm_reads(request);
   }
   // The release need not precede the reply: the client's next request waits for it in the queue.
   state_->is_released = true;
@@ -86,8 +90,22 @@ Task<Status> DocumentLock::acquire(const ApiRequest& request) {
   co_return co_await visit_shards(state_->context, kMaxConcurrentReadCount, fence_shard);
 }
 
-const proto::FencingToken& DocumentLock::get_fencing_token() const {
-  return state_->fencing_token;
+void DocumentLock::add_fencing_token(proto::WriteBatch& batch) {
+  // The next holder writes only after all shards reject this token, so any shard that accepts it confirms the
+  // reads.
+  has_unconfirmed_read_ = false;
+  // A revocation covers all lower tokens.
+  const bool is_outer_token_lower =
+      outer_lock_ != nullptr && outer_lock_->state_->fencing_token.token() < state_->fencing_token.token();
+  *batch.mutable_fencing_token() = (is_outer_token_lower ? outer_lock_->state_ : state_)->fencing_token;
+}
+
+Task<Status> DocumentLock::confirm_reads(const ApiRequest& request) {
+  const ClientConnection connection = request.http.connection;
+  const Result<bool> is_held = co_await state_->commit_change(proto::DocumentLockChange::RENEW, connection);
+  co_return is_held.and_then([](bool value) -> Status {
+    return value ? Status() : make_error(ErrorCode::kPreconditionFailed, "the document lock has expired");
+  });
 }
 
 Task<Status> DocumentLock::wait_for_grant(const ApiRequest& request) {

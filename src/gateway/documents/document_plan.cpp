@@ -1,13 +1,13 @@
 #include "gateway/documents/document_plan.h"
 
 #include "common/json.h"
+#include "gateway/documents/document_lock.h"
 #include "gateway/documents/splitting/document_splitter.h"
 
 namespace driftless {
 namespace {
 
-// These bound the size of a lock, and how long other writers of its documents wait.
-constexpr size_t kMaxGroupLineCount = 500;
+// Bounds how long other writers of the group's documents wait.
 constexpr size_t kFullGroupBytes = size_t{8} << 20;
 
 Result<PassageLine> parse_document_line(std::string_view text, const DateOrderRules& date_order) {
@@ -26,7 +26,7 @@ Result<DocumentPlan> plan_documents(std::string_view body, const DateOrderRules&
   size_t group_line_count = 0;
   auto errors = collect_line_errors(body, [&](const InputLine& input) {
     return parse_document_line(input.text, date_order).map([&](const PassageLine&) {
-      if (groups.empty() || group_line_count == kMaxGroupLineCount ||
+      if (groups.empty() || group_line_count == kMaxLockedDocumentCount ||
           groups.back().text.size() >= kFullGroupBytes) {
         groups.push_back({input.text, input.number});
         group_line_count = 0;

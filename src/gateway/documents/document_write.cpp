@@ -189,7 +189,7 @@ class GroupWrite {
     }
     for (std::vector<BulkBatch>& batches : plan->batches) {
       for (BulkBatch& batch : batches) {
-        *batch.batch.mutable_fencing_token() = lock_.get_fencing_token();
+        lock_.add_fencing_token(batch.batch);
       }
     }
     state_.has_sent_mutations = true;

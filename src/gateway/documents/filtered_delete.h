@@ -7,8 +7,9 @@
 namespace driftless {
 
 // Deletes each target whose write was acknowledged, failed or abandoned before the call, unless an edit ends
-// its match first. After an error, some targets may be deleted. It holds the lock of the documents that the
-// filter names, or else of all documents, so it removes no part of a concurrent amendment.
+// its match first. A document loses its targets either before or after a concurrent amendment.
+//
+// After kUnavailable, some targets may be deleted. After any other error, none is.
 Task<Status> delete_targets(const GatewayContext& context, const ApiRequest& request,
                             const WriteTargets& targets, ChangeAudit& deletions);
 

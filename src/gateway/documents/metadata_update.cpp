@@ -1,6 +1,6 @@
 #include "gateway/documents/metadata_update.h"
 
-#include "gateway/documents/document_lock.h"
+#include "gateway/documents/target_traversal.h"
 #include "gateway/routing/replica_call.h"
 #include "gateway/selection/passage_fetch.h"
 #include "gateway/selection/shard_selection.h"
@@ -10,6 +10,9 @@ namespace driftless {
 namespace {
 
 using Passages = std::vector<proto::StoredPassage>;
+
+// The ID that updates lock to exclude each other. It is invalid UTF-8, so no document has it.
+constexpr std::string_view kUpdateLockId = "\xff";
 
 struct UpdateBatch {
   proto::WriteBatch batch;
@@ -24,16 +27,16 @@ class MetadataUpdate {
       : context_(context), request_(request), targets_(targets), change_(change), updates_(updates) {}
 
   Task<Status> update_all_targets() {
-    const std::function<Task<Status>()> update = [this]() -> Task<Status> {
-      // The first pass finds a passage whose metadata would exceed the limit, before any has changed.
-      if (change_.can_grow_metadata()) {
-        if (const Status status = co_await visit_all_targets(&MetadataUpdate::check_passages); !status) {
-          co_return status;
-        }
-      }
-      co_return co_await visit_all_targets(&MetadataUpdate::write_passages);
-    };
-    const Status status = co_await lock_.run_locked(request_, update);
+    Status status;
+    // The first pass finds a passage whose metadata would exceed the limit, before any has changed.
+    if (change_.can_grow_metadata()) {
+      const TargetVisitor check_batch =
+          std::bind_front(&MetadataUpdate::visit_stored_targets, this, &MetadataUpdate::check_passages);
+      status = co_await visit_targets_for_read(context_, targets_, check_batch);
+    }
+    if (status) {
+      status = co_await write_all_targets();
+    }
     if (status || (!has_sent_mutations_ && (status.error().code == ErrorCode::kInvalidArgument ||
                                             status.error().code == ErrorCode::kOverloaded))) {
       co_return status;
@@ -44,37 +47,41 @@ class MetadataUpdate {
   }
 
  private:
-  using Pass = Task<Status> (MetadataUpdate::*)(ShardId, Passages, const std::string& condition_filter);
+  using Pass = Task<Status> (MetadataUpdate::*)(const TargetBatch&, Passages);
 
-  Task<Status> visit_all_targets(Pass pass) {
-    const ShardVisitor visit_shard = [&](ShardId shard) -> Task<Status> {
-      const WriteTargets::Visitor visit_batch = [&](std::span<const proto::SelectedPassage> selected,
-                                                    const std::string& condition_filter) {
-        return visit_stored_targets(pass, shard, selected, condition_filter);
-      };
-      co_return co_await targets_.visit_shard_targets(shard, visit_batch);
+  Task<Status> write_all_targets() {
+    const TargetVisitor write_batch =
+        std::bind_front(&MetadataUpdate::visit_stored_targets, this, &MetadataUpdate::write_passages);
+    if (!targets_.get_document_ids().empty()) {
+      co_return co_await visit_targets_for_write(context_, request_, targets_, nullptr, write_batch);
+    }
+    const std::string lock_id(kUpdateLockId);
+    DocumentLock lock(context_, std::span(&lock_id, 1));
+    const std::function<Task<Status>()> write = [&]() -> Task<Status> {
+      const Status status =
+          co_await visit_targets_for_write(context_, request_, targets_, &lock, write_batch);
+      lock.record_read();  // The last listing may have had nothing to write.
+      co_return status;
     };
-    co_return co_await visit_shards(context_, targets_.get_write_concurrency(), visit_shard);
+    co_return co_await lock.run_locked(request_, write);
   }
 
-  Task<Status> visit_stored_targets(Pass pass, ShardId shard,
-                                    std::span<const proto::SelectedPassage> selected,
-                                    const std::string& condition_filter) {
-    std::vector<Version> versions(selected.size());
-    std::ranges::transform(selected, versions.begin(), &proto::SelectedPassage::version);
+  Task<Status> visit_stored_targets(Pass pass, const TargetBatch& batch) {
+    std::vector<Version> versions(batch.passages.size());
+    std::ranges::transform(batch.passages, versions.begin(), &proto::SelectedPassage::version);
     Status status;
     for (std::span<const Version> rest = versions; status && !rest.empty();) {
-      Result<Passages> passages = co_await fetch_leading_passages(context_, shard, rest);
+      Result<Passages> passages = co_await fetch_leading_passages(context_, batch.shard, rest);
       if (!passages) {
         co_return tl::unexpected(passages.error());
       }
       rest = rest.subspan(passages->size());
-      status = co_await (this->*pass)(shard, std::move(*passages), condition_filter);
+      status = co_await (this->*pass)(batch, std::move(*passages));
     }
     co_return status;
   }
 
-  Task<Status> check_passages(ShardId /*shard*/, Passages passages, const std::string& /*condition_filter*/) {
+  Task<Status> check_passages(const TargetBatch& /*batch*/, Passages passages) {
     co_return co_await run_work(&context_.workers, [&]() -> Status {
       for (const proto::StoredPassage& passage : passages) {
         DRIFTLESS_RETURN_IF_ERROR(change_.apply_to(passage));
@@ -83,20 +90,24 @@ class MetadataUpdate {
     });
   }
 
-  Task<Status> write_passages(ShardId shard, Passages passages, const std::string& condition_filter) {
+  Task<Status> write_passages(const TargetBatch& batch, Passages passages) {
     for (const TimePoint deadline = Clock::now() + kWriteTimeout; !passages.empty();) {
       if (Clock::now() > deadline) {
         co_return make_error(ErrorCode::kUnavailable,
                              "other requests kept writing the passage \"{}\" for {} s", passages.front().id(),
                              kWriteTimeout.count());
       }
-      const auto edited_ids = co_await commit_passages(shard, passages);
+      const auto edited_ids = co_await commit_passages(batch, passages);
       if (!edited_ids) {
         co_return tl::unexpected(edited_ids.error());
       }
-      Result<Passages> matches = co_await read_current_matches(shard, *edited_ids, condition_filter);
+      Result<Passages> matches =
+          co_await read_current_matches(batch.shard, *edited_ids, batch.condition_filter);
       if (!matches) {
         co_return tl::unexpected(matches.error());
+      }
+      if (batch.lock != nullptr && !edited_ids->empty()) {
+        batch.lock->record_read();
       }
       passages = std::move(*matches);
     }
@@ -104,7 +115,7 @@ class MetadataUpdate {
   }
 
   // Returns the IDs of the passages that another write has changed since they were read.
-  Task<Result<std::vector<std::string>>> commit_passages(ShardId shard, const Passages& passages) {
+  Task<Result<std::vector<std::string>>> commit_passages(const TargetBatch& batch, const Passages& passages) {
     Result<UpdateBatch> update = co_await run_work(&context_.workers, [&] { return build_batch(passages); });
     if (!update) {
       co_return tl::unexpected(update.error());
@@ -112,9 +123,11 @@ class MetadataUpdate {
     Result<proto::WriteResponse> reply;
     if (!update->written_ids.empty()) {
       has_sent_mutations_ = true;
-      *update->batch.mutable_fencing_token() = lock_.get_fencing_token();
+      if (batch.lock != nullptr) {
+        batch.lock->add_fencing_token(update->batch);
+      }
       const ClientConnection connection = request_.http.connection;
-      reply = co_await commit_to_shard(context_, shard, std::move(update->batch), connection);
+      reply = co_await commit_to_shard(context_, batch.shard, std::move(update->batch), connection);
     }
     co_return reply.and_then(
         [&](const proto::WriteResponse& response) { return record_outcomes(*update, response); });
@@ -191,7 +204,6 @@ class MetadataUpdate {
   const WriteTargets& targets_;
   const MetadataChange& change_;
   ChangeAudit& updates_;
-  DocumentLock lock_{context_, {}};
   bool has_sent_mutations_ = false;
 };
 

@@ -8,8 +8,9 @@
 namespace driftless {
 
 // Rewrites each target with its stored text and its new metadata, on the condition that it still has the
-// version that was read. It holds the lock of all documents, because an amendment that read a document's
-// metadata before the update would write the old values back.
+// version that was read. It locks each document that it changes, because an amendment that read the metadata
+// before the update would write the old values back. Updates whose filters name no document run one at a
+// time.
 //
 // After kUnavailable, some targets may be updated. After any other error, none is.
 Task<Status> update_targets(const GatewayContext& context, const ApiRequest& request,

@@ -43,4 +43,22 @@ Task<Status> visit_document_passages(const GatewayContext& context, ShardId shar
   co_return Status();
 }
 
+std::vector<proto::SelectedPassage> select_matches(const proto::DocumentResponse& page,
+                                                   std::span<const std::string> document_ids,
+                                                   const Filter& filter) {
+  std::vector<bool> is_match;  // By metadata index.
+  for (const std::string& metadata : page.metadata()) {
+    is_match.push_back(filter.matches(extract_attributes(metadata)));
+  }
+  std::vector<proto::SelectedPassage> matches;
+  for (const proto::DocumentPassage& passage : page.passages()) {
+    if (is_match[passage.metadata_index()]) {
+      matches.emplace_back().set_id(
+          format_passage_id({document_ids[passage.document_index()], passage.passage_index()}));
+      matches.back().set_version(passage.version());
+    }
+  }
+  return matches;
+}
+
 }  // namespace driftless

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "gateway/gateway_context.h"
+#include "proto/selection.pb.h"
 #include "proto/write.pb.h"
 
 namespace driftless {
@@ -16,5 +17,10 @@ using DocumentPageVisitor = std::function<Task<Status>(const proto::DocumentResp
 Task<Status> visit_document_passages(const GatewayContext& context, ShardId shard,
                                      std::span<const std::string> document_ids,
                                      const DocumentPageVisitor& visit_page);
+
+// Returns the passages of a page of document_ids that match filter.
+std::vector<proto::SelectedPassage> select_matches(const proto::DocumentResponse& page,
+                                                   std::span<const std::string> document_ids,
+                                                   const Filter& filter);
 
 }  // namespace driftless

@@ -11,9 +11,13 @@ namespace {
 // Most fields occur in every shard, so the first few answer.
 constexpr size_t kConcurrentExistenceReadCount = 8;
 
-// Returns the page with IDs and versions only.
-Task<Result<PassagePage>> select_page(const GatewayContext& context, const std::string& filter,
-                                      const std::string& after_id, uint32_t limit) {
+// Sorting more matches would delay the loop's other requests.
+constexpr size_t kMaxInlineSortCount = 2048;
+
+}  // namespace
+
+Task<Result<PassagePage>> list_passage_ids(const GatewayContext& context, const std::string& filter,
+                                           const std::string& after_id, uint32_t limit) {
   // IDs are hashed to shards, so a shard's share of the page hardly ever exceeds this bound.
   const double mean_count = (limit + 1.0) / context.topology_source.get_shard_count();
   const uint32_t shard_limit = std::min<uint32_t>(limit + 1, mean_count + 6 * std::sqrt(mean_count) + 6);
@@ -30,7 +34,10 @@ Task<Result<PassagePage>> select_page(const GatewayContext& context, const std::
     });
   };
   const Status status = co_await visit_shards(context, kMaxConcurrentReadCount, select_matches);
-  co_return status.map([&] {
+  if (!status) {
+    co_return tl::unexpected(status.error());
+  }
+  co_return co_await run_work(matches.size() > kMaxInlineSortCount ? &context.workers : nullptr, [&] {
     std::ranges::sort(matches, {}, &proto::SelectedPassage::id);
     PassagePage page{.is_last = !last_complete_id && matches.size() <= limit};
     for (proto::SelectedPassage& match : matches) {
@@ -43,8 +50,6 @@ Task<Result<PassagePage>> select_page(const GatewayContext& context, const std::
     return page;
   });
 }
-
-}  // namespace
 
 Task<Result<uint64_t>> count_passages(const GatewayContext& context, const std::string& filter) {
   uint64_t match_count = 0;
@@ -76,7 +81,7 @@ Task<Result<bool>> has_matching_passage(const GatewayContext& context, const std
 Task<Result<PassagePage>> list_passages(const GatewayContext& context, const std::string& filter,
                                         const std::string& after_id, uint32_t limit,
                                         MemoryReservation& memory) {
-  Result<PassagePage> page = co_await select_page(context, filter, after_id, limit);
+  Result<PassagePage> page = co_await list_passage_ids(context, filter, after_id, limit);
   if (!page) {
     co_return page;
   }

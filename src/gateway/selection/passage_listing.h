@@ -11,8 +11,11 @@ Task<Result<uint64_t>> count_passages(const GatewayContext& context, const std::
 // Stops at the first shard that has a match.
 Task<Result<bool>> has_matching_passage(const GatewayContext& context, const std::string& filter);
 
-// Returns up to `limit` matches after after_id, ordered by ID. A page of large passages ends early. memory
-// grows by the texts.
+// Returns the IDs and versions of up to `limit` matches after after_id, ordered by ID.
+Task<Result<PassagePage>> list_passage_ids(const GatewayContext& context, const std::string& filter,
+                                           const std::string& after_id, uint32_t limit);
+
+// The same with texts and metadata. A page of large passages ends early. memory grows by the texts.
 Task<Result<PassagePage>> list_passages(const GatewayContext& context, const std::string& filter,
                                         const std::string& after_id, uint32_t limit,
                                         MemoryReservation& memory);

@@ -59,21 +59,6 @@ Task<Result<proto::SelectResponse>> select_in_shard(const GatewayContext& contex
   co_return reply.and_then(parse_message<proto::SelectResponse>);
 }
 
-Task<Status> visit_shard_matches(const GatewayContext& context, ShardId shard, const std::string& filter,
-                                 uint32_t page_size, const PageVisitor& visit_page) {
-  for (std::string after_id;;) {
-    const auto page = co_await select_in_shard(context, shard, filter, after_id, page_size);
-    if (!page) {
-      co_return tl::unexpected(page.error());
-    }
-    const Status status = co_await visit_page(shard, *page);
-    if (!status || std::cmp_less(page->passages_size(), page_size)) {
-      co_return status;
-    }
-    after_id = page->passages().rbegin()->id();
-  }
-}
-
 Task<Status> visit_shards(const GatewayContext& context, size_t max_concurrency,
                           const ShardVisitor& visit_shard) {
   const auto executor = co_await boost::asio::this_coro::executor;

@@ -23,12 +23,6 @@ Task<Result<proto::SelectResponse>> select_in_shard(const GatewayContext& contex
                                                     const std::string& filter, const std::string& after_id,
                                                     uint32_t limit);
 
-using PageVisitor = std::function<Task<Status>(ShardId, const proto::SelectResponse&)>;
-
-// Visits all matches of one shard, page_size at a time.
-Task<Status> visit_shard_matches(const GatewayContext& context, ShardId shard, const std::string& filter,
-                                 uint32_t page_size, const PageVisitor& visit_page);
-
 using ShardVisitor = std::function<Task<Status>(ShardId)>;
 
 // Runs visit_shard for all shards, max_concurrency at a time. After an error it starts no more, and returns
