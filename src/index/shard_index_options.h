@@ -9,8 +9,8 @@ namespace driftless {
 
 // For model format 3. A flush puts the newest rows in a layout of their own.
 struct CellLayoutOptions {
-  // Every search decodes the rows that have not been flushed.
-  size_t flush_row_count = 64;
+  // Fewer rows are searched faster by their signatures than in a layout, where each cell has a fixed cost.
+  size_t flush_row_count = 512;
   // While nobody searches, larger flushes leave less to merge.
   size_t load_flush_row_count = 262'144;
   size_t restore_flush_row_count = 1'000'000;

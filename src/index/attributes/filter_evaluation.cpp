@@ -17,13 +17,17 @@ WorkCost estimate_lookup_cost(const Condition& condition) {
   return kLookupCost + kIntervalCost * std::ssize(condition.intervals);
 }
 
-FilterEvaluation::FilterEvaluation(const Filter& filter, const AttributeIndex& index, uint32_t row_count)
+FilterEvaluation::FilterEvaluation(const Filter& filter, const AttributeIndex& index, uint32_t row_count,
+                                   uint32_t first_row)
     : filter_(filter), index_(index), row_count_(row_count) {
   if (filter.conditions.empty()) {
     accepted_rows_.emplace(row_count, /*is_full=*/true);
     accepted_row_count_ = next_row_ = row_count;
   } else {
     index.record_evaluation(row_count);
+    const AttributeIndex::Part* part = first_row > 0 ? index.find_part(first_row) : nullptr;
+    part_index_ = part != nullptr ? part - index.get_parts().data() : 0;
+    next_row_ = part != nullptr ? part->first_row : first_row;
   }
 }
 

@@ -15,8 +15,9 @@ WorkCost estimate_lookup_cost(const Condition& condition);
 // Not thread-safe. The arguments must outlive it.
 class FilterEvaluation {
  public:
-  // row_count is that of the SegmentView that holds index.
-  FilterEvaluation(const Filter& filter, const AttributeIndex& index, uint32_t row_count);
+  // row_count is that of the SegmentView that holds index. The result may lack the rows before first_row.
+  FilterEvaluation(const Filter& filter, const AttributeIndex& index, uint32_t row_count,
+                   uint32_t first_row = 0);
 
   bool is_finished() const { return next_row_ == row_count_; }
   // Looks up or applies one condition in one table, or tests one run of buffered rows. Requires

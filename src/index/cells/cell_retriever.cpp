@@ -17,8 +17,15 @@ constexpr double kMinDeferredLiveShare = 0.1;
 constexpr double kMaxWarmUnflushedShare = 0.0001;
 // Compaction pauses while this many rows wait for a flush.
 constexpr size_t kMaxCompactedRowCount = 2048;
+// A pause may be the end of a load. It flushes only a large share of the rows, which leaves few layouts if
+// not.
+constexpr size_t kRowsPerPausedFlushRow = 4;
 // One extraction reads all layouts, and needs 10 MB for each segment.
 constexpr size_t kMaxExtractedSegmentCount = 8;
+
+const CellColumn* find_column(const Segment& segment) {
+  return static_cast<const CellColumn*>(segment.get_vectors().get());
+}
 
 class CellRetriever final : public Retriever {
  public:
@@ -36,15 +43,19 @@ class CellRetriever final : public Retriever {
     if (const auto& column = row.segment->get_vectors(); column && column->find_vector(row.row) != vector) {
       return false;
     }
+    CellPassage passage;
+    if (!decode_cell_passage(vector, *scorer_->find_cell_axes(), passage)) {
+      return false;
+    }
     for (const LayoutPointer& pointer : layouts_.get_layouts()) {
       const CellLayout& layout = get_cell_layout(pointer);
       if (const std::optional<LayoutEntry> entry = layout.find_entry(*row.segment, row.row)) {
-        CellPassage passage;
-        return decode_cell_passage(vector, *scorer_->find_cell_axes(), passage) &&
-               layout.holds_passage(*entry, passage, VectorFingerprint::compute(vector), check_count_++);
+        return layout.holds_passage(*entry, passage, VectorFingerprint::compute(vector), check_count_++);
       }
     }
-    return row.segment->get_vectors() != nullptr;
+    const CellColumn* column = find_column(*row.segment);
+    const auto signatures = column != nullptr ? column->find_signatures() : nullptr;
+    return column != nullptr && (!signatures || signatures->agrees_with_passage(row.row, passage));
   }
 
   size_t count_rows_awaiting_layout() const override {
@@ -111,7 +122,13 @@ class CellRetriever final : public Retriever {
     if (layouts_.is_warming_up()) {
       return layouts_.get_missing_row_count() == 0 ? 1 : options_.cells.flush_row_count;
     }
-    return activity_.is_loading ? options_.cells.load_flush_row_count : options_.cells.flush_row_count;
+    if (!activity_.is_loading) {
+      return options_.cells.flush_row_count;
+    }
+    return activity_.rows_per_second > 0
+               ? options_.cells.load_flush_row_count
+               : std::clamp(rows_.get_row_count() / kRowsPerPausedFlushRow, options_.cells.flush_row_count,
+                            options_.cells.load_flush_row_count);
   }
 
   // Includes deleted rows, which searches also have to skip.
@@ -146,6 +163,10 @@ class CellRetriever final : public Retriever {
     layouts_.discard_progress();
     layouts_.install_layout(layout);
     for (const std::shared_ptr<Segment>& segment : rows_.list_segments()) {
+      if (const CellColumn* column = find_column(*segment);
+          column != nullptr && segment->get_position(0) < flushed_end_) {
+        column->release_signatures();
+      }
       if (segment->is_full() && segment->get_position(segment->get_row_count()) <= flushed_end_ &&
           !rows_.is_compaction_due(*segment)) {
         segment->replace_vectors(nullptr);

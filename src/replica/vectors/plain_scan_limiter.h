@@ -10,9 +10,6 @@ namespace driftless {
 // that all the others wait for. Not thread-safe.
 class PlainScanLimiter {
  public:
-  // A format 3 row counts as this many of format 2, because its terms have to be decoded.
-  static constexpr size_t kCellRowCost = 1000;
-
   explicit PlainScanLimiter(size_t core_count)
       : rows_per_second_(kRowsPerCoreSecond * static_cast<double>(core_count)),
         rows_(kMaxBurstSeconds * rows_per_second_) {}

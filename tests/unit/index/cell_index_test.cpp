@@ -3,6 +3,7 @@
 
 #include <thread>
 
+#include "index/cells/cell_column.h"
 #include "index/cells/layout/cell_layout.h"
 #include "index/scan_engine.h"
 #include "index/selection.h"
@@ -342,6 +343,33 @@ TEST(CellIndexTest, concurrent_edits_and_maintenance_never_hide_or_duplicate_a_r
     }
   }
   EXPECT_EQ(cells.count_intact_rows(), kRowCount);
+}
+
+TEST_P(CellPruningTest, signatures_keep_every_unflushed_result_while_rows_are_appended) {
+  CellIndex cells(get_distribution(), get_axis_count(), {.segment_capacity = 1500});
+  for (const int put_count : {1, 62, 1, 1, 446, 1, 1, 2000, 70}) {
+    for (int put = 0; put < put_count; ++put) {
+      cells.put_random_row(std::to_string(cells.random() % 5000));
+    }
+    cells.index.publish();
+    cells.check_queries(engine_, 12);
+  }
+  EXPECT_TRUE(cells.index.get_snapshot()->get_layouts().empty());
+  EXPECT_EQ(cells.count_intact_rows(), cells.reference.size());
+}
+
+TEST(CellIndexTest, row_checks_notice_a_damaged_signature) {
+  CellIndex cells(CellDistribution::kClustered, 24, {});
+  cells.load_rows(100);
+  ScanEngine engine({});
+  const IndexSnapshotPointer snapshot = cells.index.get_snapshot();
+  ASSERT_TRUE(engine.search({snapshot}, {{.vector = cells.corpus.generate_query()}}));
+  ASSERT_EQ(cells.count_intact_rows(), 100);
+  const auto signatures = get_cell_column(snapshot->get_segments().at(0)).find_signatures();
+  for (auto& bucket : const_cast<SignatureBlock*>(signatures->find_block(0, 100))->buckets) {
+    bucket[0] &= ~LaneMask{1};
+  }
+  EXPECT_EQ(cells.count_intact_rows(), 99);
 }
 
 TEST(CellIndexTest, flushes_a_load_at_the_first_search) {

@@ -83,6 +83,7 @@ CellSearch::Phase CellSearch::plan_search(Step& step) {
   }
   step.workspace.kernels.project_query(axes_, *projected_);
   step.cost += kAxisCost * axes_.axes.size();
+  unflushed_scan_.emplace(*this, axes_, *projected_);
   if (filter) {
     filter_plan_.emplace(*this);
   }
@@ -335,41 +336,10 @@ bool CellSearch::drain_candidates(Step& step) {
   return true;
 }
 
-std::optional<int32_t> CellSearch::score_encoded_vector(std::string_view vector, int32_t min_score,
-                                                        WorkCost& cost) {
-  cost += kRowCost;
-  int32_t score = multiply_coordinates(get_cell_coordinates(vector, axes_), *projected_,
-                                       static_cast<uint8_t>(vector.front()));
-  if (score + max_term_score_ < min_score) {
-    return std::nullopt;
-  }
-  cost += kDecodingCost;
-  DRIFTLESS_CHECK(decode_cell_passage(vector, axes_, passage_));
-  for (const QueryTerm& term : projected_->query.terms) {
-    score += std::ranges::binary_search(passage_.terms, term.key) ? kTermWeightUnit * term.weight : 0;
-  }
-  return score < min_score ? std::nullopt : std::optional(score);
-}
-
 CellSearch::Phase CellSearch::score_unflushed_rows(Step& step) {
-  for (; !first_uncovered_rows.empty(); first_uncovered_rows.pop_back()) {
-    SearchRow& row = first_uncovered_rows.back();
-    const SegmentView& view = *segments[row.segment];
-    for (; row.row < view.row_count; ++row.row) {
-      if (step.is_exhausted() || needs_filter_step()) {
-        return Phase::kDecoding;
-      }
-      if (!is_row_visible(view, row.row) || (filter && filter->is_rejected_by_bitmap(row))) {
-        continue;
-      }
-      ++step.statistics.scanned_pair_count;
-      if (const std::optional<int32_t> score =
-              score_encoded_vector(get_encoded_vector(view, row.row), get_min_score(), step.cost)) {
-        offer_tested_row(kZeroScoreDistance - *score, row, step.cost);
-      }
-    }
-  }
-  return Phase::kFinished;
+  unflushed_scan_->run_step(step.cost, step.max_cost, step.statistics);
+  step.max_cost = step.cost;  // It may have done uncharged work.
+  return unflushed_scan_->is_finished() ? Phase::kFinished : Phase::kDecoding;
 }
 
 std::vector<int32_t> CellSearch::compute_distances(uint32_t segment, std::span<const uint32_t> rows,
@@ -396,7 +366,7 @@ std::vector<int32_t> CellSearch::compute_distances(uint32_t segment, std::span<c
         return score;
       }
     }
-    return *score_encoded_vector(get_encoded_vector(view, row), INT32_MIN, cost);
+    return unflushed_scan_->score_vector(get_encoded_vector(view, row), cost);
   };
   std::vector<int32_t> distances(rows.size());
   std::ranges::transform(rows, distances.begin(),

@@ -3,6 +3,7 @@
 
 #include "index/cells/scan/filter_plan.h"
 #include "index/cells/scan/partition_ranking.h"
+#include "index/cells/scan/unflushed_scan.h"
 
 namespace driftless {
 
@@ -48,8 +49,6 @@ class CellSearch final : public Search {
   bool offer_match(const SlotMatch& match, Step& step);
   // Like Search::offer_row(), with the filter plan's test.
   bool offer_tested_row(int32_t distance, SearchRow row, WorkCost& cost);
-  // Returns nothing for a row that cannot reach min_score.
-  std::optional<int32_t> score_encoded_vector(std::string_view vector, int32_t min_score, WorkCost& cost);
 
   const CellAxes& axes_;
   Phase phase_ = Phase::kPlanning;
@@ -68,7 +67,7 @@ class CellSearch final : public Search {
   std::vector<SlotMatch> matches_;  // A heap by score, and then the best sorted_match_count_, the best last.
   size_t sorted_match_count_ = 0;
   size_t next_duplicate_ = 0;  // Of the best match.
-  CellPassage passage_;
+  std::optional<UnflushedScan> unflushed_scan_;
 };
 
 }  // namespace driftless
