@@ -18,9 +18,9 @@ enum class CellDistribution {
 
 class CellCorpus {
  public:
-  CellCorpus(CellDistribution distribution, uint32_t axis_count, uint64_t seed)
+  CellCorpus(CellDistribution distribution, uint32_t axis_count, uint64_t seed, uint32_t cell_count = 7)
       : distribution_(distribution), random_(seed) {
-    CellAxes axes{distribution == CellDistribution::kOneCell ? 1U : 7U, axis_count};
+    CellAxes axes{distribution == CellDistribution::kOneCell ? 1U : cell_count, axis_count};
     axes.axes.resize(size_t{axes.cell_count} * axis_count);
     std::ranges::generate(axes.axes, [&] { return generate_uniform_code(random_, is_extreme() ? 127 : 40); });
     axes.axes[0][0] = is_extreme() ? -128 : 0;

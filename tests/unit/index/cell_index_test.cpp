@@ -23,8 +23,9 @@ struct CellIndex : MirroredIndex {
                      const ShardIndexOptions& options = {.segment_capacity = 512,
                                                          .max_layout_row_count = 5000,
                                                          .defers_layouts_during_load = false,
-                                                         .cells = kSmallLayouts})
-      : MirroredIndex(options), corpus(distribution, axis_count, 1) {
+                                                         .cells = kSmallLayouts},
+                     uint32_t cell_count = 7)
+      : MirroredIndex(options), corpus(distribution, axis_count, 1, cell_count) {
     index.set_scorer(corpus.get_scorer());
   }
 
@@ -343,6 +344,18 @@ TEST(CellIndexTest, concurrent_edits_and_maintenance_never_hide_or_duplicate_a_r
     }
   }
   EXPECT_EQ(cells.count_intact_rows(), kRowCount);
+}
+
+TEST_P(CellPruningTest, mixed_partitions_keep_every_result) {
+  // The larger layout has several tiles in each cell.
+  for (const auto& [cell_count, row_count] : {std::pair(256, 1500), std::pair(140, 11000)}) {
+    CellIndex cells(get_distribution(), get_axis_count(), {.defers_layouts_during_load = false}, cell_count);
+    cells.load_rows(row_count);
+    if (get_distribution() == CellDistribution::kClustered) {
+      ASSERT_TRUE(cells.get_first_layout().partitions.front().is_mixed());
+    }
+    cells.check_queries(engine_, 12);
+  }
 }
 
 TEST_P(CellPruningTest, signatures_keep_every_unflushed_result_while_rows_are_appended) {

@@ -24,6 +24,7 @@ struct ProjectedQuery {
   std::array<CellCoordinates, kMaxCellCount> coordinates;
   std::array<int32_t, kMaxCellCount> coordinate_sums;
   std::array<float, kMaxCellCount> norms;
+  uint8_t best_cell = 0;                           // It has the greatest norm.
   std::array<uint8_t, kMaxCellCount> line_counts;  // The coordinates for a group's later lines are zero.
 };
 

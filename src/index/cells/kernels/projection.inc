@@ -51,4 +51,7 @@ template <size_t kCount>
     projected.coordinate_sums[cell] = sum;
     projected.norms[cell] = std::sqrt(static_cast<float>(square_sum));
   }
+  projected.best_cell = std::max_element(projected.norms.data(), projected.norms.data() + axes.cell_count) -
+                        projected.norms.data();
+  std::fill(projected.norms.begin() + axes.cell_count, projected.norms.end(), 0);
 }

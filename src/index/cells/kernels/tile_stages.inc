@@ -11,6 +11,9 @@
 // Returns the words in which some cell can reach min_score.
 [[DRIFTLESS_KERNEL]] uint32_t select_words(const PartitionScan& scan, const ProjectedQuery& query,
                                            int32_t min_score) {
+  if (scan.partition->is_mixed()) {
+    return make_bit_range(0, (scan.partition->tile_count + kWordTileCount - 1) / kWordTileCount);
+  }
   uint32_t words = 0;
   for (const CellRange& range : scan.partition->ranges) {
     const bool is_reachable =
@@ -55,6 +58,10 @@
   }
 }
 
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline uint64_t get_accepted_tiles(const BatchPartition& batch, size_t word) {
+  return batch.scan->is_masked ? batch.mask.tiles[word] : ~uint64_t{0};
+}
+
 // Stage 1.
 [[DRIFTLESS_KERNEL, gnu::noinline]] void select_groups(size_t batch_index, uint32_t words,
                                                        const ProjectedQuery& query, int32_t min_score,
@@ -74,7 +81,7 @@
       uint64_t tiles =
           select_weights(&batch.tile_weights[word_tile], min_term_score) &
           make_bit_range(std::max<size_t>(range.first_tile, word_tile) - word_tile, end_tile - word_tile);
-      tiles &= batch.scan->is_masked ? batch.mask.tiles[word] : ~uint64_t{0};
+      tiles &= get_accepted_tiles(batch, word);
 #pragma GCC unroll 4
       for (size_t tile = word_tile; tile < word_tile + kWordTileCount;
            tile += kGroupTileCount, tiles >>= kGroupTileCount) {
@@ -83,6 +90,64 @@
                                    static_cast<uint16_t>(batch_index), static_cast<uint16_t>(tile), lanes};
         count += lanes != 0 ? 1 : 0;
       }
+    }
+  }
+  workspace.group_count = count;
+}
+
+using CellWeights = std::array<uint8_t, kMaxCellCount>;
+
+// Returns the weight that a row of a mixed partition among scans needs from its terms, in each cell. Limiting
+// that to a byte may keep a tile too many.
+[[DRIFTLESS_KERNEL]] CellWeights compute_cell_weights(std::span<const PartitionScan> scans,
+                                                      const ProjectedQuery& query, int32_t min_score) {
+  const Partition& partition =
+      *std::ranges::max_element(scans, {}, [](const PartitionScan& scan) { return scan.partition->max_norm; })->partition;
+  CellWeights weights;
+  for (size_t cell = 0; cell < kMaxCellCount; ++cell) {
+    const int32_t shortfall = std::max(0, min_score - bound_cell_score(query, partition, cell));
+    weights[cell] = std::min(UINT8_MAX, (shortfall + kTermWeightUnit - 1) / kTermWeightUnit);
+  }
+  return weights;
+}
+
+// Stage 1 in a mixed partition.
+[[DRIFTLESS_KERNEL, gnu::noinline]] void select_mixed_groups(size_t batch_index, uint32_t words,
+                                                             const CellWeights& cell_weights,
+                                                             CellWorkspace& workspace) {
+  const BatchPartition& batch = workspace.partitions[batch_index];
+  const Partition& partition = *batch.scan->partition;
+  size_t count = workspace.group_count;
+  for (; words != 0; words &= words - 1) {
+    const size_t word = std::countr_zero(words);
+    const size_t word_tile = word * kWordTileCount;
+    const TileCell* const cells = &partition.tile_cells[word_tile];
+    std::array<uint8_t, kWordTileCount> min_weights;
+#pragma GCC unroll 16
+    for (size_t tile = 0; tile < kWordTileCount; ++tile) {
+      min_weights[tile] = cell_weights[cells[tile].cell];
+    }
+    uint64_t tiles = 0;
+#pragma GCC unroll 4
+    for (size_t part = 0; part < kPartCount; ++part) {
+      tiles |= compare_at_least(load<Bytes>(&batch.tile_weights[word_tile], part), load<Bytes>(&min_weights, part))
+               << part * sizeof(Bytes);
+    }
+    tiles &= make_bit_range(0, partition.tile_count - word_tile) & get_accepted_tiles(batch, word);
+    // The tiles of one range and group share a candidate.
+    uint16_t lanes = 0;
+    for (size_t previous_key = SIZE_MAX; tiles != 0; tiles &= tiles - 1) {
+      const size_t tile = word_tile + std::countr_zero(tiles);
+      const size_t range_index = partition.tile_cells[tile].range_index;
+      const size_t group = tile / kGroupTileCount;
+      const size_t key = group * kMaxCellCount + range_index;
+      const bool is_shared = key == std::exchange(previous_key, key);
+      lanes = (is_shared ? lanes : 0) | 1U << tile % kGroupTileCount;
+      count -= is_shared ? 1 : 0;
+      __builtin_prefetch(&partition.ranges[range_index]);
+      workspace.groups[count++] = {partition.get_group(group), &partition.ranges[range_index],
+                                   static_cast<uint16_t>(batch_index),
+                                   static_cast<uint16_t>(group * kGroupTileCount), lanes};
     }
   }
   workspace.group_count = count;
@@ -146,6 +211,7 @@
                                        int32_t min_score, CellWorkspace& workspace) {
   constexpr size_t kPrefetchDistance = 20;
   workspace.group_count = workspace.tile_count = 0;
+  std::optional<CellWeights> cell_weights;
   for (size_t index = 0; index < scans.size(); ++index) {
     const PartitionScan& scan = scans[index];
     BatchPartition& batch = workspace.partitions[index];
@@ -153,7 +219,14 @@
         select_words(scan, query, min_score) &
         (scan.is_masked ? select_masked_words(batch.mask) : ~0U);
     sum_tile_weights(scan, query.query, words, batch);
-    select_groups(index, words, query, min_score, workspace);
+    if (!scan.partition->is_mixed()) {
+      select_groups(index, words, query, min_score, workspace);
+      continue;
+    }
+    if (!cell_weights) {
+      cell_weights = compute_cell_weights(scans, query, min_score);
+    }
+    select_mixed_groups(index, words, *cell_weights, workspace);
   }
   for (size_t index = 0; index < workspace.group_count + kPrefetchDistance; ++index) {
     if (index < workspace.group_count) {

@@ -61,10 +61,18 @@ struct CellRange {
   uint32_t slot_count;
 };
 
+struct TileCell {
+  uint8_t cell;
+  uint8_t range_index;
+};
+
 // Immutable once built, except for its flags. The other arrays lie within `bytes`, which the layout owns.
 struct Partition {
   // Returns null for a slot that does not exist.
   const CellRange* find_range(uint32_t slot) const;
+  // True in a small layout, where most cells have only a tile or a few. A search then goes by tiles, because
+  // a loop over the ranges would cost more than all its other work there.
+  bool is_mixed() const { return ranges.size() > kMaxCellCount / 2; }
   const CacheLine* get_group(size_t group) const {
     return groups + group * (axis_count / kLineAxisCount + 1);
   }
@@ -91,6 +99,7 @@ struct Partition {
   std::vector<CellRange>
       ranges;  // Every search reads these, and the heap keeps those of all partitions close.
   const CacheLine* groups = nullptr;
+  const TileCell* tile_cells = nullptr;       // By tile, and padded with zeros to whole words.
   const QuadCosines* quad_cosines = nullptr;  // By tile.
   const int8_t* coordinates = nullptr;        // By element, like entries.
   const LayoutEntry* entries = nullptr;

@@ -7,6 +7,7 @@ namespace {
 struct PartitionArrays {
   std::vector<CellRange> ranges;
   std::vector<CacheLine> groups;
+  std::vector<TileCell> tile_cells;
   std::vector<QuadCosines> quad_cosines;
   std::vector<int8_t> coordinates;
   std::vector<LayoutEntry> entries;
@@ -24,6 +25,8 @@ std::vector<SourceRows::SlotAssignment> assign_slots(std::span<const CellPiece> 
         CellRange{piece.cell, tile_count, static_cast<uint32_t>(arrays.entries.size()),
                   static_cast<uint32_t>(piece.slots.size())});
     tile_count = range.get_end_tile();
+    arrays.tile_cells.resize(
+        tile_count, {static_cast<uint8_t>(piece.cell), static_cast<uint8_t>(arrays.ranges.size() - 1)});
     for (uint32_t slot = range.get_first_slot(); const SourceSlot& source : piece.slots) {
       assignments.push_back({source.row, static_cast<Slot>(slot++)});
       arrays.fingerprints.push_back(source.fingerprint);
@@ -38,6 +41,7 @@ std::vector<SourceRows::SlotAssignment> assign_slots(std::span<const CellPiece> 
     arrays.entries.resize((arrays.entries.size() + kQuadRowCount - 1) / kQuadRowCount * kQuadRowCount);
     arrays.fingerprints.resize(arrays.entries.size());
   }
+  arrays.tile_cells.resize((arrays.tile_cells.size() + kWordTileCount - 1) / kWordTileCount * kWordTileCount);
   return assignments;
 }
 
@@ -81,9 +85,10 @@ void store_arrays(const PartitionArrays& arrays, const EncodedTable& table, Cell
   // A search loads a few bytes past the end of the postings and of the coordinates, so neither comes last.
   const std::span<std::byte> bytes = layout.storage.allocate(
       get_padded_size(table.buckets) + get_padded_size(table.lists) + get_padded_size(arrays.groups) +
-          get_padded_size(arrays.quad_cosines) + get_padded_size(arrays.coordinates) +
-          get_padded_size(arrays.entries) + get_padded_size(arrays.fingerprints) +
-          get_padded_size(arrays.duplicate_offsets) + get_padded_size(arrays.duplicates),
+          get_padded_size(arrays.tile_cells) + get_padded_size(arrays.quad_cosines) +
+          get_padded_size(arrays.coordinates) + get_padded_size(arrays.entries) +
+          get_padded_size(arrays.fingerprints) + get_padded_size(arrays.duplicate_offsets) +
+          get_padded_size(arrays.duplicates),
       choose_page_size(layout));
   std::byte* next = bytes.data();
   const auto store = [&]<typename Array>(const Array& array) {
@@ -95,6 +100,7 @@ void store_arrays(const PartitionArrays& arrays, const EncodedTable& table, Cell
   partition.postings = PostingTable(store(table.buckets), table.buckets.size(), table.home_bucket_count);
   store(table.lists);
   partition.groups = store(arrays.groups);
+  partition.tile_cells = store(arrays.tile_cells);
   partition.quad_cosines = store(arrays.quad_cosines);
   partition.coordinates = store(arrays.coordinates);
   partition.entries = store(arrays.entries);

@@ -82,13 +82,20 @@ void rank_partitions(std::span<UnreadPartition> partitions, const ProjectedQuery
   constexpr int32_t kScorePerDoubling = 500;
   constexpr uint32_t kFullSlotCount = 4096;
   for (UnreadPartition& unread : partitions) {
+    const Partition& partition = *unread.partition;
     unread.max_dense_score = unread.priority = 0;
-    for (const CellRange& range : unread.partition->ranges) {
-      const int32_t score = bound_cell_score(query, *unread.partition, range.cell);
+    const auto add_cell = [&](size_t cell, uint32_t slot_count) {
+      const int32_t score = bound_cell_score(query, partition, cell);
       unread.max_dense_score = std::max(unread.max_dense_score, score);
-      const auto doubling_count =
-          static_cast<int32_t>(std::bit_width(std::min(kFullSlotCount, range.slot_count)));
+      const auto doubling_count = static_cast<int32_t>(std::bit_width(std::min(kFullSlotCount, slot_count)));
       unread.priority = std::max(unread.priority, score + kScorePerDoubling * doubling_count);
+    };
+    if (partition.is_mixed()) {
+      add_cell(query.best_cell, partition.tile_count * kTileRowCount / kMaxCellCount);
+      continue;
+    }
+    for (const CellRange& range : partition.ranges) {
+      add_cell(range.cell, range.slot_count);
     }
   }
   std::ranges::sort(partitions, {}, &UnreadPartition::priority);
@@ -107,6 +114,9 @@ size_t find_posting_lists(std::span<PartitionScan> scans, const CellQuery& query
 
 void prefetch_scans(std::span<const PartitionScan> scans, const ProjectedQuery& query) {
   for (const PartitionScan& scan : scans) {
+    if (scan.partition->is_mixed()) {
+      prefetch_bytes(scan.partition->tile_cells, scan.partition->tile_count * sizeof(TileCell));
+    }
     for (size_t term = 0; term < query.query.terms.size(); ++term) {
       if (const PostingList list = scan.partition->postings.get_list(scan.references[term]);
           list.bytes != nullptr) {
