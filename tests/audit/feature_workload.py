@@ -19,6 +19,7 @@ from .metadata import (
     METADATA,
     PLAIN_METADATA,
     SHARED_METADATA,
+    get_matter,
     is_inside_wall,
 )
 from .recorder import MUST_BE_ABSENT, build_document_lines
@@ -92,6 +93,7 @@ class FeatureWorker(Worker):
             self._delete_by_filter: 3,
             self._write_conditionally: 12,
             self._abandon_write: 8,
+            self._omit_wall_field: 4,
             self._replace_key: 0.3,
         }
         self._run_actions(actions, stop_event)
@@ -248,6 +250,21 @@ class FeatureWorker(Worker):
         )
         delete = self._create_line(passage_id, delete_probability=1)
         repeat_until(lambda: self._recorder.send_write([delete], False, delete["tag"])[0])
+
+    def _omit_wall_field(self):
+        """A put without `matter` is refused exactly if the wall denies the stored value of that field."""
+        generator, passage_id = self._generator, f"reloaded-{self._owner}"
+        stored = self._create_line(passage_id) | {"metadata": generator.choice(SPELLED_INDEXES)}
+        repeat_until(lambda: self._recorder.send_write([stored], False, stored["tag"])[0])
+        line = self._create_line(passage_id) | {
+            "metadata": generator.choice(PLAIN_INDEXES),
+            "keeps_wall": True,
+        }
+        if get_matter(METADATA[stored["metadata"]]) == 8:
+            line["must_reject"] = "wall_removal"
+        is_bulk = generator.random() < 0.3
+        repeat_until(lambda: self._recorder.send_write([line], is_bulk, line["tag"])[0], (200, 409))
+        self._recorder.send_get(passage_id, self._choose_key())
 
     def _replace_key(self):
         """Create and revoke a key. All threads of this process then send its secret as the key `revoked`."""

@@ -6,7 +6,7 @@ import urllib.parse
 
 from .client import NOT_SENT
 from .dataset import find_document_id, list_passage_ids
-from .metadata import FILTERS, build_metadata
+from .metadata import FILTERS, METADATA, build_metadata
 
 # The `condition` of a line is this, or the version that it must replace.
 MUST_BE_ABSENT = "absent"
@@ -14,6 +14,11 @@ MUST_BE_ABSENT = "absent"
 
 def is_unapplied(status):
     return status == NOT_SENT or 400 <= status < 500
+
+
+def may_remove_wall(line):
+    """Most puts draw their metadata at random, whatever the stored passage has in the wall's field `matter`."""
+    return "matter" not in METADATA[line["metadata"]] and not line.get("keeps_wall")
 
 
 def build_passage_path(passage_id):
@@ -55,7 +60,8 @@ class Recorder:
         Outside a bulk request, it may have a `condition`.
         """
         headers = {"Idempotency-Key": idempotency_key} if idempotency_key else {}
-        headers["Wall-Removal"] = "allow"  # The puts draw their metadata at random, with or without `matter`.
+        if any(map(may_remove_wall, lines)):
+            headers["Wall-Removal"] = "allow"
         bodies = [self._build_body(line) for line in lines]
         if (condition := lines[0].get("condition")) is not None:
             headers |= (

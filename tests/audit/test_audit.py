@@ -163,6 +163,12 @@ def build_conditional_write(condition, status):
     return record
 
 
+def build_wall_removal(status, must_reject):
+    record = build_write(40, "c8", status)
+    record["lines"][0]["must_reject"] = "wall_removal" if must_reject else None
+    return record
+
+
 def build_erasure(start, *tags):
     return build_record("erasure", start, tags_by_path={"000001.sst": tags} if tags else {})
 
@@ -175,6 +181,7 @@ def test_correct_feature_records_pass():
         build_collapsed_search("c3", after={"space": "old", "distance": 1, "id": "e"}),
         build_reranked_search("d4 e5", [2, 1]),
         build_conditional_write(3, 200),
+        build_wall_removal(409, must_reject=True),
         *(build_erasure(12.5, "b2", "c3"), build_erasure(15, "a1"), build_erasure(20, "a6")),
     ]
     assert check_history(build_history() + records) == set()
@@ -202,6 +209,9 @@ def test_correct_feature_records_pass():
         ("wrong_rerank_score", [build_reranked_search("e5", [1]), build_reranked_search("e5", [2])]),
         ("condition_ignored", [build_conditional_write(2, 200)]),
         ("condition_ignored", [build_conditional_write(MUST_BE_ABSENT, 200)]),
+        ("forbidden_write_acknowledged", [build_wall_removal(200, must_reject=True)]),
+        ("unexpected_status", [build_wall_removal(409, must_reject=False)]),
+        ("rejected_or_future_write_seen", [build_wall_removal(409, True), build_get(50, "c", "c8")]),
         ("condition_wrongly_failed", [build_conditional_write(3, 412)]),
         ("rejected_or_future_write_seen", [build_conditional_write(2, 412), build_get(50, "c", "c8")]),
         # An abandoned put is applied after a later write.

@@ -5,7 +5,7 @@ import sys
 
 import pytest
 from support.binary import REPOSITORY
-from support.network import ISOLATION_PREFIX
+from support.network import find_isolation_error
 
 
 @pytest.mark.parametrize(
@@ -17,9 +17,8 @@ from support.network import ISOLATION_PREFIX
     ],
 )
 def test_promises_hold_under_random_faults(tmp_path, seed, faults):
-    probe = subprocess.run([*ISOLATION_PREFIX, "true"], capture_output=True, text=True)
-    if probe.returncode != 0:
-        pytest.skip(f"user and network namespaces are unavailable: {probe.stderr}")
+    if error := find_isolation_error():
+        pytest.skip(error)
     options = f"--seed {seed} --duration-s 40 --round-s 20 --passages 2000 --search-rate 150 --write-rate 30"
     command = [sys.executable, REPOSITORY / "tests/run_fault_test.py", *options.split()]
     command += ["--output-directory", tmp_path / "run", "--faults", *faults.split()]

@@ -31,6 +31,12 @@ LOOPBACK_SETUP = """
 DISK_SIZE = "4g"
 
 
+def find_isolation_error():
+    """Return why this machine cannot run ISOLATION_PREFIX, or None."""
+    probe = subprocess.run([*ISOLATION_PREFIX, "true"], capture_output=True, text=True)
+    return f"user and network namespaces are unavailable: {probe.stderr}" if probe.returncode else None
+
+
 def run_script(script, prefix=()):
     subprocess.run(
         [*prefix, "sh", "-ec", script], check=True, env={"PATH": os.environ["PATH"] + ":/usr/sbin"}
