@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cstring>
 #include <system_error>
 #include <vector>
 
@@ -14,11 +15,22 @@ namespace {
 
 constexpr uint64_t kBlockBytes = 4096;
 constexpr uint64_t kClearWindowBytes = uint64_t{1} << 20;
+// Freeing blocks is a transaction of the file system, which costs more than overwriting a few.
+constexpr uint64_t kMinDirectlyFreedBytes = 8 * kBlockBytes;
 // Large bursts of dirty pages would delay the log's fsync.
 constexpr uint64_t kWritebackBytes = uint64_t{4} << 20;
 
 bool are_all_zero(std::span<const std::byte> bytes) {
-  return std::ranges::all_of(bytes, [](std::byte byte) { return byte == std::byte{}; });
+  return bytes.empty() ||
+         (bytes[0] == std::byte{} && std::memcmp(bytes.data(), bytes.data() + 1, bytes.size() - 1) == 0);
+}
+
+uint64_t round_down_to_block(uint64_t offset) {
+  return offset / kBlockBytes * kBlockBytes;
+}
+
+uint64_t round_up_to_block(uint64_t offset) {
+  return round_down_to_block(offset + kBlockBytes - 1);
 }
 
 }  // namespace
@@ -65,38 +77,63 @@ rocksdb::Status SparseFile::write_bytes(uint64_t offset, std::span<const std::by
   return {};
 }
 
-rocksdb::Status SparseFile::clear_extent(Extent extent) {
-  extent.end = std::min(extent.end, get_size());
-  while (extent.begin < extent.end) {
-    const off_t data_offset = lseek(descriptor_, static_cast<off_t>(extent.begin), SEEK_DATA);
-    if (data_offset < 0) {
-      return errno == ENXIO ? rocksdb::Status::OK() : make_system_error();  // ENXIO: only a hole is left.
-    }
-    const uint64_t begin = std::min<uint64_t>(data_offset, extent.end);
-    extent.begin = std::min(extent.end, begin + kClearWindowBytes);
-    if (auto status = clear_window({begin, extent.begin}); !status.ok()) {
-      return status;
-    }
-  }
-  return {};
+bool SparseFile::free_blocks(Extent blocks) const {
+  return fallocate(descriptor_, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(blocks.begin),
+                   static_cast<off_t>(blocks.get_size())) == 0;
 }
 
-rocksdb::Status SparseFile::clear_window(Extent window) {
-  Extent blocks{window.begin / kBlockBytes * kBlockBytes,
-                (window.end + kBlockBytes - 1) / kBlockBytes * kBlockBytes};
-  std::vector<std::byte> content(blocks.get_size());
-  const auto cleared = std::span(content).subspan(window.begin - blocks.begin, window.get_size());
-  if (auto status = read_bytes(blocks.begin, content); !status.ok() || are_all_zero(cleared)) {
+rocksdb::Status SparseFile::clear_extents(std::vector<Extent> extents) {
+  std::ranges::sort(extents, {}, &Extent::begin);
+  std::vector<Extent> pieces;  // To overwrite. They ascend, and none exceeds a window.
+  const auto add_pieces = [&](Extent extent) {
+    for (uint64_t begin = extent.begin; begin < extent.end; begin += kClearWindowBytes) {
+      pieces.push_back({begin, std::min(extent.end, begin + kClearWindowBytes)});
+    }
+  };
+  for (uint64_t covered_end = 0; Extent extent : extents) {
+    extent = {std::max(extent.begin, covered_end), std::min(extent.end, get_size())};
+    covered_end = std::max(covered_end, extent.end);
+    if (const Extent blocks{round_up_to_block(extent.begin), round_down_to_block(extent.end)};
+        blocks.begin + kMinDirectlyFreedBytes <= blocks.end && free_blocks(blocks)) {
+      add_pieces({std::exchange(extent.begin, blocks.end), blocks.begin});
+    }
+    add_pieces(extent);
+  }
+  rocksdb::Status status;
+  for (size_t begin = 0, end = 1; status.ok() && begin < pieces.size(); ++end) {
+    // A window skips no block, so that it fills no hole.
+    if (end == pieces.size() || pieces[end].end - pieces[begin].begin > kClearWindowBytes ||
+        pieces[end].begin - pieces[end - 1].end >= kBlockBytes) {
+      status = clear_window(std::span(pieces).subspan(begin, end - begin));
+      begin = end;
+    }
+  }
+  return status;
+}
+
+rocksdb::Status SparseFile::clear_window(std::span<const Extent> extents) {
+  const uint64_t offset = round_down_to_block(extents.front().begin);
+  std::vector<std::byte> content(round_up_to_block(extents.back().end) - offset);
+  const auto get_bytes = [&](Extent extent) {
+    return std::span(content).subspan(extent.begin - offset, extent.get_size());
+  };
+  if (auto status = read_bytes(offset, content);
+      !status.ok() || std::ranges::all_of(extents, are_all_zero, get_bytes)) {
     return status;
   }
-  std::ranges::fill(cleared, std::byte{});
-  rocksdb::Status status = write_bytes(window.begin, cleared);
-  blocks.begin += are_all_zero(std::span(content).first(kBlockBytes)) ? 0 : kBlockBytes;
-  blocks.end -= are_all_zero(std::span(content).last(kBlockBytes)) ? 0 : kBlockBytes;
-  if (blocks.begin < blocks.end) {
-    // A failure only leaves the blocks allocated.
-    fallocate(descriptor_, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(blocks.begin),
-              static_cast<off_t>(blocks.get_size()));
+  for (const Extent extent : extents) {
+    std::ranges::fill(get_bytes(extent), std::byte{});
+  }
+  rocksdb::Status status =
+      write_bytes(extents.front().begin, get_bytes({extents.front().begin, extents.back().end}));
+  const uint64_t end_offset = offset + content.size();
+  for (Extent blocks{offset, offset}; blocks.end <= end_offset; blocks.end += kBlockBytes) {
+    if (blocks.end == end_offset || !are_all_zero(get_bytes({blocks.end, blocks.end + kBlockBytes}))) {
+      if (blocks.begin < blocks.end) {
+        free_blocks(blocks);  // A failure only leaves them allocated.
+      }
+      blocks.begin = blocks.end + kBlockBytes;
+    }
   }
   return status;
 }

@@ -8,6 +8,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <span>
+#include <vector>
 
 namespace driftless {
 
@@ -35,12 +36,15 @@ class SparseFile {
   rocksdb::Status read_bytes(uint64_t offset, std::span<std::byte> bytes) const;
   // Changes are not durable until sync_file().
   rocksdb::Status write_bytes(uint64_t offset, std::span<const std::byte> bytes);
-  // Overwrites the extent with zeros, and frees the disk blocks that then hold nothing else.
-  rocksdb::Status clear_extent(Extent extent);
+  // Makes the extents read as zeros, and frees the disk blocks that then hold nothing else.
+  rocksdb::Status clear_extents(std::vector<Extent> extents);
   rocksdb::Status sync_file() const;
 
  private:
-  rocksdb::Status clear_window(Extent window);
+  // Returns false if the file system cannot.
+  bool free_blocks(Extent blocks) const;
+  // Reads and writes the range that the ascending extents span, once.
+  rocksdb::Status clear_window(std::span<const Extent> extents);
   rocksdb::Status make_system_error() const;
 
   const std::filesystem::path path_;

@@ -12,6 +12,10 @@ namespace {
 constexpr uint64_t kMaxDataBytes = uint64_t{1} << 40;
 constexpr size_t kMaxRecordBytes = (size_t{1} << 23) - 1;
 
+// Reading and writing this many unchanged slots costs less than the system calls of another batch.
+constexpr Version kMaxSkippedSlotCount = 64;
+constexpr Version kSlotsPerRead = 8192;
+
 uint32_t compute_checksum(Version version, std::string_view record) {
   return hash_bytes(record, version);
 }
@@ -38,6 +42,14 @@ struct __attribute__((packed)) VectorFile::Slot {
     }
     return extent;
   }
+
+  static void append_extents(std::span<const Slot> slots, std::vector<Extent>& extents) {
+    while (!slots.empty()) {
+      if (const Extent extent = take_adjacent_records(slots); extent.get_size() > 0) {
+        extents.push_back(extent);
+      }
+    }
+  }
 };
 
 rocksdb::Status VectorFile::open_files() {
@@ -45,43 +57,52 @@ rocksdb::Status VectorFile::open_files() {
   const MutexLock lock(mutex_);
   rocksdb::Status status = slots_.open_file();
   status = status.ok() ? data_.open_file() : status;
-  std::vector<Slot> slots;
-  status = status.ok() ? read_slots({0, slots_.get_size() / sizeof(Slot)}, slots) : status;
+  const Version slot_count = slots_.get_size() / sizeof(Slot);
   std::vector<Extent> extents = {{data_.get_size(), data_.get_size()}};
-  for (std::span<const Slot> remaining = slots; !remaining.empty();) {
-    extents.push_back(Slot::take_adjacent_records(remaining));
+  std::vector<Slot> slots;
+  for (Version version = 0; status.ok() && version < slot_count; version += kSlotsPerRead) {
+    status = read_slots({version, std::min(slot_count, version + kSlotsPerRead)}, slots);
+    Slot::append_extents(slots, extents);
   }
   std::ranges::sort(extents, {}, &Extent::begin);
-  uint64_t covered_end = 0;
-  for (const Extent& extent : extents) {
-    status = status.ok() ? data_.clear_extent({covered_end, extent.begin}) : status;
+  std::vector<Extent> gaps;
+  for (uint64_t covered_end = 0; const Extent& extent : extents) {
+    if (covered_end < extent.begin) {
+      gaps.push_back({covered_end, extent.begin});
+    }
     covered_end = std::max(covered_end, extent.end);
   }
-  return status.ok() && !(slots.empty() && covered_end == 0) ? data_.sync_file() : status;
+  status = status.ok() ? data_.clear_extents(std::move(gaps)) : status;
+  return status.ok() && data_.get_size() > 0 ? data_.sync_file() : status;
 }
 
 rocksdb::Status VectorFile::write_vectors(std::span<const StoredVector> vectors) {
   const MutexLock lock(mutex_);
-  for (size_t begin = 0, end = 0; begin < vectors.size(); begin = std::max(begin + 1, end)) {
-    end = begin;
-    while (end < vectors.size() && vectors[end].version == vectors[begin].version + (end - begin) &&
-           !is_erased(vectors[end].version)) {
-      ++end;
+  std::vector<const StoredVector*> batch;
+  for (const StoredVector& vector : vectors) {
+    if (!batch.empty() && (vector.version <= batch.back()->version ||
+                           vector.version - batch.back()->version > kMaxSkippedSlotCount)) {
+      if (auto status = write_batch(std::exchange(batch, {})); !status.ok()) {
+        return status;
+      }
     }
-    if (auto status = end > begin ? write_run(vectors.subspan(begin, end - begin)) : rocksdb::Status();
-        !status.ok()) {
-      return status;
+    if (!is_erased(vector.version)) {
+      batch.push_back(&vector);
     }
   }
-  return {};
+  return batch.empty() ? rocksdb::Status() : write_batch(batch);
 }
 
-rocksdb::Status VectorFile::write_run(std::span<const StoredVector> run) {
+rocksdb::Status VectorFile::write_batch(std::span<const StoredVector* const> batch) {
+  const Version first_version = batch.front()->version;
+  std::vector<Slot> slots;
+  rocksdb::Status status = read_slots({first_version, batch.back()->version + 1}, slots);
+  std::vector<Slot> old_slots;
+  old_slots.reserve(batch.size());
   const uint64_t data_offset = data_.get_size();
   std::string records;
-  std::vector<Slot> slots;
-  slots.reserve(run.size());
-  for (const auto& [version, measured_space, vector] : run) {
+  for (const StoredVector* stored : batch) {
+    const auto& [version, measured_space, vector] = *stored;
     const size_t record_offset = records.size();
     records += vector;
     if (measured_space != space_) {
@@ -89,15 +110,16 @@ rocksdb::Status VectorFile::write_run(std::span<const StoredVector> run) {
     }
     const std::string_view record = std::string_view(records).substr(record_offset);
     DRIFTLESS_CHECK(record.size() <= kMaxRecordBytes);
-    slots.push_back({data_offset + record_offset, record.size(), measured_space != space_,
-                     compute_checksum(version, record)});
+    old_slots.push_back(std::exchange(slots[version - first_version],
+                                      Slot{data_offset + record_offset, record.size(),
+                                           measured_space != space_, compute_checksum(version, record)}));
   }
   if (data_offset + records.size() > kMaxDataBytes) {
     return rocksdb::Status::NoSpace("the vector file has reached 1 TiB");
   }
-  rocksdb::Status status = clear_data({run.front().version, run.back().version + 1});
+  status = status.ok() ? clear_data(old_slots) : status;
   status = status.ok() ? data_.write_bytes(data_offset, std::as_bytes(std::span(records))) : status;
-  return status.ok() ? slots_.write_bytes(run.front().version * sizeof(Slot), std::as_bytes(std::span(slots)))
+  return status.ok() ? slots_.write_bytes(first_version * sizeof(Slot), std::as_bytes(std::span(slots)))
                      : status;
 }
 
@@ -134,8 +156,11 @@ rocksdb::Status VectorFile::erase_vector(Version version) {
   const MutexLock lock(mutex_);
   are_erased_.resize(std::max<size_t>(are_erased_.size(), version + 1));
   are_erased_[version] = true;
-  const rocksdb::Status status = clear_data({version, version + 1});
-  return status.ok() ? slots_.clear_extent({version * sizeof(Slot), (version + 1) * sizeof(Slot)}) : status;
+  std::vector<Slot> slots;
+  rocksdb::Status status = read_slots({version, version + 1}, slots);
+  status = status.ok() ? clear_data(slots) : status;
+  return status.ok() ? slots_.clear_extents({{version * sizeof(Slot), (version + 1) * sizeof(Slot)}})
+                     : status;
 }
 
 rocksdb::Status VectorFile::sync_files() const {
@@ -153,13 +178,10 @@ rocksdb::Status VectorFile::read_slots(VersionRange range, std::vector<Slot>& sl
   return status;
 }
 
-rocksdb::Status VectorFile::clear_data(VersionRange range) {
-  std::vector<Slot> slots;
-  rocksdb::Status status = read_slots(range, slots);
-  for (std::span<const Slot> remaining = slots; status.ok() && !remaining.empty();) {
-    status = data_.clear_extent(Slot::take_adjacent_records(remaining));
-  }
-  return status;
+rocksdb::Status VectorFile::clear_data(std::span<const Slot> slots) {
+  std::vector<Extent> extents;
+  Slot::append_extents(slots, extents);
+  return data_.clear_extents(std::move(extents));
 }
 
 }  // namespace driftless

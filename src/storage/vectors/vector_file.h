@@ -39,9 +39,9 @@ class VectorFile {
 
   // A slot that points beyond the data is returned as an empty one.
   rocksdb::Status read_slots(VersionRange range, std::vector<Slot>& slots) const;
-  // The versions of run are consecutive.
-  rocksdb::Status write_run(std::span<const StoredVector> run) EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  rocksdb::Status clear_data(VersionRange range) EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // The versions of the batch ascend, with small gaps at most.
+  rocksdb::Status write_batch(std::span<const StoredVector* const> batch) EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  rocksdb::Status clear_data(std::span<const Slot> slots) EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool is_erased(Version version) const EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     return version < are_erased_.size() && are_erased_[version];
   }
