@@ -121,7 +121,9 @@ def measure_storm(machine: Machine, phase: str, rate: int) -> dict[str, Any]:
     def drift_shards() -> None:
         unix_times["injection_start_s"] = time.time()
         try:
-            send_faults(kind="weights", stored_fraction=1, hold_repair_seconds=MAX_HOLD_SECONDS)
+            send_faults(
+                kind="weights", stored_fraction=1, perturb_stored=True, hold_repair_seconds=MAX_HOLD_SECONDS
+            )
             machine.wait_until(have_drifted, "the controller reports the drift")
         finally:
             unix_times["injection_end_s"] = time.time()

@@ -6,6 +6,6 @@ url=$1 count=$2 shard_count=$3
 
 for ((index = 0; index < count; index++)); do
   curl --silent --show-error --write-out ' after %{time_total} s\n' "$url/v1/faults" --data \
-    "{\"kind\": \"weights\", \"shard\": $((index * shard_count / count)), \"stored_fraction\": 1}" &
+    "{\"kind\": \"weights\", \"shard\": $((index * shard_count / count)), \"stored_fraction\": 1, \"perturb_stored\": true}" &
 done
 wait

@@ -17,6 +17,41 @@ bool is_selected(Version version, const ReplicaFault& fault) {
   return std::ldexp(static_cast<double>(hash >> 11), -53) < fault.stored_fraction;
 }
 
+// The two arrays are parallel.
+struct RewrittenVectors {
+  std::vector<PassageRecord> records;
+  std::vector<EncodedVector> vectors;
+};
+
+Result<RewrittenVectors> reembed_vectors(const ShardView& view, std::span<const Version> versions,
+                                         const Embedder& embedder) {
+  RewrittenVectors rewritten;
+  for (const std::span<const Version> unit : split_into_work_units(versions)) {
+    auto passages = read_passages(view, unit);
+    DRIFTLESS_RETURN_IF_ERROR(passages);
+    std::ranges::move(embedder.embed_passages(passages->view_texts()), std::back_inserter(rewritten.vectors));
+    std::ranges::move(passages->records, std::back_inserter(rewritten.records));
+  }
+  return rewritten;
+}
+
+Result<RewrittenVectors> perturb_vectors(const ShardView& view, std::span<const Version> versions,
+                                         SpaceId space) {
+  constexpr size_t kCoordinateOffset = 1;  // In every model format.
+  RewrittenVectors rewritten;
+  rewritten.records.reserve(versions.size());
+  DRIFTLESS_RETURN_IF_ERROR(view.visit_vectors(
+      space, {versions.front(), versions.back() + 1}, [&](PassageRecord& record, const StoredVector* stored) {
+        if (stored != nullptr && stored->vector.size() > kCoordinateOffset &&
+            std::ranges::binary_search(versions, record.version)) {
+          ++rewritten.vectors.emplace_back(stored->vector)[kCoordinateOffset];
+          rewritten.records.push_back(std::move(record));
+        }
+        return true;
+      }));
+  return rewritten;
+}
+
 }  // namespace
 
 Result<ReplicaFault> parse_replica_fault(std::string_view body) {
@@ -41,6 +76,8 @@ Result<ReplicaFault> parse_replica_fault(std::string_view body) {
                         boost::json::serialize(*value));
     }
   }
+  const auto* perturb_field = json->as_object().if_contains("perturb_stored");
+  fault.perturbs_stored_vectors = perturb_field != nullptr && *perturb_field == true;
   return fault;
 }
 
@@ -98,27 +135,30 @@ Status VectorRewrite::rewrite_range(SpaceVectors& vectors, VersionRange range) {
       versions.push_back(version);
     }
   }
-  const auto view = vectors.create_view();
-  for (const std::span<const Version> unit : split_into_work_units<Version>(versions)) {
-    if (!view) {
-      return make_error(ErrorCode::kUnavailable, "space {} was closed", format_space_id(vectors.get_space()));
-    }
-    const auto passages = read_passages(*view, unit);
-    DRIFTLESS_RETURN_IF_ERROR(passages);
-    // Not MonitoredEmbedder::embed: a local refit runs no sentinel, so only the store path can notice it.
-    std::vector<EncodedVector> rewritten = embedder_->get_embedder().embed_passages(passages->view_texts());
-    std::vector<VectorRow> rows;
-    for (size_t index = 0; index < rewritten.size(); ++index) {
-      const PassageRecord& record = passages->records[index];
-      if (const auto digest = record.find_digest(vectors.get_space())) {
-        const bool matches = compute_vector_digest(rewritten[index]) == *digest;
-        rows.push_back({&record, std::move(rewritten[index]),
-                        matches ? vectors.get_space() : embedder_->measure_space()});
-      }
-    }
-    vectors.store_rows(rows, VectorSource::kRewrite);
-    rewritten_count_ += rows.size();
+  if (versions.empty()) {
+    return {};
   }
+  const SpaceId space = vectors.get_space();
+  const auto view = vectors.create_view();
+  if (!view) {
+    return make_error(ErrorCode::kUnavailable, "space {} was closed", format_space_id(space));
+  }
+  // Not MonitoredEmbedder::embed: a local refit runs no sentinel, so only the store path can notice it.
+  Result<RewrittenVectors> rewritten = fault_.perturbs_stored_vectors
+                                           ? perturb_vectors(*view, versions, space)
+                                           : reembed_vectors(*view, versions, embedder_->get_embedder());
+  DRIFTLESS_RETURN_IF_ERROR(rewritten);
+  std::vector<VectorRow> rows;
+  for (size_t index = 0; index < rewritten->records.size(); ++index) {
+    const PassageRecord& record = rewritten->records[index];
+    if (const auto digest = record.find_digest(space)) {
+      EncodedVector& vector = rewritten->vectors[index];
+      const bool matches = compute_vector_digest(vector) == *digest;
+      rows.push_back({&record, std::move(vector), matches ? space : embedder_->measure_space()});
+    }
+  }
+  vectors.store_rows(rows, VectorSource::kRewrite);
+  rewritten_count_ += rows.size();
   return {};
 }
 

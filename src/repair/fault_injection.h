@@ -15,6 +15,8 @@ struct ReplicaFault {
   std::optional<Duration> repair_hold;
   std::optional<EmbedderFault> embedder_fault;  // Unset if the request only changes that time.
   double stored_fraction = 0;
+  // Changes one coordinate of each stored vector, instead of embedding its text, which takes much longer.
+  bool perturbs_stored_vectors = false;
 };
 
 [[nodiscard]] Result<ReplicaFault> parse_replica_fault(std::string_view body);
@@ -23,7 +25,7 @@ struct ReplicaFault {
 [[nodiscard]] Result<std::shared_ptr<MonitoredEmbedder>> inject_embedder_fault(SpaceVectors& vectors,
                                                                                const EmbedderFault& fault);
 
-// Re-embeds a share of the stored vectors, and stores them through the normal path. Thread-safe.
+// Re-embeds or perturbs a share of the stored vectors, and stores them through the normal path. Thread-safe.
 class VectorRewrite {
  public:
   // on_done runs when the last reference is dropped, with the number of vectors or the reason for stopping.

@@ -120,6 +120,7 @@ def test_rejects_malformed_search_body(client, body):
         ({"kind": "scale", "shard": 0, "replica": 3, "magnitude": 0.02}, "replica"),
         ({"kind": "scale", "gateway": "gateway-9", "magnitude": 0.02}, "gateway-9"),
         ({"kind": "scale", "shard": 0, "magnitude": 0.02, "stored_fraction": 1.5}, "stored_fraction"),
+        ({"kind": "scale", "shard": 0, "stored_fraction": 1, "perturb_stored": "yes"}, "perturb_stored"),
         ({"kind": "scale", "shard": 0, "magnitude": "large"}, "magnitude"),
         ({"kind": "tokenizer", "shard": 0, "variant": "unknown"}, "variant"),
         ({"kind": "rare_token", "shard": 0}, "tokens"),

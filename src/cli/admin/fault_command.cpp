@@ -37,6 +37,9 @@ void add_fault_command(CLI::App& app) {
   add_field_option<uint64_t>(command, *request, "--seed", "seed", "Seed of the noise");
   add_field_option<double>(command, *request, "--stored-fraction,--stored_fraction", "stored_fraction",
                            "Share of the stored vectors to re-embed with the drifted embedder");
+  command.add_flag_callback(
+      "--perturb-stored", [request] { (*request)["perturb_stored"] = true; },
+      "Change one coordinate of those vectors instead, which is much faster");
   add_field_option<std::string>(command, *request, "--variant", "variant",
                                 "non_ascii, unicode_form or query_weights");
   add_field_option<std::vector<std::string>>(command, *request, "--tokens", "tokens",

@@ -80,6 +80,10 @@ Result<FaultPlan> plan_fault(const std::string& body, const ClusterView& view) {
     return make_error(ErrorCode::kInvalidArgument, "stored_fraction is {}: expected a number from 0 to 1",
                       abbreviate_json(*fraction));
   }
+  if (const json::value* flag = fields.if_contains("perturb_stored"); flag != nullptr && !flag->is_bool()) {
+    return make_error(ErrorCode::kInvalidArgument, "perturb_stored is {}: expected true or false",
+                      abbreviate_json(*flag));
+  }
   if (fields.contains("shard") == fields.contains("gateway")) {
     return make_error(ErrorCode::kInvalidArgument, "a fault needs one target: either shard or gateway");
   }

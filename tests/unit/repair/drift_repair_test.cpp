@@ -112,6 +112,21 @@ TEST(VectorReplica, drifted_vectors_are_tagged_with_their_space_and_wait_for_a_g
   EXPECT_EQ(incident.reembedded_vector_count(), 3000);
 }
 
+TEST(VectorReplica, perturbed_vectors_are_detected_and_embedded_again) {
+  TestShard shard;
+  shard.load_passages(3000);
+  shard.set_may_repair(false);
+  // Jitter alone raises no alarm.
+  ASSERT_TRUE(shard.inject_fault(
+      R"("kind": "jitter", "magnitude": 0.0001, "stored_fraction": 1, "perturb_stored": true)"));
+  EXPECT_EQ(shard.get_node().replica->acquire_snapshot(get_reference_space()).error(),
+            proto::EXCLUSION_DRIFTED);
+  shard.set_may_repair(true);
+  const proto::DriftIncident incident = shard.wait_for_repair();
+  EXPECT_EQ(incident.damaged_vector_count(), 3000);
+  EXPECT_EQ(incident.reembedded_vector_count(), 3000);
+}
+
 TEST(VectorReplica, rare_token_is_caught_on_the_primary_and_on_a_secondary_by_its_first_write) {
   TestShard shard(2);
   for (size_t index = 0; index < 2; ++index) {
