@@ -7,6 +7,8 @@
 namespace driftless {
 namespace {
 
+constexpr size_t kPrefetchDistance = 8;  // In rows, for the ID table.
+
 // Tells whether rows have lately been written in bulk, with no search among the writes.
 class LoadDetector {
  public:
@@ -236,13 +238,15 @@ void ShardIndex::put(const IndexRow& row) {
   put_rows({&prepared, 1});
 }
 
-void ShardIndex::put_rows(std::span<const PreparedRow> rows) {
-  constexpr size_t kPrefetchDistance = 8;
+void ShardIndex::put_rows(std::span<const PreparedRow> rows, const AttributeBatch* attributes) {
+  DRIFTLESS_CHECK(attributes == nullptr || attributes->table->get_row_count() == rows.size());
   MutexLock lock(state_->mutex);
+  const bool has_attributes = attributes != nullptr && state_->rows.try_append_attributes(*attributes);
   for (size_t index = 0; index < rows.size(); ++index) {
     state_->rows.prefetch_entry(rows[std::min(index + kPrefetchDistance, rows.size() - 1)].id);
     state_->record_change();
-    state_->rows.put(rows[index].id, rows[index].values, rows[index].vector, rows[index].attributes);
+    state_->rows.put(rows[index].id, rows[index].values, rows[index].vector,
+                     has_attributes ? nullptr : rows[index].attributes);
     // Small tables repeat their attributes, so a load that outruns the maintenance has to help it.
     if (state_->get_layouts().get_missing_row_count() == 0 && state_->rows.has_attribute_merge_backlog()) {
       state_->merge_attribute_tables(lock);
@@ -250,10 +254,15 @@ void ShardIndex::put_rows(std::span<const PreparedRow> rows) {
   }
 }
 
-bool ShardIndex::erase(std::string_view id) {
+size_t ShardIndex::erase_rows(std::span<const std::string_view> ids) {
   const MutexLock lock(state_->mutex);
-  state_->record_change();
-  return state_->rows.erase(id);
+  size_t erased_count = 0;
+  for (size_t index = 0; index < ids.size(); ++index) {
+    state_->rows.prefetch_entry(ids[std::min(index + kPrefetchDistance, ids.size() - 1)]);
+    state_->record_change();
+    erased_count += state_->rows.erase(ids[index]) ? 1 : 0;
+  }
+  return erased_count;
 }
 
 void ShardIndex::publish() {

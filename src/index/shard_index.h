@@ -5,7 +5,7 @@
 #include <optional>
 #include <string_view>
 
-#include "index/attributes/attribute_table.h"
+#include "index/attributes/attribute_index.h"
 #include "index/row.h"
 #include "index/shard_index_options.h"
 #include "index/snapshot.h"
@@ -42,10 +42,13 @@ class ShardIndex {
 
   // Inserts row, or replaces the row with the same ID. Versions are not compared.
   void put(const IndexRow& row);
-  // The same for many rows. Releasing the lock after each would wake the waiting threads every time.
-  void put_rows(std::span<const PreparedRow> rows);
+  // The same for many rows. Releasing the lock after each would wake the waiting threads every time. With the
+  // batch of exactly these rows, no attribute table is built under the lock.
+  void put_rows(std::span<const PreparedRow> rows, const AttributeBatch* attributes = nullptr);
   // Returns false if id is unknown.
-  bool erase(std::string_view id);
+  bool erase(std::string_view id) { return erase_rows({&id, 1}) > 0; }
+  // Returns how many of the IDs were known.
+  size_t erase_rows(std::span<const std::string_view> ids);
   // Zeroes the codes of these rows and drops all layouts. Unlike erase(), it keeps their IDs, attributes and
   // memory for restore_cleared_code(). Returns false, and clears nothing, while an earlier snapshot or build
   // step exists, and always in format 3. No snapshot may be searched from this call until has_cleared_codes()

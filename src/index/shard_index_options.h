@@ -13,7 +13,6 @@ struct CellLayoutOptions {
   size_t flush_row_count = 512;
   // While nobody searches, larger flushes leave less to merge.
   size_t load_flush_row_count = 262'144;
-  size_t restore_flush_row_count = 1'000'000;
   // A smaller index is searched at once after a restore.
   size_t min_warmed_row_count = 20'000;
   size_t partition_tile_count = 1024;  // This is also the maximum.

@@ -7,6 +7,9 @@ namespace driftless {
 namespace {
 
 constexpr size_t kMaxBufferedBytes = size_t{256} << 10;
+// A smaller batch shares the buffer's table. A larger one would often cross the end of its segment.
+constexpr size_t kMinBatchRowCount = 256;
+constexpr size_t kMaxBatchRowCount = 8192;
 // Bounds the time of one merge, and of evaluating one condition on one table.
 constexpr size_t kMaxMergeInputBytes = size_t{16} << 20;
 
@@ -160,6 +163,34 @@ std::shared_ptr<AttributeIndex> AttributeIndex::copy_index() const {
   return copy;
 }
 
+AttributeBatch AttributeBatch::build_from_rows(std::span<const RowAttributesPointer> rows) {
+  AttributeBatch batch{AttributeTable::build_from_rows(rows)};
+  for (const RowAttributes* previous = nullptr; const RowAttributesPointer& row : rows) {
+    if (std::exchange(previous, row.get()) == row.get()) {
+      continue;
+    }
+    for (const auto& [field, attributes] : *row) {
+      AttributeTypeSummary::TypeMask types = 0;
+      for (const std::string& attribute : attributes) {
+        types |= AttributeTypeSummary::get_type_bit(attribute.front());
+      }
+      batch.type_summary.add_types(hash_bytes(field), types);
+    }
+  }
+  return batch;
+}
+
+std::optional<AttributeBatch> AttributeBatch::build_if_suitable(std::span<const RowAttributesPointer> rows) {
+  if (rows.size() < kMinBatchRowCount || rows.size() > kMaxBatchRowCount) {
+    return std::nullopt;
+  }
+  size_t size_bytes = 0;
+  for (const RowAttributesPointer& row : rows) {
+    size_bytes += estimate_size_bytes(*row);
+  }
+  return size_bytes <= kMaxMergeInputBytes ? std::optional(build_from_rows(rows)) : std::nullopt;
+}
+
 void AttributeIndexWriter::append_row(RowAttributesPointer attributes) {
   if (buffered_row_count_ == 0) {
     flush_evaluation_count_ = index_->get_evaluation_count() + kEvaluationsPerFlush;
@@ -171,29 +202,23 @@ void AttributeIndexWriter::append_row(RowAttributesPointer attributes) {
   }
 }
 
+void AttributeIndexWriter::append_batch(const AttributeBatch& batch) {
+  flush_buffer();
+  add_part(batch);
+}
+
 void AttributeIndexWriter::flush_buffer() {
-  if (buffered_row_count_ == 0) {
-    return;
+  if (buffered_row_count_ > 0) {
+    add_part(AttributeBatch::build_from_rows(std::span(*index_->buffer_).first(buffered_row_count_)));
   }
+}
+
+void AttributeIndexWriter::add_part(const AttributeBatch& batch) {
   std::shared_ptr<AttributeIndex> replacement = index_->copy_index();
   replacement->parts_.push_back(
-      {index_->first_buffered_row_,
-       AttributeTable::build_from_rows(std::span(*index_->buffer_).first(buffered_row_count_)),
-       replacement->get_evaluation_count()});
-  for (size_t index = 0; index < buffered_row_count_; ++index) {
-    const RowAttributesPointer& row = (*index_->buffer_)[index];
-    if (index > 0 && row == (*index_->buffer_)[index - 1]) {
-      continue;
-    }
-    for (const auto& [field, attributes] : *row) {
-      const uint64_t field_hash = hash_bytes(field);
-      for (const std::string& attribute : attributes) {
-        replacement->type_summary_.add_types(field_hash,
-                                             AttributeTypeSummary::get_type_bit(attribute.front()));
-      }
-    }
-  }
-  replacement->first_buffered_row_ += buffered_row_count_;
+      {index_->first_buffered_row_, batch.table, replacement->get_evaluation_count()});
+  replacement->type_summary_.add_summary(batch.type_summary);
+  replacement->first_buffered_row_ += batch.table->get_row_count();
   index_ = std::move(replacement);
   buffered_row_count_ = 0;
   buffered_bytes_ = 0;

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "index/attributes/attribute_table.h"
@@ -77,12 +78,23 @@ class AttributeIndex {
   AttributeTypeSummary type_summary_;
 };
 
+// The attributes of consecutive rows, in the form that an AttributeIndexWriter appends in constant time.
+struct AttributeBatch {
+  static AttributeBatch build_from_rows(std::span<const RowAttributesPointer> rows);
+  // Returns nothing if the rows are too few or too large for a table of their own.
+  static std::optional<AttributeBatch> build_if_suitable(std::span<const RowAttributesPointer> rows);
+
+  AttributeTable::Pointer table;
+  AttributeTypeSummary type_summary;
+};
+
 // Not thread-safe. Every call takes time in proportion to its input, plus about a millisecond at most.
 class AttributeIndexWriter {
  public:
   const AttributeIndex::Pointer& get_index() const { return index_; }
 
   void append_row(RowAttributesPointer attributes);
+  void append_batch(const AttributeBatch& batch);
   // Moves the buffered rows to a table.
   void flush_buffer();
   // True if testing the buffered rows may have cost filters as much as a flush will.
@@ -91,6 +103,9 @@ class AttributeIndexWriter {
   void replace_tables(std::span<const AttributeTable::Pointer> sources, AttributeTable::Pointer merged);
 
  private:
+  // Replaces the buffer with an empty one.
+  void add_part(const AttributeBatch& batch);
+
   AttributeIndex::Pointer index_ = std::make_shared<AttributeIndex>();
   size_t buffered_row_count_ = 0;
   size_t buffered_bytes_ = 0;

@@ -1,9 +1,10 @@
-// The construction of a AttributeTable.
+// The construction of an AttributeTable.
 #include <map>
 #include <memory_resource>
 #include <numeric>
 
 #include "index/attributes/attribute_table.h"
+#include "index/attributes/string_sorter.h"
 
 namespace driftless {
 
@@ -12,11 +13,16 @@ namespace driftless {
 class AttributeTableBuilder {
  public:
   void add_row(const RowAttributes& row) {
+    // Most rows have the fields of the previous one, in the order of the map.
+    auto next_field = field_ids_.begin();
     for (const FieldAttributes& field : row) {
-      std::vector<SortEntry>& entries = field_entries_[field.field];
+      if (next_field == field_ids_.end() || next_field->first != field.field) {
+        next_field = field_ids_.try_emplace(field.field).first;
+      }
+      std::vector<uint32_t>& ids = next_field++->second;
       for (const std::string& attribute : field.attributes) {
         run_attributes_.push_back(added_attributes_.size());
-        add_attribute(entries, attribute);
+        add_attribute(ids, attribute);
       }
     }
     finish_run(1);
@@ -28,12 +34,12 @@ class AttributeTableBuilder {
     const AttributeDictionary& dictionary = table.dictionary_;
     const auto first_id = static_cast<uint32_t>(added_attributes_.size());
     for (uint32_t field = 0; field < dictionary.get_field_count(); ++field) {
-      std::vector<SortEntry>& entries = field_entries_[dictionary.get_field_name(field)];
+      std::vector<uint32_t>& ids = field_ids_[dictionary.get_field_name(field)];
       dictionary.visit_attributes(field, dictionary.get_ordinals({field, field + 1}),
                                   [&](std::string_view attribute, const AttributeRange& /*range*/) {
                                     auto* copy =
                                         static_cast<char*>(decoded_attributes_.allocate(attribute.size(), 1));
-                                    add_attribute(entries, {copy, attribute.copy(copy, attribute.size())});
+                                    add_attribute(ids, {copy, attribute.copy(copy, attribute.size())});
                                   });
     }
     const RunOrdinals::Reader reader = table.create_reader({0, dictionary.get_field_count()});
@@ -66,13 +72,8 @@ class AttributeTableBuilder {
  private:
   static constexpr size_t kMinMeanRunLength = 3;
 
-  struct SortEntry {
-    uint64_t sort_key = 0;
-    uint32_t id = 0;
-  };
-
-  void add_attribute(std::vector<SortEntry>& entries, std::string_view attribute) {
-    entries.push_back({.id = static_cast<uint32_t>(added_attributes_.size())});
+  void add_attribute(std::vector<uint32_t>& ids, std::string_view attribute) {
+    ids.push_back(added_attributes_.size());
     added_attributes_.push_back(attribute);
   }
 
@@ -82,36 +83,18 @@ class AttributeTableBuilder {
     first_rows_.push_back(first_rows_.back() + row_count);
   }
 
-  void sort_entries(std::vector<SortEntry>& entries) const {
-    std::string_view prefix = added_attributes_[entries.front().id];
-    for (const SortEntry& entry : entries) {
-      if (!added_attributes_[entry.id].starts_with(prefix)) {
-        prefix = prefix.substr(0, count_common_bytes(prefix, added_attributes_[entry.id]));
-      }
-    }
-    for (SortEntry& entry : entries) {
-      entry.sort_key = compute_sort_key(added_attributes_[entry.id].substr(prefix.size()));
-    }
-    // A merge sort, because the attributes of each table are in order already.
-    std::ranges::stable_sort(entries, [this](const SortEntry& left, const SortEntry& right) {
-      return left.sort_key != right.sort_key ? left.sort_key < right.sort_key
-                                             : added_attributes_[left.id] < added_attributes_[right.id];
-    });
-  }
-
   // Sets fields_ and attributes_, and replaces the IDs in run_attributes_ with ordinals.
   void number_attributes() {
     std::vector<uint32_t> ordinals(added_attributes_.size());
     attributes_.reserve(added_attributes_.size());
-    for (auto& [name, entries] : field_entries_) {
-      sort_entries(entries);
+    StringSorter sorter(added_attributes_);
+    for (const auto& [name, ids] : field_ids_) {
       const auto first_ordinal = static_cast<uint32_t>(attributes_.size());
-      for (std::optional<uint64_t> previous_key; const auto [sort_key, id] : entries) {
-        if (std::exchange(previous_key, sort_key) != sort_key ||
-            added_attributes_[id] != attributes_.back()) {
-          attributes_.push_back(added_attributes_[id]);
+      for (const StringSorter::Entry& entry : sorter.sort_strings(ids)) {
+        if (!entry.is_duplicate) {
+          attributes_.push_back(added_attributes_[entry.id]);
         }
-        ordinals[id] = attributes_.size() - 1;
+        ordinals[entry.id] = attributes_.size() - 1;
       }
       fields_.push_back({name, {first_ordinal, static_cast<uint32_t>(attributes_.size())}});
     }
@@ -210,7 +193,7 @@ class AttributeTableBuilder {
 
   std::pmr::monotonic_buffer_resource decoded_attributes_;
   std::vector<std::string_view> added_attributes_;  // By ID.
-  std::map<std::string_view, std::vector<SortEntry>> field_entries_;
+  std::map<std::string_view, std::vector<uint32_t>> field_ids_;
   std::vector<AttributeDictionary::FieldInput> fields_;
   std::vector<std::string_view> attributes_;  // By ordinal.
   std::vector<uint32_t> first_rows_ = {0};    // Of each run, and then the row count.

@@ -20,6 +20,12 @@ class AttributeTypeSummary {
     masks_[field_hash / kMaskCount % kMaskCount] |= types;
   }
 
+  void add_summary(const AttributeTypeSummary& other) {
+    for (size_t index = 0; index < kMaskCount; ++index) {
+      masks_[index] |= other.masks_[index];
+    }
+  }
+
   // Includes every type that the field has.
   TypeMask get_types(uint64_t field_hash) const {
     return masks_[field_hash % kMaskCount] & masks_[field_hash / kMaskCount % kMaskCount];

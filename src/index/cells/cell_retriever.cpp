@@ -116,8 +116,10 @@ class CellRetriever final : public Retriever {
   }
 
   size_t get_flush_row_count() const {
+    // Nobody can search yet, and an encoded vector is no larger than its part of a layout. So each row is
+    // laid out only once.
     if (is_restoring()) {
-      return options_.cells.restore_flush_row_count;
+      return options_.max_layout_row_count;
     }
     if (layouts_.is_warming_up()) {
       return layouts_.get_missing_row_count() == 0 ? 1 : options_.cells.flush_row_count;

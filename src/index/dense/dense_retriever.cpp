@@ -32,11 +32,7 @@ class DenseRetriever final : public Retriever {
   }
 
   size_t count_rows_awaiting_layout() const override {
-    const auto row_count =
-        static_cast<size_t>(estimate_live_rows(rows_.get_views(), {layouts_.get_covered_end(), UINT64_MAX}));
-    const bool is_due =
-        rows_.get_row_count() >= options_.min_pruned_row_count && row_count >= options_.min_layout_row_count;
-    return is_due ? row_count : 0;
+    return static_cast<size_t>(count_due_rows(rows_.get_views(), layouts_.get_covered_end(), options_));
   }
 
   // A layout is dropped together with the later ones, so that their rows are scanned until they have a new

@@ -38,8 +38,7 @@ size_t RowStore::get_table_index(std::string_view id) {
   return hash_bytes(id) >> (std::numeric_limits<size_t>::digits - kIdTableBits);
 }
 
-RowStore::RowAddress RowStore::append_row(std::string_view id, const RowValues& values,
-                                          std::string_view vector, RowAttributesPointer attributes) {
+Segment& RowStore::open_segment() {
   if (!append_slot_) {
     const size_t slot = std::ranges::find(slots_, nullptr) - slots_.begin();
     DRIFTLESS_CHECK(slot <= std::numeric_limits<uint16_t>::max());
@@ -51,8 +50,22 @@ RowStore::RowAddress RowStore::append_row(std::string_view id, const RowValues& 
     slots_by_age_.push_back(slot);
     append_slot_ = slot;
   }
-  const RowAddress address{*append_slot_, static_cast<uint16_t>(slots_[*append_slot_]->append_row(
-                                              id, values, vector, std::move(attributes)))};
+  return *slots_[*append_slot_];
+}
+
+bool RowStore::try_append_attributes(const AttributeBatch& batch) {
+  Segment& segment = open_segment();
+  if (segment.get_row_count() + batch.table->get_row_count() > segment_capacity_) {
+    return false;
+  }
+  segment.get_attribute_writer().append_batch(batch);
+  return true;
+}
+
+RowStore::RowAddress RowStore::append_row(std::string_view id, const RowValues& values,
+                                          std::string_view vector, RowAttributesPointer attributes) {
+  const uint32_t row = open_segment().append_row(id, values, vector, std::move(attributes));
+  const RowAddress address{*append_slot_, static_cast<uint16_t>(row)};
   if (address.row == segment_capacity_ - 1) {
     append_slot_.reset();
   }

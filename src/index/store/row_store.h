@@ -32,9 +32,14 @@ class RowStore {
   RowStore& operator=(const RowStore&) = delete;
 
   void reserve(size_t row_count);
+  // Returns false if the batch does not fit in the open segment. Otherwise the batch's rows must be put next,
+  // with null attributes.
+  [[nodiscard]] bool try_append_attributes(const AttributeBatch& batch);
   void put(std::string_view id, const RowValues& values, std::string_view vector,
            RowAttributesPointer attributes);
-  void prefetch_entry(std::string_view id) const { id_tables_[get_table_index(id)].prefetch(id); }
+  [[gnu::always_inline]] void prefetch_entry(std::string_view id) const {
+    id_tables_[get_table_index(id)].prefetch(id);
+  }
   bool erase(std::string_view id);
   std::optional<StoredRow> find_row(std::string_view id) const;
   // Returns the row of id if its entry in the ID table, its values and its attributes are all intact.
@@ -88,6 +93,8 @@ class RowStore {
   using IdTable = absl::flat_hash_set<RowAddress, IdHash, IdEqual>;
 
   static size_t get_table_index(std::string_view id);
+  // Returns the segment of append_slot_, which it creates if there is none.
+  Segment& open_segment();
   RowAddress append_row(std::string_view id, const RowValues& values, std::string_view vector,
                         RowAttributesPointer attributes);
   const RowAddress* find_entry(std::string_view id) const;

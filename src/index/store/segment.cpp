@@ -41,7 +41,9 @@ uint32_t Segment::append_row(std::string_view id, const RowValues& values, std::
     high_versions_[row] = version_bits >> 32;
     has_high_versions_.store(true, std::memory_order_relaxed);
   }
-  attributes_.append_row(std::move(attributes));
+  if (attributes) {
+    attributes_.append_row(std::move(attributes));
+  }
   if (is_full()) {
     attributes_.flush_buffer();
   }

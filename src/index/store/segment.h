@@ -30,7 +30,8 @@ class Segment {
   uint64_t get_number() const { return number_; }
   RowPosition get_position(uint32_t row) const { return (number_ << kRowBits) + row; }
 
-  // Returns the new row's number. Requires that the segment is not full.
+  // Returns the new row's number. Requires that the segment is not full. attributes is null if the row's
+  // batch has been appended to the attribute writer.
   uint32_t append_row(std::string_view id, const RowValues& values, std::string_view vector,
                       RowAttributesPointer attributes);
   // Requires that row is not deleted yet.

@@ -23,10 +23,8 @@ class RangeRestorer {
       return false;
     }
     copier.copy_vectors(vectors_, *unrestored);
-    for (const std::span<const PassageRecord> unit : split_into_work_units<PassageRecord>(*unrestored)) {
-      if (auto is_restored = reembed(unit); !is_restored || !*is_restored) {
-        return is_restored;
-      }
+    if (auto is_restored = unrestored->empty() ? true : reembed(*unrestored); !is_restored || !*is_restored) {
+      return is_restored;
     }
     vectors_.count_damage_on_disk(damaged_count_);
     return true;
@@ -85,28 +83,41 @@ class RangeRestorer {
     return unrestored;
   }
 
+  // Appends each record to rows if its new vector matches its digest, and otherwise to disputed.
+  Status embed_unit(MonitoredEmbedder& embedder, std::span<const PassageRecord> records,
+                    std::vector<VectorRow>& rows, PassageBatch& disputed) {
+    const Result<std::vector<std::string>> texts = view_.read_texts(records);
+    DRIFTLESS_RETURN_IF_ERROR(texts);
+    std::vector<const PassageRecord*> record_pointers(records.size());
+    std::iota(record_pointers.begin(), record_pointers.end(), records.data());
+    for (VectorRow& row : compute_rows(embedder, vectors_.get_replica().node.vector_cache, record_pointers,
+                                       std::vector<std::string_view>(texts->begin(), texts->end()))) {
+      if (compute_vector_digest(row.vector) == row.record->find_digest(vectors_.get_space())) {
+        rows.push_back(std::move(row));
+      } else {
+        disputed.records.push_back(*row.record);
+        disputed.texts.push_back((*texts)[row.record - records.data()]);
+      }
+    }
+    return {};
+  }
+
   Result<bool> reembed(std::span<const PassageRecord> records) {
     const auto embedder = vectors_.get_trusted_embedder();
     if (!embedder) {
       return false;
     }
-    const Result<std::vector<std::string>> texts = view_.read_texts(records);
-    DRIFTLESS_RETURN_IF_ERROR(texts);
-    std::vector<const PassageRecord*> record_pointers(records.size());
-    std::iota(record_pointers.begin(), record_pointers.end(), records.data());
-    std::vector<VectorRow> rows =
-        compute_rows(*embedder, vectors_.get_replica().node.vector_cache, record_pointers,
-                     std::vector<std::string_view>(texts->begin(), texts->end()));
+    std::vector<VectorRow> rows;
     PassageBatch disputed;
-    std::erase_if(rows, [&](const VectorRow& row) {
-      if (compute_vector_digest(row.vector) == row.record->find_digest(vectors_.get_space())) {
-        return false;
+    Status status;
+    // A damaged text or a dispute ends the range, but the units before it are stored.
+    for (const std::span<const PassageRecord> unit : split_into_work_units(records)) {
+      if (status && disputed.records.empty()) {
+        status = embed_unit(*embedder, unit, rows, disputed);
       }
-      disputed.records.push_back(*row.record);
-      disputed.texts.push_back((*texts)[row.record - records.data()]);
-      return true;
-    });
+    }
     vectors_.store_rows(rows, VectorSource::kReembedded);
+    DRIFTLESS_RETURN_IF_ERROR(status);
     if (disputed.records.empty()) {
       return true;
     }

@@ -1,34 +1,16 @@
 #include "replica/vectors/space_vectors.h"
 
 #include <absl/container/flat_hash_set.h>
-#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
-#include "common/hash.h"
-#include "common/metrics.h"
+#include "replica/vectors/row_integrity.h"
 
 namespace driftless {
 namespace {
 
 // Fewer rows say nothing about the density of the damage.
 constexpr size_t kMinClearedRowCount = 32;
-
-void count_stored_vectors(VectorSource source, size_t row_count) {
-  static const auto counters = [] {
-    std::vector<prometheus::Counter*> by_source;
-    for (const char* name : {"write", "disk", "reembedded", "copied", "rewrite"}) {
-      by_source.push_back(&get_counter("indexed_vectors_total",
-                                       "Vectors checked against their logged digests.", {{"source", name}}));
-    }
-    return by_source;
-  }();
-  counters.at(to_underlying(source))->Increment(static_cast<double>(row_count));
-}
-
-PreparedRow prepare_row(const VectorRow& row, RowAttributesPointer attributes) {
-  return {row.record->id, {row.record->version, row.record->text_hash}, row.vector, std::move(attributes)};
-}
 
 }  // namespace
 
@@ -107,7 +89,6 @@ std::shared_ptr<MonitoredEmbedder> SpaceVectors::transform_embedder(
 }
 
 bool SpaceVectors::run_diagnosis_step() {
-  NodeContext& node = replica_->node;
   MutexLock lock(mutex_);
   if (tracker_.is_embedder_trusted() || is_diagnosing_ || !needs_diagnosis()) {
     return false;
@@ -120,11 +101,7 @@ bool SpaceVectors::run_diagnosis_step() {
   suspect->diagnose(diagnosis);
   const Transaction transaction(*this);
   is_diagnosing_ = false;
-  // A reinstall that began earlier may have ended the incident.
-  if (incident_) {
-    incident_->MergeFrom(diagnosis);
-    node.drift.get_incidents().update(*incident_);
-  }
+  incident_.add_diagnosis(diagnosis);  // A reinstall that began earlier may have ended the incident.
   return true;
 }
 
@@ -144,12 +121,7 @@ bool SpaceVectors::run_reinstall_step() {
     note_drift({Detector::kAnchorProbe, "the node's embedder has not passed its anchors"});
     return true;
   }
-  if (incident_) {
-    // Without a diagnosis, only vectors were damaged.
-    incident_->set_measured_space(incident_->measured_space() != 0 ? incident_->measured_space()
-                                                                   : space_state_.space());
-    node.drift.get_incidents().update(*incident_);
-  }
+  incident_.record_reinstall();
   tracker_.finish_reinstall();
   return true;
 }
@@ -188,8 +160,8 @@ void SpaceVectors::apply(std::span<const PassageChange> changes, LogPosition pos
   const std::vector<VectorRow> rows =
       records.empty() ? std::vector<VectorRow>()
                       : compute_rows(*embedder, replica_->node.vector_cache, records, texts);
-  CheckedRows checked = write_rows(rows, VectorSource::kWrite);
-  extract_row_attributes(checked);
+  CheckedRows checked = check_and_write_rows(*replica_, get_space(), rows, VectorSource::kWrite);
+  const std::optional<AttributeBatch> attributes = extract_row_attributes(checked);
 
   const Transaction transaction(*this);
   published_->retain_snapshot(position);
@@ -198,7 +170,7 @@ void SpaceVectors::apply(std::span<const PassageChange> changes, LogPosition pos
     tracker_.get_pending().erase(record->version);
     tracker_.get_undigested().erase(record->version);
   }
-  index_rows(checked, VectorSource::kWrite);
+  index_rows(checked, attributes, VectorSource::kWrite);
   for (const Version version : deferred) {
     tracker_.get_pending().insert(version);
   }
@@ -213,17 +185,17 @@ void SpaceVectors::store_rows(std::span<const VectorRow> rows, VectorSource sour
     return;
   }
   // The disk comes first: once a version is pending, its repair must not be overwritten by this write.
-  CheckedRows checked = write_rows(rows, source);
+  CheckedRows checked = check_and_write_rows(*replica_, get_space(), rows, source);
   if (source != VectorSource::kRewrite && index_.has_cleared_codes()) {
     restore_cleared_codes(checked, source);
     if (checked.empty()) {
       return;
     }
   }
-  extract_row_attributes(checked);
+  const std::optional<AttributeBatch> attributes = extract_row_attributes(checked);
   const MutexLock background_lock(background_mutex_);
   const Transaction transaction(*this);
-  index_rows(checked, source);
+  index_rows(checked, attributes, source);
 }
 
 void SpaceVectors::restore_cleared_codes(CheckedRows& rows, VectorSource source) {
@@ -237,7 +209,7 @@ void SpaceVectors::restore_cleared_codes(CheckedRows& rows, VectorSource source)
   prepared.reserve(rows.size());
   for (const CheckedRow& checked : rows) {
     if (checked.matches_digest) {
-      prepared.push_back(prepare_row(*checked.row, nullptr));
+      prepared.push_back(checked.prepare_for_index());
     }
   }
   const std::vector<bool> are_restored = index_.restore_cleared_codes(prepared);
@@ -247,7 +219,7 @@ void SpaceVectors::restore_cleared_codes(CheckedRows& rows, VectorSource source)
     }
   }
   const size_t restored_count = std::erase_if(rows, is_unclaimed);
-  count_repaired_rows(source, restored_count);
+  incident_.count_repaired_vectors(source, restored_count);
 }
 
 void SpaceVectors::stage_vectors(std::span<const PassageRecord> records,
@@ -256,65 +228,27 @@ void SpaceVectors::stage_vectors(std::span<const PassageRecord> records,
   for (size_t index = 0; index < records.size(); ++index) {
     vectors[index] = {records[index].version, get_space(), witnessed[index]};
   }
-  write_vectors(vectors);
+  write_vectors(*replica_, get_space(), vectors);
 }
 
-SpaceVectors::CheckedRows SpaceVectors::write_rows(std::span<const VectorRow> rows, VectorSource source) {
-  CheckedRows checked;
-  checked.reserve(rows.size());
-  std::vector<StoredVector> vectors;
-  vectors.reserve(source == VectorSource::kDisk ? 0 : rows.size());
-  for (const VectorRow& row : rows) {
-    const bool matches = compute_vector_digest(row.vector) == row.record->find_digest(get_space());
-    checked.push_back({&row, matches});
-    if (source != VectorSource::kDisk) {
-      vectors.push_back({row.record->version, matches ? get_space() : row.measured_space, row.vector});
-    }
-  }
-  count_stored_vectors(source, rows.size());
-  write_vectors(vectors);
-  return checked;
-}
-
-void SpaceVectors::extract_row_attributes(CheckedRows& rows) {
-  const CheckedRow* previous = nullptr;
-  for (CheckedRow& checked : rows) {
-    if (checked.matches_digest) {
-      const std::string& metadata = checked.row->record->metadata;
-      checked.attributes = previous != nullptr && previous->row->record->metadata == metadata
-                               ? previous->attributes
-                               : std::make_shared<const RowAttributes>(extract_attributes(metadata));
-      previous = &checked;
-    }
-  }
-}
-
-// The index stays right without the disk. The scrub writes missing vectors later.
-void SpaceVectors::write_vectors(std::span<const StoredVector> vectors) {
-  if (const Status status = vectors.empty() ? Status() : replica_->store->write_vectors(get_space(), vectors);
-      !status) {
-    spdlog::error("shard {}: cannot store {} vectors: {}", to_underlying(replica_->shard), vectors.size(),
-                  status.error().message);
-  }
-}
-
-void SpaceVectors::index_rows(const CheckedRows& rows, VectorSource source) {
+void SpaceVectors::index_rows(const CheckedRows& rows, const std::optional<AttributeBatch>& attributes,
+                              VectorSource source) {
   std::vector<PreparedRow> prepared;
   prepared.reserve(rows.size());
   std::vector<const PassageRecord*> damaged;
-  for (const auto& [row, matches_digest, attributes] : rows) {
-    const PassageRecord& record = *row->record;
+  for (const CheckedRow& checked : rows) {
+    const PassageRecord& record = *checked.row->record;
     if (source == VectorSource::kRewrite) {
       const std::optional<RowValues> indexed = index_.find(record.id);
       if (!indexed || indexed->version != record.version || tracker_.get_pending().contains(record.version) ||
-          (matches_digest && holds_vector(record, row->vector))) {
+          (checked.matches_digest && holds_vector(index_, record, checked.row->vector))) {
         continue;
       }
     } else if (source != VectorSource::kWrite && !tracker_.get_pending().complete(record.version)) {
       continue;
     }
-    if (matches_digest) {
-      prepared.push_back(prepare_row(*row, attributes));
+    if (checked.matches_digest) {
+      prepared.push_back(checked.prepare_for_index());
     } else {
       damaged.push_back(&record);
     }
@@ -325,60 +259,30 @@ void SpaceVectors::index_rows(const CheckedRows& rows, VectorSource source) {
       tracker_.get_pending().insert(row.values.version);
     }
   }
-  index_.put_rows(prepared);
+  const bool has_all_rows = attributes && attributes->table->get_row_count() == prepared.size();
+  index_.put_rows(prepared, has_all_rows ? &*attributes : nullptr);
   is_index_changed_ |= !prepared.empty();
-  const bool are_codes_cleared = source == VectorSource::kRewrite && try_clear_codes(damaged);
+  std::vector<std::string_view> damaged_ids(damaged.size());
+  std::ranges::transform(damaged, damaged_ids.begin(), &PassageRecord::id);
+  if (source != VectorSource::kRewrite || !may_clear_codes(damaged) || !index_.try_clear_codes(damaged_ids)) {
+    is_index_changed_ |= index_.erase_rows(damaged_ids) > 0;
+  }
   for (const PassageRecord* record : damaged) {
-    is_index_changed_ |= !are_codes_cleared && index_.erase(record->id);
     note_damaged_vector(record->version, Detector::kVectorStore, "a new vector");
   }
-  count_repaired_rows(source, prepared.size());
+  incident_.count_repaired_vectors(source, prepared.size());
 }
 
 // Where most rows are damaged, their layouts are lost either way, and keeping the rows saves indexing them
 // again.
-bool SpaceVectors::try_clear_codes(std::span<const PassageRecord* const> records) {
-  if (records.size() < kMinClearedRowCount ||
-      2 * records.size() < records.back()->version - records.front()->version ||
-      published_->permits_scans()) {
-    return false;
-  }
-  std::vector<std::string_view> ids(records.size());
-  std::ranges::transform(records, ids.begin(), &PassageRecord::id);
-  return index_.try_clear_codes(ids);
-}
-
-void SpaceVectors::count_repaired_rows(VectorSource source, uint64_t indexed_count) {
-  if (incident_ && source == VectorSource::kReembedded) {
-    incident_->set_reembedded_vector_count(incident_->reembedded_vector_count() + indexed_count);
-  } else if (incident_ && source == VectorSource::kCopied) {
-    incident_->set_copied_vector_count(incident_->copied_vector_count() + indexed_count);
-  }
+bool SpaceVectors::may_clear_codes(std::span<const PassageRecord* const> records) const {
+  return records.size() >= kMinClearedRowCount &&
+         2 * records.size() >= records.back()->version - records.front()->version &&
+         !published_->permits_scans();
 }
 
 bool SpaceVectors::is_intact(const PassageRecord& record, const StoredVector* stored) const {
-  return stored && stored->measured_space == get_space() &&
-         compute_vector_digest(stored->vector) == record.find_digest(get_space()) &&
-         holds_vector(record, stored->vector);
-}
-
-bool SpaceVectors::holds_vector(const PassageRecord& record, std::string_view vector) const {
-  return index_.holds_row({record.id, {record.version, record.text_hash}, vector, record.metadata});
-}
-
-Result<bool> SpaceVectors::rewrite_missing_vector(const ShardView& view, const PassageRecord& record) {
-  const Result<std::vector<std::string>> texts = view.read_texts({&record, 1});
-  DRIFTLESS_RETURN_IF_ERROR(texts);
-  auto vectors = replica_->node.drift.embed_verified(get_space(), {{texts->front()}});
-  if (!vectors) {
-    return true;  // The next scrub tries again.
-  }
-  const StoredVector stored{record.version, get_space(), std::move(vectors->front())};
-  if (!is_intact(record, &stored)) {
-    return false;
-  }
-  write_vectors({&stored, 1});
-  return true;
+  return is_row_intact(index_, record, stored);
 }
 
 Result<size_t> SpaceVectors::check_versions(std::span<const Version> versions, Detector detector) {
@@ -389,26 +293,13 @@ Result<size_t> SpaceVectors::check_versions(std::span<const Version> versions, D
     if (tracker_.get_pending().contains(version) || tracker_.get_undigested().contains(version)) {
       continue;
     }
-    const auto record = view->find_record(version);
-    DRIFTLESS_RETURN_IF_ERROR(record);
-    const auto stored = view->find_vector(get_space(), version);
-    DRIFTLESS_RETURN_IF_ERROR(stored);
-    if (!*record || is_intact(**record, *stored ? &**stored : nullptr)) {
-      continue;
+    const auto damaged =
+        find_damaged_record(*replica_, index_, tracker_.get_applied_position(), *view, version);
+    DRIFTLESS_RETURN_IF_ERROR(damaged);
+    if (*damaged) {
+      discard_row((*damaged)->id, version, detector, "the stored vector or indexed row");
+      ++damaged_count;
     }
-    const std::optional<RowValues> indexed = index_.find((*record)->id);
-    const bool is_indexed = indexed && indexed->version == version;
-    if (!is_indexed && LogPosition{view->get_state().applied_position()} > tracker_.get_applied_position()) {
-      continue;  // Its entry may be about to be applied.
-    }
-    const Result<bool> is_rewritten =
-        is_indexed && !*stored ? rewrite_missing_vector(*view, **record) : false;
-    DRIFTLESS_RETURN_IF_ERROR(is_rewritten);
-    if (*is_rewritten) {
-      continue;  // An earlier write failed, which is not drift.
-    }
-    discard_row((*record)->id, version, detector, "the stored vector or indexed row");
-    ++damaged_count;
   }
   return damaged_count;
 }
@@ -434,10 +325,10 @@ void SpaceVectors::discard_row(std::string_view id, Version version, Detector de
 
 void SpaceVectors::note_damaged_vector(Version version, Detector detector, std::string_view subject) {
   tracker_.get_pending().insert(version);
-  note_drift({detector, incident_
+  note_drift({detector, incident_.is_open()
                             ? std::string()
                             : fmt::format("{} of version {} differs from its digest", subject, version)});
-  incident_->set_damaged_vector_count(incident_->damaged_vector_count() + 1);
+  incident_.count_discarded_vector();
 }
 
 void SpaceVectors::record_drift(const DriftEvidence& evidence) {
@@ -447,27 +338,22 @@ void SpaceVectors::record_drift(const DriftEvidence& evidence) {
 
 void SpaceVectors::record_damage_on_disk(Version version) {
   const Transaction transaction(*this);
-  if (!incident_) {
+  if (!incident_.is_open()) {
     note_drift({Detector::kScrub,
-                fmt::format("the vector of version {} on disk differs from its logged digest", version)});
-    is_damage_counted_on_load_ = true;
+                fmt::format("the vector of version {} on disk differs from its logged digest", version)},
+               /*is_found_on_disk=*/true);
   }
 }
 
 void SpaceVectors::count_damage_on_disk(size_t vector_count) {
   const MutexLock lock(mutex_);
-  if (incident_ && is_damage_counted_on_load_) {
-    incident_->set_damaged_vector_count(incident_->damaged_vector_count() + vector_count);
-  }
+  incident_.count_damage_on_disk(vector_count);
 }
 
-void SpaceVectors::note_drift(const DriftEvidence& evidence) {
+void SpaceVectors::note_drift(const DriftEvidence& evidence, bool is_found_on_disk) {
   tracker_.record_drift(Clock::now());
   ++drift_count_;
-  if (!incident_) {
-    incident_ = replica_->node.drift.get_incidents().open(replica_->shard, get_space(), evidence);
-    is_damage_counted_on_load_ = false;
-  }
+  incident_.open_incident(evidence, is_found_on_disk);
 }
 
 void SpaceVectors::update_tracker(absl::FunctionRef<void(RepairTracker&)> update) {
@@ -507,8 +393,7 @@ bool SpaceVectors::publish() {
   index_.set_missing_row_count(tracker_.get_remaining_count());
   tracker_.set_warm_up_progress(index_.get_warm_up_progress());
   if (tracker_.settle(now)) {
-    replica_->node.drift.get_incidents().close(*incident_);
-    incident_.reset();
+    incident_.close_incident();
   }
   proto::SpaceReport report = tracker_.get_report(replica_->may_repair());
   const proto::ReplicaState state = tracker_.get_state(replica_->may_repair());
@@ -516,7 +401,7 @@ bool SpaceVectors::publish() {
   if (tracker_.is_embedder_trusted()) {
     report.set_measured_space(tracker_.is_model_ready() ? space_state_.space() : 0);
   } else {
-    report.set_measured_space(incident_->measured_space());
+    report.set_measured_space(to_underlying(incident_.get_measured_space()));
   }
 
   DRIFTLESS_CHECK(state != proto::REPLICA_VERIFIED || !index_.has_cleared_codes());

@@ -11,20 +11,14 @@
 #include "common/concurrency/mutex.h"
 #include "drift/monitored_embedder.h"
 #include "index/shard_index.h"
+#include "replica/vectors/checked_rows.h"
+#include "replica/vectors/incident_recorder.h"
 #include "replica/vectors/published_vectors.h"
 #include "replica/vectors/repair_tracker.h"
 #include "replica/vectors/replica_context.h"
 #include "replica/vectors/vector_row.h"
 
 namespace driftless {
-
-enum class VectorSource {
-  kWrite,       // A passage that is being applied.
-  kDisk,        // A pending version's stored vector.
-  kReembedded,  // A pending version, from its text.
-  kCopied,      // A pending version, from another replica.
-  kRewrite,     // A new code for a passage that is already indexed.
-};
 
 // Thread-safe.
 class SpaceVectors : public std::enable_shared_from_this<SpaceVectors> {
@@ -60,8 +54,7 @@ class SpaceVectors : public std::enable_shared_from_this<SpaceVectors> {
   // or copy them. They reach the index only through store_rows.
   void stage_vectors(std::span<const PassageRecord> records, std::span<const EncodedVector> witnessed);
 
-  // True if the index and the disk both hold the vector that the record's digest names, and the index its
-  // metadata.
+  // See is_row_intact().
   bool is_intact(const PassageRecord& record, const StoredVector* stored) const;
   // Checks these versions again with writes held off, and queues the damaged ones for repair. Returns their
   // number.
@@ -88,34 +81,20 @@ class SpaceVectors : public std::enable_shared_from_this<SpaceVectors> {
  private:
   class Transaction;
 
-  struct CheckedRow {
-    const VectorRow* row = nullptr;
-    bool matches_digest = false;
-    RowAttributesPointer attributes;
-  };
-  using CheckedRows = std::vector<CheckedRow>;
-
-  // These require no lock.
-  CheckedRows write_rows(std::span<const VectorRow> rows, VectorSource source);
-  static void extract_row_attributes(CheckedRows& rows);
-  // Removes the rows that it has restored.
+  // Removes the rows that it has restored. Requires no lock.
   void restore_cleared_codes(CheckedRows& rows, VectorSource source);
-  // vector must match the record's digest.
-  bool holds_vector(const PassageRecord& record, std::string_view vector) const;
-  // Recomputes a vector that the disk lacks. Returns false if the index holds another one.
-  Result<bool> rewrite_missing_vector(const ShardView& view, const PassageRecord& record);
-  void write_vectors(std::span<const StoredVector> vectors);
   bool needs_diagnosis() const EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     return own_embedder_ && own_embedder_ != diagnosed_embedder_.lock();
   }
-  void index_rows(const CheckedRows& rows, VectorSource source) EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  bool try_clear_codes(std::span<const PassageRecord* const> records) EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void count_repaired_rows(VectorSource source, uint64_t indexed_count) EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void index_rows(const CheckedRows& rows, const std::optional<AttributeBatch>& attributes,
+                  VectorSource source) EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  bool may_clear_codes(std::span<const PassageRecord* const> records) const EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void note_damaged_vector(Version version, Detector detector, std::string_view subject)
       EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void discard_row(std::string_view id, Version version, Detector detector, std::string_view subject)
       EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void note_drift(const DriftEvidence& evidence) EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void note_drift(const DriftEvidence& evidence, bool is_found_on_disk = false)
+      EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // The index takes no row before this has given it the model's scorer.
   void adopt_model_if_loaded() EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Returns true if the state changed.
@@ -132,9 +111,7 @@ class SpaceVectors : public std::enable_shared_from_this<SpaceVectors> {
   std::shared_ptr<MonitoredEmbedder> own_embedder_ GUARDED_BY(mutex_);
   std::weak_ptr<MonitoredEmbedder> diagnosed_embedder_ GUARDED_BY(mutex_);
   bool is_diagnosing_ GUARDED_BY(mutex_) = false;
-  std::optional<proto::DriftIncident> incident_ GUARDED_BY(mutex_);  // Set until the repair is complete.
-  bool is_damage_counted_on_load_ GUARDED_BY(mutex_) =
-      false;  // Otherwise, damage was counted when it became pending.
+  IncidentRecorder incident_ GUARDED_BY(mutex_){*replica_, SpaceId{space_state_.space()}};
   uint64_t drift_count_ GUARDED_BY(mutex_) = 0;
   bool is_index_changed_ GUARDED_BY(mutex_) = false;
   const std::shared_ptr<PublishedVectors> published_;

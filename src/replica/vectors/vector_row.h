@@ -10,6 +10,14 @@
 
 namespace driftless {
 
+enum class VectorSource {
+  kWrite,       // A passage that is being applied.
+  kDisk,        // A pending version's stored vector.
+  kReembedded,  // A pending version, from its text.
+  kCopied,      // A pending version, from another replica.
+  kRewrite,     // A new code for a passage that is already indexed.
+};
+
 // A vector for a passage that has a logged digest in the space.
 struct VectorRow {
   const PassageRecord* record = nullptr;

@@ -13,10 +13,8 @@
 namespace driftless {
 namespace {
 
-const CellLayoutOptions kSmallLayouts{.flush_row_count = 20,
-                                      .restore_flush_row_count = 900,
-                                      .min_warmed_row_count = 100,
-                                      .partition_tile_count = 20};
+const CellLayoutOptions kSmallLayouts{
+    .flush_row_count = 20, .min_warmed_row_count = 100, .partition_tile_count = 20};
 
 struct CellIndex : MirroredIndex {
   explicit CellIndex(CellDistribution distribution = CellDistribution::kClustered, uint32_t axis_count = 24,

@@ -60,8 +60,10 @@ const std::string_view& SourceRows::get_vector(SourceRow row) const {
   return get_encoded_vector(segments_[row.entry.get_segment_index()], row.entry.get_row());
 }
 
+// GCC deletes the calls of a function that only prefetches.
 template <typename GetRow>
-void SourceRows::prefetch_vectors(size_t index, size_t count, const GetRow& get_row) const {
+[[gnu::always_inline]] inline void SourceRows::prefetch_vectors(size_t index, size_t count,
+                                                                const GetRow& get_row) const {
   constexpr size_t kPrefetchDistance = 16;
   if (old_layouts_.empty() && index + 2 * kPrefetchDistance < count) {
     __builtin_prefetch(&get_vector(get_row(index + 2 * kPrefetchDistance)));

@@ -8,6 +8,15 @@ constexpr double kSizeRatio = 8;
 
 }  // namespace
 
+double count_due_rows(std::span<const SegmentView> segments, RowPosition covered_end,
+                      const ShardIndexOptions& options) {
+  const double row_count = estimate_live_rows(segments, {covered_end, UINT64_MAX});
+  const bool is_due =
+      estimate_live_rows(segments, {0, UINT64_MAX}) >= static_cast<double>(options.min_pruned_row_count) &&
+      row_count >= static_cast<double>(options.min_layout_row_count);
+  return is_due ? row_count : 0;
+}
+
 std::optional<PositionRange> plan_dense_layout(std::span<const SegmentView> segments,
                                                std::span<const LayoutPointer> layouts,
                                                const ShardIndexOptions& options) {
@@ -19,17 +28,11 @@ std::optional<PositionRange> plan_dense_layout(std::span<const SegmentView> segm
 
   PositionRange positions{layouts.empty() ? 0 : layouts.back()->positions.end};
   positions.end = get_end_position(segments);
-  if (positions.end <= positions.begin) {
+  double row_count = count_due_rows(segments, positions.begin, options);
+  if (row_count == 0) {
     return std::nullopt;
   }
-  if (estimate_live_rows(segments, {0, positions.end}) < static_cast<double>(options.min_pruned_row_count)) {
-    return std::nullopt;
-  }
-  double row_count = estimate_live_rows(segments, positions);
   const auto max_row_count = static_cast<double>(options.max_layout_row_count);
-  if (row_count < static_cast<double>(options.min_layout_row_count)) {
-    return std::nullopt;
-  }
   if (row_count > max_row_count) {
     return PositionRange{positions.begin, find_split_position(segments, positions, max_row_count)};
   }
