@@ -8,7 +8,7 @@ include(cmake/compiler.cmake)
 include(cmake/dependencies.cmake)
 include(cmake/modules.cmake)
 
-# A module depends only on modules above it. docs/architecture.md describes each.
+# A module depends only on modules above it. docs/internals/architecture.md describes each.
 add_module(common DEPENDS Boost::json fmt::fmt spdlog::spdlog tl::expected PkgConfig::prometheus
            PkgConfig::xxhash PkgConfig::utf8proc absl::time OpenSSL::Crypto ZLIB::ZLIB absl::flat_hash_map absl::any_invocable Threads::Threads)
 add_protocol_module(proto)

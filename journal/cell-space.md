@@ -171,7 +171,7 @@ the default. Unfitted, they are .185 and .313 for format 2, and .384 and .379 fo
 
 ## Embedding speed
 
-Format 3 takes 1.3 to 1.5 times as long as format 2 with AVX-512 or AVX2 ([the manual](../docs/embedding.md#execution-paths) has the times). The
+Format 3 takes 1.3 to 1.5 times as long as format 2 with AVX-512 or AVX2 ([the manual](../docs/internals/model-specification.md#execution-paths) has the times). The
 machine was too noisy to time single changes, so these are shares of profiles, taken on two machines.
 
 - The first product with the centers and axes widened their bytes to 16 bits, and took 14%. Byte products with VNNI take 7%.

@@ -39,7 +39,7 @@ alarm, because every mismatch is confirmed in float64 first.
 ## A wrong guess
 
 The float32 path was expected to be about twice as fast as float64. Tokenizing and the integer row sum take most
-of the time and are shared, so with 6% recomputed it gains next to nothing (`docs/embedding.md` has both times).
+of the time and are shared, so with 6% recomputed it gains next to nothing (`docs/internals/model-specification.md` has both times).
 
 Since the projection is [exact on every path](embedding-speed.md), float32 only normalizes. The errors above are from before
 that change, and the tolerance was kept.

@@ -9,7 +9,7 @@ and aggregation starts at 32. It neither restored etcd nor damaged a file.
 
 `tests/run_fault_test.py` and the audit both inject kills, pauses, partitions, empty and old disks, drains, drift and upgrades.
 The first adds full disks and lost etcd members, and
-embeds by its own implementation of [embedding.md](../docs/embedding.md). The audit has a separate client and checker, which
+embeds by its own implementation of [the specification](../docs/internals/model-specification.md). The audit has a separate client and checker, which
 `tests/audit/test_audit.py` feeds each kind of violation.
 
 | `--scenario` | Adds |
@@ -45,7 +45,7 @@ the node out of service, and the node kept its database because the two shards n
 
 `15d58d2` lets such a pack fail only its own replica. The repeated runs had only four corrupt disks, so the fix was also checked on
 a copy of the blocked cluster's disks: every replica was verified after 7.3 s, and the whole history passed. The case in which the
-damaged shard itself needs that node remains; `docs/storage.md` lists it.
+damaged shard itself needs that node remains; `docs/internals/storage.md` lists it.
 
 ## Why `direct` and `restores` are separate
 

@@ -5,7 +5,7 @@
 
 **Choice.** A secondary index of clustered 64-byte sketches along each cluster's own axes, filtered in three
 stages, on a circular scan. [sketch-stages.md](sketch-stages.md) continues this entry with the present sketches, which
-[docs/index.md](../docs/index.md) describes.
+[docs/internals/index.md](../docs/internals/index.md) describes.
 
 All figures are for the 5-million corpus and the keyword and clause mix, on AMD EPYC (Zen 5) virtual cores.
 Rates come from `search_benchmark` on four cores of a machine that other jobs kept at a load of 20 to 150, where

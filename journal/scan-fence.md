@@ -19,7 +19,7 @@ the apply. On one shard of 5 million passages, p99 rose from 25–30 ms to 43–
 
 A write already waited for every
 in-sync member's fsync, and with three replicas a backup starts to apply half a round trip before the primary does. So the added wait
-is the slowest apply instead of the primary's own. [replication.md](../docs/replication.md#reads) has the
+is the slowest apply instead of the primary's own. [replication.md](../docs/internals/replication.md#reads) has the
 protocol. Gets keep the stronger fence, so they stay linearizable.
 
 The cost: a member whose apply hangs now delays acknowledgements at once, and not only after 128 entries. Its timeout went from 10 s

@@ -34,7 +34,7 @@ struct RunOptions {
 std::vector<LoadPhase> plan_phases(const RunOptions& options);
 
 struct RunReport {
-  boost::json::object json;  // docs/benchmark.md describes the fields.
+  boost::json::object json;  // docs/internals/benchmark.md describes the fields.
   Status status;             // An error if an answer was wrong, or the corpus could not be restored.
 };
 

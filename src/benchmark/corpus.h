@@ -7,7 +7,7 @@
 
 namespace driftless {
 
-// docs/benchmark.md describes the corpus and the traffic of each.
+// docs/internals/benchmark.md describes the corpus and the traffic of each.
 enum class Profile { kBasic, kMixed, kStale };
 inline constexpr std::array kProfileNames = {"basic", "mixed", "stale"};
 

@@ -1,4 +1,4 @@
-// Turns text into vectors. docs/embedding.md specifies the algorithm.
+// Turns text into vectors. docs/internals/model-specification.md specifies the algorithm.
 #pragma once
 
 #include <memory>

@@ -1,4 +1,4 @@
-// One replica of one shard, as a state machine without I/O. docs/replication.md describes the protocol.
+// One replica of one shard, as a state machine without I/O. See docs/internals/replication.md.
 #pragma once
 
 #include <chrono>

@@ -1,4 +1,4 @@
-// The RPC frame format, which docs/formats.md specifies.
+// The RPC frame format, which docs/internals/formats.md specifies.
 #pragma once
 
 #include <optional>

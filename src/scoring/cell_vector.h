@@ -1,4 +1,4 @@
-// The vectors of model format 3, their encoding, and their distance. docs/embedding.md specifies them.
+// The vectors of model format 3, their encoding and distance. See docs/internals/model-specification.md.
 #pragma once
 
 #include <absl/container/inlined_vector.h>

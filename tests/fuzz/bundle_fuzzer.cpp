@@ -13,7 +13,7 @@
 namespace driftless {
 namespace {
 
-// From the table of the bundle format in docs/embedding.md.
+// From the table of the bundle format in docs/internals/model-specification.md.
 constexpr size_t kWordLengthOffset = 12;
 constexpr size_t kChecksumOffset = 16;
 constexpr size_t kReplacementCountOffset = 48;

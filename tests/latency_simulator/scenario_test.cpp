@@ -1,5 +1,5 @@
 // The code of src/search under faults. Large clusters run too briefly for a meaningful p99, so their tests
-// bound the median; docs/latency-simulator.md has full runs.
+// bound the median; docs/internals/latency-simulator.md has full runs.
 #include <gtest/gtest.h>
 
 #include "latency_simulator/run.h"

@@ -1,4 +1,4 @@
-"""The cells and terms of model format 3, as docs/embedding.md specifies them."""
+"""The cells and terms of model format 3, as docs/internals/model-specification.md specifies them."""
 
 from itertools import accumulate, pairwise
 

@@ -1,4 +1,4 @@
-"""The embedder of docs/embedding.md, which shares no code with the product."""
+"""The embedder of docs/internals/model-specification.md, which shares no code with the product."""
 
 import hashlib
 import re

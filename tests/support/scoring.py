@@ -1,4 +1,4 @@
-"""The distances of docs/embedding.md, from one query to a fixed set of passage vectors."""
+"""The distances of docs/internals/model-specification.md, from one query to fixed passage vectors."""
 
 from typing import NamedTuple
 

@@ -1,4 +1,4 @@
-"""The characters and tokens of docs/embedding.md, with regular expressions in place of the product's scanner."""
+"""The characters and tokens of docs/internals/model-specification.md, found by regular expressions."""
 
 import re
 from typing import NamedTuple

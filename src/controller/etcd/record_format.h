@@ -1,4 +1,4 @@
-// The keys and values in etcd. docs/controller.md specifies them.
+// The keys and values in etcd. docs/internals/controller.md specifies them.
 #pragma once
 
 #include <string>

@@ -1,4 +1,4 @@
-// A model as one content-addressed file. docs/embedding.md specifies the format.
+// A model as one content-addressed file. docs/internals/model-specification.md specifies the format.
 #pragma once
 
 #include <filesystem>

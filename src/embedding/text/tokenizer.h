@@ -1,4 +1,4 @@
-// Splits text into tokens. docs/embedding.md specifies the rules.
+// Splits text into tokens. docs/internals/model-specification.md specifies the rules.
 #pragma once
 
 #include <absl/functional/function_ref.h>

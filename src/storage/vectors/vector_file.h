@@ -1,4 +1,4 @@
-// The stored vectors of one shard in one space. Private to this module. docs/storage.md specifies the format.
+// The stored vectors of one shard in one space. Private to this module. See docs/internals/storage.md.
 //
 // Vectors differ in size, so they are appended to a data file, and a slot file locates each by its version.
 // The files need no atomicity: every vector can be recomputed, and one that fails its checksum counts as
