@@ -7,6 +7,9 @@
 
 namespace driftless {
 
+// For reserving buffers.
+inline constexpr size_t kTypicalPassageBytes = 1024;
+
 // Passages are indexed in the order of their addition. Not thread-safe.
 class PassageReader {
  public:

@@ -3,17 +3,15 @@
 #include <google/protobuf/io/coded_stream.h>
 
 #include "common/elapsed_time.h"
-#include "common/hash.h"
 #include "common/metrics.h"
 #include "replica/passage_reader.h"
-#include "search/scan_codec.h"
+#include "replica/scan/reply_text_reader.h"
 
 namespace driftless {
 namespace {
 
 constexpr size_t kMinReadThreadCount = 16;
 constexpr size_t kMaxQueuedReadCount = 4096;
-constexpr size_t kTypicalPassageBytes = 1024;
 // Bounds what a fetch reads beyond the end of its reply.
 constexpr int kFetchBatchPassageCount = 64;
 // Reading this many texts takes about a millisecond.
@@ -40,66 +38,6 @@ void append_passage(std::string& response, std::string_view row) {
   response.append(reinterpret_cast<const char*>(header.data()), header_end - header.data());
   response.append(row);
 }
-
-// Adds to the replies to scan queries the texts that they ask for, except the unreadable and too large ones.
-class ReplyTextReader {
- public:
-  // text_counts is indexed by QueryReply::query_index.
-  ReplyTextReader(const ReplicaHost& host, std::vector<QueryReply> replies,
-                  std::span<const uint32_t> text_counts, uint32_t shard_count)
-      : reader_(host), replies_(std::move(replies)) {
-    for (QueryReply& reply : replies_) {
-      const uint32_t text_count = text_counts[reply.query_index];
-      for (SearchHit& hit : std::span(reply.hits).first(std::min<size_t>(text_count, reply.hits.size()))) {
-        reader_.add_passage(compute_shard(hit.id, shard_count), hit.version);
-        targets_.push_back({&hit, free_bytes_.size()});
-      }
-      free_bytes_.push_back(get_max_inline_text_bytes(text_count));
-    }
-    contents_->reserve(targets_.size() * kTypicalPassageBytes);
-  }
-
-  size_t get_text_count() const { return targets_.size(); }
-  std::vector<QueryReply> take_replies() { return std::move(replies_); }
-
-  // Returns false if the remaining texts would block.
-  bool read_cached_texts() {
-    return reader_.visit_cached_passages(std::bind_front(&ReplyTextReader::set_text, this));
-  }
-  void read_all_texts() {
-    if (!read_cached_texts()) {
-      std::ignore = reader_.visit_remaining_passages(std::bind_front(&ReplyTextReader::set_text, this));
-    }
-  }
-
- private:
-  struct Target {
-    SearchHit* hit;
-    size_t reply_index;
-  };
-
-  void set_text(size_t target_index, std::string_view row) {
-    const auto [hit, reply_index] = targets_[target_index];
-    if (row.size() <= free_bytes_[reply_index] &&
-        passage_.ParseFromArray(row.data(), static_cast<int>(row.size()))) {
-      free_bytes_[reply_index] -= row.size();
-      hit->text = append_content(passage_.text());
-      hit->metadata = append_content(passage_.metadata());
-    }
-  }
-
-  SharedText append_content(std::string_view text) {
-    contents_->append(text);
-    return {contents_, contents_->size() - text.size(), text.size()};
-  }
-
-  PassageReader reader_;
-  std::vector<QueryReply> replies_;
-  std::vector<size_t> free_bytes_;  // Per reply.
-  std::vector<Target> targets_;
-  const std::shared_ptr<std::string> contents_ = std::make_shared<std::string>();
-  proto::StoredPassage passage_;
-};
 
 // Returns a serialized FetchResponse, built from the stored bytes.
 Result<std::string> fetch_passages(const ReplicaHost& host, std::string_view payload) {
@@ -158,12 +96,15 @@ void PassageService::add_texts(std::vector<QueryReply> replies, std::span<const 
   auto reader = std::make_unique<ReplyTextReader>(host_, std::move(replies), text_counts, shard_count);
   // A read thread would wait for a core, and then preempt a scan thread in the middle of a task.
   const size_t max_text_count = loop_.is_current_thread() ? 0 : kMaxCallerTextCount;
-  if (reader->get_text_count() <= max_text_count && reader->read_cached_texts()) {
+  const bool has_read_cache = reader->get_text_count() <= max_text_count;
+  if (has_read_cache && reader->read_cached_texts()) {
     on_done(reader->take_replies());
     return;
   }
-  read_pool_.submit([reader = std::move(reader), on_done = std::move(on_done)]() mutable {
-    reader->read_all_texts();
+  read_pool_.submit([reader = std::move(reader), has_read_cache, on_done = std::move(on_done)]() mutable {
+    if (has_read_cache || !reader->read_cached_texts()) {
+      reader->read_remaining_texts();
+    }
     on_done(reader->take_replies());
   });
 }

@@ -18,7 +18,9 @@ Position get_position(const SearchHit* hit) {
 
 void keep_first_hits(std::vector<SearchHit*>& hits, size_t count) {
   const auto end = hits.begin() + static_cast<ptrdiff_t>(std::min(count, hits.size()));
-  std::ranges::partial_sort(hits, end, {}, [](const SearchHit* hit) { return get_position(hit); });
+  if (!std::ranges::is_sorted(hits, {}, get_position)) {  // Those of a single list are.
+    std::ranges::partial_sort(hits, end, {}, [](const SearchHit* hit) { return get_position(hit); });
+  }
   hits.erase(end, hits.end());
 }
 

@@ -29,6 +29,9 @@ struct ShardState {
 class ShardCoverage {
  public:
   ShardCoverage(RouteTablePointer routes, ShardList shards);
+  // Without a copy constructor, a growing vector of rounds moves the hit lists.
+  ShardCoverage(ShardCoverage&&) = default;
+  ShardCoverage& operator=(ShardCoverage&&) = default;
 
   const RouteTablePointer& get_routes() const { return routes_; }
   std::span<const ShardId> get_shards() const { return *shards_; }

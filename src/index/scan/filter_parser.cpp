@@ -18,18 +18,24 @@ class ParseOutcome {
   Result<IndexQuery> result_ = make_error(ErrorCode::kUnavailable, "the filter parser has stopped");
 };
 
-Result<IndexQuery> parse_query_filter(IndexQuery query, TimePoint deadline) {
+Result<IndexQuery> parse_unless_expired(IndexQuery query, TimePoint deadline) {
   if (Clock::now() > deadline || (query.is_cancelled && *query.is_cancelled)) {
     return make_error(ErrorCode::kTimeout,
                       "the scan was cancelled or timed out before its filter was parsed");
   }
-  return parse_filter_text(*query.filter_text).map([&](Filter filter) {
-    query.filter = std::make_shared<const Filter>(std::move(filter));
-    return std::move(query);
-  });
+  return parse_query_filter(query).map([&] { return std::move(query); });
 }
 
 }  // namespace
+
+Status parse_query_filter(IndexQuery& query) {
+  if (!query.filter_text || query.filter) {
+    return {};
+  }
+  return parse_filter_text(*query.filter_text).map([&](Filter filter) {
+    query.filter = std::make_shared<const Filter>(std::move(filter));
+  });
+}
 
 void FilterParser::submit_query(IndexQuery query, TimePoint deadline,
                                 Callback<void(Result<IndexQuery>)> on_parsed) {
@@ -40,7 +46,7 @@ void FilterParser::submit_query(IndexQuery query, TimePoint deadline,
   }
   pool_.submit([query = std::move(query), deadline,
                 outcome = std::make_unique<ParseOutcome>(std::move(on_parsed))]() mutable {
-    outcome->set_result(parse_query_filter(std::move(query), deadline));
+    outcome->set_result(parse_unless_expired(std::move(query), deadline));
   });
 }
 

@@ -7,6 +7,9 @@
 
 namespace driftless {
 
+// Sets query.filter from query.filter_text, unless it is set or there is no text.
+[[nodiscard]] Status parse_query_filter(IndexQuery& query);
+
 // Thread-safe.
 class FilterParser {
  public:

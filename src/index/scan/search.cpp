@@ -3,6 +3,7 @@
 #include "index/cells/scan/cell_search.h"
 #include "index/dense/scan/dense_search.h"
 #include "index/range_check.h"
+#include "index/scan/filter_parser.h"
 
 namespace driftless {
 
@@ -54,13 +55,9 @@ void Search::prepare_filter(WorkCost& cost) {
     filter.emplace(*query.accepted_rows, segments);
     return;
   }
-  if (query.filter_text && !query.filter) {
-    Result<Filter> parsed = parse_filter_text(*query.filter_text);
-    if (!parsed) {
-      error = parsed.error();
-      return;
-    }
-    query.filter = std::make_shared<const Filter>(std::move(*parsed));
+  if (const Status status = parse_query_filter(query); !status) {
+    error = status.error();
+    return;
   }
   if (!query.filter || query.filter->conditions.empty()) {
     return;

@@ -360,6 +360,14 @@ void TextPack::visit_cached_rows(std::span<const std::shared_ptr<const TextPack>
   };
   for (const Version version : versions) {
     if (const TextPack* pack = find_pack(version)) {
+      __builtin_prefetch(&pack->descriptor_);
+      __builtin_prefetch(&pack->first_version_);
+      __builtin_prefetch(&pack->offsets_);
+      __builtin_prefetch(&pack->is_readable_);
+    }
+  }
+  for (const Version version : versions) {
+    if (const TextPack* pack = find_pack(version)) {
       // The row is in or near this slot, unless the pack has many gaps.
       const size_t slot = std::min(version % kPackVersionCount, pack->get_text_count());
       pack->offsets_.prefetch_offset(slot);
