@@ -22,3 +22,6 @@ foreach(build_file ${build_files})
   cmake_path(GET build_file PARENT_PATH directory)
   add_subdirectory(${directory})
 endforeach()
+
+# As in src/embedding/module.cmake: every function that passes a register is inlined into its kernel.
+set_source_files_properties(unit/embedding/sorting_network_test.cpp PROPERTIES COMPILE_OPTIONS -Wno-psabi)

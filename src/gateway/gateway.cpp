@@ -56,7 +56,7 @@ Gateway::Gateway(GatewayOptions options)
                        [this] { control_client_.request_heartbeat(); }),
       context_{*loops_.front(), cluster_loop_, workers_, search_workers_, search_client_,
                replica_client_, write_client_, drift_,   topology_source_},
-      search_service_(context_, options_.search),
+      search_service_(context_, options_.search, options_.loop_count),
       scan_aggregator_(context_, rpc_loop_, options_.credentials, options_.search),
       key_cache_(options_.name, rpc_loop_, control_client_, options_.credentials),
       access_control_(make_access_options(options_), key_cache_),
@@ -94,6 +94,7 @@ Gateway::~Gateway() {
   drift_.stop();
   workers_.stop();
   search_workers_.stop();
+  search_service_.stop();
   access_control_.stop();
 }
 

@@ -63,8 +63,12 @@ class PackedMatrix {
   struct Factors {
     explicit Factors(const Code& code) {
       std::memcpy(groups.data(), code.data(), sizeof(code));
-      for (int32_t& group : groups) {
-        group ^= static_cast<int32_t>(0x80808080);
+      for (size_t group = 0; group < kGroupCount; ++group) {
+        groups[group] ^= static_cast<int32_t>(0x80808080);
+        if constexpr (Bytes != 64) {
+          odd_components[group] = (groups[group] >> 8) & 0x00FF00FF;
+          groups[group] &= 0x00FF00FF;
+        }
       }
     }
 
@@ -73,12 +77,13 @@ class PackedMatrix {
         add_byte_products(entries, groups[group], sums);
       } else {
         const auto pairs = reinterpret_cast<Int16Register<Bytes>>(entries);
-        add_dot_products(pairs << 8 >> 8, groups[group] & 0x00FF00FF, sums);
-        add_dot_products(pairs >> 8, (groups[group] >> 8) & 0x00FF00FF, sums);
+        add_dot_products(pairs << 8 >> 8, groups[group], sums);
+        add_dot_products(pairs >> 8, odd_components[group], sums);
       }
     }
 
     std::array<int32_t, kGroupCount> groups;
+    std::array<int32_t, kGroupCount> odd_components;  // Without byte products, groups has only the even ones.
   };
 
   template <size_t Bytes>
@@ -88,7 +93,6 @@ class PackedMatrix {
     // Eight independent sums hide the latency of the multiplications.
     constexpr size_t kChainCount = 8 / kRegisterCount;
     Sums sums[kChainCount * kRegisterCount] = {};
-#pragma GCC unroll 8
     for (size_t first_group = 0; first_group < kGroupCount; first_group += kChainCount) {
       const auto* entries = reinterpret_cast<const Sums*>(block.entries[first_group]);
 #pragma GCC unroll 8

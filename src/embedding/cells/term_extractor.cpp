@@ -3,13 +3,10 @@
 #include <algorithm>
 
 #include "embedding/kernels/lanes.h"
+#include "embedding/kernels/sorting_network.h"
 
 namespace driftless {
 namespace {
-
-// Sorting by rank takes quadratic time, but has no branch to mispredict.
-constexpr size_t kMaxRankSortedCount = 512;
-constexpr size_t kMaxRankedLaneCount = 64;
 
 TermKey compute_hashed_key(uint64_t token_key, uint32_t seed) {
   return kFirstHashedTermKey + (((token_key >> 32) ^ seed) * (kTermKeyLimit - kFirstHashedTermKey) >> 32);
@@ -18,35 +15,6 @@ TermKey compute_hashed_key(uint64_t token_key, uint32_t seed) {
 // Whether other words can have the token's stem.
 bool has_shared_stem(const Token& token, uint32_t stem_length) {
   return token.key != token.stem_key || (token.spelling_size >= stem_length && !token.is_unspaced());
-}
-
-// Writes each key to the index that equals the number of smaller keys, so duplicates leave gaps. The keys
-// are below 2^31, and may be read up to kMaxRankedLaneCount past their end.
-template <size_t Bytes>
-void place_by_rank(std::span<const TermKey> keys, TermKey* output) {
-  using Lanes = Int32Register<Bytes>;
-  constexpr size_t kRegisterCount = 4;
-  constexpr size_t kLaneCount = kRegisterCount * Bytes / sizeof(TermKey);
-  for (size_t first = 0; first < keys.size(); first += kLaneCount) {
-    Lanes lanes[kRegisterCount];
-    Lanes rank_lanes[kRegisterCount] = {};
-    std::memcpy(lanes, keys.data() + first, sizeof(lanes));
-    for (const TermKey key : keys) {
-#pragma GCC unroll 4
-      for (size_t index = 0; index < kRegisterCount; ++index) {
-        count_greater(lanes[index], static_cast<int32_t>(key), rank_lanes[index]);
-      }
-    }
-    uint32_t ranks[kLaneCount];
-#pragma GCC unroll 4
-    for (size_t index = 0; index < kRegisterCount; ++index) {
-      const Lanes rank = rank_lanes[index];
-      std::memcpy(&ranks[index * kLaneCount / kRegisterCount], &rank, Bytes);
-    }
-    for (size_t lane = 0; lane < std::min(kLaneCount, keys.size() - first); ++lane) {
-      output[ranks[lane]] = keys[first + lane];
-    }
-  }
 }
 
 // Heavier terms have higher priorities, and among equally heavy ones, those with smaller keys.
@@ -193,9 +161,7 @@ void TermExtractor::visit_terms(const ModelParameters& parameters, const TextFea
 std::span<const TermKey> TermExtractor::list_passage_terms(const ModelParameters& parameters,
                                                            const TextFeatures& text, EmbeddingKernel kernel,
                                                            const TermFilter* filter) {
-  const size_t max_count = 3 * text.analysis.tokens.size() + 1;
-  TermKey* keys = grow_buffer(keys_, max_count + kMaxRankedLaneCount);
-  TermKey* sorted = grow_buffer(sorted_keys_, max_count);
+  TermKey* keys = grow_buffer(keys_, 3 * text.analysis.tokens.size() + kSortPaddingCount);
   const auto list_keys = [&](auto passes_key) {
     return run_with_kernel(kernel, [&](auto /*register_size*/) {
       size_t key_count = 0;
@@ -211,18 +177,15 @@ std::span<const TermKey> TermExtractor::list_passage_terms(const ModelParameters
   const size_t count = filter == nullptr
                            ? list_keys([](TermKey /*key*/) { return true; })
                            : list_keys([filter](TermKey key) { return filter->passes_key(key); });
-  if (count > kMaxRankSortedCount) {
-    std::sort(keys, keys + count);
-    return {keys, std::unique(keys, keys + count)};
-  }
-  std::fill_n(sorted, count, 0);
   run_with_kernel(kernel, [&]<size_t Bytes>(RegisterSize<Bytes>) {
-    place_by_rank<Bytes>({keys, count}, sorted);
+    SortingNetwork<Bytes>::sort_values({keys, count});
   });
   size_t distinct_count = 0;
-  for (const TermKey key : std::span(sorted, count)) {
+  TermKey previous_key = 0;
+#pragma GCC unroll 4
+  for (const TermKey key : std::span(keys, count)) {
     keys[distinct_count] = key;
-    distinct_count += key != 0;
+    distinct_count += key != std::exchange(previous_key, key);
   }
   return {keys, distinct_count};
 }

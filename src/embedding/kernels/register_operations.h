@@ -71,27 +71,6 @@ inline void add_dot_products(const Int16Register<16>& values, int32_t factors, I
   rows[3] = reinterpret_cast<Int32Register<64>>(_mm512_unpackhi_epi16(high[0], high[1]));
 }
 
-// Each adds 1 to the lanes of counts in which values exceeds limit.
-inline void count_greater(const Int32Register<16>& values, int32_t limit, Int32Register<16>& counts) {
-  counts -= values > limit;
-}
-
-[[gnu::target("avx2")]] inline void count_greater(const Int32Register<32>& values, int32_t limit,
-                                                  Int32Register<32>& counts) {
-  counts -= reinterpret_cast<Int32Register<32>>(
-      _mm256_cmpgt_epi32(reinterpret_cast<__m256i>(values), _mm256_set1_epi32(limit)));
-}
-
-[[gnu::target("avx512bw")]] inline void count_greater(const Int32Register<64>& values, int32_t limit,
-                                                      Int32Register<64>& counts) {
-  Int32Register<64> result = counts;
-  asm("vpsubd %2, %0, %0%{%1%}"
-      : "+v"(result)
-      : "Yk"(_mm512_cmpgt_epi32_mask(reinterpret_cast<__m512i>(values), _mm512_set1_epi32(limit))),
-        "v"(_mm512_set1_epi32(-1)));
-  counts = result;
-}
-
 // Each returns the highest bit of every byte.
 inline uint64_t extract_sign_bits(const Uint8Register<16>& bytes) {
   return static_cast<uint32_t>(_mm_movemask_epi8(reinterpret_cast<__m128i>(bytes)));

@@ -11,6 +11,10 @@
 namespace driftless {
 namespace {
 
+// A larger answer would delay the small ones of its event loop, and saturate the loop beside an idle core.
+// See journal/gateway-time.md.
+constexpr size_t kMaxInlineVerificationBytes = size_t{32} << 10;
+
 bool is_retryable(const Error& error) {
   return error.code != ErrorCode::kInvalidArgument && error.code != ErrorCode::kOverloaded &&
          error.code != ErrorCode::kConflict;
@@ -39,12 +43,14 @@ SearchOutcome classify_outcome(const Result<SearchAnswer>& answer) {
 
 }  // namespace
 
-SearchService::SearchService(const GatewayContext& context, const SearchOptions& options)
+SearchService::SearchService(const GatewayContext& context, const SearchOptions& options,
+                             size_t verifier_count)
     : context_(context),
       objective_(options.objective),
       driver_(context.search_loop, context.search_client, options),
       ordinary_admission_(options),
-      large_admission_(options) {}
+      large_admission_(options),
+      verifiers_("search-verifier", verifier_count) {}
 
 Task<Result<SearchAnswer>> SearchService::search(SearchRequest request) {
   const TimePoint start_time = Clock::now();
@@ -110,14 +116,26 @@ Task<Result<SearchAnswer>> SearchService::attempt_search(SearchJob& job) {
   }
   if (status) {
     job.routes = result->routes;
-    status = co_await run_sized_work(context_, count_hit_bytes(answer.hits), [&] {
-      return verify_winners(context_, job, answer.hits).and_then([&] {
-        return job.request->reranked_hit_count ? rerank_answer(context_.drift, *job.request, answer)
-                                               : Status();
-      });
-    });
+    status = co_await verify_answer(job, answer);
   }
   co_return status.map([&] { return std::move(answer); });
+}
+
+Task<Status> SearchService::verify_answer(SearchJob& job, SearchAnswer& answer) {
+  const auto verify_hits = [&] {
+    return verify_winners(context_, job, answer.hits).and_then([&] {
+      return job.request->reranked_hit_count ? rerank_answer(context_.drift, *job.request, answer) : Status();
+    });
+  };
+  // The largest answers go to workers of a lower priority, so that no ordinary search waits behind them.
+  const size_t byte_count = count_hit_bytes(answer.hits);
+  if (byte_count <= kMaxInlineVerificationBytes || byte_count > kMaxInlineEmbeddingBytes) {
+    co_return co_await run_sized_work(context_, byte_count, verify_hits);
+  }
+  co_return co_await await_callback<Status>([&](auto on_verified) {
+    verifiers_.submit(
+        [&verify_hits, on_verified = std::move(on_verified)]() mutable { on_verified(verify_hits()); });
+  });
 }
 
 Task<Status> SearchService::confirm_vector(const SearchJob& job) {
