@@ -14,48 +14,48 @@ namespace driftless {
 
 class CellColumn final : public VectorColumn {
  public:
-  explicit CellColumn(size_t capacity) : capacity_(capacity), vectors_(capacity) {}
+  explicit CellColumn(size_t capacity) : CellColumn(std::make_shared<Storage>(capacity)) {}
 
   void set_vector(uint32_t row, std::string_view vector) override {
     constexpr size_t kMaxChunkBytes = size_t{1} << 20;
-    if (vector.size() > free_bytes_.size()) {
-      const size_t chunk_bytes = std::max(vector.size(), std::min(kMaxChunkBytes, size_bytes_));
-      free_bytes_ = {chunks_.emplace_back(std::make_unique_for_overwrite<char[]>(chunk_bytes)).get(),
-                     chunk_bytes};
-      size_bytes_ += chunk_bytes;
+    auto& [capacity, vectors, chunks, free_bytes, size_bytes] = *storage_;
+    if (vector.size() > free_bytes.size()) {
+      const size_t chunk_bytes = std::max(vector.size(), std::min(kMaxChunkBytes, size_bytes));
+      free_bytes = {chunks.emplace_back(std::make_unique_for_overwrite<char[]>(chunk_bytes)).get(),
+                    chunk_bytes};
+      size_bytes += chunk_bytes;
     }
-    vectors_[row] = {free_bytes_.data(), vector.copy(free_bytes_.data(), vector.size())};
-    free_bytes_ = free_bytes_.subspan(vector.size());
+    vectors[row] = {free_bytes.data(), vector.copy(free_bytes.data(), vector.size())};
+    free_bytes = free_bytes.subspan(vector.size());
   }
   std::optional<EncodedVector> find_vector(uint32_t row) const override {
-    return EncodedVector(vectors_[row]);
+    return EncodedVector(get_vector(row));
   }
 
-  const std::string_view& get_vector(uint32_t row) const { return vectors_[row]; }
-
-  // These are thread-safe. Searches keep the signatures that they use, and later ones start new ones.
-  std::shared_ptr<RowSignatures> get_signatures() const {
-    const MutexLock lock(signature_mutex_);
-    return signatures_ ? signatures_ : signatures_ = std::make_shared<RowSignatures>(capacity_);
-  }
-  std::shared_ptr<RowSignatures> find_signatures() const {
-    const MutexLock lock(signature_mutex_);
-    return signatures_;
-  }
-  void release_signatures() const {
-    std::shared_ptr<RowSignatures> released;  // Destroyed after the lock is released.
-    const MutexLock lock(signature_mutex_);
-    released.swap(signatures_);
+  const std::string_view& get_vector(uint32_t row) const { return storage_->vectors[row]; }
+  RowSignatures& get_signatures() const { return signatures_; }
+  // Returns a column that shares the vectors, also later ones. Replacing this one with it frees the
+  // signatures together with the last snapshot that has them.
+  std::shared_ptr<CellColumn> copy_without_signatures() const {
+    return std::shared_ptr<CellColumn>(new CellColumn(storage_));
   }
 
  private:
-  const size_t capacity_;
-  mutable Mutex signature_mutex_;
-  mutable std::shared_ptr<RowSignatures> signatures_ GUARDED_BY(signature_mutex_);
-  MappedArray<std::string_view> vectors_;
-  std::vector<std::unique_ptr<char[]>> chunks_;
-  std::span<char> free_bytes_;  // The end of the last chunk.
-  size_t size_bytes_ = 0;
+  struct Storage {
+    explicit Storage(size_t row_capacity) : capacity(row_capacity), vectors(row_capacity) {}
+
+    const size_t capacity;
+    MappedArray<std::string_view> vectors;
+    std::vector<std::unique_ptr<char[]>> chunks;
+    std::span<char> free_bytes;  // The end of the last chunk.
+    size_t size_bytes = 0;
+  };
+
+  explicit CellColumn(std::shared_ptr<Storage> storage)
+      : storage_(std::move(storage)), signatures_(storage_->capacity) {}
+
+  const std::shared_ptr<Storage> storage_;
+  mutable RowSignatures signatures_;
 };
 
 // Requires a segment of a cell index that has its column.

@@ -11,6 +11,9 @@ namespace {
 constexpr double kMergeRatio = 8;
 constexpr double kBulkMergeRatio = 1.0 / 3;
 constexpr double kMinBulkRowsPerSecond = 2000;
+// A layout costs a search a few microseconds however small it is, so one of up to this many flushes is merged
+// with any newer one. A small shard then has a single layout.
+constexpr double kSmallLayoutFlushCount = 32;
 // While merges are deferred, a layout is still rebuilt when less than this share of its rows is left.
 constexpr double kMinDeferredLiveShare = 0.1;
 // A warm-up is complete when no larger share of the restored rows lacks a layout.
@@ -54,8 +57,7 @@ class CellRetriever final : public Retriever {
       }
     }
     const CellColumn* column = find_column(*row.segment);
-    const auto signatures = column != nullptr ? column->find_signatures() : nullptr;
-    return column != nullptr && (!signatures || signatures->agrees_with_passage(row.row, passage));
+    return column != nullptr && column->get_signatures().agrees_with_passage(row.row, passage);
   }
 
   size_t count_rows_awaiting_layout() const override {
@@ -167,7 +169,7 @@ class CellRetriever final : public Retriever {
     for (const std::shared_ptr<Segment>& segment : rows_.list_segments()) {
       if (const CellColumn* column = find_column(*segment);
           column != nullptr && segment->get_position(0) < flushed_end_) {
-        column->release_signatures();
+        segment->replace_vectors(column->copy_without_signatures());
       }
       if (segment->is_full() && segment->get_position(segment->get_row_count()) <= flushed_end_ &&
           !rows_.is_compaction_due(*segment)) {
@@ -214,6 +216,8 @@ class CellRetriever final : public Retriever {
         activity_.rows_per_second >= kMinBulkRowsPerSecond ||
         std::ranges::any_of(segments, [&](const SegmentView& view) { return has_rows_to_compact(view); });
     const double ratio = is_bulk ? kBulkMergeRatio : kMergeRatio;
+    const double small_row_count =
+        is_bulk ? 0 : kSmallLayoutFlushCount * static_cast<double>(options_.cells.flush_row_count);
     for (size_t first = 0; first < layouts.size(); ++first) {
       double newer_row_count = 0;
       size_t end = first + 1;
@@ -222,7 +226,8 @@ class CellRetriever final : public Retriever {
            ++end) {
         newer_row_count += row_counts[end];
       }
-      if (!are_merges_deferred() && end > first + 1 && row_counts[first] <= ratio * newer_row_count) {
+      if (!are_merges_deferred() && end > first + 1 &&
+          row_counts[first] <= std::max(ratio * newer_row_count, small_row_count)) {
         return layouts.subspan(first, end - first);
       }
       if (needs_rebuild(segments, layouts[first])) {

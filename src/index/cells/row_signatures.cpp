@@ -38,7 +38,7 @@ void add_row(SignatureBlock& block, size_t index, const CellPassage& passage) {
 }  // namespace
 
 const SignatureBlock* RowSignatures::find_block(size_t block_index, uint32_t row_count) const {
-  const SignatureBlock* block = entries_[block_index].block.load(std::memory_order_acquire);
+  const SignatureBlock* block = find_partial_block(block_index);
   return block != nullptr &&
                  block->row_count.load(std::memory_order_acquire) >= count_block_rows(block_index, row_count)
              ? block

@@ -50,6 +50,9 @@ class RowSignatures {
   explicit RowSignatures(size_t capacity)
       : entries_((capacity + SignatureBlock::kRowCount - 1) / SignatureBlock::kRowCount) {}
 
+  const SignatureBlock* find_partial_block(size_t block_index) const {
+    return entries_[block_index].block.load(std::memory_order_acquire);
+  }
   // Returns null unless the block has all its rows below row_count.
   const SignatureBlock* find_block(size_t block_index, uint32_t row_count) const;
   // Adds the missing rows below row_count to the block, or to a later one while another thread does the

@@ -7,12 +7,13 @@ namespace driftless {
 bool Scrubber::run_step(SpaceVectors& vectors) {
   static prometheus::Counter& scrubbed_vectors = get_counter("scrubbed_vectors_total", "Vectors scrubbed.");
   const MutexLock lock(mutex_, std::try_to_lock);
-  if (lock && Clock::now() >= next_attribute_check_time_) {
+  const bool is_attribute_check_due = lock && Clock::now() >= next_attribute_check_time_;
+  if (is_attribute_check_due) {
     next_attribute_check_time_ = Clock::now() + kAttributeCheckInterval;
     vectors.check_next_attribute_tables();
   }
   if (!lock || (next_version_ == 0 && Clock::now() < next_pass_time_) || !vectors.is_reported_verified()) {
-    return false;
+    return is_attribute_check_due;
   }
   const auto view = vectors.create_view();
   if (!view) {

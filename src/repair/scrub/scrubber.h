@@ -10,13 +10,13 @@ namespace driftless {
 class Scrubber {
  public:
   static constexpr size_t kStepPassageCount = 512;
-  // Independent of the passes, the attribute tables of one segment are verified this often.
+  // Independent of the passes, the attribute tables of one segment are verified at most this often.
   static constexpr Duration kAttributeCheckInterval = std::chrono::milliseconds(200);
 
   // The start-up load checks every vector, so the first pass is due one period later.
   explicit Scrubber(Duration period) : period_(period), next_pass_time_(Clock::now() + period) {}
 
-  // Checks the next kStepPassageCount passages of a verified replica. Returns false if none is due.
+  // Checks the next kStepPassageCount passages of a verified replica. Returns false if no check was due.
   bool run_step(SpaceVectors& vectors);
 
  private:

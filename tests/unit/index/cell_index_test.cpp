@@ -376,8 +376,8 @@ TEST(CellIndexTest, row_checks_notice_a_damaged_signature) {
   const IndexSnapshotPointer snapshot = cells.index.get_snapshot();
   ASSERT_TRUE(engine.search({snapshot}, {{.vector = cells.corpus.generate_query()}}));
   ASSERT_EQ(cells.count_intact_rows(), 100);
-  const auto signatures = get_cell_column(snapshot->get_segments().at(0)).find_signatures();
-  for (auto& bucket : const_cast<SignatureBlock*>(signatures->find_block(0, 100))->buckets) {
+  const RowSignatures& signatures = get_cell_column(snapshot->get_segments().at(0)).get_signatures();
+  for (auto& bucket : const_cast<SignatureBlock*>(signatures.find_block(0, 100))->buckets) {
     bucket[0] &= ~LaneMask{1};
   }
   EXPECT_EQ(cells.count_intact_rows(), 99);

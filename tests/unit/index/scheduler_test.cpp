@@ -183,12 +183,13 @@ TEST_F(SchedulerTest, an_older_search_takes_all_its_steps_first) {
   MirroredIndex mirrored;
   mirrored.index.set_scorer(corpus.get_scorer());
   const EncodedVector vector = corpus.generate_passage();
-  for (int row = 0; row < 1500; ++row) {  // Without a layout, these take two steps.
+  for (int row = 0; row < 4000; ++row) {  // Without a layout, these take two steps.
     mirrored.put(std::to_string(row), vector);
   }
   mirrored.index.publish();
   snapshots_ = {mirrored.index.get_snapshot()};
   const IndexQuery query{corpus.generate_query(), 20};
+  run_until_finished(submit_query(query));  // Builds the rows' signatures.
   const Duration alone = run_until_finished(submit_query(query)).latency;
   ASSERT_GT(alone, microseconds(800));
   const Outcome& older = submit_query(query);

@@ -29,14 +29,6 @@ constexpr std::array<uint64_t, 256> kSpreadBits = [] {
   return table;
 }();
 
-void prefetch_block(const SignatureBlock& block, std::span<const SignatureBlock::BucketPair> buckets) {
-  for (const SignatureBlock::BucketPair pair : buckets) {
-    __builtin_prefetch(&block.buckets[pair[0]]);
-    __builtin_prefetch(&block.buckets[pair[1]]);
-  }
-  prefetch_bytes(block.cells.data(), block.cells.size());
-}
-
 // Returns the weight of the terms that each row may have. No sum exceeds a byte.
 WordWeights sum_weights(const SignatureBlock& block, size_t word, std::span<const QueryTerm> terms,
                         std::span<const SignatureBlock::BucketPair> buckets) {
@@ -92,7 +84,30 @@ UnflushedScan::UnflushedScan(Search& search, const CellAxes& axes, const Project
                          &QueryTerm::key);
 }
 
+void UnflushedScan::prefetch_block(SearchRow row) const {
+  const SegmentView& view = *search_.segments[row.segment];
+  const size_t index = row.row % SignatureBlock::kRowCount;
+  const SignatureBlock* block =
+      view.vectors && row.row < view.row_count
+          ? get_cell_column(view).get_signatures().find_partial_block(row.row / SignatureBlock::kRowCount)
+          : nullptr;
+  if (block == nullptr) {
+    return;
+  }
+  __builtin_prefetch(&block->row_count);
+  for (const SignatureBlock::BucketPair pair : std::span(term_buckets_).first(query_.query.terms.size())) {
+    __builtin_prefetch(&block->buckets[pair[0]]);
+    __builtin_prefetch(&block->buckets[pair[1]]);
+  }
+  prefetch_bytes(&block->cells[index],
+                 std::min<size_t>(SignatureBlock::kRowCount - index, view.row_count - row.row));
+}
+
 void UnflushedScan::run_step(WorkCost& cost, WorkCost max_cost, ScanStatistics& statistics) {
+  if (!std::exchange(has_started_, true)) {
+    std::ranges::for_each(search_.first_uncovered_rows,
+                          std::bind_front(&UnflushedScan::prefetch_block, this));
+  }
   for (; !is_finished(); search_.first_uncovered_rows.pop_back()) {
     SearchRow& next = search_.first_uncovered_rows.back();
     const uint32_t first_row = next.row;
@@ -101,7 +116,6 @@ void UnflushedScan::run_step(WorkCost& cost, WorkCost max_cost, ScanStatistics& 
     if (progress == Progress::kEndStep) {
       return;
     }
-    signatures_.reset();
     evaluation_.reset();
     accepted_rows_.reset();
   }
@@ -115,22 +129,20 @@ UnflushedScan::Progress UnflushedScan::scan_segment(SearchRow& next, WorkCost& c
     return Progress::kContinue;
   }
   const CellColumn& column = get_cell_column(view);
-  if (!signatures_) {
-    signatures_ = column.get_signatures();
-  }
-  for (bool is_first_word = true; next.row < view.row_count;) {
+  RowSignatures& signatures = column.get_signatures();
+  while (next.row < view.row_count) {
     if (cost >= max_cost || !advance_filter_evaluation(next, cost, max_cost)) {
       return Progress::kEndStep;
     }
     const size_t block_index = next.row / SignatureBlock::kRowCount;
     if (get_possible_lanes(next) == 0) {
       next.row = std::min<uint32_t>(view.row_count, (next.row / kTileRowCount + 1) * kTileRowCount);
-    } else if (const SignatureBlock* block = signatures_->find_block(block_index, view.row_count)) {
-      if (next.row % SignatureBlock::kRowCount == 0 || std::exchange(is_first_word, false)) {
-        prefetch_block(*block, std::span(term_buckets_).first(query_.query.terms.size()));
+    } else if (const SignatureBlock* block = signatures.find_block(block_index, view.row_count)) {
+      if (next.row % SignatureBlock::kRowCount == 0) {
+        prefetch_block({next.segment, static_cast<uint32_t>(next.row + SignatureBlock::kRowCount)});
       }
       scan_word(*block, next, cost);
-    } else if (signatures_->extend_block(block_index, column, view.row_count, axes_) >=
+    } else if (signatures.extend_block(block_index, column, view.row_count, axes_) >=
                kMinStepEndingRowCount) {
       return Progress::kEndStep;
     }

@@ -27,6 +27,8 @@ class UnflushedScan {
   enum class Progress { kContinue, kEndStep };
 
   int32_t get_min_score() const { return kZeroScoreDistance - search_.collector.get_max_distance(); }
+  // Starts to load what scan_word() reads in the block of that row, if the block exists.
+  void prefetch_block(SearchRow row) const;
   // Each advances `next`, the first row of the current segment that has not been scanned.
   Progress scan_segment(SearchRow& next, WorkCost& cost, WorkCost max_cost);
   void scan_word(const SignatureBlock& block, SearchRow& next, WorkCost& cost);
@@ -40,10 +42,10 @@ class UnflushedScan {
   const CellAxes& axes_;
   const ProjectedQuery& query_;
   std::array<SignatureBlock::BucketPair, kMaxQueryTermCount> term_buckets_{};
+  bool has_started_ = false;
   size_t rejected_test_count_ = 0;
 
   // These belong to the current segment.
-  std::shared_ptr<RowSignatures> signatures_;
   std::optional<FilterEvaluation> evaluation_;
   std::optional<RowBitmap> accepted_rows_;
 
