@@ -10,12 +10,12 @@ include(cmake/modules.cmake)
 
 # A module depends only on modules above it. docs/internals/architecture.md describes each.
 add_module(common DEPENDS Boost::json fmt::fmt spdlog::spdlog tl::expected PkgConfig::prometheus
-           PkgConfig::xxhash PkgConfig::utf8proc absl::time OpenSSL::Crypto ZLIB::ZLIB absl::flat_hash_map absl::any_invocable Threads::Threads)
+           PkgConfig::xxhash PkgConfig::utf8proc absl::time OpenSSL::Crypto ZLIB::ZLIB zstd::libzstd_static absl::flat_hash_map absl::any_invocable Threads::Threads)
 add_protocol_module(proto)
 add_module(scoring DEPENDS driftless_common protobuf::libprotobuf)
 add_module(embedding DEPENDS driftless_scoring Eigen3::Eigen zstd::libzstd_static)
 add_module(index DEPENDS driftless_scoring Eigen3::Eigen)
-add_module(replication DEPENDS driftless_common driftless_proto zstd::libzstd_static)
+add_module(replication DEPENDS driftless_common driftless_proto)
 add_module(search DEPENDS driftless_common driftless_proto)
 add_module(storage DEPENDS driftless_replication PkgConfig::rocksdb zstd::libzstd_static)
 add_module(rpc DEPENDS driftless_common driftless_proto OpenSSL::SSL)

@@ -23,8 +23,6 @@
 namespace driftless {
 namespace {
 
-constexpr uint32_t kProbeHitCount = 3;
-
 struct Arguments {
   std::vector<std::filesystem::path> files;
   std::filesystem::path model;
@@ -221,7 +219,7 @@ struct Workload {
   std::vector<IndexHits> expected;  // Of the first queries, from snapshots without layouts.
 };
 
-// Gives the queries the max_distance that the mode names, or makes them probes.
+// Gives the queries the max_distance that the mode names.
 Workload apply_threshold(Workload workload, std::string_view mode, const Snapshots& snapshots) {
   if (mode == "none") {
     return workload;
@@ -229,35 +227,14 @@ Workload apply_threshold(Workload workload, std::string_view mode, const Snapsho
   std::vector<IndexHits> results = search_all(snapshots, workload.queries);
   for (size_t index = 0; index < results.size(); ++index) {
     IndexQuery& query = workload.queries[index];
-    if (const IndexHits& hits = results[index]; mode == "probe") {
-      query.is_probe = true;
-      query.k = kProbeHitCount;
-    } else {
-      query.max_distance = hits.empty() ? 0 : (mode == "best" ? hits.front() : hits.back()).distance;
-    }
+    const IndexHits& hits = results[index];
+    query.max_distance = hits.empty() ? 0 : (mode == "best" ? hits.front() : hits.back()).distance;
     if (index < workload.expected.size()) {
       std::erase_if(workload.expected[index],
                     [&](const IndexHit& hit) { return hit.distance > query.max_distance; });
     }
   }
-  if (mode == "probe") {
-    workload.expected = std::move(results);
-  }
   return workload;
-}
-
-// Returns the share of the probes' hits that are as near as an exact search's would be.
-double compute_recall(std::span<const IndexHits> expected, std::span<const IndexHits> actual) {
-  double found_count = 0;
-  double total_count = 0;
-  for (size_t index = 0; index < actual.size(); ++index) {
-    const size_t count = std::min<size_t>(kProbeHitCount, expected[index].size());
-    total_count += static_cast<double>(count);
-    for (const IndexHit& hit : actual[index]) {
-      found_count += hit.distance <= expected[index][count - 1].distance ? 1 : 0;
-    }
-  }
-  return found_count / total_count;
 }
 
 // Returns false if an answer differs from the expected one.
@@ -268,8 +245,7 @@ bool measure_workload(const Workload& workload, std::string_view mode, LoadLevel
   const TimePoint start = Clock::now();
   auto [hits, latencies_ms] = run_queries(engine, snapshots, workload.queries, load);
   const double queries_per_s = query_count / get_elapsed_seconds(start);
-  const bool is_exact =
-      mode == "probe" || std::equal(workload.expected.begin(), workload.expected.end(), hits.begin());
+  const bool is_exact = std::equal(workload.expected.begin(), workload.expected.end(), hits.begin());
 
   std::ranges::sort(latencies_ms);
   const ScanStatistics statistics = engine.get_statistics();
@@ -281,15 +257,13 @@ bool measure_workload(const Workload& workload, std::string_view mode, LoadLevel
   std::ranges::transform(statistics.stage_pair_counts, stage_percents.begin(), get_percent);
   fmt::print(
       R"({{"workload":"{}","threshold":"{}","concurrency":{},"per_s":{:.0f},"task_us":{:.0f},"p50_ms":{:.2f},)"
-      R"("p99_ms":{:.2f},"scanned_percent":{:.2f},"stage_percents":[{:.2f}],"candidate_percent":{:.3f},{}}})"
+      R"("p99_ms":{:.2f},"scanned_percent":{:.2f},"stage_percents":[{:.2f}],"candidate_percent":{:.3f},"exact":{}}})"
       "\n",
       workload.name, mode, load.concurrency, queries_per_s,
       std::chrono::duration<double, std::micro>(statistics.task_time).count() / query_count,
       latencies_ms[hits.size() / 2], latencies_ms[hits.size() * 99 / 100],
       get_percent(statistics.scanned_pair_count), fmt::join(stage_percents, ","),
-      get_percent(statistics.candidate_count),
-      mode == "probe" ? fmt::format(R"("recall":{:.2f})", compute_recall(workload.expected, hits))
-                      : fmt::format(R"("exact":{})", is_exact));
+      get_percent(statistics.candidate_count), is_exact);
   std::fflush(stdout);
   return is_exact;
 }
@@ -372,9 +346,9 @@ int main(int argc, char** argv) {
   app.add_option("--kernel", arguments.kernel, "auto, avx512-vnni, avx2 or portable");
   app.add_flag("--exhaustive", arguments.is_exhaustive, "Build no layouts");
   app.add_option("--thresholds", arguments.thresholds,
-                 "Each query's max_distance: none, its kth or its best distance; or probe, to measure probes")
+                 "Each query's max_distance: none, its kth or its best distance")
       ->delimiter(',')
-      ->check(CLI::IsMember({"none", "kth", "best", "probe"}));
+      ->check(CLI::IsMember({"none", "kth", "best"}));
   app.add_option("--check-count", arguments.check_count, "Answers to compare with the exhaustive scan");
   app.add_option("--cluster-row-count", arguments.index.cluster_row_count, "Mean rows per cluster");
   app.add_option("--partition-tile-count", arguments.index.cells.partition_tile_count, "Tiles per partition");

@@ -1,6 +1,7 @@
 // What a search asks of the index, and what it gets.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <cstdint>
 #include <limits>
@@ -36,6 +37,9 @@ struct IndexQuery {
   std::shared_ptr<const SegmentRows> accepted_rows;
   // Rows with a greater distance are not returned.
   uint32_t max_distance = std::numeric_limits<uint32_t>::max();
+  // Optional, and not with collapse or group_field. The caller may lower it at any time. The result is then
+  // exact only up to its last value.
+  std::shared_ptr<const std::atomic<uint32_t>> late_max_distance;
   // Only hits after this position are returned, except as described for collapse.
   std::optional<ResultPosition> after;
   // Rows with the same text give one hit, which has the smallest of their IDs. Another shard may hold a
@@ -45,13 +49,15 @@ struct IndexQuery {
   // From encode_field(), or empty. Rows with the same attributes in this field give one hit: the first in the
   // order of results. Rows without the field count singly. `after` and `collapse` are then ignored.
   std::string group_field;
-  // A probe searches only the most promising rows, ahead of the other searches. Its hits are real, but may be
-  // fewer than k and not the nearest, so they serve only to choose the max_distance of an exact search.
-  bool is_probe = false;
   // Optional. The search ends soon after it becomes true.
   std::shared_ptr<const std::atomic<bool>> is_cancelled;
   // An expensive search fails with kOverloaded at this time, or halfway there if it has yet to run.
   TimePoint refusal_time = TimePoint::max();
+
+  uint32_t get_max_distance() const {
+    return late_max_distance ? std::min(max_distance, late_max_distance->load(std::memory_order_relaxed))
+                             : max_distance;
+  }
 };
 
 struct IndexHit {

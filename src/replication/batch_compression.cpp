@@ -1,19 +1,16 @@
 #include "replication/batch_compression.h"
 
-#include <zstd.h>
-
 #include <boost/endian/conversion.hpp>
 #include <memory>
 #include <numeric>
 
+#include "common/compression.h"
 #include "proto/storage.pb.h"
 
 namespace driftless {
 namespace {
 
 constexpr size_t kMinCompressedBatchBytes = size_t{16} << 10;
-constexpr size_t kMaxContentBytes = size_t{256} << 20;
-constexpr int kCompressionLevel = 1;
 constexpr char kExpandedSizeTag = proto::LogRecord::kExpandedSizeBytesFieldNumber << 3 | 5;  // 5: fixed32.
 
 size_t compute_content_size(const proto::CompressedContent& compressed) {
@@ -32,8 +29,6 @@ std::vector<std::string*> list_content_fields(proto::WriteBatch& batch) {
 }  // namespace
 
 void compress_batch(proto::WriteBatch& batch) {
-  thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
-                                                                                  ZSTD_freeCCtx);
   const size_t batch_bytes = batch.ByteSizeLong();
   if (batch.has_compressed() || batch_bytes < kMinCompressedBatchBytes) {
     return;
@@ -45,11 +40,7 @@ void compress_batch(proto::WriteBatch& batch) {
     compressed.add_field_sizes(field->size());
     content += std::exchange(*field, {});
   }
-  std::string frame(ZSTD_compressBound(content.size()), '\0');
-  const size_t frame_bytes = ZSTD_compressCCtx(context.get(), frame.data(), frame.size(), content.data(),
-                                               content.size(), kCompressionLevel);
-  DRIFTLESS_CHECK(ZSTD_isError(frame_bytes) == 0);
-  compressed.set_frame(frame.data(), frame_bytes);
+  compressed.set_frame(compress_bytes(content));
 }
 
 Status expand_batch(proto::WriteBatch& batch) {
@@ -60,9 +51,8 @@ Status expand_batch(proto::WriteBatch& batch) {
   const auto& sizes = compressed->field_sizes();
   const std::string& frame = compressed->frame();
   const size_t content_bytes = compute_content_size(*compressed);
-  std::string content(content_bytes <= kMaxContentBytes ? content_bytes : 0, '\0');
-  if (sizes.size() != 2 * batch.mutations_size() ||
-      ZSTD_decompress(content.data(), content.size(), frame.data(), frame.size()) != content_bytes) {
+  const Result<std::string> content = decompress_bytes(frame);
+  if (sizes.size() != 2 * batch.mutations_size() || !content || content->size() != content_bytes) {
     return make_error(ErrorCode::kInvalidArgument,
                       "cannot expand a write: frame_bytes={}, content_bytes={}, field_count={}", frame.size(),
                       content_bytes, sizes.size());
@@ -70,7 +60,7 @@ Status expand_batch(proto::WriteBatch& batch) {
   size_t offset = 0;
   auto size = sizes.begin();
   for (std::string* field : list_content_fields(batch)) {
-    offset += field->assign(content, offset, *size++).size();
+    offset += field->assign(*content, offset, *size++).size();
   }
   return {};
 }

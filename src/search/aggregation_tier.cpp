@@ -94,8 +94,7 @@ TimeSlot SlotClock::get_time_slot(TimePoint now, const RouteTable& routes) const
   const Duration duration = options_.time_slot.value_or(
       std::max<Duration>(options_.objective.get_min_time_slot(),
                          kSlotTimePerNode * routes.nodes.size() / routes.count_aggregators()));
-  // The grace period is for the searches that the network delays. They would miss the probe, or need a batch
-  // of their own.
+  // The grace period is for the searches that the network delays. They would need a batch of their own.
   const Duration grace_period = duration * 2 / 5;
   return {static_cast<uint64_t>(time / duration), duration - time % duration + grace_period};
 }

@@ -21,17 +21,13 @@ bool can_join(TimePoint now, const Batch& batch, const SearchJob& job) {
       job.slice.has_value() != other.slice.has_value()) {
     return false;
   }
-  if (!job.slice) {
-    return !batch.is_closing;
-  }
-  const bool is_overdue = !batch.is_closing && batch.due_time < now;
-  return (job.slice->time_slot.number <= batch.time_slot || is_overdue) &&
-         *job.slice->shards == *other.slice->shards;
+  return !job.slice || ((job.slice->time_slot.number <= batch.time_slot || batch.due_time < now) &&
+                        *job.slice->shards == *other.slice->shards);
 }
 
 }  // namespace
 
-Batch& BatchQueue::add_search(TimePoint now, SearchId id, const SearchJobPointer& job, bool is_forwarded) {
+void BatchQueue::add_search(TimePoint now, SearchId id, const SearchJobPointer& job, bool is_forwarded) {
   const auto entry = std::ranges::find_if(batches_, [&](const Batch& batch) {
     return batch.is_forwarded == is_forwarded && can_join(now, batch, *job);
   });
@@ -45,15 +41,14 @@ Batch& BatchQueue::add_search(TimePoint now, SearchId id, const SearchJobPointer
   batch.job = job;
   batch.searches.push_back(id);
   batch.request_bytes += job->request->query.size() + job->request->filter.size();
-  if (!batch.is_closing && (!job->slice || job->slice->time_slot.number == batch.time_slot)) {
+  if (!job->slice || job->slice->time_slot.number == batch.time_slot) {
     batch.due_time = std::min(batch.due_time,
                               now + (job->slice ? job->slice->time_slot.remaining_time : Duration::zero()));
   }
-  return batch;
 }
 
 TimePoint BatchQueue::get_due_time(const Batch& batch, bool is_idle, TimePoint earliest_send_time) const {
-  if (batch.is_forwarded || batch.is_closing) {
+  if (batch.is_forwarded) {
     return batch.due_time;
   }
   // The batches that were waiting when one was sent leave with it.
@@ -70,10 +65,15 @@ TimePoint BatchQueue::get_due_time(bool is_idle, TimePoint earliest_send_time) c
   return time;
 }
 
-Batch* BatchQueue::find_due_batch(TimePoint now, bool is_idle, TimePoint earliest_send_time) {
+std::optional<Batch> BatchQueue::take_due_batch(TimePoint now, bool is_idle, TimePoint earliest_send_time) {
   const auto entry = std::ranges::find_if(
       batches_, [&](const Batch& batch) { return get_due_time(batch, is_idle, earliest_send_time) <= now; });
-  return entry == batches_.end() ? nullptr : &*entry;
+  if (entry == batches_.end()) {
+    return std::nullopt;
+  }
+  Batch batch = std::move(*entry);
+  batches_.erase(entry);
+  return batch;
 }
 
 void BatchQueue::record_requests(TimePoint now, size_t request_count, size_t shard_count,
@@ -82,10 +82,6 @@ void BatchQueue::record_requests(TimePoint now, size_t request_count, size_t sha
   last_send_time_ = now;
   interval_ = options_.batch_interval.value_or(
       std::min(std::max(cost, node_latency / kMaxBatchesPerLatency), options_.objective.get_step_timeout()));
-}
-
-void BatchQueue::remove_batch(const Batch& batch) {
-  batches_.remove_if([&](const Batch& other) { return &other == &batch; });
 }
 
 }  // namespace driftless

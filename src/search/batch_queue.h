@@ -1,7 +1,6 @@
 // Decides which searches share their requests, and when those are sent.
 #pragma once
 
-#include <list>
 #include <vector>
 
 #include "search/search_messages.h"
@@ -16,8 +15,6 @@ struct Batch {
   std::vector<SearchId> searches;     // Some may have ended.
   size_t request_bytes = 0;
   TimePoint due_time;
-  bool is_closing = false;  // It waits for its probes, and takes only the late searches of its time slot.
-  size_t open_probe_count = 0;
 };
 
 // Forwarded searches leave at once. An aggregator's batch is due at the end of its time slot. Other batches
@@ -26,21 +23,18 @@ class BatchQueue {
  public:
   explicit BatchQueue(const SearchOptions& options) : options_(options) {}
 
-  // The reference is valid until the batch is removed.
-  Batch& add_search(TimePoint now, SearchId id, const SearchJobPointer& job, bool is_forwarded);
+  void add_search(TimePoint now, SearchId id, const SearchJobPointer& job, bool is_forwarded);
   // is_idle tells that no request is waiting for a reply. No batch to nodes starts before earliest_send_time.
-  // Returns null if no batch is due.
-  Batch* find_due_batch(TimePoint now, bool is_idle, TimePoint earliest_send_time);
+  std::optional<Batch> take_due_batch(TimePoint now, bool is_idle, TimePoint earliest_send_time);
   TimePoint get_due_time(bool is_idle, TimePoint earliest_send_time) const;
   // The next batch to nodes follows after an interval that grows with this one's cost.
   void record_requests(TimePoint now, size_t request_count, size_t shard_count, Duration node_latency);
-  void remove_batch(const Batch& batch);
 
  private:
   TimePoint get_due_time(const Batch& batch, bool is_idle, TimePoint earliest_send_time) const;
 
   const SearchOptions options_;
-  std::list<Batch> batches_;
+  std::vector<Batch> batches_;
   TimePoint last_send_time_;
   Duration interval_{};
 };

@@ -32,6 +32,13 @@ void record_threshold(Round& round, const ScanLimits& limits, const QueryReply& 
   }
 }
 
+// No hit after the k-th of the replies so far can win.
+std::optional<HitPosition> find_kth_position(Round& round) {
+  return round.plan.job->request->is_collapsed()
+             ? std::nullopt
+             : find_position(round.coverage.get_hit_lists(), round.plan.limits.k);
+}
+
 bool is_large_fetch(const Round& round) {
   return round.kind == RoundKind::kFetch && round.plan.limits.k > kMaxOrdinaryK;
 }
@@ -54,12 +61,6 @@ Round& CallTable::add_round(Round round) {
   return rounds_.emplace(round.search, std::move(round)).first->second;
 }
 
-void CallTable::end_round(TimePoint now, SearchId search) {
-  if (const auto entry = rounds_.find(search); entry != rounds_.end()) {
-    finish_round(now, entry->second);
-  }
-}
-
 void CallTable::cancel_round(SearchId search) {
   if (const auto entry = rounds_.extract(search)) {
     cancel_queries(entry.mapped());
@@ -71,10 +72,13 @@ void CallTable::cancel_queries(const Round& round) {
   visit_open_queries(round, [this](CallId call_id, Call& call, uint32_t query_index) {
     close_query(call, call.queries[query_index]);
     if (call.is_scan) {
-      cancellations_.try_emplace(call_id, CancelScan{call_id, call.peer.address})
-          .first->second.query_indexes.push_back(query_index);
+      get_update(call_id, call).cancelled_indexes.push_back(query_index);
     }
   });
+}
+
+UpdateScan& CallTable::get_update(CallId call_id, const Call& call) {
+  return updates_.try_emplace(call_id, UpdateScan{call_id, call.peer.address}).first->second;
 }
 
 void CallTable::visit_open_queries(const Round& round,
@@ -97,7 +101,8 @@ std::pair<CallId, Duration> CallTable::open_call(TimePoint now, Call call) {
     timeout = std::max(timeout, query.round->plan.job->deadline - now);
   }
   if (call.peer_index) {
-    earliest_send_time_ = std::max(earliest_send_time_, now - objective_.latency) + kMinRequestInterval;
+    earliest_send_time_ = std::clamp(earliest_send_time_ + kMinRequestInterval, now - objective_.latency,
+                                     now + objective_.get_silence_timeout());
   }
   call.load = &chooser_.get_load(call.peer);
   call.request = call.load->record_request(now, call.get_query_unit_count() * call.queries.size());
@@ -110,13 +115,12 @@ void CallTable::start_scan(TimePoint now, ScanCall call, std::span<Round* const>
   message.address = call.peer.address;
   std::vector<Query> queries(rounds.size());
   std::ranges::transform(rounds, queries.begin(), [](Round* round) { return Query{round}; });
-  std::tie(message.call, message.timeout) = open_call(
-      now, {.peer = std::move(call.peer),
-            .peer_index = call.peer_index,
-            .is_scan = message.purpose == CallPurpose::kScan || message.purpose == CallPurpose::kRetry,
-            .shards = message.shards,
-            .plans = message.plans,
-            .queries = std::move(queries)});
+  std::tie(message.call, message.timeout) = open_call(now, {.peer = std::move(call.peer),
+                                                            .peer_index = call.peer_index,
+                                                            .is_scan = message.purpose != CallPurpose::kPing,
+                                                            .shards = message.shards,
+                                                            .plans = message.plans,
+                                                            .queries = std::move(queries)});
   actions_.emplace_back(std::move(message));
 }
 
@@ -194,7 +198,7 @@ void CallTable::receive_texts(TimePoint now, CallId call_id, Result<std::vector<
 
 void CallTable::end_call(TimePoint now, CallId call_id, const Status& status) {
   Call call = std::move(calls_.extract(call_id).mapped());
-  cancellations_.erase(call_id);
+  updates_.erase(call_id);
   call.load->record_end(now, status);
   if (call.is_large_fetch) {
     --large_fetch_counts_[call.peer.name];
@@ -211,7 +215,7 @@ void CallTable::end_call(TimePoint now, CallId call_id, const Status& status) {
 
 void CallTable::advance_round(TimePoint now, Round& round) {
   const double open_share = round.compute_work_share(round.coverage.get_open_count());
-  if (!round.status || open_share <= (round.kind == RoundKind::kProbe ? kMaxOpenProbeShare : 0)) {
+  if (!round.status || open_share == 0) {
     finish_round(now, round);
     return;
   }
@@ -257,9 +261,29 @@ void CallTable::check_timers(TimePoint now) {
     chooser_.schedule_ping(now, call.peer, *call.load);
     for (Query& query : call.queries) {
       if (query.round != nullptr) {
+        limit_query(call_id, call, query);
         hedge_query(now, call, query);
       }
     }
+  }
+}
+
+// A node that is slower than most may not have begun the query, which costs much less with a threshold. So
+// the slowest group of nodes gets cheaper work as its queue grows.
+void CallTable::limit_query(CallId call_id, const Call& call, Query& query) {
+  Round& round = *query.round;
+  const auto query_index = static_cast<uint32_t>(&query - call.queries.data());
+  if (!call.is_scan || !call.peer_index || !round.median_latency || query.has_late_threshold ||
+      (*call.plans)[query_index].limits.threshold) {
+    return;
+  }
+  if (!round.late_threshold) {
+    round.late_threshold = find_kth_position(round);
+  }
+  if (const std::optional<HitPosition>& position = round.late_threshold) {
+    query.has_late_threshold = true;
+    lower_threshold(round.threshold, position->distance, position->id);
+    get_update(call_id, call).thresholds.push_back({query_index, position->distance});
   }
 }
 
@@ -294,8 +318,8 @@ void CallTable::hedge_query(TimePoint now, const Call& call, Query& query) {
   changed_rounds_.insert(round->search);
 }
 
-void CallTable::send_requests(TimePoint now) {
-  for (LateCall& call : now < earliest_send_time_ ? std::vector<LateCall>() : collect_late_calls(now)) {
+void CallTable::send_requests(TimePoint now, TimePoint earliest_send_time) {
+  for (LateCall& call : now < earliest_send_time ? std::vector<LateCall>() : collect_late_calls(now)) {
     if (call.queries.front().round->kind == RoundKind::kFetch) {
       start_fetch(now, std::move(call));
     } else {
@@ -310,8 +334,8 @@ void CallTable::send_requests(TimePoint now) {
                             .plans = std::make_shared<std::vector<ScanPlan>>()}},
                {});
   }
-  for (auto& [call_id, cancellation] : std::exchange(cancellations_, {})) {
-    actions_.emplace_back(std::move(cancellation));
+  for (auto& [call_id, update] : std::exchange(updates_, {})) {
+    actions_.emplace_back(std::move(update));
   }
 }
 
@@ -367,10 +391,7 @@ void CallTable::start_retry(TimePoint now, LateCall call) {
       message.witnessed_indexes.push_back(plans.size());
     }
     ScanLimits& limits = plans.emplace_back(round.plan).limits;
-    // No hit after the k-th of the other replies can win.
-    if (const auto position = round.plan.job->request->is_collapsed()
-                                  ? std::nullopt
-                                  : find_position(round.coverage.get_hit_lists(), limits.k)) {
+    if (const std::optional<HitPosition> position = find_kth_position(round)) {
       lower_threshold(limits.threshold, position->distance, position->id);
     }
   }

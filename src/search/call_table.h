@@ -26,8 +26,6 @@ class CallTable {
 
   // A search has one round at a time. The reference is valid until the round ends.
   Round& add_round(Round round);
-  // Finishes the search's round, if it has one, as its deadline would.
-  void end_round(TimePoint now, SearchId search);
   // Forgets the search's round, if it has one, and cancels its queries.
   void cancel_round(SearchId search);
   bool is_idle() const { return rounds_.empty(); }
@@ -40,13 +38,14 @@ class CallTable {
   void receive_texts(TimePoint now, CallId call_id, Result<std::vector<PassageText>> texts);
   void end_call(TimePoint now, CallId call_id, const Status& status);
 
-  // Ends the rounds that have reached their deadline, and marks the hedges and retries that are due.
+  // Ends the rounds that have reached their deadline, and marks the thresholds, hedges and retries that are
+  // due.
   void check_timers(TimePoint now);
-  // Sends the requests for watched shards, pings and cancellations.
-  void send_requests(TimePoint now);
+  // Sends the requests for watched shards, unless it is too early, and all pings and updates.
+  void send_requests(TimePoint now, TimePoint earliest_send_time);
 
   // Requests to nodes are paced. Those that wait share their messages, so a gateway that falls behind sends
-  // fewer messages for each search instead of more.
+  // fewer messages for each search instead of more. None waits longer than the silence timeout.
   TimePoint get_earliest_send_time() const { return earliest_send_time_; }
   const SlotClock& get_slot_clock() const { return slot_clock_; }
   // Returns the size of a large shard, as a node has last reported it.
@@ -56,6 +55,7 @@ class CallTable {
   struct Query {
     Round* round = nullptr;  // In rounds_. Null once the query is closed.
     bool is_hedged = false;
+    bool has_late_threshold = false;
     // In a fetch: its own shards, and its indexes into Round::texts.
     std::vector<ShardId> shards;
     std::vector<size_t> text_indexes;
@@ -90,6 +90,8 @@ class CallTable {
   void receive_reply(TimePoint now, Call& call, QueryReply reply);
   void advance_round(TimePoint now, Round& round);
   void finish_round(TimePoint now, Round& round);
+  void limit_query(CallId call_id, const Call& call, Query& query);
+  UpdateScan& get_update(CallId call_id, const Call& call);
   void hedge_query(TimePoint now, const Call& call, Query& query);
   void cancel_queries(const Round& round);
   void visit_open_queries(const Round& round,
@@ -105,7 +107,7 @@ class CallTable {
   uint64_t call_count_ = 0;
   TimePoint earliest_send_time_;
   std::set<SearchId> changed_rounds_;  // Those whose watched shards need a decision.
-  std::map<CallId, CancelScan> cancellations_;
+  std::map<CallId, UpdateScan> updates_;
   absl::flat_hash_map<std::string, size_t> large_fetch_counts_;  // The open ones, by peer name.
   std::vector<Round> finished_rounds_;
   size_t shard_row_count_ = 0;

@@ -37,20 +37,22 @@ SearchId SearchCoordinator::submit(TimePoint now, SearchJob job) {
 void SearchCoordinator::enqueue_search(TimePoint now, SearchId id, bool may_forward) {
   Search& search = searches_.at(id);
   const SearchJob& job = *search.job;
-  search.batch = &queue_.add_search(
-      now, id, search.job, may_forward && !job.routes->slices.empty() && !job.slice && !job.is_direct);
+  queue_.add_search(now, id, search.job,
+                    may_forward && !job.routes->slices.empty() && !job.slice && !job.is_direct);
 }
 
 std::vector<SearchAction> SearchCoordinator::poll(TimePoint now) {
   if (now >= next_check_time_) {
     check_timers(now);
   }
+  // Batches and later requests leave together, so that neither kind can starve the other.
+  const TimePoint earliest_send_time = calls_.get_earliest_send_time();
   do {
     finish_rounds(now);
-    while (Batch* batch = queue_.find_due_batch(now, calls_.is_idle(), calls_.get_earliest_send_time())) {
-      advance_batch(now, *batch);
+    while (auto batch = queue_.take_due_batch(now, calls_.is_idle(), earliest_send_time)) {
+      send_batch(now, std::move(*batch));
     }
-    calls_.send_requests(now);
+    calls_.send_requests(now, earliest_send_time);
   } while (calls_.has_finished_rounds());
   return std::exchange(actions_, {});
 }
@@ -67,27 +69,19 @@ void SearchCoordinator::check_timers(TimePoint now) {
   for (auto entry = searches_.begin(); entry != searches_.end();) {
     const auto& [id, search] = *entry++;
     if (search.job->request->cancellation.stop_requested()) {
-      finish_search(now, id, make_error(ErrorCode::kTimeout, "the client has disconnected"));
+      finish_search(id, make_error(ErrorCode::kTimeout, "the client has disconnected"));
     } else if (now >= search.job->deadline) {
-      finish_search(now, id,
-                    make_error(ErrorCode::kOverloaded, "the search cannot end within timeout_ms={}",
-                               search.job->request->timeout.count()));
+      finish_search(id, make_error(ErrorCode::kOverloaded, "the search cannot end within timeout_ms={}",
+                                   search.job->request->timeout.count()));
     } else {
       next_check_time_ = std::min(next_check_time_, search.job->deadline);
     }
   }
 }
 
-void SearchCoordinator::advance_batch(TimePoint now, Batch& batch) {
-  if (batch.open_probe_count != 0) {
-    for (const SearchId id : batch.searches) {
-      calls_.end_round(now, id);
-    }
-    finish_rounds(now);
-  }
+void SearchCoordinator::send_batch(TimePoint now, Batch batch) {
   std::erase_if(batch.searches, [this](SearchId id) { return !searches_.contains(id); });
   if (batch.searches.empty()) {
-    queue_.remove_batch(batch);
     return;
   }
   if (batch.is_forwarded) {
@@ -96,22 +90,15 @@ void SearchCoordinator::advance_batch(TimePoint now, Batch& batch) {
   }
   const BatchTargets targets =
       select_nodes(now, chooser_, *batch.job, batch.searches.size(), select_preference(batch));
-  if (!std::exchange(batch.is_closing, true)) {
-    Duration node_latency = Duration::max();
-    for (const BatchTargets::Target& target : targets.targets) {
-      node_latency = std::min(node_latency, chooser_.get_load(target.peer).get_mean_latency());
-    }
-    queue_.record_requests(now, targets.targets.size(), batch.job->get_shards()->size(), node_latency);
-    start_probes(now, batch, targets);
-    if (batch.open_probe_count != 0) {
-      batch.due_time = TimePoint::max();
-      return;
-    }
+  Duration node_latency = Duration::max();
+  for (const BatchTargets::Target& target : targets.targets) {
+    node_latency = std::min(node_latency, chooser_.get_load(target.peer).get_mean_latency());
   }
+  queue_.record_requests(now, targets.targets.size(), batch.job->get_shards()->size(), node_latency);
   start_scans(now, batch, targets);
 }
 
-void SearchCoordinator::forward_batch(TimePoint now, Batch& batch) {
+void SearchCoordinator::forward_batch(TimePoint now, const Batch& batch) {
   const RouteTable& routes = *batch.job->routes;
   TimeSlot time_slot = calls_.get_slot_clock().get_time_slot(now, routes);
   if (calls_.is_idle()) {
@@ -124,7 +111,6 @@ void SearchCoordinator::forward_batch(TimePoint now, Batch& batch) {
   for (const SearchId id : batch.searches) {
     enqueue_search(now, id, /*may_forward=*/false);
   }
-  queue_.remove_batch(batch);
 }
 
 ReplicaPreference SearchCoordinator::select_preference(const Batch& batch) const {
@@ -137,42 +123,10 @@ ReplicaPreference SearchCoordinator::select_preference(const Batch& batch) const
           batch.time_slot};
 }
 
-void SearchCoordinator::start_probes(TimePoint now, Batch& batch, BatchTargets targets) {
-  const RouteTablePointer& routes = batch.job->routes;
-  std::vector<BatchTargets::Target>& nodes = targets.targets;
-  const size_t node_count = std::min(nodes.size(), options_.probed_node_count);
-  if (node_count == 0) {
-    return;
-  }
-  targets.deferred_shards.clear();
-  std::ranges::rotate(nodes,
-                      nodes.begin() + static_cast<ptrdiff_t>(probe_count_++ * node_count % nodes.size()));
-  nodes.resize(node_count);
-  auto shards = std::make_shared<std::vector<ShardId>>();
-  for (const BatchTargets::Target& node : nodes) {
-    shards->insert(shards->end(), node.shards->begin(), node.shards->end());
-  }
-  std::vector<Round*> rounds;
-  for (const SearchId id : batch.searches) {
-    if (Search& search = searches_.at(id); search.limits.may_guess) {
-      search.is_probing = true;
-      search.result.times.batch += end_stage(now, search.stage_start_time);
-      const ScanPlan plan{
-          search.job, {.k = search.limits.k, .may_guess = true}, now + options_.objective.get_step_timeout()};
-      rounds.push_back(&calls_.add_round({id, RoundKind::kProbe, plan, ShardCoverage(routes, shards), now}));
-    }
-  }
-  batch.open_probe_count = rounds.size();
-  if (!rounds.empty()) {
-    send_first_requests(now, calls_, targets, rounds);
-  }
-}
-
-void SearchCoordinator::start_scans(TimePoint now, Batch& batch, const BatchTargets& targets) {
+void SearchCoordinator::start_scans(TimePoint now, const Batch& batch, const BatchTargets& targets) {
   std::vector<Round*> rounds;
   for (const SearchId id : batch.searches) {
     Search& search = searches_.at(id);
-    search.batch = nullptr;
     search.result.times.batch += end_stage(now, search.stage_start_time);
     const TimePoint deadline = search.job->deadline - (search.job->deadline - now) / kFetchReserveDivisor;
     rounds.push_back(&calls_.add_round({.search = id,
@@ -183,47 +137,22 @@ void SearchCoordinator::start_scans(TimePoint now, Batch& batch, const BatchTarg
                                         .prefers_primary = select_preference(batch).prefers_primary}));
   }
   send_first_requests(now, calls_, targets, rounds);
-  queue_.remove_batch(batch);
 }
 
 void SearchCoordinator::finish_rounds(TimePoint now) {
   for (Round& round : calls_.take_finished_rounds()) {
     Search& search = searches_.at(round.search);
-    switch (round.kind) {
-      case RoundKind::kProbe:
-        finish_probe(now, search, round);
-        break;
-      case RoundKind::kScan:
-        finish_scan(now, search, round);
-        break;
-      case RoundKind::kFetch:
-        finish_fetch(now, search, round);
-        break;
+    if (round.kind == RoundKind::kScan) {
+      finish_scan(now, search, round);
+    } else {
+      finish_fetch(now, search, round);
     }
-  }
-}
-
-void SearchCoordinator::finish_probe(TimePoint now, Search& search, Round& round) {
-  if (round.status) {
-    const double share =
-        round.get_routes().compute_share(round.coverage.get_shards().size() - round.exclusions.size());
-    search.limits.threshold = guess_threshold(round.coverage.get_hit_lists(), share, search.limits.k);
-  }
-  search.result.times.probe += end_stage(now, search.stage_start_time);
-  end_probe(now, search);
-}
-
-void SearchCoordinator::end_probe(TimePoint now, Search& search) {
-  if (std::exchange(search.is_probing, false) &&
-      static_cast<double>(--search.batch->open_probe_count) <=
-          kMaxOpenProbeShare * static_cast<double>(search.batch->searches.size())) {
-    search.batch->due_time = now;
   }
 }
 
 void SearchCoordinator::finish_scan(TimePoint now, Search& search, Round& round) {
   if (!round.status) {
-    finish_search(now, round.search, round.status);
+    finish_search(round.search, round.status);
     return;
   }
   const SearchJob& job = *search.job;
@@ -237,7 +166,7 @@ void SearchCoordinator::finish_scan(TimePoint now, Search& search, Round& round)
     if (!job.slice) {
       Result<ScanLimits> limits = plan_repeated_scan(job, search.limits, hits);
       if (!limits) {
-        finish_search(now, round.search, tl::unexpected(limits.error()));
+        finish_search(round.search, tl::unexpected(limits.error()));
         return;
       }
       search.limits = std::move(*limits);
@@ -271,7 +200,7 @@ void SearchCoordinator::complete_texts(TimePoint now, SearchId id, Search& searc
   // An aggregator's fetch pays if the searches of a batch share it. A single missing text will probably not
   // win.
   if (texts.empty() || (job.slice && !hits.front().text.empty())) {
-    finish_search(now, id, {});
+    finish_search(id, {});
     return;
   }
   std::ranges::sort(shards);
@@ -298,21 +227,20 @@ void SearchCoordinator::finish_fetch(TimePoint now, Search& search, Round& round
     hit.metadata = SharedText(std::move(text.content.metadata));
   }
   if (search.job->slice) {
-    finish_search(now, round.search, {});
+    finish_search(round.search, {});
   } else if (!round.status) {
-    finish_search(now, round.search, round.status);
+    finish_search(round.search, round.status);
   } else if (!round.exclusions.empty()) {
-    finish_search(now, round.search,
+    finish_search(round.search,
                   make_error(ErrorCode::kUnavailable, "no replica returned the text of a scanned version"));
   } else {
     complete_texts(now, round.search, search);
   }
 }
 
-void SearchCoordinator::finish_search(TimePoint now, SearchId id, const Status& status) {
+void SearchCoordinator::finish_search(SearchId id, const Status& status) {
   calls_.cancel_round(id);
   const auto entry = searches_.extract(id);
-  end_probe(now, entry.mapped());
   actions_.emplace_back(FinishSearch{id, status.map([&] { return std::move(entry.mapped().result); })});
 }
 

@@ -1,9 +1,8 @@
 // The state machine that runs embedded searches. It has no I/O, clock or thread. Gateways and aggregators
 // drive it with sockets, and the latency simulator with a model of them.
 //
-// A search waits for a batch, and then passes through rounds. If the shards are large, a probe of a few nodes
-// first gives it a threshold. The scan returns the best hits with their texts, and is repeated if a guessed
-// limit was too tight. A fetch follows only if a winner lacks its text.
+// A search waits for a batch, and then passes through rounds. The scan returns the best hits with their
+// texts, and is repeated if a guessed limit was too tight. A fetch follows only if a winner lacks its text.
 #pragma once
 
 #include <map>
@@ -39,27 +38,22 @@ class SearchCoordinator {
     SearchJobPointer job;
     ScanLimits limits;
     TimePoint stage_start_time;
-    Batch* batch = nullptr;  // In queue_, until the scan starts.
-    bool is_probing = false;
     UnverifiedAnswer result;
   };
 
   void enqueue_search(TimePoint now, SearchId id, bool may_forward);
   void check_timers(TimePoint now);
-  void advance_batch(TimePoint now, Batch& batch);
-  void forward_batch(TimePoint now, Batch& batch);
-  void start_probes(TimePoint now, Batch& batch, BatchTargets targets);
-  void start_scans(TimePoint now, Batch& batch, const BatchTargets& targets);
+  void send_batch(TimePoint now, Batch batch);
+  void forward_batch(TimePoint now, const Batch& batch);
+  void start_scans(TimePoint now, const Batch& batch, const BatchTargets& targets);
   ReplicaPreference select_preference(const Batch& batch) const;
 
   void finish_rounds(TimePoint now);
-  void finish_probe(TimePoint now, Search& search, Round& round);
   void finish_scan(TimePoint now, Search& search, Round& round);
   void finish_fetch(TimePoint now, Search& search, Round& round);
   // Fetches the texts that the hits lack, or finishes the search.
   void complete_texts(TimePoint now, SearchId id, Search& search);
-  static void end_probe(TimePoint now, Search& search);
-  void finish_search(TimePoint now, SearchId id, const Status& status);
+  void finish_search(SearchId id, const Status& status);
 
   const SearchOptions options_;
   std::vector<SearchAction> actions_;
@@ -68,7 +62,6 @@ class SearchCoordinator {
   BatchQueue queue_;
   std::map<SearchId, Search> searches_;
   uint64_t submitted_count_ = 0;
-  uint64_t probe_count_ = 0;
   TimePoint next_check_time_ = TimePoint::max();
 };
 

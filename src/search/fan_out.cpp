@@ -85,14 +85,13 @@ BatchTargets select_nodes(TimePoint now, ReplicaChooser& chooser, const SearchJo
 void send_first_requests(TimePoint now, CallTable& calls, const BatchTargets& batch_targets,
                          std::span<Round* const> rounds) {
   const std::vector<BatchTargets::Target>& targets = batch_targets.targets;
-  const bool is_probe = rounds.front()->kind == RoundKind::kProbe;
   std::vector<std::vector<uint32_t>> witnessed_indexes(targets.size());
   for (uint32_t index = 0; index < rounds.size(); ++index) {
     Round& round = *rounds[index];
     for (const auto& [shard, skipped_replicas, reason] : batch_targets.deferred_shards) {
       round.coverage.defer_shard(shard, skipped_replicas, reason);
     }
-    if (!is_probe && !round.is_confirmed && !targets.empty()) {
+    if (!round.is_confirmed && !targets.empty()) {
       witnessed_indexes[to_underlying(round.search) % targets.size()].push_back(index);
     }
   }
@@ -105,8 +104,7 @@ void send_first_requests(TimePoint now, CallTable& calls, const BatchTargets& ba
     calls.start_scan(now,
                      {target.peer,
                       target.peer_index,
-                      {.purpose = is_probe ? CallPurpose::kProbe : CallPurpose::kScan,
-                       .shards = target.shards,
+                      {.shards = target.shards,
                        .plans = plans,
                        .witnessed_indexes = std::move(witnessed_indexes[index]),
                        .time_slot = batch_targets.time_slot}},

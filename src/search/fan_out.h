@@ -31,7 +31,7 @@ std::optional<BatchTargets> select_aggregators(TimePoint now, ReplicaChooser& ch
 BatchTargets select_nodes(TimePoint now, ReplicaChooser& chooser, const SearchJob& job, size_t query_count,
                           ReplicaPreference preference);
 
-// The rounds must be of one kind, and belong to `calls`.
+// The rounds must be scans, and belong to `calls`.
 void send_first_requests(TimePoint now, CallTable& calls, const BatchTargets& batch_targets,
                          std::span<Round* const> rounds);
 

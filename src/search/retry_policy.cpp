@@ -40,8 +40,7 @@ std::vector<ShardId> RetryPolicy::select_hedged_shards(TimePoint now, Round& rou
   const bool is_urgent = age >= std::max(objective_.latency, round.plan.deadline - now);
   // A peer that answers a ping is only busy, and an aggregator hedges its own stragglers.
   const bool is_silent = request.load.has_missed_ping(now);
-  if (round.kind == RoundKind::kProbe ||
-      !(is_urgent || is_silent || (request.peer && is_straggler(now, round, request)))) {
+  if (!is_urgent && !is_silent && !(request.peer && is_straggler(now, round, request))) {
     return {};
   }
   std::vector<ShardId> shards;
@@ -87,7 +86,7 @@ std::vector<ShardCandidates> RetryPolicy::select_requests(TimePoint now, Round& 
   for (const ShardId shard : round.coverage.list_watched_shards()) {
     const ShardRoute& route = round.get_routes().get_route(shard);
     ShardState& state = round.coverage.get_state(shard);
-    if (round.kind == RoundKind::kProbe || is_hopeless(now, round, shard)) {
+    if (is_hopeless(now, round, shard)) {
       // The evidence has to outlast a node's return.
       state.unhealthy_replicas |= chooser_.find_replicas(now, round.get_routes(), shard, &PeerLoad::is_down);
       round.coverage.close_shard(shard);
@@ -154,7 +153,7 @@ void RetryPolicy::exclude_unserved_shards(TimePoint now, Round& round) {
       continue;
     }
     const bool is_overloaded = state.reason == proto::EXCLUSION_OVERLOADED;
-    if (round.kind == RoundKind::kProbe || (!is_overloaded && lacks_healthy_majority(now, round, shard))) {
+    if (!is_overloaded && lacks_healthy_majority(now, round, shard)) {
       round.exclusions.push_back({shard, state.reason});
     } else if (!is_overloaded && !state.is_open && round.plan.job->slice) {
       round.exclusions.push_back({shard, proto::EXCLUSION_DELAYED});

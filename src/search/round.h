@@ -6,13 +6,9 @@
 namespace driftless {
 
 enum class RoundKind : uint8_t {
-  kProbe,  // Advice from a few nodes. It is neither hedged nor retried, and ends with most of its replies.
   kScan,
   kFetch,  // Reads the texts that the scan's replies lacked.
 };
-
-// A probe waits neither for the slowest of its nodes, nor for the slowest of its batch's searches.
-inline constexpr double kMaxOpenProbeShare = 0.25;
 
 struct FetchedText {
   TextReference reference;
@@ -32,10 +28,11 @@ struct Round {
   std::vector<ShardExclusion> exclusions;  // Set at the end.
   std::optional<HitPosition> threshold;    // The hit lists may lack hits after it.
   bool is_confirmed = false;
-  bool prefers_primary =
-      false;  // Also for retries, since a node pays a circular pass for each shard that it scans.
+  // Also for retries, since a node pays a circular pass for each shard that it scans.
+  bool prefers_primary = false;
 
-  std::optional<Duration> median_latency;  // Until half of the shards had answered.
+  std::optional<Duration> median_latency;     // Until half of the shards had answered.
+  std::optional<HitPosition> late_threshold;  // For the requests that were open after that.
   TimePoint backoff_end_time;
   std::vector<std::pair<CallId, uint32_t>> query_locations;  // A call, and the index of a query in it.
 

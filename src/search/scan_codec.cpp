@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "common/compression.h"
+
 namespace driftless {
 namespace {
 
@@ -116,7 +118,7 @@ std::string encode_scan_call(const SendScan& call, uint64_t scan_id, LatencyObje
   message.set_scan_id(scan_id);
   message.set_objective_us(objective.latency / 1us);
   message.set_search_age_us(call.search_age / 1us);
-  message.set_is_probe(call.purpose == CallPurpose::kProbe);
+  message.set_accepts_compression(call.accepts_compression());
   if (call.time_slot) {
     message.set_time_slot(call.time_slot->number);
     message.set_remaining_slot_us(
@@ -166,7 +168,7 @@ Result<std::vector<DecodedScanQuery>> decode_scan_request(const proto::ScanReque
   return queries;
 }
 
-std::string encode_scan_response(SpaceId space, const ScanReplies& replies) {
+std::string encode_scan_response(SpaceId space, const ScanReplies& replies, bool may_compress) {
   ArenaResponse storage;
   proto::ScanResponse& response = storage.get_message();
   response.set_space(to_underlying(space));
@@ -203,6 +205,12 @@ std::string encode_scan_response(SpaceId space, const ScanReplies& replies) {
       message.mutable_contents()->append(hit.text.view()).append(hit.metadata.view());
     }
   }
+  std::string payload = response.SerializeAsString();
+  if (!may_compress || payload.size() < kInlineBytesPerText) {
+    return payload;
+  }
+  response.Clear();
+  response.set_compressed(compress_bytes(payload));
   return response.SerializeAsString();
 }
 
@@ -211,6 +219,14 @@ Result<ScanReplies> decode_scan_response(std::string_view payload, std::span<con
   proto::ScanResponse& response = storage.get_message();
   if (!response.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) {
     return make_error(ErrorCode::kCorruption, "cannot parse a ScanResponse from {} bytes", payload.size());
+  }
+  if (!response.compressed().empty()) {
+    const Result<std::string> content = decompress_bytes(response.compressed());
+    DRIFTLESS_RETURN_IF_ERROR(content);
+    if (!response.ParseFromString(*content)) {
+      return make_error(ErrorCode::kCorruption, "cannot parse a ScanResponse from {} decompressed bytes",
+                        content->size());
+    }
   }
   if (std::max<uint64_t>(response.arrival_time_us(), response.elapsed_us()) > kMaxTimeUs) {
     return make_error(ErrorCode::kCorruption,

@@ -26,7 +26,7 @@ struct DecodedScanQuery {
 // Serves nodes and aggregators alike.
 [[nodiscard]] Result<std::vector<DecodedScanQuery>> decode_scan_request(const proto::ScanRequest& message);
 
-std::string encode_scan_response(SpaceId space, const ScanReplies& replies);
+std::string encode_scan_response(SpaceId space, const ScanReplies& replies, bool may_compress = false);
 
 // Fails if the response has hits of another space, or does not fit the plans of its request.
 [[nodiscard]] Result<ScanReplies> decode_scan_response(std::string_view payload,

@@ -13,8 +13,8 @@ constexpr double kMaxRepetitionProbability = 1e-3;
 // Of a search that needs a fetch although its replies had texts.
 constexpr double kMaxFetchProbability = 0.03;
 // The texts of one reply that are expected to lose the merge. More cost the gateway as much as a fetch, with
-// its round trip.
-constexpr double kMaxSpareTextCount = 64;
+// its round trip. An aggregator receives them compressed.
+constexpr double kMaxSpareTextCount = 192;
 
 // Returns the least count, up to k + 1, such that `share` of the passages holds that many of the top k with
 // at most max_probability.
@@ -88,11 +88,6 @@ void plan_call(std::span<ScanPlan> plans, double share, bool is_aggregator) {
       plan.limits.text_count = 0;
     }
   }
-}
-
-std::optional<HitPosition> guess_threshold(std::span<HitList> sample, double sample_share, uint32_t k) {
-  // The hit of this rank precedes the cluster's k-th only if the sample has that many of the first k - 1.
-  return find_position(sample, compute_rare_count(k - 1, sample_share, kMaxRepetitionProbability));
 }
 
 }  // namespace driftless

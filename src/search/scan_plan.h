@@ -19,8 +19,4 @@ ScanLimits plan_scan(const SearchJob& job);
 // Reduces the limits of one call's plans to what a peer with `share` of the searched passages has to return.
 void plan_call(std::span<ScanPlan> plans, double share, bool is_aggregator);
 
-// Returns a threshold that k hits of the whole cluster very probably reach, from any hits among sample_share
-// of its passages. Missing hits only make it looser.
-std::optional<HitPosition> guess_threshold(std::span<HitList> sample, double sample_share, uint32_t k);
-
 }  // namespace driftless

@@ -62,8 +62,7 @@ struct SearchJob {
   SpaceId space{};
   TimePoint deadline;
   RouteTablePointer routes;
-  bool has_cells =
-      false;  // Of the space. Its index then answers a probe cheaply, and makes no circular pass.
+  bool has_cells = false;  // Of the space. Its index then makes no circular pass.
   std::optional<SearchSlice> slice;
   bool is_direct = false;  // Bypasses the aggregation tier, so that SearchHit::node is set.
   std::vector<ReplicaName> avoided_replicas;  // Needs is_direct.
@@ -108,7 +107,7 @@ struct PassageText {
   std::string metadata;
 };
 
-enum class CallPurpose { kScan, kRetry, kProbe, kPing };
+enum class CallPurpose { kScan, kRetry, kPing };
 
 // Pass each message to receive_scan_replies, and then the call's status to end_scan.
 struct SendScan {
@@ -121,13 +120,23 @@ struct SendScan {
   std::optional<TimeSlot> time_slot;                   // Set for an aggregator.
   Duration timeout{};
   Duration search_age{};  // Of a retry: the time that its youngest search has waited for its scan.
+
+  // Most texts that an aggregator receives lose the merge, and their bytes are its greatest cost.
+  bool accepts_compression() const { return !plans->empty() && plans->front().job->slice; }
 };
 
-// Has no reply. The scan still has to end.
-struct CancelScan {
+// The scan no longer needs the query's hits beyond max_distance.
+struct LateThreshold {
+  uint32_t query_index = 0;
+  uint32_t max_distance = 0;
+};
+
+// Reduces the work of an open scan, which still has to end. Has no reply.
+struct UpdateScan {
   CallId call{};
   std::string address;
-  std::vector<uint32_t> query_indexes;
+  std::vector<uint32_t> cancelled_indexes;
+  std::vector<LateThreshold> thresholds;
 };
 
 // Pass the result to receive_texts.
@@ -141,7 +150,6 @@ struct SendFetch {
 // The time that a search has spent in each stage.
 struct SearchTimes {
   Duration batch{};
-  Duration probe{};
   Duration scan{};
   Duration fetch{};
   bool has_repeated_scan = false;
@@ -163,6 +171,6 @@ struct FinishSearch {
   Result<UnverifiedAnswer> result;
 };
 
-using SearchAction = std::variant<SendScan, CancelScan, SendFetch, FinishSearch>;
+using SearchAction = std::variant<SendScan, UpdateScan, SendFetch, FinishSearch>;
 
 }  // namespace driftless

@@ -14,7 +14,7 @@ struct LatencyObjective {
   // How often open requests are checked for hedging, cancellation and deadlines.
   Duration get_check_interval() const { return latency / 25; }
   Duration get_min_time_slot() const { return latency / 16; }
-  // The longest wait for a batch, a probe or a ping, and for the first peer of a fence or a witness.
+  // The longest wait for a batch or a ping, and for the first peer of a fence or a witness.
   Duration get_step_timeout() const { return latency / 6; }
   // A peer that owes a reply and has sent nothing for this long is pinged, and its requests fail over.
   // So do the first requests to a replica whose fences get no confirmation.
@@ -48,8 +48,6 @@ struct SearchOptions {
   AggregationOptions aggregation;
   // Unset, it follows from the model format and the size of the shards. See journal/replica-choice.md.
   std::optional<ReplicaChoice> replica_choice;
-  // The nodes that a batch probes for its thresholds. See journal/threshold-first.md for the default.
-  size_t probed_node_count = 0;
   // The long-run limit of hedged and retried work, as a fraction of all work.
   double hedge_budget_ratio = 0.05;
   // Under overload, searches are refused so that the others take less than this. Unset, twice the objective.

@@ -1,5 +1,7 @@
 #include "latency_simulator/recorder.h"
 
+#include <numeric>
+
 namespace driftless::latency {
 
 double compute_quantile_ms(std::vector<Seconds> samples, double quantile) {
@@ -21,15 +23,16 @@ void Recorder::record_search(Outcome outcome, Seconds latency) {
 
 void Recorder::record_call(const SendScan& call) {
   ++scan_count;
-  if (call.purpose != CallPurpose::kProbe && !call.time_slot) {
+  node_request_count += call.time_slot ? 0 : 1;
+  if (!call.time_slot) {
     (call.purpose == CallPurpose::kRetry ? retried_unit_count : first_unit_count) +=
         call.shards->size() * call.plans->size();
   }
 }
 
 void Recorder::record_stages(const std::string& prefix, const SearchTimes& times) {
-  for (const auto& [stage, duration] : {std::pair("batch", times.batch), std::pair("probe", times.probe),
-                                        std::pair("scan", times.scan), std::pair("fetch", times.fetch)}) {
+  for (const auto& [stage, duration] :
+       {std::pair("batch", times.batch), std::pair("scan", times.scan), std::pair("fetch", times.fetch)}) {
     if (duration != Duration::zero()) {
       stage_latencies[prefix + stage].emplace_back(duration);
     }
@@ -57,16 +60,19 @@ std::string Recorder::format_summary() const {
 }
 
 std::string Recorder::format_details(Seconds duration) const {
-  std::string text = "  count, p50/p99 in ms:";
+  std::string text = "  count, mean/p99 in ms:";
   for (const auto& [stage, samples] : stage_latencies) {
-    text += fmt::format(" {}={},{:.1f}/{:.1f}", stage, samples.size(), compute_quantile_ms(samples, 0.5),
+    text += fmt::format(" {}={},{:.1f}/{:.1f}", stage, samples.size(),
+                        std::reduce(samples.begin(), samples.end()) / samples.size() / 1ms,
                         compute_quantile_ms(samples, 0.99));
   }
   return text + fmt::format(
-                    "\n  scans/s={:.0f} fetches/s={:.0f} texts/s={:.0f} repetitions={} retried={:.1f}% "
+                    "\n  scans/s={:.0f} of_nodes={:.0f} fetches/s={:.0f} texts/s={:.0f} repetitions={} "
+                    "retried={:.1f}% "
                     "nodes: scan={:.0f}% other={:.0f}% "
                     "busiest gateway={:.0f}%, thread={:.0f}%",
                     static_cast<double>(scan_count) / duration.count(),
+                    static_cast<double>(node_request_count) / duration.count(),
                     static_cast<double>(fetch_count) / duration.count(),
                     static_cast<double>(text_count) / duration.count(), repetition_count,
                     100 * static_cast<double>(retried_unit_count) / static_cast<double>(first_unit_count),

@@ -20,8 +20,6 @@ constexpr ScanCosts kCellCosts{.pass = 2ms,
                                .cost_sigma = 0.7,
                                .k_exponent = 0.15,
                                .threshold_factor = 0.5,
-                               .probe_factor = 0.1,
-                               .probe_recall = 0.7,
                                .row_count = 5'000'000};
 
 std::map<std::string, Scenario> create_scenarios() {
@@ -46,12 +44,29 @@ std::map<std::string, Scenario> create_scenarios() {
   measured.gateway_count = 4;
   measured.gateway_core_count = 8;
   measured.scan_costs.far_query = measured.scan_costs.query = 150us;
+  Scenario measured_width = width;
+  measured_width.environment = kContendedMachines;
+  // The cost of a query includes the node's other threads, which share its two cores.
+  measured_width.scan_costs = {.query = 235us,
+                               .far_query = 235us,
+                               .cost_sigma = 1,
+                               .k_exponent = 0.15,
+                               .threshold_factor = 0.42,
+                               .sector_count = 0,
+                               .row_count = 500'000};
+  Scenario full_size = measured_width;
+  full_size.node_core_count = 6;
+  full_size.gateway_count = 16;
+  full_size.scan_costs.row_count = kCellCosts.row_count;
+  full_size.scan_costs.far_query = full_size.scan_costs.query = 295us;
   Scenario tenfold_fleet = fleet;
   tenfold_fleet.shard_count *= 10;
   tenfold_fleet.node_count *= 10;
   tenfold_fleet.gateway_count *= 10;
-  return {{"slice", slice}, {"format2-slice", format2_slice}, {"width", width}, {"measured", measured},
-          {"fleet", fleet}, {"tenfold-fleet", tenfold_fleet}};
+  return {{"slice", slice},         {"format2-slice", format2_slice},
+          {"width", width},         {"measured", measured},
+          {"fleet", fleet},         {"measured-width", measured_width},
+          {"full-size", full_size}, {"tenfold-fleet", tenfold_fleet}};
 }
 
 }  // namespace

@@ -20,7 +20,7 @@ QueryPointer Corpus::draw_query(Random& random, const Traffic& traffic, double c
   query->k = draw_uniform(random) < traffic.large_k_share ? 25 + random.draw_below(76) : 10;
   query->is_far = draw_uniform(random) < traffic.far_share;
   query->cost_factor = draw_lognormal(random, cost_sigma);
-  // That is enough for a probe to find its threshold, and for a node to have the hits that it is asked for.
+  // That is enough for a node to have the hits that it is asked for.
   query->neighbors.resize(8 * query->k + 200);
   for (uint32_t rank = 0; rank < query->neighbors.size(); ++rank) {
     query->neighbors[rank] = {static_cast<ShardId>(random.draw_below(ids_.size())), rank};
@@ -30,18 +30,14 @@ QueryPointer Corpus::draw_query(Random& random, const Traffic& traffic, double c
 }
 
 std::vector<SearchHit> Corpus::find_hits(const Query& query, std::span<const ShardId> shards,
-                                         const ScanLimits& limits, double recall) const {
-  const uint32_t max_distance = limits.threshold ? limits.threshold->distance : UINT32_MAX;
+                                         const ScanLimits& limits, uint32_t max_distance) const {
   std::vector<SearchHit> hits;
   for (const ShardId shard : shards) {
     for (auto neighbor = std::ranges::lower_bound(query.neighbors, std::pair(shard, 0U));
          neighbor != query.neighbors.end() && neighbor->first == shard && neighbor->second <= max_distance;
          ++neighbor) {
-      if (std::fmod(std::numbers::phi * (neighbor->second + to_underlying(shard)), 1) < recall) {
-        hits.push_back({.id = ids_[to_underlying(shard)],
-                        .distance = neighbor->second,
-                        .version = neighbor->second + 1});
-      }
+      hits.push_back(
+          {.id = ids_[to_underlying(shard)], .distance = neighbor->second, .version = neighbor->second + 1});
     }
   }
   std::ranges::sort(hits, {}, &SearchHit::distance);

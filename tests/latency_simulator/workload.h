@@ -33,9 +33,9 @@ class Corpus {
   explicit Corpus(uint32_t shard_count);
 
   QueryPointer draw_query(Random& random, const Traffic& traffic, double cost_sigma) const;
-  // Returns the query's neighbors on the shards, of which a probe finds only the share `recall`.
+  // Returns the query's neighbors on the shards, up to max_distance.
   std::vector<SearchHit> find_hits(const Query& query, std::span<const ShardId> shards,
-                                   const ScanLimits& limits, double recall = 1) const;
+                                   const ScanLimits& limits, uint32_t max_distance = UINT32_MAX) const;
   // Whether the answer is the top k of the shards that it does not exclude, with texts.
   static bool is_exact(const Query& query, const SearchAnswer& answer);
 

@@ -129,7 +129,7 @@ def test_stable_passages_keep_their_ranking(
         (case, list_expected_hits(oracle, *case))
         for case in itertools.product(queries, CONDITIONS, (False, True, "contract"))
     ]
-    arguments = ["--probed-nodes=1"] + ["--aggregation-nodes=1", "--nodes-per-slice=6"] * is_aggregated
+    arguments = ["--aggregation-nodes=1", "--nodes-per-slice=6"] * is_aggregated
     cluster = start_cluster(shards=SHARD_COUNT, nodes=SHARD_COUNT, node_threads=1, gateway_argument=arguments)
     cluster.client.load_passages(passages)
     stop_event = threading.Event()

@@ -1,4 +1,4 @@
-"""A probe gives each search a threshold, and answers stay exact."""
+"""Nodes are asked for few hits and get late thresholds, and answers stay exact."""
 
 import re
 from concurrent.futures import ThreadPoolExecutor
@@ -22,7 +22,7 @@ def count_stage(cluster, stage):
 
 
 @pytest.mark.parametrize("stage_prefix", ["", "aggregate_"], ids=["direct", "aggregated"])
-def test_probed_searches_are_exact_and_rarely_fetch(start_cluster, sample_passages, tmp_path, stage_prefix):
+def test_wide_searches_are_exact_and_rarely_fetch(start_cluster, sample_passages, tmp_path, stage_prefix):
     model_path = tmp_path / "cells.model"
     source_path = write_passages(tmp_path / "passages.jsonl", sample_passages)
     run_driftless("model", "fit", source_path, "--output", model_path, "--format", 3)
@@ -32,13 +32,8 @@ def test_probed_searches_are_exact_and_rarely_fetch(start_cluster, sample_passag
         for index, passage in enumerate(sample_passages + copies)
     ]
     oracle = Oracle(Embedder(model_path), passages)
-    # The long objective keeps a slow machine from missing the probes' timeout.
-    arguments = [
-        "--latency-objective-ms=1200",
-        "--time-slot-ms=5",
-        "--batch-interval-ms=5",
-        "--probed-nodes=8",
-    ]
+    # The short objective makes the gateways check their open requests every millisecond.
+    arguments = ["--latency-objective-ms=25", "--time-slot-ms=5", "--batch-interval-ms=5"]
     cluster = start_cluster(
         model=model_path,
         shards=SHARD_COUNT,
@@ -52,7 +47,6 @@ def test_probed_searches_are_exact_and_rarely_fetch(start_cluster, sample_passag
 
     for query in queries:
         oracle.check_search(cluster.client, query)
-    assert count_stage(cluster, stage_prefix + "probe") >= len(queries)
     assert count_stage(cluster, stage_prefix + "fetch") <= len(queries) // 10
     assert count_stage(cluster, "confirm") == 0
 

@@ -63,8 +63,6 @@ void add_search_options(CLI::App& command, SearchOptions& options) {
                   "At most this many nodes share an aggregator")
       ->check(CLI::PositiveNumber)
       ->capture_default_str();
-  command.add_option("--probed-nodes", options.probed_node_count,
-                     "Nodes that a batch probes for its thresholds (default: 0, no probe)");
   const std::map<std::string, ReplicaChoice> choices{{"fewest-nodes", ReplicaChoice::kFewestNodes},
                                                      {"spread", ReplicaChoice::kSpread}};
   command

@@ -58,9 +58,9 @@ void ScanAggregator::register_methods(RpcServer& server) {
           stream.finish(tl::unexpected(status.error()));
         }
       });
-  server.register_notification<proto::ScanCancel>([this](const proto::ScanCancel& message) {
+  server.register_notification<proto::ScanUpdate>([this](const proto::ScanUpdate& message) {
     const auto entry = scans_.find(message.scan_id());
-    for (const uint32_t query_index : message.query_indexes()) {
+    for (const uint32_t query_index : message.cancelled_indexes()) {
       if (entry != scans_.end() && query_index < entry->second->queries.size()) {
         entry->second->queries[query_index].cancellation.request_stop();
       }

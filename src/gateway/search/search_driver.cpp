@@ -111,10 +111,15 @@ void SearchDriver::execute_action(SendScan action) {
       [receive_response](std::string_view payload) { std::ignore = receive_response(payload); });
 }
 
-void SearchDriver::execute_action(const CancelScan& action) {
-  proto::ScanCancel message;
+void SearchDriver::execute_action(const UpdateScan& action) {
+  proto::ScanUpdate message;
   message.set_scan_id(first_scan_id_ + to_underlying(action.call));
-  message.mutable_query_indexes()->Add(action.query_indexes.begin(), action.query_indexes.end());
+  message.mutable_cancelled_indexes()->Add(action.cancelled_indexes.begin(), action.cancelled_indexes.end());
+  for (const auto& [query_index, max_distance] : action.thresholds) {
+    proto::LateThreshold& threshold = *message.add_thresholds();
+    threshold.set_query_index(query_index);
+    threshold.set_max_distance(max_distance);
+  }
   client_.send(action.address, message);
 }
 

@@ -26,7 +26,7 @@ class SearchDriver {
   void schedule_poll();
   void poll_coordinator();
   void execute_action(SendScan action);
-  void execute_action(const CancelScan& action);
+  void execute_action(const UpdateScan& action);
   void execute_action(SendFetch action);
   void execute_action(FinishSearch action);
 

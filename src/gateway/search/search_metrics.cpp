@@ -28,12 +28,12 @@ void observe_stage(SearchStage stage, Duration duration) {
 }
 
 void observe_search_times(const SearchTimes& times, bool is_aggregator) {
-  static const auto own_histograms = get_stage_histograms({"batch", "probe", "scan", "fetch"});
+  static const auto own_histograms = get_stage_histograms({"batch", "scan", "fetch"});
   static const auto aggregator_histograms =
-      get_stage_histograms({"aggregate_batch", "aggregate_probe", "aggregate", "aggregate_fetch"});
+      get_stage_histograms({"aggregate_batch", "aggregate", "aggregate_fetch"});
   static prometheus::Counter& repetition_counter = get_counter(
       "search_repeated_scans_total", "Searches that were scanned again, because a limit was too tight.");
-  for (size_t index = 0; const Duration duration : {times.batch, times.probe, times.scan, times.fetch}) {
+  for (size_t index = 0; const Duration duration : {times.batch, times.scan, times.fetch}) {
     if (duration != Duration::zero()) {
       observe_duration((is_aggregator ? aggregator_histograms : own_histograms)[index], duration);
     }

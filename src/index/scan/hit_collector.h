@@ -21,7 +21,10 @@ class HitCollector {
   ~HitCollector();
 
   // No row with a greater distance can be in the result. It only decreases.
-  int32_t get_max_distance() const { return max_distance_.load(std::memory_order_relaxed); }
+  int32_t get_max_distance() const {
+    return static_cast<int32_t>(
+        std::min<int64_t>(max_distance_.load(std::memory_order_relaxed), query_.get_max_distance()));
+  }
 
   // Offers a visible row that passes the filter. Each row is offered at most once. Returns false if rows with
   // the same distance and a greater ID cannot change the result.

@@ -29,7 +29,6 @@ constexpr WorkCost kFilterByteCost{50};
 constexpr int kCostPerStepDelay = 4;
 // Beyond its allowance divided by this, each of its steps waits for all that are queued.
 constexpr int kAllowancePerPrecedence = 4;
-constexpr Duration kProbeLead = std::chrono::seconds(1);
 
 constexpr Duration kAbandonmentCheckInterval = milliseconds(1);
 
@@ -227,8 +226,6 @@ void Scheduler::queue_step(ScheduledSearch& search) {
   search.step_order = search.submission->arrival_time + search.account.cost / kCostPerStepDelay;
   if (search.account.cost > search.account.allowance / kAllowancePerPrecedence && !steps_.empty()) {
     search.step_order = std::max(search.step_order, steps_.back()->step_order);
-  } else if (search.search->query.is_probe) {
-    search.step_order -= kProbeLead;
   }
   steps_.insert(std::ranges::upper_bound(steps_, search.step_order, {}, &ScheduledSearch::step_order),
                 &search);

@@ -53,7 +53,7 @@ struct Search : RowScorer {
   // Returns null unless the search is ready for the pass that dense searches share.
   virtual DenseSearch* find_shared_pass_member() { return nullptr; }
 
-  bool has_max_distance() const { return query.max_distance != std::numeric_limits<uint32_t>::max(); }
+  bool has_max_distance() const { return query.get_max_distance() != std::numeric_limits<uint32_t>::max(); }
 
   // Sets `filter` if the query restricts the rows, or `error` if its filter is invalid.
   void prepare_filter(WorkCost& cost);

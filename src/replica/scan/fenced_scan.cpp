@@ -164,19 +164,4 @@ void start_fenced_scan(EventLoop& loop, ReplicaHost& host, const proto::ScanRequ
   std::make_shared<FencedScan>(loop, host, request, std::move(context))->start();
 }
 
-void start_probe(ReplicaHost& host, const proto::ScanRequest& request,
-                 std::shared_ptr<const ScanContext> context) {
-  std::vector<ScannedShard> shards;
-  for (const uint32_t shard_number : request.shards()) {
-    ScannedShard& shard = shards.emplace_back(ScannedShard{ShardId{shard_number}});
-    if (const ReplicaDriver* driver = host.find_replica(shard.shard);
-        driver != nullptr && driver->is_serving() && driver->get_data()) {
-      shard.snapshot = driver->get_data()->vectors->acquire_snapshot(SpaceId{request.space()}, 0,
-                                                                     driver->get_visible_position());
-    }
-  }
-  const size_t query_count = context->queries.size();
-  ScanAttempt::start(std::move(context), std::move(shards), 0, query_count)->confirm();
-}
-
 }  // namespace driftless

@@ -11,8 +11,4 @@ namespace driftless {
 void start_fenced_scan(EventLoop& loop, ReplicaHost& host, const proto::ScanRequest& request,
                        std::shared_ptr<const ScanContext> context);
 
-// The same without fences, because the hits of a probe are only advice.
-void start_probe(ReplicaHost& host, const proto::ScanRequest& request,
-                 std::shared_ptr<const ScanContext> context);
-
 }  // namespace driftless

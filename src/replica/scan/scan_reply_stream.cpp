@@ -15,25 +15,41 @@ constexpr Duration kMinQuietTime = std::chrono::milliseconds(1);
 }  // namespace
 
 ScanReplyStream::ScanReplyStream(EventLoop& loop, PassageService& passages, uint32_t shard_count,
-                                 SpaceId space, ReplyStream stream, std::span<const DecodedScanQuery> queries,
-                                 std::vector<bool> confirmations)
+                                 const proto::ScanRequest& request, ReplyStream stream,
+                                 std::span<const DecodedScanQuery> queries, std::vector<bool> confirmations)
     : loop_(loop),
       passages_(passages),
       shard_count_(shard_count),
-      space_(space),
+      space_{request.space()},
+      may_compress_(request.accepts_compression()),
       stream_(std::move(stream)),
       confirmations_(std::move(confirmations)),
-      cancellations_(queries.size()) {
+      cancellations_(queries.size()),
+      late_max_distances_(queries.size()) {
   for (const DecodedScanQuery& query : queries) {
+    late_max_distances_[text_counts_.size()].store(UINT32_MAX, std::memory_order_relaxed);
     text_counts_.push_back(query.limits.text_count);
     thresholds_.push_back(query.limits.threshold);
   }
 }
 
-void ScanReplyStream::cancel_query(size_t query_index) {
-  if (query_index < cancellations_.size()) {
-    cancellations_[query_index] = true;
+void ScanReplyStream::apply_update(const proto::ScanUpdate& update) {
+  for (const uint32_t query_index : update.cancelled_indexes()) {
+    if (query_index < cancellations_.size()) {
+      cancellations_[query_index] = true;
+    }
   }
+  for (const proto::LateThreshold& threshold : update.thresholds()) {
+    if (threshold.query_index() < late_max_distances_.size()) {
+      std::atomic<uint32_t>& max_distance = late_max_distances_[threshold.query_index()];
+      max_distance = std::min(max_distance.load(), threshold.max_distance());
+    }
+  }
+}
+
+std::shared_ptr<const std::atomic<uint32_t>> ScanReplyStream::get_late_max_distance(
+    size_t query_index) const {
+  return {shared_from_this(), &late_max_distances_[query_index]};
 }
 
 std::shared_ptr<const std::atomic<bool>> ScanReplyStream::get_cancellation(size_t query_index) const {
@@ -46,6 +62,8 @@ void ScanReplyStream::add_reply(QueryReply reply, size_t shard_row_count) {
   if (const std::optional<HitPosition>& threshold = thresholds_[reply.query_index]) {
     std::erase_if(reply.hits, [&](const SearchHit& hit) { return threshold->precedes(hit); });
   }
+  std::erase_if(reply.hits, [max_distance = late_max_distances_[reply.query_index].load()](
+                                const SearchHit& hit) { return hit.distance > max_distance; });
   shard_row_count_ = shard_row_count;
   const TimePoint now = Clock::now();
   const Duration quiet_time = std::max((now - start_time_) / kQuietTimeDivisor, kMinQuietTime);
@@ -92,7 +110,7 @@ void ScanReplyStream::send_replies(std::vector<QueryReply> replies) {
   static prometheus::Counter& exclusion_counter =
       get_counter("node_excluded_shards_total", "Shards that this node left out of the reply to a query");
   const ScanReplies message{std::move(replies), start_time_, Clock::now() - start_time_, shard_row_count_};
-  std::string payload = encode_scan_response(space_, message);
+  std::string payload = encode_scan_response(space_, message, may_compress_);
   message_counter.Increment();
   for (const QueryReply& reply : message.replies) {
     latency.Observe(std::chrono::duration<double>(message.elapsed).count());

@@ -17,15 +17,17 @@ namespace driftless {
 class ScanReplyStream : public std::enable_shared_from_this<ScanReplyStream> {
  public:
   // confirmations has the QueryReply::is_confirmed of each query.
-  ScanReplyStream(EventLoop& loop, PassageService& passages, uint32_t shard_count, SpaceId space,
-                  ReplyStream stream, std::span<const DecodedScanQuery> queries,
-                  std::vector<bool> confirmations);
+  ScanReplyStream(EventLoop& loop, PassageService& passages, uint32_t shard_count,
+                  const proto::ScanRequest& request, ReplyStream stream,
+                  std::span<const DecodedScanQuery> queries, std::vector<bool> confirmations);
 
   // Call it once for each query, cancelled ones too. The last call ends the stream.
   void add_reply(QueryReply reply, size_t shard_row_count);
 
-  void cancel_query(size_t query_index);
+  // Call it on the loop's thread.
+  void apply_update(const proto::ScanUpdate& update);
   std::shared_ptr<const std::atomic<bool>> get_cancellation(size_t query_index) const;
+  std::shared_ptr<const std::atomic<uint32_t>> get_late_max_distance(size_t query_index) const;
 
  private:
   void flush_when_quiet();
@@ -36,13 +38,15 @@ class ScanReplyStream : public std::enable_shared_from_this<ScanReplyStream> {
   PassageService& passages_;
   const uint32_t shard_count_;  // Of the cluster.
   const SpaceId space_;
+  const bool may_compress_;
   const ReplyStream stream_;
   const TimePoint start_time_ = Clock::now();
-  // These four have an element for each query.
+  // These five have an element for each query.
   const std::vector<bool> confirmations_;
   std::vector<uint32_t> text_counts_;
   std::vector<std::optional<HitPosition>> thresholds_;
   std::vector<std::atomic<bool>> cancellations_;
+  std::vector<std::atomic<uint32_t>> late_max_distances_;
   std::atomic<size_t> shard_row_count_ = 0;
   Mutex mutex_;
   std::vector<QueryReply> waiting_replies_ GUARDED_BY(mutex_);

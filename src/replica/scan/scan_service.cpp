@@ -44,8 +44,8 @@ Status start_scan(ScanService& service, const proto::ScanRequest& request, const
   Result<std::vector<DecodedScanQuery>> queries = decode_scan_request(request);
   DRIFTLESS_RETURN_IF_ERROR(queries);
   const auto replies = std::make_shared<ScanReplyStream>(
-      service.loop, service.passages, service.host.get_shard_count(), SpaceId{request.space()}, stream,
-      *queries, confirm_vectors(service.drift, SpaceId{request.space()}, *queries));
+      service.loop, service.passages, service.host.get_shard_count(), request, stream, *queries,
+      confirm_vectors(service.drift, SpaceId{request.space()}, *queries));
   ScanContext context{service.engine,
                       service.text_workers,
                       {},
@@ -53,16 +53,12 @@ Status start_scan(ScanService& service, const proto::ScanRequest& request, const
                       replies};
   for (DecodedScanQuery& query : *queries) {
     IndexQuery& index_query = context.queries.emplace_back(convert_scan_query(now, std::move(query)));
-    index_query.is_probe = request.is_probe();
     index_query.is_cancelled = replies->get_cancellation(context.queries.size() - 1);
+    index_query.late_max_distance = replies->get_late_max_distance(context.queries.size() - 1);
   }
-  auto shared_context = std::make_shared<const ScanContext>(std::move(context));
-  if (request.is_probe()) {
-    start_probe(service.host, request, std::move(shared_context));
-  } else {
-    service.reply_streams[request.scan_id()] = replies;
-    start_fenced_scan(service.loop, service.host, request, std::move(shared_context));
-  }
+  service.reply_streams[request.scan_id()] = replies;
+  start_fenced_scan(service.loop, service.host, request,
+                    std::make_shared<const ScanContext>(std::move(context)));
   return {};
 }
 
@@ -80,11 +76,9 @@ void register_scan_methods(RpcServer& server, EventLoop& loop, ReplicaHost& host
           stream.finish(tl::unexpected(status.error()));
         }
       });
-  server.register_notification<proto::ScanCancel>([service](const proto::ScanCancel& message) {
+  server.register_notification<proto::ScanUpdate>([service](const proto::ScanUpdate& message) {
     if (const auto replies = service->reply_streams[message.scan_id()].lock()) {
-      for (const uint32_t query_index : message.query_indexes()) {
-        replies->cancel_query(query_index);
-      }
+      replies->apply_update(message);
     }
   });
   loop.post_periodically(LatencyObjective().get_failure_timeout(), [service] {

@@ -93,8 +93,6 @@ void submit_searches(ScanEngine& engine, TextWorkers& workers, const std::vector
     if (!has_text_conditions(queries[index])) {
       plain_queries.push_back(queries[index]);
       plain_indexes.push_back(index);
-    } else if (queries[index].is_probe) {
-      (*shared_callback)(index, IndexHits());  // Reading texts takes too long for a probe.
     } else if (const Status admission = workers.check_admission(); !admission) {
       (*shared_callback)(index, tl::unexpected(admission.error()));
     } else {

@@ -28,6 +28,11 @@ struct Environment {
   Seconds mean_single_core_stall_interval = 120ms;  // There, other processes have the same effect.
   Seconds mean_stall_duration = 1500us;
   double stall_sigma = 1.3;
+  // Of the logarithm of a machine's contention, which multiplies the rate of its stalls.
+  double contention_sigma = 0;
+  // Of the logarithm of a further factor of the speed, which is drawn anew at this mean interval.
+  double speed_drift_sigma = 0;
+  Seconds mean_speed_drift_interval = 3s;
   // For a thread that wakes while the scan occupies every core.
   Seconds mean_wakeup_delay = 400us;
   Seconds wakeup_cost = 20us;
@@ -50,6 +55,20 @@ inline constexpr Environment kBusyTunnelledMachines = [] {
   environment.byte_cost = 14ns;
   return environment;
 }();
+
+// Such machines as they were in the width run: a few of them share their cores with busy neighbors.
+inline constexpr Environment kContendedMachines{.one_way_delay = 700us,
+                                                .mean_jitter = 400us,
+                                                .message_cost = 90us,
+                                                .byte_cost = 10ns,
+                                                .serial_packet_share = 0.15,
+                                                .host_message_cost = 100us,
+                                                .speed_sigma = 0.18,
+                                                .mean_stall_interval = 85ms,
+                                                .mean_stall_duration = 3ms,
+                                                .stall_sigma = 1.1,
+                                                .contention_sigma = 1.2,
+                                                .speed_drift_sigma = 0.15};
 
 // The same machines on an ordinary network. These values are assumed, not measured.
 inline constexpr Environment kDataCenter{.one_way_delay = 100us,

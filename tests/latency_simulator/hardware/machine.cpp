@@ -10,6 +10,7 @@ constexpr size_t kEventLoopIndex = 1;
 constexpr size_t kFirstPacketIndex = 2;
 // Of the system call and the RPC layer, at each end of a message.
 constexpr Seconds kSocketCost = 8us;
+constexpr double kMaxContention = 8;
 
 }  // namespace
 
@@ -21,22 +22,30 @@ Machine::Machine(Simulation& simulation, const Environment& environment, size_t 
       speed_random_(simulation.get_random().draw_below(UINT64_MAX)),
       stall_random_(speed_random_.draw_below(UINT64_MAX)),
       flow_hash_(speed_random_.draw_below(UINT64_MAX)),
+      host_random_(flow_hash_),
       link_delay_(environment.one_way_delay / 2 * draw_lognormal(speed_random_, environment.delay_sigma)),
+      mean_stall_interval_(
+          (core_count == 1 ? environment.mean_single_core_stall_interval : environment.mean_stall_interval) /
+          std::min(kMaxContention, draw_lognormal(host_random_, environment.contention_sigma))),
       threads_(kFirstPacketIndex + core_count + worker_count),
       mean_speed_(draw_lognormal(speed_random_, environment.speed_sigma)),
+      speed_drift_(draw_lognormal(host_random_, environment.speed_drift_sigma)),
       period_end_time_(environment.period * draw_uniform(speed_random_)),
       stalls_(1) {}
 
 void Machine::advance_period() {
   for (; period_end_time_ <= simulation_.get_time(); period_end_time_ += environment_.period) {
     speed_factor_ = draw_lognormal(speed_random_, environment_.speed_change_sigma / std::sqrt(core_count_));
+    if (draw_uniform(host_random_) < environment_.period / environment_.mean_speed_drift_interval) {
+      speed_drift_ = draw_lognormal(host_random_, environment_.speed_drift_sigma);
+    }
     used_quota_ = environment_.period * background_core_count_;
   }
 }
 
 double Machine::get_speed() {
   advance_period();
-  return mean_speed_ * speed_factor_;
+  return mean_speed_ * speed_factor_ * speed_drift_;
 }
 
 void Machine::charge_quota(Seconds duration) {
@@ -54,9 +63,7 @@ Seconds Machine::add_stalls(Seconds start_time, Seconds duration) {
     const auto [stall_start, stall_end] = stalls_[index];
     end_time += std::max(Seconds::zero(), stall_end - std::max(stall_start, start_time));
     if (index + 1 == stalls_.size()) {
-      const Seconds next_start = stall_end + (core_count_ == 1 ? environment_.mean_single_core_stall_interval
-                                                               : environment_.mean_stall_interval) *
-                                                 draw_exponential(stall_random_);
+      const Seconds next_start = stall_end + mean_stall_interval_ * draw_exponential(stall_random_);
       stalls_.emplace_back(next_start,
                            next_start + environment_.mean_stall_duration *
                                             draw_lognormal(stall_random_, environment_.stall_sigma));

@@ -66,7 +66,9 @@ class Machine {
   Random speed_random_;
   Random stall_random_;
   const uint64_t flow_hash_;
+  Random host_random_;
   const Seconds link_delay_;
+  const Seconds mean_stall_interval_;
   // The tunnel, the event loop, one for packets on each core, and the workers.
   std::vector<Thread> threads_;
   absl::flat_hash_map<const Machine*, Seconds> last_arrival_times_;
@@ -74,6 +76,7 @@ class Machine {
   bool is_running_ = true;
   double mean_speed_;
   double speed_factor_ = 1;
+  double speed_drift_;
   Seconds period_end_time_;
   Seconds used_quota_{};
   std::vector<std::pair<Seconds, Seconds>> stalls_;  // The start and the end of the next ones.

@@ -53,7 +53,12 @@ void CoordinatorDriver::end_scan(CallId call, const Status& status) {
 void CoordinatorDriver::execute_action(SendScan action) {
   fleet_.get_recorder().record_call(action);
   const CallId id = action.call;
-  const auto receive_replies = [this, id](ScanReplies replies, bool is_last) {
+  const auto receive_replies = [this, id, send_time = simulation_.get_time()](ScanReplies replies,
+                                                                              bool is_last) {
+    if (is_last) {
+      fleet_.get_recorder().stage_latencies["network"].push_back(simulation_.get_time() - send_time -
+                                                                 replies.elapsed);
+    }
     if (open_calls_.contains(id)) {
       coordinator_.receive_scan_replies(simulation_.get_time_point(), id, std::move(replies));
       schedule_poll();
@@ -69,9 +74,8 @@ void CoordinatorDriver::execute_action(SendScan action) {
   fleet_.get_server(call->request.address).send_scan(call);
 }
 
-void CoordinatorDriver::execute_action(CancelScan action) {
-  fleet_.get_server(action.address)
-      .send_cancellation(open_calls_.at(action.call), std::move(action.query_indexes));
+void CoordinatorDriver::execute_action(const UpdateScan& action) {
+  fleet_.get_server(action.address).send_update(open_calls_.at(action.call), action);
 }
 
 void CoordinatorDriver::execute_action(const SendFetch& action) {

@@ -22,7 +22,7 @@ class CoordinatorDriver {
   void poll_coordinator();
   void end_scan(CallId call, const Status& status);
   void execute_action(SendScan action);
-  void execute_action(CancelScan action);
+  void execute_action(const UpdateScan& action);
   void execute_action(const SendFetch& action);
   void execute_action(FinishSearch action);
 

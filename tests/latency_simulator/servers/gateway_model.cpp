@@ -58,7 +58,7 @@ SearchJob GatewayModel::create_job(QueryPointer query, uint32_t k, TimePoint dea
   return {.request = std::move(request),
           .deadline = deadline,
           .routes = routes_,
-          .has_cells = fleet_.get_scenario().scan_costs.probe_factor != 0};
+          .has_cells = fleet_.get_scenario().scan_costs.sector_count <= 1};
 }
 
 void GatewayModel::start_search(QueryPointer query, OutcomeCallback on_finished) {

@@ -8,6 +8,7 @@ namespace {
 constexpr Seconds kShardFenceCost = 2us;
 constexpr size_t kShardFenceBytes = 40;
 constexpr Seconds kTextReadCost = 9us;
+constexpr Seconds kTextCompressionCost = 4us;
 constexpr Seconds kFetchedTextCost = 1us;
 // A write has two stages on each replica: logging and applying.
 constexpr Seconds kWriteStageCost = 280us;
@@ -42,7 +43,7 @@ void NodeModel::receive_scan(const ScanCallPointer& call) {
     }
   }
   scan->is_scanned = scan->shards.empty();
-  scan->is_confirmed = scan->shards.empty() || call->request.purpose == CallPurpose::kProbe;
+  scan->is_confirmed = scan->shards.empty();
   flush_replies(scan);
   if (!scan->is_scanned) {
     engine_.submit(call, scan->shards, [this, scan] {
@@ -93,6 +94,8 @@ void NodeModel::request_confirmation(const ScanPointer& scan, NodeModel& peer) {
       if (std::exchange(scan->is_confirmed, true)) {
         return;
       }
+      fleet_.get_recorder().stage_latencies["fence"].push_back(fleet_.get_simulation().get_time() -
+                                                               scan->start_time);
       fastest_peer_ = &peer;
       fence_stall_start_time_.reset();
       flush_replies(scan);
@@ -105,44 +108,51 @@ void NodeModel::flush_replies(const ScanPointer& scan) {
     return;
   }
   const ScanCosts& costs = fleet_.get_scenario().scan_costs;
-  const double recall = scan->call->request.purpose == CallPurpose::kProbe ? costs.probe_recall : 1;
   std::vector<QueryReply> replies;
   size_t text_count = 0;
   for (uint32_t index = 0; const ScanPlan& plan : *scan->call->request.plans) {
     QueryReply& reply = replies.emplace_back(QueryReply{.query_index = index, .excluded = scan->excluded});
-    if (!scan->call->is_cancelled(index++)) {
-      reply.hits = fleet_.get_corpus().find_hits(*get_query(plan), scan->shards, plan.limits, recall);
+    if (!scan->call->is_cancelled(index)) {
+      reply.hits = fleet_.get_corpus().find_hits(*get_query(plan), scan->shards, plan.limits,
+                                                 scan->call->get_max_distance(index));
     }
+    ++index;
     text_count += std::min<size_t>(plan.limits.text_count, reply.hits.size());
   }
   fleet_.get_recorder().text_count += text_count;
-  read_texts(text_count, [this, scan, row_count = costs.row_count, replies = std::move(replies)]() mutable {
+  const Seconds cost =
+      kTextReadCost + (scan->call->request.accepts_compression() ? kTextCompressionCost : 0us);
+  read_texts(cost * text_count, [this, scan, row_count = costs.row_count,
+                                 replies = std::move(replies)]() mutable {
+    std::vector<Seconds>& latencies = fleet_.get_recorder().stage_latencies["node"];
+    latencies.insert(latencies.end(), replies.size(), fleet_.get_simulation().get_time() - scan->start_time);
     send_replies(scan->call, std::move(replies), row_count);
   });
 }
 
-void NodeModel::read_texts(size_t text_count, Callback<void()> on_read) {
+void NodeModel::read_texts(Seconds cost, Callback<void()> on_read) {
   auto return_to_loop = [this, on_read = std::move(on_read)]() mutable {
     get_machine().run_task(ThreadKind::kEventLoop, {}, std::move(on_read));
   };
-  if (text_count == 0) {
+  if (cost == Seconds::zero()) {
     return_to_loop();
   } else {
-    get_machine().run_task(ThreadKind::kWorker, kTextReadCost * text_count, std::move(return_to_loop));
+    get_machine().run_task(ThreadKind::kWorker, cost, std::move(return_to_loop));
   }
 }
 
 void NodeModel::send_fetch(Machine& caller, size_t text_count, Callback<void()> on_fetched) {
   ++fleet_.get_recorder().fetch_count;
   fleet_.get_recorder().text_count += text_count;
-  caller.send_message(
-      get_machine(), kSmallMessageBytes, {},
-      [=, this, &caller, on_fetched = std::move(on_fetched)]() mutable {
-        read_texts(text_count, [=, this, &caller, on_fetched = std::move(on_fetched)]() mutable {
-          get_machine().send_message(caller, kTextBytes * text_count, kFetchedTextCost * text_count,
-                                     std::move(on_fetched));
-        });
-      });
+  caller.send_message(get_machine(), kSmallMessageBytes, {},
+                      [=, this, &caller, on_fetched = std::move(on_fetched)]() mutable {
+                        read_texts(kTextReadCost * text_count,
+                                   [=, this, &caller, on_fetched = std::move(on_fetched)]() mutable {
+                                     get_machine().send_message(caller, kTextBytes * text_count,
+                                                                kFetchedTextCost * text_count,
+                                                                std::move(on_fetched));
+                                   });
+                      });
 }
 
 void NodeModel::replicate_stage(ShardId shard, size_t size_bytes, Seconds duration,

@@ -34,7 +34,7 @@ class NodeModel : public ScanServer {
   void start_fence(const ScanPointer& scan);
   void request_confirmation(const ScanPointer& scan, NodeModel& peer);
   void flush_replies(const ScanPointer& scan);
-  void read_texts(size_t text_count, Callback<void()> on_read);
+  void read_texts(Seconds cost, Callback<void()> on_read);
 
   std::vector<NodeModel*> list_peers(ShardId shard);
   void send_to_peer(NodeModel& peer, size_t size_bytes, Seconds handler_cost, Callback<void()> on_received);

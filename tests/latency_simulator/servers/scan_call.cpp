@@ -10,8 +10,17 @@ constexpr Seconds kQueryCost = 1us;
 constexpr Seconds kReplyCost = 0.5us;
 constexpr Seconds kHitCost = 0.15us;
 constexpr Seconds kTextCost = 0.5us;
+constexpr Seconds kCompressedTextCost = 1.7us;
+constexpr size_t kCompressedTextBytes = kTextBytes / 3;
 
 }  // namespace
+
+uint32_t ScanCall::get_max_distance(uint32_t query_index) const {
+  const std::optional<HitPosition>& threshold = (*request.plans)[query_index].limits.threshold;
+  const auto entry = late_max_distances.find(query_index);
+  return std::min(threshold ? threshold->distance : UINT32_MAX,
+                  entry == late_max_distances.end() ? UINT32_MAX : entry->second);
+}
 
 void ScanServer::send_scan(const ScanCallPointer& call) {
   const size_t query_count = call->request.plans->size();
@@ -26,13 +35,15 @@ void ScanServer::send_scan(const ScanCallPointer& call) {
                             });
 }
 
-void ScanServer::send_cancellation(const ScanCallPointer& call, std::vector<uint32_t> query_indexes) {
-  call->caller.send_message(machine_, kSmallMessageBytes, {},
-                            [call, query_indexes = std::move(query_indexes)] {
-                              for (const uint32_t index : query_indexes) {
-                                call->get_cancellation(index).request_stop();
-                              }
-                            });
+void ScanServer::send_update(const ScanCallPointer& call, UpdateScan update) {
+  call->caller.send_message(machine_, kSmallMessageBytes, {}, [call, update = std::move(update)] {
+    for (const uint32_t index : update.cancelled_indexes) {
+      call->get_cancellation(index).request_stop();
+    }
+    for (const auto& [index, max_distance] : update.thresholds) {
+      call->late_max_distances[index] = max_distance;
+    }
+  });
 }
 
 void ScanServer::send_replies(const ScanCallPointer& call, std::vector<QueryReply> replies,
@@ -41,8 +52,11 @@ void ScanServer::send_replies(const ScanCallPointer& call, std::vector<QueryRepl
   for (const QueryReply& reply : replies) {
     const size_t text_count =
         std::ranges::count(reply.hits, false, [](const SearchHit& hit) { return hit.text.empty(); });
-    packet.size_bytes += kHitBytes * reply.hits.size() + kTextBytes * text_count;
-    packet.handler_cost += kReplyCost + kHitCost * reply.hits.size() + kTextCost * text_count;
+    const bool is_compressed = call->request.accepts_compression();
+    packet.size_bytes +=
+        kHitBytes * reply.hits.size() + (is_compressed ? kCompressedTextBytes : kTextBytes) * text_count;
+    packet.handler_cost += kReplyCost + kHitCost * reply.hits.size() +
+                           (is_compressed ? kCompressedTextCost : kTextCost) * text_count;
   }
   call->sent_count += replies.size();
   ScanReplies message{std::move(replies), call->arrival_time, machine_.get_time_point() - call->arrival_time,

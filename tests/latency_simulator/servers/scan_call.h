@@ -32,11 +32,13 @@ struct ScanCall {
   TimePoint arrival_time;
   size_t sent_count = 0;
   std::map<uint32_t, std::stop_source> cancellations;  // By query index.
+  std::map<uint32_t, uint32_t> late_max_distances;     // Likewise.
 
   std::stop_source& get_cancellation(uint32_t query_index) { return cancellations[query_index]; }
   bool is_cancelled(uint32_t query_index) const {
     return cancellations.contains(query_index) && cancellations.at(query_index).stop_requested();
   }
+  uint32_t get_max_distance(uint32_t query_index) const;
 };
 
 using ScanCallPointer = std::shared_ptr<ScanCall>;
@@ -49,7 +51,7 @@ class ScanServer {
   Machine& get_machine() { return machine_; }
   // Both are called on the caller.
   void send_scan(const ScanCallPointer& call);
-  void send_cancellation(const ScanCallPointer& call, std::vector<uint32_t> query_indexes);
+  void send_update(const ScanCallPointer& call, UpdateScan update);
 
  protected:
   // The call has at least one query.

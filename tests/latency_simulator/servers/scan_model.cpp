@@ -15,21 +15,45 @@ bool ScanModel::is_overloaded() const {
 }
 
 void ScanModel::submit(ScanCallPointer call, std::vector<ShardId> shards, ResultCallback on_result) {
-  if (call->request.purpose == CallPurpose::kProbe) {
-    // A probe overtakes the scans, on all cores.
-    const Seconds cost = costs_.query * costs_.probe_factor * shards.size() * call->request.plans->size() /
-                         machine_.get_core_count();
-    for (size_t core = 1; core < machine_.get_core_count(); ++core) {
-      machine_.run_task(ThreadKind::kWorker, cost, [] {});
-    }
-    machine_.run_task(ThreadKind::kWorker, cost, std::move(on_result));
-    return;
-  }
   waiting_.push_back({std::move(call), std::move(shards), std::move(on_result), simulation_.get_time(),
                       costs_.sector_count});
   if (!is_scanning_) {
-    start_sector();
+    costs_.sector_count == 0 ? start_queries(0) : start_sector();
   }
+}
+
+Seconds ScanModel::compute_query_cost(const Submission& submission, uint32_t query_index) const {
+  if (submission.call->is_cancelled(query_index)) {
+    return {};
+  }
+  const ScanPlan& plan = (*submission.call->request.plans)[query_index];
+  const Query& query = *get_query(plan);
+  // The shards of a request share one distance limit.
+  const double shard_k = plan.limits.k / static_cast<double>(submission.shards.size());
+  return (query.is_far ? costs_.far_query : costs_.query) * query.cost_factor * submission.shards.size() *
+         (submission.call->get_max_distance(query_index) != UINT32_MAX
+              ? costs_.threshold_factor
+              : std::pow(shard_k / 10, costs_.k_exponent));
+}
+
+void ScanModel::start_queries(uint32_t first_index) {
+  is_scanning_ = !waiting_.empty();
+  if (!is_scanning_) {
+    return;
+  }
+  const size_t query_count = waiting_.front().call->request.plans->size();
+  const uint32_t end_index = std::min(query_count, first_index + machine_.get_core_count());
+  Seconds cost{};
+  for (uint32_t index = first_index; index < end_index; ++index) {
+    cost += compute_query_cost(waiting_.front(), index);
+  }
+  machine_.run_scan_step(cost, [this, end_index, query_count] {
+    if (end_index == query_count) {
+      waiting_.front().on_result();
+      waiting_.pop_front();
+    }
+    start_queries(end_index % query_count);
+  });
 }
 
 void ScanModel::start_sector() {
@@ -48,17 +72,9 @@ Seconds ScanModel::compute_pass_cost() const {
   Seconds cost{};
   for (const Submission& submission : running_) {
     size_t query_count = 0;
-    for (uint32_t index = 0; const ScanPlan& plan : *submission.call->request.plans) {
-      if (submission.call->is_cancelled(index++)) {
-        continue;
-      }
-      const Query& query = *get_query(plan);
-      ++query_count;
-      // The shards of a request share one distance limit.
-      const double shard_k = plan.limits.k / static_cast<double>(submission.shards.size());
-      cost += (query.is_far ? costs_.far_query : costs_.query) * query.cost_factor *
-              submission.shards.size() *
-              (plan.limits.threshold ? costs_.threshold_factor : std::pow(shard_k / 10, costs_.k_exponent));
+    for (uint32_t index = 0; index < submission.call->request.plans->size(); ++index) {
+      query_count += submission.call->is_cancelled(index) ? 0 : 1;
+      cost += compute_query_cost(submission, index);
     }
     for (const ShardId shard : submission.shards) {
       query_counts[shard] += query_count;

@@ -18,9 +18,8 @@ struct ScanCosts {
   double cost_sigma = 0;        // Of the logarithm of a query's cost.
   double k_exponent = 0;        // A query's cost grows with this power of k.
   double threshold_factor = 1;  // Replaces that growth if the query has a threshold.
-  double probe_factor = 0;      // Likewise for a probe. Zero in a space without cells.
-  double probe_recall = 1;
   // A query joins the circular pass at the next sector, and leaves after all of them.
+  // Without sectors there is no pass, and the cores run the queries in the order of their arrival.
   size_t sector_count = 1;
   size_t row_count = 0;  // As replies report it.
 };
@@ -45,6 +44,8 @@ class ScanModel {
     size_t remaining_sector_count = 0;
   };
 
+  Seconds compute_query_cost(const Submission& submission, uint32_t query_index) const;
+  void start_queries(uint32_t first_index);
   void start_sector();
   Seconds compute_pass_cost() const;
   void finish_sector();

@@ -127,7 +127,7 @@ INSTANTIATE_TEST_SUITE_P(AllDistributions, CellPruningTest,
                          testing::Combine(testing::ValuesIn(get_supported_instruction_sets()),
                                           testing::Range(0, to_underlying(CellDistribution::kCount))));
 
-TEST(CellIndexTest, full_partitions_prune_most_rows_and_probes_find_real_hits) {
+TEST(CellIndexTest, full_partitions_prune_most_rows) {
   CellIndex cells(CellDistribution::kClustered, 24, {.defers_layouts_during_load = false});
   cells.load_rows(70'000);
   ASSERT_EQ(cells.get_first_layout().partitions.front().tile_count, kMaxPartitionTileCount);
@@ -139,16 +139,36 @@ TEST(CellIndexTest, full_partitions_prune_most_rows_and_probes_find_real_hits) {
   for (int count = 0; count < 10; ++count) {
     IndexQuery query{cells.corpus.generate_query(), 5, make_filter(R"({"part":{"none_of":0}})")};
     EXPECT_EQ(engine.search({cells.index.get_snapshot()}, {query}).value()[0], cells.search_expected(query));
-    query.is_probe = true;
-    const IndexHits hits = engine.search({cells.index.get_snapshot()}, {query}).value()[0];
-    EXPECT_EQ(hits.size(), query.k);
-    for (const IndexHit& hit : hits) {
-      EXPECT_EQ(search_reference({*cells.reference.find(hit.id)}, query, cells.corpus.get_scorer()),
-                IndexHits{hit});
-    }
   }
   engine.stop();
   EXPECT_LT(engine.get_statistics().stage_pair_counts.back(), 10 * 70'000 / 5);
+}
+
+TEST(CellIndexTest, a_late_max_distance_keeps_the_result_exact_up_to_it) {
+  CellIndex cells(CellDistribution::kClustered, 16,
+                  {.segment_capacity = 4096, .defers_layouts_during_load = false, .cells = kSmallLayouts});
+  cells.load_rows(20'000);
+  ScanEngine engine({});
+  for (int count = 0; count < 100; ++count) {
+    IndexQuery query{cells.corpus.generate_query(), 20,
+                     count % 2 == 0 ? nullptr : make_filter(R"({"part":{"none_of":0}})")};
+    IndexHits expected = cells.search_expected(query);
+    const uint32_t max_distance = expected.at(3).distance;
+    const auto is_beyond = [&](const IndexHit& hit) { return hit.distance > max_distance; };
+    std::erase_if(expected, is_beyond);
+    const auto late_max_distance = std::make_shared<std::atomic<uint32_t>>(UINT32_MAX);
+    query.late_max_distance = late_max_distance;
+
+    std::jthread writer([&] {
+      std::this_thread::sleep_for(std::chrono::microseconds(3 * count));
+      *late_max_distance = max_distance;
+    });
+    IndexHits hits = engine.search({cells.index.get_snapshot()}, {query}).value()[0];
+    writer.join();
+    std::erase_if(hits, is_beyond);
+    EXPECT_EQ(hits, expected);
+    EXPECT_EQ(engine.search({cells.index.get_snapshot()}, {query}).value()[0], expected);
+  }
 }
 
 // Conditions are applied before and after the stages, by their width, and given rows by their slots.

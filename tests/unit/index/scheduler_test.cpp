@@ -170,14 +170,6 @@ TEST_F(SchedulerTest, stops_a_running_search_at_its_deadline) {
   }
 }
 
-TEST_F(SchedulerTest, a_probe_overtakes_waiting_searches_and_finds_real_hits) {
-  const Outcome& exact = submit_query(ordinary_query);
-  IndexQuery query = ordinary_query;
-  query.is_probe = true;
-  EXPECT_EQ(run_until_finished(submit_query(query)).hits->value().size(), 1);
-  EXPECT_FALSE(exact.hits);
-}
-
 TEST_F(SchedulerTest, an_older_search_takes_all_its_steps_first) {
   CellCorpus corpus(CellDistribution::kClustered, 16, 1);
   MirroredIndex mirrored;

@@ -20,7 +20,6 @@ constexpr uint32_t kPassageCount = 400;
 struct QueryBehavior {
   Duration latency = 10ms;
   std::vector<ShardExclusion> refusals;
-  uint32_t distance_error = 0;  // Subtracted from each distance.
 };
 
 // A coordinator in front of scripted nodes, on a simulated clock. The query's text seeds the distances.
@@ -37,17 +36,12 @@ class CoordinatorTest : public testing::Test {
     const SearchId id =
         coordinator->submit(now, {.request = std::make_shared<SearchRequest>(std::move(request)),
                                   .deadline = deadline,
-                                  .routes = routes,
-                                  .has_cells = has_cells});
+                                  .routes = routes});
     submission_times[id] = now;
     return id;
   }
 
-  void widen_cluster(size_t probed_node_count = 12) {
-    routes = std::make_shared<RouteTable>(make_grouped_routes(30));
-    coordinator = std::make_unique<SearchCoordinator>(SearchOptions{.probed_node_count = probed_node_count});
-    has_cells = true;
-  }
+  void widen_cluster() { routes = std::make_shared<RouteTable>(make_grouped_routes(30)); }
 
   void add_aggregators() {
     routes->slices =
@@ -134,13 +128,16 @@ class CoordinatorTest : public testing::Test {
                        .is_confirmed = std::ranges::count(scan.witnessed_indexes, index) != 0};
       ++index;
       for (uint32_t rank = 0; SearchHit & hit : reply.hits) {
-        hit.distance -= std::min(hit.distance, behavior.distance_error);
         if (rank++ < plan.limits.text_count && metadata_bytes == 0) {
           hit.text = SharedText(hit.id);
           ++text_count;
         }
       }
-      events.emplace(now + behavior.latency, [=, this] {
+      events.emplace(now + behavior.latency, [=, this]() mutable {
+        if (const auto entry = late_max_distances.find({scan.call, reply.query_index});
+            entry != late_max_distances.end()) {
+          std::erase_if(reply.hits, [&](const SearchHit& hit) { return hit.distance > entry->second; });
+        }
         coordinator->receive_scan_replies(now, scan.call, {.replies = {reply}, .shard_row_count = 5'000'000});
       });
       end_time = std::max(end_time, now + behavior.latency);
@@ -162,8 +159,11 @@ class CoordinatorTest : public testing::Test {
                    [=, this] { coordinator->receive_texts(now, fetch.call, texts); });
   }
 
-  void execute_action(const CancelScan& cancellation) {
-    cancelled_query_count += cancellation.query_indexes.size();
+  void execute_action(const UpdateScan& update) {
+    cancelled_query_count += update.cancelled_indexes.size();
+    for (const auto& [query_index, max_distance] : update.thresholds) {
+      late_max_distances[{update.call, query_index}] = max_distance;
+    }
   }
   void execute_action(const FinishSearch& finish) {
     confirmed_count += finish.result && finish.result->is_confirmed ? 1 : 0;
@@ -182,12 +182,12 @@ class CoordinatorTest : public testing::Test {
     return QueryBehavior();
   };
   std::string silent_node;
-  bool has_cells = false;
   size_t max_fetched_count = SIZE_MAX;
   size_t metadata_bytes = 0;  // If not zero, texts are too large for a scan's reply.
 
   std::map<SearchId, Outcome> outcomes;
-  std::map<std::string, size_t> query_counts;  // By node.
+  std::map<std::string, size_t> query_counts;                          // By node.
+  std::map<std::pair<CallId, uint32_t>, uint32_t> late_max_distances;  // By call and query index.
   size_t retried_query_count = 0;
   size_t cancelled_query_count = 0;
   size_t fetch_count = 0;
@@ -196,7 +196,7 @@ class CoordinatorTest : public testing::Test {
   std::map<SearchId, TimePoint> submission_times;
 };
 
-// The parameter selects a wide cluster, whose searches begin with a probe.
+// The parameter selects a wide cluster.
 class RandomFaultTest : public CoordinatorTest, public testing::WithParamInterface<bool> {};
 
 INSTANTIATE_TEST_SUITE_P(Widths, RandomFaultTest, testing::Bool());
@@ -216,9 +216,6 @@ TEST_P(RandomFaultTest, answers_are_exact_over_the_searched_shards_under_random_
             {shard, generator() % 2 == 0 ? proto::EXCLUSION_DRIFTED : proto::EXCLUSION_UNREACHABLE});
       }
     }
-    // A probe has no fence, and its node may have drifted.
-    behavior.distance_error =
-        scan.purpose == CallPurpose::kProbe && generator() % 20 == 0 ? generator() % 50 : 0;
     return behavior;
   };
   std::map<SearchId, SearchRequest> requests;
@@ -243,47 +240,32 @@ TEST_P(RandomFaultTest, answers_are_exact_over_the_searched_shards_under_random_
   EXPECT_THAT(count_full_answers(), testing::AllOf(testing::Gt(100), testing::Lt(1000)));
 }
 
-TEST_F(CoordinatorTest, a_probe_lets_a_wide_scan_return_few_texts) {
+TEST_F(CoordinatorTest, a_wide_scan_brings_its_texts_and_confirms_its_vector) {
   widen_cluster();
-  get_behavior = [](const SendScan& scan, const ScanPlan&) {
-    return QueryBehavior{scan.purpose == CallPurpose::kProbe ? 2ms : 10ms};
-  };
   run_searches(200);
   EXPECT_EQ(count_full_answers(), 200);
   EXPECT_EQ(confirmed_count, 200);
-  const auto repeated_count =
-      std::ranges::count_if(outcomes, [](const auto& entry) { return entry.second.has_repeated_scan; });
-  EXPECT_LE(repeated_count, 2);
   EXPECT_LE(fetch_count, 10);
-  EXPECT_LT(text_count, 200 * 40);
-}
-
-TEST_F(CoordinatorTest, a_wide_scan_without_a_probe_returns_many_texts) {
-  widen_cluster(/*probed_node_count=*/0);
-  run_searches(200);
-  EXPECT_EQ(count_full_answers(), 200);
   EXPECT_GT(text_count, 200 * 60);
 }
 
-TEST_F(CoordinatorTest, a_threshold_that_is_too_tight_causes_a_repeated_scan) {
-  widen_cluster();
+TEST_F(CoordinatorTest, a_slow_node_gets_the_threshold_of_the_other_replies_unless_the_search_is_collapsed) {
   get_behavior = [](const SendScan& scan, const ScanPlan&) {
-    return QueryBehavior{.latency = 2ms, .distance_error = scan.purpose == CallPurpose::kProbe ? 200U : 0U};
+    return QueryBehavior{scan.shards->front() == ShardId{0} ? 14ms : 10ms};
   };
+  submit({.query = "a", .collapse = true});
+  run_for(1s);
+  EXPECT_THAT(late_max_distances, testing::IsEmpty());
+
   const SearchRequest request{.query = "a"};
   const SearchId id = submit(request);
   run_for(1s);
+  const std::vector<SearchHit> other_hits =
+      scan_passages("a", request.k, [](ShardId shard, const SearchHit&) { return shard >= ShardId{3}; });
+  EXPECT_THAT(late_max_distances,
+              testing::ElementsAre(testing::Pair(testing::_, other_hits.back().distance)));
   expect_exact_answer(id, request);
-  EXPECT_TRUE(outcomes.at(id).has_repeated_scan);
-}
-
-TEST_F(CoordinatorTest, a_scan_does_not_wait_for_a_lost_probe) {
-  widen_cluster();
-  get_behavior = [](const SendScan& scan, const ScanPlan&) {
-    return QueryBehavior{scan.purpose == CallPurpose::kProbe ? 900ms : 10ms};
-  };
-  EXPECT_LE(run_searches(1), 25ms);
-  EXPECT_EQ(count_full_answers(), 1);
+  EXPECT_FALSE(outcomes.at(id).has_repeated_scan);
 }
 
 TEST_F(CoordinatorTest, an_idle_gateway_waits_for_no_timer) {

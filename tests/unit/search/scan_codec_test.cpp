@@ -62,6 +62,19 @@ TEST(ScanCodecTest, rejects_sizes_that_differ_from_the_contents) {
   }
 }
 
+TEST(ScanCodecTest, a_compressed_response_is_smaller_and_is_rejected_if_truncated) {
+  const std::string text(10'000, 'a');
+  const QueryReply reply{.hits = {{.id = "a", .text = SharedText(text)}}};
+  const std::string payload = encode_scan_response(SpaceId{}, {{reply}}, /*may_compress=*/true);
+  EXPECT_LT(payload.size(), text.size() / 10);
+  EXPECT_EQ(decode_scan_response(payload, kPlans).value().replies.at(0).hits.at(0).text.view(), text);
+
+  proto::ScanResponse response;
+  ASSERT_TRUE(response.ParseFromString(payload));
+  response.mutable_compressed()->pop_back();
+  EXPECT_EQ(decode_scan_response(response.SerializeAsString(), kPlans).error().code, ErrorCode::kCorruption);
+}
+
 TEST(ScanCodecTest, rejects_a_time_that_would_overflow) {
   proto::ScanResponse response;
   response.set_arrival_time_us(INT64_MAX);

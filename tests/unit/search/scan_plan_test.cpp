@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include <random>
-
 namespace driftless {
 namespace {
 
@@ -21,9 +19,9 @@ TEST(ScanPlan, asks_for_texts_that_may_lose_the_merge_only_while_a_fetch_would_c
   ScanLimits limits = plan_scan(make_job());
   EXPECT_EQ(plan_node_scan(limits, 1, 256).text_count, 10);
   EXPECT_EQ(plan_node_scan(limits, 1.0 / 67, 10).text_count, 2);
-  EXPECT_EQ(plan_node_scan(limits, 1.0 / 67, 100).text_count, 0);
+  EXPECT_EQ(plan_node_scan(limits, 1.0 / 67, 200).text_count, 0);
   limits.threshold = HitPosition();
-  EXPECT_EQ(plan_node_scan(limits, 1.0 / 67, 100).text_count, 2);
+  EXPECT_EQ(plan_node_scan(limits, 1.0 / 67, 200).text_count, 2);
 }
 
 TEST(ScanPlan, asks_a_node_with_fewer_shards_for_fewer_hits_unless_collapsed_or_repeated) {
@@ -32,29 +30,6 @@ TEST(ScanPlan, asks_a_node_with_fewer_shards_for_fewer_hits_unless_collapsed_or_
   EXPECT_LT(plan_node_scan(limits, 1.0 / 12).k, plan_node_scan(limits, 1.0 / 4).k);
   EXPECT_EQ(plan_node_scan(plan_repeated_scan(make_job(), limits, {}).value(), 1.0 / 12).k, 10);
   EXPECT_EQ(plan_node_scan(plan_scan(make_job({.collapse = true})), 1.0 / 12).k, 10);
-}
-
-TEST(ScanPlan, a_guessed_threshold_is_rarely_too_tight_and_admits_few_hits) {
-  constexpr double kSampleShare = 0.18;
-  constexpr size_t kTrialCount = 5000;
-  std::mt19937 generator(1);
-  for (const uint32_t k : {1, 10, 100}) {
-    size_t tight_count = 0;
-    size_t admitted_count = 0;
-    for (size_t trial = 0; trial < kTrialCount; ++trial) {
-      HitList sample;
-      for (uint32_t rank = 1; sample.size() < k / 2 + 10; ++rank) {
-        if (generator() % 100 < 100 * kSampleShare) {
-          sample.push_back({.distance = rank});
-        }
-      }
-      const uint32_t rank = guess_threshold({&sample, 1}, kSampleShare, k).value().distance;
-      tight_count += rank < k ? 1 : 0;
-      admitted_count += rank;
-    }
-    EXPECT_LE(tight_count, kTrialCount / 400) << k;
-    EXPECT_LE(admitted_count / kTrialCount, 2 * k + 25) << k;
-  }
 }
 
 }  // namespace

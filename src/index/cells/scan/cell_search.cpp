@@ -24,8 +24,6 @@ constexpr double kMatchesPerNeededMatch = 4;
 constexpr size_t kMinScoredQuadCount = 16;
 // The cache misses of this many partitions' lookups overlap.
 constexpr size_t kLookupBatchSize = 32;
-constexpr double kMinProbedPartitionCount = 2;
-constexpr double kProbedShare = 0.03;
 // A search of fewer rows is not seeded.
 constexpr size_t kMinSeededRowCount = 4096;
 
@@ -126,13 +124,6 @@ CellSearch::Phase CellSearch::start_scan(Step& step) {
   step.cost += kRankingCost * unread_partitions_.size();
   rank_partitions(unread_partitions_, *projected_);
   scans_.reserve(unread_partitions_.size());
-  if (query.is_probe) {
-    const auto scan_count = static_cast<size_t>(
-        kMinProbedPartitionCount + kProbedShare * static_cast<double>(unread_partitions_.size()));
-    prepare_scans(scan_count, step);
-    scans_.resize(std::min(scan_count, scans_.size()));
-    unread_partitions_.clear();
-  }
   for (const SearchLayout& layout : layouts) {
     step.statistics.covered_pair_count += layout.view->layout->row_count;
   }

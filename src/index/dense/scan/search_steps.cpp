@@ -103,7 +103,7 @@ void DenseSearch::run_step(WorkCost& cost, WorkCost max_cost, ScanWorkspace& sca
         share.cost += seed_search(*this, workspace);
         pruned_cost = estimate_pruned_cost(*this, workspace);
       }
-      phase = query.is_probe ? Phase::kListed : Phase::kScanning;
+      phase = Phase::kScanning;
     } else if (needs_late_bitmaps(*this)) {
       filter->build_bitmaps(share.cost, share.max_cost);
     } else {

@@ -104,9 +104,7 @@ WorkCost seed_search(DenseSearch& search, DenseWorkspace& workspace) {
     }
     workspace.verifier.flush_rows();
   }
-  if (!search.query.is_probe) {
-    search.collector.clear_rows();
-  }
+  search.collector.clear_rows();
   return share.cost;
 }
 
