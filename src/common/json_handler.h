@@ -71,15 +71,13 @@ class JsonHandler {
   bool on_null(SystemError& error) { return stack_.push_null(), count_value(error); }
 
   bool on_key(Text text, size_t, SystemError&) {
-    stack_.push_key(partial_key_.append(text));
-    keys_.push_back(std::exchange(partial_key_, {}));
+    stack_.push_key(keys_.emplace_back(partial_key_.empty() ? text : Text(partial_key_.append(text))));
+    partial_key_.clear();
     return true;
   }
 
   bool on_object_end(size_t size, SystemError& error) {
-    const std::span keys(keys_.end() - size, size);
-    std::ranges::sort(keys);
-    if (const auto duplicate = std::ranges::adjacent_find(keys); duplicate != keys.end()) {
+    if (const std::string* duplicate = find_duplicate_key({keys_.end() - size, size})) {
       return refuse_document(fmt::format("duplicate key \"{}\"", abbreviate_text(*duplicate, 80)), error);
     }
     keys_.resize(keys_.size() - size);
@@ -104,6 +102,23 @@ class JsonHandler {
   }
 
  private:
+  // May reorder keys. Few keys are compared in pairs, most of which differ in size.
+  static const std::string* find_duplicate_key(std::span<std::string> keys) {
+    constexpr size_t kMaxPairwiseKeyCount = 16;
+    const bool is_sorted = keys.size() > kMaxPairwiseKeyCount;
+    if (is_sorted) {
+      std::ranges::sort(keys);
+    }
+    for (size_t index = 1; index < keys.size(); ++index) {
+      for (size_t other = is_sorted ? index - 1 : 0; other < index; ++other) {
+        if (keys[other] == keys[index]) {
+          return &keys[index];
+        }
+      }
+    }
+    return nullptr;
+  }
+
   bool count_value(SystemError& error) {
     return ++value_count_ <= max_value_count_ ||
            refuse_document(fmt::format("more values than the limit of {}", max_value_count_), error);

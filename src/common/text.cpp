@@ -43,7 +43,8 @@ std::optional<char> consume_any_of(std::string_view& text, std::string_view char
 
 std::string_view consume_digits(std::string_view& text, size_t max_count) {
   const std::string_view prefix = text.substr(0, max_count);
-  const std::string_view digits(prefix.begin(), std::ranges::find_if_not(prefix, absl::ascii_isdigit));
+  const std::string_view digits(
+      prefix.begin(), std::ranges::find_if_not(prefix, [](char byte) { return absl::ascii_isdigit(byte); }));
   text.remove_prefix(digits.size());
   return digits;
 }

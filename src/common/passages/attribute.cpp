@@ -193,6 +193,29 @@ std::vector<AttributeInterval> find_equal_numbers(const Scalar& scalar, TextMatc
           find_same_text(kJsonStringIfFolded)};
 }
 
+struct EncodedMember {
+  std::string field;  // From encode_field().
+  size_t index = 0;   // In the JSON object.
+  std::string name;
+};
+
+// Returns the members of object, sorted by field. The result is valid until the next call on this thread.
+// Consecutive rows nearly always have the same names, so it is computed only when they change.
+std::span<const EncodedMember> encode_members(const json::object& object) {
+  thread_local std::vector<EncodedMember> members;
+  const auto is_unchanged = [&](const EncodedMember& member) {
+    return std::string_view(object.begin()[member.index].key()) == member.name;
+  };
+  if (members.size() != object.size() || !std::ranges::all_of(members, is_unchanged)) {
+    members.clear();
+    for (const json::key_value_pair& member : object) {
+      members.push_back({encode_field(member.key()), members.size(), member.key()});
+    }
+    std::ranges::sort(members, {}, &EncodedMember::field);
+  }
+  return members;
+}
+
 }  // namespace
 
 std::vector<FieldAttributes> extract_attributes(std::string_view metadata) {
@@ -203,21 +226,14 @@ std::vector<FieldAttributes> extract_attributes(std::string_view metadata) {
   json::monotonic_resource memory(buffer.data(), buffer.size());
   const auto object = parse_json(metadata, &memory);
   DRIFTLESS_CHECK(object && object->is_object());
-  std::vector<std::pair<std::string, const json::value*>> members;
-  members.reserve(object->get_object().size());
-  for (const auto& [name, value] : object->get_object()) {
-    members.emplace_back(encode_field(name), &value);
-  }
-  std::ranges::sort(members);
-
   std::vector<FieldAttributes> fields;
-  fields.reserve(members.size());
-  for (auto& [field, value] : members) {
+  fields.reserve(object->get_object().size());
+  for (const auto& [field, index, name] : encode_members(object->get_object())) {
     if (fields.empty() || fields.back().field != field) {
-      fields.push_back({std::move(field)});
+      fields.push_back({field});
     }
     const bool is_identifier = is_identifier_field(get_field_name(fields.back().field));
-    for (const json::value& element : view_elements(*value)) {
+    for (const json::value& element : view_elements(object->get_object().begin()[index].value())) {
       if (!element.is_null()) {
         append_attributes(fields.back().attributes, Scalar(element, is_identifier));
       }

@@ -29,8 +29,9 @@ constexpr std::array<std::array<std::string_view, 7>, 12> kMonthNames{{
 std::optional<int> find_month(std::string_view name) {
   std::optional<int> month;
   for (size_t index = 0; index < kMonthNames.size() && name.size() >= kMinNameBytes; ++index) {
-    if (std::ranges::any_of(kMonthNames[index],
-                            [&](std::string_view full_name) { return full_name.starts_with(name); })) {
+    if (std::ranges::any_of(kMonthNames[index], [&](std::string_view full_name) {
+          return full_name.starts_with(name[0]) && full_name.starts_with(name);
+        })) {
       if (month) {
         return std::nullopt;
       }

@@ -46,7 +46,10 @@ class TimestampParser {
   }
 
  private:
-  size_t count_digits() const { return std::min(text_.find_first_not_of("0123456789"), text_.size()); }
+  size_t count_digits() const {
+    std::string_view rest = text_;
+    return consume_digits(rest).size();
+  }
 
   int read_integer(size_t min_digit_count, size_t max_digit_count, int maximum) {
     const std::string_view digits = consume_digits(text_, max_digit_count);
@@ -61,7 +64,8 @@ class TimestampParser {
   chrono::year read_year() { return chrono::year(read_integer(4, 4, 9999)); }
 
   bool consume_prefix(std::string_view prefix) {
-    const bool has_prefix = text_.starts_with(prefix);
+    const bool has_prefix =
+        !text_.empty() && (prefix.empty() || text_[0] == prefix[0]) && text_.starts_with(prefix);
     text_.remove_prefix(has_prefix ? prefix.size() : 0);
     return has_prefix;
   }
@@ -99,7 +103,9 @@ class TimestampParser {
   void skip_weekday() {
     const std::string_view word = peek_word();
     if (word.size() >= kMinWeekdayNameLength &&
-        std::ranges::any_of(kWeekdayNames, [&](std::string_view name) { return name.starts_with(word); })) {
+        std::ranges::any_of(kWeekdayNames, [&](std::string_view name) {
+          return name[0] == word[0] && name.starts_with(word);
+        })) {
       text_.remove_prefix(word.size());
       skip_separators();
     }
@@ -138,6 +144,9 @@ class TimestampParser {
       skip_separators();
     }
     const int month = read_month_name();
+    if (!is_valid_) {
+      return {};  // Most values that are no date end here.
+    }
     if (!day && count_digits() >= 4) {
       return check_month(read_year() / month);
     }
@@ -271,8 +280,10 @@ class TimestampParser {
 }  // namespace
 
 std::optional<Timestamp> parse_timestamp(std::string_view text) {
-  // Most metadata values have no digit, and so skip the lookup of names.
-  return std::ranges::any_of(text, absl::ascii_isdigit) ? TimestampParser(text).parse() : std::nullopt;
+  // Most metadata values lack the four digits of a year, and so skip the lookup of names.
+  const auto is_digit = [](char byte) { return absl::ascii_isdigit(byte); };
+  return std::ranges::search_n(text, 4, true, {}, is_digit).empty() ? std::nullopt
+                                                                    : TimestampParser(text).parse();
 }
 
 Timestamp make_year_timestamp(int year) {

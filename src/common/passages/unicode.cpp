@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <numeric>
 #include <vector>
 
 #include "common/result.h"
@@ -77,18 +78,24 @@ CharacterClass classify_code_point(int32_t code_point) {
   return category == UTF8PROC_CATEGORY_ND ? CharacterClass::kDigit : CharacterClass::kOther;
 }
 
-// Every field name and value of every indexed row passes through here, so ASCII has a table.
-CharacterClass consume_character(std::string_view& text) {
-  static const auto kAsciiClasses = [] {
-    std::array<CharacterClass, 128> classes{};
-    std::ranges::generate(classes, [code_point = 0]() mutable { return classify_code_point(code_point++); });
-    return classes;
-  }();
-  if (const auto byte = static_cast<uint8_t>(text.front()); byte < kAsciiClasses.size()) {
-    text.remove_prefix(1);
-    return kAsciiClasses[byte];
-  }
-  return classify_code_point(consume_code_point(text));
+// Every metadata value of every indexed row is folded and classified, so ASCII has tables.
+std::array<CharacterClass, 128> classify_ascii_characters() {
+  std::array<CharacterClass, 128> classes{};
+  std::ranges::generate(classes, [code_point = 0]() mutable { return classify_code_point(code_point++); });
+  return classes;
+}
+
+constexpr auto kFoldedAscii = [] {
+  std::array<char, 128> folded{};
+  std::iota(folded.begin(), folded.end(), 0);
+  std::iota(&folded['A'], &folded['Z' + 1], 'a');
+  std::fill(&folded['\t'], &folded['\r' + 1], ' ');
+  folded['`'] = '\'';
+  return folded;
+}();
+
+bool is_ascii(std::string_view text) {
+  return std::ranges::all_of(text, [](char byte) { return absl::ascii_isascii(byte); });
 }
 
 // The typography comes first, because NFKC turns an acute accent into a space and a combining mark.
@@ -109,45 +116,48 @@ std::string fold_non_ascii_text(std::string_view text) {
 }  // namespace
 
 std::string normalize_text(std::string_view text) {
-  return std::ranges::all_of(text, absl::ascii_isascii)
-             ? std::string(text)
-             : compose_text(decompose_text(text, UTF8PROC_DECOMPOSE));
+  return is_ascii(text) ? std::string(text) : compose_text(decompose_text(text, UTF8PROC_DECOMPOSE));
 }
 
 std::string fold_text(std::string_view text) {
-  std::string folded;
-  if (std::ranges::all_of(text, absl::ascii_isascii)) {
-    folded = absl::AsciiStrToLower(std::string(text));
-    std::ranges::replace_if(folded, absl::ascii_isspace, ' ');
-    std::ranges::replace(folded, '`', '\'');
-  } else {
-    folded = fold_non_ascii_text(text);
+  const bool is_ascii_text = is_ascii(text);
+  std::string folded = is_ascii_text ? std::string(text) : fold_non_ascii_text(text);
+  if (is_ascii_text) {
+    for (char& byte : folded) {
+      byte = kFoldedAscii[byte];
+    }
   }
-  absl::RemoveExtraAsciiWhitespace(&folded);
+  if (std::ranges::find(folded, ' ') != folded.end()) {  // All other white space has become spaces.
+    absl::RemoveExtraAsciiWhitespace(&folded);
+  }
   return folded;
 }
 
 std::string remove_punctuation(std::string_view folded) {
-  std::string result;
+  static const auto kAsciiClasses = classify_ascii_characters();
+  std::string result(folded);
+  char* output = result.data();
   bool follows_digit = false;
   bool follows_separator = false;
   while (!folded.empty()) {
-    const std::string_view rest = folded;
-    const CharacterClass character_class = consume_character(folded);
-    if (character_class == CharacterClass::kSeparator) {
-      follows_separator = true;
-      continue;
+    std::string_view rest = folded.substr(1);
+    const auto first_byte = static_cast<uint8_t>(folded.front());
+    const CharacterClass character_class = first_byte < kAsciiClasses.size()
+                                               ? kAsciiClasses[first_byte]
+                                               : classify_code_point(consume_code_point(rest = folded));
+    if (character_class != CharacterClass::kSeparator) {
+      const bool is_digit = character_class == CharacterClass::kDigit;
+      if (is_digit && follows_digit && follows_separator) {
+        *output++ = ' ';
+      }
+      *output++ = folded.front();
+      output = std::copy(folded.data() + 1, rest.data(), output);
+      follows_digit = is_digit;
     }
-    const bool is_digit = character_class == CharacterClass::kDigit;
-    if (is_digit && follows_digit && follows_separator) {
-      result += ' ';
-    }
-    for (const char byte : rest.substr(0, rest.size() - folded.size())) {
-      result += byte;
-    }
-    follows_digit = is_digit;
-    follows_separator = false;
+    follows_separator = character_class == CharacterClass::kSeparator;
+    folded = rest;
   }
+  result.resize(output - result.data());
   return result;
 }
 
