@@ -12,6 +12,7 @@
 
 #include "common/concurrency/thread_pool.h"
 #include "common/result.h"
+#include "storage/tables/append_compaction.h"
 #include "storage/tables/table_id.h"
 
 namespace driftless {
@@ -73,19 +74,24 @@ rocksdb::ColumnFamilyOptions make_family_options(Table table, std::shared_ptr<ro
   rocksdb::ColumnFamilyOptions options;
   options.write_buffer_size = 64 * kMebibyte;
   options.max_write_buffer_number = 3;
-  options.level_compaction_dynamic_level_bytes = true;
-  if (table == Table::kIds || table == Table::kRecords || table == Table::kState) {
+  options.level_compaction_dynamic_level_bytes = table != Table::kIds;
+  if (table == Table::kRecords || table == Table::kState) {
     // A flushed table spans all shards, so each compaction of level 0 rewrites the whole base level.
     options.max_bytes_for_level_base = 32 * kMebibyte;
     options.target_file_size_base = 8 * kMebibyte;
   }
   if (table == Table::kRecords) {
-    options.bottommost_compression = rocksdb::kZSTD;
-    options.bottommost_compression_opts.enabled = true;
-    options.bottommost_compression_opts.level = 1;
+    options.compression_per_level = {rocksdb::kLZ4Compression, rocksdb::kZSTD};
+    options.compression_opts.level = 1;
+    enable_append_compaction(options);
   }
   if (table == Table::kIds) {
-    options.bottommost_compression = rocksdb::kLZ4Compression;
+    // IDs arrive in any order, so levels would rewrite each more often than merging runs of equal size does.
+    options.compaction_style = rocksdb::kCompactionStyleUniversal;
+    options.level0_file_num_compaction_trigger = 6;
+    options.compaction_options_universal.min_merge_width = 3;
+    options.compaction_options_universal.size_ratio = 20;
+    options.compaction_options_universal.max_size_amplification_percent = 100;
   }
   options.compression = rocksdb::kNoCompression;
   if (table == Table::kIds || table == Table::kState) {
@@ -99,7 +105,7 @@ rocksdb::ColumnFamilyOptions make_family_options(Table table, std::shared_ptr<ro
   } else if (table == Table::kSummaries) {
     DRIFTLESS_CHECK(rocksdb::MergeOperator::CreateFromString({}, "uint64add", &options.merge_operator).ok());
   }
-  if (table == Table::kRecords || table == Table::kTexts) {
+  if (table == Table::kIds || table == Table::kTexts) {
     options.compression = rocksdb::kLZ4Compression;
   }
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table_options));

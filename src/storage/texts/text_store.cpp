@@ -227,6 +227,7 @@ Result<proto::SupersededVersions> TextStore::read_purged_versions(uint64_t pack_
 Status TextStore::purge_texts(std::span<const Version> versions, RowBatch& batch) {
   const std::shared_ptr<const PackList> packs = get_packs();
   has_unsynced_purge_ = true;
+  checked_dictionary_.reset();
   std::map<uint64_t, std::vector<Version>> versions_by_pack;
   for (const Version version : versions) {
     if (version / kPackVersionCount < packs->size()) {
@@ -260,17 +261,15 @@ Status TextStore::schedule_erasure() {
   set_tail_pack(nullptr, 0);
   std::set<uint64_t> pack_indexes = packs_with_purged_texts_;
   const std::shared_ptr<const PackList> packs = get_packs();
-  TextDictionaryPointer clean_dictionary;
+  checked_dictionary_.reset();
   for (uint64_t pack_index = 0; pack_index < packs->size(); ++pack_index) {
     const TextDictionaryPointer& dictionary = (*packs)[pack_index]->get_dictionary();
-    if (!dictionary || dictionary == clean_dictionary) {
+    if (!dictionary) {
       continue;
     }
     const Result<bool> is_clean = has_only_live_sources(dictionary);
     DRIFTLESS_RETURN_IF_ERROR(is_clean);
-    if (*is_clean) {
-      clean_dictionary = dictionary;
-    } else {
+    if (!*is_clean) {
       pack_indexes.insert(pack_index);
     }
   }
@@ -347,21 +346,22 @@ Result<bool> TextStore::is_live(Version version) const {
   return tables_.read_row(Table::kRecords, make_version_key(shard_, version), record);
 }
 
-Result<bool> TextStore::has_only_live_sources(const TextDictionaryPointer& dictionary) const {
-  if (!dictionary) {
-    return false;
+Result<bool> TextStore::has_only_live_sources(const TextDictionaryPointer& dictionary) {
+  if (!dictionary || dictionary == checked_dictionary_.lock()) {
+    return dictionary != nullptr;
   }
   for (const Version version : dictionary->get_message().source_versions()) {
     if (Result<bool> is_source_live = is_live(version); !is_source_live.value_or(false)) {
       return is_source_live;
     }
   }
+  checked_dictionary_ = dictionary;
   return true;
 }
 
 // Prefers the pack's own dictionary, which saves compressing its texts again, and then its predecessor's.
 Result<TextDictionaryPointer> TextStore::choose_dictionary(uint64_t pack_index,
-                                                           TextDictionary::RowSource read_sample) const {
+                                                           TextDictionary::RowSource read_sample) {
   const std::shared_ptr<const PackList> packs = get_packs();
   TextDictionaryPointer own = pack_index < packs->size() ? (*packs)[pack_index]->get_dictionary() : nullptr;
   TextDictionaryPointer previous =

@@ -74,10 +74,10 @@ class TextStore {
   // Writes batch, together with the deletion of the first block_count blocks.
   [[nodiscard]] Status remove_blocks(size_t block_count, RowBatch& batch);
   [[nodiscard]] Result<bool> is_live(Version version) const;
-  // False for null.
-  [[nodiscard]] Result<bool> has_only_live_sources(const TextDictionaryPointer& dictionary) const;
+  // False for null. May overlook a source that is superseded but not yet purged.
+  [[nodiscard]] Result<bool> has_only_live_sources(const TextDictionaryPointer& dictionary);
   [[nodiscard]] Result<TextDictionaryPointer> choose_dictionary(uint64_t pack_index,
-                                                                TextDictionary::RowSource read_sample) const;
+                                                                TextDictionary::RowSource read_sample);
   void set_tail_pack(std::shared_ptr<const TextPack> pack, Version end);
   [[nodiscard]] Status publish_pack(TextPackWriter& writer);
   [[nodiscard]] Result<proto::SupersededVersions> read_purged_versions(uint64_t pack_index) const;
@@ -93,6 +93,8 @@ class TextStore {
   // A pack stays here until its rewrite has finished.
   mutable std::set<uint64_t> packs_to_rewrite_ GUARDED_BY(mutex_);
   std::set<uint64_t> packs_with_purged_texts_;
+  // Its sources have been live at some time since the last purge.
+  std::weak_ptr<const TextDictionary> checked_dictionary_;
   bool has_unsynced_purge_ = true;
 };
 

@@ -11,21 +11,9 @@
 #include "drift/model_store.h"
 #include "embedding/model/model_builder.h"
 #include "support/temporary_directory.h"
+#include "support/waiting.h"
 
 namespace driftless {
-
-// Returns false if the condition is still false after the timeout.
-[[nodiscard]] inline bool wait_until(const std::function<bool()>& condition,
-                                     Duration timeout = std::chrono::seconds(60)) {
-  const TimePoint deadline = Clock::now() + timeout;
-  while (!condition()) {
-    if (Clock::now() > deadline) {
-      return false;
-    }
-    std::this_thread::sleep_for(std::chrono::milliseconds(2));
-  }
-  return true;
-}
 
 inline proto::SpaceSettings make_settings(const ModelBundle& active) {
   proto::SpaceSettings settings;
