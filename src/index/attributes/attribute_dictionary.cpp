@@ -33,28 +33,90 @@ uint32_t read_varint(const char*& bytes) {
   }
 }
 
-// One attribute of a block. Most attributes have one posting, which takes no byte.
+// Up to this many bytes are copied without a call, so the arrays are padded by as many.
+constexpr size_t kShortCopyBytes = 16;
+
+// Returns the end of the copy. It may read and write kShortCopyBytes.
+char* copy_padded_bytes(std::string_view bytes, char* output) {
+  if (bytes.size() <= kShortCopyBytes) [[likely]] {
+    std::memcpy(output, bytes.data(), kShortCopyBytes);
+  } else {
+    std::memcpy(output, bytes.data(), bytes.size());
+  }
+  return output + bytes.size();
+}
+
+// One attribute of a block: bytes of its predecessor, its own bytes, and maybe the suffix of its field.
+// It begins with a byte that has two flags and both lengths. A long length follows as a varint, and so does a
+// posting count other than one.
 struct Entry {
+  static constexpr size_t kLengthBits = 3;
+  static constexpr size_t kLongLength = (1 << kLengthBits) - 1;
+  static constexpr uint8_t kSuffixFlag = 1 << 6;
+  static constexpr uint8_t kCountFlag = 1 << 7;
+
   void append_to(std::string& bytes) const {
-    append_varint(bytes, shared_length);
-    append_varint(bytes, 2 * suffix.size() + (posting_count == 1 ? 0 : 1));
+    bytes += static_cast<char>(std::min(shared_length, kLongLength) |
+                               std::min(own_bytes.size(), kLongLength) << kLengthBits |
+                               (suffix.empty() ? 0 : kSuffixFlag) | (posting_count == 1 ? 0 : kCountFlag));
+    for (const size_t length : {shared_length, own_bytes.size()}) {
+      if (length >= kLongLength) {
+        append_varint(bytes, length);
+      }
+    }
     if (posting_count != 1) {
       append_varint(bytes, posting_count);
     }
-    bytes += suffix;
+    bytes += own_bytes;
   }
 
-  static Entry read_from(const char*& bytes) {
-    const uint32_t shared_length = read_varint(bytes);
-    const uint32_t header = read_varint(bytes);
-    const uint32_t posting_count = header % 2 == 0 ? 1 : read_varint(bytes);
-    return {shared_length, posting_count, {std::exchange(bytes, bytes + header / 2), header / 2}};
+  static Entry read_from(const char*& bytes, std::string_view field_suffix) {
+    const auto header = static_cast<uint8_t>(*bytes++);
+    const auto read_length = [&](size_t length) {
+      return length == kLongLength ? read_varint(bytes) : length;
+    };
+    const size_t shared_length = read_length(header & kLongLength);
+    const size_t own_length = read_length(header >> kLengthBits & kLongLength);
+    const uint32_t posting_count = (header & kCountFlag) == 0 ? 1 : read_varint(bytes);
+    return {shared_length,
+            posting_count,
+            {std::exchange(bytes, bytes + own_length), own_length},
+            {field_suffix.data(), (header & kSuffixFlag) == 0 ? 0 : field_suffix.size()}};
+  }
+
+  // Compares the bytes after the shared ones with those of an attribute, and removes those that are equal
+  // from it.
+  bool is_less_than(std::string_view& remainder) const {
+    for (const std::string_view part : {own_bytes, suffix}) {
+      const size_t common_length = count_common_bytes(part, remainder);
+      remainder.remove_prefix(common_length);
+      if (common_length < part.size()) {
+        return !remainder.empty() && std::char_traits<char>::lt(part[common_length], remainder.front());
+      }
+    }
+    return !remainder.empty();
   }
 
   size_t shared_length = 0;  // Of the longest common prefix with the block's previous attribute.
   uint32_t posting_count = 0;
+  std::string_view own_bytes;
   std::string_view suffix;
 };
+
+// Returns a suffix that most of the attributes probably have, such as the encoding of their punctuation.
+std::string_view choose_suffix(std::span<const std::string_view> attributes) {
+  constexpr size_t kSampleCount = 8;
+  if (attributes.size() < kSampleCount) {
+    return {};
+  }
+  const auto samples = attributes.subspan((attributes.size() - kSampleCount) / 2, kSampleCount);
+  std::string_view suffix = samples.front();
+  for (const std::string_view attribute : samples) {
+    const auto mismatch = std::mismatch(suffix.rbegin(), suffix.rend(), attribute.rbegin(), attribute.rend());
+    suffix.remove_prefix(suffix.rend() - mismatch.first);
+  }
+  return suffix;
+}
 
 }  // namespace
 
@@ -77,17 +139,19 @@ size_t count_common_bytes(std::string_view left, std::string_view right) {
 AttributeDictionary::AttributeDictionary(std::span<const FieldInput> fields,
                                          std::span<const std::string_view> attributes,
                                          std::span<const uint32_t> posting_offsets) {
-  const auto add_field = [this](std::string_view name, uint32_t first_ordinal) {
-    fields_.push_back({static_cast<uint32_t>(names_.size()),
-                       static_cast<uint32_t>(names_.size() + name.size()), first_ordinal,
+  const auto add_field = [this](std::string_view name, std::string_view prefix, std::string_view suffix,
+                                uint32_t first_ordinal) {
+    const auto append_name = [this](std::string_view bytes) {
+      return static_cast<uint32_t>(names_.append(bytes).size() - bytes.size());
+    };
+    fields_.push_back({append_name(name), append_name(prefix), append_name(suffix), first_ordinal,
                        static_cast<uint32_t>(blocks_.size())});
-    names_ += name;
   };
   fields_.reserve(fields.size() + 1);
   for (const auto& [name, ordinals] : fields) {
-    add_field(name, ordinals.begin);
     const size_t prefix_length = count_common_bytes(attributes[ordinals.begin], attributes[ordinals.end - 1]);
-    names_ += attributes[ordinals.begin].substr(0, prefix_length);
+    const std::string_view suffix = choose_suffix(attributes.subspan(ordinals.begin, ordinals.get_size()));
+    add_field(name, attributes[ordinals.begin].substr(0, prefix_length), suffix, ordinals.begin);
     std::string_view previous_attribute;
     for (uint32_t ordinal = ordinals.begin; ordinal < ordinals.end; ++ordinal) {
       const std::string_view attribute = attributes[ordinal].substr(prefix_length);
@@ -98,13 +162,17 @@ AttributeDictionary::AttributeDictionary(std::span<const FieldInput> fields,
       }
       const size_t shared_length =
           count_common_bytes(std::exchange(previous_attribute, attribute), attribute);
+      const std::string_view remainder = attribute.substr(shared_length);
+      const size_t own_length = remainder.size() - (remainder.ends_with(suffix) ? suffix.size() : 0);
       Entry{shared_length, posting_offsets[ordinal + 1] - posting_offsets[ordinal],
-            attribute.substr(shared_length)}
+            remainder.substr(0, own_length), remainder.substr(own_length)}
           .append_to(entries_);
     }
   }
-  add_field("", attributes.size());
+  add_field("", "", "", attributes.size());
   blocks_.push_back({0, static_cast<uint32_t>(entries_.size()), posting_offsets.back()});
+  names_.append(kShortCopyBytes, 0);
+  entries_.append(kShortCopyBytes, 0);
   names_.shrink_to_fit();
   blocks_.shrink_to_fit();
   entries_.shrink_to_fit();
@@ -115,7 +183,11 @@ std::string_view AttributeDictionary::get_field_name(uint32_t field) const {
 }
 
 std::string_view AttributeDictionary::get_prefix(uint32_t field) const {
-  return {&names_[fields_[field].prefix_offset], &names_[fields_[field + 1].name_offset]};
+  return {&names_[fields_[field].prefix_offset], &names_[fields_[field].suffix_offset]};
+}
+
+std::string_view AttributeDictionary::get_suffix(uint32_t field) const {
+  return {&names_[fields_[field].suffix_offset], &names_[fields_[field + 1].name_offset]};
 }
 
 uint32_t AttributeDictionary::find_first_field(std::string_view min_name) const {
@@ -151,15 +223,18 @@ void AttributeDictionary::visit_attributes(
     uint32_t field, OrdinalRange ordinals,
     absl::FunctionRef<void(std::string_view attribute, const AttributeRange& range)> visit) const {
   const std::string_view prefix = get_prefix(field);
+  const std::string_view suffix = get_suffix(field);
   fmt::memory_buffer attribute;
   attribute.append(prefix);
   auto [block, ordinal, posting_offset] = get_block_start(field, find_block(field, ordinals.begin));
   for (const char* bytes = &entries_[blocks_[block].entry_offset]; ordinal < ordinals.end; ++ordinal) {
-    const Entry entry = Entry::read_from(bytes);
-    attribute.resize(prefix.size() + entry.shared_length + entry.suffix.size());
-    std::ranges::copy(entry.suffix, attribute.end() - entry.suffix.size());
+    const Entry entry = Entry::read_from(bytes, suffix);
+    const size_t shared_length = prefix.size() + entry.shared_length;
+    const size_t length = shared_length + entry.own_bytes.size() + entry.suffix.size();
+    attribute.resize(length + kShortCopyBytes);
+    copy_padded_bytes(entry.suffix, copy_padded_bytes(entry.own_bytes, attribute.data() + shared_length));
     if (ordinal >= ordinals.begin) {
-      visit({attribute.data(), attribute.size()},
+      visit({attribute.data(), length},
             {{ordinal, ordinal + 1}, {posting_offset, posting_offset + entry.posting_count}});
     }
     posting_offset += entry.posting_count;
@@ -177,11 +252,13 @@ AttributeDictionary::Position AttributeDictionary::find_lower_bound(uint32_t fie
                                          blocks_[next_field.first_block].posting_offset};
   }
   attribute.remove_prefix(prefix.size());
+  const std::string_view suffix = get_suffix(field);
   first_block = std::max(first_block, fields_[field].first_block);
   const auto starts_before_attribute = [&, sort_key = compute_sort_key(attribute)](const Block& block) {
     const char* bytes = &entries_[block.entry_offset];
+    std::string_view remainder = attribute;
     return block.sort_key != sort_key ? block.sort_key < sort_key
-                                      : Entry::read_from(bytes).suffix < attribute;
+                                      : Entry::read_from(bytes, suffix).is_less_than(remainder);
   };
   // The end of an interval is usually in the block of its beginning.
   const std::span later_blocks(&blocks_[first_block + 1], &blocks_[next_field.first_block]);
@@ -192,20 +269,13 @@ AttributeDictionary::Position AttributeDictionary::find_lower_bound(uint32_t fie
   Position position = get_block_start(field, first_block);
   const uint32_t end_ordinal = std::min(position.ordinal + kBlockAttributeCount, next_field.first_ordinal);
   const char* bytes = &entries_[blocks_[first_block].entry_offset];
-  // The previous entry is less than attribute, and their first matched_length bytes are equal.
-  for (size_t matched_length = 0; position.ordinal < end_ordinal; ++position.ordinal) {
-    const Entry entry = Entry::read_from(bytes);
-    if (entry.shared_length < matched_length) {
+  // The previous entry is less than attribute, and has its bytes before the remainder.
+  for (std::string_view remainder = attribute; position.ordinal < end_ordinal; ++position.ordinal) {
+    const Entry entry = Entry::read_from(bytes, suffix);
+    const size_t matched_length = attribute.size() - remainder.size();
+    if (entry.shared_length < matched_length ||
+        (entry.shared_length == matched_length && !entry.is_less_than(remainder))) {
       break;
-    }
-    if (entry.shared_length == matched_length) {
-      const size_t common_length = count_common_bytes(entry.suffix, attribute.substr(matched_length));
-      matched_length += common_length;
-      if (matched_length == attribute.size() ||
-          (common_length < entry.suffix.size() &&
-           std::char_traits<char>::lt(attribute[matched_length], entry.suffix[common_length]))) {
-        break;
-      }
     }
     position.posting_offset += entry.posting_count;
   }
@@ -260,6 +330,16 @@ void AttributeDictionary::prefetch_fields() const {
   prefetch_bytes(names_.data(), std::min(kMaxPrefetchedBytes, names_.size()));
 }
 
+void AttributeDictionary::prefetch_entry(uint32_t field, uint32_t ordinal) const {
+  prefetch_block_entries(entries_.data(), &blocks_[find_block(field, ordinal)]);
+}
+
+void AttributeDictionary::prefetch_block_entries(const char* entries, const Block* block) {
+  constexpr size_t kMaxPrefetchedBytes = 384;
+  prefetch_bytes(entries + block->entry_offset,
+                 std::min<size_t>(kMaxPrefetchedBytes, block[1].entry_offset - block->entry_offset));
+}
+
 size_t AttributeDictionary::get_size_bytes() const {
   return std::span(fields_).size_bytes() + names_.size() + std::span(blocks_).size_bytes() + entries_.size();
 }
@@ -275,11 +355,5 @@ AttributeDictionary::BlockSearch::BlockSearch(const AttributeDictionary& diction
       block_count_(dictionary.fields_[field + 1].first_block - dictionary.fields_[field].first_block),
       sort_key_(compute_sort_key(
           attribute.substr(std::min(attribute.size(), dictionary.get_prefix(field).size())))) {}
-
-void AttributeDictionary::BlockSearch::prefetch_entries() const {
-  constexpr size_t kMaxPrefetchedBytes = 384;
-  prefetch_bytes(entries_ + block_->entry_offset,
-                 std::min<size_t>(kMaxPrefetchedBytes, block_[1].entry_offset - block_->entry_offset));
-}
 
 }  // namespace driftless

@@ -36,7 +36,7 @@ inline bool contains_ordinal(std::span<const AttributeRange> ranges, uint32_t or
 }
 
 // Immutable. The attributes are front-coded in blocks, without the prefix that all attributes of their field
-// share.
+// share, and without the suffix that most do.
 class AttributeDictionary {
  public:
   struct FieldInput {
@@ -91,6 +91,8 @@ class AttributeDictionary {
     __builtin_prefetch(block);
     __builtin_prefetch(block + 1);
   }
+  // Reads what prefetch_block() loads.
+  void prefetch_entry(uint32_t field, uint32_t ordinal) const;
 
   size_t get_size_bytes() const;
   uint64_t compute_checksum(uint64_t seed) const;
@@ -101,6 +103,7 @@ class AttributeDictionary {
   struct Field {
     uint32_t name_offset = 0;    // In names_.
     uint32_t prefix_offset = 0;  // In names_: the end of the name, and the start of the attributes' prefix.
+    uint32_t suffix_offset = 0;  // In names_: the end of that prefix.
     uint32_t first_ordinal = 0;
     uint32_t first_block = 0;
   };
@@ -110,10 +113,12 @@ class AttributeDictionary {
     uint32_t posting_offset = 0;
   };
 
+  static void prefetch_block_entries(const char* entries, const Block* block);
   uint32_t find_block(uint32_t field, uint32_t ordinal) const {
     return fields_[field].first_block + (ordinal - fields_[field].first_ordinal) / kBlockAttributeCount;
   }
   std::string_view get_prefix(uint32_t field) const;
+  std::string_view get_suffix(uint32_t field) const;
   uint32_t find_first_field(std::string_view min_name) const;
   Position get_block_start(uint32_t field, uint32_t block) const;
 
@@ -136,7 +141,7 @@ class AttributeDictionary::BlockSearch {
     __builtin_prefetch(&block_[block_count_ / 2]);
     return block_count_ > 1;
   }
-  void prefetch_entries() const;
+  void prefetch_entries() const { prefetch_block_entries(entries_, block_); }
   uint32_t get_posting_offset() const { return block_->posting_offset; }
 
  private:

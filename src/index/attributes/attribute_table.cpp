@@ -151,8 +151,7 @@ void AttributeTable::prefetch_lookups(std::span<const AttributeTable* const> tab
 }
 
 void AttributeTable::prefetch_tests(std::span<const TableRow> rows, const Filter& filter) {
-  // Few rows pass these, and so reach a later one.
-  constexpr size_t kMaxConditionCount = 2;
+  constexpr size_t kMaxConditionCount = 4;
   struct Test {
     const AttributeDictionary* dictionary;
     uint32_t field;
@@ -163,7 +162,7 @@ void AttributeTable::prefetch_tests(std::span<const TableRow> rows, const Filter
     table->dictionary_.prefetch_fields();
     table->run_ordinals_.prefetch_columns();
   }
-  absl::InlinedVector<Test, 32> tests;
+  absl::InlinedVector<Test, 64> tests;
   for (const auto [table, row] : rows) {
     for (const Condition& condition :
          filter.conditions | std::views::take(table->is_damaged() ? 0 : kMaxConditionCount)) {
@@ -178,6 +177,10 @@ void AttributeTable::prefetch_tests(std::span<const TableRow> rows, const Filter
   for (const Test& test : tests) {
     test.reader.visit_ordinals(
         test.run, [&](uint32_t ordinal) { test.dictionary->prefetch_block(test.field, ordinal); });
+  }
+  for (const Test& test : tests) {
+    test.reader.visit_ordinals(
+        test.run, [&](uint32_t ordinal) { test.dictionary->prefetch_entry(test.field, ordinal); });
   }
 }
 

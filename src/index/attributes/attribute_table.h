@@ -17,7 +17,7 @@ using RowAttributes = std::vector<FieldAttributes>;
 // Consecutive passages of a document have equal metadata, whose attributes are extracted and looked up once.
 using RowAttributesPointer = std::shared_ptr<const RowAttributes>;
 
-// Thread-safe. A field name is stored once. A distinct attribute takes 3 bytes plus those in which it differs
+// Thread-safe. A field name is stored once. A distinct attribute takes 2 bytes plus those in which it differs
 // from its predecessor, and each run that has it 2 to 4.
 class AttributeTable {
  public:
