@@ -38,42 +38,37 @@ using TileSet = std::array<uint64_t, kMaxPartitionWordCount>;
   }
 }
 
-void insert_tiles(std::span<const Slot> positions, TileSet& tiles) {
-  for (const size_t position : positions) {
-    tiles[position / kTileRowCount / kWordTileCount] |= uint64_t{1}
-                                                        << position / kTileRowCount % kWordTileCount;
+// Reads only the cache lines of the bitmap that have one of the tiles.
+[[DRIFTLESS_MULTIVERSIONED]] void insert_bitmap(const TileSet& tiles, const LaneMask* __restrict bitmap,
+                                                LaneMask* __restrict lanes) {
+  std::array<uint8_t, kMaxPartitionTileCount / kLineTileCount + 1> lines;
+  size_t line_count = 0;
+  const auto line_tiles = std::bit_cast<std::array<uint8_t, sizeof(TileSet)>>(tiles);
+  for (size_t line = 0; line < line_tiles.size(); ++line) {
+    lines[line_count] = line;
+    line_count += line_tiles[line] != 0 ? 1 : 0;
   }
-}
-
-// Calls visit with each of the tiles. Those of a full word are a loop that the compiler can vectorize.
-template <typename Visitor>
-[[gnu::always_inline]] inline void visit_tiles(const TileSet& tiles, const Visitor& visit) {
-  for (size_t word = 0; word < tiles.size(); ++word) {
-    if (tiles[word] == ~uint64_t{0}) {
-      for (size_t tile = word * kWordTileCount; tile < (word + 1) * kWordTileCount; ++tile) {
-        visit(tile);
-      }
-    } else {
-      visit_bits(tiles[word], [&](size_t bit) { visit(word * kWordTileCount + bit); });
+  for (const size_t line : std::span(lines).first(line_count)) {
+    for (size_t offset = 0; offset < kLineTileCount; ++offset) {
+      lanes[line * kLineTileCount + offset] |= bitmap[line * kLineTileCount + offset];
     }
   }
 }
 
-[[DRIFTLESS_MULTIVERSIONED]] void insert_bitmap(const TileSet& tiles, const LaneMask* __restrict bitmap,
-                                                LaneMask* __restrict lanes) {
-  visit_tiles(tiles, [&](size_t tile) { lanes[tile] |= bitmap[tile]; });
-}
-
+// The loop over a word's tiles has no branch, and is vectorized.
 [[DRIFTLESS_MULTIVERSIONED]] void intersect_mask(const LaneMask* __restrict lanes, BlockMask& mask) {
   const LaneMask initial_lanes = mask.has_lanes ? 0 : ~LaneMask{0};
   for (size_t word = 0; word < mask.tiles.size(); ++word) {
+    if (mask.tiles[word] == 0) {
+      continue;
+    }
     uint64_t tiles = 0;
-    visit_bits(mask.tiles[word], [&](size_t bit) {
+    for (size_t bit = 0; bit < kWordTileCount; ++bit) {
       const size_t tile = word * kWordTileCount + bit;
       mask.lanes[tile] = (mask.lanes[tile] | initial_lanes) & lanes[tile];
-      tiles |= uint64_t{mask.lanes[tile] != 0} << bit;
-    });
-    mask.tiles[word] = tiles;
+      tiles |= kSingleLaneMasks[bit] & -uint64_t{mask.lanes[tile] != 0};
+    }
+    mask.tiles[word] &= tiles;
   }
   mask.has_lanes = true;
 }
@@ -102,12 +97,20 @@ size_t BlockMask::count_tiles() const {
   return count_set_tiles(tiles);
 }
 
-void BlockMask::assign_positions(std::span<const Slot> positions) {
-  tiles = {};
-  lanes = {};
+void BlockMask::retain_positions(std::span<const std::span<const Slot>> lists) {
+  TileSet listed_tiles{};
+  for (const std::span<const Slot> positions : lists) {
+    for (const size_t position : positions) {
+      const size_t tile = position / kTileRowCount;
+      listed_tiles[tile / kWordTileCount] |= uint64_t{1} << tile % kWordTileCount;
+      lanes[tile] = 0;
+    }
+  }
+  for (const std::span<const Slot> positions : lists) {
+    insert_positions(positions, lanes.data());
+  }
+  std::ranges::transform(tiles, listed_tiles, tiles.begin(), std::bit_and());
   has_lanes = true;
-  insert_tiles(positions, tiles);
-  insert_positions(positions, lanes.data());
 }
 
 std::optional<IndexedCondition> FilterIndex::look_up_condition(const Condition& condition) const {
@@ -164,31 +167,36 @@ void FilterIndex::prefetch_condition(const IndexedCondition& condition, size_t b
 }
 
 void FilterIndex::apply_condition(const IndexedCondition& condition, size_t block, BlockMask& mask) const {
-  // A longer list has a position in too many tiles.
-  constexpr size_t kMaxSparsePositionCount = 512;
+  // Up to here, visiting the positions twice is faster than visiting all tiles.
+  constexpr size_t kMaxSparsePositionCount = 200;
   const Block& arrays = blocks_[block];
-  std::array<LaneMask, kMaxPartitionTileCount> lanes;
-  std::fill_n(lanes.begin(), arrays.tile_count, 0);
-  TileSet listed_tiles{};
+  absl::InlinedVector<std::span<const Slot>, 16> lists;
   size_t position_count = 0;
   for (const OrdinalRange range : condition.bins.ranges) {
-    const std::span positions(arrays.positions + find_list_offset(range.begin, block),
-                              arrays.positions + find_list_offset(range.end, block));
+    position_count += lists
+                          .emplace_back(arrays.positions + find_list_offset(range.begin, block),
+                                        arrays.positions + find_list_offset(range.end, block))
+                          .size();
+  }
+  if (position_count <= kMaxSparsePositionCount && !mask.has_lanes && condition.bitmaps.empty() &&
+      !condition.bins.is_negated) {
+    mask.retain_positions(lists);
+    return;
+  }
+  alignas(64) std::array<LaneMask, kMaxPartitionTileCount> lanes;
+  const std::span used_lanes(lanes.data(),
+                             (arrays.tile_count + kWordTileCount - 1) / kWordTileCount * kWordTileCount);
+  std::ranges::fill(used_lanes, 0);
+  for (const std::span<const Slot> positions : lists) {
     insert_positions(positions, lanes.data());
-    position_count += positions.size();
-    if (position_count <= kMaxSparsePositionCount) {
-      insert_tiles(positions, listed_tiles);
-    }
   }
   for (const uint32_t bitmap : condition.bitmaps) {
-    insert_bitmap(mask.tiles, arrays.bitmaps + bitmap * arrays.tile_count, lanes.data());
+    insert_bitmap(mask.tiles, arrays.get_bitmap(bitmap), lanes.data());
   }
   if (condition.bins.is_negated) {
+    std::ranges::transform(used_lanes, lanes.begin(), std::bit_not());
     // A duplicate list may have other rows.
-    visit_tiles(mask.tiles, [&](size_t tile) { lanes[tile] = ~lanes[tile]; });
-    insert_bitmap(mask.tiles, arrays.bitmaps + bitmap_bins_.size() * arrays.tile_count, lanes.data());
-  } else if (condition.bitmaps.empty() && position_count <= kMaxSparsePositionCount) {
-    std::ranges::transform(mask.tiles, listed_tiles, mask.tiles.begin(), std::bit_and());
+    insert_bitmap(mask.tiles, arrays.get_bitmap(bitmap_bins_.size()), lanes.data());
   }
   intersect_mask(lanes.data(), mask);
 }

@@ -15,6 +15,9 @@
 
 namespace driftless {
 
+// A cache line of a bitmap has this many tiles.
+inline constexpr size_t kLineTileCount = 8;
+
 // One condition in one FilterIndex.
 struct IndexedCondition {
   BinSelection bins;
@@ -42,13 +45,13 @@ struct BlockMask {
       tiles[candidate.tile / kWordTileCount] |= uint64_t{1} << candidate.tile % kWordTileCount;
     }
   }
-  // Makes the mask these positions.
-  void assign_positions(std::span<const Slot> positions);
+  // Keeps only the positions in the lists. Requires !has_lanes.
+  void retain_positions(std::span<const std::span<const Slot>> lists);
 
   std::array<uint64_t, kMaxPartitionWordCount> tiles;
-  bool has_lanes;                                      // Otherwise, all positions of the tiles remain.
-  size_t applied_count;                                // Of the search's conditions.
-  std::array<LaneMask, kMaxPartitionTileCount> lanes;  // Valid only for the tiles.
+  bool has_lanes;        // Otherwise, all positions of the tiles remain.
+  size_t applied_count;  // Of the search's conditions.
+  alignas(64) std::array<LaneMask, kMaxPartitionTileCount> lanes;  // Valid only for the tiles.
 };
 
 // Immutable once built, except for is_damaged().
@@ -81,7 +84,15 @@ class FilterIndex {
 
   // The arrays lie within `bytes`, which the layout owns.
   struct Block {
-    // Each has tile_count words. After those of bitmap_bins_ follows one of the duplicate lists' slots.
+    // A bitmap fills whole cache lines.
+    static size_t count_bitmap_words(size_t tile_count) {
+      return (tile_count + kLineTileCount - 1) / kLineTileCount * kLineTileCount;
+    }
+    const LaneMask* get_bitmap(size_t index) const {
+      return bitmaps + index * count_bitmap_words(tile_count);
+    }
+
+    // After those of bitmap_bins_ follows one of the duplicate lists' slots.
     const LaneMask* bitmaps = nullptr;
     // For each bin, a zero bit for each of its positions, and then a one.
     const uint64_t* list_lengths = nullptr;

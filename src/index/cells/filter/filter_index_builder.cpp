@@ -169,7 +169,8 @@ void FilterIndexBuilder::build_block(size_t block) {
   }
   std::exclusive_scan(offsets.begin(), offsets.end(), offsets.begin(), 0U);
 
-  const size_t bitmap_word_count = (index_.bitmap_bins_.size() + 1) * rows.tile_count;
+  const size_t bitmap_stride = FilterIndex::Block::count_bitmap_words(rows.tile_count);
+  const size_t bitmap_word_count = (index_.bitmap_bins_.size() + 1) * bitmap_stride;
   const size_t length_word_count = (offsets.back() + bin_count) / 64 + 1;
   const std::span<std::byte> bytes = layout_.storage.allocate(
       sizeof(uint64_t) * (bitmap_word_count + length_word_count) + sizeof(Slot) * offsets.back(),
@@ -187,7 +188,7 @@ void FilterIndexBuilder::build_block(size_t block) {
         offsets[std::min(bin_count, group * FilterIndex::kGroupBinCount)];
   }
   for (size_t bitmap = 0; bitmap < index_.bitmap_bins_.size(); ++bitmap) {
-    offsets[index_.bitmap_bins_[bitmap].bin] = bitmap * rows.tile_count;
+    offsets[index_.bitmap_bins_[bitmap].bin] = bitmap * bitmap_stride;
   }
   for (const uint64_t posting : postings) {
     if (const size_t bin = posting >> kPositionBits; has_bitmap_[bin]) {
@@ -197,7 +198,7 @@ void FilterIndexBuilder::build_block(size_t block) {
     }
   }
   for (const auto& [entries, slot] : rows.duplicate_lists) {
-    set_bit(list_lengths - rows.tile_count, slot);
+    set_bit(list_lengths - bitmap_stride, slot);
   }
   index_.blocks_[block] = {bitmaps, list_lengths, positions, rows.tile_count, bytes, hash_elements(bytes, 0)};
 }

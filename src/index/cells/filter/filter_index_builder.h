@@ -22,7 +22,7 @@ class FilterIndexBuilder {
 
   void choose_bins();
   BlockRows list_block_rows(size_t block) const;
-  // Returns a bin above a position in each element, ordered by position.
+  // Returns a bin above a position in each element.
   std::vector<uint64_t> list_postings(const BlockRows& rows) const;
   void build_block(size_t block);
 

@@ -9,12 +9,12 @@ namespace {
 constexpr double kConditionNs = 80;
 constexpr double kRangeNs = 40;
 constexpr double kListedPositionNs = 0.7;
-constexpr double kMaskTileNs = 0.8;
+constexpr double kMaskTileNs = 0.2;
 constexpr double kBitmapLineNs = 6;
-constexpr double kTilesPerLine = 8;
 
 // What a tile, and its rows, cost a search from stage 1 and from stage 3 on, and a row from stage 4 on.
-constexpr double kUnboundedTileNs = 4;
+constexpr double kUnboundedTileNs = 2;
+constexpr double kPrefetchTileNs = 4;
 constexpr double kSeedTileRowsNs = 40;
 constexpr double kSelectedTileNs = 50;
 constexpr double kSelectedTileRowsNs = 30;
@@ -40,9 +40,8 @@ double estimate_condition_ns(const IndexedCondition& condition, size_t block_til
   const size_t bitmap_count = condition.bitmaps.size() + (condition.bins.is_negated ? 1 : 0);
   const double position_count = condition.listed_share * block_tiles * kTileRowCount;
   return kConditionNs + kRangeNs * static_cast<double>(condition.bins.ranges.size()) +
-         kListedPositionNs * position_count +
-         kMaskTileNs * (bitmap_count == 0 ? std::min(tiles, position_count) : tiles) +
-         kBitmapLineNs * static_cast<double>(bitmap_count) * std::min(tiles, block_tiles / kTilesPerLine);
+         kListedPositionNs * position_count + kMaskTileNs * block_tiles +
+         kBitmapLineNs * static_cast<double>(bitmap_count) * std::min(tiles, block_tiles / kLineTileCount);
 }
 
 // Calls visit with each sequence of elements that have one key.
@@ -116,6 +115,7 @@ void FilterPlan::look_up_next_condition(WorkCost& cost) {
     for (double share = 1; PlannedCondition & planned : layout.conditions) {
       planned.kept_row_share = share *= planned.condition.kept_share;
       planned.kept_tile_share = 1 - std::pow(1 - share, kTileRowCount);
+      planned.kept_group_share = 1 - std::pow(1 - planned.kept_tile_share, kGroupTileCount);
     }
     duplicate_masks_.clear();
   }
@@ -168,12 +168,14 @@ size_t FilterPlan::choose_condition_count(const LayoutPlan& layout, size_t block
     cost_ns +=
         estimate_condition_ns(layout.conditions[count - 1].condition, layout.index->get_tile_count(block),
                               static_cast<size_t>(tile_share * static_cast<double>(tile_count)));
-    tile_share = get_share(count, &PlannedCondition::kept_tile_share) /
-                 get_share(applied_count, &PlannedCondition::kept_tile_share);
-    const double row_share = get_share(count, &PlannedCondition::kept_row_share) /
-                             get_share(applied_count, &PlannedCondition::kept_row_share);
-    if (const double gain_ns =
-            savings.tile_ns * (1 - tile_share) + savings.row_ns * (1 - row_share) - cost_ns;
+    const auto get_kept_share = [&](double PlannedCondition::*share) {
+      return get_share(count, share) / get_share(applied_count, share);
+    };
+    tile_share = get_kept_share(&PlannedCondition::kept_tile_share);
+    if (const double gain_ns = savings.group_ns * (1 - get_kept_share(&PlannedCondition::kept_group_share)) +
+                               savings.tile_ns * (1 - tile_share) +
+                               savings.row_ns * (1 - get_kept_share(&PlannedCondition::kept_row_share)) -
+                               cost_ns;
         gain_ns > best_gain_ns) {
       best_gain_ns = gain_ns;
       best_count = count;
@@ -201,7 +203,7 @@ void FilterPlan::prefetch_partitions(std::span<const PartitionScan> scans) const
     const LayoutPlan& layout = layouts_[scan.layout_index];
     const double tile_count = scan.partition->tile_count;
     const size_t count = choose_condition_count(layout, scan.partition_index, 0, scan.partition->tile_count,
-                                                {kUnboundedTileNs * tile_count, 0});
+                                                {.tile_ns = kPrefetchTileNs * tile_count});
     for (const PlannedCondition& planned : std::span(layout.conditions).first(count)) {
       layout.index->prefetch_condition(planned.condition, scan.partition_index);
     }
@@ -213,18 +215,19 @@ void FilterPlan::restrict_partitions(std::span<const PartitionScan> scans, bool 
   for (size_t index = 0; const PartitionScan& scan : scans) {
     const LayoutPlan& layout = layouts_[scan.layout_index];
     BlockMask& mask = workspace.partitions[index++].mask;
+    mask.reset_tiles(scan.partition->tile_count);
     if (slot_filter_) {
       const std::span<const Slot> slots = slot_filter_->get_slots(scan.layout_index, scan.partition_index);
       cost += round_cost(kConditionNs + kListedPositionNs * static_cast<double>(slots.size()));
-      mask.assign_positions(slots);
+      mask.retain_positions({&slots, 1});
       mask.applied_count = layout.conditions.size();
       continue;
     }
     const double tile_count = scan.partition->tile_count;
-    mask.reset_tiles(scan.partition->tile_count);
     restrict_block(layout, scan.partition_index,
-                   {kUnboundedTileNs * tile_count, (is_seeding ? kSeedTileRowsNs : 0) * tile_count}, mask,
-                   cost);
+                   {.group_ns = kUnboundedTileNs * tile_count,
+                    .row_ns = (is_seeding ? kSeedTileRowsNs : 0) * tile_count},
+                   mask, cost);
   }
 }
 
@@ -239,9 +242,10 @@ void FilterPlan::restrict_tiles(std::span<const PartitionScan> scans, CellWorksp
                  if (mask.applied_count < layout.conditions.size()) {
                    mask.assign_tiles(tiles);
                    const auto tile_count = static_cast<double>(tiles.size());
-                   restrict_block(layout, scan.partition_index,
-                                  {kSelectedTileNs * tile_count, kSelectedTileRowsNs * tile_count}, mask,
-                                  cost);
+                   restrict_block(
+                       layout, scan.partition_index,
+                       {.tile_ns = kSelectedTileNs * tile_count, .row_ns = kSelectedTileRowsNs * tile_count},
+                       mask, cost);
                  }
                  for (const TileCandidate tile : tiles) {
                    workspace.tiles[kept_count] = tile;
@@ -265,7 +269,7 @@ void FilterPlan::restrict_rows(std::span<const PartitionScan> scans, CellWorkspa
       row_count += std::popcount(tile.lanes);
     }
     mask.assign_tiles(tiles);
-    if (restrict_block(layout, scan.partition_index, {0, kSelectedRowNs * row_count}, mask, cost)) {
+    if (restrict_block(layout, scan.partition_index, {.row_ns = kSelectedRowNs * row_count}, mask, cost)) {
       for (RowCandidates& tile : tiles) {
         tile.lanes &= mask.get_lanes(tile.tile);
       }
@@ -291,7 +295,7 @@ size_t FilterPlan::count_rejected_duplicates(const PartitionScan& scan, std::spa
     // Tests end once a list has given k hits.
     const double test_count =
         std::min(static_cast<double>(rows.size()), search_.query.k / layout.conditions.back().kept_row_share);
-    restrict_block(layout, block, {0, kTestedRowNs * test_count}, *mask, cost);
+    restrict_block(layout, block, {.row_ns = kTestedRowNs * test_count}, *mask, cost);
   }
   const size_t begin = first_position % FilterIndex::kBlockPositionCount;
   const size_t end = std::min(FilterIndex::kBlockPositionCount, begin + rows.size());

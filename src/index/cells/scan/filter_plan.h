@@ -52,6 +52,7 @@ class FilterPlan {
     IndexedCondition condition;
     double kept_row_share = 1;
     double kept_tile_share = 1;
+    double kept_group_share = 1;
   };
   struct LayoutPlan {
     const FilterIndex* index;
@@ -60,8 +61,9 @@ class FilterPlan {
   };
   // The time that a search saves if all remaining positions of a block are removed.
   struct Savings {
-    double tile_ns;  // Needs the removal of whole tiles.
-    double row_ns;
+    double group_ns = 0;  // Needs the removal of whole groups of tiles.
+    double tile_ns = 0;   // Needs that of whole tiles.
+    double row_ns = 0;
   };
 
   void look_up_next_condition(WorkCost& cost);
