@@ -33,6 +33,10 @@ class CellCorpus {
     std::mt19937_64 random(distribution_ == CellDistribution::kFewDistinct ? random_() % 40 : random_());
     const CellAxes& axes = *scorer_->find_cell_axes();
     CellPassage passage{static_cast<uint8_t>(random() % axes.cell_count), generate_coordinates(random)};
+    // The rows of cell 1 use only eight axes, and so do nearly all of cell 2.
+    if (passage.cell == 1 || (passage.cell == 2 && random() % 200 != 0)) {
+      std::fill(passage.coordinates.begin() + 8, passage.coordinates.end(), 0);
+    }
     std::set<TermKey> keys;
     for (size_t count = random() % 40; count > 0; --count) {
       keys.insert(generate_key(random));

@@ -20,7 +20,6 @@ namespace driftless {
 // A query with its coordinates in every cell.
 struct ProjectedQuery {
   CellQuery query;  // With its terms ordered by falling weight.
-  uint32_t axis_count = 0;
   std::array<CellCoordinates, kMaxCellCount> coordinates;
   std::array<int32_t, kMaxCellCount> coordinate_sums;
   std::array<float, kMaxCellCount> norms;
@@ -61,7 +60,8 @@ struct RowCandidates {
   const int8_t* coordinates;
   const PartitionScan* scan;
   uint32_t first_element;
-  uint16_t cell;
+  uint8_t cell;
+  uint8_t axis_count;
   uint16_t tile;
   int32_t center_score;
 };
@@ -79,9 +79,10 @@ struct CellWorkspace;
 struct CellKernels {
   // Completes projected from its query, whose code has no component -128.
   void (*project_query)(const CellAxes& axes, ProjectedQuery& projected);
-  // Runs stages 1 and 2 on up to kMaxBatchSize partitions, and sets the workspace's tiles.
+  // Runs stages 1 and 2 on up to kMaxBatchSize partitions, and sets the workspace's tiles. With a
+  // best_tile_count, it may omit those that are not among that many with the best centers and terms.
   void (*select_tiles)(std::span<const PartitionScan> scans, const ProjectedQuery& query, int32_t min_score,
-                       CellWorkspace& workspace);
+                       std::optional<size_t> best_tile_count, CellWorkspace& workspace);
   // Runs stage 3 on some of those tiles, which are ordered by their batch_index, and appends to rows.
   void (*select_rows)(std::span<const TileCandidate> tiles, const ProjectedQuery& query, int32_t min_score,
                       CellWorkspace& workspace, std::vector<RowCandidates>& rows);
@@ -102,6 +103,9 @@ struct CellWorkspace {
   // Stage 3 takes this many tiles at a time, so that its lists stay in the cache.
   static constexpr size_t kChunkTileCount = 255;
   static constexpr size_t kMaxQuadCount = 1024;
+  // Each cell may begin within a group. A list also has room for an element that is written and not kept.
+  static constexpr size_t kMaxGroupCount =
+      kMaxBatchSize * (kMaxPartitionTileCount / kGroupTileCount + kMaxCellCount) + 1;
 
   // The query's postings in one partition.
   struct BatchPartition {
@@ -119,6 +123,10 @@ struct CellWorkspace {
     uint16_t batch_index;
     uint16_t first_tile;
     uint16_t lanes;
+  };
+  struct alignas(64) GroupScores {
+    std::array<int32_t, kGroupTileCount> center_scores;
+    std::array<float, kGroupTileCount> query_cosines;
   };
   // A tile of a chunk.
   struct TileState {
@@ -151,9 +159,8 @@ struct CellWorkspace {
 
   const CellKernels& kernels;
   std::array<BatchPartition, kMaxBatchSize> partitions;
-  // Each cell may begin within a group. A list also has room for an element that is written and not kept.
-  std::array<GroupCandidate, kMaxBatchSize*(kMaxPartitionTileCount / kGroupTileCount + kMaxCellCount) + 1>
-      groups;
+  std::array<GroupCandidate, kMaxGroupCount> groups;
+  std::array<GroupScores, kMaxGroupCount> group_scores;
   size_t group_count = 0;
   std::array<TileCandidate, kMaxBatchSize * kMaxPartitionTileCount> tiles;
   size_t tile_count = 0;

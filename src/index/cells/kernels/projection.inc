@@ -31,7 +31,6 @@ template <size_t kCount>
   CellCoordinates axis_mask{};
   std::fill_n(axis_mask.begin(), axes.axis_count, -1);
   std::fill_n(&values[total_count], kMaxAxisCount, 0);
-  projected.axis_count = axes.axis_count;
   for (size_t cell = 0; cell < axes.cell_count; ++cell) {
     CellCoordinates coordinates;
     int32_t sum = 0;

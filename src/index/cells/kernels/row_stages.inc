@@ -148,8 +148,9 @@
       const PartitionScan& scan = *workspace.partitions[tile.batch_index].scan;
       const uint32_t element = tile.range->get_element(tile.tile * kTileRowCount);
       rows.push_back({workspace.tile_states[live.chunk_index].weights, live.lanes,
-                      scan.partition->coordinates + size_t{element} * query.axis_count, &scan, element,
-                      static_cast<uint16_t>(tile.range->cell), tile.tile, tile.center_score});
+                      scan.partition->locate_coordinates(*tile.range, tile.tile * kTileRowCount), &scan, element,
+                      static_cast<uint8_t>(tile.range->cell), static_cast<uint8_t>(tile.range->axis_count),
+                      tile.tile, tile.center_score});
     }
   }
 }
@@ -159,28 +160,28 @@
                                        int32_t min_score, size_t max_quad_count, CellWorkspace& workspace,
                                        std::vector<SlotMatch>& matches) {
   constexpr size_t kPrefetchDistance = 32;
-  const size_t axis_count = query.axis_count;
   size_t tile_count = 0;
   size_t count = 0;
   for (; tile_count < rows.size() && count < max_quad_count; ++tile_count) {
     for (LaneMask quads = get_first_quad_lanes(rows[tile_count].lanes); quads != 0; quads &= quads - 1) {
       const size_t lane = std::countr_zero(quads);
-      workspace.quads[count++] = {rows[tile_count].coordinates + lane * axis_count,
+      workspace.quads[count++] = {rows[tile_count].coordinates + lane * rows[tile_count].axis_count,
                                   static_cast<uint32_t>(tile_count), static_cast<uint32_t>(lane)};
     }
   }
   workspace.quad_count = count;
   for (size_t index = 0; index < count + kPrefetchDistance; ++index) {
     if (index < count) {
-      __builtin_prefetch(workspace.quads[index].coordinates);
-      __builtin_prefetch(workspace.quads[index].coordinates + kQuadRowCount * axis_count - 1);
+      const CellWorkspace::QuadCandidate& quad = workspace.quads[index];
+      __builtin_prefetch(quad.coordinates);
+      __builtin_prefetch(quad.coordinates + kQuadRowCount * rows[quad.tile_index].axis_count - 1);
     }
     if (index < kPrefetchDistance) {
       continue;
     }
     const auto [coordinates, tile_index, lane] = workspace.quads[index - kPrefetchDistance];
     const RowCandidates& tile = rows[tile_index];
-    const QuadInts scores = multiply_quad(coordinates, query.coordinates[tile.cell], axis_count) +
+    const QuadInts scores = multiply_quad(coordinates, query.coordinates[tile.cell], tile.axis_count) +
                             load_widened_quad(&tile.weights[lane]) * kTermWeightUnit;
     for (uint32_t found = compare_at_least(scores, QuadInts{} + min_score) & tile.lanes >> lane; found != 0;
          found &= found - 1) {

@@ -4,6 +4,7 @@
 
 using BatchPartition = CellWorkspace::BatchPartition;
 using GroupCandidate = CellWorkspace::GroupCandidate;
+using GroupScores = CellWorkspace::GroupScores;
 using LiveTile = CellWorkspace::LiveTile;
 using TilePosting = CellWorkspace::TilePosting;
 

@@ -167,16 +167,14 @@ using CellWeights = std::array<uint8_t, kMaxCellCount>;
 
 // Stage 2. The bound grows with the query's cosine, so kCosineSlack covers the rounding of the center's norm
 // and of the arithmetic.
-[[DRIFTLESS_KERNEL]] void bound_tiles(const GroupCandidate& group, const ProjectedQuery& query,
-                                      int32_t min_score, CellWorkspace& workspace) {
+// Returns the lanes of the tiles that pass. No branch depends on them, so that several groups overlap.
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline uint16_t bound_tiles(const GroupCandidate& group,
+    const BatchPartition& batch, const ProjectedQuery& query, int32_t min_score, GroupScores& scores) {
   constexpr float kCosineSlack = 1e-4F;
-  const BatchPartition& batch = workspace.partitions[group.batch_index];
   const size_t cell = group.range->cell;
   const float inverse_norm = 1 / (std::max(1.0F, query.norms[cell]) * TileCone::kInverseNormScale);
   const auto max_score = static_cast<float>(bound_cell_score(query, *batch.scan->partition, cell));
   const std::array<Ints, kPartCount> products = multiply_group(group.group + 1, query, cell);
-  std::array<int32_t, kGroupTileCount> center_scores;
-  std::array<float, kGroupTileCount> center_cosines;
   uint32_t lanes = 0;
 #pragma GCC unroll 4
   for (size_t part = 0; part < kPartCount; ++part) {
@@ -190,27 +188,91 @@ using CellWeights = std::array<uint8_t, kMaxCellCount>;
     lanes |= compare_at_least(bound_cone_scores(query_cosines, row_cosines, max_score) + term_scores,
                               Ints{} + min_score)
              << part * kWidth;
-    store(products[part], center_scores.data(), part);
-    store(query_cosines, center_cosines.data(), part);
+    store(products[part], &scores.center_scores, part);
+    store(query_cosines, &scores.query_cosines, part);
   }
-  size_t count = workspace.tile_count;
-  for (lanes &= group.lanes; lanes != 0; lanes &= lanes - 1) {
-    const size_t lane = std::countr_zero(lanes);
-    __builtin_prefetch(&batch.scan->partition->quad_cosines[group.first_tile + lane]);
-    workspace.tiles[count++] = {group.range,
-                                group.batch_index,
-                                static_cast<uint16_t>(group.first_tile + lane),
-                                center_cosines[lane],
-                                center_scores[lane],
-                                batch.tile_weights[group.first_tile + lane] * kTermWeightUnit};
+  return lanes & group.lanes;
+}
+
+// Moves the groups with a tile that passes stage 2 to the front, and returns their count.
+[[DRIFTLESS_KERNEL, gnu::noinline]] size_t bound_groups(const ProjectedQuery& query, int32_t min_score,
+                                                        CellWorkspace& workspace) {
+  constexpr size_t kPrefetchDistance = 20;
+  const size_t group_count = workspace.group_count;
+  size_t count = 0;
+  for (size_t index = 0; index < group_count + kPrefetchDistance; ++index) {
+    if (index < group_count) {
+      prefetch_lines(workspace.groups[index].group, 1 + query.line_counts[workspace.groups[index].range->cell]);
+    }
+    if (index >= kPrefetchDistance) {
+      GroupCandidate group = workspace.groups[index - kPrefetchDistance];
+      group.lanes = bound_tiles(group, workspace.partitions[group.batch_index], query, min_score,
+                                workspace.group_scores[count]);
+      workspace.groups[count] = group;
+      count += group.lanes != 0 ? 1 : 0;
+    }
+  }
+  return count;
+}
+
+// Returns the scores of the centers and terms of some tiles of a group, and INT32_MIN for other lanes.
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline Ints estimate_tile_scores(size_t index, size_t part,
+                                                                          const CellWorkspace& workspace) {
+  static constexpr std::array<int32_t, kGroupTileCount> kLanes = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
+  const GroupCandidate& group = workspace.groups[index];
+  const uint8_t* weights = &workspace.partitions[group.batch_index].tile_weights[group.first_tile];
+  const Ints scores = load<Ints>(&workspace.group_scores[index].center_scores, part) +
+                      load_widened(weights + part * kWidth) * kTermWeightUnit;
+  return ((Ints{} + group.lanes) >> load<Ints>(&kLanes, part) & 1) != 0 ? scores : Ints{} + INT32_MIN;
+}
+
+// Keeps the best tile_count tiles of the groups by that estimate, and a few times as many others. It divides
+// them into at least tile_count sets, and drops those below the best of every set.
+[[DRIFTLESS_KERNEL, gnu::noinline]] void retain_best_tiles(size_t group_count, size_t tile_count,
+                                                           CellWorkspace& workspace) {
+  const size_t stride = tile_count / kGroupTileCount + 1;
+  int32_t min_score = INT32_MAX;
+  for (size_t first_index = 0; first_index < std::min(stride, group_count + 1); ++first_index) {
+    for (size_t part = 0; part < kPartCount; ++part) {
+      Ints max_scores = Ints{} + INT32_MIN;
+      for (size_t index = first_index; index < group_count; index += stride) {
+        max_scores = select_maximum(max_scores, estimate_tile_scores(index, part, workspace));
+      }
+      for (size_t lane = 0; lane < kWidth; ++lane) {
+        min_score = std::min(min_score, int32_t{max_scores[lane]});
+      }
+    }
+  }
+  for (size_t index = 0; index < group_count; ++index) {
+    uint32_t lanes = 0;
+    for (size_t part = 0; part < kPartCount; ++part) {
+      lanes |= compare_at_least(estimate_tile_scores(index, part, workspace), Ints{} + min_score) << part * kWidth;
+    }
+    workspace.groups[index].lanes &= lanes;
+  }
+}
+
+[[DRIFTLESS_KERNEL, gnu::noinline]] void list_tiles(size_t group_count, CellWorkspace& workspace) {
+  size_t count = 0;
+  for (size_t index = 0; index < group_count; ++index) {
+    const GroupCandidate group = workspace.groups[index];
+    const GroupScores& scores = workspace.group_scores[index];
+    const BatchPartition& batch = workspace.partitions[group.batch_index];
+    const QuadCosines* const quad_cosines = batch.scan->partition->quad_cosines;
+    for (uint32_t lanes = group.lanes; lanes != 0; lanes &= lanes - 1) {
+      const size_t lane = std::countr_zero(lanes);
+      const auto tile = static_cast<uint16_t>(group.first_tile + lane);
+      __builtin_prefetch(&quad_cosines[tile]);
+      workspace.tiles[count++] = {group.range, group.batch_index, tile, scores.query_cosines[lane],
+                                  scores.center_scores[lane], batch.tile_weights[tile] * kTermWeightUnit};
+    }
   }
   workspace.tile_count = count;
 }
 
 [[DRIFTLESS_KERNEL]] void select_tiles(std::span<const PartitionScan> scans, const ProjectedQuery& query,
-                                       int32_t min_score, CellWorkspace& workspace) {
-  constexpr size_t kPrefetchDistance = 20;
-  workspace.group_count = workspace.tile_count = 0;
+                                       int32_t min_score, std::optional<size_t> best_tile_count, CellWorkspace& workspace) {
+  workspace.group_count = 0;
   std::optional<CellWeights> cell_weights;
   for (size_t index = 0; index < scans.size(); ++index) {
     const PartitionScan& scan = scans[index];
@@ -228,13 +290,9 @@ using CellWeights = std::array<uint8_t, kMaxCellCount>;
     }
     select_mixed_groups(index, words, *cell_weights, workspace);
   }
-  for (size_t index = 0; index < workspace.group_count + kPrefetchDistance; ++index) {
-    if (index < workspace.group_count) {
-      prefetch_lines(workspace.groups[index].group,
-                     1 + query.line_counts[workspace.groups[index].range->cell]);
-    }
-    if (index >= kPrefetchDistance) {
-      bound_tiles(workspace.groups[index - kPrefetchDistance], query, min_score, workspace);
-    }
+  const size_t group_count = bound_groups(query, min_score, workspace);
+  if (best_tile_count) {
+    retain_best_tiles(group_count, *best_tile_count, workspace);
   }
+  list_tiles(group_count, workspace);
 }

@@ -11,6 +11,10 @@
 [[DRIFTLESS_KERNEL, gnu::always_inline]] inline QuadInts multiply_quad(const int8_t* stored,
                                                                        const CellCoordinates& query,
                                                                        size_t axis_count) {
+  if (axis_count == kShortAxisCount) {
+    const __m256i products = multiply_bytes(load<__m256i>(stored), _mm256_set1_epi64x(load<int64_t>(&query)));
+    return QuadInts(_mm_hadd_epi32(_mm256_castsi256_si128(products), _mm256_extracti128_si256(products, 1)));
+  }
   if (axis_count == sizeof(__m128i)) {
     const __m256i twice = _mm256_broadcastsi128_si256(load<__m128i>(&query));
     const __m256i pairs = _mm256_hadd_epi32(multiply_bytes(load<__m256i>(stored), twice),

@@ -44,7 +44,7 @@ bool CellLayout::holds_passage(LayoutEntry row, const CellPassage& passage, Vect
   const uint32_t element = range->get_element(location.slot);
   const std::span<const LayoutEntry> rows = partition.get_rows(element);
   if (partition.fingerprints[element] != fingerprint ||
-      partition.get_coordinates(element) != passage.coordinates ||
+      partition.get_coordinates(*range, location.slot) != passage.coordinates ||
       std::ranges::find(rows, row) == rows.end()) {
     return false;
   }

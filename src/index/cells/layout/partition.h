@@ -16,6 +16,8 @@ namespace driftless {
 // Four consecutive rows are a quad. With 16 axes, its coordinates fill a cache line.
 inline constexpr size_t kQuadRowCount = 4;
 inline constexpr size_t kTileQuadCount = kTileRowCount / kQuadRowCount;
+// Most cells of a fitted model use only this many of their axes.
+inline constexpr size_t kShortAxisCount = 8;
 // A group of tiles is a cache line of their cones, and then their centers as the dot product instructions
 // read them, with one line for every four axes.
 inline constexpr size_t kGroupTileCount = 16;
@@ -59,6 +61,8 @@ struct CellRange {
   uint32_t first_tile;
   uint32_t first_element;
   uint32_t slot_count;
+  uint32_t coordinate_offset = 0;  // In the partition's coordinates.
+  uint32_t axis_count = 0;         // kShortAxisCount if the other coordinates of all its rows are zero.
 };
 
 struct TileCell {
@@ -76,9 +80,12 @@ struct Partition {
   const CacheLine* get_group(size_t group) const {
     return groups + group * (axis_count / kLineAxisCount + 1);
   }
-  CellCoordinates get_coordinates(uint32_t element) const {
+  const int8_t* locate_coordinates(const CellRange& range, uint32_t slot) const {
+    return coordinates + range.coordinate_offset + size_t{slot - range.get_first_slot()} * range.axis_count;
+  }
+  CellCoordinates get_coordinates(const CellRange& range, uint32_t slot) const {
     CellCoordinates values{};
-    std::copy_n(coordinates + size_t{element} * axis_count, axis_count, values.begin());
+    std::copy_n(locate_coordinates(range, slot), range.axis_count, values.begin());
     return values;
   }
   // Returns the rows of a slot, ordered by ID.
@@ -101,8 +108,8 @@ struct Partition {
   const CacheLine* groups = nullptr;
   const TileCell* tile_cells = nullptr;       // By tile, and padded with zeros to whole words.
   const QuadCosines* quad_cosines = nullptr;  // By tile.
-  const int8_t* coordinates = nullptr;        // By element, like entries.
-  const LayoutEntry* entries = nullptr;
+  const int8_t* coordinates = nullptr;        // By range and slot.
+  const LayoutEntry* entries = nullptr;       // By element.
   uint32_t axis_count = 0;
   uint32_t tile_count = 0;
   uint32_t first_tile = 0;  // In the layout. A multiple of kWordTileCount.

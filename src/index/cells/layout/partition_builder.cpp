@@ -48,10 +48,21 @@ std::vector<SourceRows::SlotAssignment> assign_slots(std::span<const CellPiece> 
 // coordinates are those of all slots, in order.
 void write_coordinates(std::span<const CellCoordinates> coordinates, size_t axis_count,
                        PartitionArrays& arrays) {
-  arrays.coordinates.resize(arrays.entries.size() * axis_count);
-  for (auto source = coordinates.begin(); const CellRange& range : arrays.ranges) {
-    for (size_t element = range.first_element; element < range.first_element + range.slot_count; ++element) {
-      std::copy_n(source++->begin(), axis_count, &arrays.coordinates[element * axis_count]);
+  for (CellRange& range : arrays.ranges) {
+    const std::span<const CellCoordinates> rows = coordinates.first(range.slot_count);
+    coordinates = coordinates.subspan(range.slot_count);
+    const bool is_short = std::ranges::all_of(rows, [](const CellCoordinates& row) {
+      static constexpr CellCoordinates kZeros{};
+      return std::memcmp(&row[kShortAxisCount], kZeros.data(), row.size() - kShortAxisCount) == 0;
+    });
+    range.axis_count = is_short ? kShortAxisCount : axis_count;
+    range.coordinate_offset = arrays.coordinates.size();
+    const size_t quad_count = (rows.size() + kQuadRowCount - 1) / kQuadRowCount;
+    const size_t line_count =
+        (quad_count * kQuadRowCount * range.axis_count + sizeof(CacheLine) - 1) / sizeof(CacheLine);
+    arrays.coordinates.resize(range.coordinate_offset + line_count * sizeof(CacheLine));
+    for (int8_t* output = &arrays.coordinates[range.coordinate_offset]; const CellCoordinates& row : rows) {
+      output = std::copy_n(row.begin(), range.axis_count, output);
     }
   }
 }

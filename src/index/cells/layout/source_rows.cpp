@@ -78,8 +78,8 @@ std::pair<CellCoordinates, VectorFingerprint> SourceRows::read_summary(SourceRow
     return {get_cell_coordinates(vector, axes_), VectorFingerprint::compute(vector)};
   }
   const Partition& partition = *partitions_[row.partition].partition;
-  const uint32_t element = partition.find_range(row.slot)->get_element(row.slot);
-  return {partition.get_coordinates(element), partition.fingerprints[element]};
+  const CellRange& range = *partition.find_range(row.slot);
+  return {partition.get_coordinates(range, row.slot), partition.fingerprints[range.get_element(row.slot)]};
 }
 
 SourceCell SourceRows::arrange_cell(std::span<const SourceRow> rows) const {

@@ -43,10 +43,9 @@ double VectorExtraction::run_phase_step(size_t step) {
   absl::flat_hash_map<Slot, CellPassage> passages;
   for (const CellRange& range : partition->ranges) {
     for (uint32_t slot = range.get_first_slot(); slot < range.get_first_slot() + range.slot_count; ++slot) {
-      if (const uint32_t element = range.get_element(slot);
-          std::ranges::any_of(partition->get_rows(element), is_needed)) {
+      if (std::ranges::any_of(partition->get_rows(range.get_element(slot)), is_needed)) {
         selection.insert(slot);
-        passages[slot] = {static_cast<uint8_t>(range.cell), partition->get_coordinates(element)};
+        passages[slot] = {static_cast<uint8_t>(range.cell), partition->get_coordinates(range, slot)};
       }
     }
   }

@@ -196,7 +196,7 @@ CellSearch::Phase CellSearch::scan_next_batch(Step& step) {
   if (filter_plan_) {
     filter_plan_->restrict_partitions(batch, /*is_seeding=*/false, workspace, step.cost);
   }
-  workspace.kernels.select_tiles(batch, *projected_, min_score, workspace);
+  workspace.kernels.select_tiles(batch, *projected_, min_score, std::nullopt, workspace);
   prefetch_batch(take_scans(next_scan_, batch_size_));
   if (filter_plan_) {
     filter_plan_->restrict_tiles(batch, workspace, step.cost);
@@ -348,8 +348,8 @@ std::vector<int32_t> CellSearch::compute_distances(uint32_t segment, std::span<c
       if (const std::optional<LayoutEntry> entry = layout->find_entry(*view.segment, row)) {
         const auto [partition, slot] = layout->locate_row(*entry);
         const CellRange& range = *partition->find_range(slot);
-        int32_t score = multiply_coordinates(partition->get_coordinates(range.get_element(slot)), *projected_,
-                                             range.cell);
+        int32_t score =
+            multiply_coordinates(partition->get_coordinates(range, slot), *projected_, range.cell);
         for (const QueryTerm& term : projected_->query.terms) {
           score += partition->postings.find_list(term.key).contains(slot) ? kTermWeightUnit * term.weight : 0;
         }

@@ -1,5 +1,7 @@
 #include "index/cells/scan/partition_ranking.h"
 
+#include <numeric>
+
 #include "index/multiversioned.h"
 
 namespace driftless {
@@ -75,6 +77,24 @@ std::span<Element> select_best(std::span<Element> elements, size_t count, const 
   return elements.first(kept_count);
 }
 
+// A counting sort, which does not order priorities that are nearly equal.
+void sort_by_priority(std::span<UnreadPartition> partitions) {
+  constexpr size_t kBucketCount = 512;
+  int32_t max_priority = 0;
+  for (const UnreadPartition& unread : partitions) {
+    max_priority = std::max(max_priority, unread.priority);
+  }
+  const int shift = std::bit_width(static_cast<uint32_t>(max_priority) / kBucketCount);
+  std::array<uint32_t, kBucketCount> offsets{};
+  for (const UnreadPartition& unread : partitions) {
+    ++offsets[unread.priority >> shift];
+  }
+  std::exclusive_scan(offsets.begin(), offsets.end(), offsets.begin(), 0U);
+  for (const UnreadPartition& unread : std::vector(partitions.begin(), partitions.end())) {
+    partitions[offsets[unread.priority >> shift]++] = unread;
+  }
+}
+
 }  // namespace
 
 void rank_partitions(std::span<UnreadPartition> partitions, const ProjectedQuery& query) {
@@ -98,7 +118,7 @@ void rank_partitions(std::span<UnreadPartition> partitions, const ProjectedQuery
       add_cell(range.cell, range.slot_count);
     }
   }
-  std::ranges::sort(partitions, {}, &UnreadPartition::priority);
+  sort_by_priority(partitions);
 }
 
 size_t find_posting_lists(std::span<PartitionScan> scans, const CellQuery& query, int32_t min_score) {
@@ -136,10 +156,11 @@ std::span<const PartitionScan> select_seed_scans(std::span<const PartitionScan> 
 std::vector<RowCandidates> select_seed_rows(std::span<const PartitionScan> scans, const ProjectedQuery& query,
                                             int32_t min_score, size_t hit_count, CellWorkspace& workspace) {
   prefetch_scans(scans, query);
-  workspace.kernels.select_tiles(scans, query, min_score, workspace);
-  const std::span<TileCandidate> tiles = select_best(
-      std::span(workspace.tiles.data(), workspace.tile_count), kSeedTileCount + kSeedTilesPerHit * hit_count,
-      [](const TileCandidate& tile) { return tile.center_score + tile.term_score; });
+  const size_t tile_count = kSeedTileCount + kSeedTilesPerHit * hit_count;
+  workspace.kernels.select_tiles(scans, query, min_score, tile_count, workspace);
+  const std::span<TileCandidate> tiles =
+      select_best(std::span(workspace.tiles.data(), workspace.tile_count), tile_count,
+                  [](const TileCandidate& tile) { return tile.center_score + tile.term_score; });
   std::vector<RowCandidates> rows;
   rows.reserve(tiles.size());
   workspace.kernels.select_rows(tiles, query, min_score, workspace, rows);
