@@ -66,15 +66,16 @@ void AttributeBins::select_field_bins(uint32_t field, const Condition& condition
   for (const AttributeInterval& interval : condition.intervals) {
     const AttributeDictionary::Position begin = bounds_.find_lower_bound(field, interval.begin, end.block);
     end = bounds_.find_lower_bound(field, interval.end, begin.block);
-    const auto find_bin = [&](const std::string& attribute, uint32_t first_block) {
-      const uint32_t next_bin =
-          bounds_.find_lower_bound(field, make_successor(attribute), first_block).ordinal;
-      return std::max(next_bin, field_bins.begin + 1) - 1;
+    // Returns the bin of attribute, or the first. Only a bound in the interval can equal its beginning.
+    const auto find_bin = [&](const std::string& attribute, AttributeDictionary::Position position) {
+      if (begin.ordinal < end.ordinal) {
+        position = bounds_.find_lower_bound(field, make_successor(attribute), position.block);
+      }
+      return std::max(position.ordinal, field_bins.begin + 1) - 1;
     };
-    const OrdinalRange bins =
-        condition.negated
-            ? OrdinalRange{begin.ordinal, find_bin(interval.end, end.block)}
-            : OrdinalRange{find_bin(interval.begin, begin.block), std::min(end.ordinal, field_bins.end - 1)};
+    const OrdinalRange bins = condition.negated ? OrdinalRange{begin.ordinal, find_bin(interval.end, end)}
+                                                : OrdinalRange{find_bin(interval.begin, begin),
+                                                               std::min(end.ordinal, field_bins.end - 1)};
     if (bins.begin >= bins.end) {
       continue;
     }

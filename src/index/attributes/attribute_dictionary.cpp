@@ -324,6 +324,70 @@ void AttributeDictionary::find_attributes(uint32_t field, std::span<const Attrib
   }
 }
 
+// A binary search for the block of one attribute. The cache misses of several overlap if they alternate.
+struct AttributeDictionary::BlockSearch {
+  // Halves the range without a branch. Returns false once one block is left.
+  bool advance_search() {
+    const uint32_t half = block_count / 2;
+    block += half & -static_cast<uint32_t>(block[half].sort_key < sort_key);
+    block_count -= half;
+    __builtin_prefetch(&block[block_count / 2]);
+    return block_count > 1;
+  }
+
+  size_t dictionary_index;
+  const Block* block;
+  uint32_t block_count;
+  uint64_t sort_key;
+};
+
+void AttributeDictionary::prefetch_lookups(
+    std::span<const AttributeDictionary* const> dictionaries, std::span<const Condition> conditions,
+    absl::FunctionRef<void(size_t index, uint32_t posting_offset)> visit) {
+  // Further lookups in a dictionary find most of their cache lines loaded.
+  constexpr size_t kMaxSearchesPerDictionary = 12;
+  for (const AttributeDictionary* dictionary : dictionaries) {
+    if (dictionary != nullptr) {
+      dictionary->prefetch_fields();
+    }
+  }
+  std::vector<BlockSearch> searches;
+  searches.reserve(dictionaries.size() * kMaxSearchesPerDictionary);
+  for (size_t index = 0; index < dictionaries.size(); ++index) {
+    const AttributeDictionary* dictionary = dictionaries[index];
+    const size_t max_count = searches.size() + kMaxSearchesPerDictionary;
+    for (const Condition& condition : conditions) {
+      const OrdinalRange fields =
+          dictionary == nullptr ? OrdinalRange() : dictionary->find_fields(condition.fields);
+      const auto start_search = [&](std::string_view attribute) {
+        const Field* field = &dictionary->fields_[fields.begin];
+        attribute.remove_prefix(std::min(attribute.size(), dictionary->get_prefix(fields.begin).size()));
+        searches.push_back({index, &dictionary->blocks_[field->first_block],
+                            field[1].first_block - field->first_block, compute_sort_key(attribute)});
+      };
+      for (const AttributeInterval& interval : condition.intervals) {
+        if (fields.get_size() == 0 || searches.size() >= max_count) {
+          break;
+        }
+        start_search(interval.begin);
+        // The interval of one value ends in the block where it begins.
+        if (!interval.end.starts_with(interval.begin)) {
+          start_search(interval.end);
+        }
+      }
+    }
+  }
+  for (bool is_searching = true; std::exchange(is_searching, false);) {
+    for (BlockSearch& search : searches) {
+      is_searching |= search.advance_search();
+    }
+  }
+  for (const BlockSearch& search : searches) {
+    dictionaries[search.dictionary_index]->prefetch_entries(search.block);
+    visit(search.dictionary_index, search.block->posting_offset);
+  }
+}
+
 void AttributeDictionary::prefetch_fields() const {
   constexpr size_t kMaxPrefetchedBytes = 256;
   prefetch_bytes(fields_.data(), std::min(kMaxPrefetchedBytes, std::span(fields_).size_bytes()));
@@ -331,12 +395,12 @@ void AttributeDictionary::prefetch_fields() const {
 }
 
 void AttributeDictionary::prefetch_entry(uint32_t field, uint32_t ordinal) const {
-  prefetch_block_entries(entries_.data(), &blocks_[find_block(field, ordinal)]);
+  prefetch_entries(&blocks_[find_block(field, ordinal)]);
 }
 
-void AttributeDictionary::prefetch_block_entries(const char* entries, const Block* block) {
+void AttributeDictionary::prefetch_entries(const Block* block) const {
   constexpr size_t kMaxPrefetchedBytes = 384;
-  prefetch_bytes(entries + block->entry_offset,
+  prefetch_bytes(entries_.data() + block->entry_offset,
                  std::min<size_t>(kMaxPrefetchedBytes, block[1].entry_offset - block->entry_offset));
 }
 
@@ -347,13 +411,5 @@ size_t AttributeDictionary::get_size_bytes() const {
 uint64_t AttributeDictionary::compute_checksum(uint64_t seed) const {
   return hash_elements(fields_, hash_bytes(names_, hash_elements(blocks_, hash_bytes(entries_, seed))));
 }
-
-AttributeDictionary::BlockSearch::BlockSearch(const AttributeDictionary& dictionary, uint32_t field,
-                                              std::string_view attribute)
-    : entries_(dictionary.entries_.data()),
-      block_(&dictionary.blocks_[dictionary.fields_[field].first_block]),
-      block_count_(dictionary.fields_[field + 1].first_block - dictionary.fields_[field].first_block),
-      sort_key_(compute_sort_key(
-          attribute.substr(std::min(attribute.size(), dictionary.get_prefix(field).size())))) {}
 
 }  // namespace driftless

@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "common/passages/attribute.h"
+#include "common/passages/filter.h"
 
 namespace driftless {
 
@@ -50,10 +50,6 @@ class AttributeDictionary {
     uint32_t posting_offset = 0;
   };
 
-  // A binary search for the block of one attribute. The cache misses of several overlap if they advance in
-  // turn.
-  class BlockSearch;
-
   AttributeDictionary() = default;
   // Attribute i owns the postings from posting_offsets[i] up to posting_offsets[i + 1].
   AttributeDictionary(std::span<const FieldInput> fields, std::span<const std::string_view> attributes,
@@ -85,6 +81,12 @@ class AttributeDictionary {
   // or from the position of a lesser attribute.
   Position find_lower_bound(uint32_t field, std::string_view attribute, uint32_t first_block) const;
 
+  // Loads what lookups of the conditions' intervals will read into the cache, with the misses of all
+  // dictionaries overlapping. It skips those that are null. visit gets the index of a dictionary, and about
+  // where the postings of an interval begin or end.
+  static void prefetch_lookups(std::span<const AttributeDictionary* const> dictionaries,
+                               std::span<const Condition> conditions,
+                               absl::FunctionRef<void(size_t index, uint32_t posting_offset)> visit);
   void prefetch_fields() const;
   void prefetch_block(uint32_t field, uint32_t ordinal) const {
     const Block* block = &blocks_[find_block(field, ordinal)];
@@ -113,7 +115,9 @@ class AttributeDictionary {
     uint32_t posting_offset = 0;
   };
 
-  static void prefetch_block_entries(const char* entries, const Block* block);
+  struct BlockSearch;
+
+  void prefetch_entries(const Block* block) const;
   uint32_t find_block(uint32_t field, uint32_t ordinal) const {
     return fields_[field].first_block + (ordinal - fields_[field].first_ordinal) / kBlockAttributeCount;
   }
@@ -127,28 +131,6 @@ class AttributeDictionary {
   std::string names_;
   std::vector<Block> blocks_;
   std::string entries_;
-};
-
-class AttributeDictionary::BlockSearch {
- public:
-  BlockSearch(const AttributeDictionary& dictionary, uint32_t field, std::string_view attribute);
-
-  // Halves the range without a branch. Returns false once one block is left.
-  bool advance_search() {
-    const uint32_t half = block_count_ / 2;
-    block_ += half & -static_cast<uint32_t>(block_[half].sort_key < sort_key_);
-    block_count_ -= half;
-    __builtin_prefetch(&block_[block_count_ / 2]);
-    return block_count_ > 1;
-  }
-  void prefetch_entries() const { prefetch_block_entries(entries_, block_); }
-  uint32_t get_posting_offset() const { return block_->posting_offset; }
-
- private:
-  const char* entries_;
-  const Block* block_;
-  uint32_t block_count_;
-  uint64_t sort_key_;
 };
 
 // Returns the first eight bytes as a number, so that a smaller number implies a smaller string.

@@ -110,44 +110,17 @@ void AttributeTable::find_attributes(const Condition& condition,
 }
 
 void AttributeTable::prefetch_lookups(std::span<const AttributeTable* const> tables, const Filter& filter) {
-  // Further lookups in a table find most of their cache lines loaded.
-  constexpr size_t kMaxSearchesPerTable = 12;
   for (const AttributeTable* table : tables) {
     prefetch_bytes(table, sizeof(AttributeTable));
   }
-  for (const AttributeTable* table : tables) {
-    table->dictionary_.prefetch_fields();
-  }
-  std::vector<std::pair<const AttributeTable*, AttributeDictionary::BlockSearch>> searches;
-  searches.reserve(tables.size() * kMaxSearchesPerTable);
-  for (const AttributeTable* table : tables) {
-    const size_t max_count = searches.size() + kMaxSearchesPerTable;
-    for (const Condition& condition : filter.conditions) {
-      const OrdinalRange fields =
-          table->is_damaged() ? OrdinalRange() : table->dictionary_.find_fields(condition.fields);
-      for (const AttributeInterval& interval : condition.intervals) {
-        if (fields.get_size() == 0 || searches.size() >= max_count) {
-          break;
-        }
-        searches.emplace_back(
-            table, AttributeDictionary::BlockSearch(table->dictionary_, fields.begin, interval.begin));
-        // The interval of one value ends in the block where it begins.
-        if (!interval.end.starts_with(interval.begin)) {
-          searches.emplace_back(
-              table, AttributeDictionary::BlockSearch(table->dictionary_, fields.begin, interval.end));
-        }
-      }
-    }
-  }
-  for (bool is_searching = true; std::exchange(is_searching, false);) {
-    for (auto& [table, search] : searches) {
-      is_searching |= search.advance_search();
-    }
-  }
-  for (const auto& [table, search] : searches) {
-    search.prefetch_entries();
-    __builtin_prefetch(&table->postings_[search.get_posting_offset()]);
-  }
+  std::vector<const AttributeDictionary*> dictionaries(tables.size());
+  std::ranges::transform(tables, dictionaries.begin(), [](const AttributeTable* table) {
+    return table->is_damaged() ? nullptr : &table->dictionary_;
+  });
+  AttributeDictionary::prefetch_lookups(
+      dictionaries, filter.conditions, [&](size_t index, uint32_t posting_offset) {
+        __builtin_prefetch(tables[index]->postings_.data() + posting_offset);
+      });
 }
 
 void AttributeTable::prefetch_tests(std::span<const TableRow> rows, const Filter& filter) {

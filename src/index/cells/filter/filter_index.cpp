@@ -113,6 +113,20 @@ void BlockMask::retain_positions(std::span<const std::span<const Slot>> lists) {
   has_lanes = true;
 }
 
+void FilterIndex::prefetch_lookups(std::span<const FilterIndex* const> indexes, const Condition& condition) {
+  for (const FilterIndex* index : indexes) {
+    prefetch_bytes(index, sizeof(FilterIndex));
+  }
+  std::vector<const AttributeDictionary*> dictionaries(indexes.size());
+  std::ranges::transform(indexes, dictionaries.begin(), [](const FilterIndex* index) {
+    __builtin_prefetch(index->bitmap_bins_.data());
+    __builtin_prefetch(index->blocks_.data());
+    return index->is_damaged() ? nullptr : &index->bins_.get_bounds();
+  });
+  AttributeDictionary::prefetch_lookups(dictionaries, {&condition, 1},
+                                        [](size_t /*index*/, uint32_t /*offset*/) {});
+}
+
 std::optional<IndexedCondition> FilterIndex::look_up_condition(const Condition& condition) const {
   std::optional<BinSelection> bins = bins_.select_bins(condition);
   if (!bins) {

@@ -59,6 +59,8 @@ class FilterIndex {
  public:
   static constexpr size_t kBlockPositionCount = kMaxPartitionTileCount * kTileRowCount;
 
+  // Loads what look_up_condition() will read into the cache, with the misses of all indexes overlapping.
+  static void prefetch_lookups(std::span<const FilterIndex* const> indexes, const Condition& condition);
   // Returns nothing if the index has no postings for the condition's field.
   std::optional<IndexedCondition> look_up_condition(const Condition& condition) const;
   // Starts to load what apply_condition() reads first.

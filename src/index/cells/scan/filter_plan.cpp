@@ -25,6 +25,7 @@ constexpr double kTestedRowNs = 700;
 constexpr WorkCost kIntervalLookupCost{400};
 // A condition that takes longer to look up waits until rejected rows have cost the difference.
 constexpr WorkCost kMaxInitialLookupCost = std::chrono::microseconds(500);
+constexpr size_t kPrefetchedLayoutCount = 16;
 // Further conditions are left to the row tests.
 constexpr size_t kMaxPlannedConditionCount = 8;
 // For finding the slot of a row in the bitmaps.
@@ -97,6 +98,12 @@ void FilterPlan::run_step(WorkCost& cost, WorkCost max_cost) {
 
 void FilterPlan::look_up_next_condition(WorkCost& cost) {
   const Condition& condition = *unread_conditions_.back();
+  if (next_layout_ % kPrefetchedLayoutCount == 0) {
+    std::vector<const FilterIndex*> indexes(std::min(kPrefetchedLayoutCount, layouts_.size() - next_layout_));
+    std::ranges::transform(std::span(layouts_).subspan(next_layout_, indexes.size()), indexes.begin(),
+                           &LayoutPlan::index);
+    FilterIndex::prefetch_lookups(indexes, condition);
+  }
   LayoutPlan& layout = layouts_[next_layout_];
   cost += kIntervalLookupCost * std::ssize(condition.intervals);
   std::optional<IndexedCondition> indexed = layout.is_empty || layout.index->is_damaged()
