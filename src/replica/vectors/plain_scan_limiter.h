@@ -10,6 +10,9 @@ namespace driftless {
 // that all the others wait for. Not thread-safe.
 class PlainScanLimiter {
  public:
+  // A format 3 row counts as this many of format 2. The first search has to decode it to build its signature.
+  static constexpr size_t kCellRowCost = 1000;
+
   explicit PlainScanLimiter(size_t core_count)
       : rows_per_second_(kRowsPerCoreSecond * static_cast<double>(core_count)),
         rows_(kMaxBurstSeconds * rows_per_second_) {}
