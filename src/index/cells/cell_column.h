@@ -6,6 +6,7 @@
 
 #include "index/cells/row_signatures.h"
 #include "index/store/mapped_array.h"
+#include "index/store/scratch_vector.h"
 #include "index/store/segment_view.h"
 #include "index/store/vector_column.h"
 #include "scoring/cell_vector.h"
@@ -14,16 +15,16 @@ namespace driftless {
 
 class CellColumn final : public VectorColumn {
  public:
-  explicit CellColumn(size_t capacity) : CellColumn(std::make_shared<Storage>(capacity)) {}
+  CellColumn(size_t capacity, PageSize page_size)
+      : CellColumn(std::make_shared<Storage>(capacity, page_size)) {}
 
   void set_vector(uint32_t row, std::string_view vector) override {
-    constexpr size_t kMaxChunkBytes = size_t{1} << 20;
-    auto& [capacity, vectors, chunks, free_bytes, size_bytes] = *storage_;
+    auto& [capacity, page_size, vectors, chunks, free_bytes, size_bytes] = *storage_;
     if (vector.size() > free_bytes.size()) {
-      const size_t chunk_bytes = std::max(vector.size(), std::min(kMaxChunkBytes, size_bytes));
-      free_bytes = {chunks.emplace_back(std::make_unique_for_overwrite<char[]>(chunk_bytes)).get(),
-                    chunk_bytes};
-      size_bytes += chunk_bytes;
+      const size_t chunk_bytes =
+          page_size == PageSize::kHuge ? kHugePageBytes : std::min(kHugePageBytes, size_bytes);
+      free_bytes = chunks.emplace_back(std::max(vector.size(), chunk_bytes));
+      size_bytes += free_bytes.size();
     }
     vectors[row] = {free_bytes.data(), vector.copy(free_bytes.data(), vector.size())};
     free_bytes = free_bytes.subspan(vector.size());
@@ -42,11 +43,13 @@ class CellColumn final : public VectorColumn {
 
  private:
   struct Storage {
-    explicit Storage(size_t row_capacity) : capacity(row_capacity), vectors(row_capacity) {}
+    Storage(size_t row_capacity, PageSize chunk_page_size)
+        : capacity(row_capacity), page_size(chunk_page_size), vectors(row_capacity) {}
 
     const size_t capacity;
+    const PageSize page_size;
     MappedArray<std::string_view> vectors;
-    std::vector<std::unique_ptr<char[]>> chunks;
+    std::vector<ScratchVector<char>> chunks;
     std::span<char> free_bytes;  // The end of the last chunk.
     size_t size_bytes = 0;
   };

@@ -37,8 +37,8 @@ class CellRetriever final : public Retriever {
         options_(options),
         scorer_(std::move(scorer)) {}
 
-  std::shared_ptr<VectorColumn> create_column(PageSize /*page_size*/) const override {
-    return std::make_shared<CellColumn>(options_.segment_capacity);
+  std::shared_ptr<VectorColumn> create_column(PageSize page_size) const override {
+    return std::make_shared<CellColumn>(options_.segment_capacity, page_size);
   }
 
   bool holds_vector(RowStore::StoredRow row, std::string_view vector) const override {

@@ -15,6 +15,7 @@
 namespace driftless {
 
 enum class PageSize { kSmall, kHuge };
+inline constexpr size_t kHugePageBytes = size_t{2} << 20;
 
 // Elements start as zero bytes and never move. The memory returns to the system at destruction.
 template <typename Element>

@@ -33,8 +33,6 @@ struct ScratchAllocator {
   bool operator==(const ScratchAllocator&) const = default;
 
  private:
-  static constexpr size_t kHugePageBytes = size_t{2} << 20;
-
   static bool is_large(size_t count) { return count * sizeof(Element) >= kHugePageBytes; }
   static size_t get_mapping_bytes(size_t count) {
     return (count * sizeof(Element) + kHugePageBytes - 1) / kHugePageBytes * kHugePageBytes;

@@ -7,7 +7,7 @@ namespace driftless {
 VectorExtraction::VectorExtraction(std::vector<SegmentView> segments, std::vector<LayoutPointer> layouts)
     : segments_(std::move(segments)), layouts_(std::move(layouts)) {
   for (const SegmentView& view : segments_) {
-    columns_.push_back(std::make_shared<CellColumn>(view.row_count));
+    columns_.push_back(std::make_shared<CellColumn>(view.row_count, PageSize::kSmall));
   }
   for (const LayoutPointer& pointer : layouts_) {
     const CellLayout& layout = get_cell_layout(pointer);

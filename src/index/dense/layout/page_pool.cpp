@@ -6,11 +6,10 @@
 #include <memory>
 
 #include "common/result.h"
+#include "index/store/mapped_array.h"
 
 namespace driftless {
 namespace {
-
-constexpr size_t kHugePageBytes = size_t{2} << 20;
 
 std::span<std::byte> find_whole_pages(std::span<std::byte> memory) {
   void* begin = memory.data();
