@@ -62,9 +62,30 @@ TermFilter::TermFilter(const TermModel& model, const CellQuery& query) {
     has_key_[term.key % kBucketCount] = true;
     if (const uint32_t index = term.key / 2 - 1;
         index < pair_keys.size() && get_pair_term_key(index) == term.key) {
-      has_pair_[(pair_keys[index] >> 32) % kBucketCount] = has_pairs_ = true;
+      pair_keys_.push_back(pair_keys[index] >> 32);
     }
   }
+}
+
+std::span<uint64_t> TermFilter::select_pairs(std::span<uint64_t> keys, EmbeddingKernel kernel) const {
+  const std::span<const uint64_t> query_keys = pair_keys_;
+  return run_with_kernel(kernel, [=]<size_t Bytes>(RegisterSize<Bytes>) {
+    using Operations = LaneOperations<Bytes>;
+    size_t count = 0;
+    for (size_t first = 0; first < keys.size(); first += Operations::kLaneCount) {
+      const auto short_keys = Operations::load_lanes(keys.data() + first) >> 32;
+      typename Operations::Lanes is_match = {};
+      for (const uint64_t query_key : query_keys) {
+        is_match |= Operations::is_equal(short_keys, query_key);
+      }
+      for (uint32_t mask = extract_lane_signs(is_match); mask != 0; mask &= mask - 1) {
+        if (const size_t index = first + std::countr_zero(mask); index < keys.size()) {
+          keys[count++] = keys[index];
+        }
+      }
+    }
+    return keys.first(count);
+  });
 }
 
 std::span<uint64_t> TermExtractor::list_ordered_pairs(const TextAnalysis& analysis,
@@ -121,9 +142,7 @@ void TermExtractor::visit_terms(const ModelParameters& parameters, const TextFea
   std::span<const uint64_t> pairs;
   if (filter == nullptr ? !tables.pair_weights.empty() : filter->has_pairs()) {
     const std::span<uint64_t> listed = list_ordered_pairs(analysis, settings.skipped_word_count, kernel);
-    const auto is_omitted = [&](uint64_t key) { return !filter->passes_pair(key); };
-    pairs = {listed.begin(),
-             filter == nullptr ? listed.end() : std::remove_if(listed.begin(), listed.end(), is_omitted)};
+    pairs = filter == nullptr ? listed : filter->select_pairs(listed, kernel);
   }
   tables.pairs->prefetch_slots(pairs, grow_buffer(slot_indexes_, pairs.size()));
 

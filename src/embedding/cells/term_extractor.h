@@ -17,16 +17,16 @@ class TermFilter {
   TermFilter(const TermModel& model, const CellQuery& query);
 
   bool passes_key(TermKey key) const { return has_key_[key % kBucketCount]; }
-  // Applies before the lookup in the pair dictionary, which would miss the cache.
-  bool passes_pair(uint64_t pair_key) const { return has_pair_[(pair_key >> 32) % kBucketCount]; }
-  bool has_pairs() const { return has_pairs_; }
+  // Moves the keys of the query's pairs to the front, and returns them. It applies before the lookup in the
+  // pair dictionary, which would miss the cache. kMaxLaneCount readable elements follow keys.
+  std::span<uint64_t> select_pairs(std::span<uint64_t> keys, EmbeddingKernel kernel) const;
+  bool has_pairs() const { return !pair_keys_.empty(); }
 
  private:
   static constexpr size_t kBucketCount = 1024;
 
   std::array<bool, kBucketCount> has_key_{};
-  std::array<bool, kBucketCount> has_pair_{};
-  bool has_pairs_ = false;
+  absl::InlinedVector<uint64_t, kMaxQueryTermCount> pair_keys_;  // Their upper halves.
 };
 
 // Reuses its buffers, so each result is valid until the next call. parameters.terms must be set.

@@ -8,6 +8,17 @@
 #include "embedding/split_mix.h"
 
 namespace driftless {
+namespace {
+
+constexpr auto kNextCounts = [] {
+  std::array<uint8_t, kMaxOccurrenceCount + 1> counts{};
+  for (uint32_t count = 0; count < counts.size(); ++count) {
+    counts[count] = std::min(count + 1, kMaxOccurrenceCount);
+  }
+  return counts;
+}();
+
+}  // namespace
 
 TextAnalysis FeatureExtractor::analyze_text(const TokenizerSettings& settings, std::string_view text,
                                             EmbeddingKernel kernel) {
@@ -75,7 +86,9 @@ TextAnalysis FeatureExtractor::finish_analysis() {
 }
 
 std::span<const Feature> FeatureExtractor::count_occurrences(std::span<const uint32_t> rows) {
-  return take_features(add_occurrences(rows, 0));
+  uint32_t* padded_rows = grow_buffer(padded_rows_, rows.size() + kMaxLaneCount);
+  std::ranges::copy(rows, padded_rows);
+  return take_features(add_occurrences({padded_rows, rows.size()}, 0));
 }
 
 TextFeatures FeatureExtractor::count_occurrences(const TextAnalysis& analysis) {
@@ -88,24 +101,24 @@ TextFeatures FeatureExtractor::count_occurrences(const TextAnalysis& analysis) {
 // In one loop, the address of each store would depend on a count, and the next count would wait for it.
 size_t FeatureExtractor::add_occurrences(std::span<const uint32_t> rows, size_t feature_count) {
   Feature* features = grow_buffer(features_, feature_count + rows.size() + kMaxLaneCount);
-  uint64_t* occurrences = grow_buffer(occurrences_, rows.size() + kMaxLaneCount);
+  uint32_t* earlier_counts = grow_buffer(earlier_counts_, rows.size() + kMaxLaneCount);
   uint8_t* counts = occurrence_counts_.data();
   counts[Vocabulary::kNoRow] = kMaxOccurrenceCount;
 #pragma GCC unroll 4
   for (size_t index = 0; index < rows.size(); ++index) {
-    const uint32_t row = rows[index];
-    const uint32_t count = counts[row];
-    counts[row] = count + (count < kMaxOccurrenceCount);
-    occurrences[index] = uint64_t{count} << 32 | row;
+    uint8_t& count = counts[rows[index]];
+    const size_t earlier_count = count;
+    count = kNextCounts[earlier_count];
+    earlier_counts[index] = earlier_count;
   }
-  std::fill_n(occurrences + rows.size(), kMaxLaneCount, uint64_t{kMaxOccurrenceCount} << 32);
+  std::fill_n(earlier_counts + rows.size(), kMaxLaneCount, 1);
   return run_with_kernel(kernel_, [=]<size_t Bytes>(RegisterSize<Bytes>) {
     using Operations = LaneOperations<Bytes>;
     size_t count = feature_count;
     for (size_t first = 0; first < rows.size(); first += Operations::kLaneCount) {
-      const auto lanes = Operations::load_lanes(occurrences + first);
-      count += store_selected_lanes(lanes, extract_lane_signs(Operations::is_below(lanes, uint64_t{1} << 32)),
-                                    features + count);
+      const auto is_new = Operations::is_below(Operations::load_extended(earlier_counts + first), 1);
+      count += store_selected_lanes(Operations::load_extended(rows.data() + first),
+                                    extract_lane_signs(is_new), features + count);
     }
     return count;
   });

@@ -64,7 +64,8 @@ class FeatureExtractor {
   std::string_view get_spelling(const Token& token) const { return tokenizer_.get_spelling(token); }
 
  private:
-  // Adds the rows to the first feature_count features, and returns their new number.
+  // Adds the rows to the first feature_count features, and returns their new number. kMaxLaneCount readable
+  // elements follow rows.
   size_t add_occurrences(std::span<const uint32_t> rows, size_t feature_count);
   std::span<const Feature> take_features(size_t feature_count);
 
@@ -79,7 +80,8 @@ class FeatureExtractor {
   std::vector<uint32_t> rows_;
   std::vector<uint8_t> occurrence_counts_ =
       std::vector<uint8_t>(kMaxRowCount + 1);  // By row. Zero between calls.
-  std::vector<uint64_t> occurrences_;  // Each is a Feature with the number of its earlier occurrences.
+  std::vector<uint32_t> padded_rows_;
+  std::vector<uint32_t> earlier_counts_;  // For each row of add_occurrences.
   std::vector<Feature> features_;
 };
 
