@@ -58,9 +58,15 @@ class KeyScanner {
                                   absl::FunctionRef<bool(std::string_view key)> visit_key);
 
  private:
+  bool is_known_empty(const Key& begin, const Key& end) const;
+
   const Tables& tables_;
   rocksdb::Slice upper_bound_;  // The iterator reads it at each seek, and skips no tombstone beyond it.
   std::unique_ptr<rocksdb::Iterator> iterator_;
+  // Has no upper bound, so one seek can show that many ascending ranges are empty. If its status is OK, there
+  // is no key from lookahead_begin_ to its position.
+  std::unique_ptr<rocksdb::Iterator> lookahead_;
+  std::optional<std::string> lookahead_begin_;
 };
 
 using RowVisitor = absl::FunctionRef<Status(std::string_view key, std::string_view value)>;

@@ -121,6 +121,28 @@ TEST_F(CompleteReadTest, fails_a_document_read_at_a_damaged_first_block_of_an_id
   EXPECT_EQ(response.error().code, ErrorCode::kCorruption);
 }
 
+TEST_F(CompleteReadTest, finds_documents_between_absent_and_deleted_ones) {
+  Edits puts{{"b#0", "text"}, {"d#99", "text"}, {"f #0", "text"}, {"f#1", "text"}};
+  Edits deletes;
+  for (int index = 0; index < 99; ++index) {
+    puts.emplace_back(fmt::format("d#{}", index), "text");
+    deletes.emplace_back(puts.back().first, "");
+  }
+  commit(make_write("puts", puts));
+  commit(make_write("deletes", deletes));
+  proto::DocumentRequest request;
+  // The passages of "f " sort before those of "f".
+  for (const char* id : {"a", "aa", "b", "c", "d", "e", "f", "f ", "g", "h"}) {
+    request.add_document_ids(id);
+  }
+  const proto::DocumentResponse response = store->find_document_passages(request, SIZE_MAX).value();
+  std::vector<std::string> found_ids;
+  for (const proto::DocumentPassage& passage : response.passages()) {
+    found_ids.push_back(request.document_ids(static_cast<int>(passage.document_index())));
+  }
+  EXPECT_THAT(found_ids, testing::ElementsAre("b", "d", "f", "f "));
+}
+
 TEST_F(CompleteReadTest, keeps_a_damaged_table_through_a_compaction) {
   const std::filesystem::path path = split_table(Table::kRecords);
   commit(make_write("", {{make_id(1), "edited"}}));
