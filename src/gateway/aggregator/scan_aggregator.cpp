@@ -42,12 +42,25 @@ struct ScanAggregator::Scan {
   TimePoint start_time = Clock::now();
 };
 
-ScanAggregator::ScanAggregator(const GatewayContext& context, EventLoop& loop, RpcCredentials credentials,
-                               const SearchOptions& options)
+ScanAggregator::ScanAggregator(const GatewayContext& context, EventLoop& loop,
+                               const RpcCredentials& credentials, const SearchOptions& options,
+                               size_t io_thread_count)
     : context_(context),
-      client_(loop, std::move(credentials)),
-      driver_(loop, client_, options),
+      driver_(loop, start_io_threads(credentials, io_thread_count), options),
       memory_budget_(std::make_shared<MemoryBudget>("aggregated scans", kMemoryBudgetBytes)) {}
+
+std::vector<RpcClient*> ScanAggregator::start_io_threads(const RpcCredentials& credentials,
+                                                         size_t thread_count) {
+  std::vector<RpcClient*> clients(thread_count);
+  std::ranges::generate(clients, [&] { return &io_threads_.emplace_back(credentials).client; });
+  return clients;
+}
+
+void ScanAggregator::stop() {
+  for (IoThread& thread : io_threads_) {
+    thread.loop.stop();
+  }
+}
 
 void ScanAggregator::register_methods(RpcServer& server) {
   server.register_streamed<proto::ScanRequest>(

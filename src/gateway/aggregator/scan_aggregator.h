@@ -2,6 +2,7 @@
 // when.
 #pragma once
 
+#include <deque>
 #include <memory>
 
 #include "gateway/gateway_context.h"
@@ -11,21 +12,30 @@ namespace driftless {
 
 class ScanAggregator {
  public:
-  // loop is that of the RPC server.
-  ScanAggregator(const GatewayContext& context, EventLoop& loop, RpcCredentials credentials,
-                 const SearchOptions& options);
+  // loop is that of the RPC server. The replies to a batch arrive in a burst, so io_thread_count further
+  // threads read and decode them.
+  ScanAggregator(const GatewayContext& context, EventLoop& loop, const RpcCredentials& credentials,
+                 const SearchOptions& options, size_t io_thread_count);
 
   // Serves ScanRequest as a node does, for any shards. It gives up on a shard whose replicas refuse or stall.
   void register_methods(RpcServer& server);
+  void stop();
 
  private:
   struct Scan;
+  struct IoThread {
+    explicit IoThread(RpcCredentials credentials) : client(loop, std::move(credentials)) {}
 
+    EventLoop loop{"gateway-fan-out"};
+    RpcClient client;
+  };
+
+  std::vector<RpcClient*> start_io_threads(const RpcCredentials& credentials, size_t thread_count);
   [[nodiscard]] Status start_scan(const proto::ScanRequest& request, const ReplyStream& stream);
   void finish_query(const std::shared_ptr<Scan>& scan, uint32_t query_index, Result<UnverifiedAnswer> result);
 
   const GatewayContext& context_;
-  RpcClient client_;
+  std::deque<IoThread> io_threads_;
   SearchDriver driver_;
   const std::shared_ptr<MemoryBudget> memory_budget_;
   absl::flat_hash_map<uint64_t, std::shared_ptr<Scan>> scans_;  // By scan ID.

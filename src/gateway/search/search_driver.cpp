@@ -1,5 +1,6 @@
 #include "gateway/search/search_driver.h"
 
+#include "common/hash.h"
 #include "common/random_id.h"
 #include "gateway/search/search_metrics.h"
 #include "search/scan_codec.h"
@@ -39,9 +40,9 @@ bool has_cells(const DriftService& drift, SpaceId space) {
   return model && model->get_scorer()->find_cell_axes() != nullptr;
 }
 
-SearchDriver::SearchDriver(EventLoop& loop, RpcClient& client, const SearchOptions& options)
+SearchDriver::SearchDriver(EventLoop& loop, std::vector<RpcClient*> clients, const SearchOptions& options)
     : loop_(loop),
-      client_(client),
+      clients_(std::move(clients)),
       objective_(options.objective),
       first_scan_id_(generate_random_id()),
       coordinator_(options) {}
@@ -49,6 +50,10 @@ SearchDriver::SearchDriver(EventLoop& loop, RpcClient& client, const SearchOptio
 void SearchDriver::submit(SearchJob job, SearchCallback on_finished) {
   callbacks_.emplace(coordinator_.submit(Clock::now(), std::move(job)), std::move(on_finished));
   schedule_poll();
+}
+
+RpcClient& SearchDriver::select_client(const std::string& address) const {
+  return *clients_[hash_bytes(address) % clients_.size()];
 }
 
 void SearchDriver::schedule_poll() {
@@ -84,11 +89,13 @@ void SearchDriver::execute_action(SendScan action) {
     count_node_request(NodeRequestKind::kHedged);
   }
   const auto receive_response = [this, call = action.call, plans = action.plans](std::string_view payload) {
-    schedule_poll();
     return decode_scan_response(payload, *plans).map([&](ScanReplies replies) {
       const Duration elapsed = replies.elapsed;
       count_received_texts(TextSource::kScan, count_texts(replies));
-      coordinator_.receive_scan_replies(Clock::now(), call, std::move(replies));
+      loop_.dispatch([this, call, replies = std::move(replies)]() mutable {
+        coordinator_.receive_scan_replies(Clock::now(), call, std::move(replies));
+        schedule_poll();
+      });
       return elapsed;
     });
   };
@@ -100,15 +107,19 @@ void SearchDriver::execute_action(SendScan action) {
     } else {
       count_node_request(NodeRequestKind::kFailed);
     }
-    coordinator_.end_scan(Clock::now(), call, peer_time.map([](Duration) {}));
-    schedule_poll();
+    loop_.dispatch([this, call, status = peer_time.map([](Duration) {})] {
+      coordinator_.end_scan(Clock::now(), call, status);
+      schedule_poll();
+    });
   };
   // The queries of an invalid part stay open until the call ends, and are then retried.
-  client_.call_serialized(
-      action.address, get_method_id<proto::ScanRequest>(),
-      serialized_queries_ + encode_scan_call(action, first_scan_id_ + to_underlying(action.call), objective_),
-      action.timeout, on_reply,
-      [receive_response](std::string_view payload) { std::ignore = receive_response(payload); });
+  select_client(action.address)
+      .call_serialized(action.address, get_method_id<proto::ScanRequest>(),
+                       serialized_queries_ +
+                           encode_scan_call(action, first_scan_id_ + to_underlying(action.call), objective_),
+                       action.timeout, on_reply, [receive_response](std::string_view payload) {
+                         std::ignore = receive_response(payload);
+                       });
 }
 
 void SearchDriver::execute_action(const UpdateScan& action) {
@@ -120,7 +131,7 @@ void SearchDriver::execute_action(const UpdateScan& action) {
     threshold.set_query_index(query_index);
     threshold.set_max_distance(max_distance);
   }
-  client_.send(action.address, message);
+  select_client(action.address).send(action.address, message);
 }
 
 void SearchDriver::execute_action(SendFetch action) {
@@ -131,17 +142,21 @@ void SearchDriver::execute_action(SendFetch action) {
     reference.set_version(version);
   }
   count_node_request(NodeRequestKind::kSent);
-  client_.call_serialized(
-      action.address, get_method_id<proto::FetchRequest>(), request.SerializeAsString(), action.timeout,
-      [this, call = action.call,
-       references = std::move(action.references)](Result<std::string_view> payload) {
-        if (!payload) {
-          count_node_request(NodeRequestKind::kFailed);
-        }
-        coordinator_.receive_texts(Clock::now(), call,
-                                   payload.and_then(std::bind_front(decode_texts, std::span(references))));
-        schedule_poll();
-      });
+  select_client(action.address)
+      .call_serialized(
+          action.address, get_method_id<proto::FetchRequest>(), request.SerializeAsString(), action.timeout,
+          [this, call = action.call,
+           references = std::move(action.references)](Result<std::string_view> payload) {
+            if (!payload) {
+              count_node_request(NodeRequestKind::kFailed);
+            }
+            loop_.dispatch(
+                [this, call,
+                 texts = payload.and_then(std::bind_front(decode_texts, std::span(references)))]() mutable {
+                  coordinator_.receive_texts(Clock::now(), call, std::move(texts));
+                  schedule_poll();
+                });
+          });
 }
 
 void SearchDriver::execute_action(FinishSearch action) {

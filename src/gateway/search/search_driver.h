@@ -17,11 +17,13 @@ bool has_cells(const DriftService& drift, SpaceId space);
 // Use it on the loop's thread only. Callbacks run there too.
 class SearchDriver {
  public:
-  SearchDriver(EventLoop& loop, RpcClient& client, const SearchOptions& options);
+  // The peers are divided among the clients. A reply is decoded on the thread of its client.
+  SearchDriver(EventLoop& loop, std::vector<RpcClient*> clients, const SearchOptions& options);
 
   void submit(SearchJob job, SearchCallback on_finished);
 
  private:
+  RpcClient& select_client(const std::string& address) const;
   // The events of one loop iteration share a poll, and so their requests share messages.
   void schedule_poll();
   void poll_coordinator();
@@ -31,7 +33,7 @@ class SearchDriver {
   void execute_action(FinishSearch action);
 
   EventLoop& loop_;
-  RpcClient& client_;
+  const std::vector<RpcClient*> clients_;
   const LatencyObjective objective_;
   const uint64_t first_scan_id_;
   SearchCoordinator coordinator_;

@@ -47,7 +47,7 @@ SearchService::SearchService(const GatewayContext& context, const SearchOptions&
                              size_t verifier_count)
     : context_(context),
       objective_(options.objective),
-      driver_(context.search_loop, context.search_client, options),
+      driver_(context.search_loop, {&context.search_client}, options),
       ordinary_admission_(options),
       large_admission_(options),
       verifiers_("search-verifier", verifier_count) {}

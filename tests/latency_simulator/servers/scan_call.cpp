@@ -10,7 +10,9 @@ constexpr Seconds kQueryCost = 1us;
 constexpr Seconds kReplyCost = 0.5us;
 constexpr Seconds kHitCost = 0.15us;
 constexpr Seconds kTextCost = 0.5us;
-constexpr Seconds kCompressedTextCost = 1.7us;
+// An aggregator merges each reply of a node on its event loop, and decodes it on other threads.
+constexpr Seconds kAggregatedReplyCost = 3us;
+constexpr Seconds kCompressedTextCost = 2.5us;
 constexpr size_t kCompressedTextBytes = kTextBytes / 3;
 
 }  // namespace
@@ -52,11 +54,16 @@ void ScanServer::send_replies(const ScanCallPointer& call, std::vector<QueryRepl
   for (const QueryReply& reply : replies) {
     const size_t text_count =
         std::ranges::count(reply.hits, false, [](const SearchHit& hit) { return hit.text.empty(); });
-    const bool is_compressed = call->request.accepts_compression();
-    packet.size_bytes +=
-        kHitBytes * reply.hits.size() + (is_compressed ? kCompressedTextBytes : kTextBytes) * text_count;
-    packet.handler_cost += kReplyCost + kHitCost * reply.hits.size() +
-                           (is_compressed ? kCompressedTextCost : kTextCost) * text_count;
+    packet.size_bytes += kHitBytes * reply.hits.size();
+    packet.handler_cost += kHitCost * reply.hits.size();
+    if (call->request.accepts_compression()) {
+      packet.size_bytes += kCompressedTextBytes * text_count;
+      packet.handler_cost += kAggregatedReplyCost;
+      packet.decoding_cost += kCompressedTextCost * text_count;
+    } else {
+      packet.size_bytes += kTextBytes * text_count;
+      packet.handler_cost += kReplyCost + kTextCost * text_count;
+    }
   }
   call->sent_count += replies.size();
   ScanReplies message{std::move(replies), call->arrival_time, machine_.get_time_point() - call->arrival_time,
@@ -70,12 +77,22 @@ void ScanServer::send_replies(const ScanCallPointer& call, std::vector<QueryRepl
   }
   machine_.run_task(ThreadKind::kEventLoop, {}, [this, &caller = call->caller] {
     Packet full_packet = std::move(unsent_packets_.extract(&caller).mapped());
-    machine_.send_message(caller, kSmallMessageBytes + full_packet.size_bytes, full_packet.handler_cost,
-                          [handlers = std::move(full_packet.handlers)]() mutable {
-                            for (Callback<void()>& handler : handlers) {
-                              handler();
-                            }
-                          });
+    auto run_handlers = [handlers = std::move(full_packet.handlers)]() mutable {
+      for (Callback<void()>& handler : handlers) {
+        handler();
+      }
+    };
+    const size_t size_bytes = kSmallMessageBytes + full_packet.size_bytes;
+    if (full_packet.decoding_cost == Seconds::zero()) {
+      machine_.send_message(caller, size_bytes, full_packet.handler_cost, std::move(run_handlers));
+      return;
+    }
+    machine_.send_message(
+        caller, size_bytes, full_packet.decoding_cost,
+        [&caller, cost = full_packet.handler_cost, run_handlers = std::move(run_handlers)]() mutable {
+          caller.run_task(ThreadKind::kEventLoop, cost, std::move(run_handlers));
+        },
+        ThreadKind::kWorker);
   });
 }
 
