@@ -124,8 +124,11 @@ struct ShardIndex::State {
     std::vector<BuildJobPointer> jobs = retriever->update_jobs(get_activity());
     for (const BuildJobPointer& job : jobs) {
       ++*reader_count;
+      const bool is_urgent = retriever->is_job_urgent(*job);
       lock.unlock();
-      const BuildJob::StepResult step = job->run_step();
+      BuildJob::StepResult step;
+      const auto run_step = [&] { step = job->run_step(); };
+      is_urgent ? options.run_urgent_step(run_step) : run_step();
       lock.lock();
       --*reader_count;
       retriever->record_step(*job, step);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstddef>
+#include <functional>
 
 #include "index/instruction_set.h"
 
@@ -35,6 +36,9 @@ struct ShardIndexOptions {
   bool defers_layouts_during_load = true;
   InstructionSet instruction_set = get_supported_instruction_sets().back();
   CellLayoutOptions cells;
+  // Runs a step that flushes written rows, and returns after it. At the priority of other maintenance, the
+  // searches that those rows slow down would starve it.
+  std::function<void(const std::function<void()>&)> run_urgent_step = [](const auto& step) { step(); };
 };
 
 }  // namespace driftless

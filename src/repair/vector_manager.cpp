@@ -30,6 +30,7 @@ class VectorManager::State {
         rpc_(loop_, options_.credentials),
         node_{drift,
               rpc_,
+              flush_pool_,
               options_.thread_count,
               options_.scrub_period,
               options_.repair_delay,
@@ -214,6 +215,7 @@ class VectorManager::State {
   const VectorManagerOptions options_;
   EventLoop loop_{"repair-io"};
   RpcClient rpc_;
+  ThreadPool flush_pool_{"flush", options_.thread_count};
   NodeContext node_;
 
   Mutex mutex_;

@@ -122,6 +122,8 @@ class ReplicaDriver : public std::enable_shared_from_this<ReplicaDriver> {
   void store_entries(LogSlice slice);
   void index_stored_batch();
   void write_next_pack();
+  // Texts are slow to read until they are in a pack, so the end of a load does not wait for the next purge.
+  void pack_tail_after_last_write();
   void install_snapshot(const std::string& source_node);
   void remove_replica();
   // Closes data_, and runs on_closed on a worker thread once no storage action is in progress.
@@ -142,6 +144,8 @@ class ReplicaDriver : public std::enable_shared_from_this<ReplicaDriver> {
   bool is_stopped_ = false;
   bool has_pending_actions_ = false;
   bool is_purging_ = false;
+  LogPosition last_seen_position_{};
+  int64_t unchanged_intervals_ = 0;  // Of the timer, since last_seen_position_ changed.
   bool is_writing_pack_ = false;
   bool is_indexing_ = false;
   std::optional<StoredBatch> stored_batch_;  // Waits for the indexing of its predecessor.

@@ -164,6 +164,20 @@ void ReplicaDriver::purge_superseded_versions() {
   });
 }
 
+void ReplicaDriver::pack_tail_after_last_write() {
+  constexpr int64_t kDelayIntervals = std::chrono::seconds(1) / kReplicaTimerInterval;
+  const LogPosition position = get_visible_position();
+  unchanged_intervals_ =
+      std::exchange(last_seen_position_, position) == position ? unchanged_intervals_ + 1 : 0;
+  if (unchanged_intervals_ != kDelayIntervals || !data_ || std::exchange(is_writing_pack_, true)) {
+    return;
+  }
+  run_storage_action(environment_.text_pool, [this, data = data_]() -> Result<Callback<void()>> {
+    DRIFTLESS_RETURN_IF_ERROR(data->store->update_tail_pack());
+    return [this] { is_writing_pack_ = false; };
+  });
+}
+
 LogPosition ReplicaDriver::trim_applied_entries() {
   const LogPosition position{data_->store->get_state().applied_position()};
   replica_->trim_log(position);

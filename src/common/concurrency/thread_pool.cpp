@@ -6,6 +6,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <future>
 #include <utility>
 
 namespace driftless {
@@ -45,6 +46,13 @@ void ThreadPool::submit(Callback<void()> task) {
     tasks_.push_back(std::move(task));
   }
   task_available_.notify_one();
+}
+
+void ThreadPool::run_task(Callback<void()> task) {
+  std::packaged_task<void()> packaged(std::move(task));
+  const std::future<void> result = packaged.get_future();
+  submit(std::move(packaged));
+  result.wait();
 }
 
 size_t ThreadPool::get_queue_length() const {

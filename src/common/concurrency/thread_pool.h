@@ -20,6 +20,8 @@ class ThreadPool {
   ~ThreadPool();
 
   void submit(Callback<void()> task);
+  // Submits task, and waits until it has run or has been dropped.
+  void run_task(Callback<void()> task);
   size_t get_queue_length() const;
   // Waits for running tasks and drops queued ones.
   void stop();

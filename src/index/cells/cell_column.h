@@ -22,7 +22,7 @@ class CellColumn final : public VectorColumn {
     auto& [capacity, page_size, vectors, chunks, free_bytes, size_bytes] = *storage_;
     if (vector.size() > free_bytes.size()) {
       const size_t chunk_bytes =
-          page_size == PageSize::kHuge ? kHugePageBytes : std::min(kHugePageBytes, size_bytes);
+          page_size == PageSize::kHuge ? kMinHugeScratchBytes : std::min(kHugePageBytes, size_bytes);
       free_bytes = chunks.emplace_back(std::max(vector.size(), chunk_bytes));
       size_bytes += free_bytes.size();
     }

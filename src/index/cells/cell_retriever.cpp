@@ -91,6 +91,10 @@ class CellRetriever final : public Retriever {
     return jobs;
   }
 
+  bool is_job_urgent(const BuildJob& job) const override {
+    return &job == flush_.get() && !layouts_.is_warming_up();
+  }
+
   void record_step(const BuildJob& job, const BuildJob::StepResult& step) override {
     if (&job == flush_.get()) {
       layouts_.record_progress(step.finished_row_count);

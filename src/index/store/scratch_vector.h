@@ -8,6 +8,9 @@
 
 namespace driftless {
 
+// The heap reuses its pages, while the kernel has to zero those of each mapping.
+inline constexpr size_t kMinHugeScratchBytes = 4 * kHugePageBytes;
+
 // Gives large arrays huge pages, which spare most page faults and TLB misses. New elements are not zeroed.
 template <typename Element>
 struct ScratchAllocator {
@@ -33,7 +36,7 @@ struct ScratchAllocator {
   bool operator==(const ScratchAllocator&) const = default;
 
  private:
-  static bool is_large(size_t count) { return count * sizeof(Element) >= kHugePageBytes; }
+  static bool is_large(size_t count) { return count * sizeof(Element) >= kMinHugeScratchBytes; }
   static size_t get_mapping_bytes(size_t count) {
     return (count * sizeof(Element) + kHugePageBytes - 1) / kHugePageBytes * kHugePageBytes;
   }

@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "common/concurrency/mutex.h"
+#include "common/concurrency/thread_pool.h"
 #include "drift/drift_service.h"
 #include "replica/vectors/chunk_ranking.h"
 #include "replica/vectors/vector_cache.h"
@@ -40,6 +41,7 @@ struct ReplicaRole {
 struct NodeContext {
   DriftService& drift;
   RpcClient& rpc;
+  ThreadPool& flush_pool;  // It has the priority of searches.
   size_t core_count;
   Duration scrub_period;
   Duration repair_delay;

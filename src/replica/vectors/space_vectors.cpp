@@ -40,7 +40,8 @@ SpaceVectors::SpaceVectors(std::shared_ptr<ReplicaContext> replica, proto::Space
                            LogPosition applied_position, Version last_version)
     : replica_(std::move(replica)),
       space_state_(std::move(space_state)),
-      index_(SpaceId{space_state_.space()}),
+      index_(SpaceId{space_state_.space()},
+             {.run_urgent_step = std::bind_front(&ThreadPool::run_task, &replica_->node.flush_pool)}),
       tracker_(applied_position, last_version, replica_->node.repair_delay),
       published_(std::make_shared<PublishedVectors>(*replica_, index_, applied_position)) {
   index_.reserve(replica_->store->get_state().passage_count());
