@@ -22,9 +22,9 @@ inline constexpr size_t kLineTileCount = 8;
 struct IndexedCondition {
   BinSelection bins;
   absl::InlinedVector<uint32_t, 2> bitmaps;  // Of those bins that have one instead of a list.
-  // Estimates of the share of the rows that it keeps, and of the list elements that it reads for each row.
+  // Estimates of the share of the rows that it keeps, and of the list elements that it reads for each tile.
   double kept_share = 1;
-  double listed_share = 0;
+  double listed_count_per_tile = 0;
 };
 
 // The positions of one block that remain. A tile is 64 positions.
@@ -68,6 +68,9 @@ class FilterIndex {
   // Removes positions that the condition rejects.
   void apply_condition(const IndexedCondition& condition, size_t block, BlockMask& mask) const;
 
+  double get_mean_tile_row_count() const {
+    return static_cast<double>(row_count_) / static_cast<double>(tile_count_);
+  }
   size_t get_tile_count(size_t block) const { return blocks_[block].tile_count; }
   // Returns the position of the partition's first duplicate, plus kBlockPositionCount times its block.
   size_t locate_duplicates(size_t partition) const { return duplicate_positions_[partition]; }
@@ -115,6 +118,7 @@ class FilterIndex {
 
   AttributeBins bins_;
   size_t row_count_ = 0;
+  size_t tile_count_ = 0;               // Of all blocks.
   std::vector<BitmapBin> bitmap_bins_;  // Ascending.
   std::vector<Block> blocks_;
   // The list offset of every kGroupBinCount-th bin. A search reads those of all blocks, so they are adjacent.

@@ -64,6 +64,9 @@ size_t FilterIndexBuilder::start_next_phase() {
     phase_ = Phase::kBuild;
     return index_.blocks_.size();
   }
+  for (const FilterIndex::Block& block : index_.blocks_) {
+    index_.tile_count_ += block.tile_count;
+  }
   index_.checksum_ = index_.compute_checksum();
   return 0;
 }

@@ -8,14 +8,19 @@ namespace {
 // The costs of applying a condition to a block.
 constexpr double kConditionNs = 80;
 constexpr double kRangeNs = 40;
-constexpr double kListedPositionNs = 0.7;
+constexpr double kListedPositionNs = 0.5;
 constexpr double kMaskTileNs = 0.2;
 constexpr double kBitmapLineNs = 6;
 
-// What a tile, and its rows, cost a search from stage 1 and from stage 3 on, and a row from stage 4 on.
+// What a search saves by removing candidates. Before stage 1, these are means over all tiles or cell ranges
+// of a partition: for bounding their groups, and for listing the tiles that pass.
 constexpr double kUnboundedTileNs = 2;
+constexpr double kRangeGroupNs = 15;
+constexpr double kListedTileNs = 2;
+// A condition that saves this much more is probably applied after stage 2, and so is prefetched too.
 constexpr double kPrefetchTileNs = 4;
-constexpr double kSeedTileRowsNs = 40;
+constexpr double kSeedTileRowsNs = 30;
+// After stage 2, for a tile and for its rows; after stage 3, for a row; and after stage 4.
 constexpr double kSelectedTileNs = 50;
 constexpr double kSelectedTileRowsNs = 30;
 constexpr double kSelectedRowNs = 60;
@@ -39,7 +44,7 @@ double estimate_condition_ns(const IndexedCondition& condition, size_t block_til
   const auto block_tiles = static_cast<double>(block_tile_count);
   const auto tiles = static_cast<double>(tile_count);
   const size_t bitmap_count = condition.bitmaps.size() + (condition.bins.is_negated ? 1 : 0);
-  const double position_count = condition.listed_share * block_tiles * kTileRowCount;
+  const double position_count = condition.listed_count_per_tile * block_tiles;
   return kConditionNs + kRangeNs * static_cast<double>(condition.bins.ranges.size()) +
          kListedPositionNs * position_count + kMaskTileNs * block_tiles +
          kBitmapLineNs * static_cast<double>(bitmap_count) * std::min(tiles, block_tiles / kLineTileCount);
@@ -121,8 +126,9 @@ void FilterPlan::look_up_next_condition(WorkCost& cost) {
     layout.conditions.resize(std::min(layout.conditions.size(), kMaxPlannedConditionCount));
     for (double share = 1; PlannedCondition & planned : layout.conditions) {
       planned.kept_row_share = share *= planned.condition.kept_share;
-      planned.kept_tile_share = 1 - std::pow(1 - share, kTileRowCount);
-      planned.kept_group_share = 1 - std::pow(1 - planned.kept_tile_share, kGroupTileCount);
+      const double tile_exponent = layout.index->get_mean_tile_row_count() * std::log(1 - share);
+      planned.kept_tile_share = 1 - std::exp(tile_exponent);
+      planned.kept_group_share = 1 - std::exp(kGroupTileCount * tile_exponent);
     }
     duplicate_masks_.clear();
   }
@@ -158,6 +164,13 @@ void FilterPlan::finish_bitmaps(WorkCost& cost) {
 bool FilterPlan::may_have_rows(size_t layout_index, size_t partition_index) const {
   return !layouts_[layout_index].is_empty &&
          (!slot_filter_ || !slot_filter_->get_slots(layout_index, partition_index).empty());
+}
+
+// A group is bounded once for each of its cells, so in a small layout about once for each tile.
+FilterPlan::Savings FilterPlan::estimate_initial_savings(const Partition& partition) {
+  return {.group_ns = kUnboundedTileNs * partition.tile_count,
+          .tile_ns = kListedTileNs * partition.tile_count +
+                     kRangeGroupNs * static_cast<double>(partition.ranges.size())};
 }
 
 size_t FilterPlan::choose_condition_count(const LayoutPlan& layout, size_t block, size_t applied_count,
@@ -208,9 +221,10 @@ bool FilterPlan::restrict_block(const LayoutPlan& layout, size_t block, Savings 
 void FilterPlan::prefetch_partitions(std::span<const PartitionScan> scans) const {
   for (const PartitionScan& scan : scans) {
     const LayoutPlan& layout = layouts_[scan.layout_index];
-    const double tile_count = scan.partition->tile_count;
-    const size_t count = choose_condition_count(layout, scan.partition_index, 0, scan.partition->tile_count,
-                                                {.tile_ns = kPrefetchTileNs * tile_count});
+    Savings savings = estimate_initial_savings(*scan.partition);
+    savings.tile_ns += kPrefetchTileNs * scan.partition->tile_count;
+    const size_t count =
+        choose_condition_count(layout, scan.partition_index, 0, scan.partition->tile_count, savings);
     for (const PlannedCondition& planned : std::span(layout.conditions).first(count)) {
       layout.index->prefetch_condition(planned.condition, scan.partition_index);
     }
@@ -230,11 +244,9 @@ void FilterPlan::restrict_partitions(std::span<const PartitionScan> scans, bool 
       mask.applied_count = layout.conditions.size();
       continue;
     }
-    const double tile_count = scan.partition->tile_count;
-    restrict_block(layout, scan.partition_index,
-                   {.group_ns = kUnboundedTileNs * tile_count,
-                    .row_ns = (is_seeding ? kSeedTileRowsNs : 0) * tile_count},
-                   mask, cost);
+    Savings savings = estimate_initial_savings(*scan.partition);
+    savings.row_ns = is_seeding ? kSeedTileRowsNs * scan.partition->tile_count : 0;
+    restrict_block(layout, scan.partition_index, savings, mask, cost);
   }
 }
 

@@ -69,6 +69,7 @@ class FilterPlan {
   void look_up_next_condition(WorkCost& cost);
   void finish_bitmaps(WorkCost& cost);
   void schedule_next_step();
+  static Savings estimate_initial_savings(const Partition& partition);
   // Returns how many of the layout's conditions are worth their cost, including the applied ones.
   static size_t choose_condition_count(const LayoutPlan& layout, size_t block, size_t applied_count,
                                        size_t tile_count, Savings savings);
