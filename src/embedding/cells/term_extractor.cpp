@@ -211,15 +211,24 @@ std::span<const TermKey> TermExtractor::list_passage_terms(const ModelParameters
 
 std::span<const QueryTerm> TermExtractor::list_query_terms(const ModelParameters& parameters,
                                                            const TextFeatures& text, EmbeddingKernel kernel) {
-  uint64_t* priorities = grow_buffer(term_priorities_, 3 * text.analysis.tokens.size() + 1);
-  size_t priority_count = 0;
-  visit_terms(parameters, text, kernel, nullptr,
-              [&](bool is_term, TermKey key, const TermWeight* weights, uint32_t weight_index) {
-                static constexpr TermWeight kNoWeight = 0;
-                priorities[priority_count] =
-                    encode_priority(key, *(is_term ? weights + weight_index : &kNoWeight));
-                priority_count += is_term;
-              });
+  const size_t capacity = 3 * text.analysis.tokens.size() + 1;
+  TermKey* keys = grow_buffer(keys_, capacity);
+  const TermWeight** weight_pointers = grow_buffer(weight_pointers_, capacity);
+  const size_t priority_count = run_with_kernel(kernel, [&](auto /*register_size*/) {
+    size_t count = 0;
+    visit_terms(parameters, text, kernel, nullptr,
+                [&, keys, weight_pointers](bool is_term, TermKey key, const TermWeight* weights,
+                                           uint32_t weight_index) {
+                  keys[count] = key;
+                  weight_pointers[count] = weights + (weight_index & -uint32_t{is_term});
+                  count += is_term;
+                });
+    return count;
+  });
+  uint64_t* priorities = grow_buffer(term_priorities_, priority_count);
+  for (size_t index = 0; index < priority_count; ++index) {
+    priorities[index] = encode_priority(keys[index], *weight_pointers[index]);
+  }
   const TermSettings& settings = parameters.terms->get_settings();
   // A word of a script without spaces takes several terms: its characters, and their pairs.
   const std::span<const uint64_t> terms = select_heaviest_terms(

@@ -56,6 +56,7 @@ class TermExtractor {
   std::vector<uint32_t> slot_indexes_;
   std::vector<uint32_t> pair_indexes_;
   std::vector<TermKey> keys_;
+  std::vector<const TermWeight*> weight_pointers_;  // For each of a query's keys_.
   std::vector<uint64_t> term_priorities_;
   std::vector<QueryTerm> query_terms_;
 };
