@@ -15,8 +15,6 @@ namespace {
 
 constexpr uint64_t kBlockBytes = 4096;
 constexpr uint64_t kClearWindowBytes = uint64_t{1} << 20;
-// Freeing blocks is a transaction of the file system, which costs more than overwriting a few.
-constexpr uint64_t kMinDirectlyFreedBytes = 8 * kBlockBytes;
 // Large bursts of dirty pages would delay the log's fsync.
 constexpr uint64_t kWritebackBytes = uint64_t{4} << 20;
 
@@ -49,7 +47,7 @@ rocksdb::Status SparseFile::open_file() {
   if (size_bytes < 0) {
     return make_system_error();
   }
-  size_bytes_ = size_bytes;
+  writeback_offset_ = size_bytes_ = size_bytes;
   return {};
 }
 
@@ -60,7 +58,6 @@ rocksdb::Status SparseFile::read_bytes(uint64_t offset, std::span<std::byte> byt
 }
 
 rocksdb::Status SparseFile::write_bytes(uint64_t offset, std::span<const std::byte> bytes) {
-  bytes_since_writeback_ += bytes.size();
   while (!bytes.empty()) {
     const ssize_t byte_count = pwrite(descriptor_, bytes.data(), bytes.size(), static_cast<off_t>(offset));
     if (byte_count < 0) {
@@ -70,9 +67,10 @@ rocksdb::Status SparseFile::write_bytes(uint64_t offset, std::span<const std::by
     size_bytes_ = std::max(get_size(), offset);
     bytes = bytes.subspan(byte_count);
   }
-  if (bytes_since_writeback_ >= kWritebackBytes) {
-    bytes_since_writeback_ = 0;
-    sync_file_range(descriptor_, 0, 0, SYNC_FILE_RANGE_WRITE);
+  // Overwritten blocks are left out, since most are freed before the kernel would write them.
+  if (get_size() - writeback_offset_ >= kWritebackBytes) {
+    sync_file_range(descriptor_, static_cast<off_t>(std::exchange(writeback_offset_, get_size())), 0,
+                    SYNC_FILE_RANGE_WRITE);
   }
   return {};
 }
@@ -82,36 +80,46 @@ bool SparseFile::free_blocks(Extent blocks) const {
                    static_cast<off_t>(blocks.get_size())) == 0;
 }
 
-rocksdb::Status SparseFile::clear_extents(std::vector<Extent> extents) {
-  std::ranges::sort(extents, {}, &Extent::begin);
-  std::vector<Extent> pieces;  // To overwrite. They ascend, and none exceeds a window.
-  const auto add_pieces = [&](Extent extent) {
-    for (uint64_t begin = extent.begin; begin < extent.end; begin += kClearWindowBytes) {
-      pieces.push_back({begin, std::min(extent.end, begin + kClearWindowBytes)});
-    }
-  };
-  for (uint64_t covered_end = 0; Extent extent : extents) {
-    extent = {std::max(extent.begin, covered_end), std::min(extent.end, get_size())};
-    covered_end = std::max(covered_end, extent.end);
+rocksdb::Status SparseFile::clear_extents(std::span<const Extent> extents) {
+  std::vector<Extent> remaining;
+  for (Extent extent : extents) {
     if (const Extent blocks{round_up_to_block(extent.begin), round_down_to_block(extent.end)};
-        blocks.begin + kMinDirectlyFreedBytes <= blocks.end && free_blocks(blocks)) {
-      add_pieces({std::exchange(extent.begin, blocks.end), blocks.begin});
+        blocks.begin < blocks.end && free_blocks(blocks)) {
+      remaining.push_back({std::exchange(extent.begin, blocks.end), blocks.begin});
     }
-    add_pieces(extent);
+    remaining.push_back(extent);
+  }
+  std::vector<Extent> zero_blocks;
+  rocksdb::Status status = overwrite_extents(std::move(remaining), zero_blocks);
+  for (const Extent blocks : zero_blocks) {
+    free_blocks(blocks);  // A failure only leaves them allocated.
+  }
+  return status;
+}
+
+rocksdb::Status SparseFile::overwrite_extents(std::vector<Extent> extents, std::vector<Extent>& zero_blocks) {
+  std::ranges::sort(extents, {}, &Extent::begin);
+  std::vector<Extent> pieces;  // They ascend, and none exceeds a window.
+  for (uint64_t offset = 0; const Extent extent : extents) {
+    const uint64_t end = std::min(extent.end, get_size());
+    for (offset = std::max(offset, extent.begin); offset < end; offset = pieces.back().end) {
+      pieces.push_back({offset, std::min(end, offset + kClearWindowBytes)});
+    }
   }
   rocksdb::Status status;
   for (size_t begin = 0, end = 1; status.ok() && begin < pieces.size(); ++end) {
     // A window skips no block, so that it fills no hole.
     if (end == pieces.size() || pieces[end].end - pieces[begin].begin > kClearWindowBytes ||
         pieces[end].begin - pieces[end - 1].end >= kBlockBytes) {
-      status = clear_window(std::span(pieces).subspan(begin, end - begin));
+      status = overwrite_window(std::span(pieces).subspan(begin, end - begin), zero_blocks);
       begin = end;
     }
   }
   return status;
 }
 
-rocksdb::Status SparseFile::clear_window(std::span<const Extent> extents) {
+rocksdb::Status SparseFile::overwrite_window(std::span<const Extent> extents,
+                                             std::vector<Extent>& zero_blocks) {
   const uint64_t offset = round_down_to_block(extents.front().begin);
   std::vector<std::byte> content(round_up_to_block(extents.back().end) - offset);
   const auto get_bytes = [&](Extent extent) {
@@ -130,7 +138,7 @@ rocksdb::Status SparseFile::clear_window(std::span<const Extent> extents) {
   for (Extent blocks{offset, offset}; blocks.end <= end_offset; blocks.end += kBlockBytes) {
     if (blocks.end == end_offset || !are_all_zero(get_bytes({blocks.end, blocks.end + kBlockBytes}))) {
       if (blocks.begin < blocks.end) {
-        free_blocks(blocks);  // A failure only leaves them allocated.
+        zero_blocks.push_back(blocks);
       }
       blocks.begin = blocks.end + kBlockBytes;
     }

@@ -36,21 +36,25 @@ class SparseFile {
   rocksdb::Status read_bytes(uint64_t offset, std::span<std::byte> bytes) const;
   // Changes are not durable until sync_file().
   rocksdb::Status write_bytes(uint64_t offset, std::span<const std::byte> bytes);
-  // Makes the extents read as zeros, and frees the disk blocks that then hold nothing else.
-  rocksdb::Status clear_extents(std::vector<Extent> extents);
+  // Overwrites the extents with zeros, and appends the disk blocks that then hold nothing else to
+  // zero_blocks. Where no later write reaches those, the caller may free them at any time.
+  rocksdb::Status overwrite_extents(std::vector<Extent> extents, std::vector<Extent>& zero_blocks);
+  // Makes the extent read as zeros, and frees its whole blocks. Returns false if the file system cannot. It
+  // may wait for the device for milliseconds, whatever the size.
+  bool free_blocks(Extent blocks) const;
+  // Does both, and does not read a large extent.
+  rocksdb::Status clear_extents(std::span<const Extent> extents);
   rocksdb::Status sync_file() const;
 
  private:
-  // Returns false if the file system cannot.
-  bool free_blocks(Extent blocks) const;
   // Reads and writes the range that the ascending extents span, once.
-  rocksdb::Status clear_window(std::span<const Extent> extents);
+  rocksdb::Status overwrite_window(std::span<const Extent> extents, std::vector<Extent>& zero_blocks);
   rocksdb::Status make_system_error() const;
 
   const std::filesystem::path path_;
   int descriptor_ = -1;
   std::atomic<uint64_t> size_bytes_ = 0;
-  uint64_t bytes_since_writeback_ = 0;
+  uint64_t writeback_offset_ = 0;  // The writeback of the appended bytes before it has been started.
 };
 
 }  // namespace driftless

@@ -15,6 +15,11 @@ constexpr size_t kMaxRecordBytes = (size_t{1} << 23) - 1;
 // Reading and writing this many unchanged slots costs less than the system calls of another batch.
 constexpr Version kMaxSkippedSlotCount = 64;
 constexpr Version kSlotsPerRead = 8192;
+// Replaced records are freed in ranges of this size, or of this share of a small file. One call for each
+// batch took longer than the rest of a repair on a file system that discards blocks
+// (journal/vector-files.md).
+constexpr uint64_t kMinFreedBytes = uint64_t{8} << 20;
+constexpr uint64_t kFileBytesPerFreedByte = 64;
 
 uint32_t compute_checksum(Version version, std::string_view record) {
   return hash_bytes(record, version);
@@ -72,7 +77,7 @@ rocksdb::Status VectorFile::open_files() {
     }
     covered_end = std::max(covered_end, extent.end);
   }
-  status = status.ok() ? data_.clear_extents(std::move(gaps)) : status;
+  status = status.ok() ? data_.clear_extents(gaps) : status;
   return status.ok() && data_.get_size() > 0 ? data_.sync_file() : status;
 }
 
@@ -117,7 +122,7 @@ rocksdb::Status VectorFile::write_batch(std::span<const StoredVector* const> bat
   if (data_offset + records.size() > kMaxDataBytes) {
     return rocksdb::Status::NoSpace("the vector file has reached 1 TiB");
   }
-  status = status.ok() ? clear_data(old_slots) : status;
+  status = status.ok() ? clear_replaced_records(old_slots) : status;
   status = status.ok() ? data_.write_bytes(data_offset, std::as_bytes(std::span(records))) : status;
   return status.ok() ? slots_.write_bytes(first_version * sizeof(Slot), std::as_bytes(std::span(slots)))
                      : status;
@@ -158,8 +163,8 @@ rocksdb::Status VectorFile::erase_vector(Version version) {
   are_erased_[version] = true;
   std::vector<Slot> slots;
   rocksdb::Status status = read_slots({version, version + 1}, slots);
-  status = status.ok() ? clear_data(slots) : status;
-  return status.ok() ? slots_.clear_extents({{version * sizeof(Slot), (version + 1) * sizeof(Slot)}})
+  status = status.ok() ? data_.clear_extents({{slots.front().get_extent()}}) : status;
+  return status.ok() ? slots_.clear_extents({{Extent{version * sizeof(Slot), (version + 1) * sizeof(Slot)}}})
                      : status;
 }
 
@@ -178,10 +183,26 @@ rocksdb::Status VectorFile::read_slots(VersionRange range, std::vector<Slot>& sl
   return status;
 }
 
-rocksdb::Status VectorFile::clear_data(std::span<const Slot> slots) {
+rocksdb::Status VectorFile::clear_replaced_records(std::span<const Slot> slots) {
   std::vector<Extent> extents;
   Slot::append_extents(slots, extents);
-  return data_.clear_extents(std::move(extents));
+  std::vector<Extent> zero_blocks;
+  rocksdb::Status status = data_.overwrite_extents(std::move(extents), zero_blocks);
+  for (Extent range : zero_blocks) {
+    range.end = std::min(range.end, data_.get_size());  // Later records may share the last block.
+    auto other = zero_ranges_.upper_bound(range.end);
+    while (other != zero_ranges_.begin() && std::prev(other)->second >= range.begin) {
+      --other;
+      range = {std::min(range.begin, other->first), std::max(range.end, other->second)};
+      other = zero_ranges_.erase(other);
+    }
+    if (range.get_size() < std::min(kMinFreedBytes, data_.get_size() / kFileBytesPerFreedByte)) {
+      zero_ranges_.emplace(range.begin, range.end);
+    } else {
+      data_.free_blocks(range);  // A failure only leaves them allocated.
+    }
+  }
+  return status;
 }
 
 }  // namespace driftless

@@ -8,6 +8,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <filesystem>
+#include <map>
 
 #include "common/concurrency/mutex.h"
 #include "storage/shard_store.h"
@@ -41,7 +42,7 @@ class VectorFile {
   rocksdb::Status read_slots(VersionRange range, std::vector<Slot>& slots) const;
   // The versions of the batch ascend, with small gaps at most.
   rocksdb::Status write_batch(std::span<const StoredVector* const> batch) EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  rocksdb::Status clear_data(std::span<const Slot> slots) EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  rocksdb::Status clear_replaced_records(std::span<const Slot> slots) EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool is_erased(Version version) const EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     return version < are_erased_.size() && are_erased_[version];
   }
@@ -50,6 +51,9 @@ class VectorFile {
   Mutex mutex_;  // Serializes the changes of both files.
   SparseFile slots_;
   SparseFile data_;
+  // The begin and the end of each range of data blocks that is zero, but too small to be worth freeing yet.
+  // The next start frees what is left.
+  std::map<uint64_t, uint64_t> zero_ranges_ GUARDED_BY(mutex_);
   // By version. A repair or a backfill may write from a view that is older than the purge. No view is older
   // than this object.
   std::vector<bool> are_erased_ GUARDED_BY(mutex_);

@@ -37,7 +37,12 @@ TEST(VectorFile, keeps_only_the_newest_vectors_after_dense_and_sparse_rewrites) 
       }
     }
     expected.erase(erased_version);
-    ASSERT_TRUE(file.write_vectors(vectors).ok());
+    for (std::span<const StoredVector> rest = vectors; !rest.empty();) {
+      const size_t count = std::min<size_t>(rest.size(), 1 + random() % 300);
+      ASSERT_TRUE(file.write_vectors(rest.last(count)).ok());
+      ASSERT_TRUE(file.write_vectors(rest.last(count)).ok());  // Replaces the end of the file.
+      rest = rest.first(rest.size() - count);
+    }
 
     std::map<Version, EncodedVector> actual;
     size_t live_bytes = 0;
