@@ -112,6 +112,14 @@ def test_command_prints_groups_as_lines_or_json(deployment):
     assert len(cluster.run_command("count", "--group-by", "mixed").stdout.splitlines()) == len(EQUAL_VALUES)
 
 
+def test_command_warns_if_no_match_has_the_group_field(deployment):
+    cluster = deployment[0]
+    result = cluster.run_command("count", "--group-by", "yaer")
+    assert result.stdout == ""
+    assert 'no counted passage has the --group-by field "yaer"' in result.stderr
+    assert cluster.run_command("count", "--group-by", "year").stderr == ""
+
+
 def test_rejects_a_field_that_is_no_name(deployment):
     for field in ("group_by", "distinct"):
         for value in ("", True, ["year"]):

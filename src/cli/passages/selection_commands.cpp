@@ -125,6 +125,10 @@ Status print_count(const CountOptions& options, GatewayClient& client, json::obj
       lines += fmt::format("{}\t{}\n", group.at("count").as_int64(),
                            value.is_string() ? make_printable(value.get_string()) : format_json(value));
     }
+    if (lines.empty() && response->at("count").as_int64() > 0) {
+      fmt::print(stderr, "warning: no counted passage has the --group-by field \"{}\"\n",
+                 make_printable(*options.group_field));
+    }
   }
   return write_output_file("-", [&](OutputWriter write_bytes) { return write_bytes(lines); });
 }

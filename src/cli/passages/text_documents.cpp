@@ -41,7 +41,7 @@ Result<std::vector<std::string>> expand_directories(const std::vector<std::strin
     }
     std::sort(files.begin() + first_index, files.end());
     if (!skipped_files.empty()) {
-      fmt::print(stderr, "warning: skipped {} files that are not .txt or .md, such as {}\n",
+      fmt::print(stderr, "warning: skipped every file that is not .txt or .md ({} in all), such as {}\n",
                  skipped_files.size(), make_printable(skipped_files.front()));
     }
   }
