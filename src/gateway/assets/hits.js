@@ -31,8 +31,9 @@ function createValue(name, value) {
 function createField([name, value], maxValueCount) {
   const values = [value].flat();
   const listed = values.slice(0, maxValueCount).flatMap((element) => [", ", createValue(name, element)]);
-  const label = createElement("bdi", { className: "field-name", title: name }, name);
-  return createElement("span", {}, " · ", label, ": ", ...listed.slice(1), values.length > maxValueCount ? ", …" : "");
+  const nameElement = createElement("bdi", { className: "field-name", title: name }, name);
+  const label = createElement("span", { className: "field-label" }, nameElement, ":");
+  return createElement("span", {}, " · ", label, " ", ...listed.slice(1), values.length > maxValueCount ? ", …" : "");
 }
 
 function createMetadata(metadata) {

@@ -73,7 +73,7 @@ export async function updateLatency() {
     const notFullCount = [...text.matchAll(NOT_FULL_PATTERN)].reduce((sum, [, count]) => sum + Number(count), 0);
     const scrape = { time: Date.now(), buckets, notFullCount };
     const newCount = notFullCount - (previousScrape ?? scrape).notFullCount;
-    summary.textContent = addSample(scrape) + (newCount > 0 ? ` · ${newCount} partial, refused or failed` : "");
+    summary.textContent = addSample(scrape) + (newCount > 0 ? ` · ${newCount} partial, refused or failed since the last refresh` : "");
     previousScrape = scrape;
   } catch (error) {
     summary.textContent = `not available: ${error.message}`;
