@@ -16,8 +16,9 @@ action=${1:?expected load or run}
 directory=${2:?expected a directory}
 shift 2
 
+# Runs it on the cores $1.
 start_cluster() {
-  "$@" "$driftless" cluster up --directory "$directory/cluster" --model "$directory/model" --shards $shard_count \
+  taskset -c "$1" "$driftless" cluster up --directory "$directory/cluster" --model "$directory/model" --shards $shard_count \
     --nodes 3 --node-threads 3 --gateways 1 --controllers 1 --etcd-members 1 --base-port "$port" \
     --enable-fault-injection >/dev/null 2>&1
 }
@@ -59,12 +60,12 @@ case $action in
     shift
     mkdir -p "$directory"
     "$driftless" bench sources "$@" --profile mixed | "$driftless" model fit - --output "$directory/model" >/dev/null
-    start_cluster
+    start_cluster "0-$(($(nproc --all) - 1))"
     "$driftless" bench corpus "$@" --profile mixed --count $((count * shard_count)) --shard-count $shard_count --shards 0 |
       "$driftless" load - --url "$url"
     ;;
   run)
-    time_phase restart start_cluster taskset -c "${CORES:-0-8}"
+    time_phase restart start_cluster "${CORES:-0-8}"
     time_phase merges wait_until_node_is_idle
     time_phase injection send_fault '"kind": "weights", "stored_fraction": 1, "perturb_stored": true, "hold_repair_seconds": 600'
     sleep 2
