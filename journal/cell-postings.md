@@ -47,6 +47,7 @@ Encoded vectors take 137 bytes a row, so keeping them beside the postings would 
 - Comparing an encoded vector costs about 0.5 µs, so new rows get a layout from 64 on, and that flush never waits for a merge.
 
 The layout builds in about 7 µs of processor time a row, or 5 s for 5 million rows on eight cores.
+[layout-building.md](layout-building.md) has the later work on that.
 
 ## The scrub
 

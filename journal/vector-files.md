@@ -19,7 +19,22 @@ A replaced vector is cleared and appended again. Overwriting it in place would l
 scrub. The price shows in a repair, where writing the file takes a tenth of the time ([repair-method.md](repair-method.md#format-3)).
 
 A crash can leave data without a slot, which no erasure could find. Each start therefore reads all slots and clears the gaps between their
-records. That cost was not timed by itself.
+records. That cost was not timed by itself. The slots are read 8,192 at a time, and nearby gaps are cleared with one read.
+
+## Freeing replaced records
+
+A repair made about six system calls for each run of consecutive versions. Real drift spares some vectors, 7% with the `weights` fault, so its
+runs have about 14. A batch now takes one read and one write of the slots, and one of the data that it replaces, whatever its gaps.
+
+| Option for the replaced records | Result |
+|---|---|
+| Overwrite each run with zeros, and punch a hole for its whole blocks | 7% of a repair's processor time |
+| Punch one hole for each batch of 1,024, without overwriting | Cheap in processor time. But ext4 with `discard` waits for the device in each call, with the file locked. Injecting 5 million vectors took 9, 15 and 62 s in three runs. |
+| Keep the old records, and free them later | Not built. An erasure would have to find the earlier records of a version. |
+| **Overwrite each batch at once, and free the zeros in ranges of 8 MiB** | Chosen. Only appended bytes start a writeback, so most of the zeros never reach the disk. |
+
+Ranges that stay smaller are freed at the next start. A block that still holds one intact vector is never freed, so a repair of most, but not all,
+vectors leaves the file nearly twice as large. That was so before, and is not fixed.
 
 ## Late writes
 

@@ -1,0 +1,49 @@
+# Building cell layouts
+
+**Problem.** A layout took about 6 µs of processor time a row, and a restore laid each row out twice. That was 46% of a repair
+([repair-method.md](repair-method.md#format-3)). The work itself is small. A row has 96 terms, whose serial decoding takes about 0.3 µs, and it
+writes 150 bytes.
+
+**Method.** `search_benchmark` with 2 million rows on five cores of a busy Zen 5 virtual machine, under `perf record`. Times are from the sample
+counts of single runs, and the machine's speed varied up to twofold, so only large differences mean anything. The format did not change: the
+layout took 158.6 bytes a row before and after, and the shares of the rows in each stage of a search agreed to 0.05 points.
+
+## Postings
+
+The old builder looked up and counted every posting, scattered all of them by term, and then gathered each term's slots into tile masks.
+
+| Step | Result |
+|---|---|
+| Reduce each tile to one lane mask for each term first, and sort only those: about 33 items a row instead of 96 | 1.7 µs a row, with decoding and encoding. Half of the first pass was one load from the table of masks. |
+| Decode a tile first, two rows at once, and prefetch each key's state; give the table and the sort huge pages | No stall is left in decoding. The sum fell by less than the noise. The scatter is now the slowest pass. |
+| Order the lists by the hash of their key | A merge streams its sources, and needs neither a key table nor a sort. |
+
+Overflowing entries no longer wrap around to the first bucket, since that would break the order. Growing the table until none overflows was the
+first idea, but nine chosen words could have made it arbitrarily large. The table gets spare buckets at its end instead.
+
+A merge of 16 layouts still takes about 2.3 µs a row to select and move the postings, which is more than a flush does. Each new partition walks
+all terms of a partition of every source. Skipping the slots outside the selected range should help, and was not built.
+
+## Tiles
+
+Two-means, the trades and the cones took dot products of 32 integers, one row at a time, although the default model uses 8 axes. They now work on
+tiles stored axis by axis, up to the last axis in use. A bisection with vectorized counts replaced `std::nth_element`, and ranks by counting
+replaced the sort within a tile. All of it takes 0.25 µs a row.
+
+`SourceRows::prefetch_vectors` had never done anything: GCC deletes the calls of a function that only prefetches. It is now always inlined.
+
+## How often a row is laid out
+
+| Event | Before | Now |
+|---|---|---|
+| A load that nobody searches | Twice: a flush of 262,144 rows, and one merge at the end | The same. A profile of a load of 4 million rows showed no merge before its end. |
+| A restart or a repair | Twice: flushes of a million rows, and a merge while the replica already served | Once |
+
+An encoded vector is about as large as its part of a layout, so one flush at the end needs about the memory that the merge needed. The peak of a
+restart with 5 million rows rose from 2.4 to 2.7 GB. In return, a replica serves from one layout from its first search on.
+
+## Fresh memory
+
+These virtual machines return free pages to their host, and touching such a page again costs about 2 ms a megabyte. That is 5 to 10% of a repair.
+It is a quarter of the layout work of a load, where each of a flush's four partitions may get a workspace of 45 MB. A pool of workspaces would
+save that, but would keep the memory while the node is idle, so it was not built.
