@@ -53,6 +53,32 @@ The matrix shrank from 128 KiB in float64 to 32 KiB, and all paths share it, so 
 alternating runs in batches of 256 went from 5.4 to 4.2, 6.0 to 4.2, 4.0 to 3.1 and 4.2 to 3.5 µs, in the order of the columns.
 SSE2 went from 8.5 to 5.8, and still misses the limit. Format 1 stayed at 2.6 on the fast path, and fell from 2.7 to 2.6 as a witness.
 
+## Format 3: tokens by column, and no sorts
+
+Embedding the hits was 41% to 62% of a gateway's time, and a query of 12 kB took 150 µs, about half of it to list and sort all its terms.
+The aim was half the time per passage. **That was missed:** the gain is 10% to 15% for passages, and a half for long queries.
+
+Each cell is a step's own change in percent, as the mean of three runs of `embedding_benchmark` in which all versions shared one core of an
+eight-core Zen 5 virtual machine. Runs in succession were useless, since equal ones differed by half. Differences below 2 are noise.
+
+| Step | Hits | Hits, AVX2 | Witness | Query of 12 kB |
+|---|---|---|---|---|
+| Tokens stored by column, classified and paired a register at a time; query terms selected by a threshold; two loops for counting | -7 | -3 | -5 | -52 |
+| Four rows per byte multiplication; axes in blocks of 16; fewer constants in each tokenizer loop | -2 | -3 | -3 | 0 |
+| A sorting network for a passage's terms, instead of a quadratic sort by rank; AVX2 factors split once | -1 | -1 | -4 | -1 |
+| Counts advanced through a table; a query's pairs matched a register at a time | -2 | -1 | -1 | -1 |
+| A query's weights read without a branch | | | | -5 |
+| Rows not prefetched a second time, on a busy machine; rejected | +5 | +4 | | |
+| `-fira-loop-pressure`, against constants that GCC 12 broadcasts again in each iteration; rejected | 0 | +2 | -1 | |
+| µs before, in the three runs | 6.1, 6.9, 7.5 | 8.7, 9.8, 10.4 | 7.7, 8.1, 8.9 | 146, 151, 159 |
+| µs after | 5.4, 6.1, 6.8 | 7.1, 9.1, 9.5 | 6.9, 6.9, 7.6 | 67, 61, 79 |
+
+Vectors, distances and fitted bundles are equal to the bit on 80,157 passages, for fitted and unfitted models.
+
+I expected far more from the first step. But a passage takes about 30 loops, none of which has more than 6% of the time, and 33 passages in
+a loop were only a fifth faster than 80,157. The multiplications alone need about 1,000 cycles, under a tenth of the total. The rest is scalar work
+for each token and row: two table lookups, a counter, a weight and their prefetches. A large gain still needs a model with fewer of those.
+
 ## What went wrong
 
 - GCC 12 scalarizes vector comparisons in a function that is inlined into another target. Conditions are sign bits instead.

@@ -46,6 +46,40 @@ runs had 48 ms. With more loops the search loop serves no connection, as before.
 A search coordinator for each loop would save the hops too. It was not built, because each loop would send its own smaller batches, and one loop
 at 2,000/s already costs more per search (326 µs) than two that share a coordinator at 4,000/s (268).
 
+## Large answers
+
+A fixed share of the connections suits only one kind of traffic. At k = 100, the loop with two thirds of them was saturated beside a core with time
+to spare. An answer of 32 to 192 KiB, about 35 to 200 hits, is now verified by a thread of a pool, which the kernel runs on whichever core is free. The pool
+has the loops' priority, and does not share its threads with larger answers, so that an ordinary search never waits behind one for k = 1,000.
+
+Three alternating runs of 3 s after a warm-up of 1 s, on 100,000 passages and otherwise as above. The rates were chosen to saturate `6ae5135`. The second
+version has the [cheaper embedding](embedding-speed.md), and also a faster index. The mixed runs checked 30 answers each, and none was wrong.
+
+| Traffic | Version | Full answers/s | p99 of the answered, ms | Gateway, µs a full answer |
+|---|---|---|---|---|
+| k = 100 at 1,900/s | `6ae5135` | 1,318, 1,709, 1,681 | 667, 236, 411 | 1,157, 916, 968 |
+| | Cheaper embedding | 1,702, all, 1,662 | 417, 237, 555 | 875, 829, 938 |
+| | **And the pool** | All | 51, 58, 43 | 940, 916, 903 |
+| Clauses of 6 to 18 kB at 4,000/s | `6ae5135` | 3,209, 3,492, 3,041 | 142, 166, 189 | 552, 514, 598 |
+| | Cheaper embedding | All | 38, 56, 114 | 406, 418, 420 |
+| | **And the pool** | All, all, 99% | 46, 65, 809 | 417, 418, 463 |
+| Mixed at 7,000/s | `6ae5135` | 6,441, 6,564, 6,060 | 175, 263, 184 | 222, 250, 266 |
+| | Cheaper embedding | All, all, 6,506 | 162, 93, 136 | 240, 225, 251 |
+| | **And the pool** | All, 6,704, all | 84, 160, 126 | 238, 259, 251 |
+
+The pool helps only a large k, and its hops cost about 4%. **A mixed search takes as long as before**, within the noise. The 809 ms are unexplained.
+
+| Also tried | Result |
+|---|---|
+| Half of the connections on each loop | Worse in two runs: 6,198 and 6,101 mixed searches/s of 8,000, against 7,967 and 7,477 |
+| Queries above 6 KiB embedded by the pool too | Worse in three: 3,934, 4,374 and 3,865 long clauses/s of about 4,450, against 4,446, 4,446 and 4,261. The patch is in [experiments/gateway](../experiments/gateway). |
+| Rounds that a growing vector moves instead of copying, and no sort of a single sorted hit list | Kept. The two took about 1% of the gateway at k = 100 in a profile. |
+
+Not built: a digest of the text and the vector, signed by a write's witness, could replace the embedding of the winners. But a node would have to read
+each hit's stored vector too, which moves the cost to the scarcer processor, and the check would no longer be independent of that witness.
+
+Of a long clause's 420 µs, Boost.JSON takes 30, in its function for strings with escapes.
+
 ## Changes without a gain
 
 Two clusters ran at once at 900 searches/s each, with their gateways on the same core, in format 2. The patches are in

@@ -93,3 +93,32 @@ weaken detection, and memoizing their codes would help only on a small corpus.
 With the packs evicted every 0.1 s at 1,000 mixed searches/s, p99 was 31 ms before, and 45 and 67 ms after, at unchanged medians. The old reads
 cost 460 µs a search, two thirds of it in the kernel, so four read threads were not the limit. Each run began by freeing 1.7 GB, which may
 itself stall the machine. The cause of that tail was not found.
+
+## Where a node's time goes in format 3
+
+The index alone took 0.45 ms a mixed search, and a node 0.9 ms. This is the gap, by `perf` through HTTP on 5 million passages, with the node on
+four cores of a busy 32-core Zen 5 virtual machine, at `6ae5135`. A mixed search has about 18 hits. Each column is one profile of 4 s.
+
+| µs a search | 2,500/s | 4,200/s, saturated | k = 100, saturated | Estimated floor for 18 hits |
+|---|---|---|---|---|
+| Index, with its copies and allocations | 520 | 480 | 1,040 | |
+| Decompressing texts | 44 | 38 | 212 | 23, with warm caches |
+| Reading them from the page cache | about 50 | 36 | 200 | 11, with warm kernel structures |
+| Locating, checking, copying and encoding them | 33 | 40 | 225 | 10 |
+| Witness | 22 | 14 | 20 | 5 |
+| Sockets, wake-ups and the rest of the event loop | about 140 | 50 | 190 | 25 |
+| The profile's writes, and layouts | 55 | 35 | 135 | |
+
+So most of the gap below saturation is wake-ups, which vanish when they would matter. At saturation it is texts, at 6 µs each. The fence and
+RocksDB hardly appear. A shard has 610 packs, and each read misses the cache on the pack's file, inode and page index, one after another.
+
+| Change | Gain |
+|---|---|
+| A buffer for each reply instead of one for the batch, reference counts taken after the copies, and prefetched packs | About 5% of the texts' time, relative to the reads in the same profile. That is 1% of the node's, and below the noise of a capacity run. |
+| [Cheaper query embedding](embedding-speed.md) | The witness of a 12 kB query takes half the time. |
+
+| Not built | Would save, µs of 700 | Why not |
+|---|---|---|
+| Mapping the packs | 30 | A cold page would block a scan thread, and every text that was read would count as resident memory. |
+| Sending the compressed frames, and decompressing only the winners on the gateway | 60, and two thirds of the reply's bytes | Each gateway would need every replica's dictionary, about 200 MB at 400 shards, and erasure would have to reach them. |
+| Writing a large RPC reply without a copy | 3 | Too little for a second kind of queue entry. |
