@@ -85,7 +85,7 @@ void FilterPlan::schedule_next_step() {
   }
   next_step_test_cost_ =
       unread_conditions_.empty()
-          ? rejected_test_cost_ + search_.filter->estimate_bitmap_cost(0) / 2
+          ? rejected_test_cost_ + search_.filter->estimate_bitmap_cost(0)
           : kIntervalLookupCost * std::ssize(unread_conditions_.back()->intervals) * std::ssize(layouts_) -
                 kMaxInitialLookupCost;
 }
@@ -332,7 +332,7 @@ size_t FilterPlan::count_rejected_duplicates(const PartitionScan& scan, std::spa
 bool FilterPlan::accepts_row(SearchRow row, WorkCost& cost) {
   const WorkCost initial_cost = cost;
   const bool is_accepted = search_.filter->accepts_row(row, cost);
-  rejected_test_cost_ += is_accepted ? WorkCost::zero() : cost - initial_cost;
+  rejected_test_cost_ += is_accepted ? WorkCost::zero() : cost - initial_cost + round_cost(kTestedRowNs);
   return is_accepted;
 }
 
