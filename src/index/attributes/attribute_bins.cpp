@@ -14,7 +14,7 @@ std::string make_successor(const std::string& attribute) {
 
 }  // namespace
 
-AttributeBins::AttributeBins(std::span<const FieldInput> fields, uint32_t sample_interval)
+AttributeBins::AttributeBins(std::span<const FieldInput> fields, size_t row_count, uint32_t sample_interval)
     : sample_interval_(sample_interval) {
   std::vector<AttributeDictionary::FieldInput> bound_fields;
   std::vector<std::string_view> bounds;
@@ -40,6 +40,10 @@ AttributeBins::AttributeBins(std::span<const FieldInput> fields, uint32_t sample
     }
     if (!is_binned) {
       unbinned_fields_.push_back(bound_fields.size());
+    } else if (const uint32_t count = occurrence_offsets.back() - occurrence_offsets[first_bin];
+               count > row_count / 2) {
+      dense_fields_.push_back({static_cast<uint32_t>(bound_fields.size()), count,
+                               static_cast<uint32_t>(row_count - std::min<size_t>(count, row_count))});
     }
     bound_fields.push_back({name, {first_bin, static_cast<uint32_t>(bounds.size())}});
   }
@@ -55,7 +59,26 @@ std::optional<BinSelection> AttributeBins::select_bins(const Condition& conditio
     }
     select_field_bins(field, condition, selection);
   }
+  const auto dense = std::ranges::find(dense_fields_, fields.begin, &DenseField::field);
+  if (condition.negated && fields.get_size() == 1 && dense != dense_fields_.end() &&
+      2 * selection.occurrence_count > size_t{dense->occurrence_count} + dense->missing_row_count) {
+    return invert_selection(*dense, selection);
+  }
   return selection;
+}
+
+BinSelection AttributeBins::invert_selection(const DenseField& field, const BinSelection& selection) const {
+  BinSelection inverse{.occurrence_count = field.occurrence_count - selection.occurrence_count +
+                                           field.missing_row_count + sample_interval_};
+  OrdinalRange remaining_bins = bounds_.get_ordinals({field.field, field.field + 1});
+  for (const OrdinalRange bins : selection.ranges) {
+    if (remaining_bins.begin < bins.begin) {
+      inverse.ranges.push_back({remaining_bins.begin, bins.begin});
+    }
+    remaining_bins.begin = bins.end;
+  }
+  inverse.ranges.push_back(remaining_bins);
+  return inverse;
 }
 
 // A positive condition takes the bins that overlap its intervals, and a negated one those within them.
@@ -79,7 +102,8 @@ void AttributeBins::select_field_bins(uint32_t field, const Condition& condition
     if (bins.begin >= bins.end) {
       continue;
     }
-    selection.occurrence_count += end.posting_offset - begin.posting_offset + sample_interval_;
+    selection.occurrence_count +=
+        end.posting_offset - begin.posting_offset + (condition.negated ? 0 : sample_interval_);
     if (!selection.ranges.empty() && selection.ranges.back().end >= bins.begin) {
       selection.ranges.back().end = bins.end;
     } else {
@@ -89,7 +113,7 @@ void AttributeBins::select_field_bins(uint32_t field, const Condition& condition
 }
 
 uint64_t AttributeBins::compute_checksum(uint64_t seed) const {
-  return bounds_.compute_checksum(hash_elements(unbinned_fields_, seed));
+  return bounds_.compute_checksum(hash_elements(unbinned_fields_, hash_elements(dense_fields_, seed)));
 }
 
 }  // namespace driftless

@@ -35,15 +35,24 @@ class AttributeBins {
     bool is_binned = true;        // Otherwise, no condition on the field has a selection.
   };
 
+  // A binned field that most rows have. Its last bin stands for the rows without it, so that a condition
+  // that excludes most of its bins can select the others instead.
+  struct DenseField {
+    uint32_t field;
+    uint32_t occurrence_count;
+    uint32_t missing_row_count;  // An estimate.
+  };
+
   AttributeBins() = default;
   // fields are sorted by name. An attribute whose samples count more than sample_interval gets its own bin.
-  AttributeBins(std::span<const FieldInput> fields, uint32_t sample_interval);
+  AttributeBins(std::span<const FieldInput> fields, size_t row_count, uint32_t sample_interval);
 
   uint32_t get_bin_count() const { return bounds_.get_ordinals({0, bounds_.get_field_count()}).end; }
   // Bin i begins with the attribute that has the ordinal i, and ends before the next. The last bin of each
-  // field is empty.
+  // field has no attribute.
   const AttributeDictionary& get_bounds() const { return bounds_; }
   bool is_field_binned(uint32_t field) const { return !std::ranges::binary_search(unbinned_fields_, field); }
+  std::span<const DenseField> get_dense_fields() const { return dense_fields_; }
 
   // Returns nothing if the condition is on a field that is not binned.
   std::optional<BinSelection> select_bins(const Condition& condition) const;
@@ -53,9 +62,11 @@ class AttributeBins {
 
  private:
   void select_field_bins(uint32_t field, const Condition& condition, BinSelection& selection) const;
+  BinSelection invert_selection(const DenseField& field, const BinSelection& selection) const;
 
   AttributeDictionary bounds_;  // Its posting counts are the estimated occurrences in each bin.
   std::vector<uint32_t> unbinned_fields_;
+  std::vector<DenseField> dense_fields_;  // Ascending, like those.
   uint32_t sample_interval_ = 0;
 };
 

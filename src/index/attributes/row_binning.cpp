@@ -121,9 +121,11 @@ void RowBinning::sample_slice(TableSlice& slice, SampleMap& fields) const {
   }
 }
 
-AttributeBins RowBinning::choose_bins(size_t max_occurrence_count) {
+AttributeBins RowBinning::choose_bins() {
+  size_t row_count = 0;
   std::map<std::string_view, std::vector<FieldSamples*>> field_parts;
   for (SegmentState& segment : segments_) {
+    row_count += segment.input.rows.get_size();
     for (auto& [name, samples] : segment.fields) {
       field_parts[name].push_back(&samples);
     }
@@ -146,13 +148,18 @@ AttributeBins RowBinning::choose_bins(size_t max_occurrence_count) {
   for (size_t occurrence_count = 0; const auto& [count, index] : counted_fields) {
     std::vector<AttributeBins::Sample>& samples = fields[index].samples;
     occurrence_count += count;
-    if (occurrence_count > max_occurrence_count) {
+    if (occurrence_count > kMaxOccurrencesPerRow * row_count) {
       fields[index].is_binned = false;
       samples.resize(2);
     }
     sort_samples(samples, count_common_bytes(samples[0].attribute, samples[1].attribute));
   }
-  AttributeBins bins(fields, sample_interval_);
+  AttributeBins bins(fields, row_count, sample_interval_);
+  decode_bins(bins);
+  return bins;
+}
+
+void RowBinning::decode_bins(const AttributeBins& bins) {
   const AttributeDictionary& bounds = bins.get_bounds();
   bounds_.reserve(bins.get_bin_count());
   for (uint32_t field = 0; field < bounds.get_field_count(); ++field) {
@@ -162,7 +169,12 @@ AttributeBins RowBinning::choose_bins(size_t max_occurrence_count) {
                               occurrence_counts_.push_back(range.postings.get_size());
                             });
   }
-  return bins;
+  dense_indexes_.assign(bins.get_bin_count(), bins.get_dense_fields().size());
+  for (const AttributeBins::DenseField& dense : bins.get_dense_fields()) {
+    const OrdinalRange field_bins = bounds.get_ordinals({dense.field, dense.field + 1});
+    std::fill_n(&dense_indexes_[field_bins.begin], field_bins.get_size(), missing_bins_.size());
+    occurrence_counts_[missing_bins_.emplace_back(field_bins.end - 1)] = dense.missing_row_count;
+  }
 }
 
 void RowBinning::replace_counts_with_bins(TableSlice& slice, const AttributeBins& bins) const {
@@ -187,6 +199,8 @@ void RowBinning::replace_counts_with_bins(TableSlice& slice, const AttributeBins
 void RowBinning::bin_segment(size_t segment, const AttributeBins& bins) {
   SegmentState& state = segments_[segment];
   state.bin_indexes.resize(state.input.rows.get_size());
+  // By dense index: the first element of state.bins for the last run that has the field.
+  std::vector<uint32_t> last_runs(missing_bins_.size() + 1, UINT32_MAX);
   for (TableSlice& slice : state.slices) {
     replace_counts_with_bins(slice, bins);
     const AttributeTable& table = *slice.part.table;
@@ -195,10 +209,16 @@ void RowBinning::bin_segment(size_t segment, const AttributeBins& bins) {
     slice.visit_runs([&](uint32_t run, OrdinalRange rows) {
       const auto first_index = static_cast<uint32_t>(state.bins.size());
       reader.visit_ordinals(run, [&](uint32_t ordinal) {
-        if (slice.values[ordinal] != kNoBin) {
-          state.bins.push_back(slice.values[ordinal]);
+        if (const uint32_t bin = slice.values[ordinal]; bin != kNoBin) {
+          state.bins.push_back(bin);
+          last_runs[dense_indexes_[bin]] = first_index;
         }
       });
+      for (size_t index = 0; index < missing_bins_.size(); ++index) {
+        if (last_runs[index] != first_index) {
+          state.bins.push_back(missing_bins_[index]);
+        }
+      }
       std::fill_n(&state.bin_indexes[rows.begin - state.input.rows.begin], rows.get_size(),
                   OrdinalRange{first_index, static_cast<uint32_t>(state.bins.size())});
     });

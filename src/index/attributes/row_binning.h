@@ -11,6 +11,8 @@ namespace driftless {
 // The methods are called in their order. Those that take a segment may run in parallel for different ones.
 class RowBinning {
  public:
+  static constexpr size_t kMaxOccurrencesPerRow = 32;
+
   struct SegmentInput {
     AttributeIndex::Pointer attributes;
     OrdinalRange rows;
@@ -20,9 +22,9 @@ class RowBinning {
   RowBinning(std::span<const SegmentInput> segments, uint32_t sample_interval);
 
   void sample_segment(size_t segment);
-  // The result must outlive the calls of bin_segment(). Leaves out the fields with the most attributes,
-  // until the others have at most max_occurrence_count.
-  AttributeBins choose_bins(size_t max_occurrence_count);
+  // The result must outlive the calls of bin_segment(). Leaves out the fields with the most attributes, until
+  // a row has at most kMaxOccurrencesPerRow of the others on average.
+  AttributeBins choose_bins();
   void bin_segment(size_t segment, const AttributeBins& bins);
 
   // Returns an array with the bins of the segment's rows. A row in a damaged table has none.
@@ -62,12 +64,16 @@ class RowBinning {
   };
 
   void sample_slice(TableSlice& slice, SampleMap& fields) const;
+  void decode_bins(const AttributeBins& bins);
   void replace_counts_with_bins(TableSlice& slice, const AttributeBins& bins) const;
 
   const uint32_t sample_interval_;
   std::vector<SegmentState> segments_;
   std::vector<std::string> bounds_;  // By bin, like the next.
   std::vector<uint32_t> occurrence_counts_;
+  // By bin: the index of its field among the dense ones, or their count.
+  std::vector<uint32_t> dense_indexes_;
+  std::vector<uint32_t> missing_bins_;  // By that index.
 };
 
 }  // namespace driftless

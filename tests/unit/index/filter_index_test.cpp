@@ -78,6 +78,9 @@ struct FilteredIndex : MirroredIndex {
       }
       return fmt::format(R"({{"{}":{{"gte":{},"lte":{}}}}})", field, bounds[0], bounds[1]);
     }
+    if (random() % 6 == 0) {
+      return fmt::format(R"({{"{}":{{"exists":{}}}}})", field, random() % 2 == 0);
+    }
     const std::array<std::string_view, 4> operators = {"any_of", "none_of", kAnySpellingOperator,
                                                        kDenyOperator};
     return fmt::format(R"({{"{}":{{"{}":{}}}}})", field, operators[random() % operators.size()],

@@ -149,7 +149,7 @@ std::optional<IndexedCondition> FilterIndex::look_up_condition(const Condition& 
   auto& ranges = indexed.bins.ranges;
   ranges.erase(std::ranges::remove(ranges, 0U, &OrdinalRange::get_size).begin(), ranges.end());
   const double selected_share = std::min(1.0, occurrence_count / static_cast<double>(row_count_));
-  indexed.kept_share = condition.negated ? 1 - selected_share : selected_share;
+  indexed.kept_share = indexed.bins.is_negated ? 1 - selected_share : selected_share;
   indexed.listed_count_per_tile = std::max(0.0, listed_count) / static_cast<double>(tile_count_);
   return indexed;
 }

@@ -8,8 +8,6 @@
 namespace driftless {
 namespace {
 
-// Bounds the index at about 75 bytes a row.
-constexpr size_t kMaxOccurrencesPerRow = 32;
 constexpr int kPositionBits = 8 * sizeof(Slot);
 
 // Each bin costs a bit in every block, and its bound about ten bytes. A condition keeps a bin's rows at each
@@ -82,7 +80,7 @@ void FilterIndexBuilder::run_phase_step(size_t step) {
 }
 
 void FilterIndexBuilder::choose_bins() {
-  index_.bins_ = binning_->choose_bins(kMaxOccurrencesPerRow * index_.row_count_);
+  index_.bins_ = binning_->choose_bins();
   const uint32_t bin_count = index_.bins_.get_bin_count();
   has_bitmap_.resize(bin_count);
   for (uint32_t bin = 0; bin < bin_count; ++bin) {

@@ -51,7 +51,7 @@ void CellSearch::run_step(WorkCost& cost, WorkCost max_cost, ScanWorkspace& work
     if (phase_ == Phase::kPlanning) {
       phase_ = plan_search(step);
     } else if (needs_filter_step()) {
-      filter_plan_->run_step(step.cost, step.max_cost);
+      phase_ = advance_filter_plan(step);
     } else if (phase_ == Phase::kRanking) {
       phase_ = start_scan(step);
     } else if (phase_ == Phase::kDecoding) {
@@ -85,6 +85,22 @@ CellSearch::Phase CellSearch::plan_search(Step& step) {
   if (filter) {
     filter_plan_.emplace(*this);
   }
+  return Phase::kRanking;
+}
+
+// The candidates were selected with less of the filter, so the scan starts again. Its limit stays.
+CellSearch::Phase CellSearch::advance_filter_plan(Step& step) {
+  filter_plan_->run_step(step.cost, step.max_cost);
+  if (phase_ != Phase::kSeeding && phase_ != Phase::kScanning) {
+    return phase_;
+  }
+  collector.clear_rows();
+  unread_partitions_.clear();
+  scans_.clear();
+  candidates_.clear();
+  matches_.clear();
+  next_scan_ = next_candidate_ = sorted_match_count_ = next_duplicate_ = 0;
+  batch_size_ = 1;
   return Phase::kRanking;
 }
 

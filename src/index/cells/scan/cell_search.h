@@ -27,6 +27,7 @@ class CellSearch final : public Search {
 
   // Each of these does some work of its phase, and returns the next one.
   Phase plan_search(Step& step);
+  Phase advance_filter_plan(Step& step);
   Phase start_scan(Step& step);
   Phase finish_seeding();
   Phase scan_next_batch(Step& step);

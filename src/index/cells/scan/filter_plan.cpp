@@ -115,7 +115,7 @@ void FilterPlan::look_up_next_condition(WorkCost& cost) {
                                                 ? std::nullopt
                                                 : layout.index->look_up_condition(condition);
   if (indexed && indexed->bins.ranges.empty() && indexed->bitmaps.empty()) {
-    layout.is_empty = !condition.negated;
+    layout.is_empty = !indexed->bins.is_negated;
   } else if (indexed) {
     layout.conditions.push_back({std::move(*indexed)});
     // The one that removes the most rows for its cost comes first.
