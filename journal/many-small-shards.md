@@ -74,3 +74,21 @@ runs of each alternated, with steps of 6 s in this order. The host was contended
 
 The other searches were refused. No answer was partial, and none of the 300 checked for each commit was wrong. The first row is a regression, whose cause
 was not found. It occurs although a load's rows are now flushed at the first search (`ff442d3`).
+
+## Format 3
+
+[unflushed-rows.md](unflushed-rows.md) explains the regression. The rest is the fixed cost of each shard. The times are those of
+`search_benchmark --count 500000 --shards 100 --label-stride 4 --threads 1`, which has the shards of one node, on a busy machine.
+
+| Change | k = 10, no filter, µs | Mixed, µs | Kept |
+|---|---|---|---|
+| Before | 658 to 855 | 809 to 970 | |
+| Stage 1 by tiles. A layout of 5,000 rows has about one tile in each of 250 cells, and three loops over those cells were 57% of the search. | 319 to 378 | 594 to 722, with the new filter index | Yes |
+| And huge pages for layouts from 4,000 rows, in three simultaneous pairs | 345, 279, 292 against 319, 335, 378 | 675, 623, 626 against 722, 667, 717 | No: up to 2 MiB more for each shard |
+
+These changes were judged by their shares in a profile of 100 shards × 3 on three nodes, and were not timed:
+
+- Signatures without a lock and with their cache misses overlapping across shards: the unflushed rows fell from about 13% of the scan to 5%.
+- The scrub verified a checksum of every replica five times a second. With one replica per step, its threads fell from 6.3% to 3.4% of the cluster.
+- A small shard's texts were read from RocksDB for up to 10 s after a load, at three times the cost. They are now packed a second after the last write.
+- A layout of up to 16,384 rows is merged with any newer one, so a small shard has a single layout.
