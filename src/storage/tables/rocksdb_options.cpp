@@ -9,6 +9,7 @@
 #include <spdlog/spdlog.h>
 
 #include <array>
+#include <thread>
 
 #include "common/concurrency/thread_pool.h"
 #include "common/result.h"
@@ -30,11 +31,6 @@ class DatabaseListener : public rocksdb::EventListener {
   // that a file has lost whole records at its end, and would replay the next file after that gap. So the old
   // file is made durable before the new one gets a record.
   void OnMemTableSealed(const rocksdb::MemTableInfo& /*info*/) override { callbacks_.sync_log(); }
-
-  // Runs on the compaction's thread, which runs no flushes.
-  void OnCompactionBegin(rocksdb::DB* /*database*/, const rocksdb::CompactionJobInfo& /*info*/) override {
-    set_background_priority();
-  }
 
   // Flushes and compactions find full disks and damaged files too.
   void OnBackgroundError(rocksdb::BackgroundErrorReason /*reason*/, rocksdb::Status* status) override {
@@ -67,6 +63,17 @@ class WarningLogger : public rocksdb::Logger {
   }
 };
 
+// Compactions into the last level, which are the long ones, get threads of a low priority. The short ones
+// keep the normal priority: a load would starve them, and they would then rewrite each row four times instead
+// of twice.
+void start_last_level_threads() {
+  constexpr int kThreadCount = 3;
+  std::jthread([] {
+    set_background_priority();  // The new threads inherit it.
+    rocksdb::Env::Default()->IncBackgroundThreadsIfNeeded(kThreadCount, rocksdb::Env::BOTTOM);
+  });
+}
+
 rocksdb::ColumnFamilyOptions make_family_options(Table table, std::shared_ptr<rocksdb::Cache> block_cache) {
   rocksdb::BlockBasedTableOptions table_options;
   table_options.block_cache = std::move(block_cache);
@@ -74,6 +81,8 @@ rocksdb::ColumnFamilyOptions make_family_options(Table table, std::shared_ptr<ro
   rocksdb::ColumnFamilyOptions options;
   options.write_buffer_size = 64 * kMebibyte;
   options.max_write_buffer_number = 3;
+  // With this limit, RocksDB would run one compaction at a time until they lag.
+  options.soft_pending_compaction_bytes_limit = 0;
   options.level_compaction_dynamic_level_bytes = table != Table::kIds;
   if (table == Table::kRecords || table == Table::kState) {
     // A flushed table spans all shards, so each compaction of level 0 rewrites the whole base level.
@@ -81,8 +90,9 @@ rocksdb::ColumnFamilyOptions make_family_options(Table table, std::shared_ptr<ro
     options.target_file_size_base = 8 * kMebibyte;
   }
   if (table == Table::kRecords) {
-    options.compression_per_level = {rocksdb::kLZ4Compression, rocksdb::kZSTD};
-    options.compression_opts.level = 1;
+    options.bottommost_compression = rocksdb::kZSTD;
+    options.bottommost_compression_opts.enabled = true;
+    options.bottommost_compression_opts.level = 1;
     enable_append_compaction(options);
   }
   if (table == Table::kIds) {
@@ -105,7 +115,7 @@ rocksdb::ColumnFamilyOptions make_family_options(Table table, std::shared_ptr<ro
   } else if (table == Table::kSummaries) {
     DRIFTLESS_CHECK(rocksdb::MergeOperator::CreateFromString({}, "uint64add", &options.merge_operator).ok());
   }
-  if (table == Table::kIds || table == Table::kTexts) {
+  if (table == Table::kIds || table == Table::kRecords || table == Table::kTexts) {
     options.compression = rocksdb::kLZ4Compression;
   }
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table_options));
@@ -142,9 +152,9 @@ rocksdb::DBOptions make_database_options(const DatabaseCallbacks& callbacks) {
   options.bytes_per_sync = kMebibyte;
   options.allow_fallocate = false;
   options.max_bgerror_resume_count = 0;
-  // One flush, and one compaction for each of the six families that a load fills together. RocksDB runs
-  // compactions in parallel only while they lag, as from 8 level-0 files in a family.
+  // One flush, and one compaction for each of the six families that a load fills together.
   options.max_background_jobs = 7;
+  start_last_level_threads();
   options.listeners.push_back(std::make_shared<DatabaseListener>(callbacks));
   return options;
 }

@@ -47,6 +47,19 @@ bool decompress_frame(std::string_view frame, const ZSTD_DDict* tables, std::str
   return decompress_frame_into(frame, tables, output);
 }
 
+std::shared_ptr<const ZSTD_CDict> build_match_tables(const TextDictionary& dictionary) {
+  std::string bytes;
+  DRIFTLESS_CHECK(decompress_frame(dictionary.get_message().frame(), nullptr, bytes));
+  const std::unique_ptr<ZSTD_CCtx_params, decltype(&ZSTD_freeCCtxParams)> parameters(ZSTD_createCCtxParams(),
+                                                                                     ZSTD_freeCCtxParams);
+  ZSTD_CCtxParams_init(parameters.get(), kCompressionLevel);
+  ZSTD_CCtxParams_setParameter(parameters.get(), ZSTD_c_hashLog, kHashTableBits);
+  ZSTD_CCtxParams_setParameter(parameters.get(), ZSTD_c_minMatch, kMinMatchBytes);
+  return {ZSTD_createCDict_advanced2(bytes.data(), bytes.size(), ZSTD_dlm_byCopy, ZSTD_dct_auto,
+                                     parameters.get(), ZSTD_defaultCMem),
+          ZSTD_freeCDict};
+}
+
 Result<TextDictionaryPointer> select_dictionary(const TextDictionaryPointer& incumbent,
                                                 const TextDictionaryPointer& built, Version begin,
                                                 Version end, TextDictionary::RowSource read_row) {
@@ -214,14 +227,12 @@ std::optional<std::string_view> TextDictionary::Decoder::decode_row(std::string_
                                                     : std::nullopt;
 }
 
-TextCompressor::TextCompressor(const TextDictionary& dictionary) {
-  std::string bytes;
-  DRIFTLESS_CHECK(decompress_frame(dictionary.get_message().frame(), nullptr, bytes));
-  ZSTD_CCtx_setParameter(context_.get(), ZSTD_c_compressionLevel, kCompressionLevel);
-  ZSTD_CCtx_setParameter(context_.get(), ZSTD_c_hashLog, kHashTableBits);
-  ZSTD_CCtx_setParameter(context_.get(), ZSTD_c_minMatch, kMinMatchBytes);
+TextCompressor::TextCompressor(const TextDictionary& dictionary)
+    : TextCompressor(build_match_tables(dictionary)) {}
+
+TextCompressor::TextCompressor(std::shared_ptr<const ZSTD_CDict> tables) : tables_(std::move(tables)) {
   ZSTD_CCtx_setParameter(context_.get(), ZSTD_c_dictIDFlag, 0);
-  DRIFTLESS_CHECK(ZSTD_CCtx_loadDictionary(context_.get(), bytes.data(), bytes.size()) == 0);
+  DRIFTLESS_CHECK(tables_ && ZSTD_CCtx_refCDict(context_.get(), tables_.get()) == 0);
 }
 
 std::string_view TextCompressor::compress_row(std::string_view row) {

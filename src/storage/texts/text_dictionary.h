@@ -79,10 +79,15 @@ class TextCompressor {
  public:
   explicit TextCompressor(const TextDictionary& dictionary);
 
+  // Thread-safe. The result shares the dictionary's match tables.
+  TextCompressor clone() const { return TextCompressor(tables_); }
   // The frame is valid until the next call.
   std::string_view compress_row(std::string_view row);
 
  private:
+  explicit TextCompressor(std::shared_ptr<const ZSTD_CDict> tables);
+
+  std::shared_ptr<const ZSTD_CDict> tables_;
   std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context_{ZSTD_createCCtx(), ZSTD_freeCCtx};
   std::string buffer_;
 };

@@ -18,9 +18,8 @@ constexpr uint64_t kMaxPacksPerDictionary = 1024;
 // The texts may change in kind, so a new dictionary is tried this often.
 constexpr uint64_t kPacksPerDictionaryTrial = 16;
 
-// The groups of rows that are compressed between two writes to a new pack: in parallel, if the packs lag
-// behind a load, whose blocks would otherwise run out of memory.
-constexpr size_t kGroupsPerRound = 8;
+// A new pack is compressed on up to this many threads if the packs lag behind a load, which waits for them.
+constexpr size_t kMaxPackThreadCount = 4;
 
 // A tail pack is written when it would gain this many versions, and grow by an eighth.
 constexpr Version kMinTailGrowthCount = 256;
@@ -394,22 +393,21 @@ Status TextStore::create_pack(uint64_t pack_index, bool has_backlog) {
   const Version begin = pack_index * kPackVersionCount;
   const Version end = begin + kPackVersionCount;
   const std::shared_ptr<const BlockList> blocks = get_blocks();
-  const size_t groups_per_thread = has_backlog ? kGroupsPerRound / 2 : kGroupsPerRound;
-  std::array compressors{TextCompressor(**dictionary), TextCompressor(**dictionary)};
-  for (Version round_begin = begin; round_begin < end; round_begin += kGroupsPerRound * kGroupVersionCount) {
-    std::array<Result<TextFrames>, kGroupsPerRound> groups;
-    run_in_parallel(groups.size(), groups_per_thread, [&](size_t first, size_t count) {
-      for (size_t index = first; index < first + count; ++index) {
-        groups[index] = compress_group(tables_, shard_, round_begin + index * kGroupVersionCount, *blocks,
-                                       compressors[first / groups_per_thread]);
-      }
-    });
-    for (const Result<TextFrames>& frames : groups) {
-      DRIFTLESS_RETURN_IF_ERROR(frames);
-      for (const auto& [version, frame] : *frames) {
-        DRIFTLESS_RETURN_IF_ERROR((*writer)->append_stored_row(version, frame));
-        tables_.count_written_bytes(frame.size());
-      }
+  const TextCompressor prototype(**dictionary);
+  std::vector<Result<TextFrames>> groups(kPackVersionCount / kGroupVersionCount);
+  const size_t groups_per_thread = groups.size() / (has_backlog ? kMaxPackThreadCount : 1);
+  run_in_parallel(groups.size(), groups_per_thread, [&](size_t first, size_t count) {
+    TextCompressor compressor = prototype.clone();
+    for (size_t index = first; index < first + count; ++index) {
+      groups[index] =
+          compress_group(tables_, shard_, begin + index * kGroupVersionCount, *blocks, compressor);
+    }
+  });
+  for (const Result<TextFrames>& frames : groups) {
+    DRIFTLESS_RETURN_IF_ERROR(frames);
+    for (const auto& [version, frame] : *frames) {
+      DRIFTLESS_RETURN_IF_ERROR((*writer)->append_stored_row(version, frame));
+      tables_.count_written_bytes(frame.size());
     }
   }
   set_tail_pack(nullptr, 0);
