@@ -8,13 +8,8 @@
 namespace driftless {
 namespace {
 
-// Short slots make short waits and small bursts of texts. This keeps their requests to about half of
-// the rate at which a gateway paces them.
-constexpr std::chrono::microseconds kSlotTimePerNode{300};
 // Delays only raise a sample, so the offset follows lower samples at once, and higher ones slowly.
 constexpr int kOffsetRiseDivisor = 64;
-// A greater rise means that the peer's machine has restarted.
-constexpr std::chrono::seconds kMaxOffsetRise{1};
 
 // Shards that share their lowest node stay in one slice, so that one request to a node serves them all.
 std::vector<std::vector<ShardId>> divide_shards(const RouteTable& routes, size_t slice_count) {
@@ -85,17 +80,22 @@ void SlotClock::record_arrival(const NodeRoute& peer, TimePoint send_time, TimeP
   const Duration sample = arrival_time - send_time;
   Duration& offset = offsets_.try_emplace(peer.address, sample).first->second;
   const Duration rise = sample - offset;
-  offset += rise > Duration::zero() && rise < kMaxOffsetRise ? rise / kOffsetRiseDivisor : rise;
+  // A great rise means that the peer's machine has restarted.
+  offset += rise > Duration::zero() && rise < options_.objective.get_failure_timeout()
+                ? rise / kOffsetRiseDivisor
+                : rise;
 }
 
 TimeSlot SlotClock::get_time_slot(TimePoint now, const RouteTable& routes) const {
   const auto entry = offsets_.find(routes.slices.front().aggregators.front().address);
   const Duration time = now.time_since_epoch() + (entry == offsets_.end() ? Duration::zero() : entry->second);
+  // Short slots make short waits and small bursts. A batch goes to about a third of the nodes, so this keeps
+  // an aggregator's requests to half of the rate at which it paces them.
   const Duration duration = options_.time_slot.value_or(
       std::max<Duration>(options_.objective.get_min_time_slot(),
-                         kSlotTimePerNode * routes.nodes.size() / routes.count_aggregators()));
+                         2 * kRequestInterval * routes.nodes.size() / 3 / routes.count_aggregators()));
   // The grace period is for the searches that the network delays. They would need a batch of their own.
-  const Duration grace_period = duration * 2 / 5;
+  const Duration grace_period = options_.objective.get_check_interval();
   return {static_cast<uint64_t>(time / duration), duration - time % duration + grace_period};
 }
 

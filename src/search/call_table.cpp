@@ -8,9 +8,6 @@
 namespace driftless {
 namespace {
 
-// A gateway behind user-space tunnels handles about 15,000 messages a second, with its clients' and its
-// peers'.
-constexpr std::chrono::microseconds kMinRequestInterval{300};
 // A reply has a limited size, so this bounds the bytes that a scan's reply may queue behind.
 constexpr size_t kMaxLargeFetchesPerPeer = 8;
 
@@ -101,7 +98,7 @@ std::pair<CallId, Duration> CallTable::open_call(TimePoint now, Call call) {
     timeout = std::max(timeout, query.round->plan.job->deadline - now);
   }
   if (call.peer_index) {
-    earliest_send_time_ = std::clamp(earliest_send_time_ + kMinRequestInterval, now - objective_.latency,
+    earliest_send_time_ = std::clamp(earliest_send_time_ + kRequestInterval, now - objective_.latency,
                                      now + objective_.get_silence_timeout());
   }
   call.load = &chooser_.get_load(call.peer);

@@ -12,8 +12,6 @@ namespace {
 // aggregators multiply the batches on the nodes, so their ratio is higher.
 constexpr double kMaxNodeSlowdown = 1.5;
 constexpr double kMaxAggregatorSlowdown = 2;
-// After this many rotations the order of the aggregators shifts, so that each one meets every replica.
-constexpr uint64_t kRotationsPerShift = 8;
 
 using NodeSet = absl::InlinedVector<uint32_t, 8>;
 using LoadList = absl::InlinedVector<const PeerLoad*, 8>;
@@ -141,8 +139,7 @@ const NodeRoute* ReplicaChooser::select_aggregator(TimePoint now, const SliceRou
   if (peers.empty()) {
     return nullptr;
   }
-  const uint64_t shift = time_slot / (kRotationsPerShift * peers.size());
-  return peers[select_by_rotation(now, loads, time_slot + shift, kMaxAggregatorSlowdown)];
+  return peers[select_by_rotation(now, loads, time_slot, kMaxAggregatorSlowdown)];
 }
 
 Duration ReplicaChooser::estimate_latency(TimePoint now, const RouteTable& routes, ShardCandidates candidates,

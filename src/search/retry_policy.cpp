@@ -129,6 +129,13 @@ bool RetryPolicy::is_hopeless(TimePoint now, Round& round, ShardId shard) {
       !route.has_majority_without(chooser_.find_replicas(now, routes, shard, &PeerLoad::is_down))) {
     return true;
   }
+  // The controller and a majority agree, so the last replica will probably refuse too, and no hedge can
+  // replace it.
+  if (route.is_reported_unverified() && round.median_latency &&
+      now - round.start_time >= get_min_hedge_delay() + kStragglerRatio * *round.median_latency &&
+      lacks_healthy_majority(now, round, shard)) {
+    return true;
+  }
   const ShardState& state = round.coverage.get_state(shard);
   const bool is_slice = round.plan.job->slice.has_value();
   const ReplicaMask refusals =
@@ -154,7 +161,10 @@ void RetryPolicy::exclude_unserved_shards(TimePoint now, Round& round) {
     }
     const bool is_overloaded = state.reason == proto::EXCLUSION_OVERLOADED;
     if (!is_overloaded && lacks_healthy_majority(now, round, shard)) {
-      round.exclusions.push_back({shard, state.reason});
+      round.exclusions.push_back(
+          {shard, state.reason,
+           round.plan.job->slice &&
+               !round.get_routes().get_route(shard).has_majority_without(state.drifted_replicas)});
     } else if (!is_overloaded && !state.is_open && round.plan.job->slice) {
       round.exclusions.push_back({shard, proto::EXCLUSION_DELAYED});
     } else {

@@ -185,10 +185,11 @@ std::string encode_scan_response(SpaceId space, const ScanReplies& replies, bool
     if (reply.threshold) {
       encode_position(reply.threshold->distance, reply.threshold->id, *message.mutable_threshold());
     }
-    for (const auto& [shard, reason] : reply.excluded) {
+    for (const auto& [shard, reason, has_drifted_majority] : reply.excluded) {
       proto::ExcludedShard& excluded = *message.add_excluded();
       excluded.set_shard(to_underlying(shard));
       excluded.set_reason(reason);
+      excluded.set_has_drifted_majority(has_drifted_majority);
     }
     if (!reply.hits.empty() && !reply.hits.front().text.empty()) {
       message.mutable_contents()->reserve(count_hit_bytes(reply.hits));
@@ -250,7 +251,8 @@ Result<ScanReplies> decode_scan_response(std::string_view payload, std::span<con
                                                         .threshold = decode_threshold(message),
                                                         .is_confirmed = message.is_confirmed()});
     for (const proto::ExcludedShard& excluded : message.excluded()) {
-      reply.excluded.push_back({ShardId{excluded.shard()}, excluded.reason()});
+      reply.excluded.push_back(
+          {ShardId{excluded.shard()}, excluded.reason(), excluded.has_drifted_majority()});
     }
     DRIFTLESS_RETURN_IF_ERROR(decode_hits(message, reply.hits));
   }

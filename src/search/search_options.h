@@ -7,11 +7,16 @@
 
 namespace driftless {
 
+// A gateway paces its requests to nodes at this mean interval. Behind user-space tunnels, it handles about
+// 15,000 messages a second, with its clients' and its peers'.
+inline constexpr Duration kRequestInterval = std::chrono::microseconds(300);
+
 // The 99th percentile that searches should meet. Every timer of the search path is a multiple of it.
 struct LatencyObjective {
   Duration latency = std::chrono::milliseconds(50);
 
-  // How often open requests are checked for hedging, cancellation and deadlines.
+  // How often open requests are checked for hedging, cancellation and deadlines. Also the grace period of a
+  // time slot.
   Duration get_check_interval() const { return latency / 25; }
   Duration get_min_time_slot() const { return latency / 16; }
   // The longest wait for a batch or a ping, and for the first peer of a fence or a witness.

@@ -75,6 +75,7 @@ inline size_t count_hit_bytes(std::span<const SearchHit> hits) {
 struct ShardExclusion {
   ShardId shard{};
   proto::ExclusionReason reason = proto::EXCLUSION_UNREACHABLE;
+  bool has_drifted_majority = false;  // Set by an aggregator to which those replicas have said so.
 
   bool operator==(const ShardExclusion&) const = default;
 };

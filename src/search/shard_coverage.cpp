@@ -62,13 +62,13 @@ void ShardCoverage::record_failure(PeerIndex peer, std::span<const ShardId> shar
 }
 
 void ShardCoverage::record_refusal(PeerIndex peer, ShardExclusion refusal) {
-  const auto [shard, reason] = refusal;
+  const auto [shard, reason, has_drifted_majority] = refusal;
   const ShardRoute& route = routes_->get_route(shard);
   ShardState& state = get_state(shard);
   state.needs_budget = !peer || reason == proto::EXCLUSION_OVERLOADED;
   // An aggregator speaks for all replicas. But it may be cut off from them or have outdated routes, so the
-  // nodes are asked directly unless they are overloaded, or the controller agrees.
-  if (!peer && reason != proto::EXCLUSION_OVERLOADED &&
+  // nodes are asked directly unless they are overloaded or drifted, or the controller agrees.
+  if (!peer && reason != proto::EXCLUSION_OVERLOADED && !has_drifted_majority &&
       (is_caused_by_load(reason) || !route.is_reported_unverified())) {
     return;
   }
@@ -77,6 +77,9 @@ void ShardCoverage::record_refusal(PeerIndex peer, ShardExclusion refusal) {
   state.reason = select_exclusion_reason(state.reason, reason);
   state.unhealthy_replicas =
       is_caused_by_load(reason) ? state.unhealthy_replicas & ~replicas : state.unhealthy_replicas | replicas;
+  const bool is_drifted = reason == proto::EXCLUSION_DRIFTED || reason == proto::EXCLUSION_REPAIRING;
+  state.drifted_replicas =
+      is_drifted ? state.drifted_replicas | replicas : state.drifted_replicas & ~replicas;
   if (reason == proto::EXCLUSION_UNREACHABLE || reason == proto::EXCLUSION_DELAYED) {
     state.transient_refusals |= replicas;  // A node that cannot fence usually can after a failover.
   } else if (reason != proto::EXCLUSION_OVERLOADED) {

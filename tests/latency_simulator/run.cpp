@@ -11,10 +11,11 @@ constexpr Seconds kDrainDuration = 1200ms;
 
 class Run {
  public:
-  explicit Run(const Scenario& scenario)
-      : fleet_(scenario),
-        client_(fleet_.create_machine(kClientCoreCount, kClientCoreCount)),
-        query_random_(~scenario.seed) {}
+  explicit Run(const Scenario& scenario) : fleet_(scenario), query_random_(~scenario.seed) {
+    for (size_t index = 0; index < scenario.client_count; ++index) {
+      clients_.push_back(fleet_.create_machine(kClientCoreCount, kClientCoreCount));
+    }
+  }
 
   Recorder execute_run() && {
     schedule_search(Seconds::zero());
@@ -51,7 +52,7 @@ class Run {
       GatewayModel& gateway = select_gateway(query_random_);
       ++unanswered_count_;
       gateway.send_search(
-          client_,
+          clients_[search_count_++ % clients_.size()],
           fleet_.get_corpus().draw_query(query_random_, scenario_.traffic, scenario_.scan_costs.cost_sigma),
           [this, send_time](Outcome outcome) {
             --unanswered_count_;
@@ -99,7 +100,8 @@ class Run {
   const Scenario& scenario_ = fleet_.get_scenario();
   Simulation& simulation_ = fleet_.get_simulation();
   const Seconds end_time_ = scenario_.warm_up + scenario_.duration;
-  Machine client_;
+  std::deque<Machine> clients_;
+  size_t search_count_ = 0;
   Random query_random_;  // Separate, so that a seed gives every design the same queries.
   size_t unanswered_count_ = 0;
 };

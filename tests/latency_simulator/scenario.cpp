@@ -54,19 +54,31 @@ std::map<std::string, Scenario> create_scenarios() {
                                .threshold_factor = 0.42,
                                .sector_count = 0,
                                .row_count = 500'000};
+  // It assumes 1.2 core-ms for a search of a node's six shards.
   Scenario full_size = measured_width;
   full_size.node_core_count = 6;
-  full_size.gateway_count = 16;
+  full_size.client_count = 4;
+  full_size.gateway_count = 11;
+  full_size.gateway_core_count = 8;
   full_size.scan_costs.row_count = kCellCosts.row_count;
   full_size.scan_costs.far_query = full_size.scan_costs.query = 295us;
+  Scenario dense_slice = full_size;
+  dense_slice.shard_count = slice.shard_count;
+  dense_slice.node_count = slice.node_count;
+  dense_slice.gateway_count = slice.gateway_count;
   Scenario tenfold_fleet = fleet;
   tenfold_fleet.shard_count *= 10;
   tenfold_fleet.node_count *= 10;
   tenfold_fleet.gateway_count *= 10;
-  return {{"slice", slice},         {"format2-slice", format2_slice},
-          {"width", width},         {"measured", measured},
-          {"fleet", fleet},         {"measured-width", measured_width},
-          {"full-size", full_size}, {"tenfold-fleet", tenfold_fleet}};
+  return {{"slice", slice},
+          {"format2-slice", format2_slice},
+          {"width", width},
+          {"measured", measured},
+          {"fleet", fleet},
+          {"dense-slice", dense_slice},
+          {"measured-width", measured_width},
+          {"full-size", full_size},
+          {"tenfold-fleet", tenfold_fleet}};
 }
 
 }  // namespace

@@ -34,6 +34,7 @@ struct Scenario {
   size_t gateway_thread_count = 4;
   SearchOptions search;
 
+  size_t client_count = 1;
   Traffic traffic;
   Seconds warm_up = 1s;
   Seconds duration = 10s;

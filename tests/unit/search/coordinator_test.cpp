@@ -336,6 +336,51 @@ TEST_F(CoordinatorTest, the_nodes_are_asked_for_the_shards_that_an_aggregator_ca
   }
 }
 
+TEST_F(CoordinatorTest, the_nodes_are_not_asked_again_for_a_shard_whose_majority_has_drifted) {
+  add_aggregators();
+  get_behavior = [](const SendScan&, const ScanPlan&) {
+    return QueryBehavior{1ms, {{ShardId{0}, proto::EXCLUSION_DRIFTED, /*has_drifted_majority=*/true}}};
+  };
+  run_searches(20);
+  EXPECT_EQ(retried_query_count, 0);
+  for (const auto& [id, outcome] : outcomes) {
+    EXPECT_THAT(outcome.answer.value().excluded,
+                testing::ElementsAre(ShardExclusion{ShardId{0}, proto::EXCLUSION_DRIFTED}));
+  }
+}
+
+TEST_F(CoordinatorTest, an_aggregator_reports_a_drifted_majority_only_if_those_replicas_say_so) {
+  for (const bool has_drifted_majority : {false, true}) {
+    get_behavior = [&](const SendScan& scan, const ScanPlan&) {
+      const bool is_drifted = scan.address == "0" || (has_drifted_majority && scan.address == "1");
+      return QueryBehavior{
+          1ms, {{ShardId{0}, is_drifted ? proto::EXCLUSION_DRIFTED : proto::EXCLUSION_UNVERIFIED}}};
+    };
+    const SearchId id = coordinator->submit(now, {.request = std::make_shared<SearchRequest>(),
+                                                  .deadline = now + 1s,
+                                                  .routes = routes,
+                                                  .slice = SearchSlice{routes->all_shards, {.k = 10}}});
+    submission_times[id] = now;
+    run_for(1s);
+    EXPECT_THAT(
+        outcomes.at(id).answer.value().excluded,
+        testing::ElementsAre(ShardExclusion{ShardId{0}, proto::EXCLUSION_DRIFTED, has_drifted_majority}));
+  }
+}
+
+TEST_F(CoordinatorTest, a_search_does_not_wait_for_the_last_refusal_of_a_repairing_shard) {
+  routes->shards[0].verified_replicas = 0;
+  routes->shards[0].expected_exclusion = proto::EXCLUSION_REPAIRING;
+  get_behavior = [](const SendScan& scan, const ScanPlan&) {
+    return scan.shards->front() == ShardId{0}
+               ? QueryBehavior{scan.address == "2" ? 90ms : 1ms, {{ShardId{0}, proto::EXCLUSION_REPAIRING}}}
+               : QueryBehavior();
+  };
+  EXPECT_LE(run_searches(1), 25ms);
+  EXPECT_THAT(outcomes.begin()->second.answer.value().excluded,
+              testing::ElementsAre(ShardExclusion{ShardId{0}, proto::EXCLUSION_REPAIRING}));
+}
+
 TEST_F(CoordinatorTest, expected_exclusions_cause_no_repeated_scan) {
   for (size_t shard = 1; shard < routes->shards.size(); ++shard) {
     routes->shards[shard].expected_exclusion = proto::EXCLUSION_DRIFTED;
