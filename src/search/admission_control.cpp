@@ -64,10 +64,12 @@ void AdmissionControl::finish_interval(TimePoint now) {
   const double best_throughput = std::max(throughput, std::exchange(previous_throughput_, throughput));
   const auto running_count = static_cast<double>(running_count_);
   const Seconds target = get_median_target();
+  const double max_running_count = best_throughput * Seconds(kMaxMedianShare * target_latency_).count();
   const bool is_congested = median > target && interval.arrival_count > interval.latencies.size() &&
-                            Seconds(running_count / best_throughput) > kMaxMedianShare * target_latency_;
+                            running_count > max_running_count;
   if (std::exchange(was_congested_, is_congested) && is_congested && interval.refusal_count == 0) {
-    limit_ = std::min(limit_, best_throughput * target.count());
+    // The cause may be a stall that has ended, so the first cut is mild.
+    limit_ = std::min(limit_, max_running_count);
   } else if (interval.refusal_count == 0 && !is_congested) {
     limit_ *= kMaxLimitFactor;
   } else if (interval.refusal_count != 0 && running_count <= std::ceil(limit_)) {
