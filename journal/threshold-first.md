@@ -57,8 +57,7 @@ more, which the next section refutes.
 | 3,000 | 53, 125, and 4% refused | 33, 96 |
 | Saturation | 3,055/s | 3,716/s |
 
-So the default is no probe. `--probed-nodes` remains for the one case that was not measured, hundreds of large shards, where the probed nodes are a small
-sample. If it loses there too, the probe should be removed.
+The probe was removed in favor of [late thresholds](late-thresholds.md), which need no round trip. It was never measured on hundreds of large shards.
 
 ## On 201 nodes
 
