@@ -31,8 +31,8 @@ def parse_machine() -> Machine:
     add(
         "roles",
         nargs="+",
-        choices=["control", "gateway", "node"],
-        help="control: etcd, controller and client",
+        choices=["control", "gateway", "node", "client"],
+        help="control: etcd, controller and traffic; client: a share of the searches",
     )
     add("--steps", nargs="+", choices=STEPS, default=["start", "load", "measure", "check"])
     add(
@@ -52,6 +52,7 @@ def parse_machine() -> Machine:
     add("--control-host", required=True)
     add("--node-hosts", nargs="+", required=True)
     add("--gateway-hosts", nargs="+", required=True)
+    add("--client-hosts", nargs="+", default=[], help="send searches too, during the measure step")
     add("--driftless", default="driftless", help="the binary; etcd must be on PATH")
     add("--server-driftless", help="another binary for the servers, to compare versions")
     add("--model", type=Path, required=True)
@@ -92,6 +93,10 @@ def parse_machine() -> Machine:
     machine = Machine(**vars(parser.parse_args()))
     if "gateway-loss" in machine.phases and len(machine.gateway_hosts) < 2:
         parser.error("the phase gateway-loss needs at least two --gateway-hosts")
+    if ("client" in machine.roles) != (machine.host in machine.client_hosts):
+        parser.error(f"--host={machine.host} must have the role client if and only if --client-hosts has it")
+    if machine.control_host in machine.client_hosts:
+        parser.error(f"--client-hosts must not have --control-host={machine.control_host}")
     return machine
 
 

@@ -55,7 +55,9 @@ def write_usage(machine: Machine, interval_names: list[str]) -> dict[str, Any]:
     machines = collections.Counter(report["machine"] for report in reports.values())
     machine.write_result("usage", {"machines": machines, "intervals": usage}, is_printed=False)
     for name, summary in usage.items():
-        cores = {role: summary[role]["median_busy_cores"] for role in ("control", "gateways", "nodes")}
+        cores = {
+            role: summary[role]["median_busy_cores"] for role in ("control", "clients", "gateways", "nodes")
+        }
         print(f"{name}: median busy cores {cores}", flush=True)
     lost_hosts = [host for host in machine.list_hosts() if host not in reports]
     return {"lost_hosts": lost_hosts} | summarize_sizes(

@@ -71,6 +71,7 @@ class Machine:
     control_host: str
     node_hosts: list[str]
     gateway_hosts: list[str]
+    client_hosts: list[str]
     driftless: str
     server_driftless: str | None
     model: Path
@@ -98,6 +99,8 @@ class Machine:
     time_limit_seconds: float
     start_time: float = field(default_factory=time.monotonic)
     outages: Outages = field(default_factory=Outages)
+    # On the control machine: the client hosts that get a share of the next run's searches.
+    active_clients: list[str] = field(default_factory=list)
 
     @property
     def result_directory(self) -> Path:
@@ -134,7 +137,9 @@ class Machine:
         return state
 
     def list_hosts(self) -> list[str]:
-        return list(dict.fromkeys([self.control_host, *self.gateway_hosts, *self.node_hosts]))
+        return list(
+            dict.fromkeys([self.control_host, *self.gateway_hosts, *self.node_hosts, *self.client_hosts])
+        )
 
     def get_address(self, service: str, host: str | None = None) -> str:
         return f"{host or self.host}:{self.base_port + SERVICES.index(service)}"
@@ -271,7 +276,7 @@ class Machine:
     def run_roles(
         self, run_control: Callable[["Machine"], None], run_server: Callable[["Machine"], None]
     ) -> None:
-        """Runs this machine's parts of a step concurrently. run_server is for nodes and gateways."""
+        """Runs this machine's parts of a step concurrently. run_server is for every role but control."""
 
         def run_part(part: Callable[["Machine"], None]) -> None:
             with self.signal_failure():

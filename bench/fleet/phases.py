@@ -12,7 +12,14 @@ from typing import Any
 
 from .loading import wait_for_layouts
 from .machine import PROBE_TIMEOUT_S, Machine, fetch_json, map_concurrently
-from .traffic import make_run_command, run_traffic, summarize_step
+from .traffic import (
+    START_DELAY_S,
+    make_run_command,
+    publish_request,
+    run_traffic,
+    serve_requests,
+    summarize_step,
+)
 
 STEADY_RUN_COUNT = 3
 # Half a step without the fault, and two with it.
@@ -180,7 +187,8 @@ def measure_gateway_loss(machine: Machine, phase: str, rate: int) -> dict[str, A
     lost_host = get_faulty_host(machine, phase)
     surviving_hosts = [host for host in machine.list_live_gateways() if host != lost_host]
     share = rate / (len(surviving_hosts) + 1)
-    options = [f"--rate={share}", f"--duration={machine.step_seconds}", "--write-rate=0", "--check-count=0"]
+    duration_s = machine.step_seconds + (START_DELAY_S if machine.active_clients else 0)
+    options = [f"--rate={share}", f"--duration={duration_s}", "--write-rate=0", "--check-count=0"]
     with subprocess.Popen(make_run_command(machine, [lost_host], *options), stdout=subprocess.DEVNULL):
         return run_with_fault(machine, phase, rate - share, surviving_hosts)
 
@@ -253,7 +261,8 @@ def send_phases(machine: Machine) -> None:
     rate = machine.fault_rate or machine.target_rate
     health_timeout_s = machine.timeout_seconds
     # The other machines may still be restarting their servers.
-    machine.fetch_available_results(machine.list_hosts(), "ready.signal")
+    ready_hosts = machine.fetch_available_results(machine.list_hosts(), "ready.signal")
+    machine.active_clients[:] = [host for host in ready_hosts if host in machine.client_hosts]
     for phase in machine.phases:
         result: dict[str, Any] = {}
         try:
@@ -274,6 +283,14 @@ def send_phases(machine: Machine) -> None:
         machine.write_result(phase, result)
 
 
+def direct_phases(machine: Machine) -> None:
+    try:
+        send_phases(machine)
+    finally:
+        machine.active_clients.clear()
+        publish_request(machine, is_finished=True)
+
+
 def cause_faults(machine: Machine) -> None:
     for phase in machine.phases:
         if phase not in LOCAL_FAULTS or machine.host != get_faulty_host(machine, phase):
@@ -285,6 +302,11 @@ def cause_faults(machine: Machine) -> None:
                 machine.fetch_result(machine.control_host, f"{phase}-end.signal", 0.1)
 
 
+def execute_phases(machine: Machine) -> None:
+    jobs = [cause_faults, serve_requests] if "client" in machine.roles else [cause_faults]
+    map_concurrently(lambda job: job(machine), jobs)
+
+
 def measure_phases(machine: Machine) -> None:
     machine.write_result("ready.signal", {"host": machine.host}, is_printed=False)
-    machine.run_roles(send_phases, cause_faults)
+    machine.run_roles(direct_phases, execute_phases)

@@ -89,6 +89,7 @@ def summarize_interval(machine: Machine, rates_by_host: dict[str, dict[str, Rate
 
     return {
         "control": summarize_role([machine.control_host]),
+        "clients": summarize_role(machine.client_hosts),
         "gateways": summarize_role(machine.gateway_hosts),
         "nodes": summarize_role(machine.node_hosts),
         "gateway_metrics": summarize_metrics(sum_rates(list_rates("gateway", machine.gateway_hosts))),

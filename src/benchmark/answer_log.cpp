@@ -29,6 +29,10 @@ auto tie_fields(SampledAnswer& value) {
 auto tie_fields(WriteRecord& value) {
   return std::tie(value.scheduled_time, value.reply_time, value.outcome, value.passage_index, value.state);
 }
+auto tie_fields(SearchRecord& value) {
+  return std::tie(value.scheduled_time, value.reply_time, value.outcome, value.text_hash, value.kind,
+                  value.filter_kind, value.excluded_shards);
+}
 auto tie_fields(AnswerLog& value) {
   return std::tie(value.samples, value.writes);
 }
@@ -71,25 +75,56 @@ void decode_value(const json::value& input, Value& value) {
   }
 }
 
-}  // namespace
-
-std::string format_answer_log(AnswerLog log) {
+template <typename Log>
+std::string format_log(Log& log) {
   return json::serialize(json::object{{"format_version", kFormatVersion}, {"log", encode_value(log)}});
 }
 
-Result<AnswerLog> parse_answer_log(std::string_view text) {
+template <typename Log>
+Result<Log> parse_log(std::string_view text, std::string_view log_name) {
   try {
     const json::value root = json::parse(text);
     if (root.at("format_version") != kFormatVersion) {
-      return make_error(ErrorCode::kInvalidArgument, "the answer log has format_version {}: expected {}",
+      return make_error(ErrorCode::kInvalidArgument, "the {} has format_version {}: expected {}", log_name,
                         json::serialize(root.at("format_version")), kFormatVersion);
     }
-    AnswerLog log;
+    Log log;
     decode_value(root.at("log"), log);
     return log;
   } catch (const std::exception& exception) {
-    return make_error(ErrorCode::kInvalidArgument, "malformed answer log: {}", exception.what());
+    return make_error(ErrorCode::kInvalidArgument, "malformed {}: {}", log_name, exception.what());
   }
+}
+
+void shift_times(std::deque<SearchRecord>& searches, Duration offset) {
+  for (SearchRecord& search : searches) {
+    search.scheduled_time += offset;
+    search.reply_time += offset;
+  }
+}
+
+}  // namespace
+
+std::string format_answer_log(AnswerLog log) {
+  return format_log(log);
+}
+
+Result<AnswerLog> parse_answer_log(std::string_view text) {
+  return parse_log<AnswerLog>(text, "answer log");
+}
+
+std::string format_search_log(std::deque<SearchRecord> searches) {
+  shift_times(searches, get_unix_time_offset());
+  return format_log(searches);
+}
+
+Status merge_search_log(std::string_view text, std::deque<SearchRecord>& searches) {
+  Result<std::deque<SearchRecord>> logged = parse_log<std::deque<SearchRecord>>(text, "search log");
+  DRIFTLESS_RETURN_IF_ERROR(logged);
+  shift_times(*logged, -get_unix_time_offset());
+  const auto first_logged = searches.insert(searches.end(), logged->begin(), logged->end());
+  std::ranges::inplace_merge(searches, first_logged, {}, &SearchRecord::scheduled_time);
+  return {};
 }
 
 Status check_answer_logs(const Corpus& corpus, const Embedder& embedder, std::vector<AnswerLog> logs,

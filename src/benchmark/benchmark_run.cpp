@@ -1,6 +1,7 @@
 #include "benchmark/benchmark_run.h"
 
 #include <cmath>
+#include <thread>
 
 #include "benchmark/answer_log.h"
 #include "benchmark/statistics.h"
@@ -16,8 +17,7 @@ constexpr double kCapacityPrecision = 1.04;
 constexpr size_t kMaxCapacityStepCount = 16;
 
 double convert_to_unix_time(TimePoint time) {
-  const auto since_epoch = std::chrono::system_clock::now().time_since_epoch() - (Clock::now() - time);
-  return std::chrono::duration<double>(since_epoch).count();
+  return std::chrono::duration<double>(time.time_since_epoch() + get_unix_time_offset()).count();
 }
 
 boost::json::object format_kinds(std::span<const char* const> names,
@@ -46,9 +46,13 @@ bool run_steps(LoadGenerator& generator, const RunOptions& options, boost::json:
         durations_s.back() += options.window_s;
         return LoadPhase{options.window_s, options.rates.back(), options.writes_per_s};
       });
+  std::deque<SearchRecord> search_records = generator.get_searches();
+  if (options.merge_searches) {
+    options.merge_searches(search_records);
+  }
   const auto summarize = [&](double offset_s, double duration_s) {
-    return IntervalStatistics(generator.get_searches(), generator.get_writes(),
-                              begin + convert_seconds(offset_s), duration_s);
+    return IntervalStatistics(search_records, generator.get_writes(), begin + convert_seconds(offset_s),
+                              duration_s);
   };
   const auto summarize_windows = [&](double window_s, double step_duration_s) {
     boost::json::array windows;
@@ -131,6 +135,7 @@ Result<RunReport> run_benchmark(const Corpus& corpus, const Embedder& embedder,
   DRIFTLESS_RETURN_IF_ERROR(created);
   LoadGenerator& generator = **created;
 
+  std::this_thread::sleep_for(convert_seconds(options.start_unix_s - convert_to_unix_time(Clock::now())));
   RunReport report;
   boost::json::array steps;
   if (options.find_capacity) {
@@ -142,6 +147,10 @@ Result<RunReport> run_benchmark(const Corpus& corpus, const Embedder& embedder,
   report.json["request_errors"] = boost::json::value_from(generator.get_error_messages());
 
   const Status restored = generator.restore_corpus();
+  if (!options.search_log_path.empty()) {
+    DRIFTLESS_RETURN_IF_ERROR(
+        write_file_atomically(options.search_log_path, format_search_log(generator.get_searches())));
+  }
   const AnswerLog log{generator.get_samples(), generator.get_writes()};
   const Status checked = options.answer_log_path.empty()
                              ? check_answer_logs(corpus, embedder, {log}, {}, report.json)

@@ -22,6 +22,11 @@ struct RunOptions {
   double burst_duration_s = 0;
   // If set, it is called at the end of the last step. While it returns true, that step gains another window.
   std::function<bool()> should_extend;
+  double start_unix_s = 0;  // The warm-up does not begin before this time.
+  // If set, it is called after the traffic, and adds the searches of other generators to those to report.
+  std::function<void(std::deque<SearchRecord>&)> merge_searches;
+  // If set, every search is saved there, for the report of another generator.
+  std::filesystem::path search_log_path;
   // Repeats the first step at other rates, to find the highest that meets the objective.
   bool find_capacity = false;
   // The objective: this p99, with 99.9% of answers full.

@@ -13,6 +13,11 @@ inline Duration convert_seconds(double value) {
   return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(value));
 }
 
+// Returns what must be added to a time of Clock to get the time since the Unix epoch.
+inline Duration get_unix_time_offset() {
+  return std::chrono::system_clock::now().time_since_epoch() - Clock::now().time_since_epoch();
+}
+
 // Everything but kFull is a miss. kDropped: not sent, because too many requests were in flight.
 enum class Outcome { kFull, kPartial, kRefused, kTimeout, kError, kDropped };
 

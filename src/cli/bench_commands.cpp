@@ -30,6 +30,7 @@ struct BenchArguments {
   std::vector<std::filesystem::path> answer_log_paths;
   CorpusPart part;
   bool prints_requests = false;
+  bool merges_search_logs = false;
 };
 
 Status print_corpus(const Corpus& corpus, const BenchArguments& arguments) {
@@ -64,6 +65,18 @@ Status print_queries(const Corpus& corpus, const BenchArguments& arguments) {
   return {};
 }
 
+// Merges the search logs that standard input names, one path per line.
+Status merge_search_logs(std::deque<SearchRecord>& searches) {
+  fmt::print(stderr, "reading search logs\n");
+  for (std::string path; std::getline(std::cin, path);) {
+    if (!path.empty()) {
+      DRIFTLESS_RETURN_IF_ERROR(
+          read_file(path).and_then([&](std::string_view text) { return merge_search_log(text, searches); }));
+    }
+  }
+  return {};
+}
+
 Status run_load(const Corpus& corpus, const BenchArguments& arguments) {
   const Result<ModelBundlePointer> bundle = load_model_or_default(arguments.model);
   DRIFTLESS_RETURN_IF_ERROR(bundle);
@@ -72,8 +85,14 @@ Status run_load(const Corpus& corpus, const BenchArguments& arguments) {
   LoadOptions load = arguments.load;
   load.tls = credentials->tls;
   load.headers = credentials->headers;
-  const Result<RunReport> report = run_benchmark(corpus, Embedder(*bundle), load, arguments.run);
+  RunOptions run = arguments.run;
+  Status merged;
+  if (arguments.merges_search_logs) {
+    run.merge_searches = [&](std::deque<SearchRecord>& searches) { merged = merge_search_logs(searches); };
+  }
+  const Result<RunReport> report = run_benchmark(corpus, Embedder(*bundle), load, run);
   DRIFTLESS_RETURN_IF_ERROR(report);
+  DRIFTLESS_RETURN_IF_ERROR(merged);
   fmt::print("{}\n", boost::json::serialize(report->json));
   return report->status;
 }
@@ -213,6 +232,12 @@ void add_run_options(CLI::App& command, BenchArguments& arguments) {
   add_non_negative("--check-count", load.sample_count, "Answers to check against an exhaustive scan");
   command.add_option("--answer-log", run.answer_log_path,
                      "Save those answers for `bench check`, instead of checking them");
+  add_non_negative("--start-time", run.start_unix_s, "Unix time in seconds before which nothing is sent");
+  command.add_option("--search-log", run.search_log_path, "Save every search, for --merge-search-logs");
+  command
+      .add_flag("--merge-search-logs", arguments.merges_search_logs,
+                "After the traffic, read paths of search logs from standard input, and report them too")
+      ->excludes("--find-capacity");
 }
 
 }  // namespace

@@ -10,7 +10,9 @@ from support.corpus import write_passages
 from support.ports import PortRange
 
 NODE_HOSTS = ["127.0.0.2", "127.0.0.3", "127.0.0.4"]
-ROLES = {"127.0.0.1": ["control", "gateway"], "127.0.0.5": ["gateway"]} | dict.fromkeys(NODE_HOSTS, ["node"])
+CLIENT_HOSTS = ["127.0.0.5", "127.0.0.6"]
+ROLES = {"127.0.0.1": ["control", "gateway"], "127.0.0.5": ["gateway", "client"], "127.0.0.6": ["client"]}
+ROLES |= dict.fromkeys(NODE_HOSTS, ["node"])
 PHASES = ["capacity", "writes", "storm", "slow-node", "gateway-loss", "loss"]
 
 
@@ -20,19 +22,19 @@ def run_steps(tmp_path, model_path, sample_passages):
     ports = PortRange()
     options = [
         *("--control-host=127.0.0.1", "--gateway-hosts", "127.0.0.1", "127.0.0.5"),
-        *("--node-hosts", *NODE_HOSTS),
+        *("--node-hosts", *NODE_HOSTS, "--client-hosts", *CLIENT_HOSTS),
         *(f"--driftless={BINARY}", f"--model={model_path}", f"--base-port={ports.base_port}"),
         f"--files={write_passages(tmp_path / 'sources.jsonl', sample_passages)}",
-        *("--count=3000", "--shards=4", "--storm-shards=1", "--rates=100", "--step-seconds=0.5"),
+        *("--count=3000", "--shards=4", "--storm-shards=1", "--rates=300", "--step-seconds=0.5"),
         *("--write-burst-rate=100", "--timeout-seconds=120", "--phases", *PHASES),
     ]
 
-    def run_drivers(*arguments, hosts=ROLES):
+    def run_drivers(*arguments, hosts=ROLES, options_by_host=None):
         processes = [
             subprocess.Popen(
                 [sys.executable, "-m", "bench.fleet", *ROLES[host], f"--host={host}", *options]
                 + [f"--{name}-directory={tmp_path / host / name}" for name in ("data", "output")]
-                + ["--steps", *arguments],
+                + ["--steps", *arguments, *(options_by_host or {}).get(host, [])],
                 cwd=REPOSITORY,
             )
             for host in hosts
@@ -55,10 +57,23 @@ def test_loads_and_checks_without_lost_machines(run_steps, read_result):
     assert run_steps("stop", hosts=lost_hosts) == [0, 0]
     hosts = [host for host in ROLES if host not in lost_hosts]
     arguments = ["load", "measure", "check", "--phases=steady", "--target-rate=100", "--run-name=second"]
-    assert run_steps(*arguments, hosts=hosts) == [0, 0, 0]
+    assert run_steps(*arguments, hosts=hosts) == [0] * len(hosts)
     check = read_result("second/check")
     assert check["checked"] > 100 and check["errors"] == [] and check["lost_hosts"] == lost_hosts
-    assert [step["error"] for step in read_result("second/steady")["steps"]] == [0, 0, 0]
+    steps = read_result("second/steady")["steps"]
+    assert [(step["error"], step["generator_count"]) for step in steps] == [(0, 2)] * 3
+
+
+def test_reports_failed_and_silent_clients(run_steps, read_result):
+    assert run_steps("start", "load") == [0] * len(ROLES)
+    # The first client's generator refuses its option, and the second client's driver ends at its first request.
+    options_by_host = {"127.0.0.5": ["--run-options=--threads=0"], "127.0.0.6": ["--driftless=missing"]}
+    arguments = ["measure", "--phases=steady", "--target-rate=100"]
+    assert sorted(run_steps(*arguments, options_by_host=options_by_host)) == [0] * (len(ROLES) - 1) + [1]
+    steps = [read_result(f"steady-{index}-report")["steps"][0] for index in (1, 2)]
+    assert [list(step["failed_clients"]) for step in steps] == [CLIENT_HOSTS, CLIENT_HOSTS[:1]]
+    assert [step["generator_count"] for step in steps] == [3, 2]
+    assert not any(step["meets_objective"] for step in steps)
 
 
 def test_loads_measures_and_checks_a_fleet(run_steps, read_result):
@@ -66,7 +81,7 @@ def test_loads_measures_and_checks_a_fleet(run_steps, read_result):
 
     check = read_result("check")
     assert check["checked"] > 300 and check["errors"] == []
-    assert list(check["checked_by_run"]) == ["capacity-warmup", "capacity-100", *PHASES[1:]] and all(
+    assert list(check["checked_by_run"]) == ["capacity-warmup", "capacity-300", *PHASES[1:]] and all(
         check["checked_by_run"].values()
     )
     storm = read_result("storm")
@@ -74,6 +89,15 @@ def test_loads_measures_and_checks_a_fleet(run_steps, read_result):
     assert (
         storm["injection_end_s"] < storm["verified_s"] < read_result("storm-report")["steps"][0]["duration_s"]
     )
+    report = read_result("storm-report")
+    (step,) = report["steps"]
+    assert step["generator_count"] == 3 and list(report["clients"]) == CLIENT_HOSTS
+    for client in report["clients"].values():
+        assert client["start_unix_s"] + client["duration_s"] > step["start_unix_s"] + step["duration_s"]
+    # Each generator alone sends a third of the rate.
+    assert step["searches"]["count"] == pytest.approx(step["rate"] * step["duration_s"], rel=0.25)
+    assert sum(point["searches"]["count"] for point in step["timeline"]) == step["searches"]["count"]
     usage = read_result("usage")["intervals"]["storm"]
+    assert usage["clients"]["max_busy_cores"] > 0
     assert usage["nodes"]["mean"]["node"] > 0 and set(usage["busy_and_stolen_cores_by_host"]) == set(ROLES)
     assert any(name.startswith("search_stage_seconds") for name in usage["gateway_metrics"])
