@@ -114,7 +114,9 @@ class Checker:
             expected_statuses = {403} if record["key"] == "walled" else {200}
         elif operation == "write" and any("condition" in line for line in record["lines"]):
             expected_statuses = {200, 412}
-        elif operation == "write" and record["lines"][0].get("must_reject") == "wall_removal":
+        elif operation == "write" and any(
+            line.get("must_reject") == "wall_removal" for line in record["lines"]
+        ):
             expected_statuses = {200, 409}
         elif operation == "write":
             expected_statuses = {200, 403} if record["key"] == "walled" else {200}

@@ -182,6 +182,7 @@ def test_correct_feature_records_pass():
         build_reranked_search("d4 e5", [2, 1]),
         build_conditional_write(3, 200),
         build_wall_removal(409, must_reject=True),
+        build_record("write", 40, lines=[], statuses=[], reply={}),  # An update of an absent document.
         *(build_erasure(12.5, "b2", "c3"), build_erasure(15, "a1"), build_erasure(20, "a6")),
     ]
     assert check_history(build_history() + records) == set()
