@@ -17,7 +17,7 @@ constexpr size_t kMinParallelPayloadBytes = size_t{64} << 10;
 // Each batch syncs the vector files.
 constexpr size_t kPurgeBatchVersionCount = 65536;
 // apply waits for a pack while this many are complete but not written.
-constexpr size_t kMaxPendingPackCount = 2;
+constexpr size_t kMaxPendingPackCount = 3;
 
 // Adds the changes of previous_entry to changed_versions, whose keys point into it, and applies them all to
 // next.
