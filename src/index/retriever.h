@@ -42,6 +42,8 @@ class Retriever {
   virtual std::vector<BuildJobPointer> update_jobs(const WriteActivity& activity) = 0;
   // True if searches pay for every delay of the job, and its work is in proportion to recent writes.
   virtual bool is_job_urgent(const BuildJob& /*job*/) const { return false; }
+  // See MaintenanceScope.
+  virtual bool is_job_heavy(const BuildJob& /*job*/) const { return false; }
   // Applies the result of a step. A job that has been abandoned meanwhile is ignored.
   virtual void record_step(const BuildJob& job, const BuildJob::StepResult& step) = 0;
 

@@ -120,9 +120,16 @@ struct ShardIndex::State {
   }
 
   // Runs one step of a job with the lock released. Returns false if none can run now.
-  bool run_job_step(std::unique_lock<std::mutex>& lock) EXCLUSIVE_LOCKS_REQUIRED(mutex) {
+  bool run_job_step(std::unique_lock<std::mutex>& lock, MaintenanceScope scope)
+      EXCLUSIVE_LOCKS_REQUIRED(mutex) {
     std::vector<BuildJobPointer> jobs = retriever->update_jobs(get_activity());
+    has_heavy_job = std::ranges::any_of(jobs, [&](const BuildJobPointer& job) EXCLUSIVE_LOCKS_REQUIRED(
+                                                  mutex) { return retriever->is_job_heavy(*job); });
     for (const BuildJobPointer& job : jobs) {
+      if (scope != MaintenanceScope::kAll &&
+          retriever->is_job_heavy(*job) != (scope == MaintenanceScope::kHeavy)) {
+        continue;
+      }
       ++*reader_count;
       const bool is_urgent = retriever->is_job_urgent(*job);
       lock.unlock();
@@ -163,6 +170,7 @@ struct ShardIndex::State {
   Mutex snapshot_mutex;
   IndexSnapshotPointer snapshot GUARDED_BY(snapshot_mutex);
   std::atomic<size_t> check_count = 0;
+  std::atomic<bool> has_heavy_job = false;
 };
 
 ShardIndex::ShardIndex(SpaceId space, const ShardIndexOptions& options)
@@ -310,9 +318,16 @@ IndexSnapshotPointer ShardIndex::peek_snapshot() const {
   return state_->get_snapshot();
 }
 
-bool ShardIndex::run_maintenance_step() {
+bool ShardIndex::has_heavy_job() const {
+  return state_->has_heavy_job;
+}
+
+bool ShardIndex::run_maintenance_step(MaintenanceScope scope) {
   std::vector<LayoutPointer> dropped_layouts;  // Destroyed after the lock is released.
   MutexLock lock(state_->mutex);
+  if (scope == MaintenanceScope::kHeavy) {
+    return state_->run_job_step(lock, scope);
+  }
   if (state_->rows.flush_attribute_buffer_if_due()) {
     state_->publish_maintenance();
   }
@@ -325,7 +340,7 @@ bool ShardIndex::run_maintenance_step() {
     state_->publish_maintenance();
     return true;
   }
-  return state_->run_job_step(lock);
+  return state_->run_job_step(lock, scope);
 }
 
 }  // namespace driftless

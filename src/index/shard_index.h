@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "index/attributes/attribute_index.h"
+#include "index/maintenance_scope.h"
 #include "index/row.h"
 #include "index/shard_index_options.h"
 #include "index/snapshot.h"
@@ -83,7 +84,9 @@ class ShardIndex {
   // Does one step of compaction, attribute table merging or layout building, which never changes a search
   // result. Returns false if there is nothing to do for now; call it again some 100 ms later. Memory use and
   // search speed depend on these calls. Several threads may call it at once, beside the writer.
-  bool run_maintenance_step();
+  bool run_maintenance_step(MaintenanceScope scope = MaintenanceScope::kAll);
+  // As of the last step. It takes no lock, so a thread that may be starved can call it often.
+  bool has_heavy_job() const;
 
  private:
   struct State;

@@ -47,23 +47,41 @@ void ManagedReplica::close() {
   refresh_tasks();
 }
 
-bool ManagedReplica::run_work_step(const proto::SpaceSettings& settings) {
+bool ManagedReplica::run_work_step(const proto::SpaceSettings& settings, MaintenanceScope scope) {
   const Activity activity(*this);
   if (!activity) {
     return false;
   }
-  propose_space_change(settings);
+  bool has_worked = false;
+  if (scope != MaintenanceScope::kHeavy) {
+    propose_space_change(settings);
+    has_worked = text_repair_.run_step();
+  }
   // A drifted replica restores no vector before its embedder is reinstalled.
   const bool is_repair_held = Clock::now() < repair_hold_end_time_.load();
-  bool has_worked = text_repair_.run_step();
   for (const auto& space : refresh_tasks()) {
+    const bool is_heavy = is_restore_heavy(*space->vectors, SpaceId{settings.active().space()});
+    if (scope != MaintenanceScope::kAll && is_heavy != (scope == MaintenanceScope::kHeavy)) {
+      has_worked |= !is_heavy && space->vectors->run_index_maintenance(scope);
+      continue;
+    }
     has_worked |= space->vectors->run_diagnosis_step() || run_rewrite_step(*space) ||
                   (!is_repair_held && space->vectors->run_reinstall_step()) ||
                   run_restore_step(*space->vectors, space->copier) ||
                   space->backfill.run_step(space->vectors);
-    has_worked |= space->vectors->run_index_maintenance();
+    has_worked |= space->vectors->run_index_maintenance(is_heavy ? MaintenanceScope::kAll : scope);
   }
   return has_worked;
+}
+
+// Searches in formats 1 and 2 share a continuous pass, which would leave no idle time for heavy work.
+bool ManagedReplica::is_restore_heavy(const SpaceVectors& vectors, SpaceId active_space) const {
+  constexpr uint64_t kMinPassageCount = 250'000;
+  if (vectors.is_reported_verified() || get_context().store->get_state().passage_count() < kMinPassageCount) {
+    return false;
+  }
+  const ModelBundlePointer model = get_context().node.drift.find_model(active_space);
+  return model && model->get_scorer()->find_cell_axes() != nullptr;
 }
 
 bool ManagedReplica::run_tree_build_step() {

@@ -26,7 +26,7 @@ class ManagedReplica final : public VectorReplica {
   void close() override;
 
   // Each does one step of background work, and returns false if there was none.
-  bool run_work_step(const proto::SpaceSettings& settings);
+  bool run_work_step(const proto::SpaceSettings& settings, MaintenanceScope scope);
   bool run_tree_build_step();
   bool run_scrub_step();
   bool run_text_scrub_step();
@@ -58,6 +58,8 @@ class ManagedReplica final : public VectorReplica {
   // Returns the tasks of the open spaces. It frees a retired space, which would stall the log's thread.
   TaskList refresh_tasks();
   void propose_space_change(const proto::SpaceSettings& settings);
+  // True if all work on these vectors is heavy.
+  bool is_restore_heavy(const SpaceVectors& vectors, SpaceId active_space) const;
   static bool run_rewrite_step(SpaceTasks& space);
 
   SourceComparison source_comparison_{get_context()};

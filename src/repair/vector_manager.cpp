@@ -18,6 +18,8 @@ constexpr Duration kScrubStepInterval = std::chrono::milliseconds(50);
 // The interval is also at least this many times a step's processor time. Checking a format 3 vector looks up
 // each of its postings, and would otherwise take a third of a core.
 constexpr int kScrubIntervalFactor = 10;
+// Idle workers that finish no step for this long count as starved.
+constexpr Duration kMaxHeavyStepGap = std::chrono::milliseconds(100);
 constexpr Duration kMetricsInterval = std::chrono::milliseconds(500);
 constexpr size_t kMaxQueuedRequestCount = 1024;
 
@@ -43,9 +45,10 @@ class VectorManager::State {
               [this] { wake_workers(); },
               [&engine] { return engine.get_queueing_delay(); }} {
     loop_.post_periodically(kMetricsInterval, [this] { update_layout_gauge(); });
-    // One more than the cores, because a worker can wait for another process.
-    for (size_t index = 0; index <= options_.thread_count; ++index) {
-      workers_.emplace_back([this, index] { run_worker(/*is_poller=*/index == 0); });
+    workers_.emplace_back([this] { run_worker(MaintenanceScope::kAll); });
+    for (size_t index = 0; index < options_.thread_count; ++index) {
+      workers_.emplace_back([this] { run_worker(MaintenanceScope::kLight); });
+      workers_.emplace_back([this] { run_worker(MaintenanceScope::kHeavy); });
     }
   }
 
@@ -140,17 +143,19 @@ class VectorManager::State {
   }
 
   // Only the poller looks for work that has become due with time. It wakes the others when it finds some.
-  void run_worker(bool is_poller) {
-    set_thread_name("repair");
+  // It also takes heavy work while a saturated node starves the idle workers.
+  void run_worker(MaintenanceScope scope) {
+    const bool is_poller = scope == MaintenanceScope::kAll;
+    set_thread_name(scope == MaintenanceScope::kHeavy ? "repair-idle" : "repair");
     if (options_.is_throttled) {
-      set_background_priority();
+      scope == MaintenanceScope::kHeavy ? set_idle_priority() : set_background_priority();
     }
     MutexLock lock(mutex_);
     while (!is_stopping_) {
       const uint64_t seen_wake_count = wake_count_;
       const auto settings = settings_;
       lock.unlock();
-      const bool has_worked = run_steps(*settings, is_poller);
+      const bool has_worked = run_steps(*settings, scope);
       lock.lock();
       const auto is_woken = [&]() EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
         return is_stopping_ || wake_count_ != seen_wake_count;
@@ -164,9 +169,16 @@ class VectorManager::State {
   // Replicas that searches lack come first, one at a time and in the order of their shards, so that the first
   // returns early and its peers work on the same one. The poller gives every replica a step, so none starves.
   // Returns false if there was no work.
-  bool run_steps(const proto::SpaceSettings& settings, bool is_poller) {
+  bool run_steps(const proto::SpaceSettings& settings, MaintenanceScope scope) {
+    const bool is_poller = scope == MaintenanceScope::kAll;
     const auto replicas = list_replicas();
+    if (is_poller && Clock::now() < last_heavy_step_time_.load() + kMaxHeavyStepGap) {
+      scope = MaintenanceScope::kLight;
+    }
     const auto finish_step = [&](bool has_worked) {
+      if (has_worked && scope == MaintenanceScope::kHeavy) {
+        last_heavy_step_time_ = Clock::now();
+      }
       if (has_worked) {
         wake_workers();
       }
@@ -174,15 +186,15 @@ class VectorManager::State {
     };
     const auto run_urgent_step = [&](const auto& replica) {
       return !replica->is_reported_verified(SpaceId{settings.active().space()}) &&
-             replica->run_work_step(settings);
+             replica->run_work_step(settings, scope);
     };
     if (!is_poller && finish_step(std::ranges::any_of(replicas, run_urgent_step))) {
       return true;
     }
     bool has_worked = false;
     for (const auto& replica : replicas) {
-      has_worked |=
-          finish_step(replica->run_work_step(settings) || (is_poller && replica->run_tree_build_step()));
+      has_worked |= finish_step(replica->run_work_step(settings, scope) ||
+                                (is_poller && replica->run_tree_build_step()));
     }
     if (is_poller) {
       run_scrub_step(replicas);
@@ -225,6 +237,8 @@ class VectorManager::State {
   std::shared_ptr<const proto::SpaceSettings> settings_ GUARDED_BY(mutex_) =
       std::make_shared<const proto::SpaceSettings>();
   std::map<ShardId, std::weak_ptr<ManagedReplica>> replicas_ GUARDED_BY(mutex_);
+
+  std::atomic<TimePoint> last_heavy_step_time_{};
 
   // Used by the poller only.
   TimePoint next_scrub_time_{};

@@ -49,11 +49,16 @@ void shorten_time_slice();
 // Leaves three quarters of a shared core to a thread of the former priority, when that needs it.
 void lower_thread_priority();
 
-// Gives the calling thread the cores that other threads leave idle, and about a tenth of a busy one. That
+// Gives the calling thread the cores that other threads leave idle, and at least a tenth of a busy one. That
 // tenth completes background work under any load, and bounds the wait for a lock that the thread holds. It
 // cannot be undone, and new threads inherit it. journal/repair-throttle.md compares other priorities.
 void set_background_priority();
 bool has_background_priority();
+
+// Gives the calling thread only the time that no other needs. Unlike a nice value, this makes its core count
+// as idle, so threads that wake up do not queue on other cores. On a saturated machine it can stop for a
+// second, also while it holds a lock. It cannot be undone.
+void set_idle_priority();
 
 // Names the calling thread for profilers. Linux keeps 15 characters.
 void set_thread_name(const std::string& name);

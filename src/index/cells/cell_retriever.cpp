@@ -95,6 +95,10 @@ class CellRetriever final : public Retriever {
     return &job == flush_.get() && !layouts_.is_warming_up();
   }
 
+  bool is_job_heavy(const BuildJob& job) const override {
+    return &job == merge_.get() && merged_row_count_ > options_.cells.partition_tile_count * kTileRowCount;
+  }
+
   void record_step(const BuildJob& job, const BuildJob::StepResult& step) override {
     if (&job == flush_.get()) {
       layouts_.record_progress(step.finished_row_count);

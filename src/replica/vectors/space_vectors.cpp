@@ -362,12 +362,15 @@ void SpaceVectors::update_tracker(absl::FunctionRef<void(RepairTracker&)> update
   update(tracker_);
 }
 
-bool SpaceVectors::run_index_maintenance() {
+bool SpaceVectors::run_index_maintenance(MaintenanceScope scope) {
+  if (scope == MaintenanceScope::kHeavy && !index_.has_heavy_job()) {
+    return false;
+  }
   // While damage is still being found, the rows that maintenance would move may be discarded next.
   if (const MutexLock lock(mutex_); !tracker_.is_embedder_trusted()) {
     return false;
   }
-  const bool has_worked = index_.run_maintenance_step();
+  const bool has_worked = index_.run_maintenance_step(scope);
   if (has_worked && !is_reported_verified()) {
     const Transaction transaction(*this);  // Publishes the progress.
   }

@@ -74,7 +74,7 @@ class SpaceVectors : public std::enable_shared_from_this<SpaceVectors> {
   PublishedVectors& get_published() const { return *published_; }
   bool is_reported_verified() const { return published_->is_reported_verified(); }
 
-  bool run_index_maintenance();
+  bool run_index_maintenance(MaintenanceScope scope);
   // Returns the rows without a layout if they are enough to get one, and otherwise zero.
   size_t count_rows_awaiting_layout() const;
 

@@ -403,6 +403,23 @@ TEST(CellIndexTest, row_checks_notice_a_damaged_signature) {
   EXPECT_EQ(cells.count_intact_rows(), 99);
 }
 
+TEST(CellIndexTest, only_large_merges_are_heavy_work) {
+  CellIndex cells;
+  cells.load_rows(1000);
+  for (int row = 0; row < 3500; ++row) {
+    cells.put_random_row("new-" + std::to_string(row));
+  }
+  cells.index.publish();
+  EXPECT_FALSE(cells.index.run_maintenance_step(MaintenanceScope::kHeavy));
+  while (cells.index.run_maintenance_step(MaintenanceScope::kLight)) {
+  }
+  EXPECT_EQ(cells.index.get_snapshot()->count_rows_without_layout(), 0);
+  EXPECT_TRUE(cells.index.has_heavy_job());
+  while (cells.index.run_maintenance_step(MaintenanceScope::kHeavy)) {
+  }
+  EXPECT_EQ(cells.index.get_snapshot()->get_layouts().size(), 1);
+}
+
 TEST(CellIndexTest, flushes_a_load_at_the_first_search) {
   CellIndex cells(CellDistribution::kClustered, 24, {});
   for (int row = 0; row < 5000; ++row) {
