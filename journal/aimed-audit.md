@@ -65,3 +65,7 @@ One run each, on a shared machine with a load average of 35 to 75.
 | `997c26a` | `damage` | 53, 150 | 47,392 | 2 | 40 | 0 |
 | `9825fbb` | `features` | 54, 200 | 57,201 | 2 | 147 | 0 |
 | `f5132ed` | `run_fault_test.py`, 12 shards on 9 nodes, with aggregators | 55, 100 | 72,191 | | 36 | 0 |
+| `f5132ed` | `large_features` | 56, 80 | 31,171 | 1 | 29 | 0 |
+
+The last run's checker crashed on an update without matches, which the new check for the 409 had not expected. Its records were checked again with
+the corrected checker.
