@@ -1,5 +1,7 @@
 # Metadata filters in the cell index
 
+[filter-index.md](filter-index.md) has since replaced the plan and the lists that are described here.
+
 ## Problem
 
 On the slice, filters took about a quarter of the scan time and made the tail. A search of format 3 is so cheap that the work in each of a
