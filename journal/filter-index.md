@@ -17,7 +17,7 @@ The sizes of the options that were not built are estimates for the eight fields 
 | An exact dictionary, ordinal columns and postings for each layout | Not built. It adds about 35 bytes a row, unless it replaces the segments' tables, which counts, lists and the dense retriever read. |
 | Byte or bit-sliced columns of lossy codes, tested in the scan | Not built. A narrow filter leaves a weak limit, so the scan would read a column for most tiles: up to 30 MB a condition. |
 | Building structures only for the fields that searches use | Not built. It saves about 4 bytes a row, but a restarted node would serve its first filters at the old speed. |
-| **Postings of bins, ordered by bin within each partition, and an exact test afterwards** | 13.7 bytes a row, and about 0.35 µs a row to build. |
+| **Postings of bins, ordered by bin within each partition, and an exact test afterwards** | 13.7 bytes a row, and about 0.4 µs a row to build, in one run. |
 
 A bin is an interval of one field with about 80 rows in a layout of 5 million, from a systematic sample of each table. Only its lower bound is
 stored. All fields share one sequence of bins, so sparse and multi-valued fields, and thousands of fields, need no case of their own. A
@@ -31,7 +31,7 @@ A duplicate list is one slot with up to tens of thousands of rows, and matches n
 `search_benchmark --count 30000000 --shards 6 --label-stride 67 --threads 6 --concurrency 6 --query-count 1000` on an otherwise idle 8-core Zen 5
 virtual machine, with `6ae5135` and the new version alternating. The first new run lacks the last three steps below. Times are milliseconds for a
 request of six shards without a threshold, with k = 10 unless stated. The new version also has the other changes to layouts and scheduling
-since `6ae5135`.
+since `6ae5135`. The first pair is faster because of the machine: alternated on one shard, the two new versions took equally long without a filter.
 
 | Filter | Mean before | Mean after | p99 before | p99 after |
 |---|---|---|---|---|
