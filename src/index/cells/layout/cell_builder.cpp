@@ -134,17 +134,9 @@ void CellBuilder::allocate_slots() {
 }
 
 size_t CellBuilder::build_partition_at(size_t index) {
-  MutexLock lock(mutex_);
-  std::unique_ptr<PostingWorkspace> workspace;
-  if (!idle_workspaces_.empty()) {
-    workspace = std::move(idle_workspaces_.back());
-    idle_workspaces_.pop_back();
-  }
-  lock.unlock();
-  workspace = workspace ? std::move(workspace) : std::make_unique<PostingWorkspace>();
+  std::unique_ptr<PostingWorkspace> workspace = workspaces_->take_workspace();
   build_partition(partition_pieces_[index], sources_, *workspace, *layout_, layout_->partitions[index]);
-  lock.lock();
-  idle_workspaces_.push_back(std::move(workspace));
+  workspaces_->return_workspace(std::move(workspace));
   size_t slot_count = 0;
   for (const CellPiece& piece : partition_pieces_[index]) {
     slot_count += piece.slots.size();

@@ -4,6 +4,7 @@
 
 #include "index/cells/filter/filter_index_builder.h"
 #include "index/cells/layout/partition_builder.h"
+#include "index/cells/layout/workspace_pool.h"
 #include "index/layout/build_job.h"
 #include "index/shard_index_options.h"
 #include "scoring/space_scorer.h"
@@ -48,7 +49,7 @@ class CellBuilder : public BuildJob {
   std::vector<SourceCell> cells_;
   std::optional<FilterIndexBuilder> filter_index_builder_;
   std::vector<std::vector<CellPiece>> partition_pieces_;
-  std::vector<std::unique_ptr<PostingWorkspace>> idle_workspaces_ GUARDED_BY(mutex_);
+  const std::shared_ptr<WorkspacePool> workspaces_ = WorkspacePool::acquire_pool();
 };
 
 }  // namespace driftless

@@ -13,17 +13,6 @@ constexpr size_t kPrefetchDistance = 24;
 
 }  // namespace
 
-struct [[gnu::packed]] TermInverter::KeyState {
-  LaneMask lanes;     // In the current tile.
-  uint32_t term_end;  // 1 plus its index in terms_, if the table has the key.
-};
-
-// They are zero between tables. Allocating them would cost more than a small table does.
-ScratchVector<TermInverter::KeyState>& TermInverter::get_key_states() {
-  thread_local ScratchVector<KeyState> states(kSmallKeyCount, KeyState{});
-  return states;
-}
-
 void TermInverter::reserve_rows(size_t row_count) {
   constexpr size_t kReservedTileTermsPerRow = 64;
   tile_terms_.reserve(kReservedTileTermsPerRow * row_count);
@@ -49,7 +38,7 @@ void TermInverter::copy_rows(std::span<const std::string_view> rows) {
 [[DRIFTLESS_MULTIVERSIONED]] std::span<TermInverter::Posting> TermInverter::decode_postings(
     size_t row_count) {
   const char* const bytes = row_bytes_.data();
-  const KeyState* const states = get_key_states().data();
+  const KeyState* const states = key_states_.data();
   Posting* next_posting = postings_.data();
   const auto add_posting = [&](TermKeyReader & reader, uint32_t lane) __attribute__((always_inline)) {
     const auto key = static_cast<TermKey>(reader.read_key(bytes));
@@ -89,13 +78,12 @@ void TermInverter::index_large_keys() {
     posting->key_index = entry->second;
   }
   large_key_postings_.clear();
-  ScratchVector<KeyState>& states = get_key_states();
-  states.resize(std::max(states.size(), kSmallKeyCount + large_keys_.size()), KeyState{});
+  key_states_.resize(std::max(key_states_.size(), kSmallKeyCount + large_keys_.size()), KeyState{});
 }
 
 [[DRIFTLESS_MULTIVERSIONED]] std::span<const TermInverter::Posting> TermInverter::collect_lanes(
     std::span<Posting> postings) {
-  KeyState* const states = get_key_states().data();
+  KeyState* const states = key_states_.data();
   size_t key_count = 0;
   for (const Posting posting : postings) {
     const LaneMask previous_lanes = states[posting.key_index].lanes;
@@ -107,7 +95,7 @@ void TermInverter::index_large_keys() {
 }
 
 void TermInverter::append_tile_terms(std::span<const Posting> first_postings) {
-  KeyState* const states = get_key_states().data();
+  KeyState* const states = key_states_.data();
   const size_t old_size = tile_terms_.size();
   tile_terms_.resize(tile_ends_.emplace_back(old_size + first_postings.size()));
   TileTerm* output = tile_terms_.data() + old_size;
@@ -127,6 +115,10 @@ void TermInverter::append_tile_terms(std::span<const Posting> first_postings) {
 }
 
 void TermInverter::add_tile(std::span<const std::string_view> rows) {
+  if (key_states_.empty()) {
+    key_states_.reserve(2 * kHugePageBytes / sizeof(KeyState));  // The rest is for large keys.
+    key_states_.resize(kSmallKeyCount, KeyState{});
+  }
   copy_rows(rows);
   const std::span<Posting> postings = decode_postings(rows.size());
   index_large_keys();
@@ -189,7 +181,7 @@ void TermInverter::write_lists(PostingTableWriter& writer) {
     writer.add_list(get_key(term), {tiles, terms_[term].tile_count});
     tiles += terms_[term].tile_count;
   }
-  for (KeyState* const states = get_key_states().data(); const Term term : terms_) {
+  for (KeyState* const states = key_states_.data(); const Term term : terms_) {
     states[term.key_index].term_end = 0;
   }
   terms_.clear();

@@ -10,8 +10,7 @@
 namespace driftless {
 
 // A row has about three times as many terms as it adds to its tile. So each tile is first reduced to one lane
-// mask for each term, and only those are sorted. It keeps its memory from table to table. One thread must
-// make all calls for a table, and build no other meanwhile.
+// mask for each term, and only those are sorted. It keeps its memory from table to table. Not thread-safe.
 class TermInverter {
  public:
   // Spares copying the arrays of a typical table as they grow.
@@ -22,7 +21,10 @@ class TermInverter {
   void write_lists(PostingTableWriter& writer);
 
  private:
-  struct KeyState;
+  struct [[gnu::packed]] KeyState {
+    LaneMask lanes;     // In the current tile.
+    uint32_t term_end;  // 1 plus its index in terms_, if the table has the key.
+  };
   struct Posting {
     uint32_t key_index;  // Of its KeyState. It equals a small key, as are those that a model knows.
     uint32_t lane;
@@ -36,13 +38,12 @@ class TermInverter {
     uint32_t term;  // In terms_.
   };
 
-  static ScratchVector<KeyState>& get_key_states();
   void copy_rows(std::span<const std::string_view> rows);
   // Fills postings_ with keys, and large_key_postings_ with those that still need an index.
   std::span<Posting> decode_postings(size_t row_count);
   void index_large_keys();
   // Sets the lanes of the keys, and returns the first posting of each.
-  static std::span<const Posting> collect_lanes(std::span<Posting> postings);
+  std::span<const Posting> collect_lanes(std::span<Posting> postings);
   void append_tile_terms(std::span<const Posting> first_postings);
   TermKey get_key(uint32_t term) const;
   // Returns the indexes in terms_, by ascending hash.
@@ -55,6 +56,7 @@ class TermInverter {
   ScratchVector<Posting> postings_;
   std::vector<Posting*> large_key_postings_;
 
+  ScratchVector<KeyState> key_states_;  // Zero between tables.
   absl::flat_hash_map<TermKey, uint32_t> large_key_indexes_;
   std::vector<TermKey> large_keys_;
   std::vector<Term> terms_;
