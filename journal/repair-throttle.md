@@ -150,3 +150,43 @@ At 3,000 searches/s, one run each; higher rates were not tried:
 
 Pausing the cluster between those two parts made the controller start a new term. It then reported 2 s as remaining with 35 s left, because it
 took the jump from zero to the first report for speed. It now starts from that report.
+
+## Priorities instead of the budget
+
+The budget is gone, with its controller, its polls of the peers, the limit on scan threads and every call that paced work. It aimed at a scan
+latency that format 3 exceeds on a half-idle node, so it sat at its floor, where it also [throttled flushes](unflushed-rows.md). Format 3
+leaves real idle time, which was the first objection to a low priority above. The second, priority inversion, decided the division below.
+
+All runs had one node on four Zen 5 virtual cores, with 6 shards of 400,000 passages and mixed searches. Two shards drifted and were repaired
+in a loop. Each figure is the p99 in ms of a step of 3 s. The host's speed changed between the groups, so compare only within one. The budget
+itself was not run in this setup.
+
+| Searches/s | Priority of the repair threads, alternating | p99 |
+|---|---|---|
+| 2,400, with a p99 of 8 before the drift | That of scans | 53, 46, 94 |
+| | Nice 10 | 24, 27, 32 |
+| | Nice 19 | 18, 26, 73 |
+| | `SCHED_IDLE` | 10, 13, 14 |
+| 2,400 | Nice 10 | 33, 33, 26 |
+| | Nice 10 with time slices of 20 ms | 33, 41, 28 |
+| | That, and slices of 0.5 ms for scans | 44, 37, 33 |
+| | The same at nice 15 | 17, 28, 20 |
+| 3,000, in alternating restarts | Nice 10 | 41, 55, 37; 41, 29, 34 |
+| | **Heavy work in the idle class** | 26, 47, 37; 24, 20, 33 |
+| | The same, but one thread at nice 10 always takes part | 44, 36, 28 |
+
+In the last group the medians differ more than the tails: 9 to 15 ms against 6 to 10. An earlier pair of the first and the third variant
+had 33 to 67 against 14 to 24 ms at 2,400 searches/s, and 108 to 119 against 13 to 14 ms at 3,600. So the gain is clear in direction, but not
+in size, and a repair still delays searches.
+
+I had expected nice 10 to leave scans nine tenths of a busy node. Under overload, they got a third of it. The likely cause is that the kernel finds
+no idle core for a scan thread that wakes up, and queues it behind another. A core that runs only the idle class counts as idle.
+
+The idle class for all background work was rejected. Under overload its p99 was 226 ms against 140, probably because a starved thread held a
+lock. So it takes only large replicas that are not verified, and large merges, whose steps hold no lock. An unprivileged thread cannot leave
+that class, so there are two sets of workers. A thread at nice 10 joins in when the idle ones have finished no step for 100 ms.
+
+- Formats 1 and 2 leave no idle time, so their repair stays at nice 10. It was not measured again.
+- A priority orders only the threads of one scheduling group. With autogroups, as `cluster up` gets them, one process's background work competes
+  as an equal with another's searches.
+- `ReturnLimiter` now reads the engine's queueing delay, which shows an overload at once, so it no longer polls the peers.

@@ -83,3 +83,16 @@ not alternated. A hit is also charged only for its work on the node, and not on 
 Beside 16 open expensive searches, the p99 of 3,000 ordinary searches/s rose by 51, 81 and 58%, against a target of 20%. A share of 0.04 instead
 of 0.1 was tried while the host was too noisy to tell them apart, and it answers too few expensive searches for `scheduler_test.cpp`.
 A reply of 1,000 hits also costs the gateway's only core about 7 ms, which the scan's budget does not count.
+
+## Isolation with format 3
+
+One node on four cores with 6 shards of a million passages, a gateway on two, and 2,500 ordinary searches/s. Beside 16 open expensive searches,
+of which 60 to 70 ended per second, p99 went from 9.6, 7.2 and 7.0 ms to 14.5, 12.5 and 12.2 ms. That is 52 to 74% against a target of 20%.
+
+Priorities were then set from outside, in two rounds of 3 s. p99 was 3.3 and 2.7 ms without expensive searches, and 10.0 and 7.9 with them.
+With the threads that read texts at nice 10 it was 7.6 and 6.8, with the gateway's workers in the idle class 7.3 and 7.8, and with both 5.6 and 8.2.
+None comes near the target, so none was built.
+
+The expensive searches took about one core instead of a tenth of four. Their budget is charged only while an ordinary search is active, which
+was always in format 2, and is now only part of the time. Charging it whenever one has been active lately was not built: a few searches a second
+would then slow every expensive one severalfold on an idle node.
