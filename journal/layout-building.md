@@ -45,5 +45,7 @@ restart with 5 million rows rose from 2.4 to 2.7 GB. In return, a replica serves
 ## Fresh memory
 
 These virtual machines return free pages to their host, and touching such a page again costs about 2 ms a megabyte. That is 5 to 10% of a repair.
-It is a quarter of the layout work of a load, where each of a flush's four partitions may get a workspace of 45 MB. A pool of workspaces would
-save that, but would keep the memory while the node is idle, so it was not built.
+It was a quarter or more of the layout work of a load, where each of a flush's four partitions could get a fresh workspace of 45 MB. All builds
+of a process now share their workspaces while any of them runs. In a load of 2.4 million rows into three shards, that halved the flush threads'
+samples in page zeroing, from 2,302 to 1,113, in one run each. The table of key states was thread-local at first, which kept 6 MB for every
+thread that had flushed. It is now part of the workspace.

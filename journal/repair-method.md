@@ -90,5 +90,42 @@ Profiles of 1 to 1.5 million rows on a busy machine gave these shares. The first
 | Overwriting vectors in place | At most 6%. After a crash, a vector's bytes could lie in its neighbor's slot, where an erasure would miss them. | Not built |
 | Keeping IDs and metadata terms, as formats 1 and 2 do | About 30%, but only an injected fault rewrites rows that are already indexed, so no real repair would gain | Not built |
 
-What remains is to let one replica finish first, with most of its node's cores, while its peers take its searches and embed for it. Copying finished
-layouts from that replica would then spare the other two most of their work, but needs a way to check a layout against the logged digests.
+## Cheaper rows
+
+`bench/repair/time_repair.sh` with 5 million rows, on a quiet AMD EPYC with AVX2 and no VNNI. Three nodes share nine cores, and nobody searches.
+Each cell has three alternating runs, in seconds, and the first node's core-seconds are in parentheses. The new commit also has a faster embedder
+and attribute extraction, a filter index in each layout, and no background budget.
+
+| | `6ae5135` | `891f9a8` |
+|---|---|---|
+| Restart, until verified | 24.0, 27.6, 24.5 (60, 68, 61) | 15.7, 15.7, 14.7 (40, 39, 35) |
+| Then, until the node is idle | 13.8, 13.9, 12.8 (24, 25, 24) | 5.3, 5.4, 5.3 (4, 5, 5) |
+| Injection | 38, 103, 108 (99, 125, 128) | 4.9, 5.0, 4.5 (13, 13, 12) |
+| Repair, until all three are verified | 43.1, 45.6, 43.3 (101, 105, 100) | 23.0, 21.8, 21.8 (63, 60, 60) |
+
+So a repaired row fell from 20 to 12 µs. The old injection spares about 7% of the vectors, and the new one none. The old repair's merge is not
+counted where it ended after the verification.
+
+The changes were not alternated one by one. These figures are from profiles of single runs on busy machines:
+
+| Change | Its own effect | Kept |
+|---|---|---|
+| A faster layout builder, and one layout instead of five and their merge ([layout-building.md](layout-building.md)) | From 46% of 28 µs to about 15% of 15 µs | Yes |
+| Batched writes of the vector file ([vector-files.md](vector-files.md#freeing-replaced-records)) | Was 12% of a repair. No function of it is now among the first 25 of a profile. | Yes |
+| A batch brings its attribute table, built outside the locks, with a radix sort | Takes half of the work out of the locked section. The sort's own gain was within the noise. | Yes |
+| Huge pages for the encoded vectors | No gain that we could separate from the noise. It takes 190,000 page faults out of the locked section. | Yes |
+| `perturb_stored`: the injection changes a coordinate, and reads no text | 22 to 5.5 µs a row, with the vector file's change. The store path's digest check still has to find every vector, and the repair embeds every text. | Yes |
+| `GradualRelease` for the memory that a repair frees | The worst p99 of 2 s was 34 ms with it and 27 ms without, at 400 searches/s. It kept 1.8 GB more, and touched more fresh pages. | No |
+
+On an eight-core machine that three nodes shared with a gateway and 400 searches/s, so with about two cores a node, two repairs took 32 and 43 s.
+The worst p99 of 2 s was 17 and 21 ms.
+
+The profile is now flat. Embedding a third of the texts takes about a fifth, and layouts with their filter index nearly as much. Attributes, the
+kernel, reading records and inserting IDs take most of the rest.
+
+### One replica first
+
+Not built. If two replicas only embedded, and the third only copied and indexed, that one would need an estimated 9.6 µs a row instead of 12.6. Answers would be
+full about a quarter sooner, and the last replica verified a fifth later. Meanwhile one node would get all of the shard's searches, which gave the worst
+second of earlier storms ([repair-throttle.md](repair-throttle.md#the-groups-budget)). Copying finished layouts would spare only their 3 µs, and needs a way to check
+a layout against the logged digests.
