@@ -31,3 +31,23 @@ every 2 s, and afterwards cuts them at the recorded intervals. That showed at on
 
 - A restart was measured while its merges still ran, and seemed slower than the older index. Each phase now waits for the layouts.
 - A killed server was taken for gone while its threads still held its port.
+
+## Unequal and lost machines
+
+On the dense slice, the nodes used 3.9 to 5.7 of their six cores during the load, and the busiest set its duration. Each node also generated and
+witnessed the passages of its own primaries, which was about a fifth of its processor time, while the gateways' machines were idle.
+
+| Option | Verdict |
+|---|---|
+| Run the loaders at a low priority | A starved gateway holds write tickets and times out, and nice values do not reach across sessions under autogrouping. Not built. |
+| Let only the groups that are ahead generate | A group would alternate between storing and generating, with idle cores in both states. Not built. |
+| Tasks of 500,000 passages, three at a time for each group of nodes, given to the machines that report the most idle cores | Chosen. It needs no threshold, and the polls double as heartbeats. |
+
+A task covers all six shards of a group, so the generator hashes each ID once per group instead of once per node. The check uses the same queue.
+On one machine, with six nodes of which one was killed in mid-load together with its driver, the run finished unattended and none of 1,650 answers was
+wrong. That shows the recovery, but not the gain, which needs unequal machines.
+
+Before, a lost machine ended the run at the next barrier, after five idle minutes. A first version of the new report marked failed phases with the key
+`error`, which a phase's count of failed requests already had.
+
+The check takes 24 µs a passage for 2,000 answers, or about 35 s on the full fleet. Scoring blocks of 32 queries per axis saved only 8%, and was dropped.

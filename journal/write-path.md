@@ -99,3 +99,48 @@ The same load took 194.7 s (128,400 passages/s, one run), without a stall or a s
 
 A node's anonymous memory was 5,295 MiB at the end of the load, and 6,887 MiB after the background work that followed. That is 4% more than
 256 bytes a passage plus 512 MiB. The growth coincided with work on the repair threads, probably the layout builds; it was not profiled.
+
+## Format 3: a load without a dominant cost
+
+The dense slice took 97 core-µs per row and replica on the average node, and 117 on the slowest. Of the 97, the node had 76, the loading gateway 9, and the
+generator, `load` and the network 12. A profile of `6ae5135` with three replicas, six shards and the metadata of 400 shards divided the node's time so:
+
+| Part | Share |
+|---|---|
+| RocksDB: memtables, lookups, flushes, compactions | 20% |
+| Compressing texts for the packs | 16% |
+| Embedding, which every replica and the gateway do once | 15% |
+| Extracting attributes from metadata, and their tables | 11% and 6% |
+| Layouts | 8% at 1.5 million rows, 15% at 5 million |
+
+So no single change could halve it. These are single runs on busy machines, where counts are reliable and times give only the direction.
+
+| Change | Effect | Kept |
+|---|---|---|
+| Encode field names only when they change, and ASCII paths without library calls | Extraction 4.5 to 2.2 µs a row, and 8.5 to 4.0 under contention; parsing a line 2.1 to 1.6 | Yes |
+| Cut compaction output between shards, and move dense files down | Records rewritten 2.0 instead of 3.3 times at 24 million rows; 2.1 instead of 3.5 µs | Yes |
+| The same with zstd from the base level on, so that a move reaches the last level | 1.0 times without snapshots. But RocksDB 7.8 rewrites last-level files when a snapshot is released, which gave 1.9 times and 2.5 µs. | No |
+| Short compactions at the normal priority | At a nice value of 10, a saturated node rewrote records 3.9 times, and now 2.1 to 2.3 | Yes |
+| Universal compaction for IDs | 3.5 instead of 5.3 rewrites at 20 million rows; 2.3 instead of 3.5 µs | Yes |
+| Remember that a dictionary's sources are live until the next purge | Removes 170 record lookups a pack; point lookups were 1.6% of the node | Yes |
+| Compress a lagging pack on four threads with shared tables | One shard: 70,000 to 80,600 passages/s, with other changes between the two | Yes |
+| Two pending packs instead of three | 11% fewer bytes written and the same processor time, but one shard fell to 63,100 and 64,900 passages/s, where `5c69bda` gave 96,400 and 92,100 | No |
+| 256 MiB of memtables | 15% fewer bytes written, no time beyond the noise, and 500 MB more at the peak | No |
+| An own match finder at word starts, through `ZSTD_compressSequences` | 321 to 355 bytes a row instead of 308, and no faster at equal features: both wait on mispredicted branches and dependent loads | No |
+| LZ4 or negative zstd levels for a batch | 2.5 instead of 3.2 µs on the gateway, for 27 to 51% more bytes in the network and the log | No |
+| Static RocksDB; Debian builds both libraries with assertions | About a tenth of RocksDB's time | No |
+| Two jemalloc arenas and a smaller thread cache | No change in memory | No |
+| Send the vectors to the secondaries | Would save two of four embeddings. But a secondary's own embedding is what catches a gateway and a primary that drifted alike. | Not built |
+| Copy finished packs from a faster replica | Would save the slowest node about an eighth, but erasure would have to trust a peer's dictionary. | Not built |
+
+Three nodes, the gateway and the generator on one eight-core machine loaded 2.5 million passages into six shards, layouts included. The machines' speed changed
+by a quarter between sessions, so only neighbors compare. The later binary also has the faster embedder and layouts.
+
+| Core-µs per row and replica | `6ae5135` | After these changes |
+|---|---|---|
+| First machine | 96 | 86 |
+| Second machine, with two pending packs | 85 | 71, 69 |
+
+**One shard is still slower than `5c69bda`.** With `bench/single_shard.sh` and 5 million passages, two alternating pairs gave 80,600 and 82,000 passages/s
+against 92,600 and 103,500. The node takes 43 µs a passage against 34 to 37, and its four cores are 88% busy. The script reports 290 to 297 bytes of memory
+a passage, but it measures 2 s after the load, before the deferred merges and the allocator's release. After 25 s more, the node had 243 to 244.
