@@ -92,3 +92,15 @@ These changes were judged by their shares in a profile of 100 shards × 3 on thr
 - The scrub verified a checksum of every replica five times a second. With one replica per step, its threads fell from 6.3% to 3.4% of the cluster.
 - A small shard's texts were read from RocksDB for up to 10 s after a load, at three times the cost. They are now packed a second after the last write.
 - A layout of up to 16,384 rows is merged with any newer one, so a small shard has a single layout.
+
+The whole cluster was not run again. A quarter of it was: 100 shards × 3 with 500,000 passages, on three nodes of two scan threads, so a search
+needs one node instead of four. The table gives the refused share and the p99 in ms of the answered, in steps of 5 s that begin 5 s after the load.
+The runs alternated on a shared machine with a load average of 20 to 28, so they show only the direction. The newer commit also has other changes
+to the search path and the filters. None of 800 checked answers was wrong.
+
+| Searches/s | `6ae5135` | With these changes |
+|---|---|---|
+| 3,000 | 22%, 146; 28%, 73 | None, 15; none, 14 |
+| 6,000 | 39%, 221; 43%, 110 | 4%, 113; none, 53 |
+
+An earlier profile gave about 1.1 core-ms for each node that a search needs. Four nodes at 6,000 searches/s then take more than 22 cores.
