@@ -55,16 +55,18 @@ inline IndexHits collapse_hits(const IndexHits& hits, const IndexQuery& query) {
 // hits are in the order of results.
 inline IndexHits group_hits(const IndexHits& hits, const ReferenceIndex& rows, const IndexQuery& query) {
   IndexHits groups;
-  std::set<FieldAttributes> seen_values;
+  std::set<std::multiset<std::optional<std::string>>> seen_values;
   for (IndexHit hit : hits) {
     const std::vector<FieldAttributes>& fields = rows.at(hit.id).attributes;
     if (const auto field = std::ranges::find(fields, query.group_field, &FieldAttributes::field);
         field != fields.end()) {
-      if (!seen_values.insert(*field).second) {
-        continue;
-      }
+      std::multiset<std::optional<std::string>> value_keys;
       for (const std::string& attribute : field->attributes) {
+        value_keys.insert(make_value_key(attribute));
         hit.group_key += hash_attribute(attribute);
+      }
+      if (!seen_values.insert(value_keys).second) {
+        continue;
       }
     }
     groups.push_back(hit);
