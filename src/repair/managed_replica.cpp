@@ -59,8 +59,10 @@ bool ManagedReplica::run_work_step(const proto::SpaceSettings& settings, Mainten
   }
   // A drifted replica restores no vector before its embedder is reinstalled.
   const bool is_repair_held = Clock::now() < repair_hold_end_time_.load();
+  bool has_heavy_work = false;
   for (const auto& space : refresh_tasks()) {
     const bool is_heavy = is_restore_heavy(*space->vectors, SpaceId{settings.active().space()});
+    has_heavy_work |= is_heavy || space->vectors->has_heavy_index_job();
     if (scope != MaintenanceScope::kAll && is_heavy != (scope == MaintenanceScope::kHeavy)) {
       has_worked |= !is_heavy && space->vectors->run_index_maintenance(scope);
       continue;
@@ -71,6 +73,7 @@ bool ManagedReplica::run_work_step(const proto::SpaceSettings& settings, Mainten
                   space->backfill.run_step(space->vectors);
     has_worked |= space->vectors->run_index_maintenance(is_heavy ? MaintenanceScope::kAll : scope);
   }
+  has_heavy_work_ = has_heavy_work;
   return has_worked;
 }
 

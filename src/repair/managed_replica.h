@@ -30,6 +30,8 @@ class ManagedReplica final : public VectorReplica {
   bool run_tree_build_step();
   bool run_scrub_step();
   bool run_text_scrub_step();
+  // As of the last work step. It takes no lock.
+  bool has_heavy_work() const { return has_heavy_work_; }
 
   // These block.
   void inject_fault(const ReplicaFault& fault, Responder<proto::FaultResponse> respond);
@@ -69,6 +71,7 @@ class ManagedReplica final : public VectorReplica {
   const std::shared_ptr<std::atomic<TimePoint>> next_proposal_time_ =
       std::make_shared<std::atomic<TimePoint>>();
   std::atomic<TimePoint> repair_hold_end_time_;  // See ReplicaFault::repair_hold.
+  std::atomic<bool> has_heavy_work_ = false;
   Mutex tasks_mutex_;
   TaskList tasks_ GUARDED_BY(tasks_mutex_);
 };

@@ -20,8 +20,23 @@ constexpr Duration kScrubStepInterval = std::chrono::milliseconds(50);
 constexpr int kScrubIntervalFactor = 10;
 // Idle workers that finish no step for this long count as starved.
 constexpr Duration kMaxHeavyStepGap = std::chrono::milliseconds(100);
+// An idle worker takes steps only if it gets this much processor time, which exceeds a time slice, within the
+// timeout. It checks that before its first step, and after a slow one.
+constexpr Duration kProbeProcessorTime = std::chrono::milliseconds(10);
+constexpr Duration kProbeTimeout = std::chrono::milliseconds(300);
 constexpr Duration kMetricsInterval = std::chrono::milliseconds(500);
 constexpr size_t kMaxQueuedRequestCount = 1024;
+
+// Spins for kProbeProcessorTime.
+bool is_thread_starved() {
+  const Duration end_cpu_time = get_thread_cpu_time() + kProbeProcessorTime;
+  for (const TimePoint deadline = Clock::now() + kProbeTimeout; Clock::now() < deadline;) {
+    if (get_thread_cpu_time() >= end_cpu_time) {
+      return false;
+    }
+  }
+  return true;
+}
 
 }  // namespace
 
@@ -150,12 +165,22 @@ class VectorManager::State {
     if (options_.is_throttled) {
       scope == MaintenanceScope::kHeavy ? set_idle_priority() : set_background_priority();
     }
+    bool may_be_starved = false;
     MutexLock lock(mutex_);
     while (!is_stopping_) {
       const uint64_t seen_wake_count = wake_count_;
       const auto settings = settings_;
       lock.unlock();
+      // Each phase of a job waits for all its steps, so a starved worker must not take one.
+      if (scope == MaintenanceScope::kHeavy && (may_be_starved || !are_idle_workers_enabled_)) {
+        are_idle_workers_enabled_.wait(false);
+        may_be_starved = is_thread_starved();
+        lock.lock();
+        continue;
+      }
+      const TimePoint start_time = Clock::now();
       const bool has_worked = run_steps(*settings, scope);
+      may_be_starved = Clock::now() - start_time > kProbeTimeout;
       lock.lock();
       const auto is_woken = [&]() EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
         return is_stopping_ || wake_count_ != seen_wake_count;
@@ -164,6 +189,15 @@ class VectorManager::State {
         work_condition_.wait_for(lock, is_poller ? kPollInterval : 10 * kPollInterval, is_woken);
       }
     }
+    if (is_poller) {
+      enable_idle_workers(true);  // So that they see is_stopping_.
+    }
+  }
+
+  void enable_idle_workers(bool is_enabled) {
+    if (are_idle_workers_enabled_.exchange(is_enabled) != is_enabled) {
+      are_idle_workers_enabled_.notify_all();
+    }
   }
 
   // Replicas that searches lack come first, one at a time and in the order of their shards, so that the first
@@ -171,7 +205,10 @@ class VectorManager::State {
   // Returns false if there was no work.
   bool run_steps(const proto::SpaceSettings& settings, MaintenanceScope scope) {
     const bool is_poller = scope == MaintenanceScope::kAll;
-    const auto replicas = list_replicas();
+    auto replicas = list_replicas();
+    if (scope == MaintenanceScope::kHeavy) {
+      std::erase_if(replicas, [](const auto& replica) { return !replica->has_heavy_work(); });
+    }
     if (is_poller && Clock::now() < last_heavy_step_time_.load() + kMaxHeavyStepGap) {
       scope = MaintenanceScope::kLight;
     }
@@ -197,6 +234,7 @@ class VectorManager::State {
                                 (is_poller && replica->run_tree_build_step()));
     }
     if (is_poller) {
+      enable_idle_workers(std::ranges::any_of(replicas, &ManagedReplica::has_heavy_work));
       run_scrub_step(replicas);
     }
     return has_worked;
@@ -239,6 +277,9 @@ class VectorManager::State {
   std::map<ShardId, std::weak_ptr<ManagedReplica>> replicas_ GUARDED_BY(mutex_);
 
   std::atomic<TimePoint> last_heavy_step_time_{};
+  // Any thread preempts an idle worker, which then keeps its locks for as long as the node is saturated. So
+  // those workers run only while there is heavy work, and take no lock of a replica that has none.
+  std::atomic<bool> are_idle_workers_enabled_ = false;
 
   // Used by the poller only.
   TimePoint next_scrub_time_{};

@@ -75,6 +75,7 @@ class SpaceVectors : public std::enable_shared_from_this<SpaceVectors> {
   bool is_reported_verified() const { return published_->is_reported_verified(); }
 
   bool run_index_maintenance(MaintenanceScope scope);
+  bool has_heavy_index_job() const { return index_.has_heavy_job(); }
   // Returns the rows without a layout if they are enough to get one, and otherwise zero.
   size_t count_rows_awaiting_layout() const;
 
