@@ -151,6 +151,8 @@ def measure_storm(machine: Machine, phase: str, rate: int) -> dict[str, Any]:
     ends_s = [
         point["start_s"] + point["duration_s"] for point in step["timeline"] if point["searches"]["partial"]
     ]
+    # After a failure, the last partial answer marks only the end of the traffic.
+    recovery_s = None if failure else round(max(ends_s, default=0) - offsets["injection_end_s"], 1)
     return (
         summarize_step(step)
         | offsets
@@ -159,7 +161,7 @@ def measure_storm(machine: Machine, phase: str, rate: int) -> dict[str, Any]:
             "drifted_shards": shards,
             "max_drifted_replicas_per_node": max(nodes.values()),
             "last_partial_s": max(ends_s, default=None),
-            "full_after_injection_s": round(max(ends_s, default=0) - offsets["injection_end_s"], 1),
+            "full_after_injection_s": recovery_s,
         }
     )
 
