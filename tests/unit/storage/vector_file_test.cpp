@@ -1,31 +1,117 @@
 #include "storage/vectors/vector_file.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <fstream>
 #include <map>
 #include <random>
 
-#include "support/temporary_directory.h"
+#include "common/files/file.h"
+#include "unit/storage/storage_fixture.h"
 
 namespace driftless {
 namespace {
 
-constexpr SpaceId kSpace{7};
-constexpr Version kVersionCount = 10'000;
+using testing::Each;
+using testing::ElementsAre;
+
+constexpr size_t kSlotBytes = 12;
+
+// Odd versions are in another space than the file.
+StoredVector make_vector(Version version) {
+  return {version, version % 2 == 0 ? kFirstSpace : SpaceId{version},
+          EncodedVector(100 * version, static_cast<char>(version))};
+}
 
 size_t count_nonzero_bytes(const std::filesystem::path& path) {
   std::ifstream file(path);
   return std::count_if(std::istreambuf_iterator<char>(file), {}, [](char byte) { return byte != 0; });
 }
 
+class VectorFileTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    reopen();
+    ASSERT_TRUE(
+        file->write_vectors({{make_vector(28), make_vector(29), make_vector(30), make_vector(90)}}).ok());
+  }
+
+  void reopen() {
+    file.emplace(kFirstSpace, slot_path, data_path);
+    ASSERT_TRUE(file->open_files().ok());
+  }
+
+  std::vector<Version> list_versions() const {
+    std::vector<Version> versions;
+    const auto add_version = [&](const StoredVector& vector) {
+      EXPECT_EQ(vector, make_vector(vector.version));
+      versions.push_back(vector.version);
+    };
+    EXPECT_TRUE(file->visit_vectors({0, 200}, add_version).ok());
+    return versions;
+  }
+
+  size_t count_data_bytes(char value) const {
+    return std::ranges::count(read_file(data_path).value(), value);
+  }
+
+  const TemporaryDirectory directory;
+  const std::filesystem::path slot_path = directory.get_path() / "slots";
+  const std::filesystem::path data_path = directory.get_path() / "data";
+  std::optional<VectorFile> file;
+};
+
+TEST_F(VectorFileTest, a_damaged_or_truncated_vector_is_missing) {
+  EXPECT_THAT(list_versions(), ElementsAre(28, 29, 30, 90));
+  flip_bit(data_path, 2805);
+  std::filesystem::resize_file(data_path, file_size(data_path) - 1);
+  reopen();
+  EXPECT_THAT(list_versions(), ElementsAre(28, 30));
+}
+
+TEST_F(VectorFileTest, a_damaged_slot_hides_only_its_own_vector) {
+  for (size_t offset = 0; offset < kSlotBytes; ++offset) {
+    flip_bit(slot_path, 29 * kSlotBytes + offset);
+    EXPECT_THAT(list_versions(), ElementsAre(28, 30, 90)) << offset;
+    flip_bit(slot_path, 29 * kSlotBytes + offset);
+  }
+}
+
+TEST_F(VectorFileTest, erasure_leaves_only_zeros_and_keeps_the_neighbors) {
+  ASSERT_TRUE(file->erase_vector(28).ok());
+  ASSERT_TRUE(file->erase_vector(30).ok());
+  EXPECT_THAT(list_versions(), ElementsAre(29, 90));
+  for (const Version version : {29, 90, 5000}) {
+    ASSERT_TRUE(file->erase_vector(version).ok());
+  }
+  EXPECT_THAT(read_file(slot_path).value() + read_file(data_path).value(), Each('\0'));
+}
+
+TEST_F(VectorFileTest, a_replaced_vector_leaves_no_copy) {
+  ASSERT_TRUE(file->write_vectors({{{30, kFirstSpace, "drifted"}}}).ok());
+  EXPECT_EQ(count_data_bytes(30), 0);
+  ASSERT_TRUE(file->write_vectors({{make_vector(30)}}).ok());
+  EXPECT_EQ(count_data_bytes('d'), 0);
+  reopen();
+  EXPECT_THAT(list_versions(), ElementsAre(28, 29, 30, 90));
+}
+
+TEST_F(VectorFileTest, opening_clears_the_vectors_whose_slots_were_lost) {
+  std::filesystem::resize_file(slot_path, 31 * kSlotBytes);
+  std::fstream(slot_path).seekp(28 * kSlotBytes) << std::string(kSlotBytes, '\0');
+  reopen();
+  EXPECT_EQ(count_data_bytes(28) + count_data_bytes(90), 0);
+  EXPECT_THAT(list_versions(), ElementsAre(29, 30));
+}
+
 TEST(VectorFile, keeps_only_the_newest_vectors_after_dense_and_sparse_rewrites) {
+  constexpr Version kVersionCount = 10'000;
   const TemporaryDirectory directory;
   const std::filesystem::path data_path = directory.get_path() / "data";
   std::mt19937 random(1);
   std::map<Version, EncodedVector> expected;
   for (const uint32_t rewritten_percent : {100, 100, 93, 50, 1, 100}) {
-    VectorFile file(kSpace, directory.get_path() / "slots", data_path);
+    VectorFile file(kFirstSpace, directory.get_path() / "slots", data_path);
     ASSERT_TRUE(file.open_files().ok());
     const Version erased_version = 1 + random() % kVersionCount;
     ASSERT_TRUE(file.erase_vector(erased_version).ok());
@@ -33,7 +119,7 @@ TEST(VectorFile, keeps_only_the_newest_vectors_after_dense_and_sparse_rewrites) 
     for (Version version = 1; version <= kVersionCount; ++version) {
       if (random() % 100 < rewritten_percent) {
         expected[version] = EncodedVector(1 + random() % 400, static_cast<char>('a' + random() % 26));
-        vectors.push_back({version, kSpace, expected[version]});
+        vectors.push_back({version, kFirstSpace, expected[version]});
       }
     }
     expected.erase(erased_version);
@@ -54,6 +140,28 @@ TEST(VectorFile, keeps_only_the_newest_vectors_after_dense_and_sparse_rewrites) 
     ASSERT_EQ(actual, expected);
     ASSERT_EQ(count_nonzero_bytes(data_path), live_bytes);
   }
+}
+
+TEST(VectorMigration, keeps_only_the_live_vectors_of_format_version_1) {
+  TestStorage storage;
+  storage.commit(make_open_space(kFirstSpace));
+  storage.commit(make_write("", {{"deleted", "1"}, {"kept", "2"}}));
+  storage.commit(make_write("", {{"deleted", ""}}));
+  storage.close();
+  const auto old_path = storage.get_path() / "vectors/255/0000000000000011.vectors1";
+  std::string content(140, '\0');
+  for (const Version version : {1, 2}) {
+    const std::string slot =
+        std::string(128, static_cast<char>('0' + version)) + "\x11" + std::string(7, '\0');
+    const auto checksum = static_cast<uint32_t>(hash_bytes(slot, version) | 1);
+    content += slot + std::string(reinterpret_cast<const char*>(&checksum), sizeof(checksum));
+  }
+  ASSERT_TRUE(write_file_atomically(old_path, content));
+  storage.reopen();
+  const auto view = storage.store->create_view();
+  EXPECT_EQ(view->find_vector(kFirstSpace, 1).value(), std::nullopt);
+  EXPECT_EQ(view->find_vector(kFirstSpace, 2).value(), (StoredVector{2, kFirstSpace, std::string(128, '2')}));
+  EXPECT_FALSE(exists(old_path));
 }
 
 }  // namespace
