@@ -3,6 +3,8 @@ find_library(RAPIDCHECK_LIBRARY rapidcheck REQUIRED)
 
 add_library(test_main STATIC unit/main.cpp)
 target_link_libraries(test_main PUBLIC driftless_common GTest::gmock)
+# Otherwise RocksDB calls these libraries' copies of templates, whose frames ThreadSanitizer cannot attribute to it.
+target_link_options(test_main PUBLIC LINKER:--exclude-libs,libgtest.a LINKER:--exclude-libs,libgmock.a)
 
 # Each directory unit/<module> is one executable, <module>_test, linked to that module.
 file(GLOB module_directories CONFIGURE_DEPENDS LIST_DIRECTORIES true unit/*)

@@ -175,10 +175,16 @@ std::vector<rocksdb::ColumnFamilyDescriptor> make_family_descriptors() {
 // These libraries are not instrumented, so ThreadSanitizer does not see the atomics that order their
 // accesses. Without called_from_lib, it records RocksDB's calls of memcpy and memcmp: matching each against
 // the suppressions takes so long that writes time out, and a read of a memtable's value is reported.
-// RocksDB fills its block cache through LZ4 and the shared zstd.
+// RocksDB fills its block cache through LZ4 and the shared zstd. It starts the last level's threads under a
+// mutex whose unlocking is a tail call, and so seems to be ours.
 extern "C" const char* __tsan_default_suppressions() {
-  return "called_from_lib:librocksdb.so\ncalled_from_lib:liblz4.so\ncalled_from_lib:libzstd.so\nrace:"
-         "librocksdb.so\n"
+  return "called_from_lib:librocksdb.so\ncalled_from_lib:liblz4.so\ncalled_from_lib:libzstd.so\n"
+         "race:librocksdb.so\nmutex:start_last_level_threads\n"
          "race:spdlog::details::registry::registry\nrace:ASN1_STRING_cmp\n";
+}
+
+// With a shorter history, the stack of a compaction's earlier access is lost, and matches no suppression.
+extern "C" const char* __tsan_default_options() {
+  return "history_size=7";
 }
 #endif
