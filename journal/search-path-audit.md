@@ -74,3 +74,62 @@ Not charging unflushed rows to a search's allowance would let such searches occu
 Under AddressSanitizer and UndefinedBehaviorSanitizer, every unit test and the smoke tests passed after the fix above. Under ThreadSanitizer, the
 unit tests of the index, the search and the node passed. The gateway's were stopped for lack of time after 68 of 74, without a report. They need
 one suppression, because Asio releases a shared executor with a fence.
+
+## Second audit: the speed work from `1000351` to `db97112`
+
+A reader who wrote none of these changes looked for a wrong answer, a leak through a wall, a byte that erasure misses, and starvation.
+The runs used a shared 32-core virtual machine with Linux 7.3, so their times show only a direction.
+
+### Windows
+
+| Window | Why it holds |
+|---|---|
+| A late threshold arrives in the middle of a scan, or of a phrase search's probes. | The node is exact up to the threshold's last value, and drops the hits beyond it. The round records the threshold, and repeats if fewer than k hits precede it. Collapsed searches get none. |
+| A filter plan changes after rows have been offered. | The scan restarts with an empty hit set. Unflushed rows come last, so a restart loses none. |
+| A negated condition is inverted into the other bins, or meets a list of duplicates. | Rows without the field have a bin, and a list's slot survives every negation. |
+| A batch appends its attribute table before its rows, and `put_rows` can release the lock for a merge. | That merge runs only when the segment is full, which is after the batch's last row. A merge elsewhere in that loop would let a compaction shift rows against their attributes. |
+| The posting merger matches terms by their hash. | The hash is a bijection of 32 bits. |
+| A crash falls between the zeroing of replaced vectors, the append and the write of the slots. | The next start clears every byte that no slot covers. Deferred holes cover only bytes that are zero already. |
+| Records move between levels unread, and IDs use universal compaction. | Erasure's manual compaction still rewrites the last level, as the run below confirms. |
+| A repair worker of the idle class creates the shared pool of background helpers, which would inherit that class. | I suspected this wrongly: a work unit is too small to be divided. |
+
+### Findings
+
+**Starved workers of the idle class held up a restore** (`66137f8`, fixed in `3dff915`). The thread at nice 10 took over their work, but each phase of a
+layout waited for the steps that they had already taken. They now spin for 10 ms first, and take no step if that lasts over 300 ms. The test
+restarted a replica of 300,000 passages on two cores, beside two spinning processes in the node's own scheduling group.
+
+| Seconds until a full answer, alternating | Idle cores | Saturated cores |
+|---|---|---|
+| Without the check | 2, 2, 2 | 163, 90, 110 |
+| With it | 1, 2, 1 | 19, 20, 19 |
+
+My first attempt showed no starvation, because autogroups had put the spinning processes in another group. A worker that starts to starve within
+a step still delays that one phase. No test in the suite covers this, since it would have to assert a time.
+
+**Those workers also took the search path's locks without any heavy work**, on every wake-up of any worker. On saturated cores they were preempted 51 to 71
+times in 30 s. They now sleep until a replica has heavy work, and skip the others. I found no effect on latency: the slowest search of three runs
+took 26, 55 and 41 ms before, and 33, 20 and 45 ms after. During heavy work they still hold node-wide locks briefly, such as RocksDB's.
+
+**The `thread` stage failed in three programs** (fixed in `2403606`). All reports were about RocksDB's own threads, whose locks the sanitizer
+cannot see. One was an unlock in a tail call. Four had lost the stack that the suppression matches: with `history_size` 0 to 3, nine of nine short runs
+reported them, and with 7 none of three. One was in GoogleTest's copy of a template, which RocksDB had called. It occurred once, so its fix is unconfirmed.
+
+The tests' reference index told 7 from "7" in a group, unlike the product and its specification. No earlier test had mixed the two.
+
+### Runs
+
+| Run | Commit | Result |
+|---|---|---|
+| Vectors of 40,000 pairs of irregular texts, with a fitted and two seeded models on three kernels, and their re-ranking scores. Attributes of 1.2 million metadata objects. | `52721e7` against `1000351` | Identical |
+| `RandomHistoryTest`: mixed types, lists, missing fields, deny lists, cursors, groups, late limits and old snapshots | `52721e7`; `2403606` | 300 and 600 histories were exact. It detects each of three defects that I inserted into the bins, the masks and the restart. |
+| The same with batches of up to 20,000 rows, and maintenance beside the searches | `52721e7` | 95 histories were exact. |
+| 1.5 million passages stored by `6ae5135`, 2 million more, two drifts, a SIGKILL after the first, 7,000 deletes and an erasure | `ecf8e3f` | No table had a deleted ID or metadata value. The vector files had one slot for each live passage, and only zeros elsewhere. |
+| All 11 fuzzers for 60 s, with a new one for attributes, and compressed scan replies | `ecf8e3f` | No failure. `storage_fuzzer` ran only 2,270 inputs. |
+| 20,000 replication seeds | `ecf8e3f` | No failure |
+| `run_fault_test.py` for 200 s, with aggregators, 12 shards and 9 nodes | `ecf8e3f` | No violation in 157,049 full answers, 18,863 partial ones and 25,006 writes, under 79 faults. 7,394 searches failed. |
+| The same for 30 s, with a count of late thresholds | `ecf8e3f` | No violation. The nodes received 3,456. |
+| ThreadSanitizer, all 24 unit test programs | `ecf8e3f` | 21 passed. The other three had only the reports above, and passed with the change of `2403606`. |
+| ThreadSanitizer, the 15 smoke tests, with that change's options | `ecf8e3f` | All passed. |
+
+Power loss was not tested. The erasure run killed a process, which loses no write.
