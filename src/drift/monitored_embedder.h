@@ -1,8 +1,6 @@
 // An embedder instance together with the checks that find its drift.
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include <atomic>
 #include <functional>
 #include <memory>

@@ -71,7 +71,7 @@ void ExportService::submit_export(ReplicaDataPointer data, Version after_version
     return;
   }
   export_pool_.submit(
-      [this, data = std::move(data), after_version, end_time = Clock::now() + kMaxPageDuration,
+      [data = std::move(data), after_version, end_time = Clock::now() + kMaxPageDuration,
        respond = std::move(respond)]() mutable { respond(read_page(*data, after_version, end_time)); });
 }
 

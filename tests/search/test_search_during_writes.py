@@ -1,7 +1,7 @@
 """Searches stay exact while writes aim at the guesses of the search path and at the index's layouts.
 
 Stable passages are only ever rewritten with the same content, which moves them between layouts. Volatile passages
-nearly equal the queries, lie on two shards, and come and go, so probes and reduced limits often guess wrong. An
+nearly equal the queries, lie on two shards, and come and go, so reduced limits often guess wrong. An
 answer without its volatile hits must be a prefix of the stable ranking.
 """
 

@@ -17,10 +17,10 @@ Result<proto::DigestUpdate> compute_digest_update(SpaceVectors& vectors, std::sp
   proto::DigestUpdate update;
   update.set_space(to_underlying(vectors.get_space()));
   const auto view = vectors.create_view();
+  if (!view) {
+    return update;
+  }
   for (const std::span<const Version> unit : split_into_work_units(versions)) {
-    if (!view) {
-      break;
-    }
     const auto passages = read_passages(*view, unit);
     DRIFTLESS_RETURN_IF_ERROR(passages);
     const std::vector<std::string_view> texts = passages->view_texts();
