@@ -3,6 +3,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "common/arithmetic.h"
 #include "index/cells/layout/partition_builder.h"
 
 namespace driftless {
@@ -15,10 +16,6 @@ constexpr int kPositionBits = 8 * sizeof(Slot);
 uint32_t choose_bin_size(size_t row_count, size_t block_count) {
   const auto size = static_cast<size_t>(std::sqrt(static_cast<double>(row_count)) / 16);
   return std::max(block_count, std::clamp<size_t>(size, 4, 64));
-}
-
-size_t divide_rounding_up(size_t dividend, size_t divisor) {
-  return (dividend + divisor - 1) / divisor;
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/arithmetic.h"
 #include "common/hash.h"
 #include "index/dense/layout/cluster_builder.h"
 
@@ -16,10 +17,6 @@ constexpr size_t kStepComparisonCount = size_t{1} << 21;
 constexpr size_t kMaxStepRowCount = 4096;
 // Of the time to build a large layout.
 constexpr double kAssignmentShare = 0.25;
-
-size_t divide_rounding_up(size_t dividend, size_t divisor) {
-  return (dividend + divisor - 1) / divisor;
-}
 
 }  // namespace
 

@@ -1,0 +1,12 @@
+// Integer arithmetic that the standard library lacks.
+#pragma once
+
+#include <cstddef>
+
+namespace driftless {
+
+constexpr size_t divide_rounding_up(size_t dividend, size_t divisor) {
+  return (dividend + divisor - 1) / divisor;
+}
+
+}  // namespace driftless
