@@ -22,15 +22,15 @@ constexpr int kScrubIntervalFactor = 10;
 constexpr Duration kMaxHeavyStepGap = std::chrono::milliseconds(100);
 // An idle worker takes steps only if it gets this much processor time, which exceeds a time slice, within the
 // timeout. It checks that before its first step, and after a slow one.
-constexpr Duration kProbeProcessorTime = std::chrono::milliseconds(10);
-constexpr Duration kProbeTimeout = std::chrono::milliseconds(300);
+constexpr Duration kStarvationCheckCpuTime = std::chrono::milliseconds(10);
+constexpr Duration kStarvationTimeout = std::chrono::milliseconds(300);
 constexpr Duration kMetricsInterval = std::chrono::milliseconds(500);
 constexpr size_t kMaxQueuedRequestCount = 1024;
 
-// Spins for kProbeProcessorTime.
+// Spins for kStarvationCheckCpuTime.
 bool is_thread_starved() {
-  const Duration end_cpu_time = get_thread_cpu_time() + kProbeProcessorTime;
-  for (const TimePoint deadline = Clock::now() + kProbeTimeout; Clock::now() < deadline;) {
+  const Duration end_cpu_time = get_thread_cpu_time() + kStarvationCheckCpuTime;
+  for (const TimePoint deadline = Clock::now() + kStarvationTimeout; Clock::now() < deadline;) {
     if (get_thread_cpu_time() >= end_cpu_time) {
       return false;
     }
@@ -180,7 +180,7 @@ class VectorManager::State {
       }
       const TimePoint start_time = Clock::now();
       const bool has_worked = run_steps(*settings, scope);
-      may_be_starved = Clock::now() - start_time > kProbeTimeout;
+      may_be_starved = Clock::now() - start_time > kStarvationTimeout;
       lock.lock();
       const auto is_woken = [&]() EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
         return is_stopping_ || wake_count_ != seen_wake_count;

@@ -69,12 +69,12 @@ void CallTable::cancel_queries(const Round& round) {
   visit_open_queries(round, [this](CallId call_id, Call& call, uint32_t query_index) {
     close_query(call, call.queries[query_index]);
     if (call.is_scan) {
-      get_update(call_id, call).cancelled_indexes.push_back(query_index);
+      find_or_add_update(call_id, call).cancelled_indexes.push_back(query_index);
     }
   });
 }
 
-UpdateScan& CallTable::get_update(CallId call_id, const Call& call) {
+UpdateScan& CallTable::find_or_add_update(CallId call_id, const Call& call) {
   return updates_.try_emplace(call_id, UpdateScan{call_id, call.peer.address}).first->second;
 }
 
@@ -258,7 +258,7 @@ void CallTable::check_timers(TimePoint now) {
     chooser_.schedule_ping(now, call.peer, *call.load);
     for (Query& query : call.queries) {
       if (query.round != nullptr) {
-        limit_query(call_id, call, query);
+        add_late_threshold(call_id, call, query);
         hedge_query(now, call, query);
       }
     }
@@ -267,7 +267,7 @@ void CallTable::check_timers(TimePoint now) {
 
 // A node that is slower than most may not have begun the query, which costs much less with a threshold. So
 // the slowest group of nodes gets cheaper work as its queue grows.
-void CallTable::limit_query(CallId call_id, const Call& call, Query& query) {
+void CallTable::add_late_threshold(CallId call_id, const Call& call, Query& query) {
   Round& round = *query.round;
   const auto query_index = static_cast<uint32_t>(&query - call.queries.data());
   if (!call.is_scan || !call.peer_index || !round.median_latency || query.has_late_threshold ||
@@ -280,7 +280,7 @@ void CallTable::limit_query(CallId call_id, const Call& call, Query& query) {
   if (const std::optional<HitPosition>& position = round.late_threshold) {
     query.has_late_threshold = true;
     lower_threshold(round.threshold, position->distance, position->id);
-    get_update(call_id, call).thresholds.push_back({query_index, position->distance});
+    find_or_add_update(call_id, call).thresholds.push_back({query_index, position->distance});
   }
 }
 

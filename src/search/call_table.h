@@ -90,8 +90,8 @@ class CallTable {
   void receive_reply(TimePoint now, Call& call, QueryReply reply);
   void advance_round(TimePoint now, Round& round);
   void finish_round(TimePoint now, Round& round);
-  void limit_query(CallId call_id, const Call& call, Query& query);
-  UpdateScan& get_update(CallId call_id, const Call& call);
+  void add_late_threshold(CallId call_id, const Call& call, Query& query);
+  UpdateScan& find_or_add_update(CallId call_id, const Call& call);
   void hedge_query(TimePoint now, const Call& call, Query& query);
   void cancel_queries(const Round& round);
   void visit_open_queries(const Round& round,

@@ -86,7 +86,7 @@ std::vector<ShardCandidates> RetryPolicy::select_requests(TimePoint now, Round& 
   for (const ShardId shard : round.coverage.list_watched_shards()) {
     const ShardRoute& route = round.get_routes().get_route(shard);
     ShardState& state = round.coverage.get_state(shard);
-    if (is_hopeless(now, round, shard)) {
+    if (should_stop_waiting(now, round, shard)) {
       // The evidence has to outlast a node's return.
       state.unhealthy_replicas |= chooser_.find_replicas(now, round.get_routes(), shard, &PeerLoad::is_down);
       round.coverage.close_shard(shard);
@@ -119,7 +119,7 @@ std::vector<ShardCandidates> RetryPolicy::select_requests(TimePoint now, Round& 
 
 // Whether the scan should stop waiting for a shard. An aggregator needs no evidence for that, because the
 // requesting gateway then asks the nodes itself.
-bool RetryPolicy::is_hopeless(TimePoint now, Round& round, ShardId shard) {
+bool RetryPolicy::should_stop_waiting(TimePoint now, Round& round, ShardId shard) {
   const RouteTable& routes = round.get_routes();
   const ShardRoute& route = routes.get_route(shard);
   if (round.kind != RoundKind::kScan) {

@@ -40,7 +40,7 @@ class RetryPolicy {
   bool is_straggler(TimePoint now, const Round& round, const OpenRequest& request) const;
   // Returns the latency that is expected of the shard's next replica, or zero if that does not matter.
   Duration estimate_alternative(TimePoint now, Round& round, const OpenRequest& request, ShardId shard);
-  bool is_hopeless(TimePoint now, Round& round, ShardId shard);
+  bool should_stop_waiting(TimePoint now, Round& round, ShardId shard);
   bool lacks_healthy_majority(TimePoint now, Round& round, ShardId shard);
 
   const LatencyObjective objective_;

@@ -43,7 +43,7 @@ double estimate_passage_count(GatewayClient& client) {
              : 1.0;
 }
 
-// Takes pages from several shards in turn, so that a restore also writes to several shards at a time.
+// Takes pages from several shards in rotation, so that a restore also writes to several shards at a time.
 Status export_passages(GatewayClient& client, const BackupOptions& options, uint32_t shard_count,
                        ProgressBar& progress, BackupManifest& manifest) {
   const double expected_count = estimate_passage_count(client);

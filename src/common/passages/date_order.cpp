@@ -69,8 +69,7 @@ Result<std::optional<std::string>> rewrite_date(std::string_view field, std::str
   return make_error(
       ErrorCode::kInvalidArgument,
       "metadata.{0} is the ambiguous date \"{1}\": write it as YYYY-MM-DD, or give the order of its parts "
-      "with "
-      "`load --date-order` or the header {2}: {0}=dmy, mdy or ymd, or {0}=keep if it is no date",
+      "with `load --date-order` or the header {2}: {0}=dmy, mdy or ymd, or {0}=keep if it is no date",
       abbreviate_text(field, 80), text, kDateOrderHeader);
 }
 

@@ -12,7 +12,7 @@ namespace {
 constexpr size_t kMaxSampleCount = 256;
 constexpr size_t kSplitIterationCount = 5;
 constexpr size_t kCenterIterationCount = 24;
-// In each pass, a tile trades rows with this many others, which lie within that distance in the order of
+// In each pass, a tile exchanges rows with this many others, which lie within that distance in the order of
 // tiles.
 constexpr size_t kRefinementPassCount = 3;
 constexpr size_t kPartnerCount = 8;
@@ -104,7 +104,7 @@ constexpr Lanes kAllLanes = [] {
   return masks;
 }();
 
-[[gnu::always_inline]] inline int32_t multiply(const Vector& left, const Vector& right) {
+[[gnu::always_inline]] inline int32_t compute_dot_product(const Vector& left, const Vector& right) {
   int32_t sum = 0;
 #pragma GCC unroll 1  // Unrolled, it would not be vectorized.
   for (size_t axis = 0; axis < kMaxAxisCount; ++axis) {
@@ -263,7 +263,7 @@ class RowSplitter {
       for (size_t axis = 0; axis < kMaxAxisCount; ++axis) {
         double_middle[axis] = static_cast<int32_t>(high[axis] + low[axis]);
       }
-      const int32_t boundary = multiply(normal, double_middle) / 2;
+      const int32_t boundary = compute_dot_product(normal, double_middle) / 2;
       if (iteration == kSplitIterationCount) {
         return count_below(multiply_rows(rows_, first_row, row_count, normal), boundary);
       }
@@ -327,9 +327,9 @@ class RowSplitter {
   std::vector<uint32_t> moved_rows_;
 };
 
-// Trades rows between two full tiles while that brings both nearer to their tile's mean direction.
-[[gnu::always_inline]] inline void trade_rows(TileMatrix& rows, size_t left, size_t right,
-                                              const Vector& left_center, const Vector& right_center) {
+// Exchanges rows between two full tiles while that brings both nearer to their tile's mean direction.
+[[gnu::always_inline]] inline void exchange_rows(TileMatrix& rows, size_t left, size_t right,
+                                                 const Vector& left_center, const Vector& right_center) {
   Vector normal;
   for (size_t axis = 0; axis < kMaxAxisCount; ++axis) {
     normal[axis] = right_center[axis] - left_center[axis];
@@ -361,8 +361,8 @@ class RowSplitter {
   return direction;
 }
 
-// A split leaves similar rows on both of its sides, so each full tile then trades rows with the most similar
-// tiles.
+// A split leaves similar rows on both of its sides, so each full tile then exchanges rows with the most
+// similar tiles.
 [[DRIFTLESS_MULTIVERSIONED]] void refine_tiles(TileMatrix& rows, size_t tile_count) {
   constexpr int32_t kPartnerIndexLimit = std::bit_ceil(2 * kMaxPartnerDistance + kTileRowCount);
   std::vector<Vector> centers(tile_count);
@@ -385,7 +385,7 @@ class RowSplitter {
       for (size_t count = 0; count < kPartnerCount && count + 1 < similarities.size(); ++count) {
         const size_t nearest = find_max(similarities) & (kPartnerIndexLimit - 1);
         similarities[nearest] = INT32_MIN;
-        trade_rows(rows, tile, first + nearest, centers[tile], centers[first + nearest]);
+        exchange_rows(rows, tile, first + nearest, centers[tile], centers[first + nearest]);
       }
     }
   }
@@ -408,7 +408,7 @@ class RowSplitter {
 // Writes the indexes of the tile's rows to order, by ascending angle to the center.
 [[DRIFTLESS_MULTIVERSIONED]] TileBound bound_tile(TileMatrix& rows, size_t tile, std::span<uint32_t> order) {
   const Vector center = find_center(rows, tile, order.size());
-  const double center_norm = std::sqrt(multiply(center, center));
+  const double center_norm = std::sqrt(compute_dot_product(center, center));
   Lanes squares{};
   for (const Lanes& values : std::span(rows.get_tile(tile), rows.get_axis_count())) {
     for (size_t lane = 0; lane < kTileRowCount; ++lane) {
