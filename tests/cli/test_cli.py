@@ -187,6 +187,11 @@ def test_fault_command_injects_drift(loaded_cluster):
     assert wait_for_repair(loaded_cluster, previous_alarm_count=0)["drift_alarm_count"] == 1
 
 
+def test_fault_command_requires_one_spelling_of_kind(cluster):
+    output = cluster.run_command("fault", "--help").stdout
+    assert "as kind or as --kind" in output and "REQUIRED" not in output
+
+
 @pytest.mark.parametrize(
     ("arguments", "expected_word"),
     [
@@ -195,6 +200,8 @@ def test_fault_command_injects_drift(loaded_cluster):
         (["search", "audit", "--k", "1001"], "1000"),
         (["search", "audit", "--filter", "party"], "party"),
         (["fault", "--kind", "unknown", "--shard", "0"], "unknown"),
+        (["fault", "unknown", "--shard", "0"], "unknown"),
+        (["fault", "--shard", "0"], "kind is required"),
     ],
     ids=str,
 )

@@ -27,8 +27,9 @@ void add_fault_command(CLI::App& app) {
       *app.add_subcommand("fault", "Inject a drift; needs --enable-fault-injection on the cluster");
   add_field_option<std::string>(command, *request, "kind,--kind", "kind",
                                 "weights, rare_token, tokenizer, normalization, scale, projection, "
-                                "partial_upgrade, jitter, cells or terms")
-      ->required();
+                                "partial_upgrade, jitter, cells or terms; required, as kind or as --kind")
+      ->required()
+      ->option_text("TEXT");  // The default text would mark both spellings as required.
   add_field_option<int64_t>(command, *request, "--shard", "shard", "Target shard");
   add_field_option<int64_t>(command, *request, "--replica", "replica", "Index of one replica of the shard");
   add_field_option<std::string>(command, *request, "--gateway", "gateway",
