@@ -22,17 +22,20 @@ def run_steps(tmp_path, model_path, sample_passages):
     ports = PortRange()
     options = [
         *("--control-host=127.0.0.1", "--gateway-hosts", "127.0.0.1", "127.0.0.5"),
-        *("--node-hosts", *NODE_HOSTS, "--client-hosts", *CLIENT_HOSTS),
+        *("--node-hosts", *NODE_HOSTS),
         *(f"--driftless={BINARY}", f"--model={model_path}", f"--base-port={ports.base_port}"),
         f"--files={write_passages(tmp_path / 'sources.jsonl', sample_passages)}",
         *("--count=3000", "--shards=4", "--storm-shards=1", "--rates=300", "--step-seconds=0.5"),
         *("--write-burst-rate=100", "--timeout-seconds=120", "--phases", *PHASES),
     ]
 
-    def run_drivers(*arguments, hosts=ROLES, options_by_host=None):
+    def run_drivers(*arguments, hosts=ROLES, options_by_host=None, has_clients=True):
+        client_options = ["--client-hosts", *CLIENT_HOSTS] if has_clients else []
         processes = [
             subprocess.Popen(
-                [sys.executable, "-m", "bench.fleet", *ROLES[host], f"--host={host}", *options]
+                [sys.executable, "-m", "bench.fleet"]
+                + [role for role in ROLES[host] if has_clients or role != "client"]
+                + [f"--host={host}", *options, *client_options]
                 + [f"--{name}-directory={tmp_path / host / name}" for name in ("data", "output")]
                 + ["--steps", *arguments, *(options_by_host or {}).get(host, [])],
                 cwd=REPOSITORY,
@@ -62,6 +65,17 @@ def test_loads_and_checks_without_lost_machines(run_steps, read_result):
     assert check["checked"] > 100 and check["errors"] == [] and check["lost_hosts"] == lost_hosts
     steps = read_result("second/steady")["steps"]
     assert [(step["error"], step["generator_count"]) for step in steps] == [(0, 2)] * 3
+
+
+def test_sends_all_searches_from_the_control_machine_without_client_hosts(run_steps, read_result):
+    hosts = [host for host in ROLES if ROLES[host] != ["client"]]
+    arguments = ["start", "load", "measure", "check", "--phases=steady", "--target-rate=100"]
+    assert run_steps(*arguments, hosts=hosts, has_clients=False) == [0] * len(hosts)
+    check = read_result("check")
+    assert check["checked"] > 0 and check["errors"] == []
+    steps = read_result("steady")["steps"]
+    assert [(step["rate"], step["generator_count"]) for step in steps] == [(100, 1)] * 3
+    assert read_result("steady-1-report")["clients"] == {}
 
 
 def test_reports_failed_and_silent_clients(run_steps, read_result):
