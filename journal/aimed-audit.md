@@ -69,3 +69,64 @@ One run each, on a shared machine with a load average of 35 to 75.
 
 The last run's checker crashed on an update without matches, which the new check for the 409 had not expected. Its records were checked again with
 the corrected checker.
+
+## The repetition after the last fixes
+
+A second auditor, who also wrote none of the code, ran each of these once on 12 cores of a shared machine. The load average was up to 68 during
+the first row, which therefore has fewer faults and requests than the fourth.
+
+| Commit | Scenario | Seed, seconds | Requests | Searches checked | Erasures checked | Faults | Violations |
+|---|---|---|---|---|---|---|---|
+| `36d7511` | `features` | 71, 150 | 78,335 | 14,126 | 1 | 55 | 0 |
+| `36d7511` | `large_features` | 72, 80 | 113,825 | 36,927 | 1 | 19 | 0 |
+| `36d7511` | `damage` | 73, 100 | 172,206 | 62,698 | 2 | 45 | 0 |
+| `64a558e` | `features` | 74, 150 | 189,645 | 64,417 | 2 | 135 | 0 |
+
+On `36d7511`, the 87 tests of `tests/audit`, `test_revoked_lock.py` and `test_wall_removal.py` pass. So do the 6 tests of the upgrade's stages
+with 60,000 passages that `5c69bda` had loaded.
+
+### Power loss on separate machines
+
+This run was not the auditor's. `ecf8e3f` ran `features` with aggregators on six one-core machines for 170 s with seed 61, through 7 power
+losses, three of them of all machines, one partition, 41 drifts and 7 upgrades. The audit found no violation in 134,320 requests, among them
+39,935 checked searches. This mode checks no erasure.
+
+### Compatibility
+
+Each earlier binary fitted a model, loaded 80,157 passages into 4 shards on 3 nodes, deleted 100, edited 100, created an admin key, a walled
+key and a revoked key, and took a backup. The later two also loaded 10 documents. Then all processes were killed, and `36d7511` opened the
+directory. That binary's own Python client compared IDs, distances, scores, texts and metadata, with both valid keys.
+
+| Check | `41f7d39` | `5c69bda` | `6ae5135` |
+|---|---|---|---|
+| Equal searches in the reopened cluster | 600 of 600 | 1,000 of 1,000 | 1,000 of 1,000 |
+| Equal searches after restoring the old backup into 16 shards | 600 of 600 | 1,000 of 1,000 | 1,000 of 1,000 |
+| Passages in new backups of both clusters, all equal to the old backup's | 80,057 | 80,445 | 80,445 |
+| Searches during an online upgrade to a new model of format 3, all full and equal to the answer before or after it | 311 | 320 | 276 |
+| Equal searches in the upgraded cluster and in a new one with the same passages and model | 600 of 600 | 1,000 of 1,000 | 1,000 of 1,000 |
+| Command lines taken or adapted from the released docs, all with exit code 0 | 13 | 21 | 21 |
+
+The 600 gets of each comparison were equal too, the revoked key stayed refused, and no write beside an upgrade was lost. Every command and
+flag in the `--help` of both releases still exists. The released docs' commands for benchmarks, systemd and separate machines were not run.
+
+Of 366 tests of `5c69bda` for its API, commands, client, backups and security, 358 pass against the new binary, with their model fitted as
+format 2. Two name a thread that is gone, and two enumerate the routes. Three expect format 2 as the default, and one stores an ambiguous
+date, which are changes that the changelog lists. It did not say that the old Python client cannot confirm a delete, and now does.
+
+All 30 reproductions of the faults of `5c69bda` pass, `document_path_spelling.py` only with `--confirm` in its cleanup. Those with a limit on
+time passed too, but their times on that machine are no measurement.
+
+### Review of the changed fault tests
+
+| Change since `6ae5135` | Verdict |
+|---|---|
+| `1aa7635` replaced the contents of `vector_file_test.cpp` with one new test. | Weaker. It dropped five tests of damage, erasure and lost slots, and the test of the migration from version 1, while it changed that code. All six are restored unchanged, and pass. |
+| The scheduler's test of the order of steps has 4,000 instead of 1,500 rows, and a first search that is not measured. | As strict. That search builds the signatures, which only a first search pays for. The clock is simulated, the minimum of 800 µs stays, and the assertion is the same equality. |
+| The fleet driver's test runs at 300 instead of 100 searches a second, from three generators. | As strict: no phase or fault is gone. Its minimum of 300 checked answers is easier to reach, but every phase must still have some, and none may be wrong. |
+| The audit sends `Wall-Removal` with some puts, and accepts a 409 for a line that must be refused. | As strict, with a new check. The new action changes what a seed draws. |
+| The coordinator's random faults no longer falsify a probe's distances. The tests of probes and guessed thresholds were deleted. | Their mechanism is gone. The simulated nodes now apply late thresholds, under the same seeds and checks. |
+| The test of thresholds has a latency objective of 25 instead of 1,200 ms. | Stricter: more timers fire, and the limit on fetches stays. |
+| The tests of the background budget, the load monitor, peers' readiness, overdue flushes and narrow filters were deleted. | Their mechanisms are gone. `filter_index_test.cpp` tests the successor of the last. |
+| The plan's test expects no texts at 200 instead of 100. | It follows a changed constant, and injects no fault. |
+| The test of a delete beside an amendment also filters by another field. | Stricter |
+| The replication simulator and the existing fuzzers' checks have new names, and the latency simulator has new scenarios. | No seed, limit or assertion changed. |
