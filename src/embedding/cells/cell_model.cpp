@@ -85,7 +85,8 @@ CellModel::CellModel(std::vector<Code> centers, CellAxes axes)
                   axes_.axis_count <= kMaxAxisCount);
   std::vector<Code> rows(axes_.cell_count * blocks_per_cell_ * kAxisBlockRowCount);
   for (size_t cell = 0; cell < axes_.cell_count; ++cell) {
-    std::ranges::copy(view_cell_axes(axes_, cell), &rows[cell * blocks_per_cell_ * kAxisBlockRowCount]);
+    std::ranges::copy(view_cell_axes(axes_, cell),
+                      rows.data() + cell * blocks_per_cell_ * kAxisBlockRowCount);
   }
   packed_axes_ = std::make_unique<PackedMatrix<kAxisBlockRowCount>>(rows);
 }
