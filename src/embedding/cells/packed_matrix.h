@@ -33,7 +33,7 @@ class PackedMatrix {
   }
 
   void prefetch_blocks(size_t first_block, size_t block_count) const {
-    prefetch_bytes(&blocks_[first_block], block_count * sizeof(Block));
+    prefetch_bytes(blocks_.data() + first_block, block_count * sizeof(Block));
   }
 
   // Writes kBlockRowCount dot products for each of block_count blocks.
