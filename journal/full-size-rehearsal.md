@@ -1,5 +1,7 @@
 # The rehearsal of the full-size run
 
+[full-size-run.md](full-size-run.md) has the run itself. This page records the earlier attempts, with model format 2.
+
 A run with 2 billion passages costs 35 core-hours a minute. Its condition was an unattended run of `bench/fleet` at a twentieth of the
 size and the same density, with p99 ≤ 50 ms at 3,000 searches/s. **The rehearsal missed both parts, so the large run was not started.**
 
@@ -45,7 +47,7 @@ machines, as on the slice, where it overestimated the capacity by 45%. For 240 n
 The scan is the bottleneck. At saturation, 96 cores answer 1,900 searches/s over 20 shards, which is 2.5 core-ms per search and shard. The
 rehearsal's target needs under 1.6, and 6,000 searches/s on 240 nodes under 0.8, both before any slack for latency.
 
-![Latency and refusals as the rate rises](../docs/images/rehearsal.png)
+![Latency and refusals as the rate rises](images/rehearsal.png)
 
 ## After the second round of speed work
 
