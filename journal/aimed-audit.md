@@ -130,3 +130,14 @@ time passed too, but their times on that machine are no measurement.
 | The plan's test expects no texts at 200 instead of 100. | It follows a changed constant, and injects no fault. |
 | The test of a delete beside an amendment also filters by another field. | Stricter |
 | The replication simulator and the existing fuzzers' checks have new names, and the latency simulator has new scenarios. | No seed, limit or assertion changed. |
+
+## The final source
+
+UndefinedBehaviorSanitizer found two references into empty vectors, in a model that has centers but no axes while it is being fitted. Neither was read.
+`4ca1ba1` has both fixes, and these runs used it.
+
+| Run | Result |
+|---|---|
+| `scripts/test.sh` in a fresh clone | Passed |
+| `features` audit, seed 81, 120 s, with 110 faults | No violation in 206,626 requests, with 64,653 checked searches |
+| `scripts/test.sh thread` | 23 of 24 unit test programs passed. `index_test` was stopped after 16 minutes, so the smoke tests did not run. |
