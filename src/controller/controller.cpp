@@ -212,7 +212,7 @@ class Controller::State {
 
   EventLoop loop_{"rpc"};
   EventLoop etcd_loop_{"etcd"};
-  RpcServer server_{loop_, options_.credentials};
+  RpcServer server_{loop_, options_.credentials, options_.name};
   RpcClient rpc_{loop_, options_.credentials};
   std::unique_ptr<EtcdClient> etcd_;
   std::optional<KeyStore> key_store_;

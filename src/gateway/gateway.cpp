@@ -60,7 +60,7 @@ Gateway::Gateway(GatewayOptions options)
       scan_aggregator_(context_, rpc_loop_, options_.credentials, options_.search, options_.loop_count),
       key_cache_(options_.name, rpc_loop_, control_client_, options_.credentials),
       access_control_(make_access_options(options_), key_cache_),
-      rpc_server_(rpc_loop_, options_.credentials),
+      rpc_server_(rpc_loop_, options_.credentials, options_.name),
       http_server_(select_http_loops(loops_), std::bind_front(&Router::dispatch_request, &router_),
                    options_.http_tls, std::bind_front(&Router::check_head, &router_), &workers_) {
   cluster_loop_.post(lower_thread_priority);

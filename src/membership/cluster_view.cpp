@@ -1,8 +1,13 @@
 #include "membership/cluster_view.h"
 
 #include "replication/configuration.h"
+#include "rpc/peer_address.h"
 
 namespace driftless {
+
+std::string get_peer_address(const proto::Member& member) {
+  return format_peer_address(member.name(), member.address());
+}
 
 const proto::Member* ClusterView::find_member(std::string_view name) const {
   const auto found = members.find(name);
@@ -23,7 +28,7 @@ std::vector<std::string> ClusterView::list_peer_addresses(std::string_view own_n
   std::vector<std::string> addresses;
   for (const auto& [name, member] : members) {
     if (member.is_alive() && name != own_name) {
-      addresses.push_back(member.address());
+      addresses.push_back(get_peer_address(member));
     }
   }
   return addresses;

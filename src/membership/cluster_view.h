@@ -12,6 +12,9 @@
 
 namespace driftless {
 
+// Returns the address of an RPC call that only this member may receive. See rpc/peer_address.h.
+std::string get_peer_address(const proto::Member& member);
+
 // A snapshot. It may be arbitrarily stale, so nothing in it but the shard count decides correctness.
 struct ClusterView {
   // Increases with every new view of this process. Use it to invalidate what is derived from a view.
@@ -29,9 +32,9 @@ struct ClusterView {
 
   // Returns null for an unknown name.
   const proto::Member* find_member(std::string_view name) const;
-  // Returns the RPC addresses of all members with that role, by name.
+  // Returns the HOST:PORT of all members with that role, by name, for call_peers.
   std::map<std::string, std::string> list_member_addresses(proto::MemberRole role) const;
-  // Returns the RPC addresses of the live members other than own_name, for DriftService::set_peers.
+  // Returns the peer addresses of the live members other than own_name, for DriftService::set_peers.
   std::vector<std::string> list_peer_addresses(std::string_view own_name) const;
 
   void apply_update(const proto::ViewUpdate& update);

@@ -9,7 +9,7 @@ namespace driftless {
 
 NodeInstance::NodeInstance(NodeOptions options, bool is_database_corrupt, FailureHandler on_failure)
     : options_(std::move(options)),
-      server_(loop_, options_.credentials),
+      server_(loop_, options_.credentials, options_.name),
       control_(make_control_options()),
       scan_engine_(options_.scan),
       drift_({.process_name = options_.name,

@@ -125,7 +125,7 @@ void ReplicaDriver::update_vector_role() {
     if (member.node() == environment_.options.name) {
       role.member_index = role.peer_addresses.size();
     } else if (peer != nullptr) {
-      role.peer_addresses.push_back(peer->address());
+      role.peer_addresses.push_back(get_peer_address(*peer));
     }
   }
   if (vector_role_ != role) {

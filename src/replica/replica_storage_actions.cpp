@@ -217,7 +217,7 @@ void ReplicaDriver::close_data(Callback<void()> on_closed) {
 
 void ReplicaDriver::install_snapshot(const std::string& source_node) {
   const proto::Member* source = environment_.view->find_member(source_node);
-  close_data([this, address = source == nullptr ? std::string() : source->address()] {
+  close_data([this, address = source == nullptr ? std::string() : get_peer_address(*source)] {
     environment_.storage->snapshots.install(
         shard_, address, [this, self = shared_from_this()](Status status) {
           if (!status) {

@@ -6,9 +6,11 @@
 #include <string>
 
 #include "rpc/client.h"
+#include "rpc/peer_address.h"
 
 namespace driftless {
 
+// The values have the form HOST:PORT.
 using AddressesByName = std::map<std::string, std::string>;
 
 template <typename Response>
@@ -30,7 +32,7 @@ void call_peers(RpcClient& client, const AddressesByName& peers, const Request& 
   };
   const auto broadcast = std::make_shared<Broadcast>(Broadcast{std::move(on_replies), peers.size()});
   for (const auto& peer : peers) {
-    client.call<Response>(peer.second, request, timeout,
+    client.call<Response>(format_peer_address(peer.first, peer.second), request, timeout,
                           [broadcast, name = peer.first](Result<Response> reply) {
                             broadcast->replies.emplace(name, std::move(reply));
                             if (broadcast->replies.size() == broadcast->peer_count) {

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "rpc/connection.h"
+#include "rpc/peer_address.h"
 
 namespace driftless {
 namespace {
@@ -88,17 +89,20 @@ class RpcClient::Channels : public std::enable_shared_from_this<Channels> {
     if (channel) {
       return *channel;
     }
+    const PeerAddress peer = parse_peer_address(address);
     // shut_down closes every connection before it releases this object, and a closed one calls no handler.
     auto connection = std::make_shared<RpcConnection>(
-        loop_, credentials_.membership, [this](RpcConnection&, const Frame& frame) { receive_frame(frame); },
+        loop_, credentials_.membership, RpcConnection::Side::kClient, peer.name,
+        [this](RpcConnection&, const Frame& frame) { receive_frame(frame); },
         [this, address](const Error& reason) { remove_channel(address, reason); });
-    connect_stream(loop_, address, credentials_.tls, [connection](Result<std::unique_ptr<Stream>> stream) {
-      if (stream) {
-        connection->start(std::move(*stream));
-      } else {
-        connection->close(stream.error());
-      }
-    });
+    connect_stream(loop_, peer.host_and_port, credentials_.tls,
+                   [connection](Result<std::unique_ptr<Stream>> stream) {
+                     if (stream) {
+                       connection->start(std::move(*stream));
+                     } else {
+                       connection->close(stream.error());
+                     }
+                   });
     channel = std::make_unique<Channel>(Channel{address, std::move(connection)});
     return *channel;
   }

@@ -12,8 +12,8 @@
 
 namespace driftless {
 
-// Thread-safe. Keeps one connection per address ("host:port"), opened on first use and reopened after a
-// failure. Requests to one address are sent in call order, and those of one loop iteration share a write.
+// Thread-safe. Keeps one connection per address (see peer_address.h), opened on first use and reopened after
+// a failure. Requests to one address are sent in call order, and those of one loop iteration share a write.
 // Nothing is retried. A failed connection gives kUnavailable, a peer of another cluster kClusterMismatch, a
 // missed timeout kTimeout, and a full send queue kOverloaded. Use a separate client for bulk transfers, which
 // would delay small requests.

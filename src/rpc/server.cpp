@@ -41,8 +41,8 @@ void ReplyStream::send_reply(Result<std::string> reply, bool is_partial) const {
 
 class RpcServer::Dispatcher {
  public:
-  Dispatcher(EventLoop& event_loop, RpcCredentials own_credentials)
-      : loop(event_loop), credentials(std::move(own_credentials)) {}
+  Dispatcher(EventLoop& event_loop, RpcCredentials own_credentials, std::string own_name)
+      : loop(event_loop), credentials(std::move(own_credentials)), name(std::move(own_name)) {}
 
   void dispatch_request(RpcConnection& connection, const Frame& request) {
     ReplyStream stream(loop, connection.weak_from_this(), request.call_id);
@@ -63,13 +63,14 @@ class RpcServer::Dispatcher {
 
   EventLoop& loop;
   const RpcCredentials credentials;
+  const std::string name;
   absl::flat_hash_map<MethodId, Callback<void(std::string_view, ReplyStream)>> handlers;
   absl::flat_hash_set<MethodId> methods_without_membership;
   std::unique_ptr<Listener> listener;
 };
 
-RpcServer::RpcServer(EventLoop& loop, RpcCredentials credentials)
-    : dispatcher_(std::make_shared<Dispatcher>(loop, std::move(credentials))) {}
+RpcServer::RpcServer(EventLoop& loop, RpcCredentials credentials, std::string process_name)
+    : dispatcher_(std::make_shared<Dispatcher>(loop, std::move(credentials), std::move(process_name))) {}
 
 RpcServer::~RpcServer() = default;
 
@@ -93,6 +94,7 @@ void RpcServer::allow_without_membership(MethodId method) {
 
 Result<std::string> RpcServer::listen(const std::string& address) {
   const auto accept = [&loop = dispatcher_->loop, membership = dispatcher_->credentials.membership,
+                       name = dispatcher_->name,
                        weak_dispatcher = std::weak_ptr(dispatcher_)](size_t, std::unique_ptr<Stream> stream) {
     auto on_frame = [weak_dispatcher](RpcConnection& connection, const Frame& request) {
       if (const auto dispatcher = weak_dispatcher.lock()) {
@@ -106,7 +108,8 @@ Result<std::string> RpcServer::listen(const std::string& address) {
         log_refused_connection("a caller", reason.message);
       }
     };
-    std::make_shared<RpcConnection>(loop, membership, std::move(on_frame), on_closed)
+    std::make_shared<RpcConnection>(loop, membership, RpcConnection::Side::kServer, name, std::move(on_frame),
+                                    on_closed)
         ->start(std::move(stream));
   };
   auto listener = Listener::create(address, {&dispatcher_->loop}, dispatcher_->credentials.tls, accept);

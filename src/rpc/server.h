@@ -39,7 +39,8 @@ class ReplyStream {
 // They get only requests from members of this process's cluster. Register all handlers before listen().
 class RpcServer {
  public:
-  explicit RpcServer(EventLoop& loop, RpcCredentials credentials = {});
+  // It refuses the calls that are addressed to another name than process_name, unless that is empty.
+  explicit RpcServer(EventLoop& loop, RpcCredentials credentials = {}, std::string process_name = {});
   ~RpcServer();
 
   template <typename Request, typename Response>

@@ -11,7 +11,7 @@ class ForwardingHandler(socketserver.BaseRequestHandler):
     def handle(self):
         with contextlib.suppress(OSError), socket.create_connection(self.server.target) as upstream:
             peers = {self.request: upstream, upstream: self.request}
-            loss_epoch = self.server.loss_epoch
+            loss_epoch, silence_epoch = self.server.loss_epoch, self.server.silence_epoch
             while True:
                 source = select.select(list(peers), [], [])[0][0]
                 self.server.is_forwarding.wait()
@@ -19,7 +19,8 @@ class ForwardingHandler(socketserver.BaseRequestHandler):
                     return
                 if source is upstream and loss_epoch != self.server.loss_epoch:
                     return
-                peers[source].sendall(data)
+                if silence_epoch == self.server.silence_epoch:
+                    peers[source].sendall(data)
 
 
 class TcpProxy(socketserver.ThreadingTCPServer):
@@ -32,7 +33,7 @@ class TcpProxy(socketserver.ThreadingTCPServer):
         self.target = tuple(target_address.split(":"))
         self.address = "{}:{}".format(*self.server_address)
         self.is_forwarding = threading.Event()
-        self.loss_epoch = 0
+        self.loss_epoch = self.silence_epoch = 0
         self.resume()
 
     def __enter__(self):
@@ -47,6 +48,10 @@ class TcpProxy(socketserver.ThreadingTCPServer):
     def lose_next_responses(self):
         """Each connection that is open now closes instead of forwarding the target's next bytes."""
         self.loss_epoch += 1
+
+    def silence_connections(self):
+        """Each connection that is open now stays open, and discards the bytes of both directions."""
+        self.silence_epoch += 1
 
     def pause(self):
         self.is_forwarding.clear()

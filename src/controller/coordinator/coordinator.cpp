@@ -8,6 +8,7 @@
 #include "controller/coordinator/upgrade_progress.h"
 #include "controller/planning/repair_grants.h"
 #include "controller/planning/upgrade_plan.h"
+#include "membership/cluster_view.h"
 
 namespace driftless {
 namespace {
@@ -138,7 +139,7 @@ std::vector<std::string> Coordinator::take_prompt_addresses() {
   std::vector<std::string> addresses;
   for (const std::string& name : std::exchange(prompted_members_, {})) {
     if (model_.is_alive(name)) {
-      addresses.push_back(model_.members.at(name).member.address());
+      addresses.push_back(get_peer_address(model_.members.at(name).member));
     }
   }
   return addresses;

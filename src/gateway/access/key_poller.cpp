@@ -78,7 +78,7 @@ void KeyPoller::poll_nodes(const ClusterView& view, const proto::KeyTableUpdate*
 
 void KeyPoller::update_node(const ClusterView& view, const std::string& name,
                             const proto::KeyTableUpdate& update) {
-  rpc_.send(view.members.at(name).address(), make_request(view, &update));
+  rpc_.send(get_peer_address(view.members.at(name)), make_request(view, &update));
 }
 
 void KeyPoller::refresh_gateways(const AddressesByName& gateways, Callback<void(KeyPoll)> on_done) {

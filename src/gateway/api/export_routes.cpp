@@ -53,7 +53,7 @@ std::vector<std::string> list_export_sources(const ClusterView& view, ShardId sh
   std::vector<std::string> addresses;
   for (const proto::ReplicaRoute* replica : replicas) {
     if (const proto::Member* member = view.find_member(replica->node())) {
-      addresses.push_back(member->address());
+      addresses.push_back(get_peer_address(*member));
     }
   }
   return addresses;

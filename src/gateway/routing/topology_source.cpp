@@ -44,9 +44,9 @@ NodeIndexMap add_nodes(Topology& topology) {
   for (const auto& [name, member] : topology.view->members) {
     if (member.role() == proto::ROLE_NODE) {
       node_indexes[name] = topology.nodes.size();
-      topology.nodes.push_back({name, member.address()});
+      topology.nodes.push_back({name, get_peer_address(member)});
     } else if (member.role() == proto::ROLE_CONTROLLER && member.is_alive()) {
-      topology.controller_addresses.push_back(member.address());
+      topology.controller_addresses.push_back(get_peer_address(member));
     }
   }
   return node_indexes;
@@ -73,7 +73,7 @@ void add_gateways(Topology& topology, const std::string& own_name, const Aggrega
   std::vector<NodeRoute> gateways;
   for (const auto& [name, member] : topology.view->members) {
     if (member.role() == proto::ROLE_GATEWAY && (member.is_alive() || name == own_name)) {
-      gateways.push_back({name, member.address()});
+      gateways.push_back({name, get_peer_address(member)});
     }
   }
   topology.gateway_count = gateways.size();

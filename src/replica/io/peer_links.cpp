@@ -28,7 +28,7 @@ void PeerLinks::flush_lane(Lane& lane, const ClusterView& view) {
         size_bytes += message->has_append_request() ? message->ByteSizeLong() : 0;
         *batch.add_messages() = std::move(*message);
       }
-      lane.client.send(peer->address(), batch);
+      lane.client.send(get_peer_address(*peer), batch);
     }
   }
 }

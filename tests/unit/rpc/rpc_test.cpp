@@ -3,6 +3,7 @@
 #include <latch>
 
 #include "proto/write.pb.h"
+#include "rpc/broadcast_call.h"
 #include "rpc/client.h"
 #include "rpc/frame.h"
 #include "rpc/server.h"
@@ -30,7 +31,7 @@ class RpcTest : public testing::Test {
 
   void start_server(const std::string& address) {
     server_loop_ = std::make_unique<EventLoop>("server");
-    server_ = std::make_unique<RpcServer>(*server_loop_, server_credentials_);
+    server_ = std::make_unique<RpcServer>(*server_loop_, server_credentials_, "node-1");
     server_->allow_without_membership<proto::GetResponse>();
     server_->register_method<proto::GetResponse, StoredPassage>(
         [](const proto::GetResponse&, Responder<StoredPassage> respond) { respond(StoredPassage()); });
@@ -117,6 +118,27 @@ TEST_F(RpcTest, refuses_a_peer_of_another_cluster) {
   EXPECT_EQ(call(make_request("a")).value().version(), 1);
 }
 
+TEST_F(RpcTest, runs_no_request_that_is_addressed_to_another_process) {
+  const auto call_process = [&](std::string_view name) {
+    return client_.call_blocking<StoredPassage>(format_peer_address(name, address_), make_request("a"), 30s);
+  };
+  client_.send(format_peer_address("node-2", address_), make_request("a"));
+  EXPECT_EQ(call_process("node-2").error().code, ErrorCode::kUnavailable);
+  EXPECT_EQ(call_process("other@node-1").error().code, ErrorCode::kUnavailable);
+  EXPECT_EQ(call_process("node-1").value().version(), 1);
+}
+
+TEST_F(RpcTest, counts_one_reply_of_a_process_that_two_names_list) {
+  using Replies = RepliesByName<StoredPassage>;
+  const Result<Replies> replies =
+      wait_for_result<Replies>(30s, [&](Callback<void(Result<Replies>)> on_replies) {
+        call_peers<StoredPassage>(client_, {{"node-1", address_}, {"node-2", address_}}, make_request("a"),
+                                  30s, std::move(on_replies));
+      });
+  EXPECT_TRUE(replies.value().at("node-1"));
+  EXPECT_FALSE(replies.value().at("node-2"));
+}
+
 TEST_F(RpcTest, checks_the_cluster_of_a_peer_that_joins_on_an_open_connection) {
   client_credentials_.membership.set_cluster_id("old");
   EXPECT_TRUE(client_.call_blocking<StoredPassage>(address_, proto::GetResponse(), 30s));
@@ -133,7 +155,7 @@ TEST_F(RpcTest, serves_only_designated_methods_to_a_caller_without_a_cluster) {
 
 TEST(FrameTest, names_both_versions_from_the_first_three_bytes) {
   std::string_view input = "DL\x01";
-  EXPECT_TRUE(consume_frame(input).error().message.starts_with("RPC version mismatch: expected=4, actual=1"));
+  EXPECT_TRUE(consume_frame(input).error().message.starts_with("RPC version mismatch: expected=5, actual=1"));
 }
 
 TEST(FrameTest, waits_for_the_whole_frame_and_rejects_other_protocols) {
