@@ -6,6 +6,7 @@
 #include "gateway/api/routes.h"
 #include "gateway/api/search_json.h"
 #include "gateway/routing/replica_call.h"
+#include "gateway/write/request_identity.h"
 #include "gateway/write/shard_write.h"
 #include "replication/write_condition.h"
 
@@ -29,45 +30,76 @@ HttpResponse make_write_response(const ApiRequest& request, Version version, uin
   return response;
 }
 
-Result<proto::WriteBatch> build_batch(const ApiRequest& request) {
-  const Result<WriteOrigin> origin = parse_write_origin(request);
-  DRIFTLESS_RETURN_IF_ERROR(origin);
+struct PassageWrite {
+  proto::WriteBatch batch;
+  // If set, the batch has a placeholder, and this is the reply unless an earlier release applied the request.
+  std::optional<Error> refusal;
+};
+
+Result<PassageLine> parse_request_line(const ApiRequest& request, const WriteOrigin& origin) {
+  if (request.http.method == "DELETE") {
+    return PassageLine{.passage = {.id = request.path_parameter}, .is_delete = true};
+  }
   const Result<Filter> mandatory_filter = parse_filter_text(request.caller.mandatory_filter);
   DRIFTLESS_RETURN_IF_ERROR(mandatory_filter);
-  DRIFTLESS_RETURN_IF_ERROR(validate_id(request.path_parameter));
-  const bool is_delete = request.http.method == "DELETE";
-  Result<Passage> passage = is_delete ? Passage{.id = request.path_parameter}
-                                      : parse_passage_body(request.path_parameter, request.http.body,
-                                                           {.date_order = origin->date_order});
+  Result<Passage> passage =
+      parse_passage_body(request.path_parameter, request.http.body, {.date_order = origin.date_order});
   DRIFTLESS_RETURN_IF_ERROR(passage);
-  proto::WriteBatch batch;
-  DRIFTLESS_RETURN_IF_ERROR(add_mutation(batch, {std::move(*passage), is_delete}, *mandatory_filter));
-  Result<proto::WriteCondition> condition = parse_write_condition(request);
+  DRIFTLESS_RETURN_IF_ERROR(check_metadata_visible(passage->metadata, *mandatory_filter));
+  return PassageLine{.passage = std::move(*passage)};
+}
+
+Result<PassageWrite> build_batch(const ApiRequest& request) {
+  const Result<WriteOrigin> origin = parse_write_origin(request);
+  DRIFTLESS_RETURN_IF_ERROR(origin);
+  DRIFTLESS_RETURN_IF_ERROR(validate_id(request.path_parameter));
+  const Result<proto::WriteCondition> condition = parse_write_condition(request);
   DRIFTLESS_RETURN_IF_ERROR(condition);
-  if (condition->ByteSizeLong() != 0) {
-    *batch.mutable_mutations(0)->mutable_condition() = std::move(*condition);
+  PassageWrite write;
+  if (Result<PassageLine> line = parse_request_line(request, *origin)) {
+    proto::Mutation& mutation = add_mutation(write.batch, std::move(*line));
+    if (condition->ByteSizeLong() != 0) {
+      *mutation.mutable_condition() = *condition;
+    }
+  } else {
+    add_placeholder(write.batch, request.path_parameter);
+    write.refusal = std::move(line.error());
   }
-  protect_walls(batch, *origin);
-  identify_batch(batch, *origin, hash_mutation(batch.mutations(0)), 0);
-  return batch;
+  protect_walls(write.batch, *origin);
+  identify_batch(write.batch, request.caller.mandatory_filter);
+  if (!origin->idempotency_key.empty()) {
+    Result<RequestIdentity> identity = RequestIdentity::create(*origin, /*shard_count=*/1);
+    DRIFTLESS_RETURN_IF_ERROR(identity);
+    identity->add_passage_request(request, *condition);
+    identity->set_request_ids(write.batch, /*batch_index=*/0, std::array<uint64_t, 1>{});
+  }
+  if (write.refusal && !needs_shard(write.batch)) {
+    return tl::unexpected(*write.refusal);
+  }
+  return write;
 }
 
 void write_passage(const GatewayContext& context, ApiRequest request, HttpResponder respond) {
-  Result<proto::WriteBatch> batch = build_batch(request);
+  Result<PassageWrite> write = build_batch(request);
   const Result<TopologyPointer> topology = context.topology_source.get_topology();
-  if (!batch || !topology) {
-    respond(make_error_response(batch ? topology.error() : batch.error()));
+  if (!write || !topology) {
+    respond(make_error_response(write ? topology.error() : write.error()));
     return;
   }
   const ShardId shard = (*topology)->find_shard(request.path_parameter);
-  const proto::Mutation& mutation = batch->mutations(0);
+  const proto::Mutation& mutation = write->batch.mutations(0);
   const uint64_t content_hash = compute_content_hash(hash_bytes(mutation.text()), mutation.metadata());
   const std::weak_ptr<const Stream> connection = request.http.connection;
-  write_to_shard(context, shard, std::move(*batch), connection, OverloadPolicy::kRefuse,
-                 [request = std::move(request), content_hash,
+  write_to_shard(context, shard, std::move(write->batch), connection, OverloadPolicy::kRefuse,
+                 [request = std::move(request), content_hash, refusal = std::move(write->refusal),
                   respond = std::move(respond)](const Result<proto::WriteResponse>& result) mutable {
-                   respond(result ? make_write_response(request, result->versions(0), content_hash)
-                                  : make_error_response(result.error()));
+                   if (!result) {
+                     respond(make_error_response(result.error()));
+                   } else if (refusal && !check_mutation_applied(result->versions(0))) {
+                     respond(make_error_response(*refusal));
+                   } else {
+                     respond(make_write_response(request, result->versions(0), content_hash));
+                   }
                  });
 }
 

@@ -169,13 +169,12 @@ class GroupWrite {
       }
       size_bytes += line.passage.id.size() + line.passage.text.size() + line.passage.metadata.size();
       // apply_document_line has checked the metadata against the mandatory filter.
-      const Result<proto::Mutation*> mutation = add_bulk_line(plan, planned_count, std::move(line), Filter());
-      DRIFTLESS_RETURN_IF_ERROR(mutation);
+      proto::Mutation& mutation = add_bulk_line(plan, planned_count, std::move(line));
       if (phase == Phase::kPut) {
-        require_stored_version(passage, *(*mutation)->mutable_condition());
+        require_stored_version(passage, *mutation.mutable_condition());
       }
     }
-    identify_batches(plan, {.caller = {.mandatory_filter = state_.request.caller.mandatory_filter}}, 0);
+    identify_batches(plan, state_.request.caller.mandatory_filter);
     return plan;
   }
 

@@ -19,7 +19,7 @@ Task<Status> delete_passages(const GatewayContext& context, const ApiRequest& re
     mutation.set_is_delete(true);
     mutation.mutable_condition()->mutable_if_match()->set_matches_any(true);
   }
-  identify_batch(batch, {.caller = {.mandatory_filter = targets.condition_filter}}, 0, 0);
+  identify_batch(batch, targets.condition_filter);
   const ClientConnection connection = request.http.connection;
   const auto reply = co_await commit_to_shard(context, targets.shard, std::move(batch), connection);
   co_return reply.and_then([&](const proto::WriteResponse& response) -> Status {

@@ -149,7 +149,7 @@ class MetadataUpdate {
       mutation.set_metadata(std::move(*metadata));
       mutation.mutable_condition()->mutable_if_match()->add_versions(passage.version());
     }
-    identify_batch(update.batch, {}, 0, 0);
+    identify_batch(update.batch, /*access_filter=*/"");
     prepare_batch(context_, update.batch);
     return update;
   }

@@ -2,39 +2,60 @@
 
 #include "common/hash.h"
 #include "common/passages/line_reader.h"
+#include "gateway/write/request_identity.h"
 
 namespace driftless {
 namespace {
 
-// A batch is one log entry, and a read waits until the entries before it are applied. The limits decide the
-// request IDs: gateways with different values would apply a repeated request twice.
-constexpr size_t kMaxBatchPayloadBytes = size_t{512} << 10;
-constexpr size_t kMaxBatchMutationCount = 1024;
+// Returns the batch to which the line's mutation has to be appended.
+proto::WriteBatch& reserve_mutation(BulkPlan& plan, uint64_t line_number, std::string_view id,
+                                    size_t payload_bytes) {
+  std::vector<BulkBatch>& batches = plan.batches[to_underlying(compute_shard(id, plan.batches.size()))];
+  if (batches.empty() || is_batch_full(batches.back().line_numbers.size(), batches.back().payload_bytes)) {
+    batches.emplace_back();
+  }
+  batches.back().line_numbers.push_back(line_number);
+  batches.back().payload_bytes += payload_bytes;
+  return batches.back().batch;
+}
+
+size_t get_payload_bytes(const Passage& passage) {
+  return passage.id.size() + passage.text.size() + passage.metadata.size();
+}
+
+Status plan_line(BulkPlan& plan, const InputLine& input, const WriteOrigin& origin,
+                 const Filter& mandatory_filter, const std::optional<IdentifiedLine>& identified) {
+  Result<PassageLine> line = parse_passage_line(input.text, {.date_order = origin.date_order});
+  if (line && origin.caller.audit) {
+    plan.audited_lines.push_back({input.number, line->passage.id, line->is_delete});
+  }
+  Status status = line.and_then([&](const PassageLine& valid) {
+    return valid.is_delete ? Status() : check_metadata_visible(valid.passage.metadata, mandatory_filter);
+  });
+  if (status) {
+    proto::WriteBatch& batch =
+        reserve_mutation(plan, input.number, line->passage.id,
+                         identified ? identified->payload_bytes : get_payload_bytes(line->passage));
+    add_mutation(batch, std::move(*line));
+  } else if (identified) {
+    add_placeholder(reserve_mutation(plan, input.number, identified->id, identified->payload_bytes),
+                    identified->id);
+  }
+  return status;
+}
 
 }  // namespace
 
-Result<proto::Mutation*> add_bulk_line(BulkPlan& plan, uint64_t line_number, PassageLine line,
-                                       const Filter& mandatory_filter) {
-  const Passage& passage = line.passage;
-  const size_t payload_bytes = passage.id.size() + passage.text.size() + passage.metadata.size();
-  std::vector<BulkBatch>& batches =
-      plan.batches[to_underlying(compute_shard(passage.id, plan.batches.size()))];
-  if (batches.empty() || batches.back().payload_bytes >= kMaxBatchPayloadBytes ||
-      batches.back().line_numbers.size() == kMaxBatchMutationCount) {
-    batches.emplace_back();
-  }
-  BulkBatch& batch = batches.back();
-  DRIFTLESS_RETURN_IF_ERROR(add_mutation(batch.batch, std::move(line), mandatory_filter));
-  batch.line_numbers.push_back(line_number);
-  batch.payload_bytes += payload_bytes;
-  return &*batch.batch.mutable_mutations()->rbegin();
+proto::Mutation& add_bulk_line(BulkPlan& plan, uint64_t line_number, PassageLine line) {
+  proto::WriteBatch& batch =
+      reserve_mutation(plan, line_number, line.passage.id, get_payload_bytes(line.passage));
+  return add_mutation(batch, std::move(line));
 }
 
-void identify_batches(BulkPlan& plan, const WriteOrigin& origin, uint64_t request_hash) {
+void identify_batches(BulkPlan& plan, const std::string& access_filter) {
   for (std::vector<BulkBatch>& batches : plan.batches) {
-    std::erase_if(batches, [](const BulkBatch& batch) { return batch.line_numbers.empty(); });
-    for (size_t index = 0; index < batches.size(); ++index) {
-      identify_batch(batches[index].batch, origin, request_hash, index);
+    for (BulkBatch& batch : batches) {
+      identify_batch(batch.batch, access_filter);
     }
   }
 }
@@ -60,26 +81,25 @@ Result<BulkPlan> plan_bulk(std::string_view body, uint32_t shard_count, const Wr
   DRIFTLESS_RETURN_IF_ERROR(mandatory_filter);
   BulkPlan plan;
   plan.batches.resize(shard_count);
-  uint64_t request_hash = 0;
+  Result<RequestIdentity> identity = RequestIdentity::create(origin, shard_count);
+  DRIFTLESS_RETURN_IF_ERROR(identity);
+  const bool has_key = !origin.idempotency_key.empty();
   auto errors = collect_line_errors(body, [&](const InputLine& input) {
-    const auto mutation =
-        parse_passage_line(input.text, {.date_order = origin.date_order}).and_then([&](PassageLine line) {
-          if (origin.caller.audit) {
-            plan.audited_lines.push_back({input.number, line.passage.id, line.is_delete});
-          }
-          return add_bulk_line(plan, input.number, std::move(line), *mandatory_filter);
-        });
-    request_hash = mutation ? hash_mutation(**mutation, request_hash) : hash_bytes(input.text, request_hash);
-    return mutation ? Status() : tl::unexpected(mutation.error());
+    return plan_line(plan, input, origin, *mandatory_filter,
+                     has_key ? identity->add_bulk_line(input) : std::nullopt);
   });
   DRIFTLESS_RETURN_IF_ERROR(errors);
   plan.errors = std::move(*errors);
+  identify_batches(plan, origin.caller.mandatory_filter);
   for (std::vector<BulkBatch>& batches : plan.batches) {
+    for (size_t index = 0; has_key && index < batches.size(); ++index) {
+      identity->set_request_ids(batches[index].batch, index, batches[index].line_numbers);
+    }
+    std::erase_if(batches, [](const BulkBatch& batch) { return !needs_shard(batch.batch); });
     for (BulkBatch& batch : batches) {
       protect_walls(batch.batch, origin);
     }
   }
-  identify_batches(plan, origin, request_hash);
   return plan;
 }
 

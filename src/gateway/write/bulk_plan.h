@@ -29,15 +29,14 @@ struct AuditedLine {
 struct BulkPlan {
   // Indexed by shard. A shard's batches have to be applied in order.
   std::vector<std::vector<BulkBatch>> batches;
-  std::vector<LineError> errors;
+  std::vector<LineError> errors;           // Such a line may also have a placeholder in a batch.
   std::vector<AuditedLine> audited_lines;  // The lines that could be parsed, if the request is audited.
 };
 
-// Appends line to the batches of its shard, as add_mutation does, and returns its mutation.
-[[nodiscard]] Result<proto::Mutation*> add_bulk_line(BulkPlan& plan, uint64_t line_number, PassageLine line,
-                                                     const Filter& mandatory_filter);
+// Appends line to the batches of its shard, and returns its mutation.
+proto::Mutation& add_bulk_line(BulkPlan& plan, uint64_t line_number, PassageLine line);
 // Calls identify_batch for each batch, once all lines are added.
-void identify_batches(BulkPlan& plan, const WriteOrigin& origin, uint64_t request_hash);
+void identify_batches(BulkPlan& plan, const std::string& access_filter);
 
 inline constexpr size_t kMaxInvalidLineCount = 100000;
 

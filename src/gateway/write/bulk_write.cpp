@@ -117,7 +117,14 @@ class BulkWrite : public std::enable_shared_from_this<BulkWrite> {
         }
       }
     }
-    std::ranges::sort(errors_, {}, &LineError::line_number);
+    // A line with a placeholder keeps the plan's error, unless an earlier attempt has applied it.
+    std::ranges::stable_sort(errors_, {}, &LineError::line_number);
+    errors_.erase(std::ranges::unique(errors_, {}, &LineError::line_number).begin(), errors_.end());
+    std::ranges::sort(versions_);
+    std::erase_if(errors_, [&](const LineError& line) {
+      return std::ranges::binary_search(versions_, line.line_number, {},
+                                        &std::pair<uint64_t, Version>::first);
+    });
     on_result_({versions_.size(), std::move(errors_), std::move(versions_)});
   }
 

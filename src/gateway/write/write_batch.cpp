@@ -1,5 +1,6 @@
 #include "gateway/write/write_batch.h"
 
+#include <absl/strings/match.h>
 #include <fmt/ranges.h>
 
 #include "common/json.h"
@@ -9,7 +10,6 @@
 namespace driftless {
 namespace {
 
-constexpr size_t kRequestIdBytes = 16;
 constexpr size_t kMaxIdempotencyKeyBytes = 512;
 // Each replica logs and parses the conditions with every batch. Beyond this size, all values of the field
 // count as hidden.
@@ -44,9 +44,15 @@ Result<WriteOrigin> parse_write_origin(const ApiRequest& request) {
     return make_error(ErrorCode::kInvalidArgument, "{} must be allow or refuse, got \"{}\"",
                       kWallRemovalHeader, make_printable(abbreviate_text(value, 80)));
   }
+  std::vector<std::string> date_order_lines;
+  for (const auto& [name, value] : request.http.headers) {
+    if (absl::EqualsIgnoreCase(name, std::string(kDateOrderHeader))) {
+      date_order_lines.push_back(value);
+    }
+  }
   return parse_date_order(find_header(request.http.headers, kDateOrderHeader))
       .map([&](const DateOrderRules& date_order) {
-        return WriteOrigin{std::move(caller), std::string(key), date_order};
+        return WriteOrigin{std::move(caller), std::string(key), date_order, std::move(date_order_lines)};
       });
 }
 
@@ -57,10 +63,7 @@ Status check_metadata_visible(std::string_view metadata, const Filter& mandatory
   return {};
 }
 
-Status add_mutation(proto::WriteBatch& batch, PassageLine line, const Filter& mandatory_filter) {
-  if (!line.is_delete) {
-    DRIFTLESS_RETURN_IF_ERROR(check_metadata_visible(line.passage.metadata, mandatory_filter));
-  }
+proto::Mutation& add_mutation(proto::WriteBatch& batch, PassageLine line) {
   proto::Mutation& mutation = *batch.add_mutations();
   mutation.set_id(std::move(line.passage.id));
   mutation.set_is_delete(line.is_delete);
@@ -68,26 +71,12 @@ Status add_mutation(proto::WriteBatch& batch, PassageLine line, const Filter& ma
     mutation.set_text(std::move(line.passage.text));
     mutation.set_metadata(std::move(line.passage.metadata));
   }
-  return {};
+  return mutation;
 }
 
-uint64_t hash_mutation(const proto::Mutation& mutation, uint64_t seed) {
-  const uint64_t hash =
-      hash_bytes(mutation.metadata(), hash_bytes(mutation.text(), hash_bytes(mutation.id(), seed)));
-  return mutation.has_condition() ? hash_bytes(mutation.condition().SerializeAsString(), hash) : hash;
-}
-
-void identify_batch(proto::WriteBatch& batch, const WriteOrigin& origin, uint64_t request_hash,
-                    size_t batch_index) {
-  batch.set_access_filter(origin.caller.mandatory_filter);
-  if (origin.idempotency_key.empty()) {
-    batch.set_request_id(generate_random_bytes(kRequestIdBytes));
-    return;
-  }
-  const std::string identity =
-      fmt::format("{} {} {} {}{}", batch_index, request_hash, origin.caller.key_name.size(),
-                  origin.caller.key_name, origin.idempotency_key);
-  batch.set_request_id(compute_sha256(identity).substr(0, kRequestIdBytes));
+void identify_batch(proto::WriteBatch& batch, const std::string& access_filter) {
+  batch.set_access_filter(access_filter);
+  batch.set_request_id(generate_random_bytes(kRequestIdBytes));
 }
 
 void protect_walls(proto::WriteBatch& batch, const WriteOrigin& origin) {

@@ -15,11 +15,14 @@ namespace driftless {
 // How long a request may wait in the gateway, and how long one batch is retried.
 inline constexpr std::chrono::seconds kWriteTimeout{10};
 
+inline constexpr size_t kRequestIdBytes = 16;
+
 // The client's request that batches belong to.
 struct WriteOrigin {
   Caller caller;
   std::string idempotency_key;  // Empty if the client sent none.
   DateOrderRules date_order;
+  std::vector<std::string> date_order_lines;  // The values of that header, as they were sent.
 };
 
 // Fails with kOverloaded if the request arrived more than kWriteTimeout ago, as after a pause: its client may
@@ -29,15 +32,11 @@ struct WriteOrigin {
 // Fails with kForbidden unless metadata matches mandatory_filter.
 [[nodiscard]] Status check_metadata_visible(std::string_view metadata, const Filter& mandatory_filter);
 
-// Appends line to batch. Fails with kForbidden if the passage's metadata does not match mandatory_filter.
-[[nodiscard]] Status add_mutation(proto::WriteBatch& batch, PassageLine line, const Filter& mandatory_filter);
+// Appends line to batch, and returns its mutation.
+proto::Mutation& add_mutation(proto::WriteBatch& batch, PassageLine line);
 
-uint64_t hash_mutation(const proto::Mutation& mutation, uint64_t seed = 0);
-
-// Sets the request ID and the access filter. request_hash covers the content of the whole request. With an
-// idempotency key, every gateway derives the same ID from the same request_hash and batch_index.
-void identify_batch(proto::WriteBatch& batch, const WriteOrigin& origin, uint64_t request_hash,
-                    size_t batch_index);
+// Sets the access filter, and a random request ID, under which the gateway's own retries are applied once.
+void identify_batch(proto::WriteBatch& batch, const std::string& access_filter);
 
 // Sets the wall filter, so that no put of batch exposes a hidden passage by omitting a field.
 void protect_walls(proto::WriteBatch& batch, const WriteOrigin& origin);

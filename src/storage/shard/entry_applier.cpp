@@ -132,7 +132,7 @@ Status EntryApplier::apply_write(DecodedEntry& decoded, std::string_view payload
   DRIFTLESS_RETURN_IF_ERROR(result);
   const auto outcome = tables_.parse_row<proto::RequestOutcome>(*result);
   DRIFTLESS_RETURN_IF_ERROR(outcome);
-  if (outcome->content_hash() == content_hash) {
+  if (write.request_id_covers_content() || outcome->content_hash() == content_hash) {
     applied_.versions->assign(outcome->versions().begin(), outcome->versions().end());
   } else {
     applied_.versions =
@@ -173,10 +173,16 @@ Result<Status> EntryApplier::check_fencing_token(const proto::WriteBatch& write)
 
 Status EntryApplier::apply_mutations(DecodedEntry& decoded, const BatchFilters& filters) {
   proto::WriteBatch& write = *decoded.record.mutable_write();
+  const auto earlier_versions = find_earlier_versions(write);
+  DRIFTLESS_RETURN_IF_ERROR(earlier_versions);
   block_row_.mutable_versions()->Resize(write.mutations_size(), 0);
   applied_.changes.reserve(write.mutations_size());
   last_changes_.reserve(write.mutations_size());
   for (int index = 0; index < write.mutations_size(); ++index) {
+    if (const auto earlier = earlier_versions->find(index); earlier != earlier_versions->end()) {
+      applied_.versions->push_back(earlier->second);
+      continue;
+    }
     proto::Mutation& mutation = *write.mutable_mutations(index);
     Result<std::optional<PassageRecord>> previous =
         find_current_record(mutation.id(), decoded.stored_versions[index]);
@@ -213,6 +219,29 @@ Status EntryApplier::apply_mutations(DecodedEntry& decoded, const BatchFilters& 
     }
   }
   return {};
+}
+
+Result<absl::flat_hash_map<uint32_t, Version>> EntryApplier::find_earlier_versions(
+    const proto::WriteBatch& write) {
+  absl::flat_hash_map<uint32_t, Version> versions;
+  for (const proto::EarlierBatch& earlier : write.earlier_batches()) {
+    const auto found = find_request(earlier.request_id());
+    DRIFTLESS_RETURN_IF_ERROR(found);
+    const std::optional<proto::RequestRecord>& record = *found;
+    if (!record || is_request_expired(*record, applied_.position)) {
+      continue;
+    }
+    const auto outcome = tables_.parse_row<proto::RequestOutcome>(record->result());
+    DRIFTLESS_RETURN_IF_ERROR(outcome);
+    const int count = std::min(earlier.mutation_indexes_size(), earlier.earlier_indexes_size());
+    for (int index = 0; index < count; ++index) {
+      if (std::cmp_less(earlier.earlier_indexes(index), outcome->versions_size())) {
+        versions.emplace(earlier.mutation_indexes(index),
+                         outcome->versions(static_cast<int>(earlier.earlier_indexes(index))));
+      }
+    }
+  }
+  return versions;
 }
 
 Result<std::optional<PassageRecord>> EntryApplier::find_current_record(const std::string& id,

@@ -42,6 +42,9 @@ class EntryApplier final : private RequestStore {
   // The outer error is a storage failure, and the inner one rejects the write.
   [[nodiscard]] Result<Status> check_fencing_token(const proto::WriteBatch& write);
   [[nodiscard]] Status apply_mutations(DecodedEntry& decoded, const BatchFilters& filters);
+  // Returns, by mutation index, the versions that are recorded for write.earlier_batches.
+  [[nodiscard]] Result<absl::flat_hash_map<uint32_t, Version>> find_earlier_versions(
+      const proto::WriteBatch& write);
   [[nodiscard]] Result<std::optional<PassageRecord>> find_current_record(const std::string& id,
                                                                          Version stored_version) const;
   void remove_record(const PassageRecord& record);
