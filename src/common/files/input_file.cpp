@@ -16,6 +16,8 @@ namespace {
 
 constexpr size_t kBlockBytes = size_t{1} << 20;
 
+using FilePointer = std::unique_ptr<FILE, decltype(&std::fclose)>;
+
 Status check_signature(const std::filesystem::path& path, std::string_view first_block) {
   static constexpr auto kUnsupportedFormats = std::to_array<std::pair<std::string_view, std::string_view>>({
       {"\x28\xB5\x2F\xFD", "compressed with zstd"},
@@ -37,14 +39,8 @@ Status check_signature(const std::filesystem::path& path, std::string_view first
   return {};
 }
 
-}  // namespace
-
-Status visit_file_blocks(const std::filesystem::path& path, BlockVisitor visitor) {
-  const std::unique_ptr<FILE, decltype(&std::fclose)> file(
-      path == "-" ? fdopen(dup(STDIN_FILENO), "rb") : std::fopen(path.c_str(), "rbe"), std::fclose);
-  if (!file) {
-    return make_error(ErrorCode::kIoError, "cannot open {}: {}", path.string(), std::strerror(errno));
-  }
+// Visits the content from the file's current position. Writes the bytes as they are stored to copy, if set.
+Status visit_stream_blocks(const std::filesystem::path& path, FILE* file, FILE* copy, BlockVisitor visitor) {
   uint64_t content_bytes = 0;
   const auto visit_content = [&](std::string_view block, uint64_t file_offset) -> Status {
     if (content_bytes == 0) {
@@ -64,19 +60,62 @@ Status visit_file_blocks(const std::filesystem::path& path, BlockVisitor visitor
   std::optional<GzipDecoder> decoder;
   std::string buffer(kBlockBytes, '\0');
   uint64_t file_offset = 0;
-  while (const size_t read_bytes = std::fread(buffer.data(), 1, buffer.size(), file.get())) {
+  while (const size_t read_bytes = std::fread(buffer.data(), 1, buffer.size(), file)) {
     const std::string_view block(buffer.data(), read_bytes);
     if (file_offset == 0 && block.starts_with(kGzipSignature)) {
       decoder.emplace(path.string());
+    }
+    if (copy != nullptr &&
+        (std::fwrite(buffer.data(), 1, read_bytes, copy) != read_bytes || std::fflush(copy) != 0)) {
+      return make_error(ErrorCode::kIoError, "cannot copy {} to a temporary file: {}", path.string(),
+                        std::strerror(errno));
     }
     file_offset += read_bytes;
     DRIFTLESS_RETURN_IF_ERROR(decoder ? decoder->decode_block(block, file_offset, visit_content)
                                       : visit_content(block, file_offset));
   }
-  if (std::ferror(file.get()) != 0) {
+  if (std::ferror(file) != 0) {
     return make_error(ErrorCode::kIoError, "cannot read {}: {}", path.string(), std::strerror(errno));
   }
   return decoder ? decoder->check_end_of_file() : Status();
+}
+
+// Returns a file without a name, or null. Unlike std::tmpfile, it obeys TMPDIR.
+FilePointer create_temporary_file() {
+  std::string path = std::filesystem::temp_directory_path() / "driftless-XXXXXX";
+  const int descriptor = mkstemp(path.data());
+  return {descriptor >= 0 && unlink(path.c_str()) == 0 ? fdopen(descriptor, "w+b") : nullptr, std::fclose};
+}
+
+// A gzip member's checksum follows its content, so a first pass verifies the file. A pipe is copied for that.
+Status visit_verified_blocks(const std::filesystem::path& path, FILE* file, BlockVisitor visitor) {
+  const off_t start_offset = ftello(file);
+  const bool is_pipe = start_offset < 0;
+  const FilePointer copy = is_pipe ? create_temporary_file() : FilePointer(nullptr, std::fclose);
+  if (is_pipe && !copy) {
+    return make_error(ErrorCode::kIoError, "cannot create a temporary file for {}: {}", path.string(),
+                      std::strerror(errno));
+  }
+  DRIFTLESS_RETURN_IF_ERROR(
+      visit_stream_blocks(path, file, copy.get(), [](std::string_view, uint64_t) { return Status(); }));
+  FILE* const verified_file = is_pipe ? copy.get() : file;
+  if (fseeko(verified_file, is_pipe ? 0 : start_offset, SEEK_SET) != 0) {
+    return make_error(ErrorCode::kIoError, "cannot read {} again: {}", path.string(), std::strerror(errno));
+  }
+  return visit_stream_blocks(path, verified_file, nullptr, visitor);
+}
+
+}  // namespace
+
+Status visit_file_blocks(const std::filesystem::path& path, BlockVisitor visitor) {
+  const FilePointer file(path == "-" ? fdopen(dup(STDIN_FILENO), "rb") : std::fopen(path.c_str(), "rbe"),
+                         std::fclose);
+  if (!file) {
+    return make_error(ErrorCode::kIoError, "cannot open {}: {}", path.string(), std::strerror(errno));
+  }
+  const int first_byte = std::ungetc(std::getc(file.get()), file.get());
+  return first_byte == kGzipSignature.front() ? visit_verified_blocks(path, file.get(), visitor)
+                                              : visit_stream_blocks(path, file.get(), nullptr, visitor);
 }
 
 Result<std::string> read_text_file(const std::filesystem::path& path, size_t max_bytes) {
