@@ -197,6 +197,7 @@ void add_run_options(CLI::App& command, BenchArguments& arguments) {
   load.urls = {arguments.client.url};
   add_credential_options(command, arguments.client);
   command.add_option("--url", load.urls, "Gateways, separated by commas")
+      ->envname("DRIFTLESS_URL")
       ->delimiter(',')
       ->allow_extra_args(false);
   command.add_option("--model", arguments.model, "The cluster's model, for checking answers");

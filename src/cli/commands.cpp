@@ -3,32 +3,11 @@
 #include <sys/resource.h>
 
 #include <CLI/CLI.hpp>
-#include <algorithm>
 
+#include "cli/argument_parsing.h"
 #include "common/text.h"
 
 namespace driftless {
-namespace {
-
-// Returns the arguments in the reverse order, as CLI::App::parse expects. `--flag=` becomes `--flag` and an
-// empty argument, because CLI11 would take the next argument as its value.
-std::vector<std::string> list_arguments(int argc, char** argv) {
-  std::vector<std::string> arguments;
-  bool has_only_positionals = false;
-  for (const std::string_view argument : std::vector<std::string_view>(argv + 1, argv + argc)) {
-    has_only_positionals |= argument == "--";
-    if (!has_only_positionals && argument.starts_with("--") && argument.find('=') == argument.size() - 1) {
-      arguments.emplace_back(argument.substr(0, argument.size() - 1));
-      arguments.emplace_back();
-    } else {
-      arguments.emplace_back(argument);
-    }
-  }
-  std::ranges::reverse(arguments);
-  return arguments;
-}
-
-}  // namespace
 
 void exit_on_error(const Status& status) {
   if (!status) {
@@ -67,7 +46,7 @@ int run_command_line(int argc, char** argv) {
   add_security_commands(app);
   add_bench_commands(app);
   try {
-    app.parse(list_arguments(argc, argv));
+    parse_arguments(app, {argv + 1, argv + argc});
   } catch (const CLI::ParseError& error) {
     return app.exit(error);
   } catch (const std::exception& error) {  // From a library, such as a missing field in a JSON response.

@@ -73,7 +73,7 @@ void add_erase_command(CLI::App& app) {
       *app.add_subcommand("erase", "Remove deleted and replaced passages from every node's files");
   const CLI::Option* wait_flag = command.add_flag("--wait")->description("Return when no file holds them");
   set_client_callback(
-      command, [wait_flag](GatewayClient& client) { return run_erasure(client, wait_flag->count() > 0); });
+      command, [wait_flag](GatewayClient& client) { return run_erasure(client, wait_flag->as<bool>()); });
 }
 
 }  // namespace driftless

@@ -44,7 +44,7 @@ CLI::App& add_node_subcommand(CLI::App& parent, const std::string& command_name,
         fmt::print("{} {}\n", name, outcome);
         std::fflush(stdout);
         const CLI::Option* wait_flag = command.get_option_no_throw("--wait");
-        return wait_flag != nullptr && *wait_flag ? wait_for_drain(client, name) : Status();
+        return wait_flag != nullptr && wait_flag->as<bool>() ? wait_for_drain(client, name) : Status();
       });
   return command;
 }
@@ -57,10 +57,12 @@ void add_remove_subcommand(CLI::App& parent) {
       "Declare that their disks are gone for good: no shard waits for them, and their replicas are rebuilt");
   set_client_callback(command, [names, lost_flag](GatewayClient& client) -> Status {
     for (const std::string& name : *names) {
-      const std::string target = "/v1/nodes/" + encode_percent(name) + (*lost_flag ? "?lost=true" : "");
+      const std::string target =
+          "/v1/nodes/" + encode_percent(name) + (lost_flag->as<bool>() ? "?lost=true" : "");
       DRIFTLESS_RETURN_IF_ERROR(send_command(client, {.method = "DELETE", .target = target}));
-      fmt::print("{} is {}\n", name,
-                 *lost_flag ? "declared lost, and is removed once its replicas are rebuilt" : "removed");
+      fmt::print(
+          "{} is {}\n", name,
+          lost_flag->as<bool>() ? "declared lost, and is removed once its replicas are rebuilt" : "removed");
     }
     return {};
   });

@@ -61,7 +61,7 @@ void add_space_commands(CLI::App& app) {
       upgrade.add_flag("--wait")->description("Return when the old space is retired");
   set_client_callback(upgrade, [model_path, wait_flag](GatewayClient& client) {
     return read_file(*model_path).and_then([&](std::string bundle_bytes) {
-      return upgrade_space(client, std::move(bundle_bytes), wait_flag->count() > 0);
+      return upgrade_space(client, std::move(bundle_bytes), wait_flag->as<bool>());
     });
   });
 

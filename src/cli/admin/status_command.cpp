@@ -109,7 +109,7 @@ void add_status_command(CLI::App& app) {
   const CLI::Option* json_flag = command->add_flag("--json")->description("Print the response as JSON");
   set_client_callback(*command, [json_flag](GatewayClient& client) {
     const HttpRequest request{.target = "/v1/cluster"};
-    if (*json_flag) {
+    if (json_flag->as<bool>()) {
       return client.send(request).map(
           [](const HttpResponse& response) { fmt::print("{}\n", response.body); });
     }

@@ -15,16 +15,25 @@ void add_client_options(CLI::App& command, ClientOptions& options) {
 }
 
 void add_credential_options(CLI::App& command, ClientOptions& options) {
+  CLI::Option* api_key = command
+                             .add_option("--api-key", options.api_key,
+                                         "API key; prefer the variable, since other users can see arguments")
+                             ->envname("DRIFTLESS_API_KEY");
+  CLI::Option* authority_file =
+      command
+          .add_option("--ca-file", options.authority_file,
+                      "Authority of the gateway's certificate (default: the system's)")
+          ->envname("DRIFTLESS_CA_FILE");
   command
-      .add_option("--api-key", options.api_key,
-                  "API key; prefer the variable, since other users can see arguments")
-      ->envname("DRIFTLESS_API_KEY");
-  command
-      .add_option("--ca-file", options.authority_file,
-                  "Authority of the gateway's certificate (default: the system's)")
-      ->envname("DRIFTLESS_CA_FILE");
-  command.add_option("--tls-directory", options.tls_directory,
-                     "Act as admin with this member certificate, instead of an API key");
+      .add_option("--tls-directory", options.tls_directory,
+                  "Act as admin with this member certificate, instead of an API key")
+      ->trigger_on_parse()  // Before the variables are read.
+      ->each([api_key, authority_file](const std::string& directory) {
+        if (!directory.empty()) {
+          api_key->envname("");
+          authority_file->envname("");
+        }
+      });
 }
 
 Result<ClientCredentials> load_credentials(const ClientOptions& options) {

@@ -10,6 +10,7 @@
 #include "common/files/output_file.h"
 #include "common/limits.h"
 #include "common/passages/date_order.h"
+#include "common/passages/document_id.h"
 
 namespace driftless {
 namespace {
@@ -30,6 +31,10 @@ Result<json::object> build_filter(const FilterOptions& options) {
   Result<json::object> filter = parse_filter_expressions("--filter", options.expressions);
   if (filter && options.matches_any_spelling) {
     for (auto& [field, operators] : *filter) {
+      // Another spelling of an ID is another document.
+      if (field == kDocumentField) {
+        continue;
+      }
       json::object folded_operators;
       for (const auto& [name, operand] : operators.as_object()) {
         folded_operators[std::string(name) + (name.ends_with("_of") ? "_folded" : "")] = operand;

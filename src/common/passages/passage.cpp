@@ -116,6 +116,26 @@ bool is_api_output(const json::object& object) {
          });
 }
 
+void drop_ignored_fields(json::object& object, std::span<const std::string> ignored_fields) {
+  const auto is_ignored = [&](std::string_view field) {
+    return std::ranges::count(ignored_fields, field) != 0;
+  };
+  // is_api_output needs these two, so they are dropped last.
+  constexpr std::array<std::string_view, 2> kMarkerFields{"version", "metadata"};
+  for (const std::string& field : ignored_fields) {
+    if (std::ranges::count(kMarkerFields, field) == 0) {
+      object.erase(field);
+    }
+  }
+  for (const std::string_view field : kMarkerFields) {
+    if (is_ignored(field) && is_api_output(object)) {
+      object[field] = nullptr;
+    } else if (is_ignored(field)) {
+      object.erase(field);
+    }
+  }
+}
+
 bool is_metadata_value(const json::value& value) {
   return std::ranges::all_of(view_elements(value), is_json_scalar);
 }
@@ -177,7 +197,6 @@ Result<std::string> extract_metadata(const json::object& object, const PassageSy
     for (const json::key_value_pair& member : object) {
       const std::string_view field = member.key();
       if (std::ranges::count(known_fields, field) == 0 &&
-          std::ranges::count(syntax.ignored_fields, field) == 0 &&
           !(field == kPossibleDuplicatesField && has_id_list(object, syntax))) {
         DRIFTLESS_RETURN_IF_ERROR(
             append_extra_field(output, field, member.value(), metadata, syntax.date_order));
@@ -221,13 +240,14 @@ Status validate_id(std::string_view id) {
 Result<PassageLine> parse_passage_line(std::string_view line, const PassageSyntax& syntax) {
   ParseBuffer buffer;
   json::monotonic_resource memory(buffer.data(), buffer.size());
-  const auto value = parse_object(line, memory);
+  auto value = parse_object(line, memory);
   if (!value) {
     return make_error(value.error().code,
                       "{}; expected JSON Lines: one object on each line, ended by LF or CRLF",
                       value.error().message);
   }
-  const json::object& object = value->get_object();
+  json::object& object = value->get_object();
+  drop_ignored_fields(object, syntax.ignored_fields);
   Result<PassageLine> parsed = extract_ids(object, syntax);
   DRIFTLESS_RETURN_IF_ERROR(parsed);
   if (const json::value* is_delete = object.if_contains("delete")) {

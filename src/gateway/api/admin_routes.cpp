@@ -157,8 +157,16 @@ void add_admin_routes(Router& router, ControlClient& control_client) {
   router.add_route({"DELETE", "/v1/space/upgrade", Role::kAdmin, bind_client(handle_abort)});
   router.add_route({"PUT", "/v1/drains/{name}", Role::kAdmin, bind_client(handle_drain)});
   router.add_route({"DELETE", "/v1/drains/{name}", Role::kAdmin, bind_client(handle_drain)});
-  router.add_route({"DELETE", "/v1/nodes/{name}", Role::kAdmin, bind_client(handle_removal)});
-  router.add_route({"GET", "/v1/incidents", Role::kRead, bind_client(handle_incidents)});
+  router.add_route({.method = "DELETE",
+                    .path = "/v1/nodes/{name}",
+                    .role = Role::kAdmin,
+                    .handler = bind_client(handle_removal),
+                    .has_query_parameters = true});
+  router.add_route({.method = "GET",
+                    .path = "/v1/incidents",
+                    .role = Role::kRead,
+                    .handler = bind_client(handle_incidents),
+                    .has_query_parameters = true});
 }
 
 }  // namespace driftless

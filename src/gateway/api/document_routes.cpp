@@ -84,7 +84,9 @@ Task<Result<std::string>> serve_update(const GatewayContext& context, const ApiR
 }  // namespace
 
 void add_document_routes(Router& router, const GatewayContext& context) {
-  add_json_route(router, context, {"GET", "/v1/document", Role::kRead}, serve_document, "document");
+  add_json_route(router, context,
+                 {.method = "GET", .path = "/v1/document", .role = Role::kRead, .has_query_parameters = true},
+                 serve_document, "document");
   add_json_route(router, context, {"POST", "/v1/documents", Role::kWrite, {}, kMaxRequestBodyBytes},
                  write_documents);
   add_json_route(router, context, {"POST", "/v1/update", Role::kWrite}, serve_update);

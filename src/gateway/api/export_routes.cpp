@@ -130,8 +130,11 @@ void handle_model_export(const GatewayContext& context, const ApiRequest& reques
 }  // namespace
 
 void add_export_routes(Router& router, const GatewayContext& context) {
-  router.add_route({"GET", "/v1/export/passages", Role::kAdmin,
-                    std::bind_front(handle_passage_export, std::cref(context))});
+  router.add_route({.method = "GET",
+                    .path = "/v1/export/passages",
+                    .role = Role::kAdmin,
+                    .handler = std::bind_front(handle_passage_export, std::cref(context)),
+                    .has_query_parameters = true});
   router.add_route(
       {"GET", "/v1/export/model", Role::kAdmin, std::bind_front(handle_model_export, std::cref(context))});
 }

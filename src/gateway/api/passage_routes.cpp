@@ -161,15 +161,19 @@ Task<HttpResponse> handle_get(const GatewayContext& context, ApiRequest request)
 // Proxies normalize paths, which changes an ID such as "a/../b". They forward a query string unchanged.
 void add_id_routes(Router& router, const std::string& method, Role role, const ApiHandler& handler) {
   router.add_route({method, "/v1/passages/{id}", role, handler});
-  router.add_route({method, "/v1/passage", role, [handler](ApiRequest request) {
-                      Result<QueryParameters> parameters =
-                          parse_query_parameters(request.query_string, {"id"});
-                      if (!parameters) {
-                        return make_ready_task(make_error_response(parameters.error()));
-                      }
-                      request.path_parameter = std::move((*parameters)["id"]);
-                      return run_api_handler(handler, std::move(request));
-                    }});
+  const auto handle_query = [handler](ApiRequest request) {
+    Result<QueryParameters> parameters = parse_query_parameters(request.query_string, {"id"});
+    if (!parameters) {
+      return make_ready_task(make_error_response(parameters.error()));
+    }
+    request.path_parameter = std::move((*parameters)["id"]);
+    return run_api_handler(handler, std::move(request));
+  };
+  router.add_route({.method = method,
+                    .path = "/v1/passage",
+                    .role = role,
+                    .handler = handle_query,
+                    .has_query_parameters = true});
 }
 
 }  // namespace

@@ -25,6 +25,16 @@ std::optional<std::string_view> match_path(std::string_view pattern, std::string
   return path.substr(parameter_start);
 }
 
+// An ignored query string could be a misplaced dry_run, or the end of an ID with a question mark.
+Status check_query_string(const Route& route, std::string_view query) {
+  if (query.empty() || route.has_query_parameters || !route.path.starts_with("/v1/") ||
+      (query == "?" && !route.path.ends_with('}'))) {
+    return {};
+  }
+  return make_error(ErrorCode::kInvalidArgument, "{} {} takes no query parameters, got \"{}\"", route.method,
+                    route.path, abbreviate_text(query, kMaxQuotedPathBytes));
+}
+
 HttpResponse make_no_route_response(std::string_view method, std::string_view path,
                                     std::set<std::string_view> methods) {
   const std::string quoted_path = abbreviate_text(path, kMaxQuotedPathBytes);
@@ -112,7 +122,10 @@ tl::expected<Router::Match, HttpResponse> Router::match_request(const HttpReques
       continue;
     }
     Result<Caller> caller = authorizer_ ? authorizer_(request, route.role) : Caller{};
-    Result<std::string> parameter = decode_percent(*encoded_parameter);
+    Result<std::string> parameter =
+        check_query_string(route, std::string_view(request.target).substr(path.size())).and_then([&] {
+          return decode_percent(*encoded_parameter);
+        });
     if (!caller || !parameter) {
       return tl::unexpected(make_error_response(caller ? parameter.error() : caller.error()));
     }

@@ -69,6 +69,8 @@ struct Route {
   // What the response waits for.
   AuditDurability audit_durability = AuditDurability::kSynced;
   RoutePriority priority = RoutePriority::kLimited;
+  // Whether the handler parses the query string. Otherwise, a route below /v1/ refuses one.
+  bool has_query_parameters = false;
 };
 
 // Identifies the sender of a request, or refuses it. Called for every route, also with Role::kNone, and
