@@ -110,6 +110,8 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
 
   void write_request() {
     is_writing_ = true;
+    // The kernel would otherwise retransmit an abandoned request, which could undo a later one.
+    stream_->set_reset_on_close(true);
     // After a failed write, the read delivers the server's early response or the error.
     stream_->write(head_, body_, [self = shared_from_this()](Status status) {
       self->is_writing_ = !status;
@@ -138,6 +140,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
     if (!parser_->is_done()) {
       return {};
     }
+    stream_->set_reset_on_close(false);
     HttpResponse response = std::move(parser_->get_message());
     response.content_type = find_header(response.headers, "Content-Type");
     const bool is_reusable = parser_->is_persistent() && !is_writing_ && !pool_->is_shut_down;

@@ -79,6 +79,11 @@ class SocketStream final : public Stream {
     socket_.lowest_layer().close(ignored);
   }
 
+  void set_reset_on_close(bool is_enabled) override {
+    SystemError ignored;
+    socket_.lowest_layer().set_option(asio::socket_base::linger(is_enabled, 0), ignored);
+  }
+
   bool has_peer_closed() const override {
     const MutexLock lock(descriptor_mutex_);
     pollfd request{.fd = descriptor_, .events = POLLRDHUP};

@@ -25,6 +25,9 @@ class Stream {
   virtual void write(std::string_view head, std::string_view body, Callback<void(Status)> on_written) = 0;
   // Fails the operations in progress.
   virtual void close() = 0;
+  // While enabled, a close or the end of the process resets the connection, and the kernel discards what the
+  // peer has not acknowledged.
+  virtual void set_reset_on_close(bool is_enabled) = 0;
 
   // These two query the kernel, and are thread-safe.
   virtual bool has_peer_closed() const = 0;

@@ -5,8 +5,9 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 
 from driftless.errors import BulkError
+from driftless.json_codec import encode_json
 from driftless.models import Deletion, Document, LineError, Passage
-from driftless.transport import Request, Transport, encode_json, is_retryable
+from driftless.transport import Request, Transport, is_retryable
 
 BATCH_BYTES = 4 << 20
 MAX_BATCH_LINE_COUNT = 20_000
@@ -16,9 +17,15 @@ Write = Passage | Document | Deletion
 
 @dataclass
 class Batch:
-    first_index: int
+    indexes: list[int] = field(default_factory=list)
+    """Of each line's write in the input."""
     ids: list[str] = field(default_factory=list)
     lines: list[bytes] = field(default_factory=list)
+    encoding_errors: list[LineError] = field(default_factory=list)
+    """The writes that have no line."""
+
+    def select_lines(self, offsets: slice) -> "Batch":
+        return Batch(self.indexes[offsets], self.ids[offsets], self.lines[offsets])
 
 
 def encode_write(write: Write) -> bytes:
@@ -41,7 +48,9 @@ class BulkSender:
         The whole batch is repeated under one idempotency key, so shards that have applied it skip it.
         """
         body = b"".join(batch.lines)
-        request = Request("POST", self.path, body, str(uuid.uuid4()), self.timeout_s)
+        request = Request(
+            "POST", self.path, body, str(uuid.uuid4()), self.timeout_s, ids=[str(each) for each in batch.ids]
+        )
         pending = dict.fromkeys(range(len(batch.ids)), "")  # The last message for each unacknowledged offset.
         unknown_offsets: set[int] = set()
         is_complete = False
@@ -69,18 +78,20 @@ class BulkSender:
             if is_complete or attempt.rejection is not None:
                 break
         line_errors = [
-            LineError(batch.first_index + offset, batch.ids[offset], message, offset in unknown_offsets)
+            LineError(batch.indexes[offset], batch.ids[offset], message, offset in unknown_offsets)
             for offset, message in sorted(pending.items())
         ]
+        if any(error.is_outcome_unknown for error in line_errors):
+            self.transport.abandon_write(request)
         return line_errors, is_complete
 
     def send_writes(self, writes: Iterable[Write]) -> int:
         submitted_count = 0
         errors: list[LineError] = []
         for batch in self._split_batches(writes):
-            batch_errors, is_complete = self._send_batch(batch)
-            submitted_count += len(batch.ids)
-            errors += batch_errors
+            batch_errors, is_complete = self._send_batch(batch) if batch.ids else ([], True)
+            submitted_count += len(batch.ids) + len(batch.encoding_errors)
+            errors += sorted(batch_errors + batch.encoding_errors, key=lambda error: error.index)
             if not is_complete:
                 break  # A later write of the same ID must not overtake one whose outcome is unknown.
         if errors:
@@ -88,23 +99,27 @@ class BulkSender:
         return submitted_count
 
     def _split_batches(self, writes: Iterable[Write]) -> Iterator[Batch]:
-        batch, size_bytes = Batch(0), 0
-        for write in writes:
+        batch, size_bytes = Batch(), 0
+        for index, write in enumerate(writes):
+            try:
+                batch.lines.append(encode_write(write) + b"\n")
+            except (TypeError, ValueError, AttributeError, RecursionError) as error:
+                write_id = getattr(write, "id", "")
+                batch.encoding_errors.append(LineError(index, write_id, str(error), is_outcome_unknown=False))
+                continue
+            batch.indexes.append(index)
             batch.ids.append(write.id)
-            batch.lines.append(encode_write(write) + b"\n")
             size_bytes += len(batch.lines[-1])
             if size_bytes >= self.batch_bytes or len(batch.ids) >= MAX_BATCH_LINE_COUNT:
                 yield batch
-                batch, size_bytes = Batch(batch.first_index + len(batch.ids)), 0
-        if batch.ids:
+                batch, size_bytes = Batch(), 0
+        if batch.ids or batch.encoding_errors:
             yield batch
 
     def _send_halves(self, batch: Batch) -> tuple[list[LineError], bool]:
         middle = len(batch.ids) // 2
-        errors, is_complete = self._send_batch(
-            Batch(batch.first_index, batch.ids[:middle], batch.lines[:middle])
-        )
-        second_half = Batch(batch.first_index + middle, batch.ids[middle:], batch.lines[middle:])
+        errors, is_complete = self._send_batch(batch.select_lines(slice(middle)))
+        second_half = batch.select_lines(slice(middle, None))
         if is_complete:
             second_errors, is_complete = self._send_batch(second_half)
         else:
@@ -112,6 +127,6 @@ class BulkSender:
                 LineError(
                     index, write_id, "not sent, because an earlier write failed", is_outcome_unknown=False
                 )
-                for index, write_id in enumerate(second_half.ids, second_half.first_index)
+                for index, write_id in zip(second_half.indexes, second_half.ids, strict=True)
             ]
         return errors + second_errors, is_complete

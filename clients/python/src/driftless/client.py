@@ -3,14 +3,17 @@
 import ssl
 import time
 import uuid
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import fields
 from typing import Any, TypeVar
 from urllib.parse import quote, urlencode
 
 from driftless.bulk import BulkSender
 from driftless.errors import PartialAnswerError, RequestError
+from driftless.json_codec import encode_json
 from driftless.models import (
+    Condition,
+    Default,
     Deletion,
     Document,
     ExcludedShard,
@@ -26,7 +29,7 @@ from driftless.models import (
     StoredPassage,
     Version,
 )
-from driftless.transport import Gateway, Request, Transport, encode_json
+from driftless.transport import Gateway, Request, Transport
 
 # How much longer than timeout_ms a search waits for a gateway before it tries the next.
 SEARCH_GRACE_PERIOD_S = 2.0
@@ -56,6 +59,17 @@ def encode_phrases(contains: Phrases, excludes: Phrases) -> JsonObject:
         for name, phrases in (("contains", contains), ("excludes", excludes))
         if phrases or isinstance(phrases, str)
     }
+
+
+def encode_conditions(conditions: Mapping[str, Condition | None]) -> dict[str, str]:
+    """Takes and returns values by header name."""
+    for name, tag in conditions.items():
+        if tag is None or tag == "":
+            raise ValueError(
+                f'{name.lower().replace("-", "_")} is {tag!r}, expected an etag, a version or "*": an API key '
+                "with a wall gets no versions, so pass get_passage(id).etag, or omit the argument"
+            )
+    return {name: str(tag) for name, tag in conditions.items() if tag is not Default.UNCONDITIONAL}
 
 
 class Client:
@@ -147,19 +161,24 @@ class Client:
         metadata: Metadata | None = None,
         *,
         idempotency_key: str | None = None,
-        if_match: str | int | None = None,
-        if_none_match: str | int | None = None,
+        if_match: Condition = Default.UNCONDITIONAL,
+        if_none_match: Condition = Default.UNCONDITIONAL,
     ) -> Version:
         """Inserts or replaces a passage. Returns its version once it is durable.
 
         if_match and if_none_match take an etag, a version or "*". If one fails, RequestError has status 412.
+        None raises ValueError, because it is the version that an API key with a wall gets.
         """
         body = encode_json({"text": text, "metadata": dict(metadata or {})})
         conditions = {"If-Match": if_match, "If-None-Match": if_none_match}
         return self._send_write("PUT", passage_id, body, idempotency_key, conditions)
 
     def delete_passage(
-        self, passage_id: str, *, idempotency_key: str | None = None, if_match: str | int | None = None
+        self,
+        passage_id: str,
+        *,
+        idempotency_key: str | None = None,
+        if_match: Condition = Default.UNCONDITIONAL,
     ) -> Version:
         """Returns the version of the deletion once it is durable, also if the passage did not exist."""
         return self._send_write("DELETE", passage_id, None, idempotency_key, {"If-Match": if_match})
@@ -245,15 +264,22 @@ class Client:
                 return
             body["cursor"] = page["next_cursor"]
 
-    def delete_passages(self, filter: Filter, *, dry_run: bool = False, confirm: bool = False) -> int:
-        """Deletes every match of a non-empty filter. Returns how many the last attempt deleted.
+    def delete_passages(
+        self,
+        filter: Filter,
+        *,
+        dry_run: bool = False,
+        confirm: bool = False,
+        idempotency_key: str | None = None,
+    ) -> int:
+        """Deletes every match of a non-empty filter. Returns how many all attempts deleted.
 
         With dry_run, returns the number of matches and changes nothing. Without confirm, a filter that is
         a likely mistake raises RequestError: one that names an unknown field, has only negative conditions,
         or misses another spelling of a value.
         """
         body = {"filter": filter, "dry_run": dry_run, "confirm": confirm}
-        return int(self._send_change("/v1/delete", body)["deleted_count"])
+        return int(self._send_change("/v1/delete", body, idempotency_key)["deleted_count"])
 
     def update_passages(
         self,
@@ -263,8 +289,9 @@ class Client:
         remove: Sequence[str] = (),
         dry_run: bool = False,
         confirm: bool = False,
+        idempotency_key: str | None = None,
     ) -> int:
-        """Sets and removes metadata fields of every match. Returns how many the last attempt matched.
+        """Sets and removes metadata fields of every match. Returns how many all attempts matched.
 
         dry_run and confirm are as for delete_passages.
         """
@@ -275,7 +302,7 @@ class Client:
             "dry_run": dry_run,
             "confirm": confirm,
         }
-        return int(self._send_change("/v1/update", body)["updated_count"])
+        return int(self._send_change("/v1/update", body, idempotency_key)["updated_count"])
 
     def erase_deleted_passages(self, *, timeout_s: float = 3600.0) -> None:
         """Returns when no file of any node holds what was deleted or replaced before the call.
@@ -301,9 +328,9 @@ class Client:
             Request("POST", path, encode_json(body), timeout_s=SELECTION_TIMEOUT_S)
         )
 
-    def _send_change(self, path: str, body: JsonObject) -> JsonObject:
+    def _send_change(self, path: str, body: JsonObject, idempotency_key: str | None) -> JsonObject:
         """Sends a request that changes the matches of a filter. A dry run has no outcome that could be unknown."""
-        idempotency_key = None if body["dry_run"] else str(uuid.uuid4())
+        idempotency_key = None if body["dry_run"] else idempotency_key or str(uuid.uuid4())
         return self._transport.send_request(
             Request("POST", path, encode_json(body), idempotency_key, CHANGE_TIMEOUT_S)
         )
@@ -314,11 +341,15 @@ class Client:
         passage_id: str,
         body: bytes | None,
         idempotency_key: str | None,
-        conditions: dict[str, str | int | None],
+        conditions: dict[str, Condition],
     ) -> Version:
-        headers = {name: str(tag) for name, tag in conditions.items() if tag is not None}
         request = Request(
-            method, make_passage_path(passage_id), body, idempotency_key or str(uuid.uuid4()), headers=headers
+            method,
+            make_passage_path(passage_id),
+            body,
+            idempotency_key or str(uuid.uuid4()),
+            headers=encode_conditions(conditions),
+            ids=[passage_id],
         )
         version: Version = self._transport.send_request(request)["version"]
         return version

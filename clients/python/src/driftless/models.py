@@ -3,10 +3,12 @@
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from datetime import date
+from decimal import Decimal
+from enum import Enum
 from typing import Any
 
 # A date or datetime is stored, and returned, as an ISO 8601 string.
-Scalar = str | int | float | bool | date | None
+Scalar = str | int | float | Decimal | bool | date | None
 Metadata = Mapping[str, Scalar | Sequence[Scalar]]
 Filter = Mapping[str, Any] | Sequence[Mapping[str, Any]]
 # One phrase, or several.
@@ -14,6 +16,15 @@ Phrases = str | Sequence[str]
 JsonObject = dict[str, Any]
 # None for an API key with a filter.
 Version = int | None
+
+
+class Default(Enum):
+    """The default of if_match and if_none_match. None cannot be that, because a Version may be None."""
+
+    UNCONDITIONAL = "unconditional"
+
+
+Condition = str | int | Default
 
 
 @dataclass(frozen=True)

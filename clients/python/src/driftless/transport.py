@@ -2,37 +2,43 @@
 
 import contextlib
 import http.client
-import json
 import os
 import random
+import socket
 import ssl
+import struct
 import time
 from collections import deque
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass, field
-from datetime import date
+from dataclasses import dataclass, field, replace
 from urllib.parse import urlsplit
 
 from driftless.errors import RequestError, UnavailableError, UnknownOutcomeError
+from driftless.json_codec import decode_json
 from driftless.models import JsonObject
 
 CONNECT_TIMEOUT_S = 3.0
 MIN_BACKOFF_S = 0.05
 MAX_BACKOFF_S = 1.0
+# After a cancellation with one of these statuses, the original request changes nothing.
+FINAL_STATUSES = (400, 403, 409, 412, 413)
 
 
 def is_retryable(status: int) -> bool:
     return status == 429 or status >= 500
 
 
-def format_date(value: object) -> str:
-    if not isinstance(value, date):
-        raise TypeError(f"expected str, int, float, bool, date, None or a list of these, got {value!r}")
-    return value.isoformat()
+def set_reset_on_close(connection: http.client.HTTPConnection, is_enabled: bool) -> None:
+    """While enabled, a close or the end of the process discards the data that the peer has not acknowledged."""
+    connection.sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", is_enabled, 0))
 
 
-def encode_json(value: JsonObject) -> bytes:
-    return json.dumps(value, default=format_date).encode()
+def may_overlap(first_ids: Sequence[str] | None, second_ids: Sequence[str] | None) -> bool:
+    """Whether two writes may change the same passage. The arguments are as in Request.ids."""
+    if first_ids is None or second_ids is None:
+        return True
+    first_prefixes = {each.partition("#")[0] for each in first_ids}
+    return any(each.partition("#")[0] in first_prefixes for each in second_ids)
 
 
 @dataclass(frozen=True)
@@ -44,7 +50,9 @@ class Request:
     """Set for every write."""
     timeout_s: float = 15.0
     """The longest silence of one gateway. A gateway itself retries a write for 10 s."""
-    headers: dict[str, str] = field(default_factory=dict)
+    headers: dict[str, str] = field(default_factory=dict, hash=False)
+    ids: Sequence[str] | None = field(default=None, hash=False)
+    """The passage or document that each line of a write changes. None for a change by filter."""
 
 
 @dataclass(frozen=True)
@@ -82,6 +90,8 @@ class Gateway:
             headers["Idempotency-Key"] = request.idempotency_key
         try:
             connection.sock.settimeout(request.timeout_s)
+            # The kernel would otherwise retransmit an abandoned request, which could undo a later one.
+            set_reset_on_close(connection, True)
             # A server that refuses a large body may respond and close before it has read it.
             with contextlib.suppress(ConnectionError):
                 connection.request(
@@ -93,7 +103,11 @@ class Gateway:
             connection.close()
             self.close()  # The idle connections are probably broken too.
             return Attempt(failure=f"{self._url}: {error!r}", is_outcome_unknown=True)
+        except BaseException:  # KeyboardInterrupt, for example.
+            connection.close()
+            raise
         if not response.will_close:
+            set_reset_on_close(connection, False)
             self._get_idle_connections().append(connection)
         return self._parse_response(response, body)
 
@@ -128,7 +142,7 @@ class Gateway:
 
     def _parse_response(self, response: http.client.HTTPResponse, body: bytes) -> Attempt:
         try:
-            reply = json.loads(body)
+            reply = decode_json(body)
             if response.status == 200:
                 # A proxy that compresses a response marks its tag as weak.
                 etag = response.getheader("ETag", "").removeprefix("W/")
@@ -155,6 +169,8 @@ class Transport:
         self._gateways = gateways
         self._retry_timeout_s = retry_timeout_s
         self._current_index = random.randrange(len(gateways))
+        # The writes with an unknown outcome, which a proxy or the network may still deliver.
+        self._abandoned_writes: set[Request] = set()
 
     def close(self) -> None:
         for gateway in self._gateways:
@@ -169,7 +185,7 @@ class Transport:
             delay_s = backoff_s
             for offset in range(len(self._gateways)):
                 index = self._current_index = (first_index + offset) % len(self._gateways)
-                attempt = self._gateways[index].send_request(request)
+                attempt = self._send_attempt(self._gateways[index], request)
                 yield attempt
                 delay_s = max(delay_s, attempt.retry_after_s)
             if time.monotonic() + delay_s > deadline:
@@ -182,11 +198,52 @@ class Transport:
         is_outcome_unknown = False
         for attempt in self.generate_attempts(request):
             if attempt.reply is not None:
+                self._abandoned_writes.discard(request)
                 return attempt.reply
             is_outcome_unknown |= attempt.is_outcome_unknown
             if attempt.rejection is not None:
                 break
         # A rejection says nothing about an earlier attempt of the same write.
         if is_outcome_unknown and request.idempotency_key is not None:
+            self.abandon_write(request)
             raise UnknownOutcomeError(str(attempt.rejection or attempt.failure), request.idempotency_key)
         raise attempt.rejection or UnavailableError(attempt.failure)
+
+    def abandon_write(self, request: Request) -> None:
+        """Has request cancelled before any later write that it could undo."""
+        self._abandoned_writes.add(request)
+
+    def _send_attempt(self, gateway: Gateway, request: Request) -> Attempt:
+        if request.idempotency_key is None:
+            return gateway.send_request(request)
+        for abandoned in self._abandoned_writes.copy():
+            if abandoned != request and may_overlap(request.ids, abandoned.ids):
+                failure = self._cancel_write(gateway, abandoned, request.ids)
+                if failure is not None:
+                    message = f"cannot cancel an earlier write with an unknown outcome: {failure.failure}"
+                    return replace(failure, failure=message, is_outcome_unknown=False)
+        try:
+            return gateway.send_request(request)
+        except (ValueError, TypeError):  # An invalid header, so nothing was sent.
+            raise
+        except BaseException:
+            self.abandon_write(request)
+            raise
+
+    def _cancel_write(
+        self, gateway: Gateway, abandoned: Request, ids: Sequence[str] | None
+    ) -> Attempt | None:
+        """Returns the failed attempt if the abandoned write may still change one of ids."""
+        attempt = gateway.send_request(
+            replace(abandoned, headers=abandoned.headers | {"Cancel-Request": "true"})
+        )
+        if attempt.reply is None and (
+            attempt.rejection is None or attempt.rejection.status not in FINAL_STATUSES
+        ):
+            return attempt
+        errors = [error for error in (attempt.reply or {}).get("errors", []) if is_retryable(error["status"])]
+        if not errors:
+            self._abandoned_writes.discard(abandoned)
+        elif may_overlap(ids, abandoned.ids and [abandoned.ids[error["line"] - 1] for error in errors]):
+            return Attempt(failure=errors[0]["message"])
+        return None
