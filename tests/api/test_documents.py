@@ -197,7 +197,7 @@ def test_errors_keep_their_line_numbers_across_groups(cluster):
 
 
 def test_load_reads_text_files_as_users_save_them_and_json_lines(cluster, tmp_path):
-    clauses = make_clauses(1000)
+    clauses = make_clauses(1000, "Lessee")
     text = "\n\n".join(clauses)
     (tmp_path / "lease.TXT").write_bytes(("\ufeff" + text.replace("\n", "\r\n")).encode())
     (tmp_path / "lease.md.gz").write_bytes(gzip.compress(text.encode()))
@@ -221,7 +221,10 @@ def test_load_of_a_directory_amends_its_documents_and_keeps_their_metadata(clust
     path = tmp_path / "matter/2024/supply.txt"
     path.parent.mkdir(parents=True)
     path.with_suffix(".pdf").touch()
-    for clauses, flags in ((make_clauses(20), ["--metadata", "client=acme"]), (make_clauses(7), [])):
+    for clauses, flags in (
+        (make_clauses(20, "Carrier"), ["--metadata", "client=acme"]),
+        (make_clauses(7, "Carrier"), []),
+    ):
         path.write_text("\n\n".join(clauses))
         assert (
             "supply.pdf" in cluster.run_command("load", "--documents", "matter/", *flags, cwd=tmp_path).stderr

@@ -19,7 +19,9 @@ def write_documents(cluster, *lines):
 
 
 def check_document(cluster, document_id, clauses, **metadata):
-    stored = cluster.client.list_passages({"document": document_id})
+    stored = list(cluster.client.list_passages({"document": document_id}))
+    for passage in stored:
+        passage["metadata"].pop("document_source", None)  # It depends on the host and the test's directory.
     assert {passage["id"]: (passage["text"], passage["metadata"]) for passage in stored} == {
         f"{document_id}#{index}": (text, metadata | {"document": document_id})
         for index, text in enumerate(clauses)

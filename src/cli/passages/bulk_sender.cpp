@@ -24,11 +24,17 @@ Result<boost::json::object> check_line_errors(boost::json::object response) {
   return response;
 }
 
+// Sets has_unknown_outcome if a failed attempt may have applied lines.
 Result<boost::json::object> send_with_retries(GatewayClient& client, const std::string& target,
-                                              HttpHeaders headers, std::string_view body) {
+                                              HttpHeaders headers, std::string_view body,
+                                              bool& has_unknown_outcome) {
   headers.emplace_back("Idempotency-Key", encode_hex(generate_random_bytes(16)));
   const HttpRequest request{"POST", target, std::string(body), std::move(headers)};
-  return retry_transient_errors([&] { return client.request_json(request).and_then(check_line_errors); });
+  return retry_transient_errors([&] {
+    Result<boost::json::object> response = client.request_json(request).and_then(check_line_errors);
+    has_unknown_outcome |= !response && get_http_status(response.error().code) >= 500;
+    return response;
+  });
 }
 
 }  // namespace
@@ -69,7 +75,9 @@ Status BulkSender::finish() {
 }
 
 Status BulkSender::send_lines(std::string_view body, Outcome& outcome) {
-  const Result<boost::json::object> response = send_with_retries(client_, target_, headers_, body);
+  bool has_unknown_outcome = false;
+  const Result<boost::json::object> response =
+      send_with_retries(client_, target_, headers_, body, has_unknown_outcome);
   if (!response && response.error().code == ErrorCode::kTooLarge) {
     const size_t half_bytes = std::max(body.find('\n') + 1, body.rfind('\n', body.size() / 2) + 1);
     if (half_bytes == body.size()) {
@@ -86,8 +94,12 @@ Status BulkSender::send_lines(std::string_view body, Outcome& outcome) {
   DRIFTLESS_RETURN_IF_ERROR(response);
   const boost::json::array& errors = response->at("errors").as_array();
   for (const auto& error : errors) {
-    outcome.rejections.emplace_back(outcome.line_count + error.at("line").as_int64() - 1,
-                                    error.at("message").as_string());
+    std::string message(error.at("message").as_string());
+    // Only an invalid line is rejected by every attempt.
+    if (has_unknown_outcome && error.at("status").as_int64() != 400) {
+      message += "; an earlier attempt may have applied this line, or a part of it";
+    }
+    outcome.rejections.emplace_back(outcome.line_count + error.at("line").as_int64() - 1, std::move(message));
   }
   outcome.line_count += response->at("acknowledged").as_int64() + errors.size();
   outcome.passage_count +=

@@ -33,6 +33,7 @@ class BulkSender {
   // Sends the remaining lines, unless a request has failed, and waits for every response.
   [[nodiscard]] Status finish();
 
+  bool has_failed() const { return !status_; }
   uint64_t get_acknowledged_count() const { return acknowledged_count_; }
   uint64_t get_passage_count() const { return passage_count_; }
 

@@ -1,5 +1,6 @@
 #include "cli/passages/document_ids.h"
 
+#include <sys/utsname.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -7,6 +8,7 @@
 #include <filesystem>
 #include <memory>
 
+#include "common/hash.h"
 #include "common/passages/passage.h"
 
 namespace driftless {
@@ -43,20 +45,33 @@ std::vector<std::string> list_path_spellings(const std::vector<fs::path>& absolu
   return spellings;
 }
 
+// Like lexically_normal(), but the result names the same file: `link/..` is the parent of the link's target.
+fs::path normalize_path(const fs::path& path) {
+  fs::path result;
+  for (const fs::path& component : path) {
+    std::error_code error;
+    if (component == "..") {
+      result = (fs::is_symlink(result, error) ? fs::weakly_canonical(result) : result).parent_path();
+    } else if (component != ".") {
+      result /= component;
+    }
+  }
+  return result;
+}
+
 }  // namespace
 
 DocumentIds list_document_ids(const std::string& path) {
   std::error_code error;
   const fs::path directory = fs::current_path(error);
-  const std::string absolute = (directory / path).lexically_normal();
+  const std::string absolute = normalize_path(directory / path);
   const std::string relative = fs::path(absolute).lexically_proximate(directory);
   const std::string canonical = fs::canonical(path, error);
   // Unlike current_path(), this keeps the symbolic links in $PWD.
   const std::unique_ptr<char, decltype(&std::free)> logical_directory(get_current_dir_name(), std::free);
-  const fs::path logical =
-      (fs::path(logical_directory ? logical_directory.get() : "") / path).lexically_normal();
+  const fs::path logical = normalize_path(fs::path(logical_directory ? logical_directory.get() : "") / path);
 
-  DocumentIds ids{.same_file_ids = {path, relative, "./" + relative, absolute, canonical}};
+  DocumentIds ids{.same_file_ids = {path, relative, "./" + relative, absolute}};
   std::vector<fs::path> absolute_paths{absolute, canonical, logical};
   std::erase_if(absolute_paths, [](const fs::path& candidate) { return !candidate.is_absolute(); });
   ids.possible_duplicates = list_path_spellings(absolute_paths);
@@ -74,8 +89,28 @@ DocumentIds list_document_ids(const std::string& path) {
     }
   }
   std::erase_if(ids.same_file_ids, [&](const std::string& id) { return id != path && !validate_id(id); });
+  for (const std::string& id : ids.same_file_ids) {
+    // The file may have been compressed or decompressed since its last load.
+    if (std::string other_id = id.ends_with(".gz") ? id.substr(0, id.rfind('.')) : id + ".gz";
+        validate_id(other_id)) {
+      ids.possible_duplicates.push_back(std::move(other_id));
+    }
+  }
   ids.same_file_ids.push_back(std::move(new_id));
   return ids;
+}
+
+Result<std::string> compute_file_source(const std::string& path) {
+  constexpr size_t kDigestBytes = 16;
+  std::error_code error;
+  const std::string canonical = fs::canonical(path, error);
+  if (error) {
+    return make_error(ErrorCode::kIoError, "cannot resolve the path {}: {}", path, error.message());
+  }
+  utsname system{};
+  DRIFTLESS_CHECK(uname(&system) == 0);
+  // With the prefix, no filter reads the digest as a number.
+  return "file-" + encode_hex(compute_sha256(system.nodename + canonical).substr(0, kDigestBytes));
 }
 
 }  // namespace driftless

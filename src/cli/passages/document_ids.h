@@ -4,6 +4,8 @@
 #include <string>
 #include <vector>
 
+#include "common/result.h"
+
 namespace driftless {
 
 struct DocumentIds {
@@ -16,5 +18,9 @@ struct DocumentIds {
 };
 
 DocumentIds list_document_ids(const std::string& path);
+
+// Returns a digest of the host name and the file's canonical path, which identifies the file without showing
+// its location to the document's readers.
+[[nodiscard]] Result<std::string> compute_file_source(const std::string& path);
 
 }  // namespace driftless

@@ -8,6 +8,7 @@
 #include "cli/passages/metadata_options.h"
 #include "cli/passages/text_documents.h"
 #include "common/files/input_file.h"
+#include "common/passages/document_source.h"
 #include "common/passages/line_reader.h"
 #include "security/api_key.h"
 
@@ -47,7 +48,8 @@ class FileLoader {
         progress_(unit_),
         sender_(client, options.has_documents ? "/v1/documents" : "/v1/bulk",
                 {{std::string(kDateOrderHeader), options.date_order},
-                 {std::string(kWallRemovalHeader), options.may_remove_walls ? "allow" : "refuse"}},
+                 {std::string(kWallRemovalHeader), options.may_remove_walls ? "allow" : "refuse"},
+                 {std::string(kSourceChangeHeader), options.allows_source_change ? "allow" : "refuse"}},
                 options.concurrency, std::bind_front(&FileLoader::report_rejection, this)) {
     for (const std::string& file : options.files) {
       total_bytes_ += get_file_size(file);
@@ -55,13 +57,19 @@ class FileLoader {
   }
 
   Status load_all_files() {
-    Status read_status;
-    for (auto file = options_.files.begin(); file != options_.files.end() && read_status; ++file) {
-      read_status = options_.has_documents && is_text_document(*file) ? load_text_document(*file)
-                                                                      : load_json_lines(*file);
-      completed_bytes_ += get_file_size(*file);
+    for (const std::string& file : options_.files) {
+      if (sender_.has_failed()) {
+        print_message(fmt::format("{}: not loaded, because an earlier request has failed", file));
+        continue;
+      }
+      const Status status =
+          options_.has_documents && is_text_document(file) ? load_text_document(file) : load_json_lines(file);
+      if (!sender_.has_failed()) {
+        record_status(status);
+      }
+      completed_bytes_ += get_file_size(file);
     }
-    const Status send_status = sender_.finish();
+    record_status(sender_.finish());
 
     progress_.clear();
     const double seconds = progress_.get_elapsed_seconds();
@@ -70,8 +78,7 @@ class FileLoader {
                submitted_count_, unit_, acknowledged_count, rejected_count_, seconds,
                options_.has_documents ? fmt::format("{} passages, ", sender_.get_passage_count()) : "",
                sender_.get_passage_count() / seconds);
-    DRIFTLESS_RETURN_IF_ERROR(send_status);
-    DRIFTLESS_RETURN_IF_ERROR(read_status);
+    DRIFTLESS_RETURN_IF_ERROR(status_);
     if (acknowledged_count != submitted_count_) {
       return make_error(ErrorCode::kInvalidArgument, "{} of {} {} were rejected", rejected_count_,
                         submitted_count_, unit_);
@@ -96,22 +103,30 @@ class FileLoader {
       }
       has_valid_line = true;
       const Passage& passage = parsed->passage;
-      return parsed->is_delete || options_.ignored_fields.empty()
-                 ? sender_.add_line(passage.id, line.text, location)
-                 : sender_.add_line(passage.id, format_passage_line(passage), location);
+      if (options_.ignored_fields.empty()) {
+        return sender_.add_line(passage.id, line.text, location);
+      }
+      return sender_.add_line(passage.id,
+                              parsed->is_delete
+                                  ? format_json(boost::json::object{{"id", passage.id}, {"delete", true}})
+                                  : format_passage_line(passage),
+                              location);
     });
   }
 
   Status load_text_document(const std::string& file) {
     count_submission(0);
     const Result<std::string> text = read_text_file(file, kMaxDocumentBytes);
-    if (!text) {
-      report_rejection({}, text.error().message);
+    const Result<std::string> source = compute_file_source(file);
+    if (!text || !source) {
+      report_rejection({}, (text ? source : text).error().message);
       return {};
     }
+    boost::json::object metadata = parse_metadata(options_.text_document_metadata);
+    metadata[kSourceField] = *source;
     const DocumentIds ids = list_document_ids(file);
-    return sender_.add_line(ids.same_file_ids.back(),
-                            format_document_line(ids, *text, options_.text_document_metadata), {file, 1});
+    return sender_.add_line(ids.same_file_ids.back(), format_document_line(ids, *text, format_json(metadata)),
+                            {file, 1});
   }
 
   void count_submission(uint64_t file_offset) {
@@ -124,16 +139,31 @@ class FileLoader {
   // An empty location means that message names it.
   void report_rejection(const BulkSender::LineLocation& location, std::string_view message) {
     ++rejected_count_;
+    print_message(location.source.empty()
+                      ? std::string(message)
+                      : fmt::format("{}:{}: {}", location.source, location.number, message));
+  }
+
+  // The last error is the load's result, and the earlier ones are printed.
+  void record_status(const Status& status) {
+    if (status) {
+      return;
+    }
+    if (const Status previous_status = std::exchange(status_, status); !previous_status) {
+      print_message(previous_status.error().message);
+    }
+  }
+
+  void print_message(std::string_view message) {
     progress_.clear();
-    const std::string prefix =
-        location.source.empty() ? "" : fmt::format("{}:{}: ", location.source, location.number);
-    fmt::print(stderr, "{}{}\n", make_printable(prefix), make_printable(message));
+    fmt::print(stderr, "{}\n", make_printable(message));
   }
 
   const LoadOptions& options_;
   const std::string unit_;
   ProgressBar progress_;
   BulkSender sender_;
+  Status status_;
   uint64_t total_bytes_ = 0;
   uint64_t completed_bytes_ = 0;
   uint64_t submitted_count_ = 0;
@@ -147,9 +177,16 @@ Status run_load(GatewayClient& client, LoadOptions options,
   DRIFTLESS_RETURN_IF_ERROR(files);
   const Result<boost::json::object> metadata = parse_metadata_expressions("--metadata", metadata_expressions);
   DRIFTLESS_RETURN_IF_ERROR(metadata);
-  if (!metadata->empty() && !(options.has_documents && std::ranges::all_of(*files, is_text_document))) {
+  for (const std::string& file : *files) {
+    if (!metadata->empty() && !(options.has_documents && is_text_document(file))) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "--metadata needs --documents, and only .txt and .md files, got {}", file);
+    }
+  }
+  if (metadata->contains(kSourceField)) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "--metadata needs --documents, and only .txt and .md files");
+                      "--metadata names {}, but that field identifies the document's file: rename it",
+                      kSourceField);
   }
   options.files = std::move(*files);
   options.text_document_metadata = metadata->empty() ? "" : format_json(*metadata);
@@ -185,6 +222,10 @@ void add_load_command(CLI::App& app) {
   command->add_flag(
       "--documents", options->has_documents,
       "Split each JSON line, .txt file or .md file into passages, which replace its earlier ones");
+  command
+      ->add_flag("--amend", options->allows_source_change,
+                 "Replace the document with a text file's ID even if another file may have been loaded as it")
+      ->needs("--documents");
   command
       ->add_option("--metadata", *metadata_expressions, "FIELD=VALUE for .txt and .md documents; repeatable")
       ->allow_extra_args(false);

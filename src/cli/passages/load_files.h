@@ -15,6 +15,7 @@ struct LoadOptions {
   std::string date_order;  // The input of parse_date_order().
   bool may_remove_walls = false;
   bool has_documents = false;
+  bool allows_source_change = false;   // See kSourceChangeHeader.
   std::string text_document_metadata;  // As in Passage::metadata, for .txt and .md files.
 };
 

@@ -28,11 +28,22 @@ Result<std::vector<std::string>> expand_directories(const std::vector<std::strin
       continue;
     }
     const size_t first_index = files.size();
-    std::vector<std::string> skipped_files;
     for (fs::recursive_directory_iterator entry(path, error); !error && entry != end(entry);
          entry.increment(error)) {
-      if (!fs::is_directory(entry->symlink_status(error))) {
-        (is_text_document(entry->path()) ? files : skipped_files).push_back(entry->path());
+      if (entry->symlink_status().type() == fs::file_type::directory) {
+        continue;
+      }
+      const std::string& file = entry->path().native();
+      // A linked directory may be another client's, which must not get the metadata of this load.
+      if (std::error_code ignored; entry->is_directory(ignored)) {
+        fmt::print(
+            stderr,
+            "warning: skipped {}, a symbolic link to a directory: pass it as an argument to read its files\n",
+            make_printable(file));
+      } else if (is_text_document(file)) {
+        files.push_back(file);
+      } else {
+        fmt::print(stderr, "warning: skipped {}, which is not .txt or .md\n", make_printable(file));
       }
     }
     if (error || files.size() == first_index) {
@@ -40,10 +51,6 @@ Result<std::vector<std::string>> expand_directories(const std::vector<std::strin
                         error ? error.message() : "it has no .txt or .md file");
     }
     std::sort(files.begin() + first_index, files.end());
-    if (!skipped_files.empty()) {
-      fmt::print(stderr, "warning: skipped every file that is not .txt or .md ({} in all), such as {}\n",
-                 skipped_files.size(), make_printable(skipped_files.front()));
-    }
   }
   return files;
 }

@@ -2,6 +2,7 @@
 
 #include "common/json.h"
 #include "common/passages/document_id.h"
+#include "gateway/documents/file_identity.h"
 
 namespace driftless {
 namespace {
@@ -87,46 +88,6 @@ Status check_expansion(const DocumentLine& line, size_t id_bytes, size_t metadat
   return {};
 }
 
-size_t find_target_index(const DocumentLine& line, std::span<const std::string> ids,
-                         std::span<const DocumentChange> changes) {
-  size_t index = 0;
-  for (const std::string& id : line.ids) {
-    index = std::ranges::lower_bound(ids, id) - ids.begin();
-    if (!changes[index].metadata.empty()) {
-      break;
-    }
-  }
-  return index;
-}
-
-// Fails if writing line as the document id with new_metadata may copy duplicate_id without its wall.
-Status check_possible_duplicate(const DocumentLine& line, std::string_view id, std::string_view new_metadata,
-                                std::string_view duplicate_id, const DocumentChange& duplicate,
-                                const Filter& mandatory_filter) {
-  for (const std::string& text : duplicate.metadata) {
-    if (!check_metadata_visible(text, mandatory_filter)) {
-      return make_error(
-          ErrorCode::kForbidden,
-          "\"{}\" may be the same file as the document \"{}\", which the API key may not change", id,
-          duplicate_id);
-    }
-    const absl::flat_hash_set<std::string> named_fields = list_encoded_fields(parse_metadata(line.metadata));
-    json::object new_fields = parse_metadata(new_metadata);
-    for (const auto& [field, value] : parse_metadata(text)) {
-      if (field != kDocumentField && !value.is_null() && !named_fields.contains(encode_field(field)) &&
-          new_fields[field] != value) {
-        return make_error(ErrorCode::kConflict,
-                          "\"{0}\" may be the same file as the document \"{1}\", and would not have its "
-                          "metadata.{2}, which a wall may depend on: "
-                          "to amend that document, load the file as \"{1}\"; if it is another file, pass "
-                          "--metadata {2}=VALUE",
-                          id, duplicate_id, abbreviate_text(field, 80));
-      }
-    }
-  }
-  return {};
-}
-
 }  // namespace
 
 Status apply_document_line(const DocumentLine& line, std::span<const std::string> ids,
@@ -151,15 +112,7 @@ Status apply_document_line(const DocumentLine& line, std::span<const std::string
   const Result<std::string> metadata = build_metadata(line, ids[index], change);
   DRIFTLESS_RETURN_IF_ERROR(metadata);
   DRIFTLESS_RETURN_IF_ERROR(check_metadata_visible(*metadata, rules.mandatory_filter));
-  for (const std::string& duplicate_id : line.possible_duplicates) {
-    // The remaining documents are less likely to be the line's than the one that it amends.
-    if (duplicate_id == ids[index] && !change.metadata.empty()) {
-      break;
-    }
-    const DocumentChange& duplicate = changes[std::ranges::lower_bound(ids, duplicate_id) - ids.begin()];
-    DRIFTLESS_RETURN_IF_ERROR(check_possible_duplicate(line, ids[index], *metadata, duplicate_id, duplicate,
-                                                       rules.mandatory_filter));
-  }
+  DRIFTLESS_RETURN_IF_ERROR(check_file_identity(line, index, *metadata, ids, changes, rules));
   DRIFTLESS_RETURN_IF_ERROR(check_expansion(line, ids[index].size(), metadata->size(), rules));
   change.metadata = {*metadata};
   change.line = &line;

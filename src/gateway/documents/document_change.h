@@ -29,16 +29,17 @@ inline constexpr size_t kMaxExcessBytes = size_t{16} << 20;
 struct DocumentRules {
   Filter mandatory_filter;
   size_t remaining_excess_bytes = kMaxExcessBytes;
+  std::shared_ptr<const WallExclusions> wall_exclusions;  // As in Caller.
+  bool allows_source_change = false;                      // See kSourceChangeHeader.
 };
 
-// Applies line to its document, or fails and changes nothing. ids is sorted, includes line.ids and
-// line.possible_duplicates, and is parallel to changes.
+// Applies line to its document, or fails and changes nothing. ids is sorted, includes line.ids,
+// line.possible_duplicates and line.stored_copies, and is parallel to changes.
 //
 // The new passages keep each stored metadata field that the line does not name, because any field may place
 // the document behind a wall. It fails with kConflict if the stored passages have different values in such a
 // field, and with kForbidden if one of them, or the new metadata, does not match the mandatory filter.
-// It fails likewise if a possible duplicate is hidden, or has an unnamed field that the new passages would
-// not have.
+// It also fails if check_file_identity does.
 [[nodiscard]] Status apply_document_line(const DocumentLine& line, std::span<const std::string> ids,
                                          std::span<DocumentChange> changes, DocumentRules& rules);
 

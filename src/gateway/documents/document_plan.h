@@ -8,13 +8,21 @@
 
 namespace driftless {
 
+// A stored document that has a line's source, or at least half of its texts.
+struct StoredCopy {
+  std::string id;
+  bool is_whole = false;       // It has the source, or all of the texts.
+  size_t rare_text_count = 0;  // The shared texts that few documents have.
+};
+
 struct DocumentLine {
   uint64_t line_number = 0;
-  // The line changes the first of these documents that exists, or else the last.
+  // The line changes the one that has its source, or else the first that exists, or else the last.
   std::vector<std::string> ids;
   std::vector<std::string> possible_duplicates;  // As in PassageLine.
   std::string metadata;                          // As the line gives it.
   std::vector<std::string> texts;                // Of the passages. Empty for a delete.
+  std::vector<StoredCopy> stored_copies;         // Set by find_stored_copies.
 };
 
 // Consecutive lines of the body, which are written under one lock.

@@ -1,8 +1,10 @@
 #include "gateway/documents/document_write.h"
 
 #include "common/passages/document_id.h"
+#include "common/passages/document_source.h"
 #include "gateway/documents/document_change.h"
 #include "gateway/documents/document_lock.h"
+#include "gateway/documents/stored_copies.h"
 #include "gateway/selection/change_audit.h"
 #include "gateway/selection/document_selection.h"
 #include "gateway/selection/shard_selection.h"
@@ -35,6 +37,7 @@ std::vector<std::string> list_sorted_ids(std::span<const DocumentLine> lines,
     ids.insert(ids.end(), line.ids.begin(), line.ids.end());
     if (includes_possible_duplicates) {
       ids.insert(ids.end(), line.possible_duplicates.begin(), line.possible_duplicates.end());
+      std::ranges::transform(line.stored_copies, std::back_inserter(ids), &StoredCopy::id);
     }
   }
   std::ranges::sort(ids);
@@ -274,8 +277,11 @@ class GroupWrite {
 Task<Status> write_groups(RequestState& state, std::span<const DocumentGroup> groups,
                           const DateOrderRules& date_order) {
   for (const DocumentGroup& group : groups) {
-    const std::vector<DocumentLine> lines =
+    std::vector<DocumentLine> lines =
         co_await run_work(&state.context.workers, [&] { return parse_document_group(group, date_order); });
+    if (const Status status = co_await find_stored_copies(state.context, lines); !status) {
+      co_return status;
+    }
     GroupWrite write(state, lines);
     if (const Status status = co_await write.write_group(); !status) {
       co_return status;
@@ -303,6 +309,8 @@ Task<Result<std::string>> write_documents(const GatewayContext& context, const A
     co_return tl::unexpected(plan ? mandatory_filter.error() : plan.error());
   }
   RequestState state{context, request, {std::move(*mandatory_filter)}};
+  state.rules.wall_exclusions = request.caller.wall_exclusions;
+  state.rules.allows_source_change = find_header(request.http.headers, kSourceChangeHeader) == "allow";
   state.result.errors = std::move(plan->errors);
   const Status status = co_await write_groups(state, plan->groups, *date_order);
   state.documents.finish_audit();

@@ -1,6 +1,7 @@
 #include "replica/selection/selection_service.h"
 
 #include "index/store/segment.h"
+#include "replica/selection/copy_search.h"
 #include "replica/selection/text_selection.h"
 #include "replica/selection/value_counting.h"
 
@@ -87,6 +88,9 @@ Status list_matches(TextWorkers& workers, const SelectedShard& shard, const prot
 // Returns a serialized proto::SelectResponse.
 Result<std::string> select_passages(TextWorkers& workers, const ReplicaDataPointer& data,
                                     const proto::SelectRequest& request, const TextBudget& budget) {
+  if (request.has_copy_search()) {
+    return search_copies(*data, request, budget.deadline).map(&proto::SelectResponse::SerializeAsString);
+  }
   const auto make_unverified_error = [&] {
     return make_error(ErrorCode::kUnavailable, "the index of shard {} is not verified", request.shard());
   };

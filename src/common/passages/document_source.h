@@ -1,0 +1,18 @@
+// The source of a document: a string that identifies the file from which it was loaded.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+namespace driftless {
+
+// The metadata field that holds the source.
+inline constexpr std::string_view kSourceField = "document_source";
+
+// With the value "allow", a file may amend a document that has another source, or none.
+inline constexpr std::string_view kSourceChangeHeader = "Source-Change";
+
+// metadata has the form of Passage::metadata. Returns an empty string if it has no source.
+std::string find_document_source(std::string_view metadata);
+
+}  // namespace driftless

@@ -1,0 +1,174 @@
+#include "gateway/documents/file_identity.h"
+
+#include "common/json.h"
+#include "common/passages/document_id.h"
+#include "common/passages/document_source.h"
+
+namespace driftless {
+namespace {
+
+namespace json = boost::json;
+
+size_t find_id_index(std::span<const std::string> ids, const std::string& id) {
+  return std::ranges::lower_bound(ids, id) - ids.begin();
+}
+
+bool has_source(const DocumentChange& document, const std::string& source) {
+  return std::ranges::count(document.metadata, source, find_document_source) != 0;
+}
+
+// Returns the fields that a user has set, by their encoded names.
+std::map<std::string, json::value> parse_user_fields(std::string_view metadata) {
+  std::map<std::string, json::value> fields;
+  for (const auto& [field, value] : parse_metadata(metadata)) {
+    if (field != kDocumentField && field != kSourceField) {
+      fields.emplace(encode_field(field), value);
+    }
+  }
+  return fields;
+}
+
+// Compares one line with stored documents.
+struct IdentityCheck {
+  Status check_possible_duplicate(std::string_view duplicate_id, std::string_view metadata) const {
+    if (!check_metadata_visible(metadata, rules.mandatory_filter)) {
+      return make_error(
+          ErrorCode::kForbidden,
+          "\"{}\" may be the same file as the document \"{}\", which the API key may not change", id,
+          duplicate_id);
+    }
+    for (const auto& [field, value] : parse_user_fields(metadata)) {
+      if (!value.is_null() && !named_fields.contains(field) &&
+          (!new_fields.contains(field) || new_fields.at(field) != value)) {
+        return make_missing_field_error("the same file as", duplicate_id, field);
+      }
+    }
+    return {};
+  }
+
+  // Contracts from one template are partial copies of each other. Such a copy may lack a field, unless a wall
+  // uses that field, or the line has none of the stored fields.
+  Status check_copy(std::string_view copy_id, std::string_view metadata, bool is_partial) const {
+    // A refusal would tell the caller what a hidden document says.
+    if (!check_metadata_visible(metadata, rules.mandatory_filter)) {
+      return {};
+    }
+    const std::map<std::string, json::value> stored_fields = parse_user_fields(metadata);
+    const bool may_lack_fields = is_partial && std::ranges::any_of(stored_fields, [&](const auto& member) {
+                                   return new_fields.contains(member.first);
+                                 });
+    for (const auto& [field, value] : stored_fields) {
+      if (!value.is_null() && !new_fields.contains(field) && (!may_lack_fields || is_wall_field(field))) {
+        return make_missing_field_error("a copy of", copy_id, field);
+      }
+    }
+    return {};
+  }
+
+  Status check_same_file(const std::string& source, const DocumentChange& target) const {
+    if (source.empty() || rules.allows_source_change || has_source(target, source)) {
+      return {};
+    }
+    for (const std::string& metadata : target.metadata) {
+      if (!find_document_source(metadata).empty()) {
+        return make_other_file_error("was loaded from another file");
+      }
+      // Without a source, only an absolute ID identifies the file.
+      std::map<std::string, json::value> stored_fields = parse_user_fields(metadata);
+      for (const auto& [field, value] : named_fields) {
+        if (!id.starts_with('/') && stored_fields[field] != value) {
+          return make_other_file_error(
+              fmt::format("does not record its file, and this one would change its metadata.{}",
+                          abbreviate_text(get_field_name(field), 80)));
+        }
+      }
+    }
+    return {};
+  }
+
+  bool is_wall_field(const std::string& field) const {
+    return rules.wall_exclusions && std::ranges::any_of(*rules.wall_exclusions, [&](const auto& exclusion) {
+             return find_equal_fields(exclusion.first, TextMatch::kFolded).contains(field);
+           });
+  }
+
+  Status make_missing_field_error(std::string_view relation, std::string_view stored_id,
+                                  const std::string& field) const {
+    return make_error(ErrorCode::kConflict,
+                      "\"{0}\" may be {1} the document \"{2}\", and would not have its metadata.{3}, which a "
+                      "wall may depend on: to amend that document, load the file as \"{2}\"; to store a "
+                      "second document, pass --metadata {3}=VALUE",
+                      id, relation, stored_id, abbreviate_text(get_field_name(field), 80));
+  }
+
+  Status make_other_file_error(std::string_view reason) const {
+    return make_error(ErrorCode::kConflict,
+                      "the document \"{}\" {}: if this is another contract, load it by another path, such as "
+                      "from its parent directory; if it is the same contract, pass --amend",
+                      id, reason);
+  }
+
+  const std::string& id;
+  const DocumentRules& rules;
+  const std::map<std::string, json::value> named_fields;
+  const std::map<std::string, json::value> new_fields;  // Including those that an amendment keeps.
+};
+
+}  // namespace
+
+std::string get_line_source(const DocumentLine& line) {
+  return line.possible_duplicates.empty() ? "" : find_document_source(line.metadata);
+}
+
+size_t find_target_index(const DocumentLine& line, std::span<const std::string> ids,
+                         std::span<const DocumentChange> changes) {
+  const std::string source = get_line_source(line);
+  std::optional<size_t> first_stored_index;
+  for (const std::string& id : line.ids) {
+    const size_t index = find_id_index(ids, id);
+    if (!source.empty() && has_source(changes[index], source)) {
+      return index;
+    }
+    if (!first_stored_index && !changes[index].metadata.empty()) {
+      first_stored_index = index;
+    }
+  }
+  return first_stored_index.value_or(find_id_index(ids, line.ids.back()));
+}
+
+Status check_file_identity(const DocumentLine& line, size_t target_index, std::string_view new_metadata,
+                           std::span<const std::string> ids, std::span<const DocumentChange> changes,
+                           const DocumentRules& rules) {
+  if (line.possible_duplicates.empty()) {
+    return {};
+  }
+  const std::string& id = ids[target_index];
+  const bool is_amendment = !changes[target_index].metadata.empty();
+  const IdentityCheck check{id, rules, parse_user_fields(line.metadata), parse_user_fields(new_metadata)};
+  for (const std::string& duplicate_id : line.possible_duplicates) {
+    // The remaining documents are less likely to be the line's than the one that it amends.
+    if (duplicate_id == id && is_amendment) {
+      break;
+    }
+    for (const std::string& metadata : changes[find_id_index(ids, duplicate_id)].metadata) {
+      DRIFTLESS_RETURN_IF_ERROR(check.check_possible_duplicate(duplicate_id, metadata));
+    }
+  }
+  DRIFTLESS_RETURN_IF_ERROR(check.check_same_file(get_line_source(line), changes[target_index]));
+
+  const auto stored_version = std::ranges::find(line.stored_copies, id, &StoredCopy::id);
+  const size_t kept_text_count =
+      stored_version == line.stored_copies.end() ? 0 : stored_version->rare_text_count;
+  for (const StoredCopy& copy : line.stored_copies) {
+    // An amendment is compared only with the documents that it resembles more than its own.
+    if (is_amendment && copy.rare_text_count <= kept_text_count) {
+      continue;
+    }
+    for (const std::string& metadata : changes[find_id_index(ids, copy.id)].metadata) {
+      DRIFTLESS_RETURN_IF_ERROR(check.check_copy(copy.id, metadata, is_amendment || !copy.is_whole));
+    }
+  }
+  return {};
+}
+
+}  // namespace driftless

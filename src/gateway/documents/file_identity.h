@@ -1,0 +1,25 @@
+// Decides which stored document a line with alternative IDs changes, and whether that could overwrite another
+// contract or copy one outside its wall. Has no I/O.
+#pragma once
+
+#include "gateway/documents/document_change.h"
+
+namespace driftless {
+
+// Returns the source of the file that line stores, or an empty string if it does not come from a file.
+std::string get_line_source(const DocumentLine& line);
+
+// In both functions, ids and changes are as for apply_document_line.
+
+// Returns the index in ids of the document that line changes.
+size_t find_target_index(const DocumentLine& line, std::span<const std::string> ids,
+                         std::span<const DocumentChange> changes);
+
+// Fails with kConflict if writing line as ids[target_index] with new_metadata may replace another file's
+// document, or may copy a document without one of its fields. Fails with kForbidden if one of
+// line.possible_duplicates is hidden.
+[[nodiscard]] Status check_file_identity(const DocumentLine& line, size_t target_index,
+                                         std::string_view new_metadata, std::span<const std::string> ids,
+                                         std::span<const DocumentChange> changes, const DocumentRules& rules);
+
+}  // namespace driftless

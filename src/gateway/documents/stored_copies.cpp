@@ -1,0 +1,132 @@
+#include "gateway/documents/stored_copies.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <absl/container/node_hash_set.h>
+
+#include "common/hash.h"
+#include "gateway/documents/file_identity.h"
+#include "gateway/selection/shard_selection.h"
+
+namespace driftless {
+namespace {
+
+// A text that this many documents have is a standard clause, and only this many of them are listed.
+constexpr size_t kStandardTextDocumentCount = 16;
+// Bounds the documents that are read for one line.
+constexpr size_t kMaxCopyCount = 8;
+
+absl::flat_hash_set<uint64_t> hash_texts(const DocumentLine& line) {
+  absl::flat_hash_set<uint64_t> text_hashes;
+  for (const std::string& text : line.texts) {
+    text_hashes.insert(hash_bytes(text));
+  }
+  return text_hashes;
+}
+
+proto::SelectRequest build_request(std::span<const DocumentLine> lines) {
+  proto::SelectRequest request;
+  for (const DocumentLine& line : lines) {
+    if (std::string source = get_line_source(line); !source.empty()) {
+      proto::CopySearch& search = *request.mutable_copy_search();
+      search.set_max_document_count(kStandardTextDocumentCount);
+      search.add_sources(std::move(source));
+      for (const uint64_t text_hash : hash_texts(line)) {
+        search.add_text_hashes(text_hash);
+      }
+    }
+  }
+  return request;
+}
+
+// The candidates of all shards.
+class CandidateTable {
+ public:
+  void add_candidates(const proto::SelectResponse& response) {
+    for (const proto::CopyCandidate& candidate : response.copy_candidates()) {
+      for (const uint64_t text_hash : candidate.text_hashes()) {
+        add_id(ids_by_text_hash_[text_hash], candidate.document_id());
+      }
+      if (!candidate.source().empty()) {
+        add_id(ids_by_source_[candidate.source()], candidate.document_id());
+      }
+    }
+  }
+
+  std::vector<StoredCopy> list_copies(const DocumentLine& line, const std::string& source) {
+    absl::flat_hash_map<const std::string*, size_t> rare_text_counts;
+    const absl::flat_hash_set<uint64_t> text_hashes = hash_texts(line);
+    size_t standard_text_count = 0;
+    for (const uint64_t text_hash : text_hashes) {
+      const IdList& ids = ids_by_text_hash_[text_hash];
+      const bool is_standard = ids.size() == kStandardTextDocumentCount;
+      standard_text_count += is_standard ? 1 : 0;
+      for (const std::string* id : ids) {
+        rare_text_counts[id] += is_standard ? 0 : 1;
+      }
+    }
+    const IdList& same_source_ids = ids_by_source_[source];
+    for (const std::string* id : same_source_ids) {
+      rare_text_counts.emplace(id, 0);
+    }
+    std::vector<StoredCopy> copies;
+    for (const auto& [id, rare_text_count] : rare_text_counts) {
+      // The lists of the standard texts are incomplete, so each candidate is assumed to have those.
+      const size_t shared_count = rare_text_count + standard_text_count;
+      const bool is_whole =
+          shared_count == text_hashes.size() || std::ranges::count(same_source_ids, id) != 0;
+      if (is_whole || 2 * shared_count >= text_hashes.size()) {
+        copies.push_back({*id, is_whole, rare_text_count});
+      }
+    }
+    std::ranges::sort(copies, std::greater(), [](const StoredCopy& copy) {
+      return std::tie(copy.is_whole, copy.rare_text_count, copy.id);
+    });
+    copies.resize(std::min(copies.size(), kMaxCopyCount));
+    return copies;
+  }
+
+ private:
+  using IdList = std::vector<const std::string*>;  // Distinct elements of ids_.
+
+  void add_id(IdList& list, const std::string& id) {
+    if (list.size() < kStandardTextDocumentCount) {
+      if (const std::string* element = &*ids_.insert(id).first; std::ranges::count(list, element) == 0) {
+        list.push_back(element);
+      }
+    }
+  }
+
+  absl::node_hash_set<std::string> ids_;
+  absl::flat_hash_map<uint64_t, IdList> ids_by_text_hash_;
+  absl::flat_hash_map<std::string, IdList> ids_by_source_;
+};
+
+}  // namespace
+
+Task<Status> find_stored_copies(const GatewayContext& context, std::span<DocumentLine> lines) {
+  const proto::SelectRequest request =
+      co_await run_work(&context.workers, [&] { return build_request(lines); });
+  if (!request.has_copy_search()) {
+    co_return Status();
+  }
+  CandidateTable candidates;
+  const ShardVisitor search_shard = [&](ShardId shard) -> Task<Status> {
+    const Result<std::string> reply = co_await send_selection(context, shard, request);
+    co_return reply.and_then(parse_message<proto::SelectResponse>)
+        .map([&](const proto::SelectResponse& response) { candidates.add_candidates(response); });
+  };
+  if (const Status status = co_await visit_shards(context, kMaxConcurrentReadCount, search_shard); !status) {
+    co_return status;
+  }
+  co_return co_await run_work(&context.workers, [&] {
+    for (DocumentLine& line : lines) {
+      if (const std::string source = get_line_source(line); !source.empty()) {
+        line.stored_copies = candidates.list_copies(line, source);
+      }
+    }
+    return Status();
+  });
+}
+
+}  // namespace driftless

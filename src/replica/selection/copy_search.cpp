@@ -1,0 +1,132 @@
+#include "replica/selection/copy_search.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include "common/json.h"
+#include "common/passages/document_id.h"
+#include "common/passages/document_source.h"
+#include "index/selection.h"
+#include "index/store/segment.h"
+
+namespace driftless {
+namespace {
+
+class CandidateCollector {
+ public:
+  explicit CandidateCollector(const proto::CopySearch& search)
+      : max_document_count_(search.max_document_count()),
+        sources_(search.sources().begin(), search.sources().end()) {
+    for (const uint64_t text_hash : search.text_hashes()) {
+      candidates_by_text_hash_[text_hash];
+    }
+  }
+
+  Status scan_records(const ShardView& view, TimePoint deadline) {
+    Status status;
+    DRIFTLESS_RETURN_IF_ERROR(view.visit_records({}, [&](PassageRecord& record) {
+      add_text(record.id, record.text_hash);
+      add_source(record);
+      if (Clock::now() > deadline) {
+        status = make_error(ErrorCode::kTimeout, "the deadline passed during a search for copies");
+      }
+      return status.has_value();
+    }));
+    return status;
+  }
+
+  Status scan_index(const IndexSnapshot& index, const ShardView& view, TimePoint deadline) {
+    index.visit_rows(
+        [this](std::string_view id, const RowValues& values) { add_text(id, values.text_hash); });
+    boost::json::object conditions;
+    conditions[kSourceField] = boost::json::array(sources_.begin(), sources_.end());
+    const Result<SegmentRows> rows = parse_filter(conditions).and_then([&](const Filter& filter) {
+      return select_rows(index, filter, deadline);
+    });
+    DRIFTLESS_RETURN_IF_ERROR(rows);
+    absl::flat_hash_map<std::string_view, std::string_view> passage_ids_by_document;
+    for (size_t segment_index = 0; const SegmentView& segment : index.get_segments()) {
+      (*rows)[segment_index++].visit_rows([&](uint32_t row) {
+        const std::string_view id = segment.segment->get_id(row);
+        if (const auto location = parse_passage_id(id); location && is_row_visible(segment, row)) {
+          passage_ids_by_document.emplace(location->document_id, id);
+        }
+      });
+    }
+    for (const auto& [document_id, passage_id] : passage_ids_by_document) {
+      const Result<std::optional<PassageRecord>> result = view.find_record(passage_id);
+      DRIFTLESS_RETURN_IF_ERROR(result);
+      if (const std::optional<PassageRecord>& record = *result) {
+        add_source(*record);
+      }
+    }
+    return {};
+  }
+
+  proto::SelectResponse take_response() { return std::move(response_); }
+
+ private:
+  proto::CopyCandidate* get_candidate(std::string_view document_id) {
+    const auto [entry, is_new] = candidates_by_id_.try_emplace(std::string(document_id));
+    if (is_new) {
+      entry->second = response_.add_copy_candidates();
+      entry->second->set_document_id(entry->first);
+    }
+    return entry->second;
+  }
+
+  void add_text(std::string_view passage_id, uint64_t text_hash) {
+    const auto entry = candidates_by_text_hash_.find(text_hash);
+    if (entry == candidates_by_text_hash_.end() || entry->second.size() == max_document_count_) {
+      return;
+    }
+    if (const std::optional<PassageLocation> location = parse_passage_id(passage_id)) {
+      proto::CopyCandidate* candidate = get_candidate(location->document_id);
+      if (std::ranges::count(entry->second, candidate) == 0) {
+        entry->second.push_back(candidate);
+        candidate->add_text_hashes(text_hash);
+      }
+    }
+  }
+
+  void add_source(const PassageRecord& record) {
+    // Consecutive passages of a document have equal metadata, which is parsed once.
+    if (record.metadata != last_metadata_) {
+      last_metadata_ = record.metadata;
+      last_source_ = find_document_source(record.metadata);
+    }
+    if (!sources_.contains(last_source_)) {
+      return;
+    }
+    if (const std::optional<PassageLocation> location = parse_passage_id(record.id)) {
+      get_candidate(location->document_id)->set_source(last_source_);
+    }
+  }
+
+  const size_t max_document_count_;
+  const absl::flat_hash_set<std::string> sources_;
+  proto::SelectResponse response_;  // Owns the candidates.
+  absl::flat_hash_map<std::string, proto::CopyCandidate*> candidates_by_id_;
+  absl::flat_hash_map<uint64_t, std::vector<proto::CopyCandidate*>> candidates_by_text_hash_;
+  std::string last_metadata_;
+  std::string last_source_;
+};
+
+}  // namespace
+
+Result<proto::SelectResponse> search_copies(const ReplicaData& data, const proto::SelectRequest& request,
+                                            TimePoint deadline) {
+  CandidateCollector collector(request.copy_search());
+  const auto snapshot = data.vectors->acquire_snapshot(SpaceId{request.space()});
+  const std::shared_ptr<const ShardView> view = data.store->create_view();
+  DRIFTLESS_RETURN_IF_ERROR(snapshot ? collector.scan_index(*snapshot->index, *view, deadline)
+                                     : collector.scan_records(*view, deadline));
+  if ((snapshot && !snapshot->is_still_verified()) || data.is_discarded) {
+    return make_error(ErrorCode::kUnavailable,
+                      "the replica of shard {} drifted or was discarded during a search for copies",
+                      request.shard());
+  }
+  return collector.take_response();
+}
+
+}  // namespace driftless

@@ -1,0 +1,229 @@
+"""`load --documents` changes only the document of the named file, and copies none outside its wall."""
+
+import gzip
+import shutil
+
+import pytest
+from support.client import Client
+from support.documents import make_clauses
+from support.waiting import wait_until
+
+pytestmark = pytest.mark.xdist_group("file_identity")
+
+CONTRACT = "\n\n".join(make_clauses(6, "Acme"))
+AMENDED_CONTRACT = CONTRACT.replace("lot 3", "lot 33")
+
+
+class Workspace:
+    """A directory of files, and an admin's access to a cluster."""
+
+    def __init__(self, cluster, admin_secret, directory):
+        self.cluster = cluster
+        self.admin_secret = admin_secret
+        self.directory = directory
+        self.admin = Client(cluster.urls[0], headers={"Authorization": f"Bearer {admin_secret}"})
+
+    def write_file(self, name, text):
+        path = self.directory / name
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_bytes(gzip.compress(text.encode()) if name.endswith(".gz") else text.encode())
+
+    def load_files(self, *arguments, directory=".", check=True, api_key=None, **metadata):
+        flags = [f"--metadata={field}={value}" for field, value in metadata.items()]
+        flags += ["--api-key", api_key or self.admin_secret]
+        return self.cluster.run_command(
+            "load", "--documents", *arguments, *flags, cwd=self.directory / directory, check=check
+        )
+
+    def expect_refusal(self, *arguments, **options):
+        """Return the standard error of a load that fails and changes nothing."""
+        stored_passages = list(self.admin.list_passages())
+        result = self.load_files(*arguments, check=False, **options)
+        assert result.returncode == 1 and list(self.admin.list_passages()) == stored_passages
+        return result.stderr
+
+    def write_document(self, document_id, text, **metadata):
+        """Store a document without a source, as the API and earlier releases do."""
+        line = {"id": document_id, "text": text, "metadata": metadata}
+        assert self.admin.send_request("POST", "/v1/documents", line).expect_json()["errors"] == []
+
+    def list_texts(self, client):
+        return [passage["text"] for passage in self.admin.list_passages({"client": client})]
+
+    def create_key(self, name, role, **deny):
+        body = {"name": name, "role": role, "deny": deny}
+        return self.admin.send_request("POST", "/v1/keys", body).expect_json()["secret"]
+
+
+def create_admin_key(cluster):
+    return cluster.run_command("key", "create", "root", "--role", "admin").stdout.strip()
+
+
+@pytest.fixture(scope="module")
+def cluster_and_secret(start_module_cluster):
+    cluster = start_module_cluster()
+    return cluster, create_admin_key(cluster)
+
+
+@pytest.fixture
+def workspace(cluster_and_secret, tmp_path):
+    workspace = Workspace(*cluster_and_secret, tmp_path)
+    workspace.admin.load_passages(
+        [{"id": each["id"], "delete": True} for each in workspace.admin.list_passages()]
+    )
+    return workspace
+
+
+@pytest.mark.parametrize("path", [".", "nda.txt", "{root}/globex"])
+@pytest.mark.parametrize("metadata", [{}, {"client": "globex"}, {"client": "acme"}], ids=str)
+def test_second_directory_does_not_overwrite_a_file_with_the_same_name(workspace, path, metadata):
+    for client in ("acme", "globex"):
+        workspace.write_file(f"{client}/nda.txt", f"Binds {client}.")
+    workspace.load_files(".", directory="acme", client="acme")
+    message = workspace.expect_refusal(path.format(root=workspace.directory), directory="globex", **metadata)
+    assert "parent directory" in message and "--amend" in message
+    workspace.load_files("globex", client="globex")
+    assert [workspace.list_texts(client) for client in ("acme", "globex")] == [
+        ["Binds acme."],
+        ["Binds globex."],
+    ]
+
+
+def test_amend_flag_transfers_documents_to_a_moved_directory(workspace):
+    workspace.write_file("old/nda.txt", "Version 1.")
+    workspace.load_files(".", directory="old", client="acme")
+    shutil.move(workspace.directory / "old", workspace.directory / "new")
+    for text, flags in (("Version 2.", ["--amend"]), ("Version 3.", [])):
+        workspace.write_file("new/nda.txt", text)
+        workspace.load_files(".", *flags, directory="new")
+        assert workspace.list_texts("acme") == [text]
+
+
+def test_redirected_link_does_not_overwrite_the_document_of_its_old_target(workspace):
+    link = workspace.directory / "current"
+    for client, load in (("acme", workspace.load_files), ("globex", workspace.expect_refusal)):
+        workspace.write_file(f"{client}/nda.txt", f"Binds {client}.")
+        link.unlink(missing_ok=True)
+        link.symlink_to(client)
+        load(link, client=client)
+
+
+def test_document_without_a_source_is_amended_but_not_relabeled(workspace):
+    workspace.write_document("nda.txt", "Version 1.", client="acme")
+    workspace.write_file("acme/nda.txt", "Version 2.")
+    workspace.write_file("globex/nda.txt", "Binds globex.")
+    for metadata in ({"client": "globex"}, {"matter": "9"}):
+        assert "--amend" in workspace.expect_refusal("nda.txt", directory="globex", **metadata)
+    workspace.load_files("nda.txt", directory="acme", client="acme")
+    assert workspace.list_texts("acme") == ["Version 2."]
+    workspace.expect_refusal("nda.txt", directory="globex")
+
+
+@pytest.mark.xfail(strict=True, reason="this load cannot be told from an amendment of a released document")
+def test_document_without_a_source_survives_another_file_without_metadata(workspace):
+    workspace.write_document("nda.txt", "Binds acme.", client="acme")
+    workspace.write_file("globex/nda.txt", "Binds globex.")
+    workspace.expect_refusal("nda.txt", directory="globex")
+
+
+def test_link_to_a_file_does_not_relabel_its_target(workspace):
+    workspace.write_file("acme/master.txt", "Master agreement.")
+    (workspace.directory / "globex").mkdir()
+    (workspace.directory / "globex/master.txt").symlink_to("../acme/master.txt")
+    for client in ("acme", "globex") * 2:
+        workspace.load_files(workspace.directory / client, client=client)
+    assert workspace.list_texts("acme") == workspace.list_texts("globex") == ["Master agreement."]
+
+
+@pytest.mark.parametrize(
+    ("path", "file_name"),
+    [
+        ("[2024]", "[2024]/nda.txt"),
+        ("[2024,nda.txt]", "[2024,nda.txt]/a.txt"),
+        ("link/../nda.txt", "globex/nda.txt"),
+    ],
+)
+def test_argument_changes_only_the_document_of_the_file_that_it_names(workspace, path, file_name):
+    for name in ("nda.txt", "2024/nda.txt"):
+        workspace.write_file(name, "Binds acme.")
+    workspace.write_file(file_name, "Binds globex.")
+    (workspace.directory / "globex/round-2").mkdir(parents=True)
+    (workspace.directory / "link").symlink_to("globex/round-2")
+    workspace.load_files("nda.txt", "2024", client="acme")
+    workspace.load_files(path, client="globex")
+    assert workspace.list_texts("acme") == ["Binds acme."] * 2
+    assert workspace.list_texts("globex") == ["Binds globex."]
+
+
+@pytest.mark.parametrize("has_source", [True, False])
+@pytest.mark.parametrize(
+    ("name", "text"),
+    [
+        ("signed/lease.txt", CONTRACT),
+        ("Copy.md", "\ufeff" + CONTRACT.replace("\n", "\r\n")),
+        ("signed/lease-2.txt", AMENDED_CONTRACT),
+        ("excerpt.txt", make_clauses(6, "Acme")[2]),
+        ("inbox/lease.txt.gz", "Rewritten entirely."),
+    ],
+    ids=["moved", "crlf", "amended", "excerpt", "compressed"],
+)
+def test_copy_needs_the_fields_of_the_stored_document(workspace, has_source, name, text):
+    workspace.write_file("inbox/lease.txt", CONTRACT)
+    if has_source:
+        workspace.load_files("inbox", client="acme")
+    else:
+        workspace.write_document("inbox/lease.txt", CONTRACT, client="acme")
+    workspace.write_file(name, text)
+    for metadata in ({}, {"state": "signed"}):
+        message = workspace.expect_refusal(name, **metadata)
+        assert '"inbox/lease.txt"' in message and "--metadata client=" in message
+    workspace.load_files(name, client="acme")
+
+
+def test_rewritten_file_is_recognized_after_a_load_through_a_link(workspace):
+    workspace.write_file("inbox/lease.txt", "Version 1.")
+    (workspace.directory / "link.txt").symlink_to("inbox/lease.txt")
+    workspace.load_files("link.txt", client="acme")
+    workspace.write_file("inbox/lease.txt", "Version 2.")
+    assert '"link.txt"' in workspace.expect_refusal("inbox")
+
+
+def test_contracts_from_one_template_need_only_the_fields_of_walls(workspace):
+    workspace.create_key("outside-matter", "read", matter=7)
+    for index in range(40):
+        workspace.write_file(f"first/{index}.txt", f"{CONTRACT} Party {index}.")
+    workspace.write_file("second.txt", f"{CONTRACT} Second party.")
+    workspace.load_files("first", client="acme", review="clear")
+    workspace.load_files("second.txt", client="globex", matter=7)
+    workspace.load_files("first", "second.txt")
+    workspace.write_file("third.txt", f"{AMENDED_CONTRACT} Second party.")
+    assert "metadata.matter" in workspace.expect_refusal("third.txt", client="globex")
+
+
+def test_amendment_does_not_copy_another_contract_outside_its_wall(workspace):
+    workspace.write_document("lease.txt", CONTRACT, client="acme")
+    workspace.write_file("notes.txt", "Public notes.")
+    workspace.load_files("notes.txt")
+    workspace.write_file("notes.txt", CONTRACT)
+    assert '"lease.txt"' in workspace.expect_refusal("notes.txt")
+
+
+def test_walled_key_does_not_learn_the_text_of_a_hidden_document(workspace):
+    workspace.write_document("offer.txt", "The price is 40 million.", client="acme")
+    workspace.write_file("guess.txt", "The price is 40 million.")
+    secret = workspace.create_key("walled-writer", "write", client="acme")
+    assert workspace.load_files("guess.txt", api_key=secret).stderr == ""
+
+
+def test_copy_is_recognized_while_no_replica_is_verified(start_cluster, tmp_path):
+    cluster = start_cluster(shards=1)
+    workspace = Workspace(cluster, create_admin_key(cluster), tmp_path)
+    workspace.write_document("lease.txt", CONTRACT, client="acme")
+    workspace.admin.inject_fault(
+        kind="weights", shard=0, magnitude=0.02, stored_fraction=1, hold_repair_seconds=1800
+    )
+    wait_until(lambda: workspace.admin.search("lot")["partial"], "the shard is left out")
+    workspace.write_file("copy.txt", CONTRACT)
+    assert '"lease.txt"' in workspace.load_files("copy.txt", check=False).stderr
+    workspace.load_files("copy.txt", client="acme")
+    assert workspace.admin.search("lot")["partial"]
